@@ -1,0 +1,22 @@
+# Layers, lowest first. A layer includes headers only from the layers that it links.
+add_layer(base Boost::headers fmt::fmt spdlog::spdlog tl::expected PkgConfig::isal
+          PkgConfig::sodium Threads::Threads)
+target_compile_definitions(rollfs_base PUBLIC ROLLFS_VERSION="${PROJECT_VERSION}")
+add_layer(runtime rollfs_base)
+add_layer(disk rollfs_runtime)
+add_layer(format rollfs_base)
+add_layer(rpc rollfs_runtime)
+add_layer(membership rollfs_disk rollfs_format rollfs_rpc)
+add_layer(dlm rollfs_format rollfs_rpc)
+add_layer(wal rollfs_disk rollfs_format)
+add_layer(fs rollfs_dlm rollfs_wal)
+add_layer(node rollfs_fs rollfs_membership nlohmann_json::nlohmann_json)
+add_layer(fuse rollfs_node)
+add_layer(disk_server rollfs_disk)
+add_layer(fsck rollfs_membership rollfs_wal)
+add_layer(bench rollfs_base nlohmann_json::nlohmann_json)
+add_layer(cluster rollfs_disk nlohmann_json::nlohmann_json)
+add_layer(cli rollfs_bench rollfs_cluster rollfs_disk_server rollfs_fsck rollfs_fuse CLI11::CLI11)
+
+add_executable(rollfs cli/main.cpp)
+target_link_libraries(rollfs PRIVATE rollfs_cli)

@@ -1,0 +1,58 @@
+// The shared disk, limited to what a SCSI or NVMe array offers.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "runtime/task.h"
+
+namespace rollfs {
+
+// A persistent reservation key; never 0.
+using ReservationKey = uint64_t;
+
+enum class Durability : uint8_t {
+  kVolatile,  // Durable only after a later flush().
+  kDurable,   // Force unit access: durable on completion.
+};
+
+// One initiator's access to the disk.
+//
+// Offsets and sizes are multiples of the sector size. Only one sector is written atomically,
+// concurrent commands complete in any order, and unwritten space holds arbitrary bytes. A command
+// waits for as long as the disk is paused or unreachable. A cancelled command may still execute.
+//
+// The reservation type is Write Exclusive, Registrants Only: while a reservation exists, a write,
+// discard or reservation change from an unregistered initiator fails with kErrorFenced.
+class BlockDevice {
+ public:
+  static constexpr size_t kMaxTransferSize = 4 * kMiB;
+
+  virtual ~BlockDevice() = default;
+
+  [[nodiscard]] virtual uint64_t get_size() const = 0;
+  [[nodiscard]] virtual uint32_t get_sector_size() const = 0;
+
+  virtual Task<Result<Buffer>> read(uint64_t offset, size_t size) = 0;
+  virtual Task<Result<>> write(uint64_t offset, BufferList data, Durability durability) = 0;
+  virtual Task<Result<>> flush() = 0;
+  virtual Task<Result<>> discard(uint64_t offset, uint64_t size) = 0;
+
+  virtual Task<Result<>> register_key(ReservationKey key) = 0;
+  // Also releases the reservation if this initiator holds it.
+  virtual Task<Result<>> unregister_key() = 0;
+  // Fails with kErrorFenced if another initiator holds the reservation.
+  virtual Task<Result<>> reserve() = 0;
+  // Removes the registration `victim`, and takes over the reservation if the victim holds it.
+  // Returns once the queued commands of the victim have finished or been aborted. As in SCSI, it
+  // fails with kErrorFenced if either this initiator or `victim` is not registered.
+  virtual Task<Result<>> preempt_and_abort(ReservationKey victim) = 0;
+  virtual Task<Result<std::vector<ReservationKey>>> read_keys() = 0;
+  // Returns the key of the reservation holder, if there is one.
+  virtual Task<Result<std::optional<ReservationKey>>> read_reservation() = 0;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,121 @@
+// The distributed lock manager, as its users see it.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/result.h"
+#include "dlm/lock_types.h"
+#include "format/view.h"
+#include "rpc/transport.h"
+#include "runtime/environment.h"
+
+namespace rollfs {
+
+class CachedLock;
+
+// One local use of a lock that this node caches. Guards exclude each other within a node exactly
+// as between nodes. Releasing a guard sends nothing and runs no hook inline.
+class [[nodiscard]] LockGuard {
+ public:
+  LockGuard() = default;
+  LockGuard(CachedLock& lock, LockMode mode) : lock_(&lock), mode_(mode) {}
+  LockGuard(LockGuard&& other) noexcept;
+  LockGuard& operator=(LockGuard&& other) noexcept;
+  ~LockGuard();
+
+  explicit operator bool() const { return lock_ != nullptr; }
+  [[nodiscard]] LockMode get_mode() const { return mode_; }
+  // Returns the mode that the node holds, which covers get_mode(). During a downconversion this is
+  // already the target mode.
+  [[nodiscard]] LockMode get_granted_mode() const;
+
+  // Current while the node holds the lock in kProtectedRead or above.
+  [[nodiscard]] const LockValue& get_value() const;
+  // Requires kProtectedWrite or kExclusive. The master receives the value on downconversion.
+  void set_value(const LockValue& value);
+
+  // Weakens this guard in place to `mode`, which get_mode() covers. The granted mode is unchanged.
+  void downgrade(LockMode mode);
+
+ private:
+  CachedLock* lock_ = nullptr;
+  LockMode mode_ = LockMode::kNull;
+};
+
+// What the user of one lock type does for the data that it caches under those locks.
+class LockHooks {
+ public:
+  virtual ~LockHooks() = default;
+
+  // Another node waits for a mode that conflicts with the granted one. Called from the event loop,
+  // also while guards exist. It may release guards.
+  virtual void handle_conflict(LockName /*name*/, LockMode /*requested_mode*/) {}
+
+  // Writes back and drops whatever `target_mode` does not cover. Called before every reduction of
+  // the granted mode, for any reason, one at a time per lock. Only guards that `target_mode` covers
+  // exist during the call. It may acquire locks that come later in the lock order, and may change
+  // `value` if `granted_mode` is kProtectedWrite or kExclusive. After an error the lock stays held
+  // and unusable until the node is evicted.
+  virtual Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode,
+                                                LockMode target_mode, LockValue& value) = 0;
+};
+
+enum class LockQueueing : uint8_t {
+  // First come, first served, within the node and at the master.
+  kFair,
+  // Fails with EAGAIN if another node holds or awaits a conflicting mode, or a local guard
+  // conflicts. Causes no callback.
+  kTry,
+  // Notifies the holders and waits, but never delays a request that is compatible with the current
+  // holders, neither within a node nor at the master: a notified holder keeps issuing guards, and
+  // downconverts at the first moment without one. Sent once no local guard conflicts.
+  kYielding,
+};
+
+struct LockStatistics {
+  uint64_t messages_sent = 0;  // To other nodes, counted before batching.
+  uint64_t cached_lock_count = 0;
+  uint64_t mastered_resource_count = 0;
+};
+
+struct LockManagerOptions {
+  // Above this count, idle locks are released in LRU order.
+  size_t max_cached_lock_count = 250'000;
+};
+
+// The client and the master role of one member. The node keeps each lock after its last guard, and
+// downconverts on request to the strongest mode that it covers and the requester is compatible
+// with. Every grant serves the local waiters that requested it before a downconversion starts.
+//
+// A user that holds a guard never acquires a second guard on the same lock. Guards and pending
+// acquisitions must be destroyed before the manager.
+class LockManager {
+ public:
+  static std::unique_ptr<LockManager> create(Environment environment, Transport& transport,
+                                             NodeId self, LockManagerOptions options = {});
+  virtual ~LockManager() = default;
+
+  // Call with the admitting view before any acquisition, then with each newer view.
+  virtual void apply_view(std::shared_ptr<const View> view) = 0;
+  // A type without hooks is downconverted as soon as its guards permit.
+  virtual void set_hooks(uint8_t type, LockHooks& hooks) = 0;
+  // Cancels the running hooks and calls no further one. The node then releases no lock.
+  virtual void stop() = 0;
+
+  // Does not suspend if the lock is cached. May be cancelled.
+  virtual Task<Result<LockGuard>> acquire(LockName name, LockMode mode,
+                                          LockQueueing queueing = LockQueueing::kFair) = 0;
+  // Returns an empty guard in exactly the cases in which acquire() would suspend.
+  virtual LockGuard acquire_if_cached(LockName name, LockMode mode) = 0;
+  // Starts to acquire the lock into the cache unless it is there, without creating a guard.
+  virtual void prefetch(LockName name, LockMode mode) = 0;
+  // Gives up the cached lock, unasked, at the first moment without a guard or a local waiter.
+  virtual void release_when_idle(LockName name) = 0;
+  // Gives up every lock, before a clean leave. Waits for the remaining guards.
+  virtual Task<Result<>> release_all() = 0;
+
+  [[nodiscard]] virtual LockStatistics get_statistics() const = 0;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,58 @@
+// The filesystem of one member, over the lock manager and the shared disk.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "disk/block_device.h"
+#include "dlm/lock_manager.h"
+#include "format/superblock.h"
+#include "fs/filesystem.h"
+
+namespace rollfs {
+
+struct FilesystemOptions {
+  uint64_t cache_size = 256 * kMiB;
+  // Write, truncate and rename return before their commit.
+  bool is_writeback = false;
+};
+
+struct FilesystemStatistics {
+  uint64_t orphan_count = 0;
+  uint64_t cached_data_size = 0;
+  uint64_t cached_inode_count = 0;
+  uint64_t commit_count = 0;
+};
+
+// Lives for one incarnation. To destroy it: cancel every call, call LockManager::stop(), destroy
+// the filesystem, then the lock manager.
+class ClusterFilesystem : public Filesystem {
+ public:
+  struct Dependencies {
+    Environment environment;
+    BlockDevice& disk;
+    const Superblock& superblock;
+    LockManager& locks;
+    KernelCache& kernel_cache;
+    SlotIndex slot = 0;
+    // Called once if the log cannot be written. The incarnation must then end, from another task.
+    std::function<void(const Error&)> handle_failure;
+  };
+
+  static std::unique_ptr<ClusterFilesystem> create_instance(Dependencies dependencies,
+                                                            FilesystemOptions options);
+
+  // Opens the log and the slot table. Precedes every file operation.
+  virtual Task<Result<>> start() = 0;
+  // Call with each view, also before start(). Adopts the slot tables of departed members.
+  virtual void apply_view(std::shared_ptr<const View> view) = 0;
+  // Drops all references, returns unused space, writes all metadata home and releases every lock.
+  // No call may be pending.
+  virtual Task<Result<>> stop() = 0;
+
+  // Returns the files that have lost acknowledged writes if this incarnation ends now.
+  [[nodiscard]] virtual std::vector<InodeId> list_files_with_unwritten_data() const = 0;
+  [[nodiscard]] virtual FilesystemStatistics get_statistics() const = 0;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,142 @@
+// The file operations of one node, independent of FUSE.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "format/file_types.h"
+#include "runtime/task.h"
+
+namespace rollfs {
+
+struct Attributes {
+  InodeId id;
+  uint32_t mode = 0;  // File type and permissions, as in st_mode.
+  uint32_t link_count = 0;
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+  uint32_t device_number = 0;
+  uint64_t size = 0;
+  uint64_t allocated_size = 0;
+  Timestamp access_time;
+  Timestamp modification_time;
+  Timestamp change_time;
+  // How long the caller may cache these attributes, unless KernelCache invalidates them earlier.
+  Duration max_cache_duration = Duration::max();
+};
+
+// The result of resolving or creating a name. It carries one reference to the inode.
+struct Entry {
+  Attributes attributes;
+  // The caller may cache the name until KernelCache::revoke_name(). Only for directories.
+  bool is_name_cacheable = false;
+  bool was_created = false;
+};
+
+struct NewFile {
+  uint32_t mode = 0;  // Any file type, with the umask applied.
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;  // A set-group-ID parent overrides it.
+  uint32_t device_number = 0;
+  std::string symlink_target;
+  bool is_exclusive = true;  // If false, an existing entry is returned instead of EEXIST.
+};
+
+struct AttributeChanges {
+  std::optional<uint32_t> permissions;
+  std::optional<uint32_t> user_id;
+  std::optional<uint32_t> group_id;
+  std::optional<uint64_t> size;  // Also sets the modification time, unless that is given.
+  std::optional<Timestamp> access_time;
+  std::optional<Timestamp> modification_time;
+  // Clears set-user-ID, and set-group-ID if the group may execute.
+  bool clears_privileges = false;
+};
+
+struct WriteOptions {
+  bool is_append = false;  // Writes at the end of the file instead of at the offset.
+  bool clears_privileges = false;
+};
+
+enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
+
+struct DirectoryEntry {
+  std::string name;
+  RecordNumber inode_number = 0;
+  uint32_t file_type = 0;    // The S_IFMT bits.
+  uint64_t next_cookie = 0;  // Continues the listing after this entry; in [1, 2^63).
+};
+
+struct SpaceUsage {
+  uint64_t block_size = 0;
+  uint64_t total_blocks = 0;
+  uint64_t free_blocks = 0;
+  uint64_t total_inodes = 0;
+  uint64_t free_inodes = 0;
+};
+
+// The caches above the filesystem. The filesystem calls it before it gives up a lock, for inodes
+// that are referenced. Calls of the filesystem that need the lock wait meanwhile.
+class KernelCache {
+ public:
+  virtual ~KernelCache() = default;
+
+  // Drops the cached attributes. Never blocks.
+  virtual void invalidate_attributes(InodeId id) = 0;
+  // Returns when no page of the file is cached.
+  virtual Task<> invalidate_pages(InodeId id) = 0;
+  // Returns when no cached name resolves to the directory `id`, which another node is about to
+  // rename or remove.
+  virtual Task<> revoke_name(InodeId id) = 0;
+  // The inode has no link left. Starts to drop the references that only a cached name keeps alive.
+  virtual void drop_idle_references(InodeId id) = 0;
+};
+
+// Every InodeId argument is kRootInode or is referenced by the caller. A referenced inode stays
+// usable after its last link is removed on any node.
+//
+// A result is current until the caller next suspends. The caller checks permissions and the lease.
+// A call may be cancelled only if the filesystem is destroyed next. Views of names and data must
+// stay valid until the call returns.
+class Filesystem {
+ public:
+  static constexpr size_t kMaxTransferSize = kMiB;
+
+  virtual ~Filesystem() = default;
+
+  virtual Task<Result<Entry>> lookup(InodeId parent, std::string_view name) = 0;
+  // Adds a reference without a name, after a rejoin. Fails with ESTALE if the file was freed.
+  virtual Task<Result<>> add_reference(InodeId id) = 0;
+  virtual void drop_references(InodeId id, uint64_t count) = 0;
+
+  virtual Task<Result<Attributes>> get_attributes(InodeId id) = 0;
+  virtual Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) = 0;
+
+  virtual Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) = 0;
+  virtual Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name) = 0;
+  virtual Task<Result<>> unlink(InodeId parent, std::string_view name) = 0;
+  virtual Task<Result<>> remove_directory(InodeId parent, std::string_view name) = 0;
+  virtual Task<Result<>> rename(InodeId source_parent, std::string_view source_name,
+                                InodeId target_parent, std::string_view target_name,
+                                RenameMode mode) = 0;
+  // Returns at most `max_count` entries after `cookie`, including "." and "..". Cookie 0 starts
+  // the listing, and an empty result ends it.
+  virtual Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
+                                                                   size_t max_count) = 0;
+
+  // Atomic, and short only at the end of the file. The data of a symbolic link is its target.
+  virtual Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size) = 0;
+  // Atomic: writes all of `data` or nothing.
+  virtual Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data,
+                               WriteOptions options) = 0;
+  // Makes the file or directory durable, with every earlier namespace change of this node.
+  virtual Task<Result<>> synchronize(InodeId id) = 0;
+
+  virtual Task<Result<SpaceUsage>> get_space_usage() = 0;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,33 @@
+// The contract between a node and the mount that it serves.
+#pragma once
+
+#include <vector>
+
+#include "fs/filesystem.h"
+
+namespace rollfs {
+
+// The mount, as the node sees it. It outlives the incarnations of the node.
+class MountFrontend : public KernelCache {
+ public:
+  // A new incarnation is ready. Takes a reference to each inode that the kernel still knows, then
+  // serves from `filesystem`. Cancelled if the incarnation ends first.
+  virtual Task<> attach_filesystem(Filesystem& filesystem) = 0;
+  // The incarnation ends. Cancels every call into its filesystem before returning, and starts to
+  // invalidate the kernel caches. The descriptors of `lost_files` fail from now on.
+  virtual void detach_filesystem(const std::vector<InodeId>& lost_files) = 0;
+};
+
+// The node, as the mount sees it.
+class MountBackend {
+ public:
+  virtual ~MountBackend() = default;
+
+  // A result of the filesystem may be returned only if the clock, read after the result was
+  // computed, is before this time. In the past while the node is not a member.
+  [[nodiscard]] virtual TimePoint get_lease_expiry() const = 0;
+  // Returns when the lease is next extended.
+  virtual Task<> wait_for_lease_renewal() = 0;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,16 @@
+// Everything nondeterministic that node code may use, apart from the disk.
+#pragma once
+
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+#include "runtime/random.h"
+
+namespace rollfs {
+
+struct Environment {
+  EventLoop& loop;
+  Network& network;
+  Random& random;
+};
+
+}  // namespace rollfs

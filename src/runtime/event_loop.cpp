@@ -1,0 +1,38 @@
+#include "runtime/event_loop.h"
+
+namespace rollfs {
+
+void Waiter::set_deadline(TimePoint deadline) {
+  deadline_ = deadline;
+  loop_->timers_.insert(*this);
+}
+
+void Waiter::wake() {
+  ListHook::unlink();
+  set_base_hook::unlink();
+  loop_->ready_.push_back(*this);
+}
+
+size_t EventLoop::run_ready(size_t max_resume_count) {
+  const TimePoint now = get_time();
+  while (!timers_.empty() && timers_.begin()->deadline_ <= now) {
+    timers_.begin()->has_timed_out_ = true;
+    timers_.begin()->wake();
+  }
+  size_t resume_count = 0;
+  for (; resume_count < max_resume_count && !ready_.empty(); ++resume_count) {
+    const std::coroutine_handle<> coroutine = ready_.front().coroutine_;
+    ready_.pop_front();
+    coroutine.resume();
+  }
+  return resume_count;
+}
+
+std::optional<TimePoint> EventLoop::get_next_deadline() const {
+  if (timers_.empty()) {
+    return std::nullopt;
+  }
+  return timers_.begin()->deadline_;
+}
+
+}  // namespace rollfs

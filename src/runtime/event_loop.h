@@ -1,0 +1,110 @@
+// The ready queue and the timers of one single-threaded process.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
+#include <coroutine>
+#include <optional>
+
+#include "runtime/clock.h"
+
+namespace rollfs {
+
+class EventLoop;
+
+using AutoUnlinkMode = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
+// Base class of an IntrusiveList element. Destruction removes the element from its list.
+using ListHook = boost::intrusive::list_base_hook<AutoUnlinkMode>;
+template <typename T>
+using IntrusiveList = boost::intrusive::list<T, boost::intrusive::constant_time_size<false>>;
+
+// A suspended coroutine. It lives in the frame of that coroutine, so destroying the frame removes
+// it from every queue. That is how tasks are cancelled.
+class Waiter : public ListHook, public boost::intrusive::set_base_hook<AutoUnlinkMode> {
+ public:
+  template <typename Promise>
+  void bind_coroutine(std::coroutine_handle<Promise> coroutine) {
+    coroutine_ = coroutine;
+    loop_ = coroutine.promise().loop;
+  }
+
+  // Also wakes the coroutine when the clock reaches `deadline`.
+  void set_deadline(TimePoint deadline);
+  // Moves the waiter from its list and from the timers to the ready queue. Never resumes inline.
+  void wake();
+
+  [[nodiscard]] bool has_timed_out() const { return has_timed_out_; }
+  friend bool operator<(const Waiter& left, const Waiter& right) {
+    return left.deadline_ < right.deadline_;
+  }
+
+ private:
+  friend class EventLoop;
+
+  std::coroutine_handle<> coroutine_;
+  EventLoop* loop_ = nullptr;
+  TimePoint deadline_;
+  bool has_timed_out_ = false;
+};
+
+// Performs no I/O and never blocks. A driver (Reactor, or the simulator) calls run_ready().
+class EventLoop {
+ public:
+  explicit EventLoop(const Clock& clock) : clock_(clock) {}
+
+  [[nodiscard]] TimePoint get_time() const { return clock_.get_time(); }
+  [[nodiscard]] WallTime get_wall_time() const { return clock_.get_wall_time(); }
+
+  // Expires timers, then resumes ready coroutines in FIFO order until none remains or
+  // `max_resume_count` have run. Returns the number resumed.
+  size_t run_ready(size_t max_resume_count = 1024);
+
+  [[nodiscard]] bool has_ready_tasks() const { return !ready_.empty(); }
+  [[nodiscard]] std::optional<TimePoint> get_next_deadline() const;
+
+ private:
+  friend class Waiter;
+
+  const Clock& clock_;
+  IntrusiveList<Waiter> ready_;
+  boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;
+};
+
+// The awaitable behind every suspension. It joins `list` unless that is null, and yields false if
+// `deadline` expired before a call of wake().
+class [[nodiscard]] Suspension : private Waiter {
+ public:
+  Suspension(IntrusiveList<Waiter>* list, std::optional<TimePoint> deadline)
+      : list_(list), optional_deadline_(deadline) {}
+
+  static bool await_ready() { return false; }
+  template <typename Promise>
+  void await_suspend(std::coroutine_handle<Promise> coroutine) {
+    bind_coroutine(coroutine);
+    if (list_ != nullptr) {
+      list_->push_back(*this);
+    }
+    if (optional_deadline_) {
+      set_deadline(*optional_deadline_);
+    } else if (list_ == nullptr) {
+      wake();
+    }
+  }
+  // NOLINTNEXTLINE(modernize-use-nodiscard): most waits have no deadline.
+  bool await_resume() const { return !has_timed_out(); }
+
+ private:
+  IntrusiveList<Waiter>* list_;
+  std::optional<TimePoint> optional_deadline_;
+};
+
+inline Suspension sleep_until(TimePoint deadline) { return {nullptr, deadline}; }
+
+inline Suspension sleep_for(const EventLoop& loop, Duration duration) {
+  return sleep_until(loop.get_time() + duration);
+}
+
+// Moves the caller to the end of the ready queue.
+inline Suspension yield_to_loop() { return {nullptr, std::nullopt}; }
+
+}  // namespace rollfs

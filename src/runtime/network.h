@@ -1,0 +1,65 @@
+// The injected network: reliable, ordered connections that carry frames.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "runtime/task.h"
+
+namespace rollfs {
+
+struct Address {
+  std::string host;
+  uint16_t port = 0;
+
+  auto operator<=>(const Address&) const = default;
+  [[nodiscard]] std::string to_string() const;
+};
+
+// Parses "HOST:PORT" or "[IPV6]:PORT".
+Result<Address> parse_address(std::string_view text);
+
+// Destruction closes the connection, after a best-effort delivery of the queued frames. Cancel a
+// pending receive() first.
+class Connection {
+ public:
+  // The frame size limit of a new connection, which suits a peer that has not authenticated.
+  static constexpr size_t kInitialFrameSizeLimit = 4 * kKiB;
+
+  virtual ~Connection() = default;
+
+  // Queues one frame. The frames queued in one iteration of the event loop are sent together.
+  // A failure is reported by receive().
+  virtual void send(BufferList frame) = 0;
+  // Returns the next frame. Fails once the connection is closed or broken, or if the frame exceeds
+  // the size limit. One call at a time; cancelling it loses no frame.
+  virtual Task<Result<Buffer>> receive() = 0;
+
+  virtual void set_frame_size_limit(size_t size) = 0;
+  // Returns the number of bytes that are queued for sending.
+  [[nodiscard]] virtual size_t get_queued_size() const = 0;
+  [[nodiscard]] virtual Address get_local_address() const = 0;
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  virtual Task<Result<std::unique_ptr<Connection>>> accept() = 0;
+  // Includes the port that was assigned for port 0.
+  [[nodiscard]] virtual Address get_address() const = 0;
+};
+
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  virtual Result<std::unique_ptr<Listener>> listen(const Address& address) = 0;
+  // Has no timeout of its own.
+  virtual Task<Result<std::unique_ptr<Connection>>> connect(Address address) = 0;
+};
+
+}  // namespace rollfs
