@@ -1,0 +1,15 @@
+// What every subcommand shares.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+
+#include "base/result.h"
+
+namespace rollfs {
+
+// The parser callback of a subcommand sets this. main() runs it after parsing, and on failure
+// prints the error to standard error and exits with status 1.
+using CommandAction = std::function<Result<>()>;
+
+}  // namespace rollfs

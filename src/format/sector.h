@@ -1,0 +1,45 @@
+// The envelope of every metadata sector and block.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "format/superblock.h"
+
+namespace rollfs {
+
+enum class MetadataType : uint16_t {
+  kUnwritten = 0,  // Never on the disk: stands for a sector without a valid envelope.
+  kHeartbeat = 1,
+  kLogHeader = 2,
+  kSlotHeader = 3,
+  kSlotTable = 4,
+  kGroupHeader = 5,
+  kBitmap = 6,
+  kFreeRecord = 7,
+  kInode = 8,
+  kDirectoryIndex = 9,
+  kDirectoryBucket = 10,
+  kDirectoryTimes = 11,
+  kExtentNode = 12,
+  kBucketBlock = 13,
+};
+
+inline constexpr size_t kEnvelopeSize = 32;
+
+struct Metadata {
+  MetadataType type = MetadataType::kUnwritten;
+  uint64_t version = 0;
+  Bytes payload;
+
+  bool operator==(const Metadata&) const = default;
+};
+
+// Fills `output`, a whole sector or block that will be written at the disk offset `offset`.
+void encode_metadata(const Metadata& metadata, VolumeId volume_id, uint64_t offset,
+                     MutableByteSpan output);
+
+// Fails with ENODATA if `input` was never written by this volume at `offset`, and with
+// kErrorCorrupt if it was and its checksum does not match.
+Result<Metadata> decode_metadata(ByteSpan input, VolumeId volume_id, uint64_t offset);
+
+}  // namespace rollfs
