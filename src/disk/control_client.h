@@ -1,0 +1,39 @@
+// Fault injection and statistics of a running disk stand-in.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "disk/disk_statistics.h"
+#include "runtime/environment.h"
+
+namespace rollfs {
+
+// Each call makes its own connection and returns once the fault is in effect. A `label` selects
+// the present and future initiators with that DeviceOptions::label; an empty one selects all.
+class DiskControlClient {
+ public:
+  // `url` and `key_file` are as for open_block_device().
+  DiskControlClient(Environment environment, std::string url, std::string key_file = {})
+      : environment_(environment), url_(std::move(url)), key_file_(std::move(key_file)) {}
+
+  // Executes no command for `duration`. Replaces an earlier pause of `label`, so 0 ends one.
+  Task<Result<>> pause_commands(Duration duration, std::string label = {});
+  // While the disk is lost, the server closes and refuses the connections of `label`.
+  Task<Result<>> set_disk_lost(bool is_lost, std::string label = {});
+  // Fails each read, write, flush and discard with probability `error_rate`, in [0, 1].
+  Task<Result<>> set_error_rate(double error_rate, std::string label = {});
+  // Delays each command by `latency` plus a uniformly distributed part of `jitter`.
+  Task<Result<>> set_latency(Duration latency, Duration jitter);
+  // Loses, reorders and tears the writes that are not durable, and closes every connection.
+  // Reservations persist, and the disk is available again at once.
+  Task<Result<>> inject_power_loss();
+  Task<Result<DiskStatistics>> get_statistics();
+
+ private:
+  Environment environment_;
+  std::string url_;
+  std::string key_file_;
+};
+
+}  // namespace rollfs
