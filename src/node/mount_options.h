@@ -1,0 +1,36 @@
+// The options of one mount, as given to `rollfs mount -o`.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/node_id.h"
+#include "fs/cluster_filesystem.h"
+#include "runtime/network.h"
+
+namespace rollfs {
+
+// Whether the node volunteers as a master of lock shards.
+enum class MasterOption : uint8_t { kDefault, kPrefer, kNever };
+
+struct MountOptions {
+  // listen=HOST:PORT. The default is the local address of the disk connection, or loopback for a
+  // block device, with a port that the kernel assigns.
+  std::optional<Address> listen_address;
+  FilesystemOptions filesystem;                  // cache_size=SIZE, writeback
+  std::optional<ProtocolVersion> max_protocol;   // max_protocol=MAJOR.MINOR
+  MasterOption master = MasterOption::kDefault;  // master=prefer|never
+  std::string name;                              // name=LABEL, shown in the status and the log
+  Duration network_delay{};         // network_delay=DURATION, added to each frame sent to a peer
+  bool is_hard = false;             // hard: calls wait for a rejoin instead of failing with EIO
+  bool allows_other_users = false;  // allow_other
+  // MS_* flags of mount(2), from ro, nosuid, nodev, noexec, sync, noatime and their opposites.
+  uint64_t mount_flags = 0;
+};
+
+// Parses a comma-separated list, in which a later option overrides an earlier one. The error of an
+// unknown option or an invalid value names the option.
+Result<MountOptions> parse_mount_options(std::string_view text);
+
+}  // namespace rollfs

@@ -1,0 +1,58 @@
+// One node of the cluster, across its successive incarnations.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "disk/block_device.h"
+#include "node/mount_backend.h"
+#include "node/mount_options.h"
+#include "node/node_status.h"
+#include "node/peer_block.h"
+#include "runtime/environment.h"
+
+namespace rollfs {
+
+// One initiator's access to the disk.
+struct DiskSession {
+  std::unique_ptr<BlockDevice> device;
+  std::string local_host;  // The default host of MountOptions::listen_address.
+};
+
+// Opens a new initiator. Called once per attempt to join, after the previous one is destroyed.
+using DiskOpener = std::function<Task<Result<DiskSession>>()>;
+
+// Returns the opener of `location`: tcp://HOST:PORT or the path of a block device.
+DiskOpener make_disk_opener(Environment environment, std::string location);
+
+struct NodeOptions {
+  DiskOpener open_disk;
+  MountOptions mount;
+  LockManagerOptions locks;
+  // Replaces the protocol versions of this binary, if not empty. Only tests set it.
+  std::vector<ProtocolVersion> supported_versions;
+};
+
+// When an incarnation is fenced or its log fails, the node detaches the frontend, drops all cached
+// state and rejoins with backoff, for as long as it takes.
+//
+// Destruction without stop() is a crash: the frontend is detached and nothing more is written. The
+// frontend must outlive the node, and must cancel wait_for_lease_renewal() before it is destroyed.
+class Node : public MountBackend {
+ public:
+  static std::unique_ptr<Node> create(Environment environment, NodeOptions options,
+                                      MountFrontend& frontend);
+
+  // Returns once the node is admitted and the frontend is attached. Call it once. After an error,
+  // such as a foreign disk or a refused protocol version, the node is stopped.
+  virtual Task<Result<>> start() = 0;
+  // Detaches the frontend, writes everything home and leaves the cluster. After an error or a
+  // timeout the node is stopped too, and the other members recover it as after a crash.
+  virtual Task<Result<>> stop() = 0;
+
+  [[nodiscard]] virtual NodeStatus get_status() const = 0;
+  // Fault injection: replaces the previous block. A default PeerBlock blocks nothing.
+  virtual Result<> set_peer_block(const PeerBlock& block) = 0;
+};
+
+}  // namespace rollfs
