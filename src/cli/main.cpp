@@ -1,1 +1,31 @@
-int main() { return 2; }
+// The rollfs executable: parses the command line and runs one subcommand.
+#include <fmt/core.h>
+
+#include <cstdio>
+
+#include "cli/command.h"
+
+int main(int argument_count, char** arguments) {
+  using namespace rollfs;
+
+  CLI::App app("A shared-disk cluster filesystem", "rollfs");
+  app.set_version_flag("--version", "rollfs " ROLLFS_VERSION);
+  app.require_subcommand(1);
+  app.footer(R"(Examples:
+  rollfs disk serve /srv/image --size 200T --listen 127.0.0.1:7600
+  rollfs mkfs tcp://127.0.0.1:7600
+  rollfs mount tcp://127.0.0.1:7600 /mnt/farm
+  rollfs status /mnt/farm
+  rollfs cluster up /tmp/farm --nodes 8
+
+`rollfs SUBCOMMAND --help` describes each subcommand.)");
+
+  CommandAction action;
+
+  CLI11_PARSE(app, argument_count, arguments);
+  if (const Result<> result = action(); !result) {
+    fmt::print(stderr, "rollfs: {}\n", result.error().to_string());
+    return 1;
+  }
+  return 0;
+}
