@@ -1,0 +1,91 @@
+// Stands in for the FUSE layer and the kernel above a simulated node.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "node/mount_backend.h"
+#include "runtime/task_scope.h"
+
+namespace rollfs {
+
+// The incarnation ended during the call, which may or may not have taken effect.
+inline constexpr int kErrorInterrupted = ECONNABORTED;
+
+struct KernelCacheCalls {
+  std::vector<InodeId> invalidated_attributes;
+  std::vector<InodeId> invalidated_pages;
+  std::vector<InodeId> revoked_names;
+  std::vector<InodeId> dropped_idle_references;
+};
+
+// Forwards each call to the current incarnation, and waits while there is none. As the FUSE layer
+// does, it returns a result only under a valid lease, and retakes its references after a rejoin.
+// Calls on a file that was freed meanwhile fail with ESTALE, and on a lost file with EIO, until its
+// last reference is dropped. It caches nothing. Unlike those of a Filesystem, its calls may be
+// cancelled at any time; the operation then continues.
+class SimulatedMount : public MountFrontend, public Filesystem {
+ public:
+  explicit SimulatedMount(EventLoop& loop) : loop_(loop), calls_(loop) {}
+
+  void set_backend(MountBackend& backend) { backend_ = &backend; }
+  [[nodiscard]] bool is_attached() const { return is_serving_; }
+  [[nodiscard]] uint64_t get_detach_count() const { return detach_count_; }
+  [[nodiscard]] uint64_t get_reference_count(InodeId id) const;
+  KernelCacheCalls& get_kernel_cache_calls() { return kernel_cache_calls_; }
+
+  Task<> attach_filesystem(Filesystem& filesystem) override;
+  void detach_filesystem(const std::vector<InodeId>& lost_files) override;
+
+  void invalidate_attributes(InodeId id) override;
+  Task<> invalidate_pages(InodeId id) override;
+  Task<> revoke_name(InodeId id) override;
+  void drop_idle_references(InodeId id) override;
+
+  Task<Result<Entry>> lookup(InodeId parent, std::string_view name) override;
+  Task<Result<>> add_reference(InodeId id) override;
+  void drop_references(InodeId id, uint64_t count) override;
+  Task<Result<Attributes>> get_attributes(InodeId id) override;
+  Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) override;
+  Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) override;
+  Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name) override;
+  Task<Result<>> unlink(InodeId parent, std::string_view name) override;
+  Task<Result<>> remove_directory(InodeId parent, std::string_view name) override;
+  Task<Result<>> rename(InodeId source_parent, std::string_view source_name, InodeId target_parent,
+                        std::string_view target_name, RenameMode mode) override;
+  Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
+                                                           size_t max_count) override;
+  Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size) override;
+  Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options) override;
+  Task<Result<>> synchronize(InodeId id) override;
+  Task<Result<SpaceUsage>> get_space_usage() override;
+
+ private:
+  struct Reference {
+    uint64_t count = 0;
+    int error_code = 0;    // Fails every call on the file.
+    bool is_held = false;  // The current filesystem counts one reference for all of `count`.
+  };
+
+  // Owns the arguments of the call.
+  template <typename T>
+  using Operation = std::function<Task<Result<T>>(Filesystem&)>;
+
+  template <typename T>
+  Task<Result<T>> forward_call(std::vector<InodeId> inodes, Operation<T> operation);
+  template <typename T>
+  Task<> run_call(Operation<T> operation, std::shared_ptr<Completion<Result<T>>> completion);
+  void record_reference(InodeId id);
+
+  EventLoop& loop_;
+  MountBackend* backend_ = nullptr;
+  Filesystem* filesystem_ = nullptr;
+  bool is_serving_ = false;
+  uint64_t detach_count_ = 0;
+  std::map<InodeId, Reference> references_;
+  KernelCacheCalls kernel_cache_calls_;
+  WaitQueue attached_;
+  TaskScope calls_;
+};
+
+}  // namespace rollfs

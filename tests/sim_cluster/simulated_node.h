@@ -1,0 +1,93 @@
+// One host of a SimulatedCluster: its life cycle, its faults and blocking file calls.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "node/node.h"
+#include "sim/simulator.h"
+#include "sim_cluster/simulated_mount.h"
+
+namespace rollfs {
+
+// Every method that returns a Result runs the simulator until the call has finished, and fails with
+// ETIMEDOUT after 120 simulated seconds. Paths are absolute, and symbolic links are not followed.
+class SimulatedNode {
+ public:
+  SimulatedNode(Simulator& simulator, std::string host, std::string disk_url, NodeOptions options);
+  ~SimulatedNode();
+
+  // Starts a new daemon with a new mount, which references nothing.
+  Result<> start();
+  // Unmounts cleanly.
+  Result<> stop();
+  // The same, for a task that runs on get_process().
+  Task<Result<>> run_start();
+  Task<Result<>> run_stop();
+  // Destroys the daemon and the mount; their connections close. Cancel calls of the mount first.
+  void kill();
+  void set_paused(bool is_paused) { process_.set_paused(is_paused); }
+
+  [[nodiscard]] bool is_running() const { return node_ != nullptr; }
+  [[nodiscard]] bool is_serving() const { return is_running() && mount_->is_attached(); }
+  // Also the label of its disk initiator.
+  [[nodiscard]] const std::string& get_host() const { return host_; }
+  [[nodiscard]] NodeStatus get_status() const;
+  // Changes take effect at the next start.
+  NodeOptions& get_options() { return options_; }
+  SimulatedProcess& get_process() { return process_; }
+  EventLoop& get_loop() { return process_.get_environment().loop; }
+  Node& get_daemon() { return *node_; }
+  // The inode-based calls, as coroutines. To run several at once, spawn them on get_loop().
+  SimulatedMount& get_mount() { return *mount_; }
+
+  template <typename T>
+  Result<T> run_task(Task<Result<T>> task) {
+    return simulator_.run_task(process_, std::move(task));
+  }
+
+  // Both return a reference, as an open descriptor holds one. open_file() opens any file type.
+  Result<InodeId> create_file(std::string_view path);
+  Result<InodeId> open_file(std::string_view path);
+  void close_file(InodeId id);
+
+  // `size` and `data` may exceed Filesystem::kMaxTransferSize.
+  Result<std::string> read_data(InodeId id, uint64_t offset, size_t size);
+  Result<> write_data(InodeId id, uint64_t offset, std::string_view data);
+  Result<> append_data(InodeId id, std::string_view data);
+  Result<> truncate_file(InodeId id, uint64_t size);
+  Result<> synchronize_file(InodeId id);
+  Result<Attributes> get_attributes(InodeId id);
+
+  // These keep no reference. write_file() creates or truncates the file.
+  Result<> write_file(std::string_view path, std::string_view data);
+  Result<std::string> read_file(std::string_view path);
+  Result<Attributes> get_attributes(std::string_view path);
+  Result<> create_directory(std::string_view path);
+  Result<> create_symlink(std::string_view path, std::string_view target);
+  Result<> link_file(std::string_view existing_path, std::string_view new_path);
+  Result<> unlink_file(std::string_view path);
+  Result<> remove_directory(std::string_view path);
+  Result<> rename_file(std::string_view source_path, std::string_view target_path,
+                       RenameMode mode = RenameMode::kReplace);
+  // Returns the sorted names, without "." and "..".
+  Result<std::vector<std::string>> list_directory(std::string_view path);
+  Result<SpaceUsage> get_space_usage();
+
+ private:
+  class ScopedReference;
+
+  Result<ScopedReference> resolve_path(std::string_view path);
+  Result<ScopedReference> resolve_parent(std::string_view path);
+  Result<ScopedReference> create_entry(std::string_view path, NewFile file);
+
+  Simulator& simulator_;
+  std::string host_;
+  SimulatedProcess& process_;
+  NodeOptions options_;
+  std::unique_ptr<SimulatedMount> mount_;
+  std::unique_ptr<Node> node_;
+};
+
+}  // namespace rollfs
