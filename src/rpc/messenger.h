@@ -1,0 +1,69 @@
+// The network endpoint of one incarnation: sessions with members, and calls from non-members.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "rpc/secret.h"
+#include "rpc/transport.h"
+#include "runtime/environment.h"
+
+namespace rollfs {
+
+struct PeerAddress {
+  NodeId id;
+  Address address;
+};
+
+// A link that fails its round trips.
+struct LinkFailure {
+  NodeId peer;
+  // How long the peer has acknowledged nothing. Excludes time in which this process did not run.
+  Duration duration{};
+  // The address of the peer refuses connections, or another incarnation answers there.
+  bool is_process_dead = false;
+};
+
+// Connects to a member when first needed. A handler or callback may call any method, except that
+// it must not destroy the Messenger and a CallHandler must not call set_call_handler().
+class Messenger : public Transport {
+ public:
+  // The caller of call() receives the result, including the code and message of an error.
+  using CallHandler = std::function<Task<Result<Bytes>>(Bytes request)>;
+  using StaleViewCallback = std::function<void(NodeId peer)>;
+
+  // Listens at once. Connections from members wait for set_identity().
+  static Result<std::unique_ptr<Messenger>> create(Environment environment, const Secret& secret,
+                                                   const Address& listen_address);
+
+  // Includes the port that was assigned for port 0.
+  [[nodiscard]] virtual Address get_address() const = 0;
+
+  // Must precede set_members() and send(). A later call may change only `active_version`.
+  virtual void set_identity(NodeId id, ProtocolVersion active_version) = 0;
+  // Replaces the member list, which may include this node. Drops the connection and the undelivered
+  // messages, in both directions, of each member that is no longer listed.
+  virtual void set_members(const std::vector<PeerAddress>& members) = 0;
+  // `callback` runs when an authenticated `peer` is not listed (it may also be a former member),
+  // connects before set_identity(), or uses another protocol version. Its messages are delivered
+  // once it is listed. The callback recurs every few seconds until then. Null removes it.
+  virtual void set_stale_view_callback(StaleViewCallback callback) = 0;
+
+  // Sends one request on a connection of its own and returns the response. Needs no identity. Both
+  // are limited to kMaxMessageSize. Fails with ECONNREFUSED, ETIMEDOUT, EACCES (another secret),
+  // EAGAIN (no handler), another network error, or the error of the handler.
+  virtual Task<Result<Bytes>> call(Address address, Bytes request, Duration timeout) = 0;
+  // Handlers run concurrently. Setting another handler, or null, cancels the running ones.
+  virtual void set_call_handler(CallHandler handler) = 0;
+
+  // A link is in use for 5 s after it carried a message, and is then probed every 300 ms; an idle
+  // link carries nothing. This puts the link to `peer` in use as a message would, connecting if
+  // necessary, so calling it periodically monitors `peer`.
+  virtual void probe_peer(NodeId peer) = 0;
+  // Returns, sorted by slot, the members that are dead or have left a message or probe
+  // unacknowledged for at least 300 ms. A failed link is retried until it recovers.
+  [[nodiscard]] virtual std::vector<LinkFailure> get_link_failures() const = 0;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,44 @@
+#include "rpc/protocol_version.h"
+
+#include <algorithm>
+
+#include "base/parse.h"
+
+namespace rollfs {
+
+std::vector<ProtocolVersion> get_supported_versions() { return {{.major = 1, .minor = 0}}; }
+
+std::string format_version(ProtocolVersion version) {
+  return fmt::format("{}.{}", version.major, version.minor);
+}
+
+std::string format_versions(std::span<const ProtocolVersion> versions) {
+  std::string text;
+  for (const ProtocolVersion version : versions) {
+    text += (text.empty() ? "" : ", ") + format_version(version);
+  }
+  return text.empty() ? "none" : text;
+}
+
+Result<ProtocolVersion> parse_version(std::string_view text) {
+  if (const size_t dot_index = text.find('.'); dot_index != std::string_view::npos) {
+    const std::optional<uint16_t> major = parse_integer<uint16_t>(text.substr(0, dot_index));
+    const std::optional<uint16_t> minor = parse_integer<uint16_t>(text.substr(dot_index + 1));
+    if (major && minor) {
+      return ProtocolVersion{.major = *major, .minor = *minor};
+    }
+  }
+  return make_error(EINVAL, "invalid protocol version '{}': expected MAJOR.MINOR", text);
+}
+
+Result<> check_version_support(ProtocolVersion active, std::span<const ProtocolVersion> supported) {
+  if (std::ranges::find(supported, active) == supported.end()) {
+    return make_error(EPROTONOSUPPORT,
+                      "join refused: the cluster uses protocol version {}, the joining node "
+                      "supports {}",
+                      format_version(active), format_versions(supported));
+  }
+  return {};
+}
+
+}  // namespace rollfs
