@@ -5,12 +5,14 @@ namespace rollfs {
 void Waiter::set_deadline(TimePoint deadline) {
   deadline_ = deadline;
   loop_->timers_.insert(*this);
+  loop_->report_change();
 }
 
 void Waiter::wake() {
   ListHook::unlink();
   set_base_hook::unlink();
   loop_->ready_.push_back(*this);
+  loop_->report_change();
 }
 
 size_t EventLoop::run_ready(size_t max_resume_count) {

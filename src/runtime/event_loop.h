@@ -4,6 +4,7 @@
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
 #include <coroutine>
+#include <functional>
 #include <optional>
 
 #include "runtime/clock.h"
@@ -61,11 +62,21 @@ class EventLoop {
 
   [[nodiscard]] bool has_ready_tasks() const { return !ready_.empty(); }
   [[nodiscard]] std::optional<TimePoint> get_next_deadline() const;
+  // `callback` runs whenever a task becomes ready or a timer is set, so that a driver of many loops
+  // need not poll them.
+  void set_change_callback(std::function<void()> callback) { on_change_ = std::move(callback); }
 
  private:
   friend class Waiter;
 
+  void report_change() const {
+    if (on_change_) {
+      on_change_();
+    }
+  }
+
   const Clock& clock_;
+  std::function<void()> on_change_;
   IntrusiveList<Waiter> ready_;
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;
 };

@@ -22,6 +22,9 @@ struct Address {
 // Parses "HOST:PORT" or "[IPV6]:PORT".
 Result<Address> parse_address(std::string_view text);
 
+// Returns the error of Connection::receive() for a frame that exceeds the size limit.
+Failure make_frame_size_error(size_t frame_size, size_t limit);
+
 // Destruction closes the connection, after a best-effort delivery of the queued frames. Cancel a
 // pending receive() first.
 class Connection {
@@ -34,14 +37,16 @@ class Connection {
   // Queues one frame. The frames queued in one iteration of the event loop are sent together.
   // A failure is reported by receive().
   virtual void send(BufferList frame) = 0;
-  // Returns the next frame. Fails once the connection is closed or broken, or if the frame exceeds
-  // the size limit. One call at a time; cancelling it loses no frame.
+  // Returns the next frame. Fails once the connection is closed (ECONNRESET) or broken, or if the
+  // frame exceeds the size limit (EMSGSIZE). One call at a time; cancelling it loses no frame.
   virtual Task<Result<Buffer>> receive() = 0;
 
   virtual void set_frame_size_limit(size_t size) = 0;
   // Returns the number of bytes that are queued for sending.
   [[nodiscard]] virtual size_t get_queued_size() const = 0;
   [[nodiscard]] virtual Address get_local_address() const = 0;
+  // Declares the listening address of the peer of an accepted connection, for TrafficFilter.
+  virtual void set_peer_address(const Address& /*address*/) {}
 };
 
 class Listener {
@@ -58,7 +63,7 @@ class Network {
   virtual ~Network() = default;
 
   virtual Result<std::unique_ptr<Listener>> listen(const Address& address) = 0;
-  // Has no timeout of its own.
+  // Has no timeout of its own. Fails with ECONNREFUSED if the host has no listener on the port.
   virtual Task<Result<std::unique_ptr<Connection>>> connect(Address address) = 0;
 };
 

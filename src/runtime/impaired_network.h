@@ -1,0 +1,32 @@
+// A Network decorator that injects latency and partitions.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "runtime/environment.h"
+
+namespace rollfs {
+
+// Selects the traffic that is held back, as TCP would during an outage, until a later filter
+// releases it. Both directions together isolate the node.
+struct TrafficFilter {
+  bool blocks_outgoing = false;
+  bool blocks_incoming = false;
+  // The listening addresses of the affected peers (see Connection::set_peer_address). Empty
+  // selects every connection.
+  std::vector<Address> peers;
+};
+
+class ImpairedNetwork : public Network {
+ public:
+  // Replaces the filter, also for established connections. `{}` restores all traffic.
+  virtual void set_filter(TrafficFilter filter) = 0;
+};
+
+// Wraps `environment.network` and delays each sent frame by `send_delay`, which is half of the
+// round trip if both ends use it. The result must outlive its listeners and connections.
+std::unique_ptr<ImpairedNetwork> create_impaired_network(Environment environment,
+                                                         Duration send_delay);
+
+}  // namespace rollfs
