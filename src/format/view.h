@@ -7,10 +7,23 @@
 #include <vector>
 
 #include "base/node_id.h"
+#include "base/units.h"
 
 namespace rollfs {
 
 inline constexpr size_t kShardCount = 4096;
+
+// Stored with a resolution of 1 ms.
+struct Timeouts {
+  Duration heartbeat_interval = 500ms;
+  Duration lease = 3s;             // From the time at which a successful heartbeat was issued.
+  Duration silence = 5s;           // Evicts a member that is silent on both network and disk.
+  Duration partial_failure = 15s;  // Evicts a member that lost its disk or a network link.
+
+  bool operator==(const Timeouts&) const = default;
+};
+
+enum class MasterPreference : uint8_t { kDefault = 0, kPrefer = 1, kNever = 2 };
 
 struct Member {
   NodeId id;
@@ -19,16 +32,29 @@ struct Member {
   uint16_t port = 0;
   std::string software_version;
   std::vector<ProtocolVersion> supported_versions;
+  std::string node_name;  // The name of its RegisteredNode.
+  MasterPreference master_preference = MasterPreference::kDefault;
 
   bool operator==(const Member&) const = default;
 };
 
-// A fenced former member whose log is not replayed yet. Its locks are still held.
+// An evicted member whose log is not replayed yet. Its locks are still held.
 struct PendingRecovery {
   NodeId id;
+  // NodeId{} until the evicted member is fenced and its lease has expired.
   NodeId replayer;
+  uint64_t reservation_key = 0;
 
   bool operator==(const PendingRecovery&) const = default;
+};
+
+// A node that has been a member. It stays registered while it is absent, so that the active
+// version is never raised beyond what it supports.
+struct RegisteredNode {
+  std::string name;
+  std::vector<ProtocolVersion> supported_versions;  // As of its latest admission.
+
+  bool operator==(const RegisteredNode&) const = default;
 };
 
 struct ShardAssignment {
@@ -39,16 +65,32 @@ struct ShardAssignment {
 };
 
 // A node may skip views. A NodeId leaves `members` either cleanly, holding no lock, or into
-// `recoveries`; once it is in neither list, its log is empty and its locks are free.
+// `recoveries`; once it is in neither list, it is fenced, its log is empty and its locks are free.
+// It loses its shards in the view that removes it from `members`.
 struct View {
   uint64_t epoch = 0;
   ProtocolVersion active_version;
-  std::vector<Member> members;  // Sorted by slot.
-  std::vector<PendingRecovery> recoveries;
-  SlotIndex used_slot_count = 0;  // No slot at or above this index has ever had a member.
+  std::vector<Member> members;              // Sorted by slot.
+  std::vector<PendingRecovery> recoveries;  // Sorted by slot.
+  SlotIndex used_slot_count = 0;            // No slot at or above this index has ever had a member.
   std::array<ShardAssignment, kShardCount> shards;
+  // The member that holds the reservation, or that must take it over from `writer_key`. NodeId{}
+  // if there are no members.
+  NodeId coordinator;
+  uint64_t writer_key = 0;  // The key that held the reservation when it wrote this view.
+  Timeouts timeouts;
+  std::vector<RegisteredNode> registered_nodes;  // Sorted by name.
 
   bool operator==(const View&) const = default;
+
+  // These return null if there is no such entry.
+  [[nodiscard]] const Member* find_member(NodeId id) const;
+  [[nodiscard]] const Member* find_member_in_slot(SlotIndex slot) const;
+  [[nodiscard]] const Member* find_member_with_key(uint64_t reservation_key) const;
+  [[nodiscard]] const PendingRecovery* find_recovery(NodeId id) const;
+
+  // True if every log is empty and no node uses the volume.
+  [[nodiscard]] bool is_clean_shutdown() const { return members.empty() && recoveries.empty(); }
 };
 
 }  // namespace rollfs

@@ -1,0 +1,28 @@
+#include "format/view.h"
+
+#include <algorithm>
+
+namespace rollfs {
+
+const Member* View::find_member(NodeId id) const {
+  const Member* member = find_member_in_slot(id.slot);
+  return member != nullptr && member->id == id ? member : nullptr;
+}
+
+const Member* View::find_member_in_slot(SlotIndex slot) const {
+  const auto member = std::ranges::lower_bound(members, slot, {},
+                                               [](const Member& entry) { return entry.id.slot; });
+  return member != members.end() && member->id.slot == slot ? &*member : nullptr;
+}
+
+const Member* View::find_member_with_key(uint64_t reservation_key) const {
+  const auto member = std::ranges::find(members, reservation_key, &Member::reservation_key);
+  return member != members.end() ? &*member : nullptr;
+}
+
+const PendingRecovery* View::find_recovery(NodeId id) const {
+  const auto recovery = std::ranges::lower_bound(recoveries, id, {}, &PendingRecovery::id);
+  return recovery != recoveries.end() && recovery->id == id ? &*recovery : nullptr;
+}
+
+}  // namespace rollfs

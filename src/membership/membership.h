@@ -1,0 +1,81 @@
+// One incarnation's membership of the cluster: its views, its lease and its share of recovery.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "disk/block_device.h"
+#include "format/superblock.h"
+#include "format/view.h"
+#include "runtime/environment.h"
+
+namespace rollfs {
+
+class Messenger;
+
+struct MembershipOptions {
+  // Identifies the node across incarnations and restarts, such as "HOST:MOUNTPOINT". Like the
+  // other strings here, at most 255 bytes.
+  std::string node_name;
+  Address address;  // Where peers reach the Messenger.
+  std::string software_version = ROLLFS_VERSION;
+  std::vector<ProtocolVersion> supported_versions = {{1, 0}};
+  MasterPreference master_preference = MasterPreference::kDefault;
+  // The key of the previous incarnation of this node, which has stopped, or 0. The coordinator
+  // evicts it without waiting for a timeout.
+  ReservationKey previous_key = 0;
+  Duration join_timeout = 120s;
+};
+
+// No callback may destroy the Membership inline.
+struct MembershipCallbacks {
+  // Replays the log of a fenced member whose lease has expired. Runs in parallel for different
+  // slots, on a cold start also before this node is a member. Retried until it succeeds.
+  std::function<Task<Result<>>(SlotIndex)> recover_slot;
+  // Receives committed views that contain this node, in epoch order, after the Messenger has
+  // their members. The first call precedes the return of join().
+  std::function<void(std::shared_ptr<const View>)> on_view;
+  // Called at most once, after a successful join(), when this incarnation has been evicted. No
+  // callback follows it.
+  std::function<void(const Error& cause)> on_fenced;
+};
+
+// Destruction without leave() is a crash: the other members evict this one. The disk and the
+// Messenger must outlive the object, and serve no other incarnation meanwhile. The Membership
+// tells the Messenger its identity and its peers.
+class Membership {
+ public:
+  Membership(Environment environment, BlockDevice& disk, const Superblock& superblock,
+             Messenger& messenger, MembershipOptions options, MembershipCallbacks callbacks);
+  ~Membership();
+
+  // Returns once this node is in a committed view and has a lease. Call it once. Fails with
+  //  - EPROTONOSUPPORT if the active version is not supported, having written nothing;
+  //  - EUSERS if every slot has a member;
+  //  - ETIMEDOUT after `join_timeout`, or kErrorFenced; a new incarnation may try again.
+  Task<Result<>> join();
+  // Returns once a view without this node is committed. The caller has emptied its log and
+  // released its locks, and keeps serving its shards until then. After a failure the other
+  // members evict this one.
+  Task<Result<>> leave();
+
+  // Valid from construction: the `previous_key` of the next incarnation.
+  [[nodiscard]] ReservationKey get_reservation_key() const;
+  // These two are valid from the first call of `on_view`.
+  [[nodiscard]] NodeId get_node_id() const;
+  [[nodiscard]] std::shared_ptr<const View> get_view() const;
+
+  // No other node replays the log or takes the locks of this one before the returned time. It is
+  // in the past once this incarnation has been fenced or has left.
+  [[nodiscard]] TimePoint get_lease_expiry() const;
+  // Returns as soon as the lease is valid, at once if it already is. Fails with kErrorFenced once
+  // this incarnation has been fenced or has left.
+  Task<Result<>> wait_for_lease_renewal();
+
+ private:
+  class Incarnation;
+
+  std::unique_ptr<Incarnation> incarnation_;
+};
+
+}  // namespace rollfs
