@@ -42,4 +42,18 @@ void encode_metadata(const Metadata& metadata, VolumeId volume_id, uint64_t offs
 // kErrorCorrupt if it was and its checksum does not match.
 Result<Metadata> decode_metadata(ByteSpan input, VolumeId volume_id, uint64_t offset);
 
+// Fails with kErrorCorrupt unless `metadata` has the type `expected_type`.
+Result<> check_type(const Metadata& metadata, MetadataType expected_type);
+
+// Returns the payload of `metadata`, which must be of `expected_type` and consist of one T.
+template <Packed T>
+Result<T> decode_payload(const Metadata& metadata, MetadataType expected_type) {
+  TRY(check_type(metadata, expected_type));
+  if (metadata.payload.size() != sizeof(T)) {
+    return make_error(kErrorCorrupt, "metadata of type {} has {} bytes, expected {}",
+                      static_cast<int>(expected_type), metadata.payload.size(), sizeof(T));
+  }
+  return ByteReader(metadata.payload).read<T>();
+}
+
 }  // namespace rollfs

@@ -23,6 +23,9 @@ using BlockNumber = uint64_t;
 using GroupIndex = uint32_t;
 using VolumeId = uint64_t;
 
+// The two resources that an allocation group hands out, each with its own bitmap.
+enum class UnitKind : uint8_t { kRecord = 0, kBlock = 1 };
+
 struct Superblock {
   VolumeId volume_id = 0;
   std::array<std::byte, 32> secret{};         // Authenticates peers.
@@ -45,8 +48,30 @@ struct Superblock {
   [[nodiscard]] uint64_t get_slot_header_offset(SlotIndex slot) const;
   [[nodiscard]] uint64_t get_log_offset(SlotIndex slot) const;
   [[nodiscard]] uint64_t get_slot_table_offset(SlotIndex slot) const;
+  // Also the offset of the group header. Accepts `group_count`, for the end of the last group.
   [[nodiscard]] uint64_t get_group_offset(GroupIndex group) const;
+  [[nodiscard]] uint64_t get_bitmap_offset(GroupIndex group, UnitKind kind,
+                                           uint64_t sector_index) const;
+  [[nodiscard]] uint64_t get_record_offset(RecordNumber number) const;
+
+  // Returns the number of bytes that follow the envelope in one sector.
+  [[nodiscard]] size_t get_payload_capacity() const;
+  [[nodiscard]] uint64_t get_bits_per_bitmap_sector() const { return get_payload_capacity() * 8; }
+  [[nodiscard]] uint64_t get_bitmap_sector_count(UnitKind kind) const;
+  [[nodiscard]] uint64_t get_units_per_group(UnitKind kind) const;
+  // Returns the RecordNumber or BlockNumber that bit 0 of the bitmap of `group` stands for.
+  [[nodiscard]] uint64_t get_first_unit(GroupIndex group, UnitKind kind) const;
+  // `unit` must be valid.
+  [[nodiscard]] GroupIndex get_group_of(UnitKind kind, uint64_t unit) const;
+
+  [[nodiscard]] bool is_valid_record(RecordNumber number) const;
+  // True if the range is not empty and lies within the data blocks of one group.
+  [[nodiscard]] bool is_valid_block_range(BlockNumber first, uint64_t count) const;
 };
+
+// Returns the layout for a device, with a zero identifier and zero keys. Fails if the device is too
+// small or its sector size is neither 512 nor 4096.
+Result<Superblock> plan_layout(uint64_t volume_size, uint32_t sector_size);
 
 Bytes encode_superblock(const Superblock& superblock);
 // The error distinguishes a foreign device (EMEDIUMTYPE), damage (kErrorCorrupt) and a newer

@@ -1,0 +1,189 @@
+#include "format/directory.h"
+
+#include <sodium.h>
+
+#include <tuple>
+
+#include "format/disk_timestamp.h"
+
+namespace rollfs {
+namespace {
+
+constexpr uint32_t kFlagShared = 1;
+constexpr uint32_t kFlagRemoved = 2;
+constexpr int kFileTypeShift = 12;
+
+struct DiskIndex {
+  Le64 directory;
+  Le32 flags;
+  Le64 bucket_epoch;
+  Le32 subdirectory_count;
+  DiskTimestamp modification_time;
+  DiskTimestamp change_time;
+  Le64 times_record;
+  Le16 last_writer;
+  Le16 writer_change_count;
+  std::array<std::byte, 16> reserved;
+};
+static_assert(sizeof(DiskIndex) == 76);
+
+struct DiskBucket {
+  Le64 directory;
+  Le64 block;
+};
+static_assert(sizeof(DiskBucket) == 16);
+
+// The name follows.
+struct DiskEntry {
+  Le64 inode_number;
+  Le32 generation;
+  uint8_t file_type;
+  uint8_t name_length;
+};
+static_assert(sizeof(DiskEntry) == 14);
+
+struct DiskTimes {
+  Le64 directory;
+  DiskTimestamp modification_time;
+  Le16 last_writer;
+  DiskTimestamp writer_change_time;
+};
+static_assert(sizeof(DiskTimes) == 34);
+
+bool is_valid_name(std::string_view name) {
+  return !name.empty() && name != "." && name != ".." &&
+         name.find_first_of(std::string_view("/\0", 2)) == std::string_view::npos;
+}
+
+}  // namespace
+
+uint64_t hash_name(std::string_view name, const Superblock& superblock) {
+  Le64 hash = 0;
+  crypto_shorthash_siphash24(
+      hash.data(), reinterpret_cast<const unsigned char*>(name.data()), name.size(),
+      reinterpret_cast<const unsigned char*>(superblock.name_hash_key.data()));
+  return hash;
+}
+
+size_t get_index_root_capacity(const Superblock& superblock) {
+  return get_extent_capacity(superblock.get_payload_capacity() - sizeof(DiskIndex));
+}
+
+Bytes encode_directory_index(const DirectoryIndexFields& fields, const ExtentNode& root) {
+  Bytes payload;
+  append_packed(payload, DiskIndex{
+                             .directory = fields.directory,
+                             .flags = (fields.is_shared ? kFlagShared : 0) |
+                                      (fields.is_removed ? kFlagRemoved : 0),
+                             .bucket_epoch = fields.bucket_epoch,
+                             .subdirectory_count = fields.subdirectory_count,
+                             .modification_time = encode_timestamp(fields.modification_time),
+                             .change_time = encode_timestamp(fields.change_time),
+                             .times_record = fields.times_record,
+                             .last_writer = fields.last_writer,
+                             .writer_change_count = fields.writer_change_count,
+                         });
+  append_extent_node(payload, root);
+  return payload;
+}
+
+Result<DirectoryIndexRecord> decode_directory_index(const Metadata& metadata,
+                                                    const Superblock& superblock) {
+  TRY(check_type(metadata, MetadataType::kDirectoryIndex));
+  ByteReader reader(metadata.payload);
+  const auto encoded = reader.read<DiskIndex>();
+  const DirectoryIndexFields fields{
+      .directory = encoded.directory,
+      .is_shared = (encoded.flags & kFlagShared) != 0,
+      .is_removed = (encoded.flags & kFlagRemoved) != 0,
+      .bucket_epoch = encoded.bucket_epoch,
+      .subdirectory_count = encoded.subdirectory_count,
+      .modification_time = decode_timestamp(encoded.modification_time),
+      .change_time = decode_timestamp(encoded.change_time),
+      .times_record = encoded.times_record,
+      .last_writer = encoded.last_writer,
+      .writer_change_count = encoded.writer_change_count,
+  };
+  if ((fields.is_shared || fields.times_record != 0) &&
+      !superblock.is_valid_record(fields.times_record)) {
+    return make_error(kErrorCorrupt, "directory index has the invalid times record {}",
+                      fields.times_record);
+  }
+  ExtentNode root =
+      TRY(decode_extent_node(reader.get_remaining(), TreeKind::kDirectory, superblock));
+  return DirectoryIndexRecord{fields, std::move(root)};
+}
+
+size_t get_encoded_entry_size(std::string_view name) { return sizeof(DiskEntry) + name.size(); }
+
+Bytes encode_bucket_entries(const std::vector<BucketEntry>& entries) {
+  Bytes bytes;
+  for (const BucketEntry& entry : entries) {
+    append_packed(bytes, DiskEntry{entry.inode.number, entry.inode.generation,
+                                   static_cast<uint8_t>(entry.file_type >> kFileTypeShift),
+                                   static_cast<uint8_t>(entry.name.size())});
+    append_bytes(bytes, as_bytes(entry.name));
+  }
+  return bytes;
+}
+
+Result<std::vector<BucketEntry>> decode_bucket_entries(ByteSpan bytes,
+                                                       const Superblock& superblock) {
+  std::vector<BucketEntry> entries;
+  for (ByteReader reader(bytes); !reader.is_complete();) {
+    const auto encoded = reader.read<DiskEntry>();
+    const std::string_view name = as_text(reader.read_bytes(encoded.name_length));
+    BucketEntry entry{.hash = hash_name(name, superblock),
+                      .name = std::string(name),
+                      .inode = {encoded.inode_number, encoded.generation},
+                      .file_type = uint32_t{encoded.file_type} << kFileTypeShift};
+    const bool is_sorted = entries.empty() || std::tie(entries.back().hash, entries.back().name) <
+                                                  std::tie(entry.hash, entry.name);
+    if (!is_valid_name(name) || !is_sorted || !superblock.is_valid_record(entry.inode.number)) {
+      return make_error(kErrorCorrupt, "malformed directory entry at index {} of a bucket",
+                        entries.size());
+    }
+    entries.push_back(std::move(entry));
+  }
+  return entries;
+}
+
+size_t get_bucket_inline_capacity(const Superblock& superblock) {
+  return superblock.get_payload_capacity() - sizeof(DiskBucket);
+}
+
+Bytes encode_bucket(const BucketRecord& bucket) {
+  Bytes payload;
+  append_packed(payload, DiskBucket{bucket.directory, bucket.block});
+  append_bytes(payload, bucket.inline_entries);
+  return payload;
+}
+
+Result<BucketRecord> decode_bucket(const Metadata& metadata, const Superblock& superblock) {
+  TRY(check_type(metadata, MetadataType::kDirectoryBucket));
+  ByteReader reader(metadata.payload);
+  const auto encoded = reader.read<DiskBucket>();
+  const ByteSpan entries = reader.get_remaining();
+  if (reader.has_failed() ||
+      (encoded.block != 0 &&
+       (!entries.empty() || !superblock.is_valid_block_range(encoded.block, 1)))) {
+    return make_error(kErrorCorrupt, "malformed directory bucket: block {}, {} inline bytes",
+                      encoded.block.value(), entries.size());
+  }
+  return BucketRecord{encoded.directory, encoded.block, Bytes(entries.begin(), entries.end())};
+}
+
+Bytes encode_directory_times(const DirectoryTimesRecord& times) {
+  Bytes payload;
+  append_packed(payload, DiskTimes{times.directory, encode_timestamp(times.modification_time),
+                                   times.last_writer, encode_timestamp(times.writer_change_time)});
+  return payload;
+}
+
+Result<DirectoryTimesRecord> decode_directory_times(const Metadata& metadata) {
+  const DiskTimes encoded = TRY(decode_payload<DiskTimes>(metadata, MetadataType::kDirectoryTimes));
+  return DirectoryTimesRecord{encoded.directory, decode_timestamp(encoded.modification_time),
+                              encoded.last_writer, decode_timestamp(encoded.writer_change_time)};
+}
+
+}  // namespace rollfs

@@ -1,0 +1,45 @@
+// Nodes of the copy-on-write B+ tree that maps file blocks to disk blocks, and name hashes to
+// directory buckets.
+#pragma once
+
+#include <vector>
+
+#include "format/sector.h"
+
+namespace rollfs {
+
+// In a leaf of a file: `length` blocks from the file block `key` are at the disk block `value`.
+// In a leaf of a directory: `length` hash keys from `key` belong to the bucket record `value`.
+// In an interior node: the child whose first key is `key` is at the disk block `value`; length 1.
+struct Extent {
+  uint64_t key = 0;
+  uint32_t length = 0;
+  uint64_t value = 0;
+
+  [[nodiscard]] uint64_t get_end() const { return key + length; }
+  bool operator==(const Extent&) const = default;
+};
+
+enum class TreeKind : uint8_t { kFile, kDirectory };
+
+struct ExtentNode {
+  uint16_t level = 0;           // 0 for a leaf.
+  std::vector<Extent> extents;  // Sorted and disjoint. Only a root leaf can be empty.
+
+  bool operator==(const ExtentNode&) const = default;
+};
+
+// Returns how many extents fit a node that is encoded in `size` bytes.
+size_t get_extent_capacity(size_t size);
+
+// A root follows the header of its inode or directory index. Any other node is the whole payload of
+// a block of type kExtentNode.
+void append_extent_node(Bytes& output, const ExtentNode& node);
+// Validates the order and the addresses of the extents. `bytes` must contain exactly one node.
+Result<ExtentNode> decode_extent_node(ByteSpan bytes, TreeKind kind, const Superblock& superblock);
+// Decodes the block that `reference`, an extent of a node at `parent_level`, points to.
+Result<ExtentNode> decode_child_node(const Metadata& block, const Extent& reference,
+                                     uint16_t parent_level, TreeKind kind,
+                                     const Superblock& superblock);
+
+}  // namespace rollfs

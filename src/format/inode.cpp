@@ -1,0 +1,108 @@
+#include "format/inode.h"
+
+#include <sys/stat.h>
+
+#include "format/disk_timestamp.h"
+
+namespace rollfs {
+namespace {
+
+constexpr uint32_t kFlagExtentsPastEnd = 1;
+
+struct DiskInode {
+  Le32 generation;
+  Le32 mode;
+  Le32 link_count;
+  Le32 user_id;
+  Le32 group_id;
+  Le32 device_number;
+  Le32 flags;
+  Le64 size;
+  Le64 block_count;
+  DiskTimestamp access_time;
+  DiskTimestamp modification_time;
+  DiskTimestamp change_time;
+  Le64 index_record;
+  Le64 parent_number;
+  Le32 parent_generation;
+  std::array<std::byte, 16> reserved;
+};
+static_assert(sizeof(DiskInode) == 116);
+
+bool has_valid_fields(const InodeFields& fields, const Superblock& superblock) {
+  switch (fields.mode & S_IFMT) {
+    case S_IFDIR:
+      return superblock.is_valid_record(fields.index_record) &&
+             superblock.is_valid_record(fields.parent.number);
+    case S_IFREG:
+      return fields.size <= kMaxFileSize;
+    case S_IFLNK:
+      return fields.size <= kMaxSymlinkLength;
+    case S_IFCHR:
+    case S_IFBLK:
+    case S_IFIFO:
+    case S_IFSOCK:
+      return fields.size == 0;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+size_t get_inode_root_capacity(const Superblock& superblock) {
+  return get_extent_capacity(superblock.get_payload_capacity() - sizeof(DiskInode));
+}
+
+Bytes encode_inode(const InodeFields& fields, const ExtentNode& root) {
+  Bytes payload;
+  append_packed(payload, DiskInode{
+                             .generation = fields.generation,
+                             .mode = fields.mode,
+                             .link_count = fields.link_count,
+                             .user_id = fields.user_id,
+                             .group_id = fields.group_id,
+                             .device_number = fields.device_number,
+                             .flags = fields.has_extents_past_end ? kFlagExtentsPastEnd : 0,
+                             .size = fields.size,
+                             .block_count = fields.block_count,
+                             .access_time = encode_timestamp(fields.access_time),
+                             .modification_time = encode_timestamp(fields.modification_time),
+                             .change_time = encode_timestamp(fields.change_time),
+                             .index_record = fields.index_record,
+                             .parent_number = fields.parent.number,
+                             .parent_generation = fields.parent.generation,
+                         });
+  append_extent_node(payload, root);
+  return payload;
+}
+
+Result<InodeRecord> decode_inode(const Metadata& metadata, const Superblock& superblock) {
+  TRY(check_type(metadata, MetadataType::kInode));
+  ByteReader reader(metadata.payload);
+  const auto encoded = reader.read<DiskInode>();
+  const InodeFields fields{
+      .generation = encoded.generation,
+      .mode = encoded.mode,
+      .link_count = encoded.link_count,
+      .user_id = encoded.user_id,
+      .group_id = encoded.group_id,
+      .device_number = encoded.device_number,
+      .has_extents_past_end = (encoded.flags & kFlagExtentsPastEnd) != 0,
+      .size = encoded.size,
+      .block_count = encoded.block_count,
+      .access_time = decode_timestamp(encoded.access_time),
+      .modification_time = decode_timestamp(encoded.modification_time),
+      .change_time = decode_timestamp(encoded.change_time),
+      .index_record = encoded.index_record,
+      .parent = {encoded.parent_number, encoded.parent_generation},
+  };
+  if (!has_valid_fields(fields, superblock)) {
+    return make_error(kErrorCorrupt, "malformed inode: mode {:#o}, size {}, index record {}",
+                      fields.mode, fields.size, fields.index_record);
+  }
+  ExtentNode root = TRY(decode_extent_node(reader.get_remaining(), TreeKind::kFile, superblock));
+  return InodeRecord{fields, std::move(root)};
+}
+
+}  // namespace rollfs

@@ -1,0 +1,40 @@
+// The record of a file of any type.
+#pragma once
+
+#include "format/extent_node.h"
+
+namespace rollfs {
+
+struct InodeFields {
+  uint32_t generation = 0;
+  uint32_t mode = 0;
+  // 0 for an orphan. 1 for a linked directory, whose subdirectories its index counts.
+  uint32_t link_count = 0;
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+  uint32_t device_number = 0;
+  // A truncation is unfinished: extents past `size` may exist, and are not part of the file.
+  bool has_extents_past_end = false;
+  uint64_t size = 0;         // The bytes from `size` to the end of its block are zero.
+  uint64_t block_count = 0;  // The sum of the lengths of the leaf extents.
+  Timestamp access_time;
+  Timestamp modification_time;  // Unused in a directory: see DirectoryIndexFields.
+  Timestamp change_time;
+  RecordNumber index_record = 0;  // Directories only.
+  InodeId parent;                 // Directories only. The root is its own parent.
+
+  bool operator==(const InodeFields&) const = default;
+};
+
+struct InodeRecord {
+  InodeFields fields;
+  ExtentNode root;  // Maps the data of a regular file, or the target of a symbolic link.
+
+  bool operator==(const InodeRecord&) const = default;
+};
+
+size_t get_inode_root_capacity(const Superblock& superblock);
+Bytes encode_inode(const InodeFields& fields, const ExtentNode& root);
+Result<InodeRecord> decode_inode(const Metadata& metadata, const Superblock& superblock);
+
+}  // namespace rollfs

@@ -1,0 +1,92 @@
+#include "format/slot.h"
+
+namespace rollfs {
+namespace {
+
+struct DiskSlotHeader {
+  LeSigned64 used_block_count;
+  LeSigned64 used_record_count;
+  Le64 cached_block_count;
+  Le32 entry_count;
+  Le32 initialized_sector_count;
+};
+static_assert(sizeof(DiskSlotHeader) == 32);
+
+struct DiskSlotEntry {
+  Le32 kind;
+  Le32 detail;
+  Le64 number;
+};
+static_assert(sizeof(DiskSlotEntry) == 16);
+
+bool is_valid_entry(const SlotEntry& entry, const Superblock& superblock) {
+  switch (entry.kind) {
+    case SlotEntryKind::kEmpty:
+      return true;
+    case SlotEntryKind::kFreeBlocks:
+      return superblock.is_valid_block_range(entry.number, entry.detail);
+    case SlotEntryKind::kFreeRecord:
+    case SlotEntryKind::kOrphan:
+    case SlotEntryKind::kTruncation:
+      return superblock.is_valid_record(entry.number);
+  }
+  return false;
+}
+
+}  // namespace
+
+Bytes encode_slot_header(const SlotHeader& header) {
+  Bytes payload;
+  append_packed(payload, DiskSlotHeader{header.used_block_count, header.used_record_count,
+                                        header.cached_block_count, header.entry_count,
+                                        header.initialized_sector_count});
+  return payload;
+}
+
+Result<SlotHeader> decode_slot_header(const Metadata& metadata, const Superblock& superblock) {
+  const DiskSlotHeader encoded =
+      TRY(decode_payload<DiskSlotHeader>(metadata, MetadataType::kSlotHeader));
+  if (encoded.initialized_sector_count > superblock.slot_table_size / superblock.sector_size) {
+    return make_error(kErrorCorrupt, "slot header claims {} table sectors",
+                      encoded.initialized_sector_count.value());
+  }
+  return SlotHeader{encoded.used_block_count, encoded.used_record_count, encoded.cached_block_count,
+                    encoded.entry_count, encoded.initialized_sector_count};
+}
+
+size_t get_entries_per_slot_sector(const Superblock& superblock) {
+  return superblock.get_payload_capacity() / sizeof(DiskSlotEntry);
+}
+
+Bytes encode_slot_sector(std::span<const SlotEntry> entries) {
+  while (!entries.empty() && entries.back().kind == SlotEntryKind::kEmpty) {
+    entries = entries.first(entries.size() - 1);
+  }
+  Bytes payload;
+  payload.reserve(entries.size() * sizeof(DiskSlotEntry));
+  for (const SlotEntry& entry : entries) {
+    append_packed(payload,
+                  DiskSlotEntry{static_cast<uint32_t>(entry.kind), entry.detail, entry.number});
+  }
+  return payload;
+}
+
+Result<std::vector<SlotEntry>> decode_slot_sector(const Metadata& metadata,
+                                                  const Superblock& superblock) {
+  TRY(check_type(metadata, MetadataType::kSlotTable));
+  std::vector<SlotEntry> entries;
+  for (ByteReader reader(metadata.payload); !reader.is_complete();) {
+    const auto encoded = reader.read<DiskSlotEntry>();
+    const SlotEntry entry{static_cast<SlotEntryKind>(encoded.kind.value()), encoded.number,
+                          encoded.detail};
+    if (reader.has_failed() || encoded.kind > UINT8_MAX || !is_valid_entry(entry, superblock)) {
+      return make_error(kErrorCorrupt, "malformed slot table entry: kind {}, number {}, detail {}",
+                        encoded.kind.value(), entry.number, entry.detail);
+    }
+    entries.push_back(entry);
+  }
+  entries.resize(get_entries_per_slot_sector(superblock));
+  return entries;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,50 @@
+// The header and the table of a slot: what its member owns outside the directory tree.
+#pragma once
+
+#include <vector>
+
+#include "format/sector.h"
+
+namespace rollfs {
+
+struct SlotHeader {
+  // Units that the members of this slot gave to files and directories, less those they took back.
+  // The sum over all slots is the usage of the volume; units in slot tables do not count.
+  int64_t used_block_count = 0;
+  int64_t used_record_count = 0;
+  // Blocks promised to data that is only in the cache of the member. For statfs only.
+  uint64_t cached_block_count = 0;
+  uint32_t entry_count = 0;               // Entries of the table that are not kEmpty.
+  uint32_t initialized_sector_count = 0;  // Later sectors of the table are unwritten.
+
+  bool operator==(const SlotHeader&) const = default;
+};
+
+Bytes encode_slot_header(const SlotHeader& header);
+Result<SlotHeader> decode_slot_header(const Metadata& metadata, const Superblock& superblock);
+
+enum class SlotEntryKind : uint8_t {
+  kEmpty = 0,
+  kFreeBlocks = 1,  // `detail` unused blocks from block `number`.
+  kFreeRecord = 2,  // The unused record `number`, whose sector has any content but a linked inode.
+  kOrphan = 3,      // Inode `number` of generation `detail`, which has no link.
+  kTruncation = 4,  // Inode `number` of generation `detail`, if it still exists, may have extents
+                    // past its end. The entry does not own it.
+};
+
+struct SlotEntry {
+  SlotEntryKind kind = SlotEntryKind::kEmpty;
+  uint64_t number = 0;
+  uint32_t detail = 0;
+
+  bool operator==(const SlotEntry&) const = default;
+};
+
+size_t get_entries_per_slot_sector(const Superblock& superblock);
+// Omits trailing kEmpty entries.
+Bytes encode_slot_sector(std::span<const SlotEntry> entries);
+// Returns get_entries_per_slot_sector() entries.
+Result<std::vector<SlotEntry>> decode_slot_sector(const Metadata& metadata,
+                                                  const Superblock& superblock);
+
+}  // namespace rollfs

@@ -1,0 +1,242 @@
+#include "format/superblock.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "format/sector.h"
+
+namespace rollfs {
+namespace {
+
+constexpr uint64_t kMagic = 0x0a00'7366'6c6c'6f72;  // "rollfs\0\n"
+constexpr uint64_t kMinVolumeSize = 64 * kMiB;
+constexpr uint64_t kMaxVolumeSize = 4096 * kTiB;
+constexpr uint64_t kMaxSlotCount = 2048;
+constexpr uint64_t kMaxSlotAreaSize = 4 * kMiB;
+
+struct DiskSuperblock {
+  Le64 magic;
+  Le32 checksum;  // Of the bytes after this field.
+  Le32 format_version;
+  Le64 incompatible_features;  // A binary refuses a volume with a bit that it does not know.
+  Le64 compatible_features;
+  Le64 volume_id;
+  std::array<std::byte, 32> secret;
+  std::array<std::byte, 16> name_hash_key;
+  Le64 volume_size;
+  Le32 sector_size;
+  Le32 slot_count;
+  Le64 log_size;
+  Le64 slot_table_size;
+  Le64 group_count;
+  Le64 records_per_group;
+  Le64 blocks_per_group;
+  std::array<std::byte, 368> reserved;
+};
+static_assert(sizeof(DiskSuperblock) == 512);
+
+uint32_t compute_superblock_checksum(const DiskSuperblock& superblock) {
+  return compute_checksum(as_bytes(superblock).subspan(offsetof(DiskSuperblock, format_version)));
+}
+
+uint64_t get_record_table_start(const Superblock& layout) {
+  const uint64_t sector_count = 1 + layout.get_bitmap_sector_count(UnitKind::kRecord) +
+                                layout.get_bitmap_sector_count(UnitKind::kBlock);
+  return round_up(sector_count * layout.sector_size, kBlockSize);
+}
+
+uint64_t get_data_start(const Superblock& layout) {
+  return get_record_table_start(layout) +
+         round_up(layout.records_per_group * layout.sector_size, kBlockSize);
+}
+
+uint64_t get_group_size(const Superblock& layout) {
+  return get_data_start(layout) + layout.blocks_per_group * kBlockSize;
+}
+
+bool is_supported_sector_size(uint32_t sector_size) {
+  return sector_size == 512 || sector_size == 4096;
+}
+
+bool has_valid_layout(const Superblock& layout) {
+  const auto is_valid_slot_area = [](uint64_t size) {
+    return size >= kMiB && size <= kMaxSlotAreaSize && size % kBlockSize == 0;
+  };
+  if (!is_supported_sector_size(layout.sector_size) || layout.volume_size > kMaxVolumeSize ||
+      layout.slot_count == 0 || layout.slot_count > kMaxSlotCount || layout.group_count == 0 ||
+      !is_valid_slot_area(layout.log_size) || !is_valid_slot_area(layout.slot_table_size)) {
+    return false;
+  }
+  const uint64_t max_group_size = layout.volume_size / layout.group_count;
+  return layout.records_per_group >= 64 && layout.blocks_per_group >= 64 &&
+         layout.records_per_group <= max_group_size / layout.sector_size &&
+         layout.blocks_per_group <= max_group_size / kBlockSize &&
+         layout.get_group_offset(layout.group_count) <= layout.volume_size;
+}
+
+}  // namespace
+
+uint64_t Superblock::get_view_offset(size_t copy_index) const {
+  return kSuperblockSize + copy_index * kViewCopySize;
+}
+
+uint64_t Superblock::get_heartbeat_offset(SlotIndex slot) const {
+  return get_view_offset(2) + uint64_t{slot} * sector_size;
+}
+
+uint64_t Superblock::get_slot_header_offset(SlotIndex slot) const {
+  return get_heartbeat_offset(slot_count) + uint64_t{slot} * sector_size;
+}
+
+uint64_t Superblock::get_log_offset(SlotIndex slot) const {
+  return round_up(get_slot_header_offset(slot_count), kMiB) + slot * (log_size + slot_table_size);
+}
+
+uint64_t Superblock::get_slot_table_offset(SlotIndex slot) const {
+  return get_log_offset(slot) + log_size;
+}
+
+uint64_t Superblock::get_group_offset(GroupIndex group) const {
+  return get_log_offset(slot_count) + group * get_group_size(*this);
+}
+
+uint64_t Superblock::get_bitmap_offset(GroupIndex group, UnitKind kind,
+                                       uint64_t sector_index) const {
+  const uint64_t first_sector =
+      kind == UnitKind::kRecord ? 1 : 1 + get_bitmap_sector_count(UnitKind::kRecord);
+  return get_group_offset(group) + (first_sector + sector_index) * sector_size;
+}
+
+uint64_t Superblock::get_record_offset(RecordNumber number) const {
+  return get_group_offset(get_group_of(UnitKind::kRecord, number)) + get_record_table_start(*this) +
+         number % records_per_group * sector_size;
+}
+
+size_t Superblock::get_payload_capacity() const { return sector_size - kEnvelopeSize; }
+
+uint64_t Superblock::get_bitmap_sector_count(UnitKind kind) const {
+  return divide_rounding_up(get_units_per_group(kind), get_bits_per_bitmap_sector());
+}
+
+uint64_t Superblock::get_units_per_group(UnitKind kind) const {
+  return kind == UnitKind::kRecord ? records_per_group : blocks_per_group;
+}
+
+uint64_t Superblock::get_first_unit(GroupIndex group, UnitKind kind) const {
+  if (kind == UnitKind::kRecord) {
+    return group * records_per_group;
+  }
+  return (get_group_offset(group) + get_data_start(*this)) / kBlockSize;
+}
+
+GroupIndex Superblock::get_group_of(UnitKind kind, uint64_t unit) const {
+  if (kind == UnitKind::kRecord) {
+    return static_cast<GroupIndex>(unit / records_per_group);
+  }
+  return static_cast<GroupIndex>((unit * kBlockSize - get_group_offset(0)) / get_group_size(*this));
+}
+
+bool Superblock::is_valid_record(RecordNumber number) const {
+  return number != 0 && number / records_per_group < group_count;
+}
+
+bool Superblock::is_valid_block_range(BlockNumber first, uint64_t count) const {
+  if (first < get_group_offset(0) / kBlockSize ||
+      first >= get_group_offset(group_count) / kBlockSize) {
+    return false;
+  }
+  const BlockNumber group_first =
+      get_first_unit(get_group_of(UnitKind::kBlock, first), UnitKind::kBlock);
+  return first >= group_first && count > 0 && count <= group_first + blocks_per_group - first;
+}
+
+Result<Superblock> plan_layout(uint64_t volume_size, uint32_t sector_size) {
+  if (!is_supported_sector_size(sector_size)) {
+    return make_error(EINVAL, "the sector size is {} bytes; rollfs supports 512 and 4096",
+                      sector_size);
+  }
+  if (volume_size < kMinVolumeSize || volume_size > kMaxVolumeSize) {
+    return make_error(EINVAL, "the device has {} bytes; a volume needs between {} MiB and {} TiB",
+                      volume_size, kMinVolumeSize / kMiB, kMaxVolumeSize / kTiB);
+  }
+  const bool is_large = volume_size >= kTiB;
+  Superblock layout{
+      .volume_size = volume_size,
+      .sector_size = sector_size,
+      .slot_count = static_cast<SlotIndex>(
+          std::clamp<uint64_t>(volume_size / (128 * kMiB), 8, kMaxSlotCount)),
+      .log_size = is_large || sector_size > 512 ? kMaxSlotAreaSize : kMiB,
+      .slot_table_size = is_large ? kMaxSlotAreaSize : kMiB,
+      .group_count =
+          static_cast<uint32_t>(std::clamp<uint64_t>(volume_size / (256 * kMiB), 4, 4096)),
+  };
+  const uint64_t group_size =
+      (volume_size - layout.get_log_offset(layout.slot_count)) / layout.group_count;
+  const uint64_t sectors_per_record = is_large ? 128 : 32;
+  layout.records_per_group = round_up(group_size / sector_size / sectors_per_record, 64);
+  // The first value overestimates the block bitmap, so that the second one fits.
+  layout.blocks_per_group = group_size / kBlockSize;
+  layout.blocks_per_group = (group_size - get_data_start(layout)) / kBlockSize;
+  return layout;
+}
+
+Bytes encode_superblock(const Superblock& superblock) {
+  DiskSuperblock encoded{
+      .magic = kMagic,
+      .format_version = kFormatVersion,
+      .volume_id = superblock.volume_id,
+      .secret = superblock.secret,
+      .name_hash_key = superblock.name_hash_key,
+      .volume_size = superblock.volume_size,
+      .sector_size = superblock.sector_size,
+      .slot_count = superblock.slot_count,
+      .log_size = superblock.log_size,
+      .slot_table_size = superblock.slot_table_size,
+      .group_count = superblock.group_count,
+      .records_per_group = superblock.records_per_group,
+      .blocks_per_group = superblock.blocks_per_group,
+  };
+  encoded.checksum = compute_superblock_checksum(encoded);
+  Bytes bytes;
+  append_packed(bytes, encoded);
+  bytes.resize(kSuperblockSize);
+  return bytes;
+}
+
+Result<Superblock> decode_superblock(ByteSpan bytes) {
+  const auto encoded = ByteReader(bytes).read<DiskSuperblock>();
+  if (encoded.magic != kMagic) {
+    return make_error(EMEDIUMTYPE, "not a rollfs volume: sector 0 has no rollfs superblock");
+  }
+  if (const uint32_t checksum = compute_superblock_checksum(encoded);
+      checksum != encoded.checksum) {
+    return make_error(kErrorCorrupt, "superblock checksum mismatch: stored {:#x}, computed {:#x}",
+                      encoded.checksum.value(), checksum);
+  }
+  if (encoded.format_version != kFormatVersion || encoded.incompatible_features != 0) {
+    return make_error(EPROTONOSUPPORT,
+                      "the volume has format version {} with required features {:#x}; this binary "
+                      "supports version {} with features 0x0",
+                      encoded.format_version.value(), encoded.incompatible_features.value(),
+                      kFormatVersion);
+  }
+  const Superblock superblock{
+      .volume_id = encoded.volume_id,
+      .secret = encoded.secret,
+      .name_hash_key = encoded.name_hash_key,
+      .volume_size = encoded.volume_size,
+      .sector_size = encoded.sector_size,
+      .slot_count = static_cast<SlotIndex>(encoded.slot_count),
+      .log_size = encoded.log_size,
+      .slot_table_size = encoded.slot_table_size,
+      .group_count = static_cast<uint32_t>(encoded.group_count),
+      .records_per_group = encoded.records_per_group,
+      .blocks_per_group = encoded.blocks_per_group,
+  };
+  if (!has_valid_layout(superblock)) {
+    return make_error(kErrorCorrupt, "the superblock describes an impossible layout");
+  }
+  return superblock;
+}
+
+}  // namespace rollfs

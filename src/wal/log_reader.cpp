@@ -1,0 +1,167 @@
+#include "wal/log_reader.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "base/probe.h"
+#include "runtime/combinators.h"
+#include "wal/metadata_device.h"
+
+namespace rollfs {
+namespace {
+
+// The home version of each updated sector, by offset. A damaged sector has no version.
+using HomeVersions = std::map<uint64_t, std::optional<uint64_t>>;
+
+// Returns the ring, rotated so that it starts at the tail.
+Task<Result<Bytes>> read_ring(BlockDevice& disk, const Superblock& superblock, SlotIndex slot,
+                              LogHeader header) {
+  const uint64_t ring_size = get_log_ring_size(superblock);
+  const Buffer buffer =
+      CO_TRY(co_await disk.read(get_log_ring_offset(superblock, slot), ring_size));
+  const ByteSpan stored = buffer.get_span();
+  Bytes ring;
+  ring.reserve(ring_size);
+  append_bytes(ring, stored.subspan(header.tail_position % ring_size));
+  append_bytes(ring, stored.first(header.tail_position % ring_size));
+  co_return ring;
+}
+
+// Returns the consecutive entries from the tail. Entries are written concurrently, so a complete
+// one can follow a torn one; it was never acknowledged unless it vouches for the torn one.
+Result<std::vector<LogEntry>> parse_entries(ByteSpan ring, const LogHeader& header,
+                                            const Superblock& superblock) {
+  std::vector<LogEntry> entries;
+  bool has_gap = false;
+  for (size_t position = 0; position < ring.size();) {
+    std::optional<DecodedLogEntry> decoded =
+        TRY(decode_log_entry(ring.subspan(position), header.log_id, superblock));
+    position += decoded ? decoded->encoded_size : superblock.sector_size;
+    const uint64_t next_sequence = header.tail_sequence + entries.size();
+    if (decoded && !has_gap && decoded->entry.sequence == next_sequence) {
+      entries.push_back(std::move(decoded->entry));
+      continue;
+    }
+    has_gap = true;
+    if (decoded && decoded->entry.durable_sequence >= next_sequence) {
+      return make_error(kErrorCorrupt, "committed log entry {} has a bad checksum", next_sequence);
+    }
+    if (decoded && decoded->entry.sequence > next_sequence) {
+      count_probe("wal.entry_after_gap");
+    }
+  }
+  return entries;
+}
+
+Task<Result<>> read_home_version(MetadataDevice device, uint64_t offset,
+                                 std::optional<uint64_t>& version) {
+  const Result<Metadata> home = co_await device.read_sector(offset);
+  if (home) {
+    version = home->version;
+  } else if (home.error().code == kErrorCorrupt) {
+    // The logged copy may be older than the damaged one, so it must not replace it.
+    log_warning("replay leaves a damaged sector unchanged: {}", home.error().to_string());
+  } else {
+    co_return Failure(home.error());
+  }
+  co_return {};
+}
+
+Task<Result<HomeVersions>> read_home_versions(EventLoop& loop, MetadataDevice device,
+                                              const std::vector<LogEntry>& entries) {
+  HomeVersions versions;
+  std::vector<Task<Result<>>> reads;
+  for (const LogEntry& entry : entries) {
+    for (const SectorUpdate& update : entry.updates) {
+      if (const auto [position, is_new] = versions.try_emplace(update.offset); is_new) {
+        reads.push_back(read_home_version(device, update.offset, position->second));
+      }
+    }
+  }
+  CO_TRY(co_await run_all(loop, std::move(reads)));
+  co_return versions;
+}
+
+// An entry is known to be durable if a later one says so, or if one of its sectors has reached
+// home. The second case matters: the lock may have moved on, and its blocks may have been reused.
+uint64_t find_durable_sequence(const std::vector<LogEntry>& entries, const HomeVersions& versions) {
+  uint64_t sequence = 0;
+  for (const LogEntry& entry : entries) {
+    const bool has_reached_home =
+        std::ranges::any_of(entry.updates, [&](const SectorUpdate& update) {
+          return versions.at(update.offset) >= update.metadata.version;
+        });
+    sequence = std::max(sequence, has_reached_home ? entry.sequence : entry.durable_sequence);
+  }
+  return sequence;
+}
+
+Task<Result<>> verify_blocks(BlockDevice& disk, BlockChecksum blocks, bool& is_intact) {
+  uint32_t checksum = 0;
+  const uint64_t size = blocks.block_count * kBlockSize;
+  for (uint64_t position = 0; position < size; position += BlockDevice::kMaxTransferSize) {
+    const Buffer data =
+        CO_TRY(co_await disk.read(blocks.first_block * kBlockSize + position,
+                                  std::min(size - position, BlockDevice::kMaxTransferSize)));
+    checksum = compute_checksum(data.get_span(), checksum);
+  }
+  is_intact = is_intact && checksum == blocks.checksum;
+  co_return {};
+}
+
+Task<Result<bool>> has_intact_blocks(EventLoop& loop, BlockDevice& disk, const LogEntry& entry) {
+  bool is_intact = true;
+  std::vector<Task<Result<>>> reads;
+  reads.reserve(entry.blocks.size());
+  for (const BlockChecksum& blocks : entry.blocks) {
+    reads.push_back(verify_blocks(disk, blocks, is_intact));
+  }
+  CO_TRY(co_await run_all(loop, std::move(reads)));
+  co_return is_intact;
+}
+
+}  // namespace
+
+Task<Result<std::vector<SectorUpdate>>> read_unapplied_updates(EventLoop& loop, BlockDevice& disk,
+                                                               const Superblock& superblock,
+                                                               SlotIndex slot) {
+  const MetadataDevice device(disk, superblock);
+  const Metadata sector = CO_TRY(co_await device.read_sector(superblock.get_log_offset(slot)));
+  const LogHeader header = CO_TRY(decode_log_header(sector, superblock));
+  if (header.log_id == LogHeader::kClosed) {
+    co_return std::vector<SectorUpdate>();
+  }
+  const Bytes ring = CO_TRY(co_await read_ring(disk, superblock, slot, header));
+  std::vector<LogEntry> entries = CO_TRY(parse_entries(ring, header, superblock));
+  const HomeVersions versions = CO_TRY(co_await read_home_versions(loop, device, entries));
+  const uint64_t durable_sequence = find_durable_sequence(entries, versions);
+
+  std::map<uint64_t, Metadata> latest;
+  for (LogEntry& entry : entries) {
+    if (entry.sequence > durable_sequence) {
+      const bool is_intact = CO_TRY(co_await has_intact_blocks(loop, disk, entry));
+      if (!is_intact) {
+        count_probe("wal.entry_without_its_blocks");
+        break;
+      }
+    }
+    for (SectorUpdate& update : entry.updates) {
+      latest[update.offset] = std::move(update.metadata);
+    }
+  }
+
+  std::vector<SectorUpdate> updates;
+  for (auto& [offset, metadata] : latest) {
+    const std::optional<uint64_t> home_version = versions.at(offset);
+    if (home_version && metadata.version > *home_version) {
+      updates.push_back({offset, std::move(metadata)});
+    } else if (home_version > metadata.version) {
+      count_probe("wal.update_superseded");
+    }
+  }
+  co_return updates;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,19 @@
+// Determines, without writing, what the replay of a log must write.
+#pragma once
+
+#include <vector>
+
+#include "disk/block_device.h"
+#include "format/log_entry.h"
+#include "runtime/event_loop.h"
+
+namespace rollfs {
+
+// Returns, sorted by offset, the last committed update of each sector in the log of `slot` that is
+// newer than the sector at home. Where the logs of several slots update one sector, the highest
+// version is current. Fails with kErrorCorrupt if a committed entry is damaged.
+Task<Result<std::vector<SectorUpdate>>> read_unapplied_updates(EventLoop& loop, BlockDevice& disk,
+                                                               const Superblock& superblock,
+                                                               SlotIndex slot);
+
+}  // namespace rollfs

@@ -1,0 +1,56 @@
+#include "wal/metadata_device.h"
+
+namespace rollfs {
+
+Task<Result<std::vector<Metadata>>> MetadataDevice::read_sectors(uint64_t offset,
+                                                                 size_t count) const {
+  std::vector<Metadata> sectors;
+  const size_t sector_size = superblock_.sector_size;
+  while (sectors.size() < count) {
+    const uint64_t start = offset + sectors.size() * sector_size;
+    const size_t size =
+        std::min((count - sectors.size()) * sector_size, BlockDevice::kMaxTransferSize);
+    const Buffer buffer = CO_TRY(co_await disk_.read(start, size));
+    for (size_t position = 0; position < size; position += sector_size) {
+      Metadata sector =
+          CO_TRY(decode(buffer.get_span().subspan(position, sector_size), start + position));
+      sectors.push_back(std::move(sector));
+    }
+  }
+  co_return sectors;
+}
+
+Task<Result<Metadata>> MetadataDevice::read_sector(uint64_t offset) const {
+  const Buffer buffer = CO_TRY(co_await disk_.read(offset, superblock_.sector_size));
+  co_return decode(buffer.get_span(), offset);
+}
+
+Task<Result<Metadata>> MetadataDevice::read_block(BlockNumber block) const {
+  const Buffer buffer = CO_TRY(co_await disk_.read(block * kBlockSize, kBlockSize));
+  co_return decode(buffer.get_span(), block * kBlockSize);
+}
+
+Task<Result<>> MetadataDevice::write_sector(uint64_t offset, const Metadata& metadata) const {
+  return disk_.write(offset, {encode(offset, superblock_.sector_size, metadata)},
+                     Durability::kDurable);
+}
+
+Buffer MetadataDevice::encode_block(BlockNumber block, const Metadata& metadata) const {
+  return encode(block * kBlockSize, kBlockSize, metadata);
+}
+
+Result<Metadata> MetadataDevice::decode(ByteSpan bytes, uint64_t offset) const {
+  Result<Metadata> metadata = decode_metadata(bytes, superblock_.volume_id, offset);
+  if (!metadata && metadata.error().code == ENODATA) {
+    return Metadata{};
+  }
+  return metadata;
+}
+
+Buffer MetadataDevice::encode(uint64_t offset, size_t size, const Metadata& metadata) const {
+  Buffer buffer = Buffer::allocate(size);
+  encode_metadata(metadata, superblock_.volume_id, offset, buffer.get_mutable_span());
+  return buffer;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,34 @@
+// Direct reads and writes of metadata at its home location, past the log.
+#pragma once
+
+#include <vector>
+
+#include "disk/block_device.h"
+#include "format/sector.h"
+
+namespace rollfs {
+
+class MetadataDevice {
+ public:
+  MetadataDevice(BlockDevice& disk, const Superblock& superblock)
+      : disk_(disk), superblock_(superblock) {}
+
+  // Returns `count` consecutive sectors. An unwritten one has the type kUnwritten and version 0.
+  [[nodiscard]] Task<Result<std::vector<Metadata>>> read_sectors(uint64_t offset,
+                                                                 size_t count) const;
+  [[nodiscard]] Task<Result<Metadata>> read_sector(uint64_t offset) const;
+  [[nodiscard]] Task<Result<Metadata>> read_block(BlockNumber block) const;
+  // The write is durable on return.
+  [[nodiscard]] Task<Result<>> write_sector(uint64_t offset, const Metadata& metadata) const;
+
+  [[nodiscard]] Buffer encode_block(BlockNumber block, const Metadata& metadata) const;
+
+ private:
+  [[nodiscard]] Result<Metadata> decode(ByteSpan bytes, uint64_t offset) const;
+  [[nodiscard]] Buffer encode(uint64_t offset, size_t size, const Metadata& metadata) const;
+
+  BlockDevice& disk_;
+  const Superblock& superblock_;
+};
+
+}  // namespace rollfs

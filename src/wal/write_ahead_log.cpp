@@ -1,0 +1,370 @@
+#include "wal/write_ahead_log.h"
+
+#include "base/checksum.h"
+#include "base/probe.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+namespace {
+
+constexpr uint64_t kMaxEntriesInFlight = 4;
+constexpr uint64_t kMaxStagedSize = 2 * kMiB;
+// Sectors reach home this soon, so that a later downconversion usually has nothing to write.
+constexpr Duration kCheckpointInterval = 1s;
+
+}  // namespace
+
+WriteAheadLog::WriteAheadLog(Environment environment, BlockDevice& disk,
+                             const Superblock& superblock, SlotIndex slot,
+                             std::function<void(const Error&)> handle_failure)
+    : environment_(environment),
+      disk_(disk),
+      superblock_(superblock),
+      device_(disk, superblock),
+      slot_(slot),
+      handle_failure_(std::move(handle_failure)),
+      tasks_(environment.loop) {}
+
+Task<Result<>> WriteAheadLog::open() {
+  const Metadata sector = CO_TRY(co_await device_.read_sector(superblock_.get_log_offset(slot_)));
+  const LogHeader previous = CO_TRY(decode_log_header(sector, superblock_));
+  if (previous.log_id != LogHeader::kClosed) {
+    co_return make_error(kErrorCorrupt, "the log of slot {} was neither closed nor replayed",
+                         slot_);
+  }
+  CO_TRY(co_await write_header({.log_id = environment_.random.generate_integer() | 1}));
+  tasks_.spawn(run_committer());
+  tasks_.spawn(run_checkpointer());
+  co_return {};
+}
+
+Task<Result<>> WriteAheadLog::close() {
+  CO_TRY(co_await checkpoint());
+  CHECK(unwritten_.empty());
+  tasks_.cancel_all();
+  co_return co_await write_header({});
+}
+
+Task<Result<std::vector<SectorPtr>>> WriteAheadLog::load_sectors(uint64_t offset, size_t count) {
+  // Collected before the read, which can overlap the home write that removes a sector from the map.
+  std::vector<SectorPtr> sectors(count);
+  for (size_t index = 0; index < count; ++index) {
+    if (const auto found = unwritten_.find(offset + index * superblock_.sector_size);
+        found != unwritten_.end()) {
+      sectors[index] = found->second;
+    }
+  }
+  std::vector<Metadata> contents = CO_TRY(co_await device_.read_sectors(offset, count));
+  for (size_t index = 0; index < count; ++index) {
+    if (!sectors[index]) {
+      sectors[index] = std::make_shared<Sector>(offset + index * superblock_.sector_size,
+                                                std::move(contents[index]));
+    }
+  }
+  co_return sectors;
+}
+
+Task<Result<SectorPtr>> WriteAheadLog::load_sector(uint64_t offset) {
+  if (const auto found = unwritten_.find(offset); found != unwritten_.end()) {
+    co_return found->second;
+  }
+  Metadata content = CO_TRY(co_await device_.read_sector(offset));
+  co_return std::make_shared<Sector>(offset, std::move(content));
+}
+
+void WriteAheadLog::mark_dirty(Serializable& object) {
+  if (!object.is_dirty()) {
+    dirty_objects_.push_back(object);
+    ++change_count_;
+    note_change();
+  }
+}
+
+void WriteAheadLog::update_sector(const SectorPtr& sector, MetadataType type, Bytes payload) {
+  CHECK(payload.size() <= superblock_.get_payload_capacity());
+  if (type == sector->logged_.type && payload == sector->logged_.payload) {
+    sector->pending_.reset();
+    if (sector->is_at_home()) {
+      unwritten_.erase(sector->offset_);
+    }
+    return;
+  }
+  if (!sector->pending_) {
+    const auto position = unwritten_.try_emplace(sector->offset_, sector).first;
+    CHECK(position->second == sector);
+    updated_sectors_.push_back(sector);
+    ++change_count_;
+    note_change();
+  }
+  sector->pending_ = Metadata{type, sector->logged_.version, std::move(payload)};
+}
+
+void WriteAheadLog::stage_blocks(BlockNumber first_block, Buffer data) {
+  CHECK(data.size() % kBlockSize == 0 && data.size() <= BlockDevice::kMaxTransferSize);
+  const auto extends_last_write = [&] {
+    const BlockChecksum& last = staged_blocks_.back().checksum;
+    return last.first_block + last.block_count == first_block &&
+           last.block_count * kBlockSize + data.size() <= kMiB;
+  };
+  if (staged_blocks_.empty() || !extends_last_write()) {
+    staged_blocks_.push_back({.checksum = {.first_block = first_block}});
+  }
+  StagedBlocks& staged = staged_blocks_.back();
+  staged.checksum.block_count += data.size() / kBlockSize;
+  staged.checksum.checksum = compute_checksum(data.get_span(), staged.checksum.checksum);
+  staged_size_ += data.size();
+  staged.data.push_back(std::move(data));
+  note_change();
+}
+
+bool WriteAheadLog::is_transaction_full() const {
+  return staged_size_ >= kMaxStagedSize ||
+         change_count_ * superblock_.sector_size >= get_log_ring_size(superblock_) / 8;
+}
+
+bool WriteAheadLog::has_capacity() const { return !failure_ && !is_transaction_full(); }
+
+Task<Result<>> WriteAheadLog::wait_for_capacity() {
+  while (!failure_ && is_transaction_full()) {
+    co_await commit_progress_.wait();
+  }
+  co_return get_status();
+}
+
+void WriteAheadLog::note_change() {
+  if (!commit_deadline_) {
+    commit_deadline_ = environment_.loop.get_time() + kCommitInterval;
+    committer_wakeup_.notify_all();
+  }
+  if (is_transaction_full()) {
+    request_commit();
+  }
+}
+
+void WriteAheadLog::request_commit() {
+  commit_deadline_ = TimePoint::min();
+  committer_wakeup_.notify_all();
+}
+
+void WriteAheadLog::fail(const Error& error) {
+  if (!failure_) {
+    failure_ = error;
+    commit_progress_.notify_all();
+    home_progress_.notify_all();
+    handle_failure_(error);
+  }
+}
+
+Result<> WriteAheadLog::get_status() const {
+  if (failure_) {
+    return Failure(*failure_);
+  }
+  return {};
+}
+
+Task<Result<>> WriteAheadLog::commit() {
+  if (!commit_deadline_) {
+    co_return co_await wait_until_durable(next_sequence_ - 1);
+  }
+  request_commit();
+  const uint64_t sequence = next_sequence_;
+  for (const uint64_t seal_count = seal_count_; !failure_ && seal_count_ == seal_count;) {
+    co_await commit_progress_.wait();
+  }
+  // A transaction without a net change takes no sequence number.
+  co_return co_await wait_until_durable(std::min(sequence, next_sequence_ - 1));
+}
+
+Task<Result<>> WriteAheadLog::wait_until_durable(uint64_t sequence) {
+  while (!failure_ && durable_sequence_ < sequence) {
+    co_await commit_progress_.wait();
+  }
+  co_return get_status();
+}
+
+// has_capacity() keeps an entry well below half of the ring. Because space is checked before
+// sealing, a checkpoint never waits for an entry that waits for the checkpoint.
+bool WriteAheadLog::can_seal() const {
+  return next_sequence_ - durable_sequence_ <= kMaxEntriesInFlight &&
+         head_position_ - header_.tail_position <= get_log_ring_size(superblock_) / 2;
+}
+
+Task<> WriteAheadLog::run_committer() {
+  while (!failure_) {
+    if (!commit_deadline_ || !can_seal()) {
+      co_await committer_wakeup_.wait();
+    } else if (environment_.loop.get_time() < *commit_deadline_) {
+      co_await committer_wakeup_.wait_until(*commit_deadline_);
+    } else {
+      seal_transaction();
+    }
+  }
+}
+
+void WriteAheadLog::seal_transaction() {
+  while (!dirty_objects_.empty()) {
+    dirty_objects_.front().serialize_if_dirty();
+  }
+  LogEntry entry{.log_id = header_.log_id,
+                 .sequence = next_sequence_,
+                 .durable_sequence = durable_sequence_,
+                 .protocol_version = protocol_version_};
+  for (const SectorPtr& sector : std::exchange(updated_sectors_, {})) {
+    if (sector->pending_) {
+      sector->logged_ = std::move(*sector->pending_);
+      sector->pending_.reset();
+      ++sector->logged_.version;
+      sector->logged_sequence_ = entry.sequence;
+      entry.updates.push_back({sector->offset_, sector->logged_});
+    }
+  }
+  std::vector<Task<Result<>>> writes;
+  for (StagedBlocks& staged : std::exchange(staged_blocks_, {})) {
+    entry.blocks.push_back(staged.checksum);
+    writes.push_back(disk_.write(staged.checksum.first_block * kBlockSize, std::move(staged.data),
+                                 Durability::kDurable));
+  }
+  change_count_ = 0;
+  staged_size_ = 0;
+  commit_deadline_.reset();
+  ++seal_count_;
+  commit_progress_.notify_all();
+  if (entry.updates.empty() && entry.blocks.empty()) {
+    return;
+  }
+
+  const uint64_t ring_size = get_log_ring_size(superblock_);
+  const Buffer encoded = Buffer::copy_from(encode_log_entry(entry, superblock_));
+  CHECK(head_position_ + encoded.size() - header_.tail_position <= ring_size);
+  for (size_t position = 0; position < encoded.size();) {
+    const uint64_t ring_position = (head_position_ + position) % ring_size;
+    const size_t size = std::min(encoded.size() - position, ring_size - ring_position);
+    writes.push_back(disk_.write(get_log_ring_offset(superblock_, slot_) + ring_position,
+                                 {encoded.slice(position, size)}, Durability::kDurable));
+    position += size;
+  }
+  const bool was_empty = head_position_ == header_.tail_position;
+  head_position_ += encoded.size();
+  ++next_sequence_;
+  if (was_empty || head_position_ - header_.tail_position > ring_size / 4) {
+    checkpointer_wakeup_.notify_all();
+  }
+  tasks_.spawn(write_entry(entry.sequence, entry.durable_sequence, std::move(writes)));
+}
+
+Task<> WriteAheadLog::write_entry(uint64_t sequence, uint64_t vouched_sequence,
+                                  std::vector<Task<Result<>>> writes) {
+  Result<> result = co_await run_all(environment_.loop, std::move(writes));
+  if (result) {
+    // Replay stops at the first incomplete entry, so entries become durable in order.
+    result = co_await wait_until_durable(sequence - 1);
+  }
+  if (!result) {
+    fail(result.error());
+    co_return;
+  }
+  durable_sequence_ = sequence;
+  settled_sequence_ = std::max(settled_sequence_, vouched_sequence);
+  commit_progress_.notify_all();
+  committer_wakeup_.notify_all();
+}
+
+Task<Result<>> WriteAheadLog::flush_sector(uint64_t offset) {
+  const auto found = unwritten_.find(offset);
+  if (found == unwritten_.end()) {
+    co_return get_status();
+  }
+  SectorPtr sector = found->second;
+  if (sector->pending_) {
+    CO_TRY(co_await commit());
+  }
+  co_return co_await write_home(std::move(sector));
+}
+
+// Returns when the version that is logged now, or a later one, is at home. At most one write per
+// sector is in flight, because the disk may reorder concurrent writes.
+Task<Result<>> WriteAheadLog::write_home(SectorPtr sector) {
+  const uint64_t version = sector->logged_.version;
+  while (!failure_ && sector->home_version_ < version) {
+    if (!std::exchange(sector->is_being_written_, true)) {
+      tasks_.spawn(run_home_write(sector));
+    }
+    co_await home_progress_.wait();
+  }
+  co_return get_status();
+}
+
+Task<> WriteAheadLog::run_home_write(SectorPtr sector) {
+  const Metadata content = sector->logged_;
+  Result<> result = co_await wait_until_durable(sector->logged_sequence_);
+  if (result) {
+    result = co_await device_.write_sector(sector->offset_, content);
+  }
+  if (!result) {
+    fail(result.error());
+    co_return;
+  }
+  sector->home_version_ = content.version;
+  sector->is_being_written_ = false;
+  if (sector->is_at_home()) {
+    unwritten_.erase(sector->offset_);
+  }
+  home_progress_.notify_all();
+}
+
+Task<Result<>> WriteAheadLog::checkpoint() {
+  CO_TRY(co_await commit());
+  const uint64_t sequence = next_sequence_ - 1;
+  checkpoint_target_ = sequence;
+  checkpointer_wakeup_.notify_all();
+  while (!failure_ && header_.tail_sequence <= sequence) {
+    co_await home_progress_.wait();
+  }
+  co_return get_status();
+}
+
+Task<> WriteAheadLog::run_checkpointer() {
+  const auto is_urgent = [this] {
+    return header_.tail_sequence <= checkpoint_target_ ||
+           head_position_ - header_.tail_position > get_log_ring_size(superblock_) / 4;
+  };
+  while (!failure_) {
+    while (head_position_ == header_.tail_position) {
+      co_await checkpointer_wakeup_.wait();
+    }
+    const TimePoint deadline = environment_.loop.get_time() + kCheckpointInterval;
+    while (!is_urgent() && co_await checkpointer_wakeup_.wait_until(deadline)) {
+    }
+    if (const Result<> result = co_await write_checkpoint(); !result) {
+      fail(result.error());
+    }
+  }
+}
+
+Task<Result<>> WriteAheadLog::write_checkpoint() {
+  const LogHeader header{header_.log_id, head_position_, next_sequence_};
+  std::vector<Task<Result<>>> writes;
+  writes.reserve(unwritten_.size());
+  for (const auto& [offset, sector] : unwritten_) {
+    writes.push_back(write_home(sector));
+  }
+  CO_TRY(co_await run_all(environment_.loop, std::move(writes)));
+  CO_TRY(co_await wait_until_durable(header.tail_sequence - 1));
+  if (head_position_ - header_.tail_position > get_log_ring_size(superblock_) / 2) {
+    count_probe("wal.log_full");
+  }
+  CO_TRY(co_await write_header(header));
+  settled_sequence_ = std::max(settled_sequence_, header.tail_sequence - 1);
+  committer_wakeup_.notify_all();
+  home_progress_.notify_all();
+  co_return {};
+}
+
+Task<Result<>> WriteAheadLog::write_header(LogHeader header) {
+  CO_TRY(co_await device_.write_sector(superblock_.get_log_offset(slot_),
+                                       {MetadataType::kLogHeader, 0, encode_log_header(header)}));
+  header_ = header;
+  co_return {};
+}
+
+}  // namespace rollfs

@@ -1,0 +1,169 @@
+// The redo log of one node, with group commit and checkpoints.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <memory>
+
+#include "format/log_entry.h"
+#include "runtime/environment.h"
+#include "runtime/task_scope.h"
+#include "wal/metadata_device.h"
+
+namespace rollfs {
+
+// The cached state of one metadata sector. Valid while the node holds the lock that covers it.
+class Sector {
+ public:
+  // `home` is the content of the sector on the disk.
+  Sector(uint64_t offset, Metadata home)
+      : offset_(offset), logged_(std::move(home)), home_version_(logged_.version) {}
+
+  [[nodiscard]] uint64_t get_offset() const { return offset_; }
+  // Returns the newest content. Its version is that of the last log entry.
+  [[nodiscard]] const Metadata& get_content() const { return pending_ ? *pending_ : logged_; }
+
+ private:
+  friend class WriteAheadLog;
+
+  [[nodiscard]] bool is_at_home() const { return !pending_ && home_version_ == logged_.version; }
+
+  uint64_t offset_;
+  Metadata logged_;                  // The content as of the last log entry.
+  std::optional<Metadata> pending_;  // The content in the running transaction, if it differs.
+  uint64_t logged_sequence_ = 0;
+  uint64_t home_version_;
+  bool is_being_written_ = false;
+};
+
+using SectorPtr = std::shared_ptr<Sector>;
+
+// A cached object that is encoded once per commit, however often it changes. Destroying it discards
+// the changes that are not serialized.
+class Serializable : public ListHook {
+ public:
+  virtual ~Serializable() = default;
+
+  [[nodiscard]] bool is_dirty() const { return is_linked(); }
+  // Serializes now, if the object is dirty.
+  void serialize_if_dirty() {
+    if (is_dirty()) {
+      unlink();
+      serialize();
+    }
+  }
+
+ private:
+  // Calls WriteAheadLog::update_sector(). May stage blocks and mark other objects dirty.
+  virtual void serialize() = 0;
+};
+
+// All changes belong to one running transaction, which a commit seals between two coroutine steps.
+// Changes that are made without a suspension between them are therefore atomic, and changes that
+// cancel before a commit never reach the disk.
+//
+// The log performs its writes in its own tasks, so every call may be cancelled.
+class WriteAheadLog {
+ public:
+  // The longest time for which a change stays uncommitted.
+  static constexpr Duration kCommitInterval = 80ms;
+
+  // `handle_failure` is called for the first failed write. Every later call fails.
+  WriteAheadLog(Environment environment, BlockDevice& disk, const Superblock& superblock,
+                SlotIndex slot, std::function<void(const Error&)> handle_failure);
+
+  // Starts a new log in the slot, whose previous one must be closed or replayed.
+  Task<Result<>> open();
+  // Writes everything home and marks the log as empty. Nothing may change meanwhile.
+  Task<Result<>> close();
+  void set_protocol_version(ProtocolVersion version) { protocol_version_ = version; }
+
+  // Returns the newest state of `count` consecutive sectors, reading them if necessary.
+  Task<Result<std::vector<SectorPtr>>> load_sectors(uint64_t offset, size_t count);
+  Task<Result<SectorPtr>> load_sector(uint64_t offset);
+
+  void mark_dirty(Serializable& object);
+  void update_sector(const SectorPtr& sector, MetadataType type, Bytes payload);
+  // Writes `data` to newly allocated blocks as part of the running transaction.
+  void stage_blocks(BlockNumber first_block, Buffer data);
+
+  // True if the running transaction may grow by one more operation.
+  [[nodiscard]] bool has_capacity() const;
+  Task<Result<>> wait_for_capacity();
+
+  // Returns when every change made so far is durable.
+  Task<Result<>> commit();
+  // Returns when the serialized content of the sector at `offset` is durable at home. Performs no
+  // I/O if the sector has no net change.
+  Task<Result<>> flush_sector(uint64_t offset);
+  [[nodiscard]] bool is_at_home(uint64_t offset) const { return !unwritten_.contains(offset); }
+  // Commits, writes every sector home and trims the log.
+  Task<Result<>> checkpoint();
+
+  [[nodiscard]] uint64_t get_running_sequence() const { return next_sequence_; }
+  [[nodiscard]] uint64_t get_durable_sequence() const { return durable_sequence_; }
+  // No replay verifies the blocks of a transaction up to this one, so the blocks that those
+  // transactions freed may be overwritten.
+  [[nodiscard]] uint64_t get_settled_sequence() const { return settled_sequence_; }
+
+ private:
+  struct StagedBlocks {
+    BlockChecksum checksum;
+    BufferList data;
+  };
+
+  [[nodiscard]] bool is_transaction_full() const;
+  [[nodiscard]] bool can_seal() const;
+  void note_change();
+  void request_commit();
+  void fail(const Error& error);
+  [[nodiscard]] Result<> get_status() const;
+
+  Task<> run_committer();
+  void seal_transaction();
+  Task<> write_entry(uint64_t sequence, uint64_t vouched_sequence,
+                     std::vector<Task<Result<>>> writes);
+  Task<Result<>> wait_until_durable(uint64_t sequence);
+
+  Task<> run_checkpointer();
+  Task<Result<>> write_checkpoint();
+  Task<Result<>> write_home(SectorPtr sector);
+  Task<> run_home_write(SectorPtr sector);
+  Task<Result<>> write_header(LogHeader header);
+
+  Environment environment_;
+  BlockDevice& disk_;
+  const Superblock& superblock_;
+  MetadataDevice device_;
+  SlotIndex slot_;
+  std::function<void(const Error&)> handle_failure_;
+  std::optional<Error> failure_;
+  ProtocolVersion protocol_version_;
+
+  // The running transaction.
+  IntrusiveList<Serializable> dirty_objects_;
+  std::vector<SectorPtr> updated_sectors_;
+  std::vector<StagedBlocks> staged_blocks_;
+  size_t change_count_ = 0;  // An upper bound of the number of updated sectors.
+  uint64_t staged_size_ = 0;
+  std::optional<TimePoint> commit_deadline_;  // Set while it has changes.
+  uint64_t seal_count_ = 0;
+
+  // The sectors that are newer than their home, by offset.
+  boost::unordered_flat_map<uint64_t, SectorPtr> unwritten_;
+
+  LogHeader header_;  // As on the disk.
+  uint64_t head_position_ = 0;
+  uint64_t next_sequence_ = 1;
+  uint64_t durable_sequence_ = 0;
+  uint64_t settled_sequence_ = 0;
+  uint64_t checkpoint_target_ = 0;  // A caller waits for the tail to pass this sequence.
+
+  WaitQueue committer_wakeup_;
+  WaitQueue checkpointer_wakeup_;
+  WaitQueue commit_progress_;
+  WaitQueue home_progress_;
+  TaskScope tasks_;
+};
+
+}  // namespace rollfs
