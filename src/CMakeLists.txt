@@ -18,7 +18,7 @@ add_layer(bench rollfs_base nlohmann_json::nlohmann_json)
 add_layer(cluster rollfs_disk nlohmann_json::nlohmann_json)
 add_layer(cli rollfs_bench rollfs_cluster rollfs_disk_server rollfs_fsck rollfs_fuse CLI11::CLI11)
 
-target_precompile_headers(rollfs_cli PRIVATE <CLI/CLI.hpp>)
+set_property(TARGET rollfs_cli PROPERTY PRECOMPILE_HEADERS <CLI/CLI.hpp>)
 
 add_executable(rollfs cli/main.cpp)
 target_link_libraries(rollfs PRIVATE rollfs_cli)
