@@ -21,10 +21,21 @@ size_t EventLoop::run_ready(size_t max_resume_count) {
     timers_.begin()->has_timed_out_ = true;
     timers_.begin()->wake();
   }
+  const size_t resume_count = resume_waiters(ready_, max_resume_count);
+  IntrusiveList<Waiter> deferred = std::move(deferred_);
+  return resume_count + resume_waiters(deferred, SIZE_MAX);
+}
+
+Suspension EventLoop::wait_for_iteration_end() {
+  report_change();
+  return {&deferred_, std::nullopt};
+}
+
+size_t EventLoop::resume_waiters(IntrusiveList<Waiter>& waiters, size_t max_resume_count) {
   size_t resume_count = 0;
-  for (; resume_count < max_resume_count && !ready_.empty(); ++resume_count) {
-    const std::coroutine_handle<> coroutine = ready_.front().coroutine_;
-    ready_.pop_front();
+  for (; resume_count < max_resume_count && !waiters.empty(); ++resume_count) {
+    const std::coroutine_handle<> coroutine = waiters.front().coroutine_;
+    waiters.pop_front();
     coroutine.resume();
   }
   return resume_count;

@@ -12,12 +12,14 @@
 namespace rollfs {
 
 class EventLoop;
+class Suspension;
 
 using AutoUnlinkMode = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
 // Base class of an IntrusiveList element. Destruction removes the element from its list.
 using ListHook = boost::intrusive::list_base_hook<AutoUnlinkMode>;
 template <typename T>
-using IntrusiveList = boost::intrusive::list<T, boost::intrusive::constant_time_size<false>>;
+using IntrusiveList = boost::intrusive::list<T, boost::intrusive::base_hook<ListHook>,
+                                             boost::intrusive::constant_time_size<false>>;
 
 // A suspended coroutine. It lives in the frame of that coroutine, so destroying the frame removes
 // it from every queue. That is how tasks are cancelled.
@@ -57,10 +59,13 @@ class EventLoop {
   [[nodiscard]] WallTime get_wall_time() const { return clock_.get_wall_time(); }
 
   // Expires timers, then resumes ready coroutines in FIFO order until none remains or
-  // `max_resume_count` have run. Returns the number resumed.
+  // `max_resume_count` have run, then those that wait for the end of this iteration. Returns the
+  // number resumed.
   size_t run_ready(size_t max_resume_count = 1024);
+  // Resumes the caller after the other work of this iteration, for batching.
+  Suspension wait_for_iteration_end();
 
-  [[nodiscard]] bool has_ready_tasks() const { return !ready_.empty(); }
+  [[nodiscard]] bool has_ready_tasks() const { return !ready_.empty() || !deferred_.empty(); }
   [[nodiscard]] std::optional<TimePoint> get_next_deadline() const;
   // `callback` runs whenever a task becomes ready or a timer is set, so that a driver of many loops
   // need not poll them.
@@ -69,6 +74,7 @@ class EventLoop {
  private:
   friend class Waiter;
 
+  static size_t resume_waiters(IntrusiveList<Waiter>& waiters, size_t max_resume_count);
   void report_change() const {
     if (on_change_) {
       on_change_();
@@ -78,6 +84,7 @@ class EventLoop {
   const Clock& clock_;
   std::function<void()> on_change_;
   IntrusiveList<Waiter> ready_;
+  IntrusiveList<Waiter> deferred_;
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;
 };
 

@@ -17,11 +17,16 @@ class DescriptorWatch {
 
   WaitQueue readable;  // Also notified on an error or a hangup.
   WaitQueue writable;
+  // Set with each notification of `readable`. A reader may clear it once it has drained the
+  // descriptor, to avoid the read that would fail with EAGAIN.
+  bool may_be_readable = true;
+  bool has_hangup = false;  // Or an error. No further notification follows.
 };
 
-// One per thread.
+// One per thread. It must outlive its watches, listeners and connections.
 class Reactor {
  public:
+  // Also raises the soft limit on open descriptors to the hard limit.
   static Result<std::unique_ptr<Reactor>> create();
   virtual ~Reactor() = default;
 
@@ -32,6 +37,21 @@ class Reactor {
   virtual void post(std::function<void()> function) = 0;
   // Drives the event loop until `task` returns.
   virtual Result<> run(Task<Result<>> task) = 0;
+
+  // As run(), for a task that returns a value.
+  template <typename T>
+  Result<T> run_for_result(Task<Result<T>> task) {
+    std::optional<Result<T>> result;
+    TRY(run(store_result(std::move(task), result)));
+    return std::move(*result);
+  }
+
+ private:
+  template <typename T>
+  static Task<Result<>> store_result(Task<T> task, std::optional<T>& result) {
+    result.emplace(co_await task);
+    co_return {};
+  }
 };
 
 }  // namespace rollfs

@@ -1,0 +1,174 @@
+#include "runtime/reactor.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <array>
+#include <mutex>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "runtime/combinators.h"
+#include "runtime/secure_random.h"
+#include "runtime/system_clock.h"
+#include "runtime/tcp_network.h"
+
+namespace rollfs {
+namespace {
+
+constexpr size_t kMaxEventsPerPoll = 256;
+constexpr Duration kMaxPollTimeout = 1h;
+
+class EpollWatch final : public DescriptorWatch {
+ public:
+  EpollWatch(int epoll_descriptor, int descriptor)
+      : epoll_descriptor_(epoll_descriptor), descriptor_(descriptor) {}
+  ~EpollWatch() override { ::epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL, descriptor_, nullptr); }
+
+  // Resumes nothing inline, so no watch is destroyed while the result of a poll refers to it.
+  void handle_events(uint32_t events) {
+    has_hangup = has_hangup || (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+    if (has_hangup || (events & EPOLLIN) != 0) {
+      may_be_readable = true;
+      readable.notify_all();
+    }
+    if (has_hangup || (events & EPOLLOUT) != 0) {
+      writable.notify_all();
+    }
+  }
+
+ private:
+  int epoll_descriptor_;
+  int descriptor_;
+};
+
+class EpollReactor final : public Reactor {
+ public:
+  EpollReactor(FileDescriptor epoll, FileDescriptor post_event)
+      : epoll_(std::move(epoll)), post_event_(std::move(post_event)) {}
+
+  Result<> start() {
+    post_watch_ = TRY(add_watch(post_event_.get(), EPOLLIN));
+    tasks_.spawn(run_posted_functions());
+    return {};
+  }
+
+  Environment get_environment() override { return {loop_, network_, random_}; }
+
+  Result<std::unique_ptr<DescriptorWatch>> watch_descriptor(int descriptor) override {
+    return add_watch(descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP);
+  }
+
+  void post(std::function<void()> function) override {
+    const std::scoped_lock lock(post_mutex_);
+    if (posted_functions_.empty()) {
+      // Each write is an edge, so the counter is never read.
+      CHECK(::eventfd_write(post_event_.get(), 1) == 0);
+    }
+    posted_functions_.push_back(std::move(function));
+  }
+
+  Result<> run(Task<Result<>> task) override {
+    ::prctl(PR_SET_TIMERSLACK, 1UL);  // The default of 50 us would delay every short timer.
+    std::optional<Result<>> result;
+    WaitQueue completed;
+    TaskScope scope(loop_);
+    scope.spawn(detail::store_result(std::move(task), result, completed));
+    while (!result) {
+      TRY(poll_descriptors());
+      loop_.run_ready();
+      network_.flush_connections();
+    }
+    return std::move(*result);
+  }
+
+ private:
+  Result<std::unique_ptr<DescriptorWatch>> add_watch(int descriptor, uint32_t events) {
+    auto watch = std::make_unique<EpollWatch>(epoll_.get(), descriptor);
+    epoll_event event{.events = events | EPOLLET, .data = {.ptr = watch.get()}};
+    if (::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) {
+      return make_system_error("epoll_ctl on descriptor {}", descriptor);
+    }
+    return watch;
+  }
+
+  [[nodiscard]] Duration get_poll_timeout() const {
+    if (loop_.has_ready_tasks()) {
+      return 0s;
+    }
+    const TimePoint now = clock_.get_time();
+    const TimePoint deadline = loop_.get_next_deadline().value_or(TimePoint::max());
+    return std::clamp(deadline, now, now + kMaxPollTimeout) - now;
+  }
+
+  Result<> poll_descriptors() {
+    const Duration timeout = get_poll_timeout();
+    const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+    std::array<epoll_event, kMaxEventsPerPoll> events;
+    const int event_count =
+        ::epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout_spec, nullptr);
+    if (event_count < 0 && errno != EINTR) {
+      return make_system_error("epoll_pwait2 (requires Linux 5.11)");
+    }
+    for (int index = 0; index < event_count; ++index) {
+      static_cast<EpollWatch*>(events[index].data.ptr)->handle_events(events[index].events);
+    }
+    return {};
+  }
+
+  std::vector<std::function<void()>> take_posted_functions() {
+    const std::scoped_lock lock(post_mutex_);
+    return std::exchange(posted_functions_, {});
+  }
+
+  Task<> run_posted_functions() {
+    while (true) {
+      for (const std::function<void()>& function : take_posted_functions()) {
+        function();
+      }
+      co_await post_watch_->readable.wait();
+    }
+  }
+
+  FileDescriptor epoll_;
+  SystemClock clock_;
+  SecureRandom random_;
+  EventLoop loop_{clock_};
+  TcpNetwork network_{*this};
+
+  FileDescriptor post_event_;
+  std::unique_ptr<DescriptorWatch> post_watch_;
+  std::mutex post_mutex_;
+  std::vector<std::function<void()>> posted_functions_;
+  TaskScope tasks_{loop_};
+};
+
+// A lock master has a connection to every node, which exceeds the usual soft limit of 1,024.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Reactor>> Reactor::create() {
+  raise_descriptor_limit();
+  FileDescriptor epoll(::epoll_create1(EPOLL_CLOEXEC));
+  if (!epoll.is_valid()) {
+    return make_system_error("epoll_create1");
+  }
+  FileDescriptor post_event(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!post_event.is_valid()) {
+    return make_system_error("eventfd");
+  }
+  auto reactor = std::make_unique<EpollReactor>(std::move(epoll), std::move(post_event));
+  TRY(reactor->start());
+  return reactor;
+}
+
+}  // namespace rollfs

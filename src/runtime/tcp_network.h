@@ -1,0 +1,24 @@
+// The production Network.
+#pragma once
+
+#include "runtime/tcp_connection.h"
+
+namespace rollfs {
+
+class TcpNetwork final : public Network {
+ public:
+  explicit TcpNetwork(Reactor& reactor) : reactor_(reactor) {}
+
+  Result<std::unique_ptr<Listener>> listen(const Address& address) override;
+  // Tries each address of the host in turn.
+  Task<Result<std::unique_ptr<Connection>>> connect(Address address) override;
+
+  // Writes the queued frames of every connection. Called once per iteration of the event loop.
+  void flush_connections();
+
+ private:
+  Reactor& reactor_;
+  TcpContext context_;
+};
+
+}  // namespace rollfs
