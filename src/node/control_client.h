@@ -18,7 +18,8 @@ inline constexpr Duration kDefaultControlTimeout = 10s;
 //   name, pid, software_version, state (stopped, joining, serving or leaving), rejoin_count,
 //   last_error, node_id, incarnation, address, protocol_version, view_epoch (the last five are null
 //   while the node is no member), is_coordinator, remaining_lease_ms, mastered_shard_count,
-//   members [{node_id, incarnation, address, software_version, supported_protocol_versions}],
+//   members [{node_id, incarnation, name, address, software_version,
+//   supported_protocol_versions}],
 //   recoveries [{node_id, incarnation, replayer_node_id}], orphan_count, lock_resource_count,
 //   cached_lock_count, lock_messages_sent, cached_data_size, cached_inode_count, commit_count.
 Result<nlohmann::json> request_status(const std::filesystem::path& mountpoint,

@@ -6,22 +6,20 @@
 #include <string_view>
 
 #include "base/node_id.h"
+#include "format/view.h"
 #include "fs/cluster_filesystem.h"
 #include "runtime/network.h"
 
 namespace rollfs {
 
-// Whether the node volunteers as a master of lock shards.
-enum class MasterOption : uint8_t { kDefault, kPrefer, kNever };
-
 struct MountOptions {
   // listen=HOST:PORT. The default is the local address of the disk connection, or loopback for a
   // block device, with a port that the kernel assigns.
   std::optional<Address> listen_address;
-  FilesystemOptions filesystem;                  // cache_size=SIZE, writeback
-  std::optional<ProtocolVersion> max_protocol;   // max_protocol=MAJOR.MINOR
-  MasterOption master = MasterOption::kDefault;  // master=prefer|never
-  std::string name;                              // name=LABEL, shown in the status and the log
+  FilesystemOptions filesystem;                          // cache_size=SIZE, writeback
+  std::optional<ProtocolVersion> max_protocol;           // max_protocol=MAJOR.MINOR
+  MasterPreference master = MasterPreference::kDefault;  // master=prefer|never
+  std::string name;                 // name=LABEL, shown in the status and the log
   Duration network_delay{};         // network_delay=DURATION, added to each frame sent to a peer
   bool is_hard = false;             // hard: calls wait for a rejoin instead of failing with EIO
   bool allows_other_users = false;  // allow_other

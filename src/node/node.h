@@ -22,8 +22,9 @@ struct DiskSession {
 // Opens a new initiator. Called once per attempt to join, after the previous one is destroyed.
 using DiskOpener = std::function<Task<Result<DiskSession>>()>;
 
-// Returns the opener of `location`: tcp://HOST:PORT or the path of a block device.
-DiskOpener make_disk_opener(Environment environment, std::string location);
+// Returns the opener of `location`: tcp://HOST:PORT or the path of a block device. `label` selects
+// the node as the target of an injected disk fault.
+DiskOpener make_disk_opener(Environment environment, std::string location, std::string label = {});
 
 struct NodeOptions {
   DiskOpener open_disk;
@@ -46,8 +47,9 @@ class Node : public MountBackend {
   // Returns once the node is admitted and the frontend is attached. Call it once. After an error,
   // such as a foreign disk or a refused protocol version, the node is stopped.
   virtual Task<Result<>> start() = 0;
-  // Detaches the frontend, writes everything home and leaves the cluster. After an error or a
-  // timeout the node is stopped too, and the other members recover it as after a crash.
+  // Detaches the frontend, which must have no pending call, writes everything home and leaves the
+  // cluster. After an error or a timeout the node is stopped too, and the other members recover it
+  // as after a crash.
   virtual Task<Result<>> stop() = 0;
 
   [[nodiscard]] virtual NodeStatus get_status() const = 0;

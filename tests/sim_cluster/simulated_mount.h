@@ -32,6 +32,8 @@ class SimulatedMount : public MountFrontend, public Filesystem {
   [[nodiscard]] bool is_attached() const { return is_serving_; }
   [[nodiscard]] uint64_t get_detach_count() const { return detach_count_; }
   [[nodiscard]] uint64_t get_reference_count(InodeId id) const;
+  // Holds back new calls, and returns when none is pending. Precedes a clean stop.
+  Task<> drain_calls();
   KernelCacheCalls& get_kernel_cache_calls() { return kernel_cache_calls_; }
 
   Task<> attach_filesystem(Filesystem& filesystem) override;
@@ -63,8 +65,8 @@ class SimulatedMount : public MountFrontend, public Filesystem {
  private:
   struct Reference {
     uint64_t count = 0;
-    int error_code = 0;    // Fails every call on the file.
-    bool is_held = false;  // The current filesystem counts one reference for all of `count`.
+    int error_code = 0;       // Fails every call on the file.
+    uint64_t held_count = 0;  // References that the current filesystem counts.
   };
 
   // Owns the arguments of the call.

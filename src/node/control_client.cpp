@@ -1,0 +1,107 @@
+#include "node/control_client.h"
+
+#include <array>
+
+#include "base/file_descriptor.h"
+#include "node/control_protocol.h"
+
+namespace rollfs {
+namespace {
+
+using Json = nlohmann::json;
+
+// An expired socket timeout is reported as EAGAIN.
+Failure make_socket_error(std::string_view action) {
+  return errno == EAGAIN ? make_error(ETIMEDOUT, "the daemon does not answer")
+                         : make_system_error("cannot {}", action);
+}
+
+Result<FileDescriptor> connect_to_daemon(const std::filesystem::path& mountpoint,
+                                         Duration timeout) {
+  const ControlAddress address = TRY(get_control_address(mountpoint));
+  const timeval limit{.tv_sec = timeout / 1s, .tv_usec = (timeout % 1s) / 1us};
+  FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (!socket.is_valid() ||
+      ::setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof(limit)) != 0 ||
+      ::setsockopt(socket.get(), SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof(limit)) != 0 ||
+      ::connect(socket.get(), address.get(), sizeof(sockaddr_un)) != 0) {
+    if (errno == ECONNREFUSED) {
+      return make_error(ECONNREFUSED, "no rollfs daemon serves this path");
+    }
+    return make_socket_error("connect to the daemon");
+  }
+  return socket;
+}
+
+Result<> send_request(int socket, std::string_view request) {
+  while (!request.empty()) {
+    const ssize_t size = ::send(socket, request.data(), request.size(), MSG_NOSIGNAL);
+    if (size >= 0) {
+      request.remove_prefix(size);
+    } else if (errno == EPIPE) {
+      break;  // The daemon refused the client, and its response says why.
+    } else if (errno != EINTR) {
+      return make_socket_error("send the request");
+    }
+  }
+  ::shutdown(socket, SHUT_WR);
+  return {};
+}
+
+Result<std::string> receive_response(int socket) {
+  std::string response;
+  std::array<char, 16 * kKiB> buffer{};
+  while (response.size() <= kMaxControlMessageSize) {
+    const ssize_t size = ::recv(socket, buffer.data(), buffer.size(), 0);
+    // ECONNRESET follows the response of a daemon that did not read the request.
+    if (size == 0 || (size < 0 && errno == ECONNRESET)) {
+      return response;
+    }
+    if (size > 0) {
+      response.append(buffer.data(), size);
+    } else if (errno != EINTR) {
+      return make_socket_error("receive the response");
+    }
+  }
+  return make_error(EMSGSIZE, "the response exceeds {} bytes", kMaxControlMessageSize);
+}
+
+Result<Json> exchange_messages(const std::filesystem::path& mountpoint, const Json& request,
+                               Duration timeout) {
+  const FileDescriptor socket = TRY(connect_to_daemon(mountpoint, timeout));
+  TRY(send_request(socket.get(), serialize_control_message(request)));
+  const std::string text = TRY(receive_response(socket.get()));
+  try {
+    const Json response = Json::parse(text);
+    if (response.contains("error_code")) {
+      return Failure(Error{.code = response.at("error_code").get<int>(),
+                           .message = response.at("error").get<std::string>()});
+    }
+    return response.at("result");
+  } catch (const Json::exception& exception) {
+    return make_error(EPROTO, "invalid response of the daemon: {}", exception.what());
+  }
+}
+
+Result<Json> call_daemon(const std::filesystem::path& mountpoint, const Json& request,
+                         Duration timeout) {
+  Result<Json> result = exchange_messages(mountpoint, request, timeout);
+  if (!result) {
+    return add_context(result.error(), mountpoint.string());
+  }
+  return result;
+}
+
+}  // namespace
+
+Result<Json> request_status(const std::filesystem::path& mountpoint, Duration timeout) {
+  return call_daemon(mountpoint, {{"command", kStatusCommand}}, timeout);
+}
+
+Result<> request_peer_block(const std::filesystem::path& mountpoint, const PeerBlock& block,
+                            Duration timeout) {
+  TRY(call_daemon(mountpoint, encode_peer_block(block), timeout));
+  return {};
+}
+
+}  // namespace rollfs

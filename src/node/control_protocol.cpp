@@ -1,0 +1,163 @@
+#include "node/control_protocol.h"
+
+#include <fcntl.h>
+#include <sodium.h>
+
+#include <algorithm>
+
+#include "base/file_descriptor.h"
+#include "rpc/protocol_version.h"
+
+namespace rollfs {
+namespace {
+
+using Json = nlohmann::json;
+
+// realpath(3) would call into the mount. Opening with O_PATH only crosses into it.
+Result<std::string> resolve_mountpoint(const std::filesystem::path& mountpoint) {
+  // A final "." would make the kernel check the search permission of the mount's root.
+  std::filesystem::path path = mountpoint;
+  while (path.has_parent_path() && path.has_relative_path() &&
+         (path.filename() == "." || path.filename().empty())) {
+    path = path.parent_path();
+  }
+  const FileDescriptor directory(::open(path.c_str(), O_PATH | O_CLOEXEC));
+  if (!directory.is_valid()) {
+    return make_system_error("cannot open mountpoint {}", mountpoint.string());
+  }
+  std::error_code error;
+  const auto resolved =
+      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", directory.get()), error);
+  if (error) {
+    return make_error(error.value(), "cannot resolve mountpoint {}: {}", mountpoint.string(),
+                      error.message());
+  }
+  return resolved.string();
+}
+
+std::string_view get_state_name(NodeState state) {
+  constexpr auto kNames =
+      std::to_array<std::string_view>({"stopped", "joining", "serving", "leaving"});
+  return kNames.at(static_cast<size_t>(state));
+}
+
+Json encode_member(const Member& member) {
+  Json versions = Json::array();
+  for (const ProtocolVersion version : member.supported_versions) {
+    versions.push_back(format_version(version));
+  }
+  return {{"node_id", member.id.slot},
+          {"incarnation", member.id.incarnation},
+          {"name", member.node_name},
+          {"address", Address{member.host, member.port}.to_string()},
+          {"software_version", member.software_version},
+          {"supported_protocol_versions", versions}};
+}
+
+void add_view(Json& output, const View& view, NodeId self) {
+  output["node_id"] = self.slot;
+  output["incarnation"] = self.incarnation;
+  output["protocol_version"] = format_version(view.active_version);
+  output["view_epoch"] = view.epoch;
+  output["mastered_shard_count"] =
+      std::ranges::count(view.shards, self.slot, &ShardAssignment::master);
+  for (const Member& member : view.members) {
+    output["members"].push_back(encode_member(member));
+    if (member.id == self) {
+      output["address"] = output["members"].back()["address"];
+    }
+  }
+  for (const PendingRecovery& recovery : view.recoveries) {
+    output["recoveries"].push_back({{"node_id", recovery.id.slot},
+                                    {"incarnation", recovery.id.incarnation},
+                                    {"replayer_node_id", recovery.replayer.slot}});
+  }
+}
+
+}  // namespace
+
+Result<ControlAddress> get_control_address(const std::filesystem::path& mountpoint) {
+  const std::string path = TRY(resolve_mountpoint(mountpoint));
+  std::array<unsigned char, crypto_hash_sha256_BYTES> hash{};
+  crypto_hash_sha256(hash.data(), reinterpret_cast<const unsigned char*>(path.data()), path.size());
+  std::array<char, (2 * crypto_hash_sha256_BYTES) + 1> digits{};
+  sodium_bin2hex(digits.data(), digits.size(), hash.data(), hash.size());
+
+  ControlAddress result{.address = {.sun_family = AF_UNIX}};
+  // The leading zero byte selects the abstract namespace, in which a name ends with its process.
+  fmt::format_to(&result.address.sun_path[1], "rollfs/{}", digits.data());
+  return result;
+}
+
+Result<uid_t> get_peer_user_id(int socket) {
+  ucred credentials{};
+  socklen_t size = sizeof(credentials);
+  if (::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0) {
+    return make_system_error("cannot read the credentials of the control connection");
+  }
+  return credentials.uid;
+}
+
+std::string serialize_control_message(const Json& message) {
+  return message.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+Json encode_status(const NodeStatus& status) {
+  Json output = {{"name", status.name},
+                 {"pid", ::getpid()},
+                 {"software_version", ROLLFS_VERSION},
+                 {"state", get_state_name(status.state)},
+                 {"rejoin_count", status.rejoin_count},
+                 {"last_error", status.last_error},
+                 {"node_id", nullptr},
+                 {"incarnation", nullptr},
+                 {"address", nullptr},
+                 {"protocol_version", nullptr},
+                 {"view_epoch", nullptr},
+                 {"is_coordinator", status.is_coordinator},
+                 {"remaining_lease_ms", status.remaining_lease / 1ms},
+                 {"mastered_shard_count", 0},
+                 {"members", Json::array()},
+                 {"recoveries", Json::array()},
+                 {"orphan_count", status.filesystem.orphan_count},
+                 {"lock_resource_count", status.locks.mastered_resource_count},
+                 {"cached_lock_count", status.locks.cached_lock_count},
+                 {"lock_messages_sent", status.locks.messages_sent},
+                 {"cached_data_size", status.filesystem.cached_data_size},
+                 {"cached_inode_count", status.filesystem.cached_inode_count},
+                 {"commit_count", status.filesystem.commit_count}};
+  if (status.id && status.view) {
+    add_view(output, *status.view, *status.id);
+  }
+  return output;
+}
+
+Json encode_peer_block(const PeerBlock& block) {
+  Json peers = Json::array();
+  for (const Address& peer : block.peers) {
+    peers.push_back(peer.to_string());
+  }
+  return {{"command", kBlockPeersCommand},
+          {"incoming", block.blocks_incoming},
+          {"outgoing", block.blocks_outgoing},
+          {"peers", peers}};
+}
+
+Result<PeerBlock> decode_peer_block(const Json& request) {
+  PeerBlock block;
+  std::vector<std::string> peers;
+  try {
+    request.at("incoming").get_to(block.blocks_incoming);
+    request.at("outgoing").get_to(block.blocks_outgoing);
+    request.at("peers").get_to(peers);
+  } catch (const Json::exception& exception) {
+    return make_error(EINVAL, "invalid {} request: {}", kBlockPeersCommand, exception.what());
+  }
+  for (const std::string& peer : peers) {
+    Address address = TRY(parse_address(peer));
+    block.peers.push_back(std::move(address));
+  }
+  return block;
+}
+
+}  // namespace rollfs

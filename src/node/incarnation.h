@@ -1,0 +1,63 @@
+// The layers of one membership of a node, from its join to its end.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "membership/membership.h"
+#include "node/node.h"
+#include "rpc/messenger.h"
+#include "runtime/sync.h"
+
+namespace rollfs {
+
+// Holds all state that depends on locks, so a fenced node forgets it by destroying this object.
+// Destruction writes nothing. Cancel every call into the object and its filesystem first.
+class Incarnation {
+ public:
+  struct Dependencies {
+    Environment environment;  // Its network reaches the peers.
+    const NodeOptions& options;
+    KernelCache& kernel_cache;
+    DiskSession disk;
+    Superblock superblock;
+    ReservationKey previous_key = 0;  // Of the last incarnation that was admitted, if any.
+  };
+
+  explicit Incarnation(Dependencies dependencies);
+  Incarnation(const Incarnation&) = delete;
+  Incarnation& operator=(const Incarnation&) = delete;
+  ~Incarnation();
+
+  // Returns once the node is a member and the filesystem accepts calls.
+  Task<Result<>> join();
+  // Stops the filesystem and leaves the cluster.
+  Task<Result<>> leave();
+  // Runs `task`, and cancels it with the cause if the incarnation is fenced or its log fails.
+  Task<Result<>> run_until_failure(Task<Result<>> task);
+
+  [[nodiscard]] bool is_admitted() const { return filesystem_ != nullptr; }
+  // These three require is_admitted().
+  ClusterFilesystem& get_filesystem() { return *filesystem_; }
+  Membership& get_membership() { return *membership_; }
+  void fill_status(NodeStatus& status) const;
+
+  // In the past before the admission and after a failure.
+  [[nodiscard]] TimePoint get_lease_expiry() const;
+
+ private:
+  [[nodiscard]] MembershipOptions make_membership_options() const;
+  void apply_view(const std::shared_ptr<const View>& view);
+  void record_failure(const Error& cause);
+
+  Dependencies dependencies_;
+  std::optional<Error> failure_;
+  WaitQueue finished_;
+  bool is_filesystem_stopped_ = false;
+  std::unique_ptr<Messenger> messenger_;
+  std::optional<Membership> membership_;
+  std::unique_ptr<LockManager> locks_;
+  std::unique_ptr<ClusterFilesystem> filesystem_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,124 @@
+#include "node/mount_options.h"
+
+#include <sys/mount.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/algorithm/string/split.hpp>
+
+#include "base/parse.h"
+#include "rpc/protocol_version.h"
+
+namespace rollfs {
+namespace {
+
+constexpr uint64_t kMinCacheSize = kMiB;
+constexpr Duration kMaxNetworkDelay = 1s;
+constexpr size_t kMaxLabelLength = 64;
+
+struct GenericFlag {
+  std::string_view name;
+  uint64_t set_flags = 0;
+  uint64_t cleared_flags = 0;
+};
+
+constexpr uint64_t kAccessTimeFlags = MS_NOATIME | MS_RELATIME | MS_STRICTATIME;
+
+// The entries without flags are addressed to mount(8) or systemd, which may pass them on.
+constexpr auto kGenericFlags = std::to_array<GenericFlag>({
+    {"ro", MS_RDONLY},
+    {"rw", 0, MS_RDONLY},
+    {"nosuid", MS_NOSUID},
+    {"suid", 0, MS_NOSUID},
+    {"nodev", MS_NODEV},
+    {"dev", 0, MS_NODEV},
+    {"noexec", MS_NOEXEC},
+    {"exec", 0, MS_NOEXEC},
+    {"sync", MS_SYNCHRONOUS},
+    {"async", 0, MS_SYNCHRONOUS},
+    {"noatime", MS_NOATIME, kAccessTimeFlags},
+    {"relatime", MS_RELATIME, kAccessTimeFlags},
+    {"atime", 0, MS_NOATIME},
+    {"nodiratime", MS_NODIRATIME},
+    {"diratime", 0, MS_NODIRATIME},
+    {"defaults"},
+    {"auto"},
+    {"noauto"},
+    {"nofail"},
+    {"_netdev"},
+});
+
+Result<> apply_flag(MountOptions& options, std::string_view name) {
+  if (name == "writeback") {
+    options.filesystem.is_writeback = true;
+  } else if (name == "hard") {
+    options.is_hard = true;
+  } else if (name == "allow_other") {
+    options.allows_other_users = true;
+  } else {
+    const auto* flag = std::ranges::find(kGenericFlags, name, &GenericFlag::name);
+    if (flag == kGenericFlags.end()) {
+      return make_error(EINVAL, "unknown option, or an option that requires a value");
+    }
+    options.mount_flags = (options.mount_flags & ~flag->cleared_flags) | flag->set_flags;
+  }
+  return {};
+}
+
+Result<> apply_assignment(MountOptions& options, std::string_view name, std::string_view value) {
+  if (name == "listen") {
+    options.listen_address = TRY(parse_address(value));
+    if (options.listen_address->host == "0.0.0.0" || options.listen_address->host == "::") {
+      return make_error(EINVAL, "peers connect to this address, so it cannot be a wildcard");
+    }
+  } else if (name == "cache_size") {
+    options.filesystem.cache_size = TRY(parse_size(value));
+    if (options.filesystem.cache_size < kMinCacheSize) {
+      return make_error(EINVAL, "the minimum is {}", format_size(kMinCacheSize));
+    }
+  } else if (name == "max_protocol") {
+    options.max_protocol = TRY(parse_version(value));
+  } else if (name == "master") {
+    if (value != "prefer" && value != "never") {
+      return make_error(EINVAL, "expected prefer or never");
+    }
+    options.master = value == "prefer" ? MasterPreference::kPrefer : MasterPreference::kNever;
+  } else if (name == "name") {
+    if (value.empty() || value.size() > kMaxLabelLength) {
+      return make_error(EINVAL, "expected 1 to {} bytes", kMaxLabelLength);
+    }
+    options.name = value;
+  } else if (name == "network_delay") {
+    options.network_delay = TRY(parse_duration(value));
+    if (options.network_delay > kMaxNetworkDelay) {
+      return make_error(EINVAL, "the maximum is {} ms", kMaxNetworkDelay / 1ms);
+    }
+  } else {
+    return make_error(EINVAL, "unknown option, or an option that takes no value");
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<MountOptions> parse_mount_options(std::string_view text) {
+  std::vector<std::string> items;
+  boost::split(items, text, [](char character) { return character == ','; });
+  MountOptions options;
+  for (const std::string_view item : items) {
+    if (item.empty()) {
+      continue;
+    }
+    const size_t separator = item.find('=');
+    const Result<> result =
+        separator == std::string_view::npos
+            ? apply_flag(options, item)
+            : apply_assignment(options, item.substr(0, separator), item.substr(separator + 1));
+    if (!result) {
+      return add_context(result.error(), fmt::format("invalid mount option '{}'", item));
+    }
+  }
+  return options;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,230 @@
+#include "node/node.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "base/scope_exit.h"
+#include "membership/read_superblock.h"
+#include "node/incarnation.h"
+#include "runtime/combinators.h"
+#include "runtime/impaired_network.h"
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kMinRejoinDelay = 100ms;
+constexpr Duration kMaxRejoinDelay = 10s;
+// An incarnation that serves for this long resets the backoff.
+constexpr Duration kStableDuration = 60s;
+// Nodes that start at the same time can fence each other before one of them coordinates.
+constexpr int kMaxFencedStartCount = 5;
+constexpr Duration kSuperblockTimeout = 60s;
+constexpr Duration kStopTimeout = 60s;
+constexpr Duration kLeasePollInterval = 100ms;
+
+class RejoiningNode final : public Node {
+ public:
+  RejoiningNode(Environment environment, NodeOptions options, MountFrontend& frontend)
+      : environment_(environment),
+        options_(std::move(options)),
+        frontend_(frontend),
+        peer_network_(create_impaired_network(environment, options_.mount.network_delay)),
+        tasks_(environment.loop) {}
+
+  ~RejoiningNode() override { abort_node(); }
+
+  Task<Result<>> start() override {
+    CHECK(state_ == NodeState::kStopped);
+    set_state(NodeState::kJoining);
+    tasks_.spawn(run_incarnations());
+    while (!has_served_ && state_ != NodeState::kStopped) {
+      co_await state_changed_.wait();
+    }
+    if (!has_served_) {
+      co_return Failure(last_error_.value_or(Error{.code = ECANCELED}));
+    }
+    co_return {};
+  }
+
+  Task<Result<>> stop() override {
+    CHECK(state_ != NodeState::kLeaving);
+    const ScopeExit finish([this] { abort_node(); });
+    if (state_ == NodeState::kStopped) {
+      co_return {};
+    }
+    if (state_ == NodeState::kJoining) {
+      co_return make_error(ENOTCONN, "cannot leave cleanly: the node is still joining");
+    }
+    tasks_.cancel_all();
+    detach_frontend({});
+    set_state(NodeState::kLeaving);
+    const Result<> result = co_await run_with_timeout(
+        environment_.loop, kStopTimeout, incarnation_->run_until_failure(incarnation_->leave()));
+    if (!result) {
+      count_probe("node.unclean_stop");
+      co_return add_context(result.error(), "cannot leave cleanly");
+    }
+    co_return {};
+  }
+
+  [[nodiscard]] NodeStatus get_status() const override {
+    NodeStatus status{.name = options_.mount.name,
+                      .state = state_,
+                      .rejoin_count = rejoin_count_,
+                      .last_error = last_error_ ? last_error_->to_string() : ""};
+    if (incarnation_ && incarnation_->is_admitted()) {
+      incarnation_->fill_status(status);
+    }
+    status.locks.messages_sent += earlier_lock_message_count_;
+    return status;
+  }
+
+  Result<> set_peer_block(const PeerBlock& block) override {
+    peer_network_->set_filter({.blocks_outgoing = block.blocks_outgoing,
+                               .blocks_incoming = block.blocks_incoming,
+                               .peers = block.peers});
+    return {};
+  }
+
+  [[nodiscard]] TimePoint get_lease_expiry() const override {
+    return incarnation_ ? incarnation_->get_lease_expiry() : TimePoint();
+  }
+
+  Task<> wait_for_lease_renewal() override { co_await lease_extended_.wait(); }
+
+ private:
+  Task<> run_incarnations() {
+    Duration delay = kMinRejoinDelay;
+    for (int attempt = 1;; ++attempt) {
+      const Result<> result = co_await run_incarnation();
+      const bool was_stable =
+          state_ == NodeState::kServing && get_time() - serving_since_ >= kStableDuration;
+      last_error_ = result.error();
+      end_incarnation();
+      if (!has_served_ && (last_error_->code != kErrorFenced || attempt == kMaxFencedStartCount)) {
+        set_state(NodeState::kStopped);
+        co_return;
+      }
+      set_state(NodeState::kJoining);
+      delay = was_stable ? kMinRejoinDelay : delay;
+      log_warning("node '{}' joins again in about {} ms: {}", options_.mount.name, delay / 1ms,
+                  last_error_->to_string());
+      const Duration jitter(environment_.random.generate_below(delay.count()));
+      co_await sleep_for(environment_.loop, (delay / 2) + jitter);
+      delay = std::min(2 * delay, kMaxRejoinDelay);
+    }
+  }
+
+  // Returns only with an error.
+  Task<Result<>> run_incarnation() {
+    DiskSession disk = CO_TRY(co_await options_.open_disk());
+    const Superblock superblock = CO_TRY(co_await run_with_timeout(
+        environment_.loop, kSuperblockTimeout, read_superblock(*disk.device)));
+    if (volume_id_.value_or(superblock.volume_id) != superblock.volume_id) {
+      count_probe("node.volume_replaced");
+      co_return make_error(ESTALE, "the disk now holds volume {:x} instead of volume {:x}",
+                           superblock.volume_id, *volume_id_);
+    }
+    volume_id_ = superblock.volume_id;
+    incarnation_.emplace(Incarnation::Dependencies{
+        .environment = {environment_.loop, *peer_network_, environment_.random},
+        .options = options_,
+        .kernel_cache = frontend_,
+        .disk = std::move(disk),
+        .superblock = superblock,
+        .previous_key = previous_key_});
+    co_return co_await incarnation_->run_until_failure(serve_frontend());
+  }
+
+  Task<Result<>> serve_frontend() {
+    CO_TRY(co_await incarnation_->join());
+    TaskScope scope(environment_.loop);
+    scope.spawn(attach_frontend());
+    co_return co_await announce_lease_extensions();
+  }
+
+  Task<> attach_frontend() {
+    is_frontend_attached_ = true;
+    co_await frontend_.attach_filesystem(incarnation_->get_filesystem());
+    if (has_served_) {
+      count_probe("node.rejoined");
+      log_info("node '{}' has rejoined", options_.mount.name);
+      ++rejoin_count_;
+    }
+    has_served_ = true;
+    serving_since_ = get_time();
+    set_state(NodeState::kServing);
+  }
+
+  // Announces the renewal of a lapsed lease at once, and any other extension with a short delay.
+  Task<Result<>> announce_lease_extensions() {
+    TimePoint announced_expiry;
+    while (true) {
+      CO_TRY(co_await incarnation_->get_membership().wait_for_lease_renewal());
+      const TimePoint expiry = incarnation_->get_membership().get_lease_expiry();
+      if (expiry > announced_expiry) {
+        announced_expiry = expiry;
+        lease_extended_.notify_all();
+      }
+      co_await sleep_until(std::min(expiry, get_time() + kLeasePollInterval));
+    }
+  }
+
+  void detach_frontend(const std::vector<InodeId>& lost_files) {
+    if (std::exchange(is_frontend_attached_, false)) {
+      frontend_.detach_filesystem(lost_files);
+    }
+  }
+
+  void end_incarnation() {
+    if (incarnation_ && incarnation_->is_admitted()) {
+      detach_frontend(incarnation_->get_filesystem().list_files_with_unwritten_data());
+      earlier_lock_message_count_ = get_status().locks.messages_sent;
+      previous_key_ = incarnation_->get_membership().get_reservation_key();
+    }
+    incarnation_.reset();
+  }
+
+  void abort_node() {
+    tasks_.cancel_all();
+    end_incarnation();
+    set_state(NodeState::kStopped);
+  }
+
+  void set_state(NodeState state) {
+    state_ = state;
+    state_changed_.notify_all();
+  }
+
+  [[nodiscard]] TimePoint get_time() const { return environment_.loop.get_time(); }
+
+  Environment environment_;
+  NodeOptions options_;
+  MountFrontend& frontend_;
+  std::unique_ptr<ImpairedNetwork> peer_network_;
+
+  NodeState state_ = NodeState::kStopped;
+  bool has_served_ = false;
+  bool is_frontend_attached_ = false;
+  TimePoint serving_since_;
+  std::optional<VolumeId> volume_id_;
+  ReservationKey previous_key_ = 0;
+  std::optional<Error> last_error_;
+  uint64_t rejoin_count_ = 0;
+  uint64_t earlier_lock_message_count_ = 0;
+  WaitQueue state_changed_;
+  WaitQueue lease_extended_;
+
+  std::optional<Incarnation> incarnation_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> Node::create(Environment environment, NodeOptions options,
+                                   MountFrontend& frontend) {
+  return std::make_unique<RejoiningNode>(environment, std::move(options), frontend);
+}
+
+}  // namespace rollfs
