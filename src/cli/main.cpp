@@ -5,12 +5,31 @@
 
 #include "cli/command.h"
 
+namespace rollfs {
+namespace {
+
+// std::filesystem and the JSON library report failures as exceptions.
+Result<> run_action(const CommandAction& action) {
+  try {
+    return action();
+  } catch (const std::exception& exception) {
+    return make_error(EIO, "{}", exception.what());
+  }
+}
+
+}  // namespace
+}  // namespace rollfs
+
 int main(int argument_count, char** arguments) {
   using namespace rollfs;
 
   CLI::App app("A shared-disk cluster filesystem", "rollfs");
   app.set_version_flag("--version", "rollfs " ROLLFS_VERSION);
   app.require_subcommand(1);
+
+  CommandAction action;
+
+  // Set last, because a subcommand inherits the footer that exists when it is added.
   app.footer(R"(Examples:
   rollfs disk serve /srv/image --size 200T --listen 127.0.0.1:7600
   rollfs mkfs tcp://127.0.0.1:7600
@@ -20,10 +39,8 @@ int main(int argument_count, char** arguments) {
 
 `rollfs SUBCOMMAND --help` describes each subcommand.)");
 
-  CommandAction action;
-
   CLI11_PARSE(app, argument_count, arguments);
-  if (const Result<> result = action(); !result) {
+  if (const Result<> result = run_action(action); !result) {
     fmt::print(stderr, "rollfs: {}\n", result.error().to_string());
     return 1;
   }

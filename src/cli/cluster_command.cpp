@@ -1,0 +1,242 @@
+#include "cli/cluster_command.h"
+
+#include <iostream>
+
+#include "base/parse.h"
+#include "cli/fsck_command.h"
+#include "cli/parsed_option.h"
+#include "cluster/chaos.h"
+#include "cluster/faults.h"
+#include "cluster/lifecycle.h"
+
+namespace rollfs {
+namespace {
+
+using Access = ClusterDirectory::Access;
+
+constexpr size_t kMaxNodeCount = 4096;
+
+// Each subcommand sets the fields that it uses.
+struct ClusterArguments {
+  std::string directory;
+  ClusterOptions cluster;
+  ChaosOptions chaos;
+  NodeIndexes node_indexes;
+  std::string node_action;
+  Duration duration{};
+  double error_rate = 0;
+  bool is_one_way = false;
+  bool prints_json = false;
+
+  [[nodiscard]] std::optional<NodeIndex> get_optional_node() const {
+    return node_indexes.empty() ? std::nullopt : std::optional(node_indexes[0]);
+  }
+};
+
+Result<ClusterDirectory> open_cluster(const ClusterArguments& arguments, Access access) {
+  ClusterDirectory cluster = TRY(ClusterDirectory::open(arguments.directory, access));
+  for (const NodeIndex index : arguments.node_indexes) {
+    TRY(cluster.check_node_index(index));
+  }
+  return cluster;
+}
+
+Result<> run_up(const ClusterArguments& arguments) {
+  TRY(start_cluster(arguments.directory, arguments.cluster));
+  const size_t node_count = arguments.cluster.node_count;
+  fmt::print("mounted {0}/mnt/0 to {0}/mnt/{1}\n", arguments.directory, node_count - 1);
+  return {};
+}
+
+Result<> run_down(const ClusterArguments& arguments) {
+  const ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kExclusive));
+  return stop_cluster(cluster);
+}
+
+Result<> run_cluster_fsck(const ClusterArguments& arguments) {
+  const ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kExclusive));
+  return run_with_idle_disk(
+      cluster, [&](const std::string& url) { return run_fsck(url, arguments.prints_json); });
+}
+
+Result<> run_node_action(const ClusterArguments& arguments) {
+  const ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kShared));
+  const std::string& action = arguments.node_action;
+  const NodeOptions& options = arguments.cluster.nodes;
+  const NodeIndex index = arguments.node_indexes[0];
+  if (action == "start") {
+    return start_nodes(cluster, {index}, options);
+  }
+  if (!options.binary.empty() || !options.mount_options.empty()) {
+    return make_error(EINVAL, "--binary and -o apply to the action start, not to {}", action);
+  }
+  if (action == "stop") {
+    return stop_nodes(cluster, {index});
+  }
+  if (action == "kill") {
+    return kill_nodes(cluster, {index});
+  }
+  if (action == "pause" || action == "resume") {
+    return set_node_paused(cluster, index, action == "pause");
+  }
+  if (action == "isolate" || action == "reconnect") {
+    return set_node_isolated(cluster, index, action == "isolate");
+  }
+  return set_disk_disconnected(cluster, index, action == "disconnect-disk");
+}
+
+Result<> run_pause_disk(const ClusterArguments& arguments) {
+  const ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kShared));
+  return pause_disk(cluster, arguments.get_optional_node(), arguments.duration);
+}
+
+Result<> run_disk_errors(const ClusterArguments& arguments) {
+  const ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kShared));
+  return set_disk_error_rate(cluster, arguments.get_optional_node(), arguments.error_rate);
+}
+
+Result<> run_power_cycle_disk(const ClusterArguments& arguments) {
+  const ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kShared));
+  return power_cycle_disk(cluster);
+}
+
+Result<> run_partition(const ClusterArguments& arguments) {
+  const ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kShared));
+  return partition_network(cluster, arguments.node_indexes, arguments.is_one_way);
+}
+
+Result<> run_heal(const ClusterArguments& arguments) {
+  const ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kShared));
+  return heal_cluster(cluster);
+}
+
+Result<> run_cluster_chaos(const ClusterArguments& arguments) {
+  return run_chaos(arguments.directory, arguments.chaos, std::cout);
+}
+
+class ClusterParser {
+ public:
+  ClusterParser(CLI::App& parent, CommandAction& action) : parent_(parent), action_(action) {}
+
+  void add_lifecycle_commands() {
+    ClusterOptions& options = arguments_->cluster;
+    CLI::App& up = add_command("up", "Start the disk and mount every node", run_up);
+    up.add_option("--nodes", options.node_count, "Number of nodes")
+        ->required()
+        ->check(CLI::Range(size_t{1}, kMaxNodeCount));
+    add_parsed_option(up, "--size", options.volume_size, parse_size,
+                      "Size of a new volume (default 200T)");
+    add_parsed_option(up, "--disk-latency", options.disk_latency, parse_duration,
+                      "Added to each disk command (default 500us)");
+    add_parsed_option(up, "--network-rtt", options.network_round_trip, parse_duration,
+                      "Added to each round trip between nodes (default 200us)");
+    add_node_options(up);
+
+    add_command("down", "Unmount and stop everything; keep the image", run_down);
+    add_command("fsck", "Check the volume of a stopped cluster", run_cluster_fsck)
+        .add_flag("--json", arguments_->prints_json, "Print the report as JSON");
+
+    CLI::App& node = add_command("node", "Start, stop or disrupt one node", run_node_action);
+    add_index_option(node, "INDEX", "Index of the node, from 0")->required();
+    node.add_option("ACTION", arguments_->node_action)
+        ->required()
+        ->check(CLI::IsMember({"start", "stop", "kill", "pause", "resume", "isolate", "reconnect",
+                               "disconnect-disk", "reconnect-disk"}));
+    add_node_options(node);
+  }
+
+  void add_fault_commands() {
+    CLI::App& pause = add_command("pause-disk", "Delay all disk commands", run_pause_disk);
+    add_parsed_option(pause, "--duration", arguments_->duration, parse_duration, "Such as 20s")
+        ->required();
+    add_index_option(pause, "--node", "Affect only this node");
+
+    CLI::App& errors = add_command("disk-errors", "Fail disk commands at random", run_disk_errors);
+    errors
+        .add_option("--rate", arguments_->error_rate, "Probability per command; 0 ends the fault")
+        ->required()
+        ->check(CLI::Range(0.0, 1.0));
+    add_index_option(errors, "--node", "Affect only this node");
+
+    add_command("power-cycle-disk", "Lose, reorder and tear the writes that are not durable",
+                run_power_cycle_disk);
+
+    CLI::App& partition = add_command("partition", "Partition the peer network", run_partition);
+    partition.add_option("--nodes", arguments_->node_indexes, "The nodes of one side, such as 0,1")
+        ->required()
+        ->delimiter(',');
+    partition.add_flag("--one-way", arguments_->is_one_way,
+                       "Drop only what these nodes send to the others");
+
+    add_command("heal", "End every pause, partition and disk fault", run_heal);
+  }
+
+  void add_chaos_command() {
+    ChaosOptions& options = arguments_->chaos;
+    CLI::App& chaos = add_command("chaos", "Inject random faults and print them as JSON lines",
+                                  run_cluster_chaos);
+    add_parsed_option(chaos, "--duration", options.duration, parse_duration, "Such as 600s")
+        ->required();
+    chaos.add_option("--seed", options.seed, "Selects the schedule")->capture_default_str();
+    add_parsed_option(chaos, "--max-fault-duration", options.max_fault_duration, parse_duration,
+                      "Longest fault (default 25s)");
+    chaos.add_option("--faults", options.fault_names, "Kinds of fault (default all)")
+        ->delimiter(',')
+        ->check(CLI::IsMember(get_chaos_fault_names()));
+    chaos.add_option("--nodes", options.targets, "Nodes that a fault may select (default all)")
+        ->delimiter(',');
+  }
+
+ private:
+  CLI::App& add_command(const std::string& name, const std::string& description,
+                        Result<> (*run)(const ClusterArguments&)) {
+    CLI::App& command = *parent_.add_subcommand(name, description);
+    command.add_option("DIRECTORY", arguments_->directory, "Holds the image, mounts and logs")
+        ->required();
+    command.callback([&action = action_, arguments = arguments_, run] {
+      action = [arguments, run] { return run(*arguments); };
+    });
+    return command;
+  }
+
+  CLI::Option* add_index_option(CLI::App& command, const std::string& name,
+                                const std::string& description) {
+    return command.add_option_function<NodeIndex>(
+        name, [arguments = arguments_](NodeIndex index) { arguments->node_indexes = {index}; },
+        description);
+  }
+
+  void add_node_options(CLI::App& command) {
+    NodeOptions& options = arguments_->cluster.nodes;
+    command.add_option("--binary", options.binary, "The rollfs executable to run")
+        ->check(CLI::ExistingFile);
+    command.add_option("-o", options.mount_options, "Mount options, separated by commas")
+        ->multi_option_policy(CLI::MultiOptionPolicy::Join)
+        ->delimiter(',');
+  }
+
+  CLI::App& parent_;
+  CommandAction& action_;
+  std::shared_ptr<ClusterArguments> arguments_ = std::make_shared<ClusterArguments>();
+};
+
+}  // namespace
+
+void add_cluster_command(CLI::App& app, CommandAction& action) {
+  CLI::App* command =
+      app.add_subcommand("cluster", "Run a cluster on this machine, and inject faults into it");
+  command->require_subcommand(1);
+  ClusterParser parser(*command, action);
+  parser.add_lifecycle_commands();
+  parser.add_fault_commands();
+  parser.add_chaos_command();
+  command->footer(R"(Examples:
+  rollfs cluster up /tmp/farm --nodes 8      # node 0 is mounted at /tmp/farm/mnt/0
+  rollfs cluster node /tmp/farm 3 kill
+  rollfs cluster pause-disk /tmp/farm --duration 20s
+  rollfs cluster chaos /tmp/farm --duration 600s --seed 7
+  rollfs cluster down /tmp/farm
+  rollfs cluster fsck /tmp/farm)");
+}
+
+}  // namespace rollfs

@@ -1,0 +1,23 @@
+#include "cli/disk_task.h"
+
+#include "disk/open_device.h"
+#include "runtime/reactor.h"
+
+namespace rollfs {
+namespace {
+
+Task<Result<>> open_and_run(Environment environment, std::string disk_url, DiskTask task) {
+  const std::unique_ptr<BlockDevice> disk =
+      CO_TRY(co_await open_block_device(environment, disk_url, {}));
+  const Result<> result = co_await task(environment, *disk);
+  co_return result ? result : add_context(result.error(), disk_url);
+}
+
+}  // namespace
+
+Result<> run_disk_task(const std::string& disk_url, const DiskTask& task) {
+  const std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
+  return reactor->run(open_and_run(reactor->get_environment(), disk_url, task));
+}
+
+}  // namespace rollfs

@@ -1,0 +1,16 @@
+// Runs one coroutine on an opened disk, for the commands that work on an unmounted volume.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "disk/block_device.h"
+#include "runtime/environment.h"
+
+namespace rollfs {
+
+using DiskTask = std::function<Task<Result<>>(Environment environment, BlockDevice& disk)>;
+
+Result<> run_disk_task(const std::string& disk_url, const DiskTask& task);
+
+}  // namespace rollfs

@@ -1,0 +1,13 @@
+// `rollfs fsck`: checks an unmounted volume.
+#pragma once
+
+#include "cli/command.h"
+
+namespace rollfs {
+
+void add_fsck_command(CLI::App& app, CommandAction& action);
+
+// Prints the report. Fails if the volume has a problem.
+Result<> run_fsck(const std::string& disk_url, bool prints_json);
+
+}  // namespace rollfs

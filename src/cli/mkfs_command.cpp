@@ -1,0 +1,44 @@
+#include "cli/mkfs_command.h"
+
+#include <unistd.h>
+
+#include "base/parse.h"
+#include "cli/disk_task.h"
+#include "node/format_volume.h"
+
+namespace rollfs {
+namespace {
+
+struct MkfsArguments {
+  std::string disk_url;
+  FormatOptions options{.root_user_id = ::geteuid(), .root_group_id = ::getegid()};
+};
+
+Task<Result<>> create_volume(Environment environment, BlockDevice& disk, FormatOptions options) {
+  const Superblock superblock = CO_TRY(co_await format_volume(environment, disk, options));
+  fmt::print("created volume {:016x}: {}, {} node slots, {} allocation groups\n",
+             superblock.volume_id, format_size(superblock.volume_size), superblock.slot_count,
+             superblock.group_count);
+  co_return {};
+}
+
+Result<> run_mkfs(const MkfsArguments& arguments) {
+  return run_disk_task(arguments.disk_url, [&](Environment environment, BlockDevice& disk) {
+    return create_volume(environment, disk, arguments.options);
+  });
+}
+
+}  // namespace
+
+void add_mkfs_command(CLI::App& app, CommandAction& action) {
+  const auto arguments = std::make_shared<MkfsArguments>();
+  CLI::App* command = app.add_subcommand("mkfs", "Create a volume on a disk");
+  command->add_option("DISK", arguments->disk_url, "tcp://HOST:PORT")->required();
+  command->add_flag("--force", arguments->options.is_forced,
+                    "Destroy an existing volume, provided that no node uses it");
+  command->footer("Example:\n  rollfs mkfs tcp://127.0.0.1:7600");
+  command->callback(
+      [arguments, &action] { action = [arguments] { return run_mkfs(*arguments); }; });
+}
+
+}  // namespace rollfs

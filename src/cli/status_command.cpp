@@ -1,0 +1,60 @@
+#include "cli/status_command.h"
+
+#include "node/control_client.h"
+
+namespace rollfs {
+namespace {
+
+struct StatusArguments {
+  std::string mountpoint;
+  bool prints_json = false;
+};
+
+std::string format_value(const nlohmann::json& value) {
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+// Prints one line per value, and then one line per element of each list.
+void print_text(const nlohmann::json& status) {
+  for (const auto& [key, value] : status.items()) {
+    if (!value.is_array()) {
+      fmt::print("{:<24}{}\n", key + ":", format_value(value));
+    }
+  }
+  for (const auto& [key, list] : status.items()) {
+    if (!list.is_array()) {
+      continue;
+    }
+    fmt::print("{:<24}{}\n", key + ":", list.size());
+    for (const nlohmann::json& element : list) {
+      for (const auto& [field, value] : element.items()) {
+        fmt::print("  {}={}", field, format_value(value));
+      }
+      fmt::print("\n");
+    }
+  }
+}
+
+Result<> run_status(const StatusArguments& arguments) {
+  const nlohmann::json status = TRY(request_status(arguments.mountpoint));
+  if (arguments.prints_json) {
+    fmt::print("{}\n", status.dump(2));
+  } else {
+    print_text(status);
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app, CommandAction& action) {
+  const auto arguments = std::make_shared<StatusArguments>();
+  CLI::App* command = app.add_subcommand("status", "Show the state of a node and its cluster");
+  command->add_option("MOUNTPOINT", arguments->mountpoint, "A rollfs mount")->required();
+  command->add_flag("--json", arguments->prints_json, "Print JSON");
+  command->footer("Example:\n  rollfs status /mnt/farm --json");
+  command->callback(
+      [arguments, &action] { action = [arguments] { return run_status(*arguments); }; });
+}
+
+}  // namespace rollfs

@@ -1,0 +1,21 @@
+// Listing and removal of FUSE mounts, without calls into a filesystem that may hang.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "base/result.h"
+
+namespace rollfs {
+
+// The FUSE connection number of each mountpoint.
+using FuseMountTable = std::map<std::filesystem::path, uint32_t>;
+Result<FuseMountTable> read_fuse_mount_table();
+
+// Unmounts `mountpoint`. If it is busy, detaches it and aborts `connection`, which fails the
+// pending and future calls of its users. An unprivileged caller runs fusermount3, whose output goes
+// to `log_path`.
+Result<> remove_fuse_mount(const std::filesystem::path& mountpoint, uint32_t connection,
+                           const std::filesystem::path& log_path);
+
+}  // namespace rollfs
