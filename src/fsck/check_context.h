@@ -1,0 +1,112 @@
+// What the passes of a check share.
+#pragma once
+
+#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <optional>
+
+#include "format/group.h"
+#include "fsck/fsck.h"
+#include "fsck/volume_reader.h"
+
+namespace rollfs {
+
+// The file, directory or slot table that a unit belongs to.
+class Owner {
+ public:
+  static Owner from_inode(RecordNumber number) { return Owner(number); }
+  static Owner from_slot(SlotIndex slot) { return Owner(kSlotFlag | slot); }
+
+  [[nodiscard]] bool is_inode() const { return (value_ & kSlotFlag) == 0; }
+  [[nodiscard]] std::string to_string() const;
+  auto operator<=>(const Owner&) const = default;
+
+ private:
+  static constexpr uint64_t kSlotFlag = uint64_t{1} << 63;
+
+  explicit Owner(uint64_t value) : value_(value) {}
+
+  uint64_t value_;
+};
+
+// Ranges rather than a bitmap: one bit per block of a 200 TB volume would take 6 GiB.
+struct Claim {
+  uint32_t first_index = 0;  // Within the group.
+  uint32_t count = 0;
+  Owner owner;
+
+  auto operator<=>(const Claim&) const = default;
+};
+static_assert(sizeof(Claim) == 16);
+
+// What the directory pass needs of an allocated inode.
+struct InodeSummary {
+  uint32_t index = 0;  // Within the group.
+  uint32_t generation = 0;
+  uint32_t link_count = 0;
+  uint32_t entry_count = 0;  // The directory entries found so far.
+  uint16_t file_type = 0;    // The S_IFMT bits.
+  bool is_listed_orphan = false;
+};
+static_assert(sizeof(InodeSummary) == 20);
+
+struct DirectorySummary {
+  RecordNumber index_record = 0;
+  InodeId parent;
+};
+
+struct GroupState {
+  std::optional<GroupHeader> header;         // Empty if it is damaged.
+  std::vector<InodeSummary> inodes;          // Sorted by index.
+  std::array<std::vector<Claim>, 2> claims;  // By UnitKind.
+};
+
+struct ListedOrphan {
+  SlotIndex slot = 0;
+  InodeId id;
+};
+
+// What the slot headers and tables hold.
+struct SlotTotals {
+  std::array<uint64_t, 2> used_counts{};  // By UnitKind. The sum of signed counts, modulo 2^64.
+  boost::unordered_flat_set<RecordNumber> free_records;
+  boost::unordered_flat_set<std::pair<RecordNumber, uint32_t>> truncations;
+  std::vector<ListedOrphan> orphans;
+};
+
+struct CheckContext {
+  CheckContext(EventLoop& event_loop, BlockDevice& device, const Superblock& volume)
+      : loop(event_loop),
+        disk(device),
+        superblock(volume),
+        reader(device, volume),
+        groups(volume.group_count) {}
+
+  template <typename... Arguments>
+  void add_problem(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (++report.problem_count <= FsckReport::kMaxListedProblemCount) {
+      report.problems.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+    }
+  }
+
+  // Runs `task`, and turns kErrorCorrupt into a problem of "<subject> <number>".
+  Task<Result<>> report_damage(std::string_view subject, uint64_t number, Task<Result<>> task);
+
+  // The range must be valid.
+  void claim_units(UnitKind kind, uint64_t first, uint32_t count, Owner owner);
+  // Returns null unless the record scan has found an intact inode at `number`.
+  InodeSummary* find_inode(RecordNumber number);
+
+  EventLoop& loop;
+  BlockDevice& disk;
+  const Superblock& superblock;
+  VolumeReader reader;
+  FsckReport report;
+
+  SlotTotals slots;
+  std::vector<GroupState> groups;
+  boost::unordered_flat_map<RecordNumber, DirectorySummary> directories;
+};
+
+}  // namespace rollfs

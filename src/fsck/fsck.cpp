@@ -1,0 +1,62 @@
+#include "fsck/fsck.h"
+
+#include <algorithm>
+
+#include "base/parse.h"
+#include "fsck/passes.h"
+#include "membership/read_superblock.h"
+#include "membership/volume_state.h"
+
+namespace rollfs {
+
+std::string FsckReport::to_string() const {
+  std::string text;
+  for (const std::string& problem : problems) {
+    text += fmt::format("problem: {}\n", problem);
+  }
+  if (problem_count > problems.size()) {
+    text += fmt::format("{} more problems are not listed\n", problem_count - problems.size());
+  }
+  if (!was_shut_down_cleanly) {
+    text += fmt::format("not shut down cleanly: checked as after the replay of {} logs\n",
+                        unreplayed_log_count);
+  }
+  text += fmt::format("{} files, {} directories, {} orphans\n", file_count, directory_count,
+                      orphan_count);
+  text += fmt::format("used: {} blocks ({}), {} records\n", used_block_count,
+                      format_size(used_block_count * kBlockSize), used_record_count);
+  text += fmt::format("leaked: {} blocks, {} records\n", leaked_block_count, leaked_record_count);
+  text += is_clean() ? "the volume is clean\n"
+                     : fmt::format("the volume has {} problems\n", problem_count);
+  return text;
+}
+
+Task<Result<FsckReport>> check_volume(Environment environment, BlockDevice& disk) {
+  const Superblock superblock = CO_TRY(co_await read_superblock(disk));
+  if (std::max(superblock.records_per_group, superblock.blocks_per_group) > UINT32_MAX) {
+    co_return make_error(EOVERFLOW, "cannot check groups of {} records and {} blocks",
+                         superblock.records_per_group, superblock.blocks_per_group);
+  }
+  const View view = CO_TRY(co_await read_current_view(disk, superblock));
+  const bool is_in_use = CO_TRY(co_await is_volume_in_use(environment, disk, superblock));
+  if (is_in_use) {
+    co_return make_error(EBUSY, "the volume is in use; unmount it on every node first");
+  }
+
+  CheckContext context(environment.loop, disk, superblock);
+  context.report.was_shut_down_cleanly = view.is_clean_shutdown();
+  CO_TRY(co_await load_logs(context, view));
+  CO_TRY(co_await check_slots(context));
+  CO_TRY(co_await scan_inodes(context));
+  CO_TRY(co_await check_namespace(context));
+  CO_TRY(co_await check_allocation(context));
+
+  const View final_view = CO_TRY(co_await read_current_view(disk, superblock));
+  if (final_view.epoch != view.epoch) {
+    co_return make_error(EBUSY, "the volume was in use during the check: view {} became view {}",
+                         view.epoch, final_view.epoch);
+  }
+  co_return std::move(context.report);
+}
+
+}  // namespace rollfs

@@ -1,0 +1,154 @@
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "format/inode.h"
+#include "fsck/bitmap.h"
+#include "fsck/extent_walk.h"
+#include "fsck/passes.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+namespace {
+
+constexpr uint64_t kScanBatchSize = kMiB;
+constexpr size_t kMaxConcurrentGroupCount = 32;
+constexpr size_t kMaxConcurrentFileCount = 16;  // Per group.
+
+void check_file_extents(CheckContext& context, RecordNumber number, const InodeFields& fields,
+                        const std::vector<Extent>& extents) {
+  uint64_t block_count = 0;
+  for (const Extent& extent : extents) {
+    context.claim_units(UnitKind::kBlock, extent.value, extent.length, Owner::from_inode(number));
+    block_count += extent.length;
+  }
+  if (block_count != fields.block_count) {
+    context.add_problem("inode {}: the extents have {} blocks, but the block count is {}", number,
+                        block_count, fields.block_count);
+  }
+  if (!extents.empty() && !S_ISREG(fields.mode) && !S_ISLNK(fields.mode)) {
+    context.add_problem("inode {}: a file of mode {:#o} has extents", number, fields.mode);
+  }
+  if (fields.link_count == 0) {
+    return;  // An orphan may be partly freed.
+  }
+  if (fields.has_extents_past_end) {
+    if (!context.slots.truncations.contains({number, fields.generation})) {
+      context.add_problem("inode {}: no slot table lists its unfinished truncation", number);
+    }
+  } else if (!extents.empty() &&
+             extents.back().get_end() > divide_rounding_up(fields.size, kBlockSize)) {
+    context.add_problem("inode {}: an extent ends at block {}, past the size of {} bytes", number,
+                        extents.back().get_end(), fields.size);
+  }
+  if (S_ISLNK(fields.mode) && block_count == 0) {
+    context.add_problem("inode {}: the symbolic link has no target", number);
+  }
+}
+
+Task<Result<>> check_file_tree(CheckContext& context, RecordNumber number, InodeRecord inode) {
+  const std::vector<Extent> extents = CO_TRY(co_await read_leaf_extents(
+      context, std::move(inode.root), TreeKind::kFile, Owner::from_inode(number)));
+  check_file_extents(context, number, inode.fields, extents);
+  co_return {};
+}
+
+void add_inode_summary(CheckContext& context, RecordNumber number, const InodeFields& fields) {
+  const Superblock& superblock = context.superblock;
+  context.groups[superblock.get_group_of(UnitKind::kRecord, number)].inodes.push_back(
+      {.index = static_cast<uint32_t>(number % superblock.records_per_group),
+       .generation = fields.generation,
+       .link_count = fields.link_count,
+       .file_type = static_cast<uint16_t>(fields.mode & S_IFMT)});
+  if (S_ISDIR(fields.mode)) {
+    context.directories[number] = {.index_record = fields.index_record, .parent = fields.parent};
+  }
+}
+
+void check_free_record(CheckContext& context, RecordNumber number, const Result<Metadata>& sector) {
+  if (sector && sector->type == MetadataType::kInode) {
+    const Result<InodeRecord> inode = decode_inode(*sector, context.superblock);
+    if (inode && inode->fields.link_count > 0) {
+      context.add_problem("record {}: a slot table lists it as unused, but it is a linked inode",
+                          number);
+    }
+  }
+}
+
+// Records of other types are checked through the directory that refers to them. A file whose extent
+// tree needs further reads is appended to `tree_checks`.
+Result<> check_record(CheckContext& context, RecordNumber number, Result<Metadata> result,
+                      std::vector<Task<Result<>>>& tree_checks) {
+  if (context.slots.free_records.contains(number)) {
+    check_free_record(context, number, result);
+    return {};
+  }
+  const Metadata sector = TRY(std::move(result));
+  if (sector.type != MetadataType::kInode) {
+    return {};
+  }
+  InodeRecord inode = TRY(decode_inode(sector, context.superblock));
+  add_inode_summary(context, number, inode.fields);
+  if (inode.root.level == 0) {
+    check_file_extents(context, number, inode.fields, inode.root.extents);
+  } else {
+    tree_checks.push_back(
+        context.report_damage("inode", number, check_file_tree(context, number, std::move(inode))));
+  }
+  return {};
+}
+
+Task<Result<>> scan_group(CheckContext& context, GroupIndex group) {
+  const Superblock& superblock = context.superblock;
+  const Metadata header_sector =
+      CO_TRY(co_await context.reader.read_sector(superblock.get_group_offset(group)));
+  GroupHeader header = CO_TRY(decode_group_header(header_sector, superblock));
+  context.groups[group].header = header;
+  const Bitmap bitmap =
+      CO_TRY(co_await Bitmap::read(context.reader, superblock, group, UnitKind::kRecord,
+                                   header.get_summary(UnitKind::kRecord).initialized_sector_count));
+
+  const RecordNumber first_record = superblock.get_first_unit(group, UnitKind::kRecord);
+  const uint64_t index_limit = std::min(bitmap.get_size(), superblock.records_per_group);
+  uint64_t end = group == 0 ? 1 : 0;  // Record 0 is reserved.
+  while (true) {
+    const uint64_t begin = bitmap.find_bit(end, index_limit, true);
+    if (begin >= index_limit) {
+      break;
+    }
+    end = std::min(begin + (kScanBatchSize / superblock.sector_size), index_limit);
+    while (!bitmap.is_set(end - 1)) {
+      --end;
+    }
+    auto sectors = CO_TRY(co_await context.reader.read_sectors(
+        superblock.get_record_offset(first_record + begin), end - begin));
+    std::vector<Task<Result<>>> tree_checks;
+    for (uint64_t index = begin; index < end; ++index) {
+      if (!bitmap.is_set(index)) {
+        continue;
+      }
+      const RecordNumber number = first_record + index;
+      const Result<> result =
+          check_record(context, number, std::move(sectors[index - begin]), tree_checks);
+      if (!result) {
+        context.add_problem("record {}: {}", number, result.error().to_string());
+      }
+    }
+    CO_TRY(co_await run_all(context.loop, std::move(tree_checks), kMaxConcurrentFileCount));
+  }
+  context.groups[group].inodes.shrink_to_fit();
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<>> scan_inodes(CheckContext& context) {
+  std::vector<Task<Result<>>> tasks;
+  tasks.reserve(context.superblock.group_count);
+  for (GroupIndex group = 0; group < context.superblock.group_count; ++group) {
+    tasks.push_back(context.report_damage("group", group, scan_group(context, group)));
+  }
+  return run_all(context.loop, std::move(tasks), kMaxConcurrentGroupCount);
+}
+
+}  // namespace rollfs

@@ -1,0 +1,26 @@
+// The passes of a check, in the order in which they run. Each fails only on an I/O error.
+#pragma once
+
+#include "format/view.h"
+#include "fsck/check_context.h"
+
+namespace rollfs {
+
+// Makes the reader return what the replay of the logs would write.
+Task<Result<>> load_logs(CheckContext& context, const View& view);
+
+// Reads the slot headers and tables, and claims their unused units.
+Task<Result<>> check_slots(CheckContext& context);
+
+// Reads the group headers and all allocated records sequentially. Summarizes each inode, and checks
+// and claims the blocks of each file.
+Task<Result<>> scan_inodes(CheckContext& context);
+
+// Walks the directories from the root and the orphans, compares the entries with the inodes, and
+// claims the records that it reaches.
+Task<Result<>> check_namespace(CheckContext& context);
+
+// Compares the claims with each other, with the bitmaps and with the counters.
+Task<Result<>> check_allocation(CheckContext& context);
+
+}  // namespace rollfs

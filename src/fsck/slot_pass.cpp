@@ -1,0 +1,107 @@
+#include <algorithm>
+
+#include "format/slot.h"
+#include "fsck/passes.h"
+#include "runtime/combinators.h"
+#include "wal/log_reader.h"
+
+namespace rollfs {
+namespace {
+
+// Each open log takes a few MiB while it is read.
+constexpr size_t kMaxConcurrentLogCount = 32;
+
+bool is_slot_occupied(const View& view, SlotIndex slot) {
+  return view.find_member_in_slot(slot) != nullptr ||
+         std::ranges::any_of(view.recoveries, [&](const PendingRecovery& recovery) {
+           return recovery.id.slot == slot;
+         });
+}
+
+Task<Result<>> load_log(CheckContext& context, const View& view, SlotIndex slot) {
+  const Superblock& superblock = context.superblock;
+  const Metadata sector =
+      CO_TRY(co_await context.reader.read_sector(superblock.get_log_offset(slot)));
+  const LogHeader header = CO_TRY(decode_log_header(sector, superblock));
+  if (header.log_id == LogHeader::kClosed) {
+    co_return {};
+  }
+  if (!is_slot_occupied(view, slot)) {
+    co_return make_error(kErrorCorrupt, "it is open, but view {} will not have it replayed",
+                         view.epoch);
+  }
+  ++context.report.unreplayed_log_count;
+  auto updates =
+      CO_TRY(co_await read_unapplied_updates(context.loop, context.disk, superblock, slot));
+  context.reader.add_updates(std::move(updates));
+  co_return {};
+}
+
+void add_slot_entry(CheckContext& context, SlotIndex slot, const SlotEntry& entry) {
+  switch (entry.kind) {
+    case SlotEntryKind::kEmpty:
+      break;
+    case SlotEntryKind::kFreeBlocks:
+      context.claim_units(UnitKind::kBlock, entry.number, entry.detail, Owner::from_slot(slot));
+      break;
+    case SlotEntryKind::kFreeRecord:
+      context.claim_units(UnitKind::kRecord, entry.number, 1, Owner::from_slot(slot));
+      context.slots.free_records.insert(entry.number);
+      break;
+    case SlotEntryKind::kOrphan:
+      context.slots.orphans.push_back({.slot = slot, .id = {entry.number, entry.detail}});
+      break;
+    case SlotEntryKind::kTruncation:
+      context.slots.truncations.emplace(entry.number, entry.detail);
+      break;
+  }
+}
+
+Task<Result<>> check_slot(CheckContext& context, SlotIndex slot) {
+  const Superblock& superblock = context.superblock;
+  const Metadata header_sector =
+      CO_TRY(co_await context.reader.read_sector(superblock.get_slot_header_offset(slot)));
+  const SlotHeader header = CO_TRY(decode_slot_header(header_sector, superblock));
+  auto& used_counts = context.slots.used_counts;
+  used_counts.at(static_cast<size_t>(UnitKind::kRecord)) += header.used_record_count;
+  used_counts.at(static_cast<size_t>(UnitKind::kBlock)) += header.used_block_count;
+
+  auto sectors = CO_TRY(co_await context.reader.read_sectors(superblock.get_slot_table_offset(slot),
+                                                             header.initialized_sector_count));
+  uint64_t entry_count = 0;
+  for (Result<Metadata>& result : sectors) {
+    const Metadata sector = CO_TRY(std::move(result));
+    const std::vector<SlotEntry> entries = CO_TRY(decode_slot_sector(sector, superblock));
+    for (const SlotEntry& entry : entries) {
+      add_slot_entry(context, slot, entry);
+      entry_count += entry.kind == SlotEntryKind::kEmpty ? 0 : 1;
+    }
+  }
+  if (entry_count != header.entry_count) {
+    context.add_problem("slot {}: the table has {} entries, but the header counts {}", slot,
+                        entry_count, header.entry_count);
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<>> load_logs(CheckContext& context, const View& view) {
+  std::vector<Task<Result<>>> tasks;
+  tasks.reserve(context.superblock.slot_count);
+  for (SlotIndex slot = 0; slot < context.superblock.slot_count; ++slot) {
+    tasks.push_back(context.report_damage("log of slot", slot, load_log(context, view, slot)));
+  }
+  return run_all(context.loop, std::move(tasks), kMaxConcurrentLogCount);
+}
+
+Task<Result<>> check_slots(CheckContext& context) {
+  std::vector<Task<Result<>>> tasks;
+  tasks.reserve(context.superblock.slot_count);
+  for (SlotIndex slot = 0; slot < context.superblock.slot_count; ++slot) {
+    tasks.push_back(context.report_damage("slot", slot, check_slot(context, slot)));
+  }
+  return run_all(context.loop, std::move(tasks));
+}
+
+}  // namespace rollfs

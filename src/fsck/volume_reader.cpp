@@ -1,0 +1,58 @@
+#include "fsck/volume_reader.h"
+
+#include <algorithm>
+
+namespace rollfs {
+
+void VolumeReader::add_updates(std::vector<SectorUpdate> updates) {
+  for (SectorUpdate& update : updates) {
+    Metadata& current = updates_[update.offset];
+    if (update.metadata.version > current.version) {
+      current = std::move(update.metadata);
+    }
+  }
+}
+
+Task<Result<Metadata>> VolumeReader::read_sector(uint64_t offset) const {
+  const Buffer buffer = CO_TRY(co_await disk_.read(offset, superblock_.sector_size));
+  co_return decode(buffer.get_span(), offset);
+}
+
+Task<Result<Metadata>> VolumeReader::read_record(RecordNumber number) const {
+  return read_sector(superblock_.get_record_offset(number));
+}
+
+Task<Result<Metadata>> VolumeReader::read_block(BlockNumber block) const {
+  const Buffer buffer = CO_TRY(co_await disk_.read(block * kBlockSize, kBlockSize));
+  co_return decode(buffer.get_span(), block * kBlockSize);
+}
+
+Task<Result<std::vector<Result<Metadata>>>> VolumeReader::read_sectors(uint64_t offset,
+                                                                       size_t count) const {
+  const size_t sector_size = superblock_.sector_size;
+  std::vector<Result<Metadata>> sectors;
+  sectors.reserve(count);
+  while (sectors.size() < count) {
+    const uint64_t start = offset + (sectors.size() * sector_size);
+    const size_t size =
+        std::min((count - sectors.size()) * sector_size, BlockDevice::kMaxTransferSize);
+    const Buffer buffer = CO_TRY(co_await disk_.read(start, size));
+    for (size_t position = 0; position < size; position += sector_size) {
+      sectors.push_back(decode(buffer.get_span().subspan(position, sector_size), start + position));
+    }
+  }
+  co_return sectors;
+}
+
+Result<Metadata> VolumeReader::decode(ByteSpan bytes, uint64_t offset) const {
+  if (const auto update = updates_.find(offset); update != updates_.end()) {
+    return update->second;
+  }
+  Result<Metadata> metadata = decode_metadata(bytes, superblock_.volume_id, offset);
+  if (!metadata) {
+    metadata.error().code = kErrorCorrupt;
+  }
+  return metadata;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,37 @@
+// Reads metadata as it would be after the replay of the logs.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "disk/block_device.h"
+#include "format/log_entry.h"
+
+namespace rollfs {
+
+// Metadata that is damaged or was never written yields kErrorCorrupt. Any other error is the
+// disk's.
+class VolumeReader {
+ public:
+  VolumeReader(BlockDevice& disk, const Superblock& superblock)
+      : disk_(disk), superblock_(superblock) {}
+
+  // From now on each update replaces its sector, unless another one has a higher version.
+  void add_updates(std::vector<SectorUpdate> updates);
+
+  [[nodiscard]] Task<Result<Metadata>> read_sector(uint64_t offset) const;
+  [[nodiscard]] Task<Result<Metadata>> read_record(RecordNumber number) const;
+  [[nodiscard]] Task<Result<Metadata>> read_block(BlockNumber block) const;
+  // Returns `count` consecutive sectors, each with its own outcome.
+  [[nodiscard]] Task<Result<std::vector<Result<Metadata>>>> read_sectors(uint64_t offset,
+                                                                         size_t count) const;
+
+ private:
+  [[nodiscard]] Result<Metadata> decode(ByteSpan bytes, uint64_t offset) const;
+
+  BlockDevice& disk_;
+  const Superblock& superblock_;
+  std::map<uint64_t, Metadata> updates_;  // By offset.
+};
+
+}  // namespace rollfs
