@@ -26,7 +26,8 @@ enum class Durability : uint8_t {
 // waits for as long as the disk is paused or unreachable. A cancelled command may still execute.
 //
 // The reservation type is Write Exclusive, Registrants Only: while a reservation exists, a write,
-// discard or reservation change from an unregistered initiator fails with kErrorFenced.
+// flush, discard or reservation change (other than register_key) from an unregistered initiator
+// fails with kErrorFenced.
 class BlockDevice {
  public:
   static constexpr size_t kMaxTransferSize = 4 * kMiB;
@@ -38,9 +39,13 @@ class BlockDevice {
 
   virtual Task<Result<Buffer>> read(uint64_t offset, size_t size) = 0;
   virtual Task<Result<>> write(uint64_t offset, BufferList data, Durability durability) = 0;
+  // Makes every completed write durable. If a power loss may have discarded a kVolatile write of
+  // this device, this and every later flush fails with EIO, until the next register_key().
   virtual Task<Result<>> flush() = 0;
   virtual Task<Result<>> discard(uint64_t offset, uint64_t size) = 0;
 
+  // Replaces the key of this initiator if it has one. No command that was cancelled before this
+  // call executes after it.
   virtual Task<Result<>> register_key(ReservationKey key) = 0;
   // Also releases the reservation if this initiator holds it.
   virtual Task<Result<>> unregister_key() = 0;

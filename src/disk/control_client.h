@@ -1,10 +1,9 @@
 // Fault injection and statistics of a running disk stand-in.
 #pragma once
 
-#include <memory>
 #include <string>
 
-#include "disk/disk_statistics.h"
+#include "disk/protocol.h"
 #include "runtime/environment.h"
 
 namespace rollfs {
@@ -31,6 +30,9 @@ class DiskControlClient {
   Task<Result<DiskStatistics>> get_statistics();
 
  private:
+  Task<Result<Buffer>> execute_command(DiskRequestHeader header, std::string label);
+  Task<Result<>> inject_fault(DiskRequestHeader header, std::string label);
+
   Environment environment_;
   std::string url_;
   std::string key_file_;

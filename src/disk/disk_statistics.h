@@ -16,7 +16,7 @@ struct DiskStatistics {
   uint64_t fenced_command_count = 0;  // Commands that failed with a reservation conflict.
   uint64_t injected_error_count = 0;
   uint64_t power_loss_count = 0;
-  uint64_t initiator_count = 0;  // Initiators that are connected or registered now.
+  uint64_t initiator_count = 0;  // Initiators that are connected now.
 };
 
 }  // namespace rollfs

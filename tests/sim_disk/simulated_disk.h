@@ -23,7 +23,7 @@ struct SimulatedDiskOptions {
 // Unwritten and discarded space holds arbitrary bytes that depend on the seed of the simulator.
 class SimulatedDisk {
  public:
-  explicit SimulatedDisk(Simulator& simulator, SimulatedDiskOptions options = {});
+  explicit SimulatedDisk(Simulator& simulator, const SimulatedDiskOptions& options = {});
   ~SimulatedDisk();
 
   // The argument of open_block_device().

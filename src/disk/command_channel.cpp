@@ -1,0 +1,175 @@
+#include "disk/command_channel.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "base/scope_exit.h"
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kMinReconnectDelay = 5ms;
+constexpr Duration kMaxReconnectDelay = 250ms;
+// A server that lost power closes no connection, so silence also causes a reconnection. The timeout
+// doubles each time, so that a command that is merely slow completes in the end.
+constexpr Duration kMinStallTimeout = 5s;
+constexpr Duration kMaxStallTimeout = 40s;
+
+}  // namespace
+
+CommandChannel::CommandChannel(Environment environment, DiskEndpoint endpoint,
+                               DiskClientIdentity identity, const DiskDescription& description,
+                               std::unique_ptr<Connection> connection)
+    : environment_(environment),
+      endpoint_(std::move(endpoint)),
+      identity_(std::move(identity)),
+      description_(description),
+      connection_(std::move(connection)),
+      stall_timeout_(kMinStallTimeout),
+      scope_(environment.loop) {
+  scope_.spawn(maintain_connection());
+}
+
+Task<CommandChannel::Reply> CommandChannel::execute_command(DiskRequestHeader header,
+                                                            BufferList payload) {
+  header.request_id = ++last_request_id_;
+  Command command{.header = header, .payload = std::move(payload)};
+  const ScopeExit detach_command([&] {
+    if (const auto sent = unanswered_.find(header.request_id); sent != unanswered_.end()) {
+      sent->second.command = nullptr;
+    }
+  });
+  unsent_.push_back(command);
+  send_commands();
+  command_queued_.notify_all();
+  while (!command.reply) {
+    co_await command.completed.wait();
+  }
+  co_return std::move(*command.reply);
+}
+
+Task<> CommandChannel::drain_cancelled_commands() {
+  const auto is_cancelled = [newest_request_id = last_request_id_](const auto& entry) {
+    return entry.first <= newest_request_id && entry.second.command == nullptr;
+  };
+  while (std::ranges::any_of(unanswered_, is_cancelled)) {
+    count_probe("disk.drain_cancelled_command");
+    co_await command_retired_.wait();
+  }
+}
+
+void CommandChannel::send_commands() {
+  while (connection_ && !unsent_.empty() && unanswered_.size() < kDiskWindowCommandCount) {
+    Command& command = unsent_.front();
+    const uint64_t transfer_size = get_transfer_size(command.header);
+    if (unanswered_size_ + transfer_size > kDiskWindowSize) {
+      return;
+    }
+    if (unanswered_.empty()) {
+      last_progress_time_ = environment_.loop.get_time();
+    }
+    unsent_.pop_front();
+    unanswered_.emplace(command.header.request_id, SentCommand{&command, transfer_size});
+    unanswered_size_ += transfer_size;
+    connection_->send(encode_disk_request(command.header, command.payload));
+  }
+}
+
+void CommandChannel::complete_command(DiskResponse response) {
+  const SentCommand sent = unanswered_.extract(response.request_id).mapped();
+  unanswered_size_ -= sent.transfer_size;
+  if (sent.command != nullptr) {
+    sent.command->reply = Reply{std::move(response.result), description_.power_cycle_id};
+    sent.command->completed.notify_all();
+  }
+  last_progress_time_ = environment_.loop.get_time();
+  stall_timeout_ = kMinStallTimeout;
+  command_retired_.notify_all();
+}
+
+void CommandChannel::requeue_unanswered_commands() {
+  const auto first_unsent = unsent_.begin();
+  for (const auto& [request_id, sent] : unanswered_) {
+    if (sent.command != nullptr) {
+      count_probe("disk.reissue");
+      unsent_.insert(first_unsent, *sent.command);
+    }
+  }
+  unanswered_.clear();
+  unanswered_size_ = 0;
+  command_retired_.notify_all();
+}
+
+Task<> CommandChannel::maintain_connection() {
+  while (true) {
+    if (!connection_) {
+      co_await reconnect();
+    }
+    Completion<Error> failure;
+    TaskScope connection_scope(environment_.loop);
+    connection_scope.spawn(receive_responses(failure));
+    connection_scope.spawn(detect_stall(failure));
+    const Error error = co_await failure.take_value();
+    connection_scope.cancel_all();
+    connection_.reset();
+    log_info("connection to disk {} ended: {}", endpoint_.address.to_string(), error.to_string());
+    co_await sleep_for(environment_.loop, kMinReconnectDelay);
+  }
+}
+
+Task<> CommandChannel::reconnect() {
+  for (Duration delay = kMinReconnectDelay;; delay = std::min(2 * delay, kMaxReconnectDelay)) {
+    while (unsent_.empty() && unanswered_.empty()) {
+      co_await command_queued_.wait();
+    }
+    Result<DiskConnection> result = co_await connect_to_disk(environment_, endpoint_, identity_);
+    if (result && result->description.image_id != description_.image_id) {
+      result = make_error(ENODEV, "disk {} now serves image {:x} instead of {:x}",
+                          endpoint_.address.to_string(), result->description.image_id.value(),
+                          description_.image_id.value());
+    }
+    if (result) {
+      // The login has aborted the commands of the previous connection.
+      connection_ = std::move(result->connection);
+      description_ = result->description;
+      requeue_unanswered_commands();
+      send_commands();
+      co_return;
+    }
+    if (delay == kMinReconnectDelay) {
+      log_warning("{}; retrying", result.error().to_string());
+    }
+    co_await sleep_for(environment_.loop, delay);
+  }
+}
+
+Task<> CommandChannel::receive_responses(Completion<Error>& failure) {
+  while (true) {
+    const Result<Buffer> frame = co_await connection_->receive();
+    Result<DiskResponse> response = frame ? decode_disk_response(*frame) : Failure(frame.error());
+    if (response && !unanswered_.contains(response->request_id)) {
+      response = make_error(EPROTO, "response to unknown request {}", response->request_id);
+    }
+    if (!response) {
+      failure.set_value(response.error());
+      co_return;
+    }
+    complete_command(std::move(*response));
+    send_commands();
+  }
+}
+
+Task<> CommandChannel::detect_stall(Completion<Error>& failure) {
+  while (unanswered_.empty() ||
+         environment_.loop.get_time() < last_progress_time_ + stall_timeout_) {
+    if (unanswered_.empty()) {
+      co_await command_queued_.wait();
+    } else {
+      co_await sleep_until(last_progress_time_ + stall_timeout_);
+    }
+  }
+  count_probe("disk.stall");
+  failure.set_value({ETIMEDOUT, fmt::format("no response in {} ms", stall_timeout_ / 1ms)});
+  stall_timeout_ = std::min(2 * stall_timeout_, kMaxStallTimeout);
+}
+
+}  // namespace rollfs

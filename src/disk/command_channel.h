@@ -1,0 +1,69 @@
+// One lane of an initiator: flow control, reconnection and reissue of commands.
+#pragma once
+
+#include <map>
+
+#include "disk/handshake.h"
+#include "runtime/task_scope.h"
+
+namespace rollfs {
+
+class CommandChannel {
+ public:
+  struct Reply {
+    Result<Buffer> result;
+    uint64_t power_cycle_id = 0;  // Of the disk when it executed the command.
+  };
+
+  // Connects when the first command arrives if `connection` is null. Never uses a server whose
+  // image differs from `description`.
+  CommandChannel(Environment environment, DiskEndpoint endpoint, DiskClientIdentity identity,
+                 const DiskDescription& description, std::unique_ptr<Connection> connection);
+
+  // Assigns the request_id, and waits for the response through any number of reconnections.
+  // Commands are sent in the order of the calls.
+  Task<Reply> execute_command(DiskRequestHeader header, BufferList payload);
+
+  // Returns once no command that was cancelled before this call can execute any more.
+  Task<> drain_cancelled_commands();
+
+ private:
+  // Lives in the frame of execute_command(), and is in `unsent_` or referenced by `unanswered_`.
+  struct Command : ListHook {
+    DiskRequestHeader header;
+    BufferList payload;
+    std::optional<Reply> reply;
+    WaitQueue completed;
+  };
+
+  struct SentCommand {
+    Command* command;  // Null after cancellation.
+    uint64_t transfer_size;
+  };
+
+  void send_commands();
+  void complete_command(DiskResponse response);
+  void requeue_unanswered_commands();
+  Task<> maintain_connection();
+  Task<> reconnect();
+  Task<> receive_responses(Completion<Error>& failure);
+  Task<> detect_stall(Completion<Error>& failure);
+
+  Environment environment_;
+  DiskEndpoint endpoint_;
+  DiskClientIdentity identity_;
+  DiskDescription description_;
+  std::unique_ptr<Connection> connection_;
+
+  uint64_t last_request_id_ = 0;
+  IntrusiveList<Command> unsent_;
+  std::map<uint64_t, SentCommand> unanswered_;
+  uint64_t unanswered_size_ = 0;
+  TimePoint last_progress_time_;
+  Duration stall_timeout_;
+  WaitQueue command_queued_;
+  WaitQueue command_retired_;
+  TaskScope scope_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,63 @@
+#include "disk/control_client.h"
+
+#include <cmath>
+
+#include "disk/handshake.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+
+constexpr Duration kControlResponseTimeout = 30s;
+
+Task<Result<>> DiskControlClient::pause_commands(Duration duration, std::string label) {
+  return inject_fault({.opcode = DiskOpcode::kPause, .argument = duration.count()},
+                      std::move(label));
+}
+
+Task<Result<>> DiskControlClient::set_disk_lost(bool is_lost, std::string label) {
+  return inject_fault({.opcode = DiskOpcode::kSetDiskLost, .argument = is_lost ? 1 : 0},
+                      std::move(label));
+}
+
+Task<Result<>> DiskControlClient::set_error_rate(double error_rate, std::string label) {
+  if (std::isnan(error_rate) || error_rate < 0 || error_rate > 1) {
+    co_return make_error(EINVAL, "error rate {} is outside [0, 1]", error_rate);
+  }
+  co_return co_await inject_fault(
+      {.opcode = DiskOpcode::kSetErrorRate, .argument = std::llround(error_rate * kErrorRateScale)},
+      std::move(label));
+}
+
+Task<Result<>> DiskControlClient::set_latency(Duration latency, Duration jitter) {
+  return inject_fault(
+      {.opcode = DiskOpcode::kSetLatency, .argument = latency.count(), .size = jitter.count()}, {});
+}
+
+Task<Result<>> DiskControlClient::inject_power_loss() {
+  return inject_fault({.opcode = DiskOpcode::kInjectPowerLoss}, {});
+}
+
+Task<Result<DiskStatistics>> DiskControlClient::get_statistics() {
+  const Buffer payload =
+      CO_TRY(co_await execute_command({.opcode = DiskOpcode::kGetStatistics}, {}));
+  co_return decode_disk_statistics(payload.get_span());
+}
+
+Task<Result<Buffer>> DiskControlClient::execute_command(DiskRequestHeader header,
+                                                        std::string label) {
+  const DiskEndpoint endpoint = CO_TRY(resolve_disk_endpoint(url_, key_file_));
+  const DiskConnection control =
+      CO_TRY(co_await connect_to_disk(environment_, endpoint, {.lane = DiskLane::kControl}));
+  control.connection->send(encode_disk_request(header, {Buffer::copy_from(as_bytes(label))}));
+  const Buffer frame = CO_TRY(co_await run_with_timeout(environment_.loop, kControlResponseTimeout,
+                                                        control.connection->receive()));
+  DiskResponse response = CO_TRY(decode_disk_response(frame));
+  co_return std::move(response.result);
+}
+
+Task<Result<>> DiskControlClient::inject_fault(DiskRequestHeader header, std::string label) {
+  CO_TRY(co_await execute_command(header, std::move(label)));
+  co_return {};
+}
+
+}  // namespace rollfs

@@ -1,0 +1,192 @@
+#include "disk/open_device.h"
+
+#include "base/probe.h"
+#include "disk/command_channel.h"
+
+namespace rollfs {
+namespace {
+
+constexpr uint64_t kMaxSmallTransferSize = 4 * kKiB;
+// The delay doubles, so the attempts span 511 ms.
+constexpr int kMaxAttemptCount = 10;
+constexpr Duration kFirstRetryDelay = 1ms;
+
+// Detects that a power loss came between a volatile write and the flush that should cover it.
+class UnflushedWrites {
+ public:
+  void record_write(uint64_t power_cycle_id) {
+    observe_power_cycle(power_cycle_id);
+    ++write_count_;
+  }
+
+  // `covered_write_count` is the value of get_write_count() when the flush was issued.
+  Result<> record_flush(uint64_t power_cycle_id, uint64_t covered_write_count) {
+    observe_power_cycle(power_cycle_id);
+    flushed_write_count_ = std::max(flushed_write_count_, covered_write_count);
+    if (has_lost_writes_) {
+      count_probe("disk.flush_after_power_loss");
+      return make_error(EIO, "the disk lost power while volatile writes were unflushed");
+    }
+    return {};
+  }
+
+  void forget_lost_writes() {
+    has_lost_writes_ = false;
+    flushed_write_count_ = write_count_;
+  }
+
+  [[nodiscard]] uint64_t get_write_count() const { return write_count_; }
+
+ private:
+  void observe_power_cycle(uint64_t power_cycle_id) {
+    if (power_cycle_id != power_cycle_id_ && flushed_write_count_ < write_count_) {
+      has_lost_writes_ = true;
+    }
+    power_cycle_id_ = power_cycle_id;
+  }
+
+  uint64_t power_cycle_id_ = 0;
+  uint64_t write_count_ = 0;
+  uint64_t flushed_write_count_ = 0;
+  bool has_lost_writes_ = false;
+};
+
+class TcpBlockDevice final : public BlockDevice {
+ public:
+  TcpBlockDevice(Environment environment, const DiskEndpoint& endpoint,
+                 const DiskClientIdentity& identity, DiskConnection first)
+      : loop_(environment.loop),
+        description_(first.description),
+        small_channel_(environment, endpoint, identity, description_, std::move(first.connection)),
+        bulk_channel_(environment, endpoint, {identity.initiator, DiskLane::kBulk, identity.label},
+                      description_, nullptr) {}
+
+  [[nodiscard]] uint64_t get_size() const override { return description_.size; }
+  [[nodiscard]] uint32_t get_sector_size() const override { return description_.sector_size; }
+
+  Task<Result<Buffer>> read(uint64_t offset, size_t size) override {
+    Reply reply = co_await execute_command(
+        {.opcode = DiskOpcode::kRead, .argument = offset, .size = size}, {});
+    if (reply.result && reply.result->size() != size) {
+      co_return make_error(EPROTO, "read of {} bytes at offset {} returned {} bytes", size, offset,
+                           reply.result->size());
+    }
+    co_return std::move(reply.result);
+  }
+
+  Task<Result<>> write(uint64_t offset, BufferList data, Durability durability) override {
+    const bool is_durable = durability == Durability::kDurable;
+    const DiskRequestHeader header{
+        .opcode = is_durable ? DiskOpcode::kWriteDurable : DiskOpcode::kWrite,
+        .argument = offset,
+        .size = get_total_size(data)};
+    const Reply reply = co_await execute_command(header, std::move(data));
+    CO_TRY(reply.result);
+    if (!is_durable) {
+      unflushed_writes_.record_write(reply.power_cycle_id);
+    }
+    co_return {};
+  }
+
+  Task<Result<>> flush() override {
+    const uint64_t covered_write_count = unflushed_writes_.get_write_count();
+    const Reply reply = co_await execute_command({.opcode = DiskOpcode::kFlush}, {});
+    CO_TRY(reply.result);
+    co_return unflushed_writes_.record_flush(reply.power_cycle_id, covered_write_count);
+  }
+
+  Task<Result<>> discard(uint64_t offset, uint64_t size) override {
+    const Reply reply = co_await execute_command(
+        {.opcode = DiskOpcode::kDiscard, .argument = offset, .size = size}, {});
+    CO_TRY(reply.result);
+    co_return {};
+  }
+
+  Task<Result<>> register_key(ReservationKey key) override {
+    // Otherwise a write of the previous incarnation could execute under the new key.
+    co_await bulk_channel_.drain_cancelled_commands();
+    CO_TRY(co_await change_reservation(DiskOpcode::kRegister, key));
+    unflushed_writes_.forget_lost_writes();
+    co_return {};
+  }
+
+  Task<Result<>> unregister_key() override {
+    return change_reservation(DiskOpcode::kUnregister, 0);
+  }
+
+  Task<Result<>> reserve() override { return change_reservation(DiskOpcode::kReserve, 0); }
+
+  Task<Result<>> preempt_and_abort(ReservationKey victim) override {
+    return change_reservation(DiskOpcode::kPreemptAndAbort, victim);
+  }
+
+  Task<Result<std::vector<ReservationKey>>> read_keys() override {
+    return read_key_list(DiskOpcode::kReadKeys);
+  }
+
+  Task<Result<std::optional<ReservationKey>>> read_reservation() override {
+    const std::vector<ReservationKey> keys =
+        CO_TRY(co_await read_key_list(DiskOpcode::kReadReservation));
+    co_return keys.empty() ? std::nullopt : std::optional(keys.front());
+  }
+
+ private:
+  using Reply = CommandChannel::Reply;
+
+  // Retries EIO.
+  Task<Reply> execute_command(DiskRequestHeader header, BufferList payload) {
+    const uint64_t transfer_size = get_transfer_size(header);
+    if (transfer_size > kMaxTransferSize) {
+      co_return Reply{make_error(EINVAL, "transfer of {} bytes exceeds the maximum of {} bytes",
+                                 transfer_size, kMaxTransferSize)};
+    }
+    CommandChannel& channel =
+        transfer_size > kMaxSmallTransferSize ? bulk_channel_ : small_channel_;
+    Duration delay = kFirstRetryDelay;
+    for (int attempt = 1;; ++attempt, delay *= 2) {
+      Reply reply = co_await channel.execute_command(header, payload);
+      if (reply.result || reply.result.error().code != EIO || attempt == kMaxAttemptCount) {
+        co_return reply;
+      }
+      count_probe("disk.retry");
+      co_await sleep_for(loop_, delay);
+    }
+  }
+
+  // The server recognizes only the latest change of an initiator as reissued, so at most one is
+  // unanswered at any time.
+  Task<Result<>> change_reservation(DiskOpcode opcode, ReservationKey key) {
+    const Mutex::Guard guard = co_await reservation_mutex_.lock();
+    co_await small_channel_.drain_cancelled_commands();
+    const Reply reply = co_await execute_command({.opcode = opcode, .argument = key}, {});
+    CO_TRY(reply.result);
+    co_return {};
+  }
+
+  Task<Result<std::vector<ReservationKey>>> read_key_list(DiskOpcode opcode) {
+    const Reply reply = co_await execute_command({.opcode = opcode}, {});
+    const Buffer payload = CO_TRY(reply.result);
+    co_return decode_reservation_keys(payload.get_span());
+  }
+
+  EventLoop& loop_;
+  DiskDescription description_;
+  CommandChannel small_channel_;
+  CommandChannel bulk_channel_;
+  Mutex reservation_mutex_;
+  UnflushedWrites unflushed_writes_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<BlockDevice>>> open_block_device(Environment environment,
+                                                             std::string url,
+                                                             DeviceOptions options) {
+  const DiskEndpoint endpoint = CO_TRY(resolve_disk_endpoint(url, options.key_file));
+  DiskClientIdentity identity{.lane = DiskLane::kSmall, .label = std::move(options.label)};
+  environment.random.fill_bytes(identity.initiator);
+  DiskConnection first = CO_TRY(co_await connect_to_disk(environment, endpoint, identity));
+  co_return std::make_unique<TcpBlockDevice>(environment, endpoint, identity, std::move(first));
+}
+
+}  // namespace rollfs

@@ -1,0 +1,105 @@
+#include "sim_disk/simulated_disk.h"
+
+#include <cmath>
+
+#include "disk_server/disk_service.h"
+#include "sim_disk/memory_image.h"
+
+namespace rollfs {
+namespace {
+
+constexpr uint16_t kPort = 3260;
+
+Task<> accept_connections(std::unique_ptr<Listener> listener, DiskService& service) {
+  while (true) {
+    service.add_connection((co_await listener->accept()).value());
+  }
+}
+
+}  // namespace
+
+struct SimulatedDisk::State {
+  State(Simulator& owner, const SimulatedDiskOptions& options)
+      : simulator(owner),
+        address{options.host, kPort},
+        environment(owner.add_process(options.host).get_environment()),
+        image({options.size, options.sector_size}, environment.random.generate_integer()),
+        target(DiskTarget::create(image, environment.random).value()),
+        service(
+            environment, [](const std::function<void()>& function) { function(); }, *target,
+            load_disk_access_key({}).value()),
+        scope(environment.loop) {
+    scope.spawn(accept_connections(environment.network.listen(address).value(), service));
+  }
+
+  Simulator& simulator;
+  Address address;
+  Environment environment;
+  MemoryImage image;
+  std::unique_ptr<DiskTarget> target;
+  DiskService service;
+  TaskScope scope;
+};
+
+SimulatedDisk::SimulatedDisk(Simulator& simulator, const SimulatedDiskOptions& options)
+    : state_(std::make_unique<State>(simulator, options)) {
+  set_latency(options.latency, options.jitter);
+}
+
+SimulatedDisk::~SimulatedDisk() = default;
+
+std::string SimulatedDisk::get_url() const { return "tcp://" + state_->address.to_string(); }
+
+const std::string& SimulatedDisk::get_host() const { return state_->address.host; }
+
+std::unique_ptr<BlockDevice> SimulatedDisk::open_device(SimulatedProcess& process,
+                                                        std::string label) {
+  return state_->simulator
+      .run_task(process, open_block_device(process.get_environment(), get_url(),
+                                           {.label = std::move(label)}))
+      .value();
+}
+
+void SimulatedDisk::pause_commands(Duration duration, const std::string& label) {
+  CHECK(state_->target->pause_commands(label, state_->environment.loop.get_time(), duration));
+}
+
+void SimulatedDisk::set_disk_lost(bool is_lost, const std::string& label) {
+  CHECK(state_->target->set_disk_lost(label, is_lost));
+}
+
+void SimulatedDisk::set_error_rate(double error_rate, const std::string& label) {
+  CHECK(state_->target->set_error_rate(label, std::llround(error_rate * kErrorRateScale)));
+}
+
+void SimulatedDisk::set_latency(Duration latency, Duration jitter) {
+  CHECK(state_->target->set_latency(latency, jitter));
+}
+
+void SimulatedDisk::inject_power_loss() {
+  CHECK(state_->target->inject_power_loss(state_->environment.random));
+}
+
+DiskStatistics SimulatedDisk::get_statistics() const { return state_->target->get_statistics(); }
+
+std::vector<ReservationKey> SimulatedDisk::get_registered_keys() const {
+  return state_->target->get_reservations().get_keys();
+}
+
+std::optional<ReservationKey> SimulatedDisk::get_reservation_key() const {
+  return state_->target->get_reservations().get_holder_key();
+}
+
+Bytes SimulatedDisk::read_image(uint64_t offset, size_t size) const {
+  Bytes data(size);
+  CHECK(state_->image.read(offset, data));
+  return data;
+}
+
+void SimulatedDisk::write_image(uint64_t offset, ByteSpan data) {
+  CHECK(state_->target->overwrite_image(offset, data));
+}
+
+uint64_t SimulatedDisk::compute_digest() const { return state_->image.compute_digest(); }
+
+}  // namespace rollfs
