@@ -1,0 +1,222 @@
+#include "rpc/messenger.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "rpc/call.h"
+#include "rpc/handshake.h"
+#include "rpc/session.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+namespace {
+
+// The limit on accepted connections that belong to no session: handshakes and calls.
+constexpr size_t kMaxPendingConnectionCount = 4096;
+constexpr Duration kAcceptRetryDelay = 100ms;
+
+Task<Result<Bytes>> reject_call() { co_return make_error(EAGAIN, "the node serves no calls yet"); }
+
+class NetworkMessenger final : public Messenger {
+ public:
+  NetworkMessenger(Environment environment, const Secret& secret,
+                   std::unique_ptr<Listener> listener)
+      : loop_(environment.loop),
+        listener_(std::move(listener)),
+        inbox_(loop_, [this](NodeId id) { return id == context_.local_id || find_member(id); }),
+        context_{.environment = environment,
+                 .secret = secret,
+                 .inbox = inbox_,
+                 .report_stale_view = [this](NodeId peer) { report_stale_view(peer); }} {
+    tasks_.spawn(accept_connections());
+  }
+
+  [[nodiscard]] Address get_address() const override { return listener_->get_address(); }
+
+  void set_identity(NodeId id, ProtocolVersion active_version) override {
+    CHECK(id.incarnation != 0 && (!has_identity() || id == context_.local_id));
+    context_.local_id = id;
+    context_.active_version = active_version;
+    context_.view_changed.notify_all();
+  }
+
+  void set_members(const std::vector<PeerAddress>& members) override {
+    CHECK(has_identity());
+    std::vector<MemberEntry> entries;
+    for (const PeerAddress& member : members) {
+      if (member.id != context_.local_id) {
+        entries.resize(std::max<size_t>(entries.size(), member.id.slot + 1));
+        MemberEntry* previous = find_member(member.id);
+        entries[member.id.slot] = {member, previous ? std::move(previous->session) : nullptr};
+      }
+    }
+    members_ = std::move(entries);
+    context_.view_changed.notify_all();
+  }
+
+  void set_stale_view_callback(StaleViewCallback callback) override {
+    stale_view_callback_ = std::move(callback);
+  }
+
+  void send(NodeId receiver, Channel channel, ByteSpan message) override {
+    CHECK(has_identity() && message.size() <= kMaxMessageSize);
+    if (receiver == context_.local_id) {
+      inbox_.add_message({receiver, channel, Buffer::copy_from(message)});
+    } else if (MemberEntry* member = find_member(receiver)) {
+      get_session(*member).send_message(channel, message);
+    }
+  }
+
+  void set_handler(Channel channel, Handler handler) override {
+    inbox_.set_handler(channel, std::move(handler));
+  }
+
+  Task<Result<Bytes>> call(Address address, Bytes request, Duration timeout) override {
+    return run_with_timeout(loop_, timeout,
+                            perform_call(context_.environment, context_.secret, std::move(address),
+                                         std::move(request)));
+  }
+
+  void set_call_handler(CallHandler handler) override {
+    calls_.cancel_all();
+    call_handler_ = std::move(handler);
+  }
+
+  void probe_peer(NodeId peer) override {
+    if (MemberEntry* member = find_member(peer)) {
+      get_session(*member).probe_link();
+    }
+  }
+
+  [[nodiscard]] std::vector<LinkFailure> get_link_failures() const override {
+    std::vector<LinkFailure> failures;
+    for (const MemberEntry& member : members_) {
+      if (const auto failure = member.session ? member.session->get_link_failure() : std::nullopt) {
+        failures.push_back(*failure);
+      }
+    }
+    return failures;
+  }
+
+ private:
+  struct MemberEntry {
+    PeerAddress peer;                  // Its incarnation is 0 in an unused slot.
+    std::unique_ptr<Session> session;  // Null until first used.
+  };
+
+  [[nodiscard]] bool has_identity() const { return context_.local_id.incarnation != 0; }
+
+  MemberEntry* find_member(NodeId id) {
+    const bool is_listed =
+        id.incarnation != 0 && id.slot < members_.size() && members_[id.slot].peer.id == id;
+    return is_listed ? &members_[id.slot] : nullptr;
+  }
+
+  Session& get_session(MemberEntry& member) {
+    if (!member.session) {
+      member.session = std::make_unique<Session>(context_, member.peer);
+    }
+    return *member.session;
+  }
+
+  void report_stale_view(NodeId peer) {
+    count_probe("rpc.stale_view");
+    tasks_.spawn(run_stale_view_callback(peer));
+  }
+
+  Task<> run_stale_view_callback(NodeId peer) {
+    // A copy, because the callback may replace itself.
+    if (const StaleViewCallback callback = stale_view_callback_) {
+      callback(peer);
+    }
+    co_return;
+  }
+
+  Task<> accept_connections() {
+    while (true) {
+      Result<std::unique_ptr<Connection>> connection = co_await listener_->accept();
+      if (!connection) {
+        log_warning("peer listener: {}", connection.error().to_string());
+        co_await sleep_for(loop_, kAcceptRetryDelay);
+      } else if (tasks_.get_task_count() + calls_.get_task_count() > kMaxPendingConnectionCount) {
+        count_probe("rpc.too_many_connections");
+      } else {
+        tasks_.spawn(serve_connection(std::move(*connection)));
+      }
+    }
+  }
+
+  Task<> serve_connection(std::unique_ptr<Connection> connection) {
+    if (const Result<> result = co_await dispatch_request(std::move(connection)); !result) {
+      log_connection_error("an incoming peer connection", result.error());
+    }
+  }
+
+  Task<Result<Buffer>> receive_request(Connection& connection) {
+    CO_TRY(co_await authenticate_peer(connection, context_.environment.random, context_.secret));
+    co_return co_await connection.receive();
+  }
+
+  Task<Result<>> dispatch_request(std::unique_ptr<Connection> connection) {
+    const Buffer frame =
+        CO_TRY(co_await run_with_timeout(loop_, kHandshakeTimeout, receive_request(*connection)));
+    ByteReader reader(frame.get_span());
+    const auto type = reader.read<RequestType>();
+    if (type == RequestType::kSession) {
+      const auto request = CO_TRY(decode_peer_frame<SessionRequest>(frame, "session request"));
+      co_return co_await accept_session(std::move(connection), request);
+    }
+    if (type != RequestType::kCall) {
+      co_return make_error(EPROTO, "unknown request type {}", static_cast<int>(type));
+    }
+    const ByteSpan payload = reader.get_remaining();
+    calls_.spawn(answer_call(
+        loop_, std::move(connection),
+        call_handler_ ? call_handler_(Bytes(payload.begin(), payload.end())) : reject_call()));
+    co_return {};
+  }
+
+  // Nothing is lost if this times out: the peer keeps its batches and connects again.
+  Task<Result<>> accept_session(std::unique_ptr<Connection> connection, SessionRequest request) {
+    const NodeId sender{request.sender_slot, request.sender_incarnation};
+    const NodeId receiver{request.receiver_slot, request.receiver_incarnation};
+    const auto is_for_other_node = [&] { return has_identity() && receiver != context_.local_id; };
+    const auto is_view_stale = [&] { return !is_for_other_node() && !find_member(sender); };
+
+    if (is_view_stale()) {
+      report_stale_view(sender);
+    }
+    const TimePoint deadline = loop_.get_time() + kViewWaitTimeout;
+    while (is_view_stale()) {
+      if (!co_await context_.view_changed.wait_until(deadline)) {
+        co_return make_error(ENOENT, "node {} (incarnation {}) is not a member", sender.slot,
+                             sender.incarnation);
+      }
+    }
+    if (is_for_other_node()) {
+      connection->send({encode_peer_frame(SessionResponse::kOtherIncarnation)});
+    } else {
+      get_session(*find_member(sender)).adopt_connection(std::move(connection));
+    }
+    co_return {};
+  }
+
+  EventLoop& loop_;
+  std::unique_ptr<Listener> listener_;
+  Inbox inbox_;
+  SessionContext context_;
+  std::vector<MemberEntry> members_;  // Indexed by slot, without this node.
+  StaleViewCallback stale_view_callback_;
+  CallHandler call_handler_;
+  TaskScope calls_{loop_};
+  TaskScope tasks_{loop_};
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Messenger>> Messenger::create(Environment environment, const Secret& secret,
+                                                     const Address& listen_address) {
+  std::unique_ptr<Listener> listener = TRY(environment.network.listen(listen_address));
+  return std::make_unique<NetworkMessenger>(environment, secret, std::move(listener));
+}
+
+}  // namespace rollfs

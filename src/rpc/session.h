@@ -1,0 +1,100 @@
+// The reliable, ordered message stream between this node and one member.
+#pragma once
+
+#include <boost/container/deque.hpp>
+
+#include "rpc/inbox.h"
+#include "rpc/messenger.h"
+
+namespace rollfs {
+
+// How long a connection waits for this node to load the view that the peer already uses.
+inline constexpr Duration kViewWaitTimeout = 3s;
+
+// The state that the sessions of one Messenger share.
+struct SessionContext {
+  Environment environment;
+  Secret secret;
+  Inbox& inbox;
+  std::function<void(NodeId peer)> report_stale_view;  // Destroys no session inline.
+  NodeId local_id;                                     // Its incarnation is 0 until it is known.
+  ProtocolVersion active_version;
+  WaitQueue view_changed;
+};
+
+// Numbers its batches and keeps each until it is acknowledged, so it outlives any connection. From
+// its first use on, it keeps one connection established.
+class Session {
+ public:
+  Session(SessionContext& context, PeerAddress peer);
+
+  void send_message(Channel channel, ByteSpan message);
+  // See Messenger::probe_peer().
+  void probe_link();
+  // Continues on an authenticated connection from the peer, or closes it. If both nodes connect at
+  // once, both keep the connection of the lower NodeId.
+  void adopt_connection(std::unique_ptr<Connection> connection);
+
+  [[nodiscard]] std::optional<LinkFailure> get_link_failure() const;
+
+ private:
+  // Sending.
+  Task<> write_batches();
+  [[nodiscard]] Buffer encode_batch(uint64_t sequence, ByteSpan messages) const;
+  // Numbers and sends the pending messages, or a probe if there are none.
+  void seal_batch();
+  void send_probe_if_idle();
+  void send_acknowledgement();
+  void request_acknowledgement();
+  void abandon_link();
+
+  // Receiving.
+  Task<Result<>> receive_batches(Connection& connection);
+  Task<Result<>> wait_for_version(ProtocolVersion version);
+  Result<> accept_acknowledgement(uint64_t sequence);
+  Result<> accept_batch(uint64_t sequence, const Buffer& messages);
+
+  // The connection.
+  void restart_link(std::unique_ptr<Connection> accepted);
+  Task<> maintain_link(std::unique_ptr<Connection> accepted);
+  Task<Result<std::unique_ptr<Connection>>> open_connection();
+  Task<Result<>> connect_and_serve();
+  Task<Result<>> serve_connection(std::unique_ptr<Connection> connection);
+
+  // Time is counted in ticks, so the message path reads no clock and sets no timer, and a pause of
+  // this process is not blamed on the peer.
+  Task<> run_ticks();
+  void handle_tick();
+  void mark_in_use();
+  [[nodiscard]] bool awaits_acknowledgement() const;
+
+  SessionContext& context_;
+  PeerAddress peer_;
+
+  Bytes pending_messages_;
+  boost::container::deque<Buffer> unacknowledged_batches_;  // Ends with `sent_sequence_`.
+  size_t unacknowledged_size_ = 0;
+  uint64_t sent_sequence_ = 0;
+  bool is_abandoned_ = false;  // Messages were dropped, so the stream can never continue.
+
+  uint64_t received_sequence_ = 0;
+  size_t size_to_acknowledge_ = 0;  // Received since the last acknowledgement was sent.
+  bool is_acknowledgement_urgent_ = false;
+  std::vector<Inbox::Message> decoded_messages_;  // Reused between batches.
+
+  Connection* connection_ = nullptr;  // Owned by serve_connection().
+  bool is_initiator_ = false;         // This node is opening, or has opened, the connection.
+  bool is_process_dead_ = false;
+  Duration retry_delay_;
+
+  uint64_t in_use_tick_count_ = 0;      // Remaining until the link is idle.
+  uint64_t progress_tick_count_ = 0;    // Since a round trip last started or completed.
+  uint64_t connection_tick_count_ = 0;  // Since `connection_` was established.
+
+  WaitQueue has_output_;
+  WaitQueue activated_;
+  TaskScope link_task_;
+  TaskScope tasks_;
+};
+
+}  // namespace rollfs
