@@ -3,7 +3,9 @@
 
 #include <cstdio>
 
+#include "cli/bench_command.h"
 #include "cli/command.h"
+#include "cli/disk_command.h"
 
 namespace rollfs {
 namespace {
@@ -28,6 +30,8 @@ int main(int argument_count, char** arguments) {
   app.require_subcommand(1);
 
   CommandAction action;
+  add_bench_command(app, action);
+  add_disk_command(app, action);
 
   // Set last, because a subcommand inherits the footer that exists when it is added.
   app.footer(R"(Examples:

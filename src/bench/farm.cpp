@@ -1,0 +1,284 @@
+#include "bench/farm.h"
+
+#include <fmt/format.h>
+
+#include <latch>
+
+#include "bench/capacity_search.h"
+#include "bench/farm_assets.h"
+#include "bench/farm_frames.h"
+#include "bench/farm_logs.h"
+#include "bench/farm_scratch.h"
+
+namespace rollfs {
+namespace {
+
+constexpr double kBackgroundRate = 20'000;
+constexpr double kFrameRate = 10;
+constexpr double kMaximumRate = 1e7;
+constexpr Duration kMaximumDuration = 24h;
+constexpr Duration kLatencyTarget = 25ms;
+constexpr Duration kCoveredCallLatency = 40ms;
+constexpr Duration kCoveredFrameLatency = 2s;
+constexpr Duration kMaintenanceInterval = 200ms;
+constexpr Duration kProgressInterval = 5s;
+// Lets the filesystem finish the deferred work of an overloaded trial before the next one.
+constexpr Duration kRecoveryPause = 3s;
+
+// The indexes of the keys that are derived from the seed.
+enum SeedIndex : uint8_t { kAssetSeed, kLogSeed, kLongLivedSeed, kTrialSeed };
+
+Result<> validate_options(const FarmOptions& options) {
+  if (!(options.rate >= 0 && options.rate <= kMaximumRate)) {
+    return make_error(EINVAL, "rate is {}, expected 0 to {}", options.rate, kMaximumRate);
+  }
+  if (!(options.scale >= 0 && options.scale <= 1)) {
+    return make_error(EINVAL, "scale is {}, expected 0 to 1", options.scale);
+  }
+  for (const Duration duration : {options.duration, options.short_trial_duration}) {
+    if (duration <= 0ns || duration > kMaximumDuration) {
+      return make_error(EINVAL, "duration is {} s, expected more than 0 and at most {} s",
+                        to_fractional_seconds(duration), kMaximumDuration / 1s);
+    }
+  }
+  return {};
+}
+
+class Farm {
+ public:
+  explicit Farm(const FarmOptions& options)
+      : options_(options),
+        run_(options.tolerates_node_failures, options.is_interrupted),
+        mounts_(options.mountpoints, generate_tree_name("farm")),
+        scratch_files_(mounts_, options.syncs_scratch_files),
+        assets_(derive_key(options.seed, kAssetSeed), options.scale),
+        logs_(mounts_, derive_key(options.seed, kLogSeed)),
+        frames_(mounts_, options.scale) {}
+
+  Result<FarmReport> run() {
+    const PeriodicThread watchdog(1s, [this] { mounts_.terminate_if_hung(); });
+    TRY(mounts_.create_tree());
+    require_success(run_workload());
+    report_progress("removing the tree");
+    require_success(assets_.remove_files(mounts_));
+    require_success(mounts_.remove_tree());
+    report_.asset_count = assets_.get_assets().size();
+    report_.asset_size = assets_.get_total_size();
+    for (const BenchMount& mount : mounts_) {
+      report_.errors_by_mount.push_back(mount.get_errors());
+    }
+    report_.outcome = run_.get_result();
+    return std::move(report_);
+  }
+
+ private:
+  void report_progress(std::string_view message) const {
+    if (options_.report_progress) {
+      options_.report_progress(message);
+    }
+  }
+
+  void require_success(const Result<>& result) {
+    if (!result) {
+      run_.stop(result.error());
+    }
+  }
+
+  Result<> create_files() {
+    const auto report_written_size = [this] {
+      report_progress(fmt::format("setup: {} of {} MiB of assets written",
+                                  assets_.get_written_size() / kMiB,
+                                  assets_.get_total_size() / kMiB));
+    };
+    report_progress(fmt::format("setup: seed {}, {} mounts, tree {}", options_.seed, mounts_.size(),
+                                mounts_.get_mount(0).get_full_path("")));
+    const PeriodicThread progress(kProgressInterval, report_written_size);
+    TRY(scratch_files_.create_directories());
+    TRY(frames_.create_directories());
+    TRY(logs_.create_files());
+    return assets_.create_files(mounts_, run_);
+  }
+
+  // Keeps the long-lived files of `mount` and deletes its old frames until `is_finished`.
+  void maintain_mount(BenchMount& mount, MutableByteSpan buffer, std::latch& ready,
+                      const std::atomic<bool>& is_finished) {
+    const uint64_t seed = derive_key(derive_key(options_.seed, kLongLivedSeed), mount.get_index());
+    LongLivedFiles files(scratch_files_,
+                         {.mount = mount, .random = BenchRandom(seed), .buffer = buffer},
+                         options_.scale);
+    run_.check_result(files.replace_expired_files(read_bench_clock()));
+    ready.count_down();
+    while (run_.sleep_until(read_bench_clock() + kMaintenanceInterval) && !is_finished) {
+      run_.check_result(files.replace_expired_files(read_bench_clock()));
+      if (mount.check_availability()) {
+        run_.check_result(frames_.delete_expired_frames(mount, read_bench_clock()));
+      }
+    }
+    run_.check_result(files.close_files());
+  }
+
+  Result<> run_workload() {
+    const TimePoint setup_start_time = read_bench_clock();
+    TRY(create_files());
+    std::latch ready(static_cast<ptrdiff_t>(mounts_.size()));
+    std::atomic<bool> is_finished = false;
+    std::vector<std::jthread> threads;
+    for (BenchMount& mount : mounts_) {
+      threads.push_back(start_client_thread(
+          [&](MutableByteSpan buffer) { maintain_mount(mount, buffer, ready, is_finished); }));
+    }
+    ready.wait();
+    report_.setup_time = read_bench_clock() - setup_start_time;
+    require_success(run_trials());
+    report_progress("verifying the long-lived files and the logs");
+    is_finished = true;
+    threads.clear();
+    return logs_.verify_files();
+  }
+
+  Result<> run_trials() {
+    TRY(run_.get_result());
+    if (!options_.finds_capacity) {
+      TRY(run_trial(options_.rate, options_.duration));
+      return {};
+    }
+    report_.capacity = TRY(search_capacity(options_.rate, [this](double rate, TrialLength length) {
+      if (!report_.trials.empty() && !report_.trials.back().get_missed_criteria().empty()) {
+        run_.sleep_until(read_bench_clock() + kRecoveryPause);
+      }
+      return run_trial(
+          rate, length == TrialLength::kFull ? options_.duration : options_.short_trial_duration);
+    }));
+    return {};
+  }
+
+  Result<FarmKind> run_background_operation(FarmClient& client) {
+    const uint64_t percentile = client.random.generate_below(100);
+    if (percentile < 65) {
+      return assets_.look_up_asset(client);
+    }
+    if (percentile < 95) {
+      return assets_.read_asset(client);
+    }
+    if (percentile < 98) {
+      return logs_.append_record(client);
+    }
+    return percentile == 98 ? assets_.list_directory(client) : assets_.read_link(client);
+  }
+
+  std::vector<OpenLoopLoad> make_loads(double scratch_rate) {
+    return {{.part = FarmPart::kScratch,
+             .rate = scratch_rate,
+             .covered_latency = kCoveredCallLatency,
+             .run_operation = std::bind_front(&ScratchFiles::run_operation, &scratch_files_)},
+            {.part = FarmPart::kBackground,
+             .rate = kBackgroundRate * options_.scale,
+             .covered_latency = kCoveredCallLatency,
+             .run_operation = std::bind_front(&Farm::run_background_operation, this)},
+            {.part = FarmPart::kFrames,
+             .rate = options_.scale > 0 ? kFrameRate : 0,
+             .covered_latency = kCoveredFrameLatency,
+             .run_operation = std::bind_front(&FarmFrames::publish_frame, &frames_)}};
+  }
+
+  // Samples the backlog and reports progress until the end of the schedule. Rates are those since
+  // the previous line; percentiles are cumulative.
+  void monitor_trial(const OpenLoop& loop, Duration duration, std::optional<NodeSampler>& sampler) {
+    std::array<uint64_t, kFarmPartNames.size()> previous_counts{};
+    for (Duration time = 1s; time <= duration && run_.sleep_until(loop.get_start_time() + time);
+         time += 1s) {
+      if (sampler) {
+        sampler->record_orphan_count();
+      }
+      if (time % kProgressInterval != 0ns) {
+        continue;
+      }
+      std::string line = fmt::format("{:4} s", time / 1s);
+      for (size_t part = 0; part < kFarmPartNames.size(); ++part) {
+        const LatencySummary latency = loop.summarize_latency(static_cast<FarmPart>(part));
+        const uint64_t count =
+            latency.count - std::exchange(previous_counts.at(part), latency.count);
+        line +=
+            fmt::format("  {} {}/s p99 {:.2f} ms", kFarmPartNames.at(part),
+                        count / (kProgressInterval / 1s), to_fractional_milliseconds(latency.p99));
+      }
+      if (sampler) {
+        line += fmt::format("  orphans {}", sampler->get_orphan_count());
+      }
+      report_progress(fmt::format("{}  errors {}", line, mounts_.get_error_count()));
+    }
+  }
+
+  // Returns whether the trial met the criteria.
+  Result<bool> run_trial(double rate, Duration duration) {
+    report_progress(
+        fmt::format("trial: {} scratch files/s for {} s", rate, to_fractional_seconds(duration)));
+    std::optional<NodeSampler> sampler;
+    if (has_node_counters_) {
+      sampler.emplace(mounts_, options_.read_node_counters);
+    }
+    const uint64_t seed = derive_key(derive_key(options_.seed, kTrialSeed), report_.trials.size());
+    OpenLoop loop(mounts_, run_, make_loads(rate),
+                  {.seed = seed, .duration = duration, .drain_timeout = options_.drain_timeout});
+    monitor_trial(loop, duration, sampler);
+    FarmTrial& trial = report_.trials.emplace_back(
+        FarmTrial{.rate = rate, .duration = duration, .measurement = loop.finish()});
+    if (sampler) {
+      trial.nodes = sampler->finish();
+    }
+    TRY(run_.get_result());
+    const std::vector<std::string> missed = trial.get_missed_criteria();
+    report_progress(missed.empty() ? "trial: criteria met"
+                                   : fmt::format("trial: {}", fmt::join(missed, "; ")));
+    return missed.empty();
+  }
+
+  const FarmOptions& options_;
+  bool has_node_counters_ = options_.read_node_counters && !options_.mountpoints.empty() &&
+                            options_.read_node_counters(options_.mountpoints.front());
+  BenchRun run_;
+  BenchMounts mounts_;
+  ScratchFiles scratch_files_;
+  AssetTree assets_;
+  FarmLogs logs_;
+  FarmFrames frames_;
+  FarmReport report_;
+};
+
+}  // namespace
+
+std::optional<bool> FarmTrial::has_flat_backlog() const {
+  return nodes ? is_backlog_flat(nodes->orphan_counts, rate) : std::nullopt;
+}
+
+std::vector<std::string> FarmTrial::get_missed_criteria() const {
+  std::vector<std::string> missed;
+  for (size_t index = 0; index < kFarmPartNames.size(); ++index) {
+    const PartMeasurement& part = measurement.parts.at(index);
+    const std::string_view name = kFarmPartNames.at(index);
+    if (static_cast<FarmPart>(index) != FarmPart::kFrames && part.latency.p99 > kLatencyTarget) {
+      missed.push_back(fmt::format("{} p99 is {:.1f} ms, above {} ms", name,
+                                   to_fractional_milliseconds(part.latency.p99),
+                                   kLatencyTarget / 1ms));
+    }
+    if (part.abandoned_count > 0) {
+      missed.push_back(
+          fmt::format("overload: {} {} arrivals never started", part.abandoned_count, name));
+    }
+    if (part.failed_count + part.skipped_count > 0) {
+      missed.push_back(fmt::format("{} {} operations failed and {} were skipped", part.failed_count,
+                                   name, part.skipped_count));
+    }
+  }
+  if (!has_flat_backlog().value_or(true)) {
+    missed.emplace_back("the orphan backlog grows");
+  }
+  return missed;
+}
+
+Result<FarmReport> run_farm(const FarmOptions& options) {
+  TRY(validate_options(options));
+  return Farm(options).run();
+}
+
+}  // namespace rollfs

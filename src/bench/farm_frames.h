@@ -1,0 +1,33 @@
+// The frames of the farm workload: written, published by rename, and verified on another node.
+#pragma once
+
+#include "bench/farm_operation.h"
+
+namespace rollfs {
+
+class FarmFrames {
+ public:
+  // `scale` multiplies the size of each frame.
+  FarmFrames(BenchMounts& mounts, double scale);
+
+  Result<> create_directories();
+  // Takes one frame from its creation to the close by the node that verifies it.
+  Result<FarmKind> publish_frame(FarmClient& client);
+  // Deletes the frames that `mount` published 30 s or more before `now`.
+  Result<> delete_expired_frames(BenchMount& mount, TimePoint now);
+
+ private:
+  struct PublishedFrame {
+    std::string path;
+    TimePoint expiry_time;
+  };
+
+  std::optional<std::string> take_expired_frame(const BenchMount& mount, TimePoint now);
+
+  BenchMounts& mounts_;
+  double scale_;
+  std::mutex mutex_;
+  std::vector<std::deque<PublishedFrame>> frames_by_mount_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,79 @@
+#include "bench/node_sampler.h"
+
+#include <algorithm>
+
+namespace rollfs {
+namespace {
+
+constexpr size_t kMinimumSampleCount = 6;
+constexpr size_t kThreadCount = 64;
+
+double get_median(std::span<const uint64_t> samples) {
+  std::vector<uint64_t> sorted(samples.begin(), samples.end());
+  std::ranges::sort(sorted);
+  return static_cast<double>(sorted[sorted.size() / 2]);
+}
+
+}  // namespace
+
+NodeSampler::NodeSampler(BenchMounts& mounts, const NodeCounterReader& reader)
+    : mounts_(mounts), reader_(reader), nodes_(mounts.size()) {
+  sample_all_nodes();
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    threads_.emplace_back(1s, [this, index] { sample_node(index); });
+  }
+}
+
+void NodeSampler::sample_node(size_t index) {
+  const Result<NodeCounterSample> sample = reader_(mounts_.get_mount(index).get_mountpoint());
+  if (!sample) {
+    return;
+  }
+  Node& node = nodes_[index];
+  node.orphan_count = sample->orphan_count;
+  const uint64_t previous = node.lock_messages_sent.value_or(sample->lock_messages_sent);
+  // The counter of a restarted node begins at zero.
+  node.lock_message_count +=
+      sample->lock_messages_sent - (sample->lock_messages_sent >= previous ? previous : 0);
+  node.lock_messages_sent = sample->lock_messages_sent;
+}
+
+void NodeSampler::sample_all_nodes() {
+  std::ignore = run_parallel_tasks(nodes_.size(), kThreadCount, [&](size_t index, MutableByteSpan) {
+    sample_node(index);
+    return Result<>();
+  });
+}
+
+uint64_t NodeSampler::get_orphan_count() const {
+  uint64_t orphan_count = 0;
+  for (const Node& node : nodes_) {
+    orphan_count += node.orphan_count;
+  }
+  return orphan_count;
+}
+
+void NodeSampler::record_orphan_count() { orphan_counts_.push_back(get_orphan_count()); }
+
+NodeMeasurement NodeSampler::finish() {
+  threads_.clear();
+  sample_all_nodes();
+  NodeMeasurement measurement{.orphan_counts = orphan_counts_};
+  for (const Node& node : nodes_) {
+    measurement.lock_message_count += node.lock_message_count;
+  }
+  return measurement;
+}
+
+std::optional<bool> is_backlog_flat(const std::vector<uint64_t>& orphan_counts,
+                                    double scratch_rate) {
+  if (orphan_counts.size() < kMinimumSampleCount) {
+    return std::nullopt;
+  }
+  const std::span samples(orphan_counts);
+  const double first_median = get_median(samples.first(samples.size() / 3));
+  const double last_median = get_median(samples.last(samples.size() / 3));
+  return last_median <= (1.1 * first_median) + 16 + (0.05 * scratch_rate);
+}
+
+}  // namespace rollfs

@@ -1,0 +1,106 @@
+#include "cli/bench_command.h"
+
+#include <csignal>
+#include <cstdio>
+#include <memory>
+#include <random>
+
+#include "base/parse.h"
+#include "bench/farm_report.h"
+#include "cli/parsed_option.h"
+#include "node/control_client.h"
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kStatusTimeout = 2s;
+
+std::atomic<bool> is_interrupted = false;
+
+// The first SIGINT or SIGTERM sets the returned flag, so that the workload cleans up. The second
+// ends the process.
+const std::atomic<bool>* install_interrupt_handler() {
+  struct sigaction action{};
+  action.sa_handler = [](int) { is_interrupted = true; };
+  action.sa_flags = SA_RESTART | SA_RESETHAND;
+  ::sigaction(SIGINT, &action, nullptr);
+  ::sigaction(SIGTERM, &action, nullptr);
+  return &is_interrupted;
+}
+
+void print_progress(std::string_view message) { fmt::print(stderr, "{}\n", message); }
+
+Result<NodeCounterSample> read_node_counters(const std::string& mountpoint) {
+  const nlohmann::json status = TRY(request_status(mountpoint, kStatusTimeout));
+  return NodeCounterSample{.orphan_count = status.at("orphan_count"),
+                           .lock_messages_sent = status.at("lock_messages_sent")};
+}
+
+CLI::Option* add_mounts_option(CLI::App& command, std::vector<std::string>& mountpoints) {
+  return command
+      .add_option("--mounts", mountpoints, "The same directory as seen by each node: A,B,...")
+      ->delimiter(',');
+}
+
+void add_seed_option(CLI::App& command, uint64_t& seed) {
+  seed = std::random_device()();
+  command.add_option("--seed", seed, "Determines the data and the choices (default: random)");
+}
+
+struct FarmArguments {
+  FarmOptions options{.read_node_counters = read_node_counters, .report_progress = print_progress};
+  bool prints_json = false;
+};
+
+Result<> run_farm_command(FarmArguments arguments) {
+  FarmOptions& options = arguments.options;
+  options.is_interrupted = install_interrupt_handler();
+  const FarmReport report = TRY(run_farm(options));
+  fmt::print("{}", arguments.prints_json ? format_farm_json(options, report)
+                                         : format_farm_text(options, report));
+  return report.outcome;
+}
+
+void add_farm_command(CLI::App& bench, CommandAction& action) {
+  const auto arguments = std::make_shared<FarmArguments>();
+  FarmOptions& options = arguments->options;
+  CLI::App& command = *bench.add_subcommand(
+      "farm", "Run the render farm workload: scratch files, assets, logs and frames");
+  add_mounts_option(command, options.mountpoints)->required();
+  command.add_option("--rate", options.rate, "Scratch files per second over all mounts")
+      ->capture_default_str();
+  add_parsed_option(command, "--duration", options.duration, parse_duration,
+                    "Length of the measurement (default: 300s)");
+  command
+      .add_option("--scale", options.scale,
+                  "From 0 to 1: shrinks every part but the scratch files; 0 omits those parts")
+      ->capture_default_str();
+  add_seed_option(command, options.seed);
+  command.add_flag("--fsync", options.syncs_scratch_files, "Call fsync on every scratch file");
+  CLI::Option* const find_capacity =
+      command.add_flag("--find-capacity", options.finds_capacity,
+                       "Search from --rate for the highest rate with a p99 of at most 25 ms");
+  add_parsed_option(command, "--trial-duration", options.short_trial_duration, parse_duration,
+                    "Length of each step of the search (default: 15s)")
+      ->needs(find_capacity);
+  command
+      .add_flag("--tolerate-node-failures", options.tolerates_node_failures,
+                "Record failed calls and continue; wrong data still ends the run")
+      ->excludes(find_capacity);
+  command.add_flag("--json", arguments->prints_json, "Print the report as JSON");
+  command.footer(R"(Examples:
+  rollfs bench farm --mounts /mnt/0,/mnt/1 --scale 0.02 --rate 500 --duration 20s
+  rollfs bench farm --mounts /mnt/0,/mnt/1 --find-capacity --json)");
+  command.callback(
+      [&action, arguments] { action = [arguments] { return run_farm_command(*arguments); }; });
+}
+
+}  // namespace
+
+void add_bench_command(CLI::App& app, CommandAction& action) {
+  CLI::App& bench = *app.add_subcommand("bench", "Verify and measure a mounted filesystem");
+  bench.require_subcommand(1);
+  add_farm_command(bench, action);
+}
+
+}  // namespace rollfs
