@@ -64,8 +64,8 @@ class LockHooks {
 enum class LockQueueing : uint8_t {
   // First come, first served, within the node and at the master.
   kFair,
-  // Fails with EAGAIN if another node holds or awaits a conflicting mode, or a local guard
-  // conflicts. Causes no callback.
+  // Fails with EAGAIN if another node holds or awaits a conflicting mode, or a local guard or fair
+  // waiter conflicts. Waiting kYielding requests do not count. Causes no callback.
   kTry,
   // Notifies the holders and waits, but never delays a request that is compatible with the current
   // holders, neither within a node nor at the master: a notified holder keeps issuing guards, and
@@ -82,6 +82,8 @@ struct LockStatistics {
 struct LockManagerOptions {
   // Above this count, idle locks are released in LRU order.
   size_t max_cached_lock_count = 250'000;
+  // A master keeps the values of this many locks that no node holds, and drops them in LRU order.
+  size_t max_retained_value_count = 131'072;
 };
 
 // The client and the master role of one member. The node keeps each lock after its last guard, and
@@ -100,7 +102,8 @@ class LockManager {
   virtual void apply_view(std::shared_ptr<const View> view) = 0;
   // A type without hooks is downconverted as soon as its guards permit.
   virtual void set_hooks(uint8_t type, LockHooks& hooks) = 0;
-  // Cancels the running hooks and calls no further one. The node then releases no lock.
+  // Cancels the running hooks and calls no further one. The node then releases no lock, and
+  // pending and later acquisitions fail with ESHUTDOWN. A hook must not call this.
   virtual void stop() = 0;
 
   // Does not suspend if the lock is cached. May be cancelled.

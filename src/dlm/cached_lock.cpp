@@ -1,0 +1,298 @@
+#include "dlm/cached_lock.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace rollfs {
+namespace {
+
+constexpr size_t to_index(auto enumerator) { return static_cast<size_t>(enumerator); }
+
+}  // namespace
+
+bool CachedLock::can_issue_guard(LockMode mode) const {
+  LockMode excluding_mode = join_modes(guard_mode_, conflicts_.fair_mode);
+  for (const LockWaiter& waiter : waiters_) {
+    if (waiter.queueing == LockQueueing::kFair) {
+      excluding_mode = join_modes(excluding_mode, waiter.mode);
+    }
+  }
+  return phase_ != Phase::kFailed && is_covering(usable_mode_, mode) &&
+         are_compatible(mode, excluding_mode);
+}
+
+void CachedLock::add_guard(LockMode mode) {
+  ++guard_counts_[to_index(mode)];
+  guard_mode_ = join_modes(guard_mode_, mode);
+}
+
+void CachedLock::remove_guard(LockMode mode) {
+  if (--guard_counts_[to_index(mode)] > 0) {
+    return;
+  }
+  // Guards are mutually compatible, so they are ordered and the strongest one is their join.
+  size_t index = to_index(guard_mode_);
+  while (index > 0 && guard_counts_[index] == 0) {
+    --index;
+  }
+  guard_mode_ = static_cast<LockMode>(index);
+}
+
+void CachedLock::remove_waiter(LockWaiter& waiter) {
+  if (waiter.is_linked()) {
+    waiter.unlink();
+  } else {
+    --woken_waiter_count_;
+  }
+}
+
+void CachedLock::request_prefetch(LockMode mode) {
+  if (!is_covering(usable_mode_, mode)) {
+    prefetch_mode_ = join_modes(prefetch_mode_, mode);
+  }
+}
+
+void CachedLock::set_failed(int error_code) {
+  phase_ = Phase::kFailed;
+  error_code_ = error_code;
+  prefetch_mode_ = LockMode::kNull;
+  serve_waiters(false);
+}
+
+void CachedLock::apply_grant(const LockGrant& grant) {
+  held_mode_ = grant.mode;
+  if (!can_write_value(grant.previous_mode)) {
+    value_ = grant.value;
+  }
+  for (LockMode& requested_mode : requested_modes_) {
+    if (is_covering(held_mode_, requested_mode)) {
+      requested_mode = LockMode::kNull;
+    }
+  }
+  apply_conflicts(grant.conflicts);
+  if (phase_ == Phase::kStable) {
+    activate_grant();
+  }
+}
+
+void CachedLock::activate_grant() {
+  usable_mode_ = held_mode_;
+  if (is_covering(usable_mode_, prefetch_mode_)) {
+    prefetch_mode_ = LockMode::kNull;
+  }
+  for (LockWaiter& waiter : waiters_) {
+    if (waiter.queueing != LockQueueing::kFair) {
+      continue;
+    }
+    if (!is_covering(usable_mode_, waiter.mode)) {
+      break;  // Later waiters depend on another grant, which may require a downconversion first.
+    }
+    waiter.has_priority = true;
+  }
+  serve_waiters(true);
+}
+
+void CachedLock::apply_denial(LockMode mode) {
+  requested_modes_[to_index(LockQueueing::kTry)] = LockMode::kNull;
+  for (auto position = waiters_.begin(); position != waiters_.end();) {
+    LockWaiter& waiter = *position++;
+    if (waiter.queueing == LockQueueing::kTry && is_covering(waiter.mode, mode)) {
+      complete_waiter(waiter, EAGAIN);
+    }
+  }
+}
+
+void CachedLock::apply_conflicts(LockConflicts conflicts) {
+  conflicts.remove_compatible(held_mode_);  // The message may have crossed a release.
+  for (const auto field : {&LockConflicts::fair_mode, &LockConflicts::yielding_mode}) {
+    if (conflicts.*field != conflicts_.*field) {
+      undelivered_conflicts_.*field = conflicts.*field;
+    }
+  }
+  conflicts_ = conflicts;
+}
+
+void CachedLock::reset_master_state() {
+  requested_modes_ = {};
+  apply_conflicts({});
+}
+
+void CachedLock::advance_state() {
+  if (!waiters_.empty()) {
+    serve_waiters(false);
+  }
+  if (phase_ != Phase::kStable || (conflicts_ == LockConflicts{} && !is_release_requested_)) {
+    return;
+  }
+  if (const LockMode target_mode = choose_target_mode(); target_mode != held_mode_) {
+    begin_downconversion(target_mode);
+  }
+}
+
+// Try and yielding waiters must not delay other nodes, so they take precedence over a conflict only
+// at the moment of a grant.
+void CachedLock::serve_waiters(bool is_new_grant) {
+  LockMode awaited_mode = LockMode::kNull;  // The join of the blocked fair waiters so far.
+  for (auto position = waiters_.begin(); position != waiters_.end();) {
+    LockWaiter& waiter = *position++;
+    const bool is_fair = waiter.queueing == LockQueueing::kFair;
+    const bool has_priority = is_fair ? waiter.has_priority : is_new_grant;
+    const bool is_excluded = !are_compatible(waiter.mode, join_modes(guard_mode_, awaited_mode)) ||
+                             (!has_priority && !are_compatible(waiter.mode, conflicts_.fair_mode));
+    if (phase_ == Phase::kFailed) {
+      complete_waiter(waiter, error_code_);
+    } else if (!is_excluded && is_covering(usable_mode_, waiter.mode)) {
+      complete_waiter(waiter, 0);
+    } else if (is_fair) {
+      awaited_mode = join_modes(awaited_mode, waiter.mode);
+    } else if (is_excluded && waiter.queueing == LockQueueing::kTry) {
+      complete_waiter(waiter, EAGAIN);
+    }
+  }
+}
+
+void CachedLock::complete_waiter(LockWaiter& waiter, int error_code) {
+  waiter.unlink();
+  waiter.error_code = error_code;
+  if (error_code == 0) {
+    add_guard(waiter.mode);
+    waiter.guard = LockGuard(*this, waiter.mode);
+    undelivered_conflicts_ = conflicts_;  // The user may keep the new guard until it is notified.
+  }
+  ++woken_waiter_count_;
+  waiter.completed.notify_all();
+}
+
+LockMode CachedLock::choose_target_mode() const {
+  if (is_release_requested_ && guard_mode_ == LockMode::kNull && waiters_.empty()) {
+    return LockMode::kNull;
+  }
+  const LockWaiter* first_waiter = find_first_waiter(LockQueueing::kFair);
+  if (first_waiter != nullptr && first_waiter->has_priority) {
+    return held_mode_;
+  }
+  LockMode target_mode = held_mode_;
+  for (const LockMode awaited_mode : {conflicts_.fair_mode, conflicts_.yielding_mode}) {
+    if (are_compatible(guard_mode_, awaited_mode)) {
+      target_mode = meet_modes(target_mode, get_strongest_compatible_mode(awaited_mode));
+    }
+  }
+  return target_mode;
+}
+
+void CachedLock::begin_downconversion(LockMode target_mode) {
+  phase_ = Phase::kHookPending;
+  source_mode_ = held_mode_;
+  usable_mode_ = target_mode;
+}
+
+std::optional<LockRelease> CachedLock::finish_downconversion() {
+  phase_ = Phase::kStable;
+  if (held_mode_ != source_mode_) {
+    count_probe("dlm.grant_during_downconversion");
+    activate_grant();
+    return std::nullopt;
+  }
+  held_mode_ = usable_mode_;
+  is_release_requested_ = is_release_requested_ && held_mode_ != LockMode::kNull;
+  apply_conflicts(conflicts_);
+  const bool is_value_returned = can_write_value(source_mode_) && !can_write_value(held_mode_);
+  return LockRelease{name_, source_mode_, held_mode_, is_value_returned ? value_ : LockValue{}};
+}
+
+bool CachedLock::is_idle() const {
+  return phase_ == Phase::kStable && held_mode_ != LockMode::kNull &&
+         guard_mode_ == LockMode::kNull &&
+         std::ranges::all_of(waiters_, [](const LockWaiter& waiter) {
+           return waiter.queueing == LockQueueing::kYielding;
+         });
+}
+
+bool CachedLock::is_unused() const {
+  return held_mode_ == LockMode::kNull && prefetch_mode_ == LockMode::kNull &&
+         guard_counts_[to_index(LockMode::kNull)] == 0 && waiters_.empty() &&
+         woken_waiter_count_ == 0 && requested_modes_ == decltype(requested_modes_){};
+}
+
+bool CachedLock::has_actions() const {
+  return phase_ == Phase::kHookPending || has_deliverable_conflict() || find_request().has_value();
+}
+
+// A woken waiter resumes first, so that its guard is where handle_conflict() can find it.
+bool CachedLock::has_deliverable_conflict() const {
+  return undelivered_conflicts_ != LockConflicts{} && woken_waiter_count_ == 0;
+}
+
+std::optional<LockMode> CachedLock::take_conflict() {
+  if (!has_deliverable_conflict()) {
+    return std::nullopt;
+  }
+  LockConflicts& conflicts = undelivered_conflicts_;
+  return std::exchange(
+      conflicts.fair_mode != LockMode::kNull ? conflicts.fair_mode : conflicts.yielding_mode,
+      LockMode::kNull);
+}
+
+std::optional<CachedLock::Downconversion> CachedLock::take_downconversion() {
+  if (phase_ != Phase::kHookPending) {
+    return std::nullopt;
+  }
+  phase_ = Phase::kHookRunning;
+  return Downconversion{source_mode_, usable_mode_};
+}
+
+std::optional<LockRequest> CachedLock::take_request() {
+  const std::optional<LockRequest> request = find_request();
+  if (request) {
+    requested_modes_[to_index(request->queueing)] = request->mode;
+  }
+  return request;
+}
+
+const LockWaiter* CachedLock::find_first_waiter(LockQueueing queueing) const {
+  const auto waiter = std::ranges::find(waiters_, queueing, &LockWaiter::queueing);
+  return waiter == waiters_.end() ? nullptr : &*waiter;
+}
+
+// Returns the mode that the master should have in its queue for `queueing`, or kNull.
+LockMode CachedLock::get_required_mode(LockQueueing queueing) const {
+  const LockMode requested_mode = requested_modes_[to_index(queueing)];
+  const LockWaiter* waiter = find_first_waiter(queueing);
+  LockMode mode = waiter != nullptr ? waiter->mode : LockMode::kNull;
+  switch (queueing) {
+    case LockQueueing::kFair:
+      mode = join_modes(mode, prefetch_mode_);
+      break;
+    case LockQueueing::kTry:
+      // Never replaced, so that a denial always refers to the outstanding request.
+      mode = requested_mode != LockMode::kNull ? requested_mode : mode;
+      break;
+    case LockQueueing::kYielding:
+      mode = mode == requested_mode || are_compatible(mode, guard_mode_) ? mode : LockMode::kNull;
+      break;
+  }
+  return is_covering(held_mode_, mode) ? LockMode::kNull : mode;
+}
+
+std::optional<LockRequest> CachedLock::find_request() const {
+  // A request follows the release of a running downconversion, or the master could take it for
+  // covered by the old mode.
+  if (phase_ == Phase::kHookPending || phase_ == Phase::kHookRunning) {
+    return std::nullopt;
+  }
+  if (waiters_.empty() && prefetch_mode_ == LockMode::kNull &&
+      requested_modes_ == decltype(requested_modes_){}) {
+    return std::nullopt;
+  }
+  for (const LockQueueing queueing :
+       {LockQueueing::kFair, LockQueueing::kTry, LockQueueing::kYielding}) {
+    const LockMode mode = get_required_mode(queueing);
+    if (mode != requested_modes_[to_index(queueing)]) {
+      return LockRequest{name_, mode, queueing};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace rollfs

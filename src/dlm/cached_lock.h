@@ -1,0 +1,117 @@
+// The state of one lock on one client: its mode, guards, local waiters and outstanding requests.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "dlm/lock_codec.h"
+#include "runtime/sync.h"
+
+namespace rollfs {
+
+class LockClient;
+
+// A suspended acquisition. It lives in the frame of the acquiring coroutine.
+struct LockWaiter : ListHook {
+  LockMode mode = LockMode::kNull;
+  LockQueueing queueing = LockQueueing::kFair;
+  // The latest grant was for this waiter, so it is served before any downconversion.
+  bool has_priority = false;
+  // Once the waiter is unlinked, it has either a guard or an errno value.
+  LockGuard guard;
+  int error_code = 0;
+  WaitQueue completed;
+};
+
+template <typename Tag>
+using TaggedListHook = boost::intrusive::list_base_hook<AutoUnlinkMode, boost::intrusive::tag<Tag>>;
+using IdleListHook = TaggedListHook<struct IdleListTag>;
+using WorkListHook = TaggedListHook<struct WorkListTag>;
+
+// A state machine that sends nothing and calls no hook. After each change LockClient calls
+// advance_state(), and later performs the actions that the take_*() functions return.
+class CachedLock : public IdleListHook, public WorkListHook {
+ public:
+  struct Downconversion {
+    LockMode source_mode;
+    LockMode target_mode;
+  };
+
+  CachedLock(LockClient& client, LockName name) : client_(client), name_(name) {}
+
+  [[nodiscard]] LockClient& get_client() const { return client_; }
+  [[nodiscard]] LockName get_name() const { return name_; }
+  [[nodiscard]] LockValue& get_value() { return value_; }
+  [[nodiscard]] LockMode get_held_mode() const { return held_mode_; }
+  [[nodiscard]] LockMode get_usable_mode() const { return usable_mode_; }
+
+  // Local users.
+  [[nodiscard]] bool can_issue_guard(LockMode mode) const;
+  void add_guard(LockMode mode);
+  void remove_guard(LockMode mode);
+  void add_waiter(LockWaiter& waiter) { waiters_.push_back(waiter); }
+  // Called when the coroutine of `waiter` resumes or is cancelled.
+  void remove_waiter(LockWaiter& waiter);
+  void request_prefetch(LockMode mode);
+  void request_release() { is_release_requested_ = true; }
+  // Fails all current and future acquisitions. The held mode never drops again.
+  void set_failed(int error_code);
+
+  // Messages from the master.
+  void apply_grant(const LockGrant& grant);
+  void apply_denial(LockMode mode);
+  void apply_conflicts(LockConflicts conflicts);
+  // Forgets the requests and conflicts that only the previous master knew.
+  void reset_master_state();
+
+  // Serves local waiters, then decides on a downconversion if the guards permit one.
+  void advance_state();
+  void begin_downconversion(LockMode target_mode);
+  // Returns the message for the master, or nothing if a grant arrived during the downconversion.
+  std::optional<LockRelease> finish_downconversion();
+
+  // True if the lock is held and could be released at once.
+  [[nodiscard]] bool is_idle() const;
+  // True if nothing refers to the lock and it holds no information.
+  [[nodiscard]] bool is_unused() const;
+  // True if one of the following functions would return an action.
+  [[nodiscard]] bool has_actions() const;
+  // Returns a mode for LockHooks::handle_conflict().
+  std::optional<LockMode> take_conflict();
+  // Returns the modes for LockHooks::prepare_downconversion().
+  std::optional<Downconversion> take_downconversion();
+  std::optional<LockRequest> take_request();
+
+ private:
+  enum class Phase : uint8_t { kStable, kHookPending, kHookRunning, kFailed };
+
+  void serve_waiters(bool is_new_grant);
+  void complete_waiter(LockWaiter& waiter, int error_code);
+  void activate_grant();
+  [[nodiscard]] LockMode choose_target_mode() const;
+  [[nodiscard]] const LockWaiter* find_first_waiter(LockQueueing queueing) const;
+  [[nodiscard]] LockMode get_required_mode(LockQueueing queueing) const;
+  [[nodiscard]] std::optional<LockRequest> find_request() const;
+  [[nodiscard]] bool has_deliverable_conflict() const;
+
+  LockClient& client_;
+  LockName name_;
+  IntrusiveList<LockWaiter> waiters_;  // In order of arrival.
+  std::array<uint32_t, kLockModeCount> guard_counts_{};
+  uint32_t woken_waiter_count_ = 0;  // Completed waiters whose coroutines have not resumed yet.
+  int error_code_ = 0;               // Nonzero in Phase::kFailed.
+  Phase phase_ = Phase::kStable;
+  LockMode held_mode_ = LockMode::kNull;    // As of the last grant received or release sent.
+  LockMode usable_mode_ = LockMode::kNull;  // The target during a downconversion, else held_mode_.
+  LockMode source_mode_ = LockMode::kNull;  // held_mode_ when the downconversion began.
+  LockMode guard_mode_ = LockMode::kNull;   // The join of all guards.
+  LockMode prefetch_mode_ = LockMode::kNull;
+  // The unanswered request of each LockQueueing, or kNull.
+  std::array<LockMode, kLockQueueingCount> requested_modes_{};
+  LockConflicts conflicts_;
+  LockConflicts undelivered_conflicts_;  // The part of conflicts_ that the hooks have yet to see.
+  bool is_release_requested_ = false;
+  LockValue value_{};
+};
+
+}  // namespace rollfs

@@ -1,0 +1,321 @@
+#include "dlm/lock_client.h"
+
+#include <map>
+
+#include "base/check.h"
+#include "base/log.h"
+#include "base/probe.h"
+#include "base/scope_exit.h"
+
+namespace rollfs {
+namespace {
+
+// Eviction pauses while this many hooks run. Downconversions for other nodes have no limit, since
+// a hook may wait for a lock that depends on one of them.
+constexpr size_t kMaxEvictionConcurrency = 256;
+constexpr size_t kWorkerBatchSize = 256;
+
+static_assert(sizeof(CachedLock) <= 192, "the budget is 256 bytes, with allocator and table");
+
+Failure make_stopped_error() { return make_error(ESHUTDOWN, "the lock manager is stopped"); }
+
+}  // namespace
+
+LockClient::LockClient(EventLoop& loop, LockRouter& router, size_t max_cached_lock_count)
+    : router_(router),
+      max_cached_lock_count_(max_cached_lock_count),
+      downconversions_(loop),
+      worker_(loop) {
+  worker_.spawn(run_worker());
+}
+
+void LockClient::apply_view(const View* previous_view) {
+  std::map<std::pair<SlotIndex, uint64_t>, std::vector<ShardIndex>> shards_by_assignment;
+  for (ShardIndex index = 0; index < kShardCount; ++index) {
+    const ShardAssignment& assignment = router_.get_view().shards[index];
+    if ((previous_view == nullptr || previous_view->shards[index] != assignment) &&
+        is_report_required(router_.get_self(), assignment.epoch)) {
+      shards_by_assignment[{assignment.master, assignment.epoch}].push_back(index);
+    }
+  }
+  for (auto& [assignment, shard_indexes] : shards_by_assignment) {
+    report_shards(std::move(shard_indexes));
+  }
+}
+
+// All of `shard_indexes` have the same master and epoch.
+void LockClient::report_shards(std::vector<ShardIndex> shard_indexes) {
+  const ShardIndex first_index = shard_indexes.front();
+  const NodeId master = router_.get_master(first_index);
+  LockReport report;
+  for (const ShardIndex index : shard_indexes) {
+    if (!tables_[index]) {
+      continue;
+    }
+    for (const auto& lock : *tables_[index]) {
+      lock->reset_master_state();
+      update_lock(*lock);  // The worker sends the requests again, after the report.
+      const LockMode mode = lock->get_held_mode();
+      if (mode == LockMode::kNull) {
+        continue;
+      }
+      if (report.locks.size() == kMaxReportedLockCount) {
+        count_probe("dlm.report_chunked");
+        router_.send_message(master, first_index, std::exchange(report, {}));
+      }
+      report.locks.push_back({lock->get_name(), mode,
+                              mode == LockMode::kProtectedRead ? lock->get_value() : LockValue{}});
+    }
+  }
+  report.completed_shards = std::move(shard_indexes);
+  router_.send_message(master, first_index, std::move(report));
+}
+
+void LockClient::stop() {
+  if (std::exchange(is_stopped_, true)) {
+    return;
+  }
+  worker_.cancel_all();
+  downconversions_.cancel_all();
+  for (const auto& table : tables_) {
+    if (table) {
+      for (const auto& lock : *table) {
+        lock->set_failed(ESHUTDOWN);
+      }
+    }
+  }
+  downconversion_finished_.notify_all();
+}
+
+Task<Result<LockGuard>> LockClient::acquire(LockName name, LockMode mode, LockQueueing queueing) {
+  if (LockGuard guard = acquire_if_cached(name, mode)) {
+    co_return guard;
+  }
+  co_return co_await wait_for_guard(name, mode, queueing);
+}
+
+LockGuard LockClient::acquire_if_cached(LockName name, LockMode mode) {
+  // Every node holds every lock in NL without the master's knowledge.
+  CachedLock* lock = mode == LockMode::kNull && !is_stopped_ ? &open_lock(name) : find_lock(name);
+  if (lock == nullptr || !lock->can_issue_guard(mode)) {
+    return {};
+  }
+  lock->add_guard(mode);
+  if (mode != LockMode::kNull) {
+    lock->IdleListHook::unlink();
+  }
+  return {*lock, mode};
+}
+
+Task<Result<LockGuard>> LockClient::wait_for_guard(LockName name, LockMode mode,
+                                                   LockQueueing queueing) {
+  CHECK(router_.has_view());
+  if (is_stopped_) {
+    co_return make_stopped_error();
+  }
+  CachedLock& lock = open_lock(name);
+  LockWaiter waiter{.mode = mode, .queueing = queueing};
+  lock.add_waiter(waiter);
+  const ScopeExit remove_waiter([&] {
+    lock.remove_waiter(waiter);
+    update_lock(lock);
+  });
+  update_lock(lock);
+  if (waiter.is_linked()) {
+    co_await waiter.completed.wait();
+  }
+  if (is_stopped_) {
+    co_return make_stopped_error();
+  }
+  if (waiter.error_code == EAGAIN) {
+    co_return make_error(EAGAIN);
+  }
+  if (waiter.error_code != 0) {
+    co_return make_error(waiter.error_code, "lock {}:{} is unusable: its downconversion failed",
+                         name.type, name.number);
+  }
+  co_return std::move(waiter.guard);
+}
+
+void LockClient::prefetch(LockName name, LockMode mode) {
+  CHECK(router_.has_view());
+  if (!is_stopped_) {
+    CachedLock& lock = open_lock(name);
+    lock.request_prefetch(mode);
+    update_lock(lock);
+  }
+}
+
+void LockClient::release_when_idle(LockName name) {
+  if (CachedLock* lock = find_lock(name)) {
+    lock->request_release();
+    update_lock(*lock);
+  }
+}
+
+Task<Result<>> LockClient::release_all() {
+  ++release_all_count_;
+  const ScopeExit restore_limit([this] { --release_all_count_; });
+  work_added_.notify_all();
+  while (!is_stopped_ && held_lock_count_ > failed_lock_count_) {
+    co_await downconversion_finished_.wait();
+  }
+  if (is_stopped_) {
+    co_return make_stopped_error();
+  }
+  co_return first_hook_result_;
+}
+
+Result<> LockClient::handle_grant(const LockGrant& grant) {
+  if (is_stopped_) {
+    return {};
+  }
+  const CachedLock* existing_lock = find_lock(grant.name);
+  const LockMode held_mode =
+      existing_lock != nullptr ? existing_lock->get_held_mode() : LockMode::kNull;
+  if (grant.mode == held_mode || !is_covering(grant.mode, held_mode)) {
+    return make_error(EPROTO, "grant of lock {}:{} in mode {} does not raise the held mode {}",
+                      grant.name.type, grant.name.number, static_cast<int>(grant.mode),
+                      static_cast<int>(held_mode));
+  }
+  held_lock_count_ += held_mode == LockMode::kNull ? 1 : 0;
+  // The lock is absent if the grant crossed the cancellation of its request.
+  CachedLock& lock = open_lock(grant.name);
+  lock.apply_grant(grant);
+  update_lock(lock);
+  return {};
+}
+
+void LockClient::handle_denial(const LockDenial& denial) {
+  if (CachedLock* lock = find_lock(denial.name)) {
+    lock->apply_denial(denial.mode);
+    update_lock(*lock);
+  }
+}
+
+void LockClient::handle_callback(const LockCallback& callback) {
+  if (CachedLock* lock = find_lock(callback.name)) {
+    lock->apply_conflicts(callback.conflicts);
+    update_lock(*lock);
+  }
+}
+
+void LockClient::update_lock(CachedLock& lock) {
+  if (is_stopped_) {
+    return;
+  }
+  lock.advance_state();
+  if (!lock.is_idle()) {
+    lock.IdleListHook::unlink();
+  } else if (!lock.IdleListHook::is_linked()) {
+    idle_locks_.push_back(lock);
+  }
+  if (!lock.WorkListHook::is_linked() && (lock.has_actions() || lock.is_unused())) {
+    work_list_.push_back(lock);
+  }
+  if (!work_list_.empty() || is_eviction_due()) {
+    work_added_.notify_all();
+  }
+}
+
+CachedLock* LockClient::find_lock(LockName name) {
+  const auto& table = tables_[get_shard_index(name)];
+  if (!table) {
+    return nullptr;
+  }
+  const auto entry = table->find(name);
+  return entry == table->end() ? nullptr : entry->get();
+}
+
+CachedLock& LockClient::open_lock(LockName name) {
+  if (CachedLock* lock = find_lock(name)) {
+    return *lock;
+  }
+  auto& table = tables_[get_shard_index(name)];
+  if (!table) {
+    table = std::make_unique<LockTable<CachedLock>>();
+  }
+  return **table->insert(std::make_unique<CachedLock>(*this, name)).first;
+}
+
+void LockClient::erase_lock(LockName name) {
+  auto& table = tables_[get_shard_index(name)];
+  table->erase(name);
+  if (table->empty()) {
+    table.reset();
+  }
+}
+
+Task<> LockClient::run_worker() {
+  for (size_t step_count = 1;; ++step_count) {
+    while (work_list_.empty() && !is_eviction_due()) {
+      co_await work_added_.wait();
+      step_count = 1;
+    }
+    if (!work_list_.empty()) {
+      perform_actions(work_list_.front());
+    }
+    if (is_eviction_due()) {
+      CachedLock& lock = idle_locks_.front();
+      lock.begin_downconversion(LockMode::kNull);
+      update_lock(lock);
+      perform_actions(lock);
+    }
+    if (step_count % kWorkerBatchSize == 0) {
+      co_await yield_to_loop();
+    }
+  }
+}
+
+bool LockClient::is_eviction_due() const {
+  const size_t running_count = downconversions_.get_task_count();
+  const bool is_over_limit =
+      release_all_count_ > 0 || held_lock_count_ > max_cached_lock_count_ + running_count;
+  return is_over_limit && !idle_locks_.empty() && running_count < kMaxEvictionConcurrency;
+}
+
+void LockClient::perform_actions(CachedLock& lock) {
+  LockHooks* hooks = hooks_[lock.get_name().type];
+  while (lock.has_actions()) {
+    if (const auto mode = lock.take_conflict()) {
+      if (hooks != nullptr) {
+        hooks->handle_conflict(lock.get_name(), *mode);
+      }
+    } else if (const auto downconversion = lock.take_downconversion()) {
+      downconversions_.spawn_inline(run_downconversion(lock, *downconversion));
+    } else if (const auto request = lock.take_request()) {
+      router_.send_to_master(*request);
+    }
+  }
+  lock.WorkListHook::unlink();
+  if (lock.is_unused()) {
+    erase_lock(lock.get_name());
+  }
+}
+
+// `lock` outlives the task, since a held lock is never erased.
+Task<> LockClient::run_downconversion(CachedLock& lock, CachedLock::Downconversion downconversion) {
+  const LockName name = lock.get_name();
+  Result<> result;
+  if (LockHooks* hooks = hooks_[name.type]) {
+    result = co_await hooks->prepare_downconversion(name, downconversion.source_mode,
+                                                    downconversion.target_mode, lock.get_value());
+  }
+  if (!result) {
+    log_warning("lock {}:{} stays held: its downconversion failed: {}", name.type, name.number,
+                result.error().to_string());
+    // EAGAIN is reserved for a refused kTry request.
+    lock.set_failed(result.error().code == EAGAIN ? EIO : result.error().code);
+    if (failed_lock_count_++ == 0) {
+      first_hook_result_ = std::move(result);
+    }
+  } else if (const auto release = lock.finish_downconversion()) {
+    router_.send_to_master(*release);
+    held_lock_count_ -= release->mode == LockMode::kNull ? 1 : 0;
+  }
+  update_lock(lock);
+  work_added_.notify_all();  // The end of this task can make an eviction due.
+  downconversion_finished_.notify_all();
+}
+
+}  // namespace rollfs

@@ -1,0 +1,77 @@
+// The client role: the cache of this node's locks, and the task that acts on their behalf.
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "dlm/cached_lock.h"
+#include "dlm/lock_router.h"
+#include "runtime/task_scope.h"
+
+namespace rollfs {
+
+// The functions that LockManager also declares have the same contracts.
+class LockClient {
+ public:
+  LockClient(EventLoop& loop, LockRouter& router, size_t max_cached_lock_count);
+  LockClient(const LockClient&) = delete;
+  LockClient& operator=(const LockClient&) = delete;
+  ~LockClient() { stop(); }
+
+  // Reports to the new master of each moved shard. `previous_view` is null for the first view.
+  void apply_view(const View* previous_view);
+  void set_hooks(uint8_t type, LockHooks& hooks) { hooks_[type] = &hooks; }
+  void stop();
+
+  Task<Result<LockGuard>> acquire(LockName name, LockMode mode, LockQueueing queueing);
+  LockGuard acquire_if_cached(LockName name, LockMode mode);
+  void prefetch(LockName name, LockMode mode);
+  void release_when_idle(LockName name);
+  Task<Result<>> release_all();
+
+  // The sender masters the lock's shard in the epoch of the message.
+  Result<> handle_grant(const LockGrant& grant);
+  void handle_denial(const LockDenial& denial);
+  void handle_callback(const LockCallback& callback);
+
+  // Follows every change of `lock`. Sends nothing, calls no hook and destroys no lock: it leaves
+  // all three to the worker task, so it is safe in any context.
+  void update_lock(CachedLock& lock);
+
+  [[nodiscard]] size_t get_held_lock_count() const { return held_lock_count_; }
+
+ private:
+  template <typename Hook>
+  using LockList = boost::intrusive::list<CachedLock, boost::intrusive::base_hook<Hook>,
+                                          boost::intrusive::constant_time_size<false>>;
+
+  CachedLock* find_lock(LockName name);
+  CachedLock& open_lock(LockName name);
+  void erase_lock(LockName name);
+  Task<Result<LockGuard>> wait_for_guard(LockName name, LockMode mode, LockQueueing queueing);
+  void report_shards(std::vector<ShardIndex> shard_indexes);
+
+  Task<> run_worker();
+  [[nodiscard]] bool is_eviction_due() const;
+  void perform_actions(CachedLock& lock);
+  Task<> run_downconversion(CachedLock& lock, CachedLock::Downconversion downconversion);
+
+  LockRouter& router_;
+  size_t max_cached_lock_count_;
+  std::array<LockHooks*, 256> hooks_{};
+  LockList<IdleListHook> idle_locks_;  // Least recently used first.
+  LockList<WorkListHook> work_list_;   // The locks that have actions or are unused.
+  // One table per shard bounds a rehash, and lets a report visit only its own locks. Null if empty.
+  std::array<std::unique_ptr<LockTable<CachedLock>>, kShardCount> tables_;
+  size_t held_lock_count_ = 0;
+  size_t failed_lock_count_ = 0;
+  Result<> first_hook_result_;    // The first error of a hook.
+  size_t release_all_count_ = 0;  // Running calls of release_all().
+  bool is_stopped_ = false;
+  WaitQueue work_added_;
+  WaitQueue downconversion_finished_;
+  TaskScope downconversions_;
+  TaskScope worker_;
+};
+
+}  // namespace rollfs

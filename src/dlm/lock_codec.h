@@ -1,0 +1,99 @@
+// The messages of the lock protocol and their encoding (docs/lock-manager.md).
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "dlm/lock_manager.h"
+#include "dlm/lock_mode.h"
+#include "dlm/lock_table.h"
+
+namespace rollfs {
+
+inline constexpr size_t kLockQueueingCount = 3;
+// Keeps a report below Transport::kMaxMessageSize.
+inline constexpr size_t kMaxReportedLockCount = 4096;
+
+// Client to master. Replaces the sender's request with the same `queueing`; kNull cancels it.
+struct LockRequest {
+  LockName name;
+  LockMode mode = LockMode::kNull;
+  LockQueueing queueing = LockQueueing::kFair;
+
+  bool operator==(const LockRequest&) const = default;
+};
+
+// Master to client. Raises the held mode, and answers every request that `mode` covers.
+struct LockGrant {
+  LockName name;
+  LockMode previous_mode = LockMode::kNull;
+  LockMode mode = LockMode::kNull;
+  LockConflicts conflicts;
+  LockValue value{};  // Meaningless if `previous_mode` can write it: the client has the value.
+
+  bool operator==(const LockGrant&) const = default;
+};
+
+// Master to client. Refuses the kTry request for `mode`.
+struct LockDenial {
+  LockName name;
+  LockMode mode = LockMode::kNull;
+
+  bool operator==(const LockDenial&) const = default;
+};
+
+// Master to client. Replaces the conflicts of the previous grant or callback.
+struct LockCallback {
+  LockName name;
+  LockConflicts conflicts;
+
+  bool operator==(const LockCallback&) const = default;
+};
+
+// Client to master. Lowers the held mode, unless a grant has raised it above `previous_mode`.
+struct LockRelease {
+  LockName name;
+  LockMode previous_mode = LockMode::kNull;
+  LockMode mode = LockMode::kNull;
+  LockValue value{};  // Meaningful if `previous_mode` can write it.
+
+  bool operator==(const LockRelease&) const = default;
+};
+
+struct ReportedLock {
+  LockName name;
+  LockMode mode = LockMode::kNull;
+  LockValue value{};  // Meaningful if `mode` is kProtectedRead.
+
+  bool operator==(const ReportedLock&) const = default;
+};
+
+// Client to master. One chunk of the sender's locks in the shards that one view assigned to the
+// receiver.
+struct LockReport {
+  std::vector<ReportedLock> locks;
+  std::vector<ShardIndex> completed_shards;  // No further chunk has a lock in these shards.
+
+  bool operator==(const LockReport&) const = default;
+};
+
+using LockMessageBody =
+    std::variant<LockRequest, LockGrant, LockDenial, LockCallback, LockRelease, LockReport>;
+
+struct LockMessage {
+  ProtocolVersion version;  // View::active_version of the sender.
+  uint64_t shard_epoch = 0;
+  LockMessageBody body;
+
+  bool operator==(const LockMessage&) const = default;
+};
+
+// Appends the encoding of `message` in `message.version` to `output`.
+void encode_lock_message(const LockMessage& message, Bytes& output);
+
+// Fails with EBADMSG unless `input` is exactly one valid message.
+Result<LockMessage> decode_lock_message(ByteSpan input);
+
+}  // namespace rollfs

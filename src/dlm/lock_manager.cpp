@@ -1,0 +1,145 @@
+#include "dlm/lock_manager.h"
+
+#include "base/check.h"
+#include "base/log.h"
+#include "base/probe.h"
+#include "dlm/lock_client.h"
+#include "dlm/lock_master.h"
+
+namespace rollfs {
+namespace {
+
+// Far above the reports of a full cluster to one master.
+constexpr size_t kMaxDeferredSize = 256 * kMiB;
+
+// Combines the two roles, and passes each message to one of them in the right view.
+class ShardedLockManager final : public LockManager {
+ public:
+  ShardedLockManager(EventLoop& loop, Transport& transport, NodeId self, LockManagerOptions options)
+      : transport_(transport),
+        router_(transport, self),
+        master_(router_, options.max_retained_value_count),
+        client_(loop, router_, options.max_cached_lock_count) {
+    transport_.set_handler(Channel::kLock, [this](NodeId sender, ByteSpan encoded_message) {
+      return receive_message(sender, encoded_message);
+    });
+  }
+  ShardedLockManager(const ShardedLockManager&) = delete;
+  ShardedLockManager& operator=(const ShardedLockManager&) = delete;
+  ~ShardedLockManager() override { transport_.set_handler(Channel::kLock, nullptr); }
+
+  void apply_view(std::shared_ptr<const View> view) override {
+    CHECK(!router_.has_view() || view->epoch >= router_.get_view().epoch);
+    const std::shared_ptr<const View> previous_view = router_.replace_view(std::move(view));
+    master_.apply_view(previous_view.get());
+    client_.apply_view(previous_view.get());
+    deferred_size_ = 0;
+    for (const auto& [sender, encoded_message] : std::exchange(deferred_messages_, {})) {
+      if (const Result<> result = receive_message(sender, encoded_message); !result) {
+        log_warning("dropped a message from slot {}: {}", sender.slot, result.error().to_string());
+      }
+    }
+  }
+
+  void set_hooks(uint8_t type, LockHooks& hooks) override { client_.set_hooks(type, hooks); }
+  void stop() override { client_.stop(); }
+
+  Task<Result<LockGuard>> acquire(LockName name, LockMode mode, LockQueueing queueing) override {
+    return client_.acquire(name, mode, queueing);
+  }
+  LockGuard acquire_if_cached(LockName name, LockMode mode) override {
+    return client_.acquire_if_cached(name, mode);
+  }
+  void prefetch(LockName name, LockMode mode) override { client_.prefetch(name, mode); }
+  void release_when_idle(LockName name) override { client_.release_when_idle(name); }
+  Task<Result<>> release_all() override { return client_.release_all(); }
+
+  [[nodiscard]] LockStatistics get_statistics() const override {
+    return {.messages_sent = router_.get_remote_message_count(),
+            .cached_lock_count = client_.get_held_lock_count(),
+            .mastered_resource_count = master_.get_resource_count()};
+  }
+
+ private:
+  using DeferredMessage = std::pair<NodeId, Bytes>;
+
+  Result<> receive_message(NodeId sender, ByteSpan encoded_message) {
+    const LockMessage message = TRY(decode_lock_message(encoded_message));
+    // Deferral keeps the order of one sender's messages about one shard: their epochs never drop.
+    if (!router_.has_view() ||
+        std::max(message.shard_epoch, sender.incarnation) > router_.get_view().epoch) {
+      return defer_message(sender, encoded_message);
+    }
+    if (!router_.is_member(sender)) {
+      count_probe("dlm.message_from_former_member");
+      return {};
+    }
+    if (const ProtocolVersion active = router_.get_view().active_version;
+        message.version != active) {
+      return make_error(EPROTO, "lock message has version {}.{}, but {}.{} is active",
+                        message.version.major, message.version.minor, active.major, active.minor);
+    }
+    return std::visit([&](const auto& body) { return dispatch(sender, message.shard_epoch, body); },
+                      message.body);
+  }
+
+  Result<> defer_message(NodeId sender, ByteSpan encoded_message) {
+    const size_t size = sizeof(DeferredMessage) + encoded_message.size();
+    if (deferred_size_ + size > kMaxDeferredSize) {
+      return make_error(ENOBUFS, "{} bytes of lock messages await a newer view", deferred_size_);
+    }
+    count_probe("dlm.message_deferred");
+    deferred_size_ += size;
+    deferred_messages_.emplace_back(sender, Bytes(encoded_message.begin(), encoded_message.end()));
+    return {};
+  }
+
+  Result<> dispatch(NodeId sender, uint64_t shard_epoch, const LockReport& report) {
+    return master_.handle_report(sender, shard_epoch, report);
+  }
+
+  template <typename Body>
+  Result<> dispatch(NodeId sender, uint64_t shard_epoch, const Body& body) {
+    const ShardIndex shard_index = get_shard_index(body.name);
+    if (shard_epoch < router_.get_shard_epoch(shard_index)) {
+      count_probe("dlm.message_from_old_epoch");
+      return {};
+    }
+    constexpr bool kIsForMaster =
+        std::is_same_v<Body, LockRequest> || std::is_same_v<Body, LockRelease>;
+    const NodeId master = kIsForMaster ? router_.get_self() : sender;
+    if (shard_epoch != router_.get_shard_epoch(shard_index) ||
+        master != router_.get_master(shard_index)) {
+      return make_error(EPROTO, "slot {} is not the master of lock shard {} in epoch {}",
+                        master.slot, shard_index, shard_epoch);
+    }
+    if constexpr (std::is_same_v<Body, LockRequest>) {
+      master_.handle_request(sender, body);
+    } else if constexpr (std::is_same_v<Body, LockRelease>) {
+      TRY(master_.handle_release(sender, body));
+    } else if constexpr (std::is_same_v<Body, LockGrant>) {
+      TRY(client_.handle_grant(body));
+    } else if constexpr (std::is_same_v<Body, LockDenial>) {
+      client_.handle_denial(body);
+    } else {
+      client_.handle_callback(body);
+    }
+    return {};
+  }
+
+  Transport& transport_;
+  LockRouter router_;
+  LockMaster master_;
+  LockClient client_;
+  std::vector<DeferredMessage> deferred_messages_;
+  size_t deferred_size_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<LockManager> LockManager::create(Environment environment, Transport& transport,
+                                                 NodeId self, LockManagerOptions options) {
+  return std::make_unique<ShardedLockManager>(environment.loop, transport, self, options);
+}
+
+}  // namespace rollfs

@@ -1,0 +1,59 @@
+// The master role: the resources of the shards that the view assigns to this node.
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "dlm/lock_resource.h"
+
+namespace rollfs {
+
+class LockMaster {
+ public:
+  LockMaster(LockRouter& router, size_t max_retained_value_count)
+      : router_(router), max_retained_value_count_(max_retained_value_count) {}
+
+  // Adopts the view of the router. `previous_view` is null for the first view.
+  void apply_view(const View* previous_view);
+
+  // `sender` is a member, and this node masters the lock's shard in the epoch of the message.
+  void handle_request(NodeId sender, const LockRequest& request);
+  Result<> handle_release(NodeId sender, const LockRelease& release);
+  // Ignores the parts of `report` whose shards have moved since `shard_epoch`.
+  Result<> handle_report(NodeId sender, uint64_t shard_epoch, const LockReport& report);
+
+  [[nodiscard]] size_t get_resource_count() const;
+
+ private:
+  struct NodeIdHash {
+    size_t operator()(NodeId node) const { return (node.incarnation << 16) | node.slot; }
+  };
+  using NodeSet = boost::unordered_flat_set<NodeId, NodeIdHash>;
+
+  struct Shard {
+    uint64_t epoch = 0;
+    LockTable<LockResource> resources;
+    NodeSet unreported_nodes;  // The shard grants nothing until this is empty.
+  };
+
+  [[nodiscard]] std::unique_ptr<Shard> create_shard(uint64_t epoch) const;
+  [[nodiscard]] bool has_departures(const View& previous_view) const;
+  void remove_departed_nodes(Shard& shard);
+  // Returns the shard if it has `epoch` and awaits the report of `node`, or else null.
+  Shard* find_rebuilding_shard(ShardIndex shard_index, uint64_t epoch, NodeId node);
+  void finish_rebuild(Shard& shard);
+  LockResource& open_resource(Shard& shard, LockName name);
+  // Follows every change of `resource`. May destroy it.
+  void process_resource(Shard& shard, LockResource& resource);
+  void remove_from_retained(LockResource& resource);
+  void trim_retained_values();
+
+  LockRouter& router_;
+  size_t max_retained_value_count_;
+  // The unused resources with a nonzero value, least recently used first.
+  IntrusiveList<LockResource> retained_;
+  size_t retained_count_ = 0;
+  std::array<std::unique_ptr<Shard>, kShardCount> shards_;  // Null unless mastered here.
+};
+
+}  // namespace rollfs

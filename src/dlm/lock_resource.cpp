@@ -1,0 +1,152 @@
+#include "dlm/lock_resource.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace rollfs {
+
+void LockResource::apply_request(NodeId node, const LockRequest& request) {
+  std::erase_if(requests_, [&](const Request& queued) {
+    return queued.node == node && queued.queueing == request.queueing;
+  });
+  // A covered request is a cancellation, or has crossed the grant that answers it.
+  if (!is_covering(get_held_mode(node), request.mode)) {
+    requests_.push_back({node, request.mode, request.queueing});
+  }
+}
+
+void LockResource::apply_release(NodeId node, const LockRelease& release) {
+  Holder* holder = find_holder(node);
+  // Every grant raises the mode, so a mismatch identifies a release that crossed a grant. The
+  // client will adopt the granted mode.
+  if (holder == nullptr || holder->mode != release.previous_mode) {
+    count_probe("dlm.release_crossed_grant");
+    return;
+  }
+  if (can_write_value(holder->mode) && !can_write_value(release.mode)) {
+    value_ = release.value;
+  }
+  if (release.mode == LockMode::kNull) {
+    holders_.erase(holders_.begin() + (holder - holders_.data()));
+    return;
+  }
+  holder->mode = holder->announced_mode = release.mode;
+  holder->announced_conflicts.remove_compatible(release.mode);
+}
+
+void LockResource::apply_report(NodeId node, const ReportedLock& lock) {
+  Holder& holder = find_or_add_holder(node);
+  holder.mode = holder.announced_mode = lock.mode;
+  // PR excludes writers, so this copy is current. CR and CW do not, and a writer keeps its copy.
+  if (lock.mode == LockMode::kProtectedRead) {
+    value_ = lock.value;
+  }
+}
+
+bool LockResource::remove_departed_nodes(const LockRouter& router) {
+  const size_t previous_count = holders_.size() + requests_.size();
+  std::erase_if(requests_, [&](const Request& request) { return !router.is_member(request.node); });
+  const auto is_gone = [&](const Holder& holder) { return !router.can_hold_locks(holder.node); };
+  holders_.erase(std::remove_if(holders_.begin(), holders_.end(), is_gone), holders_.end());
+  return holders_.size() + requests_.size() != previous_count;
+}
+
+void LockResource::process_queue(LockRouter& router) {
+  grant_requests(router);
+  notify_holders(router);
+}
+
+LockResource::Holder* LockResource::find_holder(NodeId node) {
+  const auto holder = std::ranges::find(holders_, node, &Holder::node);
+  return holder == holders_.end() ? nullptr : &*holder;
+}
+
+LockResource::Holder& LockResource::find_or_add_holder(NodeId node) {
+  Holder* holder = find_holder(node);
+  return holder != nullptr ? *holder : holders_.emplace_back(Holder{.node = node});
+}
+
+LockMode LockResource::get_held_mode(NodeId node) {
+  const Holder* holder = find_holder(node);
+  return holder != nullptr ? holder->mode : LockMode::kNull;
+}
+
+bool LockResource::has_conflicting_holder(NodeId node, LockMode mode) const {
+  return std::ranges::any_of(holders_, [&](const Holder& holder) {
+    return holder.node != node && !are_compatible(holder.mode, mode);
+  });
+}
+
+// A conversion waits in the same queue as a new request, and its node still answers callbacks. Two
+// converting holders therefore cannot deadlock: the later one gives up its mode.
+void LockResource::grant_requests(LockRouter& router) {
+  LockMode awaited_mode = LockMode::kNull;  // The join of the blocked fair requests so far.
+  for (size_t index = 0; index < requests_.size();) {
+    const Request request = requests_[index];
+    const auto position = requests_.begin() + static_cast<ptrdiff_t>(index);
+    // The first test only avoids a search of the holders for each entry of a long queue.
+    const LockMode mode = are_compatible(request.mode, awaited_mode)
+                              ? join_modes(request.mode, get_held_mode(request.node))
+                              : request.mode;
+    if (are_compatible(mode, awaited_mode) && !has_conflicting_holder(request.node, mode)) {
+      find_or_add_holder(request.node).mode = mode;
+      const auto is_answered = [&](const Request& queued) {
+        return queued.node == request.node && is_covering(mode, queued.mode);
+      };
+      requests_.erase(std::remove_if(position, requests_.end(), is_answered), requests_.end());
+    } else if (request.queueing == LockQueueing::kTry) {
+      router.send_to_client(request.node, LockDenial{name_, request.mode});
+      requests_.erase(position);
+    } else {
+      if (request.queueing == LockQueueing::kFair) {
+        awaited_mode = join_modes(awaited_mode, mode);
+      }
+      ++index;
+    }
+  }
+}
+
+// Returns the mode of the first request with `queueing` that `holder` blocks, or kNull.
+LockMode LockResource::find_conflict(const Holder& holder, LockQueueing queueing) const {
+  for (const Request& request : requests_) {
+    if (request.queueing != queueing) {
+      continue;
+    }
+    if (request.node == holder.node) {
+      if (queueing == LockQueueing::kFair) {
+        break;  // Later requests wait for the conversion, whose grant will announce them.
+      }
+      continue;
+    }
+    // A conversion between CW and PR needs their join. Among compatible holders, that join
+    // conflicts with the same modes as the request alone.
+    if (!are_compatible(request.mode, holder.mode)) {
+      return request.mode;
+    }
+  }
+  return LockMode::kNull;
+}
+
+void LockResource::notify_holders(LockRouter& router) {
+  const bool has_yielding_request =
+      std::ranges::find(requests_, LockQueueing::kYielding, &Request::queueing) != requests_.end();
+  for (Holder& holder : holders_) {
+    const LockConflicts conflicts{
+        find_conflict(holder, LockQueueing::kFair),
+        has_yielding_request ? find_conflict(holder, LockQueueing::kYielding) : LockMode::kNull};
+    if (holder.mode != holder.announced_mode) {
+      router.send_to_client(
+          holder.node, LockGrant{name_, holder.announced_mode, holder.mode, conflicts, value_});
+      if (can_write_value(holder.mode)) {
+        value_ = {};
+      }
+    } else if (conflicts != holder.announced_conflicts) {
+      router.send_to_client(holder.node, LockCallback{name_, conflicts});
+    }
+    holder.announced_mode = holder.mode;
+    holder.announced_conflicts = conflicts;
+  }
+}
+
+}  // namespace rollfs

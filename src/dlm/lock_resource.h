@@ -1,0 +1,61 @@
+// The holders and the request queue of one lock, as its master records them.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <vector>
+
+#include "dlm/lock_router.h"
+
+namespace rollfs {
+
+// The mutators only record; process_queue() makes the decisions and sends the messages. The list
+// hook belongs to the LRU list of LockMaster.
+class LockResource : public ListHook {
+ public:
+  explicit LockResource(LockName name) : name_(name) {}
+
+  [[nodiscard]] LockName get_name() const { return name_; }
+  [[nodiscard]] bool is_unused() const { return holders_.empty() && requests_.empty(); }
+  [[nodiscard]] bool has_value() const { return value_ != LockValue{}; }
+
+  void apply_request(NodeId node, const LockRequest& request);
+  void apply_release(NodeId node, const LockRelease& release);
+  void apply_report(NodeId node, const ReportedLock& lock);
+  // Removes the requests of former members, and their locks unless they await recovery. Returns
+  // true if it removed anything.
+  bool remove_departed_nodes(const LockRouter& router);
+
+  // Grants and denies what it can, and tells each holder about changes of its conflicts.
+  void process_queue(LockRouter& router);
+
+ private:
+  struct Holder {
+    NodeId node;
+    LockMode mode = LockMode::kNull;
+    LockMode announced_mode = LockMode::kNull;  // Below `mode` until the grant is sent.
+    LockConflicts announced_conflicts;
+  };
+
+  struct Request {
+    NodeId node;
+    LockMode mode = LockMode::kNull;
+    LockQueueing queueing = LockQueueing::kFair;
+  };
+
+  Holder* find_holder(NodeId node);
+  Holder& find_or_add_holder(NodeId node);
+  [[nodiscard]] LockMode get_held_mode(NodeId node);
+  [[nodiscard]] bool has_conflicting_holder(NodeId node, LockMode mode) const;
+  [[nodiscard]] LockMode find_conflict(const Holder& holder, LockQueueing queueing) const;
+  void grant_requests(LockRouter& router);
+  void notify_holders(LockRouter& router);
+
+  LockName name_;
+  boost::container::small_vector<Holder, 1> holders_;
+  std::vector<Request> requests_;  // In order of arrival. None is covered by its node's mode.
+  // Zero while a node holds the lock in PW or EX. The value moves to that holder and returns with
+  // its release, so losing the holder cannot leave an outdated value.
+  LockValue value_{};
+};
+
+}  // namespace rollfs

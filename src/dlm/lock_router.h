@@ -1,0 +1,60 @@
+// The current view of the lock manager, and the sending of messages according to it.
+#pragma once
+
+#include <memory>
+
+#include "dlm/lock_codec.h"
+
+namespace rollfs {
+
+class LockRouter {
+ public:
+  LockRouter(Transport& transport, NodeId self) : transport_(transport), self_(self) {}
+
+  // Returns the previous view, or null for the first one.
+  std::shared_ptr<const View> replace_view(std::shared_ptr<const View> view) {
+    return std::exchange(view_, std::move(view));
+  }
+  [[nodiscard]] bool has_view() const { return view_ != nullptr; }
+  [[nodiscard]] const View& get_view() const { return *view_; }
+
+  [[nodiscard]] NodeId get_self() const { return self_; }
+  [[nodiscard]] bool is_member(NodeId node) const { return view_->find_member(node) != nullptr; }
+  // True for members and for former members that await recovery.
+  [[nodiscard]] bool can_hold_locks(NodeId node) const {
+    return is_member(node) || view_->find_recovery(node) != nullptr;
+  }
+  // Returns NodeId{} if the view has no members.
+  [[nodiscard]] NodeId get_master(ShardIndex shard_index) const;
+  [[nodiscard]] uint64_t get_shard_epoch(ShardIndex shard_index) const {
+    return view_->shards[shard_index].epoch;
+  }
+
+  // Sends `body` with the current epoch of `shard_index`, unless `receiver` is not a member.
+  void send_message(NodeId receiver, ShardIndex shard_index, LockMessageBody body);
+
+  void send_to_client(NodeId client, const auto& body) {
+    send_message(client, get_shard_index(body.name), body);
+  }
+  void send_to_master(const auto& body) {
+    const ShardIndex shard_index = get_shard_index(body.name);
+    send_message(get_master(shard_index), shard_index, body);
+  }
+
+  [[nodiscard]] uint64_t get_remote_message_count() const { return remote_message_count_; }
+
+ private:
+  Transport& transport_;
+  NodeId self_;
+  std::shared_ptr<const View> view_;
+  Bytes buffer_;
+  uint64_t remote_message_count_ = 0;
+};
+
+// True if `node` can hold a lock that was granted before `shard_epoch`, and so must report to the
+// master of that epoch.
+constexpr bool is_report_required(NodeId node, uint64_t shard_epoch) {
+  return node.incarnation < shard_epoch;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,60 @@
+// The mapping of lock names to shards, and the hash table of one shard.
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <memory>
+
+#include "dlm/lock_types.h"
+#include "format/view.h"
+
+namespace rollfs {
+
+using ShardIndex = uint16_t;
+
+// Part of the protocol: every member must compute the same value. This is SplitMix64.
+constexpr uint64_t hash_lock_name(LockName name) {
+  uint64_t hash = name.number + ((uint64_t{name.type} + 1) * 0x9e3779b97f4a7c15);
+  hash = (hash ^ (hash >> 30)) * 0xbf58476d1ce4e5b9;
+  hash = (hash ^ (hash >> 27)) * 0x94d049bb133111eb;
+  return hash ^ (hash >> 31);
+}
+
+// Uses middle bits of the hash, since a LockTable uses the lowest and the highest ones.
+constexpr ShardIndex get_shard_index(LockName name) {
+  return static_cast<ShardIndex>((hash_lock_name(name) >> 16) % kShardCount);
+}
+
+namespace detail {
+
+inline LockName get_table_key(LockName name) { return name; }
+
+template <typename Entry>
+LockName get_table_key(const std::unique_ptr<Entry>& entry) {
+  return entry->get_name();
+}
+
+// NOLINTBEGIN(readability-identifier-naming): Boost defines the names of these traits.
+struct LockTableHash {
+  using is_transparent = void;
+  using is_avalanching = void;
+
+  size_t operator()(const auto& key) const { return hash_lock_name(get_table_key(key)); }
+};
+
+struct LockTableEqual {
+  using is_transparent = void;
+
+  bool operator()(const auto& left, const auto& right) const {
+    return get_table_key(left) == get_table_key(right);
+  }
+};
+// NOLINTEND(readability-identifier-naming)
+
+}  // namespace detail
+
+// Owns entries at stable addresses and finds them by Entry::get_name().
+template <typename Entry>
+using LockTable = boost::unordered_flat_set<std::unique_ptr<Entry>, detail::LockTableHash,
+                                            detail::LockTableEqual>;
+
+}  // namespace rollfs
