@@ -61,6 +61,10 @@ class EpollReactor final : public Reactor {
     return add_watch(descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP);
   }
 
+  Result<std::unique_ptr<Connection>> adopt_socket(FileDescriptor socket) override {
+    return network_.adopt_socket(std::move(socket));
+  }
+
   void post(std::function<void()> function) override {
     const std::scoped_lock lock(post_mutex_);
     if (posted_functions_.empty()) {

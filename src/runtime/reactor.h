@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/file_descriptor.h"
 #include "runtime/environment.h"
 #include "runtime/task_scope.h"
 
@@ -33,6 +34,8 @@ class Reactor {
   // Its network is TCP without an injected delay.
   virtual Environment get_environment() = 0;
   virtual Result<std::unique_ptr<DescriptorWatch>> watch_descriptor(int descriptor) = 0;
+  // Takes over the result of TcpConnection::release_socket() from another reactor.
+  virtual Result<std::unique_ptr<Connection>> adopt_socket(FileDescriptor socket) = 0;
   // Runs `function` on the thread of the reactor. The only method that other threads may call.
   virtual void post(std::function<void()> function) = 0;
   // Drives the event loop until `task` returns.

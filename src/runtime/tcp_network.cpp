@@ -108,6 +108,12 @@ Task<Result<std::unique_ptr<Connection>>> TcpNetwork::connect(Address address) {
   co_return add_context(error, "connect to " + address.to_string());
 }
 
+Result<std::unique_ptr<Connection>> TcpNetwork::adopt_socket(FileDescriptor descriptor) {
+  WatchedSocket socket = TRY(watch_socket(reactor_, std::move(descriptor)));
+  return std::make_unique<TcpConnection>(reactor_.get_environment().loop, context_,
+                                         std::move(socket));
+}
+
 void TcpNetwork::flush_connections() {
   while (!context_.unflushed_connections.empty()) {
     context_.unflushed_connections.front().flush_frames();

@@ -12,6 +12,7 @@ class TcpNetwork final : public Network {
   Result<std::unique_ptr<Listener>> listen(const Address& address) override;
   // Tries each address of the host in turn.
   Task<Result<std::unique_ptr<Connection>>> connect(Address address) override;
+  Result<std::unique_ptr<Connection>> adopt_socket(FileDescriptor descriptor);
 
   // Writes the queued frames of every connection. Called once per iteration of the event loop.
   void flush_connections();
