@@ -1,0 +1,63 @@
+#include "cli/disk_command.h"
+
+#include <csignal>
+#include <cstdio>
+
+#include "base/parse.h"
+#include "cli/parsed_option.h"
+#include "disk_server/disk_server.h"
+
+namespace rollfs {
+namespace {
+
+Result<> serve_disk(const DiskServerOptions& options) {
+  // Blocked before the threads start, so that only sigwait() receives them.
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGTERM);
+  sigaddset(&stop_signals, SIGINT);
+  CHECK(pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr) == 0);
+
+  const std::unique_ptr<DiskServer> server = TRY(DiskServer::start(options));
+  fmt::print("listening on {}\n", server->get_url());
+  std::fflush(stdout);
+  int signal_number = 0;
+  CHECK(sigwait(&stop_signals, &signal_number) == 0);
+  return {};
+}
+
+}  // namespace
+
+void add_disk_command(CLI::App& app, CommandAction& action) {
+  const auto options = std::make_shared<DiskServerOptions>();
+  CLI::App* disk = app.add_subcommand("disk", "Run the stand-in for a shared disk");
+  disk->require_subcommand(1);
+  CLI::App* command = disk->add_subcommand("serve", "Serve a sparse image over TCP until SIGTERM");
+  command
+      ->add_option("IMAGE_DIRECTORY", options->image_directory,
+                   "Directory of the image; created if missing")
+      ->required();
+  add_parsed_option(*command, "--size", options->geometry.size, parse_size,
+                    "Size of the disk, such as 200T")
+      ->required();
+  command->add_option("--sector-size", options->geometry.sector_size, "512 or 4096")
+      ->capture_default_str();
+  add_parsed_option(*command, "--listen", options->listen_address, parse_address,
+                    "HOST:PORT; port 0 selects a free port")
+      ->default_str(options->listen_address.to_string());
+  command->add_option("--key-file", options->key_file,
+                      "File with the access key (default: $ROLLFS_DISK_KEY_FILE); required unless "
+                      "HOST is a loopback address");
+  add_parsed_option(*command, "--latency", options->latency, parse_duration,
+                    "Delay of every command, such as 500us");
+  add_parsed_option(*command, "--jitter", options->jitter, parse_duration,
+                    "Maximum additional random delay of every command");
+  command->add_option("--threads", options->thread_count, "Threads that serve connections")
+      ->capture_default_str();
+  command->footer(
+      "Example:\n  rollfs disk serve /srv/image --size 200T --listen 127.0.0.1:7600 "
+      "--latency 500us");
+  command->callback([options, &action] { action = [options] { return serve_disk(*options); }; });
+}
+
+}  // namespace rollfs
