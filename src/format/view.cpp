@@ -25,4 +25,10 @@ const PendingRecovery* View::find_recovery(NodeId id) const {
   return recovery != recoveries.end() && recovery->id == id ? &*recovery : nullptr;
 }
 
+std::vector<NodeId> View::get_member_ids() const {
+  std::vector<NodeId> ids(members.size());
+  std::ranges::transform(members, ids.begin(), &Member::id);
+  return ids;
+}
+
 }  // namespace rollfs

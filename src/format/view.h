@@ -89,6 +89,7 @@ struct View {
   [[nodiscard]] const Member* find_member_with_key(uint64_t reservation_key) const;
   [[nodiscard]] const PendingRecovery* find_recovery(NodeId id) const;
 
+  [[nodiscard]] std::vector<NodeId> get_member_ids() const;
   // True if every log is empty and no node uses the volume.
   [[nodiscard]] bool is_clean_shutdown() const { return members.empty() && recoveries.empty(); }
 };

@@ -1,0 +1,52 @@
+// The encoding of views, on the disk and in messages. docs/membership.md has the layout.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "format/superblock.h"
+#include "format/view.h"
+
+namespace rollfs {
+
+// The limit on the bytes of each string, and on the entries of each version list, in a view.
+inline constexpr size_t kMaxViewFieldLength = 255;
+
+// Fails with EINVAL unless each timeout leaves room for the one before it.
+Result<> validate_timeouts(const Timeouts& timeouts);
+
+void append_member(Bytes& output, const Member& member);
+Member read_member(ByteReader& reader);
+
+// Returns the entries in which `view` differs from `base`.
+Bytes encode_view_delta(const View& base, const View& view);
+// The inverse of encode_view_delta(). Fails with kErrorCorrupt unless the result is a consistent
+// view of a volume with `slot_count` slots.
+Result<View> apply_view_delta(const View& base, ByteSpan delta, SlotIndex slot_count);
+
+// The start of a view record. Every release can decode it, whatever the active version.
+struct ViewRecordHeader {
+  uint64_t epoch = 0;
+  ProtocolVersion active_version;
+  uint32_t record_size = 0;  // A multiple of the sector size.
+  uint32_t body_size = 0;
+  uint32_t body_checksum = 0;
+
+  bool operator==(const ViewRecordHeader&) const = default;
+};
+
+// Successive epochs alternate between the two copies.
+uint64_t get_view_record_offset(const Superblock& superblock, uint64_t epoch);
+// Returns an upper bound on the record size of `view`, whatever its shard table becomes.
+size_t get_max_view_record_size(const View& view);
+
+// Returns whole sectors.
+Bytes encode_view_record(const View& view, const Superblock& superblock);
+// `sector` is the first sector of a copy. Returns nothing unless this volume wrote it at `offset`.
+std::optional<ViewRecordHeader> decode_view_record_header(ByteSpan sector,
+                                                          const Superblock& superblock,
+                                                          uint64_t offset);
+// Fails with kErrorCorrupt if `record` is torn or damaged, or is not the one that `header` starts.
+Result<View> decode_view_record(ByteSpan record, const ViewRecordHeader& header,
+                                const Superblock& superblock);
+
+}  // namespace rollfs

@@ -1,0 +1,159 @@
+#include "membership/admission.h"
+
+#include <algorithm>
+
+#include "membership/cold_start.h"
+#include "membership/fencing.h"
+#include "membership/inactivity.h"
+#include "membership/messages.h"
+#include "membership/retry.h"
+#include "rpc/protocol_version.h"
+
+namespace rollfs {
+namespace {
+
+Result<Member> describe_candidate(const MembershipContext& context) {
+  const MembershipOptions& options = context.options;
+  for (const std::string_view text :
+       {options.node_name, options.address.host, options.software_version}) {
+    if (text.empty() || text.size() > kMaxViewFieldLength) {
+      return make_error(EINVAL, "node name, host and version must have 1 to {} bytes, not \"{}\"",
+                        kMaxViewFieldLength, text);
+    }
+  }
+  return Member{.reservation_key = context.key,
+                .host = options.address.host,
+                .port = options.address.port,
+                .software_version = options.software_version,
+                .supported_versions = options.supported_versions,
+                .node_name = options.node_name,
+                .master_preference = options.master_preference};
+}
+
+// True for the errors with which a live coordinator answers.
+bool is_coordinator_error(int code) {
+  return code == EBUSY || code == EUSERS || code == ENOSPC || code == EPROTONOSUPPORT ||
+         code == kErrorFenced;
+}
+
+class Joiner {
+ public:
+  Joiner(MembershipContext& context, Member candidate, TimePoint deadline)
+      : context_(context), candidate_(std::move(candidate)), deadline_(deadline) {}
+
+  Task<Result<Admission>> run() {
+    CO_TRY(co_await read_compatible_view());
+    CO_TRY(co_await retry_operation(
+        context_.loop, [&] { return context_.disk.register_key(context_.key); }, deadline_));
+    const Result<NodeId> id = co_await repeat_attempts();
+    if (!id) {
+      co_await withdraw_key();
+      co_return Failure(id.error());
+    }
+    co_return Admission{*id, view_->timeouts};
+  }
+
+ private:
+  Task<Result<>> read_compatible_view() {
+    // The header comes first: the body of a view for an unknown version may be undecodable.
+    const ViewRecordHeader header = CO_TRY(co_await retry_operation(
+        context_.loop, [&] { return context_.store.read_newest_header(); }, deadline_));
+    CO_TRY(check_version_support(header.active_version, candidate_.supported_versions));
+    view_ = CO_TRY(co_await retry_operation(
+        context_.loop, [&] { return context_.store.read_newest_view(); }, deadline_));
+    co_return {};
+  }
+
+  Task<Result<NodeId>> repeat_attempts() {
+    // One of the members that fill the slots may be dead and not evicted yet.
+    const TimePoint slot_deadline = context_.loop.get_time() + 2 * view_->timeouts.silence;
+    for (Duration delay = 10ms;; delay = std::min(2 * delay, view_->timeouts.heartbeat_interval)) {
+      Result<NodeId> id = co_await attempt_admission();
+      if (id) {
+        co_return id;
+      }
+      const int code = id.error().code;
+      const TimePoint now = context_.loop.get_time();
+      if (code == EPROTONOSUPPORT || code == ENOSPC || code == kErrorFenced ||
+          code == kErrorCorrupt || (code == EUSERS && now >= slot_deadline)) {
+        co_return id;
+      }
+      if (now >= deadline_) {
+        co_return make_error(ETIMEDOUT, "not admitted within {} s: {}",
+                             context_.options.join_timeout / 1s, id.error().to_string());
+      }
+      const Duration jitter(context_.environment.random.generate_below(delay.count()));
+      co_await sleep_for(context_.loop, delay + jitter);
+      CO_TRY(co_await read_compatible_view());
+    }
+  }
+
+  Task<Result<NodeId>> attempt_admission() {
+    Error error{EAGAIN, "another node is starting the cluster"};
+    if (const Member* coordinator = view_->find_member(view_->coordinator)) {
+      const Address address{coordinator->host, coordinator->port};
+      Result<NodeId> id = co_await call_coordinator(address);
+      if (id || is_coordinator_error(id.error().code)) {
+        co_return id;
+      }
+      error =
+          add_context(id.error(), "cannot reach the coordinator at " + address.to_string()).value();
+    }
+    const std::optional<ReservationKey> holder = CO_TRY(co_await context_.disk.read_reservation());
+    context_.monitor.drop_departed_nodes(*view_);
+    const bool is_inactive = CO_TRY(co_await verify_inactivity(
+        context_.loop, context_.disk, context_.store, context_.monitor, *view_, holder));
+    if (!is_inactive) {
+      co_return Failure(error);
+    }
+    const bool is_holder = CO_TRY(co_await retry_operation(
+        context_.loop, [&] { return acquire_reservation(context_.disk, context_.key, holder); },
+        deadline_));
+    if (is_holder) {
+      co_return co_await run_cold_start(context_, candidate_, deadline_);
+    }
+    count_probe("membership.cold_start_lost");
+    const std::vector<ReservationKey> keys = CO_TRY(co_await context_.disk.read_keys());
+    if (std::ranges::find(keys, context_.key) == keys.end()) {
+      co_return make_error(kErrorFenced, "reservation key {:#x} was preempted", context_.key);
+    }
+    co_return Failure(error);
+  }
+
+  Task<Result<NodeId>> call_coordinator(Address address) {
+    const ProtocolVersion version = view_->active_version;
+    const JoinRequest request{candidate_, context_.options.previous_key};
+    const Bytes bytes = CO_TRY(co_await context_.messenger.call(
+        std::move(address), encode_membership_message(request, version), view_->timeouts.lease));
+    const MembershipMessage message = CO_TRY(decode_membership_message(bytes, version));
+    const auto* response = std::get_if<JoinResponse>(&message);
+    if (response == nullptr || response->id.slot >= context_.superblock.slot_count) {
+      co_return make_error(EBADMSG, "invalid response of type {} to a join", message.index());
+    }
+    co_return response->id;
+  }
+
+  // The holder never unregisters: without a reservation, fenced nodes could write. A key that
+  // stays behind is preempted by a coordinator.
+  Task<> withdraw_key() {
+    const auto holder = co_await context_.disk.read_reservation();
+    if (holder && *holder != context_.key) {
+      std::ignore = co_await context_.disk.unregister_key();
+    }
+  }
+
+  MembershipContext& context_;
+  Member candidate_;
+  TimePoint deadline_;
+  ViewPointer view_;  // The newest on the disk, which is not necessarily committed.
+};
+
+}  // namespace
+
+Task<Result<Admission>> obtain_admission(MembershipContext& context, TimePoint deadline) {
+  Member candidate = CO_TRY(describe_candidate(context));
+  Joiner joiner(context, std::move(candidate), deadline);
+  co_return co_await joiner.run();
+}
+
+}  // namespace rollfs

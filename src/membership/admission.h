@@ -1,0 +1,18 @@
+// The joining node's side of a join.
+#pragma once
+
+#include "membership/membership_context.h"
+
+namespace rollfs {
+
+struct Admission {
+  NodeId id;  // The view with the epoch `id.incarnation` is committed.
+  Timeouts timeouts;
+};
+
+// Checks the version, registers the key, and is admitted by the coordinator or by a cold start.
+// Writes to the disk only as the reservation holder. After a failure, the key is not registered
+// unless it holds the reservation. Gives up at the first failure after `deadline`.
+Task<Result<Admission>> obtain_admission(MembershipContext& context, TimePoint deadline);
+
+}  // namespace rollfs

@@ -1,0 +1,287 @@
+#include "membership/coordinator.h"
+
+#include <algorithm>
+
+#include "membership/fencing.h"
+#include "membership/retry.h"
+#include "membership/shard_assignment.h"
+#include "membership/view_transition.h"
+
+namespace rollfs {
+namespace {
+
+// Every member processes every view, so a larger cluster collects larger batches.
+constexpr Duration kBatchDelayPerMember = 200us;
+// In silence timeouts. A node that is waiting for a cold start sends no join request meanwhile.
+constexpr int kStaleKeyTimeoutFactor = 12;
+
+bool has_changes(const View& view, const View& next) {
+  return next.writer_key != view.writer_key || next.coordinator != view.coordinator ||
+         next.members != view.members || next.recoveries != view.recoveries;
+}
+
+}  // namespace
+
+Coordinator::Coordinator(MembershipContext& context, LocalMember& member)
+    : context_(context), member_(member), fencing_tasks_(context.loop) {
+  context_.messenger.set_call_handler(
+      [this](Bytes bytes) { return handle_join(std::move(bytes)); });
+}
+
+Coordinator::~Coordinator() { context_.messenger.set_call_handler(nullptr); }
+
+Task<Result<>> Coordinator::run() {
+  while (!member_.get_outcome()) {
+    const TimePoint start_time = context_.loop.get_time();
+    start_fencing();
+    CO_TRY(co_await retry_operation(context_.loop, [this] { return process_changes(); }));
+    start_fencing();
+    const auto member_count = static_cast<int64_t>(member_.get_view()->members.size());
+    co_await sleep_for(context_.loop, member_count * kBatchDelayPerMember);
+    co_await trigger_.wait_until(start_time + member_.get_timeouts().heartbeat_interval);
+  }
+  co_return {};
+}
+
+void Coordinator::record_replay(NodeId replayer, NodeId victim) {
+  const PendingRecovery* recovery = member_.get_view()->find_recovery(victim);
+  if (recovery != nullptr && recovery->replayer == replayer) {
+    replayed_.insert(victim);
+    trigger_.signal();
+  }
+}
+
+Task<Result<Bytes>> Coordinator::handle_join(Bytes bytes) {
+  const ProtocolVersion version = member_.get_view()->active_version;
+  const MembershipMessage message = CO_TRY(decode_membership_message(bytes, version));
+  const auto* request = std::get_if<JoinRequest>(&message);
+  if (request == nullptr) {
+    co_return make_error(EBADMSG, "a message of type {} is not a join request", message.index());
+  }
+  if (pending_joins_.size() >= size_t{2} * context_.superblock.slot_count) {
+    co_return make_error(EBUSY, "{} joins are pending", pending_joins_.size());
+  }
+  unlisted_keys_.erase(request->candidate.reservation_key);
+  if (const Member* previous = member_.get_view()->find_member_with_key(request->previous_key);
+      previous != nullptr && previous->id != member_.get_id()) {
+    required_evictions_.emplace(previous->id, EvictionCause::kReplaced);
+  }
+  const auto join = std::make_shared<PendingJoin>();
+  join->candidate = request->candidate;
+  pending_joins_.push_back(join);
+  trigger_.signal();
+  const NodeId id = CO_TRY(co_await join->result.take_value());
+  co_return encode_membership_message(JoinResponse{id}, version);
+}
+
+Task<Result<>> Coordinator::process_changes() {
+  // The keys of these candidates were registered before audit_keys() reads them.
+  const JoinBatch joins = pending_joins_;
+  std::vector<ReservationKey> keys;
+  if (!joins.empty() || context_.loop.get_time() >= next_audit_time_) {
+    keys = CO_TRY(co_await audit_keys());
+  }
+  const ClusterHealth cluster = CO_TRY(co_await assess_cluster(context_, member_));
+  CO_TRY(co_await preempt_leaving_members(cluster));
+
+  const ViewPointer view = member_.get_view();
+  View next = begin_next_view(*view, context_.key);
+  next.coordinator = member_.get_id();
+  remove_members(next, cluster);
+  std::erase_if(next.recoveries,
+                [&](const PendingRecovery& recovery) { return replayed_.contains(recovery.id); });
+  std::vector<Result<NodeId>> join_results;
+  for (const auto& join : joins) {
+    join_results.push_back(admit_candidate(next, join->candidate, keys));
+  }
+  hand_over_if_departing(next, cluster);
+  update_recoveries(next, cluster);
+  if (has_changes(*view, next)) {
+    assign_shards(*view, next);
+    CO_TRY(co_await commit_view(std::move(next)));
+  }
+  for (size_t index = 0; index < joins.size(); ++index) {
+    joins[index]->result.set_value(std::move(join_results[index]));
+  }
+  pending_joins_.erase(pending_joins_.begin(), pending_joins_.begin() + std::ssize(joins));
+  co_return {};
+}
+
+Task<Result<std::vector<ReservationKey>>> Coordinator::audit_keys() {
+  std::vector<ReservationKey> keys = CO_TRY(co_await context_.disk.read_keys());
+  std::ranges::sort(keys);
+  if (!std::ranges::binary_search(keys, context_.key)) {
+    co_return make_error(kErrorFenced, "reservation key {:#x} was preempted", context_.key);
+  }
+  std::set<ReservationKey> listed_keys;
+  for (const Member& member : member_.get_view()->members) {
+    listed_keys.insert(member.reservation_key);
+    if (!std::ranges::binary_search(keys, member.reservation_key)) {
+      required_evictions_.emplace(member.id, EvictionCause::kKeyRemoved);
+    }
+  }
+  const TimePoint now = context_.loop.get_time();
+  const Duration silence = member_.get_timeouts().silence;
+  const std::map<ReservationKey, TimePoint> earlier_keys = std::exchange(unlisted_keys_, {});
+  std::vector<ReservationKey> stale_keys;
+  for (const ReservationKey key : keys) {
+    if (!listed_keys.contains(key)) {
+      const TimePoint use_time = earlier_keys.contains(key) ? earlier_keys.at(key) : now;
+      unlisted_keys_.emplace(key, use_time);
+      if (now - use_time >= kStaleKeyTimeoutFactor * silence) {
+        count_probe("membership.stale_key");
+        stale_keys.push_back(key);
+      }
+    }
+  }
+  std::erase_if(keys,
+                [&](ReservationKey key) { return std::ranges::binary_search(stale_keys, key); });
+  CO_TRY(co_await preempt_keys(context_.loop, context_.disk, context_.key, std::move(stale_keys)));
+  next_audit_time_ = now + silence;
+  co_return keys;
+}
+
+// This precedes the commit that frees their slots, so that no late heartbeat hits a reused slot.
+Task<Result<>> Coordinator::preempt_leaving_members(const ClusterHealth& cluster) {
+  std::vector<ReservationKey> keys;
+  keys.reserve(cluster.leaving.size());
+  for (const NodeId id : cluster.leaving) {
+    keys.push_back(member_.get_view()->find_member(id)->reservation_key);
+  }
+  return preempt_keys(context_.loop, context_.disk, context_.key, std::move(keys));
+}
+
+void Coordinator::remove_members(View& next, const ClusterHealth& cluster) {
+  for (const NodeId id : cluster.leaving) {
+    remove_member(next, id);
+  }
+  std::map<NodeId, EvictionCause> evictions = std::exchange(required_evictions_, {});
+  evictions.insert(cluster.evictions.begin(), cluster.evictions.end());
+  for (const auto& [id, cause] : evictions) {
+    if (id != member_.get_id() && next.find_member(id) != nullptr) {
+      evict_for_cause(next, id, cause);
+    }
+  }
+}
+
+void Coordinator::evict_for_cause(View& next, NodeId id, EvictionCause cause) {
+  const std::string& node_name = next.find_member(id)->node_name;
+  count_probe(fmt::format("membership.evicted.{}", format_eviction_cause(cause)));
+  log_warning("view {} evicts node {} ({}): {}", next.epoch, id.slot, node_name,
+              format_eviction_cause(cause));
+  backoff_.record_eviction(node_name, cause, context_.loop.get_time());
+  evict_member(next, id);
+}
+
+Result<NodeId> Coordinator::admit_candidate(View& next, const Member& candidate,
+                                            const std::vector<ReservationKey>& keys) {
+  const ReservationKey key = candidate.reservation_key;
+  if (const Member* member = next.find_member_with_key(key)) {
+    count_probe("membership.repeated_join");
+    return member->id;
+  }
+  if (!std::ranges::binary_search(keys, key) ||
+      std::ranges::count(next.recoveries, key, &PendingRecovery::reservation_key) > 0) {
+    count_probe("membership.unregistered_join");
+    return make_error(kErrorFenced, "reservation key {:#x} is not registered or was evicted", key);
+  }
+  const Duration delay =
+      backoff_.get_remaining_delay(candidate.node_name, context_.loop.get_time());
+  if (delay > Duration{}) {
+    count_probe("membership.join_deferred");
+    return make_error(EBUSY, "{} was evicted repeatedly and may rejoin in {} ms",
+                      candidate.node_name, delay / 1ms);
+  }
+  return admit_member(next, candidate, context_.superblock.slot_count);
+}
+
+// Without a successor, this member stays until the others have failed and have been recovered.
+void Coordinator::hand_over_if_departing(View& next, const ClusterHealth& cluster) {
+  const NodeId own_id = member_.get_id();
+  const bool is_evicted = cluster.evictions.contains(own_id);
+  if (!is_evicted && !member_.is_leaving()) {
+    return;
+  }
+  // If its links condemn this member, the members that it cannot reach are the side that stays.
+  // The highest slot is the least likely to master shards.
+  NodeId successor;
+  for (const NodeId id : is_evicted ? cluster.unreachable : cluster.reachable) {
+    successor = next.find_member(id) != nullptr ? id : successor;
+  }
+  const bool is_last = next.members.size() == 1 && next.recoveries.empty();
+  if (successor == NodeId{} && !(is_last && member_.is_leaving())) {
+    return;
+  }
+  if (member_.is_leaving()) {
+    remove_member(next, own_id);
+  } else {
+    evict_for_cause(next, own_id, cluster.evictions.at(own_id));
+  }
+  next.coordinator = successor;
+}
+
+void Coordinator::update_recoveries(View& next, const ClusterHealth& cluster) {
+  // A departing coordinator is not fenced until its successor has taken over.
+  if (next.coordinator != member_.get_id()) {
+    return;
+  }
+  std::vector<NodeId> candidates = cluster.reachable;
+  std::erase_if(candidates, [&](NodeId id) { return next.find_member(id) == nullptr; });
+  candidates.insert(candidates.begin(), member_.get_id());
+  assign_replayers(next, lease_expired_, candidates);
+}
+
+Task<Result<>> Coordinator::commit_view(View next) {
+  const ViewPointer previous = member_.get_view();
+  const ViewPointer view = std::make_shared<const View>(std::move(next));
+  // A failed write may have been read by someone, so only the same view is ever written again.
+  CO_TRY(co_await retry_operation(context_.loop, [&] { return context_.store.write_view(*view); }));
+  log_info("committed view {}: {} members, {} awaiting recovery", view->epoch, view->members.size(),
+           view->recoveries.size());
+  const Bytes update = encode_membership_message(
+      ViewUpdate{view->epoch, encode_view_delta(*previous, *view)}, view->active_version);
+  for (const Member& member : previous->members) {
+    if (member.id != member_.get_id()) {
+      context_.messenger.send(member.id, Channel::kMembership, update);
+    }
+  }
+  member_.publish_epoch(view->epoch);
+  if (view->coordinator != member_.get_id()) {
+    co_await member_.flush_heartbeat();  // The successor may be reachable only through the disk.
+  }
+  member_.install_view(view);
+  co_return {};
+}
+
+void Coordinator::start_fencing() {
+  const View& view = *member_.get_view();
+  for (std::set<NodeId>* ids : {&fencing_started_, &lease_expired_, &replayed_}) {
+    std::erase_if(*ids, [&](NodeId id) { return view.find_recovery(id) == nullptr; });
+  }
+  std::vector<PendingRecovery> victims;
+  for (const PendingRecovery& recovery : view.recoveries) {
+    if (recovery.replayer == NodeId{} && fencing_started_.insert(recovery.id).second) {
+      victims.push_back(recovery);
+    }
+  }
+  if (!victims.empty()) {
+    fencing_tasks_.spawn(fence_members(std::move(victims)));
+  }
+}
+
+Task<> Coordinator::fence_members(std::vector<PendingRecovery> victims) {
+  const Result<> fenced = co_await retry_operation(context_.loop, [&] {
+    return fence_until_lease_expiry(context_.loop, context_.disk, context_.monitor, context_.key,
+                                    victims, member_.get_timeouts().lease);
+  });
+  if (!fenced) {
+    member_.end_membership(fenced);
+    co_return;
+  }
+  for (const PendingRecovery& victim : victims) {
+    lease_expired_.insert(victim.id);
+  }
+  trigger_.signal();
+}
+
+}  // namespace rollfs

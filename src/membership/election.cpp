@@ -1,0 +1,120 @@
+#include "membership/election.h"
+
+#include "membership/fencing.h"
+#include "membership/retry.h"
+
+namespace rollfs {
+namespace {
+
+class CoordinatorWatcher {
+ public:
+  CoordinatorWatcher(MembershipContext& context, LocalMember& member)
+      : context_(context), member_(member) {}
+
+  Task<> wait_for_reservation() {
+    while (true) {
+      const TimePoint start_time = context_.loop.get_time();
+      const Result<bool> is_holder = co_await check_coordinator();
+      if (is_holder && *is_holder) {
+        co_return;
+      }
+      const TimePoint deadline = start_time + member_.get_timeouts().heartbeat_interval;
+      while (!has_coordinator_changed() && context_.loop.get_time() < deadline) {
+        co_await member_.wait_for_change(deadline);
+      }
+    }
+  }
+
+ private:
+  [[nodiscard]] bool has_coordinator_changed() const {
+    const View& view = *member_.get_view();
+    return view.coordinator != view_coordinator_ || view.writer_key != view_writer_key_;
+  }
+
+  // A new holder has one lease duration to commit a view.
+  [[nodiscard]] bool is_holder_new() const {
+    return context_.loop.get_time() < holder_change_time_ + member_.get_timeouts().lease;
+  }
+
+  // Returns true if this member has taken the reservation.
+  Task<Result<bool>> check_coordinator() {
+    if (has_coordinator_changed()) {
+      watched_ = view_coordinator_ = member_.get_view()->coordinator;
+      holder_ = view_writer_key_ = member_.get_view()->writer_key;
+      holder_change_time_ = TimePoint::min();
+    }
+    if (watched_ == member_.get_id()) {
+      if (is_holder_new() && holder_ != context_.key) {
+        co_return false;
+      }
+      const bool is_holder =
+          CO_TRY(co_await acquire_reservation(context_.disk, context_.key, holder_));
+      if (!is_holder) {
+        CO_TRY(co_await refresh_holder());
+      }
+      co_return is_holder;
+    }
+    CO_TRY(co_await member_.observe_members({watched_}));
+    if (const Heartbeat* heartbeat = context_.monitor.find_heartbeat(watched_)) {
+      member_.announce_epoch(heartbeat->view_epoch);
+    }
+    const Timeouts& timeouts = member_.get_timeouts();
+    const MemberHealth health =
+        member_.get_health(watched_, context_.messenger.get_link_failures());
+    if (!has_missed_heartbeat(health, timeouts) && health.has_heartbeat) {
+      co_return false;
+    }
+    CO_TRY(co_await refresh_holder());
+    const std::optional<EvictionCause> cause = find_eviction_cause(health, timeouts);
+    if (!cause || is_holder_new()) {
+      co_return false;
+    }
+    // A member that has been evicted without noticing must not depose the coordinator.
+    const ViewPointer newest_view = CO_TRY(co_await context_.store.read_newest_view());
+    if (newest_view->find_member(member_.get_id()) == nullptr) {
+      member_.accept_removal(*newest_view);
+      co_return false;
+    }
+    count_probe("membership.coordinator_preempted");
+    log_warning("taking over from coordinator {}: {}", watched_.slot,
+                format_eviction_cause(*cause));
+    co_return co_await acquire_reservation(context_.disk, context_.key, holder_);
+  }
+
+  // Follows a holder that has not committed a view yet, or whose views have not arrived.
+  Task<Result<>> refresh_holder() {
+    const std::optional<ReservationKey> holder = CO_TRY(co_await context_.disk.read_reservation());
+    if (holder == holder_) {
+      co_return {};
+    }
+    // The holder may have been admitted in a view that this member has missed.
+    const ViewPointer view = CO_TRY(co_await context_.store.read_newest_view());
+    if (const Member* member = view->find_member_with_key(holder.value_or(0))) {
+      watched_ = member->id;
+    }
+    holder_ = holder;
+    holder_change_time_ = context_.loop.get_time();
+    co_return {};
+  }
+
+  MembershipContext& context_;
+  LocalMember& member_;
+  NodeId view_coordinator_;
+  ReservationKey view_writer_key_ = 0;
+  NodeId watched_;
+  std::optional<ReservationKey> holder_;
+  TimePoint holder_change_time_;
+};
+
+}  // namespace
+
+Task<Result<>> wait_for_election(MembershipContext& context, LocalMember& member) {
+  CoordinatorWatcher watcher(context, member);
+  co_await watcher.wait_for_reservation();
+  ViewPointer view = CO_TRY(
+      co_await retry_operation(context.loop, [&] { return context.store.read_view_as_holder(); }));
+  member.install_view(std::move(view));
+  co_return {};
+}
+
+}  // namespace rollfs

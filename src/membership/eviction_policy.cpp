@@ -1,0 +1,107 @@
+#include "membership/eviction_policy.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <tuple>
+
+namespace rollfs {
+namespace {
+
+// The members with a failed link, each with the other ends of those links.
+using FailureGraph = std::map<NodeId, std::set<NodeId>>;
+
+void remove_node(FailureGraph& graph, NodeId id) {
+  const auto node = graph.extract(id);
+  for (const NodeId peer : node.mapped()) {
+    std::set<NodeId>& peer_links = graph.at(peer);
+    peer_links.erase(id);
+    if (peer_links.empty()) {
+      graph.erase(peer);
+    }
+  }
+}
+
+}  // namespace
+
+std::string_view format_eviction_cause(EvictionCause cause) {
+  switch (cause) {
+    case EvictionCause::kProcessDead:
+      return "process_dead";
+    case EvictionCause::kSilent:
+      return "silent";
+    case EvictionCause::kDiskLost:
+      return "disk_lost";
+    case EvictionCause::kLinkFailed:
+      return "link_failed";
+    case EvictionCause::kKeyRemoved:
+      return "key_removed";
+    case EvictionCause::kReplaced:
+      return "replaced";
+  }
+  return "unknown";
+}
+
+bool has_missed_heartbeat(const MemberHealth& health, const Timeouts& timeouts) {
+  return health.disk_silence >= 2 * timeouts.heartbeat_interval;
+}
+
+std::optional<EvictionCause> find_eviction_cause(const MemberHealth& health,
+                                                 const Timeouts& timeouts) {
+  // A firewall can refuse connections too, so the disk has to confirm that the process is dead.
+  if (health.refuses_connections && has_missed_heartbeat(health, timeouts)) {
+    return EvictionCause::kProcessDead;
+  }
+  if (health.has_heartbeat &&
+      std::min(health.disk_silence, health.network_silence) >= timeouts.silence) {
+    return EvictionCause::kSilent;
+  }
+  if (health.disk_silence >= timeouts.partial_failure) {
+    return EvictionCause::kDiskLost;
+  }
+  return std::nullopt;
+}
+
+std::vector<NodeId> select_link_victims(const std::vector<FailedLink>& links, NodeId coordinator,
+                                        size_t member_count, const Timeouts& timeouts) {
+  if (std::ranges::none_of(links, [&](const FailedLink& link) {
+        return link.duration >= timeouts.partial_failure;
+      })) {
+    return {};
+  }
+  // The links of one partition are noticed at different times, so younger failures count too.
+  FailureGraph graph;
+  for (const FailedLink& link : links) {
+    if (link.duration >= timeouts.silence && link.first != link.second) {
+      graph[link.first].insert(link.second);
+      graph[link.second].insert(link.first);
+    }
+  }
+  const std::set<NodeId> unreachable =
+      graph.contains(coordinator) ? graph.at(coordinator) : std::set<NodeId>();
+
+  std::vector<NodeId> victims;
+  // Members test only their links to masters, so the graph understates the size of the
+  // coordinator's side. If that side is at least half, it prevails over a partitioned member.
+  if (2 * unreachable.size() <= member_count) {
+    for (const NodeId id : unreachable) {
+      if (graph.contains(id) && graph.at(id).size() > 1) {
+        victims.push_back(id);
+        remove_node(graph, id);
+      }
+    }
+  }
+  // A greedy vertex cover, which is optimal for an isolated member and for a two-sided partition.
+  const auto get_priority = [&](const FailureGraph::value_type& node) {
+    return std::tuple(node.second.size(), node.first != coordinator,
+                      unreachable.contains(node.first), node.first.incarnation, node.first.slot);
+  };
+  while (!graph.empty()) {
+    victims.push_back(std::ranges::max_element(graph, {}, get_priority)->first);
+    remove_node(graph, victims.back());
+  }
+  std::ranges::sort(victims);
+  return victims;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,51 @@
+// The rules that decide who is evicted. Pure functions: timing affects liveness, never safety.
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "format/view.h"
+
+namespace rollfs {
+
+enum class EvictionCause : uint8_t {
+  kProcessDead,
+  kSilent,
+  kDiskLost,
+  kLinkFailed,
+  kKeyRemoved,
+  kReplaced,  // Its next incarnation asked to join.
+};
+
+std::string_view format_eviction_cause(EvictionCause cause);
+
+// What one node observes of a member.
+struct MemberHealth {
+  Duration disk_silence{};
+  Duration network_silence{};
+  bool refuses_connections = false;
+  bool has_heartbeat = true;  // False between its admission and its first heartbeat.
+};
+
+// True if the member has missed at least one heartbeat.
+bool has_missed_heartbeat(const MemberHealth& health, const Timeouts& timeouts);
+
+// Decides on a member whose heartbeats have stopped. select_link_victims() covers the others.
+std::optional<EvictionCause> find_eviction_cause(const MemberHealth& health,
+                                                 const Timeouts& timeouts);
+
+// Round trips between two members fail. A link may be listed once from each end.
+struct FailedLink {
+  NodeId first;
+  NodeId second;
+  Duration duration{};
+};
+
+// Returns nothing until a link has failed for `timeouts.partial_failure`. Then returns a small set
+// of members, possibly with the coordinator, without which no link has failed for
+// `timeouts.silence`. A tie keeps the coordinator's side, then the older member.
+std::vector<NodeId> select_link_victims(const std::vector<FailedLink>& links, NodeId coordinator,
+                                        size_t member_count, const Timeouts& timeouts);
+
+}  // namespace rollfs

@@ -1,0 +1,72 @@
+#include "membership/failure_detector.h"
+
+namespace rollfs {
+namespace {
+
+void append_reported_links(std::vector<FailedLink>& links, const View& view,
+                           const Heartbeat& heartbeat) {
+  for (const UnreachablePeer& peer : heartbeat.unreachable_peers) {
+    const Member* member = view.find_member_in_slot(peer.slot);
+    // A member that the reporter does not know has inherited the slot.
+    if (member != nullptr && member->id.incarnation <= heartbeat.view_epoch) {
+      links.push_back({heartbeat.id, member->id, peer.duration});
+    }
+  }
+}
+
+void evict_for_failed_links(ClusterHealth& cluster, std::vector<FailedLink> links, const View& view,
+                            NodeId own_id) {
+  const auto is_departing = [&](NodeId id) {
+    return cluster.leaving.contains(id) || cluster.evictions.contains(id);
+  };
+  std::erase_if(links, [&](const FailedLink& link) {
+    return is_departing(link.first) || is_departing(link.second);
+  });
+  const size_t member_count =
+      view.members.size() - cluster.leaving.size() - cluster.evictions.size();
+  for (const NodeId id : select_link_victims(links, own_id, member_count, view.timeouts)) {
+    cluster.evictions.emplace(id, EvictionCause::kLinkFailed);
+  }
+  std::erase_if(cluster.reachable, is_departing);
+  std::erase_if(cluster.unreachable, is_departing);
+}
+
+}  // namespace
+
+Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMember& member) {
+  const NodeId own_id = member.get_id();
+  std::vector<NodeId> ids = member.get_view()->get_member_ids();
+  std::erase(ids, own_id);
+  for (const NodeId id : ids) {
+    context.messenger.probe_peer(id);
+  }
+  CO_TRY(co_await member.observe_members(ids));
+
+  const View& view = *member.get_view();
+  const std::vector<LinkFailure> link_failures = context.messenger.get_link_failures();
+  ClusterHealth cluster;
+  std::vector<FailedLink> links;
+  for (const NodeId id : ids) {
+    if (view.find_member(id) == nullptr) {
+      continue;
+    }
+    const Heartbeat* heartbeat = context.monitor.find_heartbeat(id);
+    const MemberHealth health = member.get_health(id, link_failures);
+    if (heartbeat != nullptr && heartbeat->is_leaving) {
+      cluster.leaving.insert(id);
+    } else if (const auto cause = find_eviction_cause(health, view.timeouts)) {
+      cluster.evictions.emplace(id, *cause);
+    } else if (heartbeat != nullptr && !has_missed_heartbeat(health, view.timeouts)) {
+      const bool is_reachable = health.network_silence == Duration{} && !health.refuses_connections;
+      (is_reachable ? cluster.reachable : cluster.unreachable).push_back(id);
+      append_reported_links(links, view, *heartbeat);
+      if (!is_reachable) {
+        links.push_back({own_id, id, health.network_silence});
+      }
+    }
+  }
+  evict_for_failed_links(cluster, std::move(links), view, own_id);
+  co_return cluster;
+}
+
+}  // namespace rollfs

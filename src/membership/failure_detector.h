@@ -1,0 +1,22 @@
+// The coordinator's observation of all members.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "membership/local_member.h"
+
+namespace rollfs {
+
+struct ClusterHealth {
+  std::set<NodeId> leaving;                   // Other than this member.
+  std::map<NodeId, EvictionCause> evictions;  // May include this member.
+  // The remaining members, other than this one, whose heartbeats are current. Sorted by slot.
+  std::vector<NodeId> reachable;
+  std::vector<NodeId> unreachable;
+};
+
+// Probes every link, reads every heartbeat and applies the eviction policy.
+Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMember& member);
+
+}  // namespace rollfs

@@ -1,0 +1,54 @@
+// Observation of the heartbeat sectors of other nodes.
+#pragma once
+
+#include <map>
+
+#include "disk/block_device.h"
+#include "format/heartbeat.h"
+#include "format/view.h"
+#include "runtime/event_loop.h"
+
+namespace rollfs {
+
+// Silence is measured on a clock that advances only while the observer's own disk commands succeed
+// promptly, so a pause of the whole disk, or of the observer, does not count against anyone.
+class HeartbeatMonitor {
+ public:
+  HeartbeatMonitor(EventLoop& loop, BlockDevice& disk, const Superblock& superblock)
+      : loop_(loop), disk_(disk), superblock_(superblock), clock_update_time_(loop.get_time()) {}
+
+  // Reads the sectors of `ids` and everything between them. Returns true if one of them differs
+  // from an earlier observation.
+  Task<Result<bool>> read_heartbeats(std::vector<NodeId> ids);
+  // Call it after evidence that the disk works. Advances the silence clock by the time since the
+  // last call, but by at most three heartbeat intervals.
+  void advance_silence_clock(const Timeouts& timeouts);
+  // Drops the observations of nodes that are neither members of `view` nor await recovery.
+  void drop_departed_nodes(const View& view);
+
+  // Returns null unless the last read found a heartbeat of `id`.
+  [[nodiscard]] const Heartbeat* find_heartbeat(NodeId id) const;
+  // Returns for how long the sector of `id` has been seen unchanged.
+  [[nodiscard]] Duration get_silence(NodeId id) const;
+  // Returns a time after the issue of every heartbeat of `id` that succeeded before the last read.
+  [[nodiscard]] TimePoint get_last_renewal_bound(NodeId id) const;
+
+ private:
+  struct Observation {
+    std::optional<Heartbeat> heartbeat;
+    TimePoint change_time;        // When a read first returned `heartbeat`.
+    Duration change_clock_value;  // `silence_clock_` at `change_time`.
+  };
+
+  // Returns true if `sector` differs from an earlier observation.
+  bool record_sector(NodeId id, ByteSpan sector);
+
+  EventLoop& loop_;
+  BlockDevice& disk_;
+  const Superblock& superblock_;
+  std::map<NodeId, Observation> observations_;
+  Duration silence_clock_{};
+  TimePoint clock_update_time_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,79 @@
+// The state of this node as an admitted member: its lease and its view.
+#pragma once
+
+#include "membership/admission.h"
+#include "membership/eviction_policy.h"
+#include "membership/membership_context.h"
+#include "membership/messages.h"
+#include "membership/trigger.h"
+
+namespace rollfs {
+
+class LocalMember {
+ public:
+  LocalMember(MembershipContext& context, Admission admission);
+
+  // Writes heartbeats until the key is preempted.
+  Task<> run_heartbeats();
+  // Reads the view from the disk whenever a newer one than the installed one is announced.
+  Task<> run_view_catch_up();
+
+  // Records that the view `epoch` is committed.
+  void announce_epoch(uint64_t epoch);
+  // Makes the committed `view` current if it is newer. Ends the membership if it omits this node.
+  void install_view(ViewPointer view);
+  Result<> apply_view_update(const ViewUpdate& update);
+  // Returns once a heartbeat issued after this call has completed, or heartbeats have stopped.
+  Task<> flush_heartbeat();
+  // Makes the next heartbeat, which is issued at once, announce `epoch`.
+  void publish_epoch(uint64_t epoch);
+  // Sets the flag in the heartbeats that asks the coordinator to remove this member.
+  void start_leaving();
+  // Ends the membership, with success if this node has left cleanly. Only the first call counts.
+  void end_membership(Result<> outcome);
+  // Ends the membership because `view` omits this node.
+  void accept_removal(const View& view);
+
+  // Reads heartbeats. Their silence grows only if this node has renewed its own lease meanwhile.
+  Task<Result<>> observe_members(std::vector<NodeId> ids);
+  // `link_failures` is the result of Messenger::get_link_failures().
+  [[nodiscard]] MemberHealth get_health(NodeId id,
+                                        const std::vector<LinkFailure>& link_failures) const;
+  void send_message(NodeId receiver, const MembershipMessage& message);
+
+  // Wakes on a new view, a lease renewal and the end of the membership.
+  Suspension wait_for_change(TimePoint deadline = TimePoint::max()) {
+    return deadline == TimePoint::max() ? changed_.wait() : changed_.wait_until(deadline);
+  }
+
+  [[nodiscard]] NodeId get_id() const { return id_; }
+  [[nodiscard]] const Timeouts& get_timeouts() const { return timeouts_; }
+  // Null until the first view is installed.
+  [[nodiscard]] const ViewPointer& get_view() const { return view_; }
+  [[nodiscard]] TimePoint get_lease_expiry() const { return lease_expiry_; }
+  [[nodiscard]] bool is_leaving() const { return is_leaving_; }
+  // Has a value once the membership has ended.
+  [[nodiscard]] const std::optional<Result<>>& get_outcome() const { return outcome_; }
+
+ private:
+  Task<Result<>> write_heartbeat();
+  std::vector<UnreachablePeer> probe_links();
+
+  MembershipContext& context_;
+  NodeId id_;
+  Timeouts timeouts_;
+  ViewPointer view_;
+  uint64_t committed_epoch_;
+  bool is_leaving_ = false;
+  std::optional<Result<>> outcome_;
+  WaitQueue changed_;
+  WaitQueue epoch_announced_;
+
+  TimePoint lease_expiry_{};
+  TimePoint last_observed_lease_expiry_{};
+  uint64_t issued_sequence_ = 0;
+  uint64_t completed_sequence_ = 0;
+  Trigger heartbeat_trigger_;
+};
+
+}  // namespace rollfs

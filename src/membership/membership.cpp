@@ -1,0 +1,201 @@
+#include "membership/membership.h"
+
+#include "base/log.h"
+#include "membership/coordinator.h"
+#include "membership/election.h"
+#include "membership/fencing.h"
+#include "membership/replay_runner.h"
+
+namespace rollfs {
+
+// Starts the tasks of a member in order, and stops them all when its membership ends.
+class Membership::Incarnation {
+ public:
+  Incarnation(Environment environment, BlockDevice& disk, const Superblock& superblock,
+              Messenger& messenger, MembershipOptions options, MembershipCallbacks callbacks)
+      : context_{environment,
+                 disk,
+                 superblock,
+                 messenger,
+                 std::move(options),
+                 std::move(callbacks),
+                 generate_reservation_key(environment.random)},
+        member_tasks_(environment.loop),
+        supervisor_(environment.loop) {}
+
+  ~Incarnation() { stop_tasks(); }
+
+  Task<Result<>> join() {
+    CHECK(!member_);
+    const TimePoint deadline = context_.loop.get_time() + context_.options.join_timeout;
+    const Admission admission = CO_TRY(co_await obtain_admission(context_, deadline));
+    member_.emplace(context_, admission);
+    supervisor_.spawn(supervise_member());
+    while (!member_->get_outcome() && !(member_->get_view() && has_lease())) {
+      if (!co_await member_->wait_for_change(deadline)) {
+        member_->end_membership(make_error(
+            ETIMEDOUT, "admitted to slot {}, but the disk does not respond", admission.id.slot));
+      }
+    }
+    has_joined_ = !member_->get_outcome();
+    co_return member_->get_outcome().value_or(Result<>());
+  }
+
+  Task<Result<>> leave() {
+    CHECK(has_joined_);
+    // Long enough for the coordinator to fail, and for its successor to recover it.
+    const Duration timeout = 3 * member_->get_timeouts().partial_failure;
+    const TimePoint deadline = context_.loop.get_time() + timeout;
+    if (!member_->get_outcome()) {
+      member_->start_leaving();
+      member_tasks_.spawn(request_removal());
+    }
+    while (!member_->get_outcome()) {
+      if (!co_await member_->wait_for_change(deadline)) {
+        member_->end_membership(
+            make_error(ETIMEDOUT, "no coordinator removed this node within {} s", timeout / 1s));
+      }
+    }
+    co_return *member_->get_outcome();
+  }
+
+  Task<Result<>> wait_for_lease_renewal() {
+    CHECK(member_.has_value());
+    while (!has_lease()) {
+      if (member_->get_outcome()) {
+        co_return make_error(kErrorFenced, "node {} is no longer a member", member_->get_id().slot);
+      }
+      co_await member_->wait_for_change();
+    }
+    co_return {};
+  }
+
+  [[nodiscard]] ReservationKey get_key() const { return context_.key; }
+  // Null until the admission.
+  [[nodiscard]] const LocalMember* get_member() const { return member_ ? &*member_ : nullptr; }
+
+ private:
+  [[nodiscard]] bool has_lease() const {
+    return context_.loop.get_time() < member_->get_lease_expiry();
+  }
+
+  Task<> supervise_member() {
+    member_tasks_.spawn(member_->run_heartbeats());
+    member_tasks_.spawn(member_->run_view_catch_up());
+    member_tasks_.spawn(run_roles());
+    while (!member_->get_outcome()) {
+      co_await member_->wait_for_change();
+    }
+    stop_tasks();
+    if (has_joined_ && !member_->is_leaving()) {
+      const Error& cause = member_->get_outcome()->error();
+      log_warning("this node has been evicted: {}", cause.to_string());
+      context_.callbacks.on_fenced(cause);
+    }
+  }
+
+  void stop_tasks() {
+    member_tasks_.cancel_all();
+    coordinator_.reset();
+    if (std::exchange(has_handler_, false)) {
+      context_.messenger.set_handler(Channel::kMembership, nullptr);
+    }
+  }
+
+  Task<> run_roles() {
+    while (!member_->get_view()) {
+      co_await member_->wait_for_change();
+    }
+    has_handler_ = true;
+    context_.messenger.set_handler(Channel::kMembership, [this](NodeId sender, ByteSpan bytes) {
+      return handle_message(sender, bytes);
+    });
+    member_tasks_.spawn(run_assigned_replays(context_, *member_));
+    Result<> result = co_await wait_for_election(context_, *member_);
+    if (result && !member_->get_outcome()) {
+      coordinator_.emplace(context_, *member_);
+      result = co_await coordinator_->run();
+    }
+    member_->end_membership(std::move(result));
+  }
+
+  Result<> handle_message(NodeId sender, ByteSpan bytes) {
+    const MembershipMessage message =
+        TRY(decode_membership_message(bytes, member_->get_view()->active_version));
+    if (const auto* update = std::get_if<ViewUpdate>(&message)) {
+      return member_->apply_view_update(*update);
+    }
+    if (const auto* report = std::get_if<ReplayReport>(&message)) {
+      if (coordinator_) {
+        coordinator_->record_replay(sender, report->id);
+      }
+    } else if (!std::holds_alternative<LeaveNotice>(message)) {
+      return make_error(EBADMSG, "a message of type {} is valid only in a call", message.index());
+    } else if (coordinator_) {
+      coordinator_->request_assessment();
+    }
+    return {};
+  }
+
+  // The coordinator drops its connection to a former member, so the answer comes from the disk.
+  Task<> request_removal() {
+    co_await member_->flush_heartbeat();
+    member_->send_message(member_->get_view()->coordinator, LeaveNotice{});
+    for (Duration delay = 2ms;;
+         delay = std::min(2 * delay, member_->get_timeouts().heartbeat_interval)) {
+      co_await sleep_for(context_.loop, delay);
+      const Result<ViewRecordHeader> header = co_await context_.store.read_newest_header();
+      if (!header || header->epoch <= member_->get_view()->epoch) {
+        continue;
+      }
+      // If a power loss undoes this view, the next one follows the flag in the heartbeat.
+      const Result<ViewPointer> view = co_await context_.store.read_newest_view();
+      if (view && !coordinator_ && (*view)->find_member(member_->get_id()) == nullptr) {
+        member_->accept_removal(**view);
+      }
+    }
+  }
+
+  MembershipContext context_;
+  std::optional<LocalMember> member_;
+  std::optional<Coordinator> coordinator_;
+  bool has_joined_ = false;
+  bool has_handler_ = false;
+  TaskScope member_tasks_;
+  TaskScope supervisor_;
+};
+
+Membership::Membership(Environment environment, BlockDevice& disk, const Superblock& superblock,
+                       Messenger& messenger, MembershipOptions options,
+                       MembershipCallbacks callbacks)
+    : incarnation_(std::make_unique<Incarnation>(environment, disk, superblock, messenger,
+                                                 std::move(options), std::move(callbacks))) {}
+
+Membership::~Membership() = default;
+
+Task<Result<>> Membership::join() { return incarnation_->join(); }
+
+Task<Result<>> Membership::leave() { return incarnation_->leave(); }
+
+ReservationKey Membership::get_reservation_key() const { return incarnation_->get_key(); }
+
+NodeId Membership::get_node_id() const {
+  const LocalMember* member = incarnation_->get_member();
+  return member != nullptr ? member->get_id() : NodeId{};
+}
+
+std::shared_ptr<const View> Membership::get_view() const {
+  const LocalMember* member = incarnation_->get_member();
+  return member != nullptr ? member->get_view() : nullptr;
+}
+
+TimePoint Membership::get_lease_expiry() const {
+  const LocalMember* member = incarnation_->get_member();
+  return member != nullptr ? member->get_lease_expiry() : TimePoint{};
+}
+
+Task<Result<>> Membership::wait_for_lease_renewal() {
+  return incarnation_->wait_for_lease_renewal();
+}
+
+}  // namespace rollfs

@@ -1,0 +1,12 @@
+// Runs the replays that views assign to this member.
+#pragma once
+
+#include "membership/local_member.h"
+
+namespace rollfs {
+
+// Replays each assigned log once, in parallel, and reports to the coordinator until the view drops
+// the recovery. Runs until it is cancelled.
+Task<> run_assigned_replays(MembershipContext& context, LocalMember& member);
+
+}  // namespace rollfs

@@ -1,0 +1,29 @@
+// Repetition of disk operations after I/O errors.
+#pragma once
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "base/result.h"
+#include "runtime/event_loop.h"
+#include "runtime/task.h"
+
+namespace rollfs {
+
+// Awaits `start_operation()` until it succeeds, fails with kErrorFenced or kErrorCorrupt, or fails
+// after `deadline`. Returns the last result.
+template <typename Function>
+auto retry_operation(EventLoop& loop, Function start_operation,
+                     TimePoint deadline = TimePoint::max()) -> decltype(start_operation()) {
+  for (Duration delay = 10ms;; delay = std::min<Duration>(2 * delay, 1s)) {
+    auto result = co_await start_operation();
+    if (result || result.error().code == kErrorFenced || result.error().code == kErrorCorrupt ||
+        loop.get_time() >= deadline) {
+      co_return result;
+    }
+    count_probe("membership.disk_retry");
+    log_warning("retrying after a disk error: {}", result.error().to_string());
+    co_await sleep_for(loop, delay);
+  }
+}
+
+}  // namespace rollfs

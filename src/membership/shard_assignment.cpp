@@ -1,0 +1,88 @@
+#include "membership/shard_assignment.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace rollfs {
+namespace {
+
+enum class MasterRank : uint8_t { kPreferred, kOrdinary, kLargeClusterCoordinator, kNever };
+
+struct Candidate {
+  SlotIndex slot = 0;
+  MasterRank rank = MasterRank::kOrdinary;
+  size_t shard_count = 0;  // In the previous view.
+};
+
+MasterRank get_rank(const View& view, const Member& member) {
+  if (member.master_preference == MasterPreference::kNever) {
+    return MasterRank::kNever;
+  }
+  if (member.id == view.coordinator && view.members.size() > kMaxMasterCount) {
+    return MasterRank::kLargeClusterCoordinator;
+  }
+  return member.master_preference == MasterPreference::kPrefer ? MasterRank::kPreferred
+                                                               : MasterRank::kOrdinary;
+}
+
+// Returns the masters of `next`, in descending order of their previous shard counts.
+std::vector<Candidate> select_masters(const View& previous, const View& next) {
+  const std::vector<size_t> shard_counts = count_shards_by_slot(previous);
+  std::vector<Candidate> masters;
+  for (const Member& member : next.members) {
+    const bool was_member = previous.find_member(member.id) != nullptr;
+    masters.push_back(
+        {member.id.slot, get_rank(next, member), was_member ? shard_counts[member.id.slot] : 0});
+  }
+  std::ranges::sort(masters, [](const Candidate& left, const Candidate& right) {
+    return std::tie(left.rank, right.shard_count, left.slot) <
+           std::tie(right.rank, left.shard_count, right.slot);
+  });
+  const MasterRank worst_rank = std::max(masters.front().rank, MasterRank::kOrdinary);
+  std::erase_if(masters, [&](const Candidate& master) { return master.rank > worst_rank; });
+  masters.resize(std::min(masters.size(), kMaxMasterCount));
+  std::ranges::sort(masters, [](const Candidate& left, const Candidate& right) {
+    return std::tie(right.shard_count, left.slot) < std::tie(left.shard_count, right.slot);
+  });
+  return masters;
+}
+
+}  // namespace
+
+std::vector<size_t> count_shards_by_slot(const View& view) {
+  std::vector<size_t> shard_counts(view.used_slot_count);
+  if (!view.members.empty()) {
+    for (const ShardAssignment& shard : view.shards) {
+      ++shard_counts[shard.master];
+    }
+  }
+  return shard_counts;
+}
+
+void assign_shards(const View& previous, View& next) {
+  if (next.members.empty()) {
+    next.shards = {};
+    return;
+  }
+  const std::vector<Candidate> masters = select_masters(previous, next);
+  std::vector<size_t> kept_counts(next.used_slot_count);
+  std::vector<SlotIndex> receivers;  // One entry for each shard that moves.
+  for (size_t index = 0; index < masters.size(); ++index) {
+    const Candidate& master = masters[index];
+    const size_t quota =
+        (kShardCount / masters.size()) + (index < kShardCount % masters.size() ? 1 : 0);
+    kept_counts[master.slot] = std::min(quota, master.shard_count);
+    receivers.insert(receivers.end(), quota - kept_counts[master.slot], master.slot);
+  }
+  next.shards = previous.shards;
+  auto receiver = receivers.begin();
+  for (ShardAssignment& shard : next.shards) {
+    if (kept_counts[shard.master] > 0) {
+      --kept_counts[shard.master];
+    } else {
+      shard = {.master = *receiver++, .epoch = next.epoch};
+    }
+  }
+}
+
+}  // namespace rollfs

@@ -1,0 +1,82 @@
+#include "membership/view_store.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace rollfs {
+
+Task<Result<ViewRecordHeader>> ViewStore::read_newest_header() {
+  const std::vector<ViewRecordHeader> headers = CO_TRY(co_await read_headers());
+  co_return headers.front();
+}
+
+Task<Result<ViewPointer>> ViewStore::read_newest_view() { return read_committed_view(UINT64_MAX); }
+
+Task<Result<ViewPointer>> ViewStore::read_committed_view(uint64_t committed_epoch) {
+  std::vector<ViewRecordHeader> headers = CO_TRY(co_await read_headers());
+  while (true) {
+    Error error{kErrorCorrupt, "its only valid copy is not committed"};
+    for (const ViewRecordHeader& header : headers) {
+      // The write of a view starts only after the one before it is durable.
+      if (header.epoch > committed_epoch && header == headers.front()) {
+        continue;
+      }
+      Result<ViewPointer> view = co_await read_record(header);
+      if (view || view.error().code != kErrorCorrupt) {
+        co_return view;
+      }
+      count_probe("membership.torn_view");
+      error = view.error();
+    }
+    // Unless the coordinator overwrote the copies during the reads, they are damaged.
+    std::vector<ViewRecordHeader> new_headers = CO_TRY(co_await read_headers());
+    if (new_headers == headers) {
+      co_return add_context(error, "cannot read the view record");
+    }
+    headers = std::move(new_headers);
+  }
+}
+
+Task<Result<ViewPointer>> ViewStore::read_view_as_holder() {
+  CO_TRY(co_await disk_.flush());
+  cached_view_.reset();  // A power loss may have torn the cached record and kept its header.
+  co_return co_await read_newest_view();
+}
+
+Task<Result<>> ViewStore::write_view(const View& view) {
+  return disk_.write(get_view_record_offset(superblock_, view.epoch),
+                     {Buffer::copy_from(encode_view_record(view, superblock_))},
+                     Durability::kDurable);
+}
+
+Task<Result<std::vector<ViewRecordHeader>>> ViewStore::read_headers() {
+  std::vector<ViewRecordHeader> headers;
+  for (const size_t copy_index : {0, 1}) {
+    const uint64_t offset = superblock_.get_view_offset(copy_index);
+    const Buffer sector = CO_TRY(co_await disk_.read(offset, superblock_.sector_size));
+    if (const auto header = decode_view_record_header(sector.get_span(), superblock_, offset)) {
+      headers.push_back(*header);
+    }
+  }
+  if (headers.empty()) {
+    co_return make_error(kErrorCorrupt, "neither copy of the view record has a valid header");
+  }
+  std::ranges::sort(headers, std::greater(), &ViewRecordHeader::epoch);
+  co_return headers;
+}
+
+Task<Result<ViewPointer>> ViewStore::read_record(ViewRecordHeader header) {
+  if (ViewPointer view = cached_view_.lock(); view && header == cached_header_) {
+    co_return view;
+  }
+  const Buffer record = CO_TRY(
+      co_await disk_.read(get_view_record_offset(superblock_, header.epoch), header.record_size));
+  View decoded = CO_TRY(decode_view_record(record.get_span(), header, superblock_));
+  ViewPointer view = std::make_shared<const View>(std::move(decoded));
+  cached_header_ = header;
+  cached_view_ = view;
+  co_return view;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,105 @@
+#include "membership/view_transition.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/check.h"
+#include "base/probe.h"
+#include "format/view_codec.h"
+#include "rpc/protocol_version.h"
+
+namespace rollfs {
+namespace {
+
+SlotIndex find_lowest_free_slot(const View& view) {
+  std::vector<bool> is_used(view.used_slot_count + 1);
+  for (const Member& member : view.members) {
+    is_used[member.id.slot] = true;
+  }
+  for (const PendingRecovery& recovery : view.recoveries) {
+    is_used[recovery.id.slot] = true;
+  }
+  return std::find(is_used.begin(), is_used.end(), false) - is_used.begin();
+}
+
+void register_node(View& view, const Member& member) {
+  auto node =
+      std::ranges::lower_bound(view.registered_nodes, member.node_name, {}, &RegisteredNode::name);
+  if (node == view.registered_nodes.end() || node->name != member.node_name) {
+    node = view.registered_nodes.insert(node, {.name = member.node_name});
+  }
+  node->supported_versions = member.supported_versions;
+}
+
+}  // namespace
+
+View begin_next_view(const View& view, uint64_t writer_key) {
+  View next = view;
+  ++next.epoch;
+  next.writer_key = writer_key;
+  return next;
+}
+
+Result<NodeId> admit_member(View& next, Member candidate, SlotIndex slot_count) {
+  constexpr size_t kMaxAdmissionSize = 4 * kKiB;  // A member and its registration.
+  TRY(check_version_support(next.active_version, candidate.supported_versions));
+  const SlotIndex slot = find_lowest_free_slot(next);
+  if (slot >= slot_count) {
+    return make_error(next.recoveries.empty() ? EUSERS : EBUSY,
+                      "no slot is free: of {}, {} have members and {} await recovery", slot_count,
+                      next.members.size(), next.recoveries.size());
+  }
+  if (get_max_view_record_size(next) + kMaxAdmissionSize > kViewCopySize) {
+    return make_error(ENOSPC, "the view record is full with {} members and {} registered nodes",
+                      next.members.size(), next.registered_nodes.size());
+  }
+  const NodeId id{.slot = slot, .incarnation = next.epoch};
+  candidate.id = id;
+  register_node(next, candidate);
+  next.members.insert(std::ranges::lower_bound(next.members, id, {}, &Member::id),
+                      std::move(candidate));
+  next.used_slot_count = std::max<SlotIndex>(next.used_slot_count, slot + 1);
+  return id;
+}
+
+void remove_member(View& next, NodeId id) {
+  std::erase_if(next.members, [&](const Member& member) { return member.id == id; });
+  if (next.coordinator == id) {
+    next.coordinator = {};
+  }
+}
+
+void evict_member(View& next, NodeId id) {
+  const Member* member = next.find_member(id);
+  CHECK(member != nullptr);
+  next.recoveries.insert(std::ranges::lower_bound(next.recoveries, id, {}, &PendingRecovery::id),
+                         {.id = id, .reservation_key = member->reservation_key});
+  remove_member(next, id);
+}
+
+void assign_replayers(View& next, const std::set<NodeId>& expired,
+                      const std::vector<NodeId>& candidates) {
+  // A replayer is assigned only after expiry, and a node in neither list is fenced.
+  const auto has_expired = [&](NodeId id) {
+    const PendingRecovery* recovery = next.find_recovery(id);
+    return next.find_member(id) == nullptr &&
+           (recovery == nullptr || recovery->replayer != NodeId{} || expired.contains(id));
+  };
+  std::map<NodeId, size_t> replay_counts;
+  for (const PendingRecovery& recovery : next.recoveries) {
+    ++replay_counts[recovery.replayer];
+  }
+  for (PendingRecovery& recovery : next.recoveries) {
+    if (candidates.empty() || !has_expired(recovery.id) || !has_expired(recovery.replayer)) {
+      continue;
+    }
+    if (recovery.replayer != NodeId{}) {
+      count_probe("membership.replayer_replaced");
+    }
+    recovery.replayer =
+        *std::ranges::min_element(candidates, {}, [&](NodeId id) { return replay_counts[id]; });
+    ++replay_counts[recovery.replayer];
+  }
+}
+
+}  // namespace rollfs

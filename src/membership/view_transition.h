@@ -1,0 +1,30 @@
+// Pure steps that derive the next view from a committed one. assign_shards() completes it.
+#pragma once
+
+#include <set>
+
+#include "base/result.h"
+#include "format/view.h"
+
+namespace rollfs {
+
+// Returns a copy of `view` with the next epoch, to be written by `writer_key`.
+View begin_next_view(const View& view, uint64_t writer_key);
+
+// Adds `candidate` in the lowest free slot and registers its node. Changes nothing and fails with
+// EPROTONOSUPPORT, EBUSY (a slot will be free after recovery), EUSERS (every slot has a member) or
+// ENOSPC (the view record is full).
+Result<NodeId> admit_member(View& next, Member candidate, SlotIndex slot_count);
+
+// Frees the slot of a member that is fenced, has an empty log and holds no lock.
+void remove_member(View& next, NodeId id);
+
+// Moves a member to the recoveries, without a replayer.
+void evict_member(View& next, NodeId id);
+
+// Gives the least loaded of `candidates` to each recovery that can start and has no live replayer.
+// `expired` has the evicted members that are known to be fenced, with an expired lease.
+void assign_replayers(View& next, const std::set<NodeId>& expired,
+                      const std::vector<NodeId>& candidates);
+
+}  // namespace rollfs
