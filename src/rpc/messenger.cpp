@@ -34,6 +34,12 @@ class NetworkMessenger final : public Messenger {
 
   void set_identity(NodeId id, ProtocolVersion active_version) override {
     CHECK(id.incarnation != 0 && (!has_identity() || id == context_.local_id));
+    // A batch carries the version that its messages were encoded for.
+    for (const MemberEntry& member : members_) {
+      if (member.session) {
+        member.session->flush_messages();
+      }
+    }
     context_.local_id = id;
     context_.active_version = active_version;
     context_.view_changed.notify_all();

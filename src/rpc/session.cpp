@@ -83,6 +83,12 @@ void Session::send_message(Channel channel, ByteSpan message) {
   has_output_.notify_all();
 }
 
+void Session::flush_messages() {
+  if (!pending_messages_.empty()) {
+    seal_batch();
+  }
+}
+
 void Session::probe_link() {
   if (in_use_tick_count_ == 0) {
     send_probe_if_idle();
@@ -94,9 +100,8 @@ Task<> Session::write_batches() {
   while (true) {
     co_await has_output_.wait();
     co_await context_.environment.loop.wait_for_iteration_end();
-    if (!pending_messages_.empty()) {
-      seal_batch();
-    } else if (is_acknowledgement_urgent_) {
+    flush_messages();
+    if (is_acknowledgement_urgent_) {
       send_acknowledgement();
     }
   }
@@ -173,7 +178,8 @@ Task<Result<>> Session::receive_batches(Connection& connection) {
     const auto header = ByteReader(frame.get_span()).read<BatchHeader>();
     const Buffer messages = frame.slice(sizeof(header), frame.size() - sizeof(header));
     const ProtocolVersion version{.major = header.major_version, .minor = header.minor_version};
-    if (!messages.empty() && version != context_.active_version) {
+    const bool has_new_messages = !messages.empty() && header.sequence > received_sequence_;
+    if (has_new_messages && version != context_.active_version) {
       CO_TRY(co_await wait_for_version(version));
     }
     CO_TRY(accept_acknowledgement(header.acknowledged_sequence));
@@ -243,6 +249,7 @@ void Session::adopt_connection(std::unique_ptr<Connection> connection) {
   }
   if (is_initiator_ && context_.local_id < peer_.id) {
     count_probe("rpc.simultaneous_connect");
+    send_probe_if_idle();  // Reveals an established connection that the peer has already lost.
     return;
   }
   connection->set_peer_address(peer_.address);

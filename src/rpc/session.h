@@ -29,6 +29,8 @@ class Session {
   Session(SessionContext& context, PeerAddress peer);
 
   void send_message(Channel channel, ByteSpan message);
+  // Ends the current batch now instead of at the end of the iteration.
+  void flush_messages();
   // See Messenger::probe_peer().
   void probe_link();
   // Continues on an authenticated connection from the peer, or closes it. If both nodes connect at

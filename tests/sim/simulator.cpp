@@ -12,8 +12,8 @@ namespace {
 constexpr WallTime kStartWallTime = std::chrono::sys_days(std::chrono::year(2025) / 1 / 1);
 constexpr Duration kMaxWallSkew = 2s;
 constexpr Duration kMaxUptime = 1000h;
-// The cost of a step that leaves tasks ready. Without it a yielding loop would stop time.
-constexpr Duration kBusyStepDuration = 100us;
+// Charged only in a step that leaves tasks ready. Without it a yielding loop would stop time.
+constexpr Duration kResumeDuration = 100ns;
 
 class ProcessClock final : public Clock {
  public:
@@ -80,15 +80,13 @@ class Process final : public SimulatedProcess {
 
   // The caller has removed the process from the pending processes.
   void run_step() {
-    if (!is_paused_) {
-      loop_.run_ready();
-    }
+    const auto resume_count = static_cast<int64_t>(is_paused_ ? 0 : loop_.run_ready());
     is_pending_ = false;
     if (is_paused_) {
       return;
     }
     if (loop_.has_ready_tasks()) {
-      events_.advance_to(events_.get_time() + kBusyStepDuration);
+      events_.advance_to(events_.get_time() + resume_count * kResumeDuration);
       mark_pending();
     } else if (const std::optional<TimePoint> deadline = loop_.get_next_deadline()) {
       schedule_wakeup(*deadline);
