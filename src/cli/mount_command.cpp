@@ -1,0 +1,75 @@
+#include "cli/mount_command.h"
+
+#include <fmt/format.h>
+
+#include "fuse/background_process.h"
+#include "fuse/daemon.h"
+
+namespace rollfs {
+namespace {
+
+constexpr std::string_view kDefaultOptions = "nosuid,nodev,noatime";
+
+struct MountArguments {
+  std::string disk_location;
+  std::string mountpoint;
+  std::vector<std::string> option_lists;
+  std::string log_path;
+  bool is_foreground = false;
+};
+
+void print_mounted() {
+  fmt::print("mounted\n");
+  std::fflush(stdout);
+}
+
+Result<> run_mount(const MountArguments& arguments) {
+  const MountOptions options = TRY(parse_mount_options(
+      fmt::format("{},{}", kDefaultOptions, fmt::join(arguments.option_lists, ","))));
+  // A background process changes its working directory.
+  const bool is_url = arguments.disk_location.find("://") != std::string::npos;
+  const std::string disk_location =
+      is_url ? arguments.disk_location
+             : std::filesystem::absolute(arguments.disk_location).string();
+  const KernelMountOptions kernel_options{
+      .source = disk_location,
+      .mountpoint = std::filesystem::absolute(arguments.mountpoint),
+      .mount_flags = options.mount_flags,
+      .allows_other_users = options.allows_other_users};
+
+  const auto run_node = [&](const DaemonContext& context) {
+    return run_daemon(context, disk_location, options);
+  };
+  const auto supervise_mount = [&](const std::function<void()>& report_ready) {
+    return run_supervisor(kernel_options, {.run_daemon = run_node, .handle_ready = report_ready});
+  };
+  return arguments.is_foreground ? supervise_mount(print_mounted)
+                                 : start_background_process(arguments.log_path, supervise_mount);
+}
+
+}  // namespace
+
+void add_mount_command(CLI::App& app, CommandAction& action) {
+  const auto arguments = std::make_shared<MountArguments>();
+  CLI::App* command = app.add_subcommand("mount", "Join the cluster and mount the volume");
+  command->add_option("DISK", arguments->disk_location, "tcp://HOST:PORT")->required();
+  command->add_option("MOUNTPOINT", arguments->mountpoint, "An existing directory")->required();
+  command
+      ->add_option("-o,--options", arguments->option_lists,
+                   "Comma-separated: listen=HOST:PORT, cache_size=SIZE, writeback, hard, "
+                   "max_protocol=MAJOR.MINOR, master=prefer|never, name=LABEL, allow_other, ro, "
+                   "suid, dev, noexec, sync")
+      ->allow_extra_args(false);
+  CLI::Option* foreground = command->add_flag(
+      "--foreground", arguments->is_foreground,
+      "Print `mounted` when ready, log to standard error and run until unmounted");
+  command->add_option("--log-file", arguments->log_path, "Append the log here instead of to syslog")
+      ->excludes(foreground);
+  command->footer(
+      "Returns once the node is admitted. `umount MOUNTPOINT` leaves the cluster.\n\n"
+      "Example:\n  rollfs mount tcp://127.0.0.1:7600 /mnt/farm -o cache_size=4G");
+  command->callback(
+      [arguments, &action] { action = [arguments] { return run_mount(*arguments); }; });
+}
+
+}  // namespace rollfs

@@ -1,0 +1,99 @@
+#include "fuse/channel.h"
+
+#include <poll.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <climits>
+
+#include "base/log.h"
+
+namespace rollfs {
+namespace {
+
+iovec make_iovec(ByteSpan bytes) {
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): writev() only reads the bytes.
+  return {const_cast<std::byte*>(bytes.data()), bytes.size()};
+}
+
+}  // namespace
+
+Buffer concatenate_buffers(const BufferList& buffers) {
+  if (buffers.size() == 1) {
+    return buffers.front();
+  }
+  Buffer result = Buffer::allocate(get_total_size(buffers));
+  auto output = result.get_mutable_span().begin();
+  for (const Buffer& buffer : buffers) {
+    output = std::ranges::copy(buffer.get_span(), output).out;
+  }
+  return result;
+}
+
+Result<size_t> FuseChannel::read_request(MutableByteSpan buffer) const {
+  const ssize_t size = ::read(descriptor_, buffer.data(), buffer.size());
+  if (size >= 0) {
+    return static_cast<size_t>(size);
+  }
+  if (errno == EAGAIN) {
+    return 0;
+  }
+  return make_system_error("cannot read a request from /dev/fuse");
+}
+
+void FuseChannel::send_reply(uint64_t request_id, ByteSpan body, const BufferList& data) const {
+  if (data.size() + 2 > IOV_MAX) {
+    send_message({.unique = request_id}, body, {concatenate_buffers(data)});
+  } else {
+    send_message({.unique = request_id}, body, data);
+  }
+}
+
+void FuseChannel::send_error(uint64_t request_id, int error_code) const {
+  send_message({.error = -error_code, .unique = request_id}, {});
+}
+
+void FuseChannel::invalidate_attributes(KernelInodeId inode) const {
+  const fuse_notify_inval_inode_out body{.ino = inode, .off = -1};
+  send_message({.error = FUSE_NOTIFY_INVAL_INODE}, as_message(body));
+}
+
+void FuseChannel::invalidate_pages(KernelInodeId inode, FileRange range) const {
+  const uint64_t size = range.end == FileRange::kEndOfFile ? 0 : range.end - range.begin;
+  const fuse_notify_inval_inode_out body{
+      .ino = inode, .off = static_cast<int64_t>(range.begin), .len = static_cast<int64_t>(size)};
+  send_message({.error = FUSE_NOTIFY_INVAL_INODE}, as_message(body));
+}
+
+void FuseChannel::invalidate_name(KernelInodeId parent, std::string_view name) const {
+  const fuse_notify_inval_entry_out body{.parent = parent,
+                                         .namelen = static_cast<uint32_t>(name.size())};
+  const Buffer terminated_name = Buffer::copy_from(as_bytes(name), name.size() + 1);
+  send_message({.error = FUSE_NOTIFY_INVAL_ENTRY}, as_message(body), {terminated_name});
+}
+
+void FuseChannel::send_message(fuse_out_header header, ByteSpan body,
+                               const BufferList& data) const {
+  header.len = static_cast<uint32_t>(sizeof(header) + body.size() + get_total_size(data));
+  boost::container::small_vector<iovec, 32> parts = {make_iovec(as_message(header)),
+                                                     make_iovec(body)};
+  for (const Buffer& buffer : data) {
+    parts.push_back(make_iovec(buffer.get_span()));
+  }
+  if (::writev(descriptor_, parts.data(), static_cast<int>(parts.size())) >= 0) {
+    return;
+  }
+  if (const Error error{.code = errno};
+      error.code != ENOENT && error.code != ENOTDIR && is_connected()) {
+    log_warning("the kernel rejected a FUSE message (request {}, code {}): {}", header.unique,
+                header.error, error.to_string());
+  }
+}
+
+bool FuseChannel::is_connected() const {
+  pollfd connection{.fd = descriptor_};
+  ::poll(&connection, 1, 0);
+  return (connection.revents & POLLERR) == 0;
+}
+
+}  // namespace rollfs

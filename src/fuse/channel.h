@@ -1,0 +1,69 @@
+// The messages that cross /dev/fuse.
+#pragma once
+
+#include <linux/fuse.h>
+
+#include <cstdint>
+#include <string_view>
+#include <type_traits>
+
+#include "base/buffer.h"
+#include "base/result.h"
+
+namespace rollfs {
+
+// The identifier by which the kernel names an inode in requests: the FUSE nodeid.
+using KernelInodeId = uint64_t;
+
+// The bytes [begin, end) of a file.
+struct FileRange {
+  static constexpr uint64_t kEndOfFile = UINT64_MAX;
+
+  uint64_t begin = 0;
+  uint64_t end = kEndOfFile;
+
+  auto operator<=>(const FileRange&) const = default;
+};
+
+// Returns the encoding of a struct of <linux/fuse.h>, which is in host byte order.
+template <typename T>
+  requires std::is_trivially_copyable_v<T>
+ByteSpan as_message(const T& value) {
+  return std::as_bytes(std::span(&value, 1));
+}
+
+// Returns `buffers` as one buffer, without a copy if there is only one.
+Buffer concatenate_buffers(const BufferList& buffers);
+
+// A view of a non-blocking /dev/fuse descriptor. Any thread may use a copy of it.
+//
+// A message to a closed connection, or about an inode that the kernel has dropped, is discarded.
+class FuseChannel {
+ public:
+  explicit FuseChannel(int descriptor) : descriptor_(descriptor) {}
+
+  // Returns the size of the next request, or 0 if none is queued. Fails with ENODEV after the
+  // filesystem was unmounted or the connection aborted.
+  Result<size_t> read_request(MutableByteSpan buffer) const;
+
+  void send_reply(uint64_t request_id, ByteSpan body, const BufferList& data = {}) const;
+  void send_error(uint64_t request_id, int error_code) const;
+
+  // Never blocks.
+  void invalidate_attributes(KernelInodeId inode) const;
+  // Blocks until every page-cache READ within `range` has been answered.
+  void invalidate_pages(KernelInodeId inode, FileRange range) const;
+  // Blocks until every request that holds the kernel's lock on `parent` has been answered.
+  void invalidate_name(KernelInodeId parent, std::string_view name) const;
+
+  // False after the filesystem was unmounted or the connection aborted.
+  [[nodiscard]] bool is_connected() const;
+  [[nodiscard]] int get_descriptor() const { return descriptor_; }
+
+ private:
+  void send_message(fuse_out_header header, ByteSpan body, const BufferList& data = {}) const;
+
+  int descriptor_;
+};
+
+}  // namespace rollfs

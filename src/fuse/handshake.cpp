@@ -1,0 +1,41 @@
+#include "fuse/handshake.h"
+
+#include <unistd.h>
+
+#include "fs/filesystem.h"
+
+namespace rollfs {
+namespace {
+
+constexpr uint32_t kMinorVersion = 38;
+
+// Without FUSE_ASYNC_READ, readahead locks pages whose READ is not sent yet, which would block
+// PageInvalidator. The kernel refuses shared mappings with ENODEV,
+// because FUSE_DIRECT_IO_ALLOW_MMAP is not among these flags.
+constexpr uint32_t kRequiredFlags = FUSE_ASYNC_READ | FUSE_BIG_WRITES | FUSE_PARALLEL_DIROPS |
+                                    FUSE_MAX_PAGES | FUSE_HANDLE_KILLPRIV_V2;
+
+}  // namespace
+
+Result<fuse_init_out> negotiate_protocol(const fuse_init_in& offer) {
+  const uint32_t missing_flags = kRequiredFlags & ~offer.flags;
+  if (offer.major != FUSE_KERNEL_VERSION || missing_flags != 0) {
+    return make_error(EPROTO,
+                      "the kernel offers FUSE protocol {}.{} without the INIT flags {:#x}; rollfs "
+                      "requires protocol 7.33 (Linux 5.11) or a later minor version",
+                      offer.major, offer.minor, missing_flags);
+  }
+  // The background limit is the maximum, because a withheld READ would block PageInvalidator too.
+  return fuse_init_out{
+      .major = FUSE_KERNEL_VERSION,
+      .minor = std::min(offer.minor, kMinorVersion),
+      .max_readahead = offer.max_readahead,
+      .flags = kRequiredFlags,
+      .max_background = UINT16_MAX,
+      .congestion_threshold = UINT16_MAX,
+      .max_write = Filesystem::kMaxTransferSize,
+      .time_gran = 1,
+      .max_pages = static_cast<uint16_t>(Filesystem::kMaxTransferSize / ::getpagesize())};
+}
+
+}  // namespace rollfs

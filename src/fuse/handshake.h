@@ -1,0 +1,11 @@
+// The negotiation of the FUSE protocol.
+#pragma once
+
+#include "fuse/channel.h"
+
+namespace rollfs {
+
+// Returns the reply to INIT. Fails if the kernel lacks a feature that correctness depends on.
+Result<fuse_init_out> negotiate_protocol(const fuse_init_in& offer);
+
+}  // namespace rollfs

@@ -1,0 +1,92 @@
+// The inodes and names that the kernel knows. Plain data, which outlives the filesystem.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "base/units.h"
+#include "format/file_types.h"
+#include "fuse/channel.h"
+
+namespace rollfs {
+
+struct NameView {
+  KernelInodeId parent = 0;
+  std::string_view text;
+
+  bool operator==(const NameView&) const = default;
+};
+
+// A directory entry that the kernel may have cached.
+struct Name {
+  KernelInodeId parent = 0;
+  std::string text;
+
+  bool operator==(const Name&) const = default;
+  // NOLINTNEXTLINE(*-explicit-*): converts like std::string, for lookups without an allocation.
+  operator NameView() const { return {parent, text}; }
+};
+
+struct KernelInode {
+  InodeId id;
+  uint64_t lookup_count = 0;  // 0 marks an unused element of the table.
+  // The kernel has stopped using the names of this directory by this time.
+  TimePoint name_expiry;
+  uint32_t open_count = 0;
+  // How often acknowledged writes were lost. The file handle of a descriptor is the value at its
+  // open(), so a loss fails exactly the descriptors that were open.
+  uint32_t loss_count = 0;
+  bool is_directory = false;
+  bool has_reference = false;  // The table holds one reference in the attached filesystem.
+  bool has_cached_attributes = false;
+  bool is_recently_used = false;
+  boost::container::small_vector<const Name*, 1> names;  // Maintained by the table.
+};
+
+// Identifiers are small and are reused. A reference to an element is valid until it is erased.
+class InodeTable {
+ public:
+  // Contains the root directory, as FUSE_ROOT_ID.
+  InodeTable();
+
+  // Returns 0, an element that is always unused, if the kernel does not know `id`.
+  [[nodiscard]] KernelInodeId find_inode(InodeId id) const;
+  // `inode` must be below get_id_limit().
+  KernelInode& get_inode(KernelInodeId inode) { return inodes_.at(inode); }
+
+  // Raises the lookup count of `id`, which is inserted if necessary.
+  Result<KernelInodeId> add_lookup(InodeId id, bool is_directory);
+  void erase_inode(KernelInodeId inode);
+  // Makes find_inode() ignore `inode`, whose file no longer exists.
+  void mark_freed(KernelInodeId inode);
+
+  // Records that `name` resolves to `inode`, and no longer to any other.
+  void set_name(NameView name, KernelInodeId inode);
+  // Returns the inode that `name` resolved to, or 0.
+  KernelInodeId remove_name(NameView name);
+  void remove_names(KernelInodeId inode);
+  [[nodiscard]] std::vector<Name> list_names(KernelInodeId inode) const;
+
+  [[nodiscard]] KernelInodeId get_id_limit() const { return inodes_.size(); }
+  [[nodiscard]] size_t get_non_directory_count() const { return non_directory_count_; }
+
+ private:
+  struct Hash {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    size_t operator()(InodeId id) const { return id.number; }
+    size_t operator()(NameView name) const;
+  };
+
+  std::deque<KernelInode> inodes_;  // Indexed by KernelInodeId.
+  std::vector<KernelInodeId> unused_ids_;
+  boost::unordered_flat_map<InodeId, KernelInodeId, Hash> inodes_by_id_;
+  // Node-based, because KernelInode::names points to the keys.
+  std::unordered_map<Name, KernelInodeId, Hash, std::equal_to<>> inodes_by_name_;
+  size_t non_directory_count_ = 0;
+};
+
+}  // namespace rollfs

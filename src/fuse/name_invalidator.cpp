@@ -1,0 +1,91 @@
+#include "fuse/name_invalidator.h"
+
+#include "base/probe.h"
+
+namespace rollfs {
+namespace {
+
+// Collects a batch for one thread, and lets a local unlink remove its name from the table first.
+constexpr Duration kBatchDelay = 5ms;
+constexpr size_t kMaxBatchCount = 4;
+// Each lookup can add one inode, so it must be able to release more than one.
+constexpr size_t kEvictionScanLength = 8;
+
+}  // namespace
+
+Task<> NameInvalidator::revoke_name(InodeId id) {
+  while (const KernelInodeId inode = table_.find_inode(id)) {
+    const TimePoint expiry = table_.get_inode(inode).name_expiry;
+    if (expiry <= loop_.get_time()) {
+      co_return;
+    }
+    const std::vector<Name> names = table_.list_names(inode);
+    const std::shared_ptr<WorkerThreads::Job> job = start_job(names);
+    if (!co_await job->wait_until(expiry)) {
+      count_probe("fuse.name_revoked_by_expiry");
+    } else if (table_.find_inode(id) == inode && table_.get_inode(inode).name_expiry == expiry &&
+               table_.list_names(inode) == names) {
+      table_.get_inode(inode).name_expiry = {};
+    }
+  }
+}
+
+void NameInvalidator::release_inode(KernelInodeId inode) {
+  if (is_stopped_ || table_.get_inode(inode).names.empty()) {
+    return;
+  }
+  queued_inodes_.emplace_back(inode, table_.get_inode(inode).id);
+  if (!is_collecting_batch_ && background_tasks_.get_task_count() < kMaxBatchCount) {
+    background_tasks_.spawn_inline(release_queued_inodes());
+  }
+}
+
+// The CLOCK algorithm. Directories and open files are exempt, because the kernel reports the path
+// of an invalidated name as deleted, which breaks getcwd().
+void NameInvalidator::enforce_inode_limit() {
+  if (table_.get_non_directory_count() <= max_inode_count_ + queued_inodes_.size()) {
+    return;
+  }
+  for (size_t step = 0; step < kEvictionScanLength; ++step) {
+    eviction_cursor_ = (eviction_cursor_ + 1) % table_.get_id_limit();
+    KernelInode& inode = table_.get_inode(eviction_cursor_);
+    if (!std::exchange(inode.is_recently_used, false) && !inode.is_directory &&
+        inode.open_count == 0) {
+      release_inode(eviction_cursor_);
+    }
+  }
+}
+
+void NameInvalidator::stop() {
+  is_stopped_ = true;
+  background_tasks_.cancel_all();
+}
+
+std::shared_ptr<WorkerThreads::Job> NameInvalidator::start_job(std::vector<Name> names) {
+  return workers_.start_job([channel = channel_, names = std::move(names)] {
+    for (const Name& name : names) {
+      channel.invalidate_name(name.parent, name.text);
+    }
+  });
+}
+
+Task<> NameInvalidator::release_queued_inodes() {
+  while (!queued_inodes_.empty() && !is_collecting_batch_) {
+    is_collecting_batch_ = true;
+    co_await sleep_for(loop_, kBatchDelay);
+    is_collecting_batch_ = false;
+    std::vector<Name> names;
+    for (const auto& [inode, id] : std::exchange(queued_inodes_, {})) {
+      if (table_.get_inode(inode).id == id) {
+        std::ranges::move(table_.list_names(inode), std::back_inserter(names));
+        table_.remove_names(inode);
+      }
+    }
+    if (!names.empty()) {
+      const std::shared_ptr<WorkerThreads::Job> job = start_job(std::move(names));
+      co_await job->wait();
+    }
+  }
+}
+
+}  // namespace rollfs

@@ -1,0 +1,47 @@
+// Removes names from the kernel's dentry cache, for coherence and to make it release inodes.
+#pragma once
+
+#include "fuse/inode_table.h"
+#include "fuse/worker_threads.h"
+
+namespace rollfs {
+
+// An invalidation waits for the pending requests in the parent directory, which may wait for a
+// cluster lock. So no lock release depends on an invalidation alone.
+class NameInvalidator {
+ public:
+  NameInvalidator(EventLoop& loop, FuseChannel channel, WorkerThreads& workers, InodeTable& table,
+                  size_t max_inode_count)
+      : loop_(loop),
+        channel_(channel),
+        workers_(workers),
+        table_(table),
+        max_inode_count_(max_inode_count),
+        background_tasks_(loop) {}
+
+  // Returns when the names of the directory `id` are invalidated or have expired.
+  Task<> revoke_name(InodeId id);
+  // Starts to invalidate the names of `inode`, so that the kernel forgets it once it is unused.
+  void release_inode(KernelInodeId inode);
+  // Call after each lookup. Releases a few idle non-directories if there are too many.
+  void enforce_inode_limit();
+  // Starts no further job for release_inode().
+  void stop();
+
+ private:
+  std::shared_ptr<WorkerThreads::Job> start_job(std::vector<Name> names);
+  Task<> release_queued_inodes();
+
+  EventLoop& loop_;
+  FuseChannel channel_;
+  WorkerThreads& workers_;
+  InodeTable& table_;
+  size_t max_inode_count_;
+  KernelInodeId eviction_cursor_ = 0;
+  std::vector<std::pair<KernelInodeId, InodeId>> queued_inodes_;
+  bool is_collecting_batch_ = false;
+  bool is_stopped_ = false;
+  TaskScope background_tasks_;
+};
+
+}  // namespace rollfs

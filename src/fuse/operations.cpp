@@ -1,0 +1,101 @@
+#include "fuse/operations.h"
+
+namespace rollfs {
+namespace {
+
+// The st_blksize of every file. Each read() and write() is a request, so stdio should batch them.
+constexpr uint32_t kPreferredTransferSize = 64 * kKiB;
+constexpr uint64_t kStatBlockSize = 512;
+
+}  // namespace
+
+Operations::Handler Operations::find_handler(uint32_t opcode) {
+  switch (opcode) {
+    case FUSE_LOOKUP:
+      return {.execute = &Operations::lookup, .is_repeatable = true};
+    case FUSE_GETATTR:
+      return {.execute = &Operations::get_attributes, .is_repeatable = true};
+    case FUSE_READLINK:
+      return {.execute = &Operations::read_symlink, .is_repeatable = true};
+    case FUSE_OPEN:
+    case FUSE_OPENDIR:
+      return {.execute = &Operations::open, .is_repeatable = true};
+    case FUSE_READ:
+      return {.execute = &Operations::read, .is_repeatable = true};
+    case FUSE_READDIR:
+      return {.execute = &Operations::read_directory, .is_repeatable = true};
+    case FUSE_STATFS:
+      return {.execute = &Operations::get_space_usage, .is_repeatable = true};
+    case FUSE_CREATE:
+      return {&Operations::create_and_open};
+    case FUSE_MKNOD:
+      return {&Operations::create_special_file};
+    case FUSE_MKDIR:
+      return {&Operations::create_directory};
+    case FUSE_SYMLINK:
+      return {&Operations::create_symlink};
+    case FUSE_LINK:
+      return {&Operations::link};
+    case FUSE_UNLINK:
+    case FUSE_RMDIR:
+      return {&Operations::remove_name};
+    case FUSE_RENAME:
+    case FUSE_RENAME2:
+      return {&Operations::rename};
+    case FUSE_SETATTR:
+      return {&Operations::set_attributes};
+    case FUSE_WRITE:
+      return {&Operations::write};
+    case FUSE_COPY_FILE_RANGE:
+      return {&Operations::copy_range};
+    // Not repeatable: the next incarnation cannot make the changes of this one durable.
+    case FUSE_FSYNC:
+    case FUSE_FSYNCDIR:
+      return {&Operations::synchronize};
+    default:
+      return {};
+  }
+}
+
+Result<InodeId> Operations::resolve_inode(KernelInodeId inode) {
+  const KernelInode& state = table_.get_inode(inode);
+  if (!state.has_reference && inode != FUSE_ROOT_ID) {
+    return make_error(ESTALE);
+  }
+  return state.id;
+}
+
+Result<InodeId> Operations::resolve_open_file(KernelInodeId inode, uint64_t file_handle) {
+  if (file_handle != table_.get_inode(inode).loss_count) {
+    return make_error(EIO);
+  }
+  return resolve_inode(inode);
+}
+
+fuse_open_out Operations::make_open_reply(KernelInodeId inode) {
+  // FOPEN_KEEP_CACHE is safe because PageInvalidator drops the pages on every change.
+  constexpr uint32_t kFileFlags =
+      FOPEN_DIRECT_IO | FOPEN_NOFLUSH | FOPEN_KEEP_CACHE | FOPEN_PARALLEL_DIRECT_WRITES;
+  const KernelInode& state = table_.get_inode(inode);
+  return {.fh = state.loss_count, .open_flags = state.is_directory ? 0 : kFileFlags};
+}
+
+fuse_attr Operations::encode_attributes(const Attributes& attributes) {
+  return {.ino = attributes.id.number,
+          .size = attributes.size,
+          .blocks = divide_rounding_up(attributes.allocated_size, kStatBlockSize),
+          .atime = static_cast<uint64_t>(attributes.access_time.seconds),
+          .mtime = static_cast<uint64_t>(attributes.modification_time.seconds),
+          .ctime = static_cast<uint64_t>(attributes.change_time.seconds),
+          .atimensec = attributes.access_time.nanoseconds,
+          .mtimensec = attributes.modification_time.nanoseconds,
+          .ctimensec = attributes.change_time.nanoseconds,
+          .mode = attributes.mode,
+          .nlink = attributes.link_count,
+          .uid = attributes.user_id,
+          .gid = attributes.group_id,
+          .rdev = attributes.device_number,
+          .blksize = kPreferredTransferSize};
+}
+
+}  // namespace rollfs

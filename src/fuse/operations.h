@@ -1,0 +1,66 @@
+// Translates FUSE requests into calls of the filesystem.
+#pragma once
+
+#include "fs/filesystem.h"
+#include "fuse/inode_table.h"
+#include "fuse/page_invalidator.h"
+#include "fuse/request.h"
+
+namespace rollfs {
+
+// Knows nothing about the lease. The kernel keeps the inodes that a request names until the reply.
+class Operations {
+ public:
+  struct Handler {
+    Task<Result<Reply>> (Operations::*execute)(Request& request) = nullptr;
+    // The request may be executed again if its outcome is unknown.
+    bool is_repeatable = false;
+  };
+
+  Operations(EventLoop& loop, Filesystem& filesystem, InodeTable& table, PageInvalidator& pages)
+      : loop_(loop), filesystem_(filesystem), table_(table), pages_(pages) {}
+
+  // `execute` is null if `opcode` is not an operation of the filesystem.
+  static Handler find_handler(uint32_t opcode);
+
+ private:
+  // name_operations.cpp
+  Task<Result<Reply>> lookup(Request& request);
+  Task<Result<Reply>> create_and_open(Request& request);
+  Task<Result<Reply>> create_special_file(Request& request);
+  Task<Result<Reply>> create_directory(Request& request);
+  Task<Result<Reply>> create_symlink(Request& request);
+  Task<Result<Reply>> link(Request& request);
+  Task<Result<Reply>> remove_name(Request& request);
+  Task<Result<Reply>> rename(Request& request);
+  Task<Result<Reply>> read_directory(Request& request);
+  Task<Result<Reply>> create_entry(Request& request, std::string_view name, NewFile file);
+  // Moves the reference that `entry` carries into the table.
+  Result<Reply> add_entry(Request& request, std::string_view name, const Entry& entry);
+
+  // inode_operations.cpp
+  Task<Result<Reply>> get_attributes(Request& request);
+  Task<Result<Reply>> set_attributes(Request& request);
+  Task<Result<Reply>> read_symlink(Request& request);
+  Task<Result<Reply>> open(Request& request);
+  Task<Result<Reply>> read(Request& request);
+  Task<Result<Reply>> write(Request& request);
+  Task<Result<Reply>> copy_range(Request& request);
+  Task<Result<Reply>> synchronize(Request& request);
+  Task<Result<Reply>> get_space_usage(Request& request);
+
+  // operations.cpp
+  // Fails with ESTALE if the file did not survive a rejoin.
+  Result<InodeId> resolve_inode(KernelInodeId inode);
+  // Also fails with EIO if writes were lost since `file_handle` was opened.
+  Result<InodeId> resolve_open_file(KernelInodeId inode, uint64_t file_handle);
+  fuse_open_out make_open_reply(KernelInodeId inode);
+  static fuse_attr encode_attributes(const Attributes& attributes);
+
+  EventLoop& loop_;
+  Filesystem& filesystem_;
+  InodeTable& table_;
+  PageInvalidator& pages_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,76 @@
+// A request of the kernel, and the reply to it.
+#pragma once
+
+#include <cstring>
+#include <variant>
+
+#include "base/units.h"
+#include "fuse/channel.h"
+
+namespace rollfs {
+
+// Decodes the arguments that follow the header of a request. Missing bytes read as zeros, which is
+// how the protocol extends its structs.
+class ArgumentReader {
+ public:
+  explicit ArgumentReader(ByteSpan arguments) : remaining_(arguments) {}
+
+  template <typename T>
+  T read() {
+    T value{};
+    const size_t size = std::min(sizeof(T), remaining_.size());
+    std::memcpy(&value, remaining_.data(), size);
+    remaining_ = remaining_.subspan(size);
+    return value;
+  }
+
+  // Reads a null-terminated string.
+  std::string_view read_string() {
+    const std::string_view text = as_text(remaining_).substr(0, as_text(remaining_).find('\0'));
+    remaining_ = remaining_.subspan(std::min(text.size() + 1, remaining_.size()));
+    return text;
+  }
+
+  [[nodiscard]] ByteSpan get_remaining() const { return remaining_; }
+
+ private:
+  ByteSpan remaining_;
+};
+
+struct Request {
+  fuse_in_header header{};
+  ByteSpan arguments;
+  // The inode whose lookup count was raised for the reply, or 0. The increment must be undone if
+  // the kernel does not get that reply.
+  KernelInodeId entry_inode = 0;
+
+  // Returns the struct with which the arguments begin.
+  template <typename T>
+  [[nodiscard]] T get_argument() const {
+    return ArgumentReader(arguments).read<T>();
+  }
+
+  // True for a READ that fills the page cache, as opposed to the buffer of a read() call.
+  [[nodiscard]] bool is_page_read() const {
+    return header.opcode == FUSE_READ &&
+           (get_argument<fuse_read_in>().read_flags & FUSE_READ_LOCKOWNER) == 0;
+  }
+};
+
+struct CreateReply {
+  fuse_entry_out entry;
+  fuse_open_out open;
+};
+
+// The timeouts in `body` are 0 until the reply is sent.
+struct Reply {
+  std::variant<std::monostate, fuse_entry_out, fuse_attr_out, fuse_open_out, fuse_write_out,
+               fuse_statfs_out, CreateReply>
+      body;
+  BufferList data;
+  // How long the kernel may cache the name in a fuse_entry_out, or the attributes in a
+  // fuse_attr_out, apart from the limit that the lease sets.
+  Duration max_cache_duration{0};
+};
+
+}  // namespace rollfs

@@ -1,0 +1,464 @@
+#include "fuse/session.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "base/scope_exit.h"
+#include "fuse/handshake.h"
+#include "fuse/name_invalidator.h"
+#include "fuse/operations.h"
+#include "fuse/pause_guard.h"
+#include "fuse/request_queue.h"
+
+namespace rollfs {
+namespace {
+
+// Below 1 s, so that a timeout is the one nanosecond field that PauseGuard can zero.
+constexpr Duration kMaxCacheTimeout = 1s - 1ns;
+// The kernel starts a timeout when the calling thread wakes, and rounds it up to clock ticks.
+constexpr Duration kCacheTimeoutMargin = 250ms;
+// How long requests are served before the reactor polls its sockets.
+constexpr Duration kTimeSlice = 200us;
+constexpr Duration kLeasePollInterval = 500ms;
+constexpr Duration kTimeoutPollInterval = 100ms;
+constexpr size_t kMaxConcurrentReferenceCount = 256;
+
+// Returns the timeout field of `reply`, which must have one.
+uint32_t& get_timeout_field(Reply& reply) {
+  auto* entry = std::get_if<fuse_entry_out>(&reply.body);
+  return entry != nullptr ? entry->entry_valid_nsec
+                          : std::get<fuse_attr_out>(reply.body).attr_valid_nsec;
+}
+
+ByteSpan encode_body(const Reply& reply) {
+  return std::holds_alternative<std::monostate>(reply.body)
+             ? ByteSpan()
+             : std::visit([](const auto& body) { return as_message(body); }, reply.body);
+}
+
+class KernelSession final : public Session {
+ public:
+  KernelSession(Reactor& reactor, FuseChannel channel, SharedState& shared_state,
+                SessionOptions options, std::unique_ptr<DescriptorWatch> watch,
+                std::unique_ptr<PauseGuard> pause_guard)
+      : loop_(reactor.get_environment().loop),
+        channel_(channel),
+        shared_state_(shared_state),
+        options_(options),
+        watch_(std::move(watch)),
+        pause_guard_(std::move(pause_guard)),
+        workers_(reactor),
+        pages_(loop_, channel, workers_, shared_state.inodes_with_pages),
+        names_(loop_, channel, workers_, table_, options.max_inode_count),
+        running_requests_(loop_) {}
+
+  Task<Result<>> serve_requests(MountBackend& backend) override {
+    backend_ = &backend;
+    TaskScope monitors(loop_);
+    monitors.spawn(monitor_lease());
+    if (options_.request_timeout) {
+      monitors.spawn(expire_requests(*options_.request_timeout));
+    }
+    const Result<> result = co_await receive_requests();
+    co_return result.error().code == ENODEV ? Result<>() : result;
+  }
+
+  Task<> stop() override {
+    is_stopping_ = true;
+    start_waiting_requests();
+    co_await running_requests_.join();
+    detach_filesystem({});
+    names_.stop();
+    co_await pages_.join();
+    co_await workers_.join();
+  }
+
+  [[nodiscard]] uint64_t get_request_count(fuse_opcode opcode) const override {
+    return opcode < request_counts_.size() ? request_counts_[opcode] : 0;
+  }
+
+  Task<> attach_filesystem(Filesystem& filesystem) override {
+    CHECK(filesystem_ == nullptr);
+    filesystem_ = &filesystem;
+    KernelInodeId next_inode = FUSE_ROOT_ID + 1;
+    TaskScope scope(loop_);
+    while (next_inode < table_.get_id_limit() &&
+           scope.get_task_count() < kMaxConcurrentReferenceCount) {
+      scope.spawn_inline(restore_references(filesystem, next_inode));
+    }
+    co_await scope.join();
+    operations_.emplace(loop_, filesystem, table_, pages_);
+    start_waiting_requests();
+  }
+
+  void detach_filesystem(const std::vector<InodeId>& lost_files) override {
+    running_requests_.cancel_all();
+    operations_.reset();
+    filesystem_ = nullptr;
+    for (const InodeId id : lost_files) {
+      if (const KernelInodeId inode = table_.find_inode(id)) {
+        ++table_.get_inode(inode).loss_count;
+      }
+    }
+    for (KernelInodeId inode = FUSE_ROOT_ID; inode < table_.get_id_limit(); ++inode) {
+      table_.get_inode(inode).has_reference = false;
+      invalidate_cached_attributes(inode);
+    }
+    for (auto next = requests_.begin(); next != requests_.end();) {
+      reset_cancelled_request(next++);
+    }
+    pages_.start_invalidating_all();
+  }
+
+  void invalidate_attributes(InodeId id) override {
+    invalidate_cached_attributes(table_.find_inode(id));
+  }
+
+  Task<> invalidate_pages(InodeId id) override {
+    return pages_.invalidate_pages(table_.find_inode(id));
+  }
+
+  Task<> revoke_name(InodeId id) override { return names_.revoke_name(id); }
+
+  void drop_idle_references(InodeId id) override { names_.release_inode(table_.find_inode(id)); }
+
+ private:
+  using RequestIterator = RequestQueue::Iterator;
+
+  // Returns only with an error.
+  Task<Result<>> receive_requests() {
+    std::optional<TimePoint> slice_end;
+    while (true) {
+      const RequestIterator request = CO_TRY(requests_.read_request(channel_));
+      if (request == requests_.end()) {
+        slice_end.reset();
+        co_await watch_->readable.wait();
+        continue;
+      }
+      const TimePoint now = loop_.get_time();
+      request->arrival_time = now;
+      CO_TRY(dispatch_request(request));
+      slice_end = slice_end.value_or(now + kTimeSlice);
+      if (now >= *slice_end) {
+        slice_end.reset();
+        co_await sleep_until(now);  // Unlike a yield, a timer resumes only after a poll.
+      }
+    }
+  }
+
+  Result<> dispatch_request(RequestIterator request) {
+    const uint32_t opcode = request->header.opcode;
+    if (opcode < request_counts_.size()) {
+      ++request_counts_[opcode];
+    }
+    if (Operations::find_handler(opcode).execute == nullptr) {
+      Result<> result = handle_session_request(*request);
+      requests_.erase(request);
+      return result;
+    }
+    if (request->is_page_read()) {
+      pages_.begin_read(*request);
+    }
+    try_start_request(request);
+    return {};
+  }
+
+  // Handles a request that needs neither the filesystem nor the lease.
+  Result<> handle_session_request(const Request& request) {
+    const fuse_in_header& header = request.header;
+    ArgumentReader arguments(request.arguments);
+    switch (header.opcode) {
+      case FUSE_INIT: {
+        const fuse_init_out reply = TRY(negotiate_protocol(arguments.read<fuse_init_in>()));
+        channel_.send_reply(header.unique, as_message(reply));
+        break;
+      }
+      case FUSE_FORGET:
+        forget_inode(header.nodeid, arguments.read<fuse_forget_in>().nlookup);
+        break;
+      case FUSE_BATCH_FORGET:
+        for (uint32_t count = arguments.read<fuse_batch_forget_in>().count; count > 0; --count) {
+          const auto forget = arguments.read<fuse_forget_one>();
+          forget_inode(forget.nodeid, forget.nlookup);
+        }
+        break;
+      case FUSE_RELEASE:
+        --table_.get_inode(header.nodeid).open_count;
+        [[fallthrough]];
+      case FUSE_RELEASEDIR:
+      case FUSE_DESTROY:
+        channel_.send_reply(header.unique, {});
+        break;
+      default:
+        channel_.send_error(header.unique, ENOSYS);
+    }
+    return {};
+  }
+
+  void try_start_request(RequestIterator request) {
+    if (is_stopping_) {
+      send_error(*request, ENOTCONN);
+      requests_.erase(request);
+    } else if (can_serve()) {
+      request->state = RequestState::kRunning;
+      running_requests_.spawn_inline(run_request(request));
+    }
+  }
+
+  void start_waiting_requests() {
+    for (auto next = requests_.begin(); next != requests_.end();) {
+      if (const RequestIterator request = next++; request->state == RequestState::kWaiting) {
+        try_start_request(request);
+      }
+    }
+  }
+
+  Task<> run_request(RequestIterator request) {
+    const auto execute = Operations::find_handler(request->header.opcode).execute;
+    while (request->state == RequestState::kRunning) {
+      Result<Reply> reply = co_await (*operations_.*execute)(*request);
+      // The result may be returned once the lease is valid, because it was computed after the
+      // request arrived. It may be cached only if this task has not been suspended since.
+      bool is_current = has_lease();
+      if (!is_current) {
+        count_probe("fuse.reply_waited_for_lease");
+        co_await wait_for_lease();
+      }
+      if (request->is_page_read() &&
+          (!is_current || pages_.is_invalidating(request->header.nodeid))) {
+        count_probe("fuse.page_read_repeated");
+        co_await pages_.wait_for_invalidation(request->header.nodeid);
+      } else if (request->state == RequestState::kRunning) {
+        send_result(*request, reply, is_current);
+        break;
+      }
+    }
+    erase_request(request);
+  }
+
+  // The task of `request` no longer exists.
+  void reset_cancelled_request(RequestIterator request) {
+    if (request->state == RequestState::kAbandoned) {
+      erase_request(request);
+    } else if (request->state == RequestState::kRunning) {
+      if (Operations::find_handler(request->header.opcode).is_repeatable && !is_stopping_) {
+        count_probe("fuse.request_repeated");
+        undo_lookup(*request);
+        request->state = RequestState::kWaiting;
+      } else {
+        count_probe("fuse.request_outcome_unknown");
+        send_error(*request, EIO);
+        erase_request(request);
+      }
+    }
+  }
+
+  void erase_request(RequestIterator request) {
+    undo_lookup(*request);
+    if (request->state == RequestState::kAbandoned && --abandoned_request_count_ == 0) {
+      for (const fuse_forget_one& forget : std::exchange(deferred_forgets_, {})) {
+        forget_inode(forget.nodeid, forget.nlookup);
+      }
+    }
+    requests_.erase(request);
+  }
+
+  void send_result(Request& request, Result<Reply>& result, bool is_current) {
+    if (!result) {
+      if (!result.error().message.empty()) {
+        log_warning("FUSE opcode {} on inode {} failed: {}", request.header.opcode,
+                    table_.get_inode(request.header.nodeid).id.number, result.error().message);
+      }
+      send_error(request, result.error().code);
+      return;
+    }
+    const KernelInodeId entry_inode = std::exchange(request.entry_inode, 0);
+    const KernelInodeId inode = entry_inode != 0 ? entry_inode : request.header.nodeid;
+    if (request.header.opcode == FUSE_OPEN || request.header.opcode == FUSE_CREATE) {
+      ++table_.get_inode(inode).open_count;
+    } else if (request.is_page_read()) {
+      shared_state_.inodes_with_pages.insert(inode);
+      pages_.end_read(request);
+    }
+    if (is_current && result->max_cache_duration > 0s) {
+      send_cacheable_reply(request, *result, table_.get_inode(inode));
+    } else {
+      channel_.send_reply(request.header.unique, encode_body(*result), result->data);
+    }
+    if (entry_inode != 0) {
+      names_.enforce_inode_limit();
+    }
+  }
+
+  // Sets the timeout of `reply` so that it ends before the lease does.
+  void send_cacheable_reply(const Request& request, Reply& reply, KernelInode& inode) {
+    const TimePoint latest_start = pause_guard_->get_send_deadline() + kCacheTimeoutMargin;
+    const Duration timeout = std::clamp(backend_->get_lease_expiry() - latest_start, Duration(0),
+                                        std::min(reply.max_cache_duration, kMaxCacheTimeout));
+    if (request.header.opcode == FUSE_GETATTR) {
+      inode.has_cached_attributes = true;
+    } else {
+      inode.name_expiry = std::max(inode.name_expiry, latest_start + timeout);
+    }
+    uint32_t& field = get_timeout_field(reply);
+    field = static_cast<uint32_t>(timeout.count());
+    pause_guard_->begin_send(field);
+    channel_.send_reply(request.header.unique, encode_body(reply));
+    pause_guard_->end_send();
+  }
+
+  void send_error(const Request& request, int error_code) {
+    if (request.is_page_read()) {
+      pages_.end_read(request);
+    }
+    // The kernel takes ENOSYS to mean that the operation, even FSYNC, never needs to be sent.
+    channel_.send_error(request.header.unique, error_code == ENOSYS ? EIO : error_code);
+  }
+
+  void undo_lookup(Request& request) {
+    if (const KernelInodeId inode = std::exchange(request.entry_inode, 0)) {
+      forget_inode(inode, 1);
+    }
+  }
+
+  void forget_inode(KernelInodeId inode, uint64_t count) {
+    // The kernel no longer keeps the inodes of an abandoned request, whose task still uses them.
+    if (abandoned_request_count_ > 0) {
+      deferred_forgets_.push_back({inode, count});
+      return;
+    }
+    KernelInode& state = table_.get_inode(inode);
+    state.lookup_count -= std::min(count, state.lookup_count);
+    if (state.lookup_count > 0 || inode == FUSE_ROOT_ID) {
+      return;
+    }
+    const InodeId id = state.id;
+    const bool has_reference = state.has_reference;
+    table_.erase_inode(inode);
+    shared_state_.inodes_with_pages.erase(inode);
+    if (has_reference) {
+      filesystem_->drop_references(id, 1);
+    }
+  }
+
+  void invalidate_cached_attributes(KernelInodeId inode) {
+    if (std::exchange(table_.get_inode(inode).has_cached_attributes, false)) {
+      channel_.invalidate_attributes(inode);
+    }
+  }
+
+  // Several of these tasks share `next_inode`. Inodes can be forgotten meanwhile, but not added.
+  Task<> restore_references(Filesystem& filesystem, KernelInodeId& next_inode) {
+    while (next_inode < table_.get_id_limit()) {
+      const KernelInodeId inode = next_inode++;
+      const InodeId id = table_.get_inode(inode).id;
+      if (table_.find_inode(id) != inode) {
+        continue;
+      }
+      const Result<> result = co_await filesystem.add_reference(id);
+      if (table_.find_inode(id) != inode) {
+        if (result) {
+          filesystem.drop_references(id, 1);
+        }
+      } else if (result) {
+        table_.get_inode(inode).has_reference = true;
+      } else if (result.error().code == ESTALE) {
+        count_probe("fuse.inode_freed_during_rejoin");
+        table_.mark_freed(inode);
+        names_.release_inode(inode);
+      } else {
+        log_error("cannot reference inode {} again: {}", id.number, result.error().to_string());
+      }
+    }
+  }
+
+  // Publishes the lease to the supervisor, and handles its lapse and its renewal.
+  Task<> monitor_lease() {
+    while (true) {
+      const TimePoint expiry = backend_->get_lease_expiry();
+      shared_state_.lease_expiry = expiry;
+      if (const TimePoint now = loop_.get_time(); now < expiry) {
+        start_waiting_requests();
+        co_await sleep_until(std::min(expiry, now + kLeasePollInterval));
+      } else {
+        pages_.start_invalidating_all();
+        co_await wait_for_lease();
+      }
+    }
+  }
+
+  Task<> expire_requests(Duration timeout) {
+    while (true) {
+      const TimePoint now = loop_.get_time();
+      for (auto next = requests_.begin();
+           next != requests_.end() && next->arrival_time + timeout <= now && !can_serve();) {
+        expire_request(next++);
+      }
+      const TimePoint oldest_arrival =
+          requests_.begin() == requests_.end() ? now : requests_.begin()->arrival_time;
+      co_await sleep_until(std::max(oldest_arrival + timeout, now + kTimeoutPollInterval));
+    }
+  }
+
+  void expire_request(RequestIterator request) {
+    if (request->state == RequestState::kAbandoned) {
+      return;
+    }
+    count_probe("fuse.request_expired");
+    send_error(*request, EIO);
+    if (request->state == RequestState::kWaiting) {
+      requests_.erase(request);
+    } else {
+      // A call may be cancelled only together with its filesystem.
+      request->state = RequestState::kAbandoned;
+      ++abandoned_request_count_;
+    }
+  }
+
+  [[nodiscard]] bool has_lease() const {
+    const TimePoint expiry = backend_->get_lease_expiry();
+    return loop_.get_time() < expiry;
+  }
+
+  [[nodiscard]] bool can_serve() const { return operations_ && has_lease(); }
+
+  Task<> wait_for_lease() {
+    while (!has_lease()) {
+      co_await backend_->wait_for_lease_renewal();
+    }
+  }
+
+  EventLoop& loop_;
+  FuseChannel channel_;
+  SharedState& shared_state_;
+  SessionOptions options_;
+  std::unique_ptr<DescriptorWatch> watch_;
+  std::unique_ptr<PauseGuard> pause_guard_;
+  MountBackend* backend_ = nullptr;
+
+  InodeTable table_;
+  RequestQueue requests_;
+  size_t abandoned_request_count_ = 0;
+  std::vector<fuse_forget_one> deferred_forgets_;
+  std::array<uint64_t, FUSE_TMPFILE + 1> request_counts_{};
+  bool is_stopping_ = false;
+
+  WorkerThreads workers_;
+  PageInvalidator pages_;
+  NameInvalidator names_;
+  Filesystem* filesystem_ = nullptr;
+  std::optional<Operations> operations_;  // Exists once `filesystem_` holds the references.
+  TaskScope running_requests_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Session>> Session::create(Reactor& reactor, FuseChannel channel,
+                                                 SharedState& shared_state,
+                                                 SessionOptions options) {
+  std::unique_ptr<DescriptorWatch> watch = TRY(reactor.watch_descriptor(channel.get_descriptor()));
+  std::unique_ptr<PauseGuard> pause_guard = TRY(PauseGuard::create());
+  return std::make_unique<KernelSession>(reactor, channel, shared_state, options, std::move(watch),
+                                         std::move(pause_guard));
+}
+
+}  // namespace rollfs

@@ -1,0 +1,39 @@
+// One FUSE connection, served from the successive filesystems of a node.
+#pragma once
+
+#include <memory>
+
+#include "fuse/shared_state.h"
+#include "node/mount_backend.h"
+#include "runtime/reactor.h"
+
+namespace rollfs {
+
+struct SessionOptions {
+  // While the node has no filesystem or no lease, a request fails with EIO this long after its
+  // arrival. Without a value it waits.
+  std::optional<Duration> request_timeout = 30s;
+  // The kernel is asked to forget idle non-directories above this number.
+  size_t max_inode_count = size_t{1} << 18;
+};
+
+// Runs on the thread of the reactor. Destroy it only after stop() has returned or the connection
+// was aborted, because it waits for threads that can be blocked behind unanswered requests.
+class Session : public MountFrontend {
+ public:
+  static Result<std::unique_ptr<Session>> create(Reactor& reactor, FuseChannel channel,
+                                                 SharedState& shared_state, SessionOptions options);
+
+  // Serves requests until the connection ends, which is a success. It must be running before
+  // attach_filesystem(), and must be cancelled before `backend` is destroyed.
+  virtual Task<Result<>> serve_requests(MountBackend& backend) = 0;
+
+  // Fails new and waiting requests with ENOTCONN, waits for the running ones, detaches the
+  // filesystem and empties the kernel's caches. Needs serve_requests(), unless that has returned.
+  virtual Task<> stop() = 0;
+
+  // Returns the number of requests with `opcode` that have arrived.
+  [[nodiscard]] virtual uint64_t get_request_count(fuse_opcode opcode) const = 0;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,39 @@
+// The process that owns a mount and watches its daemon.
+#pragma once
+
+#include <csignal>
+#include <functional>
+
+#include "fuse/kernel_mount.h"
+#include "fuse/shared_state.h"
+
+namespace rollfs {
+
+// Returns the signals that ask the supervisor or the daemon to leave the cluster and exit.
+sigset_t get_termination_signals();
+
+// What the daemon process inherits. The termination signals are blocked in it.
+struct DaemonContext {
+  FuseChannel channel;
+  std::filesystem::path mountpoint;
+  SharedState& shared_state;
+  pid_t supervisor_id = 0;
+
+  // Tells the supervisor that the mount serves requests.
+  void report_ready() const;
+};
+
+struct SupervisorCallbacks {
+  std::function<Result<>(const DaemonContext&)> run_daemon;  // Called in a child process.
+  std::function<void()> handle_ready;
+};
+
+// Mounts, forks the daemon, and returns its result once it has ended. The calling process must have
+// one thread, and should exit next.
+//
+// Forwards termination signals to the daemon, and drops the kernel's pages when the lease lapses or
+// the daemon ends. If the daemon fails after report_ready() and before it starts to leave, the
+// mount stays and fails every call, so that applications cannot write to the directory beneath it.
+Result<> run_supervisor(const KernelMountOptions& options, const SupervisorCallbacks& callbacks);
+
+}  // namespace rollfs

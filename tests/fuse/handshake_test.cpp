@@ -1,0 +1,27 @@
+#include "fuse/handshake.h"
+
+#include "support/result_matchers.h"
+
+namespace rollfs {
+namespace {
+
+// Linux 6.1 speaks 7.37 and offers at least the flags below FUSE_INIT_EXT that rollfs uses.
+constexpr fuse_init_in kOffer{.major = 7, .minor = 37, .flags = FUSE_INIT_EXT - 1};
+
+TEST(HandshakeTest, EnablesNoKernelCacheThatBreaksCoherence) {
+  const Result<fuse_init_out> reply = negotiate_protocol(kOffer);
+  ASSERT_OK(reply);
+  EXPECT_EQ(reply->minor, 37);
+  EXPECT_EQ(reply->flags & (FUSE_WRITEBACK_CACHE | FUSE_CACHE_SYMLINKS | FUSE_DO_READDIRPLUS), 0);
+  EXPECT_EQ(reply->flags2, 0);
+}
+
+TEST(HandshakeTest, RefusesAKernelWithoutARequiredFeature) {
+  const Result<fuse_init_out> reply =
+      negotiate_protocol({.major = 7, .minor = 32, .flags = FUSE_HANDLE_KILLPRIV_V2 - 1});
+  ASSERT_EQ(get_error_code(reply), EPROTO);
+  EXPECT_THAT(reply.error().message, testing::HasSubstr("7.32"));
+}
+
+}  // namespace
+}  // namespace rollfs

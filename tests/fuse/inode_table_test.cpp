@@ -1,0 +1,63 @@
+#include "fuse/inode_table.h"
+
+#include "fuse/shared_state.h"
+#include "support/result_matchers.h"
+
+namespace rollfs {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr InodeId kFirstId{.number = 7, .generation = 1};
+constexpr InodeId kSecondId{.number = 7, .generation = 2};
+
+TEST(InodeTableTest, CountsLookupsAndReusesIdentifiers) {
+  InodeTable table;
+  EXPECT_EQ(table.find_inode(kRootInode), FUSE_ROOT_ID);
+  const KernelInodeId first = table.add_lookup(kFirstId, false).value();
+  EXPECT_EQ(table.add_lookup(kFirstId, false).value(), first);
+  EXPECT_EQ(table.get_inode(first).lookup_count, 2);
+  EXPECT_EQ(table.find_inode(kSecondId), 0);
+
+  table.set_name({FUSE_ROOT_ID, "name"}, first);
+  table.erase_inode(first);
+  EXPECT_EQ(table.get_non_directory_count(), 0);
+  EXPECT_EQ(table.add_lookup(kSecondId, false).value(), first);
+  EXPECT_EQ(table.remove_name({FUSE_ROOT_ID, "name"}), 0);
+}
+
+TEST(InodeTableTest, FreedInodeDoesNotAliasItsSuccessor) {
+  InodeTable table;
+  const KernelInodeId freed = table.add_lookup(kFirstId, false).value();
+  table.mark_freed(freed);
+  const KernelInodeId successor = table.add_lookup(kFirstId, false).value();
+  EXPECT_NE(successor, freed);
+  table.erase_inode(freed);
+  EXPECT_EQ(table.find_inode(kFirstId), successor);
+}
+
+TEST(InodeTableTest, NameBelongsToTheInodeThatItLastResolvedTo) {
+  InodeTable table;
+  const KernelInodeId first = table.add_lookup(kFirstId, false).value();
+  const KernelInodeId second = table.add_lookup(kSecondId, false).value();
+  table.set_name({FUSE_ROOT_ID, "name"}, first);
+  table.set_name({FUSE_ROOT_ID, "name"}, second);
+  table.set_name({FUSE_ROOT_ID, "name"}, second);
+  EXPECT_THAT(table.list_names(first), IsEmpty());
+  EXPECT_THAT(table.list_names(second), ElementsAre(Name{FUSE_ROOT_ID, "name"}));
+}
+
+TEST(InodeBitmapTest, ListsItsElements) {
+  const SharedState::Pointer state = SharedState::create().value();
+  InodeBitmap& bitmap = state->inodes_with_pages;
+  for (const KernelInodeId inode : {1, 63, 64, 100000}) {
+    bitmap.insert(inode);
+  }
+  bitmap.erase(63);
+  bitmap.erase(62);
+  EXPECT_THAT(bitmap.list_inodes(), ElementsAre(1, 64, 100000));
+}
+
+}  // namespace
+}  // namespace rollfs

@@ -1,0 +1,220 @@
+#include <spawn.h>
+#include <sys/sendfile.h>
+#include <sys/wait.h>
+
+#include <fstream>
+
+#include "fuse/mounted_session.h"
+
+namespace rollfs {
+namespace {
+
+class InvalidationTest : public MountedSession {
+ protected:
+  // Overwrites `name` as another node does: reads wait while the lock is revoked.
+  void overwrite_remotely(const std::string& name, char value) {
+    await_on_loop([&] { return revoke_and_overwrite(name, value); });
+  }
+
+  bool exists(const std::string& name) { return open_file(name, O_PATH).is_valid(); }
+
+  void remove_directory_remotely(const std::string& name, InodeId id) {
+    await_on_loop([&] { return session_->revoke_name(id); });
+    call_on_loop([&] { filesystem_.remove_file(kRootInode, name); });
+  }
+
+ private:
+  Task<> revoke_and_overwrite(std::string name, char value) {
+    MemoryFilesystem::File& file = filesystem_.get_file(name);
+    filesystem_.block_calls("read");
+    co_await session_->invalidate_pages(file.attributes.id);
+    std::ranges::fill(file.data, value);
+    filesystem_.unblock_calls();
+  }
+};
+
+TEST_F(InvalidationTest, CachesAttributesUntilTheyAreInvalidated) {
+  const InodeId id = create_remotely("file");
+  const FileDescriptor file = open_file("file");
+  EXPECT_TRUE(wait_until([&] {
+    const uint64_t count = get_request_count(FUSE_GETATTR);
+    return get_status(file).st_nlink == 1 && get_request_count(FUSE_GETATTR) == count;
+  }));
+  for (off_t size = 1; size < 200; ++size) {
+    call_on_loop([&] {
+      session_->invalidate_attributes(id);
+      filesystem_.get_file("file").data.resize(size);
+    });
+    ASSERT_EQ(get_status(file).st_size, size);
+  }
+}
+
+TEST_F(InvalidationTest, HonorsTheCacheDurationOfTheFilesystem) {
+  create_remotely("file");
+  call_on_loop([&] { filesystem_.get_file("file").attributes.max_cache_duration = 0s; });
+  const FileDescriptor file = open_file("file");
+  EXPECT_EQ(get_status(file).st_size, 0);
+  call_on_loop([&] { filesystem_.get_file("file").data = "data"; });
+  EXPECT_EQ(get_status(file).st_size, 4);
+}
+
+TEST_F(InvalidationTest, NamesOfFilesNeedNoInvalidation) {
+  EXPECT_FALSE(exists("file"));
+  create_remotely("file", "old");
+  const FileDescriptor old_file = open_file("file");
+  call_on_loop([&] { filesystem_.remove_file(kRootInode, "file"); });
+  create_remotely("file", "new");
+  EXPECT_EQ(read_text(open_file("file")), "new");
+  EXPECT_EQ(read_text(old_file), "old");
+  call_on_loop([&] { filesystem_.remove_file(kRootInode, "file"); });
+  EXPECT_FALSE(exists("file"));
+}
+
+TEST_F(InvalidationTest, CachesTheNameOfADirectoryUntilItIsRevoked) {
+  const InodeId id = create_remotely("directory", "", S_IFDIR | 0777);
+  EXPECT_TRUE(wait_until([&] {
+    const uint64_t count = get_request_count(FUSE_LOOKUP);
+    return exists("directory") && get_request_count(FUSE_LOOKUP) == count;
+  }));
+  remove_directory_remotely("directory", id);
+  EXPECT_FALSE(exists("directory"));
+}
+
+TEST_F(InvalidationTest, RevokesANameThatWasRenamedLocally) {
+  const InodeId id = create_remotely("old", "", S_IFDIR | 0777);
+  ASSERT_EQ(::rename(get_path("old").c_str(), get_path("new").c_str()), 0);
+  remove_directory_remotely("new", id);
+  EXPECT_FALSE(exists("new"));
+}
+
+TEST_F(InvalidationTest, RevokesANameByExpiryWhileTheParentIsLocked) {
+  const InodeId id = create_remotely("directory", "", S_IFDIR | 0777);
+  ASSERT_TRUE(exists("directory"));
+  auto creation = start_blocked_call("create", [&] { return open_file("file", O_RDWR | O_CREAT); });
+  remove_directory_remotely("directory", id);
+  unblock_calls();
+  EXPECT_TRUE(creation.get().is_valid());
+  EXPECT_FALSE(exists("directory"));
+}
+
+TEST_F(InvalidationTest, DropsIdleReferencesButNotOpenOnes) {
+  const InodeId idle_id = create_remotely("idle");
+  const InodeId open_id = create_remotely("open", "data");
+  ASSERT_EQ(::link(get_path("idle").c_str(), get_path("link").c_str()), 0);
+  FileDescriptor file = open_file("open");
+  call_on_loop([&] {
+    for (const char* name : {"idle", "link", "open"}) {
+      filesystem_.remove_file(kRootInode, name);
+    }
+    session_->drop_idle_references(open_id);
+    session_->drop_idle_references(idle_id);
+  });
+  EXPECT_TRUE(wait_on_loop([&] { return filesystem_.get_file_count() == 2; }));
+  EXPECT_EQ(read_text(file), "data");
+  file = {};
+  EXPECT_TRUE(wait_on_loop([&] { return filesystem_.get_file_count() == 1; }));
+}
+
+TEST_F(InvalidationTest, MappingSeesRemoteAndLocalWrites) {
+  create_remotely("file", "aaaa");
+  const FileDescriptor file = open_file("file");
+  const PrivateMapping mapping(file, 4);
+  EXPECT_EQ(mapping.read_byte(0), 'a');
+  overwrite_remotely("file", 'b');
+  EXPECT_EQ(mapping.read_byte(0), 'b');
+  ASSERT_EQ(write_text(file, "c"), 0);
+  EXPECT_EQ(mapping.read_byte(0), 'c');
+}
+
+TEST_F(InvalidationTest, SendfileSeesRemoteWrites) {
+  create_remotely("file", "aaaa");
+  const FileDescriptor file = open_file("file");
+  const auto send_file = [&] {
+    const FileDescriptor copy(::memfd_create("copy", MFD_CLOEXEC));
+    off_t offset = 0;
+    EXPECT_EQ(::sendfile(copy.get(), file.get(), &offset, 4), 4);
+    return read_text(copy);
+  };
+  EXPECT_EQ(send_file(), "aaaa");
+  overwrite_remotely("file", 'b');
+  EXPECT_EQ(send_file(), "bbbb");
+}
+
+TEST_F(InvalidationTest, ExecutesAProgram) {
+  std::ostringstream program;
+  program << std::ifstream("/bin/false").rdbuf();
+  create_remotely("false", program.str(), S_IFREG | 0755);
+  std::string path = get_path("false");
+  const std::array<char*, 2> arguments = {path.data(), nullptr};
+  pid_t child = 0;
+  ASSERT_EQ(::posix_spawn(&child, path.c_str(), nullptr, nullptr, arguments.data(), nullptr), 0);
+  int status = 0;
+  ASSERT_EQ(::waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, W_EXITCODE(1, 0));
+}
+
+TEST_F(InvalidationTest, InvalidatesAroundAReadThatWaitsForTheLock) {
+  constexpr size_t kSize = 16 * kMiB;
+  create_remotely("file", std::string(kSize, 'a'));
+  const PrivateMapping mapping(open_file("file"), kSize);
+  EXPECT_EQ(mapping.read_byte(0), 'a');
+  EXPECT_EQ(mapping.read_byte(kSize - 1), 'a');
+  auto fault = start_blocked_call("read", [&] { return mapping.read_byte(kSize / 2); });
+  overwrite_remotely("file", 'b');
+  EXPECT_EQ(fault.get(), 'b');
+  EXPECT_EQ(mapping.read_byte(0), 'b');
+  EXPECT_EQ(mapping.read_byte(kSize - 1), 'b');
+}
+
+TEST_F(InvalidationTest, ConcurrentMappedReadersNeverSeeOldData) {
+  constexpr size_t kSize = 2 * kMiB;
+  create_remotely("file", std::string(kSize, '\0'));
+  const PrivateMapping mapping(open_file("file"), kSize);
+  std::atomic<uint8_t> completed_version = 0;
+  std::atomic<size_t> read_count = 0;
+  std::atomic<size_t> stale_read_count = 0;
+  std::vector<std::jthread> readers;
+  for (size_t index = 0; index < 4; ++index) {
+    readers.emplace_back([&, offset = index * kSize / 4](const std::stop_token& token) mutable {
+      while (!token.stop_requested()) {
+        const uint8_t minimum_version = completed_version;
+        offset = (offset + 77777) % kSize;
+        stale_read_count += mapping.read_byte(offset) < minimum_version ? 1 : 0;
+        ++read_count;
+      }
+    });
+  }
+  for (uint8_t version = 1; version <= 100; ++version) {
+    overwrite_remotely("file", static_cast<char>(version));
+    completed_version = version;
+    const size_t previous_count = read_count;
+    ASSERT_TRUE(wait_until([&] { return read_count > previous_count + 8; }));
+  }
+  readers.clear();
+  EXPECT_EQ(stale_read_count, 0);
+  RecordProperty("superseded_passes", std::to_string(get_probe_count("fuse.page_pass_superseded")));
+}
+
+class InodeLimitTest : public MountedSession {
+ protected:
+  static constexpr size_t kMaxInodeCount = 50;
+  [[nodiscard]] SessionOptions get_options() const override {
+    return {.max_inode_count = kMaxInodeCount};
+  }
+};
+
+TEST_F(InodeLimitTest, ReleasesIdleInodesAndKeepsThePathsOfOpenOnes) {
+  const FileDescriptor file = open_file("open", O_RDWR | O_CREAT);
+  for (size_t index = 0; index < 1000; ++index) {
+    ASSERT_TRUE(open_file(std::to_string(index), O_RDWR | O_CREAT).is_valid());
+  }
+  EXPECT_TRUE(wait_until([&] {
+    EXPECT_TRUE(open_file("0").is_valid());  // Only lookups advance the eviction.
+    return call_on_loop([&] { return filesystem_.get_reference_count() <= kMaxInodeCount; });
+  }));
+  EXPECT_EQ(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file.get())),
+            get_path("open"));
+}
+
+}  // namespace
+}  // namespace rollfs

@@ -1,0 +1,24 @@
+// A MountBackend whose lease the test sets.
+#pragma once
+
+#include "node/mount_backend.h"
+#include "runtime/sync.h"
+
+namespace rollfs {
+
+class ManualLease final : public MountBackend {
+ public:
+  [[nodiscard]] TimePoint get_lease_expiry() const override { return expiry_; }
+  Task<> wait_for_lease_renewal() override { co_await renewed_.wait(); }
+
+  void set_expiry(TimePoint expiry) {
+    expiry_ = expiry;
+    renewed_.notify_all();
+  }
+
+ private:
+  TimePoint expiry_ = TimePoint::max();
+  WaitQueue renewed_;
+};
+
+}  // namespace rollfs

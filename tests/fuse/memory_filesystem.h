@@ -1,0 +1,72 @@
+// A Filesystem in memory, which checks the reference contract and can suspend its calls.
+#pragma once
+
+#include <map>
+
+#include "fs/filesystem.h"
+#include "runtime/sync.h"
+
+namespace rollfs {
+
+class MemoryFilesystem final : public Filesystem {
+ public:
+  struct File {
+    Attributes attributes;
+    std::string data;
+    std::map<std::string, InodeId, std::less<>> entries;
+    uint64_t reference_count = 0;
+  };
+
+  MemoryFilesystem();
+
+  Task<Result<Entry>> lookup(InodeId parent, std::string_view name) override;
+  Task<Result<>> add_reference(InodeId id) override;
+  void drop_references(InodeId id, uint64_t count) override;
+  Task<Result<Attributes>> get_attributes(InodeId id) override;
+  Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) override;
+  Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) override;
+  Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name) override;
+  Task<Result<>> unlink(InodeId parent, std::string_view name) override;
+  Task<Result<>> remove_directory(InodeId parent, std::string_view name) override;
+  Task<Result<>> rename(InodeId source_parent, std::string_view source_name, InodeId target_parent,
+                        std::string_view target_name, RenameMode mode) override;
+  Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
+                                                           size_t max_count) override;
+  Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size) override;
+  Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options) override;
+  Task<Result<>> synchronize(InodeId id) override;
+  Task<Result<SpaceUsage>> get_space_usage() override;
+
+  // The changes of another node, which bypass the kernel.
+  File& add_file(InodeId parent, std::string_view name, const NewFile& file);
+  void remove_file(InodeId parent, std::string_view name);
+  // Returns the file with `name` in the root directory.
+  File& get_file(const std::string& name);
+
+  // Forgets every reference as a new incarnation does, which frees the unlinked files.
+  void reset_references();
+  [[nodiscard]] size_t get_file_count() const { return files_.size(); }
+  [[nodiscard]] uint64_t get_reference_count() const;
+
+  // Calls of the method `operation` suspend on entry, as if they waited for a cluster lock.
+  void block_calls(std::string operation) { blocked_operation_ = std::move(operation); }
+  void unblock_calls();
+  [[nodiscard]] size_t get_blocked_call_count() const { return blocked_call_count_; }
+  [[nodiscard]] size_t get_call_count(const std::string& operation) {
+    return call_counts_[operation];
+  }
+
+ private:
+  Task<> begin_call(std::string operation);
+  File& get_referenced_file(InodeId id);
+  void free_if_unused(InodeId id);
+
+  std::map<InodeId, File> files_;
+  RecordNumber next_number_ = kRootInode.number + 1;
+  std::map<std::string, size_t> call_counts_;
+  std::string blocked_operation_;
+  size_t blocked_call_count_ = 0;
+  WaitQueue unblocked_;
+};
+
+}  // namespace rollfs
