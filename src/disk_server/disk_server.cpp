@@ -62,11 +62,11 @@ class ThreadedDiskServer final : public DiskServer {
       reactors_.push_back(TRY(Reactor::create()));
     }
     const Environment environment = reactors_.front()->get_environment();
-    listener_ = TRY(environment.network.listen(options.listen_address));
-    address_ = listener_->get_address();
     image_ = TRY(open_file_image(options.image_directory, options.geometry, environment.random));
     target_ = TRY(DiskTarget::create(*image_, environment.random));
     TRY(target_->set_latency(options.latency, options.jitter));
+    listener_ = TRY(environment.network.listen(options.listen_address));
+    address_ = listener_->get_address();
 
     for (const std::unique_ptr<Reactor>& reactor : reactors_) {
       services_.emplace_back(reactor->get_environment(),
