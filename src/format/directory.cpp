@@ -50,12 +50,12 @@ struct DiskTimes {
 };
 static_assert(sizeof(DiskTimes) == 34);
 
+}  // namespace
+
 bool is_valid_name(std::string_view name) {
   return !name.empty() && name != "." && name != ".." &&
          name.find_first_of(std::string_view("/\0", 2)) == std::string_view::npos;
 }
-
-}  // namespace
 
 uint64_t hash_name(std::string_view name, const Superblock& superblock) {
   Le64 hash = 0;

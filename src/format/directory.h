@@ -10,6 +10,8 @@ namespace rollfs {
 // The leaf extents of an index partition [0, kHashKeyCount), until the directory is being freed.
 inline constexpr uint32_t kHashKeyCount = uint32_t{1} << 31;
 
+// False for "", ".", "..", and a name with a slash or a null byte.
+bool is_valid_name(std::string_view name);
 uint64_t hash_name(std::string_view name, const Superblock& superblock);
 inline uint64_t get_hash_key(uint64_t name_hash) { return name_hash >> 33; }
 

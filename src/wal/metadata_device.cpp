@@ -1,5 +1,7 @@
 #include "wal/metadata_device.h"
 
+#include "runtime/combinators.h"
+
 namespace rollfs {
 
 Task<Result<std::vector<Metadata>>> MetadataDevice::read_sectors(uint64_t offset,
@@ -33,6 +35,16 @@ Task<Result<Metadata>> MetadataDevice::read_block(BlockNumber block) const {
 Task<Result<>> MetadataDevice::write_sector(uint64_t offset, const Metadata& metadata) const {
   return disk_.write(offset, {encode(offset, superblock_.sector_size, metadata)},
                      Durability::kDurable);
+}
+
+Task<Result<>> MetadataDevice::write_sectors(EventLoop& loop,
+                                             const std::vector<SectorUpdate>& sectors) const {
+  std::vector<Task<Result<>>> writes;
+  writes.reserve(sectors.size());
+  for (const SectorUpdate& sector : sectors) {
+    writes.push_back(write_sector(sector.offset, sector.metadata));
+  }
+  return run_all(loop, std::move(writes));
 }
 
 Buffer MetadataDevice::encode_block(BlockNumber block, const Metadata& metadata) const {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "disk/block_device.h"
-#include "format/sector.h"
+#include "format/log_entry.h"
 
 namespace rollfs {
 
@@ -20,6 +20,9 @@ class MetadataDevice {
   [[nodiscard]] Task<Result<Metadata>> read_block(BlockNumber block) const;
   // The write is durable on return.
   [[nodiscard]] Task<Result<>> write_sector(uint64_t offset, const Metadata& metadata) const;
+  // Writes in parallel.
+  [[nodiscard]] Task<Result<>> write_sectors(EventLoop& loop,
+                                             const std::vector<SectorUpdate>& sectors) const;
 
   [[nodiscard]] Buffer encode_block(BlockNumber block, const Metadata& metadata) const;
 

@@ -1,7 +1,6 @@
 #include "wal/replay.h"
 
 #include "base/log.h"
-#include "runtime/combinators.h"
 #include "wal/log_reader.h"
 #include "wal/metadata_device.h"
 
@@ -15,12 +14,7 @@ Task<Result<>> replay_log(Environment environment, BlockDevice& disk, const Supe
     co_return add_context(updates.error(), fmt::format("cannot read the log of slot {}", slot));
   }
   const MetadataDevice device(disk, superblock);
-  std::vector<Task<Result<>>> writes;
-  writes.reserve(updates->size());
-  for (const SectorUpdate& update : *updates) {
-    writes.push_back(device.write_sector(update.offset, update.metadata));
-  }
-  CO_TRY(co_await run_all(environment.loop, std::move(writes)));
+  CO_TRY(co_await device.write_sectors(environment.loop, *updates));
   CO_TRY(co_await device.write_sector(superblock.get_log_offset(slot),
                                       {MetadataType::kLogHeader, 0, encode_log_header({})}));
   log_info("replayed the log of slot {}: {} sectors", slot, updates->size());

@@ -1,0 +1,45 @@
+// Reading and changing the attributes of files and directories.
+#pragma once
+
+#include "fs/directory_sharing.h"
+#include "fs/file_data.h"
+
+namespace rollfs {
+
+class AttributeOperations {
+ public:
+  enum class Freshness : uint8_t {
+    kCurrent,
+    kCachedTimes,  // The timestamps of a shared directory may be older than usual.
+  };
+
+  AttributeOperations(Volume& volume, InodeCache& inodes, FileData& files,
+                      DirectoryCache& directories, DirectorySharing& sharing)
+      : volume_(volume),
+        inodes_(inodes),
+        files_(files),
+        directories_(directories),
+        sharing_(sharing) {}
+
+  Task<Result<Attributes>> get_attributes(InodeId id, Freshness freshness);
+  Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes);
+
+  // `directory` is the index of `inode`, or null if that is not a directory.
+  static Attributes make_attributes(const Inode& inode, const Directory* directory);
+
+ private:
+  struct LockedFile {
+    LockedDirectory directory;  // Empty unless the file is a directory.
+    LockedInode inode;
+  };
+
+  Task<Result<LockedFile>> lock_file(InodeId id, LockMode index_mode, LockMode inode_mode);
+
+  Volume& volume_;
+  InodeCache& inodes_;
+  FileData& files_;
+  DirectoryCache& directories_;
+  DirectorySharing& sharing_;
+};
+
+}  // namespace rollfs

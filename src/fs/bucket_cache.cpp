@@ -1,0 +1,261 @@
+#include "fs/bucket_cache.h"
+
+#include "fs/bucket_value.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+
+BucketCache::BucketCache(Volume& volume, BlockPool& blocks, size_t capacity)
+    : volume_(volume),
+      blocks_(blocks),
+      capacity_(capacity),
+      eviction_threshold_(capacity),
+      tasks_(volume.get_loop()) {
+  volume.set_hooks(LockType::kBucket, *this);
+  tasks_.spawn(run_pin_expiry());
+}
+
+std::shared_ptr<Bucket> BucketCache::find(RecordNumber number) const {
+  const auto found = buckets_.find(number);
+  return found == buckets_.end() ? nullptr : found->second;
+}
+
+bool BucketCache::is_current(RecordNumber number) const {
+  const auto found = buckets_.find(number);
+  return found != buckets_.end() && found->second->coverage_ != Bucket::Coverage::kNone;
+}
+
+Task<Result<LockedBucket>> BucketCache::lock(Access access, RecordNumber number, LockMode mode) {
+  LockedBucket locked;
+  if (!access.is_covered) {
+    if (auto pin = pins_.extract(number)) {
+      locked.guard = std::move(pin.mapped().guard);
+      locked.pin_expiry = pin.mapped().expiry;
+      pins_changed_.notify_all();
+    } else {
+      locked.guard = CO_TRY(co_await volume_.lock(LockType::kBucket, number, mode));
+    }
+  }
+  if (is_current(number)) {
+    locked.bucket = find(number);
+  } else if (locked.guard) {
+    locked.bucket = restore_from_value(access, number, locked.guard.get_value());
+  }
+  if (!locked.bucket) {
+    Result<std::shared_ptr<Bucket>> loaded = co_await load(access.directory, number);
+    if (!loaded) {
+      co_return add_context(loaded.error(),
+                            fmt::format("bucket {} of directory {}", number, access.directory));
+    }
+    locked.bucket = std::move(*loaded);
+  }
+  if (access.is_covered) {
+    locked->coverage_ = Bucket::Coverage::kIndexLock;
+    co_return locked;
+  }
+  locked->coverage_ = Bucket::Coverage::kBucketLock;
+  locked->epoch_ = access.epoch;
+  if (locked.guard.get_mode() == LockMode::kExclusive) {
+    // The value stays unset if the bucket changes and is evicted before the downconversion.
+    locked.guard.set_value({});
+  }
+  co_return locked;
+}
+
+// Returns the current content without a disk read if the lock value allows it, and otherwise null.
+std::shared_ptr<Bucket> BucketCache::restore_from_value(Access access, RecordNumber number,
+                                                        const LockValue& value) {
+  const std::optional<BucketValue> decoded = decode_bucket_value(value);
+  if (!decoded || decoded->bucket_epoch != access.epoch) {
+    return nullptr;
+  }
+  std::shared_ptr<Bucket> bucket = find(number);
+  if (bucket && bucket->sector_->get_content().version == decoded->version) {
+    return bucket;
+  }
+  if (!decoded->is_empty) {
+    return nullptr;
+  }
+  auto sector = std::make_shared<Sector>(volume_.superblock.get_record_offset(number),
+                                         Metadata{MetadataType::kDirectoryBucket, decoded->version,
+                                                  encode_bucket({.directory = access.directory})});
+  bucket = std::make_shared<Bucket>(volume_, blocks_, number, access.directory, std::move(sector));
+  insert(bucket);
+  return bucket;
+}
+
+Task<Result<std::shared_ptr<Bucket>>> BucketCache::load(RecordNumber directory,
+                                                        RecordNumber number) {
+  SectorPtr sector = CO_TRY(co_await volume_.load_record(number));
+  BucketRecord record = CO_TRY(decode_bucket(sector->get_content(), volume_.superblock));
+  if (record.directory != directory) {
+    co_return make_error(kErrorCorrupt, "it belongs to directory {}", record.directory);
+  }
+  if (record.block != 0) {
+    Metadata block = CO_TRY(co_await volume_.get_device().read_block(record.block));
+    CO_TRY(check_type(block, MetadataType::kBucketBlock));
+    record.inline_entries = std::move(block.payload);
+  }
+  if (is_current(number)) {
+    co_return find(number);  // Another reader has loaded it meanwhile.
+  }
+  std::vector<BucketEntry> entries =
+      CO_TRY(decode_bucket_entries(record.inline_entries, volume_.superblock));
+  auto bucket = std::make_shared<Bucket>(volume_, blocks_, number, directory, std::move(sector));
+  bucket->set_entries(std::move(entries));
+  bucket->block_ = record.block;
+  insert(bucket);
+  co_return bucket;
+}
+
+std::shared_ptr<Bucket> BucketCache::create(RecordNumber directory, RecordClaim claim) {
+  const RecordNumber number = claim.get_number();
+  auto bucket = std::make_shared<Bucket>(volume_, blocks_, number, directory, claim.consume());
+  volume_.log.mark_dirty(*bucket);
+  insert(bucket);
+  return bucket;
+}
+
+void BucketCache::destroy(RecordNumber number) {
+  if (const std::shared_ptr<Bucket> bucket = find(number)) {
+    bucket->serialize_if_dirty();  // Frees the block that held its last entries.
+    evict(number);
+  }
+}
+
+void BucketCache::insert(const std::shared_ptr<Bucket>& bucket) {
+  std::shared_ptr<Bucket>& cached = buckets_[bucket->number_];
+  bucket->is_contended_ = cached && cached->is_contended_;
+  cached = bucket;
+  buckets_by_directory_[bucket->directory_].insert(bucket->number_);
+  if (buckets_.size() > eviction_threshold_) {
+    evict_excess();
+  }
+}
+
+void BucketCache::evict(RecordNumber number) {
+  const auto found = buckets_.find(number);
+  const auto siblings = buckets_by_directory_.find(found->second->directory_);
+  siblings->second.erase(number);
+  if (siblings->second.empty()) {
+    buckets_by_directory_.erase(siblings);
+  }
+  buckets_.erase(found);
+}
+
+// The order of the hash table makes this a random replacement.
+void BucketCache::evict_excess() {
+  std::vector<RecordNumber> victims;
+  for (const auto& [number, bucket] : buckets_) {
+    if (victims.size() <= capacity_ / 4 && bucket.use_count() == 1 && !bucket->is_dirty() &&
+        volume_.log.is_at_home(bucket->sector_->get_offset())) {
+      victims.push_back(number);
+    }
+  }
+  for (const RecordNumber number : victims) {
+    evict(number);
+  }
+  eviction_threshold_ = std::max(capacity_, buckets_.size() + capacity_ / 4);
+}
+
+std::vector<RecordNumber> BucketCache::list_buckets(RecordNumber directory) const {
+  const auto found = buckets_by_directory_.find(directory);
+  if (found == buckets_by_directory_.end()) {
+    return {};
+  }
+  return {found->second.begin(), found->second.end()};
+}
+
+Task<Result<>> BucketCache::flush_directory(RecordNumber directory) {
+  std::vector<Task<Result<>>> flushes;
+  for (const RecordNumber number : list_buckets(directory)) {
+    Bucket& bucket = *buckets_.at(number);
+    bucket.serialize_if_dirty();
+    if (!volume_.log.is_at_home(bucket.sector_->get_offset())) {
+      flushes.push_back(volume_.flush_record(number));
+    }
+  }
+  return run_all(volume_.get_loop(), std::move(flushes));
+}
+
+void BucketCache::evict_directory(RecordNumber directory) {
+  for (const RecordNumber number : list_buckets(directory)) {
+    evict(number);
+  }
+}
+
+void BucketCache::evict_covered_buckets(RecordNumber directory) {
+  for (const RecordNumber number : list_buckets(directory)) {
+    if (buckets_.at(number)->coverage_ == Bucket::Coverage::kIndexLock) {
+      evict(number);
+    }
+  }
+}
+
+void BucketCache::handle_conflict(LockName name, LockMode /*requested_mode*/) {
+  if (const std::shared_ptr<Bucket> bucket = find(name.number)) {
+    bucket->is_contended_ = true;
+  }
+}
+
+Task<Result<>> BucketCache::prepare_downconversion(LockName name, LockMode granted_mode,
+                                                   LockMode target_mode, LockValue& value) {
+  const std::shared_ptr<Bucket> bucket = find(name.number);
+  if (!bucket) {
+    co_return {};
+  }
+  if (bucket->coverage_ == Bucket::Coverage::kBucketLock) {
+    bucket->serialize_if_dirty();
+    CO_TRY(co_await volume_.flush_record(name.number));
+  }
+  // An operation under the index lock may have taken the bucket over during the flush.
+  if (bucket->coverage_ == Bucket::Coverage::kBucketLock) {
+    if (granted_mode == LockMode::kExclusive) {
+      value = encode_bucket_value(
+          {bucket->epoch_, bucket->sector_->get_content().version, bucket->entries_.empty()});
+    }
+    if (target_mode != LockMode::kProtectedRead) {
+      bucket->coverage_ = Bucket::Coverage::kNone;  // Kept, in case its version stays current.
+    }
+  }
+  bucket->is_contended_ = false;
+  co_return {};
+}
+
+void BucketCache::pin(LockedBucket bucket) {
+  if (!bucket.guard || bucket.guard.get_mode() != LockMode::kExclusive) {
+    return;
+  }
+  const TimePoint now = volume_.get_loop().get_time();
+  if (const TimePoint expiry = bucket.pin_expiry.value_or(now + kPinDuration); expiry > now) {
+    pins_[bucket->number_] = {std::move(bucket.guard), expiry};
+    pins_changed_.notify_all();
+  }
+}
+
+void BucketCache::release(LockedBucket bucket) {
+  if (bucket.guard) {
+    volume_.locks.release_when_idle(make_lock_name(LockType::kBucket, bucket->number_));
+  }
+}
+
+void BucketCache::release_pins() { pins_.clear(); }
+
+// An expired pin leaves the lock cached: its node is probably adding names that stay.
+Task<> BucketCache::run_pin_expiry() {
+  while (true) {
+    const TimePoint now = volume_.get_loop().get_time();
+    std::erase_if(pins_, [now](const auto& entry) { return entry.second.expiry <= now; });
+    if (pins_.empty()) {
+      co_await pins_changed_.wait();
+      continue;
+    }
+    TimePoint next_expiry = TimePoint::max();
+    for (const auto& [number, pin] : pins_) {
+      next_expiry = std::min(next_expiry, pin.expiry);
+    }
+    co_await pins_changed_.wait_until(next_expiry);
+  }
+}
+
+}  // namespace rollfs

@@ -1,0 +1,86 @@
+// The cached buckets of all directories, and their kBucket locks.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "fs/bucket.h"
+#include "fs/record_pool.h"
+
+namespace rollfs {
+
+struct LockedBucket {
+  LockGuard guard;  // Empty if the index lock covers the bucket.
+  std::shared_ptr<Bucket> bucket;
+  std::optional<TimePoint> pin_expiry;  // Set if the guard was pinned.
+
+  Bucket* operator->() const { return bucket.get(); }
+  Bucket& operator*() const { return *bucket; }
+};
+
+// Every method requires the index lock of the directory.
+class BucketCache : private LockHooks {
+ public:
+  // How a directory's buckets are accessed under one guard of its index lock.
+  struct Access {
+    RecordNumber directory = 0;
+    bool is_covered = false;  // By the index lock.
+    uint64_t epoch = 0;
+  };
+
+  BucketCache(Volume& volume, BlockPool& blocks, size_t capacity);
+
+  Task<Result<LockedBucket>> lock(Access access, RecordNumber number, LockMode mode);
+  [[nodiscard]] bool is_current(RecordNumber number) const;
+
+  // Keeps the EX guard for the next operation on the bucket, for at most kPinDuration after it was
+  // first pinned. LOOKUP, CREATE and UNLINK of a scratch file thus share one grant.
+  void pin(LockedBucket bucket);
+  // Gives the lock back to its master, so that the next node needs no callback.
+  void release(LockedBucket bucket);
+  void release_pins();
+
+  std::shared_ptr<Bucket> create(RecordNumber directory, RecordClaim claim);
+  // Forgets an empty bucket whose record is being freed.
+  void destroy(RecordNumber number);
+
+  // Writes the changed buckets of `directory` home.
+  Task<Result<>> flush_directory(RecordNumber directory);
+  void evict_directory(RecordNumber directory);
+  // Evicts the buckets that only the index lock in EX kept current.
+  void evict_covered_buckets(RecordNumber directory);
+
+ private:
+  static constexpr Duration kPinDuration = 2ms;
+
+  struct Pin {
+    LockGuard guard;
+    TimePoint expiry;
+  };
+
+  void handle_conflict(LockName name, LockMode requested_mode) override;
+  Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
+                                        LockValue& value) override;
+
+  [[nodiscard]] std::shared_ptr<Bucket> find(RecordNumber number) const;
+  std::shared_ptr<Bucket> restore_from_value(Access access, RecordNumber number,
+                                             const LockValue& value);
+  Task<Result<std::shared_ptr<Bucket>>> load(RecordNumber directory, RecordNumber number);
+  void insert(const std::shared_ptr<Bucket>& bucket);
+  void evict(RecordNumber number);
+  [[nodiscard]] std::vector<RecordNumber> list_buckets(RecordNumber directory) const;
+  void evict_excess();
+  Task<> run_pin_expiry();
+
+  Volume& volume_;
+  BlockPool& blocks_;
+  size_t capacity_;
+  size_t eviction_threshold_;
+  boost::unordered_flat_map<RecordNumber, std::shared_ptr<Bucket>> buckets_;
+  boost::unordered_flat_map<RecordNumber, std::set<RecordNumber>> buckets_by_directory_;
+  std::map<RecordNumber, Pin> pins_;
+  WaitQueue pins_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace rollfs

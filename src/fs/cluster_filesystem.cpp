@@ -1,0 +1,163 @@
+#include "fs/cluster_filesystem.h"
+
+#include "fs/rename_operations.h"
+#include "fs/slot_adopter.h"
+
+namespace rollfs {
+namespace {
+
+// A cached bucket takes about this much memory when it is full.
+constexpr uint64_t kBucketMemorySize = 8 * kKiB;
+// On unmount, how long to wait for other nodes to release the orphans of this one.
+constexpr Duration kOrphanStopTimeout = 1s;
+
+// Owns the parts of the filesystem, each of which uses only those declared before it.
+class AssembledFilesystem final : public ClusterFilesystem {
+ public:
+  AssembledFilesystem(Dependencies dependencies, FilesystemOptions options)
+      : log_(dependencies.environment, dependencies.disk, dependencies.superblock,
+             dependencies.slot, std::move(dependencies.handle_failure)),
+        volume_{dependencies.environment, dependencies.disk,         dependencies.superblock,
+                dependencies.locks,       dependencies.kernel_cache, log_,
+                dependencies.slot,        options.is_writeback},
+        cache_(log_, options.cache_size - options.cache_size / 8),
+        buckets_(volume_, space_.get_blocks(),
+                 std::max<uint64_t>(options.cache_size / 8 / kBucketMemorySize, 16)) {}
+
+  Task<Result<>> start() override {
+    CHECK(volume_.view != nullptr);
+    CO_TRY(co_await log_.open());
+    CO_TRY(co_await adopter_.start());
+    space_.start();
+    co_return {};
+  }
+
+  void apply_view(std::shared_ptr<const View> view) override {
+    log_.set_protocol_version(view->active_version);
+    volume_.view = std::move(view);
+    adopter_.handle_view_change();
+  }
+
+  Task<Result<>> stop() override {
+    references_.clear();
+    buckets_.release_pins();
+    CO_TRY(co_await log_.commit());
+    for (const std::shared_ptr<Inode>& inode : inodes_.list_inodes_with_unwritten_data()) {
+      CO_TRY(co_await files_.discard_dirty_data(inode->get_id()));
+    }
+    co_await adopter_.stop();
+    co_await orphans_.stop(kOrphanStopTimeout);
+    CO_TRY(co_await log_.commit());  // May schedule the publication of directory times.
+    co_await sharing_.drain();
+    CO_TRY(co_await space_.stop());
+    adopter_.release_own_slot();
+    CO_TRY(co_await volume_.locks.release_all());
+    co_return co_await log_.close();
+  }
+
+  [[nodiscard]] std::vector<InodeId> list_files_with_unwritten_data() const override {
+    std::vector<InodeId> ids;
+    for (const std::shared_ptr<Inode>& inode : inodes_.list_inodes_with_unwritten_data()) {
+      ids.push_back(inode->get_id());
+    }
+    return ids;
+  }
+
+  [[nodiscard]] FilesystemStatistics get_statistics() const override {
+    return {.orphan_count = orphans_.get_orphan_count(),
+            .cached_data_size = cache_.get_size(),
+            .cached_inode_count = inodes_.get_count(),
+            .commit_count = log_.get_durable_sequence()};
+  }
+
+  Task<Result<Entry>> lookup(InodeId parent, std::string_view name) override {
+    return resolver_.lookup(parent, name);
+  }
+
+  Task<Result<>> add_reference(InodeId id) override {
+    InodeReference reference = CO_TRY(co_await references_.acquire(id));
+    const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
+    if (fields.link_count == 0) {
+      volume_.kernel_cache.drop_idle_references(id);
+    }
+    reference.pass_to_caller();
+    co_return {};
+  }
+
+  void drop_references(InodeId id, uint64_t count) override { references_.drop(id, count); }
+
+  Task<Result<Attributes>> get_attributes(InodeId id) override {
+    return attributes_.get_attributes(id, AttributeOperations::Freshness::kCurrent);
+  }
+
+  Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) override {
+    return attributes_.set_attributes(id, changes);
+  }
+
+  Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) override {
+    return create_file(services_, parent, name, std::move(file));
+  }
+
+  Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name) override {
+    return link_file(services_, id, parent, name);
+  }
+
+  Task<Result<>> unlink(InodeId parent, std::string_view name) override {
+    return unlink_file(services_, parent, name);
+  }
+
+  Task<Result<>> remove_directory(InodeId parent, std::string_view name) override {
+    return remove_empty_directory(services_, {parent, name});
+  }
+
+  Task<Result<>> rename(InodeId source_parent, std::string_view source_name, InodeId target_parent,
+                        std::string_view target_name, RenameMode mode) override {
+    return rename_entry(services_, {source_parent, source_name}, {target_parent, target_name},
+                        mode);
+  }
+
+  Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
+                                                           size_t max_count) override {
+    return resolver_.read_directory(id, cookie, max_count);
+  }
+
+  Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size) override {
+    return files_.read(id, offset, std::min(size, kMaxTransferSize));
+  }
+
+  Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options) override {
+    return files_.write(id, offset, data, options);
+  }
+
+  Task<Result<>> synchronize(InodeId id) override { return files_.synchronize(id); }
+
+  Task<Result<SpaceUsage>> get_space_usage() override { return space_.get_usage(); }
+
+ private:
+  WriteAheadLog log_;
+  Volume volume_;
+  SlotTable table_{volume_, volume_.slot};
+  SpaceManager space_{volume_, table_};
+  DataCache cache_;
+  InodeCache inodes_{volume_, space_.get_blocks(), space_.get_records(), cache_};
+  ReferenceTable references_{volume_, inodes_};
+  FileData files_{volume_, table_, space_, cache_, inodes_, references_};
+  BucketCache buckets_;
+  DirectoryCache directories_{volume_, space_, inodes_, references_, buckets_};
+  DirectorySharing sharing_{volume_, space_, directories_};
+  OrphanReclaimer orphans_{volume_, table_, space_, inodes_, references_, files_, directories_};
+  SlotAdopter adopter_{volume_, table_, space_, orphans_};
+  AttributeOperations attributes_{volume_, inodes_, files_, directories_, sharing_};
+  NameResolver resolver_{volume_, inodes_, references_, buckets_, directories_, attributes_};
+  NamespaceServices services_{volume_,  space_,       inodes_,  references_, files_,
+                              buckets_, directories_, sharing_, orphans_,    resolver_};
+};
+
+}  // namespace
+
+std::unique_ptr<ClusterFilesystem> ClusterFilesystem::create_instance(Dependencies dependencies,
+                                                                      FilesystemOptions options) {
+  return std::make_unique<AssembledFilesystem>(std::move(dependencies), options);
+}
+
+}  // namespace rollfs

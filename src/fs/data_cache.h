@@ -1,0 +1,99 @@
+// The bounded cache of file data. Its buffers are immutable, so a read is a snapshot and a write to
+// the disk needs no copy.
+#pragma once
+
+#include <map>
+
+#include "wal/write_ahead_log.h"
+
+namespace rollfs {
+
+class FileCache;
+
+// Accounts for the caches of all files, and evicts their clean data in LRU order.
+class DataCache {
+ public:
+  DataCache(const WriteAheadLog& log, uint64_t capacity) : log_(log), capacity_(capacity) {}
+
+  [[nodiscard]] uint64_t get_size() const { return size_; }
+  [[nodiscard]] uint64_t get_dirty_block_count() const { return dirty_block_count_; }
+
+ private:
+  friend class FileCache;
+
+  // Counts one allocation for as long as any slice of it is cached.
+  class Charge {
+   public:
+    Charge(DataCache& cache, uint64_t size) : cache_(cache), size_(size) { cache_.size_ += size_; }
+    Charge(const Charge&) = delete;
+    Charge& operator=(const Charge&) = delete;
+    ~Charge() { cache_.size_ -= size_; }
+
+   private:
+    DataCache& cache_;
+    uint64_t size_;
+  };
+
+  // Consecutive blocks of one file. In the LRU list unless dirty.
+  struct Segment : ListHook {
+    FileCache* file = nullptr;
+    uint64_t first_block = 0;
+    Buffer data;
+    std::shared_ptr<Charge> charge;
+    bool is_dirty = false;
+    uint64_t sequence = 0;  // The data is readable from the disk once this transaction is durable.
+
+    [[nodiscard]] uint64_t get_end() const { return first_block + data.size() / kBlockSize; }
+  };
+
+  void evict_excess();
+
+  const WriteAheadLog& log_;
+  uint64_t capacity_;
+  uint64_t size_ = 0;
+  uint64_t dirty_block_count_ = 0;
+  IntrusiveList<Segment> lru_;
+};
+
+// The cached blocks of one file. A dirty block exists nowhere else. Ranges are [begin, end), and
+// buffers hold whole blocks.
+class FileCache {
+ public:
+  struct Run {
+    uint64_t first_block = 0;
+    Buffer data;  // Empty if there is no such run.
+  };
+
+  explicit FileCache(DataCache& cache) : cache_(cache) {}
+  FileCache(const FileCache&) = delete;
+  FileCache& operator=(const FileCache&) = delete;
+  ~FileCache() { cache_.dirty_block_count_ -= dirty_block_count_; }
+
+  // Returns the first cached blocks of the range, and marks them as recently used.
+  Run find_first(uint64_t begin, uint64_t end);
+  [[nodiscard]] Run find_first_dirty(uint64_t begin) const;
+
+  [[nodiscard]] uint64_t get_dirty_block_count() const { return dirty_block_count_; }
+  // False if `size` more dirty bytes would crowd out other files or the clean data.
+  [[nodiscard]] bool can_add_dirty(uint64_t size) const;
+
+  void insert_dirty(uint64_t first_block, Buffer data);
+  // `data` is on the disk once the transaction `sequence` is durable.
+  void insert_clean(uint64_t first_block, Buffer data, uint64_t sequence);
+  void erase(uint64_t begin, uint64_t end);
+
+ private:
+  friend class DataCache;
+  using Segment = DataCache::Segment;
+  using Segments = std::map<uint64_t, Segment>;
+
+  Segments::iterator find_overlap(uint64_t begin);
+  void insert(uint64_t first_block, Buffer data, bool is_dirty, uint64_t sequence);
+  void add_segment(Segment segment);
+
+  DataCache& cache_;
+  Segments segments_;
+  uint64_t dirty_block_count_ = 0;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,216 @@
+#include "fs/directory_cache.h"
+
+#include "base/probe.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+namespace {
+constexpr uint64_t kPrefetchBucketCount = 64;
+}  // namespace
+
+Directory::Directory(Volume& volume, BlockPool& blocks, InodeId id, RecordNumber index_record,
+                     SectorPtr sector, DirectoryIndexRecord record)
+    : buckets(volume, blocks, TreeKind::kDirectory, std::move(record.root)),
+      volume_(volume),
+      id_(id),
+      index_record_(index_record),
+      sector_(std::move(sector)),
+      fields_(record.fields) {}
+
+DirectoryIndexFields& Directory::modify_fields() {
+  volume_.log.mark_dirty(*this);
+  return fields_;
+}
+
+void Directory::serialize() {
+  volume_.log.update_sector(sector_, MetadataType::kDirectoryIndex,
+                            encode_directory_index(fields_, buckets.serialize()));
+}
+
+DirectoryCache::DirectoryCache(Volume& volume, SpaceManager& space, InodeCache& inodes,
+                               ReferenceTable& references, BucketCache& buckets)
+    : volume_(volume), space_(space), inodes_(inodes), references_(references), buckets_(buckets) {
+  volume.set_hooks(LockType::kDirectoryIndex, *this);
+}
+
+std::shared_ptr<Directory> DirectoryCache::find(RecordNumber number) const {
+  const auto found = directories_.find(number);
+  return found == directories_.end() ? nullptr : found->second;
+}
+
+Task<Result<LockedDirectory>> DirectoryCache::lock(InodeId id, LockMode mode) {
+  LockedDirectory locked;
+  locked.guard = CO_TRY(co_await volume_.lock(LockType::kDirectoryIndex, id.number, mode));
+  locked.directory = find(id.number);
+  if (!locked.directory) {
+    locked.directory = CO_TRY(co_await load(id));
+  }
+  if (locked->get_id() != id) {
+    co_return make_error(ESTALE);
+  }
+  co_return locked;
+}
+
+Task<Result<std::shared_ptr<Directory>>> DirectoryCache::load(InodeId id) {
+  const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
+  if (!S_ISDIR(fields.mode)) {
+    co_return make_error(ENOTDIR);
+  }
+  SectorPtr sector = CO_TRY(co_await volume_.load_record(fields.index_record));
+  DirectoryIndexRecord record =
+      CO_TRY(decode_directory_index(sector->get_content(), volume_.superblock));
+  if (record.fields.directory != id.number) {
+    co_return make_error(kErrorCorrupt, "index record {} of directory {} belongs to directory {}",
+                         fields.index_record, id.number, record.fields.directory);
+  }
+  // Another reader may have loaded the directory meanwhile.
+  std::shared_ptr<Directory>& directory = directories_[id.number];
+  if (!directory) {
+    directory = std::make_shared<Directory>(volume_, space_.get_blocks(), id, fields.index_record,
+                                            std::move(sector), std::move(record));
+  }
+  co_return directory;
+}
+
+Task<Result<>> DirectoryCache::prepare_downconversion(LockName name, LockMode /*granted_mode*/,
+                                                      LockMode target_mode, LockValue& /*value*/) {
+  const std::shared_ptr<Directory> directory = find(name.number);
+  if (!directory) {
+    co_return {};
+  }
+  directory->serialize_if_dirty();
+  std::vector<Task<Result<>>> flushes;
+  flushes.push_back(buckets_.flush_directory(name.number));
+  flushes.push_back(volume_.flush_record(directory->index_record_));
+  if (directory->fields_.times_record != 0) {
+    flushes.push_back(volume_.flush_record(directory->fields_.times_record));
+  }
+  CO_TRY(co_await run_all(volume_.get_loop(), std::move(flushes)));
+
+  if (target_mode != LockMode::kProtectedRead) {
+    if (const std::optional<InodeId> id = references_.find(name.number)) {
+      volume_.kernel_cache.invalidate_attributes(*id);
+    }
+    buckets_.evict_directory(name.number);
+    directories_.erase(name.number);
+  } else if (directory->fields_.is_shared) {
+    buckets_.evict_covered_buckets(name.number);
+  }
+  co_return {};
+}
+
+Task<Result<Extent>> DirectoryCache::find_bucket(const LockedDirectory& directory, uint64_t key) {
+  CO_TRY(co_await directory->buckets.load(key, key + 1));
+  const Extents extents = directory->buckets.find(key, key + 1);
+  if (extents.empty()) {
+    co_return make_error(kErrorCorrupt, "directory {} has no bucket for hash key {}",
+                         directory->get_id().number, key);
+  }
+  co_return extents.front();
+}
+
+Task<Result<LockedBucket>> DirectoryCache::lock_bucket(const LockedDirectory& directory,
+                                                       uint64_t name_hash, LockMode mode) {
+  const Extent range = CO_TRY(co_await find_bucket(directory, get_hash_key(name_hash)));
+  co_return co_await buckets_.lock(directory.get_access(), range.value, mode);
+}
+
+Task<Result<>> DirectoryCache::visit_buckets(const LockedDirectory& directory, uint64_t key,
+                                             const std::function<bool(const Bucket&)>& visit) {
+  for (uint64_t prefetch_end = 0; key < kHashKeyCount;) {
+    const Extent range = CO_TRY(co_await find_bucket(directory, key));
+    if (key >= prefetch_end && !buckets_.is_current(range.value)) {
+      CO_TRY(co_await prefetch_buckets(directory, range));
+      prefetch_end = range.key + kPrefetchBucketCount * range.length;
+    }
+    const LockedBucket bucket = CO_TRY(
+        co_await buckets_.lock(directory.get_access(), range.value, LockMode::kProtectedRead));
+    if (!visit(*bucket)) {
+      break;
+    }
+    key = range.get_end();
+  }
+  co_return {};
+}
+
+// Hashing keeps the buckets about equally wide, so the width of `first` estimates the others.
+Task<Result<>> DirectoryCache::prefetch_buckets(const LockedDirectory& directory, Extent first) {
+  const uint64_t end = first.key + kPrefetchBucketCount * first.length;
+  CO_TRY(co_await directory->buckets.load(first.key, end));
+  std::vector<Task<Result<>>> loads;
+  for (const Extent& range : directory->buckets.find(first.key, end)) {
+    loads.push_back(load_bucket(directory.get_access(), range.value));
+  }
+  co_return co_await run_all(volume_.get_loop(), std::move(loads));
+}
+
+Task<Result<>> DirectoryCache::load_bucket(BucketCache::Access access, RecordNumber number) {
+  CO_TRY(co_await buckets_.lock(access, number, LockMode::kProtectedRead));
+  co_return {};
+}
+
+Task<Result<>> DirectoryCache::split_bucket(const LockedDirectory& directory, uint64_t key) {
+  const Extent range = CO_TRY(co_await find_bucket(directory, key));
+  if (range.length < 2) {
+    co_return make_error(ENOSPC, "directory {} has too many names with hash key {}",
+                         directory->get_id().number, key);
+  }
+  const LockedBucket lower =
+      CO_TRY(co_await buckets_.lock(directory.get_access(), range.value, LockMode::kExclusive));
+  RecordClaim claim = CO_TRY(co_await space_.claim_record());
+  const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kGrowth));
+
+  const std::shared_ptr<Bucket> upper =
+      buckets_.create(directory->get_id().number, std::move(claim));
+  const uint32_t lower_length = range.length / 2;
+  lower->move_upper_entries(range.key + lower_length, *upper);
+  directory->buckets.replace(
+      range.key, range.get_end(),
+      {{range.key, lower_length, range.value},
+       {range.key + lower_length, range.length - lower_length, upper->get_number()}});
+  ++directory->modify_fields().bucket_epoch;
+  count_probe("fs.bucket_split");
+  co_return {};
+}
+
+void DirectoryCache::create(InodeId id, RecordClaim index_claim, RecordClaim bucket_claim,
+                            Timestamp time) {
+  const RecordNumber bucket = buckets_.create(id.number, std::move(bucket_claim))->get_number();
+  const RecordNumber index_record = index_claim.get_number();
+  // The random epoch invalidates the lock values that earlier users of the records left.
+  DirectoryIndexRecord record{{.directory = id.number,
+                               .bucket_epoch = volume_.environment.random.generate_integer(),
+                               .modification_time = time,
+                               .change_time = time,
+                               .last_writer = volume_.slot},
+                              {.extents = {{0, kHashKeyCount, bucket}}}};
+  auto directory = std::make_shared<Directory>(volume_, space_.get_blocks(), id, index_record,
+                                               index_claim.consume(), std::move(record));
+  volume_.log.mark_dirty(*directory);
+  directories_[id.number] = std::move(directory);
+}
+
+Task<Result<>> DirectoryCache::free_buckets(Directory& directory) {
+  for (uint64_t begin = ExtentTree::kEndKey; begin > 0;) {
+    begin = CO_TRY(co_await directory.buckets.load_last_leaf());
+    const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
+    for (const Extent& range : directory.buckets.replace(begin, ExtentTree::kEndKey, {})) {
+      buckets_.destroy(range.value);
+      space_.get_records().free(range.value, nullptr);
+    }
+    volume_.log.mark_dirty(directory);
+  }
+  co_return {};
+}
+
+void DirectoryCache::destroy(Directory& directory) {
+  directory.unlink();
+  for (const RecordNumber record : {directory.index_record_, directory.fields_.times_record}) {
+    if (record != 0) {
+      space_.get_records().free(record, nullptr);
+    }
+  }
+  directories_.erase(directory.get_id().number);
+}
+
+}  // namespace rollfs

@@ -1,0 +1,51 @@
+// The policy for directories that several nodes write: when one becomes shared, how far it splits,
+// and how its timestamps travel without the index lock in EX.
+#pragma once
+
+#include "fs/directory_cache.h"
+
+namespace rollfs {
+
+class DirectorySharing {
+ public:
+  // How long the kernel may cache the attributes of a shared directory. With the delays of
+  // publishing and reading, a remote change shows within 1 s.
+  static constexpr Duration kAttributeCacheDuration = 350ms;
+
+  DirectorySharing(Volume& volume, SpaceManager& space, DirectoryCache& directories);
+
+  // Locks a directory to add or remove names of files: in PR if it is shared, otherwise in EX.
+  Task<Result<LockedDirectory>> lock_for_update(InodeId id);
+  // Updates the timestamps, in the step that changes the entry `name_hash` of `bucket`.
+  void record_change(const LockedDirectory& directory, Bucket& bucket, uint64_t name_hash);
+
+  // Reads the changes that other nodes have published, unless it did so recently.
+  Task<Result<>> refresh_times(const LockedDirectory& directory);
+  // Returns the time of the last change under a bucket lock, or zero if the directory is not
+  // shared.
+  static Timestamp get_shared_time(const Directory& directory);
+  // Moves the timestamps back into the index. Requires the index lock in EX.
+  Task<Result<>> end_sharing(const LockedDirectory& directory);
+
+  // Returns when the background work has finished.
+  Task<> drain() { return tasks_.join(); }
+
+ private:
+  Task<Result<>> note_writer(const LockedDirectory& directory);
+  Task<Result<>> read_times(const LockedDirectory& directory, SharedTimes& times);
+  [[nodiscard]] bool has_single_writer(const Directory& directory) const;
+  Task<Result<>> end_sharing_if_single_writer(InodeId id);
+
+  void schedule_publication(InodeId id, std::shared_ptr<SharedTimes> times);
+  Task<Result<>> publish_time(InodeId id, std::shared_ptr<SharedTimes> times);
+  void score_contention(Directory& directory, const Bucket& bucket, uint64_t name_hash);
+  Task<Result<>> spread_buckets(InodeId id, uint32_t max_width);
+  void start_task(InodeId id, Task<Result<>> task);
+
+  Volume& volume_;
+  SpaceManager& space_;
+  DirectoryCache& directories_;
+  TaskScope tasks_;
+};
+
+}  // namespace rollfs

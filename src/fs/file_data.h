@@ -1,0 +1,68 @@
+// Reading, copy-on-write writing and truncation of file data, and its write-back when the kInode
+// lock moves to another node.
+#pragma once
+
+#include "fs/reference_table.h"
+#include "fs/space_manager.h"
+
+namespace rollfs {
+
+// Clears set-user-ID, and set-group-ID if the group may execute.
+void clear_privileges(InodeFields& fields);
+
+class FileData : private LockHooks {
+ public:
+  FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCache& cache,
+           InodeCache& inodes, ReferenceTable& references);
+
+  Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size);
+  Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options);
+  Task<Result<>> synchronize(InodeId id);
+  // Drops the data that exists only in the cache, of an orphan that this node no longer references.
+  Task<Result<>> discard_dirty_data(InodeId id);
+
+  // The following methods require the kInode lock in EX.
+
+  // Sets the size in its last step, so the caller can change other fields atomically with it. The
+  // caller then calls finish_truncation().
+  Task<Result<>> resize(Inode& inode, uint64_t size);
+  // Frees the extents past the end of the file, in transactions of bounded size.
+  Task<Result<>> finish_truncation(Inode& inode);
+  // Sets the size to 0 and frees every extent. For an orphan, which the slot table already lists.
+  Task<Result<>> remove_all_data(Inode& inode);
+  // Writes the content of a new, empty inode. `reservation` covers its blocks.
+  void write_initial_data(Inode& inode, ByteSpan data, Reservation& reservation);
+  // Applies the commit policy to a change of the data: returns true if the caller must commit it,
+  // and otherwise records that it is deferred.
+  bool requires_commit(Inode& inode) const;
+
+ private:
+  Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
+                                        LockValue& value) override;
+
+  // True if no other node can reach the file, neither now nor after a crash that follows a commit.
+  [[nodiscard]] bool is_private(const Inode& inode) const;
+
+  Task<Result<BufferList>> read_blocks(Inode& inode, uint64_t begin, uint64_t end);
+  Task<Result<>> read_extent(Inode& inode, Extent extent, Buffer& output);
+  Task<Result<>> copy_block(Inode& inode, uint64_t block, MutableByteSpan output);
+  Task<Result<>> put_blocks(Inode& inode, uint64_t first_block, Buffer data,
+                            SpacePriority priority);
+  void stage_blocks(Inode& inode, uint64_t first_block, Buffer data, Reservation& reservation);
+  void replace_extents(Inode& inode, uint64_t begin, uint64_t end, const Extents& inserted);
+  void discard_cached_data(Inode& inode, uint64_t first_block);
+  void update_dirty_reservation(Inode& inode);
+  Task<Result<>> write_back(Inode& inode);
+  Task<Result<>> free_extents_past_end(Inode& inode);
+
+  Volume& volume_;
+  SlotTable& table_;
+  SpaceManager& space_;
+  DataCache& cache_;
+  InodeCache& inodes_;
+  ReferenceTable& references_;
+  // The kTruncation entries of the truncations that are in progress here, by inode number.
+  boost::unordered_flat_map<RecordNumber, TablePosition> truncations_;
+};
+
+}  // namespace rollfs

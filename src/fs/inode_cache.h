@@ -1,0 +1,83 @@
+// The inodes whose kInode lock this node holds.
+#pragma once
+
+#include <sys/stat.h>
+
+#include "format/inode.h"
+#include "fs/data_cache.h"
+#include "fs/extent_tree.h"
+#include "fs/record_pool.h"
+
+namespace rollfs {
+
+class Inode : public Serializable {
+ public:
+  Inode(Volume& volume, BlockPool& blocks, DataCache& cache, RecordNumber number, SectorPtr sector,
+        InodeRecord record);
+
+  [[nodiscard]] InodeId get_id() const { return {number_, fields_.generation}; }
+  [[nodiscard]] bool is_directory() const { return S_ISDIR(fields_.mode); }
+  [[nodiscard]] const InodeFields& get_fields() const { return fields_; }
+  // Marks the inode dirty, which also covers a change of `extents`.
+  InodeFields& modify_fields();
+
+  ExtentTree extents;
+  FileCache data;
+  Reservation dirty_reservation;  // One block for each dirty block of `data`.
+  // A crash could leave the file with a link, because the log or the disk shows one.
+  bool has_durable_link = false;
+  // The last transaction with a write or a truncation that returned before it was durable.
+  uint64_t deferred_sequence = 0;
+
+ private:
+  friend class InodeCache;
+
+  void serialize() override;
+
+  Volume& volume_;
+  RecordNumber number_;
+  SectorPtr sector_;
+  InodeFields fields_;
+};
+
+struct LockedInode {
+  LockGuard guard;
+  std::shared_ptr<Inode> inode;
+
+  Inode* operator->() const { return inode.get(); }
+  Inode& operator*() const { return *inode; }
+};
+
+class InodeCache {
+ public:
+  InodeCache(Volume& volume, BlockPool& blocks, RecordPool& records, DataCache& cache)
+      : volume_(volume), blocks_(blocks), records_(records), cache_(cache) {}
+
+  // Fails with ESTALE if the record no longer holds that inode.
+  Task<Result<LockedInode>> lock(InodeId id, LockMode mode);
+  // Returns a copy of the fields, and releases the lock.
+  Task<Result<InodeFields>> read_fields(InodeId id);
+
+  // The caller holds the kInode lock of the record in EX.
+  std::shared_ptr<Inode> create(RecordClaim claim, const InodeFields& fields);
+  // Returns the record of `inode`, which has no extents, to the pool.
+  void destroy(Inode& inode);
+
+  // Returns null if the inode is not cached.
+  [[nodiscard]] std::shared_ptr<Inode> find(RecordNumber number) const;
+  void evict(RecordNumber number) { inodes_.erase(number); }
+  // Returns the inodes with a change of their data that has returned and is not durable.
+  [[nodiscard]] std::vector<std::shared_ptr<Inode>> list_inodes_with_unwritten_data() const;
+  [[nodiscard]] size_t get_count() const { return inodes_.size(); }
+
+ private:
+  Task<Result<std::shared_ptr<Inode>>> load(RecordNumber number);
+
+  Volume& volume_;
+  BlockPool& blocks_;
+  RecordPool& records_;
+  DataCache& cache_;
+  boost::unordered_flat_map<RecordNumber, std::shared_ptr<Inode>> inodes_;
+};
+
+}  // namespace rollfs

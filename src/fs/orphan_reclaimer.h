@@ -1,0 +1,51 @@
+// Frees the orphans in this node's slot table, each as soon as no node references it.
+#pragma once
+
+#include "fs/directory_cache.h"
+#include "fs/file_data.h"
+
+namespace rollfs {
+
+class OrphanReclaimer {
+ public:
+  OrphanReclaimer(Volume& volume, SlotTable& table, SpaceManager& space, InodeCache& inodes,
+                  ReferenceTable& references, FileData& files, DirectoryCache& directories);
+
+  // Removes one link of `inode`, and makes it an orphan in the same step if that was the last.
+  void drop_link(Inode& inode, Timestamp time);
+  // Takes over the kOrphan or kTruncation entry at `position`.
+  void adopt(TablePosition position);
+
+  // Delays the creation of a file while unreferenced orphans queue up.
+  Task<> throttle_creation();
+  // Returns when every orphan is freed, or none was freed for `timeout`. Then cancels the rest.
+  Task<> stop(Duration timeout);
+
+  [[nodiscard]] uint64_t get_orphan_count() const { return orphan_count_; }
+
+ private:
+  void start_reclaim(InodeId id, TablePosition position);
+  Task<> reclaim_with_retries(InodeId id, TablePosition position);
+  Task<Result<>> reclaim(InodeId id, TablePosition position);
+  Task<Result<>> free_inode(InodeId id, TablePosition position);
+  Task<> resume_truncation(InodeId id, TablePosition position);
+  Task<> run_idle_reference_scan();
+
+  Volume& volume_;
+  SlotTable& table_;
+  SpaceManager& space_;
+  InodeCache& inodes_;
+  ReferenceTable& references_;
+  FileData& files_;
+  DirectoryCache& directories_;
+  uint64_t orphan_count_ = 0;
+  uint64_t unreferenced_count_ = 0;  // Orphans whose open lock is granted.
+  uint64_t active_count_ = 0;        // Those of them that are being freed.
+  WaitQueue progress_;
+  std::vector<InodeId> recent_orphans_;
+  WaitQueue orphan_added_;
+  TaskScope tasks_;
+  TaskScope scan_task_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,94 @@
+#include "fs/record_pool.h"
+
+#include "base/log.h"
+
+namespace rollfs {
+namespace {
+constexpr size_t kLockPrefetchCount = 16;
+}  // namespace
+
+RecordClaim::~RecordClaim() {
+  if (pool_ != nullptr) {
+    pool_->records_.push_back(std::move(record_));
+  }
+}
+
+SectorPtr RecordClaim::consume() {
+  SlotTable& table = std::exchange(pool_, nullptr)->table_;
+  table.erase(record_.position);
+  ++table.modify_header().used_record_count;
+  return std::move(record_.sector);
+}
+
+Task<Result<RecordClaim>> RecordPool::claim() {
+  RecordClaim claim(*this, std::move(records_.back()));
+  records_.pop_back();
+  if (!claim.record_.sector) {
+    Result<SectorPtr> sector = co_await volume_.load_record(claim.get_number());
+    if (!sector && sector.error().code == kErrorCorrupt) {
+      // Only its version matters. The time in nanoseconds exceeds any version counted from 0.
+      log_warning("overwriting the unused record {}: {}", claim.get_number(),
+                  sector.error().to_string());
+      const auto version =
+          static_cast<uint64_t>(volume_.get_loop().get_wall_time().time_since_epoch().count());
+      sector = std::make_shared<Sector>(volume_.superblock.get_record_offset(claim.get_number()),
+                                        Metadata{.version = version});
+    }
+    claim.record_.sector = CO_TRY(std::move(sector));
+  }
+  co_return claim;
+}
+
+void RecordPool::free(RecordNumber number, SectorPtr sector) {
+  --table_.modify_header().used_record_count;
+  const bool has_locks = sector != nullptr;
+  records_.push_back(
+      {number, table_.insert({SlotEntryKind::kFreeRecord, number}), std::move(sector), has_locks});
+}
+
+void RecordPool::prefetch_inode_locks() {
+  const size_t count = std::min(records_.size(), kLockPrefetchCount);
+  for (size_t index = records_.size() - count; index < records_.size(); ++index) {
+    if (FreeRecord& record = records_[index]; !std::exchange(record.has_locks, true)) {
+      for (const LockType type : {LockType::kOpen, LockType::kInode}) {
+        volume_.locks.prefetch(make_lock_name(type, record.number), LockMode::kExclusive);
+      }
+    }
+  }
+}
+
+void RecordPool::add(OwnedRange record) { records_.push_front({record.first, record.position}); }
+
+Task<> RecordPool::load_and_add(std::vector<OwnedRange> records) {
+  constexpr uint64_t kMaxSpan = 256;
+  const Superblock& superblock = volume_.superblock;
+  for (size_t begin = 0; begin < records.size();) {
+    const RecordNumber first = records[begin].first;
+    size_t end = begin + 1;
+    while (end < records.size() && records[end].first - first < kMaxSpan &&
+           records[end].first / superblock.records_per_group ==
+               first / superblock.records_per_group) {
+      ++end;
+    }
+    // After a failure, claim() reads each sector by itself and reports the cause.
+    const Result<std::vector<SectorPtr>> sectors = co_await volume_.log.load_sectors(
+        superblock.get_record_offset(first), records[end - 1].first - first + 1);
+    for (; begin < end; ++begin) {
+      add(records[begin]);
+      if (sectors) {
+        records_.front().sector = (*sectors)[records[begin].first - first];
+      }
+    }
+  }
+}
+
+std::vector<OwnedRange> RecordPool::withdraw(size_t keep_count) {
+  std::vector<OwnedRange> withdrawn;
+  while (records_.size() > keep_count) {
+    withdrawn.push_back({records_.front().number, 1, records_.front().position});
+    records_.pop_front();
+  }
+  return withdrawn;
+}
+
+}  // namespace rollfs

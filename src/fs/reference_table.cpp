@@ -1,0 +1,84 @@
+#include "fs/reference_table.h"
+
+namespace rollfs {
+
+InodeReference::~InodeReference() {
+  if (table_ != nullptr) {
+    table_->drop(id_, 1);
+  }
+}
+
+ReferenceTable::ReferenceTable(Volume& volume, InodeCache& inodes)
+    : volume_(volume), inodes_(inodes) {
+  volume.set_hooks(LockType::kOpen, *this);
+}
+
+Task<Result<InodeReference>> ReferenceTable::acquire(InodeId id) {
+  if (const auto found = references_.find(id.number); found != references_.end()) {
+    if (found->second.generation != id.generation) {
+      co_return make_error(ESTALE);
+    }
+    ++found->second.count;
+    co_return InodeReference(*this, id);
+  }
+  volume_.locks.prefetch(make_lock_name(LockType::kInode, id.number), LockMode::kProtectedRead);
+  LockGuard open_guard =
+      CO_TRY(co_await volume_.lock(LockType::kOpen, id.number, LockMode::kProtectedRead));
+  // The inode may have been freed before the grant, but not after it.
+  CO_TRY(co_await inodes_.read_fields(id));
+  co_return insert(id, std::move(open_guard));
+}
+
+InodeReference ReferenceTable::insert(InodeId id, LockGuard open_guard) {
+  Reference& reference = references_[id.number];
+  if (reference.count++ == 0) {
+    reference.generation = id.generation;
+    reference.open_guard = std::move(open_guard);
+  }
+  CHECK(reference.generation == id.generation);
+  return {*this, id};
+}
+
+void ReferenceTable::drop(InodeId id, uint64_t count) {
+  const auto found = references_.find(id.number);
+  if (found == references_.end() || found->second.generation != id.generation) {
+    return;
+  }
+  found->second.count -= std::min(found->second.count, count);
+  if (found->second.count == 0) {
+    references_.erase(found);
+  }
+}
+
+std::optional<InodeId> ReferenceTable::find(RecordNumber number) const {
+  if (number == kRootInode.number) {
+    return kRootInode;
+  }
+  const auto found = references_.find(number);
+  if (found == references_.end()) {
+    return std::nullopt;
+  }
+  return InodeId{number, found->second.generation};
+}
+
+bool ReferenceTable::is_only_holder(InodeId id) const {
+  const auto found = references_.find(id.number);
+  return found != references_.end() &&
+         found->second.open_guard.get_granted_mode() == LockMode::kExclusive;
+}
+
+// Only the reclaimer of an orphan requests EX on the open lock of a referenced inode.
+void ReferenceTable::handle_conflict(LockName name, LockMode requested_mode) {
+  if (const std::optional<InodeId> id = find(name.number);
+      id && requested_mode == LockMode::kExclusive) {
+    volume_.kernel_cache.drop_idle_references(*id);
+  }
+}
+
+Task<Result<>> ReferenceTable::prepare_downconversion(LockName /*name*/, LockMode /*granted_mode*/,
+                                                      LockMode /*target_mode*/,
+                                                      LockValue& /*value*/) {
+  co_return {};  // The lock covers no data.
+}
+
+}  // namespace rollfs

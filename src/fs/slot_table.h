@@ -1,0 +1,71 @@
+// The cached header and table of one slot. Requires the kSlot lock.
+#pragma once
+
+#include <deque>
+#include <queue>
+
+#include "format/slot.h"
+#include "fs/volume.h"
+
+namespace rollfs {
+
+// The index of an entry in a slot table.
+using TablePosition = uint32_t;
+
+// A range of records or blocks that one entry of this node's slot table owns.
+struct OwnedRange {
+  uint64_t first = 0;
+  uint64_t count = 0;
+  TablePosition position = 0;
+};
+
+class SlotTable : private Serializable {
+ public:
+  SlotTable(Volume& volume, SlotIndex slot) : volume_(volume), slot_(slot) {}
+
+  Task<Result<>> load();
+
+  TablePosition insert(const SlotEntry& entry);
+  void replace(TablePosition position, const SlotEntry& entry);
+  void erase(TablePosition position);
+  [[nodiscard]] const SlotEntry& get_entry(TablePosition position) const;
+  // Returns the positions of the entries that are not empty.
+  [[nodiscard]] std::vector<TablePosition> list_positions() const;
+  [[nodiscard]] size_t get_capacity() const;
+
+  [[nodiscard]] const SlotHeader& get_header() const { return header_; }
+  SlotHeader& modify_header();
+  // Returns when the header has changed since the previous return.
+  Task<> wait_for_header_change();
+  Task<Result<>> flush_header();
+
+  // Passes every change to the log, so that the object can be destroyed.
+  void serialize_all();
+
+ private:
+  struct TableSector : Serializable {
+    TableSector(WriteAheadLog& sector_log, SectorPtr home, std::vector<SlotEntry> content)
+        : log(sector_log), sector(std::move(home)), entries(std::move(content)) {}
+    void serialize() override;
+
+    WriteAheadLog& log;
+    SectorPtr sector;
+    std::vector<SlotEntry> entries;
+  };
+
+  void serialize() override;
+  void add_sector(SectorPtr sector, std::vector<SlotEntry> entries);
+
+  Volume& volume_;
+  SlotIndex slot_;
+  size_t entries_per_sector_ = get_entries_per_slot_sector(volume_.superblock);
+  SlotHeader header_;
+  SectorPtr header_sector_;
+  bool has_header_changed_ = false;
+  WaitQueue header_changed_;
+  std::deque<TableSector> sectors_;
+  // Lowest first, which keeps the changes of one transaction in few sectors.
+  std::priority_queue<TablePosition, std::vector<TablePosition>, std::greater<>> empty_positions_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,68 @@
+// The services and the lock names that all parts of the filesystem share.
+#pragma once
+
+#include "dlm/lock_manager.h"
+#include "fs/filesystem.h"
+#include "wal/write_ahead_log.h"
+
+namespace rollfs {
+
+// The values are part of the wire protocol. Locks are acquired in the order of this list, and by
+// ascending number within a type. The kOpen guard of a reference is exempt: it precedes them all,
+// and the reclaimer that waits for it holds nothing.
+enum class LockType : uint8_t {
+  kSlot = 1,            // The header and the table of a slot.
+  kRename = 2,          // Moves of directories between parents. There is one.
+  kDirectoryName = 3,   // PR: the kernel may cache the name of this directory.
+  kDirectoryIndex = 4,  // The index; also the buckets, in EX or if the directory is not shared.
+  kBucket = 5,          // One bucket of a shared directory.
+  kOpen = 6,            // PR: the node may reference this inode. EX: no other node does.
+  kInode = 7,           // The inode record, its extent tree and its data.
+  kDirectoryTimes = 8,  // Updates of the times record of a shared directory.
+  kSpace = 9,           // PR: the node may keep unused space in its slot table. There is one.
+  kGroup = 10,          // The header and the bitmaps of an allocation group.
+};
+
+inline LockName make_lock_name(LockType type, uint64_t number = 0) {
+  return {static_cast<uint8_t>(type), number};
+}
+
+inline Timestamp to_timestamp(WallTime time) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  return {seconds.time_since_epoch().count(), static_cast<uint32_t>((time - seconds).count())};
+}
+
+struct Volume {
+  Environment environment;
+  BlockDevice& disk;
+  const Superblock& superblock;
+  LockManager& locks;
+  KernelCache& kernel_cache;
+  WriteAheadLog& log;
+  SlotIndex slot = 0;
+  bool is_writeback = false;
+  std::shared_ptr<const View> view;
+
+  [[nodiscard]] EventLoop& get_loop() const { return environment.loop; }
+  [[nodiscard]] Timestamp get_timestamp() const { return to_timestamp(get_loop().get_wall_time()); }
+  [[nodiscard]] MetadataDevice get_device() const { return {disk, superblock}; }
+
+  [[nodiscard]] Task<Result<LockGuard>> lock(LockType type, uint64_t number, LockMode mode,
+                                             LockQueueing queueing = LockQueueing::kFair) const {
+    return locks.acquire(make_lock_name(type, number), mode, queueing);
+  }
+
+  void set_hooks(LockType type, LockHooks& hooks) const {
+    locks.set_hooks(static_cast<uint8_t>(type), hooks);
+  }
+
+  [[nodiscard]] Task<Result<SectorPtr>> load_record(RecordNumber number) const {
+    return log.load_sector(superblock.get_record_offset(number));
+  }
+
+  [[nodiscard]] Task<Result<>> flush_record(RecordNumber number) const {
+    return log.flush_sector(superblock.get_record_offset(number));
+  }
+};
+
+}  // namespace rollfs
