@@ -1,6 +1,7 @@
 #include "node/control_protocol.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sodium.h>
 
 #include <algorithm>
