@@ -1,5 +1,6 @@
 #include "cluster/fuse_mounts.h"
 
+#include <fcntl.h>
 #include <sys/mount.h>
 #include <unistd.h>
 
@@ -7,6 +8,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/file_descriptor.h"
 #include "cluster/process.h"
 #include "cluster/text_file.h"
 
@@ -19,6 +21,19 @@ std::string unescape_mountpoint(std::string text) {
   boost::replace_all(text, "\\012", "\n");
   boost::replace_all(text, "\\134", "\\");
   return text;
+}
+
+Result<> unmount_path(const std::filesystem::path& mountpoint, bool is_lazy,
+                      const std::filesystem::path& log_path) {
+  if (::geteuid() != 0) {
+    return run_process({"fusermount3", is_lazy ? "-uz" : "-u", mountpoint}, log_path);
+  }
+  // EINVAL means that the supervisor of the mount has already unmounted it.
+  if (::umount2(mountpoint.c_str(), UMOUNT_NOFOLLOW | (is_lazy ? MNT_DETACH : 0)) != 0 &&
+      errno != EINVAL) {
+    return make_system_error("cannot unmount {}", mountpoint.string());
+  }
+  return {};
 }
 
 }  // namespace
@@ -45,23 +60,23 @@ Result<FuseMountTable> read_fuse_mount_table() {
   return table;
 }
 
+void abort_fuse_connection(const std::filesystem::path& mountpoint, uint32_t connection) {
+  if (::geteuid() != 0) {
+    std::ofstream(fmt::format("/sys/fs/fuse/connections/{}/abort", connection)) << "1";
+    return;
+  }
+  // MNT_FORCE aborts the connection, and then fails with EBUSY because of this descriptor.
+  const FileDescriptor reference(::open(mountpoint.c_str(), O_PATH | O_CLOEXEC));
+  ::umount2(mountpoint.c_str(), UMOUNT_NOFOLLOW | MNT_FORCE);
+}
+
 Result<> remove_fuse_mount(const std::filesystem::path& mountpoint, uint32_t connection,
                            const std::filesystem::path& log_path) {
-  if (::geteuid() != 0) {
-    if (run_process({"fusermount3", "-uq", mountpoint}, log_path)) {
-      return {};
-    }
-    std::ofstream(fmt::format("/sys/fs/fuse/connections/{}/abort", connection)) << "1";
-    return run_process({"fusermount3", "-uz", mountpoint}, log_path);
-  }
-  // MNT_FORCE aborts the connection of this mount. EINVAL means that its supervisor has already
-  // unmounted it.
-  if (::umount2(mountpoint.c_str(), UMOUNT_NOFOLLOW) == 0 ||
-      ::umount2(mountpoint.c_str(), UMOUNT_NOFOLLOW | MNT_FORCE | MNT_DETACH) == 0 ||
-      errno == EINVAL) {
+  if (unmount_path(mountpoint, /*is_lazy=*/false, log_path)) {
     return {};
   }
-  return make_system_error("cannot unmount {}", mountpoint.string());
+  abort_fuse_connection(mountpoint, connection);
+  return unmount_path(mountpoint, /*is_lazy=*/true, log_path);
 }
 
 }  // namespace rollfs

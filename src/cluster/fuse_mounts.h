@@ -12,9 +12,12 @@ namespace rollfs {
 using FuseMountTable = std::map<std::filesystem::path, uint32_t>;
 Result<FuseMountTable> read_fuse_mount_table();
 
-// Unmounts `mountpoint`. If it is busy, detaches it and aborts `connection`, which fails the
-// pending and future calls of its users. An unprivileged caller runs fusermount3, whose output goes
-// to `log_path`.
+// Fails the pending and future calls on the mount, which stays in place. For an unprivileged caller
+// this has no effect unless fusectl is mounted.
+void abort_fuse_connection(const std::filesystem::path& mountpoint, uint32_t connection);
+
+// Unmounts `mountpoint`. If it is busy, aborts `connection` and detaches it. An unprivileged caller
+// runs fusermount3, whose output goes to `log_path`.
 Result<> remove_fuse_mount(const std::filesystem::path& mountpoint, uint32_t connection,
                            const std::filesystem::path& log_path);
 

@@ -15,6 +15,8 @@ constexpr uint64_t kDefaultVolumeSize = 200 * kTiB;
 constexpr Duration kStartTimeout = 120s;
 constexpr Duration kStopTimeout = 60s;
 constexpr Duration kKillTimeout = 30s;
+// Precedes the error with which a rollfs command exits.
+constexpr std::string_view kFailurePrefix = "rollfs: ";
 
 void warn_on_failure(const Result<>& result) {
   if (!result) {
@@ -40,11 +42,6 @@ void signal_services(std::span<const Service> services, int signal) {
   for (const Service& service : services) {
     service.send_signal(processes, signal);
   }
-}
-
-Result<> kill_services(std::span<const Service> services) {
-  signal_services(services, SIGKILL);
-  return wait_for_exit(services, kKillTimeout);
 }
 
 Result<> check_stopped(const ClusterDirectory& cluster, const NodeIndexes& indexes) {
@@ -92,7 +89,8 @@ Result<> stop_disk(const ClusterDirectory& cluster) {
   signal_services(disk, SIGTERM);
   signal_services(disk, SIGCONT);
   warn_on_failure(wait_for_exit(disk, kStopTimeout));
-  return kill_services(disk);
+  signal_services(disk, SIGKILL);
+  return wait_for_exit(disk, kKillTimeout);
 }
 
 // Leaves no process and no mount.
@@ -116,8 +114,7 @@ Result<ClusterConfiguration> make_configuration(const ClusterDirectory& cluster,
                       cluster.get_path().string(), format_size(previous.volume_size));
   }
   const std::string mount_options =
-      fmt::format("network_delay={}{}", format_duration(options.network_round_trip / 2),
-                  ::geteuid() == 0 ? ",allow_other" : "");
+      "network_delay=" + format_duration(options.network_round_trip / 2);
   return ClusterConfiguration{
       .node_count = options.node_count,
       .volume_size = volume_size,
@@ -212,18 +209,34 @@ Result<> start_nodes(const ClusterDirectory& cluster, const NodeIndexes& indexes
 }
 
 Result<> stop_nodes(const ClusterDirectory& cluster, const NodeIndexes& indexes) {
-  const std::vector<Service> nodes = cluster.get_nodes(indexes);
+  std::vector<Service> nodes = cluster.get_nodes(indexes);
+  const ProcessTable processes = read_process_table();
+  std::erase_if(nodes, [&](const Service& node) { return !node.is_running(processes); });
   signal_services(nodes, SIGCONT);
   TRY(unmount_nodes(cluster, indexes));
   Result<> result = wait_for_exit(nodes, kStopTimeout);
   if (!result) {
-    TRY(kill_services(nodes));
+    TRY(kill_nodes(cluster, indexes));
+  }
+  for (const Service& node : nodes) {
+    if (const std::optional<std::string> cause = node.find_log_line(kFailurePrefix)) {
+      log_warning("{} did not leave cleanly: {}", node.get_name(), *cause);
+    }
   }
   return result;
 }
 
 Result<> kill_nodes(const ClusterDirectory& cluster, const NodeIndexes& indexes) {
-  return kill_services(cluster.get_nodes(indexes));
+  const std::vector<Service> nodes = cluster.get_nodes(indexes);
+  signal_services(nodes, SIGKILL);
+  // A thread that waits in a kernel cache invalidation exits only when its connection is aborted.
+  const FuseMountTable mounts = TRY(read_fuse_mount_table());
+  for (const NodeIndex index : indexes) {
+    if (const auto mount = mounts.find(cluster.get_mountpoint(index)); mount != mounts.end()) {
+      abort_fuse_connection(mount->first, mount->second);
+    }
+  }
+  return wait_for_exit(nodes, kKillTimeout);
 }
 
 }  // namespace rollfs

@@ -1,0 +1,44 @@
+# Entry points. Each target first installs the Debian packages that it lacks.
+
+# Example: make test SANITIZERS=address,undefined
+SANITIZERS ?=
+JOBS ?= $(shell scripts/count-jobs.sh)
+BUILD_DIRECTORY := build/$(if $(SANITIZERS),sanitized,release)
+CTEST := ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error
+
+.PHONY: build test test-simulated demo lint format clean configure build-all
+
+build: configure
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target rollfs
+
+test: build-all
+	@scripts/check-fuse.sh
+	$(CTEST)
+
+# The tests that need neither FUSE nor privileges.
+test-simulated: build-all
+	$(CTEST) --label-exclude '^(fuse|mount)$$'
+
+demo: build
+	@scripts/check-fuse.sh
+	@scripts/demo.sh $(BUILD_DIRECTORY)/rollfs
+
+# clang-tidy reads the precompiled header that the build produces.
+lint: build
+	@scripts/install-packages.sh lint
+	scripts/lint.sh $(BUILD_DIRECTORY) $(JOBS)
+
+format:
+	@scripts/install-packages.sh lint
+	find src tests -name '*.cpp' -o -name '*.h' | xargs clang-format-19 -i
+
+clean:
+	rm -rf build
+
+configure:
+	@scripts/install-packages.sh build $(if $(SANITIZERS),sanitizers)
+	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER=clang++-19 \
+	  -DCMAKE_BUILD_TYPE=RelWithDebInfo -DROLLFS_SANITIZERS=$(SANITIZERS)
+
+build-all: configure
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)

@@ -1,0 +1,16 @@
+#!/usr/bin/env bash
+# Checks the format and the static analysis of every C++ file and shell script.
+# Usage: lint.sh BUILD_DIRECTORY JOB_COUNT
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+readonly build_directory=$1 job_count=$2
+
+shellcheck .ci/run scripts/*.sh
+find src tests \( -name '*.cpp' -o -name '*.h' \) -print0 |
+  xargs -0 clang-format-19 --dry-run --Werror
+# The filter removes the count of suppressed warnings in system headers.
+find src tests -name '*.cpp' -print0 |
+  xargs -0 -n 1 -P "$job_count" clang-tidy-19 --quiet -p "$build_directory" 2>&1 |
+  sed -E '/^[0-9]+ warnings? generated\.$/d'
+echo "lint passed"
