@@ -15,6 +15,8 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 set(ROLLFS_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers
                     -Wno-missing-designated-field-initializers -fno-omit-frame-pointer)
+# Debian builds fmt and spdlog with g++ 12, which mangles some template names as clang 17 did.
+add_compile_options(-fclang-abi-compat=17)
 add_link_options(-fuse-ld=lld)
 if(ROLLFS_SANITIZERS)
   add_compile_options(-fsanitize=${ROLLFS_SANITIZERS} -fno-sanitize-recover=all)
