@@ -4,8 +4,13 @@
 #include <cstdio>
 
 #include "cli/bench_command.h"
+#include "cli/cluster_command.h"
 #include "cli/command.h"
 #include "cli/disk_command.h"
+#include "cli/fsck_command.h"
+#include "cli/mkfs_command.h"
+#include "cli/mount_command.h"
+#include "cli/status_command.h"
 
 namespace rollfs {
 namespace {
@@ -32,6 +37,11 @@ int main(int argument_count, char** arguments) {
   CommandAction action;
   add_bench_command(app, action);
   add_disk_command(app, action);
+  add_status_command(app, action);
+  add_mount_command(app, action);
+  add_mkfs_command(app, action);
+  add_fsck_command(app, action);
+  add_cluster_command(app, action);
 
   // Set last, because a subcommand inherits the footer that exists when it is added.
   app.footer(R"(Examples:
