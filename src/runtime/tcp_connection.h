@@ -37,7 +37,7 @@ class TcpConnection final : public Connection, public ListHook {
 
   // Writes the queued frames, and leaves the list of unflushed connections.
   void flush_frames();
-  // Gives up the socket of a connection that has neither sent nor received anything.
+  // Gives up the socket of a connection that has no queued frame and no unread input.
   FileDescriptor release_socket() { return std::exchange(socket_, {}).descriptor; }
 
  private:
