@@ -1,5 +1,7 @@
 #include "cli/disk_command.h"
 
+#include <malloc.h>
+
 #include <csignal>
 #include <cstdio>
 
@@ -10,7 +12,15 @@
 namespace rollfs {
 namespace {
 
+// Otherwise glibc returns each bulk buffer to the kernel, and the next one faults in page by page.
+void retain_freed_memory() {
+  ::mallopt(M_MMAP_THRESHOLD, 32 * kMiB);
+  ::mallopt(M_TRIM_THRESHOLD, 256 * kMiB);
+  ::mallopt(M_TOP_PAD, 64 * kMiB);
+}
+
 Result<> serve_disk(const DiskServerOptions& options) {
+  retain_freed_memory();
   // Blocked before the threads start, so that only sigwait() receives them.
   sigset_t stop_signals;
   sigemptyset(&stop_signals);
@@ -52,7 +62,9 @@ void add_disk_command(CLI::App& app, CommandAction& action) {
                     "Delay of every command, such as 500us");
   add_parsed_option(*command, "--jitter", options->jitter, parse_duration,
                     "Maximum additional random delay of every command");
-  command->add_option("--threads", options->thread_count, "Threads that serve connections")
+  command
+      ->add_option("--threads", options->thread_count,
+                   "Threads for small commands, and as many again for bulk transfers")
       ->capture_default_str();
   command->footer(
       "Example:\n  rollfs disk serve /srv/image --size 200T --listen 127.0.0.1:7600 "

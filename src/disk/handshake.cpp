@@ -157,7 +157,6 @@ Task<Result<VerifiedDiskLogin>> receive_disk_login(Connection& connection, Rando
     co_return make_error(EINVAL, "initiator label of {} bytes exceeds {} bytes", label.size(),
                          kMaxDiskLabelSize);
   }
-  connection.set_frame_size_limit(kMaxDiskFrameSize);
   co_return VerifiedDiskLogin{{login.initiator, login.lane, std::string(label)}, login.nonce};
 }
 

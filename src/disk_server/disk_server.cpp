@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "disk_server/acceptor.h"
 #include "disk_server/disk_service.h"
 #include "disk_server/file_image.h"
 #include "runtime/socket_address.h"
@@ -15,7 +16,6 @@ namespace rollfs {
 namespace {
 
 constexpr size_t kMaxThreadCount = 256;
-constexpr Duration kAcceptRetryDelay = 100ms;
 
 bool is_loopback_address(const sockaddr& address) {
   if (address.sa_family == AF_INET) {
@@ -55,24 +55,30 @@ class ReactorThread {
   std::jthread thread_;
 };
 
+// Each data lane has its own threads, so that a heartbeat never waits for a bulk transfer. One more
+// thread accepts connections and serves the control lane.
 class ThreadedDiskServer final : public DiskServer {
  public:
   Result<> start_serving(const DiskServerOptions& options, const DiskAccessKey& key) {
-    while (reactors_.size() < options.thread_count) {
+    threads_per_lane_ = options.thread_count;
+    while (reactors_.size() < (2 * threads_per_lane_) + 1) {
       reactors_.push_back(TRY(Reactor::create()));
     }
-    const Environment environment = reactors_.front()->get_environment();
+    const Environment environment = reactors_.back()->get_environment();
     image_ = TRY(open_file_image(options.image_directory, options.geometry, environment.random));
     target_ = TRY(DiskTarget::create(*image_, environment.random));
     TRY(target_->set_latency(options.latency, options.jitter));
-    listener_ = TRY(environment.network.listen(options.listen_address));
-    address_ = listener_->get_address();
+    std::unique_ptr<Listener> listener = TRY(environment.network.listen(options.listen_address));
+    address_ = listener->get_address();
 
     for (const std::unique_ptr<Reactor>& reactor : reactors_) {
       services_.emplace_back(reactor->get_environment(),
                              std::bind_front(&Reactor::post, reactor.get()), *target_, key);
     }
-    accept_scope_.emplace(environment.loop).spawn(accept_connections(environment));
+    accept_scope_.emplace(environment.loop)
+        .spawn(
+            accept_disk_connections(environment, std::move(listener), key,
+                                    std::bind_front(&ThreadedDiskServer::assign_connection, this)));
     for (const std::unique_ptr<Reactor>& reactor : reactors_) {
       threads_.emplace_back(*reactor);
     }
@@ -82,40 +88,34 @@ class ThreadedDiskServer final : public DiskServer {
   [[nodiscard]] Address get_address() const override { return address_; }
 
  private:
-  Task<> accept_connections(Environment environment) {
-    while (true) {
-      const Result<std::unique_ptr<Connection>> connection = co_await listener_->accept();
-      if (connection) {
-        // Random, because round-robin would put the bulk lanes on every second thread.
-        assign_socket(environment.random.generate_below(reactors_.size()),
-                      dynamic_cast<TcpConnection&>(**connection).release_socket());
-      } else {
-        log_warning("{}", connection.error().to_string());
-        co_await sleep_for(environment.loop, kAcceptRetryDelay);
-      }
+  void assign_connection(std::unique_ptr<Connection> accepted, VerifiedDiskLogin login) {
+    const auto lane_index = static_cast<size_t>(login.identity.lane);
+    size_t thread_index = lane_index * threads_per_lane_;
+    if (login.identity.lane != DiskLane::kControl) {
+      thread_index += connection_counts_.at(lane_index)++ % threads_per_lane_;
     }
-  }
-
-  void assign_socket(size_t thread_index, FileDescriptor socket) {
     Reactor& reactor = *reactors_[thread_index];
-    reactor.post([&reactor, &service = services_[thread_index],
-                  socket = std::make_shared<FileDescriptor>(std::move(socket))] {
+    const auto socket =
+        std::make_shared<FileDescriptor>(dynamic_cast<TcpConnection&>(*accepted).release_socket());
+    reactor.post([&reactor, &service = services_[thread_index], socket, login = std::move(login)] {
       Result<std::unique_ptr<Connection>> connection = reactor.adopt_socket(std::move(*socket));
       if (connection) {
-        service.add_connection(std::move(*connection));
+        service.add_connection(std::move(*connection), login);
       } else {
         log_warning("{}", connection.error().to_string());
       }
     });
   }
 
+  Address address_;
+  size_t threads_per_lane_ = 0;
+  std::array<size_t, 2> connection_counts_{};
+
   // Destruction stops the threads first, and the reactors outlive the syncs that post to them.
   std::vector<std::unique_ptr<Reactor>> reactors_;
   std::unique_ptr<Image> image_;
   std::unique_ptr<DiskTarget> target_;
   std::deque<DiskService> services_;
-  std::unique_ptr<Listener> listener_;
-  Address address_;
   std::optional<TaskScope> accept_scope_;
   std::deque<ReactorThread> threads_;
 };

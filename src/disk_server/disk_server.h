@@ -19,7 +19,7 @@ struct DiskServerOptions {
   std::string key_file;
   Duration latency{};
   Duration jitter{};
-  size_t thread_count = 8;
+  size_t thread_count = 8;  // For small commands, and as many again for bulk transfers.
 };
 
 // Serves on its own threads until it is destroyed.

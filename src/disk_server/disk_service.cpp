@@ -5,22 +5,21 @@
 
 namespace rollfs {
 
-void DiskService::add_connection(std::unique_ptr<Connection> connection) {
-  scope_.spawn(serve_connection(std::move(connection)));
+void DiskService::add_connection(std::unique_ptr<Connection> connection, VerifiedDiskLogin login) {
+  connection->set_frame_size_limit(kMaxDiskFrameSize);
+  scope_.spawn(serve_connection(std::move(connection), std::move(login)));
 }
 
-Task<> DiskService::serve_connection(std::unique_ptr<Connection> connection) {
-  const Result<> result = co_await serve_client(*connection);
+Task<> DiskService::serve_connection(std::unique_ptr<Connection> connection,
+                                     VerifiedDiskLogin login) {
+  const Result<> result = co_await serve_client(*connection, std::move(login));
   if (!result) {
     log_debug("closing a disk connection: {}", result.error().to_string());
     connection->send(encode_disk_response(0, Failure(result.error())));
   }
 }
 
-Task<Result<>> DiskService::serve_client(Connection& connection) {
-  const VerifiedDiskLogin login =
-      CO_TRY(co_await run_with_timeout(environment_.loop, kDiskHandshakeTimeout,
-                                       receive_disk_login(connection, environment_.random, key_)));
+Task<Result<>> DiskService::serve_client(Connection& connection, VerifiedDiskLogin login) {
   const auto accept_login = [&](const DiskDescription& description) {
     connection.send(encode_disk_response(0, encode_disk_login_result(key_, login, description)));
   };

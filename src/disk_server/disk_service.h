@@ -17,12 +17,12 @@ class DiskService {
         key_(key),
         scope_(environment.loop) {}
 
-  // Serves `connection` until it closes.
-  void add_connection(std::unique_ptr<Connection> connection);
+  // Responds to `login`, and serves `connection` until it closes.
+  void add_connection(std::unique_ptr<Connection> connection, VerifiedDiskLogin login);
 
  private:
-  Task<> serve_connection(std::unique_ptr<Connection> connection);
-  Task<Result<>> serve_client(Connection& connection);
+  Task<> serve_connection(std::unique_ptr<Connection> connection, VerifiedDiskLogin login);
+  Task<Result<>> serve_client(Connection& connection, VerifiedDiskLogin login);
   Task<Result<>> serve_control_client(Connection& connection);
   Result<> inject_fault(const DiskRequest& request);
 

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "disk_server/acceptor.h"
 #include "disk_server/disk_service.h"
 #include "sim_disk/memory_image.h"
 
@@ -9,12 +10,6 @@ namespace rollfs {
 namespace {
 
 constexpr uint16_t kPort = 3260;
-
-Task<> accept_connections(std::unique_ptr<Listener> listener, DiskService& service) {
-  while (true) {
-    service.add_connection((co_await listener->accept()).value());
-  }
-}
 
 }  // namespace
 
@@ -26,15 +21,17 @@ struct SimulatedDisk::State {
         image({options.size, options.sector_size}, environment.random.generate_integer()),
         target(DiskTarget::create(image, environment.random).value()),
         service(
-            environment, [](const std::function<void()>& function) { function(); }, *target,
-            load_disk_access_key({}).value()),
+            environment, [](const std::function<void()>& function) { function(); }, *target, key),
         scope(environment.loop) {
-    scope.spawn(accept_connections(environment.network.listen(address).value(), service));
+    scope.spawn(accept_disk_connections(environment, environment.network.listen(address).value(),
+                                        key,
+                                        std::bind_front(&DiskService::add_connection, &service)));
   }
 
   Simulator& simulator;
   Address address;
   Environment environment;
+  DiskAccessKey key = load_disk_access_key({}).value();  // The one that clients load.
   MemoryImage image;
   std::unique_ptr<DiskTarget> target;
   DiskService service;

@@ -1,5 +1,6 @@
 // Load generator for a running disk stand-in. It overwrites the start of the disk.
 #include <CLI/CLI.hpp>
+#include <ranges>
 #include <thread>
 
 #include "disk/open_device.h"
@@ -19,17 +20,12 @@ struct BenchmarkOptions {
   size_t transfer_size = 4 * kKiB;
   bool is_read = false;
   int duration_seconds = 3;
+  Duration interval{};  // Between two commands of one queue entry.
 };
 
-struct ThreadSamples {
-  std::vector<Duration> commands;
-  std::vector<Duration> heartbeats;
-};
-
-// Appends the latency of each command to `samples`, and waits `interval` between commands.
+// Appends the latency of each command to `samples`.
 Task<Result<>> issue_commands(Environment environment, BlockDevice& device, uint64_t region_offset,
-                              BenchmarkOptions options, Duration interval,
-                              std::vector<Duration>& samples) {
+                              BenchmarkOptions options, std::vector<Duration>& samples) {
   const size_t size = options.transfer_size;
   const Buffer data = Buffer::copy_from({}, size);
   const TimePoint end = environment.loop.get_time() + (options.duration_seconds * 1s);
@@ -43,27 +39,24 @@ Task<Result<>> issue_commands(Environment environment, BlockDevice& device, uint
       CO_TRY(co_await device.write(offset, {data}, Durability::kDurable));
     }
     samples.push_back(environment.loop.get_time() - start);
-    if (interval > 0s) {
-      co_await sleep_for(environment.loop, interval);
+    if (options.interval > 0s) {
+      co_await sleep_for(environment.loop, options.interval);
     }
   }
   co_return {};
 }
 
 Task<Result<>> run_clients(Environment environment, BenchmarkOptions options, size_t thread_index,
-                           ThreadSamples& samples) {
+                           std::vector<Duration>& samples) {
   std::vector<std::unique_ptr<BlockDevice>> devices;
   std::vector<Task<Result<>>> tasks;
   for (size_t index = 0; index < options.clients_per_thread; ++index) {
     devices.push_back(CO_TRY(co_await open_block_device(environment, options.url, {})));
     BlockDevice& device = *devices.back();
-    const uint64_t offset = (1 + (thread_index * options.clients_per_thread) + index) * kRegionSize;
+    const uint64_t offset = ((thread_index * options.clients_per_thread) + index) * kRegionSize;
     for (size_t depth = 0; depth < options.queue_depth; ++depth) {
-      tasks.push_back(issue_commands(environment, device, offset, options, 0s, samples.commands));
+      tasks.push_back(issue_commands(environment, device, offset, options, samples));
     }
-    const BenchmarkOptions heartbeat{.transfer_size = device.get_sector_size(),
-                                     .duration_seconds = options.duration_seconds};
-    tasks.push_back(issue_commands(environment, device, 0, heartbeat, 50ms, samples.heartbeats));
   }
   const size_t task_count = tasks.size();
   co_return co_await run_all(environment.loop, std::move(tasks), task_count);
@@ -76,29 +69,37 @@ void print_latencies(std::string_view name, std::vector<Duration> samples) {
              samples.back() / 1us);
 }
 
+// Thread 0 only writes heartbeats, so that they measure the server and not a busy client.
 Result<> run_benchmark(const BenchmarkOptions& options) {
-  std::vector<ThreadSamples> samples(options.thread_count);
-  std::vector<Result<>> results(options.thread_count);
-  std::vector<std::jthread> threads;
-  threads.reserve(options.thread_count);
-  for (size_t index = 0; index < options.thread_count; ++index) {
-    threads.emplace_back([&, index, reactor = Reactor::create().value()] {
-      results[index] =
-          reactor->run(run_clients(reactor->get_environment(), options, index, samples[index]));
+  const BenchmarkOptions heartbeat_options{.url = options.url,
+                                           .clients_per_thread = options.clients_per_thread,
+                                           .queue_depth = options.thread_count,
+                                           .duration_seconds = options.duration_seconds,
+                                           .interval = 50ms};
+  std::vector<std::vector<Duration>> samples(1 + options.thread_count);
+  std::vector<Result<>> results(samples.size());
+  const auto start = std::chrono::steady_clock::now();
+  std::vector<std::jthread> threads(samples.size());
+  for (size_t index = 0; index < threads.size(); ++index) {
+    threads[index] = std::jthread([&, index, reactor = Reactor::create().value()] {
+      results[index] = reactor->run(run_clients(reactor->get_environment(),
+                                                index == 0 ? heartbeat_options : options, index,
+                                                samples[index]));
     });
   }
   threads.clear();
-
-  ThreadSamples total;
-  for (size_t index = 0; index < options.thread_count; ++index) {
-    TRY(results[index]);
-    std::ranges::copy(samples[index].commands, std::back_inserter(total.commands));
-    std::ranges::copy(samples[index].heartbeats, std::back_inserter(total.heartbeats));
+  const Duration elapsed = std::chrono::steady_clock::now() - start;
+  for (const Result<>& result : results) {
+    TRY(result);
   }
-  const size_t rate = total.commands.size() / options.duration_seconds;
+
+  std::vector<Duration> load_samples;
+  std::ranges::copy(samples | std::views::drop(1) | std::views::join,
+                    std::back_inserter(load_samples));
+  const size_t rate = load_samples.size() * 1000 / (elapsed / 1ms);
   fmt::print("{} commands/s, {} MB/s\n", rate, rate * options.transfer_size / 1'000'000);
-  print_latencies("command", std::move(total.commands));
-  print_latencies("heartbeat", std::move(total.heartbeats));
+  print_latencies("command", std::move(load_samples));
+  print_latencies("heartbeat", std::move(samples.front()));
   return {};
 }
 
