@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <csignal>
+
 #include "base/buffer.h"
 #include "base/checksum.h"
 
@@ -39,7 +41,8 @@ TEST(BufferTest, SliceOutlivesOriginalAndCopyIsPaddedWithZeros) {
 }
 
 TEST(BufferDeathTest, SliceOutOfRangeAborts) {
-  EXPECT_DEATH(std::ignore = Buffer::allocate(4).slice(2, SIZE_MAX), "check failed");
+  EXPECT_EXIT(std::ignore = Buffer::allocate(4).slice(2, SIZE_MAX),
+              testing::KilledBySignal(SIGABRT), "");
 }
 
 TEST(ChecksumTest, MatchesCrc32cCheckValueWholeAndInParts) {

@@ -344,7 +344,7 @@ TEST(MessengerSocketTest, ExchangesMessagesAndLargeCall) {
   const std::unique_ptr<Reactor> reactor = Reactor::create().value();
   EventLoop& loop = reactor->get_environment().loop;
   std::array<MessengerNode, 2> nodes;
-  for (SlotIndex slot = 0; slot < nodes.size(); ++slot) {
+  for (const SlotIndex slot : {0, 1}) {
     nodes[slot].peer = {.id = {slot, 1}, .address = {"127.0.0.1", 0}};
     nodes[slot].start_messenger(reactor->get_environment());
   }
