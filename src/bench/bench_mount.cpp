@@ -18,7 +18,6 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kProbeInterval = 100ms;
-constexpr Duration kErrorIntervalGap = 1s;
 // Operations of other mounts avoid a mount that has stalled for this long. Otherwise one paused
 // node would eventually block every thread, which would look like a stall of the whole cluster.
 constexpr Duration kStallThreshold = 500ms;
@@ -57,19 +56,8 @@ Duration BenchMount::get_current_stall() const {
 
 Failure BenchMount::record_error(std::string_view call_name, std::string_view full_path,
                                  int error_code) {
-  const char* const error_name = ::strerrorname_np(error_code);
-  const std::string kind = error_name != nullptr ? fmt::format("{} {}", call_name, error_name)
-                                                 : fmt::format("{} {}", call_name, error_code);
   const std::scoped_lock lock(mutex_);
-  const WallTime now = std::chrono::system_clock::now();
-  const auto interval = std::ranges::find(errors_.rbegin(), errors_.rend(), kind,  //
-                                          &CallErrorInterval::kind);
-  if (interval != errors_.rend() && now - interval->last_time < kErrorIntervalGap) {
-    interval->last_time = now;
-    ++interval->count;
-  } else {
-    errors_.push_back({.kind = kind, .first_time = now, .last_time = now, .count = 1});
-  }
+  add_call_error(errors_, call_name, error_code, std::chrono::system_clock::now());
   ++error_count_;
   return add_context({.code = error_code}, fmt::format("{} {}", call_name, full_path));
 }

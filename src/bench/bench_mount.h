@@ -9,16 +9,9 @@
 
 #include "base/file_descriptor.h"
 #include "bench/bench_run.h"
+#include "bench/call_errors.h"
 
 namespace rollfs {
-
-// Failures of one kind on one mount, each less than a second after the previous one.
-struct CallErrorInterval {
-  std::string kind;  // The call and the errno name, such as "open ENOTCONN".
-  WallTime first_time;
-  WallTime last_time;
-  uint64_t count = 0;
-};
 
 class BenchFile;
 

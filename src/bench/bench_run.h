@@ -26,6 +26,8 @@ inline double to_fractional_milliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
 }
 
+inline double to_unix_time(WallTime time) { return to_fractional_seconds(time.time_since_epoch()); }
+
 inline Duration from_fractional_seconds(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
 }

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "bench/bench_json.h"
 #include "bench/data_pattern.h"
-#include "bench/error_report.h"
 
 namespace rollfs {
 namespace {
@@ -122,7 +122,7 @@ BenchJson make_trial_json(const FarmTrial& trial) {
       {"rate", trial.rate},
       {"duration_s", to_fractional_seconds(trial.duration)},
       {"elapsed_s", to_fractional_seconds(measurement.elapsed_time)},
-      {"start_unix_time", to_fractional_seconds(measurement.start_time.time_since_epoch())},
+      {"start_unix_time", to_unix_time(measurement.start_time)},
       {"meets_criteria", missed.empty()},
       {"missed_criteria", missed},
       {"longest_stall_ms", to_fractional_milliseconds(
@@ -182,7 +182,7 @@ std::string format_farm_text(const FarmOptions& options, const FarmReport& repor
                       has_wrong_data(report) ? report.outcome.error().message : "none",
                       count_errors(report));
   for (size_t index = 0; index < report.errors_by_mount.size(); ++index) {
-    text += format_errors_text(options.mountpoints[index], report.errors_by_mount[index]);
+    text += format_call_errors(options.mountpoints[index], report.errors_by_mount[index]);
   }
   return text;
 }

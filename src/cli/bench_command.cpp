@@ -7,6 +7,8 @@
 
 #include "base/parse.h"
 #include "bench/farm_report.h"
+#include "bench/history_report.h"
+#include "bench/history_run.h"
 #include "cli/parsed_option.h"
 #include "node/control_client.h"
 
@@ -95,12 +97,98 @@ void add_farm_command(CLI::App& bench, CommandAction& action) {
       [&action, arguments] { action = [arguments] { return run_farm_command(*arguments); }; });
 }
 
+struct HistoryArguments {
+  HistoryOptions options{.report_progress = print_progress};
+  HistoryCheckOptions check_options;
+  std::vector<std::filesystem::path> checked_paths;
+  bool prints_json = false;
+};
+
+Result<std::set<uint32_t>> parse_node_list(std::string_view text) {
+  std::set<uint32_t> nodes;
+  if (text == "none") {
+    return nodes;
+  }
+  for (size_t begin = 0; begin <= text.size();) {
+    const size_t end = std::min(text.find(',', begin), text.size());
+    const std::optional<uint32_t> node = parse_integer<uint32_t>(text.substr(begin, end - begin));
+    if (!node) {
+      return make_error(EINVAL, "\"{}\" is neither \"none\" nor a list such as 1,4", text);
+    }
+    nodes.insert(*node);
+    begin = end + 1;
+  }
+  return nodes;
+}
+
+Result<> run_history_command(HistoryArguments arguments) {
+  HistoryOptions& options = arguments.options;
+  History history;
+  if (!arguments.checked_paths.empty()) {
+    history = TRY(read_history_files(arguments.checked_paths));
+  } else if (options.mountpoints.empty()) {
+    return make_error(EINVAL, "either --mounts or --check is required");
+  } else {
+    options.is_interrupted = install_interrupt_handler();
+    history = TRY(record_history(options));
+    if (!options.has_all_nodes()) {
+      print_progress("recorded; pass the records of all processes to --check");
+      return {};
+    }
+  }
+  const HistoryVerdict verdict = check_history(std::move(history.events), arguments.check_options);
+  fmt::print("{}",
+             arguments.prints_json ? format_history_json(verdict) : format_history_text(verdict));
+  if (const uint64_t count = verdict.violations.get_total_count(); count > 0) {
+    return make_error(EIO, "the history has {} violations", count);
+  }
+  return {};
+}
+
+void add_history_recording_options(CLI::App& group, HistoryOptions& options) {
+  add_mounts_option(group, options.mountpoints);
+  add_parsed_option(group, "--duration", options.duration, parse_duration,
+                    "Length of the recording; SIGINT ends it early (default: 60s)");
+  add_parsed_option(group, "--interval", options.step_interval, parse_duration,
+                    "Mean pause of each of the five clients of a mount (default: 20ms)");
+  add_parsed_option(group, "--space-tolerance", options.space_tolerance, parse_size,
+                    "Space that may stay in use after the run (default: 16M)");
+  add_seed_option(group, options.seed);
+  group.add_option("--record", options.record_path, "Write every call to this file");
+  group.add_option("--name", options.tree_name, "The name of a run that spans processes");
+  group.add_option("--node-count", options.node_count, "The number of mounts in all processes");
+  group.add_option("--first-node", options.first_node, "The node number of the first mount");
+}
+
+void add_history_command(CLI::App& bench, CommandAction& action) {
+  const auto arguments = std::make_shared<HistoryArguments>();
+  CLI::App& command = *bench.add_subcommand(
+      "history", "Record concurrent calls during faults and check them against the promises");
+  CLI::App& recording = *command.add_option_group("Recording");
+  add_history_recording_options(recording, arguments->options);
+  recording.excludes(
+      command.add_option("--check", arguments->checked_paths,
+                         "Check these record files of one run instead of recording"));
+  add_parsed_option(command, "--clock-skew", arguments->check_options.clock_skew, parse_duration,
+                    "Bound on the difference between the clocks of the records (default: 0)");
+  add_parsed_option(command, "--faulty-nodes", arguments->check_options.faulty_nodes,
+                    parse_node_list,
+                    "Such as 1,4 or none: a failed call on any other node is a violation");
+  command.add_flag("--json", arguments->prints_json, "Print the verdict as JSON");
+  command.footer(R"(Examples:
+  rollfs bench history --mounts /mnt/0,/mnt/1,/mnt/2 --duration 120s --record run.history
+  rollfs bench history --check run.history --faulty-nodes 1)");
+  command.callback(
+      [&action, arguments] { action = [arguments] { return run_history_command(*arguments); }; });
+}
+
 }  // namespace
 
 void add_bench_command(CLI::App& app, CommandAction& action) {
   CLI::App& bench = *app.add_subcommand("bench", "Verify and measure a mounted filesystem");
   bench.require_subcommand(1);
   add_farm_command(bench, action);
+  add_history_command(bench, action);
 }
 
 }  // namespace rollfs

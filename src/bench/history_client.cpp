@@ -1,0 +1,81 @@
+#include "bench/history_client.h"
+
+namespace rollfs {
+
+void HistoryRecorder::add_event(const HistoryEvent& event) {
+  const std::scoped_lock lock(mutex_);
+  events_.push_back(event);
+}
+
+std::vector<HistoryEvent> HistoryRecorder::take_events() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(events_, {});
+}
+
+HistoryClient::HistoryClient(const HistoryClientContext& context)
+    : context_(context),
+      codec_(derive_key(context.salt, static_cast<uint64_t>(context.workload))),
+      random_(derive_key(derive_key(context.seed, context.node),
+                         static_cast<uint64_t>(context.workload))) {}
+
+void HistoryClient::close_files() {
+  for (auto& [object, file] : files_) {
+    std::ignore = close_file(file);
+  }
+  files_.clear();
+}
+
+void HistoryClient::apply_observation(HistoryEvent& event, const HistoryObservation& observation) {
+  event.action = observation.action;
+  event.value = observation.value;
+  event.argument = observation.argument;
+}
+
+uint64_t HistoryClient::generate_value() {
+  sequence_number_ += 4;
+  return make_history_value(context_.node, sequence_number_);
+}
+
+std::string HistoryClient::get_path(uint64_t object) const {
+  return fmt::format("data/{}/{}", get_name(context_.workload), object);
+}
+
+ByteSpan HistoryClient::encode_value(uint64_t object, uint64_t value, size_t size) {
+  const MutableByteSpan data = context_.buffer.first(size);
+  codec_.encode(object, value, data);
+  return data;
+}
+
+Result<BenchFile*> HistoryClient::get_file(uint64_t object, int flags) {
+  if (!files_.contains(object)) {
+    BenchFile file = TRY(open_file(get_path(object), flags));
+    files_.emplace(object, std::move(file));
+  }
+  return &files_.at(object);
+}
+
+Result<BenchFile> HistoryClient::open_file(const std::string& path, int flags) {
+  return record_call({.action = HistoryAction::kOpen},
+                     [&] { return context_.mount.open_file(path, flags); });
+}
+
+Result<> HistoryClient::close_file(BenchFile& file) {
+  return record_call({.action = HistoryAction::kClose}, [&] { return file.close(); });
+}
+
+Result<> HistoryClient::write_value(BenchFile& file, uint64_t object, uint64_t value,
+                                    uint64_t offset, size_t size) {
+  const ByteSpan data = encode_value(object, value, size);
+  return record_call({.action = HistoryAction::kWrite, .object = object, .value = value},
+                     [&] { return file.write_at(offset, data); });
+}
+
+Result<> HistoryClient::sync_value_randomly(BenchFile& file, uint64_t object, uint64_t value) {
+  if (value != kInitialValue && !random_.generate_bool(0.2)) {
+    return {};
+  }
+  return record_call({.action = HistoryAction::kSync, .object = object, .value = value},
+                     [&] { return file.sync(); });
+}
+
+}  // namespace rollfs

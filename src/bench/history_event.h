@@ -1,0 +1,100 @@
+// The record of a history run: the only thing that its clients and its checker share.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace rollfs {
+
+inline constexpr uint32_t kMaximumHistoryNodeCount = 4096;
+
+enum class HistoryWorkload : uint8_t { kRegister, kTruncate, kPublish, kOrphan, kLog, kControl };
+
+inline constexpr std::array<std::string_view, 6> kHistoryWorkloadNames = {
+    "register", "truncate", "publish", "orphan", "log", "control"};
+
+enum class HistoryAction : uint8_t {
+  // Gave the object the unique `value`, by write, truncate or rename; or appended it to a log.
+  kWrite,
+  // An fsync after the write of `value`.
+  kSync,
+  // Returned `value`. A read of a log reached its end: `argument` is the number of records and
+  // `value` is their digest.
+  kRead,
+  // Returned a part of `value` and a part of the value `argument`.
+  kTornRead,
+  // Returned data that is wrong, missing or surplus from offset `argument`.
+  kCorruptRead,
+  // Did not find a name that always exists.
+  kMissingName,
+  // After the last append, record number `argument` of the log was `value`.
+  kLogEntry,
+  // Calls whose only checked properties are their duration and their error.
+  kOpen,
+  kClose,
+  kOtherIo,
+  kUnlink,
+  // The node began, as one of `argument` nodes.
+  kStart,
+  // The node has closed its files, and its record is complete.
+  kFinish,
+  // All files were closed and removed.
+  kRelease,
+  // `value` more bytes were in use than before the run; `argument` is the tolerance.
+  kSpace,
+};
+
+inline constexpr std::array<std::string_view, 15> kHistoryActionNames = {
+    "write", "sync",     "read",   "torn_read", "corrupt_read", "missing_name", "log_entry", "open",
+    "close", "other_io", "unlink", "start",     "finish",       "release",      "space"};
+
+struct HistoryEvent {
+  uint32_t node = 0;
+  HistoryWorkload workload = HistoryWorkload::kControl;
+  HistoryAction action = HistoryAction::kOpen;
+  uint16_t error_code = 0;  // An errno value. A failed write may take effect, even later.
+  uint64_t object = 0;      // Identifies a file or name within `workload`.
+  uint64_t value = 0;
+  // Depends on `action`. For a failed read or write of an orphan: when it was opened, in Unix ns.
+  uint64_t argument = 0;
+  WallTime start_time;
+  WallTime end_time;
+
+  bool operator==(const HistoryEvent&) const = default;
+};
+
+struct History {
+  std::string tree_name;
+  std::vector<HistoryEvent> events;
+};
+
+// Every value names its writer, so that the checker can attribute one whose write is not recorded.
+constexpr uint64_t make_history_value(uint32_t node, uint64_t sequence_number) {
+  return ((uint64_t{node} + 1) << 40U) + sequence_number;
+}
+
+constexpr uint64_t get_writer_node(uint64_t value) { return (value >> 40U) - 1; }
+
+// Folds the record `value` into the digest of the records before it. The empty digest is 0.
+uint64_t extend_log_digest(uint64_t digest, uint64_t value);
+
+inline std::string_view get_name(HistoryWorkload workload) {
+  return kHistoryWorkloadNames.at(static_cast<size_t>(workload));
+}
+
+inline std::string_view get_name(HistoryAction action) {
+  return kHistoryActionNames.at(static_cast<size_t>(action));
+}
+
+// The lines of a record file, without their newline. docs/bench.md describes the format.
+std::string format_history_header(std::string_view tree_name);
+std::string format_history_event(const HistoryEvent& event);
+
+// Merges the record files of one run. Ignores a last line that a crash cut short.
+Result<History> read_history_files(const std::vector<std::filesystem::path>& paths);
+
+}  // namespace rollfs

@@ -1,0 +1,17 @@
+// The workloads of a history run. docs/bench.md describes what each of them tests.
+#pragma once
+
+#include <memory>
+
+#include "bench/history_client.h"
+
+namespace rollfs {
+
+inline constexpr std::array kHistoryClientWorkloads = {
+    HistoryWorkload::kRegister, HistoryWorkload::kTruncate, HistoryWorkload::kPublish,
+    HistoryWorkload::kOrphan, HistoryWorkload::kLog};
+
+// `context.workload` is one of kHistoryClientWorkloads.
+std::unique_ptr<HistoryClient> make_history_client(const HistoryClientContext& context);
+
+}  // namespace rollfs

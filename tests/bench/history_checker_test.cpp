@@ -1,0 +1,305 @@
+// Constructed histories that each violate one rule, beside similar ones that are legal.
+#include "bench/history_checker.h"
+
+#include <algorithm>
+#include <map>
+
+#include "bench/bench_random.h"
+#include "bench/history_report.h"
+#include "support/result_matchers.h"
+
+namespace rollfs {
+namespace {
+
+using enum HistoryAction;
+using Names = std::vector<std::string_view>;
+
+constexpr uint64_t kA = make_history_value(0, 1);
+constexpr uint64_t kB = make_history_value(1, 1);
+constexpr uint64_t kC = make_history_value(1, 2);
+
+WallTime make_time(int milliseconds) { return WallTime(1000s + (milliseconds * 1ms)); }
+
+// Starts with the markers of a complete run of two nodes. Times are in milliseconds.
+class HistoryCheckerTest : public testing::Test {
+ protected:
+  HistoryCheckerTest() {
+    events.reserve(100);  // Keeps the references that add_event() returns valid.
+    for (const uint32_t node : {0U, 1U}) {
+      add_event(kStart, 0, 0, 0, /*argument=*/2).node = node;
+      add_event(kFinish, 0, 100'000, 100'000).node = node;
+    }
+    add_event(kRelease, 0, 100'000, 100'000);
+    add_event(kSpace, 0, 200'000, 200'001);
+    workload = HistoryWorkload::kRegister;
+  }
+
+  HistoryEvent& add_event(HistoryAction action, uint64_t value, int start, int end,
+                          uint64_t argument = 0) {
+    return events.emplace_back(HistoryEvent{.workload = workload,
+                                            .action = action,
+                                            .value = value,
+                                            .argument = argument,
+                                            .start_time = make_time(start),
+                                            .end_time = make_time(end)});
+  }
+
+  void remove_events(HistoryAction action) {
+    std::erase_if(events, [&](const HistoryEvent& event) { return event.action == action; });
+  }
+
+  [[nodiscard]] Names get_violations() const {
+    const HistoryVerdict verdict = check_history(events, options);
+    Names names;
+    for (const HistoryViolations::Example& example : verdict.violations.get_examples()) {
+      names.push_back(kHistoryRules.at(static_cast<size_t>(example.rule)).name);
+    }
+    return names;
+  }
+
+  HistoryWorkload workload = HistoryWorkload::kControl;
+  std::vector<HistoryEvent> events;
+  HistoryCheckOptions options;
+};
+
+TEST_F(HistoryCheckerTest, ReadAfterOverwriteIsStale) {
+  add_event(kWrite, kA, 1, 2);
+  add_event(kWrite, kB, 3, 6);
+  add_event(kRead, kA, 5, 8);
+  add_event(kRead, kB, 11, 12);
+  EXPECT_EQ(get_violations(), Names{});
+  add_event(kRead, kA, 9, 10);
+  EXPECT_EQ(get_violations(), Names{"stale_read"});
+  EXPECT_THAT(format_history_text(check_history(events, options)),
+              testing::HasSubstr(format_history_event(events.back())));
+}
+
+TEST_F(HistoryCheckerTest, StaleReadAfterFsyncViolatesDurability) {
+  add_event(kWrite, kA, 1, 2);
+  add_event(kWrite, kB, 3, 4);
+  add_event(kSync, kB, 5, 6);
+  add_event(kRead, kA, 7, 8);
+  EXPECT_EQ(get_violations(), Names{"lost_synced_write"});
+}
+
+TEST_F(HistoryCheckerTest, ObjectsAreIndependent) {
+  add_event(kWrite, kA, 1, 2);
+  add_event(kWrite, kB, 3, 4).object = 1;
+  add_event(kWrite, kC, 3, 4).workload = HistoryWorkload::kPublish;
+  add_event(kRead, kA, 7, 8);
+  EXPECT_EQ(get_violations(), Names{});
+}
+
+TEST_F(HistoryCheckerTest, ClockSkewMakesNearbyCallsConcurrent) {
+  add_event(kWrite, kA, 1, 2);
+  add_event(kWrite, kB, 20, 21);
+  add_event(kRead, kA, 25, 26);
+  options.clock_skew = 4ms;
+  EXPECT_EQ(get_violations(), Names{});
+  options.clock_skew = 3ms;
+  EXPECT_EQ(get_violations(), Names{"stale_read"});
+}
+
+TEST_F(HistoryCheckerTest, FailedWriteMayTakeEffectLateButNotBeUndone) {
+  add_event(kWrite, kA, 1, 2);
+  add_event(kWrite, kB, 3, 4).error_code = ENOTCONN;
+  add_event(kRead, kA, 5, 6);
+  add_event(kRead, kB, 7, 8);
+  EXPECT_EQ(get_violations(), Names{});
+  add_event(kRead, kA, 9, 10);
+  EXPECT_EQ(get_violations(), Names{"stale_read"});
+}
+
+TEST_F(HistoryCheckerTest, ConcurrentWritesMustNotAlternate) {
+  add_event(kWrite, kA, 1, 100);
+  add_event(kWrite, kB, 1, 100);
+  add_event(kRead, kA, 2, 3);
+  add_event(kRead, kB, 4, 5);
+  EXPECT_EQ(get_violations(), Names{});
+  add_event(kRead, kA, 6, 7);
+  EXPECT_THAT(get_violations(), testing::Contains("resurrected_value"));
+}
+
+TEST_F(HistoryCheckerTest, ValueMustHaveBeenWrittenUnlessRecordIsCutShort) {
+  add_event(kRead, kB, 1, 2);
+  EXPECT_EQ(get_violations(), Names{"unwritten_value"});
+  remove_events(kFinish);
+  EXPECT_EQ(get_violations(), Names{});
+  add_event(kWrite, kB, 3, 4);
+  EXPECT_EQ(get_violations(), Names{"unwritten_value"});
+}
+
+TEST_F(HistoryCheckerTest, ReportsDamagedReads) {
+  add_event(kTornRead, kA, 1, 2, kB);
+  add_event(kCorruptRead, kA, 3, 4);
+  add_event(kMissingName, 0, 5, 6);
+  EXPECT_EQ(get_violations(), (Names{"torn_read", "corrupt_read", "missing_name"}));
+}
+
+TEST_F(HistoryCheckerTest, StallIsLimitedTo30Seconds) {
+  add_event(kOpen, 0, 0, 30'000);
+  add_event(kOpen, 0, 0, 30'500).error_code = EIO;
+  EXPECT_EQ(get_violations(), Names{});
+  add_event(kOpen, 0, 0, 30'001);
+  add_event(kOpen, 0, 0, 31'001).error_code = EIO;
+  EXPECT_EQ(get_violations(), (Names{"stall", "stall"}));
+}
+
+TEST_F(HistoryCheckerTest, ErrorIsViolationOnlyOnNodeKnownToBeHealthy) {
+  add_event(kOpen, 0, 1, 2).error_code = EIO;
+  add_event(kOpen, 0, 3, 4).error_code = EIO;
+  add_event(kOpen, 0, 5000, 5001).error_code = EIO;
+  EXPECT_EQ(get_violations(), Names{});
+  const std::vector<CallErrorInterval> errors = check_history(events, options).nodes[0].errors;
+  ASSERT_EQ(errors.size(), 2);
+  EXPECT_EQ(errors[0].kind, "open EIO");
+  EXPECT_EQ(errors[0].count, 2);
+  EXPECT_EQ(errors[1].first_time, make_time(5001));
+  options.faulty_nodes = std::set{0U};
+  EXPECT_EQ(get_violations(), Names{});
+  options.faulty_nodes = std::set{1U};
+  EXPECT_EQ(get_violations(), Names(3, "unexpected_error"));
+}
+
+TEST_F(HistoryCheckerTest, OrphanMayFailOnlyAfterFaultOfItsNode) {
+  add_event(kOpen, 0, 1000, 9000);               // Before the orphan was opened.
+  add_event(kOpen, 0, 11'000, 19'000).node = 1;  // On another node.
+  workload = HistoryWorkload::kOrphan;
+  add_event(kRead, 0, 20'000, 20'001, make_time(10'000).time_since_epoch().count()).error_code =
+      ESTALE;
+  EXPECT_EQ(get_violations(), Names{"unusable_orphan"});
+  add_event(kOpen, 0, 11'000, 19'000);
+  EXPECT_EQ(get_violations(), Names{});
+}
+
+TEST_F(HistoryCheckerTest, SpaceMustReturnWithin60Seconds) {
+  add_event(kSpace, 1001, 159'000, 159'001, /*argument=*/1000);
+  add_event(kSpace, 1000, 161'000, 161'001, /*argument=*/1000);
+  EXPECT_EQ(get_violations(), Names{});
+  add_event(kSpace, 1001, 160'000, 160'001, /*argument=*/1000);
+  EXPECT_EQ(get_violations(), Names{"leaked_space"});
+}
+
+TEST_F(HistoryCheckerTest, IncompleteHistoryDoesNotPass) {
+  std::erase_if(events, [](const HistoryEvent& event) { return event.node == 1; });
+  EXPECT_EQ(get_violations(), Names{"incomplete_history"});
+  events.clear();
+  EXPECT_EQ(get_violations(), Names{"incomplete_history"});
+}
+
+class LogCheckerTest : public HistoryCheckerTest {
+ protected:
+  LogCheckerTest() {
+    workload = HistoryWorkload::kLog;
+    add_event(kWrite, kA, 1, 2);
+    add_event(kWrite, kB, 3, 10);
+  }
+
+  void set_final_log(const std::vector<uint64_t>& values) {
+    remove_events(kLogEntry);
+    for (size_t index = 0; index < values.size(); ++index) {
+      add_event(kLogEntry, values[index], 1000, 1001, index);
+    }
+  }
+
+  void add_read(const std::vector<uint64_t>& values, int start, int end) {
+    uint64_t digest = 0;
+    for (const uint64_t value : values) {
+      digest = extend_log_digest(digest, value);
+    }
+    add_event(kRead, digest, start, end, values.size());
+  }
+};
+
+TEST_F(LogCheckerTest, FinalLogHoldsEachAcknowledgedRecordOnceAndInOrder) {
+  set_final_log({kA, kB});
+  EXPECT_EQ(get_violations(), Names{});
+  set_final_log({kA, kB, kB});
+  EXPECT_EQ(get_violations(), Names{"duplicate_append"});
+  set_final_log({kB, kA});
+  EXPECT_EQ(get_violations(), Names{"reordered_append"});
+  set_final_log({kA, kB, kC});
+  EXPECT_EQ(get_violations(), Names{"unwritten_value"});
+  set_final_log({kA});
+  EXPECT_EQ(get_violations(), Names{"lost_append"});
+  add_event(kSync, kB, 11, 12);
+  EXPECT_EQ(get_violations(), Names{"lost_synced_write"});
+}
+
+TEST_F(LogCheckerTest, FailedAppendMayBeAbsentOrLate) {
+  add_event(kWrite, kC, 1, 2).error_code = EIO;
+  set_final_log({kA, kB});
+  EXPECT_EQ(get_violations(), Names{});
+  set_final_log({kA, kB, kC});
+  EXPECT_EQ(get_violations(), Names{});
+}
+
+TEST_F(LogCheckerTest, ReadSeesEveryRecordThatWasAcknowledgedOrRead) {
+  set_final_log({kA, kB});
+  add_read({kA}, 4, 5);
+  add_read({kA, kB}, 6, 7);
+  EXPECT_EQ(get_violations(), Names{});
+  add_read({kA}, 8, 9);
+  EXPECT_EQ(get_violations(), Names{"stale_read"});
+  remove_events(kRead);
+  add_read({kA}, 11, 12);
+  EXPECT_EQ(get_violations(), Names{"stale_read"});
+}
+
+TEST_F(LogCheckerTest, RecordThatWasReadMustRemain) {
+  add_event(kWrite, kC, 1, 2).error_code = EIO;
+  set_final_log({kA, kB});
+  add_read({kA, kC}, 4, 5);
+  add_read({kA, kB, kC}, 11, 12);
+  EXPECT_EQ(get_violations(), (Names{"changed_log", "changed_log"}));
+}
+
+// Tries every order of the calls that `remaining` selects, starting from the value `current`.
+bool is_linearizable(const std::vector<HistoryEvent>& calls, unsigned remaining, uint64_t current) {
+  const auto is_remaining = [&](size_t index) { return (remaining & (1U << index)) != 0; };
+  WallTime first_end = WallTime::max();
+  for (size_t index = 0; index < calls.size(); ++index) {
+    if (is_remaining(index) && calls[index].error_code == 0) {
+      first_end = std::min(first_end, calls[index].end_time);
+    }
+  }
+  for (size_t index = 0; index < calls.size(); ++index) {
+    const HistoryEvent& call = calls[index];
+    if (is_remaining(index) && call.start_time <= first_end &&
+        (call.action == kWrite || call.value == current) &&
+        is_linearizable(calls, remaining & ~(1U << index), call.value)) {
+      return true;
+    }
+  }
+  return remaining == 0;
+}
+
+TEST(RegisterCheckerTest, AgreesWithExhaustiveSearch) {
+  constexpr unsigned kWriteCount = 3;
+  constexpr unsigned kCallCount = 7;
+  std::map<bool, int> outcome_counts;
+  for (uint64_t seed = 0; seed < 30'000; ++seed) {
+    BenchRandom random(seed);
+    std::vector<HistoryEvent> calls;
+    for (unsigned index = 0; index < kCallCount; ++index) {
+      const bool is_write = index < kWriteCount;
+      const auto start = static_cast<int>(random.generate_below(is_write ? 10 : 20));
+      calls.push_back(
+          {.action = is_write ? kWrite : kRead,
+           .error_code = is_write && random.generate_bool(0.3) ? uint16_t{EIO} : uint16_t{0},
+           .value = 1 + (is_write ? index : random.generate_below(kWriteCount)),
+           .start_time = make_time(start),
+           .end_time = make_time(start + static_cast<int>(random.generate_below(10)))});
+    }
+    HistoryViolations violations;
+    check_register(calls, {}, violations);
+    const bool expected = is_linearizable(calls, (1U << kCallCount) - 1, /*current=*/0);
+    ASSERT_EQ(violations.get_total_count() == 0, expected) << "seed " << seed;
+    ++outcome_counts[expected];
+  }
+  EXPECT_GT(outcome_counts[true], 3000);
+  EXPECT_GT(outcome_counts[false], 3000);
+}
+
+}  // namespace
+}  // namespace rollfs

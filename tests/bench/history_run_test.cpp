@@ -1,0 +1,252 @@
+// Tests of the recording side of the history check, on a local directory.
+#include "bench/history_run.h"
+
+#include <sys/stat.h>
+
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "bench/bench_fixture.h"
+#include "bench/history_report.h"
+#include "bench/history_workloads.h"
+
+namespace rollfs {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+TEST(HistoryCodecTest, DistinguishesWholeTornAndCorruptData) {
+  const HistoryCodec codec(/*salt=*/1);
+  const auto encode = [](const HistoryCodec& encoder, uint64_t object, uint64_t value) {
+    Bytes data(2000);
+    encoder.encode(object, value, data);
+    return data;
+  };
+  const auto decode_with_block = [&](const Bytes& source, size_t source_offset) {
+    Bytes data = encode(codec, 7, 100);
+    std::copy_n(&source[source_offset], 512, &data[1024]);
+    return codec.decode(7, 2000, data);
+  };
+  const HistoryObservation corrupt{HistoryAction::kCorruptRead, 100, 1024};
+  EXPECT_EQ(decode_with_block(encode(codec, 7, 100), 1024), HistoryObservation{.value = 100});
+  EXPECT_EQ(decode_with_block(encode(codec, 7, 200), 1024),
+            (HistoryObservation{HistoryAction::kTornRead, 100, 200}));
+  EXPECT_EQ(decode_with_block(encode(codec, 7, 100), 512), corrupt);
+  EXPECT_EQ(decode_with_block(encode(codec, 8, 100), 1024), corrupt);
+  EXPECT_EQ(decode_with_block(encode(HistoryCodec(2), 7, 100), 1024), corrupt);
+  EXPECT_EQ(decode_with_block(Bytes(512), 0), corrupt);
+  EXPECT_EQ(codec.decode(7, 2000, ByteSpan(encode(codec, 7, 100)).first(1024)), corrupt);
+  EXPECT_EQ(codec.decode(7, 1024, encode(codec, 7, 100)), corrupt);
+}
+
+class HistoryRunTest : public BenchFixture {
+ protected:
+  // Records with `action` run once the files exist.
+  History record_with_action(HistoryOptions run_options, const std::function<void()>& action) {
+    run_options.report_progress = [&](std::string_view message) {
+      if (message.starts_with("recording")) {
+        action();
+      }
+    };
+    return record_history(run_options).value();
+  }
+
+  // A local filesystem does not make a read atomic with respect to a concurrent write.
+  static uint64_t count_violations_other_than_tearing(const HistoryVerdict& verdict) {
+    return verdict.violations.get_total_count() -
+           verdict.violations.get_count(HistoryRule::kTornRead) -
+           verdict.violations.get_count(HistoryRule::kCorruptRead);
+  }
+
+  // Other programs use the same filesystem, so its free space proves nothing.
+  HistoryOptions options{.mountpoints = mountpoints,
+                         .duration = 500ms,
+                         .step_interval = 2ms,
+                         .seed = 1,
+                         .space_tolerance = 1024 * kTiB,
+                         .large_orphan_size = 2 * kMiB};
+};
+
+TEST_F(HistoryRunTest, SingleMountPassesAndRecordFileRoundTrips) {
+  options.mountpoints.resize(1);
+  options.record_path = directory / "record";
+  const History history = record_history(options).value();
+  const HistoryVerdict verdict =
+      check_history(history.events, {.faulty_nodes = std::set<uint32_t>()});
+  const nlohmann::json json = nlohmann::json::parse(format_history_json(verdict));
+  EXPECT_EQ(json["ok"], true) << format_history_text(verdict);
+  EXPECT_GT(json["workloads"]["register"]["read_count"], 0);
+  EXPECT_TRUE(fs::is_empty(volume));
+  EXPECT_TRUE(read_history_files({options.record_path}).value().events == history.events);
+}
+
+TEST_F(HistoryRunTest, MergesRecordsOfTwoProcesses) {
+  options.tree_name = "shared";
+  options.node_count = kMountCount;
+  HistoryOptions follower = options;
+  follower.mountpoints = {mountpoints[2]};
+  follower.first_node = 2;
+  follower.record_path = directory / "follower";
+  options.mountpoints.resize(2);
+  options.record_path = directory / "leader";
+  std::future<Result<History>> follower_result =
+      std::async(std::launch::async, record_history, follower);
+  ASSERT_OK(record_history(options));
+  ASSERT_OK(follower_result.get());
+
+  const History merged = read_history_files({options.record_path, follower.record_path}).value();
+  const HistoryVerdict verdict = check_history(merged.events, {.clock_skew = 1ms});
+  EXPECT_EQ(count_violations_other_than_tearing(verdict), 0) << format_history_text(verdict);
+  const History partial = read_history_files({options.record_path}).value();
+  EXPECT_EQ(check_history(partial.events, {}).violations.get_count(HistoryRule::kIncompleteHistory),
+            1);
+}
+
+TEST_F(HistoryRunTest, VanishedMountGivesErrorsButNoViolation) {
+  options.duration = 1s;
+  const History history = record_with_action(options, [&] { redirect_mount(0, bare_mountpoint); });
+  const HistoryVerdict verdict = check_history(history.events, {.faulty_nodes = std::set{0U}});
+  EXPECT_EQ(count_violations_other_than_tearing(verdict), 0) << format_history_text(verdict);
+  EXPECT_FALSE(verdict.nodes[0].errors.empty());
+  EXPECT_TRUE(fs::is_empty(bare_mountpoint));
+  EXPECT_TRUE(fs::is_empty(volume));
+}
+
+TEST_F(HistoryRunTest, RejectsInvalidRecordFiles) {
+  const fs::path path = directory / "record";
+  const std::string event = "1 log write 0 2 3 4 5 6\n";
+  const auto read_text = [&](const std::string& text) {
+    write_file(path, text);
+    return read_history_files({path});
+  };
+  const History history = read_text("rollfs-history 1 run\n" + event + "1 log wri").value();
+  ASSERT_EQ(history.events.size(), 1);
+  EXPECT_EQ(history.events[0], (HistoryEvent{1, HistoryWorkload::kLog, HistoryAction::kWrite, 0, 2,
+                                             3, 4, WallTime(5ns), WallTime(6ns)}));
+  write_file(directory / "other", "rollfs-history 1 other\n");
+  EXPECT_THAT(read_history_files({path, directory / "other"}).error().message,
+              HasSubstr("records the run other, expected run"));
+  EXPECT_THAT(read_text(event).error().message, HasSubstr("does not start with"));
+  for (const std::string line : {"1 log wrote 0 2 3 4 5 6\n", "1 log write 0 2 3 4 6 5\n",
+                                 "9999 log write 0 2 3 4 5 6\n", "1 log write 0 2 3 4 5\n"}) {
+    EXPECT_THAT(read_text("rollfs-history 1 run\n" + line).error().message,
+                HasSubstr("record:2: invalid event"));
+  }
+}
+
+// Drives the clients of two nodes in turn, so that no calls overlap and every run is the same.
+class HistoryWorkloadTest : public BenchFixture,
+                            public testing::WithParamInterface<HistoryWorkload> {
+ protected:
+  void SetUp() override {
+    fs::create_directories(data_directory);
+    for (const uint32_t node : {0U, 1U}) {
+      clients.push_back(make_client(node));
+    }
+    ASSERT_OK(make_client(0)->create_files());
+    run_steps();
+  }
+
+  std::unique_ptr<HistoryClient> make_client(uint32_t node) {
+    return make_history_client({.recorder = recorder,
+                                .mount = mounts.get_mount(node),
+                                .workload = GetParam(),
+                                .node = node,
+                                .node_count = 2,
+                                .buffer = buffer});
+  }
+
+  void run_steps() {
+    for (int step = 0; step < 300; ++step) {
+      ASSERT_OK(clients[step % 2]->run_step());
+    }
+  }
+
+  // Reads everything once more and checks the history.
+  HistoryVerdict finish_run() {
+    for (const std::unique_ptr<HistoryClient>& client : clients) {
+      client->close_files();
+    }
+    EXPECT_OK(make_client(0)->read_final_state());
+    const WallTime now = recorder.read_clock();
+    for (const auto& [node, action] :
+         {std::pair(0U, HistoryAction::kStart), std::pair(1U, HistoryAction::kStart),
+          std::pair(0U, HistoryAction::kRelease), std::pair(0U, HistoryAction::kSpace)}) {
+      recorder.add_event({.node = node, .action = action, .start_time = now, .end_time = now});
+    }
+    return check_history(recorder.take_events(), {});
+  }
+
+  // Returns the paths of the files, through /proc for those that are open but unlinked.
+  [[nodiscard]] std::vector<fs::path> list_files() const {
+    std::vector<fs::path> paths(fs::directory_iterator(data_directory), {});
+    for (const fs::path& link : fs::directory_iterator("/proc/self/fd")) {
+      if (fs::read_symlink(link).parent_path() == fs::canonical(data_directory)) {
+        paths.push_back(link);
+      }
+    }
+    return paths;
+  }
+
+  static ino_t get_inode_number(const fs::path& path) {
+    struct stat attributes{};
+    EXPECT_EQ(::stat(path.c_str(), &attributes), 0);
+    return attributes.st_ino;
+  }
+
+  fs::path data_directory = volume / "tree/data" / get_name(GetParam());
+  BenchMounts mounts{mountpoints, "tree"};
+  HistoryRecorder recorder;
+  std::vector<std::unique_ptr<HistoryClient>> clients;
+};
+
+TEST_P(HistoryWorkloadTest, CorrectFilesystemPasses) {
+  const HistoryVerdict verdict = finish_run();
+  EXPECT_EQ(verdict.violations.get_total_count(), 0) << format_history_text(verdict);
+  EXPECT_GT(verdict.workloads.at(static_cast<size_t>(GetParam())).write_count, 20);
+  EXPECT_GT(verdict.workloads.at(static_cast<size_t>(GetParam())).read_count, 20);
+}
+
+TEST_P(HistoryWorkloadTest, DetectsRollback) {
+  std::map<ino_t, std::string> contents_by_inode;
+  std::map<fs::path, std::string> contents_by_path;
+  // Keeps the inode numbers from being reused.
+  std::vector<std::ifstream> open_files;
+  for (const fs::path& path : list_files()) {
+    open_files.emplace_back(path);
+    contents_by_path[path] = contents_by_inode[get_inode_number(path)] = read_file(path);
+  }
+  run_steps();
+  for (const fs::path& path : list_files()) {
+    if (GetParam() == HistoryWorkload::kPublish && path.parent_path() == data_directory) {
+      write_file(path, contents_by_path.at(path));
+    } else if (contents_by_inode.contains(get_inode_number(path))) {
+      write_file(path, contents_by_inode.at(get_inode_number(path)));
+    }
+  }
+  const HistoryViolations violations = finish_run().violations;
+  EXPECT_GT(violations.get_count(HistoryRule::kStaleRead) +
+                violations.get_count(HistoryRule::kLostSyncedWrite),
+            0);
+}
+
+TEST_P(HistoryWorkloadTest, DetectsOverwrittenData) {
+  for (const fs::path& path : list_files()) {
+    write_file(path, std::string(fs::file_size(path), 'x'));
+  }
+  EXPECT_GT(finish_run().violations.get_count(HistoryRule::kCorruptRead), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(All, HistoryWorkloadTest, testing::ValuesIn(kHistoryClientWorkloads),
+                         [](const auto& test) { return std::string(get_name(test.param)); });
+
+TEST_F(HistoryRunTest, DetectsMissingPublishedName) {
+  options.duration = 0s;
+  const History history =
+      record_with_action(options, [&] { fs::remove(get_tree() / "data/publish/3"); });
+  EXPECT_EQ(check_history(history.events, {}).violations.get_count(HistoryRule::kMissingName), 1);
+}
+
+}  // namespace
+}  // namespace rollfs
