@@ -35,13 +35,13 @@ int main(int argument_count, char** arguments) {
   app.require_subcommand(1);
 
   CommandAction action;
-  add_bench_command(app, action);
-  add_disk_command(app, action);
-  add_status_command(app, action);
-  add_mount_command(app, action);
   add_mkfs_command(app, action);
+  add_mount_command(app, action);
+  add_status_command(app, action);
   add_fsck_command(app, action);
+  add_disk_command(app, action);
   add_cluster_command(app, action);
+  add_bench_command(app, action);
 
   // Set last, because a subcommand inherits the footer that exists when it is added.
   app.footer(R"(Examples:
