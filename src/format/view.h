@@ -65,7 +65,7 @@ struct ShardAssignment {
 };
 
 // A node may skip views. A NodeId leaves `members` either cleanly, holding no lock, or into
-// `recoveries`; once it is in neither list, it is fenced, its log is empty and its locks are free.
+// `recoveries`; once it is in neither list, its log is empty and its locks are free.
 // It loses its shards in the view that removes it from `members`.
 struct View {
   uint64_t epoch = 0;

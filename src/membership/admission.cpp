@@ -150,9 +150,10 @@ class Joiner {
 
 }  // namespace
 
-Task<Result<Admission>> obtain_admission(MembershipContext& context, TimePoint deadline) {
+Task<Result<Admission>> obtain_admission(MembershipContext& context) {
   Member candidate = CO_TRY(describe_candidate(context));
-  Joiner joiner(context, std::move(candidate), deadline);
+  Joiner joiner(context, std::move(candidate),
+                context.loop.get_time() + context.options.join_timeout);
   co_return co_await joiner.run();
 }
 

@@ -12,7 +12,7 @@ struct Admission {
 
 // Checks the version, registers the key, and is admitted by the coordinator or by a cold start.
 // Writes to the disk only as the reservation holder. After a failure, the key is not registered
-// unless it holds the reservation. Gives up at the first failure after `deadline`.
-Task<Result<Admission>> obtain_admission(MembershipContext& context, TimePoint deadline);
+// unless it holds the reservation. Gives up at the first failure after `join_timeout`.
+Task<Result<Admission>> obtain_admission(MembershipContext& context);
 
 }  // namespace rollfs

@@ -27,8 +27,8 @@ class Membership::Incarnation {
 
   Task<Result<>> join() {
     CHECK(!member_);
+    const Admission admission = CO_TRY(co_await obtain_admission(context_));
     const TimePoint deadline = context_.loop.get_time() + context_.options.join_timeout;
-    const Admission admission = CO_TRY(co_await obtain_admission(context_, deadline));
     member_.emplace(context_, admission);
     supervisor_.spawn(supervise_member());
     while (!member_->get_outcome() && !(member_->get_view() && has_lease())) {

@@ -1,0 +1,157 @@
+// The encodings of views, heartbeats and messages.
+#include <fmt/format.h>
+
+#include "format/heartbeat.h"
+#include "format/view_codec.h"
+#include "membership/messages.h"
+#include "support/result_matchers.h"
+
+namespace rollfs {
+namespace {
+
+std::string format_hex(ByteSpan bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
+
+Superblock make_superblock() {
+  Superblock superblock = plan_layout(kGiB, 512).value();
+  superblock.volume_id = 0x1122;
+  return superblock;
+}
+
+Member make_member(SlotIndex slot) {
+  return {.id = {slot, 5},
+          .reservation_key = 0xaa,
+          .host = "h",
+          .port = 0x1234,
+          .software_version = "s",
+          .supported_versions = {{1, 0}, {1, 1}},
+          .node_name = "n",
+          .master_preference = MasterPreference::kNever};
+}
+
+View make_view() {
+  View view{.epoch = 7,
+            .active_version = {1, 0},
+            .members = {make_member(0)},
+            .recoveries = {{.id = {1, 6}, .replayer = {0, 5}, .reservation_key = 0xbb}},
+            .used_slot_count = 3,
+            .coordinator = {0, 5},
+            .writer_key = 0xaa,
+            .registered_nodes = {{"n", {{1, 0}}}}};
+  view.shards[2].epoch = 7;
+  return view;
+}
+
+constexpr std::string_view kMemberHex =
+    "00000500000000000000"
+    "aa00000000000000"
+    "3412"
+    "02"
+    "0168"
+    "0173"
+    "020100000001000100"
+    "016e";
+
+TEST(ViewFormatTest, MatchesGoldenBytes) {
+  const Superblock superblock = make_superblock();
+  const Bytes record = encode_view_record(make_view(), superblock);
+  ASSERT_EQ(record.size(), 512);
+  EXPECT_EQ(format_hex(ByteSpan(record).first(48)),
+            "524f4c4c56494557221100000000000000100800000000000700000000000000"
+            "01000000a3000000a6c1fe18ab013519");
+  const std::string body =
+      fmt::format("{}{}{}{}{}{}",
+                  "0700000000000000010000000000000000000500000000000000aa000000000000000300"
+                  "f4010000b80b000088130000983a0000",
+                  "0000000001000000", kMemberHex,
+                  "00000000010000000100060000000000000000000500000000000000bb00000000000000",
+                  "0000000001000000016e0101000000", "01000000020000000700000000000000");
+  EXPECT_EQ(format_hex(ByteSpan(record).subspan(48, body.size() / 2)), body);
+
+  const auto header = decode_view_record_header(record, superblock, superblock.get_view_offset(1));
+  ASSERT_TRUE(header);
+  EXPECT_EQ(header->body_size, body.size() / 2);
+  EXPECT_EQ(decode_view_record(record, *header, superblock).value(), make_view());
+}
+
+TEST(ViewFormatTest, RejectsDamagedMisplacedAndForeignRecords) {
+  Superblock superblock = make_superblock();
+  const uint64_t offset = superblock.get_view_offset(1);
+  const Bytes record = encode_view_record(make_view(), superblock);
+  for (size_t index = 0; index < 48 + encode_view_delta({}, make_view()).size(); ++index) {
+    Bytes damaged = record;
+    damaged[index] ^= std::byte{1};
+    const auto header = decode_view_record_header(damaged, superblock, offset);
+    EXPECT_FALSE(header && decode_view_record(damaged, *header, superblock)) << index;
+  }
+  EXPECT_FALSE(decode_view_record_header(record, superblock, superblock.get_view_offset(0)));
+  ++superblock.volume_id;
+  EXPECT_FALSE(decode_view_record_header(record, superblock, offset));
+}
+
+TEST(ViewFormatTest, DeltaHasOnlyChanges) {
+  const View base = make_view();
+  View view = base;
+  view.members.push_back(make_member(2));
+  view.recoveries.clear();
+  view.shards[9] = {2, 8};
+  const Bytes delta = encode_view_delta(base, view);
+  EXPECT_EQ(delta.size(), encode_view_delta(base, base).size() + (kMemberHex.size() / 2) + 4 + 12);
+  EXPECT_EQ(apply_view_delta(base, delta, 3).value(), view);
+  EXPECT_EQ(get_error_code(apply_view_delta(view, delta, 3)), kErrorCorrupt);
+  EXPECT_EQ(get_error_code(apply_view_delta(base, delta, 2)), kErrorCorrupt);
+}
+
+TEST(ViewFormatTest, RejectsTruncatedAndInconsistentViews) {
+  const Bytes delta = encode_view_delta({}, make_view());
+  for (size_t size = 0; size < delta.size(); ++size) {
+    EXPECT_EQ(get_error_code(apply_view_delta({}, ByteSpan(delta).first(size), 3)), kErrorCorrupt);
+  }
+  const std::vector<void (*)(View&)> changes = {
+      [](View& view) { view.shards[0].master = 1; },
+      [](View& view) { view.coordinator.incarnation = 4; },
+      [](View& view) { view.recoveries[0].id.slot = 0; },
+      [](View& view) { view.members.push_back(make_member(3)); },
+      [](View& view) { view.timeouts.heartbeat_interval = {}; }};
+  for (const auto change : changes) {
+    View view = make_view();
+    change(view);
+    EXPECT_EQ(get_error_code(apply_view_delta({}, encode_view_delta({}, view), 3)), kErrorCorrupt);
+  }
+}
+
+TEST(HeartbeatFormatTest, MatchesGoldenBytesAndHoldsLongestPeerList) {
+  const Superblock superblock = make_superblock();
+  Heartbeat heartbeat{.id = {1, 5},
+                      .sequence = 9,
+                      .view_epoch = 7,
+                      .is_leaving = true,
+                      .unreachable_peers = {{3, 1600ms}}};
+  const Bytes sector = encode_heartbeat(heartbeat, superblock);
+  EXPECT_EQ(format_hex(ByteSpan(sector).subspan(32, 24)),
+            "050000000000000007000000000000000100010003001000");
+  EXPECT_EQ(decode_heartbeat(sector, superblock, 1).value(), heartbeat);
+  EXPECT_FALSE(decode_heartbeat(sector, superblock, 2));
+  heartbeat.unreachable_peers.resize(Heartbeat::kMaxUnreachablePeerCount);
+  EXPECT_EQ(decode_heartbeat(encode_heartbeat(heartbeat, superblock), superblock, 1).value(),
+            heartbeat);
+}
+
+TEST(MessageFormatTest, MatchesGoldenBytesAndRejectsOtherVersions) {
+  const std::vector<std::pair<MembershipMessage, std::string>> cases = {
+      {JoinRequest{make_member(0), 0xcc}, fmt::format("0100000000{}cc00000000000000", kMemberHex)},
+      {JoinResponse{{2, 5}}, "010000000102000500000000000000"},
+      {ViewUpdate{7, {}}, "01000000020700000000000000"},
+      {LeaveNotice{}, "0100000003"},
+      {ReplayReport{{2, 5}}, "010000000402000500000000000000"}};
+  for (const auto& [message, expected_hex] : cases) {
+    Bytes bytes = encode_membership_message(message, {1, 0});
+    EXPECT_EQ(format_hex(bytes), expected_hex);
+    EXPECT_EQ(decode_membership_message(bytes, {1, 0}).value(), message);
+    EXPECT_EQ(get_error_code(decode_membership_message(bytes, {1, 1})), EPROTONOSUPPORT);
+    bytes.pop_back();
+    EXPECT_EQ(get_error_code(decode_membership_message(bytes, {1, 0})), EBADMSG);
+  }
+}
+
+}  // namespace
+}  // namespace rollfs
