@@ -44,8 +44,9 @@ Task<Result<>> end_disk_faults(DiskControlClient& client, NodeIndexes indexes) {
   co_return {};
 }
 
-Result<> set_peer_block(const ClusterDirectory& cluster, NodeIndex index, const PeerBlock& block) {
-  const Result<> result = request_peer_block(cluster.get_mountpoint(index), block);
+Result<> set_peer_filter(const ClusterDirectory& cluster, NodeIndex index,
+                         const TrafficFilter& filter) {
+  const Result<> result = request_peer_filter(cluster.get_mountpoint(index), filter);
   return result ? result : add_context(result.error(), get_node_name(index));
 }
 
@@ -81,7 +82,7 @@ Result<> set_node_paused(const ClusterDirectory& cluster, NodeIndex index, bool 
 }
 
 Result<> set_node_isolated(const ClusterDirectory& cluster, NodeIndex index, bool is_isolated) {
-  return set_peer_block(cluster, index, is_isolated ? kBlockAllPeers : PeerBlock{});
+  return set_peer_filter(cluster, index, is_isolated ? kBlockAllPeers : TrafficFilter{});
 }
 
 Result<> partition_network(const ClusterDirectory& cluster, const NodeIndexes& side,
@@ -101,14 +102,14 @@ Result<> partition_network(const ClusterDirectory& cluster, const NodeIndexes& s
                       selected.indexes.size(), others.indexes.size());
   }
   for (const NodeIndex index : selected.indexes) {
-    TRY(set_peer_block(
+    TRY(set_peer_filter(
         cluster, index,
-        {.blocks_incoming = !is_one_way, .blocks_outgoing = true, .peers = others.addresses}));
+        {.blocks_outgoing = true, .blocks_incoming = !is_one_way, .peers = others.addresses}));
   }
   for (const NodeIndex index : others.indexes) {
-    TRY(set_peer_block(
+    TRY(set_peer_filter(
         cluster, index,
-        {.blocks_incoming = true, .blocks_outgoing = !is_one_way, .peers = selected.addresses}));
+        {.blocks_outgoing = !is_one_way, .blocks_incoming = true, .peers = selected.addresses}));
   }
   return {};
 }

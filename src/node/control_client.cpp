@@ -83,6 +83,8 @@ Result<Json> exchange_messages(const std::filesystem::path& mountpoint, const Js
   }
 }
 
+}  // namespace
+
 Result<Json> call_daemon(const std::filesystem::path& mountpoint, const Json& request,
                          Duration timeout) {
   Result<Json> result = exchange_messages(mountpoint, request, timeout);
@@ -92,15 +94,13 @@ Result<Json> call_daemon(const std::filesystem::path& mountpoint, const Json& re
   return result;
 }
 
-}  // namespace
-
 Result<Json> request_status(const std::filesystem::path& mountpoint, Duration timeout) {
   return call_daemon(mountpoint, {{"command", kStatusCommand}}, timeout);
 }
 
-Result<> request_peer_block(const std::filesystem::path& mountpoint, const PeerBlock& block,
-                            Duration timeout) {
-  TRY(call_daemon(mountpoint, encode_peer_block(block), timeout));
+Result<> request_peer_filter(const std::filesystem::path& mountpoint, const TrafficFilter& filter,
+                             Duration timeout) {
+  TRY(call_daemon(mountpoint, encode_peer_filter(filter), timeout));
   return {};
 }
 

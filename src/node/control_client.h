@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
-#include "node/peer_block.h"
+#include "runtime/impaired_network.h"
 
 namespace rollfs {
 
@@ -13,6 +13,11 @@ inline constexpr Duration kDefaultControlTimeout = 10s;
 
 // Each request fails with ECONNREFUSED if no daemon serves `mountpoint`, with EACCES unless the
 // caller is root or the owner of the mount, and with ETIMEDOUT if the daemon does not answer.
+
+// Sends one request of node/control_protocol.h and returns its result.
+Result<nlohmann::json> call_daemon(const std::filesystem::path& mountpoint,
+                                   const nlohmann::json& request,
+                                   Duration timeout = kDefaultControlTimeout);
 
 // Returns an object with these keys:
 //   name, pid, software_version, state (stopped, joining, serving or leaving), rejoin_count,
@@ -25,8 +30,9 @@ inline constexpr Duration kDefaultControlTimeout = 10s;
 Result<nlohmann::json> request_status(const std::filesystem::path& mountpoint,
                                       Duration timeout = kDefaultControlTimeout);
 
-// Replaces the injected partition of the node. A default PeerBlock reconnects it.
-Result<> request_peer_block(const std::filesystem::path& mountpoint, const PeerBlock& block,
-                            Duration timeout = kDefaultControlTimeout);
+// Replaces the injected partition of the node. `{}` reconnects it. TrafficFilter::peers
+// holds the `address` values of their status.
+Result<> request_peer_filter(const std::filesystem::path& mountpoint, const TrafficFilter& filter,
+                             Duration timeout = kDefaultControlTimeout);
 
 }  // namespace rollfs

@@ -133,32 +133,32 @@ Json encode_status(const NodeStatus& status) {
   return output;
 }
 
-Json encode_peer_block(const PeerBlock& block) {
+Json encode_peer_filter(const TrafficFilter& filter) {
   Json peers = Json::array();
-  for (const Address& peer : block.peers) {
+  for (const Address& peer : filter.peers) {
     peers.push_back(peer.to_string());
   }
-  return {{"command", kBlockPeersCommand},
-          {"incoming", block.blocks_incoming},
-          {"outgoing", block.blocks_outgoing},
+  return {{"command", kFilterPeersCommand},
+          {"incoming", filter.blocks_incoming},
+          {"outgoing", filter.blocks_outgoing},
           {"peers", peers}};
 }
 
-Result<PeerBlock> decode_peer_block(const Json& request) {
-  PeerBlock block;
+Result<TrafficFilter> decode_peer_filter(const Json& request) {
+  TrafficFilter filter;
   std::vector<std::string> peers;
   try {
-    request.at("incoming").get_to(block.blocks_incoming);
-    request.at("outgoing").get_to(block.blocks_outgoing);
+    request.at("incoming").get_to(filter.blocks_incoming);
+    request.at("outgoing").get_to(filter.blocks_outgoing);
     request.at("peers").get_to(peers);
   } catch (const Json::exception& exception) {
-    return make_error(EINVAL, "invalid {} request: {}", kBlockPeersCommand, exception.what());
+    return make_error(EINVAL, "invalid {} request: {}", kFilterPeersCommand, exception.what());
   }
   for (const std::string& peer : peers) {
     Address address = TRY(parse_address(peer));
-    block.peers.push_back(std::move(address));
+    filter.peers.push_back(std::move(address));
   }
-  return block;
+  return filter;
 }
 
 }  // namespace rollfs

@@ -13,13 +13,13 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "node/node_status.h"
-#include "node/peer_block.h"
+#include "runtime/impaired_network.h"
 
 namespace rollfs {
 
 inline constexpr size_t kMaxControlMessageSize = 4 * kMiB;
 inline constexpr std::string_view kStatusCommand = "status";
-inline constexpr std::string_view kBlockPeersCommand = "block_peers";
+inline constexpr std::string_view kFilterPeersCommand = "filter_peers";
 
 struct ControlAddress {
   sockaddr_un address{};
@@ -37,7 +37,7 @@ Result<uid_t> get_peer_user_id(int socket);
 std::string serialize_control_message(const nlohmann::json& message);
 
 nlohmann::json encode_status(const NodeStatus& status);
-nlohmann::json encode_peer_block(const PeerBlock& block);
-Result<PeerBlock> decode_peer_block(const nlohmann::json& request);
+nlohmann::json encode_peer_filter(const TrafficFilter& filter);
+Result<TrafficFilter> decode_peer_filter(const nlohmann::json& request);
 
 }  // namespace rollfs

@@ -128,9 +128,9 @@ class SocketControlServer final : public ControlServer {
     if (name == kStatusCommand) {
       return encode_status(node_.get_status());
     }
-    if (name == kBlockPeersCommand) {
-      const PeerBlock block = TRY(decode_peer_block(request));
-      TRY(node_.set_peer_block(block));
+    if (name == kFilterPeersCommand) {
+      const TrafficFilter filter = TRY(decode_peer_filter(request));
+      node_.set_peer_filter(filter);
       return Json();
     }
     return make_error(EOPNOTSUPP, "unknown control command '{}'", name);

@@ -8,7 +8,6 @@
 #include "membership/read_superblock.h"
 #include "node/incarnation.h"
 #include "runtime/combinators.h"
-#include "runtime/impaired_network.h"
 
 namespace rollfs {
 namespace {
@@ -80,11 +79,8 @@ class RejoiningNode final : public Node {
     return status;
   }
 
-  Result<> set_peer_block(const PeerBlock& block) override {
-    peer_network_->set_filter({.blocks_outgoing = block.blocks_outgoing,
-                               .blocks_incoming = block.blocks_incoming,
-                               .peers = block.peers});
-    return {};
+  void set_peer_filter(TrafficFilter filter) override {
+    peer_network_->set_filter(std::move(filter));
   }
 
   [[nodiscard]] TimePoint get_lease_expiry() const override {

@@ -8,8 +8,8 @@
 #include "node/mount_backend.h"
 #include "node/mount_options.h"
 #include "node/node_status.h"
-#include "node/peer_block.h"
 #include "runtime/environment.h"
+#include "runtime/impaired_network.h"
 
 namespace rollfs {
 
@@ -53,8 +53,8 @@ class Node : public MountBackend {
   virtual Task<Result<>> stop() = 0;
 
   [[nodiscard]] virtual NodeStatus get_status() const = 0;
-  // Fault injection: replaces the previous block. A default PeerBlock blocks nothing.
-  virtual Result<> set_peer_block(const PeerBlock& block) = 0;
+  // Fault injection in the peer network. Replaces the previous filter; `{}` blocks nothing.
+  virtual void set_peer_filter(TrafficFilter filter) = 0;
 };
 
 }  // namespace rollfs

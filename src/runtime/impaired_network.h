@@ -18,6 +18,8 @@ struct TrafficFilter {
   std::vector<Address> peers;
 };
 
+inline const TrafficFilter kBlockAllPeers{.blocks_outgoing = true, .blocks_incoming = true};
+
 class ImpairedNetwork : public Network {
  public:
   // Replaces the filter, also for established connections. `{}` restores all traffic.

@@ -37,8 +37,9 @@ class SimulatedCluster {
                          bool is_blocked);
   // Pauses the node until another one has evicted it and replayed its log. It stays paused.
   Result<> fence_node(size_t index);
-  // Waits until every running node serves under one view, which lists exactly those nodes and no
+  // True if every running node serves under one view, which lists exactly those nodes and no
   // recovery.
+  [[nodiscard]] bool is_stable() const;
   Result<> wait_until_stable(Duration timeout = 120s);
 
   void advance_clock(Duration duration) { simulator_->run_for(duration); }
@@ -59,8 +60,6 @@ class SimulatedCluster {
   [[nodiscard]] const Superblock& get_superblock() const { return superblock_; }
 
  private:
-  [[nodiscard]] bool is_stable() const;
-
   std::unique_ptr<Simulator> simulator_;
   SimulatedDisk disk_;
   SimulatedProcess& tool_process_;

@@ -22,6 +22,17 @@ uint64_t SimulatedMount::get_reference_count(InodeId id) const {
   return reference == references_.end() ? 0 : reference->second.count;
 }
 
+int SimulatedMount::get_reference_error(InodeId id) const {
+  const auto reference = references_.find(id);
+  return reference == references_.end() ? 0 : reference->second.error_code;
+}
+
+Task<> SimulatedMount::wait_until_attached() {
+  while (!is_serving_) {
+    co_await attached_.wait();
+  }
+}
+
 Task<> SimulatedMount::drain_calls() {
   is_serving_ = false;
   co_await calls_.join();
@@ -115,17 +126,11 @@ void SimulatedMount::drop_references(InodeId id, uint64_t count) {
 
 template <typename T>
 Task<Result<T>> SimulatedMount::forward_call(std::vector<InodeId> inodes, Operation<T> operation) {
-  while (!is_serving_) {
-    co_await attached_.wait();
-  }
+  co_await wait_until_attached();
   for (const InodeId id : inodes) {
-    if (id == kRootInode) {
-      continue;
-    }
-    const auto reference = references_.find(id);
-    CHECK(reference != references_.end());
-    if (reference->second.error_code != 0) {
-      co_return make_error(reference->second.error_code);
+    CHECK(id == kRootInode || references_.contains(id));
+    if (const int error_code = get_reference_error(id); error_code != 0) {
+      co_return make_error(error_code);
     }
   }
   const auto completion = std::make_shared<Completion<Result<T>>>();

@@ -32,6 +32,9 @@ class SimulatedMount : public MountFrontend, public Filesystem {
   [[nodiscard]] bool is_attached() const { return is_serving_; }
   [[nodiscard]] uint64_t get_detach_count() const { return detach_count_; }
   [[nodiscard]] uint64_t get_reference_count(InodeId id) const;
+  // Returns the error that every call on the file fails with since a rejoin, or 0.
+  [[nodiscard]] int get_reference_error(InodeId id) const;
+  Task<> wait_until_attached();
   // Holds back new calls, and returns when none is pending. Precedes a clean stop.
   Task<> drain_calls();
   KernelCacheCalls& get_kernel_cache_calls() { return kernel_cache_calls_; }
