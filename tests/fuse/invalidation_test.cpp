@@ -1,4 +1,5 @@
 #include <spawn.h>
+#include <sys/prctl.h>
 #include <sys/sendfile.h>
 #include <sys/wait.h>
 
@@ -166,33 +167,56 @@ TEST_F(InvalidationTest, InvalidatesAroundAReadThatWaitsForTheLock) {
   EXPECT_EQ(mapping.read_byte(kSize - 1), 'b');
 }
 
+// Shared between processes.
+struct ReaderState {
+  std::atomic<uint8_t> completed_version;
+  std::atomic<size_t> read_count;
+  std::atomic<size_t> stale_read_count;
+};
+
+[[noreturn]] void read_until_killed(const PrivateMapping& mapping, size_t size, size_t offset,
+                                    ReaderState& state) {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  while (true) {
+    const uint8_t minimum_version = state.completed_version;
+    offset = (offset + 77777) % size;
+    state.stale_read_count += mapping.read_byte(offset) < minimum_version ? 1 : 0;
+    ++state.read_count;
+  }
+}
+
+// The readers are processes, because a repeated fault holds the lock on its address space while it
+// waits for the READ, which would block the session in mmap().
 TEST_F(InvalidationTest, ConcurrentMappedReadersNeverSeeOldData) {
   constexpr size_t kSize = 2 * kMiB;
   create_remotely("file", std::string(kSize, '\0'));
   const PrivateMapping mapping(open_file("file"), kSize);
-  std::atomic<uint8_t> completed_version = 0;
-  std::atomic<size_t> read_count = 0;
-  std::atomic<size_t> stale_read_count = 0;
-  std::vector<std::jthread> readers;
-  for (size_t index = 0; index < 4; ++index) {
-    readers.emplace_back([&, offset = index * kSize / 4](const std::stop_token& token) mutable {
-      while (!token.stop_requested()) {
-        const uint8_t minimum_version = completed_version;
-        offset = (offset + 77777) % kSize;
-        stale_read_count += mapping.read_byte(offset) < minimum_version ? 1 : 0;
-        ++read_count;
-      }
-    });
+  void* memory = ::mmap(nullptr, sizeof(ReaderState), PROT_READ | PROT_WRITE,
+                        MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  ASSERT_NE(memory, MAP_FAILED);
+  ReaderState& state = *new (memory) ReaderState;
+  std::array<pid_t, 4> readers{};
+  for (size_t index = 0; index < readers.size(); ++index) {
+    readers[index] = ::fork();
+    ASSERT_GE(readers[index], 0);
+    if (readers[index] == 0) {
+      read_until_killed(mapping, kSize, index * kSize / readers.size(), state);
+    }
   }
-  for (uint8_t version = 1; version <= 100; ++version) {
+  for (uint8_t version = 1; version <= 100 && !HasFailure(); ++version) {
     overwrite_remotely("file", static_cast<char>(version));
-    completed_version = version;
-    const size_t previous_count = read_count;
-    ASSERT_TRUE(wait_until([&] { return read_count > previous_count + 8; }));
+    state.completed_version = version;
+    const size_t previous_count = state.read_count;
+    EXPECT_TRUE(wait_until([&] { return state.read_count > previous_count + 8; }));
   }
-  readers.clear();
-  EXPECT_EQ(stale_read_count, 0);
-  RecordProperty("superseded_passes", std::to_string(get_probe_count("fuse.page_pass_superseded")));
+  for (const pid_t reader : readers) {
+    ::kill(reader, SIGKILL);
+    int status = 0;
+    ::waitpid(reader, &status, 0);
+    EXPECT_EQ(status, W_EXITCODE(0, SIGKILL));
+  }
+  EXPECT_EQ(state.stale_read_count, 0);
+  ::munmap(memory, sizeof(ReaderState));
 }
 
 class InodeLimitTest : public MountedSession {

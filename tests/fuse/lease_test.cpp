@@ -175,7 +175,8 @@ TEST_F(LeaseTest, RejoinDropsCachedAttributesAndPages) {
   });
   attach_filesystem();
   EXPECT_EQ(get_status(file).st_uid, 7);
-  EXPECT_TRUE(wait_until([&] { return mapping.read_byte(0) == 'n'; }));
+  EXPECT_TRUE(wait_until([&] { return !mapping.is_first_page_cached(); }));
+  EXPECT_EQ(mapping.read_byte(0), 'n');
 }
 
 TEST_F(LeaseTest, DropsTheReferenceOfAnInodeForgottenDuringTheRejoin) {

@@ -80,7 +80,7 @@ class SupervisorTest : public testing::Test {
     }
     mountpoint_ = create_mountpoint();
     log_path_ = mountpoint_.string() + ".log";
-    // The background supervisor becomes a child of the test, and reports its pid through this.
+    // The supervisor is a child of the test, and reports its pid through this pipe.
     std::array<int, 2> pipe{};
     ASSERT_EQ(::pipe2(pipe.data(), O_CLOEXEC), 0);
     pid_reader_ = FileDescriptor(pipe[0]);
