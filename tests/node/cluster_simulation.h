@@ -1,0 +1,17 @@
+// One seeded run of a whole cluster under load and faults.
+#pragma once
+
+#include <cstdint>
+
+#include "base/result.h"
+
+namespace rollfs {
+
+// The seed selects the cluster, the workload and the faults. Fails if a result contradicts the
+// reference models (P1, P2, P3), if a single fault stalls a surviving node for over 30 s (P5), if
+// orphans outlive their references by 60 s (P3), or if the final fsck is not clean.
+//
+// Returns a digest of the run. The error includes the configuration and the fault schedule.
+Result<uint64_t> run_cluster_simulation(uint64_t seed);
+
+}  // namespace rollfs

@@ -1,0 +1,51 @@
+// ROLLFS_SIMULATION_SEEDS=FIRST-LAST, or one seed, replaces the default seeds.
+#include "node/cluster_simulation.h"
+
+#include <cstdlib>
+
+#include "base/parse.h"
+#include "base/probe.h"
+#include "support/result_matchers.h"
+
+namespace rollfs {
+namespace {
+
+constexpr std::string_view kDefaultSeeds = "1-24";
+
+TEST(ClusterSimulationTest, KeepsItsPromisesUnderRandomFaults) {
+  const char* selection = std::getenv("ROLLFS_SIMULATION_SEEDS");
+  const std::string_view seeds = selection != nullptr ? selection : kDefaultSeeds;
+  const auto first_seed = parse_integer<uint64_t>(seeds.substr(0, seeds.find('-')));
+  const auto last_seed = parse_integer<uint64_t>(seeds.substr(seeds.find('-') + 1));
+  ASSERT_TRUE(first_seed && last_seed) << "invalid seed range " << seeds;
+
+  for (uint64_t seed = *first_seed; seed <= *last_seed; ++seed) {
+    fmt::print(stderr, "seed {}\n", seed);  // Also identifies the seed of a crash.
+    EXPECT_OK(run_cluster_simulation(seed)) << "reproduce with ROLLFS_SIMULATION_SEEDS=" << seed;
+  }
+  for (const auto& [name, count] : get_probe_counts()) {
+    fmt::print("probe {}: {}\n", name, count);
+  }
+  if (selection == nullptr) {
+    for (const std::string_view probe :
+         {"history.operation_may_be_lost", "mount.call_interrupted", "mount.lease_lapsed",
+          "mount.reference_retaken", "node.rejoined", "workload.out_of_space",
+          "workload.unlinked_file_used"}) {
+      EXPECT_TRUE(get_probe_counts().contains(probe)) << "no seed reached " << probe;
+    }
+  }
+}
+
+TEST(ClusterSimulationTest, IsDeterministic) {
+  const Result<uint64_t> first_digest = run_cluster_simulation(101);
+  const Result<uint64_t> other_digest = run_cluster_simulation(102);
+  const Result<uint64_t> second_digest = run_cluster_simulation(101);
+  ASSERT_OK(first_digest);
+  ASSERT_OK(other_digest);
+  ASSERT_OK(second_digest);
+  EXPECT_EQ(*first_digest, *second_digest);
+  EXPECT_NE(*first_digest, *other_digest);
+}
+
+}  // namespace
+}  // namespace rollfs

@@ -1,0 +1,56 @@
+// The faults of a whole-cluster simulation.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "node/loaded_node.h"
+#include "sim_cluster/simulated_cluster.h"
+
+namespace rollfs {
+
+enum class Fault : uint8_t {
+  kRestartNode,  // A clean stop.
+  kKillNode,
+  kCrashHost,  // A kill that no peer is told of.
+  kKillAllNodes,
+  kPauseNode,
+  kIsolateNode,
+  kPartition,
+  kOneWayPartition,
+  kResetConnections,
+  kPauseDisk,
+  kPauseDiskOfNode,
+  kLoseDiskOfNode,
+  kDiskErrors,
+  kDiskPowerLoss,
+  kSitePowerLoss,  // Of the disk and of all nodes.
+  kClockDrift,
+};
+inline constexpr size_t kFaultCount = static_cast<size_t>(Fault::kClockDrift) + 1;
+
+std::string_view get_fault_name(Fault fault);
+
+class FaultInjector {
+ public:
+  FaultInjector(SimulatedCluster& cluster, std::deque<LoadedNode>& nodes, Workload& workload)
+      : cluster_(cluster), nodes_(nodes), workload_(workload) {}
+
+  // A fault that ends by itself lasts for `duration`. Any other lasts until heal_faults().
+  void inject_fault(Fault fault, size_t node_index, Duration duration);
+  // Also starts the nodes that are down.
+  void heal_faults();
+
+ private:
+  void crash_host(size_t node_index);
+  void partition_network(size_t node_index, bool is_one_way);
+  void block_link(const std::string& source_host, const std::string& target_host);
+  void kill_all_nodes();
+
+  SimulatedCluster& cluster_;
+  std::deque<LoadedNode>& nodes_;
+  Workload& workload_;
+  std::vector<std::function<void()>> repairs_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,49 @@
+// The sequential specification of the data of one file.
+#pragma once
+
+#include <vector>
+
+#include "node/history.h"
+
+namespace rollfs {
+
+// A change that may be lost stays undoable until another incarnation uses the file, or a durable
+// change follows it.
+class FileModel {
+ public:
+  // Returns false if `operation` cannot have its recorded result in this state.
+  bool apply_operation(const Operation& operation);
+  // Returns each state that the crash of `incarnation` can leave.
+  [[nodiscard]] std::vector<FileModel> list_crash_states(IncarnationIndex incarnation) const;
+
+  [[nodiscard]] std::string to_string() const;
+  auto operator<=>(const FileModel&) const = default;
+
+ private:
+  // The bytes [offset, end) of the file equal those of the data pool from `pool_offset`.
+  struct Segment {
+    uint64_t offset = 0;
+    uint64_t end = 0;
+    uint64_t pool_offset = 0;
+
+    auto operator<=>(const Segment&) const = default;
+  };
+
+  struct Contents {
+    uint64_t size = 0;
+    std::vector<Segment> segments;  // Sorted and disjoint. The gaps hold zeros.
+
+    void clear_range(uint64_t offset, uint64_t end);
+    void write_segment(Segment segment);
+    [[nodiscard]] uint32_t compute_range_checksum(uint64_t offset, uint64_t end) const;
+    auto operator<=>(const Contents&) const = default;
+  };
+
+  void prepare_change(const Operation& operation);
+
+  Contents contents_;
+  IncarnationIndex writer_ = 0;  // Of the undoable changes; 0 without any.
+  std::vector<Contents> earlier_contents_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,84 @@
+#include "node/history.h"
+
+#include <array>
+
+#include "base/checksum.h"
+#include "sim/seeded_random.h"
+
+namespace rollfs {
+
+ByteSpan get_data_pool() {
+  static const Bytes pool = [] {
+    Bytes bytes(2 * Filesystem::kMaxTransferSize);
+    SeededRandom(1).fill_bytes(bytes);
+    return bytes;
+  }();
+  return pool;
+}
+
+bool Operation::is_read_only() const {
+  using enum OperationKind;
+  return (is_outcome_known && error_code != 0) || kind == kLookup || kind == kListEntry ||
+         kind == kObserveUnlinked || kind == kRead || kind == kGetSize;
+}
+
+std::string Operation::to_string() const {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"lookup", "list_entry", "create", "open_or_create", "link", "unlink", "remove_directory",
+       "rename", "observe_unlinked", "persist_file", "write", "append", "truncate", "read",
+       "get_size", "synchronize", "other", "crash"});
+  std::string text =
+      fmt::format("[{} us, {} us] incarnation {}: {}", invocation_time / 1us, response_time / 1us,
+                  incarnation, kNames.at(static_cast<size_t>(kind)));
+  if (key.directory != kNoFile) {
+    text += fmt::format(" {:x}/{}", key.directory, key.name_index);
+  }
+  if (kind == OperationKind::kRename) {
+    text += fmt::format(" to {:x}/{} mode {}", target_key.directory, target_key.name_index,
+                        static_cast<int>(rename_mode));
+  }
+  if (token != kNoFile) {
+    text += fmt::format(" file {:x}", token);
+  }
+  if (is_data_operation()) {
+    text += fmt::format(" offset {} size {}", offset, size);
+  }
+  if (!is_outcome_known) {
+    return text + " -> unknown";
+  }
+  if (error_code != 0) {
+    return text + " -> " + Error{.code = error_code}.to_string();
+  }
+  return text + (is_data_operation()
+                     ? fmt::format(" -> size {} checksum {:x}", result_size, result_checksum)
+                     : fmt::format(" -> file {:x}", result_token));
+}
+
+Operation& History::record_invocation(Operation operation) {
+  operation.invocation_index = ++event_count_;
+  operation.invocation_time = simulator_.get_elapsed_time();
+  return operations_.emplace_back(operation);
+}
+
+void History::record_response(Operation& operation) {
+  operation.response_index = ++event_count_;
+  operation.response_time = simulator_.get_elapsed_time();
+}
+
+void History::record_observation(const Operation& first, Operation observation) {
+  observation.is_outcome_known = true;
+  observation.incarnation = first.incarnation;
+  observation.invocation_index = first.invocation_index;
+  observation.invocation_time = first.invocation_time;
+  record_response(operations_.emplace_back(observation));
+}
+
+uint32_t History::compute_digest() const {
+  uint32_t digest = 0;
+  for (const Operation& operation : operations_) {
+    digest = compute_checksum(as_bytes(operation.to_string()), digest);
+  }
+  return digest;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,231 @@
+#include "node/history_checker.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/probe.h"
+#include "node/file_model.h"
+#include "node/namespace_model.h"
+
+namespace rollfs {
+namespace {
+
+using enum OperationKind;
+
+constexpr size_t kMaxConfigurationCount = 1'000'000;
+constexpr size_t kShownOperationCount = 60;
+constexpr size_t kShownStateCount = 4;
+
+// Tracks every state that some order of the operations so far can have produced. An operation is
+// linearized as late as possible: when it, or one that it must precede, returns.
+template <typename Model>
+class LinearizationSearch {
+ public:
+  explicit LinearizationSearch(std::vector<Operation> operations)
+      : operations_(std::move(operations)) {
+    // A crash shares the response index of the last call of its incarnation, and follows it.
+    std::ranges::sort(operations_, {}, [](const Operation& operation) {
+      return std::pair(operation.response_index, operation.kind);
+    });
+  }
+
+  Result<> run() {
+    std::multimap<uint64_t, size_t> invocations;
+    for (size_t index = 0; index < operations_.size(); ++index) {
+      invocations.emplace(operations_[index].invocation_index, index);
+    }
+    std::set<Configuration> configurations = {{}};
+    for (size_t index = 0; index < operations_.size(); ++index) {
+      const auto invoked_end = invocations.upper_bound(operations_[index].response_index);
+      std::for_each(invocations.begin(), invoked_end,
+                    [&](const auto& invocation) { pending_.insert(invocation.second); });
+      invocations.erase(invocations.begin(), invoked_end);
+
+      std::set<Configuration> successors = TRY(process_response(configurations, index));
+      if (successors.empty()) {
+        return describe_violation(configurations, index);
+      }
+      configurations = std::move(successors);
+      pending_.erase(index);
+    }
+    return {};
+  }
+
+ private:
+  struct Configuration {
+    std::set<size_t> linearized;  // Pending operations that have taken effect.
+    Model state;
+
+    std::weak_ordering operator<=>(const Configuration&) const = default;
+  };
+
+  Result<std::set<Configuration>> process_response(const std::set<Configuration>& configurations,
+                                                   size_t returning) {
+    std::set<Configuration> results;
+    std::set<Configuration> visited;
+    std::vector<Configuration> stack(configurations.begin(), configurations.end());
+    while (!stack.empty()) {
+      Configuration current = std::move(stack.back());
+      stack.pop_back();
+      linearize_matching_reads(current);
+      if (current.linearized.erase(returning) > 0) {
+        results.insert(std::move(current));
+        continue;
+      }
+      if (!visited.insert(current).second) {
+        continue;
+      }
+      if (visited.size() > kMaxConfigurationCount) {
+        return make_error(E2BIG, "too many orders at {}", operations_[returning].to_string());
+      }
+      if (!operations_[returning].is_outcome_known) {
+        results.insert(current);
+      }
+      for (const size_t index : pending_) {
+        if (can_linearize(current, index)) {
+          push_successors(current, index, stack);
+        }
+      }
+    }
+    return results;
+  }
+
+  // No operation of an incarnation follows its crash.
+  [[nodiscard]] bool can_linearize(const Configuration& configuration, size_t index) const {
+    return !configuration.linearized.contains(index) &&
+           std::ranges::none_of(configuration.linearized, [&](size_t other) {
+             return operations_[other].kind == kCrash &&
+                    operations_[other].incarnation == operations_[index].incarnation;
+           });
+  }
+
+  // Postponing a read that already matches gains nothing, and would multiply the orders.
+  void linearize_matching_reads(Configuration& configuration) const {
+    for (const size_t index : pending_) {
+      if (operations_[index].is_read_only() && can_linearize(configuration, index)) {
+        Model state = configuration.state;
+        if (state.apply_operation(operations_[index]) && state == configuration.state) {
+          configuration.linearized.insert(index);
+        }
+      }
+    }
+  }
+
+  void push_successors(Configuration successor, size_t index,
+                       std::vector<Configuration>& stack) const {
+    const Operation& operation = operations_[index];
+    successor.linearized.insert(index);
+    if (operation.kind == kCrash) {
+      for (Model& state : successor.state.list_crash_states(operation.incarnation)) {
+        stack.push_back({successor.linearized, std::move(state)});
+      }
+    } else if (successor.state.apply_operation(operation)) {
+      stack.push_back(std::move(successor));
+    }
+  }
+
+  [[nodiscard]] Failure describe_violation(const std::set<Configuration>& configurations,
+                                           size_t failed) const {
+    std::string text = "no order explains " + operations_[failed].to_string() + "\nafter\n";
+    for (size_t index = failed - std::min(failed, kShownOperationCount); index < failed; ++index) {
+      text += fmt::format("  {}\n", operations_[index].to_string());
+    }
+    text += "concurrently with\n";
+    for (const size_t index : pending_) {
+      text += index == failed ? "" : fmt::format("  {}\n", operations_[index].to_string());
+    }
+    text += fmt::format("in any of {} states, such as\n", configurations.size());
+    size_t shown_count = 0;
+    for (const Configuration& configuration : configurations) {
+      if (++shown_count <= kShownStateCount) {
+        text += fmt::format("  {}\n", configuration.state.to_string());
+      }
+    }
+    return make_error(EILSEQ, "{}", text);
+  }
+
+  std::vector<Operation> operations_;  // In the order of their responses.
+  std::set<size_t> pending_;
+};
+
+struct IncarnationSummary {
+  uint64_t last_synchronization_index = 0;  // The invocation of the last successful one.
+  // Nothing is lost before the last answered call starts, and nothing happens after the last call.
+  Operation crash{.kind = kCrash, .is_outcome_known = true, .response_index = 0};
+};
+
+std::map<IncarnationIndex, IncarnationSummary> summarize_incarnations(const History& history) {
+  std::map<IncarnationIndex, IncarnationSummary> summaries;
+  for (const Operation& operation : history.get_operations()) {
+    CHECK(operation.response_index != Operation::kPending);
+    IncarnationSummary& summary = summaries[operation.incarnation];
+    Operation& crash = summary.crash;
+    crash.incarnation = operation.incarnation;
+    if (operation.response_index > crash.response_index) {
+      crash.response_index = operation.response_index;
+      crash.response_time = operation.response_time;
+    }
+    if (operation.is_outcome_known && operation.invocation_index > crash.invocation_index) {
+      crash.invocation_index = operation.invocation_index;
+      crash.invocation_time = operation.invocation_time;
+    }
+    if (operation.kind == kSynchronize && operation.has_succeeded()) {
+      summary.last_synchronization_index = operation.invocation_index;
+    }
+  }
+  return summaries;
+}
+
+bool is_modeled(const Operation& operation) {
+  return operation.kind < kSynchronize && operation.error_code != ENOSPC &&
+         (operation.is_outcome_known || !operation.is_read_only());
+}
+
+bool may_be_lost(const Operation& operation, const IncarnationSummary& summary) {
+  if (operation.is_read_only() || operation.response_index < summary.last_synchronization_index) {
+    return false;
+  }
+  return !operation.is_outcome_known ||
+         !(operation.is_data_operation() || operation.kind == kRename);
+}
+
+template <typename Model>
+Result<> check_objects(std::map<uint32_t, std::vector<Operation>> objects, std::string_view subject,
+                       const std::map<IncarnationIndex, IncarnationSummary>& summaries) {
+  for (auto& [object, operations] : objects) {
+    std::set<IncarnationIndex> crashed;
+    for (const Operation& operation : operations) {
+      if (operation.may_be_lost) {
+        count_probe("history.operation_may_be_lost");
+        crashed.insert(operation.incarnation);
+      }
+    }
+    for (const IncarnationIndex incarnation : crashed) {
+      operations.push_back(summaries.at(incarnation).crash);
+    }
+    if (const Result<> result = LinearizationSearch<Model>(std::move(operations)).run(); !result) {
+      return add_context(result.error(), fmt::format("{} {:x}", subject, object));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> check_history(const History& history) {
+  const auto summaries = summarize_incarnations(history);
+  std::map<uint32_t, std::vector<Operation>> partitions;
+  std::map<uint32_t, std::vector<Operation>> files;
+  for (Operation operation : history.get_operations()) {
+    if (is_modeled(operation)) {
+      operation.may_be_lost = !history.has_stopped_cleanly(operation.incarnation) &&
+                              may_be_lost(operation, summaries.at(operation.incarnation));
+      (operation.is_data_operation() ? files[operation.token] : partitions[operation.partition])
+          .push_back(operation);
+    }
+  }
+  TRY(check_objects<NamespaceModel>(std::move(partitions), "partition", summaries));
+  return check_objects<FileModel>(std::move(files), "file", summaries);
+}
+
+}  // namespace rollfs

@@ -1,0 +1,15 @@
+// Decides whether a history is linearizable, allowing for what a crash may lose.
+#pragma once
+
+#include "node/history.h"
+
+namespace rollfs {
+
+// Checks each partition of the namespace against NamespaceModel and each file against FileModel.
+// An incarnation that did not stop cleanly has crashed. It may lose its operations with an unknown
+// outcome, and its namespace changes other than renames that no synchronization followed.
+//
+// The error shows the first operation that no order explains, and the operations before it.
+Result<> check_history(const History& history);
+
+}  // namespace rollfs

@@ -1,0 +1,72 @@
+#include "node/loaded_node.h"
+
+#include <deque>
+
+#include "node/random_client.h"
+
+namespace rollfs {
+namespace {
+
+constexpr IncarnationIndex kIncarnationsPerNode = 10'000;
+constexpr IncarnationIndex kIncarnationsPerStart = 100;
+constexpr Duration kRestartDelay = 1s;
+
+}  // namespace
+
+LoadedNode::LoadedNode(Workload& workload, SimulatedNode& node, size_t index, size_t client_count)
+    : workload_(workload),
+      node_(node),
+      client_count_(client_count),
+      first_incarnation_(static_cast<IncarnationIndex>(index) * kIncarnationsPerNode),
+      tasks_(node.get_loop()) {}
+
+void LoadedNode::request_start() {
+  if (is_down()) {
+    should_idle_ = false;
+    should_stop_ = false;
+    tasks_.spawn(run_node());
+  }
+}
+
+void LoadedNode::request_stop() {
+  should_idle_ = true;
+  should_stop_ = true;
+  stop_requested_.notify_all();
+}
+
+void LoadedNode::kill() {
+  tasks_.cancel_all();
+  node_.kill();
+}
+
+Task<> LoadedNode::run_node() {
+  while (!node_.is_running()) {
+    if (const Result<> result = co_await node_.run_start(); !result) {
+      errors_.push_back(
+          fmt::format("start of {}: {}", node_.get_host(), result.error().to_string()));
+      co_await sleep_for(node_.get_loop(), kRestartDelay);
+    }
+  }
+  first_incarnation_ += kIncarnationsPerStart;
+
+  std::deque<RandomClient> clients;
+  TaskScope client_tasks(node_.get_loop());
+  for (size_t index = 0; index < client_count_; ++index) {
+    client_tasks.spawn(
+        clients.emplace_back(workload_, node_, first_incarnation_).run_operations(should_idle_));
+  }
+  co_await client_tasks.join();
+  while (!should_stop_) {
+    co_await stop_requested_.wait();
+  }
+
+  const auto incarnation =
+      first_incarnation_ + static_cast<IncarnationIndex>(node_.get_mount().get_detach_count());
+  if (const Result<> result = co_await node_.run_stop(); result) {
+    workload_.history.record_clean_stop(incarnation);
+  } else {
+    errors_.push_back(fmt::format("stop of {}: {}", node_.get_host(), result.error().to_string()));
+  }
+}
+
+}  // namespace rollfs

@@ -1,0 +1,56 @@
+#include "node/mount_options.h"
+
+#include <sys/mount.h>
+
+#include "support/result_matchers.h"
+
+namespace rollfs {
+namespace {
+
+TEST(MountOptionsTest, HasSafeDefaults) {
+  const Result<MountOptions> options = parse_mount_options("");
+  ASSERT_OK(options);
+  EXPECT_FALSE(options->listen_address);
+  EXPECT_FALSE(options->filesystem.is_writeback);
+  EXPECT_FALSE(options->allows_other_users);
+  EXPECT_EQ(options->mount_flags, 0);
+}
+
+TEST(MountOptionsTest, ParsesEveryOption) {
+  const Result<MountOptions> options = parse_mount_options(
+      "listen=127.0.0.1:7000,cache_size=64M,writeback,hard,max_protocol=1.2,master=never,"
+      "name=render-7,network_delay=100us,allow_other,ro,noexec");
+  ASSERT_OK(options);
+  EXPECT_EQ(options->listen_address, (Address{"127.0.0.1", 7000}));
+  EXPECT_EQ(options->filesystem.cache_size, 64 * kMiB);
+  EXPECT_TRUE(options->filesystem.is_writeback);
+  EXPECT_TRUE(options->is_hard);
+  EXPECT_EQ(options->max_protocol, (ProtocolVersion{1, 2}));
+  EXPECT_EQ(options->master, MasterPreference::kNever);
+  EXPECT_EQ(options->name, "render-7");
+  EXPECT_EQ(options->network_delay, 100us);
+  EXPECT_TRUE(options->allows_other_users);
+  EXPECT_EQ(options->mount_flags, MS_RDONLY | MS_NOEXEC);
+}
+
+TEST(MountOptionsTest, LetsLaterOptionOverrideEarlierOne) {
+  const Result<MountOptions> options =
+      parse_mount_options("ro,relatime,master=never,rw,noatime,master=prefer");
+  ASSERT_OK(options);
+  EXPECT_EQ(options->mount_flags, MS_NOATIME);
+  EXPECT_EQ(options->master, MasterPreference::kPrefer);
+}
+
+TEST(MountOptionsTest, NamesInvalidOption) {
+  for (const std::string option :
+       {"fast", "speed=1", "cache_size", "cache_size=", "cache_size=1X", "cache_size=4K", "hard=1",
+        "listen=localhost", "listen=0.0.0.0:1", "max_protocol=1", "master=always",
+        "name=", "network_delay=5", "network_delay=2s"}) {
+    const Result<MountOptions> options = parse_mount_options("rw," + option);
+    ASSERT_EQ(get_error_code(options), EINVAL) << option;
+    EXPECT_THAT(options.error().message, testing::HasSubstr("'" + option + "'"));
+  }
+}
+
+}  // namespace
+}  // namespace rollfs

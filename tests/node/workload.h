@@ -1,0 +1,61 @@
+// What the clients of one simulation share: the names that they use, their pacing and their record.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <array>
+
+#include "node/history.h"
+#include "sim_cluster/simulated_node.h"
+
+namespace rollfs {
+
+// Every partition has names in each of these directories. The first is the root.
+inline constexpr std::array kSharedDirectories = {make_token(1, S_IFDIR), make_token(2, S_IFDIR),
+                                                  make_token(3, S_IFDIR)};
+// The first receives scattered writes, which grow its extent tree.
+inline constexpr std::array kSharedFiles = {make_token(4, S_IFREG), make_token(5, S_IFREG)};
+
+// A set of names that no rename or link leaves, so that its history is checked by itself.
+struct Partition {
+  uint32_t name_count = 0;  // In each shared directory.
+  size_t name_length = 0;   // Long names fill and split buckets.
+};
+
+class Workload {
+ public:
+  static constexpr uint32_t kSubdirectoryNameCount = 2;
+
+  explicit Workload(const Simulator& simulator) : history(simulator) {}
+
+  // Creates the shared directories and files in the root.
+  static Result<> create_shared_files(SimulatedNode& node);
+  static std::string get_shared_name(FileToken token) { return fmt::format("shared-{:x}", token); }
+
+  [[nodiscard]] std::string get_entry_name(uint32_t partition, uint32_t name_index) const;
+  [[nodiscard]] uint32_t get_name_count(uint32_t partition, FileToken directory) const {
+    return is_permanent(directory) ? partitions.at(partition).name_count : kSubdirectoryNameCount;
+  }
+  FileToken allocate_token(uint32_t file_type) { return make_token(next_serial_++, file_type); }
+
+  // The clients run `operation_count` operations without a pause, and slow down afterward.
+  void start_burst(uint64_t operation_count);
+  [[nodiscard]] uint64_t get_remaining_burst() const { return remaining_burst_; }
+  // Returns when the next operation of a client is due, or a burst starts.
+  Task<> wait_for_turn(Environment environment);
+
+  void report_violation(std::string text);
+
+  History history;
+  std::vector<Partition> partitions;
+  bool may_run_out_of_space = false;
+  bool may_have_disk_errors = false;
+  std::vector<std::string> violations;  // Those that need no model to be seen.
+
+ private:
+  uint32_t next_serial_ = kFirstClientSerial;
+  uint64_t remaining_burst_ = 0;
+  WaitQueue burst_started_;
+};
+
+}  // namespace rollfs
