@@ -5,12 +5,12 @@ set -euo pipefail
 
 rollfs=$(realpath "$1")
 
-# The full job is 64 nodes and 5,000 scratch files/s on 32 cores. The demo keeps that rate per
-# core, and shrinks the 15 GB of assets so that their creation takes seconds.
+# The full job is 64 nodes and 5,000 scratch files/s on 32 cores. The demo scales with the cores,
+# leaves some of them idle, and shrinks the 15 GB of assets so that their creation takes seconds.
 core_count=$(nproc)
 core_count=$((core_count > 32 ? 32 : core_count))
 node_count=${DEMO_NODES:-$((2 * core_count))}
-scratch_rate=$((5000 * core_count / 32))
+scratch_rate=$((100 * core_count))
 scale=$(printf '0.%03d' $((3 * core_count)))
 duration=${DEMO_DURATION:-30s}
 

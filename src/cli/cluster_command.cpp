@@ -225,7 +225,6 @@ class ClusterParser {
 void add_cluster_command(CLI::App& app, CommandAction& action) {
   CLI::App* command =
       app.add_subcommand("cluster", "Run a cluster on this machine, and inject faults into it");
-  command->require_subcommand(1);
   ClusterParser parser(*command, action);
   parser.add_lifecycle_commands();
   parser.add_fault_commands();

@@ -32,7 +32,8 @@ int main(int argument_count, char** arguments) {
 
   CLI::App app("A shared-disk cluster filesystem", "rollfs");
   app.set_version_flag("--version", "rollfs " ROLLFS_VERSION);
-  app.require_subcommand(1);
+  // With a minimum of 1, the error for an unknown subcommand would not name it.
+  app.require_subcommand(0, 1);
 
   CommandAction action;
   add_mkfs_command(app, action);
@@ -54,6 +55,10 @@ int main(int argument_count, char** arguments) {
 `rollfs SUBCOMMAND --help` describes each subcommand.)");
 
   CLI11_PARSE(app, argument_count, arguments);
+  if (!action) {
+    fmt::print(stderr, "rollfs: a subcommand is required\n\n{}", app.help());
+    return 1;
+  }
   if (const Result<> result = run_action(action); !result) {
     fmt::print(stderr, "rollfs: {}\n", result.error().to_string());
     return 1;

@@ -117,13 +117,15 @@ TEST_F(InvalidInputTest, RefusesInvalidOptions) {
   expect_mount_refusal("--no-such-flag", "--no-such-flag");
   expect_refusal("mkfs", "--no-such-flag", "--no-such-flag");
   expect_refusal("mount", get_path(0, "missing"), "missing");
+  expect_refusal("no-such-command", "", "no-such-command");
   EXPECT_TRUE(has_failed_with(run_rollfs("fsck tcp://127.0.0.1"), "127.0.0.1"));
   EXPECT_TRUE(has_failed_with(run_rollfs("status " + get_path(0).string()), "no rollfs daemon"));
   expect_intact_volume();
 }
 
 TEST_F(InvalidInputTest, RefusesIncompatibleProtocolVersion) {
-  expect_mount_refusal("-o max_protocol=0.9", R"(0\.9[\s\S]*1\.0|1\.0[\s\S]*0\.9)");
+  expect_mount_refusal("-o max_protocol=0.9",
+                       "cluster uses protocol version 1.0, the joining node supports none");
   expect_intact_volume();
 }
 
