@@ -4,8 +4,6 @@
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 
-#include <fstream>
-
 #include "base/log.h"
 #include "fuse/session.h"
 #include "node/control_server.h"
@@ -15,17 +13,14 @@
 namespace rollfs {
 namespace {
 
-constexpr int kNiceValue = -10;
 constexpr Duration kDrainTimeout = 30s;
 // The daemon of a mount that was just removed may still own the control socket.
 constexpr Duration kControlSocketTimeout = 2s;
 constexpr Duration kControlSocketRetryDelay = 20ms;
 
-// Render jobs saturate the CPU and swap, and a daemon that misses its heartbeats is evicted. Each
-// step needs a privilege, and is skipped without it.
-void protect_process() {
-  ::setpriority(PRIO_PROCESS, 0, kNiceValue);
-  std::ofstream("/proc/self/oom_score_adj") << "-1000";
+// Render jobs make the machine swap, and a daemon that misses its heartbeats is evicted. This needs
+// a privilege, and is skipped without it.
+void lock_memory() {
   // Under a finite limit, MCL_FUTURE would make allocations fail.
   const rlimit unlimited{RLIM_INFINITY, RLIM_INFINITY};
   const bool is_unlimited = ::setrlimit(RLIMIT_MEMLOCK, &unlimited) == 0;
@@ -128,7 +123,7 @@ class Daemon {
 
 Result<> run_daemon(const DaemonContext& context, const std::string& disk_location,
                     const MountOptions& options) {
-  protect_process();
+  lock_memory();
   std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
   SessionOptions session_options;
   if (options.is_hard) {

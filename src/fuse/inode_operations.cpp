@@ -72,6 +72,10 @@ Task<Result<Reply>> Operations::set_attributes(Request& request) {
                                                           : resolve_inode(inode));
   const AttributeChanges changes = decode_attribute_changes(input, loop_.get_wall_time());
   const Attributes attributes = CO_TRY(co_await filesystem_.set_attributes(id, changes));
+  // The kernel drops pages only if the size differs from its cached size, which may be stale.
+  if (changes.size) {
+    co_await pages_.invalidate_pages(inode);
+  }
   co_return Reply{.body = fuse_attr_out{.attr = encode_attributes(attributes)}};
 }
 

@@ -1,8 +1,10 @@
 #include "fuse/supervisor.h"
 
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <cstring>
+#include <fstream>
 #include <future>
 #include <thread>
 
@@ -12,11 +14,19 @@
 namespace rollfs {
 namespace {
 
+constexpr int kNiceValue = -10;
 constexpr int kReadySignal = SIGUSR1;
 constexpr Duration kPollInterval = 1s;
 // An invalidation that takes longer is presumably blocked by a READ that the daemon has not served.
 constexpr Duration kInvalidationTimeout = 20ms;
 constexpr Duration kFinalInvalidationTimeout = 1s;
+
+// Protects this process and the daemon from render jobs that exhaust the CPU or the memory. Each
+// step needs a privilege, and is skipped without it.
+void raise_priority() {
+  ::setpriority(PRIO_PROCESS, 0, kNiceValue);
+  std::ofstream("/proc/self/oom_score_adj") << "-1000";
+}
 
 [[noreturn]] void run_daemon_process(const DaemonContext& context,
                                      const SupervisorCallbacks& callbacks) {
@@ -154,6 +164,7 @@ Result<> run_supervisor(const KernelMountOptions& options, const SupervisorCallb
   CHECK(::sigprocmask(SIG_BLOCK, &signals, nullptr) == 0);
   std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard the exit status.
   std::signal(SIGPIPE, SIG_IGN);
+  raise_priority();
 
   const SharedState::Pointer state = TRY(SharedState::create());
   const KernelMount mount = TRY(KernelMount::create(options));
