@@ -23,7 +23,7 @@ constexpr int64_t kCancelledChangeIntervalSeconds = 10;
 // A change adds this much to the score if another node waited for it, and otherwise subtracts 1.
 constexpr uint16_t kContentionPenalty = 16;
 constexpr uint16_t kContentionLimit = 64;
-constexpr uint32_t kSpreadFactor = 4;
+constexpr uint32_t kSpreadFactor = 16;
 constexpr uint32_t kMaxBucketsPerMember = 16;
 
 Timestamp add_nanosecond(Timestamp time) {
@@ -33,7 +33,8 @@ Timestamp add_nanosecond(Timestamp time) {
 
 Task<> log_failure(InodeId id, Task<Result<>> task) {
   const Result<> result = co_await task;
-  if (!result && result.error().code != ESTALE && result.error().code != ENOSPC) {
+  const int code = result ? 0 : result.error().code;
+  if (code != 0 && code != ESTALE && code != ENOSPC && code != EAGAIN) {
     log_error("maintenance of directory {} failed: {}", id.number, result.error().to_string());
   }
 }
@@ -45,6 +46,15 @@ DirectorySharing::DirectorySharing(Volume& volume, SpaceManager& space, Director
 
 void DirectorySharing::start_task(InodeId id, Task<Result<>> task) {
   tasks_.spawn(log_failure(id, std::move(task)));
+}
+
+// All writers of a directory notice the need for maintenance at about the same time, and each EX
+// grant of the index lock stalls them all. So all but one fail here with EAGAIN.
+Task<Result<LockGuard>> DirectorySharing::elect_maintainer(InodeId id) {
+  LockGuard guard = CO_TRY(co_await volume_.lock(LockType::kDirectoryMaintenance, id.number,
+                                                 LockMode::kExclusive, LockQueueing::kTry));
+  volume_.locks.release_when_idle(make_lock_name(LockType::kDirectoryMaintenance, id.number));
+  co_return guard;
 }
 
 Task<Result<LockedDirectory>> DirectorySharing::lock_for_update(InodeId id) {
@@ -167,6 +177,7 @@ bool DirectorySharing::has_single_writer(const Directory& directory) const {
 }
 
 Task<Result<>> DirectorySharing::end_sharing_if_single_writer(InodeId id) {
+  const LockGuard election = CO_TRY(co_await elect_maintainer(id));
   const LockedDirectory directory = CO_TRY(co_await directories_.lock(id, LockMode::kExclusive));
   if (directory->get_fields().is_shared) {
     CO_TRY(co_await read_times(directory, *directory->times));
@@ -259,6 +270,7 @@ void DirectorySharing::score_contention(Directory& directory, const Bucket& buck
 
 // Splits every bucket that covers more than `max_width` hash keys.
 Task<Result<>> DirectorySharing::spread_buckets(InodeId id, uint32_t max_width) {
+  const LockGuard election = CO_TRY(co_await elect_maintainer(id));
   const LockedDirectory directory = CO_TRY(co_await directories_.lock(id, LockMode::kExclusive));
   bool is_loaded = false;
   for (uint64_t key = 0; key < kHashKeyCount && !directory->get_fields().is_removed;) {

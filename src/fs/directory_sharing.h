@@ -31,6 +31,7 @@ class DirectorySharing {
   Task<> drain() { return tasks_.join(); }
 
  private:
+  Task<Result<LockGuard>> elect_maintainer(InodeId id);
   Task<Result<>> note_writer(const LockedDirectory& directory);
   Task<Result<>> read_times(const LockedDirectory& directory, SharedTimes& times);
   [[nodiscard]] bool has_single_writer(const Directory& directory) const;

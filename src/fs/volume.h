@@ -11,16 +11,17 @@ namespace rollfs {
 // ascending number within a type. The kOpen guard of a reference is exempt: it precedes them all,
 // and the reclaimer that waits for it holds nothing.
 enum class LockType : uint8_t {
-  kSlot = 1,            // The header and the table of a slot.
-  kRename = 2,          // Moves of directories between parents. There is one.
-  kDirectoryName = 3,   // PR: the kernel may cache the name of this directory.
-  kDirectoryIndex = 4,  // The index; also the buckets, in EX or if the directory is not shared.
-  kBucket = 5,          // One bucket of a shared directory.
-  kOpen = 6,            // PR: the node may reference this inode. EX: no other node does.
-  kInode = 7,           // The inode record, its extent tree and its data.
-  kDirectoryTimes = 8,  // Updates of the times record of a shared directory.
-  kSpace = 9,           // PR: the node may keep unused space in its slot table. There is one.
-  kGroup = 10,          // The header and the bitmaps of an allocation group.
+  kSlot = 1,                  // The header and the table of a slot.
+  kRename = 2,                // Moves of directories between parents. There is one.
+  kDirectoryName = 3,         // PR: the kernel may cache the name of this directory.
+  kDirectoryMaintenance = 4,  // Only tried. Elects one node to reorganize a shared directory.
+  kDirectoryIndex = 5,  // The index; also the buckets, in EX or if the directory is not shared.
+  kBucket = 6,          // One bucket of a shared directory.
+  kOpen = 7,            // PR: the node may reference this inode. EX: no other node does.
+  kInode = 8,           // The inode record, its extent tree and its data.
+  kDirectoryTimes = 9,  // Updates of the times record of a shared directory.
+  kSpace = 10,          // PR: the node may keep unused space in its slot table. There is one.
+  kGroup = 11,          // The header and the bitmaps of an allocation group.
 };
 
 inline LockName make_lock_name(LockType type, uint64_t number = 0) {
