@@ -38,7 +38,7 @@ struct VictimCase {
 };
 
 class VictimTest : public testing::TestWithParam<VictimCase> {
- protected:
+ public:
   void SetUp() override { ASSERT_OK(cluster.join_all()); }
 
   TestCluster cluster{{.node_count = GetParam().node_count}};
@@ -129,6 +129,8 @@ TEST(FailureTest, WholeDiskPauseEvictsNobody) {
     const uint64_t epoch = cluster.get_view(0).epoch;
     cluster.run_for(static_cast<int64_t>(seed) * 61ms);
     cluster.get_disk().pause_commands(20s);
+    // The paths to a disk do not all resume at the same moment.
+    cluster.get_disk().pause_commands(23s, cluster.get_node(seed % 2).host);
     cluster.run_for(30s);
     EXPECT_EQ(cluster.read_view().epoch, epoch);
     EXPECT_TRUE(cluster.wait_for_members(cluster.get_all_indexes(), 0s));
