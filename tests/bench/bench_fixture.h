@@ -1,13 +1,13 @@
 // A temporary directory that stands for a shared filesystem, with symbolic links as its mounts.
 #pragma once
 
-#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 
 #include "bench/bench_run.h"
 #include "bench/data_pattern.h"
 #include "support/result_matchers.h"
+#include "support/temporary_directory.h"
 
 namespace rollfs {
 
@@ -16,30 +16,23 @@ class BenchFixture : public testing::Test {
   static constexpr size_t kMountCount = 3;
 
   BenchFixture() {
-    std::string pattern = testing::TempDir() + "rollfs-bench-XXXXXX";
-    EXPECT_NE(::mkdtemp(pattern.data()), nullptr);
-    directory = pattern;
-    volume = directory / "volume";
-    bare_mountpoint = directory / "bare";
-    std::filesystem::create_directory(volume);
-    std::filesystem::create_directory(bare_mountpoint);
+    std::filesystem::create_directory(volume_);
+    std::filesystem::create_directory(bare_mountpoint_);
     for (size_t index = 0; index < kMountCount; ++index) {
-      mountpoints.push_back(directory / std::to_string(index));
-      redirect_mount(index, volume);
+      mountpoints_.push_back(directory_ / std::to_string(index));
+      redirect_mount(index, volume_);
     }
   }
 
-  ~BenchFixture() override { std::filesystem::remove_all(directory); }
-
   // Atomically makes mount `index` show `target`.
   void redirect_mount(size_t index, const std::filesystem::path& target) const {
-    std::filesystem::create_directory_symlink(target, directory / "new_link");
-    std::filesystem::rename(directory / "new_link", mountpoints[index]);
+    std::filesystem::create_directory_symlink(target, directory_ / "new_link");
+    std::filesystem::rename(directory_ / "new_link", mountpoints_[index]);
   }
 
   // Returns the root of the only tree on the volume.
   [[nodiscard]] std::filesystem::path get_tree() const {
-    return *std::filesystem::directory_iterator(volume);
+    return *std::filesystem::directory_iterator(volume_);
   }
 
   static std::string read_file(const std::filesystem::path& path) {
@@ -51,11 +44,12 @@ class BenchFixture : public testing::Test {
     std::ofstream(path) << contents;
   }
 
-  std::filesystem::path directory;
-  std::filesystem::path volume;
-  std::filesystem::path bare_mountpoint;
-  std::vector<std::string> mountpoints;
-  Bytes buffer = Bytes(kClientBufferSize);
+  TemporaryDirectory temporary_directory_;
+  std::filesystem::path directory_ = temporary_directory_.get_path();
+  std::filesystem::path volume_ = directory_ / "volume";
+  std::filesystem::path bare_mountpoint_ = directory_ / "bare";
+  std::vector<std::string> mountpoints_;
+  Bytes buffer_ = Bytes(kClientBufferSize);
 };
 
 template <typename T>

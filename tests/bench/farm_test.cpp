@@ -16,28 +16,28 @@ class FarmTest : public BenchFixture {
  protected:
   // Runs the workload, and `action` between its setup and its measurement.
   nlohmann::json run_with_action(const std::function<void()>& action = [] {}) {
-    options.report_progress = [&](std::string_view message) {
+    options_.report_progress = [&](std::string_view message) {
       if (message.find("scratch files/s for") != std::string_view::npos) {
         action();
       }
     };
-    report = run_farm(options).value();
-    EXPECT_TRUE(std::filesystem::is_empty(volume));
-    return nlohmann::json::parse(format_farm_json(options, report));
+    report_ = run_farm(options_).value();
+    EXPECT_TRUE(std::filesystem::is_empty(volume_));
+    return nlohmann::json::parse(format_farm_json(options_, report_));
   }
 
-  FarmOptions options{.mountpoints = mountpoints,
-                      .rate = 300,
-                      .duration = 1s,
-                      .scale = 0.005,
-                      .seed = 1,
-                      .drain_timeout = 100s};
-  FarmReport report;
+  FarmOptions options_{.mountpoints = mountpoints_,
+                       .rate = 300,
+                       .duration = 1s,
+                       .scale = 0.005,
+                       .seed = 1,
+                       .drain_timeout = 100s};
+  FarmReport report_;
 };
 
 TEST_F(FarmTest, RunsEveryPartAndCleansUp) {
   const nlohmann::json json = run_with_action();
-  EXPECT_OK(report.outcome);
+  EXPECT_OK(report_.outcome);
   EXPECT_EQ(json["error_count"], 0);
   EXPECT_NEAR(json["scratch"]["count"], 300, 60);
   EXPECT_NEAR(json["background"]["count"], 100, 35);
@@ -48,31 +48,31 @@ TEST_F(FarmTest, RunsEveryPartAndCleansUp) {
   EXPECT_EQ(std::accumulate(timeline.begin(), timeline.end(), 0),
             json["scratch"]["count"].get<int>() + json["background"]["count"].get<int>() +
                 json["frames"]["count"].get<int>());
-  EXPECT_THAT(format_farm_text(options, report), HasSubstr("wrong data: none"));
+  EXPECT_THAT(format_farm_text(options_, report_), HasSubstr("wrong data: none"));
 }
 
 TEST_F(FarmTest, SumsNodeCountersOverMounts) {
   std::atomic<uint64_t> message_count = 1000;
-  options.read_node_counters = [&](const std::string&) -> Result<NodeCounterSample> {
+  options_.read_node_counters = [&](const std::string&) -> Result<NodeCounterSample> {
     return NodeCounterSample{.orphan_count = 7, .lock_messages_sent = message_count++};
   };
   const nlohmann::json json = run_with_action();
   EXPECT_EQ(json["orphan_backlog"]["per_second"], nlohmann::json::array({7 * kMountCount}));
-  EXPECT_THAT(report.trials.at(0).nodes->lock_message_count,
+  EXPECT_THAT(report_.trials.at(0).nodes->lock_message_count,
               testing::AllOf(testing::Gt(0), testing::Lt(1000)));
 }
 
 TEST_F(FarmTest, VanishedMountFailsRun) {
-  const nlohmann::json json = run_with_action([&] { redirect_mount(0, bare_mountpoint); });
-  EXPECT_EQ(get_error_code(report.outcome), ENOENT);
+  const nlohmann::json json = run_with_action([&] { redirect_mount(0, bare_mountpoint_); });
+  EXPECT_EQ(get_error_code(report_.outcome), ENOENT);
   EXPECT_EQ(json["ok"], false);
 }
 
 TEST_F(FarmTest, ToleratesVanishedMountWithoutWritingToMountpoint) {
-  options.tolerates_node_failures = true;
-  const nlohmann::json json = run_with_action([&] { redirect_mount(0, bare_mountpoint); });
-  EXPECT_OK(report.outcome);
-  EXPECT_TRUE(std::filesystem::is_empty(bare_mountpoint));
+  options_.tolerates_node_failures = true;
+  const nlohmann::json json = run_with_action([&] { redirect_mount(0, bare_mountpoint_); });
+  EXPECT_OK(report_.outcome);
+  EXPECT_TRUE(std::filesystem::is_empty(bare_mountpoint_));
   EXPECT_GT(json["errors_by_kind"]["open ENOENT"], 0);
   EXPECT_GT(json["scratch"]["skipped_count"], 0);
   EXPECT_FALSE(json["mounts"][0]["errors"].empty());
@@ -80,47 +80,47 @@ TEST_F(FarmTest, ToleratesVanishedMountWithoutWritingToMountpoint) {
 }
 
 TEST_F(FarmTest, WrongDataFailsRunThatToleratesNodeFailures) {
-  options.tolerates_node_failures = true;
+  options_.tolerates_node_failures = true;
   const nlohmann::json json =
       run_with_action([&] { write_file(get_tree() / "logs/shared3.log", "foreign data"); });
-  expect_wrong_data(report.outcome, "shared3.log");
+  expect_wrong_data(report_.outcome, "shared3.log");
   EXPECT_EQ(json["wrong_data"], true);
 }
 
 TEST_F(FarmTest, InterruptionEndsRunAndCleansUp) {
   std::atomic<bool> is_interrupted = false;
-  options.is_interrupted = &is_interrupted;
-  options.duration = 3000s;
+  options_.is_interrupted = &is_interrupted;
+  options_.duration = 3000s;
   run_with_action([&] { is_interrupted = true; });
-  EXPECT_EQ(get_error_code(report.outcome), EINTR);
+  EXPECT_EQ(get_error_code(report_.outcome), EINTR);
 }
 
 TEST_F(FarmTest, RejectsInvalidOptionsAndUnrelatedMounts) {
-  options.scale = 2;
-  EXPECT_THAT(run_farm(options).error().message, HasSubstr("scale is 2"));
-  options.scale = 0;
-  redirect_mount(2, bare_mountpoint);
-  EXPECT_THAT(run_farm(options).error().message, HasSubstr("not the same directory"));
-  EXPECT_TRUE(std::filesystem::is_empty(volume));
+  options_.scale = 2;
+  EXPECT_THAT(run_farm(options_).error().message, HasSubstr("scale is 2"));
+  options_.scale = 0;
+  redirect_mount(2, bare_mountpoint_);
+  EXPECT_THAT(run_farm(options_).error().message, HasSubstr("not the same directory"));
+  EXPECT_TRUE(std::filesystem::is_empty(volume_));
 }
 
 TEST_F(FarmTest, MountBecomesAvailableWhenTreeReturns) {
-  BenchMounts mounts(mountpoints, "tree");
+  BenchMounts mounts(mountpoints_, "tree");
   ASSERT_OK(mounts.create_tree());
   BenchMount& mount = mounts.get_mount(1);
-  redirect_mount(1, bare_mountpoint);
+  redirect_mount(1, bare_mountpoint_);
   EXPECT_EQ(get_error_code(mount.create_file("file")), ENOENT);
   EXPECT_FALSE(mount.check_availability());
   EXPECT_EQ(mounts.select_other_mount(mounts.get_mount(0), 0).get_index(), 2);
 
-  redirect_mount(1, volume);
+  redirect_mount(1, volume_);
   std::this_thread::sleep_for(100ms);  // The probe interval.
   EXPECT_TRUE(mount.check_availability());
   EXPECT_OK(mount.create_file("file"));
 }
 
 TEST_F(FarmTest, OverloadCountsQueueingInLatencyAndAbandonsArrivals) {
-  BenchMounts mounts({mountpoints[0]}, "tree");
+  BenchMounts mounts({mountpoints_[0]}, "tree");
   BenchRun run(/*tolerates_failed_calls=*/false);
   // The 4 threads serve at most 200 of 10,000 arrivals per second.
   const OpenLoopLoad load{.rate = 10'000, .run_operation = [](FarmClient&) -> Result<FarmKind> {

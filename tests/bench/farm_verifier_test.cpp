@@ -15,10 +15,10 @@ namespace fs = std::filesystem;
 
 class FarmVerifierTest : public BenchFixture {
  protected:
-  void SetUp() override { ASSERT_OK(mounts.create_tree()); }
+  void SetUp() override { ASSERT_OK(mounts_.create_tree()); }
 
   FarmClient make_client(uint64_t seed) {
-    return {.mount = mounts.get_mount(0), .random = BenchRandom(seed), .buffer = buffer};
+    return {.mount = mounts_.get_mount(0), .random = BenchRandom(seed), .buffer = buffer_};
   }
 
   // Returns the first failure of 500 operations with different seeds.
@@ -33,21 +33,21 @@ class FarmVerifierTest : public BenchFixture {
 
   // Makes every mount but the first show a separate copy of the tree, and returns its root.
   fs::path split_volume() {
-    const fs::path copy = directory / "copy";
-    fs::copy(volume, copy, fs::copy_options::recursive);
+    const fs::path copy = directory_ / "copy";
+    fs::copy(volume_, copy, fs::copy_options::recursive);
     for (size_t index = 1; index < kMountCount; ++index) {
       redirect_mount(index, copy);
     }
     return copy / "tree";
   }
 
-  BenchMounts mounts{mountpoints, "tree"};
-  fs::path tree = volume / "tree";
+  BenchMounts mounts_{mountpoints_, "tree"};
+  fs::path tree_ = volume_ / "tree";
 };
 
 TEST_F(FarmVerifierTest, FileMustHaveExactSize) {
-  BenchFile file = mounts.get_mount(0).create_file("file").value();
-  const MutableByteSpan small_buffer = MutableByteSpan(buffer).first(4096);
+  BenchFile file = mounts_.get_mount(0).create_file("file").value();
+  const MutableByteSpan small_buffer = MutableByteSpan(buffer_).first(4096);
   ASSERT_OK(file.write_pattern(7, 8192, small_buffer));
   EXPECT_OK(file.verify_file(7, 8192, small_buffer));
   expect_wrong_data(file.verify_file(7, 8191, small_buffer), "returned 4096 bytes, expected 4095");
@@ -56,19 +56,19 @@ TEST_F(FarmVerifierTest, FileMustHaveExactSize) {
 }
 
 TEST_F(FarmVerifierTest, MappingIsVerifiedAndFailedPageFaultIsAnError) {
-  BenchFile file = mounts.get_mount(0).create_file("file").value();
-  const MutableByteSpan tile = MutableByteSpan(buffer).first(64 * kKiB);
-  ASSERT_OK(file.write_pattern(7, 128 * kKiB, buffer));
+  BenchFile file = mounts_.get_mount(0).create_file("file").value();
+  const MutableByteSpan tile = MutableByteSpan(buffer_).first(64 * kKiB);
+  ASSERT_OK(file.write_pattern(7, 128 * kKiB, buffer_));
   EXPECT_OK(file.verify_mapped_range(7, 64 * kKiB, tile));
   expect_wrong_data(file.verify_mapped_range(8, 64 * kKiB, tile), "byte at offset 65536");
   EXPECT_EQ(get_error_code(file.verify_mapped_range(7, 128 * kKiB, tile)), EFAULT);
 }
 
 TEST_F(FarmVerifierTest, SecondNodeDetectsDifferentScratchFile) {
-  ScratchFiles files(mounts, /*syncs_files=*/false);
+  ScratchFiles files(mounts_, /*syncs_files=*/false);
   ASSERT_OK(files.create_directories());
   ASSERT_OK(repeat_operation(files, &ScratchFiles::run_operation));
-  EXPECT_TRUE(fs::is_empty(tree / "scratch"));
+  EXPECT_TRUE(fs::is_empty(tree_ / "scratch"));
 
   const fs::path copy = split_volume();
   for (uint64_t seed = 0; seed < 500; ++seed) {
@@ -79,7 +79,7 @@ TEST_F(FarmVerifierTest, SecondNodeDetectsDifferentScratchFile) {
 }
 
 TEST_F(FarmVerifierTest, LongLivedFilesStayOpenForOverOneMinuteAndAreVerified) {
-  ScratchFiles scratch_files(mounts, /*syncs_files=*/false);
+  ScratchFiles scratch_files(mounts_, /*syncs_files=*/false);
   ASSERT_OK(scratch_files.create_directories());
   LongLivedFiles files(scratch_files, make_client(1), /*scale=*/0.02);
   const TimePoint start_time = read_bench_clock();
@@ -99,12 +99,12 @@ TEST_F(FarmVerifierTest, LongLivedFilesStayOpenForOverOneMinuteAndAreVerified) {
 }
 
 TEST_F(FarmVerifierTest, FrameIsVerifiedOnAnotherNodeAndDeletedAfter30Seconds) {
-  FarmFrames frames(mounts, /*scale=*/0.01);
+  FarmFrames frames(mounts_, /*scale=*/0.01);
   ASSERT_OK(frames.create_directories());
   const TimePoint start_time = read_bench_clock();
   FarmClient client = make_client(1);
   ASSERT_OK(frames.publish_frame(client));
-  const fs::path frame = *fs::directory_iterator(tree / "shot");
+  const fs::path frame = *fs::directory_iterator(tree_ / "shot");
   const fs::path copied_frame = split_volume() / "shot" / frame.filename();
 
   ASSERT_OK(frames.delete_expired_frames(client.mount, start_time + 29s));
@@ -121,59 +121,59 @@ class AssetVerifierTest : public FarmVerifierTest {
  protected:
   void SetUp() override {
     FarmVerifierTest::SetUp();
-    ASSERT_OK(assets.create_files(mounts, BenchRun(/*tolerates_failed_calls=*/false)));
+    ASSERT_OK(assets_.create_files(mounts_, BenchRun(/*tolerates_failed_calls=*/false)));
     for (const auto operation : {&AssetTree::look_up_asset, &AssetTree::read_asset,
                                  &AssetTree::list_directory, &AssetTree::read_link}) {
-      ASSERT_OK(repeat_operation(assets, operation));
+      ASSERT_OK(repeat_operation(assets_, operation));
     }
   }
 
   [[nodiscard]] fs::path get_path(size_t index) const {
-    return tree / assets.get_asset_path(index);
+    return tree_ / assets_.get_asset_path(index);
   }
 
-  AssetTree assets{/*seed=*/1, /*scale=*/0.0005};
+  AssetTree assets_{/*seed=*/1, /*scale=*/0.0005};
 };
 
 TEST_F(AssetVerifierTest, DetectsWrongBytesInSmallAndLargeAssets) {
-  for (size_t index = 0; index < assets.get_assets().size(); ++index) {
+  for (size_t index = 0; index < assets_.get_assets().size(); ++index) {
     const std::string contents = read_file(get_path(index));
     write_file(get_path(index), std::string(contents.size(), 'x'));
-    expect_wrong_data(repeat_operation(assets, &AssetTree::read_asset), "is 0x78");
+    expect_wrong_data(repeat_operation(assets_, &AssetTree::read_asset), "is 0x78");
     write_file(get_path(index), contents);
   }
 }
 
 TEST_F(AssetVerifierTest, DetectsWrongSize) {
   fs::resize_file(get_path(0), 1);
-  expect_wrong_data(repeat_operation(assets, &AssetTree::look_up_asset), "st_size is 1");
+  expect_wrong_data(repeat_operation(assets_, &AssetTree::look_up_asset), "st_size is 1");
 }
 
 TEST_F(AssetVerifierTest, DetectsNameThatMustNotExist) {
   write_file(get_path(0) += ".missing", "");
-  expect_wrong_data(repeat_operation(assets, &AssetTree::look_up_asset), "expected ENOENT");
-  expect_wrong_data(repeat_operation(assets, &AssetTree::list_directory), "unknown entry");
+  expect_wrong_data(repeat_operation(assets_, &AssetTree::look_up_asset), "expected ENOENT");
+  expect_wrong_data(repeat_operation(assets_, &AssetTree::list_directory), "unknown entry");
 }
 
 TEST_F(AssetVerifierTest, DetectsMissingAsset) {
   fs::remove(get_path(0));
-  EXPECT_EQ(get_error_code(repeat_operation(assets, &AssetTree::look_up_asset)), ENOENT);
-  expect_wrong_data(repeat_operation(assets, &AssetTree::list_directory), "omitted 1 of 11");
+  EXPECT_EQ(get_error_code(repeat_operation(assets_, &AssetTree::look_up_asset)), ENOENT);
+  expect_wrong_data(repeat_operation(assets_, &AssetTree::list_directory), "omitted 1 of 11");
 }
 
 TEST_F(AssetVerifierTest, DetectsWrongLinkTarget) {
   const fs::path link = get_path(0).replace_filename("latest");
   fs::remove(link);
   fs::create_symlink("1.tx", link);
-  expect_wrong_data(repeat_operation(assets, &AssetTree::read_link), "is 1.tx, expected 0.tx");
+  expect_wrong_data(repeat_operation(assets_, &AssetTree::read_link), "is 1.tx, expected 0.tx");
 }
 
 TEST_F(FarmVerifierTest, DetectsLostDuplicatedTornAndForeignLogRecords) {
-  FarmLogs logs(mounts, /*seed=*/1);
+  FarmLogs logs(mounts_, /*seed=*/1);
   ASSERT_OK(logs.create_files());
   ASSERT_OK(repeat_operation(logs, &FarmLogs::append_record));
   ASSERT_OK(logs.verify_files());
-  const fs::path path = tree / "logs/shared0.log";
+  const fs::path path = tree_ / "logs/shared0.log";
   const std::string contents = read_file(path);
   const auto verify_with = [&](const std::string& damaged_contents) {
     write_file(path, damaged_contents);
@@ -183,18 +183,18 @@ TEST_F(FarmVerifierTest, DetectsLostDuplicatedTornAndForeignLogRecords) {
   expect_wrong_data(verify_with(contents + contents), "record 0 is duplicated");
   expect_wrong_data(verify_with(contents.substr(0, contents.size() - 1)), "torn or foreign");
   expect_wrong_data(verify_with(std::string(contents).replace(20, 4, "torn")), "offset 0 is torn");
-  expect_wrong_data(verify_with(read_file(tree / "logs/shared1.log")), "torn or foreign");
+  expect_wrong_data(verify_with(read_file(tree_ / "logs/shared1.log")), "torn or foreign");
 }
 
 TEST_F(FarmVerifierTest, RecordOfFailedAppendMayBeAbsent) {
-  FarmLogs logs(mounts, /*seed=*/1);
+  FarmLogs logs(mounts_, /*seed=*/1);
   ASSERT_OK(logs.create_files());
-  const fs::path path = tree / "logs/shared0.log";
-  fs::rename(path, tree / "saved");
+  const fs::path path = tree_ / "logs/shared0.log";
+  fs::rename(path, tree_ / "saved");
   ASSERT_EQ(::mkfifo(path.c_str(), 0600), 0);
   const FileDescriptor reader(::open(path.c_str(), O_RDWR));
   EXPECT_EQ(get_error_code(repeat_operation(logs, &FarmLogs::append_record)), ESPIPE);
-  fs::rename(tree / "saved", path);
+  fs::rename(tree_ / "saved", path);
   EXPECT_OK(logs.verify_files());
 }
 

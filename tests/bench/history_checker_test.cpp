@@ -24,32 +24,32 @@ WallTime make_time(int milliseconds) { return WallTime(1000s + (milliseconds * 1
 class HistoryCheckerTest : public testing::Test {
  protected:
   HistoryCheckerTest() {
-    events.reserve(100);  // Keeps the references that add_event() returns valid.
+    events_.reserve(100);  // Keeps the references that add_event() returns valid.
     for (const uint32_t node : {0U, 1U}) {
       add_event(kStart, 0, 0, 0, /*argument=*/2).node = node;
       add_event(kFinish, 0, 100'000, 100'000).node = node;
     }
     add_event(kRelease, 0, 100'000, 100'000);
     add_event(kSpace, 0, 200'000, 200'001);
-    workload = HistoryWorkload::kRegister;
+    workload_ = HistoryWorkload::kRegister;
   }
 
   HistoryEvent& add_event(HistoryAction action, uint64_t value, int start, int end,
                           uint64_t argument = 0) {
-    return events.emplace_back(HistoryEvent{.workload = workload,
-                                            .action = action,
-                                            .value = value,
-                                            .argument = argument,
-                                            .start_time = make_time(start),
-                                            .end_time = make_time(end)});
+    return events_.emplace_back(HistoryEvent{.workload = workload_,
+                                             .action = action,
+                                             .value = value,
+                                             .argument = argument,
+                                             .start_time = make_time(start),
+                                             .end_time = make_time(end)});
   }
 
   void remove_events(HistoryAction action) {
-    std::erase_if(events, [&](const HistoryEvent& event) { return event.action == action; });
+    std::erase_if(events_, [&](const HistoryEvent& event) { return event.action == action; });
   }
 
   [[nodiscard]] Names get_violations() const {
-    const HistoryVerdict verdict = check_history(events, options);
+    const HistoryVerdict verdict = check_history(events_, options_);
     Names names;
     for (const HistoryViolations::Example& example : verdict.violations.get_examples()) {
       names.push_back(kHistoryRules.at(static_cast<size_t>(example.rule)).name);
@@ -57,9 +57,9 @@ class HistoryCheckerTest : public testing::Test {
     return names;
   }
 
-  HistoryWorkload workload = HistoryWorkload::kControl;
-  std::vector<HistoryEvent> events;
-  HistoryCheckOptions options;
+  HistoryWorkload workload_ = HistoryWorkload::kControl;
+  std::vector<HistoryEvent> events_;
+  HistoryCheckOptions options_;
 };
 
 TEST_F(HistoryCheckerTest, ReadAfterOverwriteIsStale) {
@@ -70,8 +70,8 @@ TEST_F(HistoryCheckerTest, ReadAfterOverwriteIsStale) {
   EXPECT_EQ(get_violations(), Names{});
   add_event(kRead, kA, 9, 10);
   EXPECT_EQ(get_violations(), Names{"stale_read"});
-  EXPECT_THAT(format_history_text(check_history(events, options)),
-              testing::HasSubstr(format_history_event(events.back())));
+  EXPECT_THAT(format_history_text(check_history(events_, options_)),
+              testing::HasSubstr(format_history_event(events_.back())));
 }
 
 TEST_F(HistoryCheckerTest, StaleReadAfterFsyncViolatesDurability) {
@@ -94,9 +94,9 @@ TEST_F(HistoryCheckerTest, ClockSkewMakesNearbyCallsConcurrent) {
   add_event(kWrite, kA, 1, 2);
   add_event(kWrite, kB, 20, 21);
   add_event(kRead, kA, 25, 26);
-  options.clock_skew = 4ms;
+  options_.clock_skew = 4ms;
   EXPECT_EQ(get_violations(), Names{});
-  options.clock_skew = 3ms;
+  options_.clock_skew = 3ms;
   EXPECT_EQ(get_violations(), Names{"stale_read"});
 }
 
@@ -150,21 +150,21 @@ TEST_F(HistoryCheckerTest, ErrorIsViolationOnlyOnNodeKnownToBeHealthy) {
   add_event(kOpen, 0, 3, 4).error_code = EIO;
   add_event(kOpen, 0, 5000, 5001).error_code = EIO;
   EXPECT_EQ(get_violations(), Names{});
-  const std::vector<CallErrorInterval> errors = check_history(events, options).nodes[0].errors;
+  const std::vector<CallErrorInterval> errors = check_history(events_, options_).nodes[0].errors;
   ASSERT_EQ(errors.size(), 2);
   EXPECT_EQ(errors[0].kind, "open EIO");
   EXPECT_EQ(errors[0].count, 2);
   EXPECT_EQ(errors[1].first_time, make_time(5001));
-  options.faulty_nodes = std::set{0U};
+  options_.faulty_nodes = std::set{0U};
   EXPECT_EQ(get_violations(), Names{});
-  options.faulty_nodes = std::set{1U};
+  options_.faulty_nodes = std::set{1U};
   EXPECT_EQ(get_violations(), Names(3, "unexpected_error"));
 }
 
 TEST_F(HistoryCheckerTest, OrphanMayFailOnlyAfterFaultOfItsNode) {
   add_event(kOpen, 0, 1000, 9000);               // Before the orphan was opened.
   add_event(kOpen, 0, 11'000, 19'000).node = 1;  // On another node.
-  workload = HistoryWorkload::kOrphan;
+  workload_ = HistoryWorkload::kOrphan;
   add_event(kRead, 0, 20'000, 20'001, make_time(10'000).time_since_epoch().count()).error_code =
       ESTALE;
   EXPECT_EQ(get_violations(), Names{"unusable_orphan"});
@@ -181,16 +181,16 @@ TEST_F(HistoryCheckerTest, SpaceMustReturnWithin60Seconds) {
 }
 
 TEST_F(HistoryCheckerTest, IncompleteHistoryDoesNotPass) {
-  std::erase_if(events, [](const HistoryEvent& event) { return event.node == 1; });
+  std::erase_if(events_, [](const HistoryEvent& event) { return event.node == 1; });
   EXPECT_EQ(get_violations(), Names{"incomplete_history"});
-  events.clear();
+  events_.clear();
   EXPECT_EQ(get_violations(), Names{"incomplete_history"});
 }
 
 class LogCheckerTest : public HistoryCheckerTest {
  protected:
   LogCheckerTest() {
-    workload = HistoryWorkload::kLog;
+    workload_ = HistoryWorkload::kLog;
     add_event(kWrite, kA, 1, 2);
     add_event(kWrite, kB, 3, 10);
   }

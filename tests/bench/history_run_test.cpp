@@ -60,61 +60,62 @@ class HistoryRunTest : public BenchFixture {
   }
 
   // Other programs use the same filesystem, so its free space proves nothing.
-  HistoryOptions options{.mountpoints = mountpoints,
-                         .duration = 500ms,
-                         .step_interval = 2ms,
-                         .seed = 1,
-                         .space_tolerance = 1024 * kTiB,
-                         .large_orphan_size = 2 * kMiB};
+  HistoryOptions options_{.mountpoints = mountpoints_,
+                          .duration = 500ms,
+                          .step_interval = 2ms,
+                          .seed = 1,
+                          .space_tolerance = 1024 * kTiB,
+                          .large_orphan_size = 2 * kMiB};
 };
 
 TEST_F(HistoryRunTest, SingleMountPassesAndRecordFileRoundTrips) {
-  options.mountpoints.resize(1);
-  options.record_path = directory / "record";
-  const History history = record_history(options).value();
+  options_.mountpoints.resize(1);
+  options_.record_path = directory_ / "record";
+  const History history = record_history(options_).value();
   const HistoryVerdict verdict =
       check_history(history.events, {.faulty_nodes = std::set<uint32_t>()});
   const nlohmann::json json = nlohmann::json::parse(format_history_json(verdict));
   EXPECT_EQ(json["ok"], true) << format_history_text(verdict);
   EXPECT_GT(json["workloads"]["register"]["read_count"], 0);
-  EXPECT_TRUE(fs::is_empty(volume));
-  EXPECT_TRUE(read_history_files({options.record_path}).value().events == history.events);
+  EXPECT_TRUE(fs::is_empty(volume_));
+  EXPECT_TRUE(read_history_files({options_.record_path}).value().events == history.events);
 }
 
 TEST_F(HistoryRunTest, MergesRecordsOfTwoProcesses) {
-  options.tree_name = "shared";
-  options.node_count = kMountCount;
-  HistoryOptions follower = options;
-  follower.mountpoints = {mountpoints[2]};
+  options_.tree_name = "shared";
+  options_.node_count = kMountCount;
+  HistoryOptions follower = options_;
+  follower.mountpoints = {mountpoints_[2]};
   follower.first_node = 2;
-  follower.record_path = directory / "follower";
-  options.mountpoints.resize(2);
-  options.record_path = directory / "leader";
+  follower.record_path = directory_ / "follower";
+  options_.mountpoints.resize(2);
+  options_.record_path = directory_ / "leader";
   std::future<Result<History>> follower_result =
       std::async(std::launch::async, record_history, follower);
-  ASSERT_OK(record_history(options));
+  ASSERT_OK(record_history(options_));
   ASSERT_OK(follower_result.get());
 
-  const History merged = read_history_files({options.record_path, follower.record_path}).value();
+  const History merged = read_history_files({options_.record_path, follower.record_path}).value();
   const HistoryVerdict verdict = check_history(merged.events, {.clock_skew = 1ms});
   EXPECT_EQ(count_violations_other_than_tearing(verdict), 0) << format_history_text(verdict);
-  const History partial = read_history_files({options.record_path}).value();
+  const History partial = read_history_files({options_.record_path}).value();
   EXPECT_EQ(check_history(partial.events, {}).violations.get_count(HistoryRule::kIncompleteHistory),
             1);
 }
 
 TEST_F(HistoryRunTest, VanishedMountGivesErrorsButNoViolation) {
-  options.duration = 1s;
-  const History history = record_with_action(options, [&] { redirect_mount(0, bare_mountpoint); });
+  options_.duration = 1s;
+  const History history =
+      record_with_action(options_, [&] { redirect_mount(0, bare_mountpoint_); });
   const HistoryVerdict verdict = check_history(history.events, {.faulty_nodes = std::set{0U}});
   EXPECT_EQ(count_violations_other_than_tearing(verdict), 0) << format_history_text(verdict);
   EXPECT_FALSE(verdict.nodes[0].errors.empty());
-  EXPECT_TRUE(fs::is_empty(bare_mountpoint));
-  EXPECT_TRUE(fs::is_empty(volume));
+  EXPECT_TRUE(fs::is_empty(bare_mountpoint_));
+  EXPECT_TRUE(fs::is_empty(volume_));
 }
 
 TEST_F(HistoryRunTest, RejectsInvalidRecordFiles) {
-  const fs::path path = directory / "record";
+  const fs::path path = directory_ / "record";
   const std::string event = "1 log write 0 2 3 4 5 6\n";
   const auto read_text = [&](const std::string& text) {
     write_file(path, text);
@@ -124,8 +125,8 @@ TEST_F(HistoryRunTest, RejectsInvalidRecordFiles) {
   ASSERT_EQ(history.events.size(), 1);
   EXPECT_EQ(history.events[0], (HistoryEvent{1, HistoryWorkload::kLog, HistoryAction::kWrite, 0, 2,
                                              3, 4, WallTime(5ns), WallTime(6ns)}));
-  write_file(directory / "other", "rollfs-history 1 other\n");
-  EXPECT_THAT(read_history_files({path, directory / "other"}).error().message,
+  write_file(directory_ / "other", "rollfs-history 1 other\n");
+  EXPECT_THAT(read_history_files({path, directory_ / "other"}).error().message,
               HasSubstr("records the run other, expected run"));
   EXPECT_THAT(read_text(event).error().message, HasSubstr("does not start with"));
   for (const std::string line : {"1 log wrote 0 2 3 4 5 6\n", "1 log write 0 2 3 4 6 5\n",
@@ -140,49 +141,49 @@ class HistoryWorkloadTest : public BenchFixture,
                             public testing::WithParamInterface<HistoryWorkload> {
  protected:
   void SetUp() override {
-    fs::create_directories(data_directory);
+    fs::create_directories(data_directory_);
     for (const uint32_t node : {0U, 1U}) {
-      clients.push_back(make_client(node));
+      clients_.push_back(make_client(node));
     }
     ASSERT_OK(make_client(0)->create_files());
     run_steps();
   }
 
   std::unique_ptr<HistoryClient> make_client(uint32_t node) {
-    return make_history_client({.recorder = recorder,
-                                .mount = mounts.get_mount(node),
+    return make_history_client({.recorder = recorder_,
+                                .mount = mounts_.get_mount(node),
                                 .workload = GetParam(),
                                 .node = node,
                                 .node_count = 2,
-                                .buffer = buffer});
+                                .buffer = buffer_});
   }
 
   void run_steps() {
     for (int step = 0; step < 300; ++step) {
-      ASSERT_OK(clients[step % 2]->run_step());
+      ASSERT_OK(clients_[step % 2]->run_step());
     }
   }
 
   // Reads everything once more and checks the history.
   HistoryVerdict finish_run() {
-    for (const std::unique_ptr<HistoryClient>& client : clients) {
+    for (const std::unique_ptr<HistoryClient>& client : clients_) {
       client->close_files();
     }
     EXPECT_OK(make_client(0)->read_final_state());
-    const WallTime now = recorder.read_clock();
+    const WallTime now = recorder_.read_clock();
     for (const auto& [node, action] :
          {std::pair(0U, HistoryAction::kStart), std::pair(1U, HistoryAction::kStart),
           std::pair(0U, HistoryAction::kRelease), std::pair(0U, HistoryAction::kSpace)}) {
-      recorder.add_event({.node = node, .action = action, .start_time = now, .end_time = now});
+      recorder_.add_event({.node = node, .action = action, .start_time = now, .end_time = now});
     }
-    return check_history(recorder.take_events(), {});
+    return check_history(recorder_.take_events(), {});
   }
 
   // Returns the paths of the files, through /proc for those that are open but unlinked.
   [[nodiscard]] std::vector<fs::path> list_files() const {
-    std::vector<fs::path> paths(fs::directory_iterator(data_directory), {});
+    std::vector<fs::path> paths(fs::directory_iterator(data_directory_), {});
     for (const fs::path& link : fs::directory_iterator("/proc/self/fd")) {
-      if (fs::read_symlink(link).parent_path() == fs::canonical(data_directory)) {
+      if (fs::read_symlink(link).parent_path() == fs::canonical(data_directory_)) {
         paths.push_back(link);
       }
     }
@@ -195,10 +196,10 @@ class HistoryWorkloadTest : public BenchFixture,
     return attributes.st_ino;
   }
 
-  fs::path data_directory = volume / "tree/data" / get_name(GetParam());
-  BenchMounts mounts{mountpoints, "tree"};
-  HistoryRecorder recorder;
-  std::vector<std::unique_ptr<HistoryClient>> clients;
+  fs::path data_directory_ = volume_ / "tree/data" / get_name(GetParam());
+  BenchMounts mounts_{mountpoints_, "tree"};
+  HistoryRecorder recorder_;
+  std::vector<std::unique_ptr<HistoryClient>> clients_;
 };
 
 TEST_P(HistoryWorkloadTest, CorrectFilesystemPasses) {
@@ -219,7 +220,7 @@ TEST_P(HistoryWorkloadTest, DetectsRollback) {
   }
   run_steps();
   for (const fs::path& path : list_files()) {
-    if (GetParam() == HistoryWorkload::kPublish && path.parent_path() == data_directory) {
+    if (GetParam() == HistoryWorkload::kPublish && path.parent_path() == data_directory_) {
       write_file(path, contents_by_path.at(path));
     } else if (contents_by_inode.contains(get_inode_number(path))) {
       write_file(path, contents_by_inode.at(get_inode_number(path)));
@@ -242,9 +243,9 @@ INSTANTIATE_TEST_SUITE_P(All, HistoryWorkloadTest, testing::ValuesIn(kHistoryCli
                          [](const auto& test) { return std::string(get_name(test.param)); });
 
 TEST_F(HistoryRunTest, DetectsMissingPublishedName) {
-  options.duration = 0s;
+  options_.duration = 0s;
   const History history =
-      record_with_action(options, [&] { fs::remove(get_tree() / "data/publish/3"); });
+      record_with_action(options_, [&] { fs::remove(get_tree() / "data/publish/3"); });
   EXPECT_EQ(check_history(history.events, {}).violations.get_count(HistoryRule::kMissingName), 1);
 }
 
