@@ -10,7 +10,7 @@ namespace {
 using testing::HasSubstr;
 
 class BlockDeviceTest : public testing::Test, public DiskFixture {
- protected:
+ public:
   Result<std::unique_ptr<BlockDevice>> open_url(const std::string& url,
                                                 DeviceOptions options = {}) {
     return run_on_first(

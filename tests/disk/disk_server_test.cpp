@@ -14,7 +14,7 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 class DiskServerTest : public testing::Test {
- protected:
+ public:
   void SetUp() override {
     std::string pattern = testing::TempDir() + "rollfs-disk-XXXXXX";
     ASSERT_NE(::mkdtemp(pattern.data()), nullptr);

@@ -10,7 +10,7 @@ namespace {
 using testing::IsSubsetOf;
 
 class DiskFaultTest : public testing::Test, public DiskFixture {
- protected:
+ public:
   Duration measure_read() {
     const Duration start = simulator->get_elapsed_time();
     EXPECT_OK(run_on_first(first->read(0, 512)));

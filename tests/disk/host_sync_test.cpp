@@ -21,7 +21,7 @@ class ManuallySyncedImage final : public MemoryImage {
 };
 
 class HostSyncTest : public testing::Test {
- protected:
+ public:
   void SetUp() override {
     scope.spawn(accept_disk_connections(environment,
                                         environment.network.listen({"host", 1}).value(), key,

@@ -53,7 +53,7 @@ TEST(DiskWireFormatTest, MatchesGoldenBytes) {
 }
 
 class MalformedRequestTest : public testing::Test, public DiskFixture {
- protected:
+ public:
   std::unique_ptr<Connection> log_in(DiskLane lane) {
     const DiskEndpoint endpoint = resolve_disk_endpoint(disk.get_url(), {}).value();
     return run_on_first(connect_to_disk(first_process.get_environment(), endpoint, {.lane = lane}))

@@ -9,7 +9,7 @@ using testing::ElementsAre;
 using testing::UnorderedElementsAre;
 
 class ReservationTest : public testing::Test, public DiskFixture {
- protected:
+ public:
   // Lets the next command of the first initiator wait for 1 s at the disk, and no later one.
   void delay_pending_command() {
     disk.set_latency(1s, 0s);
