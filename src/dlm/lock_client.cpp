@@ -21,11 +21,8 @@ Failure make_stopped_error() { return make_error(ESHUTDOWN, "the lock manager is
 
 }  // namespace
 
-LockClient::LockClient(EventLoop& loop, LockRouter& router, size_t max_cached_lock_count)
-    : router_(router),
-      max_cached_lock_count_(max_cached_lock_count),
-      downconversions_(loop),
-      worker_(loop) {
+LockClient::LockClient(EventLoop& loop, LockRouter& router, LockManagerOptions options)
+    : router_(router), options_(std::move(options)), downconversions_(loop), worker_(loop) {
   worker_.spawn(run_worker());
 }
 
@@ -270,7 +267,7 @@ Task<> LockClient::run_worker() {
 bool LockClient::is_eviction_due() const {
   const size_t running_count = downconversions_.get_task_count();
   const bool is_over_limit =
-      release_all_count_ > 0 || held_lock_count_ > max_cached_lock_count_ + running_count;
+      release_all_count_ > 0 || held_lock_count_ > options_.max_cached_lock_count + running_count;
   return is_over_limit && !idle_locks_.empty() && running_count < kMaxEvictionConcurrency;
 }
 
@@ -307,6 +304,9 @@ Task<> LockClient::run_downconversion(CachedLock& lock, CachedLock::Downconversi
     // EAGAIN is reserved for a refused kTry request.
     lock.set_failed(result.error().code == EAGAIN ? EIO : result.error().code);
     if (failed_lock_count_++ == 0) {
+      if (options_.handle_failure) {
+        options_.handle_failure(result.error());
+      }
       first_hook_result_ = std::move(result);
     }
   } else if (const auto release = lock.finish_downconversion()) {

@@ -13,7 +13,7 @@ namespace rollfs {
 // The functions that LockManager also declares have the same contracts.
 class LockClient {
  public:
-  LockClient(EventLoop& loop, LockRouter& router, size_t max_cached_lock_count);
+  LockClient(EventLoop& loop, LockRouter& router, LockManagerOptions options);
   LockClient(const LockClient&) = delete;
   LockClient& operator=(const LockClient&) = delete;
   ~LockClient() { stop(); }
@@ -57,7 +57,7 @@ class LockClient {
   Task<> run_downconversion(CachedLock& lock, CachedLock::Downconversion downconversion);
 
   LockRouter& router_;
-  size_t max_cached_lock_count_;
+  LockManagerOptions options_;
   std::array<LockHooks*, 256> hooks_{};
   LockList<IdleListHook> idle_locks_;  // Least recently used first.
   LockList<WorkListHook> work_list_;   // The locks that have actions or are unused.

@@ -19,7 +19,7 @@ class ShardedLockManager final : public LockManager {
       : transport_(transport),
         router_(transport, self),
         master_(router_, options.max_retained_value_count),
-        client_(loop, router_, options.max_cached_lock_count) {
+        client_(loop, router_, std::move(options)) {
     transport_.set_handler(Channel::kLock, [this](NodeId sender, ByteSpan encoded_message) {
       return receive_message(sender, encoded_message);
     });
@@ -139,7 +139,8 @@ class ShardedLockManager final : public LockManager {
 
 std::unique_ptr<LockManager> LockManager::create(Environment environment, Transport& transport,
                                                  NodeId self, LockManagerOptions options) {
-  return std::make_unique<ShardedLockManager>(environment.loop, transport, self, options);
+  return std::make_unique<ShardedLockManager>(environment.loop, transport, self,
+                                              std::move(options));
 }
 
 }  // namespace rollfs

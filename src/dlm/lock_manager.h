@@ -1,6 +1,7 @@
 // The distributed lock manager, as its users see it.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -84,6 +85,9 @@ struct LockManagerOptions {
   size_t max_cached_lock_count = 250'000;
   // A master keeps the values of this many locks that no node holds, and drops them in LRU order.
   size_t max_retained_value_count = 131'072;
+  // Called for the first failed downconversion. Other nodes wait for that lock until this one is
+  // evicted, so the owner must end the incarnation, from another task.
+  std::function<void(const Error&)> handle_failure;
 };
 
 // The client and the master role of one member. The node keeps each lock after its last guard, and

@@ -55,17 +55,18 @@ Task<Result<>> Incarnation::join() {
 void Incarnation::apply_view(const std::shared_ptr<const View>& view) {
   if (!is_admitted()) {
     const NodeId id = membership_->get_node_id();
-    locks_ = LockManager::create(dependencies_.environment, *messenger_, id,
-                                 dependencies_.options.locks);
-    filesystem_ = ClusterFilesystem::create_instance(
-        {.environment = dependencies_.environment,
-         .disk = *dependencies_.disk.device,
-         .superblock = dependencies_.superblock,
-         .locks = *locks_,
-         .kernel_cache = dependencies_.kernel_cache,
-         .slot = id.slot,
-         .handle_failure = [this](const Error& cause) { record_failure(cause); }},
-        dependencies_.options.mount.filesystem);
+    const auto handle_failure = [this](const Error& cause) { record_failure(cause); };
+    LockManagerOptions lock_options = dependencies_.options.locks;
+    lock_options.handle_failure = handle_failure;
+    locks_ = LockManager::create(dependencies_.environment, *messenger_, id, lock_options);
+    filesystem_ = ClusterFilesystem::create_instance({.environment = dependencies_.environment,
+                                                      .disk = *dependencies_.disk.device,
+                                                      .superblock = dependencies_.superblock,
+                                                      .locks = *locks_,
+                                                      .kernel_cache = dependencies_.kernel_cache,
+                                                      .slot = id.slot,
+                                                      .handle_failure = handle_failure},
+                                                     dependencies_.options.mount.filesystem);
   }
   locks_->apply_view(view);
   if (!is_filesystem_stopped_) {

@@ -33,7 +33,8 @@ class Incarnation {
   Task<Result<>> join();
   // Stops the filesystem and leaves the cluster.
   Task<Result<>> leave();
-  // Runs `task`, and cancels it with the cause if the incarnation is fenced or its log fails.
+  // Runs `task`, and cancels it with the cause if the incarnation is fenced, or its log or a
+  // downconversion fails.
   Task<Result<>> run_until_failure(Task<Result<>> task);
 
   [[nodiscard]] bool is_admitted() const { return filesystem_ != nullptr; }

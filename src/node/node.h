@@ -34,8 +34,8 @@ struct NodeOptions {
   std::vector<ProtocolVersion> supported_versions;
 };
 
-// When an incarnation is fenced or its log fails, the node detaches the frontend, drops all cached
-// state and rejoins with backoff, for as long as it takes.
+// When an incarnation is fenced or cannot write back its state, the node detaches the frontend,
+// drops all cached state and rejoins with backoff, for as long as it takes.
 //
 // Destruction without stop() is a crash: the frontend is detached and nothing more is written. The
 // frontend must outlive the node, and must cancel wait_for_lease_renewal() before it is destroyed.
