@@ -150,11 +150,16 @@ TEST_F(LockManagerTest, ReleasingAGuardRunsNothingInline) {
 }
 
 TEST_F(LockManagerTest, ConflictHookFindsTheGuardOfAPiggybackedGrant) {
-  Acquisition& holder = acquire_lock(0, kEx);
+  set_link_blocked(0, 1, true);
   Acquisition& first = acquire_lock(1, kEx);
   const Acquisition& second = acquire_lock(2, kEx);
   get_hooks(1).conflict_action = [&] { first.get_guard() = {}; };
-  release_lock(holder);
+  // The worker task is ready before the grant wakes the waiter.
+  get_manager(1).prefetch({kLock.type, 1}, kPr);
+  Bytes grant;
+  encode_lock_message({{1, 0}, 1, LockGrant{kLock, kNl, kEx, {.fair_mode = kEx}}}, grant);
+  ASSERT_OK(get_node(1).inject_message(get_node(0).get_id(), grant));
+  run_until_idle();
   EXPECT_TRUE(second.is_granted());
 }
 

@@ -223,7 +223,7 @@ struct ScenarioOptions {
 
 class RandomScenario {
  public:
-  // Without faults no value may be lost, except in the one case that needs mode PW.
+  // Without faults no value may be lost, unless a PW holder cancels a conversion.
   explicit RandomScenario(ScenarioOptions options)
       : options_(options),
         has_all_modes_(options.seed % 2 == 0),

@@ -99,6 +99,20 @@ TEST_F(LockRebuildTest, DoesNotCountTheReportOfANodeThatSkippedTheEpoch) {
   EXPECT_TRUE(rival.is_pending());
 }
 
+TEST_F(LockRebuildTest, IgnoresALateReportWhenAShardReturnsToItsMaster) {
+  set_link_blocked(1, 3, true);
+  assign_all_shards(3);
+  publish_view();
+  assign_all_shards(0);
+  publish_view();
+  ASSERT_TRUE(acquire_lock(1, kEx).is_granted());
+  assign_all_shards(3);
+  publish_view();
+  const Acquisition& rival = acquire_lock(2, kEx);
+  set_link_blocked(1, 3, false);
+  EXPECT_TRUE(rival.is_pending());
+}
+
 TEST_F(LockRebuildTest, ReportsALockWhoseHookIsRunning) {
   write_value(1, 4);
   get_hooks(1).is_suspended = true;
@@ -151,6 +165,7 @@ TEST_F(LockRebuildTest, KeepsOnlyValuesThatAreCertainlyCurrent) {
   const LockName outdated{kLock.type, 2};
   write_value(1, 7);
   EXPECT_EQ(read_value(2), 7);
+  cache_lock(0, kCr);
   write_value(1, 8, outdated);
   cache_lock(2, kCr, outdated);
   Acquisition& writer = acquire_lock(1, kPw, kFair, outdated);
@@ -160,8 +175,10 @@ TEST_F(LockRebuildTest, KeepsOnlyValuesThatAreCertainlyCurrent) {
   get_manager(1).release_when_idle(unheld);
   get_manager(1).release_when_idle(outdated);
   release_lock(writer);
+  set_link_blocked(0, 3, true);  // The report of the CR holder arrives last.
   assign_all_shards(3);
   publish_view();
+  set_link_blocked(0, 3, false);
   EXPECT_EQ(read_value(3), 7);
   EXPECT_EQ(read_value(3, unheld), 0);
   EXPECT_EQ(read_value(2, outdated), 0);
