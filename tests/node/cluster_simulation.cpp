@@ -272,6 +272,11 @@ class ClusterSimulation {
                           static_cast<int>(status.state), status.view ? status.view->epoch : 0,
                           status.last_error);
     }
+    for (const Operation& operation : workload_.history.get_operations()) {
+      if (operation.response_index == Operation::kPending) {
+        text += fmt::format("pending: {}\n", operation.to_string());
+      }
+    }
     return make_error(EIO, "{}", text);
   }
 

@@ -28,6 +28,8 @@ Task<> RandomClient::run_operations(const bool& should_stop) {
     close_invalid_handles();
     if (shared_handles_.size() < kSharedHandleCount) {
       co_await open_shared_files();
+    } else if (workload_.take_full_read_turn()) {
+      co_await read_shared_files();
     } else if (const uint64_t choice = generate_below(100); choice < 50) {
       co_await run_namespace_operation();
     } else if (choice < 95) {
@@ -204,16 +206,22 @@ Task<> RandomClient::use_scratch_file() {
 
 Task<> RandomClient::read_everything() {
   co_await open_shared_files();
-  for (const Handle& handle : shared_handles_) {
-    if (!is_directory(handle)) {
-      co_await read_whole_file(handle);
-      continue;
-    }
+  if (shared_handles_.size() < kSharedHandleCount) {
+    co_return;  // The failed lookup is a recorded violation.
+  }
+  co_await read_shared_files();
+  for (const Handle& handle : std::span(shared_handles_).first(kSharedDirectories.size())) {
     for (uint32_t partition = 0; partition < workload_.partitions.size(); ++partition) {
       co_await read_tree(handle, partition);
     }
   }
   close_all_handles();
+}
+
+Task<> RandomClient::read_shared_files() {
+  for (const Handle& file : std::span(shared_handles_).subspan(kSharedDirectories.size())) {
+    co_await read_whole_file(file);
+  }
 }
 
 Task<> RandomClient::read_tree(Handle directory, uint32_t partition) {

@@ -24,6 +24,7 @@ class RandomClient {
   Task<> run_file_operation();
   Task<> run_data_operation(Handle file);
   Task<> use_scratch_file();
+  Task<> read_shared_files();
   Task<> read_tree(Handle directory, uint32_t partition);
   Task<> read_whole_file(Handle file);
 

@@ -44,6 +44,10 @@ class Workload {
   // Returns when the next operation of a client is due, or a burst starts.
   Task<> wait_for_turn(Environment environment);
 
+  // Returns true once per burst. That client reads the shared files completely, which also keeps
+  // the checker from accumulating write orders that no read has decided between.
+  bool take_full_read_turn() { return std::exchange(is_full_read_due_, false); }
+
   void report_violation(std::string text);
 
   History history;
@@ -55,6 +59,7 @@ class Workload {
  private:
   uint32_t next_serial_ = kFirstClientSerial;
   uint64_t remaining_burst_ = 0;
+  bool is_full_read_due_ = false;
   WaitQueue burst_started_;
 };
 
