@@ -24,7 +24,7 @@ void print_mounted() {
 }
 
 Result<> run_mount(const MountArguments& arguments) {
-  const MountOptions options = TRY(parse_mount_options(
+  MountOptions options = TRY(parse_mount_options(
       fmt::format("{},{}", kDefaultOptions, fmt::join(arguments.option_lists, ","))));
   // A background process changes its working directory.
   const bool is_url = arguments.disk_location.find("://") != std::string::npos;
@@ -36,6 +36,9 @@ Result<> run_mount(const MountArguments& arguments) {
       .mountpoint = std::filesystem::absolute(arguments.mountpoint),
       .mount_flags = options.mount_flags,
       .allows_other_users = options.allows_other_users};
+  if (options.name.empty()) {
+    options.name = make_default_node_name(kernel_options.mountpoint);
+  }
 
   const auto run_node = [&](const DaemonContext& context) {
     return run_daemon(context, disk_location, options);

@@ -1,6 +1,7 @@
 #include "node/mount_options.h"
 
 #include <sys/mount.h>
+#include <sys/utsname.h>
 
 #include <algorithm>
 #include <array>
@@ -14,7 +15,7 @@ namespace {
 
 constexpr uint64_t kMinCacheSize = kMiB;
 constexpr Duration kMaxNetworkDelay = 1s;
-constexpr size_t kMaxLabelLength = 64;
+constexpr size_t kMaxLabelLength = 255;
 
 struct GenericFlag {
   std::string_view name;
@@ -119,6 +120,12 @@ Result<MountOptions> parse_mount_options(std::string_view text) {
     }
   }
   return options;
+}
+
+std::string make_default_node_name(const std::string& mountpoint) {
+  utsname system{};
+  CHECK(::uname(&system) == 0);
+  return fmt::format("{}:{}", system.nodename, mountpoint).substr(0, kMaxLabelLength);
 }
 
 }  // namespace rollfs

@@ -19,7 +19,8 @@ struct MountOptions {
   FilesystemOptions filesystem;                          // cache_size=SIZE, writeback
   std::optional<ProtocolVersion> max_protocol;           // max_protocol=MAJOR.MINOR
   MasterPreference master = MasterPreference::kDefault;  // master=prefer|never
-  std::string name;                 // name=LABEL, shown in the status and the log
+  // name=LABEL. Identifies the node across restarts, so no two nodes should share it.
+  std::string name;
   Duration network_delay{};         // network_delay=DURATION, added to each frame sent to a peer
   bool is_hard = false;             // hard: calls wait for a rejoin instead of failing with EIO
   bool allows_other_users = false;  // allow_other
@@ -30,5 +31,8 @@ struct MountOptions {
 // Parses a comma-separated list, in which a later option overrides an earlier one. The error of an
 // unknown option or an invalid value names the option.
 Result<MountOptions> parse_mount_options(std::string_view text);
+
+// Returns "HOSTNAME:MOUNTPOINT", shortened to the limit of `name`.
+std::string make_default_node_name(const std::string& mountpoint);
 
 }  // namespace rollfs
