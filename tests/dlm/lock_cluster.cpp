@@ -21,7 +21,7 @@ LockValue make_lock_value(uint64_t number) {
 
 uint64_t parse_lock_value(const LockValue& value) { return ByteReader(value).read<Le64>(); }
 
-LockNode::LockNode(LockCluster& cluster, NodeId id, LockManagerOptions options)
+LockNode::LockNode(LockCluster& cluster, NodeId id, const LockManagerOptions& options)
     : cluster_(cluster),
       id_(id),
       process_(cluster.get_simulator().add_process(fmt::format("{}.{}", id.slot, id.incarnation))),

@@ -28,7 +28,7 @@ class LockCluster;
 // A member and its end of the transport. A message takes up to 1 ms, and keeps its order.
 class LockNode final : public Transport {
  public:
-  LockNode(LockCluster& cluster, NodeId id, LockManagerOptions options);
+  LockNode(LockCluster& cluster, NodeId id, const LockManagerOptions& options);
 
   void send(NodeId receiver, Channel channel, ByteSpan message) override;
   void set_handler(Channel /*channel*/, Handler handler) override { handler_ = std::move(handler); }
@@ -70,7 +70,7 @@ class LockNode final : public Transport {
 class LockCluster {
  public:
   explicit LockCluster(uint64_t seed, LockManagerOptions options = {})
-      : simulator_(Simulator::create(seed)), options_(options) {}
+      : simulator_(Simulator::create(seed)), options_(std::move(options)) {}
 
   // Uses the lowest free slot.
   LockNode& add_member();
@@ -103,7 +103,7 @@ class LockCluster {
   friend class LockNode;
 
   std::unique_ptr<Simulator> simulator_;
-  LockManagerOptions options_;
+  const LockManagerOptions& options_;
   View next_view_{.epoch = 1, .active_version = {1, 0}};
   std::array<NodeId, kShardCount> masters_;
   std::function<void(ByteSpan)> message_observer_;

@@ -78,7 +78,7 @@ class Acquisition {
 
 class LockFixture : public testing::Test {
  protected:
-  explicit LockFixture(LockManagerOptions options = {}) : cluster_(/*seed=*/1, options) {
+  explicit LockFixture(const LockManagerOptions& options = {}) : cluster_(/*seed=*/1, options) {
     cluster_.set_message_observer(
         [this](ByteSpan message) { messages_.push_back(decode_lock_message(message)->body); });
     for (size_t index = 0; index < 4; ++index) {
