@@ -103,7 +103,7 @@ class LockCluster {
   friend class LockNode;
 
   std::unique_ptr<Simulator> simulator_;
-  const LockManagerOptions& options_;
+  LockManagerOptions options_;
   View next_view_{.epoch = 1, .active_version = {1, 0}};
   std::array<NodeId, kShardCount> masters_;
   std::function<void(ByteSpan)> message_observer_;
