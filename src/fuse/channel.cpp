@@ -65,14 +65,14 @@ void FuseChannel::invalidate_pages(KernelInodeId inode, FileRange range) const {
   send_message({.error = FUSE_NOTIFY_INVAL_INODE}, as_message(body));
 }
 
-void FuseChannel::invalidate_name(KernelInodeId parent, std::string_view name) const {
+bool FuseChannel::invalidate_name(KernelInodeId parent, std::string_view name) const {
   const fuse_notify_inval_entry_out body{.parent = parent,
                                          .namelen = static_cast<uint32_t>(name.size())};
   const Buffer terminated_name = Buffer::copy_from(as_bytes(name), name.size() + 1);
-  send_message({.error = FUSE_NOTIFY_INVAL_ENTRY}, as_message(body), {terminated_name});
+  return send_message({.error = FUSE_NOTIFY_INVAL_ENTRY}, as_message(body), {terminated_name});
 }
 
-void FuseChannel::send_message(fuse_out_header header, ByteSpan body,
+bool FuseChannel::send_message(fuse_out_header header, ByteSpan body,
                                const BufferList& data) const {
   header.len = static_cast<uint32_t>(sizeof(header) + body.size() + get_total_size(data));
   boost::container::small_vector<iovec, 32> parts = {make_iovec(as_message(header)),
@@ -81,13 +81,14 @@ void FuseChannel::send_message(fuse_out_header header, ByteSpan body,
     parts.push_back(make_iovec(buffer.get_span()));
   }
   if (::writev(descriptor_, parts.data(), static_cast<int>(parts.size())) >= 0) {
-    return;
+    return true;
   }
   if (const Error error{.code = errno};
       error.code != ENOENT && error.code != ENOTDIR && is_connected()) {
     log_warning("the kernel rejected a FUSE message (request {}, code {}): {}", header.unique,
                 header.error, error.to_string());
   }
+  return false;
 }
 
 bool FuseChannel::is_connected() const {

@@ -54,14 +54,16 @@ class FuseChannel {
   // Blocks until every page-cache READ within `range` has been answered.
   void invalidate_pages(KernelInodeId inode, FileRange range) const;
   // Blocks until every request that holds the kernel's lock on `parent` has been answered.
-  void invalidate_name(KernelInodeId parent, std::string_view name) const;
+  // Returns false if the kernel has no dentry for `name`.
+  bool invalidate_name(KernelInodeId parent, std::string_view name) const;
 
   // False after the filesystem was unmounted or the connection aborted.
   [[nodiscard]] bool is_connected() const;
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
 
  private:
-  void send_message(fuse_out_header header, ByteSpan body, const BufferList& data = {}) const;
+  // Returns true if the kernel accepted the message.
+  bool send_message(fuse_out_header header, ByteSpan body, const BufferList& data = {}) const;
 
   int descriptor_;
 };

@@ -64,6 +64,9 @@ void InodeTable::set_name(NameView name, KernelInodeId inode) {
     }
     remove_name(name);
   }
+  if (get_inode(inode).is_directory) {
+    remove_names(inode);
+  }
   const auto inserted = inodes_by_name_.emplace(Name{name.parent, std::string(name.text)}, inode);
   get_inode(inode).names.push_back(&inserted.first->first);
 }

@@ -34,7 +34,7 @@ struct Name {
 struct KernelInode {
   InodeId id;
   uint64_t lookup_count = 0;  // 0 marks an unused element of the table.
-  // The kernel has stopped using the names of this directory by this time.
+  // The kernel has stopped using the name of this directory by this time.
   TimePoint name_expiry;
   uint32_t open_count = 0;
   // How often acknowledged writes were lost. The file handle of a descriptor is the value at its
@@ -64,7 +64,8 @@ class InodeTable {
   // Makes find_inode() ignore `inode`, whose file no longer exists.
   void mark_freed(KernelInodeId inode);
 
-  // Records that `name` resolves to `inode`, and no longer to any other.
+  // Records that `name` resolves to `inode`, and no longer to any other. A directory has one
+  // dentry, so it loses its previous name.
   void set_name(NameView name, KernelInodeId inode);
   // Returns the inode that `name` resolved to, or 0.
   KernelInodeId remove_name(NameView name);

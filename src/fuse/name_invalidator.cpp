@@ -20,9 +20,9 @@ Task<> NameInvalidator::revoke_name(InodeId id) {
       co_return;
     }
     const std::vector<Name> names = table_.list_names(inode);
-    const std::shared_ptr<WorkerThreads::Job> job = start_job(names);
-    if (!co_await job->wait_until(expiry)) {
+    if (names.empty() || !co_await try_invalidate_name(names.front(), expiry)) {
       count_probe("fuse.name_revoked_by_expiry");
+      co_await sleep_until(expiry);
     } else if (table_.find_inode(id) == inode && table_.get_inode(inode).name_expiry == expiry &&
                table_.list_names(inode) == names) {
       table_.get_inode(inode).name_expiry = {};
@@ -61,12 +61,15 @@ void NameInvalidator::stop() {
   background_tasks_.cancel_all();
 }
 
-std::shared_ptr<WorkerThreads::Job> NameInvalidator::start_job(std::vector<Name> names) {
-  return workers_.start_job([channel = channel_, names = std::move(names)] {
-    for (const Name& name : names) {
-      channel.invalidate_name(name.parent, name.text);
-    }
-  });
+// A missing dentry proves nothing: some kernels search for it before they lock the parent, and so
+// miss one that an answered LOOKUP is about to insert.
+Task<bool> NameInvalidator::try_invalidate_name(Name name, TimePoint deadline) {
+  const auto was_found = std::make_shared<bool>(false);
+  const std::shared_ptr<WorkerThreads::Job> job =
+      workers_.start_job([channel = channel_, name = std::move(name), was_found] {
+        *was_found = channel.invalidate_name(name.parent, name.text);
+      });
+  co_return (co_await job->wait_until(deadline)) && *was_found;
 }
 
 Task<> NameInvalidator::release_queued_inodes() {
@@ -82,7 +85,12 @@ Task<> NameInvalidator::release_queued_inodes() {
       }
     }
     if (!names.empty()) {
-      const std::shared_ptr<WorkerThreads::Job> job = start_job(std::move(names));
+      const std::shared_ptr<WorkerThreads::Job> job =
+          workers_.start_job([channel = channel_, names = std::move(names)] {
+            for (const Name& name : names) {
+              channel.invalidate_name(name.parent, name.text);
+            }
+          });
       co_await job->wait();
     }
   }

@@ -19,7 +19,7 @@ class NameInvalidator {
         max_inode_count_(max_inode_count),
         background_tasks_(loop) {}
 
-  // Returns when the names of the directory `id` are invalidated or have expired.
+  // Returns when the name of the directory `id` is invalidated or has expired.
   Task<> revoke_name(InodeId id);
   // Starts to invalidate the names of `inode`, so that the kernel forgets it once it is unused.
   void release_inode(KernelInodeId inode);
@@ -29,7 +29,8 @@ class NameInvalidator {
   void stop();
 
  private:
-  std::shared_ptr<WorkerThreads::Job> start_job(std::vector<Name> names);
+  // Returns true if the kernel has dropped the dentry of `name` before `deadline`.
+  Task<bool> try_invalidate_name(Name name, TimePoint deadline);
   Task<> release_queued_inodes();
 
   EventLoop& loop_;

@@ -48,6 +48,18 @@ TEST(InodeTableTest, NameBelongsToTheInodeThatItLastResolvedTo) {
   EXPECT_THAT(table.list_names(second), ElementsAre(Name{FUSE_ROOT_ID, "name"}));
 }
 
+TEST(InodeTableTest, OnlyAFileKeepsSeveralNames) {
+  InodeTable table;
+  for (const bool is_directory : {false, true}) {
+    const KernelInodeId inode = table.add_lookup(kFirstId, is_directory).value();
+    table.set_name({FUSE_ROOT_ID, "old"}, inode);
+    table.set_name({FUSE_ROOT_ID, "new"}, inode);
+    EXPECT_EQ(table.list_names(inode).size(), is_directory ? 1 : 2);
+    EXPECT_EQ(table.list_names(inode).back().text, "new");
+    table.erase_inode(inode);
+  }
+}
+
 TEST(InodeBitmapTest, ListsItsElements) {
   const SharedState::Pointer state = SharedState::create().value();
   InodeBitmap& bitmap = state->inodes_with_pages;

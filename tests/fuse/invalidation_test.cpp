@@ -102,9 +102,10 @@ TEST_F(InvalidationTest, DropsIdleReferencesButNotOpenOnes) {
   const InodeId idle_id = create_remotely("idle");
   const InodeId open_id = create_remotely("open", "data");
   ASSERT_EQ(::link(get_path("idle").c_str(), get_path("link").c_str()), 0);
+  ASSERT_EQ(::rename(get_path("link").c_str(), get_path("renamed").c_str()), 0);
   FileDescriptor file = open_file("open");
   call_on_loop([&] {
-    for (const char* name : {"idle", "link", "open"}) {
+    for (const char* name : {"idle", "renamed", "open"}) {
       filesystem_.remove_file(kRootInode, name);
     }
     session_->drop_idle_references(open_id);

@@ -70,13 +70,13 @@ TEST_F(OperationsTest, ScratchCycleSendsFewRequestsAndLeavesNoReference) {
   }
   EXPECT_TRUE(wait_on_loop([&] { return filesystem_.get_file_count() == 1; }));
   EXPECT_EQ(get_request_count(FUSE_LOOKUP), 2 * kCycleCount);
+  // One per cycle, and on Linux 6.1 two more for the parent.
   EXPECT_LE(get_request_count(FUSE_GETATTR), 3 * kCycleCount + 1);
   EXPECT_EQ(get_request_count(FUSE_READ), kCycleCount);
   EXPECT_LE(get_request_count(FUSE_GETXATTR), 1);
   for (const fuse_opcode opcode : {FUSE_OPEN, FUSE_FLUSH, FUSE_SETATTR, FUSE_ACCESS}) {
     EXPECT_EQ(get_request_count(opcode), 0) << "opcode " << opcode;
   }
-  RecordProperty("getattr_count", std::to_string(get_request_count(FUSE_GETATTR)));
 }
 
 TEST_F(OperationsTest, ChangesAttributes) {

@@ -51,21 +51,23 @@ Result<> run_memory_daemon(const DaemonContext& context) {
   return reactor->run(serve_filesystem(*reactor, context, filesystem, *session));
 }
 
-// Dies while another thread is blocked in an invalidation, behind a CREATE that it never answers.
+// Dies while another thread is blocked in an invalidation, behind a page READ that it never
+// answers.
 Result<> run_daemon_that_dies_blocked(const DaemonContext& context) {
   MemoryFilesystem filesystem;
-  filesystem.block_calls("create");
+  filesystem.add_file(kRootInode, "file", {.mode = S_IFREG | 0444}).data = "data";
+  filesystem.block_calls("read");
   const std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
   const std::unique_ptr<Session> session =
       TRY(Session::create(*reactor, context.channel, context.shared_state, {}));
   std::thread([&] {
-    const auto is_create_blocked = [&] {
+    const auto is_read_blocked = [&] {
       std::promise<bool> result;
       reactor->post([&] { result.set_value(filesystem.get_blocked_call_count() > 0); });
       return result.get_future().get();
     };
-    CHECK(wait_until(is_create_blocked));
-    std::thread([&] { context.channel.invalidate_name(FUSE_ROOT_ID, "file"); }).detach();
+    CHECK(wait_until(is_read_blocked));
+    std::thread([&] { context.channel.invalidate_pages(FUSE_ROOT_ID + 1, {}); }).detach();
     std::this_thread::sleep_for(100ms);
     ::kill(::getpid(), SIGKILL);
   }).detach();
@@ -193,11 +195,10 @@ TEST_F(SupervisorTest, DropsPagesAndFailsCallsAfterTheDaemonIsKilled) {
 
 TEST_F(SupervisorTest, AbortsTheConnectionOfADaemonThatCannotExit) {
   ASSERT_OK(start_mount(run_daemon_that_dies_blocked));
-  auto error = std::async(std::launch::async,
-                          [&] { return get_errno(open_file("file", O_RDWR | O_CREAT).get()); });
+  const FileDescriptor file = open_file("file");
+  ASSERT_EQ(::posix_fadvise(file.get(), 0, 0, POSIX_FADV_WILLNEED), 0);
   EXPECT_EQ(wait_for_supervisor(), W_EXITCODE(1, 0));
-  ::umount2(mountpoint_.c_str(), MNT_FORCE);  // Ends the call if the supervisor failed to.
-  EXPECT_EQ(error.get(), ECONNABORTED);
+  EXPECT_THAT(read_file(log_path_), HasSubstr("signal 9"));
 }
 
 TEST_F(SupervisorTest, DropsPagesWhenTheLeaseOfAStoppedDaemonLapses) {
