@@ -1,5 +1,7 @@
 #include "fuse/mounted_session.h"
 
+#include <sys/mount.h>
+
 #include "base/probe.h"
 
 namespace rollfs {
@@ -42,7 +44,7 @@ void MountedSession::TearDown() {
   if (!mount_) {
     return;
   }
-  EXPECT_OK(mount_->unmount());
+  EXPECT_EQ(::umount2(mount_->get_mountpoint().c_str(), MNT_DETACH), 0);  // Also after an abort.
   reactor_->post([&] { teardown_requested_.set_value(true); });
   server_.join();
   test_finished_.set_value();
