@@ -1,23 +1,15 @@
 #include "cli/disk_command.h"
 
-#include <malloc.h>
-
 #include <csignal>
 #include <cstdio>
 
+#include "base/heap.h"
 #include "base/parse.h"
 #include "cli/parsed_option.h"
 #include "disk_server/disk_server.h"
 
 namespace rollfs {
 namespace {
-
-// Otherwise glibc returns each bulk buffer to the kernel, and the next one faults in page by page.
-void retain_freed_memory() {
-  ::mallopt(M_MMAP_THRESHOLD, 32 * kMiB);
-  ::mallopt(M_TRIM_THRESHOLD, 256 * kMiB);
-  ::mallopt(M_TOP_PAD, 64 * kMiB);
-}
 
 Result<> serve_disk(const DiskServerOptions& options) {
   retain_freed_memory();

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 
+#include "base/heap.h"
 #include "base/log.h"
 #include "fuse/session.h"
 #include "node/control_server.h"
@@ -124,6 +125,7 @@ class Daemon {
 Result<> run_daemon(const DaemonContext& context, const std::string& disk_location,
                     const MountOptions& options) {
   lock_memory();
+  retain_freed_memory();
   std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
   SessionOptions session_options;
   if (options.is_hard) {
