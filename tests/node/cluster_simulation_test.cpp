@@ -27,6 +27,7 @@ TEST(ClusterSimulationTest, KeepsItsPromisesUnderRandomFaults) {
     fmt::print("probe {}: {}\n", name, count);
   }
   if (selection == nullptr) {
+    EXPECT_FALSE(get_probe_counts().contains("history.object_undecided"));
     for (const std::string_view probe :
          {"history.operation_may_be_lost", "mount.call_interrupted", "mount.lease_lapsed",
           "mount.reference_retaken", "node.rejoined", "workload.out_of_space",

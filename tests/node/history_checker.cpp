@@ -12,7 +12,7 @@ namespace {
 
 using enum OperationKind;
 
-constexpr size_t kMaxConfigurationCount = 1'000'000;
+constexpr size_t kMaxConfigurationCount = 20'000;
 constexpr size_t kShownOperationCount = 60;
 constexpr size_t kShownStateCount = 4;
 
@@ -203,7 +203,10 @@ Result<> check_objects(std::map<uint32_t, std::vector<Operation>> objects, std::
     for (const IncarnationIndex incarnation : crashed) {
       operations.push_back(summaries.at(incarnation).crash);
     }
-    if (const Result<> result = LinearizationSearch<Model>(std::move(operations)).run(); !result) {
+    const Result<> result = LinearizationSearch<Model>(std::move(operations)).run();
+    if (!result && result.error().code == E2BIG) {
+      count_probe("history.object_undecided");
+    } else if (!result) {
       return add_context(result.error(), fmt::format("{} {:x}", subject, object));
     }
   }

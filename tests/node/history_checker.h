@@ -9,6 +9,9 @@ namespace rollfs {
 // An incarnation that did not stop cleanly has crashed. It may lose its operations with an unknown
 // outcome, and its namespace changes other than renames that no synchronization followed.
 //
+// An object with too many possible orders is checked only up to that point, and is counted by the
+// probe "history.object_undecided".
+//
 // The error shows the first operation that no order explains, and the operations before it.
 Result<> check_history(const History& history);
 

@@ -48,6 +48,7 @@ Task<> LoadedNode::run_node() {
     }
   }
   first_incarnation_ += kIncarnationsPerStart;
+  workload_.request_full_read();
 
   std::deque<RandomClient> clients;
   TaskScope client_tasks(node_.get_loop());

@@ -9,6 +9,7 @@ constexpr size_t kMaxHandleCount = 6;
 constexpr size_t kSharedHandleCount = kSharedDirectories.size() + kSharedFiles.size();
 constexpr uint64_t kScatteredRange = 8 * kMiB;
 constexpr uint64_t kDenseRange = 32 * kKiB;
+constexpr uint64_t kTailSize = 128 * kKiB;
 
 bool is_directory(const Handle& handle) { return S_ISDIR(get_file_type(handle.token)); }
 
@@ -25,6 +26,7 @@ Task<> RandomClient::run_operations(const bool& should_stop) {
   while (!should_stop) {
     co_await workload_.wait_for_turn(environment_);
     co_await mount_.wait_until_attached();
+    calls_.start_calls();
     close_invalid_handles();
     if (shared_handles_.size() < kSharedHandleCount) {
       co_await open_shared_files();
@@ -42,8 +44,7 @@ Task<> RandomClient::run_operations(const bool& should_stop) {
 }
 
 Task<> RandomClient::open_shared_files() {
-  for (size_t index = shared_handles_.size(); index < kSharedHandleCount && mount_.is_attached();
-       ++index) {
+  for (size_t index = shared_handles_.size(); index < kSharedHandleCount; ++index) {
     const std::optional<Handle> handle = co_await calls_.open_shared_file(
         index < kSharedDirectories.size() ? kSharedDirectories.at(index)
                                           : kSharedFiles.at(index - kSharedDirectories.size()));
@@ -183,6 +184,9 @@ Task<> RandomClient::run_data_operation(Handle file) {
     co_await calls_.write_data(file, offset, size, pool_offset);
   } else if (choice < 65) {
     co_await calls_.write_data(file, std::nullopt, size, pool_offset);
+    // No other read is likely to reach the end of the file, and show the order of the appends.
+    const uint64_t end = co_await calls_.read_attributes(file);
+    co_await calls_.read_data(file, end - std::min(end, kTailSize), kTailSize);
   } else {
     co_await calls_.read_data(file, offset, choice < 80 ? size : 64 * kKiB);
   }
@@ -190,21 +194,21 @@ Task<> RandomClient::run_data_operation(Handle file) {
 
 // The pattern of a render job: create, unlink, then use the file through its descriptor.
 Task<> RandomClient::use_scratch_file() {
-  const IncarnationIndex incarnation = calls_.get_incarnation();
   const EntryName name = choose_name(choose_partition());
   const std::optional<Handle> file =
       co_await calls_.create_entry(name, S_IFREG, /*is_exclusive=*/true);
-  const auto can_continue = [&] { return file && calls_.get_incarnation() == incarnation; };
-  if (can_continue()) {
-    co_await calls_.remove_entry(name, /*is_directory=*/false);
+  if (!file) {
+    co_return;
   }
-  for (int count = 0; count < 3 && can_continue(); ++count) {
+  co_await calls_.remove_entry(name, /*is_directory=*/false);
+  for (int count = 0; count < 3; ++count) {
     co_await run_data_operation(*file);
   }
   keep_handle(file);
 }
 
 Task<> RandomClient::read_everything() {
+  calls_.start_calls();
   co_await open_shared_files();
   if (shared_handles_.size() < kSharedHandleCount) {
     co_return;  // The failed lookup is a recorded violation.
@@ -221,6 +225,10 @@ Task<> RandomClient::read_everything() {
 Task<> RandomClient::read_shared_files() {
   for (const Handle& file : std::span(shared_handles_).subspan(kSharedDirectories.size())) {
     co_await read_whole_file(file);
+  }
+  for (const Handle& directory : std::span(shared_handles_).first(kSharedDirectories.size())) {
+    co_await calls_.list_directory(directory,
+                                   static_cast<uint32_t>(workload_.partitions.size() - 1), 100);
   }
 }
 

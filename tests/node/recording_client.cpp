@@ -23,13 +23,16 @@ bool may_need_space(OperationKind kind) {
 }  // namespace
 
 Operation& RecordingClient::record_invocation(Operation operation) {
-  operation.incarnation = get_incarnation();
+  operation.incarnation = incarnation_of_handles_;
   return workload_.history.record_invocation(operation);
 }
 
 template <typename T>
 Task<Result<T>> RecordingClient::record_call(Operation& operation, Task<Result<T>> call) {
   const ScopeExit record_response([&] { workload_.history.record_response(operation); });
+  if (incarnation_of_handles_ != get_incarnation()) {
+    co_return make_error(kErrorInterrupted);
+  }
   Result<T> result = co_await call;
   if (result) {
     operation.is_outcome_known = true;
@@ -148,7 +151,7 @@ Task<> RecordingClient::list_directory(Handle directory, uint32_t partition, siz
     first_call = first_call != nullptr ? first_call : &operation;
     const auto entries =
         co_await record_call(operation, mount_.read_directory(directory.id, cookie, batch_size));
-    if (!entries || get_incarnation() != first_call->incarnation) {
+    if (!entries) {
       co_return;
     }
     if (entries->empty()) {
@@ -218,12 +221,12 @@ Task<> RecordingClient::read_symlink(Handle file) {
   }
 }
 
-Task<> RecordingClient::read_attributes(Handle file) {
+Task<uint64_t> RecordingClient::read_attributes(Handle file) {
   Operation& operation = record_invocation(
       {.kind = S_ISREG(get_file_type(file.token)) ? kGetSize : kOther, .token = file.token});
   const auto attributes = co_await record_call(operation, mount_.get_attributes(file.id));
   if (!attributes) {
-    co_return;
+    co_return 0;
   }
   operation.result_size = attributes->size;
   check_identity(operation, file, *attributes);
@@ -232,6 +235,7 @@ Task<> RecordingClient::read_attributes(Handle file) {
     workload_.history.record_observation(
         operation, {.kind = kObserveUnlinked, .partition = file.partition, .token = file.token});
   }
+  co_return attributes->size;
 }
 
 Task<> RecordingClient::change_permissions(Handle file, uint32_t permissions) {

@@ -22,12 +22,15 @@ struct EntryName {
   [[nodiscard]] EntryKey get_key() const { return {directory.token, name_index}; }
 };
 
-// One call at a time, while the mount is attached. A cancelled call has an unknown outcome.
+// One call at a time. A cancelled call has an unknown outcome.
 class RecordingClient {
  public:
   // The incarnations of `mount` are numbered from `first_incarnation`.
   RecordingClient(Workload& workload, SimulatedMount& mount, IncarnationIndex first_incarnation)
       : workload_(workload), mount_(mount), first_incarnation_(first_incarnation) {}
+
+  // Precedes each group of calls. After a rejoin, the rest of the group fails without being sent.
+  void start_calls() { incarnation_of_handles_ = get_incarnation(); }
 
   // These return a new reference on success.
   Task<std::optional<Handle>> open_shared_file(FileToken token);
@@ -46,7 +49,8 @@ class RecordingClient {
   // Returns the number of bytes read.
   Task<size_t> read_data(Handle file, uint64_t offset, size_t size);
   Task<> read_symlink(Handle file);
-  Task<> read_attributes(Handle file);
+  // Returns the size, or 0 after an error.
+  Task<uint64_t> read_attributes(Handle file);
   Task<> change_permissions(Handle file, uint32_t permissions);
   Task<> synchronize_file(Handle file);
   Task<> read_space_usage();
@@ -55,11 +59,11 @@ class RecordingClient {
   bool check_handle(const Handle& handle);
   void close_handle(const Handle& handle) { mount_.drop_references(handle.id, 1); }
 
+ private:
   [[nodiscard]] IncarnationIndex get_incarnation() const {
     return first_incarnation_ + static_cast<IncarnationIndex>(mount_.get_detach_count());
   }
 
- private:
   Operation& record_invocation(Operation operation);
   template <typename T>
   Task<Result<T>> record_call(Operation& operation, Task<Result<T>> call);
@@ -73,6 +77,7 @@ class RecordingClient {
   Workload& workload_;
   SimulatedMount& mount_;
   IncarnationIndex first_incarnation_;
+  IncarnationIndex incarnation_of_handles_ = 0;
 };
 
 }  // namespace rollfs

@@ -34,7 +34,7 @@ std::string Workload::get_entry_name(uint32_t partition, uint32_t name_index) co
 
 void Workload::start_burst(uint64_t operation_count) {
   remaining_burst_ = operation_count;
-  is_full_read_due_ = true;
+  request_full_read();
   burst_started_.notify_all();
 }
 

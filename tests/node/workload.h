@@ -44,14 +44,15 @@ class Workload {
   // Returns when the next operation of a client is due, or a burst starts.
   Task<> wait_for_turn(Environment environment);
 
-  // Returns true once per burst. That client reads the shared files completely, which also keeps
-  // the checker from accumulating write orders that no read has decided between.
+  // The next client then reads the shared files and directories completely, which keeps the
+  // checker from accumulating states that no read has decided between.
+  void request_full_read() { is_full_read_due_ = true; }
   bool take_full_read_turn() { return std::exchange(is_full_read_due_, false); }
 
   void report_violation(std::string text);
 
   History history;
-  std::vector<Partition> partitions;
+  std::vector<Partition> partitions;  // The last has the most names.
   bool may_run_out_of_space = false;
   bool may_have_disk_errors = false;
   std::vector<std::string> violations;  // Those that need no model to be seen.
