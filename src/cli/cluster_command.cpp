@@ -62,7 +62,7 @@ Result<> run_cluster_fsck(const ClusterArguments& arguments) {
 Result<> run_node_action(const ClusterArguments& arguments) {
   const ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kShared));
   const std::string& action = arguments.node_action;
-  const NodeOptions& options = arguments.cluster.nodes;
+  const NodeStartOptions& options = arguments.cluster.nodes;
   const NodeIndex index = arguments.node_indexes[0];
   if (action == "start") {
     return start_nodes(cluster, {index}, options);
@@ -207,7 +207,7 @@ class ClusterParser {
   }
 
   void add_node_options(CLI::App& command) {
-    NodeOptions& options = arguments_->cluster.nodes;
+    NodeStartOptions& options = arguments_->cluster.nodes;
     command.add_option("--binary", options.binary, "The rollfs executable to run")
         ->check(CLI::ExistingFile);
     command.add_option("-o", options.mount_options, "Mount options, separated by commas")

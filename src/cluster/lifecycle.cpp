@@ -135,7 +135,7 @@ Result<> start_services(ClusterDirectory& cluster, Duration disk_latency) {
 }
 
 Result<> mount_nodes(const ClusterDirectory& cluster, const NodeIndexes& indexes,
-                     const NodeOptions& options) {
+                     const NodeStartOptions& options) {
   const ClusterConfiguration& configuration = cluster.get_configuration();
   const std::string url = TRY(cluster.get_disk_url());
   const std::string binary = resolve_binary(options.binary, configuration.binary);
@@ -197,7 +197,7 @@ Result<> run_with_idle_disk(const ClusterDirectory& cluster,
 }
 
 Result<> start_nodes(const ClusterDirectory& cluster, const NodeIndexes& indexes,
-                     const NodeOptions& options) {
+                     const NodeStartOptions& options) {
   TRY(check_stopped(cluster, indexes));
   TRY(unmount_nodes(cluster, indexes));
   Result<> result = mount_nodes(cluster, indexes, options);

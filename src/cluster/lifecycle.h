@@ -7,7 +7,7 @@
 
 namespace rollfs {
 
-struct NodeOptions {
+struct NodeStartOptions {
   std::string binary;  // Empty selects the default.
   std::string mount_options;
 };
@@ -17,7 +17,7 @@ struct ClusterOptions {
   std::optional<uint64_t> volume_size;  // By default that of the existing volume, or 200 TiB.
   Duration disk_latency = 500us;
   Duration network_round_trip = 200us;
-  NodeOptions nodes;  // The default binary is the running executable.
+  NodeStartOptions nodes;  // The default binary is the running executable.
 };
 
 // Starts the disk, formats it unless it holds a volume, and returns when every node is mounted.
@@ -36,7 +36,7 @@ Result<> run_with_idle_disk(const ClusterDirectory& cluster,
 // Returns when all are mounted, or kills them on a failure. The default binary is that of the
 // cluster, and the mount options follow those of the cluster.
 Result<> start_nodes(const ClusterDirectory& cluster, const NodeIndexes& indexes,
-                     const NodeOptions& options);
+                     const NodeStartOptions& options);
 
 // Unmounts the nodes, also if they are busy, and returns when their processes have exited. Kills
 // them and fails if that takes too long.
