@@ -30,7 +30,7 @@ void lock_memory() {
 
 class Daemon {
  public:
-  Daemon(Reactor& reactor, const DaemonContext& context, Session& session, Node& node)
+  Daemon(Reactor& reactor, const DaemonContext& context, FuseSession& session, Node& node)
       : reactor_(reactor),
         loop_(reactor.get_environment().loop),
         context_(context),
@@ -114,7 +114,7 @@ class Daemon {
   Reactor& reactor_;
   EventLoop& loop_;
   const DaemonContext& context_;
-  Session& session_;
+  FuseSession& session_;
   Node& node_;
   std::optional<Result<>> exit_cause_;
   WaitQueue exit_requested_;
@@ -131,8 +131,8 @@ Result<> run_daemon(const DaemonContext& context, const std::string& disk_locati
   if (options.is_hard) {
     session_options.request_timeout.reset();
   }
-  std::unique_ptr<Session> session =
-      TRY(Session::create(*reactor, context.channel, context.shared_state, session_options));
+  std::unique_ptr<FuseSession> session =
+      TRY(FuseSession::create(*reactor, context.channel, context.shared_state, session_options));
   const Environment environment = reactor->get_environment();
   const std::unique_ptr<Node> node = Node::create(
       environment,

@@ -35,7 +35,7 @@ ByteSpan encode_body(const Reply& reply) {
              : std::visit([](const auto& body) { return as_message(body); }, reply.body);
 }
 
-class KernelSession final : public Session {
+class KernelSession final : public FuseSession {
  public:
   KernelSession(Reactor& reactor, FuseChannel channel, SharedState& shared_state,
                 SessionOptions options, std::unique_ptr<DescriptorWatch> watch,
@@ -452,9 +452,9 @@ class KernelSession final : public Session {
 
 }  // namespace
 
-Result<std::unique_ptr<Session>> Session::create(Reactor& reactor, FuseChannel channel,
-                                                 SharedState& shared_state,
-                                                 SessionOptions options) {
+Result<std::unique_ptr<FuseSession>> FuseSession::create(Reactor& reactor, FuseChannel channel,
+                                                         SharedState& shared_state,
+                                                         SessionOptions options) {
   std::unique_ptr<DescriptorWatch> watch = TRY(reactor.watch_descriptor(channel.get_descriptor()));
   std::unique_ptr<PauseGuard> pause_guard = TRY(PauseGuard::create());
   return std::make_unique<KernelSession>(reactor, channel, shared_state, options, std::move(watch),

@@ -19,10 +19,11 @@ struct SessionOptions {
 
 // Runs on the thread of the reactor. Destroy it only after stop() has returned or the connection
 // was aborted, because it waits for threads that can be blocked behind unanswered requests.
-class Session : public MountFrontend {
+class FuseSession : public MountFrontend {
  public:
-  static Result<std::unique_ptr<Session>> create(Reactor& reactor, FuseChannel channel,
-                                                 SharedState& shared_state, SessionOptions options);
+  static Result<std::unique_ptr<FuseSession>> create(Reactor& reactor, FuseChannel channel,
+                                                     SharedState& shared_state,
+                                                     SessionOptions options);
 
   // Serves requests until the connection ends, which is a success. It must be running before
   // attach_filesystem(), and must be cancelled before `backend` is destroyed.

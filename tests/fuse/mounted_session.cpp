@@ -53,7 +53,7 @@ void MountedSession::TearDown() {
 
 Task<Result<>> MountedSession::serve_until_torn_down() {
   const SharedState::Pointer state = CO_TRY(SharedState::create());
-  session_ = CO_TRY(Session::create(*reactor_, mount_->get_channel(), *state, get_options()));
+  session_ = CO_TRY(FuseSession::create(*reactor_, mount_->get_channel(), *state, get_options()));
   tasks_ = std::make_unique<TaskScope>(reactor_->get_environment().loop);
   tasks_->spawn_inline(expect_success(session_->serve_requests(lease_)));
   co_await teardown_requested_.take_value();

@@ -63,7 +63,7 @@ class MountedSession : public testing::Test {
 
   MemoryFilesystem filesystem_;
   ManualLease lease_;
-  std::unique_ptr<Session> session_;
+  std::unique_ptr<FuseSession> session_;
 
  private:
   Task<Result<>> serve_until_torn_down();

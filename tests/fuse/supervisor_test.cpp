@@ -28,7 +28,7 @@ Task<> renew_lease(EventLoop& loop, ManualLease& lease) {
 }
 
 Task<Result<>> serve_filesystem(Reactor& reactor, const DaemonContext& context,
-                                MemoryFilesystem& filesystem, Session& session) {
+                                MemoryFilesystem& filesystem, FuseSession& session) {
   EventLoop& loop = reactor.get_environment().loop;
   ManualLease lease;
   TaskScope tasks(loop);
@@ -46,8 +46,8 @@ Result<> run_memory_daemon(const DaemonContext& context) {
   filesystem.add_file(kRootInode, "pid", {.mode = S_IFREG | 0444}).data =
       std::to_string(::getpid());
   const std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
-  const std::unique_ptr<Session> session =
-      TRY(Session::create(*reactor, context.channel, context.shared_state, {}));
+  const std::unique_ptr<FuseSession> session =
+      TRY(FuseSession::create(*reactor, context.channel, context.shared_state, {}));
   return reactor->run(serve_filesystem(*reactor, context, filesystem, *session));
 }
 
@@ -58,8 +58,8 @@ Result<> run_daemon_that_dies_blocked(const DaemonContext& context) {
   filesystem.add_file(kRootInode, "file", {.mode = S_IFREG | 0444}).data = "data";
   filesystem.block_calls("read");
   const std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
-  const std::unique_ptr<Session> session =
-      TRY(Session::create(*reactor, context.channel, context.shared_state, {}));
+  const std::unique_ptr<FuseSession> session =
+      TRY(FuseSession::create(*reactor, context.channel, context.shared_state, {}));
   std::thread([&] {
     const auto is_read_blocked = [&] {
       std::promise<bool> result;
