@@ -7,6 +7,16 @@ cd "$(dirname "$0")/.."
 readonly build_directory=$1 job_count=$2
 
 shellcheck .ci/run scripts/*.sh
+
+# All layers share one namespace, and the linker silently merges the inline members of two types
+# that have the same name.
+duplicate_types=$(grep -rhoP --include='*.h' \
+  '^(struct|class|enum class) (\[\[\w+\]\] )?\K\w+(?=( final)? [:{])' src | sort | uniq -d)
+if [[ -n $duplicate_types ]]; then
+  echo "error: several headers in src define these types: ${duplicate_types//$'\n'/, }" >&2
+  exit 1
+fi
+
 find src tests \( -name '*.cpp' -o -name '*.h' \) -print0 |
   xargs -0 clang-format-19 --dry-run --Werror
 # The filter removes the count of suppressed warnings in system headers.
