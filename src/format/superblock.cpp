@@ -233,7 +233,8 @@ Result<Superblock> decode_superblock(ByteSpan bytes) {
       .records_per_group = encoded.records_per_group,
       .blocks_per_group = encoded.blocks_per_group,
   };
-  if (!has_valid_layout(superblock)) {
+  if (superblock.slot_count != encoded.slot_count ||
+      superblock.group_count != encoded.group_count || !has_valid_layout(superblock)) {
     return make_error(kErrorCorrupt, "the superblock describes an impossible layout");
   }
   return superblock;

@@ -1,0 +1,199 @@
+// The bytes of docs/disk-format.md, field by field. A failure means that the format has changed.
+// The checksums and hashes come from independent implementations of CRC32C and SipHash-2-4.
+#include <boost/algorithm/hex.hpp>
+
+#include "format/format_fixture.h"
+#include "fs/bucket_value.h"
+
+namespace rollfs {
+namespace {
+
+using GoldenBytesTest = FormatTest;
+
+// Ignores spaces, and appends zeros up to `minimum_size`.
+Bytes decode_hex(std::string text, size_t minimum_size = 0) {
+  std::erase(text, ' ');
+  Bytes bytes;
+  append_bytes(bytes, as_bytes(boost::algorithm::unhex(text)));
+  bytes.resize(std::max(bytes.size(), minimum_size));
+  return bytes;
+}
+
+TEST_F(GoldenBytesTest, Superblock) {
+  const Bytes golden = decode_hex(
+      "726f6c6c6673000a 32105041 01000000 0000000000000000 0000000000000000 8877665544332211 "
+      "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa "
+      "000102030405060708090a0b0c0d0e0f 0000004000000000 00020000 08000000 0000100000000000 "
+      "0000100000000000 0400000000000000 003f000000000000 9df3000000000000",
+      4096);
+  EXPECT_EQ(encode_superblock(superblock_), golden);
+  EXPECT_EQ(require_value(decode_superblock(golden)), superblock_);
+}
+
+TEST_F(GoldenBytesTest, Addresses) {
+  EXPECT_EQ(superblock_.get_view_offset(1), 0x81000);
+  EXPECT_EQ(superblock_.get_heartbeat_offset(1), 0x101200);
+  EXPECT_EQ(superblock_.get_slot_header_offset(1), 0x102200);
+  EXPECT_EQ(superblock_.get_log_offset(1), 0x400000);
+  EXPECT_EQ(get_log_ring_offset(superblock_, 1), 0x401000);
+  EXPECT_EQ(superblock_.get_slot_table_offset(1), 0x500000);
+  EXPECT_EQ(superblock_.get_group_offset(0), 0x1200000);
+  EXPECT_EQ(superblock_.get_group_offset(1), 0x10d80000);
+  EXPECT_EQ(superblock_.get_bitmap_offset(0, UnitKind::kRecord, 1), 0x1200400);
+  EXPECT_EQ(superblock_.get_bitmap_offset(0, UnitKind::kBlock, 0), 0x1200c00);
+  EXPECT_EQ(superblock_.get_record_offset(1), 0x1203200);
+  EXPECT_EQ(superblock_.get_first_unit(0, UnitKind::kBlock), 6627);
+}
+
+TEST_F(GoldenBytesTest, Envelope) {
+  const Bytes golden =
+      decode_hex("c581d0c9 0800 0200 8877665544332211 0032200100000000 0201000000000000 abcd", 512);
+  Bytes sector(512, std::byte{0xff});
+  encode_metadata(metadata_, superblock_.volume_id, 0x1203200, sector);
+  EXPECT_EQ(sector, golden);
+  EXPECT_EQ(require_value(decode_metadata(golden, superblock_.volume_id, 0x1203200)), metadata_);
+}
+
+TEST_F(GoldenBytesTest, MetadataTypes) {
+  using enum MetadataType;
+  uint16_t expected_value = 0;
+  for (const MetadataType type : {kUnwritten, kHeartbeat, kLogHeader, kSlotHeader, kSlotTable,
+                                  kGroupHeader, kBitmap, kFreeRecord, kInode, kDirectoryIndex,
+                                  kDirectoryBucket, kDirectoryTimes, kExtentNode, kBucketBlock}) {
+    EXPECT_EQ(static_cast<uint16_t>(type), expected_value++);
+  }
+}
+
+TEST_F(GoldenBytesTest, ExtentNode) {
+  const Bytes golden = decode_hex(
+      "0100 0200 0000000000000000 01000000 0020000000000000 "
+      "3000000000000000 01000000 0120000000000000");
+  EXPECT_EQ(encode_node(node_), golden);
+  EXPECT_EQ(require_value(decode_extent_node(golden, TreeKind::kFile, superblock_)), node_);
+}
+
+TEST_F(GoldenBytesTest, Inode) {
+  const Bytes golden = decode_hex(
+      "11000000 ed410000 01000000 12000000 13000000 14000000 01000000 1500000000000000 "
+      "0300000000000000 feffffffffffffff 21000000 2200000000000000 23000000 "
+      "2400000000000000 25000000 3100000000000000 3200000000000000 33000000 "
+      "00000000000000000000000000000000 0000 0100 0200000000000000 03000000 0020000000000000");
+  EXPECT_EQ(encode_inode(inode_.fields, inode_.root), golden);
+  EXPECT_EQ(require_value(decode_inode(wrap_payload(MetadataType::kInode, golden), superblock_)),
+            inode_);
+}
+
+TEST_F(GoldenBytesTest, DirectoryIndex) {
+  Bytes golden = decode_hex(
+      "1100000000000000 01000000 1200000000000000 13000000 2100000000000000 22000000 "
+      "2300000000000000 24000000 3100000000000000 0500 0200 00000000000000000000000000000000 "
+      "0000 0100 0000000000000000 00000080 4100000000000000");
+  for (const bool is_removed : {false, true}) {
+    index_.fields.is_removed = is_removed;
+    golden[8] = is_removed ? std::byte{3} : std::byte{1};
+    EXPECT_EQ(encode_directory_index(index_.fields, index_.root), golden);
+    const Metadata metadata = wrap_payload(MetadataType::kDirectoryIndex, golden);
+    EXPECT_EQ(require_value(decode_directory_index(metadata, superblock_)), index_);
+  }
+}
+
+TEST_F(GoldenBytesTest, NameHash) {
+  EXPECT_EQ(hash_name("a", superblock_), 0x2ba3e8e9a71148ca);
+  EXPECT_EQ(get_hash_key(0x2ba3e8e9a71148ca), 0x15d1f474);
+}
+
+TEST_F(GoldenBytesTest, BucketEntries) {
+  const Bytes golden =
+      decode_hex("1000000000000000 11000000 08 01 61 2000000000000000 21000000 04 02 6263");
+  EXPECT_EQ(encode_bucket_entries(entries_), golden);
+  EXPECT_EQ(require_value(decode_bucket_entries(golden, superblock_)), entries_);
+}
+
+TEST_F(GoldenBytesTest, Bucket) {
+  const auto expect_encoding = [&](const BucketRecord& bucket, const Bytes& golden) {
+    EXPECT_EQ(encode_bucket(bucket), golden);
+    const Metadata metadata = wrap_payload(MetadataType::kDirectoryBucket, golden);
+    EXPECT_EQ(require_value(decode_bucket(metadata, superblock_)), bucket);
+  };
+  expect_encoding({0x11, 0x2000}, decode_hex("1100000000000000 0020000000000000"));
+  expect_encoding({0x11, 0, decode_hex("abcd")},
+                  decode_hex("1100000000000000 0000000000000000 abcd"));
+}
+
+TEST_F(GoldenBytesTest, DirectoryTimes) {
+  const Bytes golden =
+      decode_hex("1100000000000000 2100000000000000 22000000 0500 2300000000000000 24000000");
+  EXPECT_EQ(encode_directory_times(times_), golden);
+  EXPECT_EQ(
+      require_value(decode_directory_times(wrap_payload(MetadataType::kDirectoryTimes, golden))),
+      times_);
+}
+
+TEST_F(GoldenBytesTest, BucketLockValue) {
+  const BucketValue value{.bucket_epoch = 0x11, .version = 0x12, .is_empty = true};
+  const LockValue encoded = encode_bucket_value(value);
+  EXPECT_EQ(Bytes(encoded.begin(), encoded.end()),
+            decode_hex("01 01 1100000000000000 1200000000000000", 64));
+  EXPECT_EQ(decode_bucket_value(encoded), value);
+  EXPECT_EQ(decode_bucket_value(LockValue{}), std::nullopt);
+  EXPECT_EQ(decode_bucket_value(LockValue{std::byte{2}}), std::nullopt);
+}
+
+TEST_F(GoldenBytesTest, GroupHeader) {
+  const Bytes golden =
+      decode_hex("1100000000000000 02000000 01000000 1200000000000000 04000000 03000000");
+  EXPECT_EQ(encode_group_header(group_), golden);
+  const Metadata metadata = wrap_payload(MetadataType::kGroupHeader, golden);
+  EXPECT_EQ(require_value(decode_group_header(metadata, superblock_)), group_);
+}
+
+TEST_F(GoldenBytesTest, Bitmap) {
+  Bytes bitmap(2);
+  flip_bit(bitmap, 0);
+  flip_bit(bitmap, 14);
+  EXPECT_EQ(bitmap, decode_hex("01 40"));
+  EXPECT_TRUE(test_bit(bitmap, 14));
+  EXPECT_FALSE(test_bit(bitmap, 9));
+}
+
+TEST_F(GoldenBytesTest, SlotHeader) {
+  const Bytes golden =
+      decode_hex("feffffffffffffff 1100000000000000 1200000000000000 13000000 14000000");
+  EXPECT_EQ(encode_slot_header(slot_header_), golden);
+  const Metadata metadata = wrap_payload(MetadataType::kSlotHeader, golden);
+  EXPECT_EQ(require_value(decode_slot_header(metadata, superblock_)), slot_header_);
+}
+
+TEST_F(GoldenBytesTest, SlotTable) {
+  const Bytes golden = decode_hex(
+      "01000000 11000000 0020000000000000 00000000 00000000 0000000000000000 "
+      "02000000 00000000 2100000000000000 03000000 32000000 3100000000000000 "
+      "04000000 42000000 4100000000000000");
+  slot_entries_.resize(30);
+  EXPECT_EQ(encode_slot_sector(slot_entries_), golden);
+  const Metadata metadata = wrap_payload(MetadataType::kSlotTable, golden);
+  EXPECT_EQ(require_value(decode_slot_sector(metadata, superblock_)), slot_entries_);
+}
+
+TEST_F(GoldenBytesTest, LogHeader) {
+  const Bytes golden = decode_hex("1100000000000000 0012000000000000 1300000000000000");
+  EXPECT_EQ(encode_log_header(log_header_), golden);
+  const Metadata metadata = wrap_payload(MetadataType::kLogHeader, golden);
+  EXPECT_EQ(require_value(decode_log_header(metadata, superblock_)), log_header_);
+}
+
+TEST_F(GoldenBytesTest, LogEntry) {
+  const Bytes golden = decode_hex(
+      "a8b7886f 5a000000 8877665544332211 1100000000000000 1300000000000000 1200000000000000 "
+      "0100 0200 01000000 01000000 0032200100000000 0201000000000000 0800 0200 abcd "
+      "0020000000000000 03000000 11223344",
+      512);
+  EXPECT_EQ(encode_log_entry(log_entry_, superblock_), golden);
+  const auto decoded = require_value(decode_log_entry(golden, log_entry_.log_id, superblock_));
+  ASSERT_TRUE(decoded);
+  EXPECT_EQ(decoded->entry, log_entry_);
+  EXPECT_EQ(decoded->encoded_size, 512);
+}
+
+}  // namespace
+}  // namespace rollfs
