@@ -1,0 +1,183 @@
+// Commits, checkpoints and the ring, checked by replaying after a crash.
+#include "wal/log_fixture.h"
+
+namespace rollfs {
+namespace {
+
+class WriteAheadLogTest : public LogTest {
+ protected:
+  void SetUp() override { ASSERT_OK(open_log()); }
+
+  Result<> commit() { return run_task(log_->commit()); }
+  Result<> flush_sector(size_t index) {
+    return run_task(log_->flush_sector(get_sector_offset(index)));
+  }
+  uint64_t get_write_count() { return disk_.get_statistics().write_count; }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, WriteAheadLogTest, testing::Values(1));
+
+TEST_P(WriteAheadLogTest, ReplayWritesHomeWhatWasCommittedAndNothingElse) {
+  const SectorPtr first = load_sector(0);
+  const SectorPtr second = load_sector(1);
+  update_sector(first, "old");
+  ASSERT_OK(commit());
+  update_sector(first, "committed");
+  log_->stage_blocks(get_block_number(0), make_block(7));
+  ASSERT_OK(commit());
+  update_sector(first, "uncommitted");
+  update_sector(second, "uncommitted");
+  crash_node();
+  ASSERT_EQ(read_home(0), Metadata{});
+
+  ASSERT_OK(replay());
+  EXPECT_EQ(read_home(0), make_metadata(2, "committed"));
+  EXPECT_EQ(read_home(1), Metadata{});
+  EXPECT_TRUE(has_block(0, 7));
+  EXPECT_EQ(read_log_header(), LogHeader{});
+}
+
+TEST_P(WriteAheadLogTest, ChangesThatCancelWriteNothing) {
+  write_metadata(get_sector_offset(0), make_metadata(5, "original"));
+  const SectorPtr sector = load_sector(0);
+  const uint64_t write_count = get_write_count();
+  update_sector(sector, "changed");
+  update_sector(sector, "original");
+  EXPECT_TRUE(log_->is_at_home(sector->get_offset()));
+  ASSERT_OK(commit());
+  ASSERT_OK(flush_sector(0));
+  simulator_->run_for(5s);
+  EXPECT_EQ(get_write_count(), write_count);
+}
+
+class CountingObject : public Serializable {
+ public:
+  size_t serialization_count = 0;
+
+ private:
+  void serialize() override { ++serialization_count; }
+};
+
+TEST_P(WriteAheadLogTest, SerializesAnObjectOncePerCommit) {
+  CountingObject object;
+  for (size_t commit_count = 1; commit_count <= 2; ++commit_count) {
+    log_->mark_dirty(object);
+    log_->mark_dirty(object);
+    ASSERT_OK(commit());
+    EXPECT_EQ(object.serialization_count, commit_count);
+  }
+}
+
+TEST_P(WriteAheadLogTest, CommitsAndCheckpointsWithoutARequest) {
+  update_sector(load_sector(0), "value");
+  simulator_->run_for(100ms);
+  EXPECT_EQ(log_->get_durable_sequence(), 1);
+  simulator_->run_for(1100ms);
+  EXPECT_EQ(read_home(0), make_metadata(1, "value"));
+  EXPECT_EQ(read_log_header().tail_sequence, 2);
+}
+
+TEST_P(WriteAheadLogTest, FlushCommitsTheWholeTransactionAndWritesOneSectorHome) {
+  const std::array sectors = {load_sector(0), load_sector(1)};
+  update_sector(sectors[0], "flushed");
+  update_sector(sectors[1], "logged");
+  ASSERT_OK(flush_sector(0));
+  EXPECT_EQ(read_home(0), make_metadata(1, "flushed"));
+  EXPECT_EQ(read_home(1), Metadata{});
+  EXPECT_EQ(load_sector(1), sectors[1]);
+
+  crash_node();
+  ASSERT_OK(replay());
+  EXPECT_EQ(read_home(1), make_metadata(1, "logged"));
+}
+
+TEST_P(WriteAheadLogTest, TransactionSettlesWhenALaterEntryOrACheckpointCoversIt) {
+  const SectorPtr sector = load_sector(0);
+  update_sector(sector, "first");
+  ASSERT_OK(commit());
+  EXPECT_EQ(log_->get_settled_sequence(), 0);
+  update_sector(sector, "second");
+  ASSERT_OK(commit());
+  EXPECT_EQ(log_->get_settled_sequence(), 1);
+  ASSERT_OK(run_task(log_->checkpoint()));
+  EXPECT_EQ(log_->get_settled_sequence(), 2);
+}
+
+TEST_P(WriteAheadLogTest, ReplaysAnEntryThatWrapsAroundTheRing) {
+  const uint64_t ring_size = get_log_ring_size(superblock_);
+  const std::vector<SectorPtr> sectors =
+      require_value(run_task(log_->load_sectors(get_sector_offset(0), 100)));
+  std::string text;
+  const auto commit_new_text = [&] {
+    text = fmt::format("{:400}", log_->get_running_sequence());
+    for (const SectorPtr& sector : sectors) {
+      update_sector(sector, text);
+    }
+    require_value(commit());
+  };
+  uint64_t entry_size = 0;
+  do {
+    commit_new_text();
+    ASSERT_OK(run_task(log_->checkpoint()));
+    entry_size = entry_size == 0 ? read_log_header().tail_position : entry_size;
+  } while (read_log_header().tail_position + entry_size <= 2 * ring_size);
+  ASSERT_LT(read_log_header().tail_position, 2 * ring_size);
+  commit_new_text();
+  const uint64_t version = log_->get_durable_sequence();
+  crash_node();
+  ASSERT_EQ(read_home(0).version, version - 1);
+
+  ASSERT_OK(replay());
+  for (size_t index = 0; index < sectors.size(); ++index) {
+    ASSERT_EQ(read_home(index), make_metadata(version, text));
+  }
+}
+
+Task<Result<>> update_all(WriteAheadLog& log, std::vector<SectorPtr> sectors, Bytes payload) {
+  for (const SectorPtr& sector : sectors) {
+    CO_TRY(co_await log.wait_for_capacity());
+    log.update_sector(sector, MetadataType::kInode, payload);
+  }
+  co_return co_await log.commit();
+}
+
+TEST_P(WriteAheadLogTest, FullLogDelaysWritersAndLosesNothing) {
+  constexpr size_t kSectorCount = 8000;  // Four times the ring.
+  const Metadata expected = make_metadata(1, std::string(480, 'x'));
+  std::vector<SectorPtr> sectors =
+      require_value(run_task(log_->load_sectors(get_sector_offset(0), kSectorCount)));
+  ASSERT_OK(run_task(update_all(*log_, std::move(sectors), expected.payload)));
+  EXPECT_GT(probes_.get_count("wal.log_full"), 0);
+  crash_node();
+
+  ASSERT_OK(replay());
+  for (size_t index = 0; index < kSectorCount; ++index) {
+    ASSERT_EQ(read_home(index), expected) << "sector " << index;
+  }
+}
+
+TEST_P(WriteAheadLogTest, OpensOnlyAClosedOrReplayedLog) {
+  update_sector(load_sector(0), "value");
+  ASSERT_OK(run_task(log_->close()));
+  EXPECT_EQ(read_home(0), make_metadata(1, "value"));
+  ASSERT_OK(open_log());
+  crash_node();
+  EXPECT_EQ(get_error_code(open_log()), kErrorCorrupt);
+  ASSERT_OK(replay());
+  EXPECT_OK(open_log());
+}
+
+TEST_P(WriteAheadLogTest, FencedLogReportsOneFailureAndAcknowledgesNothing) {
+  const std::unique_ptr<BlockDevice> holder = disk_.open_device(process_);
+  ASSERT_OK(run_task(holder->register_key(1)));
+  ASSERT_OK(run_task(holder->reserve()));
+  update_sector(load_sector(0), "value");
+  EXPECT_EQ(get_error_code(commit()), kErrorFenced);
+  EXPECT_EQ(get_error_code(flush_sector(0)), kErrorFenced);
+  EXPECT_EQ(get_error_code(run_task(log_->checkpoint())), kErrorFenced);
+  EXPECT_FALSE(log_->has_capacity());
+  EXPECT_EQ(failures_.size(), 1);
+}
+
+}  // namespace
+}  // namespace rollfs
