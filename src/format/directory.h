@@ -19,7 +19,7 @@ struct DirectoryIndexFields {
   RecordNumber directory = 0;  // The inode.
   bool is_shared = false;      // Several nodes write, so each bucket is under its own lock.
   bool is_removed = false;     // The inode is an orphan.
-  // Changes whenever a bucket changes without its own lock. Invalidates the buckets' lock values.
+  // Only lock values of buckets with this epoch are current. Random.
   uint64_t bucket_epoch = 0;
   uint32_t subdirectory_count = 0;
   Timestamp modification_time;

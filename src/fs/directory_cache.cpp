@@ -22,6 +22,13 @@ DirectoryIndexFields& Directory::modify_fields() {
   return fields_;
 }
 
+// A counter would repeat an epoch that a node put into a lock value and died before committing.
+void Directory::invalidate_bucket_values() {
+  if (modify_fields().is_shared) {
+    fields_.bucket_epoch = volume_.environment.random.generate_integer();
+  }
+}
+
 void Directory::serialize() {
   volume_.log.update_sector(sector_, MetadataType::kDirectoryIndex,
                             encode_directory_index(fields_, buckets.serialize()));
@@ -168,7 +175,7 @@ Task<Result<>> DirectoryCache::split_bucket(const LockedDirectory& directory, ui
       range.key, range.get_end(),
       {{range.key, lower_length, range.value},
        {range.key + lower_length, range.length - lower_length, upper->get_number()}});
-  ++directory->modify_fields().bucket_epoch;
+  directory->invalidate_bucket_values();
   count_probe("fs.bucket_split");
   co_return {};
 }
@@ -177,9 +184,7 @@ void DirectoryCache::create(InodeId id, RecordClaim index_claim, RecordClaim buc
                             Timestamp time) {
   const RecordNumber bucket = buckets_.create(id.number, std::move(bucket_claim))->get_number();
   const RecordNumber index_record = index_claim.get_number();
-  // The random epoch invalidates the lock values that earlier users of the records left.
   DirectoryIndexRecord record{{.directory = id.number,
-                               .bucket_epoch = volume_.environment.random.generate_integer(),
                                .modification_time = time,
                                .change_time = time,
                                .last_writer = volume_.slot},

@@ -24,6 +24,8 @@ class Directory : public Serializable {
   [[nodiscard]] const DirectoryIndexFields& get_fields() const { return fields_; }
   // Marks the index dirty, which also covers a change of `buckets`.
   DirectoryIndexFields& modify_fields();
+  // Call when sharing starts, and when a bucket changes without its own lock.
+  void invalidate_bucket_values();
 
   ExtentTree buckets;
   // Shared with a scheduled publication, which may outlive this object.

@@ -103,6 +103,7 @@ Task<Result<>> DirectorySharing::note_writer(const LockedDirectory& directory) {
     sector = claim.consume();
   }
   fields.is_shared = true;
+  directory->invalidate_bucket_values();
   fields.writer_change_count = 0;
   *directory->times = {.published = {fields.directory, {}, volume_.slot, now}};
   volume_.log.update_sector(sector, MetadataType::kDirectoryTimes,
@@ -129,7 +130,7 @@ void DirectorySharing::record_change(const LockedDirectory& directory, Bucket& b
   if (directory.is_exclusive()) {
     DirectoryIndexFields& fields = directory->modify_fields();
     fields.modification_time = fields.change_time = time;
-    ++fields.bucket_epoch;
+    directory->invalidate_bucket_values();
     return;
   }
   const std::shared_ptr<SharedTimes>& times = directory->times;
@@ -215,7 +216,10 @@ Task<Result<>> DirectorySharing::publish_time(InodeId id, std::shared_ptr<Shared
   times->is_publication_scheduled = false;
   const Timestamp time = times->local_time;
   const LockedDirectory directory = CO_TRY(co_await lock_for_update(id));
-  if (time <= directory->get_fields().change_time) {
+  // Setting the time explicitly ends sharing, so it followed this change whatever the clocks say.
+  if (const DirectoryIndexFields& index = directory->get_fields();
+      time <= index.change_time ||
+      (!index.is_shared && index.modification_time != index.change_time)) {
     co_return {};
   }
   if (directory.is_exclusive()) {
