@@ -18,6 +18,11 @@ bool skip_if_damaged(const Error& error, GroupIndex index) {
   return error.code == kErrorCorrupt;
 }
 
+Task<Result<>> run_unless_damaged(GroupIndex index, Task<Result<>> task) {
+  const Result<> result = co_await task;
+  co_return result || skip_if_damaged(result.error(), index) ? Result<>() : result;
+}
+
 }  // namespace
 
 uint64_t get_group_reserve(const Superblock& superblock) {
@@ -196,7 +201,8 @@ Task<Result<>> GroupAllocator::release(UnitKind kind, std::vector<OwnedRange> ra
   std::vector<Task<Result<>>> releases;
   releases.reserve(ranges_by_group.size());
   for (auto& [index, group_ranges] : ranges_by_group) {
-    releases.push_back(release_to_group(index, kind, std::move(group_ranges)));
+    releases.push_back(
+        run_unless_damaged(index, release_to_group(index, kind, std::move(group_ranges))));
   }
   return run_all(volume_.get_loop(), std::move(releases), /*max_concurrency=*/16);
 }

@@ -30,7 +30,7 @@ class GroupAllocator : private LockHooks {
   // which is 0 if no group header on the disk shows a free unit.
   Task<Result<uint64_t>> claim(Request request);
   // Clears the bits of `ranges` and erases their entries. Each range has at most kMaxReleaseCount
-  // units.
+  // units. The ranges of a damaged group stay in the slot table.
   Task<Result<>> release(UnitKind kind, std::vector<OwnedRange> ranges);
 
   static constexpr uint64_t kMaxReleaseCount = uint64_t{1} << 18;

@@ -57,12 +57,7 @@ Task<Result<>> SpaceManager::prepare_downconversion(LockName /*name*/, LockMode 
     co_return {};
   }
   holds_space_lock_ = false;
-  const Result<> result = co_await return_all();
-  if (!result && result.error().code == kErrorCorrupt) {
-    log_error("cannot return unused space: {}", result.error().to_string());
-    co_return {};
-  }
-  co_return result;
+  co_return co_await return_all();
 }
 
 Task<Result<LockGuard>> SpaceManager::lock_space(LockMode mode) {
@@ -73,7 +68,7 @@ Task<Result<LockGuard>> SpaceManager::lock_space(LockMode mode) {
 
 Task<Result<Reservation>> SpaceManager::reserve(uint64_t data_block_count, SpacePriority priority) {
   const uint64_t count = data_block_count + kMetadataBlockCount;
-  if (!has_units(UnitKind::kBlock, count)) {
+  if (!has_units(UnitKind::kBlock, count) || must_return_reserve(priority)) {
     CO_TRY(co_await refill(UnitKind::kBlock, count, priority));
   }
   Reservation reservation = blocks_.reserve(count);
@@ -114,9 +109,19 @@ bool SpaceManager::has_units(UnitKind kind, uint64_t count) {
   return (kind == UnitKind::kBlock ? blocks_.get_available_count() : records_.get_count()) >= count;
 }
 
+// Otherwise writes would consume what each removal leaves in the pool, until no removal succeeds.
+bool SpaceManager::must_return_reserve(SpacePriority priority) const {
+  return holds_group_reserve_ && priority == SpacePriority::kGrowth;
+}
+
 // On success, `count` units are available until the caller next suspends.
 Task<Result<>> SpaceManager::refill(UnitKind kind, uint64_t count, SpacePriority priority) {
   const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
+  if (must_return_reserve(priority)) {
+    const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
+    CO_TRY(co_await return_all());
+    holds_group_reserve_ = false;
+  }
   for (const LockMode mode : {LockMode::kProtectedRead, LockMode::kExclusive}) {
     if (has_units(kind, count)) {
       co_return {};
@@ -132,6 +137,7 @@ Task<Result<>> SpaceManager::refill(UnitKind kind, uint64_t count, SpacePriority
     }
     if (!is_available && priority != SpacePriority::kGrowth) {
       count_probe("fs.group_reserve_used");
+      holds_group_reserve_ = true;
       is_available = CO_TRY(co_await claim_until_available(kind, count, true));
     }
     if (is_available) {

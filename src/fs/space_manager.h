@@ -45,6 +45,7 @@ class SpaceManager : private LockHooks {
   Task<Result<LockGuard>> lock_space(LockMode mode);
 
   bool has_units(UnitKind kind, uint64_t count);
+  [[nodiscard]] bool must_return_reserve(SpacePriority priority) const;
   Task<Result<>> refill(UnitKind kind, uint64_t count, SpacePriority priority);
   Task<Result<bool>> claim_until_available(UnitKind kind, uint64_t count, bool may_use_reserve);
 
@@ -70,6 +71,7 @@ class SpaceManager : private LockHooks {
   uint64_t record_batch_size_;
   std::array<bool, 2> is_in_demand_{};  // By UnitKind: the pool was used since its last refill.
   bool holds_space_lock_ = false;
+  bool holds_group_reserve_ = false;  // The pool may contain blocks that only removals may use.
   Mutex refill_mutex_;
   WaitQueue maintenance_wakeup_;
   TaskScope tasks_;

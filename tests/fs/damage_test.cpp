@@ -1,0 +1,93 @@
+// Damaged metadata gives an error for what it describes, and leaves the rest of the volume usable.
+#include "fs/filesystem_fixture.h"
+
+namespace rollfs {
+namespace {
+
+// The parameter is the offset of the damaged byte: in the volume identifier or in the payload.
+class DamageTest : public FilesystemTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  void SetUp() override {
+    start_cluster({.node_count = 2});
+    require_value(get_node(0).write_file("/intact", "data"));
+    require_value(get_node(0).create_directory("/directory"));
+    directory_ = require_value(get_node(0).open_file("/directory"));
+    file_ = require_value(get_node(0).create_file("/directory/file"));
+    for (uint64_t index = 0; index < 30; ++index) {
+      require_value(get_node(0).write_data(file_, 2 * index * kBlockSize, "x"));
+    }
+  }
+
+  void damage_sector(uint64_t offset) {
+    require_value(cluster_->run_fsck());
+    Bytes byte = cluster_->get_disk().read_image(offset + GetParam(), 1);
+    byte.front() ^= std::byte{0x10};
+    cluster_->get_disk().write_image(offset + GetParam(), byte);
+    expects_clean_volume_ = false;
+    require_value(cluster_->start_all_nodes());
+  }
+
+  void damage_record(RecordNumber number) {
+    damage_sector(cluster_->get_superblock().get_record_offset(number));
+  }
+
+  void expect_rest_usable() {
+    EXPECT_TRUE(has_content(get_node(1).read_file("/intact"), "data"));
+    for (size_t index = 0; index < 2; ++index) {
+      EXPECT_OK(get_node(index).write_file("/new", "new data"));
+      EXPECT_TRUE(has_content(get_node(1 - index).read_file("/new"), "new data"));
+      EXPECT_EQ(get_node(index).get_status().rejoin_count, 0);
+    }
+    ASSERT_OK(cluster_->stop_all_nodes());
+    EXPECT_FALSE(require_value(cluster_->check_volume()).is_clean());
+  }
+
+  InodeId directory_;
+  InodeId file_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Offsets, DamageTest, testing::Values(8, 40));
+
+TEST_P(DamageTest, Inode) {
+  damage_record(file_.number);
+  EXPECT_EQ(get_error_code(get_node(0).read_file("/directory/file")), kErrorCorrupt);
+  EXPECT_EQ(get_error_code(get_node(1).unlink_file("/directory/file")), kErrorCorrupt);
+  EXPECT_EQ(require_value(get_node(0).list_directory("/directory")).size(), 1);
+  expect_rest_usable();
+}
+
+TEST_P(DamageTest, ExtentNode) {
+  damage_sector(read_inode_record(file_).root.extents.front().value * kBlockSize);
+  EXPECT_EQ(get_error_code(get_node(0).read_file("/directory/file")), kErrorCorrupt);
+  EXPECT_OK(get_node(1).unlink_file("/directory/file"));
+  expect_rest_usable();
+}
+
+TEST_P(DamageTest, DirectoryIndex) {
+  damage_record(read_inode_record(directory_).fields.index_record);
+  EXPECT_EQ(get_error_code(get_node(0).list_directory("/directory")), kErrorCorrupt);
+  expect_rest_usable();
+}
+
+TEST_P(DamageTest, Bucket) {
+  damage_record(read_directory_index(directory_).root.extents.front().value);
+  EXPECT_EQ(get_error_code(get_node(0).create_file("/directory/new")), kErrorCorrupt);
+  EXPECT_EQ(get_error_code(get_node(1).remove_directory("/directory")), kErrorCorrupt);
+  expect_rest_usable();
+}
+
+TEST_P(DamageTest, GroupHeader) {
+  damage_sector(cluster_->get_superblock().get_group_offset(0));
+  expect_rest_usable();
+}
+
+TEST_P(DamageTest, GroupHeaderOfBlocksThatAreFreed) {
+  const Superblock& superblock = cluster_->get_superblock();
+  const BlockNumber block = read_inode_record(file_).root.extents.front().value;
+  damage_sector(superblock.get_group_offset(superblock.get_group_of(UnitKind::kBlock, block)));
+  EXPECT_OK(get_node(1).unlink_file("/directory/file"));
+  expect_rest_usable();
+}
+
+}  // namespace
+}  // namespace rollfs
