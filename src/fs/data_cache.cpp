@@ -10,10 +10,12 @@ Buffer slice_blocks(const Buffer& data, uint64_t first_index, uint64_t count) {
 }  // namespace
 
 void DataCache::evict_excess() {
-  while (size_ > capacity_ && !lru_.empty() &&
-         lru_.front().sequence <= log_.get_durable_sequence()) {
-    const uint64_t first_block = lru_.front().first_block;
-    lru_.front().file->segments_.erase(first_block);
+  for (auto next = lru_.begin(); is_over_capacity() && next != lru_.end();) {
+    const Segment& segment = *next++;
+    if (segment.sequence <= log_.get_durable_sequence()) {
+      const uint64_t first_block = segment.first_block;
+      segment.file->segments_.erase(first_block);
+    }
   }
 }
 

@@ -15,6 +15,10 @@ class DataCache {
  public:
   DataCache(const WriteAheadLog& log, uint64_t capacity) : log_(log), capacity_(capacity) {}
 
+  // Data stays cached until its transaction is durable, so only a commit may end this state.
+  [[nodiscard]] bool is_over_capacity() const { return size_ > capacity_; }
+  void evict_excess();
+
   [[nodiscard]] uint64_t get_size() const { return size_; }
   [[nodiscard]] uint64_t get_dirty_block_count() const { return dirty_block_count_; }
 
@@ -45,8 +49,6 @@ class DataCache {
 
     [[nodiscard]] uint64_t get_end() const { return first_block + data.size() / kBlockSize; }
   };
-
-  void evict_excess();
 
   const WriteAheadLog& log_;
   uint64_t capacity_;

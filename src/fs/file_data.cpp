@@ -189,11 +189,13 @@ Task<Result<>> FileData::write(InodeId id, uint64_t offset, ByteSpan data, Write
   if (options.clears_privileges) {
     clear_privileges(fields);
   }
-  if (!requires_commit(*inode)) {
+  if (!requires_commit(*inode) && !cache_.is_over_capacity()) {
     co_return {};
   }
   inode = {};  // Other writes of the file can join the commit.
-  co_return co_await volume_.log.commit();
+  CO_TRY(co_await volume_.log.commit());
+  cache_.evict_excess();
+  co_return {};
 }
 
 // Replaces whole blocks in its last step. The data stays in the cache if no crash can expose the

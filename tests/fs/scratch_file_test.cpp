@@ -1,0 +1,228 @@
+// Files that are unlinked while open: when their data stays in the cache, and what they cost.
+#include "fs/filesystem_fixture.h"
+
+namespace rollfs {
+namespace {
+
+class ScratchFileTest : public FilesystemTest {
+ protected:
+  InodeId create_unlinked_file(size_t node_index) {
+    const InodeId file = require_value(get_node(node_index).create_file("/scratch"));
+    require_value(get_node(node_index).unlink_file("/scratch"));
+    return file;
+  }
+
+  // Makes the calls that the kernel makes for open, unlink, write, read and close.
+  void use_scratch_file(size_t node_index, InodeId directory) {
+    SimulatedNode& node = get_node(node_index);
+    Filesystem& mount = node.get_mount();
+    const std::string name = fmt::format("scratch-{}", scratch_count_++);
+    ASSERT_EQ(get_error_code(node.run_task(mount.lookup(directory, name))), ENOENT);
+    const InodeId file =
+        require_value(node.run_task(mount.create(directory, name, {.mode = S_IFREG | 0600})))
+            .attributes.id;
+    require_value(node.run_task(mount.lookup(directory, name)));
+    require_value(node.run_task(mount.unlink(directory, name)));
+    require_value(node.write_data(file, 0, data_));
+    ASSERT_TRUE(has_content(node.read_data(file, 0, kMiB), data_));
+    mount.drop_references(file, 2);
+    cluster_->advance_clock(1ms);
+  }
+
+  std::string data_ = generate_data(40'000, 1);
+  size_t scratch_count_ = 0;
+};
+
+TEST_F(ScratchFileTest, CostsNoLockMessageAndNoDataWriteInAPrivateDirectory) {
+  start_cluster();
+  ASSERT_OK(get_node(1).create_directory("/private"));
+  const InodeId directory = require_value(get_node(1).open_file("/private"));
+  for (size_t index = 0; index < 100; ++index) {
+    use_scratch_file(1, directory);
+  }
+  cluster_->advance_clock(2s);
+
+  const uint64_t message_count = count_lock_messages();
+  const uint64_t written_size = get_written_size();
+  for (size_t index = 0; index < 500; ++index) {
+    use_scratch_file(1, directory);
+  }
+  cluster_->advance_clock(2s);
+  EXPECT_EQ(count_lock_messages(), message_count);
+  // Only heartbeats and the timestamps of the directory: less than the data of one file.
+  EXPECT_LT(get_written_size() - written_size, data_.size());
+}
+
+TEST_F(ScratchFileTest, CostsAtMostFiveLockMessagesInASharedDirectory) {
+  constexpr size_t kNodeCount = 8;
+  constexpr size_t kFileCount = 800;
+  start_cluster({.node_count = kNodeCount});
+  ASSERT_OK(get_node(0).create_directory("/shared"));
+  InodeId directory;
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    directory = require_value(get_node(index).open_file("/shared"));
+  }
+  for (size_t index = 0; index < 200; ++index) {
+    use_scratch_file(index % kNodeCount, directory);
+  }
+  ASSERT_EQ(probes_.get_count("fs.directory_shared"), 1);
+
+  const uint64_t message_count = count_lock_messages();
+  const uint64_t written_size = get_written_size();
+  for (size_t index = 0; index < kFileCount; ++index) {
+    use_scratch_file(index % kNodeCount, directory);
+  }
+  EXPECT_LE(count_lock_messages() - message_count, 5 * kFileCount);
+  EXPECT_LT(get_written_size() - written_size, kFileCount * 512);
+}
+
+TEST_F(ScratchFileTest, UnlinkIsDurableBeforeAWriteStaysInTheCache) {
+  start_cluster();
+  const FreeSpace empty_space = get_free_space(0);
+  const InodeId file = require_value(get_node(0).create_file("/scratch"));
+  ASSERT_OK(get_node(0).write_data(file, 0, "old"));
+  ASSERT_OK(get_node(0).unlink_file("/scratch"));
+  const uint64_t written_size = get_written_size();
+  ASSERT_OK(get_node(0).write_data(file, 0, data_));
+  EXPECT_EQ(probes_.get_count("fs.unlink_committed_for_write"), 1);
+  EXPECT_LT(get_written_size() - written_size, data_.size());
+
+  kill_node(0);
+  EXPECT_EQ(get_error_code(get_node(1).read_file("/scratch")), ENOENT);
+  EXPECT_TRUE(wait_for_free_space(1, empty_space));
+}
+
+TEST_F(ScratchFileTest, WriteIsDurableIfAnotherNodeHasTheFileOpen) {
+  start_cluster();
+  const InodeId file = require_value(get_node(0).create_file("/scratch"));
+  require_value(get_node(1).open_file("/scratch"));
+  ASSERT_OK(get_node(0).unlink_file("/scratch"));
+  ASSERT_OK(get_node(0).write_data(file, 0, data_));
+  kill_node(0);
+  EXPECT_TRUE(has_content(get_node(1).read_data(file, 0, kMiB), data_));
+}
+
+TEST_F(ScratchFileTest, CachedDataIsWrittenBackForAnotherNode) {
+  start_cluster();
+  const InodeId file = create_unlinked_file(0);
+  ASSERT_OK(get_node(0).write_data(file, 0, data_));
+  ASSERT_EQ(probes_.get_count("fs.cached_data_written_back"), 0);
+
+  ASSERT_OK(get_node(1).run_task(get_node(1).get_mount().add_reference(file)));
+  EXPECT_GT(probes_.get_count("fs.cached_data_written_back"), 0);
+  ASSERT_OK(get_node(0).append_data(file, "tail"));
+  kill_node(0);
+  EXPECT_TRUE(has_content(get_node(1).read_data(file, 0, kMiB), data_ + "tail"));
+}
+
+TEST_F(ScratchFileTest, FsyncWritesTheCachedData) {
+  start_cluster();
+  const InodeId file = create_unlinked_file(0);
+  ASSERT_OK(get_node(0).write_data(file, 0, data_));
+  const uint64_t written_size = get_written_size();
+  ASSERT_OK(get_node(0).synchronize_file(file));
+  EXPECT_GT(get_written_size() - written_size, data_.size());
+  EXPECT_EQ(read_inode_record(file).fields.block_count, 10);
+}
+
+TEST_F(ScratchFileTest, CachedDataCountsAsUsedSpaceUntilItsNodeDies) {
+  start_cluster();
+  const FreeSpace empty_space = get_free_space(1);
+  ASSERT_OK(get_node(0).write_data(create_unlinked_file(0), 0, data_));
+  EXPECT_EQ(get_free_space(1).block_count, empty_space.block_count - 10);
+  get_node(0).kill();
+  EXPECT_TRUE(wait_for_free_space(1, empty_space));
+}
+
+TEST_F(ScratchFileTest, DescriptorFailsAfterFencingDiscardedTheCachedData) {
+  start_cluster();
+  const InodeId file = create_unlinked_file(0);
+  ASSERT_OK(get_node(0).write_data(file, 0, data_));
+  ASSERT_OK(cluster_->fence_node(0));
+  get_node(0).set_paused(false);
+  ASSERT_OK(cluster_->wait_until_stable());
+  EXPECT_EQ(get_error_code(get_node(0).read_data(file, 0, kMiB)), EIO);
+}
+
+TEST_F(ScratchFileTest, CreationIsThrottledWhileTheReclaimLags) {
+  constexpr size_t kFileCount = 1500;
+  start_cluster({.node_count = 2});
+  for (size_t index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(get_node(0).write_file(fmt::format("/{}", index), ""));
+  }
+  std::vector<InodeId> files;
+  for (size_t index = 0; index < kFileCount; ++index) {
+    files.push_back(require_value(get_node(1).open_file(fmt::format("/{}", index))));
+    ASSERT_OK(get_node(0).unlink_file(fmt::format("/{}", index)));
+    ASSERT_OK(get_node(1).append_data(files.back(), "x"));  // The reclaim must reread the inode.
+  }
+  cluster_->get_disk().set_latency(20ms, 1ms);
+  for (const InodeId file : files) {
+    get_node(1).close_file(file);
+  }
+  cluster_->advance_clock(10ms);
+  ASSERT_OK(get_node(0).create_file("/new"));
+  EXPECT_GT(probes_.get_count("fs.creation_throttled"), 0);
+  EXPECT_LE(get_node(0).get_status().filesystem.orphan_count, 1024);
+}
+
+TEST_F(ScratchFileTest, UnlinkFailsWhileOpenOrphansFillTheSlotTable) {
+  start_cluster({.node_count = 1, .disk = {.size = 2 * kGiB}});
+  SimulatedNode& node = get_node(0);
+  const FreeSpace empty_space = get_free_space(0);
+  std::vector<InodeId> files;
+  Result<InodeId> file;
+  while ((file = node.create_file("/scratch"))) {
+    files.push_back(*file);
+    if (const Result<> result = node.unlink_file("/scratch"); !result) {
+      file = Failure(result.error());
+      break;
+    }
+  }
+  EXPECT_EQ(file.error().code, ENOSPC);
+  EXPECT_THAT(file.error().message, testing::HasSubstr("unlinked files are still open"));
+  EXPECT_GT(files.size(), 30'000);
+  EXPECT_GT(probes_.get_count("fs.slot_table_congested"), 0);
+
+  for (const InodeId id : files) {
+    node.close_file(id);
+  }
+  EXPECT_THAT(get_error_code(node.unlink_file("/scratch")), testing::AnyOf(0, ENOENT));
+  EXPECT_TRUE(wait_for_free_space(0, empty_space));
+}
+
+TEST_F(ScratchFileTest, SpillsToTheDiskAndKeepsTheCacheWithinItsSize) {
+  constexpr uint64_t kCacheSize = 4 * kMiB;
+  constexpr size_t kChunkSize = 100'000;
+  constexpr size_t kChunkCount = 20;
+  start_cluster({.node_count = 1, .mount = {.filesystem = {.cache_size = kCacheSize}}});
+  SimulatedNode& node = get_node(0);
+  const FreeSpace empty_space = get_free_space(0);
+  std::vector<InodeId> files;
+  while (files.size() < 8) {
+    files.push_back(create_unlinked_file(0));
+  }
+  const uint64_t written_size = get_written_size();
+  for (size_t chunk = 0; chunk < kChunkCount; ++chunk) {
+    for (const InodeId file : files) {
+      ASSERT_OK(node.append_data(file, generate_data(kChunkSize, file.number * 100 + chunk)));
+      ASSERT_LE(node.get_status().filesystem.cached_data_size, kCacheSize);
+    }
+  }
+  EXPECT_GT(get_written_size() - written_size,
+            files.size() * kChunkCount * kChunkSize - kCacheSize);
+
+  for (const InodeId file : files) {
+    for (size_t chunk = 0; chunk < kChunkCount; ++chunk) {
+      ASSERT_TRUE(has_content(node.read_data(file, chunk * kChunkSize, kChunkSize),
+                              generate_data(kChunkSize, file.number * 100 + chunk)));
+      ASSERT_LE(node.get_status().filesystem.cached_data_size, kCacheSize);
+    }
+    node.close_file(file);
+  }
+  EXPECT_TRUE(wait_for_free_space(0, empty_space));
+  EXPECT_EQ(node.get_status().filesystem.cached_data_size, 0);
+}
+
+}  // namespace
+}  // namespace rollfs
