@@ -292,7 +292,8 @@ Task<Result<>> FileData::write_back(Inode& inode) {
 }
 
 Task<Result<>> FileData::synchronize(InodeId id) {
-  // Every other change is already in the running transaction, or was flushed with its lock.
+  // A node that gives up the lock commits its changes. Those of this node are in its transaction.
+  CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
   if (const std::shared_ptr<Inode> cached = inodes_.find(id.number);
       cached && cached->data.get_dirty_block_count() > 0) {
     const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
