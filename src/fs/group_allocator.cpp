@@ -193,7 +193,7 @@ uint64_t GroupAllocator::claim_from_sector(LockedGroup& group, const SectorPtr& 
   return claimed_count;
 }
 
-Task<Result<>> GroupAllocator::release(UnitKind kind, std::vector<OwnedRange> ranges) {
+Task<Result<>> GroupAllocator::release(UnitKind kind, const std::vector<OwnedRange>& ranges) {
   std::map<GroupIndex, std::vector<OwnedRange>> ranges_by_group;
   for (const OwnedRange& range : ranges) {
     ranges_by_group[superblock_.get_group_of(kind, range.first)].push_back(range);

@@ -31,7 +31,7 @@ class GroupAllocator : private LockHooks {
   Task<Result<uint64_t>> claim(Request request);
   // Clears the bits of `ranges` and erases their entries. Each range has at most kMaxReleaseCount
   // units. The ranges of a damaged group stay in the slot table.
-  Task<Result<>> release(UnitKind kind, std::vector<OwnedRange> ranges);
+  Task<Result<>> release(UnitKind kind, const std::vector<OwnedRange>& ranges);
 
   static constexpr uint64_t kMaxReleaseCount = uint64_t{1} << 18;
 

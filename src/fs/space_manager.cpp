@@ -177,7 +177,7 @@ Task<Result<>> SpaceManager::return_surplus(uint64_t keep_block_count, size_t ke
     if (ranges.empty()) {
       break;
     }
-    CO_TRY(co_await groups_.release(UnitKind::kBlock, std::move(ranges)));
+    CO_TRY(co_await groups_.release(UnitKind::kBlock, ranges));
   }
   // The next owner of a record continues from the version at home.
   std::vector<OwnedRange> records = records_.withdraw(keep_record_count);
@@ -187,7 +187,7 @@ Task<Result<>> SpaceManager::return_surplus(uint64_t keep_block_count, size_t ke
     flushes.push_back(volume_.flush_record(record.first));
   }
   CO_TRY(co_await run_all(volume_.get_loop(), std::move(flushes)));
-  co_return co_await groups_.release(UnitKind::kRecord, std::move(records));
+  co_return co_await groups_.release(UnitKind::kRecord, records);
 }
 
 Task<Result<>> SpaceManager::return_all() {

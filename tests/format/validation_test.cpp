@@ -66,7 +66,7 @@ class ValidationTest : public FormatTest {
     };
   }
 
-  void expect_rejected(MetadataType type, Bytes payload) {
+  void expect_rejected(MetadataType type, const Bytes& payload) {
     const std::vector<PayloadDecoder> decoders = list_payload_decoders();
     const auto decoder = std::ranges::find(
         decoders, type, [](const auto& candidate) { return candidate.sample.type; });
