@@ -12,10 +12,11 @@ constexpr double kMaxClockDrift = 0.005;
 
 std::string_view get_fault_name(Fault fault) {
   constexpr std::array<std::string_view, kFaultCount> kNames = {
-      "restart_node",      "kill_node",       "crash_host",         "kill_all_nodes",
-      "pause_node",        "isolate_node",    "partition",          "one_way_partition",
-      "reset_connections", "pause_disk",      "pause_disk_of_node", "lose_disk_of_node",
-      "disk_errors",       "disk_power_loss", "site_power_loss",    "clock_drift"};
+      "restart_node",      "kill_node",         "crash_host",      "kill_all_nodes",
+      "pause_node",        "isolate_node",      "cut_off_node",    "partition",
+      "one_way_partition", "reset_connections", "pause_disk",      "pause_disk_of_node",
+      "lose_disk_of_node", "disk_errors",       "disk_power_loss", "site_power_loss",
+      "clock_drift"};
   return kNames.at(static_cast<size_t>(fault));
 }
 
@@ -42,6 +43,9 @@ void FaultInjector::inject_fault(Fault fault, size_t node_index, Duration durati
       node.set_paused(true);
       repairs_.emplace_back([&node] { node.set_paused(false); });
       break;
+    case Fault::kCutOffNode:
+      block_link(node.get_host(), disk.get_host());
+      [[fallthrough]];
     case Fault::kIsolateNode:
       cluster_.set_node_isolated(node_index, true);
       repairs_.emplace_back([this, node_index] { cluster_.set_node_isolated(node_index, false); });

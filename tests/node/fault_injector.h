@@ -16,6 +16,7 @@ enum class Fault : uint8_t {
   kKillAllNodes,
   kPauseNode,
   kIsolateNode,
+  kCutOffNode,  // From its peers and from the disk.
   kPartition,
   kOneWayPartition,
   kResetConnections,

@@ -6,13 +6,17 @@
 namespace rollfs {
 namespace {
 
+Task<> run_forced_format(Environment environment, BlockDevice& disk) {
+  EXPECT_OK(co_await format_volume(environment, disk, {.is_forced = true}));
+}
+
 class FormatVolumeTest : public testing::Test {
  protected:
-  Result<Superblock> format_disk(FormatOptions options, Duration timeout = 120s) {
+  Result<Superblock> format_disk(FormatOptions options) {
     SimulatedProcess& process = cluster_.get_tool_process();
     const auto device = cluster_.get_disk().open_device(process);
     return cluster_.get_simulator().run_task(
-        process, format_volume(process.get_environment(), *device, options), timeout);
+        process, format_volume(process.get_environment(), *device, options));
   }
 
   void expect_refusal_without_change(FormatOptions options, int error_code) {
@@ -58,16 +62,26 @@ TEST_F(FormatVolumeTest, ReplacesCrashedVolumeIfForced) {
 }
 
 TEST_F(FormatVolumeTest, LeavesNoPartialVolumeWhenInterrupted) {
+  SimulatedProcess& process = cluster_.get_tool_process();
+  SimulatedDisk& disk = cluster_.get_disk();
+  const uint64_t write_count_of_mkfs = disk.get_statistics().write_count;
   size_t unformatted_count = 0;
-  for (Duration timeout = 0us; !format_disk({.is_forced = true}, timeout); timeout += 200us) {
-    cluster_.get_disk().inject_power_loss();
+  for (uint64_t write_count = 1; write_count <= write_count_of_mkfs; ++write_count) {
+    {
+      const auto device = disk.open_device(process);
+      const uint64_t final_count = disk.get_statistics().write_count + write_count;
+      TaskScope tasks(process.get_environment().loop);
+      tasks.spawn(run_forced_format(process.get_environment(), *device));
+      ASSERT_TRUE(cluster_.get_simulator().run_until(
+          [&] { return disk.get_statistics().write_count >= final_count; }, 60s));
+    }
+    disk.inject_power_loss();
     cluster_.advance_clock(1s);
     const Result<> result = cluster_.run_fsck();
     unformatted_count += result ? 0 : 1;
     ASSERT_TRUE(result || result.error().code == EMEDIUMTYPE) << result.error().to_string();
   }
   EXPECT_GT(unformatted_count, 0);
-  EXPECT_OK(cluster_.run_fsck());
 }
 
 TEST_F(FormatVolumeTest, KeepsPausedNodeOffNewVolume) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "node/polling_client.h"
 #include "node/random_client.h"
 
 namespace rollfs {
@@ -17,6 +18,7 @@ LoadedNode::LoadedNode(Workload& workload, SimulatedNode& node, size_t index, si
     : workload_(workload),
       node_(node),
       client_count_(client_count),
+      writes_polled_file_(index == 0),
       first_incarnation_(static_cast<IncarnationIndex>(index) * kIncarnationsPerNode),
       tasks_(node.get_loop()) {}
 
@@ -56,6 +58,8 @@ Task<> LoadedNode::run_node() {
     client_tasks.spawn(
         clients.emplace_back(workload_, node_, first_incarnation_).run_operations(should_idle_));
   }
+  client_tasks.spawn(
+      poll_shared_file(workload_, node_, first_incarnation_, writes_polled_file_, should_idle_));
   co_await client_tasks.join();
   while (!should_stop_) {
     co_await stop_requested_.wait();

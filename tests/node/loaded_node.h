@@ -30,6 +30,7 @@ class LoadedNode {
   Workload& workload_;
   SimulatedNode& node_;
   size_t client_count_;
+  bool writes_polled_file_;
   // In decimal digits: the node, two for the start and two for the rejoin.
   IncarnationIndex first_incarnation_;
   bool should_idle_ = false;

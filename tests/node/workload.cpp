@@ -24,6 +24,7 @@ Result<> Workload::create_shared_files(SimulatedNode& node) {
   for (const FileToken token : kSharedFiles) {
     TRY(create_shared_file(node, token));
   }
+  TRY(create_shared_file(node, kPolledFile));
   return node.synchronize_file(kRootInode);
 }
 

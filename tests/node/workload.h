@@ -15,6 +15,7 @@ inline constexpr std::array kSharedDirectories = {make_token(1, S_IFDIR), make_t
                                                   make_token(3, S_IFDIR)};
 // The first receives scattered writes, which grow its extent tree.
 inline constexpr std::array kSharedFiles = {make_token(4, S_IFREG), make_token(5, S_IFREG)};
+inline constexpr FileToken kPolledFile = make_token(6, S_IFREG);
 
 // A set of names that no rename or link leaves, so that its history is checked by itself.
 struct Partition {
