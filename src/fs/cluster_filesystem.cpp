@@ -39,6 +39,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<>> stop() override {
+    resolver_.stop();
     references_.clear();
     buckets_.release_pins();
     CO_TRY(co_await log_.commit());

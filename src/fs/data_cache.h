@@ -19,6 +19,7 @@ class DataCache {
   [[nodiscard]] bool is_over_capacity() const { return size_ > capacity_; }
   void evict_excess();
 
+  [[nodiscard]] uint64_t get_capacity() const { return capacity_; }
   [[nodiscard]] uint64_t get_size() const { return size_; }
   [[nodiscard]] uint64_t get_dirty_block_count() const { return dirty_block_count_; }
 

@@ -40,7 +40,8 @@ FileData::FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCa
       space_(space),
       cache_(cache),
       inodes_(inodes),
-      references_(references) {
+      references_(references),
+      read_ahead_(volume, cache.get_capacity(), std::bind_front(&FileData::read_blocks, this)) {
   volume.set_hooks(LockType::kInode, *this);
 }
 
@@ -84,6 +85,7 @@ Task<Result<BufferList>> FileData::read(InodeId id, uint64_t offset, size_t size
     co_return BufferList();
   }
   size = std::min<uint64_t>(size, file_size - offset);
+  co_await read_ahead_.prepare_read(inode.inode, offset, offset + size);
   BufferList buffers =
       CO_TRY(co_await read_blocks(*inode, offset / kBlockSize, to_block_count(offset + size)));
   trim_buffers(buffers, offset % kBlockSize, size);

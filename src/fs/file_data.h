@@ -2,6 +2,7 @@
 // lock moves to another node.
 #pragma once
 
+#include "fs/read_ahead.h"
 #include "fs/reference_table.h"
 #include "fs/space_manager.h"
 
@@ -63,6 +64,7 @@ class FileData : private LockHooks {
   ReferenceTable& references_;
   // The kTruncation entries of the truncations that are in progress here, by inode number.
   boost::unordered_flat_map<RecordNumber, TablePosition> truncations_;
+  ReadAhead read_ahead_;
 };
 
 }  // namespace rollfs

@@ -10,6 +10,13 @@
 
 namespace rollfs {
 
+// The reads of a file that have each continued the previous one.
+struct SequentialRead {
+  uint64_t first_block = 0;
+  uint64_t next_offset = 0;
+  uint64_t requested_end = 0;  // The block up to which read-ahead has been started.
+};
+
 class Inode : public Serializable {
  public:
   Inode(Volume& volume, BlockPool& blocks, DataCache& cache, RecordNumber number, SectorPtr sector,
@@ -23,6 +30,7 @@ class Inode : public Serializable {
 
   ExtentTree extents;
   FileCache data;
+  SequentialRead sequential_read;
   Reservation dirty_reservation;  // One block for each dirty block of `data`.
   // A crash could leave the file with a link, because the log or the disk shows one.
   bool has_durable_link = false;
@@ -65,6 +73,7 @@ class InodeCache {
 
   // Returns null if the inode is not cached.
   [[nodiscard]] std::shared_ptr<Inode> find(RecordNumber number) const;
+  [[nodiscard]] bool contains(RecordNumber number) const { return inodes_.contains(number); }
   void evict(RecordNumber number) { inodes_.erase(number); }
   // Returns the inodes with a change of their data that has returned and is not durable.
   [[nodiscard]] std::vector<std::shared_ptr<Inode>> list_inodes_with_unwritten_data() const;

@@ -61,6 +61,7 @@ Task<Result<Entry>> NameResolver::lookup(InodeId parent, std::string_view name) 
       co_return make_error(kErrorCorrupt, "directory {} lists inode {}, which has no link",
                            parent.number, found.id.number);
     }
+    stat_ahead_.record_lookup(parent.number, found.id);
     const Result<Attributes> attributes = co_await reference_linked_inode(found.id);
     if (attributes) {
       co_return Entry{*attributes, static_cast<bool>(found.name_guard)};
@@ -127,15 +128,18 @@ Task<Result<std::vector<DirectoryEntry>>> NameResolver::read_directory(InodeId i
     const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
     entries.push_back({"..", fields.parent.number, S_IFDIR, kDotDotCookie});
   }
+  std::vector<InodeId> ids;
   const std::function<bool(const Bucket&)> collect_entries = [&](const Bucket& bucket) {
     for (const BucketEntry& entry : bucket.get_entries()) {
       if (to_cookie(entry.hash) > cookie && entries.size() < max_count) {
         entries.push_back({entry.name, entry.inode.number, entry.file_type, to_cookie(entry.hash)});
+        ids.push_back(entry.inode);
       }
     }
     return entries.size() < max_count;
   };
   CO_TRY(co_await directories_.visit_buckets(directory, to_first_key(cookie), collect_entries));
+  stat_ahead_.record_listing(id.number, cookie == 0, ids);
   entries.resize(std::min(entries.size(), max_count));
   co_return entries;
 }

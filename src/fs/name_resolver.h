@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fs/attribute_operations.h"
+#include "fs/stat_ahead.h"
 
 namespace rollfs {
 
@@ -16,6 +17,8 @@ class NameResolver : private LockHooks {
   Task<Result<Entry>> lookup(InodeId parent, std::string_view name);
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
                                                            size_t max_count);
+  // Ends the background work.
+  void stop() { stat_ahead_.stop(); }
 
  private:
   struct FoundEntry {
@@ -35,6 +38,7 @@ class NameResolver : private LockHooks {
   BucketCache& buckets_;
   DirectoryCache& directories_;
   AttributeOperations& attributes_;
+  StatAhead stat_ahead_{volume_, inodes_};
 };
 
 }  // namespace rollfs
