@@ -20,6 +20,8 @@ add_test_program(fsck rollfs_sim_cluster)
 add_test_program(node rollfs_sim_cluster)
 add_test_program(fuse rollfs_fuse)
 add_test_program(bench rollfs_bench)
+target_compile_definitions(bench_test
+                           PRIVATE ROLLFS_SCRIPT_DIRECTORY="${PROJECT_SOURCE_DIR}/scripts")
 
 add_test_program(mount rollfs_cluster)
 target_compile_definitions(mount_test PRIVATE ROLLFS_EXECUTABLE="$<TARGET_FILE:rollfs>")

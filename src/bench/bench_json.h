@@ -26,4 +26,13 @@ inline BenchJson make_errors_json(const std::vector<CallErrorInterval>& errors) 
   return json;
 }
 
+inline BenchJson make_stalls_json(const std::vector<StallInterval>& stalls) {
+  BenchJson json = BenchJson::array();
+  for (const StallInterval& stall : stalls) {
+    json.push_back({{"start_unix_time", to_unix_time(stall.start_time)},
+                    {"end_unix_time", to_unix_time(stall.end_time)}});
+  }
+  return json;
+}
+
 }  // namespace rollfs

@@ -48,6 +48,16 @@ void BenchMount::end_call(TimePoint start_time) {
   last_progress_time_ = now;
   --active_call_count_;
   raise_maximum(longest_call_, now - start_time);
+  if (now - start_time > kStallLimit) {
+    const std::scoped_lock lock(mutex_);
+    const WallTime end_time = std::chrono::system_clock::now();
+    add_call_if_stalled(stalls_, end_time - (now - start_time), end_time);
+  }
+}
+
+std::vector<StallInterval> BenchMount::take_stalls() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(stalls_, {});
 }
 
 Duration BenchMount::get_current_stall() const {

@@ -60,6 +60,8 @@ class alignas(64) BenchMount {
   Duration take_longest_call() { return longest_call_.exchange(0ns); }
   [[nodiscard]] uint64_t get_error_count() const { return error_count_; }
   [[nodiscard]] std::vector<CallErrorInterval> get_errors() const;
+  // Returns the stalls that have ended since the previous invocation of this function.
+  std::vector<StallInterval> take_stalls();
 
  private:
   TimePoint begin_call();
@@ -76,6 +78,7 @@ class alignas(64) BenchMount {
   std::atomic<TimePoint> next_probe_time_{};
   mutable std::mutex mutex_;
   std::vector<CallErrorInterval> errors_;
+  std::vector<StallInterval> stalls_;
 };
 
 // An open file. It belongs to the thread that opened it.

@@ -16,6 +16,9 @@ namespace rollfs {
 // The size of the buffer of each client thread, and so of the largest read or write.
 inline constexpr uint64_t kClientBufferSize = kMiB;
 
+// The resolution of the throughput timelines in the reports.
+inline constexpr Duration kTimelineInterval = 100ms;
+
 inline TimePoint read_bench_clock() { return std::chrono::steady_clock::now(); }
 
 inline double to_fractional_seconds(Duration duration) {

@@ -9,6 +9,17 @@
 
 namespace rollfs {
 
+void add_call_if_stalled(std::vector<StallInterval>& stalls, WallTime start_time,
+                         WallTime end_time) {
+  if (end_time - start_time <= kStallLimit) {
+    return;
+  }
+  for (; !stalls.empty() && stalls.back().end_time >= start_time; stalls.pop_back()) {
+    start_time = std::min(start_time, stalls.back().start_time);
+  }
+  stalls.push_back({.start_time = start_time, .end_time = end_time});
+}
+
 void add_call_error(std::vector<CallErrorInterval>& errors, std::string_view call_name,
                     int error_code, WallTime time) {
   const char* const error_name = ::strerrorname_np(error_code);

@@ -1,4 +1,4 @@
-// The failed calls on one mount, merged into intervals.
+// The failed and the stalled calls on one mount, merged into intervals.
 #pragma once
 
 #include <string>
@@ -15,6 +15,20 @@ struct CallErrorInterval {
   WallTime last_time;
   uint64_t count = 0;
 };
+
+// The longest call that P5 allows.
+inline constexpr Duration kStallLimit = 30s;
+
+// Overlapping calls on one mount, each of which took longer than kStallLimit.
+struct StallInterval {
+  WallTime start_time;
+  WallTime end_time;
+};
+
+// Adds a call to `stalls` if it took longer than kStallLimit. `end_time` does not decrease from
+// call to call.
+void add_call_if_stalled(std::vector<StallInterval>& stalls, WallTime start_time,
+                         WallTime end_time);
 
 // Adds one failure to `errors`. `time` does not decrease from call to call.
 void add_call_error(std::vector<CallErrorInterval>& errors, std::string_view call_name,

@@ -156,6 +156,7 @@ void add_timelines(BenchJson& json, const OpenLoopMeasurement& measurement) {
   for (size_t index = 0; index < measurement.mounts.size(); ++index) {
     const MountMeasurement& mount = measurement.mounts[index];
     json["mounts"][index]["longest_stall_ms"] = to_fractional_milliseconds(mount.longest_call);
+    json["mounts"][index]["stalls"] = make_stalls_json(mount.stalls);
     json["mounts"][index]["completed_per_100ms"] = mount.completion_counts;
     std::ranges::transform(total_counts, mount.completion_counts, total_counts.begin(),
                            std::plus());

@@ -35,6 +35,7 @@ void summarize_calls(EventSpan events, HistoryVerdict& verdict) {
     HistoryNodeSummary& node = verdict.nodes[event.node];
     ++node.call_count;
     node.longest_call = std::max(node.longest_call, get_duration(event));
+    add_call_if_stalled(node.stalls, event.start_time, event.end_time);
     if (event.error_code != 0) {
       add_call_error(node.errors, get_name(event.action), event.error_code, event.end_time);
       continue;

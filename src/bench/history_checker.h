@@ -6,7 +6,6 @@
 
 namespace rollfs {
 
-inline constexpr Duration kStallLimit = 30s;
 inline constexpr Duration kSpaceReclaimLimit = 60s;
 
 struct HistoryCheckOptions {
@@ -19,6 +18,7 @@ struct HistoryNodeSummary {
   uint64_t call_count = 0;
   Duration longest_call{};
   std::vector<CallErrorInterval> errors;
+  std::vector<StallInterval> stalls;
 };
 
 // Counts successful calls.

@@ -83,7 +83,8 @@ std::string format_history_json(const HistoryVerdict& verdict) {
   for (const HistoryNodeSummary& node : verdict.nodes) {
     json["nodes"].push_back({{"call_count", node.call_count},
                              {"longest_stall_ms", to_fractional_milliseconds(node.longest_call)},
-                             {"errors", make_errors_json(node.errors)}});
+                             {"errors", make_errors_json(node.errors)},
+                             {"stalls", make_stalls_json(node.stalls)}});
   }
   return dump_bench_json(json);
 }

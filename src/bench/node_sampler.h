@@ -8,6 +8,7 @@ namespace rollfs {
 struct NodeCounterSample {
   uint64_t orphan_count = 0;
   uint64_t lock_messages_sent = 0;
+  uint64_t lock_resource_count = 0;
 };
 
 // Reads the counters of the node at a mountpoint. Fails for other filesystems. Thread-safe.

@@ -30,6 +30,7 @@ OpenLoop::OpenLoop(BenchMounts& mounts, BenchRun& run, std::vector<OpenLoopLoad>
       static_cast<size_t>((options.duration + options.drain_timeout) / kTimelineInterval) + 1;
   for (BenchMount& mount : mounts) {
     mount.take_longest_call();
+    mount.take_stalls();
     mount_states_[mount.get_index()].completion_counts =
         std::vector<std::atomic<uint32_t>>(interval_count);
     for (const OpenLoopLoad& load : loads_) {
@@ -139,6 +140,7 @@ OpenLoopMeasurement OpenLoop::finish() {
     const auto& counts = mount_states_[mount.get_index()].completion_counts;
     MountMeasurement& result = measurement.mounts.emplace_back();
     result.longest_call = mount.take_longest_call();
+    result.stalls = mount.take_stalls();
     result.completion_counts.assign(counts.begin(), counts.end());
     result.completion_counts.resize(interval_count);
   }

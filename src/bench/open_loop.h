@@ -7,8 +7,6 @@
 
 namespace rollfs {
 
-inline constexpr Duration kTimelineInterval = 100ms;
-
 struct OpenLoopLoad {
   FarmPart part = FarmPart::kScratch;
   double rate = 0;  // Arrivals per second, spread evenly over the mounts.
@@ -36,6 +34,7 @@ struct PartMeasurement {
 
 struct MountMeasurement {
   Duration longest_call{};
+  std::vector<StallInterval> stalls;
   std::vector<uint32_t> completion_counts;  // Per kTimelineInterval.
 };
 

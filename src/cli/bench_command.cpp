@@ -9,6 +9,7 @@
 #include "bench/farm_report.h"
 #include "bench/history_report.h"
 #include "bench/history_run.h"
+#include "bench/node_loss_report.h"
 #include "cli/parsed_option.h"
 #include "node/control_client.h"
 
@@ -35,7 +36,8 @@ void print_progress(std::string_view message) { fmt::print(stderr, "{}\n", messa
 Result<NodeCounterSample> read_node_counters(const std::string& mountpoint) {
   const nlohmann::json status = TRY(request_status(mountpoint, kStatusTimeout));
   return NodeCounterSample{.orphan_count = status.at("orphan_count"),
-                           .lock_messages_sent = status.at("lock_messages_sent")};
+                           .lock_messages_sent = status.at("lock_messages_sent"),
+                           .lock_resource_count = status.at("lock_resource_count")};
 }
 
 CLI::Option* add_mounts_option(CLI::App& command, std::vector<std::string>& mountpoints) {
@@ -182,6 +184,47 @@ void add_history_command(CLI::App& bench, CommandAction& action) {
       [&action, arguments] { action = [arguments] { return run_history_command(*arguments); }; });
 }
 
+struct NodeLossArguments {
+  NodeLossOptions options{.read_node_counters = read_node_counters,
+                          .report_progress = print_progress};
+  bool prints_json = false;
+};
+
+Result<> run_node_loss_command(NodeLossArguments arguments) {
+  NodeLossOptions& options = arguments.options;
+  options.is_interrupted = install_interrupt_handler();
+  const NodeLossReport report = TRY(run_node_loss(options));
+  fmt::print("{}", arguments.prints_json ? format_node_loss_json(options, report)
+                                         : format_node_loss_text(options, report));
+  return report.outcome;
+}
+
+void add_node_loss_command(CLI::App& bench, CommandAction& action) {
+  const auto arguments = std::make_shared<NodeLossArguments>();
+  NodeLossOptions& options = arguments->options;
+  CLI::App& command = *bench.add_subcommand(
+      "node-loss", "Measure the stalls of the surviving nodes while other nodes fail");
+  add_mounts_option(command, options.mountpoints)->required();
+  command
+      .add_option("--lock-resources", options.lock_resource_count,
+                  "How many to cache before the measurement; each file costs two")
+      ->check(CLI::Range(uint64_t{0}, uint64_t{1'000'000'000}))
+      ->capture_default_str();
+  add_parsed_option(command, "--duration", options.duration, parse_duration,
+                    "Length of the measurement; SIGINT ends it early (default: 60s)");
+  add_parsed_option(command, "--interval", options.step_interval, parse_duration,
+                    "Pause of each of the two clients of a mount (default: 10ms)");
+  add_parsed_option(command, "--faulty-nodes", options.faulty_nodes, parse_node_list,
+                    "Such as 1,4: the mounts that may fail, which are not measured");
+  add_seed_option(command, options.seed);
+  command.add_flag("--keep-files", options.keeps_files, "Do not remove the tree at the end");
+  command.add_flag("--json", arguments->prints_json, "Print the report and timelines as JSON");
+  command.footer(R"(Example:
+  rollfs bench node-loss --mounts /mnt/0,/mnt/1,/mnt/2 --faulty-nodes 2 --lock-resources 100000)");
+  command.callback(
+      [&action, arguments] { action = [arguments] { return run_node_loss_command(*arguments); }; });
+}
+
 }  // namespace
 
 void add_bench_command(CLI::App& app, CommandAction& action) {
@@ -189,6 +232,7 @@ void add_bench_command(CLI::App& app, CommandAction& action) {
   bench.require_subcommand(1);
   add_farm_command(bench, action);
   add_history_command(bench, action);
+  add_node_loss_command(bench, action);
 }
 
 }  // namespace rollfs

@@ -1,0 +1,40 @@
+#!/usr/bin/env bash
+# Runs `bench farm` and `bench history` under `cluster chaos` on a temporary local cluster, then
+# prints the verdict of check-chaos-run.sh. docs/bench.md describes the variables and the output.
+# Usage: [NODES=64] [DURATION_S=1800] [SEED=N] [SCALE=1] [RATE=5000] [FAULTS=A,B] \
+#          chaos-run.sh ROLLFS_EXECUTABLE OUTPUT_DIRECTORY
+set -euo pipefail
+(($# == 2)) || { echo "usage: $0 ROLLFS_EXECUTABLE OUTPUT_DIRECTORY" >&2 && exit 2; }
+
+rollfs=$(realpath "$1")
+output_directory=$2
+duration_s=${DURATION_S:-1800}
+seed=${SEED:-$RANDOM}
+# shellcheck source=scripts/cluster-run-common.sh
+source "$(dirname "$0")/cluster-run-common.sh"
+
+# The farm continues for this long after the last fault, so that the last recovery is under load.
+readonly recovery_margin_s=15
+
+start_cluster "${NODES:-64}"
+print_progress "seed $seed: setting up the workloads"
+# The history starts before the farm and ends after it, so its space check covers both.
+start_workload history recording --seed "$seed" --duration 86400s \
+  --interval "${HISTORY_INTERVAL:-100ms}" --record "$output_directory/run.history"
+start_workload farm trial: --seed "$seed" --duration $((duration_s + recovery_margin_s))s \
+  --scale "${SCALE:-1}" --rate "${RATE:-5000}" --tolerate-node-failures
+
+print_progress "injecting faults for $duration_s s"
+"$rollfs" cluster chaos "$cluster_directory" --seed "$seed" --duration "${duration_s}s" \
+  ${FAULTS:+--faults "$FAULTS"} >"$output_directory/faults.jsonl" 2>"$output_directory/chaos.log" &
+workload_pids[chaos]=$!
+
+# The verdict reports each failure of these steps.
+wait_for_workload chaos || stop_workload farm || true
+print_progress "waiting for the final checks"
+[[ ! -v workload_pids[farm] ]] || wait_for_workload farm || true
+stop_workload history || true
+stop_and_check_cluster || true
+cp -r "$cluster_directory/logs" "$output_directory"
+"$(dirname "$0")/check-chaos-run.sh" "$output_directory"
+rm "$output_directory/run.history"

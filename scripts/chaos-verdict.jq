@@ -1,0 +1,89 @@
+# The rules of check-chaos-run.sh, which docs/bench.md lists. The input is lines of the nodes' logs,
+# each preceded by its path. All times are Unix times in seconds.
+
+# A workload keeps a descriptor for at most 91 s, so it can notice the loss of one this much later.
+def descriptor_lifetime: 100;
+# A call that failed just before the recovery can be recorded just after it.
+def reporting_delay: 1;
+def max_printed_failure_count: 40;
+
+def format_time: floor | strftime("%T");
+
+def parse_log_line:
+  capture("node-(?<node>[0-9]+)\\.log:(?<date>[-0-9]+ [0-9:]+)(?<fraction>\\.[0-9]+) (?<text>.*)")
+  | {node: (.node | tonumber), text,
+     time: ((.date | strptime("%Y-%m-%d %H:%M:%S") | mktime) + ("0" + .fraction | tonumber))};
+
+# A round lasts from its first fault until every node is a member again.
+def group_rounds:
+  reduce .[] as $event ([];
+    ($event.wall_time_ns / 1e9) as $time
+    | if $event.event == "recovered" then .[-1].end_time = $time
+      elif $event.event != "inject" then .
+      elif length > 0 and .[-1].end_time == infinite then .[-1].faults += [$event]
+      else . + [{start_time: $time, end_time: infinite, faults: [$event]}] end);
+
+def contains_time($time): .start_time <= $time and $time <= .end_time + reporting_delay;
+
+# Either side of a partition may be evicted.
+def may_evict($node): any(.faults[]; (.fault | endswith("partition")) or any(.nodes[]; . == $node));
+
+def is_lost_descriptor:
+  test("^(read|write|sync|fsync|fstat|close|other_io) (ESTALE|EIO|ENOTCONN|ECONNABORTED)$");
+
+($faults | group_rounds) as $rounds
+| [inputs | parse_log_line] as $log_lines
+| ($log_lines | map(select(.text | startswith("warning")))) as $evictions
+| $farm[0] as $farm | $history[0] as $history | $fsck[0] as $fsck
+
+# The rounds in which each node was killed, stopped or evicted.
+| [$rounds[] | . as $round
+   | ([(.faults[] | select(.fault == "kill" or .fault == "stop") | .nodes[]),
+       ($evictions[] | select(.time as $time | $round | contains_time($time)) | .node)]
+      | unique[]) as $node
+   | {node: $node, start_time, end_time}] as $outages
+
+| [({workload: "farm", nodes: $farm.mounts}, {workload: "history", nodes: $history.nodes})
+   | .workload as $workload | .nodes // [] | to_entries[] | .key as $node
+   | .value + {workload: $workload, node: $node,
+               outages: ($outages | map(select(.node == $node)))}] as $reports
+
+| [(select($chaos_log != "") | "cluster chaos failed: \($chaos_log)"),
+   (select($rounds == [] or $rounds[-1].end_time == infinite)
+    | "the fault log does not end with a recovery"),
+   (select($farm.ok != true) | "farm: \($farm.failure // "no report; see farm.log")"),
+   (select($history == null) | "history: no report; see history.log"),
+   # The stalls are judged per node below.
+   ($history.violations_by_rule // {} | del(.stall) | to_entries[] | select(.value > 0)
+    | "history: \(.value) x \(.key)"),
+   (select($fsck.is_clean != true) | "fsck: \($fsck.problems // "no report")"),
+   ($log_lines[] | select(.text | startswith("error"))
+    | "node \(.node) logged at \(.time | format_time): \(.text)"),
+   ($evictions[] | . as $eviction
+    | select(any($rounds[]; contains_time($eviction.time) and may_evict($eviction.node)) | not)
+    | "healthy node \(.node) lost its membership at \(.time | format_time): \(.text)"),
+   ($reports[] | . as $report
+    | (.errors[] | . as $error
+       | (if .kind | is_lost_descriptor then descriptor_lifetime else 0 end) as $delay
+       | def is_explained($time): any($report.outages[]; .end_time += $delay | contains_time($time));
+         select(is_explained($error.first_unix_time) and is_explained($error.last_unix_time) | not)
+       | "\(.count) x \(.kind) at \(.first_unix_time | format_time)"),
+      (.stalls[]? | . as $stall
+       | select(any($report.outages[]; contains_time($stall.end_unix_time)) | not)
+       | "stall of \(.end_unix_time - .start_unix_time | round) s"
+         + " from \(.start_unix_time | format_time)")
+    | "\($report.workload) on healthy node \($report.node): \(.)")] as $failures
+
+| ([$rounds[].faults[].fault] | group_by(.) | map("\(length) \(.[0])") | join(", ")) as $fault_counts
+| "faults: \($rounds | length) rounds: \($fault_counts)",
+  "outages: \($outages | length), on \($outages | map(.node) | unique | length) nodes",
+  "farm: \($farm.scratch.count) scratch files, \($farm.background.count) background calls,"
+    + " \($farm.frames.count) frames, \($farm.error_count) failed calls",
+  "history: \([$history.nodes[]?.call_count] | add) calls,"
+    + " \([$history.nodes[]?.errors[].count] | add // 0) failed;"
+    + " space returned after \($history.space_reclaim_s) s",
+  "longest call: \([$reports[].longest_stall_ms] | max // 0 | round) ms on any node,"
+    + " \([$reports[] | select(.outages == []) | .longest_stall_ms] | max // 0 | round) ms on the"
+    + " nodes without an outage",
+  ($failures[:max_printed_failure_count][] | "failure: \(.)"),
+  if $failures == [] then "verdict: passed" else "verdict: \($failures | length) failures" end

@@ -1,0 +1,87 @@
+# shellcheck shell=bash
+# Sourced by the scripts that run workloads and faults on a temporary local cluster. They set
+# `rollfs` and `output_directory` first.
+# shellcheck disable=SC2154
+
+# The logs of the nodes are in local time.
+export TZ=UTC
+
+declare -A workload_pids=()
+cluster_directory=
+
+fail() {
+  echo "error: $1" >&2
+  exit 1
+}
+
+print_progress() { printf '%(%T)T %s\n' -1 "$1" >&2; }
+
+# Keeps the logs and deletes the image. The workloads end before the mounts vanish under them.
+clean_up() {
+  local exit_status=$?
+  trap '' INT TERM HUP PIPE
+  set +e
+  kill -KILL "${workload_pids[@]}" 2>/dev/null
+  if [[ -f $cluster_directory/run/cluster.json ]]; then
+    "$rollfs" cluster down "$cluster_directory" ||
+      fail "the cluster in $cluster_directory did not stop"
+  fi
+  wait
+  cp -r "$cluster_directory/logs" "$output_directory"
+  rm -rf --one-file-system "$cluster_directory"
+  exit "$exit_status"
+}
+
+# Usage: start_cluster NODE_COUNT
+# Sets `cluster_directory`, and `mountpoints` to the value for --mounts.
+start_cluster() {
+  command -v jq >/dev/null || fail "jq is not installed"
+  mkdir -p "$output_directory"
+  [[ -z $(ls -A "$output_directory") ]] || fail "$output_directory is not empty"
+  cluster_directory=$(mktemp -d --tmpdir="${TMPDIR:-/dev/shm}" rollfs-run-XXXXXX)
+  trap clean_up EXIT
+  trap 'exit 129' HUP
+  trap 'exit 130' INT
+  trap 'exit 143' TERM
+  "$rollfs" cluster up "$cluster_directory" --nodes "$1" -o cache_size=256M >&2
+  mountpoints=$cluster_directory/mnt/0
+  local index
+  for ((index = 1; index < $1; ++index)); do
+    mountpoints+=,$cluster_directory/mnt/$index
+  done
+}
+
+# Usage: start_workload NAME READY_PREFIX ARGUMENTS...
+# Runs `rollfs bench NAME` in the background, with its report in NAME.json and its progress in
+# NAME.log. Returns when a line of the latter starts with READY_PREFIX.
+start_workload() {
+  local log=$output_directory/$1.log
+  : >"$log"
+  "$rollfs" bench "$1" --mounts "$mountpoints" --json "${@:3}" >"$output_directory/$1.json" 2>"$log" &
+  workload_pids[$1]=$!
+  until grep -q "^$2" "$log"; do
+    kill -0 "${workload_pids[$1]}" 2>/dev/null || fail "bench $1 ended early: $(tail -n 3 "$log")"
+    sleep 0.1
+  done
+}
+
+# Usage: wait_for_workload NAME
+# Returns its exit status.
+wait_for_workload() {
+  local exit_status=0
+  wait "${workload_pids[$1]}" || exit_status=$?
+  unset "workload_pids[$1]"
+  return "$exit_status"
+}
+
+# Usage: stop_workload NAME
+stop_workload() {
+  kill -TERM "${workload_pids[$1]}" 2>/dev/null || true
+  wait_for_workload "$1"
+}
+
+# Writes the report to fsck.json, and returns the exit status of fsck.
+stop_and_check_cluster() {
+  "$rollfs" cluster down "$cluster_directory" >&2 &&
+    "$rollfs" cluster fsck "$cluster_directory" --json >"$output_directory/fsck.json"
+}
