@@ -130,6 +130,16 @@ nlohmann::json ClusterFixture::get_status(size_t node_index) const {
   return nlohmann::json::parse(result.output);
 }
 
+size_t ClusterFixture::find_coordinator(size_t node_count) const {
+  for (size_t node = 0; node < node_count; ++node) {
+    if (get_status(node).at("is_coordinator") == true) {
+      return node;
+    }
+  }
+  ADD_FAILURE() << "no node is the coordinator";
+  return 0;
+}
+
 std::string ClusterFixture::get_disk_url() const {
   const std::string log = read_file(directory_ / "logs/disk.log");
   const size_t begin = log.find("tcp://", log.rfind("listening on "));

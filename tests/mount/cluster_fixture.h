@@ -46,6 +46,7 @@ class ClusterFixture : public testing::Test {
   [[nodiscard]] const Path& get_directory() const { return directory_; }
   [[nodiscard]] Path get_path(size_t node_index, const std::string& name = "") const;
   [[nodiscard]] nlohmann::json get_status(size_t node_index) const;
+  [[nodiscard]] size_t find_coordinator(size_t node_count) const;
   [[nodiscard]] std::string get_disk_url() const;
   [[nodiscard]] size_t count_mounts() const;
   // Counts the processes whose command line names the directory, apart from the watchdog.

@@ -33,7 +33,7 @@ class OrphanTest : public ClusterFixture {
   [[nodiscard]] int unlink_file() const { return ::unlink(get_path(kUnlinker, "file").c_str()); }
 
   [[nodiscard]] bool is_space_held() const {
-    return get_free_size(get_path(kObserver)) <= initial_free_size_ - kFileSize + kSizeTolerance;
+    return get_free_size(get_path(observer_)) <= initial_free_size_ - kFileSize + kSizeTolerance;
   }
 
   [[nodiscard]] bool is_space_held_throughout() const {
@@ -42,11 +42,14 @@ class OrphanTest : public ClusterFixture {
 
   [[nodiscard]] bool wait_for_reclaim() const {
     return wait_until(
-        [&] { return get_free_size(get_path(kObserver)) >= initial_free_size_ - kSizeTolerance; },
+        [&] { return get_free_size(get_path(observer_)) >= initial_free_size_ - kSizeTolerance; },
         kRecoveryTimeout);
   }
 
+  void set_observer(size_t node) { observer_ = node; }
+
  private:
+  size_t observer_ = kObserver;  // The node that reports the free space.
   uint64_t initial_free_size_ = 0;
 };
 
@@ -114,6 +117,33 @@ TEST_F(OrphanTest, SurvivesLossOfUnlinkerAndCreator) {
   EXPECT_TRUE(is_space_held_throughout());
   EXPECT_TRUE(is_same_data(read_all(file), get_data()));
   file = {};
+  EXPECT_TRUE(wait_for_reclaim());
+}
+
+TEST_F(OrphanTest, ReclaimsAfterLossOfUnlinkerAndEachAdopter) {
+  std::array<FileDescriptor, kNodeCount> files;
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    files.at(node) = open_file(get_path(node, "file"), O_RDONLY);
+  }
+  ASSERT_SYSCALL(unlink_file());
+  ASSERT_SYSCALL(::fsync(open_file(get_path(kUnlinker), O_RDONLY | O_DIRECTORY).get()));
+  std::set<size_t> survivors = {kCreator, kUnlinker, kHolder, kObserver};
+  const auto has_orphan = [&](size_t node) { return get_status(node).at("orphan_count") == 1; };
+  while (survivors.size() > 1) {
+    auto victim = survivors.end();
+    ASSERT_TRUE(wait_until(
+        [&] { return (victim = std::ranges::find_if(survivors, has_orphan)) != survivors.end(); },
+        kRecoveryTimeout));
+    ASSERT_TRUE(apply_node_action(*victim, "kill"));
+    survivors.erase(victim);
+  }
+  const size_t survivor = *survivors.begin();
+  set_observer(survivor);
+  ASSERT_TRUE(wait_until([&] { return has_orphan(survivor); }, kRecoveryTimeout));
+
+  EXPECT_TRUE(is_space_held_throughout());
+  EXPECT_TRUE(is_same_data(read_all(files.at(survivor)), get_data()));
+  files.at(survivor) = {};
   EXPECT_TRUE(wait_for_reclaim());
 }
 

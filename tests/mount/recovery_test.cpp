@@ -49,16 +49,6 @@ class RecoveryTest : public ClusterFixture {
     }
   }
 
-  [[nodiscard]] size_t find_coordinator() const {
-    for (size_t node = 0; node < kNodeCount; ++node) {
-      if (get_status(node).at("is_coordinator") == true) {
-        return node;
-      }
-    }
-    ADD_FAILURE() << "no node is the coordinator";
-    return 0;
-  }
-
   static size_t get_next_node(size_t node, size_t distance = 1) {
     return (node + distance) % kNodeCount;
   }
@@ -135,10 +125,12 @@ TEST_F(RecoveryTest, KeepsFsyncedDataAfterAllNodesAreKilled) {
   EXPECT_EQ(report.at("orphan_count"), 0);
 }
 
-TEST_F(RecoveryTest, SurvivesKillOfCoordinator) { verify_kill_and_restart(find_coordinator()); }
+TEST_F(RecoveryTest, SurvivesKillOfCoordinator) {
+  verify_kill_and_restart(find_coordinator(kNodeCount));
+}
 
 TEST_F(RecoveryTest, SurvivesKillOfOtherMember) {
-  verify_kill_and_restart(get_next_node(find_coordinator()));
+  verify_kill_and_restart(get_next_node(find_coordinator(kNodeCount)));
 }
 
 TEST_F(RecoveryTest, PausedNodeIsFencedAndRejoins) {
