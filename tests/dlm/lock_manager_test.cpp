@@ -328,6 +328,23 @@ TEST_F(LockManagerTest, ReleaseAllWaitsForGuardsButNotForYieldingRequests) {
   EXPECT_EQ(get_manager(0).get_statistics().mastered_resource_count, 1);
 }
 
+class LockFailureTest : public LockFixture {
+ protected:
+  LockFailureTest()
+      : LockFixture({.handle_failure = [this](const Error& cause) {
+          error_codes_.push_back(cause.code);
+        }}) {}
+
+  std::vector<int> error_codes_;
+};
+
+TEST_F(LockFailureTest, ReportsAFailedHookToItsOwner) {
+  cache_lock(1, kEx);
+  get_hooks(1).result = make_error(EIO, "read failed");
+  EXPECT_TRUE(acquire_lock(2, kPr).is_pending());
+  EXPECT_THAT(error_codes_, ElementsAre(EIO));
+}
+
 class LockLimitTest : public LockFixture {
  protected:
   LockLimitTest() : LockFixture({.max_cached_lock_count = 3, .max_retained_value_count = 2}) {}
