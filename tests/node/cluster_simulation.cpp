@@ -19,6 +19,9 @@ constexpr uint64_t kBurstOperationCount = 300;
 constexpr Duration kMaxStall = 30s;
 constexpr Duration kMaxReclaimDelay = 60s;
 constexpr Duration kRecoveryTimeout = 180s;
+// The coordinator learns from heartbeats that a fault has ended, so it can still evict for this
+// long.
+constexpr Duration kMaxEvictionLag = 2s;
 constexpr IncarnationIndex kFinalIncarnation = 1;
 
 struct Configuration {
@@ -124,6 +127,7 @@ class ClusterSimulation {
                                : generate_below(2) == 0   ? 1
                                                           : 2 + generate_below(2);
     const Duration start_time = simulator_.get_elapsed_time();
+    is_eviction_excused_ = start_time < eviction_lag_end_;
     bool has_disk_errors = false;
     for (size_t index = 0; index < fault_count; ++index) {
       const auto fault = static_cast<Fault>(generate_below(kFaultCount));
@@ -135,6 +139,9 @@ class ClusterSimulation {
       }
     }
     heal_faults();
+    if (simulator_.get_elapsed_time() - start_time >= Timeouts().silence) {
+      eviction_lag_end_ = simulator_.get_elapsed_time() + kMaxEvictionLag;
+    }
     const bool is_compound = fault_count > 1 || has_disk_errors;
     TRY(wait_for_recovery(/*expects_no_errors=*/!is_compound));
     if (is_compound) {
@@ -187,11 +194,11 @@ class ClusterSimulation {
 
   Result<> check_node_errors(bool expects_no_errors) {
     for (LoadedNode& node : nodes_) {
-      for (const std::string& error : node.take_errors()) {
-        if (expects_no_errors) {
-          return make_error(EIO, "{}", error);
+      for (const Error& error : node.take_errors()) {
+        if (expects_no_errors && !(error.code == kErrorFenced && is_eviction_excused_)) {
+          return Failure(error);
         }
-        add_event(error);
+        add_event(error.to_string());
       }
     }
     return {};
@@ -211,6 +218,7 @@ class ClusterSimulation {
       }
     }
     add_event("stop the nodes");
+    is_eviction_excused_ = simulator_.get_elapsed_time() < eviction_lag_end_;
     std::ranges::for_each(nodes_, &LoadedNode::request_stop);
     if (!cluster_.wait_until([&] { return std::ranges::all_of(nodes_, &LoadedNode::is_down); },
                              kRecoveryTimeout)) {
@@ -287,6 +295,8 @@ class ClusterSimulation {
   std::deque<LoadedNode> nodes_;
   FaultInjector faults_;
   std::vector<std::string> events_;
+  Duration eviction_lag_end_{};
+  bool is_eviction_excused_ = false;  // The current starts and stops began before that time.
   // The bound on stalls applies to one fault at a time.
   std::vector<std::pair<Duration, Duration>> compound_fault_intervals_;
 };

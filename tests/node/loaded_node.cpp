@@ -44,8 +44,7 @@ void LoadedNode::kill() {
 Task<> LoadedNode::run_node() {
   while (!node_.is_running()) {
     if (const Result<> result = co_await node_.run_start(); !result) {
-      errors_.push_back(
-          fmt::format("start of {}: {}", node_.get_host(), result.error().to_string()));
+      errors_.push_back(add_context(result.error(), "start of " + node_.get_host()).value());
       co_await sleep_for(node_.get_loop(), kRestartDelay);
     }
   }
@@ -70,7 +69,7 @@ Task<> LoadedNode::run_node() {
   if (const Result<> result = co_await node_.run_stop(); result) {
     workload_.history.record_clean_stop(incarnation);
   } else {
-    errors_.push_back(fmt::format("stop of {}: {}", node_.get_host(), result.error().to_string()));
+    errors_.push_back(add_context(result.error(), "stop of " + node_.get_host()).value());
   }
 }
 

@@ -22,7 +22,7 @@ class LoadedNode {
   [[nodiscard]] bool is_idle() const { return stop_requested_.has_waiters(); }
   [[nodiscard]] bool is_down() const { return tasks_.get_task_count() == 0; }
   // Returns and clears the errors of starts and stops.
-  std::vector<std::string> take_errors() { return std::exchange(errors_, {}); }
+  std::vector<Error> take_errors() { return std::exchange(errors_, {}); }
 
  private:
   Task<> run_node();
@@ -36,7 +36,7 @@ class LoadedNode {
   bool should_idle_ = false;
   bool should_stop_ = false;
   WaitQueue stop_requested_;
-  std::vector<std::string> errors_;
+  std::vector<Error> errors_;
   TaskScope tasks_;
 };
 

@@ -17,7 +17,7 @@ bool is_listed(const View& view, NodeId id) {
 
 }  // namespace
 
-SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
+SimulatedCluster::SimulatedCluster(const SimulatedClusterOptions& options)
     : simulator_(Simulator::create(options.seed)),
       disk_(*simulator_, options.disk),
       tool_process_(simulator_->add_process("tools")) {

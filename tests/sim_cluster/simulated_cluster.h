@@ -22,7 +22,7 @@ struct SimulatedClusterOptions {
 class SimulatedCluster {
  public:
   // Formats the volume. No node runs yet.
-  explicit SimulatedCluster(SimulatedClusterOptions options = {});
+  explicit SimulatedCluster(const SimulatedClusterOptions& options = {});
   ~SimulatedCluster();
 
   // Start every node that is not running, and stop every node that is, in index order.
