@@ -1,0 +1,58 @@
+# The reference model of the cluster simulation
+
+## Problem
+
+Clients run concurrently, calls are interrupted, and a crash may legally lose changes that were
+already answered. A model that is updated at each response cannot say what a read must return.
+
+## Options
+
+- Give each client its own files. Trivial to check, and misses the races that matter. Not built.
+- One linearizability search over the whole filesystem. Exponential in all pending calls, and a fault
+  leaves every client pending. Not built.
+- **One search per file and per partition of names**, where renames and links stay within a partition
+  while all partitions share directories, buckets and locks. A file is identified by a token in its
+  user ID, so a reused inode number or generation cannot hide.
+
+The search runs after the simulation, when it is known which incarnations crashed and which changes an
+`fsync` covered. A crash is one more operation, which undoes a suffix of the remaining changes.
+
+## What went wrong
+
+- The model rejected `ENOTEMPTY` for a rename onto an ancestor of the source. Linux returns it too.
+- 5 of the first 600 seeds did not finish in 40 s: concurrent appends and interrupted writes that
+  nobody read back doubled the states each time, up to 262,144. Reading the shared files once per burst
+  left 4 of 1,500. Reading back appends, listing after each start and a limit of 20,000 states leave
+  12 undecided objects in 3,000 seeds, and no hang.
+- Skipping the lease check, or the wait for lease expiry, survived 200 seeds. Every client of a cut-off
+  node blocks in its first call that needs a lock, so none read stale data. A client that only polls a
+  cached file catches both.
+- Seed 11007 failed because a node was evicted during its clean stop, 0.3 s after a link failure of
+  15 s had ended. That is the eviction policy at work: reports travel in heartbeats. The check now
+  excuses that one error for 2 s after a long fault; the schedule is unchanged.
+
+## Bugs found
+
+A read error during a downconversion left the lock held by a member that stayed healthy, so every
+other node waited forever. The lock manager now reports the failure, and the node rejoins.
+
+## Planted bugs
+
+One at a time, with seeds from 1 upward.
+
+| Bug | First failing seed |
+|---|---|
+| Free an orphan without the exclusive open lock | 1 |
+| Release an inode lock without writing it home | 1 |
+| Replay without comparing versions | 2 |
+| Adopt a slot table without its orphans | 2 |
+| Return from a write before its commit | 2 |
+| Return from a rename before its commit | 3 |
+| Evict without preempting the key | 5 |
+| Reply without checking the lease | 5 |
+| Write the log without FUA | 5 |
+| Reuse freed blocks at once | 19 |
+| Replay before the lease has expired | 24 |
+| Replay without verifying data checksums | 25 |
+| Ignore a failed downconversion | 131 |
+| Accept a lock message of an old epoch | Not caught in 300 seeds |
