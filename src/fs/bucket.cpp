@@ -49,6 +49,7 @@ void Bucket::begin_change() {
 
 void Bucket::put(BucketEntry entry) {
   begin_change();
+  last_added_inode_ = entry.inode.number;
   const size_t index = find_index(entry.hash, entry.name);
   if (index < entries_.size() && entries_[index].name == entry.name) {
     entries_[index] = std::move(entry);
@@ -62,6 +63,7 @@ void Bucket::put(BucketEntry entry) {
 void Bucket::erase(uint64_t hash, std::string_view name) {
   CHECK(find(hash, name) != nullptr);
   begin_change();
+  last_added_inode_ = 0;
   encoded_size_ -= get_encoded_entry_size(name);
   entries_.erase(entries_.begin() + static_cast<ptrdiff_t>(find_index(hash, name)));
 }

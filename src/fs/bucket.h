@@ -56,6 +56,7 @@ class Bucket : public Serializable {
   Coverage coverage_ = Coverage::kIndexLock;
   uint64_t epoch_ = 0;  // The bucket epoch of the directory at the last use of the kBucket lock.
   bool is_contended_ = false;
+  RecordNumber last_added_inode_ = 0;
 };
 
 }  // namespace rollfs

@@ -206,6 +206,11 @@ Task<Result<>> BucketCache::prepare_downconversion(LockName name, LockMode grant
   }
   if (bucket->coverage_ == Bucket::Coverage::kBucketLock) {
     bucket->serialize_if_dirty();
+    // The node that asks for the bucket is often about to open the file that was just added.
+    if (const RecordNumber inode = std::exchange(bucket->last_added_inode_, 0);
+        inode != 0 && !volume_.log.is_at_home(bucket->sector_->get_offset())) {
+      volume_.start_record_flush(inode);
+    }
     CO_TRY(co_await volume_.flush_record(name.number));
   }
   // An operation under the index lock may have taken the bucket over during the flush.

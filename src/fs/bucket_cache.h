@@ -51,7 +51,7 @@ class BucketCache : private LockHooks {
   void evict_covered_buckets(RecordNumber directory);
 
  private:
-  static constexpr Duration kPinDuration = 2ms;
+  static constexpr Duration kPinDuration = 1ms;
 
   struct Pin {
     LockGuard guard;

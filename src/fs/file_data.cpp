@@ -50,6 +50,7 @@ Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode /*grante
   if (const std::shared_ptr<Inode> inode = inodes_.find(name.number)) {
     CO_TRY(co_await write_back(*inode));
     inode->serialize_if_dirty();
+    inode->was_written_under_grant = false;
   }
   // Also without a cached inode: the record may have been freed here.
   CO_TRY(co_await volume_.flush_record(name.number));
@@ -193,6 +194,10 @@ Task<Result<>> FileData::write(InodeId id, uint64_t offset, ByteSpan data, Write
   }
   if (!requires_commit(*inode) && !cache_.is_over_capacity()) {
     co_return {};
+  }
+  // Between nodes that take turns, the first write under a grant is usually the last one too.
+  if (!std::exchange(inode->was_written_under_grant, true) && !references_.is_only_holder(id)) {
+    volume_.start_record_flush(id.number);
   }
   inode = {};  // Other writes of the file can join the commit.
   CO_TRY(co_await volume_.log.commit());

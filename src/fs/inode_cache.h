@@ -36,6 +36,7 @@ class Inode : public Serializable {
   bool has_durable_link = false;
   // The last transaction with a write or a truncation that returned before it was durable.
   uint64_t deferred_sequence = 0;
+  bool was_written_under_grant = false;  // Since this node last obtained the lock in EX.
 
  private:
   friend class InodeCache;

@@ -61,6 +61,10 @@ struct Volume {
     return log.load_sector(superblock.get_record_offset(number));
   }
 
+  void start_record_flush(RecordNumber number) const {
+    log.start_flush(superblock.get_record_offset(number));
+  }
+
   [[nodiscard]] Task<Result<>> flush_record(RecordNumber number) const {
     return log.flush_sector(superblock.get_record_offset(number));
   }

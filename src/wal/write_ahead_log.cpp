@@ -281,6 +281,14 @@ Task<Result<>> WriteAheadLog::flush_sector(uint64_t offset) {
   co_return co_await write_home(std::move(sector));
 }
 
+// fail() reports any error.
+Task<> WriteAheadLog::commit_and_flush(uint64_t offset) {
+  std::ignore = co_await commit();
+  if (const auto found = unwritten_.find(offset); found != unwritten_.end()) {
+    std::ignore = co_await write_home(found->second);
+  }
+}
+
 // Returns when the version that is logged now, or a later one, is at home. At most one write per
 // sector is in flight, because the disk may reorder concurrent writes.
 Task<Result<>> WriteAheadLog::write_home(SectorPtr sector) {

@@ -96,6 +96,8 @@ class WriteAheadLog {
   // Returns when the serialized content of the sector at `offset` is durable at home. Performs no
   // I/O if the sector has no net change.
   Task<Result<>> flush_sector(uint64_t offset);
+  // Commits and then flushes in the background, for a sector whose lock is likely to move next.
+  void start_flush(uint64_t offset) { tasks_.spawn(commit_and_flush(offset)); }
   [[nodiscard]] bool is_at_home(uint64_t offset) const { return !unwritten_.contains(offset); }
   // Commits, writes every sector home and trims the log.
   Task<Result<>> checkpoint();
@@ -125,6 +127,7 @@ class WriteAheadLog {
                      std::vector<Task<Result<>>> writes);
   Task<Result<>> wait_until_durable(uint64_t sequence);
 
+  Task<> commit_and_flush(uint64_t offset);
   Task<> run_checkpointer();
   Task<Result<>> write_checkpoint();
   Task<Result<>> write_home(SectorPtr sector);
