@@ -1,11 +1,10 @@
 #include "dlm/lock_client.h"
 
-#include <map>
-
 #include "base/check.h"
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "dlm/lock_report.h"
 
 namespace rollfs {
 namespace {
@@ -21,51 +20,52 @@ Failure make_stopped_error() { return make_error(ESHUTDOWN, "the lock manager is
 
 }  // namespace
 
-LockClient::LockClient(EventLoop& loop, LockRouter& router, LockManagerOptions options)
-    : router_(router), options_(std::move(options)), downconversions_(loop), worker_(loop) {
+LockClient::LockClient(EventLoop& loop, LockRouter& router, LockManagerOptions options,
+                       std::function<void(LockName)> on_release)
+    : router_(router),
+      options_(std::move(options)),
+      on_release_(std::move(on_release)),
+      downconversions_(loop),
+      worker_(loop) {
   worker_.spawn(run_worker());
 }
 
 void LockClient::apply_view(const View* previous_view) {
-  std::map<std::pair<SlotIndex, uint64_t>, std::vector<ShardIndex>> shards_by_assignment;
+  std::vector<ShardIndex> moved_shards;
   for (ShardIndex index = 0; index < kShardCount; ++index) {
-    const ShardAssignment& assignment = router_.get_view().shards[index];
-    if ((previous_view == nullptr || previous_view->shards[index] != assignment) &&
-        is_report_required(router_.get_self(), assignment.epoch)) {
-      shards_by_assignment[{assignment.master, assignment.epoch}].push_back(index);
-    }
-  }
-  for (auto& [assignment, shard_indexes] : shards_by_assignment) {
-    report_shards(std::move(shard_indexes));
-  }
-}
-
-// All of `shard_indexes` have the same master and epoch.
-void LockClient::report_shards(std::vector<ShardIndex> shard_indexes) {
-  const ShardIndex first_index = shard_indexes.front();
-  const NodeId master = router_.get_master(first_index);
-  LockReport report;
-  for (const ShardIndex index : shard_indexes) {
-    if (!tables_[index]) {
+    if (previous_view != nullptr &&
+        previous_view->shards[index] == router_.get_view().shards[index]) {
       continue;
     }
-    for (const auto& lock : *tables_[index]) {
-      lock->reset_master_state();
-      update_lock(*lock);  // The worker sends the requests again, after the report.
-      const LockMode mode = lock->get_held_mode();
-      if (mode == LockMode::kNull) {
-        continue;
+    moved_shards.push_back(index);
+    if (tables_[index]) {
+      for (const auto& lock : *tables_[index]) {
+        lock->reset_master_state();
+        update_lock(*lock);  // The worker sends the requests again, after the report.
       }
-      if (report.locks.size() == kMaxReportedLockCount) {
-        count_probe("dlm.report_chunked");
-        router_.send_message(master, first_index, std::exchange(report, {}));
-      }
-      report.locks.push_back({lock->get_name(), mode,
-                              mode == LockMode::kProtectedRead ? lock->get_value() : LockValue{}});
     }
   }
-  report.completed_shards = std::move(shard_indexes);
-  router_.send_message(master, first_index, std::move(report));
+  send_lock_reports(router_, NodeId{}, moved_shards,
+                    [this](ShardIndex index) { return list_held_locks(index); });
+}
+
+LockMode LockClient::get_held_mode(LockName name) const {
+  const CachedLock* lock = find_lock(name);
+  return lock != nullptr ? lock->get_held_mode() : LockMode::kNull;
+}
+
+std::vector<ReportedLock> LockClient::list_held_locks(ShardIndex shard_index) const {
+  std::vector<ReportedLock> locks;
+  if (!tables_[shard_index]) {
+    return locks;
+  }
+  for (const auto& lock : *tables_[shard_index]) {
+    if (const LockMode mode = lock->get_held_mode(); mode != LockMode::kNull) {
+      locks.push_back({lock->get_name(), mode,
+                       mode == LockMode::kProtectedRead ? lock->get_value() : LockValue{}});
+    }
+  }
+  return locks;
 }
 
 void LockClient::stop() {
@@ -163,13 +163,23 @@ Task<Result<>> LockClient::release_all() {
   co_return first_hook_result_;
 }
 
+Result<> LockClient::handle_message(const LockMessageBody& body) {
+  if (const auto* grant = std::get_if<LockGrant>(&body)) {
+    return handle_grant(*grant);
+  }
+  if (const auto* denial = std::get_if<LockDenial>(&body)) {
+    handle_denial(*denial);
+  } else {
+    handle_callback(std::get<LockCallback>(body));
+  }
+  return {};
+}
+
 Result<> LockClient::handle_grant(const LockGrant& grant) {
   if (is_stopped_) {
     return {};
   }
-  const CachedLock* existing_lock = find_lock(grant.name);
-  const LockMode held_mode =
-      existing_lock != nullptr ? existing_lock->get_held_mode() : LockMode::kNull;
+  const LockMode held_mode = get_held_mode(grant.name);
   if (grant.mode == held_mode || !is_covering(grant.mode, held_mode)) {
     return make_error(EPROTO, "grant of lock {}:{} in mode {} does not raise the held mode {}",
                       grant.name.type, grant.name.number, static_cast<int>(grant.mode),
@@ -215,7 +225,7 @@ void LockClient::update_lock(CachedLock& lock) {
   }
 }
 
-CachedLock* LockClient::find_lock(LockName name) {
+CachedLock* LockClient::find_lock(LockName name) const {
   const auto& table = tables_[get_shard_index(name)];
   if (!table) {
     return nullptr;
@@ -311,6 +321,7 @@ Task<> LockClient::run_downconversion(CachedLock& lock, CachedLock::Downconversi
     }
   } else if (const auto release = lock.finish_downconversion()) {
     router_.send_to_master(*release);
+    on_release_(name);
     held_lock_count_ -= release->mode == LockMode::kNull ? 1 : 0;
   }
   update_lock(lock);

@@ -13,7 +13,9 @@ namespace rollfs {
 // The functions that LockManager also declares have the same contracts.
 class LockClient {
  public:
-  LockClient(EventLoop& loop, LockRouter& router, LockManagerOptions options);
+  // `on_release` is called after each reduction of a held mode.
+  LockClient(EventLoop& loop, LockRouter& router, LockManagerOptions options,
+             std::function<void(LockName)> on_release);
   LockClient(const LockClient&) = delete;
   LockClient& operator=(const LockClient&) = delete;
   ~LockClient() { stop(); }
@@ -29,27 +31,30 @@ class LockClient {
   void release_when_idle(LockName name);
   Task<Result<>> release_all();
 
-  // The sender masters the lock's shard in the epoch of the message.
-  Result<> handle_grant(const LockGrant& grant);
-  void handle_denial(const LockDenial& denial);
-  void handle_callback(const LockCallback& callback);
+  // `body` is a grant, denial or callback of the current epoch of the lock's shard.
+  Result<> handle_message(const LockMessageBody& body);
 
   // Follows every change of `lock`. Sends nothing, calls no hook and destroys no lock: it leaves
   // all three to the worker task, so it is safe in any context.
   void update_lock(CachedLock& lock);
 
   [[nodiscard]] size_t get_held_lock_count() const { return held_lock_count_; }
+  [[nodiscard]] LockMode get_held_mode(LockName name) const;
+  [[nodiscard]] std::vector<ReportedLock> list_held_locks(ShardIndex shard_index) const;
 
  private:
   template <typename Hook>
   using LockList = boost::intrusive::list<CachedLock, boost::intrusive::base_hook<Hook>,
                                           boost::intrusive::constant_time_size<false>>;
 
-  CachedLock* find_lock(LockName name);
+  Result<> handle_grant(const LockGrant& grant);
+  void handle_denial(const LockDenial& denial);
+  void handle_callback(const LockCallback& callback);
+
+  [[nodiscard]] CachedLock* find_lock(LockName name) const;
   CachedLock& open_lock(LockName name);
   void erase_lock(LockName name);
   Task<Result<LockGuard>> wait_for_guard(LockName name, LockMode mode, LockQueueing queueing);
-  void report_shards(std::vector<ShardIndex> shard_indexes);
 
   Task<> run_worker();
   [[nodiscard]] bool is_eviction_due() const;
@@ -58,6 +63,7 @@ class LockClient {
 
   LockRouter& router_;
   LockManagerOptions options_;
+  std::function<void(LockName)> on_release_;
   std::array<LockHooks*, 256> hooks_{};
   LockList<IdleListHook> idle_locks_;  // Least recently used first.
   LockList<WorkListHook> work_list_;   // The locks that have actions or are unused.

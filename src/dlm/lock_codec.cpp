@@ -1,14 +1,25 @@
 #include "dlm/lock_codec.h"
 
+#include "format/view_fields.h"
+
 namespace rollfs {
 namespace {
 
-enum class MessageType : uint8_t { kRequest = 1, kGrant, kDenial, kCallback, kRelease, kReport };
+enum class MessageType : uint8_t {
+  kRequest = 1,
+  kGrant,
+  kDenial,
+  kCallback,
+  kRelease,
+  kReport,
+  kMirrorUpdate,
+  kMirrorAcknowledgement
+};
 
 struct MessageHeader {
   Le16 major_version;
   Le16 minor_version;
-  Le64 shard_epoch;
+  Le64 epoch;
   MessageType type;
 };
 static_assert(sizeof(MessageHeader) == 13);
@@ -19,7 +30,8 @@ struct PackedName {
 };
 static_assert(sizeof(PackedName) == 9);
 
-static_assert(sizeof(MessageHeader) + (2 * sizeof(Le16)) + (kShardCount * sizeof(Le16)) +
+static_assert(sizeof(MessageHeader) + sizeof(PackedNodeId) + (3 * sizeof(Le16)) +
+                  (2 * kShardCount * sizeof(Le16)) +
                   (kMaxReportedLockCount * (sizeof(PackedName) + 2 + sizeof(LockValue))) <=
               Transport::kMaxMessageSize);
 
@@ -40,9 +52,13 @@ void visit_fields(Codec& codec, Body& body) {
     codec.process_fields(body.name, body.previous_mode, body.mode, body.value);
   } else if constexpr (std::is_same_v<Type, ReportedLock>) {
     codec.process_fields(body.name, body.mode, body.value);
+  } else if constexpr (std::is_same_v<Type, MirrorUpdate>) {
+    codec.process_fields(body.sequence, body.locks, body.added_shards, body.removed_shards);
+  } else if constexpr (std::is_same_v<Type, MirrorAcknowledgement>) {
+    codec.process_fields(body.sequence);
   } else {
     static_assert(std::is_same_v<Type, LockReport>);
-    codec.process_fields(body.locks, body.completed_shards);
+    codec.process_fields(body.locks, body.completed_shards, body.represented_node);
   }
 }
 
@@ -57,6 +73,8 @@ class Encoder {
   void write_field(LockMode mode) { append_packed(output_, mode); }
   void write_field(LockQueueing queueing) { append_packed(output_, queueing); }
   void write_field(ShardIndex shard_index) { append_packed(output_, Le16(shard_index)); }
+  void write_field(uint64_t sequence) { append_packed(output_, Le64(sequence)); }
+  void write_field(NodeId node) { append_packed(output_, PackedNodeId::pack(node)); }
   void write_field(const ReportedLock& lock) { visit_fields(*this, lock); }
 
   void write_field(const LockValue& value) {
@@ -124,6 +142,8 @@ class Decoder {
     shard_index = static_cast<ShardIndex>(read_bounded<Le16>("shard index", kShardCount - 1));
   }
 
+  void read_field(uint64_t& sequence) { sequence = reader_.read<Le64>(); }
+  void read_field(NodeId& node) { node = reader_.read<PackedNodeId>().unpack(); }
   void read_field(ReportedLock& lock) { visit_fields(*this, lock); }
 
   void read_field(LockValue& value) {
@@ -161,6 +181,10 @@ Result<LockMessageBody> decode_body(MessageType type, ByteReader& reader) {
       return decoder.read_body<LockRelease>();
     case MessageType::kReport:
       return decoder.read_body<LockReport>();
+    case MessageType::kMirrorUpdate:
+      return decoder.read_body<MirrorUpdate>();
+    case MessageType::kMirrorAcknowledgement:
+      return decoder.read_body<MirrorAcknowledgement>();
   }
   return make_error(EBADMSG, "lock message has unknown type {}", static_cast<int>(type));
 }
@@ -170,8 +194,8 @@ Result<LockMessageBody> decode_body(MessageType type, ByteReader& reader) {
 void encode_lock_message(const LockMessage& message, Bytes& output) {
   // The alternatives of LockMessageBody are in the order of MessageType.
   const auto type = static_cast<MessageType>(message.body.index() + 1);
-  append_packed(output, MessageHeader{message.version.major, message.version.minor,
-                                      message.shard_epoch, type});
+  append_packed(output,
+                MessageHeader{message.version.major, message.version.minor, message.epoch, type});
   Encoder encoder(output);
   std::visit([&](const auto& body) { visit_fields(encoder, body); }, message.body);
 }
@@ -187,8 +211,7 @@ Result<LockMessage> decode_lock_message(ByteSpan input) {
     return make_error(EBADMSG, "lock message of type {} has invalid size {}",
                       static_cast<int>(header.type), input.size());
   }
-  return LockMessage{
-      {header.major_version, header.minor_version}, header.shard_epoch, std::move(body)};
+  return LockMessage{{header.major_version, header.minor_version}, header.epoch, std::move(body)};
 }
 
 }  // namespace rollfs

@@ -75,16 +75,37 @@ struct ReportedLock {
 struct LockReport {
   std::vector<ReportedLock> locks;
   std::vector<ShardIndex> completed_shards;  // No further chunk has a lock in these shards.
+  // Unless NodeId{}, this is a proxy report: an upper bound on that node's modes, without values.
+  NodeId represented_node;
 
   bool operator==(const LockReport&) const = default;
 };
 
-using LockMessageBody =
-    std::variant<LockRequest, LockGrant, LockDenial, LockCallback, LockRelease, LockReport>;
+// Owner to backup. The fields take effect in their order.
+struct MirrorUpdate {
+  uint64_t sequence = 0;                 // 0 if no acknowledgement is required.
+  std::vector<ReportedLock> locks;       // Each replaces the mode of its lock. Without values.
+  std::vector<ShardIndex> added_shards;  // The replica is complete in these shards from now on.
+  std::vector<ShardIndex> removed_shards;
+
+  bool operator==(const MirrorUpdate&) const = default;
+};
+
+// Backup to owner. The replica includes the update with `sequence` and all earlier ones.
+struct MirrorAcknowledgement {
+  uint64_t sequence = 0;
+
+  bool operator==(const MirrorAcknowledgement&) const = default;
+};
+
+using LockMessageBody = std::variant<LockRequest, LockGrant, LockDenial, LockCallback, LockRelease,
+                                     LockReport, MirrorUpdate, MirrorAcknowledgement>;
 
 struct LockMessage {
   ProtocolVersion version;  // View::active_version of the sender.
-  uint64_t shard_epoch = 0;
+  // The receiver needs this view. It is the epoch of the shard, that of the BackupAssignment for a
+  // MirrorUpdate, or that of the sender's view for a MirrorAcknowledgement.
+  uint64_t epoch = 0;
   LockMessageBody body;
 
   bool operator==(const LockMessage&) const = default;

@@ -3,8 +3,9 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "base/probe.h"
-#include "dlm/lock_client.h"
+#include "dlm/lock_backup.h"
 #include "dlm/lock_master.h"
+#include "dlm/lock_mirror.h"
 
 namespace rollfs {
 namespace {
@@ -12,14 +13,17 @@ namespace {
 // Far above the reports of a full cluster to one master.
 constexpr size_t kMaxDeferredSize = 256 * kMiB;
 
-// Combines the two roles, and passes each message to one of them in the right view.
+// Combines the roles, and passes each message to one of them in the right view.
 class ShardedLockManager final : public LockManager {
  public:
-  ShardedLockManager(EventLoop& loop, Transport& transport, NodeId self, LockManagerOptions options)
+  ShardedLockManager(EventLoop& loop, Transport& transport, NodeId self,
+                     const LockManagerOptions& options)
       : transport_(transport),
         router_(transport, self),
-        master_(router_, options.max_retained_value_count),
-        client_(loop, router_, std::move(options)) {
+        master_(loop, router_, options.max_retained_value_count),
+        backup_(router_),
+        client_(loop, router_, options, [this](LockName name) { mirror_.record_release(name); }),
+        mirror_(loop, router_, client_, options.mirror_scope) {
     transport_.set_handler(Channel::kLock, [this](NodeId sender, ByteSpan encoded_message) {
       return receive_message(sender, encoded_message);
     });
@@ -32,7 +36,9 @@ class ShardedLockManager final : public LockManager {
     CHECK(!router_.has_view() || view->epoch >= router_.get_view().epoch);
     const std::shared_ptr<const View> previous_view = router_.replace_view(std::move(view));
     master_.apply_view(previous_view.get());
+    backup_.apply_view();
     client_.apply_view(previous_view.get());
+    mirror_.apply_view();
     deferred_size_ = 0;
     for (const auto& [sender, encoded_message] : std::exchange(deferred_messages_, {})) {
       if (const Result<> result = receive_message(sender, encoded_message); !result) {
@@ -67,7 +73,7 @@ class ShardedLockManager final : public LockManager {
     const LockMessage message = TRY(decode_lock_message(encoded_message));
     // Deferral keeps the order of one sender's messages about one shard: their epochs never drop.
     if (!router_.has_view() ||
-        std::max(message.shard_epoch, sender.incarnation) > router_.get_view().epoch) {
+        std::max(message.epoch, sender.incarnation) > router_.get_view().epoch) {
       return defer_message(sender, encoded_message);
     }
     if (!router_.is_member(sender)) {
@@ -79,7 +85,7 @@ class ShardedLockManager final : public LockManager {
       return make_error(EPROTO, "lock message has version {}.{}, but {}.{} is active",
                         message.version.major, message.version.minor, active.major, active.minor);
     }
-    return std::visit([&](const auto& body) { return dispatch(sender, message.shard_epoch, body); },
+    return std::visit([&](const auto& body) { return dispatch(sender, message.epoch, body); },
                       message.body);
   }
 
@@ -96,6 +102,16 @@ class ShardedLockManager final : public LockManager {
 
   Result<> dispatch(NodeId sender, uint64_t shard_epoch, const LockReport& report) {
     return master_.handle_report(sender, shard_epoch, report);
+  }
+
+  Result<> dispatch(NodeId sender, uint64_t assignment_epoch, const MirrorUpdate& update) {
+    backup_.handle_update(sender, assignment_epoch, update);
+    return {};
+  }
+
+  Result<> dispatch(NodeId sender, uint64_t /*epoch*/, const MirrorAcknowledgement& message) {
+    mirror_.handle_acknowledgement(sender, message.sequence);
+    return {};
   }
 
   template <typename Body>
@@ -117,12 +133,8 @@ class ShardedLockManager final : public LockManager {
       master_.handle_request(sender, body);
     } else if constexpr (std::is_same_v<Body, LockRelease>) {
       TRY(master_.handle_release(sender, body));
-    } else if constexpr (std::is_same_v<Body, LockGrant>) {
-      TRY(client_.handle_grant(body));
-    } else if constexpr (std::is_same_v<Body, LockDenial>) {
-      client_.handle_denial(body);
     } else {
-      client_.handle_callback(body);
+      TRY(mirror_.forward_message(body.name, shard_epoch, body));
     }
     return {};
   }
@@ -130,7 +142,9 @@ class ShardedLockManager final : public LockManager {
   Transport& transport_;
   LockRouter router_;
   LockMaster master_;
+  LockBackup backup_;
   LockClient client_;
+  LockMirror mirror_;
   std::vector<DeferredMessage> deferred_messages_;
   size_t deferred_size_ = 0;
 };
@@ -138,9 +152,8 @@ class ShardedLockManager final : public LockManager {
 }  // namespace
 
 std::unique_ptr<LockManager> LockManager::create(Environment environment, Transport& transport,
-                                                 NodeId self, LockManagerOptions options) {
-  return std::make_unique<ShardedLockManager>(environment.loop, transport, self,
-                                              std::move(options));
+                                                 NodeId self, const LockManagerOptions& options) {
+  return std::make_unique<ShardedLockManager>(environment.loop, transport, self, options);
 }
 
 }  // namespace rollfs

@@ -80,11 +80,22 @@ struct LockStatistics {
   uint64_t mastered_resource_count = 0;
 };
 
+// The shards in which a node copies its lock modes to its backups before it uses them.
+enum class MirrorScope : uint8_t {
+  // A moved shard grants without waiting for recovery after the loss of one node.
+  kMasteredShards,
+  // The same after the loss of several nodes at once. Not the default, since it adds a round trip
+  // and six messages to every uncached acquisition. Use it where whole racks fail and a stall of
+  // 4 to 20 s is worse than that cost. See journal/lock-mirror.md.
+  kAllShards,
+};
+
 struct LockManagerOptions {
   // Above this count, idle locks are released in LRU order.
   size_t max_cached_lock_count = 250'000;
   // A master keeps the values of this many locks that no node holds, and drops them in LRU order.
   size_t max_retained_value_count = 131'072;
+  MirrorScope mirror_scope = MirrorScope::kMasteredShards;
   // Called for the first failed downconversion. Other nodes wait for that lock until this one is
   // evicted, so the owner must end the incarnation, from another task.
   std::function<void(const Error&)> handle_failure;
@@ -99,7 +110,7 @@ struct LockManagerOptions {
 class LockManager {
  public:
   static std::unique_ptr<LockManager> create(Environment environment, Transport& transport,
-                                             NodeId self, LockManagerOptions options = {});
+                                             NodeId self, const LockManagerOptions& options = {});
   virtual ~LockManager() = default;
 
   // Call with the admitting view before any acquisition, then with each newer view.

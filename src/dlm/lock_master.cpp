@@ -3,11 +3,15 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "dlm/lock_report.h"
 
 namespace rollfs {
 
 void LockMaster::apply_view(const View* previous_view) {
   const bool has_departed_nodes = previous_view != nullptr && has_departures(*previous_view);
+  if (previous_view != nullptr) {
+    report_for_unreachable_nodes(*previous_view);
+  }
   for (ShardIndex index = 0; index < kShardCount; ++index) {
     std::unique_ptr<Shard>& shard = shards_[index];
     const uint64_t epoch = router_.get_shard_epoch(index);
@@ -21,14 +25,18 @@ void LockMaster::apply_view(const View* previous_view) {
     if (is_master && !shard) {
       shard = create_shard(epoch);
     } else if (shard && has_departed_nodes) {
-      remove_departed_nodes(*shard);
+      shard->has_departed_nodes = true;
     }
+  }
+  if (has_departed_nodes) {
+    sweeper_.cancel_all();
+    sweeper_.spawn(sweep_shards());
   }
   trim_retained_values();
 }
 
 void LockMaster::handle_request(NodeId sender, const LockRequest& request) {
-  Shard& shard = *shards_[get_shard_index(request.name)];
+  Shard& shard = open_shard(get_shard_index(request.name));
   LockResource& resource = open_resource(shard, request.name);
   resource.apply_request(sender, request);
   process_resource(shard, resource);
@@ -41,7 +49,7 @@ Result<> LockMaster::handle_release(NodeId sender, const LockRelease& release) {
     return make_error(EPROTO, "lock release from mode {} to mode {} does not lower the mode",
                       static_cast<int>(release.previous_mode), static_cast<int>(release.mode));
   }
-  Shard& shard = *shards_[get_shard_index(release.name)];
+  Shard& shard = open_shard(get_shard_index(release.name));
   LockResource& resource = open_resource(shard, release.name);
   resource.apply_release(sender, release);
   process_resource(shard, resource);
@@ -53,17 +61,20 @@ Result<> LockMaster::handle_report(NodeId sender, uint64_t shard_epoch, const Lo
   if (std::ranges::find(report.locks, LockMode::kNull, &ReportedLock::mode) != report.locks.end()) {
     return make_error(EPROTO, "lock report lists a lock in mode NL");
   }
+  const bool is_proxy = report.represented_node != NodeId{};
+  const NodeId node = is_proxy ? report.represented_node : sender;
   for (const ReportedLock& lock : report.locks) {
-    if (Shard* shard = find_rebuilding_shard(get_shard_index(lock.name), shard_epoch, sender)) {
-      open_resource(*shard, lock.name).apply_report(sender, lock);
+    Shard* shard = find_rebuilding_shard(get_shard_index(lock.name), shard_epoch, node, is_proxy);
+    if (shard != nullptr && is_proxy) {
+      shard->represented_nodes.insert(node);
+      open_resource(*shard, lock.name).apply_proxy_report(node, lock.mode);
+    } else if (shard != nullptr) {
+      open_resource(*shard, lock.name).apply_report(node, lock);
     }
   }
   for (const ShardIndex index : report.completed_shards) {
-    if (Shard* shard = find_rebuilding_shard(index, shard_epoch, sender)) {
-      shard->unreported_nodes.erase(sender);
-      if (shard->unreported_nodes.empty()) {
-        finish_rebuild(*shard);
-      }
+    if (Shard* shard = find_rebuilding_shard(index, shard_epoch, node, is_proxy)) {
+      complete_report(*shard, node, is_proxy);
     }
   }
   return {};
@@ -100,6 +111,63 @@ bool LockMaster::has_departures(const View& previous_view) const {
          });
 }
 
+// This node has the modes of every holder in the shards that it loses. They are an upper bound
+// unless a view that it has skipped gave the shard to another master first.
+void LockMaster::report_for_unreachable_nodes(const View& previous_view) {
+  std::vector<ShardIndex> lost_shards;
+  for (ShardIndex index = 0; index < kShardCount; ++index) {
+    if (shards_[index] && router_.get_shard_epoch(index) == previous_view.epoch + 1) {
+      lost_shards.push_back(index);
+    }
+  }
+  const auto report_for_node = [&](NodeId node) {
+    std::vector<ShardIndex> indexes = lost_shards;
+    std::erase_if(
+        indexes, [&](ShardIndex index) { return shards_[index]->unreported_nodes.contains(node); });
+    send_lock_reports(router_, node, indexes, [&](ShardIndex index) {
+      std::vector<ReportedLock> locks;
+      for (const auto& resource : shards_[index]->resources) {
+        if (const LockMode mode = resource->get_held_mode(node); mode != LockMode::kNull) {
+          locks.push_back({resource->get_name(), mode});
+        }
+      }
+      return locks;
+    });
+  };
+  for (const Member& member : router_.get_view().members) {
+    if (member.is_suspect && member.id != router_.get_self()) {
+      report_for_node(member.id);
+    }
+  }
+  for (const PendingRecovery& recovery : router_.get_view().recoveries) {
+    report_for_node(recovery.id);
+  }
+}
+
+LockMaster::Shard& LockMaster::open_shard(ShardIndex shard_index) {
+  Shard& shard = *shards_[shard_index];
+  if (std::exchange(shard.has_departed_nodes, false)) {
+    remove_departed_nodes(shard);
+  }
+  return shard;
+}
+
+// Yields between shards, so that a departure does not stop the event loop for all resources.
+Task<> LockMaster::sweep_shards() {
+  constexpr size_t kBatchSize = 2048;
+  size_t resource_count = 0;
+  for (ShardIndex index = 0; index < kShardCount; ++index) {
+    if (shards_[index] && shards_[index]->has_departed_nodes) {
+      resource_count += open_shard(index).resources.size();
+      trim_retained_values();
+    }
+    if (resource_count >= kBatchSize) {
+      resource_count = 0;
+      co_await yield_to_loop();
+    }
+  }
+}
+
 void LockMaster::remove_departed_nodes(Shard& shard) {
   for (auto entry = shard.resources.begin(); entry != shard.resources.end();) {
     LockResource& resource = **entry++;  // Erasure invalidates only the erased position.
@@ -108,6 +176,7 @@ void LockMaster::remove_departed_nodes(Shard& shard) {
     }
   }
   const auto is_gone = [&](NodeId node) { return !router_.can_hold_locks(node); };
+  erase_if(shard.represented_nodes, is_gone);
   if (erase_if(shard.unreported_nodes, is_gone) > 0 && shard.unreported_nodes.empty()) {
     count_probe("dlm.rebuild_finished_by_departure");
     finish_rebuild(shard);
@@ -115,11 +184,31 @@ void LockMaster::remove_departed_nodes(Shard& shard) {
 }
 
 LockMaster::Shard* LockMaster::find_rebuilding_shard(ShardIndex shard_index, uint64_t epoch,
-                                                     NodeId node) {
-  Shard* shard = shards_[shard_index].get();
-  const bool is_awaited =
-      shard != nullptr && shard->epoch == epoch && shard->unreported_nodes.contains(node);
-  return is_awaited ? shard : nullptr;
+                                                     NodeId node, bool is_proxy) {
+  if (!shards_[shard_index] || shards_[shard_index]->epoch != epoch) {
+    return nullptr;
+  }
+  Shard& shard = open_shard(shard_index);
+  const bool is_awaited = shard.unreported_nodes.contains(node) ||
+                          (!is_proxy && shard.represented_nodes.contains(node));
+  return is_awaited ? &shard : nullptr;
+}
+
+void LockMaster::complete_report(Shard& shard, NodeId node, bool is_proxy) {
+  if (is_proxy) {
+    count_probe("dlm.proxy_report_used");
+  } else if (shard.represented_nodes.erase(node) > 0) {
+    count_probe("dlm.proxy_report_replaced");
+    for (auto entry = shard.resources.begin(); entry != shard.resources.end();) {
+      LockResource& resource = **entry++;
+      if (resource.confirm_holder(node)) {
+        process_resource(shard, resource);
+      }
+    }
+  }
+  if (shard.unreported_nodes.erase(node) > 0 && shard.unreported_nodes.empty()) {
+    finish_rebuild(shard);
+  }
 }
 
 void LockMaster::finish_rebuild(Shard& shard) {

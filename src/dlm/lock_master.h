@@ -5,13 +5,14 @@
 #include <memory>
 
 #include "dlm/lock_resource.h"
+#include "runtime/task_scope.h"
 
 namespace rollfs {
 
 class LockMaster {
  public:
-  LockMaster(LockRouter& router, size_t max_retained_value_count)
-      : router_(router), max_retained_value_count_(max_retained_value_count) {}
+  LockMaster(EventLoop& loop, LockRouter& router, size_t max_retained_value_count)
+      : router_(router), max_retained_value_count_(max_retained_value_count), sweeper_(loop) {}
 
   // Adopts the view of the router. `previous_view` is null for the first view.
   void apply_view(const View* previous_view);
@@ -33,14 +34,21 @@ class LockMaster {
   struct Shard {
     uint64_t epoch = 0;
     LockTable<LockResource> resources;
-    NodeSet unreported_nodes;  // The shard grants nothing until this is empty.
+    NodeSet unreported_nodes;   // The shard grants nothing until this is empty.
+    NodeSet represented_nodes;  // These have a proxy report, and their own has yet to replace it.
+    bool has_departed_nodes = false;
   };
 
   [[nodiscard]] std::unique_ptr<Shard> create_shard(uint64_t epoch) const;
   [[nodiscard]] bool has_departures(const View& previous_view) const;
+  void report_for_unreachable_nodes(const View& previous_view);
+  // Returns a mastered shard, after removing the departed nodes from it.
+  Shard& open_shard(ShardIndex shard_index);
+  Task<> sweep_shards();
   void remove_departed_nodes(Shard& shard);
-  // Returns the shard if it has `epoch` and awaits the report of `node`, or else null.
-  Shard* find_rebuilding_shard(ShardIndex shard_index, uint64_t epoch, NodeId node);
+  // Returns the shard if it has `epoch` and can use this kind of report about `node`, or else null.
+  Shard* find_rebuilding_shard(ShardIndex shard_index, uint64_t epoch, NodeId node, bool is_proxy);
+  void complete_report(Shard& shard, NodeId node, bool is_proxy);
   void finish_rebuild(Shard& shard);
   LockResource& open_resource(Shard& shard, LockName name);
   // Follows every change of `resource`. May destroy it.
@@ -54,6 +62,7 @@ class LockMaster {
   IntrusiveList<LockResource> retained_;
   size_t retained_count_ = 0;
   std::array<std::unique_ptr<Shard>, kShardCount> shards_;  // Null unless mastered here.
+  TaskScope sweeper_;
 };
 
 }  // namespace rollfs

@@ -38,10 +38,29 @@ void LockResource::apply_release(NodeId node, const LockRelease& release) {
 void LockResource::apply_report(NodeId node, const ReportedLock& lock) {
   Holder& holder = find_or_add_holder(node);
   holder.mode = holder.announced_mode = lock.mode;
+  holder.announced_conflicts.remove_compatible(lock.mode);
+  holder.is_provisional = false;
   // PR excludes writers, so this copy is current. CR and CW do not, and a writer keeps its copy.
   if (lock.mode == LockMode::kProtectedRead) {
     value_ = lock.value;
   }
+}
+
+void LockResource::apply_proxy_report(NodeId node, LockMode mode) {
+  Holder& holder = find_or_add_holder(node);
+  if (holder.mode == LockMode::kNull || holder.is_provisional) {
+    holder.mode = holder.announced_mode = join_modes(holder.mode, mode);
+    holder.is_provisional = true;
+  }
+}
+
+bool LockResource::confirm_holder(NodeId node) {
+  const Holder* holder = find_holder(node);
+  if (holder != nullptr && holder->is_provisional) {
+    count_probe("dlm.provisional_holder_removed");
+    holders_.erase(holders_.begin() + (holder - holders_.data()));
+  }
+  return holder != nullptr;
 }
 
 bool LockResource::remove_departed_nodes(const LockRouter& router) {
@@ -67,9 +86,9 @@ LockResource::Holder& LockResource::find_or_add_holder(NodeId node) {
   return holder != nullptr ? *holder : holders_.emplace_back(Holder{.node = node});
 }
 
-LockMode LockResource::get_held_mode(NodeId node) {
-  const Holder* holder = find_holder(node);
-  return holder != nullptr ? holder->mode : LockMode::kNull;
+LockMode LockResource::get_held_mode(NodeId node) const {
+  const auto holder = std::ranges::find(holders_, node, &Holder::node);
+  return holder != holders_.end() ? holder->mode : LockMode::kNull;
 }
 
 bool LockResource::has_conflicting_holder(NodeId node, LockMode mode) const {

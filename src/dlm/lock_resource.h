@@ -17,10 +17,16 @@ class LockResource : public ListHook {
   [[nodiscard]] LockName get_name() const { return name_; }
   [[nodiscard]] bool is_unused() const { return holders_.empty() && requests_.empty(); }
   [[nodiscard]] bool has_value() const { return value_ != LockValue{}; }
+  [[nodiscard]] LockMode get_held_mode(NodeId node) const;
 
   void apply_request(NodeId node, const LockRequest& request);
   void apply_release(NodeId node, const LockRelease& release);
   void apply_report(NodeId node, const ReportedLock& lock);
+  // Records `mode` as an upper bound, unless `node` has reported the lock itself.
+  void apply_proxy_report(NodeId node, LockMode mode);
+  // Follows the complete report of `node`, and removes it if it did not report this lock. Returns
+  // true if it was a holder.
+  bool confirm_holder(NodeId node);
   // Removes the requests of former members, and their locks unless they await recovery. Returns
   // true if it removed anything.
   bool remove_departed_nodes(const LockRouter& router);
@@ -34,6 +40,7 @@ class LockResource : public ListHook {
     LockMode mode = LockMode::kNull;
     LockMode announced_mode = LockMode::kNull;  // Below `mode` until the grant is sent.
     LockConflicts announced_conflicts;
+    bool is_provisional = false;  // `mode` is from a proxy report.
   };
 
   struct Request {
@@ -44,7 +51,6 @@ class LockResource : public ListHook {
 
   Holder* find_holder(NodeId node);
   Holder& find_or_add_holder(NodeId node);
-  [[nodiscard]] LockMode get_held_mode(NodeId node);
   [[nodiscard]] bool has_conflicting_holder(NodeId node, LockMode mode) const;
   [[nodiscard]] LockMode find_conflict(const Holder& holder, LockQueueing queueing) const;
   void grant_requests(LockRouter& router);

@@ -7,13 +7,12 @@ NodeId LockRouter::get_master(ShardIndex shard_index) const {
   return master != nullptr ? master->id : NodeId{};
 }
 
-void LockRouter::send_message(NodeId receiver, ShardIndex shard_index, LockMessageBody body) {
+void LockRouter::send_message(NodeId receiver, uint64_t epoch, LockMessageBody body) {
   if (!is_member(receiver)) {
     return;
   }
   buffer_.clear();
-  encode_lock_message({view_->active_version, get_shard_epoch(shard_index), std::move(body)},
-                      buffer_);
+  encode_lock_message({view_->active_version, epoch, std::move(body)}, buffer_);
   remote_message_count_ += receiver != self_ ? 1 : 0;
   transport_.send(receiver, Channel::kLock, buffer_);
 }

@@ -30,15 +30,15 @@ class LockRouter {
     return view_->shards[shard_index].epoch;
   }
 
-  // Sends `body` with the current epoch of `shard_index`, unless `receiver` is not a member.
-  void send_message(NodeId receiver, ShardIndex shard_index, LockMessageBody body);
+  // Sends `body` with LockMessage::epoch set to `epoch`, unless `receiver` is not a member.
+  void send_message(NodeId receiver, uint64_t epoch, LockMessageBody body);
 
   void send_to_client(NodeId client, const auto& body) {
-    send_message(client, get_shard_index(body.name), body);
+    send_message(client, get_shard_epoch(get_shard_index(body.name)), body);
   }
   void send_to_master(const auto& body) {
     const ShardIndex shard_index = get_shard_index(body.name);
-    send_message(get_master(shard_index), shard_index, body);
+    send_message(get_master(shard_index), get_shard_epoch(shard_index), body);
   }
 
   [[nodiscard]] uint64_t get_remote_message_count() const { return remote_message_count_; }

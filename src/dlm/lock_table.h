@@ -1,9 +1,11 @@
 // The mapping of lock names to shards, and the hash table of one shard.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <memory>
 
+#include "base/hash.h"
 #include "dlm/lock_types.h"
 #include "format/view.h"
 
@@ -13,10 +15,7 @@ using ShardIndex = uint16_t;
 
 // Part of the protocol: every member must compute the same value. This is SplitMix64.
 constexpr uint64_t hash_lock_name(LockName name) {
-  uint64_t hash = name.number + ((uint64_t{name.type} + 1) * 0x9e3779b97f4a7c15);
-  hash = (hash ^ (hash >> 30)) * 0xbf58476d1ce4e5b9;
-  hash = (hash ^ (hash >> 27)) * 0x94d049bb133111eb;
-  return hash ^ (hash >> 31);
+  return mix_bits(name.number + ((uint64_t{name.type} + 1) * 0x9e3779b97f4a7c15));
 }
 
 // Uses middle bits of the hash, since a LockTable uses the lowest and the highest ones.
@@ -56,5 +55,8 @@ struct LockTableEqual {
 template <typename Entry>
 using LockTable = boost::unordered_flat_set<std::unique_ptr<Entry>, detail::LockTableHash,
                                             detail::LockTableEqual>;
+
+template <typename Value>
+using LockMap = boost::unordered_flat_map<LockName, Value, detail::LockTableHash>;
 
 }  // namespace rollfs

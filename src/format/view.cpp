@@ -31,4 +31,14 @@ std::vector<NodeId> View::get_member_ids() const {
   return ids;
 }
 
+std::span<const BackupAssignment> View::get_backups(SlotIndex owner) const {
+  const auto range = std::ranges::equal_range(backups, owner, {}, &BackupAssignment::owner);
+  return {range.begin(), range.end()};
+}
+
+bool View::is_unreachable(NodeId id) const {
+  const Member* member = find_member(id);
+  return member != nullptr ? member->is_suspect : find_recovery(id) != nullptr;
+}
+
 }  // namespace rollfs

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,7 @@
 namespace rollfs {
 
 inline constexpr size_t kShardCount = 4096;
+inline constexpr size_t kMaxBackupCount = 3;  // For each node.
 
 // Stored with a resolution of 1 ms.
 struct Timeouts {
@@ -34,6 +36,7 @@ struct Member {
   std::vector<ProtocolVersion> supported_versions;
   std::string node_name;  // The name of its RegisteredNode.
   MasterPreference master_preference = MasterPreference::kDefault;
+  bool is_suspect = false;  // The coordinator has recently failed to reach it.
 
   bool operator==(const Member&) const = default;
 };
@@ -64,6 +67,15 @@ struct ShardAssignment {
   bool operator==(const ShardAssignment&) const = default;
 };
 
+// One node that mirrors the locks of another.
+struct BackupAssignment {
+  SlotIndex owner = 0;   // The slot of a member or of a pending recovery.
+  SlotIndex backup = 0;  // The slot of another member.
+  uint64_t epoch = 0;    // Every view since this one has the assignment, for the same two nodes.
+
+  auto operator<=>(const BackupAssignment&) const = default;
+};
+
 // A node may skip views. A NodeId leaves `members` either cleanly, holding no lock, or into
 // `recoveries`; once it is in neither list, its log is empty and its locks are free.
 // It loses its shards in the view that removes it from `members`.
@@ -80,6 +92,7 @@ struct View {
   uint64_t writer_key = 0;  // The key that held the reservation when it wrote this view.
   Timeouts timeouts;
   std::vector<RegisteredNode> registered_nodes;  // Sorted by name.
+  std::vector<BackupAssignment> backups;         // Sorted.
 
   bool operator==(const View&) const = default;
 
@@ -90,6 +103,9 @@ struct View {
   [[nodiscard]] const PendingRecovery* find_recovery(NodeId id) const;
 
   [[nodiscard]] std::vector<NodeId> get_member_ids() const;
+  [[nodiscard]] std::span<const BackupAssignment> get_backups(SlotIndex owner) const;
+  // True for a suspect and for a pending recovery: both hold locks, and may never report them.
+  [[nodiscard]] bool is_unreachable(NodeId id) const;
   // True if every log is empty and no node uses the volume.
   [[nodiscard]] bool is_clean_shutdown() const { return members.empty() && recoveries.empty(); }
 };

@@ -42,8 +42,16 @@ struct PackedMember {
   Le64 reservation_key;
   Le16 port;
   uint8_t master_preference;
+  uint8_t is_suspect;
 };
-static_assert(sizeof(PackedMember) == 21);
+static_assert(sizeof(PackedMember) == 22);
+
+struct PackedBackup {
+  Le16 owner;
+  Le16 backup;
+  Le64 epoch;
+};
+static_assert(sizeof(PackedBackup) == 12);
 
 struct PackedRecovery {
   PackedNodeId id;
@@ -112,6 +120,18 @@ RegisteredNode read_registered_node(ByteReader& reader) {
   return {read_string(reader), read_versions(reader)};
 }
 
+void append_backup(Bytes& output, const BackupAssignment& assignment) {
+  append_packed(output, PackedBackup{assignment.owner, assignment.backup, assignment.epoch});
+}
+
+BackupAssignment read_backup(ByteReader& reader) {
+  const auto packed = reader.read<PackedBackup>();
+  return {packed.owner, packed.backup, packed.epoch};
+}
+
+std::pair<SlotIndex, SlotIndex> get_sort_key(const BackupAssignment& assignment) {
+  return {assignment.owner, assignment.backup};
+}
 SlotIndex get_sort_key(const Member& member) { return member.id.slot; }
 SlotIndex get_sort_key(const PendingRecovery& recovery) { return recovery.id.slot; }
 std::string_view get_sort_key(const RegisteredNode& node) { return node.name; }
@@ -198,10 +218,19 @@ Result<> validate_view(const View& view, SlotIndex slot_count) {
     }
     has_member[member.id.slot] = true;
   }
+  std::vector<bool> has_node = has_member;
   for (const PendingRecovery& recovery : view.recoveries) {
     if (recovery.id.slot >= has_member.size() || has_member[recovery.id.slot]) {
       return make_error(kErrorCorrupt, "view {} has an invalid recovery in slot {}", view.epoch,
                         recovery.id.slot);
+    }
+    has_node[recovery.id.slot] = true;
+  }
+  for (const auto& [owner, backup, epoch] : view.backups) {
+    if (std::max(owner, backup) >= has_node.size() || !has_node[owner] || !has_member[backup] ||
+        owner == backup || epoch > view.epoch) {
+      return make_error(kErrorCorrupt, "view {} has an invalid backup {} of slot {}", view.epoch,
+                        backup, owner);
     }
   }
   if (view.members.empty()) {
@@ -237,7 +266,8 @@ Result<> validate_timeouts(const Timeouts& timeouts) {
 
 void append_member(Bytes& output, const Member& member) {
   append_packed(output, PackedMember{PackedNodeId::pack(member.id), member.reservation_key,
-                                     member.port, static_cast<uint8_t>(member.master_preference)});
+                                     member.port, static_cast<uint8_t>(member.master_preference),
+                                     static_cast<uint8_t>(member.is_suspect)});
   append_string(output, member.host);
   append_string(output, member.software_version);
   append_versions(output, member.supported_versions);
@@ -253,7 +283,8 @@ Member read_member(ByteReader& reader) {
           .software_version = read_string(reader),
           .supported_versions = read_versions(reader),
           .node_name = read_string(reader),
-          .master_preference = MasterPreference{packed.master_preference}};
+          .master_preference = MasterPreference{packed.master_preference},
+          .is_suspect = packed.is_suspect != 0};
 }
 
 Bytes encode_view_delta(const View& base, const View& view) {
@@ -273,6 +304,7 @@ Bytes encode_view_delta(const View& base, const View& view) {
   append_list_delta(output, base.members, view.members, append_member);
   append_list_delta(output, base.recoveries, view.recoveries, append_recovery);
   append_list_delta(output, base.registered_nodes, view.registered_nodes, append_registered_node);
+  append_list_delta(output, base.backups, view.backups, append_backup);
   Bytes shards;
   for (size_t index = 0; index < kShardCount; ++index) {
     if (const ShardAssignment& shard = view.shards[index]; shard != base.shards[index]) {
@@ -304,6 +336,7 @@ Result<View> apply_view_delta(const View& base, ByteSpan delta, SlotIndex slot_c
   view.recoveries = TRY(apply_list_delta(reader, base.recoveries, read_recovery));
   view.registered_nodes =
       TRY(apply_list_delta(reader, base.registered_nodes, read_registered_node));
+  view.backups = TRY(apply_list_delta(reader, base.backups, read_backup));
   for (uint32_t count = reader.read<Le32>(); count > 0 && !reader.has_failed(); --count) {
     const auto shard = reader.read<PackedShard>();
     if (shard.index >= kShardCount) {
@@ -325,8 +358,9 @@ uint64_t get_view_record_offset(const Superblock& superblock, uint64_t epoch) {
 
 size_t get_max_view_record_size(const View& view) {
   constexpr size_t kEntryOverhead = 32;  // Covers the fixed fields and lengths of any entry.
-  size_t size =
-      kBlockSize + (kShardCount * sizeof(PackedShard)) + (view.recoveries.size() * kEntryOverhead);
+  size_t size = kBlockSize + (kShardCount * sizeof(PackedShard)) +
+                (view.recoveries.size() * kEntryOverhead) +
+                (view.used_slot_count * kMaxBackupCount * sizeof(PackedBackup));
   for (const Member& member : view.members) {
     size += kEntryOverhead + member.host.size() + member.software_version.size() +
             member.node_name.size() + (member.supported_versions.size() * sizeof(PackedVersion));

@@ -36,7 +36,7 @@ struct ViewRecordHeader {
 
 // Successive epochs alternate between the two copies.
 uint64_t get_view_record_offset(const Superblock& superblock, uint64_t epoch);
-// Returns an upper bound on the record size of `view`, whatever its shard table becomes.
+// Returns an upper bound on the record size of `view`, whatever its shards and backups become.
 size_t get_max_view_record_size(const View& view);
 
 // Returns whole sectors.

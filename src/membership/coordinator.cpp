@@ -12,6 +12,7 @@ namespace {
 
 // Every member processes every view, so a larger cluster collects larger batches.
 constexpr Duration kBatchDelayPerMember = 200us;
+constexpr Duration kLinkMonitorInterval = 50ms;
 // In silence timeouts. A node that is waiting for a cold start sends no join request meanwhile.
 constexpr int kStaleKeyTimeoutFactor = 12;
 
@@ -31,6 +32,8 @@ Coordinator::Coordinator(MembershipContext& context, LocalMember& member)
 Coordinator::~Coordinator() { context_.messenger.set_call_handler(nullptr); }
 
 Task<Result<>> Coordinator::run() {
+  TaskScope link_monitor(context_.loop);
+  link_monitor.spawn(monitor_links());
   while (!member_.get_outcome()) {
     const TimePoint start_time = context_.loop.get_time();
     start_fencing();
@@ -84,6 +87,7 @@ Task<Result<>> Coordinator::process_changes() {
   const ClusterHealth cluster = CO_TRY(co_await assess_cluster(context_, member_));
   CO_TRY(co_await preempt_leaving_members(cluster));
 
+  observe_links();
   const ViewPointer view = member_.get_view();
   View next = begin_next_view(*view, context_.key);
   next.coordinator = member_.get_id();
@@ -96,6 +100,7 @@ Task<Result<>> Coordinator::process_changes() {
   }
   hand_over_if_departing(next, cluster);
   update_recoveries(next, cluster);
+  suspicion_.mark_suspects(next, context_.loop.get_time());
   if (has_changes(*view, next)) {
     assign_shards(*view, next);
     CO_TRY(co_await commit_view(std::move(next)));
@@ -251,6 +256,20 @@ Task<Result<>> Coordinator::commit_view(View next) {
   }
   member_.install_view(view);
   co_return {};
+}
+
+Task<> Coordinator::monitor_links() {
+  while (true) {
+    co_await sleep_for(context_.loop, kLinkMonitorInterval);
+    if (observe_links()) {
+      trigger_.signal();
+    }
+  }
+}
+
+bool Coordinator::observe_links() {
+  return suspicion_.observe_links(*member_.get_view(), context_.messenger,
+                                  context_.loop.get_time());
 }
 
 void Coordinator::start_fencing() {

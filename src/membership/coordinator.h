@@ -7,6 +7,7 @@
 #include "membership/failure_detector.h"
 #include "membership/local_member.h"
 #include "membership/rejoin_backoff.h"
+#include "membership/suspicion.h"
 #include "runtime/task_scope.h"
 
 namespace rollfs {
@@ -47,6 +48,10 @@ class Coordinator {
   void update_recoveries(View& next, const ClusterHealth& cluster);
   Task<Result<>> commit_view(View next);
 
+  // Starts a batch as soon as the suspects change.
+  Task<> monitor_links();
+  bool observe_links();
+
   void start_fencing();
   Task<> fence_members(std::vector<PendingRecovery> victims);
 
@@ -55,6 +60,7 @@ class Coordinator {
   Trigger trigger_;
   JoinBatch pending_joins_;
   RejoinBackoff backoff_;
+  SuspicionTracker suspicion_;
   std::map<NodeId, EvictionCause> required_evictions_;  // Known by other means than timeouts.
   // Registered keys that are in no view, with the time at which each was last known to be in use.
   std::map<ReservationKey, TimePoint> unlisted_keys_;

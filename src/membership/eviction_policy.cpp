@@ -72,7 +72,7 @@ std::vector<NodeId> select_link_victims(const std::vector<FailedLink>& links, No
   // The links of one partition are noticed at different times, so younger failures count too.
   FailureGraph graph;
   for (const FailedLink& link : links) {
-    if (link.duration >= timeouts.silence && link.first != link.second) {
+    if (link.duration >= timeouts.silence / 2 && link.first != link.second) {
       graph[link.first].insert(link.second);
       graph[link.second].insert(link.first);
     }
@@ -81,14 +81,22 @@ std::vector<NodeId> select_link_victims(const std::vector<FailedLink>& links, No
       graph.contains(coordinator) ? graph.at(coordinator) : std::set<NodeId>();
 
   std::vector<NodeId> victims;
-  // Members test only their links to masters, so the graph understates the size of the
-  // coordinator's side. If that side is at least half, it prevails over a partitioned member.
-  if (2 * unreachable.size() <= member_count) {
-    for (const NodeId id : unreachable) {
-      if (graph.contains(id) && graph.at(id).size() > 1) {
-        victims.push_back(id);
-        remove_node(graph, id);
-      }
+  // Members test only some links, so the graph understates the sizes of the sides of a partition.
+  // The coordinator tests all. Its side prevails over a partitioned member if it is at least half.
+  const bool has_majority = 2 * unreachable.size() <= member_count;
+  std::vector<NodeId> losing_side;
+  for (const auto& [id, peers] : graph) {
+    if (unreachable.contains(id) == has_majority) {
+      losing_side.push_back(id);
+    }
+  }
+  const auto is_unreachable = [&](NodeId id) { return unreachable.contains(id); };
+  for (const NodeId id : losing_side) {
+    const auto node = graph.find(id);
+    if (node != graph.end() && (has_majority ? node->second.size() > 1
+                                             : std::ranges::any_of(node->second, is_unreachable))) {
+      victims.push_back(id);
+      remove_node(graph, id);
     }
   }
   // A greedy vertex cover, which is optimal for an isolated member and for a two-sided partition.

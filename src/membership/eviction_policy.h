@@ -44,7 +44,7 @@ struct FailedLink {
 
 // Returns nothing until a link has failed for `timeouts.partial_failure`. Then returns a small set
 // of members, possibly with the coordinator, without which no link has failed for
-// `timeouts.silence`. A tie keeps the coordinator's side, then the older member.
+// half of `timeouts.silence`. A tie keeps the coordinator's side, then the older member.
 std::vector<NodeId> select_link_victims(const std::vector<FailedLink>& links, NodeId coordinator,
                                         size_t member_count, const Timeouts& timeouts);
 

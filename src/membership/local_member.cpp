@@ -66,6 +66,7 @@ std::vector<UnreachablePeer> LocalMember::probe_links() {
 
   if (view_->coordinator != id_) {
     context_.messenger.probe_peer(view_->coordinator);
+    probe_peers_lost_by_coordinator();
   }
   // A dead peer would have been evicted by now, so the network is at fault. Find out where.
   if (!peers.empty() && peers.front().duration >= timeouts_.silence) {
@@ -78,6 +79,22 @@ std::vector<UnreachablePeer> LocalMember::probe_links() {
     }
   }
   return peers;
+}
+
+// Reveals the side of a partition that this member is on, even if all its links in use work.
+void LocalMember::probe_peers_lost_by_coordinator() {
+  constexpr size_t kProbeCount = 3;
+  const Heartbeat* heartbeat = context_.monitor.find_heartbeat(view_->coordinator);
+  if (heartbeat == nullptr) {
+    return;
+  }
+  const std::span peers(heartbeat->unreachable_peers);
+  for (const UnreachablePeer& peer : peers.first(std::min(peers.size(), kProbeCount))) {
+    const Member* member = view_->find_member_in_slot(peer.slot);
+    if (member != nullptr && !member->is_suspect && peer.duration >= timeouts_.silence / 2) {
+      context_.messenger.probe_peer(member->id);
+    }
+  }
 }
 
 Task<> LocalMember::flush_heartbeat() {

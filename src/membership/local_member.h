@@ -58,6 +58,7 @@ class LocalMember {
  private:
   Task<Result<>> write_heartbeat();
   std::vector<UnreachablePeer> probe_links();
+  void probe_peers_lost_by_coordinator();
 
   MembershipContext& context_;
   NodeId id_;

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <tuple>
 
+#include "membership/backup_assignment.h"
+
 namespace rollfs {
 namespace {
 
-enum class MasterRank : uint8_t { kPreferred, kOrdinary, kLargeClusterCoordinator, kNever };
+enum class MasterRank : uint8_t { kPreferred, kOrdinary, kDedicatedCoordinator, kNever, kSuspect };
 
 struct Candidate {
   SlotIndex slot = 0;
@@ -15,11 +17,14 @@ struct Candidate {
 };
 
 MasterRank get_rank(const View& view, const Member& member) {
+  if (member.is_suspect) {
+    return MasterRank::kSuspect;
+  }
   if (member.master_preference == MasterPreference::kNever) {
     return MasterRank::kNever;
   }
-  if (member.id == view.coordinator && view.members.size() > kMaxMasterCount) {
-    return MasterRank::kLargeClusterCoordinator;
+  if (is_dedicated_coordinator(view, member.id)) {
+    return MasterRank::kDedicatedCoordinator;
   }
   return member.master_preference == MasterPreference::kPrefer ? MasterRank::kPreferred
                                                                : MasterRank::kOrdinary;
@@ -49,6 +54,10 @@ std::vector<Candidate> select_masters(const View& previous, const View& next) {
 
 }  // namespace
 
+bool is_dedicated_coordinator(const View& view, NodeId id) {
+  return id == view.coordinator && view.members.size() >= 3;
+}
+
 std::vector<size_t> count_shards_by_slot(const View& view) {
   std::vector<size_t> shard_counts(view.used_slot_count);
   if (!view.members.empty()) {
@@ -60,6 +69,7 @@ std::vector<size_t> count_shards_by_slot(const View& view) {
 }
 
 void assign_shards(const View& previous, View& next) {
+  assign_backups(previous, next);
   if (next.members.empty()) {
     next.shards = {};
     return;

@@ -55,6 +55,7 @@ Result<NodeId> admit_member(View& next, Member candidate, SlotIndex slot_count) 
   }
   const NodeId id{.slot = slot, .incarnation = next.epoch};
   candidate.id = id;
+  candidate.is_suspect = false;
   register_node(next, candidate);
   next.members.insert(std::ranges::lower_bound(next.members, id, {}, &Member::id),
                       std::move(candidate));

@@ -57,6 +57,7 @@ void Incarnation::apply_view(const std::shared_ptr<const View>& view) {
     const NodeId id = membership_->get_node_id();
     const auto handle_failure = [this](const Error& cause) { record_failure(cause); };
     LockManagerOptions lock_options = dependencies_.options.locks;
+    lock_options.mirror_scope = dependencies_.options.mount.mirror;
     lock_options.handle_failure = handle_failure;
     locks_ = LockManager::create(dependencies_.environment, *messenger_, id, lock_options);
     filesystem_ = ClusterFilesystem::create_instance({.environment = dependencies_.environment,

@@ -84,6 +84,11 @@ Result<> apply_assignment(MountOptions& options, std::string_view name, std::str
       return make_error(EINVAL, "expected prefer or never");
     }
     options.master = value == "prefer" ? MasterPreference::kPrefer : MasterPreference::kNever;
+  } else if (name == "mirror") {
+    if (value != "mastered" && value != "all") {
+      return make_error(EINVAL, "expected mastered or all");
+    }
+    options.mirror = value == "all" ? MirrorScope::kAllShards : MirrorScope::kMasteredShards;
   } else if (name == "name") {
     if (value.empty() || value.size() > kMaxLabelLength) {
       return make_error(EINVAL, "expected 1 to {} bytes", kMaxLabelLength);

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/node_id.h"
+#include "dlm/lock_manager.h"
 #include "format/view.h"
 #include "fs/cluster_filesystem.h"
 #include "runtime/network.h"
@@ -19,6 +20,7 @@ struct MountOptions {
   FilesystemOptions filesystem;                          // cache_size=SIZE, writeback
   std::optional<ProtocolVersion> max_protocol;           // max_protocol=MAJOR.MINOR
   MasterPreference master = MasterPreference::kDefault;  // master=prefer|never
+  MirrorScope mirror = MirrorScope::kMasteredShards;     // mirror=mastered|all
   // name=LABEL. Identifies the node across restarts, so no two nodes should share it.
   std::string name;
   Duration network_delay{};         // network_delay=DURATION, added to each frame sent to a peer

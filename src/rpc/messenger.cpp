@@ -1,5 +1,7 @@
 #include "rpc/messenger.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "rpc/call.h"
@@ -101,6 +103,12 @@ class NetworkMessenger final : public Messenger {
       }
     }
     return failures;
+  }
+
+  [[nodiscard]] size_t get_responsive_peer_count() const override {
+    return std::ranges::count_if(members_, [](const MemberEntry& member) {
+      return member.session && member.session->is_responsive();
+    });
   }
 
  private:

@@ -57,13 +57,15 @@ class Messenger : public Transport {
   // Handlers run concurrently. Setting another handler, or null, cancels the running ones.
   virtual void set_call_handler(CallHandler handler) = 0;
 
-  // A link is in use for 5 s after it carried a message, and is then probed every 300 ms; an idle
+  // A link is in use for 5 s after it carried a message, and is then probed every 200 ms; an idle
   // link carries nothing. This puts the link to `peer` in use as a message would, connecting if
   // necessary, so calling it periodically monitors `peer`.
   virtual void probe_peer(NodeId peer) = 0;
   // Returns, sorted by slot, the members that are dead or have left a message or probe
   // unacknowledged for at least 300 ms. A failed link is retried until it recovers.
   [[nodiscard]] virtual std::vector<LinkFailure> get_link_failures() const = 0;
+  // Counts the members whose links are in use and have completed a round trip in the last 400 ms.
+  [[nodiscard]] virtual size_t get_responsive_peer_count() const = 0;
 };
 
 }  // namespace rollfs

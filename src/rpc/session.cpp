@@ -12,7 +12,8 @@ namespace {
 
 // Also the longest time that an acknowledgement waits for a batch to carry it.
 constexpr Duration kTickInterval = 100ms;
-constexpr uint64_t kProbeTickCount = 300ms / kTickInterval;
+constexpr uint64_t kProbeTickCount = 200ms / kTickInterval;
+constexpr uint64_t kResponsiveTickCount = 400ms / kTickInterval;
 constexpr uint64_t kFailureTickCount = 300ms / kTickInterval;
 constexpr uint64_t kInUseTickCount = 5s / kTickInterval;
 // A new connection recovers from an outage sooner than the exponential backoff of TCP.
@@ -208,6 +209,7 @@ Result<> Session::accept_acknowledgement(uint64_t sequence) {
     unacknowledged_size_ -= unacknowledged_batches_.front().size();
     unacknowledged_batches_.pop_front();
     progress_tick_count_ = 0;
+    responsive_tick_count_ = kResponsiveTickCount;
     retry_delay_ = kMinRetryDelay;
   }
   return {};
@@ -282,6 +284,7 @@ Task<Result<>> Session::connect_and_serve() {
       co_await run_with_timeout(context_.environment.loop, kHandshakeTimeout, open_connection());
   if (!connection) {
     is_process_dead_ = connection.error().code == ECONNREFUSED;
+    responsive_tick_count_ = 0;
     co_return Failure(std::move(connection.error()));
   }
   co_return co_await serve_connection(std::move(*connection));
@@ -319,7 +322,7 @@ Task<Result<>> Session::serve_connection(std::unique_ptr<Connection> connection)
 
 Task<> Session::run_ticks() {
   while (true) {
-    while (in_use_tick_count_ == 0 && !awaits_acknowledgement()) {
+    while (in_use_tick_count_ == 0 && !awaits_acknowledgement() && !is_responsive()) {
       co_await activated_.wait();
     }
     // Aligned to the clock, so that one wakeup of the process serves all its sessions.
@@ -332,6 +335,7 @@ Task<> Session::run_ticks() {
 void Session::handle_tick() {
   ++progress_tick_count_;
   ++connection_tick_count_;
+  responsive_tick_count_ -= is_responsive() ? 1 : 0;
   if (in_use_tick_count_ > 0) {
     --in_use_tick_count_;
     if (progress_tick_count_ >= kProbeTickCount) {

@@ -38,6 +38,7 @@ class Session {
   void adopt_connection(std::unique_ptr<Connection> connection);
 
   [[nodiscard]] std::optional<LinkFailure> get_link_failure() const;
+  [[nodiscard]] bool is_responsive() const { return responsive_tick_count_ > 0; }
 
  private:
   // Sending.
@@ -90,6 +91,7 @@ class Session {
   Duration retry_delay_;
 
   uint64_t in_use_tick_count_ = 0;      // Remaining until the link is idle.
+  uint64_t responsive_tick_count_ = 0;  // Remaining until the last round trip is too old.
   uint64_t progress_tick_count_ = 0;    // Since a round trip last started or completed.
   uint64_t connection_tick_count_ = 0;  // Since `connection_` was established.
 

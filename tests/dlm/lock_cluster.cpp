@@ -95,19 +95,40 @@ LockNode& LockCluster::add_member() {
 }
 
 void LockCluster::remove_member(LockNode& node) {
+  const SlotIndex slot = node.get_id().slot;
+  const bool awaits_recovery = next_view_.find_recovery(node.get_id()) != nullptr;
+  std::erase_if(next_view_.backups, [&](const BackupAssignment& assignment) {
+    return assignment.backup == slot || (assignment.owner == slot && !awaits_recovery);
+  });
   std::erase_if(next_view_.members,
                 [&](const Member& member) { return member.id == node.get_id(); });
 }
 
 void LockCluster::evict_member(LockNode& node) {
-  remove_member(node);
   next_view_.recoveries.push_back({.id = node.get_id()});
   std::ranges::sort(next_view_.recoveries, {}, &PendingRecovery::id);
+  remove_member(node);
 }
 
 void LockCluster::finish_recovery(NodeId id) {
+  std::erase_if(next_view_.backups,
+                [&](const BackupAssignment& entry) { return entry.owner == id.slot; });
   std::erase_if(next_view_.recoveries,
                 [&](const PendingRecovery& entry) { return entry.id == id; });
+}
+
+void LockCluster::set_suspect(NodeId id, bool is_suspect) {
+  std::ranges::find(next_view_.members, id, &Member::id)->is_suspect = is_suspect;
+}
+
+void LockCluster::set_backup(NodeId owner, NodeId backup, bool is_assigned) {
+  std::erase_if(next_view_.backups, [&](const BackupAssignment& assignment) {
+    return assignment.owner == owner.slot && assignment.backup == backup.slot;
+  });
+  if (is_assigned) {
+    next_view_.backups.push_back({owner.slot, backup.slot, next_view_.epoch});
+    std::ranges::sort(next_view_.backups);
+  }
 }
 
 void LockCluster::assign_shard(size_t shard_index, NodeId master) {

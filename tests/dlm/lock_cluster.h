@@ -78,6 +78,8 @@ class LockCluster {
   // Moves `node` to View::recoveries. It keeps running until LockNode::terminate().
   void evict_member(LockNode& node);
   void finish_recovery(NodeId id);
+  void set_suspect(NodeId id, bool is_suspect);
+  void set_backup(NodeId owner, NodeId backup, bool is_assigned);
   void assign_shard(size_t shard_index, NodeId master);
   // Assigns shard i to the member with index i % `max_master_count`, if it has no master yet or
   // `is_rebalancing` is true.

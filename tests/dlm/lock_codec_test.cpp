@@ -27,8 +27,11 @@ std::vector<std::pair<LockMessageBody, std::string>> get_golden_messages() {
       {LockDenial{kName, kCw}, "03" + name + "02"},
       {LockCallback{kName, {kPr, kNl}}, "04" + name + "0300"},
       {LockRelease{kName, kEx, kNl}, "05" + name + "050000"},
-      {LockReport{{{kName, kPr, make_lock_value(0xab)}, {kName, kEx}}, {4095, 1}},
-       "060200" + name + "03" + value + name + "0500" + "0200ff0f0100"},
+      {LockReport{{{kName, kPr, make_lock_value(0xab)}, {kName, kEx}}, {4095, 1}, {2, 5}},
+       "060200" + name + "03" + value + name + "0500" + "0200ff0f0100" + "02000500000000000000"},
+      {MirrorUpdate{9, {{kName, kPr}}, {1}, {2}},
+       "0709000000000000000100" + name + "0300" + "01000100" + "01000200"},
+      {MirrorAcknowledgement{9}, "080900000000000000"},
   };
 }
 

@@ -228,15 +228,21 @@ class RandomScenario {
       : options_(options),
         has_all_modes_(options.seed % 2 == 0),
         model_(options.has_faults || has_all_modes_),
-        cluster_(options.seed, {.max_cached_lock_count = 1 + (options.seed % 7)}) {}
+        cluster_(options.seed,
+                 {.max_cached_lock_count = 1 + (options.seed % 7),
+                  .mirror_scope = options.seed % 3 == 0 ? MirrorScope::kAllShards
+                                                        : MirrorScope::kMasteredShards}) {}
 
   // Returns the first violation, or an empty string.
   std::string run_scenario() {
     for (size_t count = 2 + generate_below(4); count > 0; --count) {
       add_member();
     }
+    for (size_t count = generate_below(20); count > 0; --count) {
+      change_backup(choose_member());
+    }
     publish_view();
-    for (size_t step = 0; options_.has_faults && step < 40; ++step) {
+    for (size_t step = 0; options_.has_faults && step < 65; ++step) {
       get_simulator().run_for(1us * generate_below(20'000));
       inject_fault();
     }
@@ -267,7 +273,7 @@ class RandomScenario {
   void inject_fault() {
     const size_t member_count = cluster_.get_next_view().members.size();
     LockNode& node = choose_member();
-    switch (generate_below(8)) {
+    switch (generate_below(13)) {
       case 0:
         add_member();
         break;
@@ -288,12 +294,49 @@ class RandomScenario {
       case 5:
         node.get_scope().spawn(block_sender(node, choose_member().get_id(), generate_delay()));
         break;
+      case 6:
+      case 7:
+        change_backup(node);
+        break;
+      case 8:
+      case 9:
+        suspect_member(node);
+        break;
+      case 10:
+        cluster_.set_suspect(node.get_id(), false);
+        break;
       default:
         cluster_.assign_shard(get_shard_index({kLockType, generate_below(kLockCount)}),
                               node.get_id());
     }
     remove_leaving_members();
     publish_view();
+  }
+
+  void change_backup(LockNode& owner) {
+    if (const NodeId backup = choose_member().get_id(); backup != owner.get_id()) {
+      cluster_.set_backup(owner.get_id(), backup, generate_below(4) != 0);
+    }
+  }
+
+  // The suspect keeps running. Some of its links stall, each in one direction.
+  void suspect_member(LockNode& suspect) {
+    cluster_.set_suspect(suspect.get_id(), true);
+    for (const Member& member : cluster_.get_next_view().members) {
+      LockNode& peer = cluster_.get_node(member.id);
+      if (generate_below(2) == 0) {
+        peer.get_scope().spawn(block_sender(peer, suspect.get_id(), generate_delay()));
+      }
+      if (generate_below(4) == 0) {
+        suspect.get_scope().spawn(block_sender(suspect, member.id, generate_delay()));
+      }
+    }
+    for (uint64_t number = 0; number < kLockCount; ++number) {
+      const ShardIndex index = get_shard_index({kLockType, number});
+      if (cluster_.get_next_view().shards.at(index).master == suspect.get_id().slot) {
+        cluster_.assign_shard(index, choose_member().get_id());
+      }
+    }
   }
 
   // Half of the evicted nodes keep running on their old view until their recovery ends.
@@ -398,7 +441,9 @@ TEST(LockRandomTest, IsSafeAndLiveDuringMembershipChanges) {
   for (const char* probe :
        {"dlm.release_crossed_grant", "dlm.grant_during_downconversion", "dlm.message_deferred",
         "dlm.message_from_old_epoch", "dlm.message_from_former_member",
-        "dlm.rebuild_finished_by_departure"}) {
+        "dlm.rebuild_finished_by_departure", "dlm.proxy_report_used", "dlm.proxy_report_replaced",
+        "dlm.provisional_holder_removed", "dlm.delayed_message_dropped", "dlm.mirror_synchronized",
+        "dlm.grant_awaits_mirror_removal", "dlm.mirror_update_from_old_assignment"}) {
     EXPECT_TRUE(get_probe_counts().contains(probe)) << probe;
   }
 }

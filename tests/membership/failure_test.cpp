@@ -17,9 +17,9 @@ std::vector<size_t> get_survivors(const TestCluster& cluster, size_t victim_inde
 // Expects that nobody is evicted for `minimum`, and that only `survivors` remain by `maximum`.
 void expect_eviction(TestCluster& cluster, const std::vector<size_t>& survivors, Duration minimum,
                      Duration maximum) {
-  const uint64_t epoch = cluster.get_view(survivors.front()).epoch;
+  const std::vector<NodeId> ids = cluster.get_view(survivors.front()).get_member_ids();
   cluster.run_for(minimum);
-  EXPECT_EQ(cluster.get_view(survivors.front()).epoch, epoch);
+  EXPECT_EQ(cluster.get_view(survivors.front()).get_member_ids(), ids);
   EXPECT_TRUE(cluster.wait_for_members(survivors, maximum - minimum));
 }
 
@@ -184,6 +184,16 @@ TEST(FailureTest, PartitionOfLargeClusterKeepsMajorityWithEveryMaster) {
   partition_cluster(cluster, 72);
   std::vector<size_t> survivors = cluster.get_all_indexes();
   survivors.resize(72);
+  expect_eviction(cluster, survivors, 4s, 9s);
+}
+
+TEST(FailureTest, PartitionOfLargeClusterRemovesCoordinatorAndMastersInOneRound) {
+  TestCluster cluster({.node_count = 150, .slot_count = 150, .timeouts = {500ms, 1s, 2s, 5s}});
+  ASSERT_OK(cluster.join_all());
+  // Nodes 65 to 69 use no link that fails.
+  partition_cluster(cluster, 70);
+  std::vector<size_t> survivors = cluster.get_all_indexes();
+  survivors.erase(survivors.begin(), survivors.begin() + 70);
   expect_eviction(cluster, survivors, 4s, 9s);
 }
 

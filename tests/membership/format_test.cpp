@@ -25,7 +25,8 @@ Member make_member(SlotIndex slot) {
           .software_version = "s",
           .supported_versions = {{1, 0}, {1, 1}},
           .node_name = "n",
-          .master_preference = MasterPreference::kNever};
+          .master_preference = MasterPreference::kNever,
+          .is_suspect = true};
 }
 
 View make_view() {
@@ -36,7 +37,8 @@ View make_view() {
             .used_slot_count = 3,
             .coordinator = {0, 5},
             .writer_key = 0xaa,
-            .registered_nodes = {{"n", {{1, 0}}}}};
+            .registered_nodes = {{"n", {{1, 0}}}},
+            .backups = {{.owner = 1, .backup = 0, .epoch = 6}}};
   view.shards[2].epoch = 7;
   return view;
 }
@@ -45,7 +47,7 @@ constexpr std::string_view kMemberHex =
     "00000500000000000000"
     "aa00000000000000"
     "3412"
-    "02"
+    "0201"
     "0168"
     "0173"
     "020100000001000100"
@@ -57,14 +59,15 @@ TEST(ViewFormatTest, MatchesGoldenBytes) {
   ASSERT_EQ(record.size(), 512);
   EXPECT_EQ(format_hex(ByteSpan(record).first(48)),
             "524f4c4c56494557221100000000000000100800000000000700000000000000"
-            "01000000a3000000a6c1fe18ab013519");
+            "01000000b800000030f590c4af5a529e");
   const std::string body =
-      fmt::format("{}{}{}{}{}{}",
+      fmt::format("{}{}{}{}{}{}{}",
                   "0700000000000000010000000000000000000500000000000000aa000000000000000300"
                   "f4010000b80b000088130000983a0000",
                   "0000000001000000", kMemberHex,
                   "00000000010000000100060000000000000000000500000000000000bb00000000000000",
-                  "0000000001000000016e0101000000", "01000000020000000700000000000000");
+                  "0000000001000000016e0101000000", "0000000001000000010000000600000000000000",
+                  "01000000020000000700000000000000");
   EXPECT_EQ(format_hex(ByteSpan(record).subspan(48, body.size() / 2)), body);
 
   const auto header = decode_view_record_header(record, superblock, superblock.get_view_offset(1));
@@ -93,9 +96,10 @@ TEST(ViewFormatTest, DeltaHasOnlyChanges) {
   View view = base;
   view.members.push_back(make_member(2));
   view.recoveries.clear();
+  view.backups.clear();
   view.shards[9] = {2, 8};
   const Bytes delta = encode_view_delta(base, view);
-  EXPECT_EQ(delta.size(), encode_view_delta(base, base).size() + (kMemberHex.size() / 2) + 4 + 12);
+  EXPECT_EQ(delta.size(), encode_view_delta(base, base).size() + (kMemberHex.size() / 2) + 8 + 12);
   EXPECT_EQ(apply_view_delta(base, delta, 3).value(), view);
   EXPECT_EQ(get_error_code(apply_view_delta(view, delta, 3)), kErrorCorrupt);
   EXPECT_EQ(get_error_code(apply_view_delta(base, delta, 2)), kErrorCorrupt);
@@ -108,6 +112,8 @@ TEST(ViewFormatTest, RejectsTruncatedAndInconsistentViews) {
   }
   const std::vector<void (*)(View&)> changes = {
       [](View& view) { view.shards[0].master = 1; },
+      [](View& view) { view.backups[0].backup = 1; },
+      [](View& view) { view.backups[0].owner = 2; },
       [](View& view) { view.coordinator.incarnation = 4; },
       [](View& view) { view.recoveries[0].id.slot = 0; },
       [](View& view) { view.members.push_back(make_member(3)); },

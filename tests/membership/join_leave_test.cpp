@@ -161,10 +161,10 @@ TEST(JoinTest, IsolatedNodeNeverDeposesLiveCoordinator) {
 }
 
 TEST(JoinTest, HonoursMasterPreference) {
-  TestCluster cluster;
+  TestCluster cluster({.node_count = 4});
   cluster.get_node(1).options.master_preference = MasterPreference::kNever;
   ASSERT_OK(cluster.join_all());
-  EXPECT_THAT(count_shards_by_slot(cluster.get_view(2)), testing::ElementsAre(2048, 0, 2048));
+  EXPECT_THAT(count_shards_by_slot(cluster.get_view(2)), testing::ElementsAre(0, 0, 2048, 2048));
 }
 
 TEST(LeaveTest, CoordinatorHandsOverWithoutTimeout) {

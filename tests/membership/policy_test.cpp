@@ -47,7 +47,9 @@ TEST(ShardAssignmentTest, StaysBalancedAndMovesOnlyTheSurplus) {
 
     const std::vector<size_t> old_counts = count_shards_by_slot(view);
     const std::vector<size_t> counts = count_shards_by_slot(next);
-    const size_t master_count = std::min(next.members.size(), kMaxMasterCount);
+    const bool is_dedicated = next.members.size() >= 3;
+    const size_t master_count =
+        std::min(next.members.size() - (is_dedicated ? 1 : 0), kMaxMasterCount);
     size_t gained_count = 0;
     for (const Member& member : next.members) {
       const size_t count = counts[member.id.slot];
@@ -56,7 +58,7 @@ TEST(ShardAssignmentTest, StaysBalancedAndMovesOnlyTheSurplus) {
       gained_count += count - std::min(count, old_count);
     }
     ASSERT_EQ(counts.size() - std::ranges::count(counts, 0), master_count);
-    ASSERT_EQ(counts[next.coordinator.slot] == 0, next.members.size() > kMaxMasterCount);
+    ASSERT_EQ(counts[next.coordinator.slot] == 0, is_dedicated);
     for (size_t index = 0; index < kShardCount; ++index) {
       const bool has_moved = view.find_member_in_slot(view.shards[index].master)->id !=
                              next.find_member_in_slot(next.shards[index].master)->id;
@@ -86,6 +88,32 @@ TEST(ShardAssignmentTest, UsesNeverMembersWhenThereIsNoOther) {
   add_member(view, MasterPreference::kNever);
   assign_shards(View{}, view);
   EXPECT_THAT(count_shards_by_slot(view), ElementsAre(kShardCount));
+}
+
+TEST(BackupAssignmentTest, ExcludesSuspectsAndKeepsTheBackupsOfUnreachableNodes) {
+  const View view = make_view(10);
+  View next = begin_next_view(view, 1);
+  next.members[4].is_suspect = true;
+  evict_member(next, {7, 1});
+  for (int count = 0; count < 30; ++count) {
+    add_member(next);
+  }
+  assign_shards(view, next);
+  EXPECT_EQ(count_shards_by_slot(next)[4], 0);
+  for (const Member& member : next.members) {
+    EXPECT_EQ(next.get_backups(member.id.slot).size(), kMaxBackupCount);
+  }
+  for (const BackupAssignment& assignment : next.backups) {
+    EXPECT_THAT(assignment.backup, testing::Not(testing::AnyOf(0, 7, assignment.owner)));
+    EXPECT_TRUE(assignment.backup != 4 || assignment.owner == 7);
+    EXPECT_TRUE(assignment.epoch == next.epoch ||
+                std::ranges::count(view.backups, assignment) == 1);
+  }
+  for (const BackupAssignment& assignment : view.backups) {
+    if ((assignment.owner == 4 || assignment.owner == 7) && assignment.backup != 7) {
+      EXPECT_EQ(std::ranges::count(next.backups, assignment), 1);
+    }
+  }
 }
 
 TEST(ViewTransitionTest, RefusesMemberThatOverflowsRecord) {

@@ -1,6 +1,7 @@
 // Seeded schedules of overlapping faults. TestCluster checks safety; this checks convergence.
 #include "base/parse.h"
 #include "base/probe.h"
+#include "membership/suspicion.h"
 #include "support/result_matchers.h"
 #include "test_cluster.h"
 
@@ -80,6 +81,9 @@ void run_schedule(uint64_t seed) {
   }
   repair_faults(cluster);
   ASSERT_TRUE(cluster.wait_for_members(cluster.get_all_indexes(), 70s));
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return std::ranges::none_of(cluster.get_view(0).members, &Member::is_suspect); },
+      SuspicionTracker::kMaxProbation + 1s));
   const uint64_t epoch = cluster.get_view(0).epoch;
   cluster.run_for(20s);
   EXPECT_EQ(cluster.read_view().epoch, epoch);
@@ -97,7 +101,8 @@ TEST(RandomFaultTest, KeepsInvariantsAndConverges) {
     for (const char* probe :
          {"cold_start_lost", "cold_start_recovery", "coordinator_preempted", "disk_retry",
           "evicted.disk_lost", "evicted.link_failed", "evicted.process_dead", "evicted.silent",
-          "join_deferred", "replayer_replaced", "view_catch_up"}) {
+          "join_deferred", "replayer_replaced", "suspected", "suspicion_cleared",
+          "view_catch_up"}) {
       EXPECT_TRUE(get_probe_counts().contains(fmt::format("membership.{}", probe))) << probe;
     }
   }

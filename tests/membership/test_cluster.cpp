@@ -76,13 +76,31 @@ Task<Result<>> TestCluster::join_incarnation(size_t index) {
       environment, *incarnation.disk, superblock_, *incarnation.messenger, node.options,
       MembershipCallbacks{
           .recover_slot = [this, index](SlotIndex slot) { return replay_slot(index, slot); },
-          .on_view = [this, index](const auto& view) { check_view(index, view); },
+          .on_view =
+              [this, index](const auto& view) {
+                check_view(index, view);
+                apply_lock_view(nodes_[index], view);
+              },
           .on_fenced =
               [&node](const Error& /*cause*/) {
                 EXPECT_FALSE(std::exchange(node.is_fenced, true));
                 node.fenced.notify_all();
               }});
   co_return co_await incarnation.membership->join();
+}
+
+void TestCluster::apply_lock_view(TestNode& node, const std::shared_ptr<const View>& view) const {
+  if (!options_.locks) {
+    return;
+  }
+  TestIncarnation& incarnation = *node.incarnation;
+  if (!incarnation.locks) {
+    const Environment environment = node.process.get_environment();
+    incarnation.locks =
+        LockManager::create(environment, *incarnation.messenger, node.get_id(), *options_.locks);
+    incarnation.lock_users.emplace(environment.loop);
+  }
+  incarnation.locks->apply_view(view);
 }
 
 void TestCluster::start_leave(size_t index) { nodes_[index].tasks.spawn(run_leave(index)); }
@@ -181,6 +199,12 @@ void TestCluster::check_view(size_t index, const std::shared_ptr<const View>& vi
   const auto [first_view, is_first] = views_.try_emplace(view->epoch, view);
   EXPECT_TRUE(*first_view->second == *view) << "two views with epoch " << view->epoch;
   if (is_first) {
+    for (const BackupAssignment& assignment : view->backups) {
+      for (auto earlier = views_.lower_bound(assignment.epoch); earlier != first_view; ++earlier) {
+        EXPECT_EQ(std::ranges::count(earlier->second->backups, assignment), 1)
+            << "view " << earlier->first << " interrupts a backup of slot " << assignment.owner;
+      }
+    }
     // Whoever is in neither list has an empty log and cannot write.
     for (const auto& [slot, owner] : slot_owners_) {
       if (owner.id.incarnation != 0 && owner.id.incarnation <= view->epoch &&

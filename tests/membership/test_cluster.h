@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "dlm/lock_manager.h"
 #include "membership/membership.h"
 #include "rpc/messenger.h"
 #include "sim_disk/simulated_disk.h"
@@ -15,13 +16,16 @@ struct TestClusterOptions {
   uint64_t seed = 1;
   SlotIndex slot_count = 16;
   Timeouts timeouts;
-  bool rejoins = false;  // A fenced node starts a new incarnation.
+  bool rejoins = false;                     // A fenced node starts a new incarnation.
+  std::optional<LockManagerOptions> locks;  // If set, each member runs a lock manager.
 };
 
 struct TestIncarnation {
   std::unique_ptr<BlockDevice> disk;
   std::unique_ptr<Messenger> messenger;
   std::optional<Membership> membership;
+  std::unique_ptr<LockManager> locks;
+  std::optional<TaskScope> lock_users;
 };
 
 struct TestNode {
@@ -123,6 +127,7 @@ class TestCluster {
   Task<Result<>> join_incarnation(size_t index);
   Task<> run_leave(size_t index);
   Task<Result<>> replay_slot(size_t replayer_index, SlotIndex slot);
+  void apply_lock_view(TestNode& node, const std::shared_ptr<const View>& view) const;
   void destroy_incarnation(TestNode& node);
   SlotOwner* find_ownership(const TestNode& node);
 

@@ -35,16 +35,17 @@ TEST(MountOptionsTest, ParsesEveryOption) {
 
 TEST(MountOptionsTest, LetsLaterOptionOverrideEarlierOne) {
   const Result<MountOptions> options =
-      parse_mount_options("ro,relatime,master=never,rw,noatime,master=prefer");
+      parse_mount_options("ro,relatime,master=never,rw,noatime,master=prefer,mirror=all");
   ASSERT_OK(options);
   EXPECT_EQ(options->mount_flags, MS_NOATIME);
   EXPECT_EQ(options->master, MasterPreference::kPrefer);
+  EXPECT_EQ(options->mirror, MirrorScope::kAllShards);
 }
 
 TEST(MountOptionsTest, NamesInvalidOption) {
   for (const std::string option :
        {"fast", "speed=1", "cache_size", "cache_size=", "cache_size=1X", "cache_size=4K", "hard=1",
-        "listen=localhost", "listen=0.0.0.0:1", "max_protocol=1", "master=always",
+        "listen=localhost", "listen=0.0.0.0:1", "max_protocol=1", "master=always", "mirror=none",
         "name=", "network_delay=5", "network_delay=2s"}) {
     const Result<MountOptions> options = parse_mount_options("rw," + option);
     ASSERT_EQ(get_error_code(options), EINVAL) << option;

@@ -1,0 +1,40 @@
+// The backup role: copies of other nodes' lock modes, reported when those nodes are unreachable.
+#pragma once
+
+#include <map>
+
+#include "dlm/lock_router.h"
+
+namespace rollfs {
+
+// A complete shard of a replica is an upper bound on what its owner holds there. LockMirror is the
+// sending side, and explains why.
+class LockBackup {
+ public:
+  explicit LockBackup(LockRouter& router) : router_(router) {}
+
+  // Drops the replicas whose assignments have ended, and reports for unreachable owners.
+  void apply_view();
+  // `owner` is a member. Ignores `update` unless the assignment of `assignment_epoch` is current.
+  void handle_update(NodeId owner, uint64_t assignment_epoch, const MirrorUpdate& update);
+
+ private:
+  struct Shard {
+    LockMap<LockMode> modes;
+    bool is_complete = false;
+    uint64_t reported_epoch = 0;
+  };
+
+  struct Replica {
+    uint64_t assignment_epoch = 0;
+    std::map<ShardIndex, Shard> shards;
+  };
+
+  [[nodiscard]] bool is_assigned(NodeId owner, uint64_t assignment_epoch) const;
+  void report_if_unreachable(NodeId owner, Replica& replica);
+
+  LockRouter& router_;
+  std::map<NodeId, Replica> replicas_;  // By owner.
+};
+
+}  // namespace rollfs

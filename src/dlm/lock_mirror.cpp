@@ -1,0 +1,221 @@
+#include "dlm/lock_mirror.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace rollfs {
+namespace {
+
+// How long a release waits for a grant to share its update. A backup overstates the mode meanwhile.
+constexpr Duration kReleaseDelay = 10ms;
+
+}  // namespace
+
+LockMirror::LockMirror(EventLoop& loop, LockRouter& router, LockClient& client, MirrorScope scope)
+    : loop_(loop), router_(router), client_(client), scope_(scope), flusher_(loop) {
+  flusher_.spawn(run_flusher());
+}
+
+void LockMirror::apply_view() {
+  const View& view = router_.get_view();
+  std::vector<Backup> added_backups;
+  const std::vector<Backup> previous_backups = std::exchange(backups_, {});
+  for (const BackupAssignment& assignment : view.get_backups(router_.get_self().slot)) {
+    const NodeId id = view.find_member_in_slot(assignment.backup)->id;
+    const auto previous = std::ranges::find(previous_backups, id, &Backup::id);
+    if (previous != previous_backups.end() && previous->assignment_epoch == assignment.epoch) {
+      backups_.push_back(*previous);
+    } else {
+      added_backups.push_back({id, assignment.epoch});
+    }
+  }
+
+  const ShardSet previous_shards = std::exchange(mirrored_shards_, select_shards());
+  MirrorUpdate update;
+  if (!backups_.empty()) {
+    add_shards(update, mirrored_shards_ & ~previous_shards);
+  }
+  for (ShardIndex index = 0; index < kShardCount; ++index) {
+    if (previous_shards[index] && !mirrored_shards_[index]) {
+      update.removed_shards.push_back(index);
+      removed_shards_.set(index);
+      removal_sequence_ = sent_sequence_ + 1;
+      is_acknowledgement_required_ = true;
+    }
+  }
+  flush_changes(std::move(update));
+
+  if (!added_backups.empty() && mirrored_shards_.any()) {
+    count_probe("dlm.mirror_synchronized");
+    MirrorUpdate snapshot;
+    add_shards(snapshot, mirrored_shards_);
+    for (const Backup& backup : added_backups) {
+      send_update(backup, snapshot);
+    }
+  }
+  for (Backup& backup : added_backups) {
+    backup.acknowledged_sequence = sent_sequence_;  // The snapshot includes the delayed grants.
+    backups_.push_back(backup);
+  }
+  deliver_acknowledged_messages();
+}
+
+Result<> LockMirror::forward_message(LockName name, uint64_t shard_epoch, LockMessageBody body) {
+  const ShardIndex shard_index = get_shard_index(name);
+  const auto* grant = std::get_if<LockGrant>(&body);
+  uint64_t required_sequence = 0;
+  if (grant != nullptr && mirrored_shards_[shard_index] && !backups_.empty()) {
+    required_sequence = sent_sequence_ + 1;
+    changed_names_.push_back(name);
+    is_acknowledgement_required_ = true;
+    changed_.notify_all();
+  } else if (grant != nullptr && removed_shards_[shard_index]) {
+    count_probe("dlm.grant_awaits_mirror_removal");
+    required_sequence = removal_sequence_;
+  } else if (!delayed_locks_.contains(name)) {
+    return client_.handle_message(body);
+  }
+  DelayedLock& lock = delayed_locks_[name];
+  ++lock.message_count;
+  if (grant != nullptr) {
+    lock.granted_mode = join_modes(lock.granted_mode, grant->mode);
+  }
+  delayed_messages_.push_back({name, shard_epoch, required_sequence, std::move(body)});
+  return {};
+}
+
+void LockMirror::handle_acknowledgement(NodeId backup, uint64_t sequence) {
+  if (const auto entry = std::ranges::find(backups_, backup, &Backup::id);
+      entry != backups_.end() && sequence <= sent_sequence_) {
+    entry->acknowledged_sequence = std::max(entry->acknowledged_sequence, sequence);
+    deliver_acknowledged_messages();
+  }
+}
+
+void LockMirror::record_release(LockName name) {
+  if (mirrored_shards_[get_shard_index(name)] && !backups_.empty()) {
+    if (changed_names_.empty()) {
+      changed_.notify_all();
+    }
+    changed_names_.push_back(name);
+  }
+}
+
+LockMirror::ShardSet LockMirror::select_shards() const {
+  if (scope_ == MirrorScope::kAllShards) {
+    return ShardSet().set();
+  }
+  // A suspect keeps its former shards mirrored, since its own reports may not arrive.
+  const NodeId self = router_.get_self();
+  ShardSet shards = router_.get_view().is_unreachable(self) ? mirrored_shards_ : ShardSet();
+  for (ShardIndex index = 0; index < kShardCount; ++index) {
+    if (router_.get_view().shards[index].master == self.slot) {
+      shards.set(index);
+    }
+  }
+  return shards;
+}
+
+uint64_t LockMirror::get_acknowledged_sequence() const {
+  uint64_t sequence = sent_sequence_;
+  for (const Backup& backup : backups_) {
+    sequence = std::min(sequence, backup.acknowledged_sequence);
+  }
+  return sequence;
+}
+
+LockMode LockMirror::get_mirrored_mode(LockName name) const {
+  const auto delayed = delayed_locks_.find(name);
+  return join_modes(client_.get_held_mode(name), delayed != delayed_locks_.end()
+                                                     ? delayed->second.granted_mode
+                                                     : LockMode::kNull);
+}
+
+void LockMirror::add_shards(MirrorUpdate& update, const ShardSet& shards) const {
+  for (ShardIndex index = 0; index < kShardCount; ++index) {
+    if (!shards[index]) {
+      continue;
+    }
+    update.added_shards.push_back(index);
+    for (const ReportedLock& lock : client_.list_held_locks(index)) {
+      update.locks.push_back({lock.name, lock.mode});
+    }
+  }
+  // A later entry replaces an earlier one.
+  for (const auto& [name, lock] : delayed_locks_) {
+    if (shards[get_shard_index(name)]) {
+      update.locks.push_back({name, get_mirrored_mode(name)});
+    }
+  }
+}
+
+void LockMirror::flush_changes(MirrorUpdate update) {
+  for (const LockName name : std::exchange(changed_names_, {})) {
+    if (mirrored_shards_[get_shard_index(name)]) {
+      update.locks.push_back({name, get_mirrored_mode(name)});
+    }
+  }
+  if (std::exchange(is_acknowledgement_required_, false)) {
+    update.sequence = ++sent_sequence_;
+  }
+  if (update != MirrorUpdate{}) {
+    for (const Backup& backup : backups_) {
+      send_update(backup, update);
+    }
+  }
+}
+
+// Only the last chunk completes shards and is acknowledged.
+void LockMirror::send_update(const Backup& backup, const MirrorUpdate& update) {
+  constexpr auto kChunkSize = static_cast<ptrdiff_t>(kMaxReportedLockCount);
+  auto first = update.locks.begin();
+  for (; update.locks.end() - first > kChunkSize; first += kChunkSize) {
+    router_.send_message(backup.id, backup.assignment_epoch,
+                         MirrorUpdate{.locks = {first, first + kChunkSize}});
+  }
+  router_.send_message(backup.id, backup.assignment_epoch,
+                       MirrorUpdate{.sequence = update.sequence,
+                                    .locks = {first, update.locks.end()},
+                                    .added_shards = update.added_shards,
+                                    .removed_shards = update.removed_shards});
+}
+
+void LockMirror::deliver_acknowledged_messages() {
+  const uint64_t sequence = get_acknowledged_sequence();
+  if (removal_sequence_ != 0 && sequence >= removal_sequence_) {
+    removed_shards_.reset();
+    removal_sequence_ = 0;
+  }
+  while (!delayed_messages_.empty() && delayed_messages_.front().required_sequence <= sequence) {
+    const DelayedMessage message = std::move(delayed_messages_.front());
+    delayed_messages_.pop_front();
+    if (message.shard_epoch != router_.get_shard_epoch(get_shard_index(message.name))) {
+      count_probe("dlm.delayed_message_dropped");
+    } else if (const Result<> result = client_.handle_message(message.body); !result) {
+      log_warning("dropped a lock message: {}", result.error().to_string());
+    }
+    const auto lock = delayed_locks_.find(message.name);
+    if (--lock->second.message_count == 0) {
+      if (!is_covering(client_.get_held_mode(message.name), lock->second.granted_mode)) {
+        record_release(message.name);
+      }
+      delayed_locks_.erase(lock);
+    }
+  }
+}
+
+Task<> LockMirror::run_flusher() {
+  while (true) {
+    while (changed_names_.empty()) {
+      co_await changed_.wait();
+    }
+    if (!is_acknowledgement_required_) {
+      co_await changed_.wait_until(loop_.get_time() + kReleaseDelay);
+    }
+    flush_changes({});
+  }
+}
+
+}  // namespace rollfs

@@ -1,0 +1,79 @@
+// Copies this node's lock modes to its backups, and delays each grant until they have it.
+#pragma once
+
+#include <bitset>
+#include <boost/container/deque.hpp>
+
+#include "dlm/lock_client.h"
+
+namespace rollfs {
+
+// Invariant: in a shard that a backup may consider complete, the client receives a grant only after
+// that backup's acknowledgement. The acknowledgement is deferred until this node has the backup's
+// view. So if the backup has already reported the shard to a new master without the lock, the grant
+// belongs to an old epoch by then, and is dropped. No step depends on this node being dead.
+class LockMirror {
+ public:
+  LockMirror(EventLoop& loop, LockRouter& router, LockClient& client, MirrorScope scope);
+
+  // Follows the shards and the backups of the router's view. Call it after
+  // LockClient::apply_view().
+  void apply_view();
+  // Passes a grant, denial or callback for `name` to the client, now or later. The messages of one
+  // lock keep their order.
+  Result<> forward_message(LockName name, uint64_t shard_epoch, LockMessageBody body);
+  void handle_acknowledgement(NodeId backup, uint64_t sequence);
+  // The client has lowered its mode of `name`.
+  void record_release(LockName name);
+
+ private:
+  using ShardSet = std::bitset<kShardCount>;
+
+  struct Backup {
+    NodeId id;
+    uint64_t assignment_epoch = 0;
+    uint64_t acknowledged_sequence = 0;
+  };
+
+  struct DelayedMessage {
+    LockName name;
+    uint64_t shard_epoch = 0;
+    uint64_t required_sequence = 0;
+    LockMessageBody body;
+  };
+
+  struct DelayedLock {
+    uint32_t message_count = 0;
+    LockMode granted_mode = LockMode::kNull;  // The join of the delayed grants.
+  };
+
+  [[nodiscard]] ShardSet select_shards() const;
+  [[nodiscard]] uint64_t get_acknowledged_sequence() const;
+  [[nodiscard]] LockMode get_mirrored_mode(LockName name) const;
+  // Adds `shards` and their locks to `update`.
+  void add_shards(MirrorUpdate& update, const ShardSet& shards) const;
+  // Adds the changed locks to `update`, and sends it to every backup unless it is empty.
+  void flush_changes(MirrorUpdate update);
+  void send_update(const Backup& backup, const MirrorUpdate& update);
+  void deliver_acknowledged_messages();
+  Task<> run_flusher();
+
+  EventLoop& loop_;
+  LockRouter& router_;
+  LockClient& client_;
+  MirrorScope scope_;
+  std::vector<Backup> backups_;
+  uint64_t sent_sequence_ = 0;
+  ShardSet mirrored_shards_;
+  // A backup may consider these complete until it acknowledges `removal_sequence_`.
+  ShardSet removed_shards_;
+  uint64_t removal_sequence_ = 0;
+  std::vector<LockName> changed_names_;
+  bool is_acknowledgement_required_ = false;  // A delayed grant awaits `sent_sequence_` + 1.
+  boost::container::deque<DelayedMessage> delayed_messages_;
+  LockMap<DelayedLock> delayed_locks_;
+  WaitQueue changed_;
+  TaskScope flusher_;
+};
+
+}  // namespace rollfs

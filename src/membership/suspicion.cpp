@@ -1,0 +1,75 @@
+#include "membership/suspicion.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace rollfs {
+
+bool SuspicionTracker::observe_links(const View& view, const Messenger& messenger, TimePoint now) {
+  std::erase_if(histories_, [&](const auto& entry) {
+    return now - entry.second.failure_time >= kHistoryDuration;
+  });
+  const std::vector<LinkFailure> failures = messenger.get_link_failures();
+  // Silence proves nothing if this node is the one that is cut off, so half must be responding.
+  const size_t responding_count = 1 + messenger.get_responsive_peer_count() +
+                                  std::ranges::count(failures, true, &LinkFailure::is_process_dead);
+  const bool is_connected = 2 * responding_count >= view.members.size();
+  // LinkFailure::duration is rounded down by up to 100 ms.
+  const Duration timeout = std::max<Duration>(view.timeouts.heartbeat_interval, 500ms) - 100ms;
+
+  bool has_changes = false;
+  for (const Member& member : view.members) {
+    const auto failure = std::ranges::lower_bound(failures, member.id, {}, &LinkFailure::peer);
+    const bool has_failure = failure != failures.end() && failure->peer == member.id;
+    const auto history = histories_.find(member.node_name);
+    const bool is_tracked = history != histories_.end() && history->second.id == member.id;
+    if (has_failure && (member.is_suspect || failure->is_process_dead ||
+                        (is_connected && failure->duration >= timeout))) {
+      record_failure(member, now);
+    } else if (is_tracked) {
+      history->second.is_failing = false;
+    } else if (member.is_suspect) {
+      record_failure(member, now);  // The previous coordinator suspected it.
+    }
+    has_changes |= member.is_suspect != is_suspect(view, member, now);
+  }
+  return has_changes;
+}
+
+void SuspicionTracker::mark_suspects(View& next, TimePoint now) {
+  for (Member& member : next.members) {
+    if (const auto history = histories_.find(member.node_name);
+        history != histories_.end() && member.id.incarnation == next.epoch &&
+        history->second.probation > kMinProbation) {
+      history->second.id = member.id;
+      history->second.is_failing = false;
+      history->second.probation_end = now + history->second.probation;
+    }
+    if (std::exchange(member.is_suspect, is_suspect(next, member, now)) != member.is_suspect) {
+      count_probe(member.is_suspect ? "membership.suspected" : "membership.suspicion_cleared");
+      log_info("view {} {} node {} ({})", next.epoch, member.is_suspect ? "suspects" : "clears",
+               member.id.slot, member.node_name);
+    }
+  }
+}
+
+void SuspicionTracker::record_failure(const Member& member, TimePoint now) {
+  History& history = histories_[member.node_name];
+  if (history.id != member.id || !history.is_failing) {
+    history.probation = std::clamp(2 * history.probation, kMinProbation, kMaxProbation);
+  }
+  history.id = member.id;
+  history.is_failing = true;
+  history.failure_time = now;
+  history.probation_end = now + history.probation;
+}
+
+bool SuspicionTracker::is_suspect(const View& view, const Member& member, TimePoint now) const {
+  const auto history = histories_.find(member.node_name);
+  return member.id != view.coordinator && history != histories_.end() &&
+         history->second.id == member.id && now < history->second.probation_end;
+}
+
+}  // namespace rollfs
