@@ -171,10 +171,11 @@ class HistoryRun {
   }
 
   std::unique_ptr<HistoryClient> make_client(HistoryWorkload workload, BenchMount& mount,
-                                             MutableByteSpan buffer) {
+                                             MutableByteSpan buffer, bool is_polling = false) {
     return make_history_client({.recorder = recorder_,
                                 .mount = mount,
                                 .workload = workload,
+                                .is_polling = is_polling,
                                 .node = get_node(mount),
                                 .node_count = node_count_,
                                 .salt = compute_checksum(as_bytes(history_.tree_name)),
@@ -200,9 +201,7 @@ class HistoryRun {
     return create_marker(mount, "ready");
   }
 
-  void run_steps(HistoryWorkload workload, BenchMount& mount, MutableByteSpan buffer,
-                 TimePoint end_time) {
-    const std::unique_ptr<HistoryClient> client = make_client(workload, mount, buffer);
+  void run_steps(std::unique_ptr<HistoryClient> client, TimePoint end_time) {
     for (TimePoint time = read_bench_clock(); time < end_time && run_.sleep_until(time);
          time = read_bench_clock() + client->generate_pause(options_.step_interval)) {
       if (!client->run_step()) {
@@ -221,12 +220,16 @@ class HistoryRun {
                                 mounts_.get_mount(0).get_full_path("")));
     const TimePoint start_time = read_bench_clock();
     std::vector<std::jthread> threads;
+    const auto start_client = [&](HistoryWorkload workload, BenchMount& mount, bool is_polling) {
+      threads.push_back(start_client_thread([&, workload, is_polling](MutableByteSpan buffer) {
+        run_steps(make_client(workload, mount, buffer, is_polling), start_time + options_.duration);
+      }));
+    };
     for (BenchMount& mount : mounts_) {
       for (const HistoryWorkload workload : kHistoryClientWorkloads) {
-        threads.push_back(start_client_thread([&, workload](MutableByteSpan buffer) {
-          run_steps(workload, mount, buffer, start_time + options_.duration);
-        }));
+        start_client(workload, mount, /*is_polling=*/false);
       }
+      start_client(HistoryWorkload::kRegister, mount, /*is_polling=*/true);
     }
     for (Duration time = 1s; time <= options_.duration && run_.sleep_until(start_time + time);
          time += 1s) {

@@ -48,6 +48,19 @@ class RegisterClient : public HistoryClient {
     return {};
   }
 
+ protected:
+  Result<> read_register(uint64_t object) {
+    BenchFile& file = *TRY(get_file(object, O_RDWR));
+    const Range range = get_range(object);
+    TRY(record_call(
+        {.action = HistoryAction::kRead, .object = object},
+        [&] { return file.read_at(range.offset, get_context().buffer.first(range.size)); },
+        [&](HistoryEvent& event, const Result<ByteSpan>& data) {
+          apply_observation(event, get_codec().decode(object, range.size, *data));
+        }));
+    return {};
+  }
+
  private:
   struct Range {
     uint64_t offset = 0;
@@ -66,17 +79,16 @@ class RegisterClient : public HistoryClient {
     TRY(write_value(file, object, value, get_range(object).offset, get_range(object).size));
     return sync_value_randomly(file, object, value);
   }
+};
 
-  Result<> read_register(uint64_t object) {
-    BenchFile& file = *TRY(get_file(object, O_RDWR));
-    const Range range = get_range(object);
-    TRY(record_call(
-        {.action = HistoryAction::kRead, .object = object},
-        [&] { return file.read_at(range.offset, get_context().buffer.first(range.size)); },
-        [&](HistoryEvent& event, const Result<ByteSpan>& data) {
-          apply_observation(event, get_codec().decode(object, range.size, *data));
-        }));
-    return {};
+// Only reads one register. When its node is cut off, the other clients block at their next write or
+// cache miss, so this is the one that would see stale data after the eviction.
+class PollingClient : public RegisterClient {
+ public:
+  using RegisterClient::RegisterClient;
+
+  Result<> run_step() override {
+    return read_register(1 + (get_context().node % (get_shared_file_count() - 1)));
   }
 };
 
@@ -509,6 +521,10 @@ class LogClient : public HistoryClient {
 }  // namespace
 
 std::unique_ptr<HistoryClient> make_history_client(const HistoryClientContext& context) {
+  if (context.is_polling) {
+    CHECK(context.workload == HistoryWorkload::kRegister);
+    return std::make_unique<PollingClient>(context);
+  }
   switch (context.workload) {
     case HistoryWorkload::kRegister:
       return std::make_unique<RegisterClient>(context);

@@ -152,7 +152,7 @@ void add_history_recording_options(CLI::App& group, HistoryOptions& options) {
   add_parsed_option(group, "--duration", options.duration, parse_duration,
                     "Length of the recording; SIGINT ends it early (default: 60s)");
   add_parsed_option(group, "--interval", options.step_interval, parse_duration,
-                    "Mean pause of each of the five clients of a mount (default: 20ms)");
+                    "Mean pause of each of the six clients of a mount (default: 20ms)");
   add_parsed_option(group, "--space-tolerance", options.space_tolerance, parse_size,
                     "Space that may stay in use after the run (default: 16M)");
   add_seed_option(group, options.seed);

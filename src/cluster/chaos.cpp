@@ -35,7 +35,7 @@ struct FaultKind {
   bool blocks_peers = false;  // A second fault of this kind would replace the first.
 };
 
-constexpr std::array<FaultKind, 11> kFaultKinds{{
+constexpr std::array<FaultKind, 12> kFaultKinds{{
     {.name = "kill",
      .scope = FaultScope::kOneNode,
      .inject = [](const auto& cluster,
@@ -54,6 +54,13 @@ constexpr std::array<FaultKind, 11> kFaultKinds{{
      .scope = FaultScope::kOneNode,
      .inject = [](const auto& cluster,
                   const auto& fault) { return set_node_isolated(cluster, fault.nodes[0], true); },
+     .blocks_peers = true},
+    {.name = "cut-off",
+     .scope = FaultScope::kOneNode,
+     .inject = [](const auto& cluster, const auto& fault) -> Result<> {
+       TRY(set_node_isolated(cluster, fault.nodes[0], true));
+       return set_disk_disconnected(cluster, fault.nodes[0], true);
+     },
      .blocks_peers = true},
     {.name = "partition",
      .scope = FaultScope::kSomeNodes,

@@ -1,4 +1,6 @@
 // Fencing, flapping nodes and the smallest cluster.
+#include <future>
+
 #include "disk/control_client.h"
 #include "mount/cluster_fixture.h"
 #include "mount/write_load.h"
@@ -95,6 +97,28 @@ TEST_F(NodeFailureTest, FencedNodeWritesNothingAfterItResumes) {
   EXPECT_EQ(read_file(get_path(kVictim, "file")), "new data");
   EXPECT_TRUE(wait_for_members(kVictim, 2));
   load.verify_durable_files(get_path(kSurvivor));
+}
+
+// Nothing tells the victim about its eviction, so only its lease stops it from using its caches.
+TEST_F(NodeFailureTest, NodeWithoutDiskAndPeersReturnsNothingStale) {
+  constexpr size_t kSurvivor = 0;
+  constexpr size_t kVictim = 1;
+  ASSERT_TRUE(start_cluster(2));
+  write_file(get_path(kSurvivor, "file"), "old");
+  const FileDescriptor file = open_file(get_path(kVictim, "file"), O_RDONLY);
+  EXPECT_EQ(read_all(file), "old");
+  EXPECT_EQ(get_attributes(file).st_size, 3);
+
+  EXPECT_TRUE(apply_node_action(kVictim, "isolate"));
+  EXPECT_TRUE(apply_node_action(kVictim, "disconnect-disk"));
+  write_file(get_path(kSurvivor, "file"), "new data");
+  auto data = std::async(std::launch::async, [&] { return read_all(file); });
+  auto size = std::async(std::launch::async, [&] { return get_attributes(file).st_size; });
+  EXPECT_EQ(data.wait_for(1s), std::future_status::timeout);
+
+  EXPECT_TRUE(has_succeeded(run_cluster_command("heal")));
+  EXPECT_EQ(data.get(), "new data");
+  EXPECT_EQ(size.get(), 8);
 }
 
 TEST_F(NodeFailureTest, FlappingNodeFailsNoCallOfHealthyNodes) {
