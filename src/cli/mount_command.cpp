@@ -60,7 +60,8 @@ void add_mount_command(CLI::App& app, CommandAction& action) {
   command
       ->add_option("-o,--options", arguments->option_lists,
                    "Comma-separated: listen=HOST:PORT, cache_size=SIZE, writeback, hard, "
-                   "max_protocol=MAJOR.MINOR, master=prefer|never, name=LABEL, allow_other, ro, "
+                   "max_protocol=MAJOR.MINOR, master=prefer|never, mirror=mastered|all, "
+                   "name=LABEL, allow_other, ro, "
                    "suid, dev, noexec, sync")
       ->allow_extra_args(false);
   CLI::Option* foreground = command->add_flag(

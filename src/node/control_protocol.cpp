@@ -50,6 +50,7 @@ Json encode_member(const Member& member) {
   return {{"node_id", member.id.slot},
           {"incarnation", member.id.incarnation},
           {"name", member.node_name},
+          {"is_suspect", member.is_suspect},
           {"address", Address{member.host, member.port}.to_string()},
           {"software_version", member.software_version},
           {"supported_protocol_versions", versions}};

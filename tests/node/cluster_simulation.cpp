@@ -33,10 +33,11 @@ struct Configuration {
   [[nodiscard]] std::string to_string() const {
     return fmt::format(
         "{} nodes with {} clients each, sectors of {} bytes, {} MiB of cache, {} cached locks, "
-        "nearly full: {}, writeback: {}",
+        "nearly full: {}, writeback: {}, all shards mirrored: {}",
         cluster.node_count, clients_per_node, cluster.disk.sector_size,
         cluster.mount.filesystem.cache_size / kMiB, cluster.locks.max_cached_lock_count,
-        is_nearly_full, cluster.mount.filesystem.is_writeback);
+        is_nearly_full, cluster.mount.filesystem.is_writeback,
+        cluster.mount.mirror == MirrorScope::kAllShards);
   }
 };
 
@@ -59,6 +60,9 @@ Configuration choose_configuration(uint64_t seed) {
   }
   // The models do not describe what a crash may lose under writeback.
   cluster.mount.filesystem.is_writeback = !configuration.has_faults && choose_one_in(2);
+  if (choose_one_in(4)) {
+    cluster.mount.mirror = MirrorScope::kAllShards;
+  }
   return configuration;
 }
 
