@@ -11,6 +11,9 @@ bool SuspicionTracker::observe_links(const View& view, const Messenger& messenge
   std::erase_if(histories_, [&](const auto& entry) {
     return now - entry.second.failure_time >= kHistoryDuration;
   });
+  std::erase_if(suspicions_, [&](const auto& entry) {
+    return entry.first.incarnation <= view.epoch && view.find_member(entry.first) == nullptr;
+  });
   const std::vector<LinkFailure> failures = messenger.get_link_failures();
   // Silence proves nothing if this node is the one that is cut off, so half must be responding.
   const size_t responding_count = 1 + messenger.get_responsive_peer_count() +
@@ -23,13 +26,12 @@ bool SuspicionTracker::observe_links(const View& view, const Messenger& messenge
   for (const Member& member : view.members) {
     const auto failure = std::ranges::lower_bound(failures, member.id, {}, &LinkFailure::peer);
     const bool has_failure = failure != failures.end() && failure->peer == member.id;
-    const auto history = histories_.find(member.node_name);
-    const bool is_tracked = history != histories_.end() && history->second.id == member.id;
+    const auto suspicion = suspicions_.find(member.id);
     if (has_failure && (member.is_suspect || failure->is_process_dead ||
                         (is_connected && failure->duration >= timeout))) {
       record_failure(member, now);
-    } else if (is_tracked) {
-      history->second.is_failing = false;
+    } else if (suspicion != suspicions_.end()) {
+      suspicion->second.is_failing = false;
     } else if (member.is_suspect) {
       record_failure(member, now);  // The previous coordinator suspected it.
     }
@@ -43,9 +45,7 @@ void SuspicionTracker::mark_suspects(View& next, TimePoint now) {
     if (const auto history = histories_.find(member.node_name);
         history != histories_.end() && member.id.incarnation == next.epoch &&
         history->second.probation > kMinProbation) {
-      history->second.id = member.id;
-      history->second.is_failing = false;
-      history->second.probation_end = now + history->second.probation;
+      suspicions_[member.id] = {.probation_end = now + history->second.probation};
     }
     if (std::exchange(member.is_suspect, is_suspect(next, member, now)) != member.is_suspect) {
       count_probe(member.is_suspect ? "membership.suspected" : "membership.suspicion_cleared");
@@ -57,19 +57,18 @@ void SuspicionTracker::mark_suspects(View& next, TimePoint now) {
 
 void SuspicionTracker::record_failure(const Member& member, TimePoint now) {
   History& history = histories_[member.node_name];
-  if (history.id != member.id || !history.is_failing) {
+  Suspicion& suspicion = suspicions_[member.id];
+  if (!suspicion.is_failing) {
     history.probation = std::clamp(2 * history.probation, kMinProbation, kMaxProbation);
   }
-  history.id = member.id;
-  history.is_failing = true;
   history.failure_time = now;
-  history.probation_end = now + history.probation;
+  suspicion = {.is_failing = true, .probation_end = now + history.probation};
 }
 
 bool SuspicionTracker::is_suspect(const View& view, const Member& member, TimePoint now) const {
-  const auto history = histories_.find(member.node_name);
-  return member.id != view.coordinator && history != histories_.end() &&
-         history->second.id == member.id && now < history->second.probation_end;
+  const auto suspicion = suspicions_.find(member.id);
+  return member.id != view.coordinator && suspicion != suspicions_.end() &&
+         now < suspicion->second.probation_end;
 }
 
 }  // namespace rollfs

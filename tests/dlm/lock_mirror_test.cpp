@@ -99,6 +99,21 @@ TEST_F(LockMirrorTest, DropsASelfGrantThatTheProxyReportMissed) {
   EXPECT_TRUE(stale.is_granted());
 }
 
+TEST_F(LockMirrorTest, DelaysAGrantInAFormerShardUntilItsReplicaIsRemoved) {
+  set_link_blocked(0, 1, true);
+  assign_all_shards(3);
+  publish_view();
+  const Acquisition& stale = acquire_lock(0, kEx);
+  EXPECT_TRUE(stale.is_pending());
+  // The replica, which lacks the lock, reaches the next master first.
+  set_link_blocked(3, 2, true);
+  replace_master();
+  set_link_blocked(3, 2, false);
+  set_link_blocked(0, 1, false);
+  EXPECT_TRUE(acquire_lock(3, kEx).is_granted());
+  EXPECT_TRUE(stale.is_pending());
+}
+
 TEST_F(LockMirrorTest, ReplacesTheProxyReportWhenTheSuspectReturns) {
   write_value(0, 7);
   cache_lock(0, kEx, kOtherLock);

@@ -83,7 +83,7 @@ void run_schedule(uint64_t seed) {
   ASSERT_TRUE(cluster.wait_for_members(cluster.get_all_indexes(), 70s));
   ASSERT_TRUE(cluster.wait_until(
       [&] { return std::ranges::none_of(cluster.get_view(0).members, &Member::is_suspect); },
-      SuspicionTracker::kMaxProbation + 1s));
+      SuspicionTracker::kMaxProbation * 100 / 95 + 1s));  // On the slowest clock.
   const uint64_t epoch = cluster.get_view(0).epoch;
   cluster.run_for(20s);
   EXPECT_EQ(cluster.read_view().epoch, epoch);
