@@ -49,11 +49,14 @@ class RejoiningNode final : public Node {
   Task<Result<>> stop() override {
     CHECK(state_ != NodeState::kLeaving);
     const ScopeExit finish([this] { abort_node(); });
-    if (state_ == NodeState::kStopped) {
-      co_return {};
+    const TimePoint deadline = get_time() + kStopTimeout;
+    while (state_ == NodeState::kJoining && incarnation_ && incarnation_->is_admitted()) {
+      if (!co_await state_changed_.wait_until(deadline)) {
+        co_return make_error(ETIMEDOUT, "cannot leave cleanly: the node is still joining");
+      }
     }
-    if (state_ == NodeState::kJoining) {
-      co_return make_error(ENOTCONN, "cannot leave cleanly: the node is still joining");
+    if (state_ != NodeState::kServing) {
+      co_return {};  // The node is not a member, so it has nothing to write and nothing to leave.
     }
     tasks_.cancel_all();
     detach_frontend({});

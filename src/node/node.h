@@ -49,7 +49,7 @@ class Node : public MountBackend {
   virtual Task<Result<>> start() = 0;
   // Detaches the frontend, which must have no pending call, writes everything home and leaves the
   // cluster. After an error or a timeout the node is stopped too, and the other members recover it
-  // as after a crash.
+  // as after a crash. A node that was evicted and is not admitted again just stops.
   virtual Task<Result<>> stop() = 0;
 
   [[nodiscard]] virtual NodeStatus get_status() const = 0;

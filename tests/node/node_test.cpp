@@ -127,6 +127,17 @@ TEST_P(NodeTest, RejoinsAfterItsLogFails) {
   EXPECT_OK(cluster_.run_fsck());
 }
 
+TEST_P(NodeTest, StopsWithoutAnErrorAfterItWasEvicted) {
+  ASSERT_OK(cluster_.start_all_nodes());
+  ASSERT_OK(third_.write_file("/file", "data"));
+  third_.get_daemon().set_peer_filter(kBlockAllPeers);
+  ASSERT_TRUE(cluster_.wait_until([&] { return !third_.is_serving(); }, 60s));
+
+  EXPECT_OK(third_.stop());
+  EXPECT_EQ(first_.read_file("/file"), "data");
+  EXPECT_OK(cluster_.run_fsck());
+}
+
 TEST_P(NodeTest, IsEvictedWhileItsPeersAreBlocked) {
   ASSERT_OK(cluster_.start_all_nodes());
   ASSERT_OK(third_.write_file("/file", "old"));
