@@ -9,7 +9,7 @@ namespace rollfs {
 
 // The values are part of the wire protocol. Locks are acquired in the order of this list, and by
 // ascending number within a type. The kOpen guard of a reference is exempt: it precedes them all,
-// and the reclaimer that waits for it holds nothing.
+// and the reclaimer that waits for it holds nothing. Types 64 and 65 belong to src/file_locks.
 enum class LockType : uint8_t {
   kSlot = 1,                  // The header and the table of a slot.
   kRename = 2,                // Moves of directories between parents. There is one.

@@ -127,7 +127,7 @@ Result<> run_daemon(const DaemonContext& context, const std::string& disk_locati
   lock_memory();
   retain_freed_memory();
   std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
-  SessionOptions session_options;
+  SessionOptions session_options{.is_close_strict = options.is_close_strict};
   if (options.is_hard) {
     session_options.request_timeout.reset();
   }

@@ -13,7 +13,8 @@ constexpr uint32_t kMinorVersion = 38;
 // PageInvalidator. The kernel refuses shared mappings with ENODEV,
 // because FUSE_DIRECT_IO_ALLOW_MMAP is not among these flags.
 constexpr uint32_t kRequiredFlags = FUSE_ASYNC_READ | FUSE_BIG_WRITES | FUSE_PARALLEL_DIROPS |
-                                    FUSE_MAX_PAGES | FUSE_HANDLE_KILLPRIV_V2;
+                                    FUSE_MAX_PAGES | FUSE_HANDLE_KILLPRIV_V2 | FUSE_POSIX_LOCKS |
+                                    FUSE_FLOCK_LOCKS;
 
 }  // namespace
 

@@ -37,9 +37,11 @@ struct KernelInode {
   // The kernel has stopped using the name of this directory by this time.
   TimePoint name_expiry;
   uint32_t open_count = 0;
-  // How often acknowledged writes were lost. The file handle of a descriptor is the value at its
-  // open(), so a loss fails exactly the descriptors that were open.
+  // How often acknowledged writes or file locks were lost. The file handle of a descriptor has the
+  // value at its open(), so a loss fails exactly the descriptors that were open.
   uint32_t loss_count = 0;
+  uint32_t next_handle_number = 0;
+  bool needs_flush = false;  // An fcntl lock was requested, so later descriptors report each close.
   bool is_directory = false;
   bool has_reference = false;  // The table holds one reference in the attached filesystem.
   bool has_cached_attributes = false;

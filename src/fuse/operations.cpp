@@ -1,5 +1,7 @@
 #include "fuse/operations.h"
 
+#include "fuse/file_handle.h"
+
 namespace rollfs {
 namespace {
 
@@ -66,7 +68,7 @@ Result<InodeId> Operations::resolve_inode(KernelInodeId inode) {
 }
 
 Result<InodeId> Operations::resolve_open_file(KernelInodeId inode, uint64_t file_handle) {
-  if (file_handle != table_.get_inode(inode).loss_count) {
+  if (decode_file_handle(file_handle).loss_count != table_.get_inode(inode).loss_count) {
     return make_error(EIO);
   }
   return resolve_inode(inode);
@@ -74,10 +76,12 @@ Result<InodeId> Operations::resolve_open_file(KernelInodeId inode, uint64_t file
 
 fuse_open_out Operations::make_open_reply(KernelInodeId inode) {
   // FOPEN_KEEP_CACHE is safe because PageInvalidator drops the pages on every change.
-  constexpr uint32_t kFileFlags =
-      FOPEN_DIRECT_IO | FOPEN_NOFLUSH | FOPEN_KEEP_CACHE | FOPEN_PARALLEL_DIRECT_WRITES;
-  const KernelInode& state = table_.get_inode(inode);
-  return {.fh = state.loss_count, .open_flags = state.is_directory ? 0 : kFileFlags};
+  constexpr uint32_t kFileFlags = FOPEN_DIRECT_IO | FOPEN_KEEP_CACHE | FOPEN_PARALLEL_DIRECT_WRITES;
+  KernelInode& state = table_.get_inode(inode);
+  const bool needs_flush = state.needs_flush || is_close_strict_;
+  const FileHandle handle{state.loss_count, state.next_handle_number++, needs_flush};
+  const uint32_t flags = kFileFlags | (needs_flush ? 0 : FOPEN_NOFLUSH);
+  return {.fh = encode_file_handle(handle), .open_flags = state.is_directory ? 0 : flags};
 }
 
 fuse_attr Operations::encode_attributes(const Attributes& attributes) {

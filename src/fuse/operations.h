@@ -17,8 +17,13 @@ class Operations {
     bool is_repeatable = false;
   };
 
-  Operations(EventLoop& loop, Filesystem& filesystem, InodeTable& table, PageInvalidator& pages)
-      : loop_(loop), filesystem_(filesystem), table_(table), pages_(pages) {}
+  Operations(EventLoop& loop, Filesystem& filesystem, InodeTable& table, PageInvalidator& pages,
+             bool is_close_strict)
+      : loop_(loop),
+        filesystem_(filesystem),
+        table_(table),
+        pages_(pages),
+        is_close_strict_(is_close_strict) {}
 
   // `execute` is null if `opcode` is not an operation of the filesystem.
   static Handler find_handler(uint32_t opcode);
@@ -61,6 +66,7 @@ class Operations {
   Filesystem& filesystem_;
   InodeTable& table_;
   PageInvalidator& pages_;
+  bool is_close_strict_;  // As in SessionOptions.
 };
 
 }  // namespace rollfs

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "fuse/file_lock_handler.h"
 #include "fuse/handshake.h"
 #include "fuse/name_invalidator.h"
 #include "fuse/operations.h"
@@ -39,7 +40,7 @@ class KernelSession final : public FuseSession {
  public:
   KernelSession(Reactor& reactor, FuseChannel channel, SharedState& shared_state,
                 SessionOptions options, std::unique_ptr<DescriptorWatch> watch,
-                std::unique_ptr<PauseGuard> pause_guard)
+                std::unique_ptr<PauseGuard> pause_guard, ProcessWatcher processes)
       : loop_(reactor.get_environment().loop),
         channel_(channel),
         shared_state_(shared_state),
@@ -49,10 +50,12 @@ class KernelSession final : public FuseSession {
         workers_(reactor),
         pages_(loop_, channel, workers_, shared_state.inodes_with_pages),
         names_(loop_, channel, workers_, table_, options.max_inode_count),
+        file_locks_(loop_, channel, table_, std::move(processes), options.request_timeout),
         running_requests_(loop_) {}
 
   Task<Result<>> serve_requests(MountBackend& backend) override {
     backend_ = &backend;
+    file_locks_.set_backend(backend);
     TaskScope monitors(loop_);
     monitors.spawn(monitor_lease());
     if (options_.request_timeout) {
@@ -64,6 +67,7 @@ class KernelSession final : public FuseSession {
 
   Task<> stop() override {
     is_stopping_ = true;
+    file_locks_.stop();
     start_waiting_requests();
     co_await running_requests_.join();
     detach_filesystem({});
@@ -86,11 +90,16 @@ class KernelSession final : public FuseSession {
       scope.spawn_inline(restore_references(filesystem, next_inode));
     }
     co_await scope.join();
-    operations_.emplace(loop_, filesystem, table_, pages_);
+    operations_.emplace(loop_, filesystem, table_, pages_, options_.is_close_strict);
     start_waiting_requests();
   }
 
+  void attach_file_locks(FileLockManager& file_locks) override {
+    file_locks_.attach_manager(file_locks);
+  }
+
   void detach_filesystem(const std::vector<InodeId>& lost_files) override {
+    file_locks_.detach_manager();
     running_requests_.cancel_all();
     operations_.reset();
     filesystem_ = nullptr;
@@ -181,7 +190,21 @@ class KernelSession final : public FuseSession {
           forget_inode(forget.nodeid, forget.nlookup);
         }
         break;
+      case FUSE_GETLK:
+      case FUSE_SETLK:
+      case FUSE_SETLKW:
+        file_locks_.start_request(request);
+        break;
+      case FUSE_INTERRUPT:
+        file_locks_.interrupt_request(arguments.read<fuse_interrupt_in>().unique);
+        break;
+      case FUSE_FLUSH:
+        file_locks_.release_process_locks(header.nodeid,
+                                          arguments.read<fuse_flush_in>().lock_owner);
+        channel_.send_reply(header.unique, {});
+        break;
       case FUSE_RELEASE:
+        file_locks_.release_description_locks(header.nodeid, arguments.read<fuse_release_in>().fh);
         --table_.get_inode(header.nodeid).open_count;
         [[fallthrough]];
       case FUSE_RELEASEDIR:
@@ -445,6 +468,7 @@ class KernelSession final : public FuseSession {
   WorkerThreads workers_;
   PageInvalidator pages_;
   NameInvalidator names_;
+  FileLockHandler file_locks_;
   Filesystem* filesystem_ = nullptr;
   std::optional<Operations> operations_;  // Exists once `filesystem_` holds the references.
   TaskScope running_requests_;
@@ -457,8 +481,9 @@ Result<std::unique_ptr<FuseSession>> FuseSession::create(Reactor& reactor, FuseC
                                                          SessionOptions options) {
   std::unique_ptr<DescriptorWatch> watch = TRY(reactor.watch_descriptor(channel.get_descriptor()));
   std::unique_ptr<PauseGuard> pause_guard = TRY(PauseGuard::create());
+  ProcessWatcher processes = TRY(ProcessWatcher::create(reactor));
   return std::make_unique<KernelSession>(reactor, channel, shared_state, options, std::move(watch),
-                                         std::move(pause_guard));
+                                         std::move(pause_guard), std::move(processes));
 }
 
 }  // namespace rollfs

@@ -15,6 +15,8 @@ struct SessionOptions {
   std::optional<Duration> request_timeout = 30s;
   // The kernel is asked to forget idle non-directories above this number.
   size_t max_inode_count = size_t{1} << 18;
+  // Every descriptor sends FLUSH, not only those opened after an fcntl lock request on their file.
+  bool is_close_strict = false;
 };
 
 // Runs on the thread of the reactor. Destroy it only after stop() has returned or the connection

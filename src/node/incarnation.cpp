@@ -60,6 +60,7 @@ void Incarnation::apply_view(const std::shared_ptr<const View>& view) {
     lock_options.mirror_scope = dependencies_.options.mount.mirror;
     lock_options.handle_failure = handle_failure;
     locks_ = LockManager::create(dependencies_.environment, *messenger_, id, lock_options);
+    file_locks_ = FileLockManager::create(dependencies_.environment.loop, *messenger_, *locks_, id);
     filesystem_ = ClusterFilesystem::create_instance({.environment = dependencies_.environment,
                                                       .disk = *dependencies_.disk.device,
                                                       .superblock = dependencies_.superblock,
@@ -70,12 +71,14 @@ void Incarnation::apply_view(const std::shared_ptr<const View>& view) {
                                                      dependencies_.options.mount.filesystem);
   }
   locks_->apply_view(view);
+  file_locks_->apply_view(view);
   if (!is_filesystem_stopped_) {
     filesystem_->apply_view(view);
   }
 }
 
 Task<Result<>> Incarnation::leave() {
+  file_locks_->release_all();
   CO_TRY(co_await filesystem_->stop());
   is_filesystem_stopped_ = true;
   co_return co_await membership_->leave();
@@ -109,6 +112,7 @@ void Incarnation::fill_status(NodeStatus& status) const {
   status.is_coordinator = status.view->coordinator == *status.id;
   status.remaining_lease = std::max(get_lease_expiry(), now) - now;
   status.locks = locks_->get_statistics();
+  status.locks.messages_sent += file_locks_->get_message_count();
   status.filesystem = filesystem_->get_statistics();
 }
 

@@ -38,8 +38,9 @@ class Incarnation {
   Task<Result<>> run_until_failure(Task<Result<>> task);
 
   [[nodiscard]] bool is_admitted() const { return filesystem_ != nullptr; }
-  // These three require is_admitted().
+  // These four require is_admitted().
   ClusterFilesystem& get_filesystem() { return *filesystem_; }
+  FileLockManager& get_file_locks() { return *file_locks_; }
   Membership& get_membership() { return *membership_; }
   void fill_status(NodeStatus& status) const;
 
@@ -58,6 +59,7 @@ class Incarnation {
   std::unique_ptr<Messenger> messenger_;
   std::optional<Membership> membership_;
   std::unique_ptr<LockManager> locks_;
+  std::unique_ptr<FileLockManager> file_locks_;
   std::unique_ptr<ClusterFilesystem> filesystem_;
 };
 

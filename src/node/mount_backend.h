@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "file_locks/file_lock_manager.h"
 #include "fs/filesystem.h"
 
 namespace rollfs {
@@ -13,6 +14,8 @@ class MountFrontend : public KernelCache {
   // A new incarnation is ready. Takes a reference to each inode that the kernel still knows, then
   // serves from `filesystem`. Cancelled if the incarnation ends first.
   virtual Task<> attach_filesystem(Filesystem& filesystem) = 0;
+  // Follows attach_filesystem(). `file_locks` may be used until detach_filesystem().
+  virtual void attach_file_locks(FileLockManager& file_locks) = 0;
   // The incarnation ends. Cancels every call into its filesystem before returning, and starts to
   // invalidate the kernel caches. The descriptors of `lost_files` fail from now on.
   virtual void detach_filesystem(const std::vector<InodeId>& lost_files) = 0;

@@ -54,6 +54,8 @@ Result<> apply_flag(MountOptions& options, std::string_view name) {
     options.filesystem.is_writeback = true;
   } else if (name == "hard") {
     options.is_hard = true;
+  } else if (name == "strict_close") {
+    options.is_close_strict = true;
   } else if (name == "allow_other") {
     options.allows_other_users = true;
   } else {

@@ -25,6 +25,7 @@ struct MountOptions {
   std::string name;
   Duration network_delay{};         // network_delay=DURATION, added to each frame sent to a peer
   bool is_hard = false;             // hard: calls wait for a rejoin instead of failing with EIO
+  bool is_close_strict = false;     // strict_close: every close() releases fcntl locks
   bool allows_other_users = false;  // allow_other
   // MS_* flags of mount(2), from ro, nosuid, nodev, noexec, sync, noatime and their opposites.
   uint64_t mount_flags = 0;

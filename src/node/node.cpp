@@ -146,6 +146,7 @@ class RejoiningNode final : public Node {
   Task<> attach_frontend() {
     is_frontend_attached_ = true;
     co_await frontend_.attach_filesystem(incarnation_->get_filesystem());
+    frontend_.attach_file_locks(incarnation_->get_file_locks());
     if (has_served_) {
       count_probe("node.rejoined");
       log_info("node '{}' has rejoined", options_.mount.name);

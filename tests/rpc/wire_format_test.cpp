@@ -195,7 +195,7 @@ TEST_F(WireFormatTest, RejectsMalformedBatchAndRecovers) {
            std::string("0100"),                                         // Truncated header.
            valid_batch + "01 02",                                       // Truncated message header.
            valid_batch + "01 ffffffff 00",                              // Truncated message.
-           valid_batch + "02 00000000",                                 // Unknown channel.
+           valid_batch + "ff 00000000",                                 // Unknown channel.
            "0100 0000 0200000000000000 0000000000000000" + kMessageHi,  // Sequence gap.
            "0100 0000 0000000000000000 0000000000000000" + kMessageHi,  // No sequence number.
            "0100 0000 0100000000000000 6300000000000000" + kMessageHi,  // Batch 99 was not sent.

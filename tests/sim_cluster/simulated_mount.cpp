@@ -69,6 +69,8 @@ void SimulatedMount::detach_filesystem(const std::vector<InodeId>& lost_files) {
   is_serving_ = false;
   ++detach_count_;
   calls_.cancel_all();
+  file_lock_tasks_.cancel_all();
+  file_locks_ = nullptr;
   filesystem_ = nullptr;
   for (auto& [id, reference] : references_) {
     reference.held_count = 0;

@@ -26,7 +26,7 @@ struct KernelCacheCalls {
 // cancelled at any time; the operation then continues.
 class SimulatedMount : public MountFrontend, public Filesystem {
  public:
-  explicit SimulatedMount(EventLoop& loop) : loop_(loop), calls_(loop) {}
+  explicit SimulatedMount(EventLoop& loop) : loop_(loop), calls_(loop), file_lock_tasks_(loop) {}
 
   void set_backend(MountBackend& backend) { backend_ = &backend; }
   [[nodiscard]] bool is_attached() const { return is_serving_; }
@@ -37,9 +37,14 @@ class SimulatedMount : public MountFrontend, public Filesystem {
   Task<> wait_until_attached();
   // Holds back new calls, and returns when none is pending. Precedes a clean stop.
   Task<> drain_calls();
+  // Runs `task`, which may use get_file_locks(), until it ends or the mount is detached.
+  void spawn_file_lock_task(Task<> task) { file_lock_tasks_.spawn(std::move(task)); }
+  // Requires is_attached().
+  FileLockManager& get_file_locks() { return *file_locks_; }
   KernelCacheCalls& get_kernel_cache_calls() { return kernel_cache_calls_; }
 
   Task<> attach_filesystem(Filesystem& filesystem) override;
+  void attach_file_locks(FileLockManager& file_locks) override { file_locks_ = &file_locks; }
   void detach_filesystem(const std::vector<InodeId>& lost_files) override;
 
   void invalidate_attributes(InodeId id) override;
@@ -85,12 +90,14 @@ class SimulatedMount : public MountFrontend, public Filesystem {
   EventLoop& loop_;
   MountBackend* backend_ = nullptr;
   Filesystem* filesystem_ = nullptr;
+  FileLockManager* file_locks_ = nullptr;
   bool is_serving_ = false;
   uint64_t detach_count_ = 0;
   std::map<InodeId, Reference> references_;
   KernelCacheCalls kernel_cache_calls_;
   WaitQueue attached_;
   TaskScope calls_;
+  TaskScope file_lock_tasks_;
 };
 
 }  // namespace rollfs

@@ -1,0 +1,405 @@
+#include "file_locks/file_lock_manager.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/check.h"
+#include "base/probe.h"
+#include "base/scope_exit.h"
+#include "file_locks/file_lock_codec.h"
+#include "file_locks/holder_summary.h"
+#include "runtime/task_scope.h"
+
+namespace rollfs {
+namespace {
+
+// Types of distributed locks, in the order of acquisition. They are part of the wire protocol.
+// EX: only this node may add locks to the table. Its value is a HolderSummary.
+constexpr uint8_t kTokenLockType = 64;
+// PR: the node may hold locks in the table. EX: no other node does.
+constexpr uint8_t kPresenceLockType = 65;
+
+uint64_t get_table_number(FileLockTarget target) {
+  return (2 * target.inode_number) + static_cast<uint64_t>(target.kind);
+}
+
+// The locks of another node. It cannot add any while this node holds the token, so they remain an
+// upper bound until then.
+struct PeerLocks {
+  uint64_t query_id = 0;
+  std::optional<LockSnapshot> snapshot;  // Absent until the answer arrives.
+};
+
+struct LockedFile {
+  uint64_t table_number = 0;
+  RangeTable table;
+  LockGuard presence;
+  std::map<NodeId, PeerLocks> peers;
+  // The nodes that await an UnlockNotice, each with a range that contains what it waits for.
+  std::map<NodeId, LockRange> subscribers;
+  uint64_t unlock_count = 0;  // Local unlocks and received notices.
+  size_t call_count = 0;
+  WaitQueue changed;  // Also notified for each snapshot and each view.
+};
+
+struct HeldLock {
+  NodeId node;
+  FileLock lock;
+};
+
+struct QueuedQuery {
+  NodeId sender;
+  uint64_t table_number = 0;
+  SnapshotQuery query;
+};
+
+void record_holder(HolderSummary& summary, SlotIndex slot, std::span<const FileLock> locks) {
+  for (const FileLock& lock : locks) {
+    summary.holders.insert_slot(slot);
+    if (lock.mode == FileLockMode::kExclusive) {
+      summary.exclusive_holders.insert_slot(slot);
+    }
+  }
+}
+
+class TokenFileLockManager final : public FileLockManager, private LockHooks {
+ public:
+  TokenFileLockManager(EventLoop& loop, Transport& transport, LockManager& locks, NodeId self)
+      : loop_(loop), transport_(transport), locks_(locks), self_(self), tasks_(loop) {
+    locks_.set_hooks(kTokenLockType, *this);
+    transport_.set_handler(Channel::kFileLock, [this](NodeId sender, ByteSpan encoded_message) {
+      return receive_message(sender, encoded_message);
+    });
+    tasks_.spawn(answer_queries());
+  }
+  TokenFileLockManager(const TokenFileLockManager&) = delete;
+  TokenFileLockManager& operator=(const TokenFileLockManager&) = delete;
+  ~TokenFileLockManager() override { transport_.set_handler(Channel::kFileLock, nullptr); }
+
+  void apply_view(std::shared_ptr<const View> view) override {
+    view_ = std::move(view);
+    for (auto& [table_number, file] : files_) {
+      file.changed.notify_all();
+    }
+  }
+
+  void release_all() override {
+    for (auto& [table_number, file] : files_) {
+      CHECK(file.call_count == 0);
+      announce_unlock(file, {});
+    }
+    files_.clear();
+  }
+
+  Task<Result<>> set_lock(FileLockTarget target, FileLock lock, FileLockWait wait) override {
+    LockedFile& file = begin_call(target);
+    const ScopeExit finish([&] { end_call(file); });
+    if (lock.mode == FileLockMode::kUnlocked) {
+      co_return apply_lock(file, lock);
+    }
+    // As in Linux, so that two flock holders that both upgrade do not deadlock.
+    if (target.kind == FileLockKind::kFlock && lock.mode == FileLockMode::kExclusive &&
+        std::ranges::any_of(file.table.get_locks(), [&](const FileLock& held) {
+          return held.owner == lock.owner && held.mode == FileLockMode::kShared;
+        })) {
+      release_owner(target, lock.owner);
+    }
+    const Intent intent = wait == FileLockWait::kBlocking ? Intent::kWait : Intent::kTry;
+    while (true) {
+      const uint64_t unlock_count = file.unlock_count;
+      const std::optional<HeldLock> conflict = CO_TRY(co_await attempt_lock(file, lock, intent));
+      if (!conflict) {
+        co_return {};
+      }
+      if (intent == Intent::kTry) {
+        co_return make_error(EAGAIN);
+      }
+      count_probe("file_locks.waited");
+      while (file.unlock_count == unlock_count && can_hold_locks(conflict->node)) {
+        co_await file.changed.wait();
+      }
+    }
+  }
+
+  Task<Result<std::optional<FileLock>>> find_conflict(FileLockTarget target,
+                                                      FileLock request) override {
+    LockedFile& file = begin_call(target);
+    const ScopeExit finish([&] { end_call(file); });
+    const auto conflict = CO_TRY(co_await attempt_lock(file, request, Intent::kTest));
+    co_return conflict ? std::optional(conflict->lock) : std::nullopt;
+  }
+
+  void release_owner(FileLockTarget target, uint64_t owner) override {
+    LockedFile& file = begin_call(target);
+    const Result<> result = apply_lock(file, {.owner = owner});
+    CHECK(result.has_value());  // Unlocking the whole file splits no range.
+    end_call(file);
+  }
+
+  [[nodiscard]] std::span<const FileLock> get_locks(FileLockTarget target) const override {
+    const auto file = files_.find(get_table_number(target));
+    return file == files_.end() ? std::span<const FileLock>() : file->second.table.get_locks();
+  }
+
+  [[nodiscard]] uint64_t get_message_count() const override { return message_count_; }
+
+ private:
+  enum class Intent : uint8_t { kTest, kTry, kWait };
+
+  // Returns a conflicting lock. If there is none, sets `request` unless `intent` is kTest. After a
+  // conflict under kWait, its release raises LockedFile::unlock_count.
+  Task<Result<std::optional<HeldLock>>> attempt_lock(LockedFile& file, FileLock request,
+                                                     Intent intent) {
+    if (const auto lock = file.table.find_conflict(request)) {
+      co_return HeldLock{self_, *lock};
+    }
+    LockGuard token =
+        CO_TRY(co_await locks_.acquire({kTokenLockType, file.table_number}, LockMode::kExclusive));
+    HolderSummary summary = CO_TRY(co_await load_summary(file, token));
+    const SlotFilter candidates =
+        request.mode == FileLockMode::kShared ? summary.exclusive_holders : summary.holders;
+    co_await collect_snapshots(file, candidates, summary.view_epoch, request, intent);
+
+    const std::optional<HeldLock> conflict = find_known_conflict(file, request);
+    if (!conflict && intent != Intent::kTest) {
+      CO_TRY(apply_lock(file, request));
+    }
+    update_summary(file, candidates, summary);
+    token.set_value(std::bit_cast<LockValue>(summary));
+    co_return conflict;
+  }
+
+  // Also acquires the presence lock.
+  Task<Result<HolderSummary>> load_summary(LockedFile& file, const LockGuard& token) {
+    const LockName name{kPresenceLockType, file.table_number};
+    auto summary = std::bit_cast<HolderSummary>(token.get_value());
+    if (summary.view_epoch == 0 && !file.presence) {
+      if (auto guard = co_await locks_.acquire(name, LockMode::kExclusive, LockQueueing::kTry)) {
+        file.presence = std::move(*guard);
+        file.presence.downgrade(LockMode::kProtectedRead);
+        co_return summary;
+      }
+    }
+    if (summary.view_epoch == 0) {
+      count_probe("file_locks.holders_unknown");
+      summary.holders.insert_all_slots();
+      summary.exclusive_holders.insert_all_slots();
+    }
+    if (!file.presence) {
+      file.presence = CO_TRY(co_await locks_.acquire(name, LockMode::kProtectedRead));
+    }
+    co_return summary;
+  }
+
+  // Returns when `file` has a snapshot of every node among `candidates` that can hold locks, and
+  // each one that conflicts with `request` was taken during this call. Requires the token.
+  Task<> collect_snapshots(LockedFile& file, SlotFilter candidates, uint64_t min_view_epoch,
+                           FileLock request, Intent intent) {
+    std::erase_if(file.peers, [&](const auto& entry) {
+      const std::optional<LockSnapshot>& snapshot = entry.second.snapshot;
+      return !snapshot || find_conflicting_lock(snapshot->locks, request);
+    });
+    const FileLock awaited_lock = intent == Intent::kWait ? request : FileLock{};
+    while (true) {
+      bool is_complete = true;
+      for (const NodeId node : list_candidates(candidates)) {
+        const auto [entry, is_new] = file.peers.try_emplace(node);
+        PeerLocks& peer = entry->second;
+        if (is_new) {
+          // A node that awaits recovery never answers, so this waits until it leaves the view.
+          peer.query_id = ++last_query_id_;
+          send_message(node, file.table_number, SnapshotQuery{peer.query_id, awaited_lock});
+        }
+        is_complete = is_complete && peer.snapshot;
+        // If the summary was lost, the token's master answers too, and it knows every holder.
+        min_view_epoch = std::max(min_view_epoch, peer.snapshot ? peer.snapshot->view_epoch : 0);
+      }
+      if (is_complete && view_->epoch >= min_view_epoch) {
+        break;
+      }
+      co_await file.changed.wait();
+    }
+    std::erase_if(file.peers, [&](const auto& entry) { return !can_hold_locks(entry.first); });
+  }
+
+  [[nodiscard]] std::vector<NodeId> list_candidates(const SlotFilter& candidates) const {
+    std::vector<NodeId> nodes;
+    const auto add_nodes = [&](const auto& entries) {
+      for (const auto& entry : entries) {
+        if (entry.id != self_ && candidates.contains_slot(entry.id.slot)) {
+          nodes.push_back(entry.id);
+        }
+      }
+    };
+    add_nodes(view_->members);
+    add_nodes(view_->recoveries);
+    return nodes;
+  }
+
+  [[nodiscard]] std::optional<HeldLock> find_known_conflict(const LockedFile& file,
+                                                            const FileLock& request) const {
+    if (const auto lock = file.table.find_conflict(request)) {
+      return HeldLock{self_, *lock};
+    }
+    for (const auto& [node, peer] : file.peers) {
+      if (const auto lock = find_conflicting_lock(peer.snapshot->locks, request)) {
+        return HeldLock{node, *lock};
+      }
+    }
+    return std::nullopt;
+  }
+
+  // Recomputes the bits of `candidates`, and drops the snapshots that `summary` makes redundant.
+  void update_summary(LockedFile& file, const SlotFilter& candidates,
+                      HolderSummary& summary) const {
+    summary.view_epoch = view_->epoch;
+    summary.holders.erase_slots(candidates);
+    summary.exclusive_holders.erase_slots(candidates);
+    record_holder(summary, self_.slot, file.table.get_locks());
+    for (const auto& [node, peer] : file.peers) {
+      record_holder(summary, node.slot, peer.snapshot->locks);
+    }
+    std::erase_if(file.peers, [&](const auto& entry) {
+      return !summary.holders.contains_slot(entry.first.slot);
+    });
+  }
+
+  Result<> apply_lock(LockedFile& file, const FileLock& lock) {
+    const bool is_lowered = TRY(file.table.apply_lock(lock));
+    if (is_lowered) {
+      announce_unlock(file, lock.range);
+    }
+    return {};
+  }
+
+  void announce_unlock(LockedFile& file, LockRange range) {
+    ++file.unlock_count;
+    file.changed.notify_all();
+    for (auto next = file.subscribers.begin(); next != file.subscribers.end();) {
+      if (const auto subscriber = next++; subscriber->second.overlaps(range)) {
+        send_message(subscriber->first, file.table_number, UnlockNotice{});
+        file.subscribers.erase(subscriber);
+      }
+    }
+  }
+
+  Task<Result<>> prepare_downconversion(LockName name, LockMode /*granted_mode*/,
+                                        LockMode /*target_mode*/, LockValue& /*value*/) override {
+    if (LockedFile* file = find_file(name.number)) {
+      file->peers.clear();
+      release_if_unused(*file);
+    }
+    co_return {};
+  }
+
+  Result<> receive_message(NodeId sender, ByteSpan encoded_message) {
+    FileLockMessage message = TRY(decode_file_lock_message(encoded_message));
+    if (const ProtocolVersion active = view_->active_version; message.version != active) {
+      return make_error(EPROTO, "file lock message has version {}.{}, but {}.{} is active",
+                        message.version.major, message.version.minor, active.major, active.minor);
+    }
+    if (const auto* query = std::get_if<SnapshotQuery>(&message.body)) {
+      queries_.push_back({sender, message.table_number, *query});
+      query_queued_.notify_all();
+    } else if (LockedFile* file = find_file(message.table_number)) {
+      if (auto* snapshot = std::get_if<LockSnapshot>(&message.body)) {
+        const auto peer = file->peers.find(sender);
+        if (peer != file->peers.end() && peer->second.query_id == snapshot->query_id) {
+          peer->second.snapshot = std::move(*snapshot);
+        }
+      } else {
+        ++file->unlock_count;
+      }
+      file->changed.notify_all();
+    }
+    return {};
+  }
+
+  Task<> answer_queries() {
+    while (true) {
+      co_await query_queued_.wait();
+      // The kernel reports a close asynchronously. A timer resumes only after the next poll, so the
+      // mount first reads the closes that preceded the query.
+      co_await sleep_for(loop_, 0s);
+      for (const QueuedQuery& queued : std::exchange(queries_, {})) {
+        answer_query(queued);
+      }
+    }
+  }
+
+  void answer_query(const QueuedQuery& queued) {
+    LockSnapshot snapshot{.query_id = queued.query.query_id, .view_epoch = view_->epoch};
+    if (LockedFile* file = find_file(queued.table_number)) {
+      snapshot.locks = file->table.get_locks();
+      const FileLock& awaited = queued.query.awaited_lock;
+      if (awaited.mode != FileLockMode::kUnlocked &&
+          find_conflicting_lock(snapshot.locks, awaited)) {
+        LockRange& range =
+            file->subscribers.try_emplace(queued.sender, awaited.range).first->second;
+        range = range.extend_to(awaited.range);
+      }
+    }
+    send_message(queued.sender, queued.table_number, std::move(snapshot));
+  }
+
+  void send_message(NodeId receiver, uint64_t table_number, FileLockMessage::Body body) {
+    ++message_count_;
+    transport_.send(
+        receiver, Channel::kFileLock,
+        encode_file_lock_message({view_->active_version, table_number, std::move(body)}));
+  }
+
+  [[nodiscard]] bool can_hold_locks(NodeId node) const {
+    return view_->find_member(node) != nullptr || view_->find_recovery(node) != nullptr;
+  }
+
+  LockedFile* find_file(uint64_t table_number) {
+    const auto file = files_.find(table_number);
+    return file == files_.end() ? nullptr : &file->second;
+  }
+
+  // The result stays valid until end_call().
+  LockedFile& begin_call(FileLockTarget target) {
+    const uint64_t table_number = get_table_number(target);
+    LockedFile& file = files_[table_number];
+    file.table_number = table_number;
+    ++file.call_count;
+    return file;
+  }
+
+  void end_call(LockedFile& file) {
+    --file.call_count;
+    release_if_unused(file);
+  }
+
+  // An empty table has no subscriber, because each one awaits a range that is locked.
+  void release_if_unused(LockedFile& file) {
+    if (file.call_count == 0 && file.table.is_empty()) {
+      file.presence = {};
+      if (file.peers.empty()) {
+        files_.erase(files_.find(file.table_number));
+      }
+    }
+  }
+
+  EventLoop& loop_;
+  Transport& transport_;
+  LockManager& locks_;
+  NodeId self_;
+  std::shared_ptr<const View> view_;
+  std::map<uint64_t, LockedFile> files_;  // By table number.
+  std::vector<QueuedQuery> queries_;      // Of the current iteration of the loop.
+  WaitQueue query_queued_;
+  uint64_t last_query_id_ = 0;
+  uint64_t message_count_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<FileLockManager> FileLockManager::create(EventLoop& loop, Transport& transport,
+                                                         LockManager& locks, NodeId self) {
+  return std::make_unique<TokenFileLockManager>(loop, transport, locks, self);
+}
+
+}  // namespace rollfs

@@ -1,0 +1,150 @@
+#include "sim_cluster/simulated_cluster.h"
+#include "support/probe_counter.h"
+#include "support/result_matchers.h"
+
+namespace rollfs {
+namespace {
+
+using enum FileLockMode;
+
+constexpr FileLockTarget kFcntlTarget{100, FileLockKind::kFcntl};
+constexpr FileLockTarget kFlockTarget{100, FileLockKind::kFlock};
+
+class FileLockManagerTest : public testing::Test {
+ protected:
+  using PendingResult = std::shared_ptr<std::optional<Result<>>>;
+
+  void start_cluster(const SimulatedClusterOptions& options = {}) {
+    cluster_.emplace(options);
+    ASSERT_OK(cluster_->start_all_nodes());
+    cluster_->advance_clock(5s);
+  }
+
+  SimulatedNode& get_node(size_t index) { return cluster_->get_node(index); }
+  FileLockManager& get_manager(size_t index) {
+    return get_node(index).get_mount().get_file_locks();
+  }
+
+  // Returns the error code, or 0.
+  int try_lock(size_t index, FileLock lock, FileLockTarget target = kFcntlTarget) {
+    return get_error_code(get_node(index).run_task(
+        get_manager(index).set_lock(target, lock, FileLockWait::kNonBlocking)));
+  }
+
+  PendingResult start_waiting(size_t index, FileLock lock, FileLockTarget target = kFcntlTarget) {
+    auto result = std::make_shared<std::optional<Result<>>>();
+    get_node(index).get_mount().spawn_file_lock_task(
+        store_result(get_manager(index).set_lock(target, lock, FileLockWait::kBlocking), result));
+    cluster_->advance_clock(100ms);
+    return result;
+  }
+
+  bool wait_for_grant(const PendingResult& result, Duration timeout = 100ms) {
+    return cluster_->wait_until([&] { return result->has_value(); }, timeout) &&
+           (*result)->has_value();
+  }
+
+  uint64_t count_messages() {
+    uint64_t count = 0;
+    for (size_t index = 0; index < cluster_->get_node_count(); ++index) {
+      count += get_node(index).get_status().locks.messages_sent;
+    }
+    return count;
+  }
+
+  std::optional<SimulatedCluster> cluster_;
+  ProbeCounter probes_;
+
+ private:
+  static Task<> store_result(Task<Result<>> task, PendingResult result) {
+    result->emplace(co_await task);
+  }
+};
+
+TEST_F(FileLockManagerTest, ReportsTheConflictingLockOfAnotherNode) {
+  start_cluster();
+  EXPECT_EQ(try_lock(0, {{10, 19}, kExclusive, 1, 55}), 0);
+  EXPECT_EQ(try_lock(1, {{19, 29}, kShared, 1}), EAGAIN);
+  EXPECT_EQ(try_lock(1, {{20, 29}, kShared, 1}), 0);
+  EXPECT_EQ(try_lock(1, {{}, kExclusive, 1}, kFlockTarget), 0);
+  const auto conflict =
+      get_node(2).run_task(get_manager(2).find_conflict(kFcntlTarget, {{}, kShared}));
+  ASSERT_OK(conflict);
+  EXPECT_EQ(*conflict, (FileLock{{10, 19}, kExclusive}));
+}
+
+TEST_F(FileLockManagerTest, RepeatsAnUncontendedLockWithoutMessages) {
+  start_cluster();
+  EXPECT_EQ(try_lock(1, {{10, 19}, kExclusive}), 0);
+  EXPECT_EQ(get_manager(1).get_message_count(), 0);
+  EXPECT_EQ(try_lock(0, {{0, 9}, kExclusive}), 0);
+  const uint64_t message_count = count_messages();
+  for (int round = 0; round < 100; ++round) {
+    EXPECT_EQ(try_lock(0, {{0, 9}, kUnlocked}), 0);
+    EXPECT_EQ(try_lock(0, {{0, 9}, kExclusive}), 0);
+  }
+  EXPECT_EQ(count_messages(), message_count);
+}
+
+TEST_F(FileLockManagerTest, WaitsWithoutMessagesUntilADowngrade) {
+  start_cluster();
+  EXPECT_EQ(try_lock(0, {{0, 99}, kExclusive}), 0);
+  const PendingResult first = start_waiting(1, {{0, 9}, kShared});
+  const PendingResult second = start_waiting(2, {{5, 9}, kShared});
+  const uint64_t message_count = count_messages();
+  EXPECT_EQ(try_lock(0, {{50, 99}, kUnlocked}), 0);
+  EXPECT_FALSE(wait_for_grant(first, 20s));
+  EXPECT_EQ(count_messages(), message_count);
+  EXPECT_EQ(try_lock(0, {{0, 9}, kShared}), 0);
+  EXPECT_TRUE(wait_for_grant(first));
+  EXPECT_TRUE(wait_for_grant(second));
+}
+
+TEST_F(FileLockManagerTest, TwoFlockHoldersUpgradeWithoutDeadlock) {
+  start_cluster();
+  EXPECT_EQ(try_lock(0, {{}, kShared}, kFlockTarget), 0);
+  EXPECT_EQ(try_lock(1, {{}, kShared}, kFlockTarget), 0);
+  const PendingResult first = start_waiting(0, {{}, kExclusive}, kFlockTarget);
+  const PendingResult second = start_waiting(1, {{}, kExclusive}, kFlockTarget);
+  ASSERT_NE(first->has_value(), second->has_value());
+  const bool is_first_granted = first->has_value();
+  get_manager(is_first_granted ? 0 : 1).release_owner(kFlockTarget, 0);
+  EXPECT_TRUE(wait_for_grant(is_first_granted ? second : first));
+}
+
+TEST_F(FileLockManagerTest, KeepsTheLocksOfAPausedNodeUntilItsRecovery) {
+  start_cluster();
+  EXPECT_EQ(try_lock(2, {{}, kExclusive}), 0);
+  const NodeId holder = *get_node(2).get_status().id;
+  const PendingResult waiter = start_waiting(1, {{}, kExclusive});
+  get_node(2).set_paused(true);
+  ASSERT_TRUE(cluster_->get_simulator().run_until([&] { return waiter->has_value(); }, 60s));
+  EXPECT_OK(**waiter);
+  EXPECT_EQ(get_node(2).get_status().remaining_lease, 0s);
+  EXPECT_EQ(get_node(1).get_status().view->find_member(holder), nullptr);
+  EXPECT_EQ(get_node(1).get_status().view->find_recovery(holder), nullptr);
+  get_node(2).set_paused(false);
+  ASSERT_OK(cluster_->wait_until_stable());
+  EXPECT_EQ(try_lock(2, {{}, kExclusive}), EAGAIN);
+}
+
+TEST_F(FileLockManagerTest, ReleasesTheLocksOfANodeThatLeaves) {
+  start_cluster();
+  EXPECT_EQ(try_lock(0, {{}, kExclusive}), 0);
+  const PendingResult waiter = start_waiting(1, {{}, kExclusive});
+  ASSERT_OK(get_node(0).stop());
+  EXPECT_TRUE(wait_for_grant(waiter, 1s));
+}
+
+TEST_F(FileLockManagerTest, FindsTheHoldersAfterTheSummaryIsLost) {
+  start_cluster();
+  EXPECT_EQ(try_lock(0, {{0, 9}, kExclusive}), 0);
+  EXPECT_EQ(try_lock(1, {{10, 19}, kExclusive}), 0);
+  get_node(1).kill();
+  EXPECT_EQ(try_lock(2, {{0, 19}, kShared}), EAGAIN);
+  EXPECT_EQ(probes_.get_count("file_locks.holders_unknown"), 1);
+  EXPECT_EQ(try_lock(2, {{10, 19}, kShared}), 0);
+}
+
+}  // namespace
+}  // namespace rollfs
