@@ -24,10 +24,12 @@ class SuspicionTracker {
 
  private:
   struct History {
-    NodeId id;  // The incarnation that `probation_end` applies to.
-    bool is_failing = false;
     TimePoint failure_time;  // The latest observation of a failure.
     Duration probation{};
+  };
+
+  struct Suspicion {
+    bool is_failing = false;
     TimePoint probation_end;
   };
 
@@ -35,6 +37,8 @@ class SuspicionTracker {
   [[nodiscard]] bool is_suspect(const View& view, const Member& member, TimePoint now) const;
 
   std::map<std::string, History> histories_;  // By node name.
+  // By incarnation, since a restarted node can join before its previous incarnation is evicted.
+  std::map<NodeId, Suspicion> suspicions_;
 };
 
 }  // namespace rollfs

@@ -182,6 +182,21 @@ TEST(NodeLossTest, FlappingNodeStopsBeingAMaster) {
   }
 }
 
+// Each new incarnation joins while the previous one, which has the same name, is still a member.
+TEST(NodeLossTest, DeadIncarnationStaysSuspectAfterItsNodeRestarts) {
+  LossScenario scenario(4);
+  TestCluster& cluster = scenario.get_cluster();
+  scenario.start_load({2});
+  for (int round = 0; round < 3; ++round) {
+    cluster.kill_node(2);
+    cluster.run_for(100ms);
+    ASSERT_OK(cluster.join_node(2));
+    cluster.run_for(1s);
+  }
+  cluster.run_for(10s);
+  EXPECT_LE(scenario.get_longest_stall() / 1ms, 200);
+}
+
 // Prints the table of docs/lock-manager.md.
 TEST(NodeLossTest, DISABLED_MeasuresStallsWithTwoMillionLocks) {
   const std::vector<std::pair<std::vector<size_t>, MirrorScope>> cases = {
