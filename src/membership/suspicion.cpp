@@ -26,14 +26,14 @@ bool SuspicionTracker::observe_links(const View& view, const Messenger& messenge
   for (const Member& member : view.members) {
     const auto failure = std::ranges::lower_bound(failures, member.id, {}, &LinkFailure::peer);
     const bool has_failure = failure != failures.end() && failure->peer == member.id;
+    const bool is_failing = has_failure && (member.is_suspect || failure->is_process_dead ||
+                                            (is_connected && failure->duration >= timeout));
     const auto suspicion = suspicions_.find(member.id);
-    if (has_failure && (member.is_suspect || failure->is_process_dead ||
-                        (is_connected && failure->duration >= timeout))) {
+    // A suspect of the previous coordinator starts a new probation.
+    if (is_failing || (member.is_suspect && suspicion == suspicions_.end())) {
       record_failure(member, now);
     } else if (suspicion != suspicions_.end()) {
       suspicion->second.is_failing = false;
-    } else if (member.is_suspect) {
-      record_failure(member, now);  // The previous coordinator suspected it.
     }
     has_changes |= member.is_suspect != is_suspect(view, member, now);
   }

@@ -59,8 +59,8 @@ TEST(LockBenchmark, DISABLED_RebuildsAfterOneDeathWithTwoMillionResources) {
   });
   const auto publish_view = [&] {
     cluster.publish_view();
-    EXPECT_TRUE(cluster.get_simulator().run_until(
-        [&] { return cluster.get_messages_in_transit() == 0; }, 1s));
+    cluster.get_simulator().run_for(1s);
+    EXPECT_EQ(cluster.get_messages_in_transit(), 0);
   };
   LockNode& victim = cluster.get_nodes()[5];
   victim.terminate();
