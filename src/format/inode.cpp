@@ -22,8 +22,8 @@ struct DiskInode {
   DiskTimestamp access_time;
   DiskTimestamp modification_time;
   DiskTimestamp change_time;
-  Le64 index_record;
-  Le64 parent_number;
+  Le64 index_record_or_hole_begin;  // This and the next: in a directory, or in a regular file.
+  Le64 parent_number_or_hole_end;
   Le32 parent_generation;
   std::array<std::byte, 16> reserved;
 };
@@ -35,7 +35,8 @@ bool has_valid_fields(const InodeFields& fields, const Superblock& superblock) {
       return superblock.is_valid_record(fields.index_record) &&
              superblock.is_valid_record(fields.parent.number);
     case S_IFREG:
-      return fields.size <= kMaxFileSize;
+      return fields.size <= kMaxFileSize && fields.hole_begin <= fields.hole_end &&
+             fields.hole_end <= kMaxFileSize / kBlockSize;
     case S_IFLNK:
       return fields.size <= kMaxSymlinkLength;
     case S_IFCHR:
@@ -55,24 +56,27 @@ size_t get_inode_root_capacity(const Superblock& superblock) {
 }
 
 Bytes encode_inode(const InodeFields& fields, const ExtentNode& root) {
+  const bool is_regular = S_ISREG(fields.mode);
   Bytes payload;
-  append_packed(payload, DiskInode{
-                             .generation = fields.generation,
-                             .mode = fields.mode,
-                             .link_count = fields.link_count,
-                             .user_id = fields.user_id,
-                             .group_id = fields.group_id,
-                             .device_number = fields.device_number,
-                             .flags = fields.has_extents_past_end ? kFlagExtentsPastEnd : 0,
-                             .size = fields.size,
-                             .block_count = fields.block_count,
-                             .access_time = encode_timestamp(fields.access_time),
-                             .modification_time = encode_timestamp(fields.modification_time),
-                             .change_time = encode_timestamp(fields.change_time),
-                             .index_record = fields.index_record,
-                             .parent_number = fields.parent.number,
-                             .parent_generation = fields.parent.generation,
-                         });
+  append_packed(
+      payload,
+      DiskInode{
+          .generation = fields.generation,
+          .mode = fields.mode,
+          .link_count = fields.link_count,
+          .user_id = fields.user_id,
+          .group_id = fields.group_id,
+          .device_number = fields.device_number,
+          .flags = fields.has_extents_past_end ? kFlagExtentsPastEnd : 0,
+          .size = fields.size,
+          .block_count = fields.block_count,
+          .access_time = encode_timestamp(fields.access_time),
+          .modification_time = encode_timestamp(fields.modification_time),
+          .change_time = encode_timestamp(fields.change_time),
+          .index_record_or_hole_begin = is_regular ? fields.hole_begin : fields.index_record,
+          .parent_number_or_hole_end = is_regular ? fields.hole_end : fields.parent.number,
+          .parent_generation = fields.parent.generation,
+      });
   append_extent_node(payload, root);
   return payload;
 }
@@ -81,7 +85,7 @@ Result<InodeRecord> decode_inode(const Metadata& metadata, const Superblock& sup
   TRY(check_type(metadata, MetadataType::kInode));
   ByteReader reader(metadata.payload);
   const auto encoded = reader.read<DiskInode>();
-  const InodeFields fields{
+  InodeFields fields{
       .generation = encoded.generation,
       .mode = encoded.mode,
       .link_count = encoded.link_count,
@@ -94,12 +98,18 @@ Result<InodeRecord> decode_inode(const Metadata& metadata, const Superblock& sup
       .access_time = decode_timestamp(encoded.access_time),
       .modification_time = decode_timestamp(encoded.modification_time),
       .change_time = decode_timestamp(encoded.change_time),
-      .index_record = encoded.index_record,
-      .parent = {encoded.parent_number, encoded.parent_generation},
   };
+  if (S_ISREG(fields.mode)) {
+    fields.hole_begin = encoded.index_record_or_hole_begin;
+    fields.hole_end = encoded.parent_number_or_hole_end;
+  } else {
+    fields.index_record = encoded.index_record_or_hole_begin;
+    fields.parent = {encoded.parent_number_or_hole_end, encoded.parent_generation};
+  }
   if (!has_valid_fields(fields, superblock)) {
-    return make_error(kErrorCorrupt, "malformed inode: mode {:#o}, size {}, index record {}",
-                      fields.mode, fields.size, fields.index_record);
+    return make_error(
+        kErrorCorrupt, "malformed inode: mode {:#o}, size {}, index record {}, hole [{}, {})",
+        fields.mode, fields.size, fields.index_record, fields.hole_begin, fields.hole_end);
   }
   ExtentNode root = TRY(decode_extent_node(reader.get_remaining(), TreeKind::kFile, superblock));
   return InodeRecord{fields, std::move(root)};

@@ -22,7 +22,12 @@ struct InodeFields {
   Timestamp change_time;
   RecordNumber index_record = 0;  // Directories only.
   InodeId parent;                 // Directories only. The root is its own parent.
+  // Regular files only. Hole punching is unfinished: extents may exist in the file blocks
+  // [hole_begin, hole_end), and are not part of the file. Otherwise both are 0.
+  uint64_t hole_begin = 0;
+  uint64_t hole_end = 0;
 
+  [[nodiscard]] bool has_unfinished_hole() const { return hole_end != 0; }
   bool operator==(const InodeFields&) const = default;
 };
 

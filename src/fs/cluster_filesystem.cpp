@@ -130,6 +130,14 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return files_.write(id, offset, data, options);
   }
 
+  Task<Result<uint64_t>> seek(InodeId id, uint64_t offset, SeekTarget target) override {
+    return files_.seek(id, offset, target);
+  }
+
+  Task<Result<>> change_range(InodeId id, RangeChange change) override {
+    return files_.change_range(id, change);
+  }
+
   Task<Result<>> synchronize(InodeId id) override { return files_.synchronize(id); }
 
   Task<Result<SpaceUsage>> get_space_usage() override { return space_.get_usage(); }

@@ -57,6 +57,25 @@ Task<Result<uint64_t>> ExtentTree::load_last_leaf() {
   co_return is_only_leaf ? 0 : node->content.extents.front().key;
 }
 
+Task<Result<Extents>> ExtentTree::load_next_extents(uint64_t key) {
+  while (true) {
+    CO_TRY(co_await load(key, key + 1));
+    uint64_t next_leaf_key = kEndKey;
+    for (const Node* node = &root_; node->content.level > 0;) {
+      const size_t index = find_index(node->content, key);
+      if (index + 1 < node->children.size()) {
+        next_leaf_key = node->content.extents[index + 1].key;
+      }
+      node = node->children[index].get();
+    }
+    Extents extents = find(key, next_leaf_key);
+    if (!extents.empty() || next_leaf_key == kEndKey) {
+      co_return extents;
+    }
+    key = next_leaf_key;
+  }
+}
+
 void ExtentTree::find_missing(const Node& node, uint64_t begin, uint64_t end,
                               std::vector<MissingChild>& missing) {
   if (node.content.level == 0) {

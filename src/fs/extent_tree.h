@@ -23,6 +23,9 @@ class ExtentTree {
   Task<Result<>> load(uint64_t begin, uint64_t end);
   // Loads the last leaf and returns its first key; 0 if that is the only leaf.
   Task<Result<uint64_t>> load_last_leaf();
+  // Loads the first leaf with an extent that ends after `key`, and returns its extents from that
+  // one on; none if there is no such leaf. The tree must not change meanwhile.
+  Task<Result<Extents>> load_next_extents(uint64_t key);
 
   // Returns the whole extents that overlap the range.
   [[nodiscard]] Extents find(uint64_t begin, uint64_t end) const;

@@ -77,9 +77,14 @@ bool FileData::requires_commit(Inode& inode) const {
 }
 
 Task<Result<BufferList>> FileData::read(InodeId id, uint64_t offset, size_t size) {
-  const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
+  LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
   if (inode->is_directory()) {
     co_return make_error(EISDIR);
+  }
+  if (inode->get_fields().has_unfinished_hole()) {
+    count_probe("fs.hole_finished_by_reader");
+    inode = {};
+    inode = CO_TRY(co_await lock_with_exact_extents(id));
   }
   const uint64_t file_size = inode->get_fields().size;
   if (offset >= file_size || size == 0) {
@@ -168,7 +173,7 @@ Task<Result<>> FileData::write(InodeId id, uint64_t offset, ByteSpan data, Write
   if (data.empty()) {
     co_return {};
   }
-  if (inode->get_fields().has_extents_past_end) {
+  if (inode->get_fields().has_extents_past_end || inode->get_fields().has_unfinished_hole()) {
     CO_TRY(co_await finish_truncation(*inode));
   }
 
@@ -328,18 +333,12 @@ Task<Result<>> FileData::resize(Inode& inode, uint64_t size) {
   }
   CO_TRY(co_await finish_truncation(inode));
   const bool is_shrinking = size < inode.get_fields().size;
-  std::optional<Buffer> last_block;
-  if (is_shrinking && size % kBlockSize != 0) {
-    Buffer block = Buffer::allocate(kBlockSize);
-    CO_TRY(co_await copy_block(inode, size / kBlockSize, block.get_mutable_span()));
-    const MutableByteSpan tail = block.get_mutable_span().subspan(size % kBlockSize);
-    if (std::ranges::any_of(tail, [](std::byte value) { return value != std::byte{0}; })) {
-      std::ranges::fill(tail, std::byte{0});
-      last_block = std::move(block);
-    }
+  Buffer last_block;
+  if (is_shrinking) {
+    last_block = CO_TRY(co_await copy_with_zeros(inode, size, round_up(size, kBlockSize) - size));
   }
-  if (last_block) {
-    CO_TRY(co_await put_blocks(inode, size / kBlockSize, std::move(*last_block),
+  if (!last_block.empty()) {
+    CO_TRY(co_await put_blocks(inode, size / kBlockSize, std::move(last_block),
                                SpacePriority::kRemoval));
   } else {
     CO_TRY(co_await space_.wait_for_admission(SpacePriority::kRemoval));
@@ -350,18 +349,23 @@ Task<Result<>> FileData::resize(Inode& inode, uint64_t size) {
   discard_cached_data(inode, to_block_count(size));
   if (is_shrinking && fields.block_count > 0) {
     fields.has_extents_past_end = true;
-    const InodeId id = inode.get_id();
-    if (!truncations_.contains(id.number)) {
-      truncations_[id.number] =
-          table_.insert({SlotEntryKind::kTruncation, id.number, id.generation});
-    }
+    list_truncation(inode.get_id());
   }
   co_return {};
+}
+
+void FileData::list_truncation(InodeId id) {
+  if (!truncations_.contains(id.number)) {
+    truncations_[id.number] = table_.insert({SlotEntryKind::kTruncation, id.number, id.generation});
+  }
 }
 
 Task<Result<>> FileData::finish_truncation(Inode& inode) {
   if (inode.get_fields().has_extents_past_end) {
     CO_TRY(co_await free_extents_past_end(inode));
+  }
+  if (inode.get_fields().has_unfinished_hole()) {
+    CO_TRY(co_await free_extents_in_hole(inode));
   }
   if (const auto found = truncations_.find(inode.get_id().number); found != truncations_.end()) {
     table_.erase(found->second);

@@ -18,16 +18,21 @@ class FileData : private LockHooks {
 
   Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size);
   Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options);
+  Task<Result<uint64_t>> seek(InodeId id, uint64_t offset, SeekTarget target);
+  Task<Result<>> change_range(InodeId id, RangeChange change);
   Task<Result<>> synchronize(InodeId id);
   // Drops the data that exists only in the cache, of an orphan that this node no longer references.
   Task<Result<>> discard_dirty_data(InodeId id);
+  // Locks the inode in EX, and makes its extents map all of its data and nothing else.
+  Task<Result<LockedInode>> lock_with_exact_extents(InodeId id);
 
   // The following methods require the kInode lock in EX.
 
   // Sets the size in its last step, so the caller can change other fields atomically with it. The
   // caller then calls finish_truncation().
   Task<Result<>> resize(Inode& inode, uint64_t size);
-  // Frees the extents past the end of the file, in transactions of bounded size.
+  // Frees the extents past the end of the file and in its unfinished hole, in transactions of
+  // bounded size.
   Task<Result<>> finish_truncation(Inode& inode);
   // Sets the size to 0 and frees every extent. For an orphan, which the slot table already lists.
   Task<Result<>> remove_all_data(Inode& inode);
@@ -55,6 +60,13 @@ class FileData : private LockHooks {
   void update_dirty_reservation(Inode& inode);
   Task<Result<>> write_back(Inode& inode);
   Task<Result<>> free_extents_past_end(Inode& inode);
+  void list_truncation(InodeId id);
+
+  // file_ranges.cpp
+  Task<Result<>> check_free_space(Inode& inode, uint64_t begin, uint64_t end);
+  Task<Result<>> start_hole(Inode& inode, uint64_t begin, uint64_t end);
+  Task<Result<Buffer>> copy_with_zeros(Inode& inode, uint64_t offset, size_t size);
+  Task<Result<>> free_extents_in_hole(Inode& inode);
 
   Volume& volume_;
   SlotTable& table_;

@@ -62,6 +62,18 @@ struct WriteOptions {
   bool clears_privileges = false;
 };
 
+enum class SeekTarget : uint8_t { kData, kHole };
+
+// The effects of one fallocate() call.
+struct RangeChange {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  // Fails with ENOSPC if the holes of the range exceed the free space. Reserves nothing.
+  bool checks_space = false;
+  bool zeroes_data = false;   // Also frees the blocks that lie within the range.
+  bool extends_file = false;  // Raises the size to the end of the range.
+};
+
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
 
 struct DirectoryEntry {
@@ -133,6 +145,11 @@ class Filesystem {
   // Atomic: writes all of `data` or nothing.
   virtual Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data,
                                WriteOptions options) = 0;
+  // Returns the first offset from `offset` on that is in `target`. The end of the file is a hole.
+  // Fails with ENXIO if `offset` is not below the size, or if there is no further data.
+  virtual Task<Result<uint64_t>> seek(InodeId id, uint64_t offset, SeekTarget target) = 0;
+  // Atomic. Sets the modification time and clears privileges.
+  virtual Task<Result<>> change_range(InodeId id, RangeChange change) = 0;
   // Makes the file or directory durable, with every earlier namespace change of this node.
   virtual Task<Result<>> synchronize(InodeId id) = 0;
 

@@ -32,6 +32,10 @@ void check_file_extents(CheckContext& context, RecordNumber number, const InodeF
   if (fields.link_count == 0) {
     return;  // An orphan may be partly freed.
   }
+  if (fields.has_unfinished_hole() &&
+      !context.slots.truncations.contains({number, fields.generation})) {
+    context.add_problem("inode {}: no slot table lists its unfinished hole", number);
+  }
   if (fields.has_extents_past_end) {
     if (!context.slots.truncations.contains({number, fields.generation})) {
       context.add_problem("inode {}: no slot table lists its unfinished truncation", number);

@@ -24,6 +24,8 @@ Operations::Handler Operations::find_handler(uint32_t opcode) {
       return {.execute = &Operations::open, .is_repeatable = true};
     case FUSE_READ:
       return {.execute = &Operations::read, .is_repeatable = true};
+    case FUSE_LSEEK:
+      return {.execute = &Operations::seek, .is_repeatable = true};
     case FUSE_READDIR:
       return {.execute = &Operations::read_directory, .is_repeatable = true};
     case FUSE_STATFS:
@@ -48,6 +50,8 @@ Operations::Handler Operations::find_handler(uint32_t opcode) {
       return {&Operations::set_attributes};
     case FUSE_WRITE:
       return {&Operations::write};
+    case FUSE_FALLOCATE:
+      return {&Operations::change_range};
     case FUSE_COPY_FILE_RANGE:
       return {&Operations::copy_range};
     // Not repeatable: the next incarnation cannot make the changes of this one durable.

@@ -54,6 +54,10 @@ class Operations {
   Task<Result<Reply>> synchronize(Request& request);
   Task<Result<Reply>> get_space_usage(Request& request);
 
+  // range_operations.cpp
+  Task<Result<Reply>> seek(Request& request);
+  Task<Result<Reply>> change_range(Request& request);
+
   // operations.cpp
   // Fails with ESTALE if the file did not survive a rejoin.
   Result<InodeId> resolve_inode(KernelInodeId inode);

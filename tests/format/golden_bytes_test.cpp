@@ -83,6 +83,18 @@ TEST_F(GoldenBytesTest, Inode) {
             inode_);
 }
 
+TEST_F(GoldenBytesTest, InodeWithUnfinishedHole) {
+  const Bytes golden = decode_hex(
+      "00000000 00800000 00000000 00000000 00000000 00000000 00000000 0000000000000000 "
+      "0000000000000000 0000000000000000 00000000 0000000000000000 00000000 "
+      "0000000000000000 00000000 3100000000000000 3200000000000000 00000000 "
+      "00000000000000000000000000000000 0000 0000");
+  const InodeRecord inode{{.mode = S_IFREG, .hole_begin = 0x31, .hole_end = 0x32}};
+  EXPECT_EQ(encode_inode(inode.fields, inode.root), golden);
+  EXPECT_EQ(require_value(decode_inode(wrap_payload(MetadataType::kInode, golden), superblock_)),
+            inode);
+}
+
 TEST_F(GoldenBytesTest, DirectoryIndex) {
   Bytes golden = decode_hex(
       "1100000000000000 01000000 1200000000000000 13000000 2100000000000000 22000000 "

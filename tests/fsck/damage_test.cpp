@@ -102,6 +102,13 @@ class DamageTest : public testing::Test {
   InodeId small_, large_, parent_, child_, file_, other_, symlink_, fragmented_;
 };
 
+TEST_F(DamageTest, FindsUnlistedHole) {
+  editor_.edit_inode(file_.number, [](InodeRecord& inode) { inode.fields.hole_end = 1; });
+  expect_problem("no slot table lists its unfinished hole");
+  editor_.edit_inode(file_.number, [](InodeRecord& inode) { inode.fields.hole_begin = 2; });
+  expect_problem("hole [2, 1)");
+}
+
 TEST_F(DamageTest, CountsIntactVolume) {
   const FsckReport report = cluster_.check_volume().value();
   EXPECT_EQ(report.file_count, kLargeDirectoryEntryCount + 4);

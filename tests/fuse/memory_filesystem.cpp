@@ -174,6 +174,19 @@ Task<Result<>> MemoryFilesystem::write(InodeId id, uint64_t offset, ByteSpan dat
   co_return {};
 }
 
+// The files have no holes.
+Task<Result<uint64_t>> MemoryFilesystem::seek(InodeId id, uint64_t offset, SeekTarget target) {
+  const size_t size = get_referenced_file(id).data.size();
+  if (offset >= size) {
+    co_return make_error(ENXIO);
+  }
+  co_return target == SeekTarget::kData ? offset : size;
+}
+
+Task<Result<>> MemoryFilesystem::change_range(InodeId /*id*/, RangeChange /*change*/) {
+  co_return make_error(EOPNOTSUPP);
+}
+
 Task<Result<>> MemoryFilesystem::synchronize(InodeId id) {
   co_await begin_call("synchronize");
   get_referenced_file(id);

@@ -34,6 +34,8 @@ class MemoryFilesystem final : public Filesystem {
                                                            size_t max_count) override;
   Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size) override;
   Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options) override;
+  Task<Result<uint64_t>> seek(InodeId id, uint64_t offset, SeekTarget target) override;
+  Task<Result<>> change_range(InodeId id, RangeChange change) override;
   Task<Result<>> synchronize(InodeId id) override;
   Task<Result<SpaceUsage>> get_space_usage() override;
 

@@ -196,7 +196,6 @@ TEST_F(OperationsTest, RefusesUnsupportedFeatures) {
   EXPECT_EQ(::mmap(nullptr, 4, PROT_READ, MAP_SHARED, file.get(), 0), MAP_FAILED);
   EXPECT_EQ(errno, ENODEV);
   EXPECT_EQ(get_errno(::fsetxattr(file.get(), "user.key", "v", 1, 0)), EOPNOTSUPP);
-  EXPECT_EQ(get_errno(::fallocate(file.get(), 0, 0, 4096)), EOPNOTSUPP);
 }
 
 TEST_F(OperationsTest, EnforcesPermissionsAndRecordsTheCreator) {

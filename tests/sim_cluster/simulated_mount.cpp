@@ -247,6 +247,17 @@ Task<Result<>> SimulatedMount::write(InodeId id, uint64_t offset, ByteSpan data,
       });
 }
 
+Task<Result<uint64_t>> SimulatedMount::seek(InodeId id, uint64_t offset, SeekTarget target) {
+  return forward_call<uint64_t>({id}, [id, offset, target](Filesystem& filesystem) {
+    return filesystem.seek(id, offset, target);
+  });
+}
+
+Task<Result<>> SimulatedMount::change_range(InodeId id, RangeChange change) {
+  return forward_call<void>(
+      {id}, [id, change](Filesystem& filesystem) { return filesystem.change_range(id, change); });
+}
+
 Task<Result<>> SimulatedMount::synchronize(InodeId id) {
   return forward_call<void>({id},
                             [id](Filesystem& filesystem) { return filesystem.synchronize(id); });
