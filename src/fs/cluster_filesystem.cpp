@@ -99,6 +99,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return create_file(services_, parent, name, std::move(file));
   }
 
+  Task<Result<Entry>> create_temporary_file(InodeId parent, NewFile file) override {
+    return create_unnamed_file(services_, parent, std::move(file));
+  }
+
   Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name) override {
     return link_file(services_, id, parent, name);
   }

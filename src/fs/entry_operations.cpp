@@ -113,6 +113,11 @@ InodeFields make_fields(const Volume& volume, const NewFile& file, const InodeFi
   return fields;
 }
 
+void pass_first_reference(const NamespaceServices& services, InodeId id, LockGuard open_guard) {
+  open_guard.downgrade(LockMode::kProtectedRead);
+  services.references.insert(id, std::move(open_guard)).pass_to_caller();
+}
+
 Task<Result<Entry>> create_exclusively(const NamespaceServices& services, InodeId parent,
                                        std::string_view name, const NewFile& file) {
   const bool is_directory = S_ISDIR(file.mode);
@@ -139,8 +144,7 @@ Task<Result<Entry>> create_exclusively(const NamespaceServices& services, InodeI
     services.files.write_initial_data(*inode, as_bytes(file.symlink_target), reservation);
   }
   insert_name(services, vacant, *inode);
-  prepared.open_guard.downgrade(LockMode::kProtectedRead);
-  services.references.insert(id, std::move(prepared.open_guard)).pass_to_caller();
+  pass_first_reference(services, id, std::move(prepared.open_guard));
   co_return Entry{.attributes = AttributeOperations::make_attributes(
                       *inode, is_directory ? services.directories.find(id.number).get() : nullptr),
                   .was_created = true};
@@ -186,24 +190,51 @@ Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId paren
   }
 }
 
+Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, InodeId parent,
+                                        NewFile file) {
+  if (!S_ISREG(file.mode)) {
+    co_return make_error(EINVAL);
+  }
+  co_await services.orphans.throttle_creation();
+  const InodeFields parent_fields = CO_TRY(co_await services.inodes.read_fields(parent));
+  NewInode prepared = CO_TRY(co_await prepare_inode(services, /*is_directory=*/false));
+  const Reservation reservation =
+      CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
+
+  InodeFields fields = make_fields(services.volume, file, parent_fields);
+  fields.link_count = 0;
+  const std::shared_ptr<Inode> inode = services.inodes.create(std::move(prepared.record), fields);
+  pass_first_reference(services, inode->get_id(), std::move(prepared.open_guard));
+  services.orphans.add_temporary_file(inode->get_id());
+  co_return Entry{.attributes = AttributeOperations::make_attributes(*inode, nullptr),
+                  .was_created = true};
+}
+
 Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, InodeId parent,
                               std::string_view name) {
   InodeReference reference = CO_TRY(co_await services.references.acquire(id));
+  if (services.orphans.is_temporary_file(id)) {
+    // Writes the cached data now, so that the bucket is not locked meanwhile.
+    CO_TRY(co_await services.files.lock_with_exact_extents(id));
+  }
   VacantName vacant =
       CO_TRY(co_await lock_vacant_name(services, parent, name, /*is_exclusive=*/false));
-  const LockedInode inode = CO_TRY(co_await services.inodes.lock(id, LockMode::kExclusive));
+  // The log has the data of a temporary file before its name.
+  const LockedInode inode = CO_TRY(co_await services.files.lock_with_exact_extents(id));
   if (inode->is_directory()) {
     co_return make_error(EPERM);
   }
   if (const uint32_t link_count = inode->get_fields().link_count;
-      link_count == 0 || link_count >= kMaxLinkCount) {
+      (link_count == 0 && !services.orphans.is_temporary_file(id)) || link_count >= kMaxLinkCount) {
     co_return make_error(link_count == 0 ? ENOENT : EMLINK);
   }
   const Reservation reservation =
       CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
 
   InodeFields& fields = inode->modify_fields();
-  ++fields.link_count;
+  if (fields.link_count++ == 0) {
+    services.orphans.cancel_reclaim(id);
+  }
   fields.change_time = services.volume.get_timestamp();
   insert_name(services, vacant, *inode);
   reference.pass_to_caller();

@@ -28,6 +28,8 @@ struct NamespaceServices {
 
 Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId parent,
                                 std::string_view name, NewFile file);
+Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, InodeId parent,
+                                        NewFile file);
 Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, InodeId parent,
                               std::string_view name);
 Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent,

@@ -129,6 +129,8 @@ class Filesystem {
   virtual Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) = 0;
 
   virtual Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) = 0;
+  // Creates a regular file without a name, as an orphan that link() accepts in this incarnation.
+  virtual Task<Result<Entry>> create_temporary_file(InodeId parent, NewFile file) = 0;
   virtual Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name) = 0;
   virtual Task<Result<>> unlink(InodeId parent, std::string_view name) = 0;
   virtual Task<Result<>> remove_directory(InodeId parent, std::string_view name) = 0;

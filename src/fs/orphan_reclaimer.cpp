@@ -50,6 +50,29 @@ void OrphanReclaimer::adopt(TablePosition position) {
   }
 }
 
+void OrphanReclaimer::add_temporary_file(InodeId id) {
+  ++orphan_count_;
+  tasks_.spawn_inline(
+      reclaim_unless_linked(id, table_.insert({SlotEntryKind::kOrphan, id.number, id.generation})));
+}
+
+Task<> OrphanReclaimer::reclaim_unless_linked(InodeId id, TablePosition position) {
+  TaskScope reclaim_task(volume_.get_loop());
+  temporary_files_[id] = {position, &reclaim_task};
+  const ScopeExit unregister([&] { temporary_files_.erase(id); });
+  reclaim_task.spawn(reclaim_with_retries(id, position));
+  co_await reclaim_task.join();
+}
+
+// The reference of the caller keeps the task from getting the open lock, so it has changed nothing.
+void OrphanReclaimer::cancel_reclaim(InodeId id) {
+  const auto entry = temporary_files_.extract(id);
+  CHECK(!entry.empty());
+  entry.mapped().reclaim_task->cancel_all();
+  table_.erase(entry.mapped().position);
+  --orphan_count_;
+}
+
 void OrphanReclaimer::start_reclaim(InodeId id, TablePosition position) {
   ++orphan_count_;
   recent_orphans_.push_back(id);

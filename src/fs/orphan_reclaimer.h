@@ -1,6 +1,8 @@
 // Frees the orphans in this node's slot table, each as soon as no node references it.
 #pragma once
 
+#include <map>
+
 #include "fs/directory_cache.h"
 #include "fs/file_data.h"
 
@@ -16,6 +18,12 @@ class OrphanReclaimer {
   // Takes over the kOrphan or kTruncation entry at `position`.
   void adopt(TablePosition position);
 
+  // Makes the new, referenced inode `id` an orphan that can get a link.
+  void add_temporary_file(InodeId id);
+  [[nodiscard]] bool is_temporary_file(InodeId id) const { return temporary_files_.contains(id); }
+  // Ends the orphan state of a referenced temporary file, in the step that adds its first link.
+  void cancel_reclaim(InodeId id);
+
   // Delays the creation of a file while unreferenced orphans queue up.
   Task<> throttle_creation();
   // Returns when every orphan is freed, or none was freed for `timeout`. Then cancels the rest.
@@ -24,6 +32,12 @@ class OrphanReclaimer {
   [[nodiscard]] uint64_t get_orphan_count() const { return orphan_count_; }
 
  private:
+  struct TemporaryFile {
+    TablePosition position = 0;
+    TaskScope* reclaim_task = nullptr;
+  };
+
+  Task<> reclaim_unless_linked(InodeId id, TablePosition position);
   void start_reclaim(InodeId id, TablePosition position);
   Task<> reclaim_with_retries(InodeId id, TablePosition position);
   Task<Result<>> reclaim(InodeId id, TablePosition position);
@@ -44,6 +58,7 @@ class OrphanReclaimer {
   WaitQueue progress_;
   std::vector<InodeId> recent_orphans_;
   WaitQueue orphan_added_;
+  std::map<InodeId, TemporaryFile> temporary_files_;
   TaskScope tasks_;
   TaskScope scan_task_;
 };

@@ -99,6 +99,16 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
   co_return Reply{.body = body};
 }
 
+Task<Result<Reply>> Operations::create_temporary_file(Request& request) {
+  const auto input = request.get_argument<fuse_create_in>();
+  const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
+  const Entry entry = CO_TRY(
+      co_await filesystem_.create_temporary_file(parent, make_new_file(request, input.mode)));
+  const Reply reply = CO_TRY(add_entry(request, {}, entry));
+  co_return Reply{.body = CreateReply{std::get<fuse_entry_out>(reply.body),
+                                      make_open_reply(request.entry_inode)}};
+}
+
 Task<Result<Reply>> Operations::create_special_file(Request& request) {
   ArgumentReader arguments(request.arguments);
   const auto input = arguments.read<fuse_mknod_in>();
@@ -193,7 +203,9 @@ Result<Reply> Operations::add_entry(Request& request, std::string_view name, con
     filesystem_.drop_references(attributes.id, 1);
   }
   request.entry_inode = TRY(inode);
-  table_.set_name({request.header.nodeid, name}, *inode);
+  if (!name.empty()) {
+    table_.set_name({request.header.nodeid, name}, *inode);
+  }
   return Reply{.body = fuse_entry_out{.nodeid = *inode,
                                       .generation = attributes.id.generation,
                                       .attr = encode_attributes(attributes)},

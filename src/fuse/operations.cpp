@@ -32,6 +32,8 @@ Operations::Handler Operations::find_handler(uint32_t opcode) {
       return {.execute = &Operations::get_space_usage, .is_repeatable = true};
     case FUSE_CREATE:
       return {&Operations::create_and_open};
+    case FUSE_TMPFILE:
+      return {&Operations::create_temporary_file};
     case FUSE_MKNOD:
       return {&Operations::create_special_file};
     case FUSE_MKDIR:

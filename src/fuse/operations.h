@@ -32,6 +32,7 @@ class Operations {
   // name_operations.cpp
   Task<Result<Reply>> lookup(Request& request);
   Task<Result<Reply>> create_and_open(Request& request);
+  Task<Result<Reply>> create_temporary_file(Request& request);
   Task<Result<Reply>> create_special_file(Request& request);
   Task<Result<Reply>> create_directory(Request& request);
   Task<Result<Reply>> create_symlink(Request& request);
@@ -40,7 +41,7 @@ class Operations {
   Task<Result<Reply>> rename(Request& request);
   Task<Result<Reply>> read_directory(Request& request);
   Task<Result<Reply>> create_entry(Request& request, std::string_view name, NewFile file);
-  // Moves the reference that `entry` carries into the table.
+  // Moves the reference that `entry` carries into the table. `name` is empty if it has none.
   Result<Reply> add_entry(Request& request, std::string_view name, const Entry& entry);
 
   // inode_operations.cpp

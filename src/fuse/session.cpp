@@ -296,7 +296,7 @@ class KernelSession final : public FuseSession {
     }
     const KernelInodeId entry_inode = std::exchange(request.entry_inode, 0);
     const KernelInodeId inode = entry_inode != 0 ? entry_inode : request.header.nodeid;
-    if (request.header.opcode == FUSE_OPEN || request.header.opcode == FUSE_CREATE) {
+    if (request.header.opcode == FUSE_OPEN || std::holds_alternative<CreateReply>(result->body)) {
       ++table_.get_inode(inode).open_count;
     } else if (request.is_page_read()) {
       shared_state_.inodes_with_pages.insert(inode);

@@ -81,6 +81,13 @@ Task<Result<Entry>> MemoryFilesystem::create(InodeId parent, std::string_view na
   co_return make_entry(files_.at(found->second));
 }
 
+Task<Result<Entry>> MemoryFilesystem::create_temporary_file(InodeId parent, NewFile file) {
+  constexpr std::string_view kUnreachableName = "/";
+  const Entry entry = make_entry(add_file(parent, kUnreachableName, file), /*was_created=*/true);
+  remove_file(parent, kUnreachableName);
+  co_return entry;
+}
+
 Task<Result<Entry>> MemoryFilesystem::link(InodeId id, InodeId parent, std::string_view name) {
   co_await begin_call("link");
   if (!get_referenced_file(parent).entries.emplace(name, id).second) {

@@ -79,6 +79,16 @@ TEST_F(OperationsTest, ScratchCycleSendsFewRequestsAndLeavesNoReference) {
   }
 }
 
+TEST_F(OperationsTest, TemporaryFileNeedsNoLookupAndLeavesNoReference) {
+  {
+    const FileDescriptor file = open_file("", O_RDWR | O_TMPFILE);
+    ASSERT_EQ(write_text(file, "data"), 0);
+    EXPECT_EQ(read_text(file, 4), "data");
+  }
+  EXPECT_TRUE(wait_on_loop([&] { return filesystem_.get_file_count() == 1; }));
+  EXPECT_EQ(get_request_count(FUSE_LOOKUP), 0);
+}
+
 TEST_F(OperationsTest, ChangesAttributes) {
   const InodeId id = create_remotely("file", "0123456789");
   const FileDescriptor file = open_file("file");

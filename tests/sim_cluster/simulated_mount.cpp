@@ -194,6 +194,12 @@ Task<Result<Entry>> SimulatedMount::create(InodeId parent, std::string_view name
       });
 }
 
+Task<Result<Entry>> SimulatedMount::create_temporary_file(InodeId parent, NewFile file) {
+  return forward_call<Entry>({parent}, [parent, file = std::move(file)](Filesystem& filesystem) {
+    return filesystem.create_temporary_file(parent, file);
+  });
+}
+
 Task<Result<Entry>> SimulatedMount::link(InodeId id, InodeId parent, std::string_view name) {
   return forward_call<Entry>({id, parent},
                              [id, parent, name = std::string(name)](Filesystem& filesystem) {

@@ -58,6 +58,7 @@ class SimulatedMount : public MountFrontend, public Filesystem {
   Task<Result<Attributes>> get_attributes(InodeId id) override;
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) override;
   Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) override;
+  Task<Result<Entry>> create_temporary_file(InodeId parent, NewFile file) override;
   Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name) override;
   Task<Result<>> unlink(InodeId parent, std::string_view name) override;
   Task<Result<>> remove_directory(InodeId parent, std::string_view name) override;
