@@ -126,6 +126,7 @@ class ClusterParser {
         ->check(CLI::Range(size_t{1}, kMaxNodeCount));
     add_parsed_option(up, "--size", options.volume_size, parse_size,
                       "Size of a new volume (default 200T)");
+    up.add_flag("--acl", options.has_acls, "Create a new volume with POSIX ACLs");
     add_parsed_option(up, "--disk-latency", options.disk_latency, parse_duration,
                       "Added to each disk command (default 500us)");
     add_parsed_option(up, "--network-rtt", options.network_round_trip, parse_duration,

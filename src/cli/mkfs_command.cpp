@@ -36,6 +36,7 @@ void add_mkfs_command(CLI::App& app, CommandAction& action) {
   command->add_option("DISK", arguments->disk_url, "tcp://HOST:PORT")->required();
   command->add_flag("--force", arguments->options.is_forced,
                     "Destroy an existing volume, provided that no node uses it");
+  command->add_flag("--acl", arguments->options.has_acls, "Store and enforce POSIX ACLs");
   command->footer("Example:\n  rollfs mkfs tcp://127.0.0.1:7600");
   command->callback(
       [arguments, &action] { action = [arguments] { return run_mkfs(*arguments); }; });

@@ -123,11 +123,15 @@ Result<ClusterConfiguration> make_configuration(const ClusterDirectory& cluster,
       .mount_options = join_mount_options(mount_options, options.nodes.mount_options)};
 }
 
-Result<> start_services(ClusterDirectory& cluster, Duration disk_latency) {
+Result<> start_services(ClusterDirectory& cluster, const ClusterOptions& options) {
   ClusterConfiguration configuration = cluster.get_configuration();
-  const std::string url = TRY(start_disk(cluster, configuration.binary, disk_latency));
+  const std::string url = TRY(start_disk(cluster, configuration.binary, options.disk_latency));
   if (!configuration.is_formatted) {
-    TRY(run_process({configuration.binary, "mkfs", url}, cluster.get_log_path("mkfs")));
+    std::vector<std::string> command{configuration.binary, "mkfs", url};
+    if (options.has_acls) {
+      command.emplace_back("--acl");
+    }
+    TRY(run_process(command, cluster.get_log_path("mkfs")));
     configuration.is_formatted = true;
     TRY(cluster.store_configuration(configuration));
   }
@@ -161,7 +165,7 @@ Result<> start_cluster(const std::filesystem::path& path, const ClusterOptions& 
   TRY(cluster.store_configuration(configuration));
 
   const bool had_image = exists(cluster.get_image_path());
-  Result<> result = start_services(cluster, options.disk_latency);
+  Result<> result = start_services(cluster, options);
   if (!result) {
     warn_on_failure(destroy_services(cluster));
     if (!had_image && !cluster.get_configuration().is_formatted) {

@@ -4,6 +4,8 @@
 #include <compare>
 #include <cstddef>
 #include <cstdint>
+#include <map>
+#include <string>
 
 namespace rollfs {
 
@@ -29,5 +31,8 @@ struct Timestamp {
 
   auto operator<=>(const Timestamp&) const = default;
 };
+
+// The values of the extended attributes of a file, by name.
+using Xattrs = std::map<std::string, std::string, std::less<>>;
 
 }  // namespace rollfs

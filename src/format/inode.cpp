@@ -25,7 +25,8 @@ struct DiskInode {
   Le64 index_record_or_hole_begin;  // This and the next: in a directory, or in a regular file.
   Le64 parent_number_or_hole_end;
   Le32 parent_generation;
-  std::array<std::byte, 16> reserved;
+  Le64 xattr_block;
+  std::array<std::byte, 8> reserved;
 };
 static_assert(sizeof(DiskInode) == 116);
 
@@ -76,6 +77,7 @@ Bytes encode_inode(const InodeFields& fields, const ExtentNode& root) {
           .index_record_or_hole_begin = is_regular ? fields.hole_begin : fields.index_record,
           .parent_number_or_hole_end = is_regular ? fields.hole_end : fields.parent.number,
           .parent_generation = fields.parent.generation,
+          .xattr_block = fields.xattr_block,
       });
   append_extent_node(payload, root);
   return payload;
@@ -98,6 +100,7 @@ Result<InodeRecord> decode_inode(const Metadata& metadata, const Superblock& sup
       .access_time = decode_timestamp(encoded.access_time),
       .modification_time = decode_timestamp(encoded.modification_time),
       .change_time = decode_timestamp(encoded.change_time),
+      .xattr_block = encoded.xattr_block,
   };
   if (S_ISREG(fields.mode)) {
     fields.hole_begin = encoded.index_record_or_hole_begin;
@@ -110,6 +113,10 @@ Result<InodeRecord> decode_inode(const Metadata& metadata, const Superblock& sup
     return make_error(
         kErrorCorrupt, "malformed inode: mode {:#o}, size {}, index record {}, hole [{}, {})",
         fields.mode, fields.size, fields.index_record, fields.hole_begin, fields.hole_end);
+  }
+  if (fields.xattr_block != 0 && !superblock.is_valid_block_range(fields.xattr_block, 1)) {
+    return make_error(kErrorCorrupt, "malformed inode: extended attributes in block {}",
+                      fields.xattr_block);
   }
   ExtentNode root = TRY(decode_extent_node(reader.get_remaining(), TreeKind::kFile, superblock));
   return InodeRecord{fields, std::move(root)};

@@ -26,6 +26,7 @@ struct InodeFields {
   // [hole_begin, hole_end), and are not part of the file. Otherwise both are 0.
   uint64_t hole_begin = 0;
   uint64_t hole_end = 0;
+  BlockNumber xattr_block = 0;  // 0 if there is no extended attribute.
 
   [[nodiscard]] bool has_unfinished_hole() const { return hole_end != 0; }
   bool operator==(const InodeFields&) const = default;

@@ -22,6 +22,7 @@ enum class MetadataType : uint16_t {
   kDirectoryTimes = 11,
   kExtentNode = 12,
   kBucketBlock = 13,
+  kXattrBlock = 14,
 };
 
 inline constexpr size_t kEnvelopeSize = 32;

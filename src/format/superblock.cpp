@@ -13,6 +13,8 @@ constexpr uint64_t kMinVolumeSize = 64 * kMiB;
 constexpr uint64_t kMaxVolumeSize = 4096 * kTiB;
 constexpr uint64_t kMaxSlotCount = 2048;
 constexpr uint64_t kMaxSlotAreaSize = 4 * kMiB;
+constexpr uint64_t kFeatureAcls = 1;
+constexpr uint64_t kKnownIncompatibleFeatures = kFeatureAcls;
 
 struct DiskSuperblock {
   Le64 magic;
@@ -184,6 +186,7 @@ Bytes encode_superblock(const Superblock& superblock) {
   DiskSuperblock encoded{
       .magic = kMagic,
       .format_version = kFormatVersion,
+      .incompatible_features = superblock.has_acls ? kFeatureAcls : 0,
       .volume_id = superblock.volume_id,
       .secret = superblock.secret,
       .name_hash_key = superblock.name_hash_key,
@@ -213,12 +216,13 @@ Result<Superblock> decode_superblock(ByteSpan bytes) {
     return make_error(kErrorCorrupt, "superblock checksum mismatch: stored {:#x}, computed {:#x}",
                       encoded.checksum.value(), checksum);
   }
-  if (encoded.format_version != kFormatVersion || encoded.incompatible_features != 0) {
+  if (encoded.format_version != kFormatVersion ||
+      (encoded.incompatible_features & ~kKnownIncompatibleFeatures) != 0) {
     return make_error(EPROTONOSUPPORT,
                       "the volume has format version {} with required features {:#x}; this binary "
-                      "supports version {} with features 0x0",
+                      "supports version {} with features {:#x}",
                       encoded.format_version.value(), encoded.incompatible_features.value(),
-                      kFormatVersion);
+                      kFormatVersion, kKnownIncompatibleFeatures);
   }
   const Superblock superblock{
       .volume_id = encoded.volume_id,
@@ -232,6 +236,7 @@ Result<Superblock> decode_superblock(ByteSpan bytes) {
       .group_count = static_cast<uint32_t>(encoded.group_count),
       .records_per_group = encoded.records_per_group,
       .blocks_per_group = encoded.blocks_per_group,
+      .has_acls = (encoded.incompatible_features & kFeatureAcls) != 0,
   };
   if (superblock.slot_count != encoded.slot_count ||
       superblock.group_count != encoded.group_count || !has_valid_layout(superblock)) {

@@ -38,6 +38,7 @@ struct Superblock {
   uint32_t group_count = 0;
   uint64_t records_per_group = 0;
   uint64_t blocks_per_group = 0;  // Data blocks only.
+  bool has_acls = false;          // Every node enforces POSIX ACLs.
 
   bool operator==(const Superblock&) const = default;
 

@@ -1,5 +1,7 @@
 #include "fs/attribute_operations.h"
 
+#include "fs/xattr_operations.h"
+
 namespace rollfs {
 
 Attributes AttributeOperations::make_attributes(const Inode& inode, const Directory* directory) {
@@ -58,6 +60,18 @@ Task<Result<Attributes>> AttributeOperations::get_attributes(InodeId id, Freshne
   co_return make_attributes(*file.inode, file.directory.directory.get());
 }
 
+Task<Result<Reservation>> AttributeOperations::prepare_xattrs(Inode& inode,
+                                                              const AttributeChanges& changes) {
+  if (!inode.is_directory() && (changes.size || changes.user_id || changes.group_id)) {
+    CO_TRY(co_await remove_capabilities(inode, space_));
+  }
+  if (!changes.permissions || inode.xattrs.is_empty()) {
+    co_return Reservation();
+  }
+  CO_TRY(co_await inode.xattrs.load());
+  co_return co_await space_.reserve(0, SpacePriority::kRemoval);
+}
+
 Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, AttributeChanges changes) {
   const LockedFile file = CO_TRY(co_await lock_file(
       id, changes.modification_time ? LockMode::kExclusive : LockMode::kProtectedRead,
@@ -67,6 +81,7 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
   if (sets_directory_time) {
     CO_TRY(co_await sharing_.end_sharing(file.directory));
   }
+  Reservation acl_reservation = CO_TRY(co_await prepare_xattrs(inode, changes));
   const uint64_t old_size = inode.get_fields().size;
   if (changes.size) {
     CO_TRY(co_await files_.resize(inode, *changes.size));
@@ -81,6 +96,8 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
   }
   if (changes.permissions) {
     fields.mode = (fields.mode & S_IFMT) | (*changes.permissions & ~uint32_t{S_IFMT});
+    apply_mode_to_acl(inode);
+    acl_reservation = {};
   }
   fields.user_id = changes.user_id.value_or(fields.user_id);
   fields.group_id = changes.group_id.value_or(fields.group_id);

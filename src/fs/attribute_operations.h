@@ -13,9 +13,10 @@ class AttributeOperations {
     kCachedTimes,  // The timestamps of a shared directory may be older than usual.
   };
 
-  AttributeOperations(Volume& volume, InodeCache& inodes, FileData& files,
+  AttributeOperations(Volume& volume, SpaceManager& space, InodeCache& inodes, FileData& files,
                       DirectoryCache& directories, DirectorySharing& sharing)
       : volume_(volume),
+        space_(space),
         inodes_(inodes),
         files_(files),
         directories_(directories),
@@ -34,8 +35,11 @@ class AttributeOperations {
   };
 
   Task<Result<LockedFile>> lock_file(InodeId id, LockMode index_mode, LockMode inode_mode);
+  // Returns the reservation for an update of the access ACL, if `changes` can need one.
+  Task<Result<Reservation>> prepare_xattrs(Inode& inode, const AttributeChanges& changes);
 
   Volume& volume_;
+  SpaceManager& space_;
   InodeCache& inodes_;
   FileData& files_;
   DirectoryCache& directories_;

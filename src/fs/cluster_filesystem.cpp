@@ -2,6 +2,7 @@
 
 #include "fs/rename_operations.h"
 #include "fs/slot_adopter.h"
+#include "fs/xattr_operations.h"
 
 namespace rollfs {
 namespace {
@@ -95,6 +96,14 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return attributes_.set_attributes(id, changes);
   }
 
+  [[nodiscard]] bool has_acls() const override { return volume_.superblock.has_acls; }
+
+  Task<Result<Xattrs>> read_xattrs(InodeId id) override { return xattrs_.read_xattrs(id); }
+
+  Task<Result<>> change_xattr(InodeId id, XattrChange change) override {
+    return xattrs_.change_xattr(id, std::move(change));
+  }
+
   Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) override {
     return create_file(services_, parent, name, std::move(file));
   }
@@ -160,7 +169,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
   DirectorySharing sharing_{volume_, space_, directories_};
   OrphanReclaimer orphans_{volume_, table_, space_, inodes_, references_, files_, directories_};
   SlotAdopter adopter_{volume_, table_, space_, orphans_};
-  AttributeOperations attributes_{volume_, inodes_, files_, directories_, sharing_};
+  AttributeOperations attributes_{volume_, space_, inodes_, files_, directories_, sharing_};
+  XattrOperations xattrs_{volume_, space_, inodes_};
   NameResolver resolver_{volume_, inodes_, references_, buckets_, directories_, attributes_};
   NamespaceServices services_{volume_,  space_,       inodes_,  references_, files_,
                               buckets_, directories_, sharing_, orphans_,    resolver_};

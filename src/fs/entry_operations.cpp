@@ -1,6 +1,7 @@
 #include "fs/entry_operations.h"
 
 #include "base/probe.h"
+#include "fs/xattr_operations.h"
 
 namespace rollfs {
 namespace {
@@ -94,23 +95,31 @@ Result<> check_new_file(const NewFile& file) {
   return {};
 }
 
-InodeFields make_fields(const Volume& volume, const NewFile& file, const InodeFields& parent) {
-  const Timestamp now = volume.get_timestamp();
-  InodeFields fields{
-      .generation = static_cast<uint32_t>(volume.environment.random.generate_integer()),
-      .mode = file.mode,
-      .link_count = 1,
-      .user_id = file.user_id,
-      .group_id = file.group_id,
-      .device_number = file.device_number,
-      .access_time = now,
-      .modification_time = now,
-      .change_time = now};
-  if ((parent.mode & S_ISGID) != 0) {
-    fields.group_id = parent.group_id;
-    fields.mode |= S_ISDIR(file.mode) ? S_ISGID : 0;
+// Applies what `file` inherits from `parent` to its mode and group, and returns its ACLs.
+Task<Result<Xattrs>> inherit_from_parent(const NamespaceServices& services, InodeId parent,
+                                         NewFile& file) {
+  const LockedInode inode = CO_TRY(co_await services.inodes.lock(parent, LockMode::kProtectedRead));
+  if (services.volume.superblock.has_acls) {
+    CO_TRY(co_await inode->xattrs.load());
   }
-  return fields;
+  if ((inode->get_fields().mode & S_ISGID) != 0) {
+    file.group_id = inode->get_fields().group_id;
+    file.mode |= S_ISDIR(file.mode) ? S_ISGID : 0;
+  }
+  co_return inherit_permissions(*inode, file);
+}
+
+InodeFields make_fields(const Volume& volume, const NewFile& file) {
+  const Timestamp now = volume.get_timestamp();
+  return {.generation = static_cast<uint32_t>(volume.environment.random.generate_integer()),
+          .mode = file.mode,
+          .link_count = 1,
+          .user_id = file.user_id,
+          .group_id = file.group_id,
+          .device_number = file.device_number,
+          .access_time = now,
+          .modification_time = now,
+          .change_time = now};
 }
 
 void pass_first_reference(const NamespaceServices& services, InodeId id, LockGuard open_guard) {
@@ -119,9 +128,9 @@ void pass_first_reference(const NamespaceServices& services, InodeId id, LockGua
 }
 
 Task<Result<Entry>> create_exclusively(const NamespaceServices& services, InodeId parent,
-                                       std::string_view name, const NewFile& file) {
+                                       std::string_view name, NewFile file) {
   const bool is_directory = S_ISDIR(file.mode);
-  const InodeFields parent_fields = CO_TRY(co_await services.inodes.read_fields(parent));
+  Xattrs acls = CO_TRY(co_await inherit_from_parent(services, parent, file));
   VacantName vacant = CO_TRY(co_await lock_vacant_name(services, parent, name, is_directory));
   if (is_directory && vacant.directory->get_fields().subdirectory_count >= kMaxLinkCount) {
     co_return make_error(EMLINK);
@@ -130,7 +139,7 @@ Task<Result<Entry>> create_exclusively(const NamespaceServices& services, InodeI
   Reservation reservation =
       CO_TRY(co_await services.space.reserve(S_ISLNK(file.mode) ? 1 : 0, SpacePriority::kGrowth));
 
-  InodeFields fields = make_fields(services.volume, file, parent_fields);
+  InodeFields fields = make_fields(services.volume, file);
   const InodeId id{prepared.record.get_number(), fields.generation};
   if (is_directory) {
     fields.index_record = prepared.index_record.get_number();
@@ -139,7 +148,8 @@ Task<Result<Entry>> create_exclusively(const NamespaceServices& services, InodeI
                                 std::move(prepared.bucket_record), fields.change_time);
     ++vacant.directory->modify_fields().subdirectory_count;
   }
-  const std::shared_ptr<Inode> inode = services.inodes.create(std::move(prepared.record), fields);
+  const std::shared_ptr<Inode> inode =
+      services.inodes.create(std::move(prepared.record), fields, std::move(acls));
   if (S_ISLNK(file.mode)) {
     services.files.write_initial_data(*inode, as_bytes(file.symlink_target), reservation);
   }
@@ -196,14 +206,15 @@ Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, Inode
     co_return make_error(EINVAL);
   }
   co_await services.orphans.throttle_creation();
-  const InodeFields parent_fields = CO_TRY(co_await services.inodes.read_fields(parent));
+  Xattrs acls = CO_TRY(co_await inherit_from_parent(services, parent, file));
   NewInode prepared = CO_TRY(co_await prepare_inode(services, /*is_directory=*/false));
   const Reservation reservation =
       CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
 
-  InodeFields fields = make_fields(services.volume, file, parent_fields);
+  InodeFields fields = make_fields(services.volume, file);
   fields.link_count = 0;
-  const std::shared_ptr<Inode> inode = services.inodes.create(std::move(prepared.record), fields);
+  const std::shared_ptr<Inode> inode =
+      services.inodes.create(std::move(prepared.record), fields, std::move(acls));
   pass_first_reference(services, inode->get_id(), std::move(prepared.open_guard));
   services.orphans.add_temporary_file(inode->get_id());
   co_return Entry{.attributes = AttributeOperations::make_attributes(*inode, nullptr),

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "fs/xattr_operations.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -175,6 +176,9 @@ Task<Result<>> FileData::write(InodeId id, uint64_t offset, ByteSpan data, Write
   }
   if (inode->get_fields().has_extents_past_end || inode->get_fields().has_unfinished_hole()) {
     CO_TRY(co_await finish_truncation(*inode));
+  }
+  if (!inode->xattrs.is_empty()) {
+    CO_TRY(co_await remove_capabilities(*inode, space_));
   }
 
   const uint64_t first_block = offset / kBlockSize;

@@ -3,6 +3,7 @@
 
 #include "base/probe.h"
 #include "fs/file_data.h"
+#include "fs/xattr_operations.h"
 
 namespace rollfs {
 namespace {
@@ -82,6 +83,7 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
     CO_TRY(co_await check_free_space(*inode, change.offset / kBlockSize,
                                      divide_rounding_up(end, kBlockSize)));
   }
+  CO_TRY(co_await remove_capabilities(*inode, space_));
   const uint64_t old_size = inode->get_fields().size;
   if (change.zeroes_data && change.offset < old_size) {
     CO_TRY(co_await start_hole(*inode, change.offset,

@@ -38,12 +38,13 @@ struct Entry {
 };
 
 struct NewFile {
-  uint32_t mode = 0;  // Any file type, with the umask applied.
+  uint32_t mode = 0;  // Any file type.
   uint32_t user_id = 0;
   uint32_t group_id = 0;  // A set-group-ID parent overrides it.
   uint32_t device_number = 0;
   std::string symlink_target;
   bool is_exclusive = true;  // If false, an existing entry is returned instead of EEXIST.
+  uint32_t umask = 0;        // A default ACL of the parent overrides it.
 };
 
 struct AttributeChanges {
@@ -55,6 +56,15 @@ struct AttributeChanges {
   std::optional<Timestamp> modification_time;
   // Clears set-user-ID, and set-group-ID if the group may execute.
   bool clears_privileges = false;
+};
+
+struct XattrChange {
+  std::string name;
+  std::optional<std::string> value;  // Without one, the attribute is removed.
+  // The call fails with ENODATA and EEXIST otherwise. Both are ignored for an ACL.
+  bool must_exist = false;
+  bool must_not_exist = false;
+  bool clears_set_group_id = false;  // Applies only when the access ACL is set.
 };
 
 struct WriteOptions {
@@ -127,6 +137,13 @@ class Filesystem {
 
   virtual Task<Result<Attributes>> get_attributes(InodeId id) = 0;
   virtual Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) = 0;
+
+  // True if the volume stores POSIX ACLs, which the caller must then enforce.
+  [[nodiscard]] virtual bool has_acls() const = 0;
+  virtual Task<Result<Xattrs>> read_xattrs(InodeId id) = 0;
+  // The access ACL and the permission bits of the mode follow each other. A change of the data or
+  // the owner of a file removes security.capability.
+  virtual Task<Result<>> change_xattr(InodeId id, XattrChange change) = 0;
 
   virtual Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) = 0;
   // Creates a regular file without a name, as an orphan that link() accepts in this incarnation.

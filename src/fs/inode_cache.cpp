@@ -5,6 +5,7 @@ namespace rollfs {
 Inode::Inode(Volume& volume, BlockPool& blocks, DataCache& cache, RecordNumber number,
              SectorPtr sector, InodeRecord record)
     : extents(volume, blocks, TreeKind::kFile, std::move(record.root)),
+      xattrs(volume, blocks, record.fields.xattr_block),
       data(cache),
       volume_(volume),
       number_(number),
@@ -18,6 +19,7 @@ InodeFields& Inode::modify_fields() {
 
 void Inode::serialize() {
   has_durable_link = has_durable_link || fields_.link_count > 0;
+  fields_.xattr_block = xattrs.serialize();
   volume_.log.update_sector(sector_, MetadataType::kInode,
                             encode_inode(fields_, extents.serialize()));
 }
@@ -61,10 +63,12 @@ Task<Result<InodeFields>> InodeCache::read_fields(InodeId id) {
   co_return inode->get_fields();
 }
 
-std::shared_ptr<Inode> InodeCache::create(RecordClaim claim, const InodeFields& fields) {
+std::shared_ptr<Inode> InodeCache::create(RecordClaim claim, const InodeFields& fields,
+                                          Xattrs xattrs) {
   const RecordNumber number = claim.get_number();
   auto inode = std::make_shared<Inode>(volume_, blocks_, cache_, number, claim.consume(),
                                        InodeRecord{fields, {}});
+  inode->xattrs.replace(std::move(xattrs));
   volume_.log.mark_dirty(*inode);
   inodes_[number] = inode;
   return inode;
@@ -72,6 +76,7 @@ std::shared_ptr<Inode> InodeCache::create(RecordClaim claim, const InodeFields& 
 
 void InodeCache::destroy(Inode& inode) {
   inode.unlink();
+  inode.xattrs.replace({});
   // A free record has no content, so a file that lives between two commits leaves no net change.
   volume_.log.update_sector(inode.sector_, MetadataType::kFreeRecord, {});
   records_.free(inode.number_, inode.sector_);

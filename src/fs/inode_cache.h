@@ -7,6 +7,7 @@
 #include "fs/data_cache.h"
 #include "fs/extent_tree.h"
 #include "fs/record_pool.h"
+#include "fs/xattr_store.h"
 
 namespace rollfs {
 
@@ -25,10 +26,11 @@ class Inode : public Serializable {
   [[nodiscard]] InodeId get_id() const { return {number_, fields_.generation}; }
   [[nodiscard]] bool is_directory() const { return S_ISDIR(fields_.mode); }
   [[nodiscard]] const InodeFields& get_fields() const { return fields_; }
-  // Marks the inode dirty, which also covers a change of `extents`.
+  // Marks the inode dirty, which also covers a change of `extents` or `xattrs`.
   InodeFields& modify_fields();
 
   ExtentTree extents;
+  XattrStore xattrs;
   FileCache data;
   SequentialRead sequential_read;
   Reservation dirty_reservation;  // One block for each dirty block of `data`.
@@ -67,9 +69,9 @@ class InodeCache {
   // Returns a copy of the fields, and releases the lock.
   Task<Result<InodeFields>> read_fields(InodeId id);
 
-  // The caller holds the kInode lock of the record in EX.
-  std::shared_ptr<Inode> create(RecordClaim claim, const InodeFields& fields);
-  // Returns the record of `inode`, which has no extents, to the pool.
+  // The caller holds the kInode lock of the record in EX, and a reservation for `xattrs`.
+  std::shared_ptr<Inode> create(RecordClaim claim, const InodeFields& fields, Xattrs xattrs);
+  // Returns the record of `inode`, which has no extents, and its attribute block to the pools.
   void destroy(Inode& inode);
 
   // Returns null if the inode is not cached.

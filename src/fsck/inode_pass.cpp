@@ -6,6 +6,7 @@
 #include "fsck/bitmap.h"
 #include "fsck/extent_walk.h"
 #include "fsck/passes.h"
+#include "fsck/xattr_check.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -79,8 +80,8 @@ void check_free_record(CheckContext& context, RecordNumber number, const Result<
   }
 }
 
-// Records of other types are checked through the directory that refers to them. A file whose extent
-// tree needs further reads is appended to `tree_checks`.
+// Records of other types are checked through the directory that refers to them. A check that
+// needs further reads is appended to `tree_checks`.
 Result<> check_record(CheckContext& context, RecordNumber number, Result<Metadata> result,
                       std::vector<Task<Result<>>>& tree_checks) {
   if (context.slots.free_records.contains(number)) {
@@ -93,6 +94,10 @@ Result<> check_record(CheckContext& context, RecordNumber number, Result<Metadat
   }
   InodeRecord inode = TRY(decode_inode(sector, context.superblock));
   add_inode_summary(context, number, inode.fields);
+  if (inode.fields.xattr_block != 0) {
+    tree_checks.push_back(
+        context.report_damage("inode", number, check_xattr_block(context, number, inode.fields)));
+  }
   if (inode.root.level == 0) {
     check_file_extents(context, number, inode.fields, inode.root.extents);
   } else {

@@ -15,23 +15,27 @@ constexpr uint32_t kMinorVersion = 38;
 constexpr uint32_t kRequiredFlags = FUSE_ASYNC_READ | FUSE_BIG_WRITES | FUSE_PARALLEL_DIROPS |
                                     FUSE_MAX_PAGES | FUSE_HANDLE_KILLPRIV_V2 | FUSE_POSIX_LOCKS |
                                     FUSE_FLOCK_LOCKS;
+// A default ACL overrides the umask, so the kernel must leave that to the filesystem.
+constexpr uint32_t kAclFlags = FUSE_POSIX_ACL | FUSE_DONT_MASK | FUSE_SETXATTR_EXT;
 
 }  // namespace
 
-Result<fuse_init_out> negotiate_protocol(const fuse_init_in& offer) {
-  const uint32_t missing_flags = kRequiredFlags & ~offer.flags;
+Result<fuse_init_out> negotiate_protocol(const fuse_init_in& offer, bool has_acls) {
+  const uint32_t flags = kRequiredFlags | (has_acls ? kAclFlags : 0);
+  const uint32_t missing_flags = flags & ~offer.flags;
   if (offer.major != FUSE_KERNEL_VERSION || missing_flags != 0) {
-    return make_error(EPROTO,
-                      "the kernel offers FUSE protocol {}.{} without the INIT flags {:#x}; rollfs "
-                      "requires protocol 7.33 (Linux 5.11) or a later minor version",
-                      offer.major, offer.minor, missing_flags);
+    return make_error(
+        EPROTO,
+        "the kernel offers FUSE protocol {}.{} without the INIT flags {:#x}; rollfs "
+        "requires protocol 7.33 (Linux 5.11; 5.13 with ACLs) or a later minor version",
+        offer.major, offer.minor, missing_flags);
   }
   // The background limit is the maximum, because a withheld READ would block PageInvalidator too.
   return fuse_init_out{
       .major = FUSE_KERNEL_VERSION,
       .minor = std::min(offer.minor, kMinorVersion),
       .max_readahead = offer.max_readahead,
-      .flags = kRequiredFlags,
+      .flags = flags,
       .max_background = UINT16_MAX,
       .congestion_threshold = UINT16_MAX,
       .max_write = Filesystem::kMaxTransferSize,

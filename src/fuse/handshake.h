@@ -6,6 +6,6 @@
 namespace rollfs {
 
 // Returns the reply to INIT. Fails if the kernel lacks a feature that correctness depends on.
-Result<fuse_init_out> negotiate_protocol(const fuse_init_in& offer);
+Result<fuse_init_out> negotiate_protocol(const fuse_init_in& offer, bool has_acls);
 
 }  // namespace rollfs

@@ -10,8 +10,9 @@
 namespace rollfs {
 namespace {
 
-NewFile make_new_file(const Request& request, uint32_t mode) {
-  return {.mode = mode, .user_id = request.header.uid, .group_id = request.header.gid};
+NewFile make_new_file(const Request& request, uint32_t mode, uint32_t umask) {
+  return {
+      .mode = mode, .user_id = request.header.uid, .group_id = request.header.gid, .umask = umask};
 }
 
 // True if `user_id` owns the regular file and its mode permits an open() with `flags`. That is the
@@ -75,7 +76,7 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
   const auto input = arguments.read<fuse_create_in>();
   const std::string_view name = arguments.read_string();
   const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
-  NewFile file = make_new_file(request, input.mode);
+  NewFile file = make_new_file(request, input.mode, input.umask);
   file.is_exclusive = (input.flags & O_EXCL) != 0;
   const Entry entry = CO_TRY(co_await filesystem_.create(parent, name, std::move(file)));
 
@@ -102,8 +103,8 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
 Task<Result<Reply>> Operations::create_temporary_file(Request& request) {
   const auto input = request.get_argument<fuse_create_in>();
   const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
-  const Entry entry = CO_TRY(
-      co_await filesystem_.create_temporary_file(parent, make_new_file(request, input.mode)));
+  const Entry entry = CO_TRY(co_await filesystem_.create_temporary_file(
+      parent, make_new_file(request, input.mode, input.umask)));
   const Reply reply = CO_TRY(add_entry(request, {}, entry));
   co_return Reply{.body = CreateReply{std::get<fuse_entry_out>(reply.body),
                                       make_open_reply(request.entry_inode)}};
@@ -112,7 +113,7 @@ Task<Result<Reply>> Operations::create_temporary_file(Request& request) {
 Task<Result<Reply>> Operations::create_special_file(Request& request) {
   ArgumentReader arguments(request.arguments);
   const auto input = arguments.read<fuse_mknod_in>();
-  NewFile file = make_new_file(request, input.mode);
+  NewFile file = make_new_file(request, input.mode, input.umask);
   file.device_number = input.rdev;
   return create_entry(request, arguments.read_string(), std::move(file));
 }
@@ -121,13 +122,13 @@ Task<Result<Reply>> Operations::create_directory(Request& request) {
   ArgumentReader arguments(request.arguments);
   const auto input = arguments.read<fuse_mkdir_in>();
   return create_entry(request, arguments.read_string(),
-                      make_new_file(request, S_IFDIR | input.mode));
+                      make_new_file(request, S_IFDIR | input.mode, input.umask));
 }
 
 Task<Result<Reply>> Operations::create_symlink(Request& request) {
   ArgumentReader arguments(request.arguments);
   const std::string_view name = arguments.read_string();
-  NewFile file = make_new_file(request, S_IFLNK | ACCESSPERMS);
+  NewFile file = make_new_file(request, S_IFLNK | ACCESSPERMS, /*umask=*/0);
   file.symlink_target = arguments.read_string();
   return create_entry(request, name, std::move(file));
 }

@@ -17,6 +17,10 @@ Operations::Handler Operations::find_handler(uint32_t opcode) {
       return {.execute = &Operations::lookup, .is_repeatable = true};
     case FUSE_GETATTR:
       return {.execute = &Operations::get_attributes, .is_repeatable = true};
+    case FUSE_GETXATTR:
+      return {.execute = &Operations::get_xattr, .is_repeatable = true};
+    case FUSE_LISTXATTR:
+      return {.execute = &Operations::list_xattrs, .is_repeatable = true};
     case FUSE_READLINK:
       return {.execute = &Operations::read_symlink, .is_repeatable = true};
     case FUSE_OPEN:
@@ -50,6 +54,10 @@ Operations::Handler Operations::find_handler(uint32_t opcode) {
       return {&Operations::rename};
     case FUSE_SETATTR:
       return {&Operations::set_attributes};
+    case FUSE_SETXATTR:
+      return {&Operations::set_xattr};
+    case FUSE_REMOVEXATTR:
+      return {&Operations::remove_xattr};
     case FUSE_WRITE:
       return {&Operations::write};
     case FUSE_FALLOCATE:

@@ -59,6 +59,12 @@ class Operations {
   Task<Result<Reply>> seek(Request& request);
   Task<Result<Reply>> change_range(Request& request);
 
+  // xattr_operations.cpp
+  Task<Result<Reply>> get_xattr(Request& request);
+  Task<Result<Reply>> list_xattrs(Request& request);
+  Task<Result<Reply>> set_xattr(Request& request);
+  Task<Result<Reply>> remove_xattr(Request& request);
+
   // operations.cpp
   // Fails with ESTALE if the file did not survive a rejoin.
   Result<InodeId> resolve_inode(KernelInodeId inode);

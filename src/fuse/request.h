@@ -65,7 +65,7 @@ struct CreateReply {
 // The timeouts in `body` are 0 until the reply is sent.
 struct Reply {
   std::variant<std::monostate, fuse_entry_out, fuse_attr_out, fuse_open_out, fuse_write_out,
-               fuse_statfs_out, fuse_lseek_out, CreateReply>
+               fuse_statfs_out, fuse_lseek_out, fuse_getxattr_out, CreateReply>
       body;
   BufferList data;
   // How long the kernel may cache the name in a fuse_entry_out, or the attributes in a

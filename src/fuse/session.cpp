@@ -83,6 +83,7 @@ class KernelSession final : public FuseSession {
   Task<> attach_filesystem(Filesystem& filesystem) override {
     CHECK(filesystem_ == nullptr);
     filesystem_ = &filesystem;
+    answer_init();
     KernelInodeId next_inode = FUSE_ROOT_ID + 1;
     TaskScope scope(loop_);
     while (next_inode < table_.get_id_limit() &&
@@ -133,6 +134,11 @@ class KernelSession final : public FuseSession {
  private:
   using RequestIterator = RequestQueue::Iterator;
 
+  struct PendingInit {
+    uint64_t request_id = 0;
+    fuse_init_in offer;
+  };
+
   // Returns only with an error.
   Task<Result<>> receive_requests() {
     std::optional<TimePoint> slice_end;
@@ -176,11 +182,11 @@ class KernelSession final : public FuseSession {
     const fuse_in_header& header = request.header;
     ArgumentReader arguments(request.arguments);
     switch (header.opcode) {
-      case FUSE_INIT: {
-        const fuse_init_out reply = TRY(negotiate_protocol(arguments.read<fuse_init_in>()));
-        channel_.send_reply(header.unique, as_message(reply));
+      case FUSE_INIT:
+        pending_init_ = {header.unique, arguments.read<fuse_init_in>()};
+        TRY(negotiate_protocol(pending_init_->offer, /*has_acls=*/false));  // Fails before a join.
+        answer_init();
         break;
-      }
       case FUSE_FORGET:
         forget_inode(header.nodeid, arguments.read<fuse_forget_in>().nlookup);
         break;
@@ -215,6 +221,22 @@ class KernelSession final : public FuseSession {
         channel_.send_error(header.unique, ENOSYS);
     }
     return {};
+  }
+
+  // The reply depends on the volume. The kernel sends no other request before it.
+  void answer_init() {
+    if (!pending_init_ || filesystem_ == nullptr) {
+      return;
+    }
+    const Result<fuse_init_out> reply =
+        negotiate_protocol(pending_init_->offer, filesystem_->has_acls());
+    if (reply) {
+      channel_.send_reply(pending_init_->request_id, as_message(*reply));
+    } else {
+      log_error("{}", reply.error().to_string());
+      channel_.send_error(pending_init_->request_id, reply.error().code);
+    }
+    pending_init_.reset();
   }
 
   void try_start_request(RequestIterator request) {
@@ -458,6 +480,7 @@ class KernelSession final : public FuseSession {
   std::unique_ptr<PauseGuard> pause_guard_;
   MountBackend* backend_ = nullptr;
 
+  std::optional<PendingInit> pending_init_;
   InodeTable table_;
   RequestQueue requests_;
   size_t abandoned_request_count_ = 0;

@@ -44,8 +44,9 @@ Task<Result<std::optional<Superblock>>> check_existing_volume(Environment enviro
 
 Task<Result<Superblock>> format_volume(Environment environment, BlockDevice& disk,
                                        FormatOptions options) {
-  const Superblock superblock =
+  Superblock superblock =
       CO_TRY(plan_volume(disk.get_size(), disk.get_sector_size(), environment.random));
+  superblock.has_acls = options.has_acls;
   const auto existing =
       CO_TRY(co_await check_existing_volume(environment, disk, options.is_forced));
   CO_TRY(co_await acquire_unused_disk(environment, disk, existing));

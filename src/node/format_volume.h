@@ -11,6 +11,7 @@ struct FormatOptions {
   bool is_forced = false;  // Overwrites an existing volume, provided that it is not in use.
   uint32_t root_user_id = 0;
   uint32_t root_group_id = 0;
+  bool has_acls = false;
 };
 
 // Fails without changing the disk if a node uses it (EBUSY), or if it holds a volume and

@@ -2,7 +2,9 @@
 // The checksums and hashes come from independent implementations of CRC32C and SipHash-2-4.
 #include <boost/algorithm/hex.hpp>
 
+#include "format/acl.h"
 #include "format/format_fixture.h"
+#include "format/xattrs.h"
 #include "fs/bucket_value.h"
 
 namespace rollfs {
@@ -57,9 +59,10 @@ TEST_F(GoldenBytesTest, Envelope) {
 TEST_F(GoldenBytesTest, MetadataTypes) {
   using enum MetadataType;
   uint16_t expected_value = 0;
-  for (const MetadataType type : {kUnwritten, kHeartbeat, kLogHeader, kSlotHeader, kSlotTable,
-                                  kGroupHeader, kBitmap, kFreeRecord, kInode, kDirectoryIndex,
-                                  kDirectoryBucket, kDirectoryTimes, kExtentNode, kBucketBlock}) {
+  for (const MetadataType type :
+       {kUnwritten, kHeartbeat, kLogHeader, kSlotHeader, kSlotTable, kGroupHeader, kBitmap,
+        kFreeRecord, kInode, kDirectoryIndex, kDirectoryBucket, kDirectoryTimes, kExtentNode,
+        kBucketBlock, kXattrBlock}) {
     EXPECT_EQ(static_cast<uint16_t>(type), expected_value++);
   }
 }
@@ -83,16 +86,41 @@ TEST_F(GoldenBytesTest, Inode) {
             inode_);
 }
 
-TEST_F(GoldenBytesTest, InodeWithUnfinishedHole) {
+TEST_F(GoldenBytesTest, InodeWithUnfinishedHoleAndXattrs) {
   const Bytes golden = decode_hex(
       "00000000 00800000 00000000 00000000 00000000 00000000 00000000 0000000000000000 "
       "0000000000000000 0000000000000000 00000000 0000000000000000 00000000 "
       "0000000000000000 00000000 3100000000000000 3200000000000000 00000000 "
-      "00000000000000000000000000000000 0000 0000");
-  const InodeRecord inode{{.mode = S_IFREG, .hole_begin = 0x31, .hole_end = 0x32}};
+      "0020000000000000 0000000000000000 0000 0000");
+  const InodeRecord inode{
+      {.mode = S_IFREG, .hole_begin = 0x31, .hole_end = 0x32, .xattr_block = 0x2000}};
   EXPECT_EQ(encode_inode(inode.fields, inode.root), golden);
   EXPECT_EQ(require_value(decode_inode(wrap_payload(MetadataType::kInode, golden), superblock_)),
             inode);
+}
+
+TEST_F(GoldenBytesTest, XattrBlock) {
+  const Metadata golden = wrap_payload(
+      MetadataType::kXattrBlock, decode_hex("06 0200 757365722e61 7879 06 0000 757365722e62"));
+  const Xattrs xattrs{{"user.a", "xy"}, {"user.b", ""}};
+  EXPECT_EQ(encode_xattrs(xattrs), golden);
+  EXPECT_EQ(require_value(decode_xattrs(golden)), xattrs);
+}
+
+TEST_F(GoldenBytesTest, Acl) {
+  const Bytes golden = decode_hex(
+      "02000000 0100 0600 ffffffff 0200 0700 11000000 0400 0100 ffffffff 1000 0500 ffffffff "
+      "2000 0400 ffffffff");
+  const Acl acl = require_value(Acl::decode(as_text(golden)));
+  EXPECT_EQ(acl.get_permissions(), 0654);
+  EXPECT_EQ(acl.encode(), as_text(golden));
+}
+
+TEST_F(GoldenBytesTest, AclFeature) {
+  superblock_.has_acls = true;
+  const Bytes bytes = encode_superblock(superblock_);
+  EXPECT_EQ(Bytes(bytes.begin() + 16, bytes.begin() + 24), decode_hex("0100000000000000"));
+  EXPECT_EQ(require_value(decode_superblock(bytes)), superblock_);
 }
 
 TEST_F(GoldenBytesTest, DirectoryIndex) {

@@ -1,9 +1,12 @@
 // Plants one kind of damage per test in a volume that a real node has written.
 #include <sys/stat.h>
 
+#include "format/acl.h"
 #include "format/log_entry.h"
+#include "format/xattrs.h"
 #include "fsck/volume_editor.h"
 #include "sim_cluster/simulated_cluster.h"
+#include "support/acl_value.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {
@@ -107,6 +110,24 @@ TEST_F(DamageTest, FindsUnlistedHole) {
   expect_problem("no slot table lists its unfinished hole");
   editor_.edit_inode(file_.number, [](InodeRecord& inode) { inode.fields.hole_begin = 2; });
   expect_problem("hole [2, 1)");
+}
+
+TEST_F(DamageTest, FindsInvalidXattrs) {
+  const BlockNumber block = get_free_block();
+  const auto write_xattr = [&](std::string_view name, const std::string& value) {
+    editor_.write_metadata(block * kBlockSize, kBlockSize,
+                           encode_xattrs({{std::string(name), value}}));
+  };
+  editor_.edit_inode(file_.number, [&](InodeRecord& inode) { inode.fields.xattr_block = block; });
+  write_xattr(kAccessAclXattr, make_user_acl(0111, 5, 7));
+  expect_problem("the volume has no ACLs");
+  expect_problem("system.posix_acl_access does not match the mode");
+  write_xattr(kDefaultAclXattr, make_user_acl(0644, 5, 7));
+  expect_problem("system.posix_acl_default does not match the mode");
+  write_xattr("name", "value");
+  expect_problem("malformed extended attribute");
+  editor_.edit_inode(file_.number, [](InodeRecord& inode) { inode.fields.xattr_block = 1; });
+  expect_problem("extended attributes in block 1");
 }
 
 TEST_F(DamageTest, CountsIntactVolume) {

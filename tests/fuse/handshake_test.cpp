@@ -9,7 +9,7 @@ namespace {
 constexpr fuse_init_in kOffer{.major = 7, .minor = 37, .flags = FUSE_INIT_EXT - 1};
 
 TEST(HandshakeTest, EnablesNoKernelCacheThatBreaksCoherence) {
-  const Result<fuse_init_out> reply = negotiate_protocol(kOffer);
+  const Result<fuse_init_out> reply = negotiate_protocol(kOffer, /*has_acls=*/true);
   ASSERT_OK(reply);
   EXPECT_EQ(reply->minor, 37);
   EXPECT_EQ(reply->flags & (FUSE_WRITEBACK_CACHE | FUSE_CACHE_SYMLINKS | FUSE_DO_READDIRPLUS), 0);
@@ -17,8 +17,8 @@ TEST(HandshakeTest, EnablesNoKernelCacheThatBreaksCoherence) {
 }
 
 TEST(HandshakeTest, RefusesAKernelWithoutARequiredFeature) {
-  const Result<fuse_init_out> reply =
-      negotiate_protocol({.major = 7, .minor = 32, .flags = FUSE_HANDLE_KILLPRIV_V2 - 1});
+  const Result<fuse_init_out> reply = negotiate_protocol(
+      {.major = 7, .minor = 32, .flags = FUSE_HANDLE_KILLPRIV_V2 - 1}, /*has_acls=*/false);
   ASSERT_EQ(get_error_code(reply), EPROTO);
   EXPECT_THAT(reply.error().message, testing::HasSubstr("7.32"));
 }

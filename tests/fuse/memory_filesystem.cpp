@@ -68,6 +68,19 @@ Task<Result<Attributes>> MemoryFilesystem::set_attributes(InodeId id, AttributeC
   co_return read_attributes(file);
 }
 
+Task<Result<Xattrs>> MemoryFilesystem::read_xattrs(InodeId id) {
+  co_return get_referenced_file(id).xattrs;
+}
+
+Task<Result<>> MemoryFilesystem::change_xattr(InodeId id, XattrChange change) {
+  Xattrs& xattrs = get_referenced_file(id).xattrs;
+  xattrs.erase(change.name);
+  if (change.value) {
+    xattrs.emplace(change.name, *change.value);
+  }
+  co_return {};
+}
+
 Task<Result<Entry>> MemoryFilesystem::create(InodeId parent, std::string_view name, NewFile file) {
   co_await begin_call("create");
   const auto& entries = get_referenced_file(parent).entries;

@@ -13,17 +13,23 @@ class MemoryFilesystem final : public Filesystem {
   struct File {
     Attributes attributes;
     std::string data;
+    Xattrs xattrs;
     std::map<std::string, InodeId, std::less<>> entries;
     uint64_t reference_count = 0;
   };
 
   MemoryFilesystem();
+  // Call before the filesystem is attached.
+  void enable_acls() { has_acls_ = true; }
 
   Task<Result<Entry>> lookup(InodeId parent, std::string_view name) override;
   Task<Result<>> add_reference(InodeId id) override;
   void drop_references(InodeId id, uint64_t count) override;
   Task<Result<Attributes>> get_attributes(InodeId id) override;
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) override;
+  [[nodiscard]] bool has_acls() const override { return has_acls_; }
+  Task<Result<Xattrs>> read_xattrs(InodeId id) override;
+  Task<Result<>> change_xattr(InodeId id, XattrChange change) override;
   Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) override;
   Task<Result<Entry>> create_temporary_file(InodeId parent, NewFile file) override;
   Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name) override;
@@ -64,6 +70,7 @@ class MemoryFilesystem final : public Filesystem {
   File& get_referenced_file(InodeId id);
   void free_if_unused(InodeId id);
 
+  bool has_acls_ = false;
   std::map<InodeId, File> files_;
   RecordNumber next_number_ = kRootInode.number + 1;
   std::map<std::string, size_t> call_counts_;

@@ -73,8 +73,8 @@ TEST_F(OperationsTest, ScratchCycleSendsFewRequestsAndLeavesNoReference) {
   // One per cycle, and on Linux 6.1 two more for the parent.
   EXPECT_LE(get_request_count(FUSE_GETATTR), 3 * kCycleCount + 1);
   EXPECT_EQ(get_request_count(FUSE_READ), kCycleCount);
-  EXPECT_LE(get_request_count(FUSE_GETXATTR), 1);
-  for (const fuse_opcode opcode : {FUSE_OPEN, FUSE_FLUSH, FUSE_SETATTR, FUSE_ACCESS}) {
+  for (const fuse_opcode opcode :
+       {FUSE_OPEN, FUSE_FLUSH, FUSE_SETATTR, FUSE_ACCESS, FUSE_GETXATTR}) {
     EXPECT_EQ(get_request_count(opcode), 0) << "opcode " << opcode;
   }
 }
@@ -87,6 +87,36 @@ TEST_F(OperationsTest, TemporaryFileNeedsNoLookupAndLeavesNoReference) {
   }
   EXPECT_TRUE(wait_on_loop([&] { return filesystem_.get_file_count() == 1; }));
   EXPECT_EQ(get_request_count(FUSE_LOOKUP), 0);
+}
+
+// The parameter says whether the volume has ACLs.
+class AclRequestTest : public MountedSession, public testing::WithParamInterface<bool> {
+ protected:
+  AclRequestTest() {
+    if (GetParam()) {
+      filesystem_.enable_acls();
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Volumes, AclRequestTest, testing::Bool());
+
+TEST_P(AclRequestTest, OnlyAnOpenByAnotherUserReadsTheAcl) {
+  constexpr uint64_t kOpenCount = 20;
+  create_remotely("file", "data", S_IFREG | 0664);
+  const auto open_repeatedly = [&] {
+    for (uint64_t index = 0; index < kOpenCount; ++index) {
+      EXPECT_EQ(get_status(open_file("file", O_RDONLY)).st_size, 4);
+    }
+    return get_request_count(FUSE_GETXATTR);
+  };
+  EXPECT_EQ(open_repeatedly(), 0);
+  const uint64_t request_count = call_as_other_user(open_repeatedly);
+  if (GetParam()) {
+    EXPECT_GE(request_count, kOpenCount);
+  } else {
+    EXPECT_EQ(request_count, 0);
+  }
 }
 
 TEST_F(OperationsTest, ChangesAttributes) {
@@ -205,7 +235,7 @@ TEST_F(OperationsTest, RefusesUnsupportedFeatures) {
   const FileDescriptor file = open_file("file");
   EXPECT_EQ(::mmap(nullptr, 4, PROT_READ, MAP_SHARED, file.get(), 0), MAP_FAILED);
   EXPECT_EQ(errno, ENODEV);
-  EXPECT_EQ(get_errno(::fsetxattr(file.get(), "user.key", "v", 1, 0)), EOPNOTSUPP);
+  EXPECT_EQ(get_errno(::fgetxattr(file.get(), "system.key", nullptr, 0)), EOPNOTSUPP);
 }
 
 TEST_F(OperationsTest, EnforcesPermissionsAndRecordsTheCreator) {

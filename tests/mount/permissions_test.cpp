@@ -1,30 +1,9 @@
 // Permission checks for an unprivileged user, directly after a change on another node.
-#include <sys/fsuid.h>
-
-#include "base/scope_exit.h"
 #include "mount/cluster_fixture.h"
+#include "mount/other_user.h"
 
 namespace rollfs {
 namespace {
-
-constexpr uid_t kUser = 54321;
-constexpr gid_t kGroup = 54322;
-
-// The filesystem identity is per thread, and a non-zero one has no filesystem capabilities.
-template <typename Function>
-auto run_as_user(const Function& function) {
-  ::setfsgid(kGroup);
-  ::setfsuid(kUser);
-  const ScopeExit restore_identity([] {
-    ::setfsuid(0);
-    ::setfsgid(0);
-  });
-  return function();
-}
-
-int open_as_user(const Path& path, int flags) {
-  return run_as_user([&] { return get_open_error(path, flags); });
-}
 
 class PermissionsTest : public ClusterFixture {
  protected:

@@ -17,6 +17,7 @@ struct SimulatedClusterOptions {
   SimulatedDiskOptions disk;
   MountOptions mount;
   LockManagerOptions locks;
+  bool has_acls = false;
 };
 
 class SimulatedCluster {

@@ -187,6 +187,17 @@ Task<Result<Attributes>> SimulatedMount::set_attributes(InodeId id, AttributeCha
   });
 }
 
+Task<Result<Xattrs>> SimulatedMount::read_xattrs(InodeId id) {
+  return forward_call<Xattrs>({id},
+                              [id](Filesystem& filesystem) { return filesystem.read_xattrs(id); });
+}
+
+Task<Result<>> SimulatedMount::change_xattr(InodeId id, XattrChange change) {
+  return forward_call<void>({id}, [id, change = std::move(change)](Filesystem& filesystem) {
+    return filesystem.change_xattr(id, change);
+  });
+}
+
 Task<Result<Entry>> SimulatedMount::create(InodeId parent, std::string_view name, NewFile file) {
   return forward_call<Entry>(
       {parent}, [parent, name = std::string(name), file = std::move(file)](Filesystem& filesystem) {

@@ -57,6 +57,9 @@ class SimulatedMount : public MountFrontend, public Filesystem {
   void drop_references(InodeId id, uint64_t count) override;
   Task<Result<Attributes>> get_attributes(InodeId id) override;
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) override;
+  [[nodiscard]] bool has_acls() const override { return filesystem_->has_acls(); }
+  Task<Result<Xattrs>> read_xattrs(InodeId id) override;
+  Task<Result<>> change_xattr(InodeId id, XattrChange change) override;
   Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) override;
   Task<Result<Entry>> create_temporary_file(InodeId parent, NewFile file) override;
   Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name) override;

@@ -1,0 +1,61 @@
+#include "format/acl.h"
+
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
+
+#include <bit>
+
+namespace rollfs {
+namespace {
+
+constexpr uint32_t kEntryPermissions = ACL_READ | ACL_WRITE | ACL_EXECUTE;
+constexpr uint32_t kRequiredTags = ACL_USER_OBJ | ACL_GROUP_OBJ | ACL_OTHER;
+constexpr uint32_t kNamedTags = ACL_USER | ACL_GROUP;
+
+}  // namespace
+
+Result<Acl> Acl::decode(std::string_view value) {
+  ByteReader reader(as_bytes(value));
+  bool is_valid = reader.read<Le32>() == POSIX_ACL_XATTR_VERSION;
+  Acl acl;
+  uint32_t tags = 0;  // Each tag is one bit.
+  while (is_valid && !reader.is_complete()) {
+    const auto entry = reader.read<Entry>();
+    const uint32_t tag = entry.tag;
+    const bool is_in_order = tag > tags || ((tag & kNamedTags) != 0 && tag == std::bit_floor(tags));
+    is_valid = std::has_single_bit(tag) && tag <= ACL_OTHER && is_in_order &&
+               entry.permissions <= kEntryPermissions;
+    tags |= tag;
+    acl.entries_.push_back(entry);
+  }
+  const uint32_t required_tags = kRequiredTags | ((tags & kNamedTags) != 0 ? ACL_MASK : 0U);
+  if (!is_valid || (tags & required_tags) != required_tags) {
+    return make_error(EINVAL);
+  }
+  if (acl.entries_.size() > kMaxEntryCount) {
+    return make_error(E2BIG);
+  }
+  return acl;
+}
+
+std::string Acl::encode() const {
+  Bytes bytes;
+  append_packed(bytes, Le32{POSIX_ACL_XATTR_VERSION});
+  append_bytes(bytes, std::as_bytes(std::span(entries_)));
+  return std::string(as_text(bytes));
+}
+
+uint32_t Acl::get_permissions() const {
+  const uint32_t owner = entries_.front().permissions;
+  const uint32_t group = entries_[entries_.size() - 2].permissions;
+  const uint32_t others = entries_.back().permissions;
+  return (owner << 6U) | (group << 3U) | others;
+}
+
+void Acl::set_permissions(uint32_t mode) {
+  entries_.front().permissions = (mode >> 6U) & kEntryPermissions;
+  entries_[entries_.size() - 2].permissions = (mode >> 3U) & kEntryPermissions;
+  entries_.back().permissions = mode & kEntryPermissions;
+}
+
+}  // namespace rollfs
