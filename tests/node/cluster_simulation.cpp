@@ -6,7 +6,9 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "node/eviction_checker.h"
 #include "node/fault_injector.h"
+#include "node/fault_trigger.h"
 #include "node/history_checker.h"
 #include "node/random_client.h"
 #include "sim/seeded_random.h"
@@ -19,9 +21,11 @@ constexpr uint64_t kBurstOperationCount = 300;
 constexpr Duration kMaxStall = 30s;
 constexpr Duration kMaxReclaimDelay = 60s;
 constexpr Duration kRecoveryTimeout = 180s;
-// The coordinator learns from heartbeats that a fault has ended, so it can still evict for this
-// long.
-constexpr Duration kMaxEvictionLag = 2s;
+constexpr Duration kTriggerTimeout = 25s;
+constexpr Duration kMaxHomeWriteDelay = 40ms;
+// Enough for a log of 1 MiB, and for a slot table of 1 MiB.
+constexpr size_t kOrphanCountToFillLog = 3000;
+constexpr size_t kOrphanCountToFillTable = 33'000;
 constexpr IncarnationIndex kFinalIncarnation = 1;
 
 struct Configuration {
@@ -29,15 +33,18 @@ struct Configuration {
   size_t clients_per_node = 0;
   bool is_nearly_full = false;
   bool has_faults = false;
+  bool kills_replayer = false;  // In each episode, instead of random faults.
+  // Node 0 creates this many orphans at once, in one episode and with slow home writes.
+  size_t orphan_batch_size = 0;
 
   [[nodiscard]] std::string to_string() const {
     return fmt::format(
         "{} nodes with {} clients each, sectors of {} bytes, {} MiB of cache, {} cached locks, "
-        "nearly full: {}, writeback: {}, all shards mirrored: {}",
+        "nearly full: {}, writeback: {}, all shards mirrored: {}, orphans per batch: {}",
         cluster.node_count, clients_per_node, cluster.disk.sector_size,
         cluster.mount.filesystem.cache_size / kMiB, cluster.locks.max_cached_lock_count,
         is_nearly_full, cluster.mount.filesystem.is_writeback,
-        cluster.mount.mirror == MirrorScope::kAllShards);
+        cluster.mount.mirror == MirrorScope::kAllShards, orphan_batch_size);
   }
 };
 
@@ -63,8 +70,32 @@ Configuration choose_configuration(uint64_t seed) {
   if (choose_one_in(4)) {
     cluster.mount.mirror = MirrorScope::kAllShards;
   }
+  // The special variants take turns, so that the default seeds have each.
+  if (seed % 32 == 1) {
+    configuration.kills_replayer = configuration.has_faults = true;
+    cluster.node_count = 3 + random.generate_below(3);
+    cluster.mount.filesystem.is_writeback = false;
+  } else if (seed % 16 == 5) {
+    cluster.node_count = 6 + random.generate_below(7);
+    cluster.disk.size = 4 * kGiB;  // For 32 slots.
+    configuration.clients_per_node = 1;
+    configuration.is_nearly_full = false;
+  } else if (seed % 8 == 3 || seed % 64 == 7) {
+    configuration.orphan_batch_size =
+        seed % 8 == 3 ? kOrphanCountToFillLog : kOrphanCountToFillTable;
+    cluster.disk.size = kGiB;
+    cluster.disk.sector_size = 512;
+    cluster.locks = {};  // With a small lock cache, each operation would wait for the disk.
+    configuration.is_nearly_full = false;
+  }
   return configuration;
 }
+
+struct InjectedFault {
+  Fault fault;
+  size_t node_index;
+  Duration duration;
+};
 
 class ClusterSimulation {
  public:
@@ -73,7 +104,8 @@ class ClusterSimulation {
         cluster_(configuration.cluster),
         simulator_(cluster_.get_simulator()),
         workload_(simulator_),
-        faults_(cluster_, nodes_, workload_) {
+        faults_(cluster_, nodes_, workload_),
+        evictions_(cluster_) {
     for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
       nodes_.emplace_back(workload_, cluster_.get_node(index), index,
                           configuration.clients_per_node);
@@ -82,7 +114,9 @@ class ClusterSimulation {
                             {.name_count = 2, .name_length = 20},
                             {.name_count = 3, .name_length = kMaxNameLength},
                             {.name_count = 48, .name_length = 200}};
-    workload_.may_run_out_of_space = configuration.is_nearly_full;
+    workload_.orphan_batch_size = configuration.orphan_batch_size;
+    workload_.may_run_out_of_space =
+        configuration.is_nearly_full || configuration.orphan_batch_size == kOrphanCountToFillTable;
   }
 
   Result<uint64_t> run() {
@@ -101,8 +135,9 @@ class ClusterSimulation {
     TRY(prepare_volume());
     faults_.heal_faults();
     TRY(wait_for_recovery(/*expects_no_errors=*/true));
+    const size_t orphan_episode = generate_below(kEpisodeCount);
     for (size_t episode = 0; episode < kEpisodeCount && workload_.violations.empty(); ++episode) {
-      TRY(run_episode());
+      TRY(run_episode(configuration_.orphan_batch_size > 0 && episode == orphan_episode));
     }
     TRY(stop_clients());
     TRY(read_final_state());
@@ -125,34 +160,116 @@ class ClusterSimulation {
   }
 
   // A burst of load, during which faults start; then their repair, which a fault may interrupt.
-  Result<> run_episode() {
-    run_burst(kBurstOperationCount, 1 + generate_below(kBurstOperationCount - 1));
-    const size_t fault_count = !configuration_.has_faults ? 0
-                               : generate_below(2) == 0   ? 1
-                                                          : 2 + generate_below(2);
-    const Duration start_time = simulator_.get_elapsed_time();
-    is_eviction_excused_ = start_time < eviction_lag_end_;
-    bool has_disk_errors = false;
-    for (size_t index = 0; index < fault_count; ++index) {
-      const auto fault = static_cast<Fault>(generate_below(kFaultCount));
-      has_disk_errors = has_disk_errors || fault == Fault::kDiskErrors;
-      inject_fault(fault);
-      if (generate_below(2) == 0) {
-        heal_faults();
-        simulator_.run_for(choose_duration() / 8);
-      }
+  Result<> run_episode(bool has_orphan_batch) {
+    evictions_.record_members();
+    const Duration start_time = start_load(has_orphan_batch);
+    injected_faults_.clear();
+    if (configuration_.has_faults) {
+      inject_faults(has_orphan_batch);
     }
+    cluster_.get_node(0).set_write_delay({});
     heal_faults();
-    if (simulator_.get_elapsed_time() - start_time >= Timeouts().silence) {
-      eviction_lag_end_ = simulator_.get_elapsed_time() + kMaxEvictionLag;
+
+    const Duration duration = simulator_.get_elapsed_time() - start_time;
+    const bool is_compound =
+        injected_faults_.size() > 1 ||
+        std::ranges::count(injected_faults_, Fault::kDiskErrors, &InjectedFault::fault) > 0;
+    if (is_compound) {
+      evictions_.record_compound_fault(duration);
+    } else if (!injected_faults_.empty()) {
+      const InjectedFault& only = injected_faults_.front();
+      evictions_.record_single_fault(only.fault, only.node_index, only.duration);
     }
-    const bool is_compound = fault_count > 1 || has_disk_errors;
     TRY(wait_for_recovery(/*expects_no_errors=*/!is_compound));
     if (is_compound) {
       compound_fault_intervals_.emplace_back(start_time, simulator_.get_elapsed_time());
     }
     run_burst(kBurstOperationCount / 3, 0);
-    return {};
+    return evictions_.check_members();
+  }
+
+  // Returns the time at which the load is ready for the first fault.
+  Duration start_load(bool has_orphan_batch) {
+    if (has_orphan_batch) {
+      add_event("orphan batch");
+      cluster_.get_node(0).set_write_delay(
+          {cluster_.get_superblock().get_group_offset(0), kMaxHomeWriteDelay});
+      workload_.request_orphan_batch();
+      workload_.start_burst(kBurstOperationCount);
+      wait_for_state(FaultTrigger::kFullLog);
+      if (configuration_.orphan_batch_size == kOrphanCountToFillTable) {
+        cluster_.get_node(0).set_write_delay({});
+        simulator_.run_for(Duration(generate_below(Duration(8s).count())));
+      }
+    } else {
+      run_burst(kBurstOperationCount, 1 + generate_below(kBurstOperationCount - 1));
+    }
+    return simulator_.get_elapsed_time();
+  }
+
+  void inject_faults(bool has_orphan_batch) {
+    const uint64_t choice = generate_below(10);
+    if (has_orphan_batch) {
+      run_fault(choose_fault(), /*node_index=*/0);
+    } else if (configuration_.kills_replayer) {
+      inject_fault(Fault::kKillNode, choose_node(), {});
+      if (const std::optional<size_t> replayer = wait_for_state(FaultTrigger::kReplay)) {
+        run_fault(Fault::kKillNode, *replayer);
+      }
+    } else if (choice < 4) {
+      const Fault fault = choose_fault();
+      run_fault(fault, choose_node());
+    } else if (choice < 7) {
+      inject_overlapping_faults();
+    } else {
+      inject_triggered_faults();
+    }
+  }
+
+  void inject_overlapping_faults() {
+    for (size_t count = 2 + generate_below(2); count > 0; --count) {
+      const Fault fault = choose_fault();
+      run_fault(fault, choose_node());
+      if (generate_below(2) == 0) {
+        heal_faults();
+        simulator_.run_for(choose_duration() / 8);
+      }
+    }
+  }
+
+  // Removes a node, and interrupts its removal or its return with one or two more faults.
+  void inject_triggered_faults() {
+    constexpr std::array kRemovals = {Fault::kKillNode, Fault::kCrashHost, Fault::kPauseNode,
+                                      Fault::kCutOffNode, Fault::kKillAllNodes};
+    constexpr std::array kTriggers = {FaultTrigger::kFencing, FaultTrigger::kReplay,
+                                      FaultTrigger::kReplay,  FaultTrigger::kAdoption,
+                                      FaultTrigger::kJoin,    FaultTrigger::kLeave};
+    for (size_t count = 1 + generate_below(2); count > 0; --count) {
+      const FaultTrigger trigger = choose_element(kTriggers);
+      const Fault removal =
+          trigger == FaultTrigger::kLeave ? Fault::kRestartNode : choose_element(kRemovals);
+      inject_fault(removal, choose_node(), kTriggerTimeout);
+      if (trigger == FaultTrigger::kJoin || removal == Fault::kKillAllNodes) {
+        simulator_.run_for(removal == Fault::kKillAllNodes ? 0s : Timeouts().partial_failure / 2);
+        heal_faults();
+      }
+      if (const std::optional<size_t> node_index = wait_for_state(trigger)) {
+        simulator_.run_for(
+            Duration(generate_below(4 * configuration_.cluster.disk.jitter.count())));
+        const Fault fault = generate_below(2) == 0 ? choose_element(kRemovals) : choose_fault();
+        run_fault(fault, generate_below(4) == 0 ? choose_node() : *node_index);
+      }
+      heal_faults();
+    }
+  }
+
+  std::optional<size_t> wait_for_state(FaultTrigger trigger) {
+    const std::optional<size_t> node_index = wait_for_trigger(cluster_, trigger, kTriggerTimeout);
+    if (node_index) {
+      count_probe(fmt::format("trigger.{}", get_trigger_name(trigger)));
+      add_event(fmt::format("{} on node {}", get_trigger_name(trigger), *node_index));
+    }
+    return node_index;
   }
 
   // Returns when `remaining_count` operations of the burst have not started yet.
@@ -162,13 +279,17 @@ class ClusterSimulation {
                          kMaxStall);
   }
 
-  void inject_fault(Fault fault) {
-    const size_t node_index = generate_below(nodes_.size());
+  void run_fault(Fault fault, size_t node_index) {
     const Duration duration = choose_duration();
+    inject_fault(fault, node_index, duration);
+    simulator_.run_for(duration);
+  }
+
+  void inject_fault(Fault fault, size_t node_index, Duration duration) {
     add_event(
         fmt::format("{} on node {} for {} ms", get_fault_name(fault), node_index, duration / 1ms));
     faults_.inject_fault(fault, node_index, duration);
-    simulator_.run_for(duration);
+    injected_faults_.push_back({fault, node_index, duration});
   }
 
   void heal_faults() {
@@ -176,10 +297,18 @@ class ClusterSimulation {
     faults_.heal_faults();
   }
 
+  Fault choose_fault() { return static_cast<Fault>(generate_below(kFaultCount)); }
+  size_t choose_node() { return generate_below(nodes_.size()); }
+
+  template <typename T, size_t kSize>
+  T choose_element(const std::array<T, kSize>& elements) {
+    return elements.at(generate_below(kSize));
+  }
+
   // Spread so that a fault ends, or the next one starts, in every phase of detection and recovery.
   Duration choose_duration() {
     constexpr std::array<Duration, 5> kLimits = {20ms, 1s, 6s, 12s, 35s};
-    return Duration(generate_below(kLimits.at(generate_below(kLimits.size())).count()));
+    return Duration(generate_below(choose_element(kLimits).count()));
   }
 
   Result<> wait_for_recovery(bool expects_no_errors) {
@@ -197,9 +326,11 @@ class ClusterSimulation {
   }
 
   Result<> check_node_errors(bool expects_no_errors) {
-    for (LoadedNode& node : nodes_) {
-      for (const Error& error : node.take_errors()) {
-        if (expects_no_errors && !(error.code == kErrorFenced && is_eviction_excused_)) {
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      for (const auto& [error, is_stop, time] : nodes_[index].take_errors()) {
+        const bool is_allowed_eviction =
+            is_stop && error.code == kErrorFenced && evictions_.is_eviction_allowed(index, time);
+        if (expects_no_errors && !is_allowed_eviction) {
           return Failure(error);
         }
         add_event(error.to_string());
@@ -222,7 +353,6 @@ class ClusterSimulation {
       }
     }
     add_event("stop the nodes");
-    is_eviction_excused_ = simulator_.get_elapsed_time() < eviction_lag_end_;
     std::ranges::for_each(nodes_, &LoadedNode::request_stop);
     if (!cluster_.wait_until([&] { return std::ranges::all_of(nodes_, &LoadedNode::is_down); },
                              kRecoveryTimeout)) {
@@ -298,9 +428,9 @@ class ClusterSimulation {
   Workload workload_;
   std::deque<LoadedNode> nodes_;
   FaultInjector faults_;
+  EvictionChecker evictions_;
   std::vector<std::string> events_;
-  Duration eviction_lag_end_{};
-  bool is_eviction_excused_ = false;  // The current starts and stops began before that time.
+  std::vector<InjectedFault> injected_faults_;  // Of the current episode.
   // The bound on stalls applies to one fault at a time.
   std::vector<std::pair<Duration, Duration>> compound_fault_intervals_;
 };

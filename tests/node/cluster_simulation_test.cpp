@@ -10,7 +10,7 @@
 namespace rollfs {
 namespace {
 
-constexpr std::string_view kDefaultSeeds = "1-24";
+constexpr std::string_view kDefaultSeeds = "1-32";
 
 TEST(ClusterSimulationTest, KeepsItsPromisesUnderRandomFaults) {
   const char* selection = std::getenv("ROLLFS_SIMULATION_SEEDS");
@@ -28,10 +28,26 @@ TEST(ClusterSimulationTest, KeepsItsPromisesUnderRandomFaults) {
   }
   if (selection == nullptr) {
     EXPECT_FALSE(get_probe_counts().contains("history.object_undecided"));
-    for (const std::string_view probe :
-         {"history.operation_may_be_lost", "mount.call_interrupted", "mount.lease_lapsed",
-          "mount.reference_retaken", "node.rejoined", "workload.out_of_space",
-          "workload.unlinked_file_used"}) {
+    for (const std::string_view probe : {"fs.slot_table_congested",
+                                         "fs.creation_throttled",
+                                         "fs.orphan_adopted",
+                                         "membership.replayer_replaced",
+                                         "membership.cold_start_recovery",
+                                         "membership.coordinator_preempted",
+                                         "wal.log_full",
+                                         "trigger.fencing",
+                                         "trigger.replay",
+                                         "trigger.adoption",
+                                         "trigger.join",
+                                         "trigger.leave",
+                                         "trigger.full_log",
+                                         "history.operation_may_be_lost",
+                                         "mount.call_interrupted",
+                                         "mount.lease_lapsed",
+                                         "mount.reference_retaken",
+                                         "node.rejoined",
+                                         "workload.out_of_space",
+                                         "workload.unlinked_file_used"}) {
       EXPECT_TRUE(get_probe_counts().contains(probe)) << "no seed reached " << probe;
     }
   }

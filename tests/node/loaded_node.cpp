@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "node/orphan_client.h"
 #include "node/polling_client.h"
 #include "node/random_client.h"
 
@@ -18,7 +19,7 @@ LoadedNode::LoadedNode(Workload& workload, SimulatedNode& node, size_t index, si
     : workload_(workload),
       node_(node),
       client_count_(client_count),
-      writes_polled_file_(index == 0),
+      is_first_node_(index == 0),
       first_incarnation_(static_cast<IncarnationIndex>(index) * kIncarnationsPerNode),
       tasks_(node.get_loop()) {}
 
@@ -44,7 +45,7 @@ void LoadedNode::kill() {
 Task<> LoadedNode::run_node() {
   while (!node_.is_running()) {
     if (const Result<> result = co_await node_.run_start(); !result) {
-      errors_.push_back(add_context(result.error(), "start of " + node_.get_host()).value());
+      record_error(result.error(), /*is_stop=*/false);
       co_await sleep_for(node_.get_loop(), kRestartDelay);
     }
   }
@@ -57,8 +58,11 @@ Task<> LoadedNode::run_node() {
     client_tasks.spawn(
         clients.emplace_back(workload_, node_, first_incarnation_).run_operations(should_idle_));
   }
-  client_tasks.spawn(
-      poll_shared_file(workload_, node_, first_incarnation_, writes_polled_file_, should_idle_));
+  client_tasks.spawn(poll_shared_file(workload_, node_, first_incarnation_,
+                                      /*is_writer=*/is_first_node_, should_idle_));
+  if (is_first_node_ && workload_.orphan_batch_size > 0) {
+    client_tasks.spawn(create_orphan_batches(workload_, node_, should_idle_));
+  }
   co_await client_tasks.join();
   while (!should_stop_) {
     co_await stop_requested_.wait();
@@ -69,8 +73,14 @@ Task<> LoadedNode::run_node() {
   if (const Result<> result = co_await node_.run_stop(); result) {
     workload_.history.record_clean_stop(incarnation);
   } else {
-    errors_.push_back(add_context(result.error(), "stop of " + node_.get_host()).value());
+    record_error(result.error(), /*is_stop=*/true);
   }
+}
+
+void LoadedNode::record_error(const Error& error, bool is_stop) {
+  const std::string context = fmt::format("{} of {}", is_stop ? "stop" : "start", node_.get_host());
+  errors_.push_back(
+      {add_context(error, context).value(), is_stop, workload_.simulator.get_elapsed_time()});
 }
 
 }  // namespace rollfs

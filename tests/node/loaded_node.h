@@ -5,6 +5,13 @@
 
 namespace rollfs {
 
+// A failed start or stop.
+struct LifeCycleError {
+  Error error;
+  bool is_stop = false;
+  Duration time{};
+};
+
 // None of the methods runs the simulator.
 class LoadedNode {
  public:
@@ -21,22 +28,22 @@ class LoadedNode {
   [[nodiscard]] bool is_serving() const { return !should_idle_ && node_.is_serving(); }
   [[nodiscard]] bool is_idle() const { return stop_requested_.has_waiters(); }
   [[nodiscard]] bool is_down() const { return tasks_.get_task_count() == 0; }
-  // Returns and clears the errors of starts and stops.
-  std::vector<Error> take_errors() { return std::exchange(errors_, {}); }
+  std::vector<LifeCycleError> take_errors() { return std::exchange(errors_, {}); }
 
  private:
   Task<> run_node();
+  void record_error(const Error& error, bool is_stop);
 
   Workload& workload_;
   SimulatedNode& node_;
   size_t client_count_;
-  bool writes_polled_file_;
+  bool is_first_node_;
   // In decimal digits: the node, two for the start and two for the rejoin.
   IncarnationIndex first_incarnation_;
   bool should_idle_ = false;
   bool should_stop_ = false;
   WaitQueue stop_requested_;
-  std::vector<Error> errors_;
+  std::vector<LifeCycleError> errors_;
   TaskScope tasks_;
 };
 

@@ -25,6 +25,7 @@ Result<> Workload::create_shared_files(SimulatedNode& node) {
     TRY(create_shared_file(node, token));
   }
   TRY(create_shared_file(node, kPolledFile));
+  TRY(node.create_directory(fmt::format("/{}", kOrphanDirectory)));
   return node.synchronize_file(kRootInode);
 }
 

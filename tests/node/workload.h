@@ -26,8 +26,9 @@ struct Partition {
 class Workload {
  public:
   static constexpr uint32_t kSubdirectoryNameCount = 2;
+  static constexpr std::string_view kOrphanDirectory = "orphans";
 
-  explicit Workload(const Simulator& simulator) : history(simulator) {}
+  explicit Workload(const Simulator& owner) : simulator(owner), history(owner) {}
 
   // Creates the shared directories and files in the root.
   static Result<> create_shared_files(SimulatedNode& node);
@@ -50,10 +51,17 @@ class Workload {
   void request_full_read() { is_full_read_due_ = true; }
   bool take_full_read_turn() { return std::exchange(is_full_read_due_, false); }
 
+  // The request precedes the start of a burst.
+  void request_orphan_batch() { is_orphan_batch_due_ = true; }
+  bool take_orphan_batch_turn() { return std::exchange(is_orphan_batch_due_, false); }
+  Task<> wait_for_burst(TimePoint deadline) { co_await burst_started_.wait_until(deadline); }
+
   void report_violation(std::string text);
 
+  const Simulator& simulator;
   History history;
   std::vector<Partition> partitions;  // The last has the most names.
+  size_t orphan_batch_size = 0;
   bool may_run_out_of_space = false;
   bool may_have_disk_errors = false;
   std::vector<std::string> violations;  // Those that need no model to be seen.
@@ -62,6 +70,7 @@ class Workload {
   uint32_t next_serial_ = kFirstClientSerial;
   uint64_t remaining_burst_ = 0;
   bool is_full_read_due_ = false;
+  bool is_orphan_batch_due_ = false;
   WaitQueue burst_started_;
 };
 

@@ -16,9 +16,11 @@ std::string_view get_last_component(std::string_view path) {
 }
 
 Task<Result<DiskSession>> open_simulated_disk(Environment environment, std::string url,
-                                              std::string host) {
+                                              std::string host, const WriteDelay& write_delay) {
   auto device = CO_TRY(co_await open_block_device(environment, url, {.label = host}));
-  co_return DiskSession{.device = std::move(device), .local_host = host};
+  co_return DiskSession{
+      .device = create_slow_write_device(environment, std::move(device), write_delay),
+      .local_host = host};
 }
 
 }  // namespace
@@ -49,7 +51,7 @@ SimulatedNode::SimulatedNode(Simulator& simulator, std::string host, std::string
       options_(std::move(options)) {
   options_.mount.name = host_;
   options_.open_disk = [this, url = std::move(disk_url)] {
-    return open_simulated_disk(process_.get_environment(), url, host_);
+    return open_simulated_disk(process_.get_environment(), url, host_, write_delay_);
   };
 }
 

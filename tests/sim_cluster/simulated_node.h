@@ -8,6 +8,7 @@
 #include "node/node.h"
 #include "sim/simulator.h"
 #include "sim_cluster/simulated_mount.h"
+#include "sim_cluster/slow_write_device.h"
 
 namespace rollfs {
 
@@ -28,6 +29,7 @@ class SimulatedNode {
   // Destroys the daemon and the mount; their connections close. Cancel calls of the mount first.
   void kill();
   void set_paused(bool is_paused) { process_.set_paused(is_paused); }
+  void set_write_delay(WriteDelay delay) { write_delay_ = delay; }
 
   [[nodiscard]] bool is_running() const { return node_ != nullptr; }
   [[nodiscard]] bool is_serving() const { return is_running() && mount_->is_attached(); }
@@ -86,6 +88,7 @@ class SimulatedNode {
   std::string host_;
   SimulatedProcess& process_;
   NodeOptions options_;
+  WriteDelay write_delay_;
   std::unique_ptr<SimulatedMount> mount_;
   std::unique_ptr<Node> node_;
 };

@@ -1,0 +1,85 @@
+#include "node/eviction_checker.h"
+
+#include <algorithm>
+
+namespace rollfs {
+namespace {
+
+// The coordinator sees a fault this much longer than it lasts: a link reconnects within 0.5 s, the
+// next heartbeat reports that, and the coordinator reads heartbeats every 0.5 s.
+constexpr Duration kMaxDetectionLag = 1500ms;
+
+// Returns how long the coordinator must observe `fault` before it evicts.
+std::optional<Duration> get_eviction_timeout(Fault fault) {
+  switch (fault) {
+    case Fault::kPauseNode:
+    case Fault::kCutOffNode:
+      return Timeouts().silence;
+    case Fault::kIsolateNode:
+    case Fault::kPartition:
+    case Fault::kOneWayPartition:
+    case Fault::kPauseDiskOfNode:
+    case Fault::kLoseDiskOfNode:
+      return Timeouts().partial_failure;
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+void EvictionChecker::record_members() {
+  expected_ids_.clear();
+  for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
+    expected_ids_.push_back(is_eviction_allowed(index, cluster_.get_simulator().get_elapsed_time())
+                                ? std::nullopt
+                                : cluster_.get_node(index).get_status().id);
+  }
+}
+
+void EvictionChecker::record_single_fault(Fault fault, size_t node_index, Duration duration) {
+  if (fault == Fault::kKillAllNodes || fault == Fault::kSitePowerLoss) {
+    std::ranges::fill(expected_ids_, std::nullopt);
+  } else if (fault == Fault::kRestartNode || fault == Fault::kKillNode ||
+             fault == Fault::kCrashHost) {
+    expected_ids_.at(node_index).reset();
+  }
+  const std::optional<Duration> timeout = get_eviction_timeout(fault);
+  if (!timeout || duration + kMaxDetectionLag < *timeout) {
+    return;
+  }
+  const bool is_either_side = fault == Fault::kPartition || fault == Fault::kOneWayPartition ||
+                              (fault == Fault::kIsolateNode && deadlines_.size() == 2);
+  for (size_t index = 0; index < deadlines_.size(); ++index) {
+    if (is_either_side || index == node_index) {
+      allow_eviction(index);
+    }
+  }
+}
+
+void EvictionChecker::record_compound_fault(Duration duration) {
+  std::ranges::fill(expected_ids_, std::nullopt);
+  if (duration + kMaxDetectionLag >= Timeouts().silence) {
+    for (size_t index = 0; index < deadlines_.size(); ++index) {
+      allow_eviction(index);
+    }
+  }
+}
+
+void EvictionChecker::allow_eviction(size_t node_index) {
+  expected_ids_.at(node_index).reset();
+  deadlines_.at(node_index) = cluster_.get_simulator().get_elapsed_time() + kMaxDetectionLag;
+}
+
+Result<> EvictionChecker::check_members() const {
+  for (size_t index = 0; index < expected_ids_.size(); ++index) {
+    const NodeStatus status = cluster_.get_node(index).get_status();
+    if (expected_ids_[index] && status.id != expected_ids_[index]) {
+      return make_error(EIO, "node {} lost its membership without a cause: {}", index,
+                        status.last_error);
+    }
+  }
+  return {};
+}
+
+}  // namespace rollfs
