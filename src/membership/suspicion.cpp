@@ -43,8 +43,7 @@ bool SuspicionTracker::observe_links(const View& view, const Messenger& messenge
 void SuspicionTracker::mark_suspects(View& next, TimePoint now) {
   for (Member& member : next.members) {
     if (const auto history = histories_.find(member.node_name);
-        history != histories_.end() && member.id.incarnation == next.epoch &&
-        history->second.probation > kMinProbation) {
+        history != histories_.end() && member.id.incarnation == next.epoch) {
       suspicions_[member.id] = {.probation_end = now + history->second.probation};
     }
     if (std::exchange(member.is_suspect, is_suspect(next, member, now)) != member.is_suspect) {

@@ -19,7 +19,7 @@ class SuspicionTracker {
 
   // Returns true if mark_suspects() would change `view`, whose coordinator is the observer.
   bool observe_links(const View& view, const Messenger& messenger, TimePoint now);
-  // Sets Member::is_suspect. A node that has failed repeatedly is admitted as a suspect.
+  // Sets Member::is_suspect. A node with a failure in the history is admitted as a suspect.
   void mark_suspects(View& next, TimePoint now);
 
  private:
