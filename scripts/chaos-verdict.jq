@@ -5,6 +5,7 @@
 def descriptor_lifetime: 100;
 # A call that failed just before the recovery can be recorded just after it.
 def reporting_delay: 1;
+def stall_limit: 30;
 def max_printed_failure_count: 40;
 
 def format_time: floor | strftime("%T");
@@ -27,6 +28,13 @@ def contains_time($time): .start_time <= $time and $time <= .end_time + reportin
 
 # Either side of a partition may be evicted.
 def may_evict($node): any(.faults[]; (.fault | endswith("partition")) or any(.nodes[]; . == $node));
+
+# Yields [start, end] of each part of a stall outside $outages, which are in order of time.
+def subtract_outages($outages):
+  . as $stall
+  | [$outages[] | select(.start_time < $stall.end_unix_time and .end_time > $stall.start_unix_time)]
+  | [$stall.start_unix_time, (.[] | .start_time, .end_time), $stall.end_unix_time]
+  | .[range(0; length; 2):][:2];
 
 def is_lost_descriptor:
   test("^(read|write|sync|fsync|fstat|close|other_io) (ESTALE|EIO|ENOTCONN|ECONNABORTED)$");
@@ -68,10 +76,8 @@ def is_lost_descriptor:
        | def is_explained($time): any($report.outages[]; .end_time += $delay | contains_time($time));
          select(is_explained($error.first_unix_time) and is_explained($error.last_unix_time) | not)
        | "\(.count) x \(.kind) at \(.first_unix_time | format_time)"),
-      (.stalls[]? | . as $stall
-       | select(any($report.outages[]; contains_time($stall.end_unix_time)) | not)
-       | "stall of \(.end_unix_time - .start_unix_time | round) s"
-         + " from \(.start_unix_time | format_time)")
+      (.stalls[]? | subtract_outages($report.outages) | select(.[1] - .[0] > stall_limit)
+       | "stall of \(.[1] - .[0] | round) s from \(.[0] | format_time)")
     | "\($report.workload) on healthy node \($report.node): \(.)")] as $failures
 
 | ([$rounds[].faults[].fault] | group_by(.) | map("\(length) \(.[0])") | join(", ")) as $fault_counts

@@ -43,7 +43,7 @@ start_cluster() {
   trap 'exit 129' HUP
   trap 'exit 130' INT
   trap 'exit 143' TERM
-  "$rollfs" cluster up "$cluster_directory" --nodes "$1" -o cache_size=256M >&2
+  "$rollfs" cluster up "$cluster_directory" --nodes "$1" -o "${MOUNT_OPTIONS:-cache_size=256M}" >&2
   mountpoints=$cluster_directory/mnt/0
   local index
   for ((index = 1; index < $1; ++index)); do

@@ -287,6 +287,13 @@ class OrphanClient : public HistoryClient {
     if (percentile < 30) {
       return hold_file(path);
     }
+    if (read_bench_clock() >= next_large_read_time_) {
+      next_large_read_time_ = read_bench_clock() + kLargeReadInterval;
+      const uint64_t part_count = get_context().large_orphan_size / kClientBufferSize;
+      return part_count == 0
+                 ? Result<>()
+                 : verify_large_part(get_random().generate_below(part_count) * kClientBufferSize);
+    }
     std::optional<HeldFile>& held = held_files_.at(get_random().generate_below(kHeldFileCount));
     if (!held) {
       return {};
@@ -311,6 +318,8 @@ class OrphanClient : public HistoryClient {
  private:
   static constexpr size_t kFileSize = 50'000;
   static constexpr size_t kHeldFileCount = 8;
+  // Makes the loss of the large file show soon after the fault that caused it.
+  static constexpr Duration kLargeReadInterval = 5s;
 
   struct HeldFile {
     BenchFile file;
@@ -404,24 +413,30 @@ class OrphanClient : public HistoryClient {
     return {};
   }
 
+  Result<> verify_large_part(uint64_t offset) {
+    TRY(record_call(
+        make_event(HistoryAction::kRead, *large_file_),
+        [&] { return large_file_->file.read_at(offset, get_context().buffer); },
+        [&](HistoryEvent& event, const Result<ByteSpan>& data) {
+          const bool is_intact = data->size() == kClientBufferSize &&
+                                 verify_pattern(get_large_file_key(*large_file_), offset, *data);
+          event.action = is_intact ? HistoryAction::kOtherIo : HistoryAction::kCorruptRead;
+          event.argument = offset;
+        }));
+    return {};
+  }
+
   Result<> verify_large_file() {
-    const HistoryClientContext& context = get_context();
-    for (uint64_t offset = 0; offset < context.large_orphan_size; offset += kClientBufferSize) {
-      TRY(record_call(
-          make_event(HistoryAction::kRead, *large_file_),
-          [&] { return large_file_->file.read_at(offset, context.buffer); },
-          [&](HistoryEvent& event, const Result<ByteSpan>& data) {
-            const bool is_intact = data->size() == kClientBufferSize &&
-                                   verify_pattern(get_large_file_key(*large_file_), offset, *data);
-            event.action = is_intact ? HistoryAction::kOtherIo : HistoryAction::kCorruptRead;
-            event.argument = offset;
-          }));
+    for (uint64_t offset = 0; offset < get_context().large_orphan_size;
+         offset += kClientBufferSize) {
+      TRY(verify_large_part(offset));
     }
     return {};
   }
 
   std::array<std::optional<HeldFile>, kHeldFileCount> held_files_;
   std::optional<HeldFile> large_file_;
+  TimePoint next_large_read_time_ = read_bench_clock() + kLargeReadInterval;
 };
 
 // All nodes append records to a few logs with O_APPEND, and follow their ends.

@@ -81,7 +81,7 @@ class ChaosVerdictTest : public BenchFixture {
 TEST_F(ChaosVerdictTest, AcceptsErrorsAndStallsOfKilledAndEvictedNodes) {
   set_error(farm_["mounts"][0], "open ENOTCONN", 101s, 109s);
   set_error(history_["nodes"][1], "read ESTALE", 340s, 340s);
-  set_stall(history_["nodes"][1], 200s, 240s);
+  set_stall(history_["nodes"][1], 200s, 260s);
   history_["violations_by_rule"]["stall"] = 1;
   set_stall(farm_["mounts"][2], 200s, 230s);
   add_round("one-way-partition", 0, 300s, 320s);
@@ -112,8 +112,10 @@ TEST_F(ChaosVerdictTest, RejectsErrorOnPausedNodeThatWasNotEvicted) {
 TEST_F(ChaosVerdictTest, RejectsStallOnHealthyNode) {
   set_stall(farm_["mounts"][2], 200s, 231s);
   expect_failure("farm on healthy node 2: stall of 31 s");
-  set_stall(history_["nodes"][1], 230s, 262s);
-  expect_failure("history on healthy node 1: stall of 32 s");
+  set_stall(history_["nodes"][1], 230s, 282s);
+  expect_failure("history on healthy node 1: stall of 32 s from 00:04:10");
+  set_stall(history_["nodes"][1], 167s, 210s);
+  expect_failure("history on healthy node 1: stall of 33 s from 00:02:47");
 }
 
 TEST_F(ChaosVerdictTest, RejectsEvictionWithoutFaultAndLoggedError) {
