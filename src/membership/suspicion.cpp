@@ -66,8 +66,10 @@ void SuspicionTracker::record_failure(const Member& member, TimePoint now) {
 
 bool SuspicionTracker::is_suspect(const View& view, const Member& member, TimePoint now) const {
   const auto suspicion = suspicions_.find(member.id);
+  // Shards that move now would wait for the recovery if this member failed again.
+  const bool must_wait = member.is_suspect && !view.recoveries.empty();
   return member.id != view.coordinator && suspicion != suspicions_.end() &&
-         now < suspicion->second.probation_end;
+         (now < suspicion->second.probation_end || must_wait);
 }
 
 }  // namespace rollfs

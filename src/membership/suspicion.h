@@ -11,8 +11,8 @@ namespace rollfs {
 // Runs on the coordinator. Its decisions affect latency, never safety.
 class SuspicionTracker {
  public:
-  // A suspect is cleared once its link has worked for its probation. The probation starts at the
-  // minimum, and doubles with each failure that follows the previous one within the history.
+  // A suspect is cleared once its link has worked for its probation and no recovery is pending.
+  // The probation starts at the minimum, and doubles with each further failure in the history.
   static constexpr Duration kMinProbation = 2s;
   static constexpr Duration kMaxProbation = 32s;
   static constexpr Duration kHistoryDuration = 5min;

@@ -197,6 +197,20 @@ TEST(NodeLossTest, DeadIncarnationStaysSuspectAfterItsNodeRestarts) {
   EXPECT_LE(scenario.get_longest_stall() / 1ms, 200);
 }
 
+TEST(NodeLossTest, RestartedNodeGetsNoShardsUntilTheRecoveryEnds) {
+  LossScenario scenario(4);
+  TestCluster& cluster = scenario.get_cluster();
+  scenario.start_load({2});
+  cluster.kill_node(2);
+  cluster.run_for(100ms);
+  ASSERT_OK(cluster.join_node(2));
+  cluster.run_for(2300ms);  // Longer than its probation.
+  ASSERT_FALSE(cluster.get_view(0).recoveries.empty());
+  cluster.kill_node(2);
+  cluster.run_for(5s);
+  EXPECT_LE(scenario.get_longest_stall() / 1ms, 200);
+}
+
 // Prints the table of docs/lock-manager.md.
 TEST(NodeLossTest, DISABLED_MeasuresStallsWithTwoMillionLocks) {
   const std::vector<std::pair<std::vector<size_t>, MirrorScope>> cases = {

@@ -1,0 +1,68 @@
+# Remastering without waiting for eviction
+
+The last commit without the mirror is `75fb807`. The mirror is `a276e22`.
+
+## Problem
+
+A moved shard granted nothing until the dead master's log was replayed, because only that master knew
+its own locks there. Every node uses every master, so one loss stopped the cluster for 3 to 19 s.
+
+## Gain
+
+`scripts/measure-node-loss.sh` with 16 mounts and 200,000 resources, old and new alternately. The load
+average was 110 to 550 on 32 cores. The figure is the longest stall of the `private` class, in ms.
+
+| Case | `75fb807` | With the mirror |
+|---|---|---|
+| Master killed | 2,872; 3,138; 3,162 | 28; 7; 33 |
+| Master paused | 5,194; 5,127; 4,942 | 250; 352; 318 |
+| Master isolated | 18,426; 18,854; 18,655 | 434; 336; 298 |
+| Coordinator killed | 3,244; 2,783; 3,036 | 25; 22; 26 |
+| Lock messages per new file | 3.78; 3.78; 3.78 | 4.46; 4.45; 4.44 |
+
+The coordinator row is the gain of making it master nothing, not of the mirror. Locks that the victim
+held wait as before: up to 3.5, 5.6 and 19.0 s. No healthy node was suspected in these runs. A cached
+acquisition still takes 58 ns. The extra messages fall as 1/N. With two nodes, a self-grant now takes a
+round trip, and with N nodes the coordinator's share of the mastering moves to the other N - 1.
+
+## Eight at once: the first guess was wrong
+
+The plan was that three backups of each master's own grants survive eight losses. They do not. If X
+and Y are both lost, Y's locks in X's shards were known only to X and Y. Surviving k losses takes k + 1
+copies of *every* grant.
+
+| Option | Eight killed, 32 mounts, one run | Messages per new file | Outcome |
+|---|---|---|---|
+| Mirror the mastered shards | 3,307 ms | 4.27 | The default |
+| Mirror all shards | 37 ms | 10.9 | `mirror=all`. It misses the target of 5 messages per scratch file |
+| Route each grant through the master's backups | | 3 more per grant | Not built: three serial hops |
+| Keep released locks in the replica to save updates | | | Not built: blocks locks that the victim did not hold |
+
+With all shards mirrored, 8 random losses of 64 take some node and all its backups with probability
+about 8 x C(7,3) / C(62,3) = 0.7%. With one backup it is about 62%. Backups come from rendezvous hashing,
+since neighbours in a ring of slots fail together.
+
+## Other decisions
+
+| Problem | Rejected by reasoning | Chosen |
+|---|---|---|
+| The suspect is alive and grants itself a lock after the backup has reported | The backup stops acknowledging: it needs state per shard epoch, and the replica is useless after a second move | The acknowledgement carries the backup's view epoch. The existing deferral then drops the stale grant |
+| Other shards move while a node is lost | No rebalancing until recovery: does not help a second, false suspicion | The previous master reports for the lost node |
+| A backup skips the view that dropped it | | Each assignment has an epoch |
+| Loss of the coordinator | A takeover after 0.5 s: it fences, so each false suspicion would evict | It masters and mirrors nothing from three members on. Two nodes still wait for the takeover |
+| An isolated coordinator sees its links fail one by one | Suspect at most half: the first few would move shards, which then wait for its own report | Half must have answered in the last 0.4 s |
+| Detection time | | Probes every 0.2 s instead of 0.3 s: at most 0.75 s to the view, for half as many probes again |
+
+## What the tests found
+
+- A node that restarts joins while its dead incarnation is still a member. Suspicion was keyed by node
+  name, so the two were confused. It is now keyed by incarnation. A second crash then still stalled
+  everyone for 2.3 s, as a double loss. A node that has failed now gets no shards during a recovery.
+- Eight bugs were planted in the mirror. Seven failed a test at once. The eighth was planted so that
+  it only delayed a grant; planted properly, it fails the random test and a new directed one.
+- Membership seed 411 exceeded the test's wait for a 32 s probation, on a clock that runs at 0.95. The
+  wait now allows for that rate.
+- A coordinator in the minority of 150 members needed two rounds. Members now probe three peers that
+  it has lost. Those links were too young to count, so links count from half the silence timeout.
+- A departure scanned all resources in one step. It now scans about 2,000 per step, and a shard that a
+  message touches first. The total CPU time is the same.
