@@ -13,6 +13,7 @@ struct SharedTimes {
   DirectoryTimesRecord published;
   std::optional<TimePoint> read_time;  // When `published` was last read.
   bool is_publication_scheduled = false;
+  bool has_publisher = false;
 };
 
 class Directory : public Serializable {

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "base/scope_exit.h"
 
 namespace rollfs {
 namespace {
@@ -206,15 +207,25 @@ Task<Result<>> DirectorySharing::end_sharing(const LockedDirectory& directory) {
 }
 
 void DirectorySharing::schedule_publication(InodeId id, std::shared_ptr<SharedTimes> times) {
-  if (!std::exchange(times->is_publication_scheduled, true)) {
-    start_task(id, publish_time(id, std::move(times)));
+  times->is_publication_scheduled = true;
+  if (!std::exchange(times->has_publisher, true)) {
+    start_task(id, run_publisher(id, std::move(times)));
   }
 }
 
-Task<Result<>> DirectorySharing::publish_time(InodeId id, std::shared_ptr<SharedTimes> times) {
-  co_await sleep_for(volume_.get_loop(), kPublicationDelay);
-  times->is_publication_scheduled = false;
-  const Timestamp time = times->local_time;
+// Publishes one time after the other. Concurrent publications would accumulate whenever the times
+// lock is slow, and each of them delays every EX request for the index lock.
+Task<Result<>> DirectorySharing::run_publisher(InodeId id, std::shared_ptr<SharedTimes> times) {
+  const ScopeExit finish([&] { times->has_publisher = false; });
+  while (times->is_publication_scheduled) {
+    co_await sleep_for(volume_.get_loop(), kPublicationDelay);
+    times->is_publication_scheduled = false;
+    CO_TRY(co_await publish_time(id, times->local_time));
+  }
+  co_return {};
+}
+
+Task<Result<>> DirectorySharing::publish_time(InodeId id, Timestamp time) {
   const LockedDirectory directory = CO_TRY(co_await lock_for_update(id));
   // Setting the time explicitly ends sharing, so it followed this change whatever the clocks say.
   if (const DirectoryIndexFields& index = directory->get_fields();

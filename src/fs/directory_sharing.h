@@ -38,7 +38,8 @@ class DirectorySharing {
   Task<Result<>> end_sharing_if_single_writer(InodeId id);
 
   void schedule_publication(InodeId id, std::shared_ptr<SharedTimes> times);
-  Task<Result<>> publish_time(InodeId id, std::shared_ptr<SharedTimes> times);
+  Task<Result<>> run_publisher(InodeId id, std::shared_ptr<SharedTimes> times);
+  Task<Result<>> publish_time(InodeId id, Timestamp time);
   void score_contention(Directory& directory, const Bucket& bucket, uint64_t name_hash);
   Task<Result<>> spread_buckets(InodeId id, uint32_t max_width);
   void start_task(InodeId id, Task<Result<>> task);

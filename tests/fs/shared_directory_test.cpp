@@ -100,6 +100,27 @@ TEST_P(SharedDirectoryTest, ChangeShowsInTheTimestampAtOnceLocallyAndWithinASeco
   }
 }
 
+// On this disk, the nodes change the directory faster than they can publish its times in turn.
+TEST_P(SharedDirectoryTest, PublicationsDoNotAccumulateOnASlowDisk) {
+  cluster_->get_disk().set_latency(50ms, 0ms);
+  std::deque<PendingCall<void>> writers;
+  for (size_t index = 0; index < 32; ++index) {
+    std::vector<std::string> names;
+    while (names.size() < 100) {
+      names.push_back(fmt::format("{}-{}", index, names.size()));
+    }
+    SimulatedNode& node = get_node(index % 4);
+    writers.emplace_back(node, create_files(node.get_mount(), directory_, names));
+  }
+  for (PendingCall<void>& writer : writers) {
+    ASSERT_OK(writer.wait_for_result());
+  }
+  // Needs the index lock in EX, which every pending publication holds in PR.
+  const Duration start_time = cluster_->get_simulator().get_elapsed_time();
+  ASSERT_OK(get_node(1).create_directory("/shared/directory"));
+  EXPECT_LE((cluster_->get_simulator().get_elapsed_time() - start_time) / 1ms, 2000);
+}
+
 TEST_P(SharedDirectoryTest, SharingEndsWithASingleWriterAndKeepsTheTimestamp) {
   ASSERT_OK(get_node(1).write_file("/shared/first", ""));
   cluster_->advance_clock(70s);
