@@ -129,6 +129,12 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
     co_return conflict ? std::optional(conflict->lock) : std::nullopt;
   }
 
+  [[nodiscard]] std::optional<FileLock> find_local_conflict(
+      FileLockTarget target, const FileLock& request) const override {
+    const auto file = files_.find(get_table_number(target));
+    return file == files_.end() ? std::nullopt : file->second.table.find_conflict(request);
+  }
+
   void release_owner(FileLockTarget target, uint64_t owner) override {
     LockedFile& file = begin_call(target);
     const Result<> result = apply_lock(file, {.owner = owner});

@@ -43,6 +43,9 @@ class FileLockManager {
   // Returns a lock that prevents `request`, whose mode is not kUnlocked.
   virtual Task<Result<std::optional<FileLock>>> find_conflict(FileLockTarget target,
                                                               FileLock request) = 0;
+  // The same among the locks of this node only.
+  [[nodiscard]] virtual std::optional<FileLock> find_local_conflict(
+      FileLockTarget target, const FileLock& request) const = 0;
   virtual void release_owner(FileLockTarget target, uint64_t owner) = 0;
 
   // Returns the locks of this node. Valid until the caller next suspends or changes a lock.
