@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "membership/shard_assignment.h"
+#include "support/probe_counter.h"
 #include "support/result_matchers.h"
 #include "test_cluster.h"
 
@@ -114,9 +115,9 @@ TEST(FailureTest, ReplayWaitsForFreshLeaseOnSlowClock) {
   cluster.get_simulator().run_until(
       [&] { return victim.get_membership().get_lease_expiry() != expiry; }, 1s);
   victim.process.set_paused(true);
-  const ProbeCounter replaced("membership.evicted.replaced");
+  const ProbeCounter probes;
   ASSERT_OK(cluster.join_node(3));
-  EXPECT_EQ(replaced.get_count(), 1);
+  EXPECT_EQ(probes.get_count("membership.evicted.replaced"), 1);
   EXPECT_EQ(cluster.get_node(3).get_id().slot, 3);  // Slot 1 awaits recovery.
   EXPECT_EQ(count_shards_by_slot(cluster.get_view(3))[1], 0);
   EXPECT_TRUE(cluster.wait_for_members({0, 2, 3}, 4s));
@@ -200,12 +201,12 @@ TEST(FailureTest, PartitionOfLargeClusterRemovesCoordinatorAndMastersInOneRound)
 TEST(FailureTest, MemberCatchesUpOnMissedViews) {
   TestCluster cluster({.node_count = 4});
   ASSERT_OK(cluster.join_all());
-  const ProbeCounter catch_ups("membership.view_catch_up");
+  const ProbeCounter probes;
   cluster.set_isolated(1, true);
   ASSERT_OK(cluster.leave_node(3));
   ASSERT_OK(cluster.leave_node(0));
   EXPECT_TRUE(cluster.wait_for_members({1, 2}, 3s));
-  EXPECT_GT(catch_ups.get_count(), 0);
+  EXPECT_GT(probes.get_count("membership.view_catch_up"), 0);
 }
 
 TEST(FailureTest, SuccessorResumesUnfinishedRecovery) {
@@ -227,10 +228,10 @@ TEST(FailureTest, ReplacesPausedReplayerAfterFencingIt) {
   ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_replays().size() == 2; }, 8s));
   const size_t replayer_index = cluster.get_replays().back().node_index;
   ASSERT_NE(replayer_index, cluster.get_replays().front().node_index);
-  const ProbeCounter replacements("membership.replayer_replaced");
+  const ProbeCounter probes;
   cluster.get_node(replayer_index).process.set_paused(true);
   EXPECT_TRUE(cluster.wait_for_members({0, 2}, 12s));
-  EXPECT_EQ(replacements.get_count(), 1);
+  EXPECT_EQ(probes.get_count("membership.replayer_replaced"), 1);
 }
 
 TEST(FailureTest, SlotAwaitsFailingReplayBeforeReuse) {

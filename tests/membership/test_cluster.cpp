@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "base/probe.h"
 #include "membership/volume_state.h"
 #include "support/result_matchers.h"
 
@@ -277,11 +276,6 @@ std::vector<size_t> TestCluster::get_all_indexes() const {
 
 bool TestCluster::is_registered(ReservationKey key) const {
   return std::ranges::count(disk_.get_registered_keys(), key) > 0;
-}
-
-uint64_t ProbeCounter::get_total() const {
-  const auto count = get_probe_counts().find(name_);
-  return count == get_probe_counts().end() ? 0 : count->second;
 }
 
 }  // namespace rollfs

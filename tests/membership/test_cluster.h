@@ -145,17 +145,4 @@ class TestCluster {
   std::deque<TestNode> nodes_;
 };
 
-// Counts the executions of the probe `name` since construction.
-class ProbeCounter {
- public:
-  explicit ProbeCounter(std::string name) : name_(std::move(name)), initial_count_(get_total()) {}
-  [[nodiscard]] uint64_t get_count() const { return get_total() - initial_count_; }
-
- private:
-  [[nodiscard]] uint64_t get_total() const;
-
-  std::string name_;
-  uint64_t initial_count_;
-};
-
 }  // namespace rollfs

@@ -54,18 +54,18 @@ std::string Operation::to_string() const {
                      : fmt::format(" -> file {:x}", result_token));
 }
 
-Operation& History::record_invocation(Operation operation) {
+Operation& OperationHistory::record_invocation(Operation operation) {
   operation.invocation_index = ++event_count_;
   operation.invocation_time = simulator_.get_elapsed_time();
   return operations_.emplace_back(operation);
 }
 
-void History::record_response(Operation& operation) {
+void OperationHistory::record_response(Operation& operation) {
   operation.response_index = ++event_count_;
   operation.response_time = simulator_.get_elapsed_time();
 }
 
-void History::record_observation(const Operation& first, Operation observation) {
+void OperationHistory::record_observation(const Operation& first, Operation observation) {
   observation.is_outcome_known = true;
   observation.incarnation = first.incarnation;
   observation.invocation_index = first.invocation_index;
@@ -73,7 +73,7 @@ void History::record_observation(const Operation& first, Operation observation) 
   record_response(operations_.emplace_back(observation));
 }
 
-uint32_t History::compute_digest() const {
+uint32_t OperationHistory::compute_digest() const {
   uint32_t digest = 0;
   for (const Operation& operation : operations_) {
     digest = compute_checksum(as_bytes(operation.to_string()), digest);

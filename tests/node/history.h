@@ -97,9 +97,9 @@ struct Operation {
   [[nodiscard]] std::string to_string() const;
 };
 
-class History {
+class OperationHistory {
  public:
-  explicit History(const Simulator& simulator) : simulator_(simulator) {}
+  explicit OperationHistory(const Simulator& simulator) : simulator_(simulator) {}
 
   // The reference stays valid.
   Operation& record_invocation(Operation operation);

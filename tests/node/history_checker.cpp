@@ -1,6 +1,7 @@
 #include "node/history_checker.h"
 
 #include <algorithm>
+#include <boost/container/flat_set.hpp>
 #include <map>
 
 #include "base/probe.h"
@@ -53,7 +54,7 @@ class LinearizationSearch {
 
  private:
   struct Configuration {
-    std::set<size_t> linearized;  // Pending operations that have taken effect.
+    boost::container::flat_set<size_t> linearized;  // Pending operations that have taken effect.
     Model state;
 
     std::weak_ordering operator<=>(const Configuration&) const = default;
@@ -145,7 +146,7 @@ class LinearizationSearch {
   }
 
   std::vector<Operation> operations_;  // In the order of their responses.
-  std::set<size_t> pending_;
+  boost::container::flat_set<size_t> pending_;
 };
 
 struct IncarnationSummary {
@@ -154,7 +155,8 @@ struct IncarnationSummary {
   Operation crash{.kind = kCrash, .is_outcome_known = true, .response_index = 0};
 };
 
-std::map<IncarnationIndex, IncarnationSummary> summarize_incarnations(const History& history) {
+std::map<IncarnationIndex, IncarnationSummary> summarize_incarnations(
+    const OperationHistory& history) {
   std::map<IncarnationIndex, IncarnationSummary> summaries;
   for (const Operation& operation : history.get_operations()) {
     CHECK(operation.response_index != Operation::kPending);
@@ -215,7 +217,7 @@ Result<> check_objects(std::map<uint32_t, std::vector<Operation>> objects, std::
 
 }  // namespace
 
-Result<> check_history(const History& history) {
+Result<> check_history(const OperationHistory& history) {
   const auto summaries = summarize_incarnations(history);
   std::map<uint32_t, std::vector<Operation>> partitions;
   std::map<uint32_t, std::vector<Operation>> files;

@@ -13,6 +13,6 @@ namespace rollfs {
 // probe "history.object_undecided".
 //
 // The error shows the first operation that no order explains, and the operations before it.
-Result<> check_history(const History& history);
+Result<> check_history(const OperationHistory& history);
 
 }  // namespace rollfs

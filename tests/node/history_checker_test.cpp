@@ -69,7 +69,7 @@ class HistoryCheckerTest : public testing::Test {
   }
   // Returns whether the history would be valid with these further calls of the reader.
   bool accepts_calls(const std::vector<Operation>& operations) {
-    History extended = history_;
+    OperationHistory extended = history_;
     for (Operation operation : operations) {
       operation.incarnation = kReader;
       operation.is_outcome_known = true;
@@ -79,7 +79,7 @@ class HistoryCheckerTest : public testing::Test {
   }
 
   std::unique_ptr<Simulator> simulator_ = Simulator::create(1);
-  History history_{*simulator_};
+  OperationHistory history_{*simulator_};
 };
 
 TEST_F(HistoryCheckerTest, RejectsStaleAndTornReads) {

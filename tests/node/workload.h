@@ -59,7 +59,7 @@ class Workload {
   void report_violation(std::string text);
 
   const Simulator& simulator;
-  History history;
+  OperationHistory history;
   std::vector<Partition> partitions;  // The last has the most names.
   size_t orphan_batch_size = 0;
   bool may_run_out_of_space = false;
