@@ -30,7 +30,7 @@ supervisor 4.3 MB (0.6 MB).
 | Request | Status |
 |---|---|
 | FLUSH | Removed by `FOPEN_NOFLUSH` |
-| GETXATTR before a write, GETATTR before a read | Removed by `FOPEN_DIRECT_IO` and `ENOSYS` |
+| GETXATTR before a write, GETATTR before a read | Removed by `FOPEN_DIRECT_IO` |
 | GETATTR of the new file | Kept. A timeout in the CREATE reply would remove it, but an invalidation that arrives before the kernel has instantiated the inode is lost. It could be made safe by delaying a revocation until a later request names the inode, with expiry as the fallback. Not built |
 | LOOKUP before UNLINK | Kept. A timeout on the name would tie the release of a bucket lock to an invalidation that blocks behind any pending CREATE in the directory |
 | RELEASE | Kept. Only `FUSE_NO_OPEN_SUPPORT` removes it, and that forces cached reads, which tear |

@@ -51,6 +51,19 @@ TEST_F(SpaceTest, WriteFailsOnlyWhenThePoolsOfAllNodesAreEmpty) {
   EXPECT_LE(get_free_space(1).block_count, kUnusableBlockCount);
 }
 
+TEST_F(SpaceTest, FullVolumeAllowsHolesAndRemovalOfXattrs) {
+  SimulatedNode& node = get_node(1);
+  SimulatedMount& mount = node.get_mount();
+  const InodeId file = require_value(node.create_file("/filler"));
+  ASSERT_OK(node.run_task(mount.change_xattr(file, {"user.a", "1"})));
+  ASSERT_OK(node.run_task(mount.change_xattr(file, {"user.b", "2"})));
+  fill_volume(0, "/filler");
+  EXPECT_OK(node.run_task(mount.change_xattr(file, {.name = "user.a"})));
+  EXPECT_OK(node.run_task(
+      mount.change_range(file, {.offset = 1, .size = 2 * kMiB, .zeroes_data = true})));
+  EXPECT_OK(get_node(2).write_file("/other", std::string(kMiB, 'y')));
+}
+
 TEST_F(SpaceTest, FailedWriteChangesNothing) {
   ASSERT_OK(get_node(0).write_file("/filler", ""));
   const InodeId file = require_value(get_node(1).create_file("/file"));

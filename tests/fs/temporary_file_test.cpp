@@ -45,6 +45,16 @@ TEST_P(TemporaryFileTest, IsFreedAfterItsNodeDies) {
   EXPECT_TRUE(wait_for_free_space(1, empty_space_));
 }
 
+TEST_P(TemporaryFileTest, CannotBeLinkedAfterRejoin) {
+  ASSERT_OK(get_node(0).synchronize_file(file_));
+  ASSERT_OK(cluster_->fence_node(0));
+  get_node(0).set_paused(false);
+  ASSERT_OK(cluster_->wait_until_stable());
+  EXPECT_THAT(get_error_code(link_as("file")), testing::AnyOf(ENOENT, ESTALE));
+  get_node(0).close_file(file_);
+  EXPECT_TRUE(wait_for_free_space(1, empty_space_));
+}
+
 TEST_P(TemporaryFileTest, LinkCancelsReclaim) {
   ASSERT_OK(get_node(0).write_file("/existing", ""));
   EXPECT_EQ(get_error_code(link_as("existing")), EEXIST);
