@@ -38,3 +38,10 @@ lock callback makes those nodes invalidate the names that they recorded. The unl
 callback, yet may know the file under a name that another node changed. Invalidating on every unlink
 would cost a worker wakeup per scratch file, so it does so only for orphans that are still referenced
 after 200 ms.
+
+## A reclaim that a crash interrupts
+
+Simulation seed 153506 (one of 27,000) read an empty file through a descriptor. Its node had been
+fenced, the reclaimer had committed size 0 and died, and the node rejoined and retook its reference
+before the next adopter got the open lock. The generation still matched. The first transaction of a
+reclaim now marks the inode, and a reference to a marked inode fails with `ESTALE`.

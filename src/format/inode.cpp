@@ -8,6 +8,7 @@ namespace rollfs {
 namespace {
 
 constexpr uint32_t kFlagExtentsPastEnd = 1;
+constexpr uint32_t kFlagBeingFreed = 2;
 
 struct DiskInode {
   Le32 generation;
@@ -68,7 +69,8 @@ Bytes encode_inode(const InodeFields& fields, const ExtentNode& root) {
           .user_id = fields.user_id,
           .group_id = fields.group_id,
           .device_number = fields.device_number,
-          .flags = fields.has_extents_past_end ? kFlagExtentsPastEnd : 0,
+          .flags = (fields.has_extents_past_end ? kFlagExtentsPastEnd : 0) |
+                   (fields.is_being_freed ? kFlagBeingFreed : 0),
           .size = fields.size,
           .block_count = fields.block_count,
           .access_time = encode_timestamp(fields.access_time),
@@ -95,6 +97,7 @@ Result<InodeRecord> decode_inode(const Metadata& metadata, const Superblock& sup
       .group_id = encoded.group_id,
       .device_number = encoded.device_number,
       .has_extents_past_end = (encoded.flags & kFlagExtentsPastEnd) != 0,
+      .is_being_freed = (encoded.flags & kFlagBeingFreed) != 0,
       .size = encoded.size,
       .block_count = encoded.block_count,
       .access_time = decode_timestamp(encoded.access_time),

@@ -15,6 +15,8 @@ struct InodeFields {
   uint32_t device_number = 0;
   // A truncation is unfinished: extents past `size` may exist, and are not part of the file.
   bool has_extents_past_end = false;
+  // An orphan whose reclaim has begun. Parts of it may be gone, so no node may reference it again.
+  bool is_being_freed = false;
   uint64_t size = 0;         // The bytes from `size` to the end of its block are zero.
   uint64_t block_count = 0;  // The sum of the lengths of the leaf extents.
   Timestamp access_time;

@@ -133,6 +133,9 @@ Task<Result<>> OrphanReclaimer::free_inode(InodeId id, TablePosition position) {
   if (inode->get_fields().link_count != 0) {
     co_return make_error(kErrorCorrupt, "it has {} links", inode->get_fields().link_count);
   }
+  // Freeing can take several transactions. If this node dies between them, a fenced holder that
+  // rejoins must not mistake the rest for its file.
+  inode->modify_fields().is_being_freed = true;
   if (inode->is_directory()) {
     inode = {};  // The index lock comes first.
     directory = CO_TRY(co_await directories_.lock(id, LockMode::kExclusive));

@@ -32,7 +32,7 @@ class ReferenceTable : private LockHooks {
  public:
   ReferenceTable(Volume& volume, InodeCache& inodes);
 
-  // Fails with ESTALE if the inode has been freed.
+  // Fails with ESTALE if the inode has been freed, or partly freed.
   Task<Result<InodeReference>> acquire(InodeId id);
   // Adds a reference to an inode that exists. `open_guard` is a PR guard of its kOpen lock.
   InodeReference insert(InodeId id, LockGuard open_guard);

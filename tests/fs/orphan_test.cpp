@@ -104,6 +104,27 @@ TEST_P(OrphanTest, FencedHolderGetsAnErrorAfterTheRecordIsReused) {
   EXPECT_EQ(get_error_code(get_node(1).read_data(file_, 0, 10)), ESTALE);
 }
 
+TEST_P(OrphanTest, FencedHolderGetsAnErrorAfterAnInterruptedReclaim) {
+  open_file_on({0}, /*node_count=*/2);
+  for (uint64_t index = 0; index < 1500; ++index) {
+    ASSERT_OK(get_node(0).write_data(file_, (100 + 2 * index) * kBlockSize, "extent"));
+  }
+  ASSERT_OK(cluster_->fence_node(0));
+  cluster_->get_disk().set_latency(30ms, 1ms);  // Reading the leaves spans several commits.
+  ASSERT_OK(get_node(1).unlink_file("/file"));
+  cluster_->advance_clock(300ms);
+  ASSERT_EQ(get_node(1).get_status().filesystem.orphan_count, 1);
+  get_node(1).kill();
+  cluster_->get_disk().set_latency(200us, 200us);
+
+  get_node(0).set_paused(false);
+  ASSERT_TRUE(
+      cluster_->wait_until([&] { return get_node(0).get_status().rejoin_count == 1; }, 60s));
+  EXPECT_EQ(get_error_code(get_node(0).read_data(file_, 0, kMiB)), ESTALE);
+  EXPECT_EQ(probes_.get_count("fs.reference_to_partly_freed_inode"), 1);
+  EXPECT_TRUE(wait_for_free_space(0, empty_space_));
+}
+
 TEST_P(OrphanTest, OutlivesTheNodeThatUnlinkedItAndEachAdopter) {
   open_file_on({3}, 4);
   ASSERT_OK(get_node(0).unlink_file("/file"));
