@@ -119,8 +119,8 @@ class ClusterSimulation {
         configuration.is_nearly_full || configuration.orphan_batch_size == kOrphanCountToFillTable;
   }
 
-  Result<uint64_t> run() {
-    const Result<> result = run_phases();
+  Result<uint64_t> run(size_t max_state_count) {
+    const Result<> result = run_phases(max_state_count);
     if (!workload_.violations.empty()) {
       return describe_failure(fmt::format("{}", fmt::join(workload_.violations, "\n")));
     }
@@ -131,7 +131,7 @@ class ClusterSimulation {
   }
 
  private:
-  Result<> run_phases() {
+  Result<> run_phases(size_t max_state_count) {
     TRY(prepare_volume());
     faults_.heal_faults();
     TRY(wait_for_recovery(/*expects_no_errors=*/true));
@@ -141,7 +141,7 @@ class ClusterSimulation {
     }
     TRY(stop_clients());
     TRY(read_final_state());
-    TRY(check_history(workload_.history));
+    TRY(check_history(workload_.history, max_state_count));
     TRY(check_stalls());
     return cluster_.run_fsck();
   }
@@ -437,8 +437,8 @@ class ClusterSimulation {
 
 }  // namespace
 
-Result<uint64_t> run_cluster_simulation(uint64_t seed) {
-  return ClusterSimulation(choose_configuration(seed)).run();
+Result<uint64_t> run_cluster_simulation(uint64_t seed, size_t max_state_count) {
+  return ClusterSimulation(choose_configuration(seed)).run(max_state_count);
 }
 
 }  // namespace rollfs

@@ -4,14 +4,18 @@
 #include <cstdint>
 
 #include "base/result.h"
+#include "node/history_checker.h"
 
 namespace rollfs {
 
 // The seed selects the cluster, the workload and the faults. Fails if a result contradicts the
 // reference models (P1, P2, P3), if a single fault stalls a surviving node for over 30 s (P5), if
-// orphans outlive their references by 60 s (P3), or if the final fsck is not clean.
+// orphans outlive their references by 60 s (P3), if a single fault evicts a node against the
+// policy, or if the final fsck is not clean.
 //
+// `max_state_count` is that of check_history().
 // Returns a digest of the run. The error includes the configuration and the fault schedule.
-Result<uint64_t> run_cluster_simulation(uint64_t seed);
+Result<uint64_t> run_cluster_simulation(uint64_t seed,
+                                        size_t max_state_count = kDefaultMaxStateCount);
 
 }  // namespace rollfs

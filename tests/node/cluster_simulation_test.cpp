@@ -19,9 +19,12 @@ TEST(ClusterSimulationTest, KeepsItsPromisesUnderRandomFaults) {
   const auto last_seed = parse_integer<uint64_t>(seeds.substr(seeds.find('-') + 1));
   ASSERT_TRUE(first_seed && last_seed) << "invalid seed range " << seeds;
 
+  // The default seeds must be decided completely, whatever that costs.
+  const size_t max_state_count = (selection == nullptr ? 50 : 1) * kDefaultMaxStateCount;
   for (uint64_t seed = *first_seed; seed <= *last_seed; ++seed) {
     fmt::print(stderr, "seed {}\n", seed);  // Also identifies the seed of a crash.
-    EXPECT_OK(run_cluster_simulation(seed)) << "reproduce with ROLLFS_SIMULATION_SEEDS=" << seed;
+    EXPECT_OK(run_cluster_simulation(seed, max_state_count))
+        << "reproduce with ROLLFS_SIMULATION_SEEDS=" << seed;
   }
   for (const auto& [name, count] : get_probe_counts()) {
     fmt::print("probe {}: {}\n", name, count);

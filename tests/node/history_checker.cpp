@@ -4,6 +4,7 @@
 #include <boost/container/flat_set.hpp>
 #include <map>
 
+#include "base/log.h"
 #include "base/probe.h"
 #include "node/file_model.h"
 #include "node/namespace_model.h"
@@ -13,7 +14,6 @@ namespace {
 
 using enum OperationKind;
 
-constexpr size_t kMaxConfigurationCount = 20'000;
 constexpr size_t kShownOperationCount = 60;
 constexpr size_t kShownStateCount = 4;
 
@@ -22,8 +22,8 @@ constexpr size_t kShownStateCount = 4;
 template <typename Model>
 class LinearizationSearch {
  public:
-  explicit LinearizationSearch(std::vector<Operation> operations)
-      : operations_(std::move(operations)) {
+  LinearizationSearch(std::vector<Operation> operations, size_t max_state_count)
+      : operations_(std::move(operations)), max_state_count_(max_state_count) {
     // A crash shares the response index of the last call of its incarnation, and follows it.
     std::ranges::sort(operations_, {}, [](const Operation& operation) {
       return std::pair(operation.response_index, operation.kind);
@@ -76,8 +76,10 @@ class LinearizationSearch {
       if (!visited.insert(current).second) {
         continue;
       }
-      if (visited.size() > kMaxConfigurationCount) {
-        return make_error(E2BIG, "too many orders at {}", operations_[returning].to_string());
+      if (visited.size() > max_state_count_) {
+        return make_error(E2BIG, "{} states and {} pending operations allow too many orders at {}",
+                          configurations.size(), pending_.size(),
+                          operations_[returning].to_string());
       }
       if (!operations_[returning].is_outcome_known) {
         results.insert(current);
@@ -146,6 +148,7 @@ class LinearizationSearch {
   }
 
   std::vector<Operation> operations_;  // In the order of their responses.
+  size_t max_state_count_;
   boost::container::flat_set<size_t> pending_;
 };
 
@@ -193,7 +196,8 @@ bool may_be_lost(const Operation& operation, const IncarnationSummary& summary) 
 
 template <typename Model>
 Result<> check_objects(std::map<uint32_t, std::vector<Operation>> objects, std::string_view subject,
-                       const std::map<IncarnationIndex, IncarnationSummary>& summaries) {
+                       const std::map<IncarnationIndex, IncarnationSummary>& summaries,
+                       size_t max_state_count) {
   for (auto& [object, operations] : objects) {
     std::set<IncarnationIndex> crashed;
     for (const Operation& operation : operations) {
@@ -205,9 +209,11 @@ Result<> check_objects(std::map<uint32_t, std::vector<Operation>> objects, std::
     for (const IncarnationIndex incarnation : crashed) {
       operations.push_back(summaries.at(incarnation).crash);
     }
-    const Result<> result = LinearizationSearch<Model>(std::move(operations)).run();
+    const Result<> result =
+        LinearizationSearch<Model>(std::move(operations), max_state_count).run();
     if (!result && result.error().code == E2BIG) {
       count_probe("history.object_undecided");
+      log_warning("{} {:x} is undecided: {}", subject, object, result.error().to_string());
     } else if (!result) {
       return add_context(result.error(), fmt::format("{} {:x}", subject, object));
     }
@@ -217,7 +223,7 @@ Result<> check_objects(std::map<uint32_t, std::vector<Operation>> objects, std::
 
 }  // namespace
 
-Result<> check_history(const OperationHistory& history) {
+Result<> check_history(const OperationHistory& history, size_t max_state_count) {
   const auto summaries = summarize_incarnations(history);
   std::map<uint32_t, std::vector<Operation>> partitions;
   std::map<uint32_t, std::vector<Operation>> files;
@@ -229,8 +235,9 @@ Result<> check_history(const OperationHistory& history) {
           .push_back(operation);
     }
   }
-  TRY(check_objects<NamespaceModel>(std::move(partitions), "partition", summaries));
-  return check_objects<FileModel>(std::move(files), "file", summaries);
+  TRY(check_objects<NamespaceModel>(std::move(partitions), "partition", summaries,
+                                    max_state_count));
+  return check_objects<FileModel>(std::move(files), "file", summaries, max_state_count);
 }
 
 }  // namespace rollfs
