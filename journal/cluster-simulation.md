@@ -28,8 +28,36 @@ The search runs after the simulation, when it is known which incarnations crashe
   node blocks in its first call that needs a lock, so none read stale data. A client that only polls a
   cached file catches both.
 - Seed 11007 failed because a node was evicted during its clean stop, 0.3 s after a link failure of
-  15 s had ended. That is the eviction policy at work: reports travel in heartbeats. The check now
-  excuses that one error for 2 s after a long fault; the schedule is unchanged.
+  15 s had ended. That is the eviction policy at work: reports travel in heartbeats. See the review below.
+
+## Review of the excuse for seed 11007 (c59de0b)
+
+**The test was wrong, and its first replacement was too lenient.** A link had failed for 15.26 s, which
+exceeds the eviction timeout, so the coordinator was entitled to evict. It decided 0.3 s after the
+repair, from reports that were one heartbeat old. The node got an error from its stop, its log was
+empty and nothing was lost. Confirming a report first would only move the same window.
+
+The replacement excused `kErrorFenced` from any start or stop of any node, for a whole episode, after
+any fault of 5 s, even clock drift or a disk pause that must evict nobody. `EvictionChecker` now excuses
+only a stop that fails within 1.5 s of the repair. After a single fault, the fault must also have struck
+that node or its links, and have lasted to within 1.5 s of its own timeout. The same rule checks
+something new: after a single fault, every other node still has the same incarnation.
+
+## Reaching rare states
+
+Faults at random times never replaced a replayer: a replay takes about 1 ms. The schedule now tests for
+a state after each step of the simulator, and strikes then. The load never filled a log or a slot table,
+and the format allows none below 1 MiB. One client therefore creates 3,000 or 33,000 open orphans, with
+home writes delayed by up to 40 ms.
+
+- With 32 cached locks that batch never filled the log and outlasted the run, so those seeds use the
+  default limit. The likely cause: locks in use count toward the limit, so no idle lock stays cached.
+- A random strike during a replay replaced no replayer in one run of 32 seeds. One seed of 32 now always
+  kills the replayer, so that the assertion on the probe survives unrelated changes.
+- Any change reshuffles the runs, and about 1 seed of 300 is undecided, so the assertion that the default
+  seeds are decided failed by chance. They now get 50 times the search limit.
+- A lookup of a directory reads its index. It revokes nothing only if the directory is shared. With a
+  single writer, each remote lookup costs that writer two lock messages.
 
 ## Bugs found
 
@@ -55,4 +83,4 @@ One at a time, with seeds from 1 upward.
 | Replay before the lease has expired | 24 |
 | Replay without verifying data checksums | 25 |
 | Ignore a failed downconversion | 131 |
-| Accept a lock message of an old epoch | Not caught in 300 seeds |
+| Accept a lock message of an old epoch | Not caught in 300 seeds. `LockRebuildTest.DropsAGrantOfAnOldEpoch` and `LockRandomTest` catch it |

@@ -62,6 +62,12 @@ class WireFormatTest : public MessengerFixture {
     connection_ = run_task(get_network().connect(nodes_[0].peer.address)).value();
   }
 
+  Task<Result<>> append_connection(std::vector<std::unique_ptr<Connection>>& connections) {
+    auto connection = CO_TRY(co_await get_network().connect(nodes_[0].peer.address));
+    connections.push_back(std::move(connection));
+    co_return {};
+  }
+
   void exchange_greetings() {
     open_connection();
     send_frame(kClientGreeting);
@@ -209,6 +215,21 @@ TEST_F(WireFormatTest, RejectsMalformedBatchAndRecovers) {
   send_frame(valid_batch);
   simulator_->run_for(10ms);
   EXPECT_THAT(nodes_[0].received[1], ElementsAre("hi"));
+}
+
+TEST_F(WireFormatTest, RefusesConnectionsAboveLimitUntilSilentOnesTimeOut) {
+  const uint64_t previous_count = get_probe_count("rpc.too_many_connections");
+  std::vector<Task<Result<>>> attempts;
+  std::vector<std::unique_ptr<Connection>> connections;
+  constexpr size_t kConnectionCount = 4200;
+  attempts.reserve(kConnectionCount);
+  for (size_t count = 0; count < kConnectionCount; ++count) {
+    attempts.push_back(append_connection(connections));
+  }
+  ASSERT_OK(run_task(run_all(nodes_[1].process->get_environment().loop, std::move(attempts))));
+  simulator_->run_for(6s);
+  EXPECT_GT(get_probe_count("rpc.too_many_connections"), previous_count);
+  open_session();
 }
 
 TEST_F(WireFormatTest, ClosesSilentConnectionAfterHandshakeTimeout) {

@@ -1,0 +1,44 @@
+// Operations that must not move a lock or reach the disk.
+#include "fs/filesystem_fixture.h"
+
+namespace rollfs {
+namespace {
+
+using LockCachingTest = FilesystemTest;
+
+TEST_F(LockCachingTest, ReopeningAFileSendsNoMessageAndWritesNoAccessTime) {
+  start_cluster();
+  ASSERT_OK(get_node(0).write_file("/file", "data"));
+  ASSERT_EQ(get_node(1).read_file("/file"), "data");
+  cluster_->advance_clock(2s);
+  const uint64_t message_count = count_lock_messages();
+  const uint64_t commit_count = get_node(1).get_status().filesystem.commit_count;
+
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_EQ(get_node(1).read_file("/file"), "data");
+    cluster_->advance_clock(200ms);
+  }
+  EXPECT_EQ(count_lock_messages(), message_count);
+  EXPECT_EQ(get_node(1).get_status().filesystem.commit_count, commit_count);
+}
+
+// In a directory that is not shared, the lookup takes the index lock from the only writer.
+TEST_F(LockCachingTest, LookupOfABusySharedDirectoryRevokesNothing) {
+  start_cluster();
+  ASSERT_OK(get_node(0).create_directory("/busy"));
+  share_directory("/busy");
+  cluster_->advance_clock(1s);
+  const InodeId directory = require_value(get_node(1).open_file("/busy"));
+
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_OK(get_node(0).write_file(fmt::format("/busy/file-{}", count), ""));
+    cluster_->advance_clock(500ms);
+    const uint64_t message_count = count_lock_messages();
+    get_node(1).close_file(require_value(get_node(1).open_file("/busy")));
+    EXPECT_EQ(count_lock_messages(), message_count);
+  }
+  get_node(1).close_file(directory);
+}
+
+}  // namespace
+}  // namespace rollfs
