@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "fs/data_merge.h"
 #include "fs/xattr_operations.h"
 #include "runtime/combinators.h"
 
@@ -162,6 +163,24 @@ Task<Result<>> FileData::copy_block(Inode& inode, uint64_t block, MutableByteSpa
   co_return {};
 }
 
+// Returns the data to write at `offset`, which is empty if the file would not change.
+Task<Result<Buffer>> FileData::merge_with_file(Inode& inode, uint64_t offset, ByteSpan original,
+                                               ByteSpan modified) {
+  const uint64_t end = std::min(offset + modified.size(), inode.get_fields().size);
+  if (offset >= end) {
+    co_return Buffer();
+  }
+  BufferList buffers =
+      CO_TRY(co_await read_blocks(inode, offset / kBlockSize, to_block_count(end)));
+  trim_buffers(buffers, offset % kBlockSize, end - offset);
+  Buffer merged = Buffer::allocate(end - offset);
+  auto output = merged.get_mutable_span().begin();
+  for (const Buffer& buffer : buffers) {
+    output = std::ranges::copy(buffer.get_span(), output).out;
+  }
+  co_return merge_changes(original, modified, merged.get_mutable_span()) ? merged : Buffer();
+}
+
 Task<Result<>> FileData::write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options) {
   LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   CO_TRY(check_has_data(*inode));
@@ -176,6 +195,14 @@ Task<Result<>> FileData::write(InodeId id, uint64_t offset, ByteSpan data, Write
   }
   if (inode->get_fields().has_extents_past_end || inode->get_fields().has_unfinished_hole()) {
     CO_TRY(co_await finish_truncation(*inode));
+  }
+  Buffer merged;
+  if (!options.original_data.empty()) {
+    merged = CO_TRY(co_await merge_with_file(*inode, offset, options.original_data, data));
+    if (merged.empty()) {
+      co_return {};
+    }
+    data = merged.get_span();
   }
   if (!inode->xattrs.is_empty()) {
     CO_TRY(co_await remove_capabilities(*inode, space_));

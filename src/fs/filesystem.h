@@ -70,6 +70,9 @@ struct XattrChange {
 struct WriteOptions {
   bool is_append = false;  // Writes at the end of the file instead of at the offset.
   bool clears_privileges = false;
+  // If not empty, what the data was before it was modified, in the same size. Only the modified
+  // bytes are then written, as by merge_changes(), and none past the end of the file.
+  ByteSpan original_data;
 };
 
 enum class SeekTarget : uint8_t { kData, kHole };

@@ -10,15 +10,20 @@ namespace {
 constexpr uint32_t kMinorVersion = 38;
 
 // Without FUSE_ASYNC_READ, readahead locks pages whose READ is not sent yet, which would block
-// PageInvalidator. The kernel refuses shared mappings with ENODEV,
-// because FUSE_DIRECT_IO_ALLOW_MMAP is not among these flags.
+// PageInvalidator.
 constexpr uint32_t kRequiredFlags = FUSE_ASYNC_READ | FUSE_BIG_WRITES | FUSE_PARALLEL_DIROPS |
                                     FUSE_MAX_PAGES | FUSE_HANDLE_KILLPRIV_V2 | FUSE_POSIX_LOCKS |
                                     FUSE_FLOCK_LOCKS;
 // A default ACL overrides the umask, so the kernel must leave that to the filesystem.
 constexpr uint32_t kAclFlags = FUSE_POSIX_ACL | FUSE_DONT_MASK | FUSE_SETXATTR_EXT;
+// FUSE_DIRECT_IO_ALLOW_MMAP as a bit of `flags2`. The headers of Linux 6.1 lack it.
+constexpr uint32_t kAllowMmapFlag = 1U << (36U - 32U);
 
 }  // namespace
+
+bool supports_shared_mappings(const fuse_init_in& offer) {
+  return (offer.flags & FUSE_INIT_EXT) != 0 && (offer.flags2 & kAllowMmapFlag) != 0;
+}
 
 Result<fuse_init_out> negotiate_protocol(const fuse_init_in& offer, bool has_acls) {
   const uint32_t flags = kRequiredFlags | (has_acls ? kAclFlags : 0);
@@ -30,17 +35,19 @@ Result<fuse_init_out> negotiate_protocol(const fuse_init_in& offer, bool has_acl
         "requires protocol 7.33 (Linux 5.11; 5.13 with ACLs) or a later minor version",
         offer.major, offer.minor, missing_flags);
   }
+  const bool allows_mmap = supports_shared_mappings(offer);
   // The background limit is the maximum, because a withheld READ would block PageInvalidator too.
   return fuse_init_out{
       .major = FUSE_KERNEL_VERSION,
       .minor = std::min(offer.minor, kMinorVersion),
       .max_readahead = offer.max_readahead,
-      .flags = flags,
+      .flags = flags | (allows_mmap ? FUSE_INIT_EXT : 0),
       .max_background = UINT16_MAX,
       .congestion_threshold = UINT16_MAX,
       .max_write = Filesystem::kMaxTransferSize,
       .time_gran = 1,
-      .max_pages = static_cast<uint16_t>(Filesystem::kMaxTransferSize / ::getpagesize())};
+      .max_pages = static_cast<uint16_t>(Filesystem::kMaxTransferSize / ::getpagesize()),
+      .flags2 = allows_mmap ? kAllowMmapFlag : 0};
 }
 
 }  // namespace rollfs

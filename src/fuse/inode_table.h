@@ -37,6 +37,7 @@ struct KernelInode {
   // The kernel has stopped using the name of this directory by this time.
   TimePoint name_expiry;
   uint32_t open_count = 0;
+  uint32_t read_write_count = 0;  // The part of `open_count` that has O_RDWR.
   // How often acknowledged writes or file locks were lost. The file handle of a descriptor has the
   // value at its open(), so a loss fails exactly the descriptors that were open.
   uint32_t loss_count = 0;

@@ -13,17 +13,43 @@ namespace {
 // How long a pass runs before it is suspected of waiting for a new READ.
 constexpr Duration kStallTimeout = 1ms;
 constexpr size_t kMaxBackgroundTaskCount = 8;
+// How long a pass runs before it is suspected of waiting for a truncation.
+constexpr Duration kTruncationTimeout = 50ms;
+
+// Both arguments are sorted.
+std::vector<FileRange> intersect_ranges(const std::vector<FileRange>& first_ranges,
+                                        const std::vector<FileRange>& second_ranges) {
+  std::vector<FileRange> ranges;
+  auto first = first_ranges.begin();
+  auto second = second_ranges.begin();
+  while (first != first_ranges.end() && second != second_ranges.end()) {
+    const FileRange range{std::max(first->begin, second->begin), std::min(first->end, second->end)};
+    if (range.begin < range.end) {
+      ranges.push_back(range);
+    }
+    ++(first->end < second->end ? first : second);
+  }
+  return ranges;
+}
 
 }  // namespace
 
-void PageInvalidator::begin_read(const Request& request) {
-  const auto read = request.get_argument<fuse_read_in>();
-  pending_reads_[{request.header.nodeid, request.header.unique}] = {
-      read.offset, round_up(read.offset + read.size, ::getpagesize())};
+void PageInvalidator::begin_request(const Request& request) {
+  if (request.is_page_read()) {
+    const auto read = request.get_argument<fuse_read_in>();
+    pending_reads_[{request.header.nodeid, request.header.unique}] = {
+        read.offset, round_up(read.offset + read.size, ::getpagesize())};
+  } else if (request.is_truncation()) {
+    truncating_inodes_.insert(request.header.nodeid);
+  }
 }
 
-void PageInvalidator::end_read(const Request& request) {
-  pending_reads_.erase({request.header.nodeid, request.header.unique});
+void PageInvalidator::end_request(const Request& request) {
+  if (request.is_page_read()) {
+    pending_reads_.erase({request.header.nodeid, request.header.unique});
+  } else if (request.is_truncation()) {
+    truncating_inodes_.erase(request.header.nodeid);
+  }
 }
 
 Task<> PageInvalidator::wait_for_invalidation(KernelInodeId inode) {
@@ -36,31 +62,67 @@ Task<> PageInvalidator::invalidate_pages(KernelInodeId inode) {
   if (!has_pages(inode)) {
     co_return;
   }
+  const auto is_finished = std::make_shared<bool>(false);
+  inode_tasks_.spawn_inline(invalidate_inode(inode, is_finished));
+  TimePoint deadline = loop_.get_time() + kTruncationTimeout;
+  while (!*is_finished) {
+    if (co_await invalidation_finished_.wait_until(deadline)) {
+      continue;
+    }
+    if (!*is_finished && may_wait_for_truncation(inode)) {
+      count_probe("fuse.page_pass_deferred_by_truncation");
+      co_return;
+    }
+    deadline = loop_.get_time() + kTruncationTimeout;
+  }
+}
+
+Task<> PageInvalidator::invalidate_inode(KernelInodeId inode, std::shared_ptr<bool> is_finished) {
+  co_await invalidate_ranges(inode, std::vector<FileRange>(1));
+  inodes_with_pages_.erase(inode);
+  *is_finished = true;
+}
+
+Task<> PageInvalidator::invalidate_ranges(KernelInodeId inode, std::vector<FileRange> ranges) {
   ++invalidation_counts_[inode];
   const ScopeExit finish_invalidation([&] {
     if (--invalidation_counts_[inode] == 0) {
       invalidation_counts_.erase(inode);
-      invalidation_finished_.notify_all();
     }
+    invalidation_finished_.notify_all();
   });
-  std::vector<FileRange> ranges;
+  handle_start_(inode);
+  std::vector<FileRange> previous_ranges;
   std::shared_ptr<WorkerThreads::Job> pass;
   while (!pass || !co_await pass->wait_until(loop_.get_time() + kStallTimeout)) {
     std::vector<FileRange> unlocked_ranges = list_unlocked_ranges(inode);
-    if (unlocked_ranges == ranges) {
+    if (unlocked_ranges == previous_ranges) {
       continue;
     }
     if (pass) {
       count_probe("fuse.page_pass_superseded");
     }
-    ranges = std::move(unlocked_ranges);
-    pass = workers_.start_job([channel = channel_, inode, ranges] {
-      for (const FileRange& range : ranges) {
-        channel.invalidate_pages(inode, range);
-      }
-    });
+    previous_ranges = std::move(unlocked_ranges);
+    pass = workers_.start_job(
+        [channel = channel_, inode, pass_ranges = intersect_ranges(ranges, previous_ranges)] {
+          for (const FileRange& range : pass_ranges) {
+            channel.invalidate_pages(inode, range);
+          }
+        });
   }
-  inodes_with_pages_.erase(inode);
+  for (const FileRange& range : ranges) {
+    twins_.erase(inode, range);
+  }
+}
+
+// Only a file with an O_RDWR descriptor can have dirty pages.
+bool PageInvalidator::may_wait_for_truncation(KernelInodeId inode) {
+  return truncating_inodes_.contains(inode) && table_.get_inode(inode).read_write_count > 0;
+}
+
+Task<> PageInvalidator::join() {
+  co_await background_tasks_.join();
+  co_await inode_tasks_.join();
 }
 
 void PageInvalidator::start_invalidating_all() {

@@ -55,6 +55,17 @@ struct Request {
     return header.opcode == FUSE_READ &&
            (get_argument<fuse_read_in>().read_flags & FUSE_READ_LOCKOWNER) == 0;
   }
+
+  // True for a WRITE of dirty pages, whose file handle and open flags are arbitrary.
+  [[nodiscard]] bool is_write_back() const {
+    return header.opcode == FUSE_WRITE &&
+           (get_argument<fuse_write_in>().write_flags & FUSE_WRITE_CACHE) != 0;
+  }
+
+  [[nodiscard]] bool is_truncation() const {
+    return header.opcode == FUSE_SETATTR &&
+           (get_argument<fuse_setattr_in>().valid & FATTR_SIZE) != 0;
+  }
 };
 
 struct CreateReply {

@@ -7,6 +7,7 @@
 #include "fuse/handshake.h"
 #include "fuse/name_invalidator.h"
 #include "fuse/operations.h"
+#include "fuse/page_writer.h"
 #include "fuse/pause_guard.h"
 #include "fuse/request_queue.h"
 
@@ -48,7 +49,10 @@ class KernelSession final : public FuseSession {
         watch_(std::move(watch)),
         pause_guard_(std::move(pause_guard)),
         workers_(reactor),
-        pages_(loop_, channel, workers_, shared_state.inodes_with_pages),
+        pages_(loop_, channel, workers_, shared_state.inodes_with_pages, table_, twins_,
+               [this](KernelInodeId inode) { page_writer_.send_early_replies(inode); }),
+        page_writer_(loop_, channel, table_, twins_, pages_, options.max_twin_memory_size,
+                     [this](KernelInodeId inode) { forget_inode(inode, 1); }),
         names_(loop_, channel, workers_, table_, options.max_inode_count),
         file_locks_(loop_, channel, table_, std::move(processes), options.request_timeout),
         running_requests_(loop_) {}
@@ -70,6 +74,9 @@ class KernelSession final : public FuseSession {
     file_locks_.stop();
     start_waiting_requests();
     co_await running_requests_.join();
+    pages_.start_invalidating_all();  // Collects the stores in dirty pages.
+    co_await pages_.join();
+    co_await page_writer_.join();
     detach_filesystem({});
     names_.stop();
     co_await pages_.join();
@@ -83,6 +90,7 @@ class KernelSession final : public FuseSession {
   Task<> attach_filesystem(Filesystem& filesystem) override {
     CHECK(filesystem_ == nullptr);
     filesystem_ = &filesystem;
+    page_writer_.attach_filesystem(filesystem);
     answer_init();
     KernelInodeId next_inode = FUSE_ROOT_ID + 1;
     TaskScope scope(loop_);
@@ -116,6 +124,7 @@ class KernelSession final : public FuseSession {
     for (auto next = requests_.begin(); next != requests_.end();) {
       reset_cancelled_request(next++);
     }
+    page_writer_.detach_filesystem();
     pages_.start_invalidating_all();
   }
 
@@ -165,14 +174,12 @@ class KernelSession final : public FuseSession {
     if (opcode < request_counts_.size()) {
       ++request_counts_[opcode];
     }
-    if (Operations::find_handler(opcode).execute == nullptr) {
+    if (Operations::find_handler(opcode).execute == nullptr || request->is_write_back()) {
       Result<> result = handle_session_request(*request);
       requests_.erase(request);
       return result;
     }
-    if (request->is_page_read()) {
-      pages_.begin_read(*request);
-    }
+    pages_.begin_request(*request);
     try_start_request(request);
     return {};
   }
@@ -196,6 +203,9 @@ class KernelSession final : public FuseSession {
           forget_inode(forget.nodeid, forget.nlookup);
         }
         break;
+      case FUSE_WRITE:
+        page_writer_.queue_write_back(request);
+        break;
       case FUSE_GETLK:
       case FUSE_SETLK:
       case FUSE_SETLKW:
@@ -212,6 +222,8 @@ class KernelSession final : public FuseSession {
       case FUSE_RELEASE:
         file_locks_.release_description_locks(header.nodeid, arguments.read<fuse_release_in>().fh);
         --table_.get_inode(header.nodeid).open_count;
+        page_writer_.remove_descriptor(header.nodeid,
+                                       request.get_argument<fuse_release_in>().flags);
         [[fallthrough]];
       case FUSE_RELEASEDIR:
       case FUSE_DESTROY:
@@ -231,6 +243,11 @@ class KernelSession final : public FuseSession {
     const Result<fuse_init_out> reply =
         negotiate_protocol(pending_init_->offer, filesystem_->has_acls());
     if (reply) {
+      if (!supports_shared_mappings(pending_init_->offer)) {
+        log_warning(
+            "MAP_SHARED will fail with ENODEV: the kernel lacks FUSE_DIRECT_IO_ALLOW_MMAP (Linux "
+            "6.6)");
+      }
       channel_.send_reply(pending_init_->request_id, as_message(*reply));
     } else {
       log_error("{}", reply.error().to_string());
@@ -260,6 +277,9 @@ class KernelSession final : public FuseSession {
   Task<> run_request(RequestIterator request) {
     const auto execute = Operations::find_handler(request->header.opcode).execute;
     while (request->state == RequestState::kRunning) {
+      if (!page_writer_.is_idle()) {
+        co_await page_writer_.wait_for_merges(*request);
+      }
       Result<Reply> reply = co_await (*operations_.*execute)(*request);
       // The result may be returned once the lease is valid, because it was computed after the
       // request arrived. It may be cached only if this task has not been suspended since.
@@ -308,6 +328,13 @@ class KernelSession final : public FuseSession {
   }
 
   void send_result(Request& request, Result<Reply>& result, bool is_current) {
+    if (result && request.header.opcode == FUSE_FSYNC) {
+      const uint64_t file_handle = request.get_argument<fuse_fsync_in>().fh;
+      if (const Result<> stores = page_writer_.take_error(request.header.nodeid, file_handle);
+          !stores) {
+        result = Failure(stores.error());
+      }
+    }
     if (!result) {
       if (!result.error().message.empty()) {
         log_warning("FUSE opcode {} on inode {} failed: {}", request.header.opcode,
@@ -320,10 +347,13 @@ class KernelSession final : public FuseSession {
     const KernelInodeId inode = entry_inode != 0 ? entry_inode : request.header.nodeid;
     if (request.header.opcode == FUSE_OPEN || std::holds_alternative<CreateReply>(result->body)) {
       ++table_.get_inode(inode).open_count;
+      // The arguments of OPEN, CREATE and TMPFILE all begin with the flags.
+      page_writer_.add_descriptor(inode, request.get_argument<fuse_open_in>().flags);
     } else if (request.is_page_read()) {
       shared_state_.inodes_with_pages.insert(inode);
-      pages_.end_read(request);
+      page_writer_.record_page_read(request, result->data);
     }
+    pages_.end_request(request);
     if (is_current && result->max_cache_duration > 0s) {
       send_cacheable_reply(request, *result, table_.get_inode(inode));
     } else {
@@ -352,9 +382,7 @@ class KernelSession final : public FuseSession {
   }
 
   void send_error(const Request& request, int error_code) {
-    if (request.is_page_read()) {
-      pages_.end_read(request);
-    }
+    pages_.end_request(request);
     // The kernel takes ENOSYS to mean that the operation, even FSYNC, never needs to be sent.
     channel_.send_error(request.header.unique, error_code == ENOSYS ? EIO : error_code);
   }
@@ -380,6 +408,7 @@ class KernelSession final : public FuseSession {
     const bool has_reference = state.has_reference;
     table_.erase_inode(inode);
     shared_state_.inodes_with_pages.erase(inode);
+    page_writer_.erase_inode(inode);
     if (has_reference) {
       filesystem_->drop_references(id, 1);
     }
@@ -489,7 +518,9 @@ class KernelSession final : public FuseSession {
   bool is_stopping_ = false;
 
   WorkerThreads workers_;
+  PageTwins twins_;
   PageInvalidator pages_;
+  PageWriter page_writer_;
   NameInvalidator names_;
   FileLockHandler file_locks_;
   Filesystem* filesystem_ = nullptr;

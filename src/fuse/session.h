@@ -17,6 +17,8 @@ struct SessionOptions {
   size_t max_inode_count = size_t{1} << 18;
   // Every descriptor sends FLUSH, not only those opened after an fcntl lock request on their file.
   bool is_close_strict = false;
+  // The memory for the twins of mapped pages, and for stores that are not merged yet.
+  size_t max_twin_memory_size = 256 * kMiB;
 };
 
 // Runs on the thread of the reactor. Destroy it only after stop() has returned or the connection

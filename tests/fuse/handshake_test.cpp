@@ -16,6 +16,15 @@ TEST(HandshakeTest, EnablesNoKernelCacheThatBreaksCoherence) {
   EXPECT_EQ(reply->flags2, 0);
 }
 
+TEST(HandshakeTest, AllowsSharedMappingsOnlyIfTheKernelOffersThem) {
+  EXPECT_FALSE(supports_shared_mappings(kOffer));
+  const Result<fuse_init_out> reply = negotiate_protocol(
+      {.major = 7, .minor = 39, .flags = UINT32_MAX, .flags2 = UINT32_MAX}, /*has_acls=*/false);
+  ASSERT_OK(reply);
+  EXPECT_NE(reply->flags & FUSE_INIT_EXT, 0);
+  EXPECT_EQ(reply->flags2, 0x10);
+}
+
 TEST(HandshakeTest, RefusesAKernelWithoutARequiredFeature) {
   const Result<fuse_init_out> reply = negotiate_protocol(
       {.major = 7, .minor = 32, .flags = FUSE_HANDLE_KILLPRIV_V2 - 1}, /*has_acls=*/false);

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/scope_exit.h"
+#include "fs/data_merge.h"
 
 namespace rollfs {
 namespace {
@@ -187,6 +188,13 @@ Task<Result<>> MemoryFilesystem::write(InodeId id, uint64_t offset, ByteSpan dat
   co_await begin_call("write");
   CHECK(data.size() <= kMaxTransferSize);
   File& file = get_referenced_file(id);
+  if (!options.original_data.empty()) {
+    const MutableByteSpan current =
+        std::as_writable_bytes(std::span(file.data)).subspan(std::min(offset, file.data.size()));
+    merge_changes(options.original_data, data,
+                  current.first(std::min(current.size(), data.size())));
+    co_return {};
+  }
   const uint64_t start = options.is_append ? file.data.size() : offset;
   file.data.resize(std::max(file.data.size(), start + data.size()));
   file.data.replace(start, data.size(), as_text(data));

@@ -233,8 +233,6 @@ TEST_F(OperationsTest, ReportsSpaceUsage) {
 TEST_F(OperationsTest, RefusesUnsupportedFeatures) {
   create_remotely("file", "data");
   const FileDescriptor file = open_file("file");
-  EXPECT_EQ(::mmap(nullptr, 4, PROT_READ, MAP_SHARED, file.get(), 0), MAP_FAILED);
-  EXPECT_EQ(errno, ENODEV);
   EXPECT_EQ(get_errno(::fgetxattr(file.get(), "system.key", nullptr, 0)), EOPNOTSUPP);
 }
 

@@ -1,0 +1,101 @@
+#include <sys/wait.h>
+
+#include "fuse/mounted_session.h"
+#include "support/shared_mapping.h"
+
+namespace rollfs {
+namespace {
+
+constexpr size_t kTwinMemorySize = 8 * kMiB;
+
+class PageWriterTest : public MountedSession {
+ protected:
+  void SetUp() override {
+    if (!can_map_shared()) {
+      GTEST_SKIP() << "MAP_SHARED requires Linux 6.6";
+    }
+    MountedSession::SetUp();
+  }
+
+  [[nodiscard]] SessionOptions get_options() const override {
+    return {.max_twin_memory_size = kTwinMemorySize};
+  }
+};
+
+TEST_F(PageWriterTest, RevocationDoesNotWaitForTheMerge) {
+  const InodeId id = create_remotely("file", "....");
+  const SharedMapping mapping(open_file("file"), 4);
+  mapping.store_text(0, "a");
+  auto synchronization = start_blocked_call("write", [&] { return mapping.synchronize(); });
+  await_on_loop([&] { return session_->invalidate_pages(id); });
+  call_on_loop([&] { filesystem_.get_file("file").data = ".b.."; });
+  EXPECT_EQ(synchronization.wait_for(0s), std::future_status::timeout);
+  unblock_calls();
+  EXPECT_EQ(synchronization.get(), 0);
+  EXPECT_EQ(mapping.load_text(0, 4), "ab..");
+}
+
+TEST_F(PageWriterTest, RevocationDoesNotWaitForATruncation) {
+  const InodeId id = create_remotely("file", "....");
+  const FileDescriptor file = open_file("file");
+  const SharedMapping mapping(file, 4);
+  mapping.store_text(0, "aaaa");
+  auto truncation =
+      start_blocked_call("set_attributes", [&] { return get_errno(::ftruncate(file.get(), 2)); });
+  await_on_loop([&] { return session_->invalidate_pages(id); });
+  unblock_calls();
+  EXPECT_EQ(truncation.get(), 0);
+  EXPECT_EQ(mapping.synchronize(), 0);
+  EXPECT_EQ(read_remotely("file"), "aa");
+}
+
+TEST_F(PageWriterTest, LeaseLapseKeepsStores) {
+  create_remotely("file", "....");
+  const SharedMapping mapping(open_file("file"), 4);
+  mapping.store_text(0, "a");
+  set_lease_expiry({});
+  EXPECT_TRUE(wait_until([&] { return get_request_count(FUSE_WRITE) > 0; }));
+  set_lease_expiry(TimePoint::max());
+  EXPECT_EQ(mapping.synchronize(), 0);
+  EXPECT_EQ(read_remotely("file"), "a...");
+}
+
+TEST_F(PageWriterTest, RejoinReportsLostStoresOnceToEachDescriptor) {
+  create_remotely("file", "....");
+  const FileDescriptor other_file = open_file("file");
+  const SharedMapping mapping(open_file("file"), 4);
+  mapping.store_text(0, "a");
+  call_on_loop([&] {
+    session_->detach_filesystem({});
+    filesystem_.reset_references();
+  });
+  await_on_loop([&] { return session_->attach_filesystem(filesystem_); });
+  EXPECT_EQ(mapping.synchronize(), EIO);
+  EXPECT_EQ(mapping.synchronize(), 0);
+  EXPECT_EQ(get_errno(::fsync(other_file.get())), EIO);
+  EXPECT_EQ(get_errno(::fsync(open_file("file").get())), 0);
+  EXPECT_EQ(read_remotely("file"), "....");
+}
+
+TEST_F(PageWriterTest, ReadsIntoAMappingLargerThanTheTwinMemory) {
+  constexpr size_t kSize = 4 * kTwinMemorySize;
+  const std::string expected(kSize, 'a');
+  create_remotely("source", expected);
+  create_remotely("target", std::string(kSize, '.'));
+  const SharedMapping mapping(open_file("target"), kSize);
+  const FileDescriptor source = open_file("source");
+  // In a process, because read() holds the memory map lock that the session needs to start threads.
+  const pid_t child = ::fork();
+  if (child == 0) {
+    ::_exit(::read(source.get(), mapping.get_address(), kSize) == kSize ? 0 : 1);
+  }
+  int status = -1;
+  ASSERT_EQ(::waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+  EXPECT_EQ(mapping.synchronize(), 0);
+  EXPECT_TRUE(read_remotely("target") == expected);
+  EXPECT_GT(get_probe_count("fuse.twins_evicted"), 0);
+}
+
+}  // namespace
+}  // namespace rollfs
