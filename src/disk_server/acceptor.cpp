@@ -16,7 +16,10 @@ Task<> authenticate_connection(Environment environment, std::unique_ptr<Connecti
   if (login) {
     handle_login(std::move(connection), std::move(*login));
   } else {
-    log_info("refused a disk connection: {}", login.error().to_string());
+    // A client that only needs its local address connects and closes without a login.
+    if (login.error().code != ECONNRESET) {
+      log_info("refused a disk connection: {}", login.error().to_string());
+    }
     connection->send(encode_disk_response(0, Failure(login.error())));
   }
 }

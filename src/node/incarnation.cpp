@@ -47,7 +47,12 @@ Task<Result<>> Incarnation::join() {
               },
           .on_view = [this](const std::shared_ptr<const View>& view) { apply_view(view); },
           .on_fenced = [this](const Error& cause) { record_failure(cause); }});
-  CO_TRY(co_await membership_->join());
+  Result<> admission = co_await membership_->join();
+  if (const auto limit = dependencies_.options.mount.max_protocol;
+      limit && !admission && admission.error().code == EPROTONOSUPPORT) {
+    co_return add_context(admission.error(), "with max_protocol=" + format_version(*limit));
+  }
+  CO_TRY(std::move(admission));
   co_return co_await filesystem_->start();
 }
 
