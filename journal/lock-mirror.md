@@ -38,6 +38,17 @@ copies of *every* grant.
 | Route each grant through the master's backups | | 3 more per grant | Not built: three serial hops |
 | Keep released locks in the replica to save updates | | | Not built: blocks locks that the victim did not hold |
 
+The cost of `mirror=all` in the main job, with 16 nodes on 8 cores at 1,200 files/s and `--scale 0.1`,
+in three alternating runs of 25 s:
+
+| Mirror | Scratch p50, ms | Scratch p99, ms | Lock messages of all parts per scratch file |
+|---|---|---|---|
+| `mastered` | 2.3; 2.3; 2.2 | 21.0; 21.5; 19.2 | 8.8; 8.9; 9.2 |
+| `all` | 3.3; 3.9; 3.2 | 32.5; 36.9; 38.4 | 23.5; 24.0; 23.0 |
+
+That is a permanent cost against 3 s saved in a rare event, in which the lost nodes hold locks in the
+job's shared directories anyway. So the default stays, and misses the 1 s target for 8 at once.
+
 With all shards mirrored, 8 random losses of 64 take some node and all its backups with probability
 about 8 x C(7,3) / C(62,3) = 0.7%. With one backup it is about 62%. Backups come from rendezvous hashing,
 since neighbours in a ring of slots fail together.
@@ -62,6 +73,8 @@ since neighbours in a ring of slots fail together.
   it only delayed a grant; planted properly, it fails the random test and a new directed one.
 - Membership seed 411 exceeded the test's wait for a 32 s probation, on a clock that runs at 0.95. The
   wait now allows for that rate.
+- Suspicion adds views that evict nobody, so `expect_eviction` now compares the members' incarnations
+  instead of the view epoch. A second reader confirmed that it still fails on any early eviction.
 - A coordinator in the minority of 150 members needed two rounds. Members now probe three peers that
   it has lost. Those links were too young to count, so links count from half the silence timeout.
 - A departure scanned all resources in one step. It now scans about 2,000 per step, and a shard that a
