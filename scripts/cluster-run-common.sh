@@ -44,6 +44,9 @@ start_cluster() {
   trap 'exit 130' INT
   trap 'exit 143' TERM
   "$rollfs" cluster up "$cluster_directory" --nodes "$1" -o "${MOUNT_OPTIONS:-cache_size=256M}" >&2
+  # The stand-in represents another machine, so the threads of the workloads must not starve it.
+  # Where permitted, it gets the priority of the daemons.
+  renice -n -10 -g "$(cut -d ' ' -f 1 "$cluster_directory/run/disk.pid")" >/dev/null 2>&1 || true
   mountpoints=$cluster_directory/mnt/0
   local index
   for ((index = 1; index < $1; ++index)); do
