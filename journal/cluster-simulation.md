@@ -79,6 +79,7 @@ One at a time, with seeds from 1 upward.
 | Evict without preempting the key | 5 |
 | Reply without checking the lease | 5 |
 | Write the log without FUA | 5 |
+| Evict for a lost disk or link after 5 s instead of 15 s (later schedule) | 9 |
 | Reuse freed blocks at once | 19 |
 | Replay before the lease has expired | 24 |
 | Replay without verifying data checksums | 25 |
