@@ -54,7 +54,7 @@ home writes delayed by up to 40 ms.
   default limit. The likely cause: locks in use count toward the limit, so no idle lock stays cached.
 - A random strike during a replay replaced no replayer in one run of 32 seeds. One seed of 32 now always
   kills the replayer, so that the assertion on the probe survives unrelated changes.
-- Any change reshuffles the runs, and about 1 seed of 300 is undecided, so the assertion that the default
+- Any change reshuffles the runs, and about 1 seed of 150 is undecided, so the assertion that the default
   seeds are decided failed by chance. They now get 50 times the search limit.
 - A lookup of a directory reads its index. It revokes nothing only if the directory is shared. With a
   single writer, each remote lookup costs that writer two lock messages.
