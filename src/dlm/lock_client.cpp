@@ -99,7 +99,7 @@ LockGuard LockClient::acquire_if_cached(LockName name, LockMode mode) {
   }
   lock->add_guard(mode);
   if (mode != LockMode::kNull) {
-    lock->IdleListHook::unlink();
+    set_idle(*lock, false);
   }
   return {*lock, mode};
 }
@@ -212,16 +212,25 @@ void LockClient::update_lock(CachedLock& lock) {
     return;
   }
   lock.advance_state();
-  if (!lock.is_idle()) {
-    lock.IdleListHook::unlink();
-  } else if (!lock.IdleListHook::is_linked()) {
-    idle_locks_.push_back(lock);
-  }
+  set_idle(lock, lock.is_idle());
   if (!lock.WorkListHook::is_linked() && (lock.has_actions() || lock.is_unused())) {
     work_list_.push_back(lock);
   }
   if (!work_list_.empty() || is_eviction_due()) {
     work_added_.notify_all();
+  }
+}
+
+void LockClient::set_idle(CachedLock& lock, bool is_idle) {
+  if (is_idle == lock.IdleListHook::is_linked()) {
+    return;
+  }
+  if (is_idle) {
+    idle_locks_.push_back(lock);
+    ++idle_lock_count_;
+  } else {
+    lock.IdleListHook::unlink();
+    --idle_lock_count_;
   }
 }
 
@@ -276,8 +285,9 @@ Task<> LockClient::run_worker() {
 
 bool LockClient::is_eviction_due() const {
   const size_t running_count = downconversions_.get_task_count();
-  const bool is_over_limit =
-      release_all_count_ > 0 || held_lock_count_ > options_.max_cached_lock_count + running_count;
+  const bool is_over_limit = release_all_count_ > 0 ||
+                             (held_lock_count_ > options_.max_cached_lock_count + running_count &&
+                              idle_lock_count_ > options_.max_cached_lock_count / 4);
   return is_over_limit && !idle_locks_.empty() && running_count < kMaxEvictionConcurrency;
 }
 

@@ -57,6 +57,7 @@ class LockClient {
   Task<Result<LockGuard>> wait_for_guard(LockName name, LockMode mode, LockQueueing queueing);
 
   Task<> run_worker();
+  void set_idle(CachedLock& lock, bool is_idle);
   [[nodiscard]] bool is_eviction_due() const;
   void perform_actions(CachedLock& lock);
   Task<> run_downconversion(CachedLock& lock, CachedLock::Downconversion downconversion);
@@ -70,6 +71,7 @@ class LockClient {
   // One table per shard bounds a rehash, and lets a report visit only its own locks. Null if empty.
   std::array<std::unique_ptr<LockTable<CachedLock>>, kShardCount> tables_;
   size_t held_lock_count_ = 0;
+  size_t idle_lock_count_ = 0;
   size_t failed_lock_count_ = 0;
   Result<> first_hook_result_;    // The first error of a hook.
   size_t release_all_count_ = 0;  // Running calls of release_all().

@@ -91,7 +91,8 @@ enum class MirrorScope : uint8_t {
 };
 
 struct LockManagerOptions {
-  // Above this count, idle locks are released in LRU order.
+  // Above this count, idle locks are released in LRU order. A quarter of this many may always stay
+  // idle, so that locks with long-lived guards cannot disable caching.
   size_t max_cached_lock_count = 250'000;
   // A master keeps the values of this many locks that no node holds, and drops them in LRU order.
   size_t max_retained_value_count = 131'072;

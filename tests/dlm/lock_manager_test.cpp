@@ -359,6 +359,21 @@ TEST_F(LockLimitTest, ReleasesIdleLocksInLruOrder) {
   EXPECT_EQ(get_manager(1).get_statistics().cached_lock_count, 3);
 }
 
+class GuardedLockLimitTest : public LockFixture {
+ protected:
+  GuardedLockLimitTest() : LockFixture({.max_cached_lock_count = 8}) {}
+};
+
+TEST_F(GuardedLockLimitTest, KeepsSomeIdleLocksWhileGuardsExceedTheLimit) {
+  for (uint64_t number = 100; number < 110; ++number) {
+    acquire_lock(1, kEx, LockQueueing::kFair, {kLock.type, number});
+  }
+  for (const uint64_t number : {1, 2, 3}) {
+    cache_lock(1, kEx, {kLock.type, number});
+  }
+  EXPECT_THAT(get_hooks(1).names, ElementsAre(LockName{kLock.type, 1}));
+}
+
 TEST_F(LockLimitTest, DropsRetainedValuesInLruOrder) {
   for (const uint64_t number : {1, 2, 1, 3}) {
     write_value(1, number, {kLock.type, number});
