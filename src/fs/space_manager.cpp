@@ -12,7 +12,22 @@ namespace {
 // A pool is refilled by one batch, and trimmed when it exceeds this many batches.
 constexpr uint64_t kMaxBatchesPerPool = 4;
 constexpr size_t kMaxFragmentCount = 1024;
-constexpr Duration kCongestionTimeout = 5s;
+
+// How full the slot table may be, in eighths, and how long an operation waits for that. Creation
+// stops first, so that files can still be unlinked, and unlinking before the reclaim that makes
+// room.
+struct TableLimit {
+  size_t eighths = 0;
+  Duration timeout;
+};
+
+TableLimit get_table_limit(SpacePriority priority) {
+  if (priority == SpacePriority::kGrowth) {
+    return {4, 5s};
+  }
+  // Orphans that nobody holds are freed within this time, also during a recovery.
+  return {priority == SpacePriority::kRemoval ? 5U : 6U, 60s};
+}
 
 size_t to_index(UnitKind kind) { return static_cast<size_t>(kind); }
 
@@ -133,6 +148,9 @@ Task<Result<>> SpaceManager::refill(UnitKind kind, uint64_t count, SpacePriority
     bool is_available = CO_TRY(co_await claim_until_available(kind, count, false));
     if (!is_available && blocks_.get_quarantined_count() > 0) {
       CO_TRY(co_await volume_.log.checkpoint());
+      while (kind == UnitKind::kBlock && !has_units(kind, count) && blocks_.has_settled_ranges()) {
+        CO_TRY(co_await volume_.log.wait_for_capacity());
+      }
       is_available = has_units(kind, count);
     }
     if (!is_available && priority != SpacePriority::kGrowth) {
@@ -200,13 +218,13 @@ Task<Result<>> SpaceManager::return_all() {
 }
 
 bool SpaceManager::is_table_congested(SpacePriority priority) const {
-  const size_t quarters = priority == SpacePriority::kReclaim ? 3 : 2;
-  return table_.get_header().entry_count > table_.get_capacity() * quarters / 4;
+  return table_.get_header().entry_count >
+         table_.get_capacity() * get_table_limit(priority).eighths / 8;
 }
 
 Task<Result<>> SpaceManager::relieve_table(SpacePriority priority) {
   count_probe("fs.slot_table_congested");
-  const TimePoint deadline = volume_.get_loop().get_time() + kCongestionTimeout;
+  const TimePoint deadline = volume_.get_loop().get_time() + get_table_limit(priority).timeout;
   while (is_table_congested(priority)) {
     if (volume_.get_loop().get_time() > deadline) {
       co_return make_error(ENOSPC, "the table of slot {} is full: {} unlinked files are still open",

@@ -166,19 +166,18 @@ TEST_F(ScratchFileTest, CreationIsThrottledWhileTheReclaimLags) {
   EXPECT_LE(get_node(0).get_status().filesystem.orphan_count, 1024);
 }
 
-TEST_F(ScratchFileTest, UnlinkFailsWhileOpenOrphansFillTheSlotTable) {
+TEST_F(ScratchFileTest, CreateFailsButUnlinkSucceedsWhileOpenOrphansFillTheSlotTable) {
   start_cluster({.node_count = 1, .disk = {.size = 2 * kGiB}});
   SimulatedNode& node = get_node(0);
   const FreeSpace empty_space = get_free_space(0);
+  ASSERT_OK(node.write_file("/existing", "data"));
   std::vector<InodeId> files;
   Result<InodeId> file;
   while ((file = node.create_file("/scratch"))) {
     files.push_back(*file);
-    if (const Result<> result = node.unlink_file("/scratch"); !result) {
-      file = Failure(result.error());
-      break;
-    }
+    ASSERT_OK(node.unlink_file("/scratch"));
   }
+  EXPECT_OK(node.unlink_file("/existing"));
   EXPECT_EQ(file.error().code, ENOSPC);
   EXPECT_THAT(file.error().message, testing::HasSubstr("unlinked files are still open"));
   EXPECT_GT(files.size(), 30'000);
@@ -187,7 +186,6 @@ TEST_F(ScratchFileTest, UnlinkFailsWhileOpenOrphansFillTheSlotTable) {
   for (const InodeId id : files) {
     node.close_file(id);
   }
-  EXPECT_THAT(get_error_code(node.unlink_file("/scratch")), testing::AnyOf(0, ENOENT));
   EXPECT_TRUE(wait_for_free_space(0, empty_space));
 }
 
