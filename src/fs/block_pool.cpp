@@ -25,8 +25,13 @@ SlotEntry BlockPool::make_entry(BlockNumber first, uint64_t count) {
   return {SlotEntryKind::kFreeBlocks, first, static_cast<uint32_t>(count)};
 }
 
+bool BlockPool::has_settled_ranges() const {
+  return !quarantine_.empty() && quarantine_.front().sequence <= log_.get_settled_sequence();
+}
+
 uint64_t BlockPool::get_available_count() {
-  while (!quarantine_.empty() && quarantine_.front().sequence <= log_.get_settled_sequence()) {
+  // Merging ranges changes the slot table, which can be larger than a transaction may be.
+  while (has_settled_ranges() && log_.has_capacity()) {
     quarantined_count_ -= quarantine_.front().range.count;
     add(quarantine_.front().range);
     quarantine_.pop_front();

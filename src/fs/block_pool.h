@@ -50,6 +50,8 @@ class BlockPool {
 
   // Returns the number of blocks that are reusable now and not reserved.
   uint64_t get_available_count();
+  // True if get_available_count() will add freed blocks once the log has capacity.
+  [[nodiscard]] bool has_settled_ranges() const;
   // Returns the number of freed blocks that become available at the next checkpoint, or earlier.
   [[nodiscard]] uint64_t get_quarantined_count() const { return quarantined_count_; }
   [[nodiscard]] size_t get_fragment_count() const { return ranges_.size(); }

@@ -170,7 +170,7 @@ uint64_t GroupAllocator::claim_from_sector(LockedGroup& group, const SectorPtr& 
 
   uint64_t claimed_count = 0;
   uint64_t bit = 0;
-  while (bit < bit_count && claimed_count < max_count) {
+  while (bit < bit_count && claimed_count < max_count && volume_.log.has_capacity()) {
     const uint64_t max_length = is_block ? max_count - claimed_count : 1;
     OwnedRange range{.first = first_unit + bit};
     for (; bit < bit_count && range.count < max_length && !test_bit(bitmap, bit); ++bit) {
