@@ -1,6 +1,7 @@
 #include "fs/slot_adopter.h"
 
 #include "base/log.h"
+#include "base/probe.h"
 
 namespace rollfs {
 namespace {
@@ -86,6 +87,12 @@ Task<Result<>> SlotAdopter::adopt_slot(SlotIndex slot) {
   const std::vector<TablePosition> positions = source.list_positions();
   for (size_t begin = 0; begin < positions.size(); begin += kEntriesPerTransaction) {
     CO_TRY(co_await space_.wait_for_admission(SpacePriority::kReclaim));
+    // Adopted orphans must stay below the half of the table at which this node's own calls fail.
+    if (table_.get_header().entry_count > table_.get_capacity() * 7 / 16) {
+      count_probe("fs.adoption_deferred");
+      co_return make_error(ENOSPC, "the table of slot {} has no room for {} entries of slot {}",
+                           volume_.slot, positions.size() - begin, slot);
+    }
     const size_t end = std::min(begin + kEntriesPerTransaction, positions.size());
     for (size_t index = begin; index < end; ++index) {
       take_entry(table_.insert(source.get_entry(positions[index])));
