@@ -328,6 +328,7 @@ class KernelSession final : public FuseSession {
   }
 
   void send_result(Request& request, Result<Reply>& result, bool is_current) {
+    invalidate_changed_attributes(request);
     if (result && request.header.opcode == FUSE_FSYNC) {
       const uint64_t file_handle = request.get_argument<fuse_fsync_in>().fh;
       if (const Result<> stores = page_writer_.take_error(request.header.nodeid, file_handle);
@@ -411,6 +412,31 @@ class KernelSession final : public FuseSession {
     page_writer_.erase_inode(inode);
     if (has_reference) {
       filesystem_->drop_references(id, 1);
+    }
+  }
+
+  // After these requests the kernel expires its cached attributes, but still accepts the reply to
+  // an earlier GETATTR, which its thread can process later. An invalidation makes it discard that.
+  void invalidate_changed_attributes(const Request& request) {
+    switch (request.header.opcode) {
+      case FUSE_RENAME:
+      case FUSE_RENAME2:
+        invalidate_cached_attributes(request.get_argument<fuse_rename_in>().newdir);
+        [[fallthrough]];
+      case FUSE_CREATE:
+      case FUSE_MKNOD:
+      case FUSE_MKDIR:
+      case FUSE_SYMLINK:
+      case FUSE_LINK:
+      case FUSE_UNLINK:
+      case FUSE_RMDIR:
+      case FUSE_SETXATTR:
+      case FUSE_REMOVEXATTR:
+      case FUSE_FALLOCATE:
+        invalidate_cached_attributes(request.header.nodeid);
+        break;
+      default:
+        break;
     }
   }
 

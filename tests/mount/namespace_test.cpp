@@ -213,5 +213,26 @@ TEST_F(NamespaceTest, AcceptsArbitraryNamesUpTo255Bytes) {
   EXPECT_EQ(get_open_error(get_path(1, name + "n"), O_WRONLY | O_CREAT), ENAMETOOLONG);
 }
 
+// The kernel can process the reply to an earlier GETATTR after the reply to the change.
+TEST_F(NamespaceTest, ConcurrentStatDoesNotHideALocalChangeOfADirectory) {
+  const FileDescriptor directory = open_file(get_path(0), O_RDONLY | O_DIRECTORY);
+  std::array<std::jthread, 4> readers;
+  for (std::jthread& reader : readers) {
+    reader = std::jthread([&](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) {
+        struct statx attributes{};
+        ASSERT_SYSCALL(::statx(directory.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC,
+                               STATX_NLINK, &attributes));
+      }
+    });
+  }
+  for (int round = 0; round < 500; ++round) {
+    ASSERT_SYSCALL(::mkdirat(directory.get(), "child", 0755));
+    ASSERT_EQ(get_attributes(directory).st_nlink, 3) << "round " << round;
+    ASSERT_SYSCALL(::unlinkat(directory.get(), "child", AT_REMOVEDIR));
+    ASSERT_EQ(get_attributes(directory).st_nlink, 2) << "round " << round;
+  }
+}
+
 }  // namespace
 }  // namespace rollfs
