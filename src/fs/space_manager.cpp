@@ -247,6 +247,11 @@ bool SpaceManager::has_surplus() {
          records_.get_count() > record_batch_size_ * kMaxBatchesPerPool;
 }
 
+// A node that runs out of space recalls only the pools of the holders of the space lock.
+bool SpaceManager::has_unlocked_units() {
+  return !holds_space_lock_ && (has_units(UnitKind::kBlock, 1) || has_units(UnitKind::kRecord, 1));
+}
+
 Task<Result<>> SpaceManager::balance_pools() {
   const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
   const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
@@ -270,7 +275,8 @@ Task<Result<>> SpaceManager::balance_pools() {
 
 Task<> SpaceManager::run_maintenance() {
   while (true) {
-    if (is_low(UnitKind::kBlock) || is_low(UnitKind::kRecord) || has_surplus()) {
+    if (is_low(UnitKind::kBlock) || is_low(UnitKind::kRecord) || has_surplus() ||
+        has_unlocked_units()) {
       if (const Result<> result = co_await balance_pools(); !result) {
         if (result.error().code != ENOSPC) {
           log_error("cannot balance the space pools: {}", result.error().to_string());

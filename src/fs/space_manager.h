@@ -58,6 +58,7 @@ class SpaceManager : private LockHooks {
   void request_maintenance() { maintenance_wakeup_.notify_all(); }
   bool is_low(UnitKind kind);
   bool has_surplus();
+  bool has_unlocked_units();
   Task<Result<>> balance_pools();
   Task<> run_maintenance();
   Task<> run_publisher();

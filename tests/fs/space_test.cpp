@@ -193,5 +193,13 @@ TEST_F(SpaceTest, OverwritesReuseTheBlocksThatTheyFree) {
   }
 }
 
+TEST_F(SpaceTest, PoolFromBeforeACrashBecomesAvailableWhileItsNodeIsIdle) {
+  ASSERT_OK(get_node(0).write_file("/0", "x"));
+  cluster_->advance_clock(1s);
+  crash_and_restart_cluster();
+  cluster_->advance_clock(1s);
+  EXPECT_GE(fill_volume(2, "/0") / kBlockSize, empty_space_.block_count - kUnusableBlockCount);
+}
+
 }  // namespace
 }  // namespace rollfs
