@@ -118,6 +118,27 @@ TEST_F(SpaceTest, CachedDataKeepsItsBlocksWhenAnotherNodeFillsTheVolume) {
   EXPECT_TRUE(has_content(get_node(2).read_data(file, 0, SIZE_MAX), data));
 }
 
+TEST_F(SpaceTest, ConcurrentWriteBacksSucceedOnAFullVolume) {
+  const std::string data = generate_data(128 * kKiB, 1);
+  std::vector<InodeId> files;
+  while (files.size() < 200) {
+    files.push_back(require_value(get_node(1).create_file("/scratch")));
+    ASSERT_OK(get_node(1).unlink_file("/scratch"));
+    ASSERT_OK(get_node(1).write_data(files.back(), 0, data));
+  }
+  ASSERT_OK(get_node(0).write_file("/filler", ""));
+  fill_volume(0, "/filler");
+
+  std::deque<PendingCall<void>> calls;
+  for (const InodeId file : files) {
+    calls.emplace_back(get_node(2), get_node(2).get_mount().add_reference(file));
+  }
+  for (size_t index = 0; index < files.size(); ++index) {
+    ASSERT_OK(calls[index].wait_for_result());
+    ASSERT_TRUE(has_content(get_node(2).read_data(files[index], 0, kMiB), data));
+  }
+}
+
 TEST_F(SpaceTest, PoolOfAKilledNodeBecomesAvailable) {
   ASSERT_OK(get_node(1).write_file("/filler", "x"));
   kill_node(1);
