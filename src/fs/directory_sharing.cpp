@@ -35,7 +35,7 @@ Timestamp add_nanosecond(Timestamp time) {
 Task<> log_failure(InodeId id, Task<Result<>> task) {
   const Result<> result = co_await task;
   const int code = result ? 0 : result.error().code;
-  if (code != 0 && code != ESTALE && code != ENOSPC && code != EAGAIN) {
+  if (code != 0 && code != ESTALE && code != ENOSPC && code != EAGAIN && code != kErrorFenced) {
     log_error("maintenance of directory {} failed: {}", id.number, result.error().to_string());
   }
 }

@@ -278,7 +278,7 @@ Task<> SpaceManager::run_maintenance() {
     if (is_low(UnitKind::kBlock) || is_low(UnitKind::kRecord) || has_surplus() ||
         has_unlocked_units()) {
       if (const Result<> result = co_await balance_pools(); !result) {
-        if (result.error().code != ENOSPC) {
+        if (result.error().code != ENOSPC && result.error().code != kErrorFenced) {
           log_error("cannot balance the space pools: {}", result.error().to_string());
         }
         co_await sleep_for(volume_.get_loop(), 1s);
