@@ -110,3 +110,23 @@ end it.
 `docs/promises.md` has the figures for orphans, disk pauses, flapping and two nodes. A paused node was
 evicted and replayed after 5.7 s, and served again 0.3 s after it resumed. Between its resume and its
 new join the disk executed no write, and rejected those that it sent.
+
+## Six runs of 30 minutes at reduced load
+
+Commit `f320411`, seeds 101 to 106, each with 64 mounts on 8 cores, 700 scratch files/s, `SCALE=0.08`,
+and 159 to 185 rounds of faults. There was no wrong byte and no history violation, and every `fsck` was
+clean. All six verdicts failed nevertheless:
+
+| Finding | Runs | Cause |
+|---|---|---|
+| `ESTALE` in the final read of the large orphan, on 11 nodes | All | Each of those nodes had been fenced minutes earlier. The executable predated the periodic read that the verdict's 100 s window assumes |
+| An error line from directory maintenance on a fenced node | 2 | Noise; it is no longer logged |
+| A call of 37 s on a node that kept its membership | 1 | A partition that was evicted after 23 s instead of 15, while the node's own disk connection timed out. Not analysed further. The longest calls on nodes without any outage were 22.5 to 27.6 s |
+
+## Long simulation runs
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `e0042af` | 45,000 | 42250: an evicted node reported an error from its stop. Fixed in the node |
+| `f320411` | 27,000 | 153506: a rejoined node read a partly freed orphan as empty. Fixed; see `open-locks.md` |
+| `f657174` | 54,000 | 289543: `unlink` failed while open orphans congested the slot table. Creation now stops first |
