@@ -130,3 +130,18 @@ clean. All six verdicts failed nevertheless:
 | `e0042af` | 45,000 | 42250: an evicted node reported an error from its stop. Fixed in the node |
 | `f320411` | 27,000 | 153506: a rejoined node read a partly freed orphan as empty. Fixed; see `open-locks.md` |
 | `f657174` | 54,000 | 289543: `unlink` failed while open orphans congested the slot table. Creation now stops first |
+| A build between `f657174` and `31a5ced` | 54,000 | None |
+| `d2d3a27` | 100,000 (seeds 1 to 100,000) | 29602, **open**: one call stalled for 33.8 s. An isolation of 14.4 s healed just before its eviction, and a partition of other nodes began 135 ms later. No wrong result |
+
+In that last run, 856 histories of a file or a name partition were checked only in part. Seed 29602 has
+the cause of the flapping gap above: each link failure starts the 15 s timeout anew. The test is
+unchanged.
+
+## Eight separate machines
+
+Commit `d2d3a27`: `bench history` for 240 s on 8 machines, with the stand-in and its image on the disk
+of a ninth, and about 3 ms between them. The faults were a partition of 2 against 6 for 25 s, a pause
+of 12 s, a cut-off of 14 s, a one-way partition of 22 s, a disk pause of 20 s, two power losses of the
+disk's machine and two of nodes, one of them 2 s before the disk's. In 245,937 reads and writes there
+was no violation, with a clock skew bound of 100 ms. Calls failed only on the five fenced nodes, the
+longest took 26.1 s, the space returned and `fsck` was clean.
