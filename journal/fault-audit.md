@@ -145,3 +145,16 @@ of 12 s, a cut-off of 14 s, a one-way partition of 22 s, a disk pause of 20 s, t
 disk's machine and two of nodes, one of them 2 s before the disk's. In 245,937 reads and writes there
 was no violation, with a clock skew bound of 100 ms. Calls failed only on the five fenced nodes, the
 longest took 26.1 s, the space returned and `fsck` was clean.
+
+## Thirty minutes at full load
+
+Commit `d2d3a27`, seed 2027, 64 mounts and the full farm on 32 cores: 164 rounds of faults, 8.9 million
+scratch files and 7.8 million history calls. There was no wrong byte, no history violation and no stall
+over 30 s outside a node's own outage, and `fsck` was clean. The longest call on a node without an outage
+took 23.6 s.
+
+The verdict failed with 168 findings. One is the log line of a fenced node's maintenance. The other 167
+are failed history calls outside any outage of their node; the farm had none. The history advances its
+time with the monotonic clock, and the machine's wall clock appears to have stepped twice: the failures
+precede the logged evictions by a constant 34 s, and later by 57 s. With those two offsets, which were
+fitted to the logs, none of the 167 remains. The run has to be repeated to count as a pass.
