@@ -1,0 +1,203 @@
+// The state that a process passes to its successor in a live upgrade (docs/handover.md).
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <ranges>
+#include <tuple>
+
+#include "base/buffer.h"
+#include "base/file_descriptor.h"
+#include "base/node_id.h"
+#include "base/result.h"
+
+namespace rollfs {
+
+struct Snapshot {
+  Bytes bytes;
+  std::vector<FileDescriptor> descriptors;
+};
+
+// The encoded members of a struct, as a tuple of member pointers. Either specialize this, or give
+// the struct a static get_snapshot_fields(). The lists are part of the handover format.
+template <typename T>
+inline constexpr auto kSnapshotFields = T::get_snapshot_fields();
+
+// The last enumerator of an enumeration that counts from 0. Specialize it.
+template <typename T>
+extern const T kLastEnumerator;
+
+template <>
+inline constexpr auto kSnapshotFields<NodeId> = std::tuple(&NodeId::slot, &NodeId::incarnation);
+template <>
+inline constexpr auto kSnapshotFields<ProtocolVersion> =
+    std::tuple(&ProtocolVersion::major, &ProtocolVersion::minor);
+
+namespace detail {
+
+template <typename T>
+using LittleEndian =
+    boost::endian::endian_arithmetic<boost::endian::order::little, T, 8 * sizeof(T)>;
+
+template <typename T>
+concept FixedSize = requires { std::tuple_size<T>::value; };  // A pair, tuple or array.
+template <typename T>
+concept OptionalValue = std::same_as<T, std::optional<typename T::value_type>>;
+template <typename T>
+concept TimeValue = requires { typename T::period; };  // A duration or a time point.
+template <typename T>
+concept ByteSequence =
+    std::ranges::contiguous_range<T> && (std::same_as<std::ranges::range_value_t<T>, std::byte> ||
+                                         std::same_as<std::ranges::range_value_t<T>, char>);
+
+}  // namespace detail
+
+// Integers are little-endian in their own size, a bool is one byte, and a time is 8 bytes of
+// nanoseconds. An optional value follows a bool, and the elements of a container follow their count
+// (4 bytes). Arrays, tuples and structs are their elements in order.
+class SnapshotWriter {
+ public:
+  explicit SnapshotWriter(uint32_t format) : format_(format) {}
+
+  [[nodiscard]] uint32_t get_format() const { return format_; }
+
+  template <typename... Values>
+  void write(const Values&... values) {
+    (write_value(values), ...);
+  }
+  void write_count(size_t count) { write(static_cast<uint32_t>(count)); }
+  // Adds a duplicate of `descriptor`.
+  void write_descriptor(int descriptor);
+
+  // Fails if a descriptor could not be duplicated.
+  Result<Snapshot> take_snapshot();
+
+ private:
+  template <typename T>
+  void write_value(const T& value) {
+    if constexpr (std::same_as<T, bool>) {
+      write(static_cast<uint8_t>(value));
+    } else if constexpr (std::integral<T>) {
+      append_packed(snapshot_.bytes, detail::LittleEndian<T>(value));
+    } else if constexpr (std::is_enum_v<T>) {
+      write(static_cast<std::underlying_type_t<T>>(value));
+    } else if constexpr (requires { value.time_since_epoch(); }) {
+      write(value.time_since_epoch());
+    } else if constexpr (detail::TimeValue<T>) {
+      write(static_cast<int64_t>(std::chrono::nanoseconds(value).count()));
+    } else if constexpr (detail::OptionalValue<T>) {
+      write(value.has_value());
+      if (value) {
+        write(*value);
+      }
+    } else if constexpr (std::same_as<T, Buffer>) {
+      write(value.get_span());
+    } else if constexpr (detail::ByteSequence<T>) {
+      if constexpr (!detail::FixedSize<T>) {
+        write_count(value.size());
+      }
+      append_bytes(snapshot_.bytes, std::as_bytes(std::span(value.data(), value.size())));
+    } else if constexpr (detail::FixedSize<T>) {
+      std::apply([this](const auto&... elements) { this->write(elements...); }, value);
+    } else if constexpr (std::ranges::sized_range<T>) {
+      write_count(std::ranges::size(value));
+      for (const auto& element : value) {
+        write(element);
+      }
+    } else {
+      std::apply([&](auto... fields) { this->write(value.*fields...); }, kSnapshotFields<T>);
+    }
+  }
+
+  uint32_t format_;
+  Snapshot snapshot_;
+  Result<> status_;
+};
+
+// Decodes untrusted input. After the first error every read yields zeros, so a decoder checks
+// get_status() once, before it uses the values.
+class SnapshotReader {
+ public:
+  SnapshotReader(uint32_t format, Snapshot snapshot)
+      : format_(format), snapshot_(std::move(snapshot)), input_(snapshot_.bytes) {}
+  SnapshotReader(const SnapshotReader&) = delete;
+  SnapshotReader& operator=(const SnapshotReader&) = delete;
+
+  [[nodiscard]] uint32_t get_format() const { return format_; }
+
+  // Adds to the elements of a container.
+  template <typename... Values>
+  void read_into(Values&... values) {
+    (read_value(values), ...);
+  }
+  template <typename T>
+  T read() {
+    T value{};
+    read_value(value);
+    return value;
+  }
+  // The result does not exceed the number of unread bytes.
+  size_t read_count();
+  FileDescriptor read_descriptor();
+
+  // Records an error unless `condition` holds, and returns true if there has been none.
+  bool require(bool condition, std::string_view violation);
+  // The error is EBADMSG.
+  [[nodiscard]] Result<> get_status() const;
+  // Also fails if bytes or descriptors are unread.
+  Result<> check_complete();
+
+ private:
+  ByteSpan read_bytes(size_t size);
+
+  template <typename T>
+  void read_value(T& value) {
+    if constexpr (std::same_as<T, bool>) {
+      const auto number = read<uint8_t>();
+      value = require(number <= 1, "a flag is neither 0 nor 1") && number == 1;
+    } else if constexpr (std::integral<T>) {
+      value = ByteReader(read_bytes(sizeof(T))).read<detail::LittleEndian<T>>();
+    } else if constexpr (std::is_enum_v<T>) {
+      const auto decoded = static_cast<T>(read<std::underlying_type_t<T>>());
+      value = require(decoded <= kLastEnumerator<T>, "an enumerator is unknown") ? decoded : T{};
+    } else if constexpr (requires { value.time_since_epoch(); }) {
+      value = T(read<typename T::duration>());
+    } else if constexpr (detail::TimeValue<T>) {
+      value = std::chrono::duration_cast<T>(std::chrono::nanoseconds(read<int64_t>()));
+    } else if constexpr (detail::OptionalValue<T>) {
+      value = read<bool>() ? T(read<typename T::value_type>()) : std::nullopt;
+    } else if constexpr (std::same_as<T, Buffer>) {
+      value = Buffer::copy_from(read_bytes(read_count()));
+    } else if constexpr (detail::ByteSequence<T>) {
+      if constexpr (!detail::FixedSize<T>) {
+        value.resize(read_count());
+      }
+      std::ranges::copy(read_bytes(value.size()), reinterpret_cast<std::byte*>(value.data()));
+    } else if constexpr (detail::FixedSize<T>) {
+      std::apply([this](auto&... elements) { this->read_into(elements...); }, value);
+    } else if constexpr (std::ranges::sized_range<T>) {
+      read_elements(value);
+    } else {
+      std::apply([&](auto... fields) { this->read_into(value.*fields...); }, kSnapshotFields<T>);
+    }
+  }
+
+  template <typename T>
+  void read_elements(T& container) {
+    for (size_t count = read_count(); count > 0 && violation_.empty(); --count) {
+      if constexpr (requires { typename T::mapped_type; }) {
+        read_value(container[read<typename T::key_type>()]);
+      } else {
+        container.insert(container.end(), read<typename T::value_type>());
+      }
+    }
+  }
+
+  uint32_t format_;
+  Snapshot snapshot_;
+  ByteSpan input_;  // The unread bytes.
+  size_t read_descriptor_count_ = 0;
+  std::string violation_;  // The first error, with its offset.
+};
+
+}  // namespace rollfs

@@ -1,0 +1,12 @@
+// The versions of the state that a daemon passes to its successor (docs/handover.md).
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+namespace rollfs {
+
+// This binary reads and writes each of these. Two daemons use the highest one that both list.
+inline constexpr auto kHandoverFormats = std::to_array<uint32_t>({1});
+
+}  // namespace rollfs
