@@ -7,8 +7,8 @@
 #include "base/heap.h"
 #include "base/log.h"
 #include "fuse/session.h"
-#include "node/control_server.h"
-#include "node/node.h"
+#include "node/control_socket.h"
+#include "node/node_commands.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -73,7 +73,9 @@ class Daemon {
 
   // Returns only with an error.
   Task<Result<>> start_and_serve() {
-    const std::unique_ptr<ControlServer> server = CO_TRY(co_await create_control_server());
+    FileDescriptor listener = CO_TRY(co_await acquire_control_listener());
+    const std::unique_ptr<ControlServer> server =
+        CO_TRY(ControlServer::create(reactor_, std::move(listener), make_node_commands(node_)));
     CO_TRY(co_await node_.start());
     log_info("serving {}", context_.mountpoint.string());
     context_.report_ready();
@@ -81,12 +83,12 @@ class Daemon {
     co_return {};
   }
 
-  Task<Result<std::unique_ptr<ControlServer>>> create_control_server() {
+  Task<Result<FileDescriptor>> acquire_control_listener() {
     const TimePoint deadline = loop_.get_time() + kControlSocketTimeout;
     while (true) {
-      auto server = ControlServer::create(reactor_, node_, context_.mountpoint);
-      if (server || server.error().code != EADDRINUSE || loop_.get_time() >= deadline) {
-        co_return server;
+      Result<FileDescriptor> listener = open_control_listener(context_.mountpoint);
+      if (listener || listener.error().code != EADDRINUSE || loop_.get_time() >= deadline) {
+        co_return listener;
       }
       co_await sleep_for(loop_, kControlSocketRetryDelay);
     }

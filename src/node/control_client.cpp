@@ -1,14 +1,21 @@
 #include "node/control_client.h"
 
-#include <array>
+#include <fcntl.h>
+#include <sys/socket.h>
 
-#include "base/file_descriptor.h"
+#include <array>
+#include <thread>
+
 #include "node/control_protocol.h"
+#include "node/control_socket.h"
+#include "runtime/system_clock.h"
 
 namespace rollfs {
 namespace {
 
 using Json = nlohmann::json;
+
+constexpr Duration kConnectRetryDelay = 20ms;
 
 // An expired socket timeout is reported as EAGAIN.
 Failure make_socket_error(std::string_view action) {
@@ -18,17 +25,21 @@ Failure make_socket_error(std::string_view action) {
 
 Result<FileDescriptor> connect_to_daemon(const std::filesystem::path& mountpoint,
                                          Duration timeout) {
-  const ControlAddress address = TRY(get_control_address(mountpoint));
-  const timeval limit{.tv_sec = timeout / 1s, .tv_usec = (timeout % 1s) / 1us};
-  FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  if (!socket.is_valid() ||
-      ::setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof(limit)) != 0 ||
-      ::setsockopt(socket.get(), SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof(limit)) != 0 ||
-      ::connect(socket.get(), address.get(), sizeof(sockaddr_un)) != 0) {
-    if (errno == ECONNREFUSED) {
-      return make_error(ECONNREFUSED, "no rollfs daemon serves this path");
+  const TimePoint start = SystemClock().get_time();
+  Result<FileDescriptor> socket = connect_to_control_listener(mountpoint);
+  while (!socket && socket.error().code == EAGAIN) {
+    if (timeout != kNoControlTimeout && SystemClock().get_time() - start >= timeout) {
+      return make_error(ETIMEDOUT, "the daemon does not answer");
     }
-    return make_socket_error("connect to the daemon");
+    std::this_thread::sleep_for(kConnectRetryDelay);
+    socket = connect_to_control_listener(mountpoint);
+  }
+  const timeval limit{.tv_sec = timeout / 1s, .tv_usec = (timeout % 1s) / 1us};
+  if (socket &&
+      (::fcntl(socket->get(), F_SETFL, 0) != 0 ||
+       ::setsockopt(socket->get(), SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof(limit)) != 0 ||
+       ::setsockopt(socket->get(), SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof(limit)) != 0)) {
+    return make_system_error("cannot configure the control connection");
   }
   return socket;
 }

@@ -10,6 +10,7 @@
 namespace rollfs {
 
 inline constexpr Duration kDefaultControlTimeout = 10s;
+inline constexpr Duration kNoControlTimeout = 0s;
 
 // Each request fails with ECONNREFUSED if no daemon serves `mountpoint`, with EACCES unless the
 // caller is root or the owner of the mount, and with ETIMEDOUT if the daemon does not answer.

@@ -1,40 +1,15 @@
 #include "node/control_protocol.h"
 
-#include <fcntl.h>
-#include <fmt/format.h>
-#include <sodium.h>
+#include <unistd.h>
 
 #include <algorithm>
 
-#include "base/file_descriptor.h"
 #include "rpc/protocol_version.h"
 
 namespace rollfs {
 namespace {
 
 using Json = nlohmann::json;
-
-// realpath(3) would call into the mount. Opening with O_PATH only crosses into it.
-Result<std::string> resolve_mountpoint(const std::filesystem::path& mountpoint) {
-  // A final "." would make the kernel check the search permission of the mount's root.
-  std::filesystem::path path = mountpoint;
-  while (path.has_parent_path() && path.has_relative_path() &&
-         (path.filename() == "." || path.filename().empty())) {
-    path = path.parent_path();
-  }
-  const FileDescriptor directory(::open(path.c_str(), O_PATH | O_CLOEXEC));
-  if (!directory.is_valid()) {
-    return make_system_error("cannot open mountpoint {}", mountpoint.string());
-  }
-  std::error_code error;
-  const auto resolved =
-      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", directory.get()), error);
-  if (error) {
-    return make_error(error.value(), "cannot resolve mountpoint {}: {}", mountpoint.string(),
-                      error.message());
-  }
-  return resolved.string();
-}
 
 std::string_view get_state_name(NodeState state) {
   constexpr auto kNames =
@@ -77,28 +52,6 @@ void add_view(Json& output, const View& view, NodeId self) {
 }
 
 }  // namespace
-
-Result<ControlAddress> get_control_address(const std::filesystem::path& mountpoint) {
-  const std::string path = TRY(resolve_mountpoint(mountpoint));
-  std::array<unsigned char, crypto_hash_sha256_BYTES> hash{};
-  crypto_hash_sha256(hash.data(), reinterpret_cast<const unsigned char*>(path.data()), path.size());
-  std::array<char, (2 * crypto_hash_sha256_BYTES) + 1> digits{};
-  sodium_bin2hex(digits.data(), digits.size(), hash.data(), hash.size());
-
-  ControlAddress result{.address = {.sun_family = AF_UNIX}};
-  // The leading zero byte selects the abstract namespace, in which a name ends with its process.
-  fmt::format_to(&result.address.sun_path[1], "rollfs/{}", digits.data());
-  return result;
-}
-
-Result<uid_t> get_peer_user_id(int socket) {
-  ucred credentials{};
-  socklen_t size = sizeof(credentials);
-  if (::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0) {
-    return make_system_error("cannot read the credentials of the control connection");
-  }
-  return credentials.uid;
-}
 
 std::string serialize_control_message(const Json& message) {
   return message.dump(-1, ' ', false, Json::error_handler_t::replace);
@@ -147,14 +100,9 @@ Json encode_peer_filter(const TrafficFilter& filter) {
 
 Result<TrafficFilter> decode_peer_filter(const Json& request) {
   TrafficFilter filter;
-  std::vector<std::string> peers;
-  try {
-    request.at("incoming").get_to(filter.blocks_incoming);
-    request.at("outgoing").get_to(filter.blocks_outgoing);
-    request.at("peers").get_to(peers);
-  } catch (const Json::exception& exception) {
-    return make_error(EINVAL, "invalid {} request: {}", kFilterPeersCommand, exception.what());
-  }
+  filter.blocks_incoming = TRY(get_control_argument<bool>(request, "incoming"));
+  filter.blocks_outgoing = TRY(get_control_argument<bool>(request, "outgoing"));
+  const auto peers = TRY(get_control_argument<std::vector<std::string>>(request, "peers"));
   for (const std::string& peer : peers) {
     Address address = TRY(parse_address(peer));
     filter.peers.push_back(std::move(address));

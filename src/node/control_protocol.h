@@ -4,10 +4,6 @@
 // {"result": VALUE} or {"error_code": ERRNO, "error": TEXT}. Each ends with its half of the stream.
 #pragma once
 
-#include <sys/socket.h>
-#include <sys/un.h>
-
-#include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "base/result.h"
@@ -21,18 +17,15 @@ inline constexpr size_t kMaxControlMessageSize = 4 * kMiB;
 inline constexpr std::string_view kStatusCommand = "status";
 inline constexpr std::string_view kFilterPeersCommand = "filter_peers";
 
-struct ControlAddress {
-  sockaddr_un address{};
-
-  [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&address); }
-};
-
-// Returns the abstract socket address that is named after the canonical path of `mountpoint`.
-// Sends no request to a filesystem that is mounted there.
-Result<ControlAddress> get_control_address(const std::filesystem::path& mountpoint);
-
-// Returns the user of the process at the other end of `socket`.
-Result<uid_t> get_peer_user_id(int socket);
+// Returns the member `name` of `message`. Fails with EINVAL if it is missing or is no T.
+template <typename T>
+Result<T> get_control_argument(const nlohmann::json& message, const std::string& name) {
+  try {
+    return message.at(name).get<T>();
+  } catch (const nlohmann::json::exception& exception) {
+    return make_error(EINVAL, "invalid argument '{}' of the request: {}", name, exception.what());
+  }
+}
 
 std::string serialize_control_message(const nlohmann::json& message);
 

@@ -1,10 +1,12 @@
 #include "node/control_server.h"
 
+#include <sys/socket.h>
+
 #include <array>
 
-#include "base/file_descriptor.h"
 #include "base/log.h"
 #include "node/control_protocol.h"
+#include "node/control_socket.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -13,7 +15,8 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr size_t kMaxClientCount = 64;
-constexpr Duration kClientTimeout = 10s;
+// Limits the transfer of the request and of the response, but not the handler.
+constexpr Duration kTransferTimeout = 10s;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
 Task<Result<std::string>> receive_request(int socket, DescriptorWatch& watch) {
@@ -55,39 +58,51 @@ std::string encode_response(const Result<Json>& result) {
              : Json{{"error_code", result.error().code}, {"error", result.error().to_string()}});
 }
 
-Result<> authorize_client(int socket) {
+Result<uid_t> authorize_client(int socket) {
   const uid_t user_id = TRY(get_peer_user_id(socket));
   if (user_id != 0 && user_id != ::geteuid()) {
     return make_error(EACCES, "user {} is neither root nor the owner of the mount, user {}",
                       user_id, ::geteuid());
   }
-  return {};
+  return user_id;
 }
 
 class SocketControlServer final : public ControlServer {
  public:
-  SocketControlServer(Reactor& reactor, Node& node, FileDescriptor listener,
-                      std::unique_ptr<DescriptorWatch> watch)
+  SocketControlServer(Reactor& reactor, FileDescriptor listener,
+                      std::unique_ptr<DescriptorWatch> watch, ControlCommandTable commands)
       : reactor_(reactor),
         loop_(reactor.get_environment().loop),
-        node_(node),
+        commands_(std::move(commands)),
         listener_(std::move(listener)),
         watch_(std::move(watch)),
-        tasks_(loop_) {
-    tasks_.spawn(accept_clients());
+        clients_(loop_),
+        acceptor_(loop_) {
+    acceptor_.spawn(accept_clients());
   }
+
+  [[nodiscard]] int get_listener() const override { return listener_.get(); }
+
+  void set_accepting(bool is_accepting) override {
+    acceptor_.cancel_all();
+    if (is_accepting) {
+      acceptor_.spawn(accept_clients());
+    }
+  }
+
+  Task<> wait_until_idle() override { return clients_.join(); }
 
  private:
   Task<> accept_clients() {
     while (true) {
-      if (tasks_.get_task_count() > kMaxClientCount) {
+      if (clients_.get_task_count() >= kMaxClientCount) {
         co_await sleep_for(loop_, kAcceptRetryDelay);
         continue;
       }
       FileDescriptor socket(
           ::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (socket.is_valid()) {
-        tasks_.spawn(serve_client(std::move(socket)));
+        clients_.spawn(serve_client(std::move(socket)));
         co_await yield_to_loop();
       } else if (errno == EAGAIN) {
         co_await watch_->readable.wait();
@@ -98,8 +113,7 @@ class SocketControlServer final : public ControlServer {
   }
 
   Task<> serve_client(FileDescriptor socket) {
-    const Result<> result =
-        co_await run_with_timeout(loop_, kClientTimeout, exchange_messages(socket.get()));
+    const Result<> result = co_await exchange_messages(socket.get());
     if (!result) {
       log_debug("control connection: {}", result.error().to_string());
     }
@@ -107,59 +121,43 @@ class SocketControlServer final : public ControlServer {
 
   Task<Result<>> exchange_messages(int socket) {
     const auto watch = CO_TRY(reactor_.watch_descriptor(socket));
-    // An unauthorized client is answered at once, so that it cannot occupy a connection.
-    Result<Json> result = Json();
-    if (const Result<> authorization = authorize_client(socket); authorization) {
-      const std::string request = CO_TRY(co_await receive_request(socket, *watch));
-      result = execute_request(Json::parse(request, nullptr, /*allow_exceptions=*/false));
-    } else {
-      result = Failure(authorization.error());
-    }
-    const std::string response = encode_response(result);
-    co_return co_await send_response(socket, *watch, response);
+    const std::string response = encode_response(co_await execute_request(socket, *watch));
+    co_return co_await run_with_timeout(loop_, kTransferTimeout,
+                                        send_response(socket, *watch, response));
   }
 
-  Result<Json> execute_request(const Json& request) {
-    const auto command = request.find("command");
-    if (command == request.end() || !command->is_string()) {
-      return make_error(EINVAL, "the request is not a JSON object with a command");
+  Task<Result<Json>> execute_request(int socket, DescriptorWatch& watch) {
+    // An unauthorized client is answered at once, so that it cannot occupy a connection.
+    const uid_t user_id = CO_TRY(authorize_client(socket));
+    const std::string text =
+        CO_TRY(co_await run_with_timeout(loop_, kTransferTimeout, receive_request(socket, watch)));
+    Json message = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+    const auto name = CO_TRY(get_control_argument<std::string>(message, "command"));
+    const auto command = commands_.find(name);
+    if (command == commands_.end()) {
+      co_return make_error(EOPNOTSUPP, "unknown control command '{}'", name);
     }
-    const auto& name = command->get_ref<const std::string&>();
-    if (name == kStatusCommand) {
-      return encode_status(node_.get_status());
-    }
-    if (name == kFilterPeersCommand) {
-      const TrafficFilter filter = TRY(decode_peer_filter(request));
-      node_.set_peer_filter(filter);
-      return Json();
-    }
-    return make_error(EOPNOTSUPP, "unknown control command '{}'", name);
+    co_return co_await command->second(
+        {.message = std::move(message), .user_id = user_id, .connection = socket});
   }
 
   Reactor& reactor_;
   EventLoop& loop_;
-  Node& node_;
+  ControlCommandTable commands_;
   FileDescriptor listener_;
   std::unique_ptr<DescriptorWatch> watch_;
-  TaskScope tasks_;
+  TaskScope clients_;
+  TaskScope acceptor_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<ControlServer>> ControlServer::create(
-    Reactor& reactor, Node& node, const std::filesystem::path& mountpoint) {
-  const ControlAddress address = TRY(get_control_address(mountpoint));
-  FileDescriptor listener(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!listener.is_valid() || ::bind(listener.get(), address.get(), sizeof(sockaddr_un)) != 0 ||
-      ::listen(listener.get(), SOMAXCONN) != 0) {
-    if (errno == EADDRINUSE) {
-      return make_error(EADDRINUSE, "another rollfs daemon serves {}", mountpoint.string());
-    }
-    return make_system_error("cannot create the control socket of {}", mountpoint.string());
-  }
+Result<std::unique_ptr<ControlServer>> ControlServer::create(Reactor& reactor,
+                                                             FileDescriptor listener,
+                                                             ControlCommandTable commands) {
   auto watch = TRY(reactor.watch_descriptor(listener.get()));
-  return std::make_unique<SocketControlServer>(reactor, node, std::move(listener),
-                                               std::move(watch));
+  return std::make_unique<SocketControlServer>(reactor, std::move(listener), std::move(watch),
+                                               std::move(commands));
 }
 
 }  // namespace rollfs

@@ -1,22 +1,42 @@
 // The daemon's end of the control socket of a mount.
 #pragma once
 
-#include <filesystem>
+#include <functional>
+#include <map>
 #include <memory>
+#include <nlohmann/json.hpp>
 
-#include "node/node.h"
 #include "runtime/reactor.h"
 
 namespace rollfs {
+
+struct ControlRequest {
+  nlohmann::json message;  // Read it with get_control_argument(), which does not throw.
+  uid_t user_id = 0;       // Root, or the user that the daemon runs as.
+  int connection = -1;     // The client's socket, which the server owns.
+};
+
+// Runs without a time limit, concurrently with other handlers, and also if the client disconnects.
+// Only the destruction of the server cancels it.
+using ControlHandler = std::function<Task<Result<nlohmann::json>>(ControlRequest)>;
+using ControlCommandTable = std::map<std::string, ControlHandler, std::less<>>;
 
 // Answers the requests of node/control_client.h until it is destroyed. It serves only root and the
 // user that the daemon runs as.
 class ControlServer {
  public:
-  // `mountpoint` need not be mounted yet. Fails with EADDRINUSE if another daemon serves it.
-  static Result<std::unique_ptr<ControlServer>> create(Reactor& reactor, Node& node,
-                                                       const std::filesystem::path& mountpoint);
+  // `listener` comes from open_control_listener(), in this process or in a predecessor.
+  static Result<std::unique_ptr<ControlServer>> create(Reactor& reactor, FileDescriptor listener,
+                                                       ControlCommandTable commands);
   virtual ~ControlServer() = default;
+
+  // Returns the listening socket, to be passed to a successor process.
+  [[nodiscard]] virtual int get_listener() const = 0;
+  // While the server is not accepting, new clients wait in the backlog of the listener, and
+  // accepted clients are still served. A handler may call it.
+  virtual void set_accepting(bool is_accepting) = 0;
+  // Returns when every accepted client has been answered. A handler must not call it.
+  virtual Task<> wait_until_idle() = 0;
 };
 
 }  // namespace rollfs

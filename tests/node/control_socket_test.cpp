@@ -1,4 +1,7 @@
 // Uses a real socket, with the server on a thread of its own.
+#include "node/control_socket.h"
+
+#include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include <future>
@@ -12,15 +15,12 @@
 namespace rollfs {
 namespace {
 
-class MockNode : public Node {
- public:
-  MOCK_METHOD(Task<Result<>>, start, (), (override));
-  MOCK_METHOD(Task<Result<>>, stop, (), (override));
-  MOCK_METHOD(NodeStatus, get_status, (), (const, override));
-  MOCK_METHOD(void, set_peer_filter, (TrafficFilter), (override));
-  MOCK_METHOD(TimePoint, get_lease_expiry, (), (const, override));
-  MOCK_METHOD(Task<>, wait_for_lease_renewal, (), (override));
-};
+using Json = nlohmann::json;
+
+constexpr uid_t kOtherUser = 65534;
+
+// Unlike its wrapper in libc, the system call changes only the calling thread.
+void become_other_user() { EXPECT_EQ(::syscall(SYS_setresuid, -1, kOtherUser, -1), 0); }
 
 class ControlSocketTest : public testing::Test {
  protected:
@@ -37,12 +37,47 @@ class ControlSocketTest : public testing::Test {
     return result.get();
   }
 
+  Task<Result<Json>> report_status(ControlRequest /*request*/) { co_return encode_status(status_); }
+
+  Task<Result<Json>> store_filter(ControlRequest request) {
+    filter_ = CO_TRY(decode_peer_filter(request.message));
+    co_return Json();
+  }
+
+  // Stops accepting, and answers only after a successor has answered a status request.
+  Task<Result<Json>> hand_over(ControlRequest request) {
+    server_->set_accepting(false);
+    successor_ = CO_TRY(ControlServer::create(
+        *reactor_, FileDescriptor(::dup(server_->get_listener())),
+        {{"status", std::bind_front(&ControlSocketTest::report_succession, this)}}));
+    handover_started_.set_value();
+    CO_TRY(co_await succession_.take_value());
+    co_return request.user_id;
+  }
+
+  Task<Result<Json>> report_succession(ControlRequest /*request*/) {
+    succession_.set_value({});
+    co_return "successor";
+  }
+
+  std::unique_ptr<ControlServer> start_server() {
+    return ControlServer::create(
+               *reactor_, open_control_listener(mountpoint_).value(),
+               {{"status", std::bind_front(&ControlSocketTest::report_status, this)},
+                {"filter_peers", std::bind_front(&ControlSocketTest::store_filter, this)},
+                {"hand_over", std::bind_front(&ControlSocketTest::hand_over, this)}})
+        .value();
+  }
+
   TemporaryDirectory directory_;
   std::filesystem::path mountpoint_ = directory_.get_path();
-  testing::StrictMock<MockNode> node_;
+  NodeStatus status_;
+  TrafficFilter filter_;
   std::unique_ptr<Reactor> reactor_ = Reactor::create().value();
-  std::unique_ptr<ControlServer> server_ =
-      ControlServer::create(*reactor_, node_, mountpoint_).value();
+  std::promise<void> handover_started_;
+  Completion<Result<>> succession_;
+  std::unique_ptr<ControlServer> successor_;
+  std::unique_ptr<ControlServer> server_ = start_server();
 };
 
 TEST_F(ControlSocketTest, ReportsStatusThroughAnyPathOfMountpoint) {
@@ -56,13 +91,11 @@ TEST_F(ControlSocketTest, ReportsStatusThroughAnyPathOfMountpoint) {
                              .software_version = "0.1.0",
                              .supported_versions = {{1, 0}, {1, 1}}});
   }
-  EXPECT_CALL(node_, get_status)
-      .WillOnce(
-          testing::Return(NodeStatus{.state = NodeState::kServing,
-                                     .id = NodeId{5, 7},
-                                     .view = view,
-                                     .locks = {.messages_sent = 11, .mastered_resource_count = 12},
-                                     .filesystem = {.orphan_count = 13}}));
+  status_ = {.state = NodeState::kServing,
+             .id = NodeId{5, 7},
+             .view = view,
+             .locks = {.messages_sent = 11, .mastered_resource_count = 12},
+             .filesystem = {.orphan_count = 13}};
   std::filesystem::create_directory_symlink(mountpoint_, mountpoint_ / "alias");
 
   const auto result = run_client([&] { return request_status(mountpoint_ / "alias" / "."); });
@@ -84,16 +117,13 @@ TEST_F(ControlSocketTest, ReportsStatusThroughAnyPathOfMountpoint) {
 
 TEST_F(ControlSocketTest, ForwardsPeerFilter) {
   const TrafficFilter filter{.blocks_outgoing = true, .peers = {{"127.0.0.1", 9}}};
-  TrafficFilter received;
-  EXPECT_CALL(node_, set_peer_filter).WillOnce(testing::SaveArg<0>(&received));
   ASSERT_OK(run_client([&] { return request_peer_filter(mountpoint_, filter); }));
-  EXPECT_TRUE(received.blocks_outgoing);
-  EXPECT_FALSE(received.blocks_incoming);
-  EXPECT_EQ(received.peers, filter.peers);
+  EXPECT_TRUE(filter_.blocks_outgoing);
+  EXPECT_FALSE(filter_.blocks_incoming);
+  EXPECT_EQ(filter_.peers, filter.peers);
 }
 
 TEST_F(ControlSocketTest, RejectsMalformedRequests) {
-  using Json = nlohmann::json;
   const auto send_request = [&](const Json& request) {
     return get_error_code(run_client([&] { return call_daemon(mountpoint_, request); }));
   };
@@ -107,21 +137,57 @@ TEST_F(ControlSocketTest, RefusesOtherUser) {
   if (::geteuid() != 0) {
     GTEST_SKIP() << "only root can act as another user";
   }
-  constexpr uid_t kOtherUser = 65534;
   std::filesystem::permissions(mountpoint_, std::filesystem::perms::others_exec,
                                std::filesystem::perm_options::add);
   const auto result = run_client([&] {
-    // Unlike its wrapper in libc, the system call changes only the calling thread.
-    EXPECT_EQ(::syscall(SYS_setresuid, -1, kOtherUser, -1), 0);
+    become_other_user();
     return request_status(mountpoint_);
   });
   ASSERT_EQ(get_error_code(result), EACCES);
   EXPECT_THAT(result.error().message, testing::HasSubstr("neither root nor the owner"));
 }
 
+TEST_F(ControlSocketTest, SuccessorAcceptsWhileHandlerIsSuspended) {
+  const auto [status, user_id] = run_client([&] {
+    auto handover = std::async(std::launch::async, [&] {
+      return call_daemon(mountpoint_, {{"command", "hand_over"}}, kNoControlTimeout);
+    });
+    handover_started_.get_future().wait();
+    return std::pair{request_status(mountpoint_), handover.get()};
+  });
+  EXPECT_EQ(status.value_or(nullptr), "successor");
+  EXPECT_EQ(user_id.value_or(nullptr), ::geteuid());
+}
+
+TEST_F(ControlSocketTest, IgnoresListenerOfOtherUser) {
+  if (::geteuid() != 0) {
+    GTEST_SKIP() << "only root can act as another user";
+  }
+  server_.reset();
+  const auto foreign_listener = run_client([&] {
+    become_other_user();
+    return open_control_listener(mountpoint_);
+  });
+  ASSERT_OK(foreign_listener);
+  EXPECT_EQ(get_error_code(request_status(mountpoint_)), ECONNREFUSED);
+
+  // The connection above fills this backlog, so that a blocking connect(2) would hang.
+  for (const int backlog : {SOMAXCONN, 0}) {
+    const int result = run_client([&] {
+      become_other_user();  // listen(2) replaces the credentials of the socket.
+      return ::listen(foreign_listener->get(), backlog);
+    });
+    ASSERT_EQ(result, 0);
+    server_ = start_server();
+    EXPECT_OK(run_client([&] { return request_status(mountpoint_); }));
+    EXPECT_EQ(get_error_code(open_control_listener(mountpoint_)), EADDRINUSE);
+    server_.reset();
+  }
+}
+
 TEST_F(ControlSocketTest, ReportsUnresponsiveDuplicateAndMissingDaemon) {
   EXPECT_EQ(get_error_code(request_status(mountpoint_, 10ms)), ETIMEDOUT);
-  EXPECT_EQ(get_error_code(ControlServer::create(*reactor_, node_, mountpoint_)), EADDRINUSE);
+  EXPECT_EQ(get_error_code(open_control_listener(mountpoint_)), EADDRINUSE);
   server_.reset();
   EXPECT_EQ(get_error_code(request_status(mountpoint_)), ECONNREFUSED);
 }

@@ -1,0 +1,23 @@
+// The rollfs entries of the kernel's mount table.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <vector>
+
+#include "base/result.h"
+
+namespace rollfs {
+
+inline constexpr const char* kFilesystemType = "fuse.rollfs";
+
+struct MountEntry {
+  std::filesystem::path mountpoint;
+  uid_t owner = 0;  // The user who mounted it.
+};
+
+// Lists the rollfs mounts of this mount namespace. Sends no request to any of them.
+Result<std::vector<MountEntry>> list_rollfs_mounts();
+
+}  // namespace rollfs

@@ -1,0 +1,29 @@
+#include "node/node_commands.h"
+
+#include "node/control_protocol.h"
+
+namespace rollfs {
+namespace {
+
+using Json = nlohmann::json;
+
+Task<Result<Json>> handle_status(Node& node, ControlRequest /*request*/) {
+  co_return encode_status(node.get_status());
+}
+
+Task<Result<Json>> handle_filter_peers(Node& node, ControlRequest request) {
+  const TrafficFilter filter = CO_TRY(decode_peer_filter(request.message));
+  node.set_peer_filter(filter);
+  co_return Json();
+}
+
+}  // namespace
+
+ControlCommandTable make_node_commands(Node& node) {
+  ControlCommandTable commands;
+  commands.emplace(kStatusCommand, std::bind_front(handle_status, std::ref(node)));
+  commands.emplace(kFilterPeersCommand, std::bind_front(handle_filter_peers, std::ref(node)));
+  return commands;
+}
+
+}  // namespace rollfs
