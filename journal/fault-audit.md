@@ -102,7 +102,7 @@ handoff slower. Raising its priority is fair, since it represents another machin
 with it. But the other load also differed between the runs, and the convoy remains. Forwarding appends
 to the lock's holder would remove it.
 
-**A node can flap below the eviction timeouts indefinitely (open).** Isolated for 10 s of every 10.3 s,
+**A node can flap below the eviction timeouts indefinitely (fixed; see `repeated-failures.md`).** Isolated for 10 s of every 10.3 s,
 it is never evicted. Private work is unaffected, but the files that it shares were blocked for 48 of
 56 s, in stalls of 10 s. That is within P5. Counting accumulated link failure toward the eviction would
 end it.
@@ -131,7 +131,7 @@ clean. All six verdicts failed nevertheless:
 | `f320411` | 27,000 | 153506: a rejoined node read a partly freed orphan as empty. Fixed; see `open-locks.md` |
 | `f657174` | 54,000 | 289543: `unlink` failed while open orphans congested the slot table. Creation now stops first |
 | A build between `f657174` and `31a5ced` | 54,000 | None |
-| `d2d3a27` | 100,000 (seeds 1 to 100,000) | 29602, **open**: one call stalled for 33.8 s. An isolation of 14.4 s healed just before its eviction, and a partition of other nodes began 135 ms later. No wrong result |
+| `d2d3a27` | 100,000 (seeds 1 to 100,000) | 29602, fixed later (`repeated-failures.md`): one call stalled for 33.8 s. An isolation of 14.4 s healed just before its eviction, and a partition of other nodes began 135 ms later. No wrong result |
 
 In that last run, 856 histories of a file or a name partition were checked only in part. Seed 29602 has
 the cause of the flapping gap above: each link failure starts the 15 s timeout anew. The test is

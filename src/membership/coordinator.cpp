@@ -84,7 +84,8 @@ Task<Result<>> Coordinator::process_changes() {
   if (!joins.empty() || context_.loop.get_time() >= next_audit_time_) {
     keys = CO_TRY(co_await audit_keys());
   }
-  const ClusterHealth cluster = CO_TRY(co_await assess_cluster(context_, member_));
+  const ClusterHealth cluster =
+      CO_TRY(co_await assess_cluster(context_, member_, failure_history_));
   CO_TRY(co_await preempt_leaving_members(cluster));
 
   observe_links();

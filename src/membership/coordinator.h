@@ -59,6 +59,7 @@ class Coordinator {
   LocalMember& member_;
   Trigger trigger_;
   JoinBatch pending_joins_;
+  FailureHistory failure_history_;
   RejoinBackoff backoff_;
   SuspicionTracker suspicion_;
   std::map<NodeId, EvictionCause> required_evictions_;  // Known by other means than timeouts.

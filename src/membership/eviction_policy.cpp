@@ -65,14 +65,15 @@ std::optional<EvictionCause> find_eviction_cause(const MemberHealth& health,
 std::vector<NodeId> select_link_victims(const std::vector<FailedLink>& links, NodeId coordinator,
                                         size_t member_count, const Timeouts& timeouts) {
   if (std::ranges::none_of(links, [&](const FailedLink& link) {
-        return link.duration >= timeouts.partial_failure;
+        return link.is_overdue || link.duration >= timeouts.partial_failure;
       })) {
     return {};
   }
   // The links of one partition are noticed at different times, so younger failures count too.
   FailureGraph graph;
   for (const FailedLink& link : links) {
-    if (link.duration >= timeouts.silence / 2 && link.first != link.second) {
+    if (link.duration + link.earlier_duration >= get_noise_threshold(timeouts) &&
+        link.first != link.second) {
       graph[link.first].insert(link.second);
       graph[link.second].insert(link.first);
     }

@@ -40,11 +40,17 @@ struct FailedLink {
   NodeId first;
   NodeId second;
   Duration duration{};
+  // The results of FailureHistory.
+  Duration earlier_duration{};
+  bool is_overdue = false;
 };
 
-// Returns nothing until a link has failed for `timeouts.partial_failure`. Then returns a small set
-// of members, possibly with the coordinator, without which no link has failed for
-// half of `timeouts.silence`. A tie keeps the coordinator's side, then the older member.
+// A shorter failure may be a delay under load.
+inline Duration get_noise_threshold(const Timeouts& timeouts) { return timeouts.silence / 2; }
+
+// Returns nothing until a link is overdue or has failed for `timeouts.partial_failure`. Then
+// returns a small set of members, possibly with the coordinator, without which no link has reached
+// the noise threshold. A tie keeps the coordinator's side, then the older member.
 std::vector<NodeId> select_link_victims(const std::vector<FailedLink>& links, NodeId coordinator,
                                         size_t member_count, const Timeouts& timeouts);
 

@@ -1,5 +1,7 @@
 #include "membership/failure_detector.h"
 
+#include "base/probe.h"
+
 namespace rollfs {
 namespace {
 
@@ -10,6 +12,30 @@ void append_reported_links(std::vector<FailedLink>& links, const View& view,
     // A member that the reporter does not know has inherited the slot.
     if (member != nullptr && member->id.incarnation <= heartbeat.view_epoch) {
       links.push_back({heartbeat.id, member->id, peer.duration});
+    }
+  }
+}
+
+// Evicts the members whose loss of the disk is overdue, and marks the links that are.
+void apply_history(ClusterHealth& cluster, std::vector<FailedLink>& links,
+                   const std::map<NodeId, Duration>& disk_silences, FailureHistory& history,
+                   const Timeouts& timeouts, TimePoint now) {
+  std::vector<FailedLink> failures = links;
+  for (const auto& [id, silence] : disk_silences) {
+    failures.push_back({id, id, silence});
+  }
+  history.record_failures(failures, timeouts, now);
+  for (const auto& [id, silence] : disk_silences) {
+    if (history.is_overdue({id, id, silence}, timeouts, now)) {
+      count_probe("membership.disk_loss_overdue");
+      cluster.evictions.emplace(id, EvictionCause::kDiskLost);
+    }
+  }
+  for (FailedLink& link : links) {
+    // A peer that does not run fails its links too, and the reporter is not to blame for that.
+    if (!disk_silences.contains(link.second)) {
+      link.earlier_duration = history.get_earlier_duration(link, now);
+      link.is_overdue = history.is_overdue(link, timeouts, now);
     }
   }
 }
@@ -33,7 +59,8 @@ void evict_for_failed_links(ClusterHealth& cluster, std::vector<FailedLink> link
 
 }  // namespace
 
-Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMember& member) {
+Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMember& member,
+                                           FailureHistory& history) {
   const NodeId own_id = member.get_id();
   std::vector<NodeId> ids = member.get_view()->get_member_ids();
   std::erase(ids, own_id);
@@ -46,6 +73,7 @@ Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMemb
   const std::vector<LinkFailure> link_failures = context.messenger.get_link_failures();
   ClusterHealth cluster;
   std::vector<FailedLink> links;
+  std::map<NodeId, Duration> disk_silences;  // Of the members that have missed a heartbeat.
   for (const NodeId id : ids) {
     if (view.find_member(id) == nullptr) {
       continue;
@@ -56,7 +84,9 @@ Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMemb
       cluster.leaving.insert(id);
     } else if (const auto cause = find_eviction_cause(health, view.timeouts)) {
       cluster.evictions.emplace(id, *cause);
-    } else if (heartbeat != nullptr && !has_missed_heartbeat(health, view.timeouts)) {
+    } else if (heartbeat != nullptr && has_missed_heartbeat(health, view.timeouts)) {
+      disk_silences.emplace(id, health.disk_silence);
+    } else if (heartbeat != nullptr) {
       const bool is_reachable = health.network_silence == Duration{} && !health.refuses_connections;
       (is_reachable ? cluster.reachable : cluster.unreachable).push_back(id);
       append_reported_links(links, view, *heartbeat);
@@ -65,6 +95,7 @@ Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMemb
       }
     }
   }
+  apply_history(cluster, links, disk_silences, history, view.timeouts, context.loop.get_time());
   evict_for_failed_links(cluster, std::move(links), view, own_id);
   co_return cluster;
 }

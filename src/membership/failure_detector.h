@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "membership/failure_history.h"
 #include "membership/local_member.h"
 
 namespace rollfs {
@@ -17,6 +18,7 @@ struct ClusterHealth {
 };
 
 // Probes every link, reads every heartbeat and applies the eviction policy.
-Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMember& member);
+Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMember& member,
+                                           FailureHistory& history);
 
 }  // namespace rollfs

@@ -2,12 +2,20 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
+
 namespace rollfs {
 namespace {
 
 // The coordinator sees a fault this much longer than it lasts: a link reconnects within 0.5 s, the
 // next heartbeat reports that, and the coordinator reads heartbeats every 0.5 s.
 constexpr Duration kMaxDetectionLag = 1500ms;
+// The limits of "Repeated failures" in docs/membership.md.
+constexpr Duration kMinCountedFailure = 2500ms;
+constexpr Duration kMaxOutageGap = 2500ms;
+constexpr Duration kMaxOutage = 20s;
+constexpr Duration kMinFailureInOutage = 7500ms;
+constexpr Duration kMaxAccumulatedFailure = 30s;
 
 // Returns how long the coordinator must observe `fault` before it evicts.
 std::optional<Duration> get_eviction_timeout(Fault fault) {
@@ -45,11 +53,24 @@ void EvictionChecker::record_single_fault(Fault fault, size_t node_index, Durati
     expected_ids_.at(node_index).reset();
   }
   const std::optional<Duration> timeout = get_eviction_timeout(fault);
-  if (!timeout || duration + kMaxDetectionLag < *timeout) {
+  const Duration start_time = cluster_.get_simulator().get_elapsed_time() - duration;
+  if (fault == Fault::kCrashHost) {
+    accumulate_failure(start_time, std::min(duration, Timeouts().silence) + kMaxDetectionLag);
+  }
+  if (!timeout) {
     return;
   }
   const bool is_either_side = fault == Fault::kPartition || fault == Fault::kOneWayPartition ||
                               (fault == Fault::kIsolateNode && deadlines_.size() == 2);
+  // The eviction ends a failure, unless the victim can rejoin and fail its links again.
+  const Duration failure_duration = is_either_side ? duration : std::min(duration, *timeout);
+  const bool is_overdue = accumulate_failure(start_time, failure_duration + kMaxDetectionLag);
+  if (duration + kMaxDetectionLag < *timeout) {
+    if (!is_overdue) {
+      return;
+    }
+    count_probe("eviction.allowed_by_earlier_faults");
+  }
   for (size_t index = 0; index < deadlines_.size(); ++index) {
     if (is_either_side || index == node_index) {
       allow_eviction(index);
@@ -59,11 +80,26 @@ void EvictionChecker::record_single_fault(Fault fault, size_t node_index, Durati
 
 void EvictionChecker::record_compound_fault(Duration duration) {
   std::ranges::fill(expected_ids_, std::nullopt);
-  if (duration + kMaxDetectionLag >= Timeouts().silence) {
+  const bool is_overdue = accumulate_failure(cluster_.get_simulator().get_elapsed_time() - duration,
+                                             duration + kMaxDetectionLag);
+  if (is_overdue || duration + kMaxDetectionLag >= Timeouts().silence) {
     for (size_t index = 0; index < deadlines_.size(); ++index) {
       allow_eviction(index);
     }
   }
+}
+
+bool EvictionChecker::accumulate_failure(Duration start_time, Duration duration) {
+  if (duration < kMinCountedFailure) {
+    return false;
+  }
+  // Negative if this failure starts while the coordinator may still see the previous one.
+  const Duration gap = start_time - std::exchange(failure_end_time_, start_time + duration);
+  outage_duration_ = duration + (gap <= kMaxOutageGap ? outage_duration_ + gap : Duration{});
+  accumulated_duration_ =
+      duration + std::max(accumulated_duration_ - std::max(gap, Duration{}), Duration{});
+  return accumulated_duration_ >= kMaxAccumulatedFailure ||
+         (outage_duration_ >= kMaxOutage && duration >= kMinFailureInOutage);
 }
 
 void EvictionChecker::allow_eviction(size_t node_index) {

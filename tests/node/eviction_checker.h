@@ -1,4 +1,5 @@
-// Checks that a single fault evicts only the nodes that the eviction policy allows.
+// Checks that a single fault evicts only the nodes that the eviction policy allows, given the
+// faults that preceded it.
 #pragma once
 
 #include "node/fault_injector.h"
@@ -25,10 +26,17 @@ class EvictionChecker {
 
  private:
   void allow_eviction(size_t node_index);
+  // Records that the coordinator may have seen a failure for `duration` from `start_time` on.
+  // Returns true if that and the earlier ones can add up to an eviction.
+  bool accumulate_failure(Duration start_time, Duration duration);
 
   SimulatedCluster& cluster_;
   std::vector<std::optional<NodeId>> expected_ids_;  // Empty where any incarnation is valid.
   std::vector<Duration> deadlines_;
+  // Upper bounds of what the coordinator has added up by `failure_end_time_`.
+  Duration failure_end_time_{};
+  Duration outage_duration_{};
+  Duration accumulated_duration_{};
 };
 
 }  // namespace rollfs
