@@ -11,6 +11,9 @@
 
 namespace rollfs {
 
+class SnapshotReader;
+class SnapshotWriter;
+
 // A persistent reservation key; never 0.
 using ReservationKey = uint64_t;
 
@@ -58,6 +61,14 @@ class BlockDevice {
   virtual Task<Result<std::vector<ReservationKey>>> read_keys() = 0;
   // Returns the key of the reservation holder, if there is one.
   virtual Task<Result<std::optional<ReservationKey>>> read_reservation() = 0;
+
+  // Returns once no command that was cancelled before this call can execute any more.
+  virtual Task<> drain_cancelled_commands() = 0;
+  // Describes this initiator to another process of the host. No command may be pending.
+  virtual void save_initiator(SnapshotWriter& writer) const = 0;
+  // Makes this device, which has only read so far, the saved initiator, with its registration.
+  // Issues no command. The saving device stays usable until this one issues its next command.
+  virtual void restore_initiator(SnapshotReader& reader) = 0;
 };
 
 }  // namespace rollfs

@@ -172,4 +172,19 @@ Task<> CommandChannel::detect_stall(Completion<Error>& failure) {
   stall_timeout_ = std::min(2 * stall_timeout_, kMaxStallTimeout);
 }
 
+// The server would take a reservation change with an earlier request identifier for a reissue.
+void CommandChannel::save_state(SnapshotWriter& writer) const {
+  writer.write(identity_.initiator, last_request_id_);
+}
+
+void CommandChannel::restore_state(SnapshotReader& reader) {
+  CHECK(unsent_.empty());
+  scope_.cancel_all();
+  connection_.reset();
+  unanswered_.clear();
+  unanswered_size_ = 0;
+  reader.read_into(identity_.initiator, last_request_id_);
+  scope_.spawn(maintain_connection());
+}
+
 }  // namespace rollfs

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/snapshot.h"
 #include "disk/handshake.h"
 #include "runtime/task_scope.h"
 
@@ -26,6 +27,10 @@ class CommandChannel {
 
   // Returns once no command that was cancelled before this call can execute any more.
   Task<> drain_cancelled_commands();
+
+  // See BlockDevice::save_initiator() and restore_initiator().
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader);
 
  private:
   // Lives in the frame of execute_command(), and is in `unsent_` or referenced by `unanswered_`.

@@ -37,6 +37,11 @@ class UnflushedWrites {
 
   [[nodiscard]] uint64_t get_write_count() const { return write_count_; }
 
+  static constexpr auto get_snapshot_fields() {
+    return std::tuple(&UnflushedWrites::power_cycle_id_, &UnflushedWrites::write_count_,
+                      &UnflushedWrites::flushed_write_count_, &UnflushedWrites::has_lost_writes_);
+  }
+
  private:
   void observe_power_cycle(uint64_t power_cycle_id) {
     if (power_cycle_id != power_cycle_id_ && flushed_write_count_ < write_count_) {
@@ -128,6 +133,23 @@ class TcpBlockDevice final : public BlockDevice {
     const std::vector<ReservationKey> keys =
         CO_TRY(co_await read_key_list(DiskOpcode::kReadReservation));
     co_return keys.empty() ? std::nullopt : std::optional(keys.front());
+  }
+
+  Task<> drain_cancelled_commands() override {
+    co_await small_channel_.drain_cancelled_commands();
+    co_await bulk_channel_.drain_cancelled_commands();
+  }
+
+  void save_initiator(SnapshotWriter& writer) const override {
+    small_channel_.save_state(writer);
+    bulk_channel_.save_state(writer);
+    writer.write(unflushed_writes_);
+  }
+
+  void restore_initiator(SnapshotReader& reader) override {
+    small_channel_.restore_state(reader);
+    bulk_channel_.restore_state(reader);
+    reader.read_into(unflushed_writes_);
   }
 
  private:

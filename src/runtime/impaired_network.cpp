@@ -125,6 +125,7 @@ class ImpairedListener final : public Listener {
   }
 
   [[nodiscard]] Address get_address() const override { return listener_->get_address(); }
+  void save_state(SnapshotWriter& writer) const override { listener_->save_state(writer); }
 
  private:
   Impairment& impairment_;
@@ -138,6 +139,11 @@ class NetworkDecorator final : public ImpairedNetwork {
 
   Result<std::unique_ptr<Listener>> listen(const Address& address) override {
     std::unique_ptr<Listener> listener = TRY(network_.listen(address));
+    return std::make_unique<ImpairedListener>(impairment_, std::move(listener));
+  }
+
+  Result<std::unique_ptr<Listener>> restore_listener(SnapshotReader& reader) override {
+    std::unique_ptr<Listener> listener = TRY(network_.restore_listener(reader));
     return std::make_unique<ImpairedListener>(impairment_, std::move(listener));
   }
 

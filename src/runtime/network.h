@@ -11,6 +11,9 @@
 
 namespace rollfs {
 
+class SnapshotReader;
+class SnapshotWriter;
+
 struct Address {
   std::string host;
   uint16_t port = 0;
@@ -56,6 +59,8 @@ class Listener {
   virtual Task<Result<std::unique_ptr<Connection>>> accept() = 0;
   // Includes the port that was assigned for port 0.
   [[nodiscard]] virtual Address get_address() const = 0;
+  // Lets another process accept on the address, without a moment in which it refuses connections.
+  virtual void save_state(SnapshotWriter& writer) const = 0;
 };
 
 class Network {
@@ -63,6 +68,8 @@ class Network {
   virtual ~Network() = default;
 
   virtual Result<std::unique_ptr<Listener>> listen(const Address& address) = 0;
+  // The inverse of Listener::save_state().
+  virtual Result<std::unique_ptr<Listener>> restore_listener(SnapshotReader& reader) = 0;
   // Has no timeout of its own. Fails with ECONNREFUSED if the host has no listener on the port.
   virtual Task<Result<std::unique_ptr<Connection>>> connect(Address address) = 0;
 };

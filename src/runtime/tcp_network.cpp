@@ -3,6 +3,7 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include "base/snapshot.h"
 #include "runtime/socket_address.h"
 
 namespace rollfs {
@@ -73,6 +74,10 @@ class TcpListener final : public Listener {
     return get_socket_address(socket_.descriptor.get());
   }
 
+  void save_state(SnapshotWriter& writer) const override {
+    writer.write_descriptor(socket_.descriptor.get());
+  }
+
  private:
   Reactor& reactor_;
   TcpContext& context_;
@@ -90,6 +95,13 @@ Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address) {
       ::listen(descriptor.get(), SOMAXCONN) != 0) {
     return make_system_error("listen on {}", address_text);
   }
+  WatchedSocket socket = TRY(watch_socket(reactor_, std::move(descriptor)));
+  return std::make_unique<TcpListener>(reactor_, context_, std::move(socket));
+}
+
+Result<std::unique_ptr<Listener>> TcpNetwork::restore_listener(SnapshotReader& reader) {
+  FileDescriptor descriptor = reader.read_descriptor();
+  TRY(reader.get_status());
   WatchedSocket socket = TRY(watch_socket(reactor_, std::move(descriptor)));
   return std::make_unique<TcpListener>(reactor_, context_, std::move(socket));
 }

@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 
+#include "base/snapshot.h"
 #include "runtime/sync.h"
 #include "sim/seeded_random.h"
 
@@ -181,6 +182,7 @@ class SimulatedListener final : public Listener {
   }
 
   [[nodiscard]] Address get_address() const override { return address_; }
+  void save_state(SnapshotWriter& writer) const override { writer.write(address_.port); }
 
  private:
   Registry& registry_;
@@ -204,6 +206,11 @@ class Host final : public Network {
       return add_context({.code = EADDRINUSE}, "listen on " + address.to_string());
     }
     return std::make_unique<SimulatedListener>(listeners_, Address{address.host, port});
+  }
+
+  // The saved listener must have been destroyed in the same step.
+  Result<std::unique_ptr<Listener>> restore_listener(SnapshotReader& reader) override {
+    return listen({name_, reader.read<uint16_t>()});
   }
 
   Task<Result<std::unique_ptr<Connection>>> connect(Address address) override;

@@ -37,6 +37,9 @@ class SlowWriteDevice final : public BlockDevice {
   Task<Result<std::optional<ReservationKey>>> read_reservation() override {
     return device_->read_reservation();
   }
+  Task<> drain_cancelled_commands() override { return device_->drain_cancelled_commands(); }
+  void save_initiator(SnapshotWriter& writer) const override { device_->save_initiator(writer); }
+  void restore_initiator(SnapshotReader& reader) override { device_->restore_initiator(reader); }
 
  private:
   Environment environment_;

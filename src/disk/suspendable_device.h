@@ -1,0 +1,50 @@
+// A disk whose commands can be held back, so that another process can take over its initiator.
+#pragma once
+
+#include <memory>
+
+#include "disk/block_device.h"
+#include "runtime/sync.h"
+
+namespace rollfs {
+
+class SuspendableDevice final : public BlockDevice {
+ public:
+  explicit SuspendableDevice(std::unique_ptr<BlockDevice> device) : device_(std::move(device)) {}
+
+  // Holds back new commands until resume(), also if cancelled. Returns when no earlier command can
+  // execute any more.
+  Task<> suspend();
+  void resume();
+
+  [[nodiscard]] uint64_t get_size() const override { return device_->get_size(); }
+  [[nodiscard]] uint32_t get_sector_size() const override { return device_->get_sector_size(); }
+
+  Task<Result<Buffer>> read(uint64_t offset, size_t size) override;
+  Task<Result<>> write(uint64_t offset, BufferList data, Durability durability) override;
+  Task<Result<>> flush() override;
+  Task<Result<>> discard(uint64_t offset, uint64_t size) override;
+  Task<Result<>> register_key(ReservationKey key) override;
+  Task<Result<>> unregister_key() override;
+  Task<Result<>> reserve() override;
+  Task<Result<>> preempt_and_abort(ReservationKey victim) override;
+  Task<Result<std::vector<ReservationKey>>> read_keys() override;
+  Task<Result<std::optional<ReservationKey>>> read_reservation() override;
+
+  Task<> drain_cancelled_commands() override { return device_->drain_cancelled_commands(); }
+  void save_initiator(SnapshotWriter& writer) const override { device_->save_initiator(writer); }
+  void restore_initiator(SnapshotReader& reader) override { device_->restore_initiator(reader); }
+
+ private:
+  // `command` has not started, since a Task starts when it is awaited.
+  template <typename T>
+  Task<T> execute_command(Task<T> command);
+
+  std::unique_ptr<BlockDevice> device_;
+  bool is_suspended_ = false;
+  size_t running_count_ = 0;
+  WaitQueue resumed_;
+  WaitQueue drained_;
+};
+
+}  // namespace rollfs
