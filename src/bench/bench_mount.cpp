@@ -137,6 +137,13 @@ Result<> BenchMount::remove_tree(std::string_view path) {
   const std::string full_path = get_full_path(path);
   TRY(invoke_call("remove", full_path, [&] {
     std::error_code error;
+    // Each file counts as progress, so that a large tree does not look like a hung call.
+    for (std::filesystem::recursive_directory_iterator entry(full_path, error), end; entry != end;
+         entry.increment(error)) {
+      if (entry->is_regular_file(error) && ::unlink(entry->path().c_str()) == 0) {
+        last_progress_time_ = read_bench_clock();
+      }
+    }
     std::filesystem::remove_all(full_path, error);
     errno = error.value();
     return error ? -1 : 0;

@@ -188,7 +188,7 @@ class Farm {
     for (Duration time = 1s; time <= duration && run_.sleep_until(loop.get_start_time() + time);
          time += 1s) {
       if (sampler) {
-        sampler->record_orphan_count();
+        sampler->record_samples();
       }
       if (time % kProgressInterval != 0ns) {
         continue;

@@ -7,6 +7,7 @@
 
 #include "bench/bench_json.h"
 #include "bench/data_pattern.h"
+#include "bench/latency_report.h"
 
 namespace rollfs {
 namespace {
@@ -48,18 +49,8 @@ bool has_wrong_data(const FarmReport& report) {
   return !report.outcome && report.outcome.error().code == kErrorWrongData;
 }
 
-std::string format_latency_row(std::string_view name, const LatencySummary& latency,
-                               Duration elapsed_time) {
-  return fmt::format(
-      "{:<14}{:>10}{:>10.1f}{:>10.2f}{:>10.2f}{:>10.2f}{:>10.2f}\n", name, latency.count,
-      static_cast<double>(latency.count) / to_fractional_seconds(elapsed_time),
-      to_fractional_milliseconds(latency.p50), to_fractional_milliseconds(latency.p99),
-      to_fractional_milliseconds(latency.p999), to_fractional_milliseconds(latency.maximum));
-}
-
 std::string format_latency_table(const OpenLoopMeasurement& measurement) {
-  std::string text = fmt::format("{:<14}{:>10}{:>10}{:>10}{:>10}{:>10}{:>10}\n", "", "count",
-                                 "per s", "p50 ms", "p99 ms", "p99.9 ms", "max ms");
+  std::string text = format_latency_header();
   for (size_t part = 0; part < kFarmPartNames.size(); ++part) {
     text += format_latency_row(kFarmPartNames.at(part), measurement.parts.at(part).latency,
                                measurement.elapsed_time);
@@ -105,14 +96,6 @@ std::string format_trial_text(const FarmOptions& options, const FarmTrial& trial
 template <typename T>
 BenchJson make_optional_json(const std::optional<T>& value) {
   return value ? BenchJson(*value) : BenchJson();
-}
-
-BenchJson make_latency_json(const LatencySummary& latency) {
-  return {{"count", latency.count},
-          {"p50_ms", to_fractional_milliseconds(latency.p50)},
-          {"p99_ms", to_fractional_milliseconds(latency.p99)},
-          {"p999_ms", to_fractional_milliseconds(latency.p999)},
-          {"max_ms", to_fractional_milliseconds(latency.maximum)}};
 }
 
 BenchJson make_trial_json(const FarmTrial& trial) {

@@ -31,6 +31,7 @@ void NodeSampler::sample_node(size_t index) {
   }
   Node& node = nodes_[index];
   node.orphan_count = sample->orphan_count;
+  node.resident_size = sample->resident_size;
   const uint64_t previous = node.lock_messages_sent.value_or(sample->lock_messages_sent);
   // The counter of a restarted node begins at zero.
   node.lock_message_count +=
@@ -53,12 +54,19 @@ uint64_t NodeSampler::get_orphan_count() const {
   return orphan_count;
 }
 
-void NodeSampler::record_orphan_count() { orphan_counts_.push_back(get_orphan_count()); }
+void NodeSampler::record_samples() {
+  uint64_t resident_size = 0;
+  for (const Node& node : nodes_) {
+    resident_size = std::max(resident_size, node.resident_size.load());
+  }
+  measurement_.orphan_counts.push_back(get_orphan_count());
+  measurement_.resident_sizes.push_back(resident_size);
+}
 
 NodeMeasurement NodeSampler::finish() {
   threads_.clear();
   sample_all_nodes();
-  NodeMeasurement measurement{.orphan_counts = orphan_counts_};
+  NodeMeasurement measurement = measurement_;
   for (const Node& node : nodes_) {
     measurement.lock_message_count += node.lock_message_count;
   }

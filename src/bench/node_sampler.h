@@ -9,14 +9,16 @@ struct NodeCounterSample {
   uint64_t orphan_count = 0;
   uint64_t lock_messages_sent = 0;
   uint64_t lock_resource_count = 0;
+  uint64_t resident_size = 0;  // Of the daemon.
 };
 
 // Reads the counters of the node at a mountpoint. Fails for other filesystems. Thread-safe.
 using NodeCounterReader = std::function<Result<NodeCounterSample>(const std::string& mountpoint)>;
 
 struct NodeMeasurement {
-  std::vector<uint64_t> orphan_counts;  // The sum over all nodes, once per second.
-  uint64_t lock_message_count = 0;      // The sum over all nodes.
+  std::vector<uint64_t> orphan_counts;   // The sum over all nodes, once per second.
+  std::vector<uint64_t> resident_sizes;  // The largest of any node, once per second.
+  uint64_t lock_message_count = 0;       // The sum over all nodes.
 };
 
 // Has one thread per mount, so that a paused node delays no other sample. A node that does not
@@ -26,13 +28,14 @@ class NodeSampler {
   NodeSampler(BenchMounts& mounts, const NodeCounterReader& reader);
 
   [[nodiscard]] uint64_t get_orphan_count() const;
-  // Appends get_orphan_count() to the series.
-  void record_orphan_count();
+  // Appends the latest samples to the series of NodeMeasurement.
+  void record_samples();
   NodeMeasurement finish();
 
  private:
   struct Node {
     std::atomic<uint64_t> orphan_count = 0;
+    std::atomic<uint64_t> resident_size = 0;
     std::optional<uint64_t> lock_messages_sent;
     uint64_t lock_message_count = 0;  // Since the first sample, across restarts of the node.
   };
@@ -43,7 +46,7 @@ class NodeSampler {
   BenchMounts& mounts_;
   const NodeCounterReader& reader_;
   std::vector<Node> nodes_;
-  std::vector<uint64_t> orphan_counts_;
+  NodeMeasurement measurement_;
   std::deque<PeriodicThread> threads_;
 };
 

@@ -1,7 +1,10 @@
 #include "cli/bench_command.h"
 
+#include <unistd.h>
+
 #include <csignal>
 #include <cstdio>
+#include <fstream>
 #include <memory>
 #include <random>
 
@@ -10,6 +13,8 @@
 #include "bench/history_report.h"
 #include "bench/history_run.h"
 #include "bench/node_loss_report.h"
+#include "bench/workload_report.h"
+#include "bench/workloads.h"
 #include "cli/parsed_option.h"
 #include "node/control_client.h"
 
@@ -33,11 +38,21 @@ const std::atomic<bool>* install_interrupt_handler() {
 
 void print_progress(std::string_view message) { fmt::print(stderr, "{}\n", message); }
 
+// Returns 0 if the process does not exist.
+uint64_t read_resident_size(pid_t process_id) {
+  uint64_t total_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", process_id)) >> total_page_count >>
+      resident_page_count;
+  return resident_page_count * ::getpagesize();
+}
+
 Result<NodeCounterSample> read_node_counters(const std::string& mountpoint) {
   const nlohmann::json status = TRY(request_status(mountpoint, kStatusTimeout));
   return NodeCounterSample{.orphan_count = status.at("orphan_count"),
                            .lock_messages_sent = status.at("lock_messages_sent"),
-                           .lock_resource_count = status.at("lock_resource_count")};
+                           .lock_resource_count = status.at("lock_resource_count"),
+                           .resident_size = read_resident_size(status.at("pid"))};
 }
 
 CLI::Option* add_mounts_option(CLI::App& command, std::vector<std::string>& mountpoints) {
@@ -225,6 +240,65 @@ void add_node_loss_command(CLI::App& bench, CommandAction& action) {
       [&action, arguments] { action = [arguments] { return run_node_loss_command(*arguments); }; });
 }
 
+struct WorkloadArguments {
+  Workload workload;
+  WorkloadOptions options{.parameters = workload.defaults,
+                          .read_node_counters = read_node_counters,
+                          .report_progress = print_progress};
+  bool prints_json = false;
+};
+
+Result<> run_workload_command(WorkloadArguments arguments) {
+  WorkloadOptions& options = arguments.options;
+  options.is_interrupted = install_interrupt_handler();
+  const WorkloadReport report = TRY(WorkloadRun::execute(arguments.workload, options));
+  const auto format_report = arguments.prints_json ? format_workload_json : format_workload_text;
+  fmt::print("{}", format_report(arguments.workload.name, options, report));
+  return report.outcome;
+}
+
+// Adds an option for each parameter that has a default.
+void add_workload_parameters(CLI::App& command, WorkloadParameters& parameters) {
+  const auto add_count = [&](const std::string& name, std::optional<uint64_t>& count,
+                             uint64_t maximum, const std::string& description) {
+    if (count) {
+      command.add_option(name, *count, description)
+          ->check(CLI::Range(uint64_t{1}, maximum))
+          ->capture_default_str();
+    }
+  };
+  add_count("--threads", parameters.thread_count, 256, "Threads per mount");
+  add_count("--files", parameters.file_count, 1'000'000'000, "Number of files");
+  add_count("--large-directory-files", parameters.large_directory_file_count, 1'000'000'000,
+            "How many of the files are in one directory");
+  if (parameters.duration) {
+    add_parsed_option(
+        command, "--duration", parameters.duration, parse_duration,
+        fmt::format("Time limit of each measured phase (default: {}s)", *parameters.duration / 1s));
+  }
+  if (parameters.size) {
+    add_parsed_option(command, "--size", parameters.size, parse_size,
+                      fmt::format("Size of a file (default: {}M)", *parameters.size / kMiB));
+  }
+  if (parameters.tree_name) {
+    command.add_option("--tree", *parameters.tree_name,
+                       "Keep the files in this directory; if it exists, measure its files again");
+  }
+}
+
+void add_workload_command(CLI::App& bench, const Workload& workload, CommandAction& action) {
+  const auto arguments = std::make_shared<WorkloadArguments>(WorkloadArguments{workload});
+  CLI::App& command =
+      *bench.add_subcommand(std::string(workload.name), std::string(workload.description));
+  add_mounts_option(command, arguments->options.mountpoints)->required();
+  add_workload_parameters(command, arguments->options.parameters);
+  add_seed_option(command, arguments->options.seed);
+  command.add_flag("--json", arguments->prints_json, "Print the report as JSON");
+  command.footer(fmt::format("Example:\n  rollfs bench {} --mounts /mnt/0,/mnt/1", workload.name));
+  command.callback(
+      [&action, arguments] { action = [arguments] { return run_workload_command(*arguments); }; });
+}
+
 }  // namespace
 
 void add_bench_command(CLI::App& app, CommandAction& action) {
@@ -233,6 +307,9 @@ void add_bench_command(CLI::App& app, CommandAction& action) {
   add_farm_command(bench, action);
   add_history_command(bench, action);
   add_node_loss_command(bench, action);
+  for (const Workload& workload : get_workloads()) {
+    add_workload_command(bench, workload, action);
+  }
 }
 
 }  // namespace rollfs

@@ -31,9 +31,10 @@ Result<std::string> resolve_mountpoint(const std::filesystem::path& mountpoint) 
   if (!directory.is_valid()) {
     return make_system_error("cannot open mountpoint {}", mountpoint.string());
   }
+  // /proc/self would show another descriptor table if this thread has unshared its own.
   std::error_code error;
   const auto resolved =
-      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", directory.get()), error);
+      std::filesystem::read_symlink(fmt::format("/proc/thread-self/fd/{}", directory.get()), error);
   if (error) {
     return make_error(error.value(), "cannot resolve mountpoint {}: {}", mountpoint.string(),
                       error.message());

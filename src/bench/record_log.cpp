@@ -1,0 +1,83 @@
+#include "bench/record_log.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "bench/bench_random.h"
+#include "bench/data_pattern.h"
+
+namespace rollfs {
+namespace {
+
+// Includes the sequence number.
+size_t get_record_size(uint64_t record_key) {
+  return BenchRandom(record_key).generate_between(64, 512);
+}
+
+}  // namespace
+
+Result<> RecordLog::create_file(BenchMount& mount) const {
+  BenchFile file = TRY(mount.create_file(path_));
+  TRY(file.sync());
+  return file.close();
+}
+
+Result<BenchFile> RecordLog::open_for_append(BenchMount& mount) const {
+  return mount.open_file(path_, O_WRONLY | O_APPEND);
+}
+
+Result<> RecordLog::append_record(BenchFile& file, MutableByteSpan buffer) {
+  const Le64 sequence_number = record_count_++;
+  const uint64_t key = derive_key(key_, sequence_number);
+  const MutableByteSpan record = buffer.first(get_record_size(key));
+  std::ranges::copy(as_bytes(sequence_number), record.begin());
+  generate_pattern(key, 0, record.subspan(sizeof(Le64)));
+  const Result<> result = file.write_at(0, record);
+  if (!result) {
+    const std::scoped_lock lock(mutex_);
+    failed_records_.insert(sequence_number);
+  }
+  return result;
+}
+
+Result<> RecordLog::verify_contents(ByteSpan contents) const {
+  std::vector<bool> is_present(record_count_);
+  for (ByteReader reader(contents); !reader.is_complete();) {
+    const size_t offset = contents.size() - reader.get_remaining().size();
+    const uint64_t sequence_number = reader.read<Le64>();
+    const uint64_t key = derive_key(key_, sequence_number);
+    const ByteSpan payload = reader.read_bytes(get_record_size(key) - sizeof(Le64));
+    if (reader.has_failed() || sequence_number >= is_present.size() ||
+        !verify_pattern(key, 0, payload)) {
+      return make_error(kErrorWrongData, "the record at offset {} is torn or foreign", offset);
+    }
+    if (is_present[sequence_number]) {
+      return make_error(kErrorWrongData, "record {} is duplicated at offset {}", sequence_number,
+                        offset);
+    }
+    is_present[sequence_number] = true;
+  }
+  for (uint64_t sequence_number = 0; sequence_number < is_present.size(); ++sequence_number) {
+    if (!is_present[sequence_number] && !failed_records_.contains(sequence_number)) {
+      return make_error(kErrorWrongData, "record {} of {} is lost", sequence_number,
+                        is_present.size());
+    }
+  }
+  return {};
+}
+
+Result<> RecordLog::verify_file(BenchMount& mount, MutableByteSpan buffer) const {
+  BenchFile file = TRY(mount.open_file(path_, O_RDONLY));
+  Bytes contents;
+  for (ByteSpan data = buffer; !data.empty();) {
+    data = TRY(file.read_at(contents.size(), buffer));
+    append_bytes(contents, data);
+  }
+  if (const Result<> result = verify_contents(contents); !result) {
+    return add_context(result.error(), file.get_full_path());
+  }
+  return file.close();
+}
+
+}  // namespace rollfs
