@@ -10,7 +10,9 @@
 #include "cli/fsck_command.h"
 #include "cli/mkfs_command.h"
 #include "cli/mount_command.h"
+#include "cli/node_command.h"
 #include "cli/status_command.h"
+#include "cli/upgrade_command.h"
 
 namespace rollfs {
 namespace {
@@ -39,6 +41,8 @@ int main(int argument_count, char** arguments) {
   add_mkfs_command(app, action);
   add_mount_command(app, action);
   add_status_command(app, action);
+  add_upgrade_command(app, action);
+  add_node_command(app, action);
   add_fsck_command(app, action);
   add_disk_command(app, action);
   add_cluster_command(app, action);

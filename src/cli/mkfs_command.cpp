@@ -4,7 +4,9 @@
 
 #include "base/parse.h"
 #include "cli/disk_task.h"
+#include "cli/parsed_option.h"
 #include "node/format_volume.h"
+#include "rpc/protocol_version.h"
 
 namespace rollfs {
 namespace {
@@ -37,6 +39,9 @@ void add_mkfs_command(CLI::App& app, CommandAction& action) {
   command->add_flag("--force", arguments->options.is_forced,
                     "Destroy an existing volume, provided that no node uses it");
   command->add_flag("--acl", arguments->options.has_acls, "Store and enforce POSIX ACLs");
+  add_parsed_option(*command, "--max-protocol", arguments->options.max_protocol, parse_version,
+                    "Start at an older protocol version, so that older nodes can join")
+      ->type_name("MAJOR.MINOR");
   command->footer("Example:\n  rollfs mkfs tcp://127.0.0.1:7600");
   command->callback(
       [arguments, &action] { action = [arguments] { return run_mkfs(*arguments); }; });

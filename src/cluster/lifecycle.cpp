@@ -6,6 +6,8 @@
 #include "base/parse.h"
 #include "cluster/faults.h"
 #include "cluster/fuse_mounts.h"
+#include "node/mount_options.h"
+#include "rpc/protocol_version.h"
 
 namespace rollfs {
 namespace {
@@ -130,6 +132,11 @@ Result<> start_services(ClusterDirectory& cluster, const ClusterOptions& options
     std::vector<std::string> command{configuration.binary, "mkfs", url};
     if (options.has_acls) {
       command.emplace_back("--acl");
+    }
+    // An invalid option is reported by the mounts.
+    if (const auto mount = parse_mount_options(configuration.mount_options);
+        mount && mount->max_protocol) {
+      command.insert(command.end(), {"--max-protocol", format_version(*mount->max_protocol)});
     }
     TRY(run_process(command, cluster.get_log_path("mkfs")));
     configuration.is_formatted = true;

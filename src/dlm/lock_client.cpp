@@ -30,6 +30,16 @@ LockClient::LockClient(EventLoop& loop, LockRouter& router, LockManagerOptions o
   worker_.spawn(run_worker());
 }
 
+void LockClient::discard_values() {
+  for (const auto& table : tables_) {
+    if (table) {
+      for (const auto& lock : *table) {
+        lock->get_value() = {};
+      }
+    }
+  }
+}
+
 void LockClient::apply_view(const View* previous_view) {
   std::vector<ShardIndex> moved_shards;
   for (ShardIndex index = 0; index < kShardCount; ++index) {

@@ -22,6 +22,8 @@ class LockClient {
 
   // Reports to the new master of each moved shard. `previous_view` is null for the first view.
   void apply_view(const View* previous_view);
+  // Sets the value of every lock to zero.
+  void discard_values();
   void set_hooks(uint8_t type, LockHooks& hooks) { hooks_[type] = &hooks; }
   void stop();
 

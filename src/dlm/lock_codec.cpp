@@ -191,6 +191,18 @@ Result<LockMessageBody> decode_body(MessageType type, ByteReader& reader) {
 
 }  // namespace
 
+void discard_lock_values(LockMessageBody& body) {
+  if (auto* grant = std::get_if<LockGrant>(&body)) {
+    grant->value = {};
+  } else if (auto* release = std::get_if<LockRelease>(&body)) {
+    release->value = {};
+  } else if (auto* report = std::get_if<LockReport>(&body)) {
+    for (ReportedLock& lock : report->locks) {
+      lock.value = {};
+    }
+  }
+}
+
 void encode_lock_message(const LockMessage& message, Bytes& output) {
   // The alternatives of LockMessageBody are in the order of MessageType.
   const auto type = static_cast<MessageType>(message.body.index() + 1);

@@ -111,6 +111,9 @@ struct LockMessage {
   bool operator==(const LockMessage&) const = default;
 };
 
+// Sets every lock value in `body` to zero.
+void discard_lock_values(LockMessageBody& body);
+
 // Appends the encoding of `message` in `message.version` to `output`.
 void encode_lock_message(const LockMessage& message, Bytes& output);
 

@@ -6,6 +6,7 @@
 #include "dlm/lock_backup.h"
 #include "dlm/lock_master.h"
 #include "dlm/lock_mirror.h"
+#include "rpc/protocol_version.h"
 
 namespace rollfs {
 namespace {
@@ -35,6 +36,12 @@ class ShardedLockManager final : public LockManager {
   void apply_view(std::shared_ptr<const View> view) override {
     CHECK(!router_.has_view() || view->epoch >= router_.get_view().epoch);
     const std::shared_ptr<const View> previous_view = router_.replace_view(std::move(view));
+    // A value has the layout of the version under which it was set.
+    if (previous_view && previous_view->active_version != router_.get_view().active_version) {
+      master_.discard_values();
+      client_.discard_values();
+      mirror_.discard_values();
+    }
     master_.apply_view(previous_view.get());
     backup_.apply_view();
     client_.apply_view(previous_view.get());
@@ -70,7 +77,7 @@ class ShardedLockManager final : public LockManager {
   using DeferredMessage = std::pair<NodeId, Bytes>;
 
   Result<> receive_message(NodeId sender, ByteSpan encoded_message) {
-    const LockMessage message = TRY(decode_lock_message(encoded_message));
+    LockMessage message = TRY(decode_lock_message(encoded_message));
     // Deferral keeps the order of one sender's messages about one shard: their epochs never drop.
     if (!router_.has_view() ||
         std::max(message.epoch, sender.incarnation) > router_.get_view().epoch) {
@@ -82,8 +89,9 @@ class ShardedLockManager final : public LockManager {
     }
     if (const ProtocolVersion active = router_.get_view().active_version;
         message.version != active) {
-      return make_error(EPROTO, "lock message has version {}.{}, but {}.{} is active",
-                        message.version.major, message.version.minor, active.major, active.minor);
+      TRY(check_message_version(message.version, active, transport_.get_previous_version()));
+      count_probe("dlm.message_of_previous_version");
+      discard_lock_values(message.body);
     }
     return std::visit([&](const auto& body) { return dispatch(sender, message.epoch, body); },
                       message.body);

@@ -35,6 +35,15 @@ void LockMaster::apply_view(const View* previous_view) {
   trim_retained_values();
 }
 
+void LockMaster::discard_values() {
+  trim_retained_values(0);
+  for (const std::unique_ptr<Shard>& shard : shards_) {
+    if (shard) {
+      std::ranges::for_each(shard->resources, &LockResource::discard_value);
+    }
+  }
+}
+
 void LockMaster::handle_request(NodeId sender, const LockRequest& request) {
   Shard& shard = open_shard(get_shard_index(request.name));
   LockResource& resource = open_resource(shard, request.name);
@@ -251,8 +260,8 @@ void LockMaster::remove_from_retained(LockResource& resource) {
   }
 }
 
-void LockMaster::trim_retained_values() {
-  while (retained_count_ > max_retained_value_count_) {
+void LockMaster::trim_retained_values(size_t max_count) {
+  while (retained_count_ > max_count) {
     const LockName name = retained_.front().get_name();
     remove_from_retained(retained_.front());
     shards_[get_shard_index(name)]->resources.erase(name);

@@ -16,6 +16,8 @@ class LockMaster {
 
   // Adopts the view of the router. `previous_view` is null for the first view.
   void apply_view(const View* previous_view);
+  // Sets the value of every lock to zero.
+  void discard_values();
 
   // `sender` is a member, and this node masters the lock's shard in the epoch of the message.
   void handle_request(NodeId sender, const LockRequest& request);
@@ -54,7 +56,8 @@ class LockMaster {
   // Follows every change of `resource`. May destroy it.
   void process_resource(Shard& shard, LockResource& resource);
   void remove_from_retained(LockResource& resource);
-  void trim_retained_values();
+  void trim_retained_values() { trim_retained_values(max_retained_value_count_); }
+  void trim_retained_values(size_t max_count);
 
   LockRouter& router_;
   size_t max_retained_value_count_;

@@ -18,6 +18,12 @@ LockMirror::LockMirror(EventLoop& loop, LockRouter& router, LockClient& client, 
   flusher_.spawn(run_flusher());
 }
 
+void LockMirror::discard_values() {
+  for (DelayedMessage& message : delayed_messages_) {
+    discard_lock_values(message.body);
+  }
+}
+
 void LockMirror::apply_view() {
   const View& view = router_.get_view();
   std::vector<Backup> added_backups;

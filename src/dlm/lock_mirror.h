@@ -19,6 +19,8 @@ class LockMirror {
   // Follows the shards and the backups of the router's view. Call it after
   // LockClient::apply_view().
   void apply_view();
+  // Sets the values in the delayed grants to zero.
+  void discard_values();
   // Passes a grant, denial or callback for `name` to the client, now or later. The messages of one
   // lock keep their order.
   Result<> forward_message(LockName name, uint64_t shard_epoch, LockMessageBody body);

@@ -19,6 +19,7 @@ class LockResource : public ListHook {
   [[nodiscard]] bool has_value() const { return value_ != LockValue{}; }
   [[nodiscard]] LockMode get_held_mode(NodeId node) const;
 
+  void discard_value() { value_ = {}; }
   void apply_request(NodeId node, const LockRequest& request);
   void apply_release(NodeId node, const LockRelease& release);
   void apply_report(NodeId node, const ReportedLock& lock);

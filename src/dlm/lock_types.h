@@ -26,7 +26,8 @@ struct LockName {
 };
 
 // The lock value block (LVB): a hint that travels with a lock. It is all zeros if it was never
-// set, or was lost with its writer or its master. It is never older than the last one written.
+// set, was lost with its writer or its master, or was set under another protocol version. It is
+// never older than the last one written.
 using LockValue = std::array<std::byte, 64>;
 
 }  // namespace rollfs

@@ -8,6 +8,7 @@
 #include "base/scope_exit.h"
 #include "file_locks/file_lock_codec.h"
 #include "file_locks/holder_summary.h"
+#include "rpc/protocol_version.h"
 #include "runtime/task_scope.h"
 
 namespace rollfs {
@@ -300,10 +301,8 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
 
   Result<> receive_message(NodeId sender, ByteSpan encoded_message) {
     FileLockMessage message = TRY(decode_file_lock_message(encoded_message));
-    if (const ProtocolVersion active = view_->active_version; message.version != active) {
-      return make_error(EPROTO, "file lock message has version {}.{}, but {}.{} is active",
-                        message.version.major, message.version.minor, active.major, active.minor);
-    }
+    TRY(check_message_version(message.version, view_->active_version,
+                              transport_.get_previous_version()));
     if (const auto* query = std::get_if<SnapshotQuery>(&message.body)) {
       queries_.push_back({sender, message.table_number, *query});
       query_queued_.notify_all();

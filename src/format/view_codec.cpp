@@ -76,30 +76,6 @@ void append_length(Bytes& output, size_t length) {
   append_packed(output, static_cast<uint8_t>(length));
 }
 
-void append_string(Bytes& output, std::string_view text) {
-  append_length(output, text.size());
-  append_bytes(output, as_bytes(text));
-}
-
-std::string read_string(ByteReader& reader) {
-  return std::string(as_text(reader.read_bytes(reader.read<uint8_t>())));
-}
-
-void append_versions(Bytes& output, const std::vector<ProtocolVersion>& versions) {
-  append_length(output, versions.size());
-  for (const ProtocolVersion version : versions) {
-    append_packed(output, PackedVersion::pack(version));
-  }
-}
-
-std::vector<ProtocolVersion> read_versions(ByteReader& reader) {
-  std::vector<ProtocolVersion> versions(reader.read<uint8_t>());
-  for (ProtocolVersion& version : versions) {
-    version = reader.read<PackedVersion>().unpack();
-  }
-  return versions;
-}
-
 void append_recovery(Bytes& output, const PendingRecovery& recovery) {
   append_packed(
       output, PackedRecovery{PackedNodeId::pack(recovery.id), PackedNodeId::pack(recovery.replayer),
@@ -112,12 +88,12 @@ PendingRecovery read_recovery(ByteReader& reader) {
 }
 
 void append_registered_node(Bytes& output, const RegisteredNode& node) {
-  append_string(output, node.name);
+  append_short_string(output, node.name);
   append_versions(output, node.supported_versions);
 }
 
 RegisteredNode read_registered_node(ByteReader& reader) {
-  return {read_string(reader), read_versions(reader)};
+  return {read_short_string(reader), read_versions(reader)};
 }
 
 void append_backup(Bytes& output, const BackupAssignment& assignment) {
@@ -264,25 +240,49 @@ Result<> validate_timeouts(const Timeouts& timeouts) {
   return {};
 }
 
+void append_short_string(Bytes& output, std::string_view text) {
+  append_length(output, text.size());
+  append_bytes(output, as_bytes(text));
+}
+
+std::string read_short_string(ByteReader& reader) {
+  return std::string(as_text(reader.read_bytes(reader.read<uint8_t>())));
+}
+
+void append_versions(Bytes& output, const std::vector<ProtocolVersion>& versions) {
+  append_length(output, versions.size());
+  for (const ProtocolVersion version : versions) {
+    append_packed(output, PackedVersion::pack(version));
+  }
+}
+
+std::vector<ProtocolVersion> read_versions(ByteReader& reader) {
+  std::vector<ProtocolVersion> versions(reader.read<uint8_t>());
+  for (ProtocolVersion& version : versions) {
+    version = reader.read<PackedVersion>().unpack();
+  }
+  return versions;
+}
+
 void append_member(Bytes& output, const Member& member) {
   append_packed(output, PackedMember{PackedNodeId::pack(member.id), member.reservation_key,
                                      member.port, static_cast<uint8_t>(member.master_preference),
                                      static_cast<uint8_t>(member.is_suspect)});
-  append_string(output, member.host);
-  append_string(output, member.software_version);
+  append_short_string(output, member.host);
+  append_short_string(output, member.software_version);
   append_versions(output, member.supported_versions);
-  append_string(output, member.node_name);
+  append_short_string(output, member.node_name);
 }
 
 Member read_member(ByteReader& reader) {
   const auto packed = reader.read<PackedMember>();
   return {.id = packed.id.unpack(),
           .reservation_key = packed.reservation_key,
-          .host = read_string(reader),
+          .host = read_short_string(reader),
           .port = packed.port,
-          .software_version = read_string(reader),
+          .software_version = read_short_string(reader),
           .supported_versions = read_versions(reader),
-          .node_name = read_string(reader),
+          .node_name = read_short_string(reader),
           .master_preference = MasterPreference{packed.master_preference},
           .is_suspect = packed.is_suspect != 0};
 }

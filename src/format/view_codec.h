@@ -14,6 +14,12 @@ inline constexpr size_t kMaxViewFieldLength = 255;
 // Fails with EINVAL unless each timeout leaves room for the one before it.
 Result<> validate_timeouts(const Timeouts& timeouts);
 
+// Neither `text` nor `versions` may exceed kMaxViewFieldLength.
+void append_short_string(Bytes& output, std::string_view text);
+std::string read_short_string(ByteReader& reader);
+void append_versions(Bytes& output, const std::vector<ProtocolVersion>& versions);
+std::vector<ProtocolVersion> read_versions(ByteReader& reader);
+
 void append_member(Bytes& output, const Member& member);
 Member read_member(ByteReader& reader);
 

@@ -74,8 +74,9 @@ class Joiner {
       }
       const int code = id.error().code;
       const TimePoint now = context_.loop.get_time();
-      if (code == EPROTONOSUPPORT || code == ENOSPC || code == kErrorFenced ||
-          code == kErrorCorrupt || (code == EUSERS && now >= slot_deadline)) {
+      // After EPROTONOSUPPORT, the next view decides: the active version has just changed.
+      if (code == ENOSPC || code == kErrorFenced || code == kErrorCorrupt ||
+          (code == EUSERS && now >= slot_deadline)) {
         co_return id;
       }
       if (now >= deadline_) {

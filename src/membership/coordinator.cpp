@@ -23,10 +23,13 @@ bool has_changes(const View& view, const View& next) {
 
 }  // namespace
 
-Coordinator::Coordinator(MembershipContext& context, LocalMember& member)
-    : context_(context), member_(member), fencing_tasks_(context.loop) {
+Coordinator::Coordinator(MembershipContext& context, LocalMember& member, VersionChanger& changer)
+    : context_(context),
+      member_(member),
+      requests_(member, changer, trigger_),
+      fencing_tasks_(context.loop) {
   context_.messenger.set_call_handler(
-      [this](Bytes bytes) { return handle_join(std::move(bytes)); });
+      [this](Bytes bytes) { return handle_call(std::move(bytes)); });
 }
 
 Coordinator::~Coordinator() { context_.messenger.set_call_handler(nullptr); }
@@ -54,27 +57,34 @@ void Coordinator::record_replay(NodeId replayer, NodeId victim) {
   }
 }
 
-Task<Result<Bytes>> Coordinator::handle_join(Bytes bytes) {
+Task<Result<Bytes>> Coordinator::handle_call(Bytes bytes) {
   const ProtocolVersion version = member_.get_view()->active_version;
   const MembershipMessage message = CO_TRY(decode_membership_message(bytes, version));
-  const auto* request = std::get_if<JoinRequest>(&message);
-  if (request == nullptr) {
-    co_return make_error(EBADMSG, "a message of type {} is not a join request", message.index());
+  if (const auto* request = std::get_if<JoinRequest>(&message)) {
+    const NodeId id = CO_TRY(co_await handle_join(*request));
+    co_return encode_membership_message(JoinResponse{id}, version);
   }
+  if (const auto* request = std::get_if<ClusterRequest>(&message)) {
+    CO_TRY(co_await requests_.execute_request(*request));
+    co_return encode_membership_message(ClusterResponse{}, version);
+  }
+  co_return make_error(EBADMSG, "a message of type {} is not a request", message.index());
+}
+
+Task<Result<NodeId>> Coordinator::handle_join(JoinRequest request) {
   if (pending_joins_.size() >= size_t{2} * context_.superblock.slot_count) {
     co_return make_error(EBUSY, "{} joins are pending", pending_joins_.size());
   }
-  unlisted_keys_.erase(request->candidate.reservation_key);
-  if (const Member* previous = member_.get_view()->find_member_with_key(request->previous_key);
+  unlisted_keys_.erase(request.candidate.reservation_key);
+  if (const Member* previous = member_.get_view()->find_member_with_key(request.previous_key);
       previous != nullptr && previous->id != member_.get_id()) {
     required_evictions_.emplace(previous->id, EvictionCause::kReplaced);
   }
   const auto join = std::make_shared<PendingJoin>();
-  join->candidate = request->candidate;
+  join->candidate = request.candidate;
   pending_joins_.push_back(join);
   trigger_.signal();
-  const NodeId id = CO_TRY(co_await join->result.take_value());
-  co_return encode_membership_message(JoinResponse{id}, version);
+  co_return co_await join->result.take_value();
 }
 
 Task<Result<>> Coordinator::process_changes() {
@@ -102,10 +112,12 @@ Task<Result<>> Coordinator::process_changes() {
   hand_over_if_departing(next, cluster);
   update_recoveries(next, cluster);
   suspicion_.mark_suspects(next, context_.loop.get_time());
-  if (has_changes(*view, next)) {
+  const RequestExecutor::EditBatch edits = requests_.apply_edits(next);
+  if (!edits.empty() || has_changes(*view, next)) {
     assign_shards(*view, next);
     CO_TRY(co_await commit_view(std::move(next)));
   }
+  RequestExecutor::complete_edits(edits);
   for (size_t index = 0; index < joins.size(); ++index) {
     joins[index]->result.set_value(std::move(join_results[index]));
   }
@@ -163,6 +175,9 @@ void Coordinator::remove_members(View& next, const ClusterHealth& cluster) {
   }
   std::map<NodeId, EvictionCause> evictions = std::exchange(required_evictions_, {});
   evictions.insert(cluster.evictions.begin(), cluster.evictions.end());
+  for (const NodeId id : requests_.get_requested_evictions()) {
+    evictions.emplace(id, EvictionCause::kRequested);
+  }
   for (const auto& [id, cause] : evictions) {
     if (id != member_.get_id() && next.find_member(id) != nullptr) {
       evict_for_cause(next, id, cause);
@@ -191,6 +206,10 @@ Result<NodeId> Coordinator::admit_candidate(View& next, const Member& candidate,
     count_probe("membership.unregistered_join");
     return make_error(kErrorFenced, "reservation key {:#x} is not registered or was evicted", key);
   }
+  if (requests_.is_changing_version()) {
+    count_probe("membership.join_during_version_change");
+    return make_error(EBUSY, "the cluster is changing its protocol version");
+  }
   const Duration delay =
       backoff_.get_remaining_delay(candidate.node_name, context_.loop.get_time());
   if (delay > Duration{}) {
@@ -205,7 +224,8 @@ Result<NodeId> Coordinator::admit_candidate(View& next, const Member& candidate,
 void Coordinator::hand_over_if_departing(View& next, const ClusterHealth& cluster) {
   const NodeId own_id = member_.get_id();
   const bool is_evicted = cluster.evictions.contains(own_id);
-  if (!is_evicted && !member_.is_leaving()) {
+  if (!is_evicted && !member_.is_leaving() &&
+      !requests_.get_requested_evictions().contains(own_id)) {
     return;
   }
   // If its links condemn this member, the members that it cannot reach are the side that stays.
@@ -221,7 +241,8 @@ void Coordinator::hand_over_if_departing(View& next, const ClusterHealth& cluste
   if (member_.is_leaving()) {
     remove_member(next, own_id);
   } else {
-    evict_for_cause(next, own_id, cluster.evictions.at(own_id));
+    evict_for_cause(next, own_id,
+                    is_evicted ? cluster.evictions.at(own_id) : EvictionCause::kRequested);
   }
   next.coordinator = successor;
 }
@@ -244,8 +265,9 @@ Task<Result<>> Coordinator::commit_view(View next) {
   CO_TRY(co_await retry_operation(context_.loop, [&] { return context_.store.write_view(*view); }));
   log_info("committed view {}: {} members, {} awaiting recovery", view->epoch, view->members.size(),
            view->recoveries.size());
+  // In the version of `previous`, since this update is how a member learns of a new version.
   const Bytes update = encode_membership_message(
-      ViewUpdate{view->epoch, encode_view_delta(*previous, *view)}, view->active_version);
+      ViewUpdate{view->epoch, encode_view_delta(*previous, *view)}, previous->active_version);
   for (const Member& member : previous->members) {
     if (member.id != member_.get_id()) {
       context_.messenger.send(member.id, Channel::kMembership, update);

@@ -7,6 +7,7 @@
 #include "membership/failure_detector.h"
 #include "membership/local_member.h"
 #include "membership/rejoin_backoff.h"
+#include "membership/request_executor.h"
 #include "membership/suspicion.h"
 #include "runtime/task_scope.h"
 
@@ -16,7 +17,7 @@ namespace rollfs {
 class Coordinator {
  public:
   // `member` holds the reservation and has installed the newest view.
-  Coordinator(MembershipContext& context, LocalMember& member);
+  Coordinator(MembershipContext& context, LocalMember& member, VersionChanger& changer);
   ~Coordinator();
 
   // Commits views until the membership of this node ends. Fails if the node is fenced.
@@ -33,7 +34,8 @@ class Coordinator {
   };
   using JoinBatch = std::vector<std::shared_ptr<PendingJoin>>;
 
-  Task<Result<Bytes>> handle_join(Bytes bytes);
+  Task<Result<Bytes>> handle_call(Bytes bytes);
+  Task<Result<NodeId>> handle_join(JoinRequest request);
   // Takes one batch of changes from observation to a committed and distributed view.
   Task<Result<>> process_changes();
   // Returns the sorted registered keys, after noting members without a key and stale keys.
@@ -58,6 +60,7 @@ class Coordinator {
   MembershipContext& context_;
   LocalMember& member_;
   Trigger trigger_;
+  RequestExecutor requests_;
   JoinBatch pending_joins_;
   FailureHistory failure_history_;
   RejoinBackoff backoff_;

@@ -36,6 +36,8 @@ std::string_view format_eviction_cause(EvictionCause cause) {
       return "link_failed";
     case EvictionCause::kKeyRemoved:
       return "key_removed";
+    case EvictionCause::kRequested:
+      return "requested";
     case EvictionCause::kReplaced:
       return "replaced";
   }

@@ -15,7 +15,8 @@ enum class EvictionCause : uint8_t {
   kDiskLost,
   kLinkFailed,
   kKeyRemoved,
-  kReplaced,  // Its next incarnation asked to join.
+  kReplaced,   // Its next incarnation asked to join.
+  kRequested,  // By an operator.
 };
 
 std::string_view format_eviction_cause(EvictionCause cause);

@@ -41,7 +41,8 @@ class LocalMember {
                                         const std::vector<LinkFailure>& link_failures) const;
   void send_message(NodeId receiver, const MembershipMessage& message);
 
-  // Wakes on a new view, a lease renewal and the end of the membership.
+  void notify_change() { changed_.notify_all(); }
+  // Wakes on a new view, a lease renewal, the end of the membership and notify_change().
   Suspension wait_for_change(TimePoint deadline = TimePoint::max()) {
     return deadline == TimePoint::max() ? changed_.wait() : changed_.wait_until(deadline);
   }

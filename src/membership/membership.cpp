@@ -1,10 +1,12 @@
 #include "membership/membership.h"
 
 #include "base/log.h"
+#include "base/scope_exit.h"
 #include "membership/coordinator.h"
 #include "membership/election.h"
 #include "membership/fencing.h"
 #include "membership/replay_runner.h"
+#include "membership/request_client.h"
 
 namespace rollfs {
 
@@ -43,8 +45,7 @@ class Membership::Incarnation {
 
   Task<Result<>> leave() {
     CHECK(has_joined_);
-    // Long enough for the coordinator to fail, and for its successor to recover it.
-    const Duration timeout = 3 * member_->get_timeouts().partial_failure;
+    const Duration timeout = get_cluster_request_timeout(member_->get_timeouts());
     const TimePoint deadline = context_.loop.get_time() + timeout;
     if (!member_->get_outcome()) {
       member_->start_leaving();
@@ -70,6 +71,24 @@ class Membership::Incarnation {
     co_return {};
   }
 
+  Task<Result<>> submit_request(ClusterRequest request) {
+    if (!version_changer_) {
+      co_return make_error(kErrorFenced, "this node is not a member");
+    }
+    // The result if the membership ends first, which is what an eviction of this node asks for.
+    Result<> fallback;
+    if (request != ClusterRequest(EvictionRequest{member_->get_id()})) {
+      fallback = make_error(kErrorFenced, "this node lost its membership during the request");
+    }
+    const auto result = std::make_shared<Completion<Result<>>>();
+    member_tasks_.spawn_inline(run_request(std::move(request), result, std::move(fallback)));
+    co_return co_await result->take_value();
+  }
+
+  [[nodiscard]] bool is_changing_version() const {
+    return version_changer_ && version_changer_->is_in_progress();
+  }
+
   [[nodiscard]] ReservationKey get_key() const { return context_.key; }
   // Null until the admission.
   [[nodiscard]] const LocalMember* get_member() const { return member_ ? &*member_ : nullptr; }
@@ -77,6 +96,13 @@ class Membership::Incarnation {
  private:
   [[nodiscard]] bool has_lease() const {
     return context_.loop.get_time() < member_->get_lease_expiry();
+  }
+
+  Task<> run_request(ClusterRequest request, std::shared_ptr<Completion<Result<>>> completion,
+                     Result<> result) {
+    const ScopeExit complete([&] { completion->set_value(std::move(result)); });
+    result =
+        co_await send_cluster_request(context_, *member_, *version_changer_, std::move(request));
   }
 
   Task<> supervise_member() {
@@ -97,6 +123,7 @@ class Membership::Incarnation {
   void stop_tasks() {
     member_tasks_.cancel_all();
     coordinator_.reset();
+    version_changer_.reset();
     if (std::exchange(has_handler_, false)) {
       context_.messenger.set_handler(Channel::kMembership, nullptr);
     }
@@ -106,33 +133,44 @@ class Membership::Incarnation {
     while (!member_->get_view()) {
       co_await member_->wait_for_change();
     }
+    version_changer_ = std::make_unique<VersionChanger>(context_, *member_);
     has_handler_ = true;
     context_.messenger.set_handler(Channel::kMembership, [this](NodeId sender, ByteSpan bytes) {
       return handle_message(sender, bytes);
     });
     member_tasks_.spawn(run_assigned_replays(context_, *member_));
+    member_tasks_.spawn(declare_own_software(context_, *member_));
     Result<> result = co_await wait_for_election(context_, *member_);
     if (result && !member_->get_outcome()) {
-      coordinator_.emplace(context_, *member_);
+      coordinator_.emplace(context_, *member_, *version_changer_);
       result = co_await coordinator_->run();
     }
     member_->end_membership(std::move(result));
   }
 
   Result<> handle_message(NodeId sender, ByteSpan bytes) {
-    const MembershipMessage message =
-        TRY(decode_membership_message(bytes, member_->get_view()->active_version));
-    if (const auto* update = std::get_if<ViewUpdate>(&message)) {
-      return member_->apply_view_update(*update);
-    }
-    if (const auto* report = std::get_if<ReplayReport>(&message)) {
+    const MembershipMessage message = TRY(decode_membership_message(
+        bytes, member_->get_view()->active_version, context_.messenger.get_previous_version()));
+    return std::visit([&](const auto& body) { return dispatch_message(sender, body); }, message);
+  }
+
+  template <typename Body>
+  Result<> dispatch_message(NodeId sender, const Body& body) {
+    if constexpr (std::is_same_v<Body, ViewUpdate>) {
+      return member_->apply_view_update(body);
+    } else if constexpr (std::is_same_v<Body, ReplayReport>) {
       if (coordinator_) {
-        coordinator_->record_replay(sender, report->id);
+        coordinator_->record_replay(sender, body.id);
       }
-    } else if (!std::holds_alternative<LeaveNotice>(message)) {
-      return make_error(EBADMSG, "a message of type {} is valid only in a call", message.index());
-    } else if (coordinator_) {
-      coordinator_->request_assessment();
+    } else if constexpr (std::is_same_v<Body, LeaveNotice>) {
+      if (coordinator_) {
+        coordinator_->request_assessment();
+      }
+    } else if constexpr (requires { version_changer_->handle_message(sender, body); }) {
+      version_changer_->handle_message(sender, body);
+    } else {
+      return make_error(EBADMSG, "a message of type {} is valid only in a call",
+                        MembershipMessage(body).index());
     }
     return {};
   }
@@ -158,6 +196,7 @@ class Membership::Incarnation {
 
   MembershipContext context_;
   std::optional<LocalMember> member_;
+  std::unique_ptr<VersionChanger> version_changer_;  // Exists while the member runs its roles.
   std::optional<Coordinator> coordinator_;
   bool has_joined_ = false;
   bool has_handler_ = false;
@@ -176,6 +215,12 @@ Membership::~Membership() = default;
 Task<Result<>> Membership::join() { return incarnation_->join(); }
 
 Task<Result<>> Membership::leave() { return incarnation_->leave(); }
+
+Task<Result<>> Membership::submit_request(ClusterRequest request) {
+  return incarnation_->submit_request(std::move(request));
+}
+
+bool Membership::is_changing_version() const { return incarnation_->is_changing_version(); }
 
 ReservationKey Membership::get_reservation_key() const { return incarnation_->get_key(); }
 

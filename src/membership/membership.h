@@ -7,6 +7,7 @@
 #include "disk/block_device.h"
 #include "format/superblock.h"
 #include "format/view.h"
+#include "membership/cluster_request.h"
 #include "runtime/environment.h"
 
 namespace rollfs {
@@ -38,7 +39,16 @@ struct MembershipCallbacks {
   // Called at most once, after a successful join(), when this incarnation has been evicted. No
   // callback follows it.
   std::function<void(const Error& cause)> on_fenced;
+  // The next view may make `target` the active version. Returns once the node needs nothing that
+  // `target` lacks, and keeps it so until the next `on_view`. An error refuses the change; EPERM
+  // makes that final. May be null.
+  std::function<Task<Result<>>(ProtocolVersion target)> prepare_version_change;
 };
+
+// Long enough for the coordinator to fail, and for its successor to recover it.
+inline Duration get_cluster_request_timeout(const Timeouts& timeouts) {
+  return 3 * timeouts.partial_failure;
+}
 
 // Destruction without leave() is a crash: the other members evict this one. The disk and the
 // Messenger must outlive the object, and serve no other incarnation meanwhile. The Membership
@@ -58,6 +68,17 @@ class Membership {
   // released its locks, and keeps serving its shards until then. After a failure the other
   // members evict this one.
   Task<Result<>> leave();
+
+  // Returns once a committed view satisfies `request` and, for a version change, this node has
+  // seen it complete. Repeats the request across failures of the coordinator. The task may outlive
+  // this object. Fails with
+  //  - EPERM if the request is refused, with the reason;
+  //  - EOPNOTSUPP if the coordinator runs a release without cluster requests;
+  //  - ETIMEDOUT, or kErrorFenced if the membership ends; the request may still take effect.
+  Task<Result<>> submit_request(ClusterRequest request);
+  // True while the active version is about to change, or messages of the previous one may be in
+  // transit. A live handover must not happen meanwhile.
+  [[nodiscard]] bool is_changing_version() const;
 
   // Valid from construction: the `previous_key` of the next incarnation.
   [[nodiscard]] ReservationKey get_reservation_key() const;

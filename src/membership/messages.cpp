@@ -33,6 +33,68 @@ void append_body(Bytes& output, const ReplayReport& report) {
   append_packed(output, PackedNodeId::pack(report.id));
 }
 
+void append_body(Bytes& output, const VersionChangeRequest& request) {
+  append_packed(output, PackedVersion::pack(request.target));
+}
+
+void append_body(Bytes& output, const ForgetRequest& request) {
+  append_bytes(output, as_bytes(std::string_view(request.node_name)));
+}
+
+void append_body(Bytes& output, const EvictionRequest& request) {
+  append_packed(output, PackedNodeId::pack(request.id));
+}
+
+void append_body(Bytes& output, const SoftwareDeclaration& declaration) {
+  append_packed(output, PackedNodeId::pack(declaration.id));
+  append_short_string(output, declaration.software_version);
+  append_versions(output, declaration.supported_versions);
+}
+
+void append_body(Bytes& output, const ClusterRequest& request) {
+  append_packed(output, static_cast<uint8_t>(request.index()));
+  std::visit([&](const auto& body) { append_body(output, body); }, request);
+}
+
+void append_body(Bytes& /*output*/, const ClusterResponse& /*response*/) {}
+
+void append_body(Bytes& output, const VersionPrepare& prepare) {
+  append_packed(output, Le64(prepare.epoch));
+  append_packed(output, PackedVersion::pack(prepare.target));
+}
+
+void append_body(Bytes& output, const VersionVote& vote) {
+  append_packed(output, Le64(vote.epoch));
+  append_packed(output, Le32(vote.error_code));
+  append_bytes(output, as_bytes(std::string_view(vote.reason)));
+}
+
+template <typename DrainMessage>
+  requires requires(DrainMessage message) { message.switch_epoch; }
+void append_body(Bytes& output, const DrainMessage& message) {
+  append_packed(output, Le64(message.switch_epoch));
+}
+
+std::string read_remaining_text(ByteReader& reader) {
+  return std::string(as_text(reader.read_bytes(reader.get_remaining().size())));
+}
+
+std::optional<ClusterRequest> read_cluster_request(ByteReader& reader) {
+  switch (reader.read<uint8_t>()) {
+    case 0:
+      return VersionChangeRequest{reader.read<PackedVersion>().unpack()};
+    case 1:
+      return ForgetRequest{read_remaining_text(reader)};
+    case 2:
+      return EvictionRequest{reader.read<PackedNodeId>().unpack()};
+    case 3:
+      return SoftwareDeclaration{reader.read<PackedNodeId>().unpack(), read_short_string(reader),
+                                 read_versions(reader)};
+    default:
+      return std::nullopt;
+  }
+}
+
 std::optional<MembershipMessage> read_body(ByteReader& reader, uint8_t type) {
   switch (type) {
     case 0: {
@@ -53,6 +115,20 @@ std::optional<MembershipMessage> read_body(ByteReader& reader, uint8_t type) {
       return LeaveNotice{};
     case 4:
       return ReplayReport{reader.read<PackedNodeId>().unpack()};
+    case 5:
+      return read_cluster_request(reader);
+    case 6:
+      return ClusterResponse{};
+    case 7:
+      return VersionPrepare{reader.read<Le64>(), reader.read<PackedVersion>().unpack()};
+    case 8:
+      return VersionVote{reader.read<Le64>(), reader.read<Le32>(), read_remaining_text(reader)};
+    case 9:
+      return DrainQuery{reader.read<Le64>()};
+    case 10:
+      return DrainReport{reader.read<Le64>()};
+    case 11:
+      return DrainNotice{reader.read<Le64>()};
     default:
       return std::nullopt;
   }
@@ -68,11 +144,13 @@ Bytes encode_membership_message(const MembershipMessage& message, ProtocolVersio
   return output;
 }
 
-Result<MembershipMessage> decode_membership_message(ByteSpan bytes,
-                                                    ProtocolVersion active_version) {
+Result<MembershipMessage> decode_membership_message(
+    ByteSpan bytes, ProtocolVersion active_version,
+    std::optional<ProtocolVersion> previous_version) {
   ByteReader reader(bytes);
   const auto header = reader.read<MessageHeader>();
-  if (!reader.has_failed() && header.version.unpack() != active_version) {
+  if (!reader.has_failed() &&
+      !check_message_version(header.version.unpack(), active_version, previous_version)) {
     return make_error(EPROTONOSUPPORT, "the message is for protocol {}, but the cluster uses {}",
                       format_version(header.version.unpack()), format_version(active_version));
   }

@@ -1,4 +1,4 @@
-// The messages of the membership protocol, version 1.0. docs/membership.md has the layout.
+// The messages of the membership protocol. docs/membership.md has the layout.
 #pragma once
 
 #include <variant>
@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "format/view.h"
+#include "membership/cluster_request.h"
 
 namespace rollfs {
 
@@ -44,12 +45,60 @@ struct ReplayReport {
   bool operator==(const ReplayReport&) const = default;
 };
 
-// The index of an alternative is its type code.
+// The response to a call with a ClusterRequest: a committed view satisfies it.
+struct ClusterResponse {
+  bool operator==(const ClusterResponse&) const = default;
+};
+
+// From the coordinator: the view after `epoch` will make `target` active if every member agrees.
+struct VersionPrepare {
+  uint64_t epoch = 0;
+  ProtocolVersion target;
+
+  bool operator==(const VersionPrepare&) const = default;
+};
+
+// The answer to the VersionPrepare of `epoch`.
+struct VersionVote {
+  uint64_t epoch = 0;
+  uint32_t error_code = 0;  // 0 if the sender agrees, and otherwise an errno value.
+  std::string reason;
+
+  bool operator==(const VersionVote&) const = default;
+};
+
+// Asks for a DrainReport. The view `switch_epoch` has changed the active version.
+struct DrainQuery {
+  uint64_t switch_epoch = 0;
+
+  bool operator==(const DrainQuery&) const = default;
+};
+
+// Every message of the previous version from the sender has been received.
+struct DrainReport {
+  uint64_t switch_epoch = 0;
+
+  bool operator==(const DrainReport&) const = default;
+};
+
+// Every member has sent its DrainReport.
+struct DrainNotice {
+  uint64_t switch_epoch = 0;
+
+  bool operator==(const DrainNotice&) const = default;
+};
+
+// The index of an alternative is its type code. Release 0.1.0 rejects the types from ClusterRequest
+// on: it fails such a call with EBADMSG, and is sent none of the others.
 using MembershipMessage =
-    std::variant<JoinRequest, JoinResponse, ViewUpdate, LeaveNotice, ReplayReport>;
+    std::variant<JoinRequest, JoinResponse, ViewUpdate, LeaveNotice, ReplayReport, ClusterRequest,
+                 ClusterResponse, VersionPrepare, VersionVote, DrainQuery, DrainReport,
+                 DrainNotice>;
 
 Bytes encode_membership_message(const MembershipMessage& message, ProtocolVersion active_version);
-// Fails with EPROTONOSUPPORT if the message is for another version, and otherwise with EBADMSG.
-Result<MembershipMessage> decode_membership_message(ByteSpan bytes, ProtocolVersion active_version);
+// Fails with EPROTONOSUPPORT if the message is for neither version, and otherwise with EBADMSG.
+Result<MembershipMessage> decode_membership_message(
+    ByteSpan bytes, ProtocolVersion active_version,
+    std::optional<ProtocolVersion> previous_version = std::nullopt);
 
 }  // namespace rollfs

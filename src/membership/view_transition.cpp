@@ -11,6 +11,8 @@
 namespace rollfs {
 namespace {
 
+constexpr size_t kMaxAdmissionSize = 4 * kKiB;  // A member and its registration.
+
 SlotIndex find_lowest_free_slot(const View& view) {
   std::vector<bool> is_used(view.used_slot_count + 1);
   for (const Member& member : view.members) {
@@ -31,6 +33,14 @@ void register_node(View& view, const Member& member) {
   node->supported_versions = member.supported_versions;
 }
 
+Result<> check_record_capacity(const View& view) {
+  if (get_max_view_record_size(view) + kMaxAdmissionSize > kViewCopySize) {
+    return make_error(ENOSPC, "the view record is full with {} members and {} registered nodes",
+                      view.members.size(), view.registered_nodes.size());
+  }
+  return {};
+}
+
 }  // namespace
 
 View begin_next_view(const View& view, uint64_t writer_key) {
@@ -41,7 +51,6 @@ View begin_next_view(const View& view, uint64_t writer_key) {
 }
 
 Result<NodeId> admit_member(View& next, Member candidate, SlotIndex slot_count) {
-  constexpr size_t kMaxAdmissionSize = 4 * kKiB;  // A member and its registration.
   TRY(check_version_support(next.active_version, candidate.supported_versions));
   const SlotIndex slot = find_lowest_free_slot(next);
   if (slot >= slot_count) {
@@ -49,10 +58,7 @@ Result<NodeId> admit_member(View& next, Member candidate, SlotIndex slot_count) 
                       "no slot is free: of {}, {} have members and {} await recovery", slot_count,
                       next.members.size(), next.recoveries.size());
   }
-  if (get_max_view_record_size(next) + kMaxAdmissionSize > kViewCopySize) {
-    return make_error(ENOSPC, "the view record is full with {} members and {} registered nodes",
-                      next.members.size(), next.registered_nodes.size());
-  }
+  TRY(check_record_capacity(next));
   const NodeId id{.slot = slot, .incarnation = next.epoch};
   candidate.id = id;
   candidate.is_suspect = false;
@@ -61,6 +67,40 @@ Result<NodeId> admit_member(View& next, Member candidate, SlotIndex slot_count) 
                       std::move(candidate));
   next.used_slot_count = std::max<SlotIndex>(next.used_slot_count, slot + 1);
   return id;
+}
+
+Result<> declare_software(View& next, const SoftwareDeclaration& declaration) {
+  const auto member = std::ranges::find(next.members, declaration.id, &Member::id);
+  if (member == next.members.end()) {
+    return make_error(EPERM, "node {} (incarnation {}) is not a member", declaration.id.slot,
+                      declaration.id.incarnation);
+  }
+  if (!contains_version(declaration.supported_versions, next.active_version)) {
+    return make_error(EPERM, "node '{}' declares protocol {}, but {} is active", member->node_name,
+                      format_versions(declaration.supported_versions),
+                      format_version(next.active_version));
+  }
+  TRY(check_record_capacity(next));
+  member->software_version = declaration.software_version;
+  member->supported_versions = declaration.supported_versions;
+  register_node(next, *member);
+  return {};
+}
+
+Result<> forget_node(View& next, const std::string& node_name) {
+  const auto node = std::ranges::find(next.registered_nodes, node_name, &RegisteredNode::name);
+  if (node == next.registered_nodes.end()) {
+    return {};
+  }
+  const auto member = std::ranges::find(next.members, node_name, &Member::node_name);
+  if (member == next.members.end()) {
+    next.registered_nodes.erase(node);
+  } else if (member->supported_versions != node->supported_versions) {
+    register_node(next, *member);
+  } else {
+    return make_error(EPERM, "node '{}' is a member; unmount it first", node_name);
+  }
+  return {};
 }
 
 void remove_member(View& next, NodeId id) {

@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "format/view.h"
+#include "membership/cluster_request.h"
 
 namespace rollfs {
 
@@ -15,6 +16,14 @@ View begin_next_view(const View& view, uint64_t writer_key);
 // EPROTONOSUPPORT, EBUSY (a slot will be free after recovery), EUSERS (every slot has a member) or
 // ENOSPC (the view record is full).
 Result<NodeId> admit_member(View& next, Member candidate, SlotIndex slot_count);
+
+// Replaces the versions of a member and of its registration. Fails with EPERM if it is no member or
+// would lack the active version, and with ENOSPC if the view record is full.
+Result<> declare_software(View& next, const SoftwareDeclaration& declaration);
+
+// Removes the registration of `node_name`, if any. If a member has that name, replaces a
+// registration that another node left behind with the member's, and otherwise fails with EPERM.
+Result<> forget_node(View& next, const std::string& node_name);
 
 // Frees the slot of a member that is fenced, has an empty log and holds no lock.
 void remove_member(View& next, NodeId id);

@@ -44,6 +44,11 @@ Task<Result<std::optional<Superblock>>> check_existing_volume(Environment enviro
 
 Task<Result<Superblock>> format_volume(Environment environment, BlockDevice& disk,
                                        FormatOptions options) {
+  const std::vector<ProtocolVersion> versions = get_supported_versions(options.max_protocol);
+  if (versions.empty()) {
+    co_return make_error(EINVAL, "the maximum protocol version is below those of this binary: {}",
+                         format_versions(kSupportedVersions));
+  }
   Superblock superblock =
       CO_TRY(plan_volume(disk.get_size(), disk.get_sector_size(), environment.random));
   superblock.has_acls = options.has_acls;
@@ -54,7 +59,7 @@ Task<Result<Superblock>> format_volume(Environment environment, BlockDevice& dis
   CO_TRY(co_await write_first_block(disk, {}));
   CO_TRY(co_await write_empty_filesystem(environment, disk, superblock, options.root_user_id,
                                          options.root_group_id));
-  CO_TRY(co_await write_initial_view(disk, superblock, get_supported_versions().back()));
+  CO_TRY(co_await write_initial_view(disk, superblock, versions.back()));
   CO_TRY(co_await write_first_block(disk, encode_superblock(superblock)));
   co_return superblock;
 }

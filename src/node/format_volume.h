@@ -12,6 +12,8 @@ struct FormatOptions {
   uint32_t root_user_id = 0;
   uint32_t root_group_id = 0;
   bool has_acls = false;
+  // The volume starts at the newest supported protocol version that is at most this one.
+  std::optional<ProtocolVersion> max_protocol;
 };
 
 // Fails without changing the disk if a node uses it (EBUSY), or if it holds a volume and

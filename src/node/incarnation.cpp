@@ -115,6 +115,7 @@ void Incarnation::fill_status(NodeStatus& status) const {
   status.id = membership_->get_node_id();
   status.view = membership_->get_view();
   status.is_coordinator = status.view->coordinator == *status.id;
+  status.is_changing_version = membership_->is_changing_version();
   status.remaining_lease = std::max(get_lease_expiry(), now) - now;
   status.locks = locks_->get_statistics();
   status.locks.messages_sent += file_locks_->get_message_count();

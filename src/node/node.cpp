@@ -70,6 +70,13 @@ class RejoiningNode final : public Node {
     co_return {};
   }
 
+  Task<Result<>> submit_cluster_request(ClusterRequest request) override {
+    if (state_ != NodeState::kServing) {
+      co_return make_error(EAGAIN, "node '{}' is joining or leaving", options_.mount.name);
+    }
+    co_return co_await incarnation_->get_membership().submit_request(std::move(request));
+  }
+
   [[nodiscard]] NodeStatus get_status() const override {
     NodeStatus status{.name = options_.mount.name,
                       .state = state_,

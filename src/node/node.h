@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "disk/block_device.h"
+#include "membership/cluster_request.h"
 #include "node/mount_backend.h"
 #include "node/mount_options.h"
 #include "node/node_status.h"
@@ -51,6 +52,9 @@ class Node : public MountBackend {
   // cluster. After an error or a timeout the node is stopped too, and the other members recover it
   // as after a crash. A node that was evicted and is not admitted again just stops.
   virtual Task<Result<>> stop() = 0;
+
+  // See Membership::submit_request(). Also fails with EAGAIN unless the node is serving.
+  virtual Task<Result<>> submit_cluster_request(ClusterRequest request) = 0;
 
   [[nodiscard]] virtual NodeStatus get_status() const = 0;
   // Fault injection in the peer network. Replaces the previous filter; `{}` blocks nothing.

@@ -1,5 +1,6 @@
 #include "node/node_commands.h"
 
+#include "node/cluster_commands.h"
 #include "node/control_protocol.h"
 
 namespace rollfs {
@@ -23,6 +24,7 @@ ControlCommandTable make_node_commands(Node& node) {
   ControlCommandTable commands;
   commands.emplace(kStatusCommand, std::bind_front(handle_status, std::ref(node)));
   commands.emplace(kFilterPeersCommand, std::bind_front(handle_filter_peers, std::ref(node)));
+  add_cluster_commands(commands, node);
   return commands;
 }
 

@@ -28,6 +28,7 @@ struct NodeStatus {
   std::optional<NodeId> id;
   std::shared_ptr<const View> view;
   bool is_coordinator = false;
+  bool is_changing_version = false;  // See Membership::is_changing_version().
   Duration remaining_lease{};
   LockStatistics locks;  // messages_sent includes the earlier incarnations.
   FilesystemStatistics filesystem;

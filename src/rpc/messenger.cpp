@@ -42,10 +42,26 @@ class NetworkMessenger final : public Messenger {
         member.session->flush_messages();
       }
     }
+    if (has_identity() && active_version != context_.active_version) {
+      context_.previous_version = context_.active_version;
+    }
     context_.local_id = id;
     context_.active_version = active_version;
     context_.view_changed.notify_all();
   }
+
+  [[nodiscard]] std::optional<ProtocolVersion> get_previous_version() const override {
+    return context_.previous_version;
+  }
+
+  [[nodiscard]] bool has_unacknowledged_previous_version() const override {
+    return context_.previous_version &&
+           std::ranges::any_of(members_, [](const MemberEntry& member) {
+             return member.session && member.session->has_unacknowledged_previous_version();
+           });
+  }
+
+  void retire_previous_version() override { context_.previous_version.reset(); }
 
   void set_members(const std::vector<PeerAddress>& members) override {
     CHECK(has_identity());

@@ -42,6 +42,10 @@ class Messenger : public Transport {
 
   // Must precede set_members() and send(). A later call may change only `active_version`.
   virtual void set_identity(NodeId id, ProtocolVersion active_version) = 0;
+  // True while a member has yet to acknowledge a message of get_previous_version().
+  [[nodiscard]] virtual bool has_unacknowledged_previous_version() const = 0;
+  // Stops accepting messages of get_previous_version().
+  virtual void retire_previous_version() = 0;
   // Replaces the member list, which may include this node. Drops the connection and the undelivered
   // messages, in both directions, of each member that is no longer listed.
   virtual void set_members(const std::vector<PeerAddress>& members) = 0;

@@ -6,7 +6,14 @@
 
 namespace rollfs {
 
-std::vector<ProtocolVersion> get_supported_versions() { return {{.major = 1, .minor = 0}}; }
+std::vector<ProtocolVersion> get_supported_versions(std::optional<ProtocolVersion> limit) {
+  return {kSupportedVersions.begin(),
+          limit ? std::ranges::upper_bound(kSupportedVersions, *limit) : kSupportedVersions.end()};
+}
+
+bool contains_version(std::span<const ProtocolVersion> versions, ProtocolVersion version) {
+  return std::ranges::find(versions, version) != versions.end();
+}
 
 std::string format_version(ProtocolVersion version) {
   return fmt::format("{}.{}", version.major, version.minor);
@@ -32,11 +39,20 @@ Result<ProtocolVersion> parse_version(std::string_view text) {
 }
 
 Result<> check_version_support(ProtocolVersion active, std::span<const ProtocolVersion> supported) {
-  if (std::ranges::find(supported, active) == supported.end()) {
+  if (!contains_version(supported, active)) {
     return make_error(EPROTONOSUPPORT,
                       "join refused: the cluster uses protocol version {}, the joining node "
                       "supports {}",
                       format_version(active), format_versions(supported));
+  }
+  return {};
+}
+
+Result<> check_message_version(ProtocolVersion version, ProtocolVersion active,
+                               std::optional<ProtocolVersion> previous) {
+  if (version != active && version != previous) {
+    return make_error(EPROTO, "the message has protocol version {}, but {} is active",
+                      format_version(version), format_version(active));
   }
   return {};
 }

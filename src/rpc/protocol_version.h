@@ -1,6 +1,8 @@
-// The protocol versions of this binary, and the version check of a join.
+// The protocol versions of this binary, what each one adds, and the checks of a version.
 #pragma once
 
+#include <array>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -11,8 +13,25 @@
 
 namespace rollfs {
 
-// Returns the versions that this binary can speak, in ascending order.
-std::vector<ProtocolVersion> get_supported_versions();
+// Behavior that a node may use only while every member understands it.
+struct ProtocolFeature {
+  ProtocolVersion first_version;
+};
+
+constexpr bool has_feature(ProtocolVersion version, ProtocolFeature feature) {
+  return version >= feature.first_version;
+}
+
+// The feature table: each version, followed by the ProtocolFeature constants that it adds. Other
+// code tests a feature and never compares versions. See docs/adding-a-version.md.
+inline constexpr ProtocolVersion kProtocol10{.major = 1, .minor = 0};
+
+// In ascending order.
+inline constexpr std::array kSupportedVersions{kProtocol10};
+
+// Returns the versions of kSupportedVersions that are at most `limit`.
+std::vector<ProtocolVersion> get_supported_versions(std::optional<ProtocolVersion> limit = {});
+bool contains_version(std::span<const ProtocolVersion> versions, ProtocolVersion version);
 
 // Returns "MAJOR.MINOR".
 std::string format_version(ProtocolVersion version);
@@ -24,5 +43,10 @@ Result<ProtocolVersion> parse_version(std::string_view text);
 // Fails with EPROTONOSUPPORT, naming both sides, unless the `supported` versions of a joining node
 // include the `active` version of the cluster.
 Result<> check_version_support(ProtocolVersion active, std::span<const ProtocolVersion> supported);
+
+// Fails with EPROTO unless a message of `version` may be delivered. `previous` is the result of
+// Transport::get_previous_version().
+Result<> check_message_version(ProtocolVersion version, ProtocolVersion active,
+                               std::optional<ProtocolVersion> previous);
 
 }  // namespace rollfs

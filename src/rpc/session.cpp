@@ -31,6 +31,10 @@ std::string describe_link(const PeerAddress& peer) {
                      peer.id.incarnation, peer.address.to_string());
 }
 
+ProtocolVersion get_batch_version(const BatchHeader& header) {
+  return {.major = header.major_version, .minor = header.minor_version};
+}
+
 Result<> decode_messages(NodeId sender, const Buffer& input, std::vector<Inbox::Message>& output) {
   ByteReader reader(input.get_span());
   while (!reader.get_remaining().empty()) {
@@ -178,9 +182,10 @@ Task<Result<>> Session::receive_batches(Connection& connection) {
     }
     const auto header = ByteReader(frame.get_span()).read<BatchHeader>();
     const Buffer messages = frame.slice(sizeof(header), frame.size() - sizeof(header));
-    const ProtocolVersion version{.major = header.major_version, .minor = header.minor_version};
+    const ProtocolVersion version = get_batch_version(header);
     const bool has_new_messages = !messages.empty() && header.sequence > received_sequence_;
-    if (has_new_messages && version != context_.active_version) {
+    if (has_new_messages && version != context_.active_version &&
+        version != context_.previous_version) {
       CO_TRY(co_await wait_for_version(version));
     }
     CO_TRY(accept_acknowledgement(header.acknowledged_sequence));
@@ -359,6 +364,14 @@ void Session::mark_in_use() {
 
 bool Session::awaits_acknowledgement() const {
   return !unacknowledged_batches_.empty() || is_abandoned_;
+}
+
+bool Session::has_unacknowledged_previous_version() const {
+  if (unacknowledged_batches_.empty()) {
+    return is_abandoned_;
+  }
+  const auto oldest = ByteReader(unacknowledged_batches_.front().get_span()).read<BatchHeader>();
+  return get_batch_version(oldest) != context_.active_version;
 }
 
 std::optional<LinkFailure> Session::get_link_failure() const {

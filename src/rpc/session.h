@@ -19,6 +19,7 @@ struct SessionContext {
   std::function<void(NodeId peer)> report_stale_view;  // Destroys no session inline.
   NodeId local_id;                                     // Its incarnation is 0 until it is known.
   ProtocolVersion active_version;
+  std::optional<ProtocolVersion> previous_version;  // See Transport::get_previous_version().
   WaitQueue view_changed;
 };
 
@@ -38,6 +39,7 @@ class Session {
   void adopt_connection(std::unique_ptr<Connection> connection);
 
   [[nodiscard]] std::optional<LinkFailure> get_link_failure() const;
+  [[nodiscard]] bool has_unacknowledged_previous_version() const;
   [[nodiscard]] bool is_responsive() const { return responsive_tick_count_ > 0; }
 
  private:

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/node_id.h"
@@ -28,6 +29,12 @@ class Transport {
   virtual void send(NodeId receiver, Channel channel, ByteSpan message) = 0;
   // Messages that arrive before a channel has a handler wait for it. A null handler removes it.
   virtual void set_handler(Channel channel, Handler handler) = 0;
+
+  // Has a value from a change of the active protocol version until no member has a message of the
+  // earlier version in transit. Meanwhile, handlers receive messages of both versions.
+  [[nodiscard]] virtual std::optional<ProtocolVersion> get_previous_version() const {
+    return std::nullopt;
+  }
 };
 
 }  // namespace rollfs

@@ -1,0 +1,121 @@
+#include "cli/upgrade_command.h"
+
+#include <fmt/format.h>
+
+#include "node/cluster_commands.h"
+#include "node/control_client.h"
+
+namespace rollfs {
+namespace {
+
+using Json = nlohmann::json;
+
+struct UpgradeArguments {
+  std::string mountpoint;
+  std::optional<std::string> target;
+  bool prints_json = false;
+};
+
+std::string format_cell(const Json& value) {
+  if (value.is_array()) {
+    return fmt::format("{}", fmt::join(value.get<std::vector<std::string>>(), ","));
+  }
+  if (value.is_string()) {
+    return value.get<std::string>();
+  }
+  return value.is_null() ? "-" : value.dump();
+}
+
+void print_step(std::string_view name, const Json& step, std::string_view missing_kind) {
+  if (step.is_null()) {
+    fmt::print("{}: no node supports {} protocol\n", name, missing_kind);
+    return;
+  }
+  const Json& blockers = step.at("blocking_nodes");
+  fmt::print("{} to {}: {}\n", name, format_cell(step.at("target")),
+             blockers.empty() ? "ready" : "blocked by");
+  for (const Json& node : blockers) {
+    fmt::print("  {} ({})\n", format_cell(node.at("name")),
+               node.at("is_member") ? "a member: change its binary or its max_protocol"
+                                    : "absent: mount it with another binary, or forget it");
+  }
+}
+
+Result<> run_status(const UpgradeArguments& arguments) {
+  const Json status = TRY(call_daemon(arguments.mountpoint, {{"command", kUpgradeStatusCommand}}));
+  if (arguments.prints_json) {
+    fmt::print("{}\n", status.dump(2));
+    return {};
+  }
+  fmt::print("active protocol: {}{}\n\n", format_cell(status.at("protocol_version")),
+             status.at("is_changing_version") ? " (a change is in progress)" : "");
+  constexpr std::string_view kRowFormat = "{:<6}{:<13}{:<10}{:<14}{}{}\n";
+  fmt::print(kRowFormat, "ID", "STATE", "SOFTWARE", "PROTOCOLS", "NAME", "");
+  for (const Json& node : status.at("nodes")) {
+    fmt::print(kRowFormat, format_cell(node.at("node_id")), format_cell(node.at("state")),
+               format_cell(node.at("software_version")),
+               format_cell(node.at("supported_protocol_versions")), format_cell(node.at("name")),
+               node.at("has_duplicate_name") ? " (not unique: mount with -o name=)" : "");
+  }
+  fmt::print("\n");
+  print_step("finalize", status.at("finalize"), "a newer");
+  print_step("rollback", status.at("rollback"), "an older");
+  return {};
+}
+
+Result<> run_version_change(std::string_view command, const UpgradeArguments& arguments) {
+  Json request{{"command", command}};
+  if (arguments.target) {
+    request["target"] = *arguments.target;
+  }
+  const Json result = TRY(call_daemon(arguments.mountpoint, request, kClusterCommandTimeout));
+  const std::string previous = format_cell(result.at("previous_version"));
+  const std::string active = format_cell(result.at("active_version"));
+  if (previous == active) {
+    fmt::print("protocol {} is already active\n", active);
+  } else {
+    fmt::print("changed the protocol from {} to {}\n", previous, active);
+  }
+  return {};
+}
+
+void add_status_subcommand(CLI::App& parent, CommandAction& action) {
+  const auto arguments = std::make_shared<UpgradeArguments>();
+  CLI::App* command =
+      parent.add_subcommand("status", "Show what each node runs, and which block the next step");
+  command->add_option("MOUNTPOINT", arguments->mountpoint, "Any mount of the volume")->required();
+  command->add_flag("--json", arguments->prints_json, "Print JSON");
+  command->footer("Example:\n  rollfs upgrade status /mnt/farm");
+  command->callback(
+      [arguments, &action] { action = [arguments] { return run_status(*arguments); }; });
+}
+
+void add_version_change_options(CLI::App& command, CommandAction& action,
+                                std::string_view control_command) {
+  const auto arguments = std::make_shared<UpgradeArguments>();
+  command.add_option("MOUNTPOINT", arguments->mountpoint, "Any mount of the volume")->required();
+  command.add_option("--to", arguments->target, "Instead of the version that `status` names")
+      ->type_name("MAJOR.MINOR");
+  command.footer(fmt::format("Example:\n  rollfs upgrade {} /mnt/farm", command.get_name()));
+  command.callback([arguments, control_command, &action] {
+    action = [=] { return run_version_change(control_command, *arguments); };
+  });
+}
+
+}  // namespace
+
+void add_upgrade_command(CLI::App& app, CommandAction& action) {
+  CLI::App* parent = app.add_subcommand("upgrade", "Upgrade a cluster while it stays mounted");
+  parent->require_subcommand(1);
+  add_status_subcommand(*parent, action);
+  add_version_change_options(
+      *parent->add_subcommand("finalize",
+                              "Raise the protocol version, once every node supports it"),
+      action, kFinalizeCommand);
+  add_version_change_options(
+      *parent->add_subcommand("rollback",
+                              "Lower the protocol version, so that older nodes can join"),
+      action, kRollbackCommand);
+}
+
+}  // namespace rollfs

@@ -1,0 +1,92 @@
+#include "membership/request_client.h"
+
+#include "base/log.h"
+#include "rpc/protocol_version.h"
+
+namespace rollfs {
+namespace {
+
+// Any other error comes from the network, a change of coordinator or a temporary state.
+bool is_final_error(const Error& error) {
+  return error.code == EPERM || error.code == EOPNOTSUPP || error.code == EINVAL ||
+         error.code == ENOSPC;
+}
+
+Task<Result<>> call_coordinator(MembershipContext& context, ViewPointer view,
+                                ClusterRequest request) {
+  const Member& coordinator = *view->find_member(view->coordinator);
+  const Result<Bytes> response = co_await context.messenger.call(
+      {coordinator.host, coordinator.port},
+      encode_membership_message(std::move(request), view->active_version), view->timeouts.silence);
+  if (response) {
+    co_return {};
+  }
+  if (response.error().code == EBADMSG) {
+    co_return make_error(EOPNOTSUPP,
+                         "the coordinator, node '{}', runs rollfs {}, which does not implement "
+                         "this request; upgrade that node first",
+                         coordinator.node_name, coordinator.software_version);
+  }
+  if (response.error().message.empty()) {
+    co_return add_context(response.error(),
+                          fmt::format("the coordinator, node '{}'", coordinator.node_name));
+  }
+  co_return Failure(response.error());
+}
+
+}  // namespace
+
+Task<Result<>> send_cluster_request(MembershipContext& context, LocalMember& member,
+                                    const VersionChanger& changer, ClusterRequest request) {
+  const Duration timeout = get_cluster_request_timeout(member.get_timeouts());
+  const TimePoint deadline = context.loop.get_time() + timeout;
+  while (true) {
+    const Result<> result = co_await call_coordinator(context, member.get_view(), request);
+    if (result) {
+      break;
+    }
+    if (is_final_error(result.error())) {
+      co_return result;
+    }
+    if (context.loop.get_time() >= deadline) {
+      co_return make_error(ETIMEDOUT, "not confirmed within {} s: {}", timeout / 1s,
+                           result.error().to_string());
+    }
+    co_await sleep_for(context.loop, member.get_timeouts().heartbeat_interval / 2);
+  }
+  const auto* change = std::get_if<VersionChangeRequest>(&request);
+  while (change != nullptr &&
+         (member.get_view()->active_version != change->target || changer.is_in_progress())) {
+    if (!co_await member.wait_for_change(deadline)) {
+      co_return make_error(ETIMEDOUT,
+                           "protocol {} was activated, but not every member confirmed it within "
+                           "{} s",
+                           format_version(change->target), timeout / 1s);
+    }
+  }
+  co_return {};
+}
+
+Task<> declare_own_software(MembershipContext& context, LocalMember& member) {
+  const SoftwareDeclaration declaration{member.get_id(), context.options.software_version,
+                                        context.options.supported_versions};
+  while (true) {
+    const ViewPointer view = member.get_view();
+    const Member& entry = *view->find_member(declaration.id);
+    if (entry.software_version == declaration.software_version &&
+        entry.supported_versions == declaration.supported_versions) {
+      co_return;
+    }
+    const Result<> result = co_await call_coordinator(context, view, declaration);
+    if (!result && is_final_error(result.error())) {
+      log_warning("the view keeps listing rollfs {} for this node: {}", entry.software_version,
+                  result.error().to_string());
+      while (member.get_view() == view) {
+        co_await member.wait_for_change();
+      }
+    }
+    co_await sleep_for(context.loop, member.get_timeouts().heartbeat_interval);
+  }
+}
+
+}  // namespace rollfs

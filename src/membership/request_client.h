@@ -1,0 +1,16 @@
+// A member's cluster requests to the coordinator.
+#pragma once
+
+#include "membership/version_changer.h"
+
+namespace rollfs {
+
+// Implements Membership::submit_request().
+Task<Result<>> send_cluster_request(MembershipContext& context, LocalMember& member,
+                                    const VersionChanger& changer, ClusterRequest request);
+
+// Makes the view list the software version and the protocol versions of `context.options`, which
+// differ from it after a live handover. Returns once it does.
+Task<> declare_own_software(MembershipContext& context, LocalMember& member);
+
+}  // namespace rollfs

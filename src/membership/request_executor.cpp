@@ -1,0 +1,102 @@
+#include "membership/request_executor.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "base/scope_exit.h"
+#include "membership/version_policy.h"
+#include "membership/view_transition.h"
+#include "rpc/protocol_version.h"
+
+namespace rollfs {
+namespace {
+
+// `voters` is the view in which every member has agreed.
+Result<> switch_version(View& next, const View& voters, ProtocolVersion target) {
+  if (next.epoch != voters.epoch + 1 || next.members != voters.members ||
+      next.coordinator != voters.coordinator) {
+    return make_error(EAGAIN, "a membership change interrupted the version change");
+  }
+  log_info("view {} changes the protocol from {} to {}", next.epoch,
+           format_version(next.active_version), format_version(target));
+  next.active_version = target;
+  return {};
+}
+
+}  // namespace
+
+Task<Result<>> RequestExecutor::execute_request(ClusterRequest request) {
+  return std::visit([this](auto& body) { return execute(std::move(body)); }, request);
+}
+
+Task<Result<>> RequestExecutor::execute(VersionChangeRequest request) {
+  const ViewPointer view = member_.get_view();
+  if (is_changing_version_) {
+    co_return make_error(EBUSY, "another version change is in progress");
+  }
+  if (view->active_version == request.target) {
+    co_return {};
+  }
+  CO_TRY(check_cluster_support(*view, request.target));
+  // The log of an evicted member has not been prepared.
+  if (!view->recoveries.empty()) {
+    co_return make_error(EBUSY, "{} evicted nodes await recovery", view->recoveries.size());
+  }
+  is_changing_version_ = true;
+  const ScopeExit allow_joins([this] { is_changing_version_ = false; });
+  const Result<> votes = co_await changer_.collect_votes(request.target);
+  const Result<> result = co_await submit_edit([view, votes, request](View& next) {
+    return votes ? switch_version(next, *view, request.target) : votes;
+  });
+  if (!result) {
+    count_probe("membership.version_change_abandoned");
+    log_warning("abandoned the change to protocol {}: {}", format_version(request.target),
+                result.error().to_string());
+  }
+  co_return result;
+}
+
+Task<Result<>> RequestExecutor::execute(ForgetRequest request) {
+  return submit_edit([request](View& next) { return forget_node(next, request.node_name); });
+}
+
+Task<Result<>> RequestExecutor::execute(SoftwareDeclaration declaration) {
+  return submit_edit([declaration](View& next) { return declare_software(next, declaration); });
+}
+
+Task<Result<>> RequestExecutor::execute(EvictionRequest request) {
+  const ScopeExit withdraw([&] { evictions_.erase(request.id); });
+  while (member_.get_view()->find_member(request.id) != nullptr) {
+    evictions_.insert(request.id);
+    CO_TRY(co_await submit_edit([request](View& next) -> Result<> {
+      if (next.coordinator == request.id) {
+        return make_error(EPERM, "node {} is the coordinator, and no other member can succeed it",
+                          request.id.slot);
+      }
+      return {};
+    }));
+  }
+  co_return {};
+}
+
+Task<Result<>> RequestExecutor::submit_edit(Edit edit) {
+  const auto pending = std::make_shared<PendingEdit>();
+  pending->apply = std::move(edit);
+  pending_edits_.push_back(pending);
+  trigger_.signal();
+  co_return co_await pending->committed.take_value();
+}
+
+RequestExecutor::EditBatch RequestExecutor::apply_edits(View& next) {
+  for (const auto& edit : pending_edits_) {
+    edit->result = edit->apply(next);
+  }
+  return std::exchange(pending_edits_, {});
+}
+
+void RequestExecutor::complete_edits(const EditBatch& edits) {
+  for (const auto& edit : edits) {
+    edit->committed.set_value(edit->result);
+  }
+}
+
+}  // namespace rollfs

@@ -1,0 +1,54 @@
+// The coordinator's execution of cluster requests.
+#pragma once
+
+#include <functional>
+
+#include "membership/version_changer.h"
+
+namespace rollfs {
+
+// Turns requests into edits, which the Coordinator includes in its next view.
+class RequestExecutor {
+ public:
+  // Changes `next`, which is complete except for its shards, or fails and changes nothing.
+  using Edit = std::function<Result<>(View& next)>;
+
+  struct PendingEdit {
+    Edit apply;
+    Result<> result;
+    Completion<Result<>> committed;
+  };
+  using EditBatch = std::vector<std::shared_ptr<PendingEdit>>;
+
+  // `trigger` starts the coordinator's next batch of changes.
+  RequestExecutor(LocalMember& member, VersionChanger& changer, Trigger& trigger)
+      : member_(member), changer_(changer), trigger_(trigger) {}
+
+  // Returns once a committed view satisfies `request`.
+  Task<Result<>> execute_request(ClusterRequest request);
+
+  // Applies the pending edits. Unless there are none, the caller commits `next` even if it has no
+  // changes, and then calls complete_edits().
+  EditBatch apply_edits(View& next);
+  static void complete_edits(const EditBatch& edits);
+
+  // While this is true, the coordinator admits no node.
+  [[nodiscard]] bool is_changing_version() const { return is_changing_version_; }
+  [[nodiscard]] const std::set<NodeId>& get_requested_evictions() const { return evictions_; }
+
+ private:
+  Task<Result<>> execute(VersionChangeRequest request);
+  Task<Result<>> execute(ForgetRequest request);
+  Task<Result<>> execute(EvictionRequest request);
+  Task<Result<>> execute(SoftwareDeclaration declaration);
+  Task<Result<>> submit_edit(Edit edit);
+
+  LocalMember& member_;
+  VersionChanger& changer_;
+  Trigger& trigger_;
+  EditBatch pending_edits_;
+  std::set<NodeId> evictions_;
+  bool is_changing_version_ = false;
+};
+
+}  // namespace rollfs
