@@ -78,6 +78,7 @@ Result<uint64_t> WorkloadRun::run_phase(const Phase& phase,
   LatencyHistogram latencies;
   std::latch start_signal(1);
   std::vector<std::jthread> threads;
+  threads.reserve(phase.client_count);
   const uint64_t phase_seed = derive_key(options_.seed, phases_.size());
   for (size_t index = 0; index < phase.client_count; ++index) {
     threads.push_back(start_client_thread([&, index](MutableByteSpan buffer) {
