@@ -183,29 +183,39 @@ Task<Result<Buffer>> FileData::merge_with_file(Inode& inode, uint64_t offset, By
 
 Task<Result<>> FileData::write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options) {
   LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
-  CO_TRY(check_has_data(*inode));
+  const bool has_changed = CO_TRY(co_await stage_write(*inode, offset, data, options));
+  if (!has_changed || (!requires_commit(*inode) && !cache_.is_over_capacity())) {
+    co_return {};
+  }
+  inode.guard = {};  // Other writes of the file can join the commit.
+  co_return co_await commit_write(*inode);
+}
+
+Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan data,
+                                         WriteOptions options) {
+  CO_TRY(check_has_data(inode));
   if (options.is_append) {
-    offset = inode->get_fields().size;
+    offset = inode.get_fields().size;
   }
   if (data.size() > Filesystem::kMaxTransferSize || offset > kMaxFileSize - data.size()) {
     co_return make_error(EFBIG);
   }
   if (data.empty()) {
-    co_return {};
+    co_return false;
   }
-  if (inode->get_fields().has_extents_past_end || inode->get_fields().has_unfinished_hole()) {
-    CO_TRY(co_await finish_truncation(*inode));
+  if (inode.get_fields().has_extents_past_end || inode.get_fields().has_unfinished_hole()) {
+    CO_TRY(co_await finish_truncation(inode));
   }
   Buffer merged;
   if (!options.original_data.empty()) {
-    merged = CO_TRY(co_await merge_with_file(*inode, offset, options.original_data, data));
+    merged = CO_TRY(co_await merge_with_file(inode, offset, options.original_data, data));
     if (merged.empty()) {
-      co_return {};
+      co_return false;
     }
     data = merged.get_span();
   }
-  if (!inode->xattrs.is_empty()) {
-    CO_TRY(co_await remove_capabilities(*inode, space_));
+  if (!inode.xattrs.is_empty()) {
+    CO_TRY(co_await remove_capabilities(inode, space_));
   }
 
   const uint64_t first_block = offset / kBlockSize;
@@ -214,28 +224,29 @@ Task<Result<>> FileData::write(InodeId id, uint64_t offset, ByteSpan data, Write
   const MutableByteSpan output = blocks.get_mutable_span();
   const bool has_partial_head = offset % kBlockSize != 0;
   if (has_partial_head) {
-    CO_TRY(co_await copy_block(*inode, first_block, output.first(kBlockSize)));
+    CO_TRY(co_await copy_block(inode, first_block, output.first(kBlockSize)));
   }
   if ((offset + data.size()) % kBlockSize != 0 && (block_count > 1 || !has_partial_head)) {
-    CO_TRY(co_await copy_block(*inode, first_block + block_count - 1, output.last(kBlockSize)));
+    CO_TRY(co_await copy_block(inode, first_block + block_count - 1, output.last(kBlockSize)));
   }
   std::ranges::copy(data, output.subspan(offset % kBlockSize).begin());
-  CO_TRY(co_await put_blocks(*inode, first_block, std::move(blocks), SpacePriority::kGrowth));
+  CO_TRY(co_await put_blocks(inode, first_block, std::move(blocks), SpacePriority::kGrowth));
 
-  InodeFields& fields = inode->modify_fields();
+  InodeFields& fields = inode.modify_fields();
   fields.size = std::max(fields.size, offset + data.size());
   fields.modification_time = fields.change_time = volume_.get_timestamp();
   if (options.clears_privileges) {
     clear_privileges(fields);
   }
-  if (!requires_commit(*inode) && !cache_.is_over_capacity()) {
-    co_return {};
-  }
+  co_return true;
+}
+
+Task<Result<>> FileData::commit_write(Inode& inode) {
+  const InodeId id = inode.get_id();
   // Between nodes that take turns, the first write under a grant is usually the last one too.
-  if (!std::exchange(inode->was_written_under_grant, true) && !references_.is_only_holder(id)) {
+  if (!std::exchange(inode.was_written_under_grant, true) && !references_.is_only_holder(id)) {
     volume_.start_record_flush(id.number);
   }
-  inode = {};  // Other writes of the file can join the commit.
   CO_TRY(co_await volume_.log.commit());
   cache_.evict_excess();
   co_return {};

@@ -26,8 +26,15 @@ class FileData : private LockHooks {
   // Locks the inode in EX, and makes its extents map all of its data and nothing else.
   Task<Result<LockedInode>> lock_with_exact_extents(InodeId id);
 
+  // Makes the results of stage_write() durable.
+  Task<Result<>> commit_write(Inode& inode);
+
   // The following methods require the kInode lock in EX.
 
+  // Changes the file in its last step, so the caller can change other objects atomically with it.
+  // Returns false if the write has no effect.
+  Task<Result<bool>> stage_write(Inode& inode, uint64_t offset, ByteSpan data,
+                                 WriteOptions options);
   // Sets the size in its last step, so the caller can change other fields atomically with it. The
   // caller then calls finish_truncation().
   Task<Result<>> resize(Inode& inode, uint64_t size);
