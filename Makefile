@@ -6,10 +6,20 @@ JOBS ?= $(shell scripts/count-jobs.sh)
 BUILD_DIRECTORY := build/$(if $(SANITIZERS),sanitized,release)
 CTEST := ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error
 
-.PHONY: build test test-simulated demo lint format clean configure build-all
+.PHONY: build package test-package test test-simulated demo lint format clean configure build-all
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target rollfs
+
+package: build
+	@scripts/install-packages.sh package
+	cmake --build $(BUILD_DIRECTORY) --target documentation
+	rm -f build/rollfs_*.deb
+	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B build
+
+test-package: package
+	@scripts/check-fuse.sh
+	scripts/check-package.sh build/rollfs_*.deb
 
 test: build-all
 	@scripts/check-fuse.sh

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the missing Debian packages of each named group.
-# Usage: install-packages.sh {build|lint|sanitizers}...
+# Usage: install-packages.sh {build|lint|package|sanitizers}...
 set -euo pipefail
 
 declare -A packages_by_group=(
@@ -8,6 +8,7 @@ declare -A packages_by_group=(
            libexpected-dev libfmt-dev libgmock-dev libgtest-dev libisal-dev libsodium-dev
            libspdlog-dev nlohmann-json3-dev jq"
   [lint]="clang-format-19 clang-tidy-19 shellcheck"
+  [package]="dpkg-dev file"
   [sanitizers]="libclang-rt-19-dev llvm-19"
 )
 

@@ -6,7 +6,7 @@ cd "$(dirname "$0")/.."
 
 readonly build_directory=$1 job_count=$2
 
-shellcheck .ci/run scripts/*.sh examples/*/*.sh
+shellcheck .ci/run scripts/*.sh packaging/sbin/* examples/*/*.sh
 
 # All layers share one namespace, and the linker silently merges the inline members of two types
 # that have the same name.

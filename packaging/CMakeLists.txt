@@ -1,0 +1,35 @@
+# The files of an installation, and the Debian package. The package has no maintainer scripts, so
+# that installing or removing it cannot affect a running mount.
+set(manual_directory ${CMAKE_CURRENT_BINARY_DIR}/man8)
+set(completion_file ${CMAKE_CURRENT_BINARY_DIR}/rollfs)
+add_custom_target(documentation
+  COMMAND ${CMAKE_COMMAND} -E rm -rf ${manual_directory}
+  COMMAND rollfs generate manual ${manual_directory}
+  COMMAND ${CMAKE_COMMAND} -E copy ${CMAKE_CURRENT_SOURCE_DIR}/mount.rollfs.8 ${manual_directory}
+  COMMAND gzip -9 --no-name --recursive ${manual_directory}
+  COMMAND rollfs generate completion > ${completion_file})
+
+install(TARGETS rollfs DESTINATION bin)
+install(DIRECTORY sbin/ DESTINATION sbin USE_SOURCE_PERMISSIONS)
+install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
+install(DIRECTORY ${manual_directory} DESTINATION share/man)
+foreach(helper IN ITEMS umount.fuse mkfs fsck)
+  set(link ${CMAKE_CURRENT_BINARY_DIR}/${helper}.rollfs.8.gz)
+  file(CREATE_LINK mount.rollfs.8.gz ${link} SYMBOLIC)
+  install(FILES ${link} DESTINATION share/man/man8)
+endforeach()
+install(FILES ${completion_file} DESTINATION share/bash-completion/completions)
+install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/rollfs)
+install(DIRECTORY ../docs DESTINATION share/doc/rollfs)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "rollfs maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "shared-disk cluster filesystem")
+set(CPACK_PACKAGE_DESCRIPTION "Lets many machines mount one SAN volume at the same time.")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION admin)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "fuse3, mount")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "multipath-tools, open-iscsi, prometheus-node-exporter")
+include(CPack)

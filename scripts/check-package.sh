@@ -1,0 +1,148 @@
+#!/usr/bin/env bash
+# Installs the package with dpkg and uses it as an administrator would. Everything happens in
+# private mount and PID namespaces, over overlays of /usr, /etc and /var, so nothing remains.
+# Usage: check-package.sh PACKAGE [OLDER_PACKAGE]
+set -euo pipefail
+
+fail() {
+  echo "error: $1" >&2
+  exit 1
+}
+
+if [[ $1 != --in-namespace ]]; then
+  ((EUID == 0)) || fail "installing the package requires root"
+  directory=$(mktemp -d --tmpdir rollfs-package-XXXXXX)
+  trap 'rmdir "$directory"' EXIT
+  unshare --mount --pid --fork --kill-child --mount-proc \
+    "$0" --in-namespace "$directory" "$(realpath "$1")" "$(realpath "${2:-$1}")"
+  exit
+fi
+readonly directory=$2 package=$3 older_package=$4
+
+# Usage: expect_status EXIT_STATUS COMMAND...
+expect_status() {
+  local exit_status=0
+  "${@:2}" >output.txt 2>&1 || exit_status=$?
+  ((exit_status == $1)) || fail "'${*:2}' exited with $exit_status, not $1: $(cat output.txt)"
+}
+
+# Usage: expect_output PATTERN COMMAND...
+expect_output() {
+  expect_status 0 "${@:2}"
+  grep -q -- "$1" output.txt || fail "'${*:2}' did not print '$1': $(cat output.txt)"
+}
+
+get_daemon_pid() { rollfs status "$1" --json | jq -r .pid; }
+
+isolate_system_directories() {
+  # The copies of the machine's mounts in this namespace would keep their daemons from exiting.
+  umount --all --lazy --no-canonicalize --internal-only --types fuse.rollfs || true
+  mount -t tmpfs tmpfs "$directory"
+  cd "$directory"
+  local name
+  for name in usr etc var; do
+    mkdir -p "upper/$name" "work/$name"
+    mount -t overlay overlay "/$name" \
+      -o "lowerdir=/$name,upperdir=$directory/upper/$name,workdir=$directory/work/$name"
+  done
+  mount -t tmpfs tmpfs /run
+  rm -f /etc/dpkg/dpkg.cfg.d/* # Container images exclude the manual pages.
+  export PATH=/usr/sbin:/usr/bin
+}
+
+check_documentation() {
+  local page
+  for page in rollfs rollfs-cluster-up mount.rollfs fsck.rollfs; do
+    expect_output '^.SH SYNOPSIS' zcat "/usr/share/man/man8/$page.8.gz"
+  done
+  # shellcheck source=/dev/null
+  source /usr/share/bash-completion/completions/rollfs
+  COMP_WORDS=(rollfs cluster up /tmp/farm --nod) COMP_CWORD=4
+  _complete_rollfs
+  [[ ${COMPREPLY[*]} == --nodes ]] || fail "--nod was completed to '${COMPREPLY[*]}'"
+}
+
+# Sets `disk`.
+start_disk() {
+  rollfs disk serve image --size 1T --listen 127.0.0.1:0 >disk.log 2>&1 &
+  until disk=tcp://$(grep -om1 '127.0.0.1:[0-9]*' disk.log); do
+    kill -0 $! || fail "the disk did not start: $(cat disk.log)"
+    sleep 0.05
+  done
+}
+
+check_mkfs() {
+  expect_status 8 fsck.rollfs "$disk"
+  expect_status 0 mkfs -t rollfs "$disk"
+  expect_status 1 mkfs -t rollfs "$disk"
+  expect_status 0 mkfs -t rollfs -q -f "$disk"
+}
+
+check_mount() {
+  local name options=_netdev,nofail,x-systemd.requires=rollfs-storage.target
+  mkdir a b bind
+  for name in a b; do
+    echo "$disk $directory/$name rollfs $options,log_file=$directory/$name.log 0 0"
+  done >/etc/fstab
+  expect_status 32 mount -o no_such_option a
+  expect_status 0 mount --fake a
+  expect_status 1 findmnt "$directory/a"
+  expect_status 0 mount --all
+  expect_status 0 mount --all
+  # systemd reads this option again once the filesystem is mounted.
+  expect_output _netdev findmnt --mtab --output OPTIONS "$directory/a"
+  expect_status 1 mount -o remount,ro a
+  expect_status 8 fsck.rollfs "$disk"
+  expect_status 0 fsck.rollfs -a "$disk"
+}
+
+# Replaces the package under a mount, and then the daemon under an open file.
+check_upgrade() {
+  local old_pid new_pid
+  old_pid=$(get_daemon_pid a)
+  exec 3>a/open-file
+  echo before >&3
+  expect_status 0 dpkg --install "$package"
+  [[ $(get_daemon_pid a) == "$old_pid" ]] || fail "installing the package replaced the daemon"
+  echo installed >&3
+  cp "/proc/$old_pid/cgroup" cgroup.txt
+  # In a session of its own, all of whose processes are then killed, as after a logout.
+  expect_status 137 bash -c "setsid --wait sh -c \
+    'rollfs upgrade node a --binary /usr/bin/rollfs && kill -KILL 0' 3>&-; exit"
+  new_pid=$(get_daemon_pid a)
+  [[ $new_pid != "$old_pid" ]] || fail "the upgrade did not replace the daemon"
+  expect_output '^/usr/bin/rollfs$' readlink "/proc/$new_pid/exe"
+  expect_status 0 cmp cgroup.txt "/proc/$new_pid/cgroup"
+  echo upgraded >&3
+  exec 3>&-
+  expect_output '^before installed upgraded$' xargs --arg-file b/open-file
+}
+
+check_umount() {
+  mount --bind b bind
+  expect_status 0 umount b
+  expect_output upgraded cat bind/open-file
+  mount --bind bind b
+  expect_status 0 umount bind
+  exec 3<a/open-file
+  expect_status 32 umount a
+  exec 3<&-
+  expect_status 0 umount a b
+  # Without a delay: umount must have waited for both nodes to leave.
+  expect_output '"was_shut_down_cleanly": true' rollfs fsck "$disk" --json
+  expect_status 0 fsck.rollfs -f "$disk"
+  expect_status 16 fsck.rollfs -n -y "$disk"
+}
+
+isolate_system_directories
+expect_status 0 dpkg --install "$older_package"
+start_disk
+check_mkfs
+check_mount
+expect_status 0 rollfs bench farm --mounts a,b --rate 100 --scale 0.002 --duration 3s
+check_upgrade
+check_documentation
+check_umount
+expect_status 0 dpkg --purge rollfs
+[[ ! -e /usr/bin/rollfs ]] || fail "purging the package left /usr/bin/rollfs"
+echo "The package passed: $package"
