@@ -25,6 +25,8 @@ function(add_test_program directory)
   endif()
   add_executable(${directory}_test ${sources})
   target_link_libraries(${directory}_test PRIVATE rollfs_support GTest::gtest_main ${ARGN})
+  target_compile_definitions(${directory}_test
+                             PRIVATE ROLLFS_DATA_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/data")
   gtest_discover_tests(${directory}_test DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES
                        PROPERTIES TIMEOUT 600 LABELS ${directory})
 endfunction()

@@ -295,4 +295,19 @@ std::optional<LockRequest> CachedLock::find_request() const {
   return std::nullopt;
 }
 
+// A writer updates its value from cached data, which the restored lock will not have.
+void CachedLock::save_state(SnapshotWriter& writer) const {
+  writer.write(held_mode_, requested_modes_, conflicts_, is_release_requested_);
+  write_lock_value(writer, can_write_value(held_mode_) ? LockValue{} : value_);
+}
+
+void CachedLock::restore_state(SnapshotReader& reader) {
+  reader.read_into(held_mode_, requested_modes_, conflicts_, is_release_requested_);
+  value_ = read_lock_value(reader);
+  usable_mode_ = held_mode_;
+  undelivered_conflicts_ = conflicts_;
+  // A try request cannot be withdrawn, and no other try request would recall its unused grant.
+  is_release_requested_ |= requested_modes_[to_index(LockQueueing::kTry)] != LockMode::kNull;
+}
+
 }  // namespace rollfs

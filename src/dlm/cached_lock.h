@@ -4,7 +4,7 @@
 #include <array>
 #include <optional>
 
-#include "dlm/lock_codec.h"
+#include "dlm/lock_snapshot.h"
 #include "runtime/sync.h"
 
 namespace rollfs {
@@ -81,6 +81,10 @@ class CachedLock : public IdleListHook, public WorkListHook {
   // Returns the modes for LockHooks::prepare_downconversion().
   std::optional<Downconversion> take_downconversion();
   std::optional<LockRequest> take_request();
+
+  // A running downconversion is not saved: its conflict starts it again.
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader);
 
  private:
   enum class Phase : uint8_t { kStable, kHookPending, kHookRunning, kFailed };

@@ -73,4 +73,12 @@ void LockBackup::report_if_unreachable(NodeId owner, Replica& replica) {
   });
 }
 
+void LockBackup::restore_state(SnapshotReader& reader) {
+  reader.read_into(replicas_);
+  for (const auto& [owner, replica] : replicas_) {
+    reader.require(replica.shards.empty() || replica.shards.rbegin()->first < kShardCount,
+                   "a replica has an unknown shard");
+  }
+}
+
 }  // namespace rollfs

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "dlm/lock_router.h"
+#include "dlm/lock_snapshot.h"
 
 namespace rollfs {
 
@@ -18,16 +19,27 @@ class LockBackup {
   // `owner` is a member. Ignores `update` unless the assignment of `assignment_epoch` is current.
   void handle_update(NodeId owner, uint64_t assignment_epoch, const MirrorUpdate& update);
 
+  void save_state(SnapshotWriter& writer) const { writer.write(replicas_); }
+  void restore_state(SnapshotReader& reader);
+
  private:
   struct Shard {
     LockMap<LockMode> modes;
     bool is_complete = false;
     uint64_t reported_epoch = 0;
+
+    static constexpr auto get_snapshot_fields() {
+      return std::tuple(&Shard::modes, &Shard::is_complete, &Shard::reported_epoch);
+    }
   };
 
   struct Replica {
     uint64_t assignment_epoch = 0;
     std::map<ShardIndex, Shard> shards;
+
+    static constexpr auto get_snapshot_fields() {
+      return std::tuple(&Replica::assignment_epoch, &Replica::shards);
+    }
   };
 
   [[nodiscard]] bool is_assigned(NodeId owner, uint64_t assignment_epoch) const;

@@ -30,14 +30,18 @@ LockClient::LockClient(EventLoop& loop, LockRouter& router, LockManagerOptions o
   worker_.spawn(run_worker());
 }
 
-void LockClient::discard_values() {
+void LockClient::visit_locks(const auto& visit) const {
   for (const auto& table : tables_) {
     if (table) {
       for (const auto& lock : *table) {
-        lock->get_value() = {};
+        visit(*lock);
       }
     }
   }
+}
+
+void LockClient::discard_values() {
+  visit_locks([](CachedLock& lock) { lock.get_value() = {}; });
 }
 
 void LockClient::apply_view(const View* previous_view) {
@@ -84,13 +88,7 @@ void LockClient::stop() {
   }
   worker_.cancel_all();
   downconversions_.cancel_all();
-  for (const auto& table : tables_) {
-    if (table) {
-      for (const auto& lock : *table) {
-        lock->set_failed(ESHUTDOWN);
-      }
-    }
-  }
+  visit_locks([](CachedLock& lock) { lock.set_failed(ESHUTDOWN); });
   downconversion_finished_.notify_all();
 }
 
@@ -347,6 +345,45 @@ Task<> LockClient::run_downconversion(CachedLock& lock, CachedLock::Downconversi
   update_lock(lock);
   work_added_.notify_all();  // The end of this task can make an eviction due.
   downconversion_finished_.notify_all();
+}
+
+void LockClient::save_state(SnapshotWriter& writer) const {
+  size_t lock_count = 0;
+  for (const auto& table : tables_) {
+    lock_count += table ? table->size() : 0;
+  }
+  writer.write_count(lock_count);
+  visit_locks([&](const CachedLock& lock) {
+    writer.write(lock.get_name());
+    lock.save_state(writer);
+  });
+}
+
+void LockClient::restore_state(SnapshotReader& reader) {
+  worker_.cancel_all();
+  for (size_t count = reader.read_count(); count > 0; --count) {
+    CachedLock& lock = open_lock(reader.read<LockName>());
+    if (!reader.require(lock.is_unused(), "a lock is listed twice")) {
+      return;
+    }
+    lock.restore_state(reader);
+    held_lock_count_ += lock.get_held_mode() != LockMode::kNull ? 1 : 0;
+  }
+}
+
+// Unlike an acquisition, this ignores the conflicts, which the saved guard preceded.
+LockGuard LockClient::restore_guard(LockName name, LockMode mode) {
+  CachedLock* lock = find_lock(name);
+  if (lock == nullptr || !is_covering(lock->get_usable_mode(), mode)) {
+    return {};
+  }
+  lock->add_guard(mode);
+  return {*lock, mode};
+}
+
+void LockClient::resume() {
+  visit_locks([this](CachedLock& lock) { update_lock(lock); });
+  worker_.spawn(run_worker());
 }
 
 }  // namespace rollfs

@@ -33,6 +33,12 @@ class LockClient {
   void release_when_idle(LockName name);
   Task<Result<>> release_all();
 
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader);
+  LockGuard restore_guard(LockName name, LockMode mode);
+  // See LockManager::resume_client().
+  void resume();
+
   // `body` is a grant, denial or callback of the current epoch of the lock's shard.
   Result<> handle_message(const LockMessageBody& body);
 
@@ -53,6 +59,7 @@ class LockClient {
   void handle_denial(const LockDenial& denial);
   void handle_callback(const LockCallback& callback);
 
+  void visit_locks(const auto& visit) const;
   [[nodiscard]] CachedLock* find_lock(LockName name) const;
   CachedLock& open_lock(LockName name);
   void erase_lock(LockName name);

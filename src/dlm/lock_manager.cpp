@@ -73,6 +73,32 @@ class ShardedLockManager final : public LockManager {
             .mastered_resource_count = master_.get_resource_count()};
   }
 
+  void save_state(SnapshotWriter& writer) const override {
+    master_.save_state(writer);
+    backup_.save_state(writer);
+    client_.save_state(writer);
+    mirror_.save_state(writer);
+    writer.write(deferred_messages_);
+  }
+
+  void restore_state(std::shared_ptr<const View> view, SnapshotReader& reader) override {
+    CHECK(!router_.has_view());
+    router_.replace_view(std::move(view));
+    master_.restore_state(reader);
+    backup_.restore_state(reader);
+    client_.restore_state(reader);
+    mirror_.restore_state(reader);
+    reader.read_into(deferred_messages_);
+    for (const auto& [sender, encoded_message] : deferred_messages_) {
+      deferred_size_ += sizeof(DeferredMessage) + encoded_message.size();
+    }
+  }
+
+  LockGuard restore_guard(LockName name, LockMode mode) override {
+    return client_.restore_guard(name, mode);
+  }
+  void resume_client() override { client_.resume(); }
+
  private:
   using DeferredMessage = std::pair<NodeId, Bytes>;
 

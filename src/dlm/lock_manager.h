@@ -14,6 +14,8 @@
 namespace rollfs {
 
 class CachedLock;
+class SnapshotReader;
+class SnapshotWriter;
 
 // One local use of a lock that this node caches. Guards exclude each other within a node exactly
 // as between nodes. Releasing a guard sends nothing and runs no hook inline.
@@ -136,6 +138,16 @@ class LockManager {
   virtual Task<Result<>> release_all() = 0;
 
   [[nodiscard]] virtual LockStatistics get_statistics() const = 0;
+
+  // Saves both roles, without guards and waiters, and without the values that this node may write.
+  virtual void save_state(SnapshotWriter& writer) const = 0;
+  // Replaces the first apply_view(); `view` is that of the saving manager. Until resume_client(),
+  // the node acts as a master but calls no hook and releases no lock.
+  virtual void restore_state(std::shared_ptr<const View> view, SnapshotReader& reader) = 0;
+  // Replaces a guard of the saving manager, in the step of restore_state(). Returns an empty guard
+  // unless the node holds the lock in `mode`.
+  virtual LockGuard restore_guard(LockName name, LockMode mode) = 0;
+  virtual void resume_client() = 0;
 };
 
 }  // namespace rollfs

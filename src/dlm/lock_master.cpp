@@ -242,6 +242,10 @@ void LockMaster::process_resource(Shard& shard, LockResource& resource) {
   if (shard.unreported_nodes.empty()) {
     resource.process_queue(router_);
   }
+  retain_or_erase_if_unused(shard, resource);
+}
+
+void LockMaster::retain_or_erase_if_unused(Shard& shard, LockResource& resource) {
   if (!resource.is_unused()) {
     return;
   }
@@ -266,6 +270,39 @@ void LockMaster::trim_retained_values(size_t max_count) {
     remove_from_retained(retained_.front());
     shards_[get_shard_index(name)]->resources.erase(name);
   }
+}
+
+void LockMaster::save_state(SnapshotWriter& writer) const {
+  for (const auto& shard : shards_) {
+    if (shard) {
+      writer.write(shard->unreported_nodes, shard->represented_nodes, shard->has_departed_nodes);
+      writer.write_count(shard->resources.size());
+      for (const auto& resource : shard->resources) {
+        writer.write(resource->get_name());
+        resource->save_state(writer);
+      }
+    }
+  }
+}
+
+void LockMaster::restore_state(SnapshotReader& reader) {
+  for (ShardIndex index = 0; index < kShardCount; ++index) {
+    if (router_.get_master(index) != router_.get_self()) {
+      continue;
+    }
+    Shard& shard = *(shards_[index] = std::make_unique<Shard>(router_.get_shard_epoch(index)));
+    reader.read_into(shard.unreported_nodes, shard.represented_nodes, shard.has_departed_nodes);
+    for (size_t count = reader.read_count(); count > 0; --count) {
+      const auto name = reader.read<LockName>();
+      if (!reader.require(get_shard_index(name) == index, "a lock is in another shard")) {
+        return;
+      }
+      LockResource& resource = open_resource(shard, name);
+      resource.restore_state(reader);
+      retain_or_erase_if_unused(shard, resource);
+    }
+  }
+  sweeper_.spawn(sweep_shards());
 }
 
 }  // namespace rollfs

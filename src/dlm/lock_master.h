@@ -27,6 +27,10 @@ class LockMaster {
 
   [[nodiscard]] size_t get_resource_count() const;
 
+  // The view of the router tells which shards the state has.
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader);
+
  private:
   struct NodeIdHash {
     size_t operator()(NodeId node) const { return (node.incarnation << 16) | node.slot; }
@@ -55,6 +59,7 @@ class LockMaster {
   LockResource& open_resource(Shard& shard, LockName name);
   // Follows every change of `resource`. May destroy it.
   void process_resource(Shard& shard, LockResource& resource);
+  void retain_or_erase_if_unused(Shard& shard, LockResource& resource);
   void remove_from_retained(LockResource& resource);
   void trim_retained_values() { trim_retained_values(max_retained_value_count_); }
   void trim_retained_values(size_t max_count);

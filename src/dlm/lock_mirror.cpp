@@ -11,6 +11,30 @@ namespace {
 // How long a release waits for a grant to share its update. A backup overstates the mode meanwhile.
 constexpr Duration kReleaseDelay = 10ms;
 
+void write_shard_set(SnapshotWriter& writer, const std::bitset<kShardCount>& shards) {
+  writer.write_count(shards.count());
+  for (ShardIndex index = 0; index < kShardCount; ++index) {
+    if (shards[index]) {
+      writer.write(index);
+    }
+  }
+}
+
+std::bitset<kShardCount> read_shard_set(SnapshotReader& reader) {
+  std::bitset<kShardCount> shards;
+  for (const ShardIndex index : reader.read<std::vector<ShardIndex>>()) {
+    if (reader.require(index < kShardCount, "a mirrored shard is unknown")) {
+      shards.set(index);
+    }
+  }
+  return shards;
+}
+
+bool is_for_client(const LockMessageBody& body) {
+  return std::holds_alternative<LockGrant>(body) || std::holds_alternative<LockDenial>(body) ||
+         std::holds_alternative<LockCallback>(body);
+}
+
 }  // namespace
 
 LockMirror::LockMirror(EventLoop& loop, LockRouter& router, LockClient& client, MirrorScope scope)
@@ -83,13 +107,17 @@ Result<> LockMirror::forward_message(LockName name, uint64_t shard_epoch, LockMe
   } else if (!delayed_locks_.contains(name)) {
     return client_.handle_message(body);
   }
-  DelayedLock& lock = delayed_locks_[name];
+  delay_message({name, shard_epoch, required_sequence, std::move(body)});
+  return {};
+}
+
+void LockMirror::delay_message(DelayedMessage message) {
+  DelayedLock& lock = delayed_locks_[message.name];
   ++lock.message_count;
-  if (grant != nullptr) {
+  if (const auto* grant = std::get_if<LockGrant>(&message.body)) {
     lock.granted_mode = join_modes(lock.granted_mode, grant->mode);
   }
-  delayed_messages_.push_back({name, shard_epoch, required_sequence, std::move(body)});
-  return {};
+  delayed_messages_.push_back(std::move(message));
 }
 
 void LockMirror::handle_acknowledgement(NodeId backup, uint64_t sequence) {
@@ -221,6 +249,36 @@ Task<> LockMirror::run_flusher() {
       co_await changed_.wait_until(loop_.get_time() + kReleaseDelay);
     }
     flush_changes({});
+  }
+}
+
+void LockMirror::save_state(SnapshotWriter& writer) const {
+  writer.write(backups_, sent_sequence_, removal_sequence_, changed_names_,
+               is_acknowledgement_required_);
+  write_shard_set(writer, mirrored_shards_);
+  write_shard_set(writer, removed_shards_);
+  writer.write_count(delayed_messages_.size());
+  for (const DelayedMessage& message : delayed_messages_) {
+    Bytes encoded_message;
+    encode_lock_message({router_.get_view().active_version, message.shard_epoch, message.body},
+                        encoded_message);
+    writer.write(message.name, message.required_sequence, encoded_message);
+  }
+}
+
+void LockMirror::restore_state(SnapshotReader& reader) {
+  reader.read_into(backups_, sent_sequence_, removal_sequence_, changed_names_,
+                   is_acknowledgement_required_);
+  mirrored_shards_ = read_shard_set(reader);
+  removed_shards_ = read_shard_set(reader);
+  for (size_t count = reader.read_count(); count > 0; --count) {
+    const auto name = reader.read<LockName>();
+    const auto required_sequence = reader.read<uint64_t>();
+    Result<LockMessage> message = decode_lock_message(reader.read<Bytes>());
+    if (!reader.require(message && is_for_client(message->body), "a delayed message is invalid")) {
+      return;
+    }
+    delay_message({name, message->epoch, required_sequence, std::move(message->body)});
   }
 }
 

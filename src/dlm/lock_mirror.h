@@ -28,6 +28,9 @@ class LockMirror {
   // The client has lowered its mode of `name`.
   void record_release(LockName name);
 
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader);
+
  private:
   using ShardSet = std::bitset<kShardCount>;
 
@@ -35,6 +38,10 @@ class LockMirror {
     NodeId id;
     uint64_t assignment_epoch = 0;
     uint64_t acknowledged_sequence = 0;
+
+    static constexpr auto get_snapshot_fields() {
+      return std::tuple(&Backup::id, &Backup::assignment_epoch, &Backup::acknowledged_sequence);
+    }
   };
 
   struct DelayedMessage {
@@ -57,6 +64,7 @@ class LockMirror {
   // Adds the changed locks to `update`, and sends it to every backup unless it is empty.
   void flush_changes(MirrorUpdate update);
   void send_update(const Backup& backup, const MirrorUpdate& update);
+  void delay_message(DelayedMessage message);
   void deliver_acknowledged_messages();
   Task<> run_flusher();
 

@@ -168,4 +168,14 @@ void LockResource::notify_holders(LockRouter& router) {
   }
 }
 
+void LockResource::save_state(SnapshotWriter& writer) const {
+  writer.write(holders_, requests_);
+  write_lock_value(writer, value_);
+}
+
+void LockResource::restore_state(SnapshotReader& reader) {
+  reader.read_into(holders_, requests_);
+  value_ = read_lock_value(reader);
+}
+
 }  // namespace rollfs

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "dlm/lock_router.h"
+#include "dlm/lock_snapshot.h"
 
 namespace rollfs {
 
@@ -35,6 +36,9 @@ class LockResource : public ListHook {
   // Grants and denies what it can, and tells each holder about changes of its conflicts.
   void process_queue(LockRouter& router);
 
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader);
+
  private:
   struct Holder {
     NodeId node;
@@ -42,12 +46,21 @@ class LockResource : public ListHook {
     LockMode announced_mode = LockMode::kNull;  // Below `mode` until the grant is sent.
     LockConflicts announced_conflicts;
     bool is_provisional = false;  // `mode` is from a proxy report.
+
+    static constexpr auto get_snapshot_fields() {
+      return std::tuple(&Holder::node, &Holder::mode, &Holder::announced_mode,
+                        &Holder::announced_conflicts, &Holder::is_provisional);
+    }
   };
 
   struct Request {
     NodeId node;
     LockMode mode = LockMode::kNull;
     LockQueueing queueing = LockQueueing::kFair;
+
+    static constexpr auto get_snapshot_fields() {
+      return std::tuple(&Request::node, &Request::mode, &Request::queueing);
+    }
   };
 
   Holder* find_holder(NodeId node);

@@ -150,6 +150,37 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
 
   [[nodiscard]] uint64_t get_message_count() const override { return message_count_; }
 
+  // The snapshots of other nodes are only a cache.
+  void save_state(SnapshotWriter& writer) const override {
+    writer.write(last_query_id_);
+    writer.write_count(files_.size());
+    for (const auto& [table_number, file] : files_) {
+      writer.write(table_number, file.table, file.subscribers);
+    }
+    writer.write_count(queries_.size());
+    for (const auto& [sender, table_number, query] : queries_) {
+      writer.write(sender, table_number, query.query_id, query.awaited_lock);
+    }
+  }
+
+  void restore_state(SnapshotReader& reader) override {
+    reader.read_into(last_query_id_);
+    for (size_t count = reader.read_count(); count > 0; --count) {
+      const auto table_number = reader.read<uint64_t>();
+      LockedFile& file = files_[table_number];
+      file.table_number = table_number;
+      reader.read_into(file.table, file.subscribers);
+      file.presence =
+          locks_.restore_guard({kPresenceLockType, table_number}, LockMode::kProtectedRead);
+      reader.require(file.presence || file.table.is_empty(), "a file lock has no presence lock");
+      release_if_unused(file);
+    }
+    queries_.resize(reader.read_count());
+    for (auto& [sender, table_number, query] : queries_) {
+      reader.read_into(sender, table_number, query.query_id, query.awaited_lock);
+    }
+  }
+
  private:
   enum class Intent : uint8_t { kTest, kTry, kWait };
 
@@ -322,7 +353,9 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
 
   Task<> answer_queries() {
     while (true) {
-      co_await query_queued_.wait();
+      while (queries_.empty()) {
+        co_await query_queued_.wait();
+      }
       // The kernel reports a close asynchronously. A timer resumes only after the next poll, so the
       // mount first reads the closes that preceded the query.
       co_await sleep_for(loop_, 0s);

@@ -52,6 +52,11 @@ class FileLockManager {
   [[nodiscard]] virtual std::span<const FileLock> get_locks(FileLockTarget target) const = 0;
   // Returns the number of messages sent, apart from those of the LockManager.
   [[nodiscard]] virtual uint64_t get_message_count() const = 0;
+
+  // No call may be pending.
+  virtual void save_state(SnapshotWriter& writer) const = 0;
+  // Follows LockManager::restore_state() in the same step.
+  virtual void restore_state(SnapshotReader& reader) = 0;
 };
 
 }  // namespace rollfs

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/snapshot.h"
 
 namespace rollfs {
 
@@ -41,6 +42,14 @@ struct FileLock {
   bool operator==(const FileLock&) const = default;
 };
 
+template <>
+inline constexpr FileLockMode kLastEnumerator<FileLockMode> = FileLockMode::kExclusive;
+template <>
+inline constexpr auto kSnapshotFields<LockRange> = std::tuple(&LockRange::first, &LockRange::last);
+template <>
+inline constexpr auto kSnapshotFields<FileLock> =
+    std::tuple(&FileLock::range, &FileLock::mode, &FileLock::owner, &FileLock::process_id);
+
 // Returns the first of `locks` whose range and mode conflict with `request`, whatever its owner.
 std::optional<FileLock> find_conflicting_lock(std::span<const FileLock> locks,
                                               const FileLock& request);
@@ -57,6 +66,8 @@ class RangeTable {
 
   [[nodiscard]] const std::vector<FileLock>& get_locks() const { return locks_; }
   [[nodiscard]] bool is_empty() const { return locks_.empty(); }
+
+  static constexpr auto get_snapshot_fields() { return std::tuple(&RangeTable::locks_); }
 
  private:
   std::vector<FileLock> locks_;

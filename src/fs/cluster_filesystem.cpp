@@ -3,6 +3,7 @@
 #include "fs/rename_operations.h"
 #include "fs/slot_adopter.h"
 #include "fs/xattr_operations.h"
+#include "runtime/combinators.h"
 
 namespace rollfs {
 namespace {
@@ -55,6 +56,28 @@ class AssembledFilesystem final : public ClusterFilesystem {
     adopter_.release_own_slot();
     CO_TRY(co_await volume_.locks.release_all());
     co_return co_await log_.close();
+  }
+
+  Task<Result<>> flush_all() override {
+    // The commit can schedule the publication of directory times.
+    CO_TRY(co_await log_.commit());
+    std::vector<Task<Result<>>> flushes;
+    flushes.push_back(sharing_.publish_all_times());
+    for (const InodeId id : list_files_with_unwritten_data()) {
+      flushes.push_back(synchronize_unless_freed(id));
+    }
+    CO_TRY(co_await run_all(volume_.get_loop(), std::move(flushes)));
+    co_return co_await log_.checkpoint();
+  }
+
+  void save_state(SnapshotWriter& writer) const override {
+    references_.save_state(writer);
+    orphans_.save_state(writer);
+  }
+
+  void restore_state(SnapshotReader& reader) override {
+    references_.restore_state(reader);
+    orphans_.restore_state(reader);
   }
 
   [[nodiscard]] std::vector<InodeId> list_files_with_unwritten_data() const override {
@@ -156,6 +179,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
   Task<Result<SpaceUsage>> get_space_usage() override { return space_.get_usage(); }
 
  private:
+  Task<Result<>> synchronize_unless_freed(InodeId id) {
+    const Result<> result = co_await files_.synchronize(id);
+    co_return !result && result.error().code == ESTALE ? Result<>() : result;
+  }
+
   WriteAheadLog log_;
   Volume volume_;
   SlotTable table_{volume_, volume_.slot};

@@ -50,6 +50,14 @@ class ClusterFilesystem : public Filesystem {
   // No call may be pending.
   virtual Task<Result<>> stop() = 0;
 
+  // Makes every change whose call has returned durable, including the data that exists only in the
+  // cache and the times of shared directories, and trims the log.
+  virtual Task<Result<>> flush_all() = 0;
+  // Saves what the disk does not have after flush_all(): the references and the temporary files.
+  virtual void save_state(SnapshotWriter& writer) const = 0;
+  // Follows LockManager::restore_state() in the same step. Replay the log before start().
+  virtual void restore_state(SnapshotReader& reader) = 0;
+
   // Returns the files that have lost acknowledged writes if this incarnation ends now.
   [[nodiscard]] virtual std::vector<InodeId> list_files_with_unwritten_data() const = 0;
   [[nodiscard]] virtual FilesystemStatistics get_statistics() const = 0;

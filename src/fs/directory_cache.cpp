@@ -83,6 +83,8 @@ Task<Result<>> DirectoryCache::prepare_downconversion(LockName name, LockMode /*
                                                       LockMode target_mode, LockValue& /*value*/) {
   const std::shared_ptr<Directory> directory = find(name.number);
   if (!directory) {
+    // After a live upgrade, the kernel can have attributes that the previous daemon gave it.
+    invalidate_kernel_attributes(name.number);
     co_return {};
   }
   directory->serialize_if_dirty();
@@ -95,15 +97,19 @@ Task<Result<>> DirectoryCache::prepare_downconversion(LockName name, LockMode /*
   CO_TRY(co_await run_all(volume_.get_loop(), std::move(flushes)));
 
   if (target_mode != LockMode::kProtectedRead) {
-    if (const std::optional<InodeId> id = references_.find(name.number)) {
-      volume_.kernel_cache.invalidate_attributes(*id);
-    }
+    invalidate_kernel_attributes(name.number);
     buckets_.evict_directory(name.number);
     directories_.erase(name.number);
   } else if (directory->fields_.is_shared) {
     buckets_.evict_covered_buckets(name.number);
   }
   co_return {};
+}
+
+void DirectoryCache::invalidate_kernel_attributes(RecordNumber number) {
+  if (const std::optional<InodeId> id = references_.find(number)) {
+    volume_.kernel_cache.invalidate_attributes(*id);
+  }
 }
 
 Task<Result<Extent>> DirectoryCache::find_bucket(const LockedDirectory& directory, uint64_t key) {

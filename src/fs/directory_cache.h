@@ -92,6 +92,7 @@ class DirectoryCache : private LockHooks {
  private:
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
+  void invalidate_kernel_attributes(RecordNumber number);
 
   Task<Result<std::shared_ptr<Directory>>> load(InodeId id);
   Task<Result<>> prefetch_buckets(const LockedDirectory& directory, Extent first);

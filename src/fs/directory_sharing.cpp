@@ -209,6 +209,7 @@ Task<Result<>> DirectorySharing::end_sharing(const LockedDirectory& directory) {
 void DirectorySharing::schedule_publication(InodeId id, std::shared_ptr<SharedTimes> times) {
   times->is_publication_scheduled = true;
   if (!std::exchange(times->has_publisher, true)) {
+    ++publisher_count_;
     start_task(id, run_publisher(id, std::move(times)));
   }
 }
@@ -216,11 +217,27 @@ void DirectorySharing::schedule_publication(InodeId id, std::shared_ptr<SharedTi
 // Publishes one time after the other. Concurrent publications would accumulate whenever the times
 // lock is slow, and each of them delays every EX request for the index lock.
 Task<Result<>> DirectorySharing::run_publisher(InodeId id, std::shared_ptr<SharedTimes> times) {
-  const ScopeExit finish([&] { times->has_publisher = false; });
+  const ScopeExit finish([&] {
+    times->has_publisher = false;
+    --publisher_count_;
+    publisher_finished_.notify_all();
+  });
   while (times->is_publication_scheduled) {
-    co_await sleep_for(volume_.get_loop(), kPublicationDelay);
+    if (flush_count_ == 0) {
+      co_await flush_requested_.wait_until(volume_.get_loop().get_time() + kPublicationDelay);
+    }
     times->is_publication_scheduled = false;
     CO_TRY(co_await publish_time(id, times->local_time));
+  }
+  co_return {};
+}
+
+Task<Result<>> DirectorySharing::publish_all_times() {
+  ++flush_count_;
+  const ScopeExit finish([this] { --flush_count_; });
+  flush_requested_.notify_all();
+  while (publisher_count_ > 0) {
+    co_await publisher_finished_.wait();
   }
   co_return {};
 }

@@ -27,6 +27,8 @@ class DirectorySharing {
   // Moves the timestamps back into the index. Requires the index lock in EX.
   Task<Result<>> end_sharing(const LockedDirectory& directory);
 
+  // Publishes the scheduled times without their delay.
+  Task<Result<>> publish_all_times();
   // Returns when the background work has finished.
   Task<> drain() { return tasks_.join(); }
 
@@ -47,6 +49,10 @@ class DirectorySharing {
   Volume& volume_;
   SpaceManager& space_;
   DirectoryCache& directories_;
+  size_t publisher_count_ = 0;
+  size_t flush_count_ = 0;  // Running calls of publish_all_times().
+  WaitQueue flush_requested_;
+  WaitQueue publisher_finished_;
   TaskScope tasks_;
 };
 

@@ -7,11 +7,15 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "base/snapshot.h"
 #include "base/units.h"
 #include "format/file_types.h"
 #include "runtime/task.h"
 
 namespace rollfs {
+
+template <>
+inline constexpr auto kSnapshotFields<InodeId> = std::tuple(&InodeId::number, &InodeId::generation);
 
 struct Attributes {
   InodeId id;

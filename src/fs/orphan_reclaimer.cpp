@@ -41,7 +41,9 @@ void OrphanReclaimer::drop_link(Inode& inode, Timestamp time) {
 void OrphanReclaimer::adopt(TablePosition position) {
   const SlotEntry& entry = table_.get_entry(position);
   const InodeId id{entry.number, entry.detail};
-  if (entry.kind == SlotEntryKind::kOrphan) {
+  if (entry.kind == SlotEntryKind::kOrphan && restored_temporary_files_.erase(id) > 0) {
+    start_temporary_file(id, position);
+  } else if (entry.kind == SlotEntryKind::kOrphan) {
     count_probe("fs.orphan_adopted");
     start_reclaim(id, position);
   } else {
@@ -51,9 +53,12 @@ void OrphanReclaimer::adopt(TablePosition position) {
 }
 
 void OrphanReclaimer::add_temporary_file(InodeId id) {
+  start_temporary_file(id, table_.insert({SlotEntryKind::kOrphan, id.number, id.generation}));
+}
+
+void OrphanReclaimer::start_temporary_file(InodeId id, TablePosition position) {
   ++orphan_count_;
-  tasks_.spawn_inline(
-      reclaim_unless_linked(id, table_.insert({SlotEntryKind::kOrphan, id.number, id.generation})));
+  tasks_.spawn_inline(reclaim_unless_linked(id, position));
 }
 
 Task<> OrphanReclaimer::reclaim_unless_linked(InodeId id, TablePosition position) {
@@ -184,6 +189,14 @@ Task<> OrphanReclaimer::stop(Duration timeout) {
     idle_time = task_count < previous_count ? Duration() : idle_time + kPollInterval;
   }
   tasks_.cancel_all();
+}
+
+void OrphanReclaimer::save_state(SnapshotWriter& writer) const {
+  std::set<InodeId> ids = restored_temporary_files_;
+  for (const auto& [id, file] : temporary_files_) {
+    ids.insert(id);
+  }
+  writer.write(ids);
 }
 
 }  // namespace rollfs

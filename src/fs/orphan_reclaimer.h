@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "fs/directory_cache.h"
 #include "fs/file_data.h"
@@ -31,12 +32,17 @@ class OrphanReclaimer {
 
   [[nodiscard]] uint64_t get_orphan_count() const { return orphan_count_; }
 
+  // The slot table does not tell the temporary files from the other orphans.
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader) { reader.read_into(restored_temporary_files_); }
+
  private:
   struct TemporaryFile {
     TablePosition position = 0;
     TaskScope* reclaim_task = nullptr;
   };
 
+  void start_temporary_file(InodeId id, TablePosition position);
   Task<> reclaim_unless_linked(InodeId id, TablePosition position);
   void start_reclaim(InodeId id, TablePosition position);
   Task<> reclaim_with_retries(InodeId id, TablePosition position);
@@ -59,6 +65,7 @@ class OrphanReclaimer {
   std::vector<InodeId> recent_orphans_;
   WaitQueue orphan_added_;
   std::map<InodeId, TemporaryFile> temporary_files_;
+  std::set<InodeId> restored_temporary_files_;  // Until adopt() finds their entries.
   TaskScope tasks_;
   TaskScope scan_task_;
 };

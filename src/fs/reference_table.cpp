@@ -87,4 +87,26 @@ Task<Result<>> ReferenceTable::prepare_downconversion(LockName /*name*/, LockMod
   co_return {};  // The lock covers no data.
 }
 
+void ReferenceTable::save_state(SnapshotWriter& writer) const {
+  writer.write_count(references_.size());
+  for (const auto& [number, reference] : references_) {
+    writer.write(number, reference.generation, reference.count);
+  }
+}
+
+void ReferenceTable::restore_state(SnapshotReader& reader) {
+  size_t count = reader.read_count();
+  references_.reserve(count);
+  for (; count > 0; --count) {
+    const auto number = reader.read<RecordNumber>();
+    Reference& reference = references_[number];
+    reader.read_into(reference.generation, reference.count);
+    reference.open_guard = volume_.locks.restore_guard(make_lock_name(LockType::kOpen, number),
+                                                       LockMode::kProtectedRead);
+    if (!reader.require(reference.open_guard && reference.count > 0, "a reference is invalid")) {
+      return;
+    }
+  }
+}
+
 }  // namespace rollfs

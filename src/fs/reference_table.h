@@ -44,6 +44,9 @@ class ReferenceTable : private LockHooks {
   // True if this node references the inode and no other node can.
   [[nodiscard]] bool is_only_holder(InodeId id) const;
 
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader);
+
  private:
   struct Reference {
     uint32_t generation = 0;

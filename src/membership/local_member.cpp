@@ -158,6 +158,12 @@ void LocalMember::install_view(ViewPointer view) {
     accept_removal(*view);
     return;
   }
+  set_view(std::move(view));
+  changed_.notify_all();
+  context_.callbacks.on_view(view_);
+}
+
+void LocalMember::set_view(ViewPointer view) {
   view_ = std::move(view);
   committed_epoch_ = std::max(committed_epoch_, view_->epoch);
   context_.monitor.drop_departed_nodes(*view_);
@@ -168,8 +174,6 @@ void LocalMember::install_view(ViewPointer view) {
   }
   context_.messenger.set_identity(id_, view_->active_version);
   context_.messenger.set_members(peers);
-  changed_.notify_all();
-  context_.callbacks.on_view(view_);
 }
 
 void LocalMember::accept_removal(const View& view) {
@@ -212,6 +216,16 @@ MemberHealth LocalMember::get_health(NodeId id,
 void LocalMember::send_message(NodeId receiver, const MembershipMessage& message) {
   context_.messenger.send(receiver, Channel::kMembership,
                           encode_membership_message(message, view_->active_version));
+}
+
+// The lease stays valid because all processes of a host share the clock.
+void LocalMember::save_state(SnapshotWriter& writer) const {
+  writer.write(committed_epoch_, issued_sequence_, lease_expiry_);
+}
+
+void LocalMember::restore_state(ViewPointer view, SnapshotReader& reader) {
+  reader.read_into(committed_epoch_, issued_sequence_, lease_expiry_);
+  set_view(std::move(view));
 }
 
 }  // namespace rollfs

@@ -1,6 +1,7 @@
 // The state of this node as an admitted member: its lease and its view.
 #pragma once
 
+#include "base/snapshot.h"
 #include "membership/admission.h"
 #include "membership/eviction_policy.h"
 #include "membership/membership_context.h"
@@ -41,6 +42,10 @@ class LocalMember {
                                         const std::vector<LinkFailure>& link_failures) const;
   void send_message(NodeId receiver, const MembershipMessage& message);
 
+  void save_state(SnapshotWriter& writer) const;
+  // `view` is that of the saving member.
+  void restore_state(ViewPointer view, SnapshotReader& reader);
+
   void notify_change() { changed_.notify_all(); }
   // Wakes on a new view, a lease renewal, the end of the membership and notify_change().
   Suspension wait_for_change(TimePoint deadline = TimePoint::max()) {
@@ -57,6 +62,7 @@ class LocalMember {
   [[nodiscard]] const std::optional<Result<>>& get_outcome() const { return outcome_; }
 
  private:
+  void set_view(ViewPointer view);
   Task<Result<>> write_heartbeat();
   std::vector<UnreachablePeer> probe_links();
   void probe_peers_lost_by_coordinator();

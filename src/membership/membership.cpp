@@ -7,6 +7,7 @@
 #include "membership/fencing.h"
 #include "membership/replay_runner.h"
 #include "membership/request_client.h"
+#include "rpc/protocol_version.h"
 
 namespace rollfs {
 
@@ -58,6 +59,32 @@ class Membership::Incarnation {
       }
     }
     co_return *member_->get_outcome();
+  }
+
+  void save_state(SnapshotWriter& writer) const {
+    writer.write(member_->get_id(), encode_view_delta(View{}, *member_->get_view()));
+    member_->save_state(writer);
+  }
+
+  Result<> restore_state(SnapshotReader& reader) {
+    const auto id = reader.read<NodeId>();
+    const auto encoded_view = reader.read<Bytes>();
+    TRY(reader.get_status());
+    View view = TRY(apply_view_delta(View{}, encoded_view, context_.superblock.slot_count));
+    TRY(check_version_support(view.active_version, context_.options.supported_versions));
+    const Member* member = view.find_member(id);
+    if (!reader.require(member != nullptr, "the node is not a member of its view")) {
+      return reader.get_status();
+    }
+    context_.key = member->reservation_key;
+    member_.emplace(context_, Admission{id, view.timeouts});
+    member_->restore_state(std::make_shared<const View>(std::move(view)), reader);
+    return {};
+  }
+
+  void resume() {
+    has_joined_ = true;
+    supervisor_.spawn(supervise_member());
   }
 
   Task<Result<>> wait_for_lease_renewal() {
@@ -221,6 +248,14 @@ Task<Result<>> Membership::submit_request(ClusterRequest request) {
 }
 
 bool Membership::is_changing_version() const { return incarnation_->is_changing_version(); }
+
+void Membership::save_state(SnapshotWriter& writer) const { incarnation_->save_state(writer); }
+
+Result<> Membership::restore_state(SnapshotReader& reader) {
+  return incarnation_->restore_state(reader);
+}
+
+void Membership::resume() { incarnation_->resume(); }
 
 ReservationKey Membership::get_reservation_key() const { return incarnation_->get_key(); }
 

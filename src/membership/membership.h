@@ -80,6 +80,13 @@ class Membership {
   // transit. A live handover must not happen meanwhile.
   [[nodiscard]] bool is_changing_version() const;
 
+  // Requires a successful join(). A coordinator saves nothing more than another member.
+  void save_state(SnapshotWriter& writer) const;
+  // These two replace join(). The first one makes the getters valid and gives the Messenger its
+  // members, without a call of `on_view`. The second one starts the tasks of the member.
+  Result<> restore_state(SnapshotReader& reader);
+  void resume();
+
   // Valid from construction: the `previous_key` of the next incarnation.
   [[nodiscard]] ReservationKey get_reservation_key() const;
   // These two are valid from the first call of `on_view`.

@@ -8,7 +8,8 @@
 
 namespace rollfs {
 
-Incarnation::Incarnation(Dependencies dependencies) : dependencies_(std::move(dependencies)) {}
+Incarnation::Incarnation(Dependencies dependencies)
+    : dependencies_(std::move(dependencies)), disk_(std::move(dependencies_.disk.device)) {}
 
 Incarnation::~Incarnation() {
   if (locks_) {
@@ -18,17 +19,25 @@ Incarnation::~Incarnation() {
 
 MembershipOptions Incarnation::make_membership_options() const {
   const NodeOptions& options = dependencies_.options;
-  std::vector<ProtocolVersion> versions =
-      options.supported_versions.empty() ? get_supported_versions() : options.supported_versions;
-  if (const auto limit = options.mount.max_protocol) {
-    std::erase_if(versions, [&](ProtocolVersion version) { return version > *limit; });
-  }
   const Address address = messenger_->get_address();
   return {.node_name = options.mount.name.empty() ? address.host : options.mount.name,
           .address = address,
-          .supported_versions = std::move(versions),
+          .supported_versions = options.list_usable_versions(),
           .master_preference = options.mount.master,
           .previous_key = dependencies_.previous_key};
+}
+
+void Incarnation::create_membership() {
+  membership_.emplace(
+      dependencies_.environment, disk_, dependencies_.superblock, *messenger_,
+      make_membership_options(),
+      MembershipCallbacks{
+          .recover_slot =
+              [this](SlotIndex slot) {
+                return replay_log(dependencies_.environment, disk_, dependencies_.superblock, slot);
+              },
+          .on_view = [this](const std::shared_ptr<const View>& view) { apply_view(view); },
+          .on_fenced = [this](const Error& cause) { record_failure(cause); }});
 }
 
 Task<Result<>> Incarnation::join() {
@@ -36,17 +45,7 @@ Task<Result<>> Incarnation::join() {
       Address{.host = dependencies_.disk.local_host});
   messenger_ = CO_TRY(Messenger::create(dependencies_.environment, dependencies_.superblock.secret,
                                         listen_address));
-  membership_.emplace(
-      dependencies_.environment, *dependencies_.disk.device, dependencies_.superblock, *messenger_,
-      make_membership_options(),
-      MembershipCallbacks{
-          .recover_slot =
-              [this](SlotIndex slot) {
-                return replay_log(dependencies_.environment, *dependencies_.disk.device,
-                                  dependencies_.superblock, slot);
-              },
-          .on_view = [this](const std::shared_ptr<const View>& view) { apply_view(view); },
-          .on_fenced = [this](const Error& cause) { record_failure(cause); }});
+  create_membership();
   Result<> admission = co_await membership_->join();
   if (const auto limit = dependencies_.options.mount.max_protocol;
       limit && !admission && admission.error().code == EPROTONOSUPPORT) {
@@ -56,24 +55,28 @@ Task<Result<>> Incarnation::join() {
   co_return co_await filesystem_->start();
 }
 
+void Incarnation::create_upper_layers() {
+  const NodeId id = membership_->get_node_id();
+  const auto handle_failure = [this](const Error& cause) { record_failure(cause); };
+  LockManagerOptions lock_options = dependencies_.options.locks;
+  lock_options.mirror_scope = dependencies_.options.mount.mirror;
+  lock_options.handle_failure = handle_failure;
+  locks_ = LockManager::create(dependencies_.environment, *messenger_, id, lock_options);
+  file_locks_ = FileLockManager::create(dependencies_.environment.loop, *messenger_, *locks_, id);
+  filesystem_ = ClusterFilesystem::create_instance({.environment = dependencies_.environment,
+                                                    .disk = disk_,
+                                                    .superblock = dependencies_.superblock,
+                                                    .locks = *locks_,
+                                                    .kernel_cache = dependencies_.kernel_cache,
+                                                    .slot = id.slot,
+                                                    .handle_failure = handle_failure},
+                                                   dependencies_.options.mount.filesystem);
+}
+
 // The lock manager exists from the admitting view on, which may already make it a master.
 void Incarnation::apply_view(const std::shared_ptr<const View>& view) {
   if (!is_admitted()) {
-    const NodeId id = membership_->get_node_id();
-    const auto handle_failure = [this](const Error& cause) { record_failure(cause); };
-    LockManagerOptions lock_options = dependencies_.options.locks;
-    lock_options.mirror_scope = dependencies_.options.mount.mirror;
-    lock_options.handle_failure = handle_failure;
-    locks_ = LockManager::create(dependencies_.environment, *messenger_, id, lock_options);
-    file_locks_ = FileLockManager::create(dependencies_.environment.loop, *messenger_, *locks_, id);
-    filesystem_ = ClusterFilesystem::create_instance({.environment = dependencies_.environment,
-                                                      .disk = *dependencies_.disk.device,
-                                                      .superblock = dependencies_.superblock,
-                                                      .locks = *locks_,
-                                                      .kernel_cache = dependencies_.kernel_cache,
-                                                      .slot = id.slot,
-                                                      .handle_failure = handle_failure},
-                                                     dependencies_.options.mount.filesystem);
+    create_upper_layers();
   }
   locks_->apply_view(view);
   file_locks_->apply_view(view);
@@ -87,6 +90,57 @@ Task<Result<>> Incarnation::leave() {
   CO_TRY(co_await filesystem_->stop());
   is_filesystem_stopped_ = true;
   co_return co_await membership_->leave();
+}
+
+Task<Result<>> Incarnation::suspend() {
+  CO_TRY(co_await filesystem_->flush_all());
+  co_await disk_.suspend();
+  co_return {};
+}
+
+Result<> Incarnation::save_state(SnapshotWriter& writer) const {
+  if (failure_) {
+    return Failure(*failure_);
+  }
+  if (const size_t count = filesystem_->list_files_with_unwritten_data().size(); count > 0) {
+    return make_error(EBUSY, "{} files have changed since the suspension", count);
+  }
+  disk_.save_initiator(writer);
+  messenger_->save_listener(writer);
+  membership_->save_state(writer);
+  messenger_->save_sessions(writer);
+  locks_->save_state(writer);
+  file_locks_->save_state(writer);
+  filesystem_->save_state(writer);
+  return {};
+}
+
+Result<> Incarnation::restore_state(SnapshotReader& reader) {
+  disk_.restore_initiator(reader);
+  messenger_ = TRY(Messenger::restore_listener(dependencies_.environment,
+                                               dependencies_.superblock.secret, reader));
+  create_membership();
+  TRY(membership_->restore_state(reader));
+  messenger_->restore_sessions(reader);
+  create_upper_layers();
+  const std::shared_ptr<const View> view = membership_->get_view();
+  locks_->restore_state(view, reader);
+  file_locks_->apply_view(view);
+  file_locks_->restore_state(reader);
+  filesystem_->apply_view(view);
+  filesystem_->restore_state(reader);
+  return reader.get_status();
+}
+
+// The background work of the predecessor ended at an arbitrary point, as in a crash. So its log is
+// replayed as after a crash, and as then, none of its locks is released before.
+Task<Result<>> Incarnation::continue_restored() {
+  membership_->resume();
+  CO_TRY(co_await replay_log(dependencies_.environment, disk_, dependencies_.superblock,
+                             membership_->get_node_id().slot));
+  CO_TRY(co_await filesystem_->start());
+  locks_->resume_client();
+  co_return {};
 }
 
 void Incarnation::record_failure(const Error& cause) {

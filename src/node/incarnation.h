@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "disk/suspendable_device.h"
 #include "membership/membership.h"
 #include "node/node.h"
 #include "rpc/messenger.h"
@@ -37,6 +38,15 @@ class Incarnation {
   // downconversion fails.
   Task<Result<>> run_until_failure(Task<Result<>> task);
 
+  // See NodeHandover. resume_disk() also follows a failed or cancelled suspend().
+  Task<Result<>> suspend();
+  void resume_disk() { disk_.resume(); }
+  Result<> save_state(SnapshotWriter& writer) const;
+  // These two replace join(). The second one returns once the filesystem accepts calls.
+  Result<> restore_state(SnapshotReader& reader);
+  Task<Result<>> continue_restored();
+
+  [[nodiscard]] const Superblock& get_superblock() const { return dependencies_.superblock; }
   [[nodiscard]] bool is_admitted() const { return filesystem_ != nullptr; }
   // These four require is_admitted().
   ClusterFilesystem& get_filesystem() { return *filesystem_; }
@@ -49,10 +59,13 @@ class Incarnation {
 
  private:
   [[nodiscard]] MembershipOptions make_membership_options() const;
+  void create_membership();
+  void create_upper_layers();
   void apply_view(const std::shared_ptr<const View>& view);
   void record_failure(const Error& cause);
 
   Dependencies dependencies_;
+  SuspendableDevice disk_;
   std::optional<Error> failure_;
   WaitQueue finished_;
   bool is_filesystem_stopped_ = false;

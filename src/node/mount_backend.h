@@ -14,7 +14,10 @@ class MountFrontend : public KernelCache {
   // A new incarnation is ready. Takes a reference to each inode that the kernel still knows, then
   // serves from `filesystem`. Cancelled if the incarnation ends first.
   virtual Task<> attach_filesystem(Filesystem& filesystem) = 0;
-  // Follows attach_filesystem(). `file_locks` may be used until detach_filesystem().
+  // Replaces attach_filesystem() after Node::restore_state(). `filesystem` already has the
+  // references of the predecessor, and the kernel caches are still valid.
+  virtual void resume_filesystem(Filesystem& /*filesystem*/) { CHECK(false); }
+  // Follows either of the two. `file_locks` may be used until detach_filesystem().
   virtual void attach_file_locks(FileLockManager& file_locks) = 0;
   // The incarnation ends. Cancels every call into its filesystem before returning, and starts to
   // invalidate the kernel caches. The descriptors of `lost_files` fail from now on.

@@ -7,6 +7,7 @@
 #include "base/scope_exit.h"
 #include "membership/read_superblock.h"
 #include "node/incarnation.h"
+#include "rpc/protocol_version.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -21,6 +22,8 @@ constexpr int kMaxFencedStartCount = 5;
 constexpr Duration kSuperblockTimeout = 60s;
 constexpr Duration kStopTimeout = 60s;
 constexpr Duration kLeasePollInterval = 100ms;
+// The result of describe_handover() is the same in every handover format.
+constexpr uint32_t kDescriptionFormat = 1;
 
 class RejoiningNode final : public Node {
  public:
@@ -37,7 +40,7 @@ class RejoiningNode final : public Node {
     CHECK(state_ == NodeState::kStopped);
     set_state(NodeState::kJoining);
     tasks_.spawn(run_incarnations());
-    while (!has_served_ && state_ != NodeState::kStopped) {
+    while (is_restored_ || (!has_served_ && state_ != NodeState::kStopped)) {
       co_await state_changed_.wait();
     }
     if (!has_served_) {
@@ -59,6 +62,8 @@ class RejoiningNode final : public Node {
       co_return {};  // The node is not a member, so it has nothing to write and nothing to leave.
     }
     tasks_.cancel_all();
+    handover_tasks_.cancel_all();
+    resume();
     detach_frontend({});
     set_state(NodeState::kLeaving);
     const Result<> result = co_await run_with_timeout(
@@ -75,6 +80,74 @@ class RejoiningNode final : public Node {
       co_return make_error(EAGAIN, "node '{}' is joining or leaving", options_.mount.name);
     }
     co_return co_await incarnation_->get_membership().submit_request(std::move(request));
+  }
+
+  Task<Result<Snapshot>> describe_handover(uint32_t /*format*/) override {
+    CO_TRY(check_handover_allowed());
+    SnapshotWriter writer(kDescriptionFormat);
+    writer.write(*volume_id_, incarnation_->get_membership().get_view()->active_version);
+    co_return writer.take_snapshot();
+  }
+
+  Task<Result<>> prepare_handover() override {
+    CO_TRY(check_handover_allowed());
+    co_return co_await run_in_incarnation(incarnation_->get_filesystem().flush_all());
+  }
+
+  Task<Result<>> suspend() override {
+    CO_TRY(check_handover_allowed());
+    const ScopeExit undo([this] {
+      if (!is_suspended_) {
+        resume();
+      }
+    });
+    CO_TRY(co_await run_in_incarnation(incarnation_->suspend()));
+    CO_TRY(check_handover_allowed());
+    is_suspended_ = true;
+    co_return {};
+  }
+
+  Result<> save_state(SnapshotWriter& writer) override {
+    TRY(check_handover_allowed());
+    if (!is_suspended_) {
+      return make_error(EBUSY, "the node has rejoined since its suspension");
+    }
+    writer.write(encode_superblock(incarnation_->get_superblock()), rejoin_count_,
+                 get_status().locks.messages_sent);
+    return incarnation_->save_state(writer);
+  }
+
+  void resume() override {
+    is_suspended_ = false;
+    if (incarnation_) {
+      incarnation_->resume_disk();
+    }
+  }
+
+  Task<Result<>> check_handover(Snapshot description) override {
+    SnapshotReader reader(kDescriptionFormat, std::move(description));
+    volume_id_ = reader.read<VolumeId>();
+    const auto active_version = reader.read<ProtocolVersion>();
+    CO_TRY(reader.check_complete());
+    CO_TRY(check_version_support(active_version, options_.list_usable_versions()));
+    checked_disk_ = CO_TRY(co_await options_.open_disk());
+    CO_TRY(co_await read_own_superblock(*checked_disk_.device));
+    co_return {};
+  }
+
+  Result<> restore_state(SnapshotReader& reader) override {
+    CHECK(state_ == NodeState::kStopped && checked_disk_.device != nullptr);
+    const auto encoded_superblock = reader.read<Bytes>();
+    reader.read_into(rejoin_count_, earlier_lock_message_count_);
+    TRY(reader.get_status());
+    const Superblock superblock = TRY(decode_superblock(encoded_superblock));
+    create_incarnation(std::move(checked_disk_), superblock);
+    if (Result<> result = incarnation_->restore_state(reader); !result) {
+      incarnation_.reset();
+      return result;
+    }
+    is_restored_ = has_served_ = is_frontend_attached_ = true;
+    return {};
   }
 
   [[nodiscard]] NodeStatus get_status() const override {
@@ -124,15 +197,27 @@ class RejoiningNode final : public Node {
 
   // Returns only with an error.
   Task<Result<>> run_incarnation() {
-    DiskSession disk = CO_TRY(co_await options_.open_disk());
-    const Superblock superblock = CO_TRY(co_await run_with_timeout(
-        environment_.loop, kSuperblockTimeout, read_superblock(*disk.device)));
+    if (!is_restored_) {
+      DiskSession disk = CO_TRY(co_await options_.open_disk());
+      const Superblock superblock = CO_TRY(co_await read_own_superblock(*disk.device));
+      create_incarnation(std::move(disk), superblock);
+    }
+    co_return co_await incarnation_->run_until_failure(serve_frontend());
+  }
+
+  Task<Result<Superblock>> read_own_superblock(BlockDevice& disk) {
+    const Superblock superblock = CO_TRY(
+        co_await run_with_timeout(environment_.loop, kSuperblockTimeout, read_superblock(disk)));
     if (volume_id_.value_or(superblock.volume_id) != superblock.volume_id) {
       count_probe("node.volume_replaced");
       co_return make_error(ESTALE, "the disk now holds volume {:x} instead of volume {:x}",
                            superblock.volume_id, *volume_id_);
     }
     volume_id_ = superblock.volume_id;
+    co_return superblock;
+  }
+
+  void create_incarnation(DiskSession disk, const Superblock& superblock) {
     incarnation_.emplace(Incarnation::Dependencies{
         .environment = {environment_.loop, *peer_network_, environment_.random},
         .options = options_,
@@ -140,25 +225,36 @@ class RejoiningNode final : public Node {
         .disk = std::move(disk),
         .superblock = superblock,
         .previous_key = previous_key_});
-    co_return co_await incarnation_->run_until_failure(serve_frontend());
   }
 
   Task<Result<>> serve_frontend() {
-    CO_TRY(co_await incarnation_->join());
     TaskScope scope(environment_.loop);
-    scope.spawn(attach_frontend());
+    if (is_restored_) {
+      CO_TRY(co_await incarnation_->continue_restored());
+      count_probe("node.handover_completed");
+      frontend_.resume_filesystem(incarnation_->get_filesystem());
+      start_serving();
+    } else {
+      CO_TRY(co_await incarnation_->join());
+      scope.spawn(attach_frontend());
+    }
     co_return co_await announce_lease_extensions();
   }
 
   Task<> attach_frontend() {
     is_frontend_attached_ = true;
     co_await frontend_.attach_filesystem(incarnation_->get_filesystem());
-    frontend_.attach_file_locks(incarnation_->get_file_locks());
     if (has_served_) {
       count_probe("node.rejoined");
       log_info("node '{}' has rejoined", options_.mount.name);
       ++rejoin_count_;
     }
+    start_serving();
+  }
+
+  void start_serving() {
+    frontend_.attach_file_locks(incarnation_->get_file_locks());
+    is_restored_ = false;
     has_served_ = true;
     serving_since_ = get_time();
     set_state(NodeState::kServing);
@@ -185,12 +281,35 @@ class RejoiningNode final : public Node {
   }
 
   void end_incarnation() {
+    handover_tasks_.cancel_all();
     if (incarnation_ && incarnation_->is_admitted()) {
       detach_frontend(incarnation_->get_filesystem().list_files_with_unwritten_data());
       earlier_lock_message_count_ = get_status().locks.messages_sent;
       previous_key_ = incarnation_->get_membership().get_reservation_key();
     }
     incarnation_.reset();
+    is_restored_ = is_suspended_ = false;
+  }
+
+  // The caller outlives the incarnation, so `task` runs in a scope that ends with the latter.
+  Task<Result<>> run_in_incarnation(Task<Result<>> task) {
+    std::optional<Result<>> result;
+    const ScopeExit cancel([this] { handover_tasks_.cancel_all(); });
+    handover_tasks_.spawn(detail::store_result(std::move(task), result, state_changed_));
+    while (!result && handover_tasks_.get_task_count() > 0) {
+      co_await state_changed_.wait();
+    }
+    co_return result.value_or(make_error(EBUSY, "node '{}' was evicted", options_.mount.name));
+  }
+
+  [[nodiscard]] Result<> check_handover_allowed() {
+    if (state_ != NodeState::kServing) {
+      return make_error(EBUSY, "node '{}' is joining or leaving the cluster", options_.mount.name);
+    }
+    if (incarnation_->get_membership().is_changing_version()) {
+      return make_error(EBUSY, "the cluster is changing its protocol version");
+    }
+    return {};
   }
 
   void abort_node() {
@@ -214,6 +333,9 @@ class RejoiningNode final : public Node {
   NodeState state_ = NodeState::kStopped;
   bool has_served_ = false;
   bool is_frontend_attached_ = false;
+  bool is_suspended_ = false;
+  bool is_restored_ = false;  // `incarnation_` is that of a predecessor, and does not serve yet.
+  DiskSession checked_disk_;  // From check_handover() to restore_state().
   TimePoint serving_since_;
   std::optional<VolumeId> volume_id_;
   ReservationKey previous_key_ = 0;
@@ -224,10 +346,20 @@ class RejoiningNode final : public Node {
   WaitQueue lease_extended_;
 
   std::optional<Incarnation> incarnation_;
+  TaskScope handover_tasks_{environment_.loop};
   TaskScope tasks_;
 };
 
 }  // namespace
+
+std::vector<ProtocolVersion> NodeOptions::list_usable_versions() const {
+  std::vector<ProtocolVersion> versions =
+      supported_versions.empty() ? get_supported_versions() : supported_versions;
+  if (const auto limit = mount.max_protocol) {
+    std::erase_if(versions, [&](ProtocolVersion version) { return version > *limit; });
+  }
+  return versions;
+}
 
 std::unique_ptr<Node> Node::create(Environment environment, NodeOptions options,
                                    MountFrontend& frontend) {

@@ -8,6 +8,7 @@
 #include "membership/cluster_request.h"
 #include "node/mount_backend.h"
 #include "node/mount_options.h"
+#include "node/node_handover.h"
 #include "node/node_status.h"
 #include "runtime/environment.h"
 #include "runtime/impaired_network.h"
@@ -33,6 +34,9 @@ struct NodeOptions {
   LockManagerOptions locks;
   // Replaces the protocol versions of this binary, if not empty. Only tests set it.
   std::vector<ProtocolVersion> supported_versions;
+
+  // Returns the supported versions up to MountOptions::max_protocol.
+  [[nodiscard]] std::vector<ProtocolVersion> list_usable_versions() const;
 };
 
 // When an incarnation is fenced or cannot write back its state, the node detaches the frontend,
@@ -40,13 +44,14 @@ struct NodeOptions {
 //
 // Destruction without stop() is a crash: the frontend is detached and nothing more is written. The
 // frontend must outlive the node, and must cancel wait_for_lease_renewal() before it is destroyed.
-class Node : public MountBackend {
+class Node : public MountBackend, public NodeHandover {
  public:
   static std::unique_ptr<Node> create(Environment environment, NodeOptions options,
                                       MountFrontend& frontend);
 
   // Returns once the node is admitted and the frontend is attached. Call it once. After an error,
-  // such as a foreign disk or a refused protocol version, the node is stopped.
+  // such as a foreign disk or a refused protocol version, the node is stopped. After
+  // restore_state() it cannot fail: it returns once the node serves or has begun to rejoin.
   virtual Task<Result<>> start() = 0;
   // Detaches the frontend, which must have no pending call, writes everything home and leaves the
   // cluster. After an error or a timeout the node is stopped too, and the other members recover it

@@ -64,4 +64,16 @@ void Inbox::deliver_message(Message message) {
   }
 }
 
+void Inbox::save_state(SnapshotWriter& writer) const {
+  std::vector<Message> messages = unhandled_;
+  messages.insert(messages.end(), queue_.begin(), queue_.end());
+  writer.write(messages);
+}
+
+void Inbox::restore_state(SnapshotReader& reader) {
+  for (Message& message : reader.read<std::vector<Message>>()) {
+    add_message(std::move(message));
+  }
+}
+
 }  // namespace rollfs

@@ -3,10 +3,14 @@
 
 #include <boost/container/deque.hpp>
 
+#include "base/snapshot.h"
 #include "rpc/wire_format.h"
 #include "runtime/task_scope.h"
 
 namespace rollfs {
+
+template <>
+inline constexpr Channel kLastEnumerator<Channel> = static_cast<Channel>(kChannelCount - 1);
 
 // Calls the handlers from a task of its own, so a handler can safely remove any session.
 class Inbox {
@@ -15,6 +19,10 @@ class Inbox {
     NodeId sender;
     Channel channel;
     Buffer payload;
+
+    static constexpr auto get_snapshot_fields() {
+      return std::tuple(&Message::sender, &Message::channel, &Message::payload);
+    }
   };
 
   // A message is dropped if `is_member` is false for its sender at the time of delivery.
@@ -26,6 +34,9 @@ class Inbox {
   // Sessions stop reading while the inbox is full.
   [[nodiscard]] bool is_full() const { return queued_size_ >= kMaxQueuedSize; }
   Suspension wait_for_delivery() { return delivered_.wait(); }
+
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader);
 
  private:
   static constexpr size_t kMaxQueuedSize = 64 * kMiB;

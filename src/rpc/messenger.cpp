@@ -127,6 +127,31 @@ class NetworkMessenger final : public Messenger {
     });
   }
 
+  void save_listener(SnapshotWriter& writer) const override { listener_->save_state(writer); }
+
+  void save_sessions(SnapshotWriter& writer) const override {
+    inbox_.save_state(writer);
+    writer.write_count(std::ranges::count_if(
+        members_, [](const MemberEntry& member) { return member.session != nullptr; }));
+    for (const MemberEntry& member : members_) {
+      if (member.session) {
+        writer.write(member.peer.id);
+        member.session->save_state(writer);
+      }
+    }
+  }
+
+  void restore_sessions(SnapshotReader& reader) override {
+    inbox_.restore_state(reader);
+    for (size_t count = reader.read_count(); count > 0; --count) {
+      MemberEntry* member = find_member(reader.read<NodeId>());
+      if (!reader.require(member != nullptr && !member->session, "a session has no member")) {
+        return;
+      }
+      get_session(*member).restore_state(reader);
+    }
+  }
+
  private:
   struct MemberEntry {
     PeerAddress peer;                  // Its incarnation is 0 in an unused slot.
@@ -246,6 +271,13 @@ class NetworkMessenger final : public Messenger {
 Result<std::unique_ptr<Messenger>> Messenger::create(Environment environment, const Secret& secret,
                                                      const Address& listen_address) {
   std::unique_ptr<Listener> listener = TRY(environment.network.listen(listen_address));
+  return std::make_unique<NetworkMessenger>(environment, secret, std::move(listener));
+}
+
+Result<std::unique_ptr<Messenger>> Messenger::restore_listener(Environment environment,
+                                                               const Secret& secret,
+                                                               SnapshotReader& reader) {
+  std::unique_ptr<Listener> listener = TRY(environment.network.restore_listener(reader));
   return std::make_unique<NetworkMessenger>(environment, secret, std::move(listener));
 }
 

@@ -36,6 +36,10 @@ class Messenger : public Transport {
   // Listens at once. Connections from members wait for set_identity().
   static Result<std::unique_ptr<Messenger>> create(Environment environment, const Secret& secret,
                                                    const Address& listen_address);
+  // Takes over the listening socket of save_listener(), and otherwise equals create().
+  static Result<std::unique_ptr<Messenger>> restore_listener(Environment environment,
+                                                             const Secret& secret,
+                                                             SnapshotReader& reader);
 
   // Includes the port that was assigned for port 0.
   [[nodiscard]] virtual Address get_address() const = 0;
@@ -70,6 +74,12 @@ class Messenger : public Transport {
   [[nodiscard]] virtual std::vector<LinkFailure> get_link_failures() const = 0;
   // Counts the members whose links are in use and have completed a round trip in the last 400 ms.
   [[nodiscard]] virtual size_t get_responsive_peer_count() const = 0;
+
+  virtual void save_listener(SnapshotWriter& writer) const = 0;
+  // Saves the undelivered messages of both directions. Calls in progress are not saved.
+  virtual void save_sessions(SnapshotWriter& writer) const = 0;
+  // Follows set_members() with the members of the saving Messenger, and precedes any send().
+  virtual void restore_sessions(SnapshotReader& reader) = 0;
 };
 
 }  // namespace rollfs

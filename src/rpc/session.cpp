@@ -385,4 +385,23 @@ std::optional<LinkFailure> Session::get_link_failure() const {
                      .is_process_dead = is_process_dead_};
 }
 
+void Session::save_state(SnapshotWriter& writer) const {
+  writer.write(sent_sequence_, received_sequence_, is_abandoned_, progress_tick_count_,
+               unacknowledged_batches_, pending_messages_);
+}
+
+void Session::restore_state(SnapshotReader& reader) {
+  reader.read_into(sent_sequence_, received_sequence_, is_abandoned_, progress_tick_count_,
+                   unacknowledged_batches_, pending_messages_);
+  for (const Buffer& batch : unacknowledged_batches_) {
+    unacknowledged_size_ += batch.size();
+  }
+  reader.require(unacknowledged_batches_.size() <= sent_sequence_, "a batch was never numbered");
+  activated_.notify_all();
+  has_output_.notify_all();
+  if (!is_abandoned_) {
+    restart_link(nullptr);  // Sooner than the retry of the peer.
+  }
+}
+
 }  // namespace rollfs

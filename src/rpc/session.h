@@ -42,6 +42,10 @@ class Session {
   [[nodiscard]] bool has_unacknowledged_previous_version() const;
   [[nodiscard]] bool is_responsive() const { return responsive_tick_count_ > 0; }
 
+  // The connection is not part of the state: the restored session opens another one.
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader);
+
  private:
   // Sending.
   Task<> write_batches();

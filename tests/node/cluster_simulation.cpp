@@ -33,6 +33,7 @@ struct Configuration {
   size_t clients_per_node = 0;
   bool is_nearly_full = false;
   bool has_faults = false;
+  bool has_upgrades = false;
   bool kills_replayer = false;  // In each episode, instead of random faults.
   // Node 0 creates this many orphans at once, in one episode and with slow home writes.
   size_t orphan_batch_size = 0;
@@ -40,11 +41,12 @@ struct Configuration {
   [[nodiscard]] std::string to_string() const {
     return fmt::format(
         "{} nodes with {} clients each, sectors of {} bytes, {} MiB of cache, {} cached locks, "
-        "nearly full: {}, writeback: {}, all shards mirrored: {}, orphans per batch: {}",
+        "nearly full: {}, writeback: {}, all shards mirrored: {}, orphans per batch: {}, "
+        "live upgrades: {}",
         cluster.node_count, clients_per_node, cluster.disk.sector_size,
         cluster.mount.filesystem.cache_size / kMiB, cluster.locks.max_cached_lock_count,
         is_nearly_full, cluster.mount.filesystem.is_writeback,
-        cluster.mount.mirror == MirrorScope::kAllShards, orphan_batch_size);
+        cluster.mount.mirror == MirrorScope::kAllShards, orphan_batch_size, has_upgrades);
   }
 };
 
@@ -70,6 +72,7 @@ Configuration choose_configuration(uint64_t seed) {
   if (choose_one_in(4)) {
     cluster.mount.mirror = MirrorScope::kAllShards;
   }
+  configuration.has_upgrades = seed >= kFirstUpgradeSeed;
   // The special variants take turns, so that the default seeds have each.
   if (seed % 32 == 1) {
     configuration.kills_replayer = configuration.has_faults = true;
@@ -114,6 +117,7 @@ class ClusterSimulation {
                             {.name_count = 2, .name_length = 20},
                             {.name_count = 3, .name_length = kMaxNameLength},
                             {.name_count = 48, .name_length = 200}};
+    workload_.has_upgrades = configuration.has_upgrades;
     workload_.orphan_batch_size = configuration.orphan_batch_size;
     workload_.may_run_out_of_space =
         configuration.is_nearly_full || configuration.orphan_batch_size == kOrphanCountToFillTable;

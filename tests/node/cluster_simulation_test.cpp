@@ -56,6 +56,14 @@ TEST(ClusterSimulationTest, KeepsItsPromisesUnderRandomFaults) {
   }
 }
 
+TEST(ClusterSimulationTest, KeepsItsPromisesDuringLiveUpgrades) {
+  for (uint64_t seed = kFirstUpgradeSeed + 8; seed < kFirstUpgradeSeed + 32; ++seed) {
+    EXPECT_OK(run_cluster_simulation(seed)) << "reproduce with ROLLFS_SIMULATION_SEEDS=" << seed;
+  }
+  EXPECT_TRUE(get_probe_counts().contains("upgrade.completed"));
+  EXPECT_TRUE(get_probe_counts().contains("upgrade.abandoned"));
+}
+
 TEST(ClusterSimulationTest, IsDeterministic) {
   const Result<uint64_t> first_digest = run_cluster_simulation(101);
   const Result<uint64_t> other_digest = run_cluster_simulation(102);

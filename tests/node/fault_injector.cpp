@@ -23,6 +23,13 @@ std::string_view get_fault_name(Fault fault) {
 void FaultInjector::inject_fault(Fault fault, size_t node_index, Duration duration) {
   count_probe(fmt::format("fault.{}", get_fault_name(fault)));
   SimulatedNode& node = cluster_.get_node(node_index);
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    if (const HandoverStep step = cluster_.get_node(index).get_handover_step();
+        step != HandoverStep::kNone) {
+      count_probe(fmt::format("upgrade.step_{}.fault_on_{}", static_cast<int>(step),
+                              index == node_index ? "itself" : "peer"));
+    }
+  }
   SimulatedDisk& disk = cluster_.get_disk();
   Random& random = cluster_.get_simulator().get_random();
   switch (fault) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/probe.h"
 #include "node/orphan_client.h"
 #include "node/polling_client.h"
 #include "node/random_client.h"
@@ -12,6 +13,9 @@ namespace {
 constexpr IncarnationIndex kIncarnationsPerNode = 10'000;
 constexpr IncarnationIndex kIncarnationsPerStart = 100;
 constexpr Duration kRestartDelay = 1s;
+// The longest time between two live upgrades of a node, during a burst of load and otherwise.
+constexpr Duration kBusyUpgradeInterval = 150ms;
+constexpr Duration kIdleUpgradeInterval = 60s;
 
 }  // namespace
 
@@ -63,6 +67,9 @@ Task<> LoadedNode::run_node() {
   if (is_first_node_ && workload_.orphan_batch_size > 0) {
     client_tasks.spawn(create_orphan_batches(workload_, node_, should_idle_));
   }
+  if (workload_.has_upgrades) {
+    client_tasks.spawn(run_upgrades());
+  }
   co_await client_tasks.join();
   while (!should_stop_) {
     co_await stop_requested_.wait();
@@ -74,6 +81,25 @@ Task<> LoadedNode::run_node() {
     workload_.history.record_clean_stop(incarnation);
   } else {
     record_error(result.error(), /*is_stop=*/true);
+  }
+}
+
+// One successor in four fails after the state is saved.
+Task<> LoadedNode::run_upgrades() {
+  Random& random = node_.get_process().get_environment().random;
+  const auto filter = [&random](Snapshot& /*state*/) { return random.generate_below(4) != 0; };
+  for (uint64_t burst_count = 0; !should_idle_;) {
+    co_await sleep_for(node_.get_loop(),
+                       Duration(random.generate_below(kBusyUpgradeInterval.count())));
+    const bool is_busy = burst_count != workload_.get_remaining_burst();
+    burst_count = workload_.get_remaining_burst();
+    if (is_busy || random.generate_below(kIdleUpgradeInterval / kBusyUpgradeInterval) == 0) {
+      const Result<> result = co_await node_.run_upgrade(filter);
+      count_probe(result ? "upgrade.completed" : "upgrade.abandoned");
+      if (!result && result.error().code == EBADMSG) {
+        workload_.violations.push_back(result.error().to_string());
+      }
+    }
   }
 }
 

@@ -32,6 +32,7 @@ class LoadedNode {
 
  private:
   Task<> run_node();
+  Task<> run_upgrades();
   void record_error(const Error& error, bool is_stop);
 
   Workload& workload_;

@@ -28,7 +28,7 @@ int SimulatedMount::get_reference_error(InodeId id) const {
 }
 
 Task<> SimulatedMount::wait_until_attached() {
-  while (!is_serving_) {
+  while (!is_serving_ || is_paused_) {
     co_await attached_.wait();
   }
 }
@@ -36,6 +36,33 @@ Task<> SimulatedMount::wait_until_attached() {
 Task<> SimulatedMount::drain_calls() {
   is_serving_ = false;
   co_await calls_.join();
+}
+
+Task<Result<>> SimulatedMount::pause_calls() {
+  is_paused_ = true;
+  co_await calls_.join();
+  co_return {};
+}
+
+void SimulatedMount::resume_calls() {
+  is_paused_ = false;
+  attached_.notify_all();
+}
+
+void SimulatedMount::replace_daemon(const std::function<void()>& destroy_predecessor) {
+  CHECK(calls_.get_task_count() == 0 && file_lock_tasks_.get_task_count() == 0);
+  is_replacing_daemon_ = true;
+  destroy_predecessor();
+  is_replacing_daemon_ = false;
+  filesystem_ = nullptr;
+  file_locks_ = nullptr;
+}
+
+void SimulatedMount::resume_filesystem(Filesystem& filesystem) {
+  filesystem_ = &filesystem;
+  for (const auto& [id, count] : std::exchange(deferred_drops_, {})) {
+    filesystem.drop_references(id, count);
+  }
 }
 
 Task<> SimulatedMount::attach_filesystem(Filesystem& filesystem) {
@@ -66,7 +93,11 @@ Task<> SimulatedMount::attach_filesystem(Filesystem& filesystem) {
 }
 
 void SimulatedMount::detach_filesystem(const std::vector<InodeId>& lost_files) {
+  if (is_replacing_daemon_) {
+    return;
+  }
   is_serving_ = false;
+  deferred_drops_.clear();
   ++detach_count_;
   calls_.cancel_all();
   file_lock_tasks_.cancel_all();
@@ -121,7 +152,9 @@ void SimulatedMount::drop_references(InodeId id, uint64_t count) {
   if (reference.count == 0) {
     references_.erase(entry);
   }
-  if (excess_count > 0) {
+  if (excess_count > 0 && filesystem_ == nullptr) {
+    deferred_drops_.emplace_back(id, excess_count);
+  } else if (excess_count > 0) {
     filesystem_->drop_references(id, excess_count);
   }
 }

@@ -37,6 +37,11 @@ class SimulatedMount : public MountFrontend, public Filesystem {
   Task<> wait_until_attached();
   // Holds back new calls, and returns when none is pending. Precedes a clean stop.
   Task<> drain_calls();
+  // Holds back new calls until resume_calls(), also if cancelled, and returns when none is pending.
+  Task<Result<>> pause_calls();
+  void resume_calls();
+  // Keeps the references for a successor, and ignores the detachment by `destroy_predecessor`.
+  void replace_daemon(const std::function<void()>& destroy_predecessor);
   // Runs `task`, which may use get_file_locks(), until it ends or the mount is detached.
   void spawn_file_lock_task(Task<> task) { file_lock_tasks_.spawn(std::move(task)); }
   // Requires is_attached().
@@ -44,6 +49,7 @@ class SimulatedMount : public MountFrontend, public Filesystem {
   KernelCacheCalls& get_kernel_cache_calls() { return kernel_cache_calls_; }
 
   Task<> attach_filesystem(Filesystem& filesystem) override;
+  void resume_filesystem(Filesystem& filesystem) override;
   void attach_file_locks(FileLockManager& file_locks) override { file_locks_ = &file_locks; }
   void detach_filesystem(const std::vector<InodeId>& lost_files) override;
 
@@ -98,6 +104,9 @@ class SimulatedMount : public MountFrontend, public Filesystem {
   Filesystem* filesystem_ = nullptr;
   FileLockManager* file_locks_ = nullptr;
   bool is_serving_ = false;
+  bool is_paused_ = false;
+  bool is_replacing_daemon_ = false;
+  std::vector<std::pair<InodeId, uint64_t>> deferred_drops_;  // Until resume_filesystem().
   uint64_t detach_count_ = 0;
   std::map<InodeId, Reference> references_;
   KernelCacheCalls kernel_cache_calls_;

@@ -12,6 +12,12 @@
 
 namespace rollfs {
 
+enum class HandoverStep : uint8_t { kNone, kCheck, kPrepare, kDrain, kSuspend, kContinue };
+inline constexpr size_t kHandoverStepCount = static_cast<size_t>(HandoverStep::kContinue) + 1;
+
+// Receives the saved state, and may change it. After false, the predecessor resumes.
+using HandoverFilter = std::function<bool(Snapshot&)>;
+
 // Every method that returns a Result runs the simulator until the call has finished, and fails with
 // ETIMEDOUT after 120 simulated seconds. Paths are absolute, and symbolic links are not followed.
 class SimulatedNode {
@@ -26,6 +32,11 @@ class SimulatedNode {
   // The same, for a task that runs on get_process().
   Task<Result<>> run_start();
   Task<Result<>> run_stop();
+  // Replaces the daemon with one that has the current options, under the same mount. After an error
+  // the previous daemon runs on, unless it had saved a state that `filter` made invalid.
+  Result<> upgrade(HandoverFilter filter = {}) { return run_task(run_upgrade(std::move(filter))); }
+  Task<Result<>> run_upgrade(HandoverFilter filter = {});
+  [[nodiscard]] HandoverStep get_handover_step() const { return handover_step_; }
   // Destroys the daemon and the mount; their connections close. Cancel calls of the mount first.
   void kill();
   void set_paused(bool is_paused) { process_.set_paused(is_paused); }
@@ -89,6 +100,7 @@ class SimulatedNode {
   SimulatedProcess& process_;
   NodeOptions options_;
   WriteDelay write_delay_;
+  HandoverStep handover_step_ = HandoverStep::kNone;
   std::unique_ptr<SimulatedMount> mount_;
   std::unique_ptr<Node> node_;
 };

@@ -1,0 +1,326 @@
+// Live upgrades of simulated nodes. ClusterSimulationTest adds load and random faults.
+#include <sys/stat.h>
+
+#include <fstream>
+
+#include "node/handover_format.h"
+#include "node/incarnation.h"
+#include "sim_cluster/simulated_cluster.h"
+#include "support/probe_counter.h"
+#include "support/result_matchers.h"
+
+namespace rollfs {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+constexpr size_t kNodeCount = 3;
+constexpr FileLock kExclusiveLock{{10, 19}, FileLockMode::kExclusive, 7, 55};
+
+// The parameter is the index of the upgraded node. Node 0 is the coordinator, and masters no shard.
+class HandoverTest : public testing::TestWithParam<size_t> {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(cluster_.start_all_nodes());
+    ASSERT_OK(cluster_.wait_until_stable());
+  }
+
+  static Result<> try_lock(SimulatedNode& node, InodeId file) {
+    return node.run_task(node.get_mount().get_file_locks().set_lock({file.number}, kExclusiveLock,
+                                                                    FileLockWait::kNonBlocking));
+  }
+
+  // Returns an open file without a name, whose data only the cache of `node_` has.
+  InodeId create_scratch_file(std::string_view data) {
+    const InodeId file = node_.create_file("/scratch").value();
+    EXPECT_OK(node_.unlink_file("/scratch"));
+    EXPECT_OK(node_.write_data(file, 0, data));
+    return file;
+  }
+
+  InodeId create_temporary_file() {
+    return node_
+        .run_task(node_.get_mount().create_temporary_file(kRootInode, {.mode = S_IFREG | 0600}))
+        ->attributes.id;
+  }
+
+  SimulatedCluster cluster_{{.node_count = kNodeCount}};
+  SimulatedNode& node_ = cluster_.get_node(GetParam());
+  SimulatedNode& peer_ = cluster_.get_node((GetParam() + 1) % kNodeCount);
+};
+
+INSTANTIATE_TEST_SUITE_P(Node, HandoverTest, testing::Range<size_t>(0, 2),
+                         testing::PrintToStringParamName());
+
+TEST_P(HandoverTest, ContinuesTheIncarnationWithoutANewView) {
+  cluster_.advance_clock(5s);
+  const NodeStatus before = node_.get_status();
+  const Duration start_time = cluster_.get_simulator().get_elapsed_time();
+  ASSERT_OK(node_.upgrade());
+  EXPECT_LT(cluster_.get_simulator().get_elapsed_time() - start_time, 50ms);
+  cluster_.advance_clock(60s);
+  const NodeStatus after = node_.get_status();
+  EXPECT_EQ(after.id, before.id);
+  EXPECT_EQ(after.view->epoch, before.view->epoch);
+  EXPECT_EQ(after.is_coordinator, before.is_coordinator);
+  EXPECT_EQ(node_.get_mount().get_detach_count(), 0);
+  EXPECT_OK(cluster_.run_fsck());
+}
+
+TEST_P(HandoverTest, KeepsUnlinkedFilesUntilTheirLastClose) {
+  const InodeId scratch = create_scratch_file("only in the cache");
+  ASSERT_OK(peer_.write_file("/shared", "unlinked by the peer"));
+  const InodeId shared = node_.open_file("/shared").value();
+  ASSERT_OK(peer_.unlink_file("/shared"));
+  cluster_.advance_clock(1s);
+
+  ASSERT_OK(node_.upgrade());
+  cluster_.advance_clock(120s);
+  EXPECT_EQ(node_.read_data(scratch, 0, 100).value(), "only in the cache");
+  EXPECT_EQ(node_.read_data(shared, 0, 100).value(), "unlinked by the peer");
+  const auto count_orphans = [&] {
+    return node_.get_status().filesystem.orphan_count + peer_.get_status().filesystem.orphan_count;
+  };
+  EXPECT_EQ(count_orphans(), 2);
+  node_.close_file(scratch);
+  node_.close_file(shared);
+  EXPECT_TRUE(cluster_.wait_until([&] { return count_orphans() == 0; }, 1s));
+  EXPECT_OK(cluster_.run_fsck());
+}
+
+TEST_P(HandoverTest, LinksATemporaryFileOfThePredecessor) {
+  const InodeId file = create_temporary_file();
+  ASSERT_OK(node_.write_data(file, 0, "frame"));
+  ASSERT_OK(node_.upgrade());
+  ASSERT_OK(node_.run_task(node_.get_mount().link(file, kRootInode, "frame")));
+  EXPECT_EQ(peer_.read_file("/frame").value(), "frame");
+  EXPECT_OK(cluster_.run_fsck());
+}
+
+TEST_P(HandoverTest, KeepsFileLocksAndWakesTheirWaiters) {
+  const InodeId file = node_.create_file("/locked").value();
+  ASSERT_OK(try_lock(node_, file));
+  std::optional<Result<>> grant;
+  WaitQueue granted;
+  peer_.get_mount().spawn_file_lock_task(
+      detail::store_result(peer_.get_mount().get_file_locks().set_lock(
+                               {file.number}, kExclusiveLock, FileLockWait::kBlocking),
+                           grant, granted));
+  cluster_.advance_clock(1s);
+
+  ASSERT_OK(node_.upgrade());
+  cluster_.advance_clock(10s);
+  EXPECT_FALSE(grant.has_value());
+  EXPECT_EQ(get_error_code(try_lock(cluster_.get_node((GetParam() + 2) % kNodeCount), file)),
+            EAGAIN);
+  node_.get_mount().get_file_locks().release_owner({file.number}, kExclusiveLock.owner);
+  EXPECT_TRUE(cluster_.wait_until([&] { return grant && grant->has_value(); }, 100ms));
+}
+
+TEST_P(HandoverTest, InvalidatesWhatThePredecessorGaveTheKernel) {
+  ASSERT_OK(node_.create_directory("/directory"));
+  const InodeId directory = node_.open_file("/directory").value();
+  const InodeId file = node_.create_file("/file").value();
+  ASSERT_OK(node_.get_attributes(directory));
+  ASSERT_OK(node_.upgrade());
+  KernelCacheCalls& calls = node_.get_mount().get_kernel_cache_calls() = {};
+
+  ASSERT_OK(peer_.write_file("/file", "changed"));
+  ASSERT_OK(peer_.write_file("/directory/new", ""));
+  EXPECT_THAT(calls.invalidated_attributes, Contains(file));
+  EXPECT_THAT(calls.invalidated_pages, Contains(file));
+  EXPECT_THAT(calls.invalidated_attributes, Contains(directory));
+  ASSERT_OK(peer_.rename_file("/directory", "/renamed"));
+  EXPECT_THAT(calls.revoked_names, Contains(directory));
+}
+
+TEST_P(HandoverTest, PublishesTheTimeOfASharedDirectory) {
+  const ProbeCounter probes;
+  for (int index = 0; probes.get_count("fs.directory_shared") == 0; ++index) {
+    ASSERT_OK((index % 2 == 0 ? node_ : peer_).write_file(fmt::format("/{}", index), ""));
+  }
+  cluster_.advance_clock(2s);
+  ASSERT_OK(node_.write_file("/last", ""));
+  const Timestamp time = node_.get_attributes(kRootInode)->modification_time;
+  ASSERT_OK(node_.upgrade());
+  cluster_.advance_clock(1s);
+  EXPECT_EQ(peer_.get_attributes(kRootInode)->modification_time, time);
+}
+
+TEST_P(HandoverTest, KeepsServingAfterAFailedSuccessor) {
+  const InodeId scratch = create_scratch_file("data");
+  node_.get_options().supported_versions = {{9, 0}};
+  const Result<> refused = node_.upgrade();
+  ASSERT_EQ(get_error_code(refused), EPROTONOSUPPORT);
+  EXPECT_THAT(refused.error().to_string(), HasSubstr("9.0"));
+  node_.get_options().supported_versions = {};
+  EXPECT_EQ(get_error_code(node_.upgrade([](Snapshot& /*state*/) { return false; })), ECANCELED);
+
+  cluster_.advance_clock(60s);
+  EXPECT_EQ(node_.get_mount().get_detach_count(), 0);
+  EXPECT_EQ(node_.read_data(scratch, 0, 100).value(), "data");
+  EXPECT_OK(node_.write_file("/file", "written"));
+  EXPECT_OK(cluster_.run_fsck());
+}
+
+TEST_P(HandoverTest, UpgradesTheOnlyMember) {
+  for (size_t offset = 1; offset < kNodeCount; ++offset) {
+    ASSERT_OK(cluster_.get_node((GetParam() + offset) % kNodeCount).stop());
+  }
+  const InodeId scratch = create_scratch_file("data");
+  ASSERT_OK(node_.upgrade());
+  ASSERT_OK(peer_.start());
+  EXPECT_EQ(node_.read_data(scratch, 0, 100).value(), "data");
+  EXPECT_OK(cluster_.run_fsck());
+}
+
+enum class StepFault : uint8_t { kKill, kPause, kIsolate };
+
+// Injects the fault after `step_count` steps of the simulator. Returns the interrupted step.
+HandoverStep run_interrupted_upgrade(size_t upgraded_index, size_t victim_index, StepFault fault,
+                                     uint64_t step_count) {
+  SimulatedCluster cluster({.node_count = kNodeCount});
+  SimulatedNode& node = cluster.get_node(upgraded_index);
+  SimulatedNode& victim = cluster.get_node(victim_index);
+  EXPECT_OK(cluster.start_all_nodes());
+  EXPECT_OK(node.write_file("/file", "before"));
+  std::optional<Result<>> result;
+  WaitQueue finished;
+  TaskScope upgrade(node.get_loop());
+  upgrade.spawn_inline(detail::store_result(node.run_upgrade(), result, finished));
+  cluster.get_simulator().run_until([&] { return result || step_count-- == 0; }, 1s);
+  const HandoverStep step = node.get_handover_step();
+
+  if (fault == StepFault::kKill && &victim == &node) {
+    upgrade.cancel_all();
+  }
+  if (fault == StepFault::kKill) {
+    victim.kill();
+  }
+  victim.set_paused(fault == StepFault::kPause);
+  cluster.set_node_isolated(victim_index, fault == StepFault::kIsolate);
+  cluster.advance_clock(22s);
+  victim.set_paused(false);
+  cluster.set_node_isolated(victim_index, false);
+
+  EXPECT_OK(cluster.start_all_nodes());
+  EXPECT_TRUE(cluster.wait_until([&] { return upgrade.get_task_count() == 0; }, 30s));
+  EXPECT_OK(cluster.wait_until_stable());
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    const std::string expected = index == 0 ? "before" : fmt::format("after {}", index - 1);
+    EXPECT_EQ(cluster.get_node(index).read_file("/file").value_or("error"), expected);
+    EXPECT_OK(cluster.get_node(index).write_file("/file", fmt::format("after {}", index)));
+  }
+  EXPECT_OK(cluster.run_fsck());
+  return step;
+}
+
+// The parameters are the upgraded node, the victim and the fault.
+class HandoverFaultTest : public testing::TestWithParam<std::tuple<size_t, size_t, StepFault>> {};
+
+INSTANTIATE_TEST_SUITE_P(
+    All, HandoverFaultTest,
+    testing::Combine(testing::Range<size_t>(0, 2), testing::Range<size_t>(0, 3),
+                     testing::Values(StepFault::kKill, StepFault::kPause, StepFault::kIsolate)));
+
+TEST_P(HandoverFaultTest, SurvivesAFaultAtEveryStep) {
+  const auto [upgraded_index, victim_index, fault] = GetParam();
+  std::set<HandoverStep> steps;
+  for (uint64_t count = 0; !steps.contains(HandoverStep::kNone) && !HasFailure(); ++count) {
+    SCOPED_TRACE(count);
+    steps.insert(run_interrupted_upgrade(upgraded_index, victim_index, fault, count));
+  }
+  EXPECT_THAT(steps, testing::IsSupersetOf(
+                         {HandoverStep::kCheck, HandoverStep::kPrepare, HandoverStep::kContinue}));
+}
+
+// Each file is the state of a master with file locks, references and undelivered messages.
+class HandoverFormatTest : public HandoverTest {
+ protected:
+  static std::string get_path(uint32_t format) {
+    return fmt::format("{}/node-handover-{}.bin", ROLLFS_DATA_DIRECTORY, format);
+  }
+
+  static Bytes read_state(uint32_t format) {
+    std::ifstream file(get_path(format), std::ios::binary);
+    const std::string text(std::istreambuf_iterator<char>(file), {});
+    Bytes bytes;
+    append_bytes(bytes, as_bytes(text));
+    return bytes;
+  }
+
+  // Restores `state` into an incarnation that never runs, and saves it again.
+  Result<Bytes> reencode_state(uint32_t format, Bytes state) {
+    SnapshotReader reader(format, {std::move(state)});
+    const auto encoded_superblock = reader.read<Bytes>();
+    const auto counters = reader.read<std::array<uint64_t, 2>>();
+    const Superblock superblock = TRY(decode_superblock(encoded_superblock));
+    SimulatedMount mount(node_.get_loop());
+    DiskSession disk = TRY(node_.run_task(node_.get_options().open_disk()));
+    Incarnation incarnation({.environment = node_.get_process().get_environment(),
+                             .options = node_.get_options(),
+                             .kernel_cache = mount,
+                             .disk = std::move(disk),
+                             .superblock = superblock});
+    TRY(incarnation.restore_state(reader));
+    TRY(reader.check_complete());
+    SnapshotWriter writer(format);
+    writer.write(encoded_superblock, counters);
+    TRY(incarnation.save_state(writer));
+    return writer.take_snapshot()->bytes;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Node, HandoverFormatTest, testing::Values(1),
+                         testing::PrintToStringParamName());
+
+TEST_P(HandoverFormatTest, ReproducesTheGoldenBytes) {
+  cluster_.kill_all_nodes();
+  for (const uint32_t format : kHandoverFormats) {
+    const Bytes golden = read_state(format);
+    const Result<Bytes> reencoded = reencode_state(format, golden);
+    ASSERT_OK(reencoded);
+    EXPECT_TRUE(*reencoded == golden) << "format " << format << " has changed";
+  }
+}
+
+TEST_P(HandoverFormatTest, RejectsTruncatedState) {
+  cluster_.kill_all_nodes();
+  const uint32_t format = kHandoverFormats.back();
+  const Bytes golden = read_state(format);
+  for (size_t cut_size = 1; cut_size < golden.size(); cut_size += 1 + (cut_size / 16)) {
+    Bytes truncated = golden;
+    truncated.resize(golden.size() - cut_size);
+    EXPECT_FALSE(reencode_state(format, truncated)) << cut_size;
+  }
+}
+
+// Run it once for a new format.
+TEST_P(HandoverFormatTest, DISABLED_WritesTheGoldenBytes) {
+  create_scratch_file("data");
+  create_temporary_file();
+  const InodeId file = node_.create_file("/locked").value();
+  ASSERT_OK(try_lock(node_, file));
+  for (int index = 0; index < 40; ++index) {
+    ASSERT_OK(cluster_.get_node(index % kNodeCount).write_file(fmt::format("/{}", index), "data"));
+  }
+  std::optional<Result<>> grant;
+  WaitQueue granted;
+  peer_.get_mount().spawn_file_lock_task(
+      detail::store_result(peer_.get_mount().get_file_locks().set_lock(
+                               {file.number}, kExclusiveLock, FileLockWait::kBlocking),
+                           grant, granted));
+  Bytes state;
+  ASSERT_OK(node_.upgrade([&](Snapshot& saved) {
+    state = saved.bytes;
+    return true;
+  }));
+  cluster_.kill_all_nodes();
+  const uint32_t format = kHandoverFormats.back();
+  std::ofstream(get_path(format), std::ios::binary)
+      << as_text(reencode_state(format, state).value());
+}
+
+}  // namespace
+}  // namespace rollfs
