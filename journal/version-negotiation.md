@@ -30,7 +30,4 @@ These come from a reading of the other systems' sources. None was measured.
 - The view keeps every node that has ever joined, with its versions. Counting only the members would
   let a finalize lock out a node that is down for repair.
 
-## Not built
-
-Finalize, rollback and removal of a registered node. The view has what they need: the registered
-nodes, and a flags field, which must be zero in 1.0, for the prepare step.
+[version-change.md](version-change.md) covers finalize and rollback.

@@ -31,16 +31,26 @@ class AssembledFilesystem final : public ClusterFilesystem {
     CO_TRY(co_await log_.open());
     CO_TRY(co_await adopter_.start());
     space_.start();
+    is_running_ = true;
     co_return {};
   }
 
   void apply_view(std::shared_ptr<const View> view) override {
-    log_.set_protocol_version(view->active_version);
+    set_usable_version(view->active_version);
     volume_.view = std::move(view);
     adopter_.handle_view_change();
   }
 
+  Task<Result<>> prepare_version_change(ProtocolVersion target) override {
+    if (!is_running_) {
+      co_return make_error(EBUSY, "its filesystem is starting or stopping");
+    }
+    set_usable_version(std::min(volume_.view->active_version, target));
+    co_return co_await log_.checkpoint();
+  }
+
   Task<Result<>> stop() override {
+    is_running_ = false;
     resolver_.stop();
     references_.clear();
     buckets_.release_pins();
@@ -179,11 +189,17 @@ class AssembledFilesystem final : public ClusterFilesystem {
   Task<Result<SpaceUsage>> get_space_usage() override { return space_.get_usage(); }
 
  private:
+  void set_usable_version(ProtocolVersion version) {
+    volume_.usable_version = version;
+    log_.set_protocol_version(version);
+  }
+
   Task<Result<>> synchronize_unless_freed(InodeId id) {
     const Result<> result = co_await files_.synchronize(id);
     co_return !result && result.error().code == ESTALE ? Result<>() : result;
   }
 
+  bool is_running_ = false;
   WriteAheadLog log_;
   Volume volume_;
   SlotTable table_{volume_, volume_.slot};

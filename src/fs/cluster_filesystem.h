@@ -46,6 +46,9 @@ class ClusterFilesystem : public Filesystem {
   virtual Task<Result<>> start() = 0;
   // Call with each view, also before start(). Adopts the slot tables of departed members.
   virtual void apply_view(std::shared_ptr<const View> view) = 0;
+  // Until the next view, uses no feature that `target` lacks. Returns once the log has no entry of
+  // a version above it. Fails with EBUSY before start() has returned, and from stop() on.
+  virtual Task<Result<>> prepare_version_change(ProtocolVersion target) = 0;
   // Drops all references, returns unused space, writes all metadata home and releases every lock.
   // No call may be pending.
   virtual Task<Result<>> stop() = 0;

@@ -3,6 +3,7 @@
 
 #include "dlm/lock_manager.h"
 #include "fs/filesystem.h"
+#include "rpc/protocol_version.h"
 #include "wal/write_ahead_log.h"
 
 namespace rollfs {
@@ -43,7 +44,13 @@ struct Volume {
   SlotIndex slot = 0;
   bool is_writeback = false;
   std::shared_ptr<const View> view;
+  // The active version, or the target of a rollback for which this node has prepared.
+  ProtocolVersion usable_version;
 
+  // The result can change at any suspension.
+  [[nodiscard]] bool has_feature(ProtocolFeature feature) const {
+    return rollfs::has_feature(usable_version, feature);
+  }
   [[nodiscard]] EventLoop& get_loop() const { return environment.loop; }
   [[nodiscard]] Timestamp get_timestamp() const { return to_timestamp(get_loop().get_wall_time()); }
   [[nodiscard]] MetadataDevice get_device() const { return {disk, superblock}; }

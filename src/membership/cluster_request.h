@@ -18,7 +18,7 @@ struct VersionChangeRequest {
 
 // Removes the registration of an absent node.
 struct ForgetRequest {
-  std::string node_name;
+  std::string node_name;  // At most kMaxViewFieldLength bytes.
 
   bool operator==(const ForgetRequest&) const = default;
 };

@@ -38,7 +38,7 @@ void append_body(Bytes& output, const VersionChangeRequest& request) {
 }
 
 void append_body(Bytes& output, const ForgetRequest& request) {
-  append_bytes(output, as_bytes(std::string_view(request.node_name)));
+  append_short_string(output, request.node_name);
 }
 
 void append_body(Bytes& output, const EvictionRequest& request) {
@@ -66,7 +66,9 @@ void append_body(Bytes& output, const VersionPrepare& prepare) {
 void append_body(Bytes& output, const VersionVote& vote) {
   append_packed(output, Le64(vote.epoch));
   append_packed(output, Le32(vote.error_code));
-  append_bytes(output, as_bytes(std::string_view(vote.reason)));
+  const std::string_view reason = std::string_view(vote.reason).substr(0, UINT16_MAX);
+  append_packed(output, Le16(reason.size()));
+  append_bytes(output, as_bytes(reason));
 }
 
 template <typename DrainMessage>
@@ -75,16 +77,12 @@ void append_body(Bytes& output, const DrainMessage& message) {
   append_packed(output, Le64(message.switch_epoch));
 }
 
-std::string read_remaining_text(ByteReader& reader) {
-  return std::string(as_text(reader.read_bytes(reader.get_remaining().size())));
-}
-
 std::optional<ClusterRequest> read_cluster_request(ByteReader& reader) {
   switch (reader.read<uint8_t>()) {
     case 0:
       return VersionChangeRequest{reader.read<PackedVersion>().unpack()};
     case 1:
-      return ForgetRequest{read_remaining_text(reader)};
+      return ForgetRequest{read_short_string(reader)};
     case 2:
       return EvictionRequest{reader.read<PackedNodeId>().unpack()};
     case 3:
@@ -122,7 +120,8 @@ std::optional<MembershipMessage> read_body(ByteReader& reader, uint8_t type) {
     case 7:
       return VersionPrepare{reader.read<Le64>(), reader.read<PackedVersion>().unpack()};
     case 8:
-      return VersionVote{reader.read<Le64>(), reader.read<Le32>(), read_remaining_text(reader)};
+      return VersionVote{reader.read<Le64>(), reader.read<Le32>(),
+                         std::string(as_text(reader.read_bytes(reader.read<Le16>())))};
     case 9:
       return DrainQuery{reader.read<Le64>()};
     case 10:

@@ -6,6 +6,12 @@
 namespace rollfs {
 namespace {
 
+constexpr Duration kFirstRetryDelay = 10ms;
+
+Duration get_next_delay(Duration delay, const LocalMember& member) {
+  return std::min(2 * delay, member.get_timeouts().heartbeat_interval);
+}
+
 // Any other error comes from the network, a change of coordinator or a temporary state.
 bool is_final_error(const Error& error) {
   return error.code == EPERM || error.code == EOPNOTSUPP || error.code == EINVAL ||
@@ -40,7 +46,7 @@ Task<Result<>> send_cluster_request(MembershipContext& context, LocalMember& mem
                                     const VersionChanger& changer, ClusterRequest request) {
   const Duration timeout = get_cluster_request_timeout(member.get_timeouts());
   const TimePoint deadline = context.loop.get_time() + timeout;
-  while (true) {
+  for (Duration delay = kFirstRetryDelay;; delay = get_next_delay(delay, member)) {
     const Result<> result = co_await call_coordinator(context, member.get_view(), request);
     if (result) {
       break;
@@ -52,7 +58,7 @@ Task<Result<>> send_cluster_request(MembershipContext& context, LocalMember& mem
       co_return make_error(ETIMEDOUT, "not confirmed within {} s: {}", timeout / 1s,
                            result.error().to_string());
     }
-    co_await sleep_for(context.loop, member.get_timeouts().heartbeat_interval / 2);
+    co_await sleep_for(context.loop, delay);
   }
   const auto* change = std::get_if<VersionChangeRequest>(&request);
   while (change != nullptr &&
@@ -70,7 +76,7 @@ Task<Result<>> send_cluster_request(MembershipContext& context, LocalMember& mem
 Task<> declare_own_software(MembershipContext& context, LocalMember& member) {
   const SoftwareDeclaration declaration{member.get_id(), context.options.software_version,
                                         context.options.supported_versions};
-  while (true) {
+  for (Duration delay = kFirstRetryDelay;; delay = get_next_delay(delay, member)) {
     const ViewPointer view = member.get_view();
     const Member& entry = *view->find_member(declaration.id);
     if (entry.software_version == declaration.software_version &&
@@ -85,7 +91,7 @@ Task<> declare_own_software(MembershipContext& context, LocalMember& member) {
         co_await member.wait_for_change();
       }
     }
-    co_await sleep_for(context.loop, member.get_timeouts().heartbeat_interval);
+    co_await sleep_for(context.loop, delay);
   }
 }
 

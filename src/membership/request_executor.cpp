@@ -24,8 +24,8 @@ Result<> switch_version(View& next, const View& voters, ProtocolVersion target) 
 
 }  // namespace
 
-Task<Result<>> RequestExecutor::execute_request(ClusterRequest request) {
-  return std::visit([this](auto& body) { return execute(std::move(body)); }, request);
+Task<Result<>> RequestExecutor::execute_request(const ClusterRequest& request) {
+  return std::visit([this](const auto& body) { return execute(body); }, request);
 }
 
 Task<Result<>> RequestExecutor::execute(VersionChangeRequest request) {
@@ -55,11 +55,11 @@ Task<Result<>> RequestExecutor::execute(VersionChangeRequest request) {
   co_return result;
 }
 
-Task<Result<>> RequestExecutor::execute(ForgetRequest request) {
+Task<Result<>> RequestExecutor::execute(const ForgetRequest& request) {
   return submit_edit([request](View& next) { return forget_node(next, request.node_name); });
 }
 
-Task<Result<>> RequestExecutor::execute(SoftwareDeclaration declaration) {
+Task<Result<>> RequestExecutor::execute(const SoftwareDeclaration& declaration) {
   return submit_edit([declaration](View& next) { return declare_software(next, declaration); });
 }
 

@@ -25,7 +25,7 @@ class RequestExecutor {
       : member_(member), changer_(changer), trigger_(trigger) {}
 
   // Returns once a committed view satisfies `request`.
-  Task<Result<>> execute_request(ClusterRequest request);
+  Task<Result<>> execute_request(const ClusterRequest& request);
 
   // Applies the pending edits. Unless there are none, the caller commits `next` even if it has no
   // changes, and then calls complete_edits().
@@ -38,9 +38,9 @@ class RequestExecutor {
 
  private:
   Task<Result<>> execute(VersionChangeRequest request);
-  Task<Result<>> execute(ForgetRequest request);
+  Task<Result<>> execute(const ForgetRequest& request);
   Task<Result<>> execute(EvictionRequest request);
-  Task<Result<>> execute(SoftwareDeclaration declaration);
+  Task<Result<>> execute(const SoftwareDeclaration& declaration);
   Task<Result<>> submit_edit(Edit edit);
 
   LocalMember& member_;

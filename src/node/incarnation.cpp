@@ -37,7 +37,11 @@ void Incarnation::create_membership() {
                 return replay_log(dependencies_.environment, disk_, dependencies_.superblock, slot);
               },
           .on_view = [this](const std::shared_ptr<const View>& view) { apply_view(view); },
-          .on_fenced = [this](const Error& cause) { record_failure(cause); }});
+          .on_fenced = [this](const Error& cause) { record_failure(cause); },
+          .prepare_version_change =
+              [this](ProtocolVersion target) {
+                return filesystem_->prepare_version_change(target);
+              }});
 }
 
 Task<Result<>> Incarnation::join() {

@@ -64,6 +64,10 @@ Task<> LockNode::deliver_message(NodeId sender) {
   }
 }
 
+std::optional<ProtocolVersion> LockNode::get_previous_version() const {
+  return cluster_.previous_version_;
+}
+
 void LockNode::apply_view(std::shared_ptr<const View> view) {
   if (!view_ || view->epoch > view_->epoch) {
     view_ = std::move(view);

@@ -32,6 +32,7 @@ class LockNode final : public Transport {
 
   void send(NodeId receiver, Channel channel, ByteSpan message) override;
   void set_handler(Channel /*channel*/, Handler handler) override { handler_ = std::move(handler); }
+  [[nodiscard]] std::optional<ProtocolVersion> get_previous_version() const override;
   // Passes `message` to the lock manager at once.
   Result<> inject_message(NodeId sender, ByteSpan message) { return handler_(sender, message); }
   // Holds back the messages from `sender` while blocked.
@@ -80,6 +81,9 @@ class LockCluster {
   void finish_recovery(NodeId id);
   void set_suspect(NodeId id, bool is_suspect);
   void set_backup(NodeId owner, NodeId backup, bool is_assigned);
+  void set_active_version(ProtocolVersion version) {
+    previous_version_ = std::exchange(next_view_.active_version, version);
+  }
   void assign_shard(size_t shard_index, NodeId master);
   // Assigns shard i to the member with index i % `max_master_count`, if it has no master yet or
   // `is_rebalancing` is true.
@@ -107,6 +111,7 @@ class LockCluster {
   std::unique_ptr<Simulator> simulator_;
   LockManagerOptions options_;
   View next_view_{.epoch = 1, .active_version = {1, 0}};
+  std::optional<ProtocolVersion> previous_version_;
   std::array<NodeId, kShardCount> masters_;
   std::function<void(ByteSpan)> message_observer_;
   size_t messages_in_transit_ = 0;

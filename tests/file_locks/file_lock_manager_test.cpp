@@ -55,7 +55,6 @@ class FileLockManagerTest : public testing::Test {
   std::optional<SimulatedCluster> cluster_;
   ProbeCounter probes_;
 
- private:
   static Task<> store_result(Task<Result<>> task, PendingResult result) {
     result->emplace(co_await task);
   }
@@ -134,6 +133,33 @@ TEST_F(FileLockManagerTest, ReleasesTheLocksOfANodeThatLeaves) {
   const PendingResult waiter = start_waiting(1, {{}, kExclusive});
   ASSERT_OK(get_node(0).stop());
   EXPECT_TRUE(wait_for_grant(waiter, 1s));
+}
+
+TEST_F(FileLockManagerTest, KeepsLocksAndDeliversAnUnlockAcrossAVersionChange) {
+  constexpr ProtocolVersion kOld{1, 0};
+  constexpr ProtocolVersion kNew{1, 1};
+  cluster_.emplace(SimulatedClusterOptions{.initial_protocol = kOld});
+  for (size_t index = 0; index < 3; ++index) {
+    get_node(index).get_options().supported_versions = {kOld, kNew};
+  }
+  ASSERT_OK(cluster_->start_all_nodes());
+  EXPECT_EQ(try_lock(1, {{0, 19}, kExclusive}), 0);
+  const PendingResult waiter = start_waiting(2, {{0, 9}, kExclusive});
+  cluster_->set_links_blocked({1}, {2}, true);
+  EXPECT_EQ(try_lock(1, {{0, 9}, kUnlocked}), 0);
+
+  const auto change = std::make_shared<std::optional<Result<>>>();
+  TaskScope scope(get_node(0).get_loop());
+  scope.spawn(store_result(
+      get_node(0).get_daemon().submit_cluster_request(VersionChangeRequest{kNew}), change));
+  cluster_->advance_clock(2s);
+  EXPECT_EQ(get_node(2).get_status().view->active_version, kNew);
+  EXPECT_TRUE(get_node(2).get_status().is_changing_version);  // The unlock is still in transit.
+
+  cluster_->set_links_blocked({1}, {2}, false);
+  EXPECT_TRUE(wait_for_grant(waiter, 1s));
+  EXPECT_TRUE(wait_for_grant(change, 1s));
+  EXPECT_EQ(try_lock(0, {{10, 19}, kShared}), EAGAIN);
 }
 
 TEST_F(FileLockManagerTest, FindsTheHoldersAfterTheSummaryIsLost) {

@@ -148,7 +148,18 @@ TEST(MessageFormatTest, MatchesGoldenBytesAndRejectsOtherVersions) {
       {JoinResponse{{2, 5}}, "010000000102000500000000000000"},
       {ViewUpdate{7, {}}, "01000000020700000000000000"},
       {LeaveNotice{}, "0100000003"},
-      {ReplayReport{{2, 5}}, "010000000402000500000000000000"}};
+      {ReplayReport{{2, 5}}, "010000000402000500000000000000"},
+      {VersionChangeRequest{{1, 2}}, "01000000050001000200"},
+      {ForgetRequest{"n"}, "010000000501016e"},
+      {EvictionRequest{{2, 5}}, "01000000050202000500000000000000"},
+      {SoftwareDeclaration{{2, 5}, "s", {{1, 1}}},
+       "0100000005030200050000000000000001730101000100"},
+      {ClusterResponse{}, "0100000006"},
+      {VersionPrepare{7, {1, 2}}, "0100000007070000000000000001000200"},
+      {VersionVote{7, EPERM, "r"}, "0100000008070000000000000001000000010072"},
+      {DrainQuery{8}, "01000000090800000000000000"},
+      {DrainReport{8}, "010000000a0800000000000000"},
+      {DrainNotice{8}, "010000000b0800000000000000"}};
   for (const auto& [message, expected_hex] : cases) {
     Bytes bytes = encode_membership_message(message, {1, 0});
     EXPECT_EQ(format_hex(bytes), expected_hex);

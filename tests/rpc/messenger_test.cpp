@@ -110,6 +110,26 @@ TEST_F(MessengerTest, HoldsBatchOfOtherVersionUntilReceiverSwitches) {
   EXPECT_THAT(nodes_[1].received[0], ElementsAre("a"));
 }
 
+TEST_F(MessengerTest, DeliversBatchOfPreviousVersionUntilThatIsRetired) {
+  start_cluster(2);
+  constexpr ProtocolVersion kNextVersion{.major = 1, .minor = 1};
+  Messenger& sender = *nodes_[0].messenger;
+  Messenger& receiver = *nodes_[1].messenger;
+  receiver.set_identity(nodes_[1].peer.id, kNextVersion);
+  nodes_[0].send_text(nodes_[1], "a");
+  sender.set_identity(nodes_[0].peer.id, kNextVersion);
+  EXPECT_TRUE(sender.has_unacknowledged_previous_version());
+  simulator_->run_for(1s);
+  EXPECT_FALSE(sender.has_unacknowledged_previous_version());
+  EXPECT_EQ(receiver.get_previous_version(), kTestVersion);
+
+  receiver.retire_previous_version();
+  sender.set_identity(nodes_[0].peer.id, kTestVersion);
+  nodes_[0].send_text(nodes_[1], "b");
+  simulator_->run_for(1s);
+  EXPECT_THAT(nodes_[1].received[0], ElementsAre("a"));
+}
+
 TEST_F(MessengerTest, HandlerMayRemoveSenderAndItself) {
   start_cluster(2);
   MessengerNode& receiver = nodes_[1];

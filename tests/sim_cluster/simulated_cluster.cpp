@@ -24,7 +24,8 @@ SimulatedCluster::SimulatedCluster(const SimulatedClusterOptions& options)
   const auto device = disk_.open_device(tool_process_);
   const Result<Superblock> superblock = simulator_->run_task(
       tool_process_,
-      format_volume(tool_process_.get_environment(), *device, {.has_acls = options.has_acls}));
+      format_volume(tool_process_.get_environment(), *device,
+                    {.has_acls = options.has_acls, .max_protocol = options.initial_protocol}));
   if (!superblock) {
     log_error("cannot format the simulated disk: {}", superblock.error().to_string());
   }

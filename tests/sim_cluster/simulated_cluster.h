@@ -18,6 +18,7 @@ struct SimulatedClusterOptions {
   MountOptions mount;
   LockManagerOptions locks;
   bool has_acls = false;
+  std::optional<ProtocolVersion> initial_protocol;  // The default is the newest.
 };
 
 class SimulatedCluster {
