@@ -26,4 +26,8 @@ target_compile_definitions(bench_test
 
 add_test_program(mount rollfs_cluster)
 target_compile_definitions(mount_test PRIVATE ROLLFS_EXECUTABLE="$<TARGET_FILE:rollfs>")
-add_dependencies(mount_test rollfs)
+add_executable(fake_successor mount/fake_successor/main.cpp)
+target_link_libraries(fake_successor PRIVATE rollfs_fuse)
+target_compile_definitions(mount_test
+                           PRIVATE ROLLFS_FAKE_SUCCESSOR="$<TARGET_FILE:fake_successor>")
+add_dependencies(mount_test rollfs fake_successor)

@@ -13,4 +13,10 @@ void send_log_to_syslog() {
       "rollfs", LOG_PID, LOG_DAEMON, /*enable_formatting=*/false)};
 }
 
+bool is_logging_to_syslog() {
+  const std::shared_ptr<spdlog::logger> logger = spdlog::get("rollfs");
+  return logger &&
+         std::dynamic_pointer_cast<spdlog::sinks::syslog_sink_mt>(logger->sinks().front());
+}
+
 }  // namespace rollfs

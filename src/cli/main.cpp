@@ -13,6 +13,7 @@
 #include "cli/node_command.h"
 #include "cli/status_command.h"
 #include "cli/upgrade_command.h"
+#include "cli/upgrade_node_command.h"
 
 namespace rollfs {
 namespace {
@@ -42,6 +43,7 @@ int main(int argument_count, char** arguments) {
   add_mount_command(app, action);
   add_status_command(app, action);
   add_upgrade_command(app, action);
+  add_handover_command(app, action);
   add_node_command(app, action);
   add_fsck_command(app, action);
   add_disk_command(app, action);

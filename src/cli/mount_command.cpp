@@ -24,8 +24,9 @@ void print_mounted() {
 }
 
 Result<> run_mount(const MountArguments& arguments) {
-  MountOptions options = TRY(parse_mount_options(
-      fmt::format("{},{}", kDefaultOptions, fmt::join(arguments.option_lists, ","))));
+  const std::string option_list =
+      fmt::format("{},{}", kDefaultOptions, fmt::join(arguments.option_lists, ","));
+  MountOptions options = TRY(parse_mount_options(option_list));
   // A background process changes its working directory.
   const bool is_url = arguments.disk_location.find("://") != std::string::npos;
   const std::string disk_location =
@@ -41,7 +42,7 @@ Result<> run_mount(const MountArguments& arguments) {
   }
 
   const auto run_node = [&](const DaemonContext& context) {
-    return run_daemon(context, disk_location, options);
+    return run_daemon(context, {disk_location, option_list, options.name});
   };
   const auto supervise_mount = [&](const std::function<void()>& report_ready) {
     return run_supervisor(kernel_options, {.run_daemon = run_node, .handle_ready = report_ready});

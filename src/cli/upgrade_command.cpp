@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/upgrade_node_command.h"
 #include "node/cluster_commands.h"
 #include "node/control_client.h"
 
@@ -108,6 +109,7 @@ void add_upgrade_command(CLI::App& app, CommandAction& action) {
   CLI::App* parent = app.add_subcommand("upgrade", "Upgrade a cluster while it stays mounted");
   parent->require_subcommand(1);
   add_status_subcommand(*parent, action);
+  add_upgrade_node_command(*parent, action);
   add_version_change_options(
       *parent->add_subcommand("finalize",
                               "Raise the protocol version, once every node supports it"),

@@ -6,7 +6,9 @@
 
 #include "base/heap.h"
 #include "base/log.h"
-#include "fuse/session.h"
+#include "base/scope_exit.h"
+#include "fuse/predecessor.h"
+#include "node/control_protocol.h"
 #include "node/control_socket.h"
 #include "node/node_commands.h"
 #include "runtime/combinators.h"
@@ -28,125 +30,155 @@ void lock_memory() {
   ::mlockall(MCL_CURRENT | MCL_ONFAULT | (is_unlimited ? MCL_FUTURE : 0));
 }
 
-class Daemon {
- public:
-  Daemon(Reactor& reactor, const DaemonContext& context, FuseSession& session, Node& node)
-      : reactor_(reactor),
-        loop_(reactor.get_environment().loop),
-        context_(context),
-        session_(session),
-        node_(node) {}
-
-  Task<Result<>> run() {
-    TaskScope tasks(loop_);
-    tasks.spawn_inline(exit_after(session_.serve_requests(node_)));
-    tasks.spawn(exit_after(wait_for_termination_signal()));
-    {
-      TaskScope service(loop_);
-      service.spawn(exit_after(start_and_serve()));
-      while (!exit_cause_) {
-        co_await exit_requested_.wait();
-      }
-    }
-    if (!context_.shared_state.is_serving) {
-      CO_TRY(*exit_cause_);
-      co_return make_error(ECANCELED, "the mount was cancelled before the node was admitted");
-    }
-    context_.shared_state.is_leaving = true;
-    log_info("leaving the cluster");
-    if (!co_await run_with_timeout(loop_, kDrainTimeout, stop_session())) {
-      co_return make_error(ETIMEDOUT, "cannot leave cleanly: requests are still running after {} s",
-                           kDrainTimeout / 1s);
-    }
-    CO_TRY(co_await node_.stop());
-    co_return *exit_cause_;
-  }
-
- private:
-  Task<> exit_after(Task<Result<>> task) {
-    Result<> result = co_await task;
-    if (!exit_cause_) {
-      exit_cause_ = std::move(result);
-      exit_requested_.notify_all();
-    }
-  }
-
-  // Returns only with an error.
-  Task<Result<>> start_and_serve() {
-    FileDescriptor listener = CO_TRY(co_await acquire_control_listener());
-    const std::unique_ptr<ControlServer> server =
-        CO_TRY(ControlServer::create(reactor_, std::move(listener), make_node_commands(node_)));
-    CO_TRY(co_await node_.start());
-    log_info("serving {}", context_.mountpoint.string());
-    context_.report_ready();
-    co_await sleep_until(TimePoint::max());
-    co_return {};
-  }
-
-  Task<Result<FileDescriptor>> acquire_control_listener() {
-    const TimePoint deadline = loop_.get_time() + kControlSocketTimeout;
-    while (true) {
-      Result<FileDescriptor> listener = open_control_listener(context_.mountpoint);
-      if (listener || listener.error().code != EADDRINUSE || loop_.get_time() >= deadline) {
-        co_return listener;
-      }
-      co_await sleep_for(loop_, kControlSocketRetryDelay);
-    }
-  }
-
-  Task<Result<>> wait_for_termination_signal() {
-    const sigset_t signals = get_termination_signals();
-    const FileDescriptor descriptor(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
-    if (!descriptor.is_valid()) {
-      co_return make_system_error("cannot create a signal descriptor");
-    }
-    const auto watch = CO_TRY(reactor_.watch_descriptor(descriptor.get()));
-    signalfd_siginfo signal{};
-    while (::read(descriptor.get(), &signal, sizeof(signal)) < 0) {
-      co_await watch->readable.wait();
-    }
-    co_return {};
-  }
-
-  Task<Result<>> stop_session() {
-    co_await session_.stop();
-    co_return {};
-  }
-
-  Reactor& reactor_;
-  EventLoop& loop_;
-  const DaemonContext& context_;
-  FuseSession& session_;
-  Node& node_;
-  std::optional<Result<>> exit_cause_;
-  WaitQueue exit_requested_;
-};
-
 }  // namespace
 
-Result<> run_daemon(const DaemonContext& context, const std::string& disk_location,
-                    const MountOptions& options) {
+Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
+                                               DaemonConfiguration configuration) {
+  MountOptions options = TRY(parse_mount_options(configuration.mount_options));
+  options.name = configuration.node_name;
   lock_memory();
   retain_freed_memory();
   std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
+  std::unique_ptr<Daemon> daemon(new Daemon(context, std::move(configuration), std::move(reactor)));
   SessionOptions session_options{.is_close_strict = options.is_close_strict};
   if (options.is_hard) {
     session_options.request_timeout.reset();
   }
-  std::unique_ptr<FuseSession> session =
-      TRY(FuseSession::create(*reactor, context.channel, context.shared_state, session_options));
-  const Environment environment = reactor->get_environment();
-  const std::unique_ptr<Node> node = Node::create(
+  daemon->session_ = TRY(FuseSession::create(*daemon->reactor_, context.channel,
+                                             context.shared_state, session_options));
+  const Environment environment = daemon->reactor_->get_environment();
+  const std::string& disk_location = daemon->configuration_.disk_location;
+  daemon->node_ = Node::create(
       environment,
       {.open_disk = make_disk_opener(environment, disk_location, options.name), .mount = options},
-      *session);
-  Daemon daemon(*reactor, context, *session, *node);
-  Result<> result = reactor->run(daemon.run());
-  // After a failure, threads of the session can stay blocked until the supervisor aborts the
-  // connection, which it does only when this process ends. So nothing may wait for them.
-  std::ignore = session.release();
-  std::ignore = reactor.release();
+      *daemon->session_);
+  return daemon;
+}
+
+Daemon::Daemon(const DaemonContext& context, DaemonConfiguration configuration,
+               std::unique_ptr<Reactor> reactor)
+    : context_(context),
+      configuration_(std::move(configuration)),
+      reactor_(std::move(reactor)),
+      loop_(reactor_->get_environment().loop),
+      workers_(*reactor_) {}
+
+Result<> Daemon::run() {
+  Result<> result = reactor_->run(serve_and_leave());
+  node_.reset();
   return result;
+}
+
+Task<> Daemon::wait_until_serving() {
+  while (!is_serving_) {
+    co_await state_changed_.wait();
+  }
+}
+
+Result<> Daemon::create_control_server(FileDescriptor listener) {
+  ControlCommandTable commands = make_node_commands(*node_);
+  commands.emplace(kUpgradeNodeCommand, std::bind_front(&Daemon::upgrade_node, this));
+  control_server_ = TRY(ControlServer::create(*reactor_, std::move(listener), std::move(commands)));
+  return {};
+}
+
+Task<Result<>> Daemon::serve_and_leave() {
+  TaskScope tasks(loop_);
+  tasks.spawn_inline(exit_after(session_->serve_requests(*node_)));
+  tasks.spawn(exit_after(wait_for_termination_signal()));
+  {
+    TaskScope service(loop_);
+    service.spawn(exit_after(start_and_serve()));
+    while (!exit_cause_) {
+      co_await state_changed_.wait();
+    }
+  }
+  control_server_.reset();
+  if (!context_.shared_state.is_serving) {
+    CO_TRY(*exit_cause_);
+    co_return make_error(ECANCELED, "the mount was cancelled before the node was admitted");
+  }
+  log_info("leaving the cluster");
+  if (!co_await run_with_timeout(loop_, kDrainTimeout, stop_session())) {
+    co_return make_error(ETIMEDOUT, "cannot leave cleanly: requests are still running after {} s",
+                         kDrainTimeout / 1s);
+  }
+  CO_TRY(co_await node_->stop());
+  co_return *exit_cause_;
+}
+
+Task<> Daemon::exit_after(Task<Result<>> task) {
+  Result<> result = co_await task;
+  if (!exit_cause_) {
+    exit_cause_ = std::move(result);
+    context_.shared_state.is_leaving = true;
+    state_changed_.notify_all();
+  }
+}
+
+// Returns only with an error.
+Task<Result<>> Daemon::start_and_serve() {
+  if (!control_server_) {
+    FileDescriptor listener = CO_TRY(co_await acquire_control_listener());
+    CO_TRY(create_control_server(std::move(listener)));
+  }
+  CO_TRY(co_await node_->start());
+  log_info("serving {}", context_.mountpoint.string());
+  context_.report_ready();
+  is_serving_ = true;
+  state_changed_.notify_all();
+  co_await sleep_until(TimePoint::max());
+  co_return {};
+}
+
+Task<Result<FileDescriptor>> Daemon::acquire_control_listener() {
+  const TimePoint deadline = loop_.get_time() + kControlSocketTimeout;
+  while (true) {
+    Result<FileDescriptor> listener = open_control_listener(context_.mountpoint);
+    if (listener || listener.error().code != EADDRINUSE || loop_.get_time() >= deadline) {
+      co_return listener;
+    }
+    co_await sleep_for(loop_, kControlSocketRetryDelay);
+  }
+}
+
+// The server admits only root and the user of this process, so the binary gains no privilege.
+Task<Result<nlohmann::json>> Daemon::upgrade_node(ControlRequest request) {
+  const auto binary = CO_TRY(get_control_argument<std::string>(request.message, "binary"));
+  if (!binary.starts_with('/')) {
+    co_return make_error(EINVAL, "the path of the binary, '{}', is not absolute", binary);
+  }
+  if (!is_serving_ || is_upgrading_) {
+    co_return make_error(EBUSY, "cannot upgrade to {}: {}", binary,
+                         is_upgrading_ ? "another upgrade is in progress" : "the node is joining");
+  }
+  is_upgrading_ = true;
+  const ScopeExit end_upgrade([this] { is_upgrading_ = false; });
+  co_return Failure(co_await hand_over_mount(*this, binary, request.connection));
+}
+
+Task<Result<>> Daemon::wait_for_termination_signal() {
+  const sigset_t signals = get_termination_signals();
+  const FileDescriptor descriptor(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
+  if (!descriptor.is_valid()) {
+    co_return make_system_error("cannot create a signal descriptor");
+  }
+  const auto watch = CO_TRY(reactor_->watch_descriptor(descriptor.get()));
+  signalfd_siginfo signal{};
+  while (::read(descriptor.get(), &signal, sizeof(signal)) < 0) {
+    co_await watch->readable.wait();
+  }
+  co_return {};
+}
+
+Task<Result<>> Daemon::stop_session() {
+  co_await session_->stop();
+  co_return {};
+}
+
+Result<> run_daemon(const DaemonContext& context, DaemonConfiguration configuration) {
+  std::unique_ptr<Daemon> daemon = TRY(Daemon::create(context, std::move(configuration)));
+  return daemon.release()->run();
 }
 
 }  // namespace rollfs

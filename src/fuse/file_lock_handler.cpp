@@ -51,6 +51,7 @@ FileLockHandler::FileLockHandler(EventLoop& loop, FuseChannel channel, InodeTabl
 
 void FileLockHandler::attach_manager(FileLockManager& manager) {
   manager_ = &manager;
+  release_exited_processes();
   for (LockCall& call : calls_) {
     call.execution.spawn(execute_call(call));
   }
@@ -62,7 +63,7 @@ void FileLockHandler::detach_manager() {
     call.has_changed_locks = false;
   }
   for (const auto& [key, file_handle] : std::exchange(owners_, {})) {
-    if (!manager_->get_locks(get_target(key)).empty()) {
+    if (manager_ == nullptr || !manager_->get_locks(get_target(key)).empty()) {
       count_probe("fuse.file_lock_lost");
       ++table_.get_inode(key.inode).loss_count;
     }
@@ -75,6 +76,49 @@ void FileLockHandler::stop() {
   while (!calls_.empty()) {
     fail_call(calls_.front(), ENOTCONN);
   }
+}
+
+void FileLockHandler::suspend() {
+  for (LockCall& call : calls_) {
+    call.execution.cancel_all();
+  }
+  // Without a manager, detach_manager() takes each owner for a lost lock.
+  std::erase_if(owners_, [&](const auto& entry) {
+    return manager_->get_locks(get_target(entry.first)).empty();
+  });
+  manager_ = nullptr;
+}
+
+void FileLockHandler::save_state(SnapshotWriter& writer) const {
+  writer.write_count(owners_.size());
+  for (const auto& [key, file_handle] : owners_) {
+    writer.write(key.inode, key.kind == FileLockKind::kFlock, key.owner, file_handle);
+  }
+  writer.write(watched_owners_);
+  writer.write_count(calls_.size());
+  for (const LockCall& call : calls_) {
+    writer.write(as_message(call.header), as_message(call.input), call.has_changed_locks);
+  }
+  processes_.save_state(writer);
+}
+
+Result<> FileLockHandler::restore_state(SnapshotReader& reader) {
+  for (size_t count = reader.read_count(); count > 0; --count) {
+    const OwnerKey key{reader.read<KernelInodeId>(),
+                       reader.read<bool>() ? FileLockKind::kFlock : FileLockKind::kFcntl,
+                       reader.read<uint64_t>()};
+    reader.require(key.inode < table_.get_id_limit(), "a locked inode is unknown");
+    reader.read_into(owners_[key]);
+  }
+  reader.read_into(watched_owners_);
+  for (size_t count = reader.read_count(); count > 0; --count) {
+    const auto header = ArgumentReader(reader.read<Bytes>()).read<fuse_in_header>();
+    const auto input = ArgumentReader(reader.read<Bytes>()).read<fuse_lk_in>();
+    reader.require(header.nodeid < table_.get_id_limit(), "the inode of a lock call is unknown");
+    tasks_.spawn_inline(supervise_call(header, input));
+    reader.read_into(calls_.back().has_changed_locks);
+  }
+  return processes_.restore_state(reader);
 }
 
 void FileLockHandler::start_request(const Request& request) {
@@ -268,6 +312,9 @@ Task<> FileLockHandler::monitor_processes() {
 }
 
 void FileLockHandler::release_exited_processes() {
+  if (manager_ == nullptr) {
+    return;
+  }
   while (const std::optional<pid_t> process_id = processes_.take_exited_process()) {
     for (auto next = watched_owners_.begin(); next != watched_owners_.end();) {
       if (const auto [owner, owner_process_id] = *next++; owner_process_id == *process_id) {

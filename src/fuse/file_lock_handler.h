@@ -30,6 +30,13 @@ class FileLockHandler {
   // Fails pending and later requests with ENOTCONN.
   void stop();
 
+  // Withdraws the pending requests from the manager, and makes no call to it until the next
+  // attach_manager(). The locks stay held, so no owner may be released meanwhile.
+  void suspend();
+  // The handler is suspended before save_state() and after restore_state().
+  void save_state(SnapshotWriter& writer) const;
+  Result<> restore_state(SnapshotReader& reader);
+
   // Handles FUSE_GETLK, FUSE_SETLK and FUSE_SETLKW.
   void start_request(const Request& request);
   // Does nothing unless `request_id` is that of a pending FUSE_SETLKW.

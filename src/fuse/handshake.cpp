@@ -50,4 +50,27 @@ Result<fuse_init_out> negotiate_protocol(const fuse_init_in& offer, bool has_acl
       .flags2 = allows_mmap ? kAllowMmapFlag : 0};
 }
 
+Result<> check_inherited_protocol(const KernelProtocol& protocol) {
+  constexpr uint32_t kKnownFlags = kRequiredFlags | kAclFlags | FUSE_INIT_EXT;
+  const auto combine_flags = [](uint64_t low, uint64_t high) { return low | (high << 32U); };
+  const uint64_t flags = combine_flags(protocol.flags, protocol.extended_flags);
+  const uint64_t unknown_flags = flags & ~combine_flags(kKnownFlags, kAllowMmapFlag);
+  const uint64_t missing_flags = kRequiredFlags & ~flags;
+  if (unknown_flags != 0 || missing_flags != 0) {
+    return make_error(EPROTO,
+                      "the mount has the unsupported FUSE INIT flags {:#x} and lacks the required "
+                      "flags {:#x}; only a new mount can change them",
+                      unknown_flags, missing_flags);
+  }
+  if (protocol.minor_version > kMinorVersion ||
+      protocol.max_write_size > Filesystem::kMaxTransferSize) {
+    return make_error(EPROTO,
+                      "the mount uses FUSE protocol 7.{} and writes of {} bytes, but the limits "
+                      "are 7.{} and {}; only a new mount can change them",
+                      protocol.minor_version, protocol.max_write_size, kMinorVersion,
+                      Filesystem::kMaxTransferSize);
+  }
+  return {};
+}
+
 }  // namespace rollfs

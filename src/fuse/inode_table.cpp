@@ -99,4 +99,58 @@ std::vector<Name> InodeTable::list_names(KernelInodeId inode) const {
   return names;
 }
 
+void InodeTable::save_state(SnapshotWriter& writer) const {
+  writer.write_count(inodes_.size() - FUSE_ROOT_ID);
+  for (KernelInodeId inode = FUSE_ROOT_ID; inode < inodes_.size(); ++inode) {
+    const KernelInode& state = inodes_[inode];
+    writer.write(state.lookup_count);
+    if (state.lookup_count == 0 && inode != FUSE_ROOT_ID) {
+      continue;
+    }
+    const bool is_freed = find_inode(state.id) != inode;
+    writer.write(state.id.number, state.id.generation, is_freed, state);
+    writer.write_count(state.names.size());
+    for (const Name* name : state.names) {
+      writer.write(*name);
+    }
+  }
+}
+
+void InodeTable::restore_state(SnapshotReader& reader) {
+  const size_t count = reader.read_count();
+  if (!reader.require(count > 0 && count < kKernelInodeIdLimit,
+                      "the inode count is out of range")) {
+    return;
+  }
+  inodes_.assign(FUSE_ROOT_ID, {});
+  unused_ids_.clear();
+  inodes_by_id_.clear();
+  inodes_by_name_.clear();
+  non_directory_count_ = 0;
+  inodes_by_id_.reserve(count);
+  inodes_by_name_.reserve(count);
+  for (size_t index = 0; index < count; ++index) {
+    restore_inode(reader);
+  }
+}
+
+void InodeTable::restore_inode(SnapshotReader& reader) {
+  const KernelInodeId inode = inodes_.size();
+  KernelInode& state = inodes_.emplace_back();
+  reader.read_into(state.lookup_count);
+  if (state.lookup_count == 0 && inode != FUSE_ROOT_ID) {
+    unused_ids_.push_back(inode);
+    return;
+  }
+  bool is_freed = false;
+  reader.read_into(state.id.number, state.id.generation, is_freed, state);
+  reader.require(is_freed || inodes_by_id_.emplace(state.id, inode).second, "an inode is repeated");
+  non_directory_count_ += state.is_directory ? 0 : 1;
+  for (size_t count = reader.read_count(); count > 0; --count) {
+    const auto [entry, is_inserted] = inodes_by_name_.emplace(reader.read<Name>(), inode);
+    reader.require(is_inserted, "a name is repeated");
+    state.names.push_back(&entry->first);
+  }
+}
+
 }  // namespace rollfs

@@ -8,6 +8,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/snapshot.h"
 #include "base/units.h"
 #include "format/file_types.h"
 #include "fuse/channel.h"
@@ -26,6 +27,7 @@ struct Name {
   KernelInodeId parent = 0;
   std::string text;
 
+  static constexpr auto get_snapshot_fields() { return std::tuple(&Name::parent, &Name::text); }
   bool operator==(const Name&) const = default;
   // NOLINTNEXTLINE(*-explicit-*): converts like std::string, for lookups without an allocation.
   operator NameView() const { return {parent, text}; }
@@ -48,6 +50,15 @@ struct KernelInode {
   bool has_cached_attributes = false;
   bool is_recently_used = false;
   boost::container::small_vector<const Name*, 1> names;  // Maintained by the table.
+
+  // InodeTable encodes `lookup_count`, `id` and `names`.
+  static constexpr auto get_snapshot_fields() {
+    return std::tuple(&KernelInode::name_expiry, &KernelInode::open_count,
+                      &KernelInode::read_write_count, &KernelInode::loss_count,
+                      &KernelInode::next_handle_number, &KernelInode::needs_flush,
+                      &KernelInode::is_directory, &KernelInode::has_reference,
+                      &KernelInode::has_cached_attributes, &KernelInode::is_recently_used);
+  }
 };
 
 // Identifiers are small and are reused. A reference to an element is valid until it is erased.
@@ -75,6 +86,10 @@ class InodeTable {
   void remove_names(KernelInodeId inode);
   [[nodiscard]] std::vector<Name> list_names(KernelInodeId inode) const;
 
+  void save_state(SnapshotWriter& writer) const;
+  // Replaces the content. After an error of `reader` the table must not be used.
+  void restore_state(SnapshotReader& reader);
+
   [[nodiscard]] KernelInodeId get_id_limit() const { return inodes_.size(); }
   [[nodiscard]] size_t get_non_directory_count() const { return non_directory_count_; }
 
@@ -84,6 +99,8 @@ class InodeTable {
     size_t operator()(InodeId id) const { return id.number; }
     size_t operator()(NameView name) const;
   };
+
+  void restore_inode(SnapshotReader& reader);
 
   std::deque<KernelInode> inodes_;  // Indexed by KernelInodeId.
   std::vector<KernelInodeId> unused_ids_;

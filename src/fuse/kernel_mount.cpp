@@ -22,13 +22,6 @@ constexpr const char* kFilesystemType = "fuse.rollfs";
 
 bool is_root() { return ::geteuid() == 0; }
 
-// Returns 0 on failure. Sends no request to a FUSE filesystem at `path`.
-dev_t get_device_number(const std::filesystem::path& path) {
-  struct statx status{};
-  ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status);
-  return makedev(status.stx_dev_major, status.stx_dev_minor);
-}
-
 Result<> check_not_mounted(const std::filesystem::path& mountpoint) {
   const std::unique_ptr<FILE, decltype(&::endmntent)> mounts(::setmntent("/proc/self/mounts", "re"),
                                                              &::endmntent);
@@ -142,6 +135,12 @@ Result<FileDescriptor> mount_with_fusermount(const KernelMountOptions& options) 
 
 }  // namespace
 
+dev_t get_device_number(const std::filesystem::path& path) {
+  struct statx status{};
+  ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status);
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
 Result<KernelMount> KernelMount::create(KernelMountOptions options) {
   std::error_code error;
   std::filesystem::path mountpoint = std::filesystem::canonical(options.mountpoint, error);
@@ -165,6 +164,26 @@ KernelMount::KernelMount(std::filesystem::path mountpoint, FileDescriptor device
     log_warning("fusectl is not available, so a crash of the daemon can leave {} hanging",
                 mountpoint_.string());
   }
+}
+
+void KernelMount::save_state(SnapshotWriter& writer) const {
+  writer.write(mountpoint_.native(), uint64_t{device_number_}, abort_file_.is_valid());
+  writer.write_descriptor(device_.get());
+  if (abort_file_.is_valid()) {
+    writer.write_descriptor(abort_file_.get());
+  }
+}
+
+Result<KernelMount> KernelMount::restore_state(SnapshotReader& reader) {
+  KernelMount mount;
+  mount.mountpoint_ = reader.read<std::string>();
+  mount.device_number_ = reader.read<uint64_t>();
+  mount.device_ = reader.read_descriptor();
+  if (reader.read<bool>()) {
+    mount.abort_file_ = reader.read_descriptor();
+  }
+  TRY(reader.get_status());
+  return mount;
 }
 
 Result<> KernelMount::unmount() const {

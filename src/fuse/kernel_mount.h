@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <string>
 
-#include "base/file_descriptor.h"
+#include "base/snapshot.h"
 #include "fuse/channel.h"
 
 namespace rollfs {
@@ -16,11 +16,16 @@ struct KernelMountOptions {
   bool allows_other_users = false;  // Implied for root.
 };
 
+// Returns 0 on failure. Sends no request to a FUSE filesystem at `path`.
+dev_t get_device_number(const std::filesystem::path& path);
+
 // A mount of type fuse.rollfs. Destruction only closes this process's descriptors.
 class KernelMount {
  public:
   // Uses mount(2) as root and fusermount3 otherwise. Calls on the mount wait until INIT is served.
   static Result<KernelMount> create(KernelMountOptions options);
+  static Result<KernelMount> restore_state(SnapshotReader& reader);
+  void save_state(SnapshotWriter& writer) const;
 
   // Detaches the mount, like `umount --lazy`, if it is still at its mountpoint.
   [[nodiscard]] Result<> unmount() const;
@@ -33,11 +38,12 @@ class KernelMount {
   [[nodiscard]] const std::filesystem::path& get_mountpoint() const { return mountpoint_; }
 
  private:
+  KernelMount() = default;
   KernelMount(std::filesystem::path mountpoint, FileDescriptor device);
 
   std::filesystem::path mountpoint_;
   FileDescriptor device_;
-  dev_t device_number_;
+  dev_t device_number_ = 0;
   FileDescriptor abort_file_;
 };
 

@@ -85,15 +85,49 @@ Task<> NameInvalidator::release_queued_inodes() {
       }
     }
     if (!names.empty()) {
-      const std::shared_ptr<WorkerThreads::Job> job =
-          workers_.start_job([channel = channel_, names = std::move(names)] {
-            for (const Name& name : names) {
-              channel.invalidate_name(name.parent, name.text);
-            }
-          });
-      co_await job->wait();
+      co_await invalidate_batch(running_batches_.insert(running_batches_.end(), std::move(names)));
     }
   }
+}
+
+Task<> NameInvalidator::invalidate_batch(BatchList::iterator batch) {
+  const std::shared_ptr<WorkerThreads::Job> job =
+      workers_.start_job([channel = channel_, names = *batch] {
+        for (const Name& name : names) {
+          channel.invalidate_name(name.parent, name.text);
+        }
+      });
+  co_await job->wait();
+  running_batches_.erase(batch);
+}
+
+void NameInvalidator::save_state(SnapshotWriter& writer) const {
+  std::vector<KernelInodeId> inodes;
+  for (const auto& [inode, id] : queued_inodes_) {
+    if (table_.get_inode(inode).id == id) {
+      inodes.push_back(inode);
+    }
+  }
+  writer.write(inodes, running_batches_);
+}
+
+void NameInvalidator::restore_state(SnapshotReader& reader) {
+  for (const KernelInodeId inode : reader.read<std::vector<KernelInodeId>>()) {
+    if (reader.require(inode < table_.get_id_limit(), "a released inode is unknown")) {
+      queued_inodes_.emplace_back(inode, table_.get_inode(inode).id);
+    }
+  }
+  reader.read_into(running_batches_);
+  for (auto batch = running_batches_.begin(); batch != running_batches_.end(); ++batch) {
+    background_tasks_.spawn(resume_batch(batch));
+  }
+  background_tasks_.spawn(release_queued_inodes());
+}
+
+// release_inode() starts no task while kMaxBatchCount exist, so each one ends with the queue.
+Task<> NameInvalidator::resume_batch(BatchList::iterator batch) {
+  co_await invalidate_batch(batch);
+  co_await release_queued_inodes();
 }
 
 }  // namespace rollfs

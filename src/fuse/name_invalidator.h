@@ -28,10 +28,18 @@ class NameInvalidator {
   // Starts no further job for release_inode().
   void stop();
 
+  void save_state(SnapshotWriter& writer) const;
+  // Repeats the unfinished work of release_inode() once the event loop runs.
+  void restore_state(SnapshotReader& reader);
+
  private:
+  using BatchList = std::list<std::vector<Name>>;
+
   // Returns true if the kernel has dropped the dentry of `name` before `deadline`.
   Task<bool> try_invalidate_name(Name name, TimePoint deadline);
   Task<> release_queued_inodes();
+  Task<> invalidate_batch(BatchList::iterator batch);
+  Task<> resume_batch(BatchList::iterator batch);
 
   EventLoop& loop_;
   FuseChannel channel_;
@@ -40,6 +48,7 @@ class NameInvalidator {
   size_t max_inode_count_;
   KernelInodeId eviction_cursor_ = 0;
   std::vector<std::pair<KernelInodeId, InodeId>> queued_inodes_;
+  BatchList running_batches_;  // The table no longer has these names.
   bool is_collecting_batch_ = false;
   bool is_stopped_ = false;
   TaskScope background_tasks_;

@@ -91,6 +91,7 @@ Task<> PageInvalidator::invalidate_ranges(KernelInodeId inode, std::vector<FileR
     }
     invalidation_finished_.notify_all();
   });
+  co_await wait_until_resumed();
   handle_start_(inode);
   std::vector<FileRange> previous_ranges;
   std::shared_ptr<WorkerThreads::Job> pass;
@@ -110,6 +111,7 @@ Task<> PageInvalidator::invalidate_ranges(KernelInodeId inode, std::vector<FileR
           }
         });
   }
+  co_await wait_until_resumed();
   for (const FileRange& range : ranges) {
     twins_.erase(inode, range);
   }
@@ -156,6 +158,33 @@ Task<> PageInvalidator::invalidate_queued_inodes() {
     const KernelInodeId inode = queued_inodes_.back();
     queued_inodes_.pop_back();
     co_await invalidate_pages(inode);
+  }
+}
+
+void PageInvalidator::set_suspended(bool is_suspended) {
+  is_suspended_ = is_suspended;
+  resumed_.notify_all();
+}
+
+Task<> PageInvalidator::wait_until_resumed() {
+  while (is_suspended_) {
+    co_await resumed_.wait();
+  }
+}
+
+void PageInvalidator::save_state(SnapshotWriter& writer) const {
+  std::vector<KernelInodeId> inodes = queued_inodes_;
+  for (const auto& [inode, count] : invalidation_counts_) {
+    inodes.push_back(inode);
+  }
+  writer.write(inodes);
+}
+
+void PageInvalidator::restore_state(SnapshotReader& reader) {
+  reader.read_into(queued_inodes_);
+  while (background_tasks_.get_task_count() <
+         std::min(queued_inodes_.size(), kMaxBackgroundTaskCount)) {
+    background_tasks_.spawn(invalidate_queued_inodes());
   }
 }
 

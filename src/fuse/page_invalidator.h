@@ -59,11 +59,19 @@ class PageInvalidator {
     return inodes_with_pages_.contains(inode);
   }
 
+  // No invalidation starts or finishes while the session reads no requests: an unread write-back
+  // needs the twin of its page.
+  void set_suspended(bool is_suspended);
+  void save_state(SnapshotWriter& writer) const;
+  // Repeats the unfinished invalidations once the event loop runs.
+  void restore_state(SnapshotReader& reader);
+
  private:
   [[nodiscard]] std::vector<FileRange> list_unlocked_ranges(KernelInodeId inode) const;
   bool may_wait_for_truncation(KernelInodeId inode);
   Task<> invalidate_inode(KernelInodeId inode, std::shared_ptr<bool> is_finished);
   Task<> invalidate_queued_inodes();
+  Task<> wait_until_resumed();
 
   EventLoop& loop_;
   FuseChannel channel_;
@@ -78,6 +86,8 @@ class PageInvalidator {
   std::map<KernelInodeId, size_t> invalidation_counts_;
   WaitQueue invalidation_finished_;
   std::vector<KernelInodeId> queued_inodes_;
+  bool is_suspended_ = false;
+  WaitQueue resumed_;
   TaskScope inode_tasks_;
   TaskScope background_tasks_;
 };

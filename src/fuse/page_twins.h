@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "base/snapshot.h"
 #include "fuse/channel.h"
 
 namespace rollfs {
@@ -25,10 +26,15 @@ class PageTwins {
   // Returns the sorted ranges of the half of the pages that was served first.
   [[nodiscard]] RangesByInode list_oldest_half() const;
 
+  void save_state(SnapshotWriter& writer) const { writer.write(next_sequence_, twins_); }
+  void restore_state(SnapshotReader& reader) { reader.read_into(next_sequence_, twins_); }
+
  private:
   struct Twin {
     Buffer data;
     uint64_t sequence = 0;
+
+    static constexpr auto get_snapshot_fields() { return std::tuple(&Twin::data, &Twin::sequence); }
   };
 
   std::map<std::pair<KernelInodeId, uint64_t>, Twin> twins_;  // By inode and offset.

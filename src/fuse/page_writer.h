@@ -50,6 +50,11 @@ class PageWriter {
   Result<> take_error(KernelInodeId inode, uint64_t file_handle);
   // Returns when no store is queued.
   Task<> join() { return merge_tasks_.join(); }
+  [[nodiscard]] bool has_queued_stores() const { return !queues_.empty(); }
+
+  // No store may be queued.
+  void save_state(SnapshotWriter& writer) const { writer.write(losses_); }
+  void restore_state(SnapshotReader& reader) { reader.read_into(losses_); }
 
  private:
   struct ChangedPage {
@@ -76,6 +81,11 @@ class PageWriter {
     int error_code = 0;
     uint32_t handle_limit = 0;  // The descriptors with a lower serial number were open.
     std::set<uint32_t> notified_handles;
+
+    static constexpr auto get_snapshot_fields() {
+      return std::tuple(&StoreLoss::error_code, &StoreLoss::handle_limit,
+                        &StoreLoss::notified_handles);
+    }
   };
 
   [[nodiscard]] bool is_over_capacity() const;

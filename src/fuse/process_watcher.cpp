@@ -4,6 +4,7 @@
 #include <sys/epoll.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -24,6 +25,16 @@ size_t get_max_process_count() {
 }
 
 }  // namespace
+
+FileDescriptor open_process(pid_t process_id) {
+  return FileDescriptor(static_cast<int>(::syscall(SYS_pidfd_open, process_id, 0)));
+}
+
+std::string describe_exit_status(int status) {
+  return WIFSIGNALED(status) ? fmt::format("was ended by signal {} ({})", WTERMSIG(status),
+                                           ::strsignal(WTERMSIG(status)))
+                             : fmt::format("exited with status {}", WEXITSTATUS(status));
+}
 
 Task<bool> is_setting_process_lock(EventLoop& loop, pid_t thread_id) {
   for (Duration delay = kMinSleepCheckDelay; delay <= kMaxSleepCheckDelay; delay *= 2) {
@@ -58,7 +69,10 @@ Result<> ProcessWatcher::watch_process(pid_t process_id) {
     return make_error(EMFILE, "cannot watch process {}: {} are watched", process_id,
                       processes_.size());
   }
-  FileDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, process_id, 0)));
+  return add_process(process_id, open_process(process_id));
+}
+
+Result<> ProcessWatcher::add_process(pid_t process_id, FileDescriptor process) {
   epoll_event event{.events = EPOLLIN, .data = {.u32 = static_cast<uint32_t>(process_id)}};
   if (!process.is_valid() || ::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, process.get(), &event) != 0) {
     return make_system_error("cannot watch process {}", process_id);
@@ -76,6 +90,24 @@ std::optional<pid_t> ProcessWatcher::take_exited_process() {
   ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, processes_.at(process_id).get(), nullptr);
   processes_.erase(process_id);
   return process_id;
+}
+
+void ProcessWatcher::save_state(SnapshotWriter& writer) const {
+  writer.write_count(processes_.size());
+  for (const auto& [process_id, process] : processes_) {
+    writer.write(process_id);
+    writer.write_descriptor(process.get());
+  }
+}
+
+Result<> ProcessWatcher::restore_state(SnapshotReader& reader) {
+  for (size_t count = reader.read_count(); count > 0; --count) {
+    const auto process_id = reader.read<pid_t>();
+    FileDescriptor process = reader.read_descriptor();
+    TRY(reader.get_status());
+    TRY(add_process(process_id, std::move(process)));
+  }
+  return {};
 }
 
 }  // namespace rollfs

@@ -6,10 +6,16 @@
 #include <map>
 #include <memory>
 
-#include "base/file_descriptor.h"
+#include "base/snapshot.h"
 #include "runtime/reactor.h"
 
 namespace rollfs {
+
+// Returns a pidfd, which becomes readable when the process has exited. Sets errno on failure.
+FileDescriptor open_process(pid_t process_id);
+
+// Describes the `status` of waitpid(), as in "exited with status 1".
+std::string describe_exit_status(int status);
 
 // True if the thread `thread_id`, which awaits the reply to a lock request, is in F_SETLK or
 // F_SETLKW. False for their OFD variants, which FUSE encodes identically, and if it is unknown.
@@ -26,9 +32,15 @@ class ProcessWatcher {
   // Call it after take_exited_process() has returned nothing.
   Suspension wait_for_exit() { return watch_->readable.wait(); }
 
+  // Passes the process descriptors, because the identifier of a process that exits can be reused.
+  void save_state(SnapshotWriter& writer) const;
+  Result<> restore_state(SnapshotReader& reader);
+
  private:
   ProcessWatcher(FileDescriptor epoll, std::unique_ptr<DescriptorWatch> watch)
       : epoll_(std::move(epoll)), watch_(std::move(watch)) {}
+
+  Result<> add_process(pid_t process_id, FileDescriptor process);
 
   FileDescriptor epoll_;
   std::unique_ptr<DescriptorWatch> watch_;

@@ -44,13 +44,32 @@ Result<RequestQueue::Iterator> RequestQueue::read_request(FuseChannel channel) {
 
 void RequestQueue::erase(Iterator request) {
   Buffer buffer = std::exchange(request->large_storage, {});
-  if (!buffer.empty() && spare_buffers_.size() < kMaxSpareBufferCount) {
+  if (buffer.size() == kBufferSize && spare_buffers_.size() < kMaxSpareBufferCount) {
     spare_buffers_.push_back(std::move(buffer));
   }
   if (spare_requests_.size() < kMaxSpareRequestCount) {
     spare_requests_.splice(spare_requests_.begin(), requests_, request);
   } else {
     requests_.erase(request);
+  }
+}
+
+void RequestQueue::save_state(SnapshotWriter& writer) const {
+  writer.write_count(requests_.size());
+  for (const PendingRequest& request : requests_) {
+    CHECK(request.state == RequestState::kWaiting || request.state == RequestState::kDeferred);
+    writer.write(request.arrival_time, as_message(request.header), request.arguments);
+  }
+}
+
+void RequestQueue::restore_state(SnapshotReader& reader) {
+  for (size_t count = reader.read_count(); count > 0 && reader.get_status(); --count) {
+    PendingRequest& request = requests_.emplace_back();
+    reader.read_into(request.arrival_time);
+    request.header = ArgumentReader(reader.read<Bytes>()).read<fuse_in_header>();
+    reader.read_into(request.large_storage);
+    request.arguments = request.large_storage.get_span();
+    request.state = request.is_write_back() ? RequestState::kDeferred : RequestState::kWaiting;
   }
 }
 

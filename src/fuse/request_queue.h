@@ -5,6 +5,7 @@
 #include <list>
 #include <vector>
 
+#include "base/snapshot.h"
 #include "fuse/request.h"
 
 namespace rollfs {
@@ -13,6 +14,7 @@ enum class RequestState : uint8_t {
   kWaiting,    // Has not called the filesystem.
   kRunning,    // Has a task.
   kAbandoned,  // Has a task, but has already failed with a timeout.
+  kDeferred,   // A write-back that arrived while the session was draining.
 };
 
 struct PendingRequest : Request {
@@ -31,6 +33,10 @@ class RequestQueue {
   // Appends the next request of the kernel. Returns end() if there is none.
   Result<Iterator> read_request(FuseChannel channel);
   void erase(Iterator request);
+
+  // Each request is waiting or deferred, and is passed as the kernel sent it.
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader);
 
   Iterator begin() { return requests_.begin(); }
   Iterator end() { return requests_.end(); }

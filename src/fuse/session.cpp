@@ -4,7 +4,6 @@
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "fuse/file_lock_handler.h"
-#include "fuse/handshake.h"
 #include "fuse/name_invalidator.h"
 #include "fuse/operations.h"
 #include "fuse/page_writer.h"
@@ -50,7 +49,7 @@ class KernelSession final : public FuseSession {
         pause_guard_(std::move(pause_guard)),
         workers_(reactor),
         pages_(loop_, channel, workers_, shared_state.inodes_with_pages, table_, twins_,
-               [this](KernelInodeId inode) { page_writer_.send_early_replies(inode); }),
+               [this](KernelInodeId inode) { release_write_backs(inode); }),
         page_writer_(loop_, channel, table_, twins_, pages_, options.max_twin_memory_size,
                      [this](KernelInodeId inode) { forget_inode(inode, 1); }),
         names_(loop_, channel, workers_, table_, options.max_inode_count),
@@ -70,6 +69,7 @@ class KernelSession final : public FuseSession {
   }
 
   Task<> stop() override {
+    co_await wait_until_resumed();
     is_stopping_ = true;
     file_locks_.stop();
     start_waiting_requests();
@@ -82,6 +82,72 @@ class KernelSession final : public FuseSession {
     co_await pages_.join();
     co_await workers_.join();
   }
+
+  Task<Result<>> suspend() override {
+    if (file_lock_manager_ != nullptr && !is_stopping_) {
+      mode_ = Mode::kDraining;
+    }
+    while (mode_ == Mode::kDraining &&
+           (running_requests_.get_task_count() > 0 || page_writer_.has_queued_stores())) {
+      co_await running_requests_.join();
+      co_await page_writer_.join();
+    }
+    if (mode_ != Mode::kDraining) {
+      co_return make_error(EBUSY, "the node is not serving");
+    }
+    mode_ = Mode::kSuspended;
+    pages_.set_suspended(true);
+    file_locks_.suspend();
+    co_return {};
+  }
+
+  void resume() override {
+    if (mode_ == Mode::kSuspended && file_lock_manager_ != nullptr) {
+      file_locks_.attach_manager(*file_lock_manager_);
+    }
+    mode_ = Mode::kServing;
+    resumed_.notify_all();
+    pages_.set_suspended(false);
+    queue_deferred_write_backs(std::nullopt);
+    start_waiting_requests();
+  }
+
+  Result<> save_state(SnapshotWriter& writer) const override {
+    if (mode_ != Mode::kSuspended) {
+      return make_error(EBUSY, "the node has stopped serving");
+    }
+    writer.write(protocol_);
+    table_.save_state(writer);
+    requests_.save_state(writer);
+    twins_.save_state(writer);
+    page_writer_.save_state(writer);
+    pages_.save_state(writer);
+    names_.save_state(writer);
+    file_locks_.save_state(writer);
+    return {};
+  }
+
+  Result<> restore_state(SnapshotReader& reader) override {
+    mode_ = Mode::kSuspended;
+    pages_.set_suspended(true);
+    reader.read_into(protocol_);
+    table_.restore_state(reader);
+    requests_.restore_state(reader);
+    for (const Request& request : requests_) {
+      reader.require(Operations::find_handler(request.header.opcode).execute != nullptr &&
+                         request.header.nodeid < table_.get_id_limit(),
+                     "a waiting request has an unknown opcode or inode");
+      pages_.begin_request(request);
+    }
+    twins_.restore_state(reader);
+    page_writer_.restore_state(reader);
+    pages_.restore_state(reader);
+    names_.restore_state(reader);
+    TRY(file_locks_.restore_state(reader));
+    return reader.get_status();
+  }
+
+  [[nodiscard]] std::optional<KernelProtocol> get_protocol() const override { return protocol_; }
 
   [[nodiscard]] uint64_t get_request_count(fuse_opcode opcode) const override {
     return opcode < request_counts_.size() ? request_counts_[opcode] : 0;
@@ -99,16 +165,29 @@ class KernelSession final : public FuseSession {
       scope.spawn_inline(restore_references(filesystem, next_inode));
     }
     co_await scope.join();
-    operations_.emplace(loop_, filesystem, table_, pages_, options_.is_close_strict);
+    create_operations();
     start_waiting_requests();
   }
 
+  void resume_filesystem(Filesystem& filesystem) override {
+    CHECK(filesystem_ == nullptr && mode_ == Mode::kSuspended);
+    filesystem_ = &filesystem;
+    page_writer_.attach_filesystem(filesystem);
+    create_operations();
+  }
+
   void attach_file_locks(FileLockManager& file_locks) override {
-    file_locks_.attach_manager(file_locks);
+    file_lock_manager_ = &file_locks;
+    if (mode_ == Mode::kSuspended) {
+      resume();
+    } else {
+      file_locks_.attach_manager(file_locks);
+    }
   }
 
   void detach_filesystem(const std::vector<InodeId>& lost_files) override {
     file_locks_.detach_manager();
+    file_lock_manager_ = nullptr;
     running_requests_.cancel_all();
     operations_.reset();
     filesystem_ = nullptr;
@@ -125,6 +204,7 @@ class KernelSession final : public FuseSession {
       reset_cancelled_request(next++);
     }
     page_writer_.detach_filesystem();
+    resume();
     pages_.start_invalidating_all();
   }
 
@@ -143,15 +223,30 @@ class KernelSession final : public FuseSession {
  private:
   using RequestIterator = RequestQueue::Iterator;
 
+  enum class Mode : uint8_t { kServing, kDraining, kSuspended };
+
   struct PendingInit {
     uint64_t request_id = 0;
     fuse_init_in offer;
   };
 
+  void create_operations() {
+    operations_.emplace(loop_, *filesystem_, table_, pages_, options_.is_close_strict);
+  }
+
+  Task<> wait_until_resumed() {
+    while (mode_ == Mode::kSuspended) {
+      co_await resumed_.wait();
+    }
+  }
+
   // Returns only with an error.
   Task<Result<>> receive_requests() {
     std::optional<TimePoint> slice_end;
     while (true) {
+      if (mode_ == Mode::kSuspended) {
+        co_await wait_until_resumed();
+      }
       const RequestIterator request = CO_TRY(requests_.read_request(channel_));
       if (request == requests_.end()) {
         slice_end.reset();
@@ -173,6 +268,11 @@ class KernelSession final : public FuseSession {
     const uint32_t opcode = request->header.opcode;
     if (opcode < request_counts_.size()) {
       ++request_counts_[opcode];
+    }
+    if (mode_ == Mode::kDraining && request->is_write_back() &&
+        !pages_.is_invalidating(request->header.nodeid)) {
+      request->state = RequestState::kDeferred;
+      return {};
     }
     if (Operations::find_handler(opcode).execute == nullptr || request->is_write_back()) {
       Result<> result = handle_session_request(*request);
@@ -235,6 +335,25 @@ class KernelSession final : public FuseSession {
     return {};
   }
 
+  // An invalidation of `inode` starts, and will wait for the replies to its write-backs.
+  void release_write_backs(KernelInodeId inode) {
+    if (mode_ == Mode::kDraining) {
+      queue_deferred_write_backs(inode);
+    }
+    page_writer_.send_early_replies(inode);
+  }
+
+  // Without a value, `inode` selects all.
+  void queue_deferred_write_backs(std::optional<KernelInodeId> inode) {
+    for (auto next = requests_.begin(); next != requests_.end();) {
+      if (const RequestIterator request = next++; request->state == RequestState::kDeferred &&
+                                                  (!inode || request->header.nodeid == *inode)) {
+        page_writer_.queue_write_back(*request);
+        requests_.erase(request);
+      }
+    }
+  }
+
   // The reply depends on the volume. The kernel sends no other request before it.
   void answer_init() {
     if (!pending_init_ || filesystem_ == nullptr) {
@@ -248,6 +367,7 @@ class KernelSession final : public FuseSession {
             "MAP_SHARED will fail with ENODEV: the kernel lacks FUSE_DIRECT_IO_ALLOW_MMAP (Linux "
             "6.6)");
       }
+      protocol_ = {reply->minor, reply->flags, reply->flags2, reply->max_write};
       channel_.send_reply(pending_init_->request_id, as_message(*reply));
     } else {
       log_error("{}", reply.error().to_string());
@@ -260,7 +380,7 @@ class KernelSession final : public FuseSession {
     if (is_stopping_) {
       send_error(*request, ENOTCONN);
       requests_.erase(request);
-    } else if (can_serve()) {
+    } else if (mode_ == Mode::kServing && can_serve()) {
       request->state = RequestState::kRunning;
       running_requests_.spawn_inline(run_request(request));
     }
@@ -473,6 +593,7 @@ class KernelSession final : public FuseSession {
 
   // Publishes the lease to the supervisor, and handles its lapse and its renewal.
   Task<> monitor_lease() {
+    co_await wait_until_resumed();  // Until then, the lease of the predecessor stays published.
     while (true) {
       const TimePoint expiry = backend_->get_lease_expiry();
       shared_state_.lease_expiry = expiry;
@@ -500,7 +621,7 @@ class KernelSession final : public FuseSession {
   }
 
   void expire_request(RequestIterator request) {
-    if (request->state == RequestState::kAbandoned) {
+    if (request->state == RequestState::kAbandoned || request->state == RequestState::kDeferred) {
       return;
     }
     count_probe("fuse.request_expired");
@@ -536,12 +657,15 @@ class KernelSession final : public FuseSession {
   MountBackend* backend_ = nullptr;
 
   std::optional<PendingInit> pending_init_;
+  std::optional<KernelProtocol> protocol_;
   InodeTable table_;
   RequestQueue requests_;
   size_t abandoned_request_count_ = 0;
   std::vector<fuse_forget_one> deferred_forgets_;
   std::array<uint64_t, FUSE_TMPFILE + 1> request_counts_{};
   bool is_stopping_ = false;
+  Mode mode_ = Mode::kServing;
+  WaitQueue resumed_;
 
   WorkerThreads workers_;
   PageTwins twins_;
@@ -550,6 +674,7 @@ class KernelSession final : public FuseSession {
   NameInvalidator names_;
   FileLockHandler file_locks_;
   Filesystem* filesystem_ = nullptr;
+  FileLockManager* file_lock_manager_ = nullptr;
   std::optional<Operations> operations_;  // Exists once `filesystem_` holds the references.
   TaskScope running_requests_;
 };

@@ -12,15 +12,21 @@ namespace rollfs {
 // Returns the signals that ask the supervisor or the daemon to leave the cluster and exit.
 sigset_t get_termination_signals();
 
+// Blocks those, and sets the other signals up as both processes expect. Returns the blocked ones.
+sigset_t block_process_signals();
+
 // What the daemon process inherits. The termination signals are blocked in it.
 struct DaemonContext {
   FuseChannel channel;
   std::filesystem::path mountpoint;
   SharedState& shared_state;
+  int shared_state_descriptor = -1;
   pid_t supervisor_id = 0;
 
   // Tells the supervisor that the mount serves requests.
   void report_ready() const;
+  // Ends the daemon, and passes `result` to the supervisor.
+  [[noreturn]] void exit_process(const Result<>& result) const;
 };
 
 struct SupervisorCallbacks {
@@ -35,5 +41,9 @@ struct SupervisorCallbacks {
 // the daemon ends. If the daemon fails after report_ready() and before it starts to leave, the
 // mount stays and fails every call, so that applications cannot write to the directory beneath it.
 Result<> run_supervisor(const KernelMountOptions& options, const SupervisorCallbacks& callbacks);
+
+// After a live upgrade the supervisor executes the binary of the new daemon, and so keeps its
+// process identifier. That binary continues here, with the state that `socket` holds.
+Result<> resume_supervisor(FileDescriptor socket);
 
 }  // namespace rollfs

@@ -90,7 +90,11 @@ class SocketControlServer final : public ControlServer {
     }
   }
 
-  Task<> wait_until_idle() override { return clients_.join(); }
+  [[nodiscard]] size_t get_client_count() const override { return clients_.get_task_count(); }
+
+  void adopt_client(FileDescriptor connection, Task<Result<Json>> handler) override {
+    clients_.spawn(serve_client(std::move(connection), std::move(handler)));
+  }
 
  private:
   Task<> accept_clients() {
@@ -102,7 +106,7 @@ class SocketControlServer final : public ControlServer {
       FileDescriptor socket(
           ::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (socket.is_valid()) {
-        clients_.spawn(serve_client(std::move(socket)));
+        clients_.spawn(serve_client(std::move(socket), std::nullopt));
         co_await yield_to_loop();
       } else if (errno == EAGAIN) {
         co_await watch_->readable.wait();
@@ -112,16 +116,20 @@ class SocketControlServer final : public ControlServer {
     }
   }
 
-  Task<> serve_client(FileDescriptor socket) {
-    const Result<> result = co_await exchange_messages(socket.get());
+  // Without a `handler`, reads a request to select one.
+  Task<> serve_client(FileDescriptor socket, std::optional<Task<Result<Json>>> handler) {
+    const Result<> result = co_await exchange_messages(socket.get(), std::move(handler));
     if (!result) {
       log_debug("control connection: {}", result.error().to_string());
     }
   }
 
-  Task<Result<>> exchange_messages(int socket) {
+  Task<Result<>> exchange_messages(int socket, std::optional<Task<Result<Json>>> handler) {
     const auto watch = CO_TRY(reactor_.watch_descriptor(socket));
-    const std::string response = encode_response(co_await execute_request(socket, *watch));
+    if (!handler) {
+      handler.emplace(execute_request(socket, *watch));
+    }
+    const std::string response = encode_response(co_await *handler);
     co_return co_await run_with_timeout(loop_, kTransferTimeout,
                                         send_response(socket, *watch, response));
   }

@@ -35,8 +35,10 @@ class ControlServer {
   // While the server is not accepting, new clients wait in the backlog of the listener, and
   // accepted clients are still served. A handler may call it.
   virtual void set_accepting(bool is_accepting) = 0;
-  // Returns when every accepted client has been answered. A handler must not call it.
-  virtual Task<> wait_until_idle() = 0;
+  // Returns the number of accepted clients that have not been answered.
+  [[nodiscard]] virtual size_t get_client_count() const = 0;
+  // Sends the result of `handler` on `connection`, whose request a predecessor process has read.
+  virtual void adopt_client(FileDescriptor connection, Task<Result<nlohmann::json>> handler) = 0;
 };
 
 }  // namespace rollfs

@@ -16,7 +16,7 @@ class MountFrontend : public KernelCache {
   virtual Task<> attach_filesystem(Filesystem& filesystem) = 0;
   // Replaces attach_filesystem() after Node::restore_state(). `filesystem` already has the
   // references of the predecessor, and the kernel caches are still valid.
-  virtual void resume_filesystem(Filesystem& /*filesystem*/) { CHECK(false); }
+  virtual void resume_filesystem(Filesystem& filesystem) = 0;
   // Follows either of the two. `file_locks` may be used until detach_filesystem().
   virtual void attach_file_locks(FileLockManager& file_locks) = 0;
   // The incarnation ends. Cancels every call into its filesystem before returning, and starts to

@@ -113,7 +113,7 @@ class RejoiningNode final : public Node {
       return make_error(EBUSY, "the node has rejoined since its suspension");
     }
     writer.write(encode_superblock(incarnation_->get_superblock()), rejoin_count_,
-                 get_status().locks.messages_sent);
+                 get_status().locks.messages_sent, peer_network_->get_filter());
     return incarnation_->save_state(writer);
   }
 
@@ -139,6 +139,7 @@ class RejoiningNode final : public Node {
     CHECK(state_ == NodeState::kStopped && checked_disk_.device != nullptr);
     const auto encoded_superblock = reader.read<Bytes>();
     reader.read_into(rejoin_count_, earlier_lock_message_count_);
+    set_peer_filter(reader.read<TrafficFilter>());
     TRY(reader.get_status());
     const Superblock superblock = TRY(decode_superblock(encoded_superblock));
     create_incarnation(std::move(checked_disk_), superblock);

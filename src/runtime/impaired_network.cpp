@@ -157,6 +157,8 @@ class NetworkDecorator final : public ImpairedNetwork {
                                                    std::move(address));
   }
 
+  [[nodiscard]] const TrafficFilter& get_filter() const override { return impairment_.filter; }
+
   void set_filter(TrafficFilter filter) override {
     impairment_.filter = std::move(filter);
     impairment_.filter_changed.notify_all();

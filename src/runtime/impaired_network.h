@@ -4,9 +4,13 @@
 #include <memory>
 #include <vector>
 
+#include "base/snapshot.h"
 #include "runtime/environment.h"
 
 namespace rollfs {
+
+template <>
+inline constexpr auto kSnapshotFields<Address> = std::tuple(&Address::host, &Address::port);
 
 // Selects the traffic that is held back, as TCP would during an outage, until a later filter
 // releases it. Both directions together isolate the node.
@@ -16,6 +20,11 @@ struct TrafficFilter {
   // The listening addresses of the affected peers (see Connection::set_peer_address). Empty
   // selects every connection.
   std::vector<Address> peers;
+
+  static constexpr auto get_snapshot_fields() {
+    return std::tuple(&TrafficFilter::blocks_outgoing, &TrafficFilter::blocks_incoming,
+                      &TrafficFilter::peers);
+  }
 };
 
 inline const TrafficFilter kBlockAllPeers{.blocks_outgoing = true, .blocks_incoming = true};
@@ -24,6 +33,7 @@ class ImpairedNetwork : public Network {
  public:
   // Replaces the filter, also for established connections. `{}` restores all traffic.
   virtual void set_filter(TrafficFilter filter) = 0;
+  [[nodiscard]] virtual const TrafficFilter& get_filter() const = 0;
 };
 
 // Wraps `environment.network` and delays each sent frame by `send_delay`, which is half of the

@@ -255,6 +255,7 @@ class HandoverFormatTest : public HandoverTest {
     SnapshotReader reader(format, {std::move(state)});
     const auto encoded_superblock = reader.read<Bytes>();
     const auto counters = reader.read<std::array<uint64_t, 2>>();
+    const auto peer_filter = reader.read<TrafficFilter>();
     const Superblock superblock = TRY(decode_superblock(encoded_superblock));
     SimulatedMount mount(node_.get_loop());
     DiskSession disk = TRY(node_.run_task(node_.get_options().open_disk()));
@@ -266,7 +267,7 @@ class HandoverFormatTest : public HandoverTest {
     TRY(incarnation.restore_state(reader));
     TRY(reader.check_complete());
     SnapshotWriter writer(format);
-    writer.write(encoded_superblock, counters);
+    writer.write(encoded_superblock, counters, peer_filter);
     TRY(incarnation.save_state(writer));
     return writer.take_snapshot()->bytes;
   }

@@ -1,0 +1,239 @@
+// The golden bytes of the mount's part of handover format 1. Released binaries read and write
+// them, so they never change.
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/erase.hpp>
+#include <future>
+
+#include "fuse/file_handle.h"
+#include "fuse/handover_protocol.h"
+#include "fuse/inode_table.h"
+#include "fuse/kernel_mount.h"
+#include "fuse/process_watcher.h"
+#include "fuse/session.h"
+#include "support/result_matchers.h"
+
+namespace rollfs {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint32_t kFormat = 1;
+
+constexpr std::string_view kInodeTable =
+    "04000000"
+    // The root: lookup count, number, generation, is_freed, name expiry, four counts, five flags.
+    "0100000000000000 0100000000000000 01000000 00 0000000000000000"
+    "00000000 00000000 00000000 00000000 00 01 00 00 01 00000000"
+    // A file, with the name "ab" in the root.
+    "0200000000000000 0700000000000000 03000000 00 0900000000000000"
+    "04000000 03000000 02000000 05000000 01 00 01 00 01 01000000 0100000000000000 02000000 6162"
+    // An unused identifier.
+    "0000000000000000"
+    // A freed directory.
+    "0100000000000000 0900000000000000 01000000 01 0000000000000000"
+    "00000000 00000000 00000000 00000000 00 01 00 01 00 00000000";
+
+constexpr std::string_view kProtocol = "01 26000000 23044450 10000000 00001000";
+
+// The structs of the kernel are in host byte order.
+constexpr std::string_view kPendingWork =
+    // One request: arrival time, the header of a GETATTR of inode 2, arguments.
+    "01000000 0b00000000000000 28000000 38000000 03000000 0c00000000000000 0200000000000000"
+    "00000000 00000000 00000000 00000000 10000000 00000000000000000000000000000000"
+    // The next twin sequence, and one twin: inode, offset, data, sequence.
+    "0600000000000000 01000000 0200000000000000 0010000000000000 02000000 7879 0500000000000000"
+    // One loss of stores: inode, ENOSPC, handle limit, notified handles.
+    "01000000 0200000000000000 1c000000 04000000 01000000 03000000"
+    // The inodes whose pages are being invalidated.
+    "01000000 0200000000000000"
+    // The inodes that are to be released, and one batch of one name.
+    "01000000 0200000000000000 01000000 01000000 0100000000000000 01000000 63"
+    // One lock owner: inode, is_flock, owner, file handle. One watched owner and its process.
+    "01000000 0200000000000000 00 aa00000000000000 0200000001000000"
+    "01000000 aa00000000000000 39300000"
+    // One lock call: the header of a SETLKW, its fuse_lk_in, has_changed_locks.
+    "01000000 28000000 58000000 21000000 0e00000000000000 0200000000000000"
+    "00000000 00000000 3a300000 00000000 30000000 0200000002000000 bb00000000000000"
+    "0000000000000000 0900000000000000 01000000 3a300000 00000000 00000000 00"
+    // The watched processes, each with a descriptor.
+    "01000000 39300000";
+
+Bytes decode_hex(std::string_view text) {
+  const std::string bytes = boost::algorithm::unhex(boost::erase_all_copy(std::string(text), " "));
+  return {as_bytes(bytes).begin(), as_bytes(bytes).end()};
+}
+
+std::string encode_hex(ByteSpan bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
+
+void expect_bytes(ByteSpan bytes, std::string_view expected) {
+  EXPECT_EQ(encode_hex(bytes), encode_hex(decode_hex(expected)));
+}
+
+template <typename T>
+void expect_encoding(const T& value, std::string_view expected) {
+  SnapshotWriter writer(kFormat);
+  writer.write(value);
+  expect_bytes(writer.take_snapshot()->bytes, expected);
+}
+
+FileDescriptor open_null_device() {
+  return FileDescriptor(::open("/dev/null", O_RDONLY | O_CLOEXEC));
+}
+
+TEST(HandoverFormatTest, EncodesMessages) {
+  expect_encoding(HandoverHello{7, "1.0", {1, 2}},
+                  "07000000 03000000 312e30 02000000 01000000 02000000");
+  expect_encoding(MountDescription{1, "v", "/m", {"d", "o", "n"}, {2, 3, 4, 5}, 6, true},
+                  "01000000 01000000 76 02000000 2f6d 01000000 64 01000000 6f 01000000 6e"
+                  "02000000 03000000 04000000 05000000 06000000 01");
+  expect_encoding(HandoverPause{TimePoint(258ns), 3}, "0201000000000000 03000000");
+  expect_encoding(SupervisorHeader{1, 2, true}, "01000000 02000000 01");
+  expect_bytes(encode_refusal({EINVAL, "no"}).bytes, "02000000 6e6f");
+  EXPECT_THAT(HandoverCommandLine("/b", kDaemonRole, 3, "/m").arguments,
+              testing::ElementsAre("/b", "handover", "daemon", "3", "/m"));
+  EXPECT_EQ(kSupervisorRole, "supervisor");
+}
+
+// The kernel keeps file handles across a handover.
+TEST(HandoverFormatTest, EncodesFileHandle) {
+  EXPECT_EQ(encode_file_handle({.loss_count = 2, .serial_number = 3, .reports_closes = 1}),
+            0x8000'0003'0000'0002U);
+}
+
+TEST(HandoverFormatTest, EncodesKernelMount) {
+  constexpr std::string_view kMount = "02000000 2f6d 2a00000000000000 01";
+  Snapshot snapshot{decode_hex(kMount)};
+  snapshot.descriptors.push_back(open_null_device());
+  snapshot.descriptors.push_back(open_null_device());
+  const int device = snapshot.descriptors.front().get();
+  SnapshotReader reader(kFormat, std::move(snapshot));
+  const KernelMount mount = KernelMount::restore_state(reader).value();
+  EXPECT_OK(reader.check_complete());
+  EXPECT_EQ(mount.get_mountpoint(), "/m");
+  EXPECT_EQ(mount.get_channel().get_descriptor(), device);
+  SnapshotWriter writer(kFormat);
+  mount.save_state(writer);
+  expect_bytes(writer.take_snapshot()->bytes, kMount);
+}
+
+TEST(HandoverFormatTest, EncodesAndDecodesInodeTable) {
+  InodeTable table;
+  std::ignore = table.add_lookup({7, 3}, false);
+  KernelInode& file = table.get_inode(table.add_lookup({7, 3}, false).value());
+  file.name_expiry = TimePoint(9ns);
+  std::tie(file.open_count, file.read_write_count, file.loss_count, file.next_handle_number) =
+      std::tuple(4, 3, 2, 5);
+  file.needs_flush = file.has_reference = true;
+  table.set_name({FUSE_ROOT_ID, "ab"}, 2);
+  std::ignore = table.add_lookup({8, 1}, false);
+  KernelInode& directory = table.get_inode(table.add_lookup({9, 1}, true).value());
+  directory.has_cached_attributes = true;
+  directory.is_recently_used = false;
+  table.erase_inode(3);
+  table.mark_freed(4);
+  SnapshotWriter writer(kFormat);
+  table.save_state(writer);
+  expect_bytes(writer.take_snapshot()->bytes, kInodeTable);
+
+  InodeTable restored;
+  SnapshotReader reader(kFormat, {decode_hex(kInodeTable)});
+  restored.restore_state(reader);
+  ASSERT_OK(reader.check_complete());
+  EXPECT_EQ(restored.find_inode({7, 3}), 2);
+  EXPECT_EQ(restored.find_inode({9, 1}), 0);
+  EXPECT_EQ(restored.get_non_directory_count(), 1);
+  EXPECT_EQ(restored.remove_name({FUSE_ROOT_ID, "ab"}), 2);
+  EXPECT_EQ(restored.add_lookup({9, 1}, true).value(), 3);
+}
+
+class SessionStateTest : public testing::Test {
+ protected:
+  Result<> restore_session(ByteSpan bytes) {
+    session_.reset();
+    session_ = TRY(FuseSession::create(*reactor_, FuseChannel(device_.first.get_descriptor()),
+                                       *shared_state_, {}));
+    Snapshot snapshot{{bytes.begin(), bytes.end()}};
+    snapshot.descriptors.push_back(open_process(::getpid()));
+    SnapshotReader reader(kFormat, std::move(snapshot));
+    TRY(session_->restore_state(reader));
+    return reader.check_complete();
+  }
+
+  std::string state_ = fmt::format("{}{}{}", kProtocol, kInodeTable, kPendingWork);
+  std::unique_ptr<Reactor> reactor_ = Reactor::create().value();
+  std::pair<HandoverChannel, HandoverChannel> device_ = HandoverChannel::create_pair().value();
+  SharedState::Pointer shared_state_ = SharedState::create().value();
+  std::unique_ptr<FuseSession> session_;
+};
+
+TEST_F(SessionStateTest, SavesWhatItRestoredAndSendsNothing) {
+  ASSERT_OK(restore_session(decode_hex(state_)));
+  EXPECT_OK(check_inherited_protocol(session_->get_protocol().value()));
+  SnapshotWriter writer(kFormat);
+  ASSERT_OK(session_->save_state(writer));
+  const Snapshot snapshot = writer.take_snapshot().value();
+  expect_bytes(snapshot.bytes, state_);
+  EXPECT_EQ(snapshot.descriptors.size(), 1);
+  EXPECT_EQ(get_error_code(device_.second.receive_message(0s)), ETIMEDOUT);
+}
+
+TEST_F(SessionStateTest, RejectsEveryTruncation) {
+  const Bytes bytes = decode_hex(state_);
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_EQ(get_error_code(restore_session(std::span(bytes).first(size))), EBADMSG) << size;
+  }
+}
+
+TEST(HandoverProtocolTest, RefusesKernelProtocolThatItWouldMisread) {
+  const KernelProtocol protocol{38, 0x50440423, 0x10, 1 * kMiB};
+  EXPECT_OK(check_inherited_protocol(protocol));
+  for (const auto change : std::to_array<void (*)(KernelProtocol&)>({
+           [](KernelProtocol& changed) { changed.flags |= FUSE_WRITEBACK_CACHE; },
+           [](KernelProtocol& changed) { changed.flags &= ~FUSE_ASYNC_READ; },
+           [](KernelProtocol& changed) { changed.extended_flags |= 1U << 31U; },
+           [](KernelProtocol& changed) { changed.minor_version = 999; },
+           [](KernelProtocol& changed) { changed.max_write_size = 1 * kGiB; },
+       })) {
+    KernelProtocol changed = protocol;
+    change(changed);
+    EXPECT_EQ(get_error_code(check_inherited_protocol(changed)), EPROTO);
+  }
+}
+
+TEST(HandoverProtocolTest, ChoosesCommonFormat) {
+  EXPECT_EQ(choose_handover_format(std::array{99U, kFormat}).value(), kFormat);
+  EXPECT_THAT(choose_handover_format(std::array{98U, 99U}).error().message, HasSubstr("[98, 99]"));
+}
+
+TEST(HandoverChannelTest, EncodesFrame) {
+  auto [sender, receiver] = HandoverChannel::create_pair().value();
+  Snapshot content{decode_hex("abcd")};
+  content.descriptors.push_back(open_null_device());
+  ASSERT_OK(sender.send_message(HandoverMessageType::kMountState, content, 0s));
+  Bytes frame(23);
+  ASSERT_EQ(::recv(receiver.get_descriptor(), frame.data(), frame.size(), MSG_DONTWAIT), 23);
+  expect_bytes(frame, "5246484f 04000000 01000000 0200000000000000 abcd 00");
+}
+
+TEST(HandoverChannelTest, PassesMoreThanOneSocketBufferAndDescriptorGroup) {
+  auto channels = HandoverChannel::create_pair().value();
+  Snapshot content{Bytes(16 * kMiB, std::byte{7})};
+  content.descriptors.resize(300);
+  std::ranges::generate(content.descriptors, open_null_device);
+  auto received =
+      std::async(std::launch::async, [&] { return channels.second.receive_message(60s); });
+  ASSERT_OK(channels.first.send_message(HandoverMessageType::kNodeState, content, 60s));
+  const HandoverMessage message = received.get().value();
+  EXPECT_TRUE(message.content.bytes == content.bytes);
+  EXPECT_EQ(message.content.descriptors.size(), 300);
+  EXPECT_EQ(get_error_code(channels.first.send_message(message.type, content, 1ms)), ETIMEDOUT);
+  channels.first = HandoverChannel({});
+  EXPECT_EQ(get_error_code(channels.second.receive_message(60s)), EPIPE);
+}
+
+}  // namespace
+}  // namespace rollfs
