@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
+#include <cstdlib>
 #include <memory>
 
 #include "base/bytes.h"
@@ -20,6 +21,13 @@ class Buffer {
     // NOLINTNEXTLINE(*-avoid-c-arrays): the array form allocates count and bytes together.
     const auto allocation = std::make_shared_for_overwrite<std::byte[]>(size);
     return {std::shared_ptr<std::byte>(allocation, allocation.get()), size};
+  }
+
+  // For direct I/O. `size` is a multiple of `alignment`, which is a power of two.
+  static Buffer allocate_aligned(size_t size, size_t alignment) {
+    auto* const data = static_cast<std::byte*>(std::aligned_alloc(alignment, size));
+    CHECK(data != nullptr);
+    return {std::shared_ptr<std::byte>(data, std::free), size};
   }
 
   // Returns a copy of `bytes`, extended with zeros to `minimum_size`.

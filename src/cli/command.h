@@ -12,4 +12,7 @@ namespace rollfs {
 // prints the error to standard error and exits with status 1.
 using CommandAction = std::function<Result<>()>;
 
+inline constexpr const char* kDiskArgumentDescription =
+    "A SCSI, NVMe or multipath block device, or tcp://HOST:PORT";
+
 }  // namespace rollfs

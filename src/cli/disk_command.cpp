@@ -5,6 +5,7 @@
 
 #include "base/heap.h"
 #include "base/parse.h"
+#include "cli/disk_check_command.h"
 #include "cli/parsed_option.h"
 #include "disk_server/disk_server.h"
 
@@ -32,8 +33,9 @@ Result<> serve_disk(const DiskServerOptions& options) {
 
 void add_disk_command(CLI::App& app, CommandAction& action) {
   const auto options = std::make_shared<DiskServerOptions>();
-  CLI::App* disk = app.add_subcommand("disk", "Run the stand-in for a shared disk");
+  CLI::App* disk = app.add_subcommand("disk", "Check a shared disk, or run the stand-in for one");
   disk->require_subcommand(1);
+  add_disk_check_command(*disk, action);
   CLI::App* command = disk->add_subcommand("serve", "Serve a sparse image over TCP until SIGTERM");
   command
       ->add_option("IMAGE_DIRECTORY", options->image_directory,

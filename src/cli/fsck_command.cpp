@@ -53,7 +53,7 @@ void add_fsck_command(CLI::App& app, CommandAction& action) {
   const auto arguments = std::make_shared<FsckArguments>();
   CLI::App* command = app.add_subcommand(
       "fsck", "Check an unmounted volume for inconsistencies and leaked space; never writes");
-  command->add_option("DISK", arguments->disk_url, "tcp://HOST:PORT")->required();
+  command->add_option("DISK", arguments->disk_url, kDiskArgumentDescription)->required();
   command->add_flag("--json", arguments->prints_json, "Print the report as JSON");
   command->footer("Example:\n  rollfs fsck tcp://127.0.0.1:7600");
   command->callback([arguments, &action] {

@@ -5,6 +5,7 @@
 #include "base/parse.h"
 #include "cli/disk_task.h"
 #include "cli/parsed_option.h"
+#include "disk/content_signature.h"
 #include "node/format_volume.h"
 #include "rpc/protocol_version.h"
 
@@ -25,6 +26,7 @@ Task<Result<>> create_volume(Environment environment, BlockDevice& disk, FormatO
 }
 
 Result<> run_mkfs(const MkfsArguments& arguments) {
+  TRY(check_no_foreign_signature(arguments.disk_url));
   return run_disk_task(arguments.disk_url, [&](Environment environment, BlockDevice& disk) {
     return create_volume(environment, disk, arguments.options);
   });
@@ -35,7 +37,7 @@ Result<> run_mkfs(const MkfsArguments& arguments) {
 void add_mkfs_command(CLI::App& app, CommandAction& action) {
   const auto arguments = std::make_shared<MkfsArguments>();
   CLI::App* command = app.add_subcommand("mkfs", "Create a volume on a disk");
-  command->add_option("DISK", arguments->disk_url, "tcp://HOST:PORT")->required();
+  command->add_option("DISK", arguments->disk_url, kDiskArgumentDescription)->required();
   command->add_flag("--force", arguments->options.is_forced,
                     "Destroy an existing volume, provided that no node uses it");
   command->add_flag("--acl", arguments->options.has_acls, "Store and enforce POSIX ACLs");

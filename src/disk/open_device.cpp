@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "disk/command_channel.h"
+#include "disk/kernel_device.h"
 
 namespace rollfs {
 namespace {
@@ -202,9 +203,12 @@ class TcpBlockDevice final : public BlockDevice {
 }  // namespace
 
 Task<Result<std::unique_ptr<BlockDevice>>> open_block_device(Environment environment,
-                                                             std::string url,
+                                                             std::string location,
                                                              DeviceOptions options) {
-  const DiskEndpoint endpoint = CO_TRY(resolve_disk_endpoint(url, options.key_file));
+  if (!is_disk_url(location) && environment.reactor != nullptr) {
+    co_return co_await open_kernel_device(*environment.reactor, location);
+  }
+  const DiskEndpoint endpoint = CO_TRY(resolve_disk_endpoint(location, options.key_file));
   DiskClientIdentity identity{.lane = DiskLane::kSmall, .label = std::move(options.label)};
   environment.random.fill_bytes(identity.initiator);
   DiskConnection first = CO_TRY(co_await connect_to_disk(environment, endpoint, identity));

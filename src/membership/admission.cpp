@@ -102,10 +102,13 @@ class Joiner {
     }
     const std::optional<ReservationKey> holder = CO_TRY(co_await context_.disk.read_reservation());
     context_.monitor.drop_departed_nodes(*view_);
-    const bool is_inactive = CO_TRY(co_await verify_inactivity(
-        context_.loop, context_.disk, context_.store, context_.monitor, *view_, holder));
-    if (!is_inactive) {
-      co_return Failure(error);
+    // On a real device the new key inherits the reservation of the previous key of this host.
+    if (holder != context_.key || !view_->is_clean_shutdown()) {
+      const bool is_inactive = CO_TRY(co_await verify_inactivity(
+          context_.loop, context_.disk, context_.store, context_.monitor, *view_, holder));
+      if (!is_inactive) {
+        co_return Failure(error);
+      }
     }
     const bool is_holder = CO_TRY(co_await retry_operation(
         context_.loop, [&] { return acquire_reservation(context_.disk, context_.key, holder); },

@@ -9,15 +9,20 @@
 
 namespace rollfs {
 
-// Awaits `start_operation()` until it succeeds, fails with kErrorFenced or kErrorCorrupt, or fails
-// after `deadline`. Returns the last result.
+// EOPNOTSUPP: the device cannot fence. EBUSY, EACCES and EROFS: this process may not write to it.
+inline bool is_permanent_disk_error(int code) {
+  return code == kErrorFenced || code == kErrorCorrupt || code == EOPNOTSUPP || code == EBUSY ||
+         code == EACCES || code == EROFS;
+}
+
+// Awaits `start_operation()` until it succeeds, fails with a permanent error, or fails after
+// `deadline`. Returns the last result.
 template <typename Function>
 auto retry_operation(EventLoop& loop, Function start_operation,
                      TimePoint deadline = TimePoint::max()) -> decltype(start_operation()) {
   for (Duration delay = 10ms;; delay = std::min<Duration>(2 * delay, 1s)) {
     auto result = co_await start_operation();
-    if (result || result.error().code == kErrorFenced || result.error().code == kErrorCorrupt ||
-        loop.get_time() >= deadline) {
+    if (result || is_permanent_disk_error(result.error().code) || loop.get_time() >= deadline) {
       co_return result;
     }
     count_probe("membership.disk_retry");

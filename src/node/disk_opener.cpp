@@ -1,6 +1,7 @@
 #include "disk/open_device.h"
 #include "node/node.h"
 #include "runtime/combinators.h"
+#include "runtime/host_address.h"
 
 namespace rollfs {
 namespace {
@@ -11,7 +12,7 @@ constexpr Duration kConnectTimeout = 5s;
 // The interface that reaches the disk is the best guess at one that the other nodes reach.
 Task<Result<std::string>> find_local_host(Environment environment, std::string location) {
   if (!location.starts_with(kNetworkScheme)) {
-    co_return "127.0.0.1";
+    co_return find_host_address();
   }
   const Address address = CO_TRY(parse_address(location.substr(kNetworkScheme.size())));
   const auto connection = CO_TRY(co_await run_with_timeout(environment.loop, kConnectTimeout,

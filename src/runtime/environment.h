@@ -7,10 +7,13 @@
 
 namespace rollfs {
 
+class Reactor;
+
 struct Environment {
   EventLoop& loop;
   Network& network;
   Random& random;
+  Reactor* reactor = nullptr;  // Only for opening a block device. Null in the simulator.
 };
 
 }  // namespace rollfs

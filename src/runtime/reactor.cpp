@@ -55,7 +55,7 @@ class EpollReactor final : public Reactor {
     return {};
   }
 
-  Environment get_environment() override { return {loop_, network_, random_}; }
+  Environment get_environment() override { return {loop_, network_, random_, this}; }
 
   Result<std::unique_ptr<DescriptorWatch>> watch_descriptor(int descriptor) override {
     return add_watch(descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP);

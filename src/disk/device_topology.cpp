@@ -1,0 +1,105 @@
+#include "disk/device_topology.h"
+
+#include <fcntl.h>
+#include <sys/sysmacros.h>
+
+#include <fstream>
+
+#include "base/file_descriptor.h"
+#include "disk/multipath_reservations.h"
+#include "disk/nvme_reservations.h"
+#include "disk/scsi_reservations.h"
+
+namespace rollfs {
+namespace {
+
+// Returns "" if the attribute does not exist.
+std::string read_attribute(const std::filesystem::path& path) {
+  std::string value;
+  std::ifstream(path) >> value;
+  return value;
+}
+
+// Appends the device of `directory` to `paths`, unless it is down.
+Result<> append_path(const std::filesystem::path& directory, std::vector<DevicePath>& paths) {
+  std::error_code error;
+  const std::string name = std::filesystem::canonical(directory, error).filename();
+  if (error) {
+    return make_error(ENODEV, "cannot read {}: {}", directory.string(), error.message());
+  }
+  if (std::filesystem::exists(directory / "partition", error)) {
+    return make_error(EOPNOTSUPP, "{} is a partition, and a reservation covers the whole device",
+                      name);
+  }
+  if (std::filesystem::exists(directory / "nsid", error)) {
+    paths.push_back({name, StorageProtocol::kNvme});
+  } else if (!std::filesystem::exists(directory / "device/scsi_disk", error)) {
+    return make_error(EOPNOTSUPP, "{} is not a SCSI, NVMe or dm-multipath device", name);
+  } else if (read_attribute(directory / "device/state") == "running") {
+    // A command on a blocked path would wait until the transport gives the path up.
+    paths.push_back({name, StorageProtocol::kScsi});
+  }
+  return {};
+}
+
+// Read-only, because udev scans a device again when a writer closes it.
+Result<FileDescriptor> open_path(const std::string& name) {
+  FileDescriptor descriptor(::open(("/dev/" + name).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!descriptor.is_valid()) {
+    return errno == ENXIO ? make_error(kErrorUnreachable, "the path is offline")
+                          : make_system_error("cannot open /dev/{}", name);
+  }
+  return descriptor;
+}
+
+std::unique_ptr<ReservationPort> create_path_port(const DevicePath& path) {
+  if (path.protocol == StorageProtocol::kNvme) {
+    return create_nvme_port(
+        [name = path.name](NvmeCommand command, MutableByteSpan data) -> Result<uint16_t> {
+          const FileDescriptor descriptor = TRY(open_path(name));
+          return execute_nvme_command(descriptor.get(), command, data);
+        });
+  }
+  return create_scsi_port([name = path.name](ByteSpan command, MutableByteSpan data,
+                                             bool is_write) -> Result<ScsiReply> {
+    const FileDescriptor descriptor = TRY(open_path(name));
+    return execute_scsi_command(descriptor.get(), command, data, is_write);
+  });
+}
+
+}  // namespace
+
+Result<std::vector<DevicePath>> list_device_paths(const std::filesystem::path& directory) {
+  std::vector<DevicePath> paths;
+  if (!read_attribute(directory / "dm/uuid").starts_with("mpath-")) {
+    TRY(append_path(directory, paths));
+    return paths;
+  }
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory / "slaves", error), end; entry != end;
+       entry.increment(error)) {
+    // A path that has been deleted stays in the map until multipathd reloads it.
+    if (const Result<> result = append_path(entry->path(), paths);
+        !result && result.error().code != ENODEV) {
+      return Failure(result.error());
+    }
+  }
+  std::ranges::sort(paths, {}, &DevicePath::name);
+  return paths;
+}
+
+std::unique_ptr<ReservationPort> create_device_port(dev_t device_number) {
+  const std::string directory =
+      fmt::format("/sys/dev/block/{}:{}", major(device_number), minor(device_number));
+  return create_multipath_port([directory]() -> Result<std::vector<ReservationPath>> {
+    const std::vector<DevicePath> device_paths = TRY(list_device_paths(directory));
+    std::vector<ReservationPath> paths;
+    paths.reserve(device_paths.size());
+    for (const DevicePath& path : device_paths) {
+      paths.push_back({path.name, create_path_port(path)});
+    }
+    return paths;
+  });
+}
+
+}  // namespace rollfs

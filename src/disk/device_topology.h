@@ -1,0 +1,28 @@
+// Finds the paths that carry the reservation commands of a block device, in sysfs.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "disk/reservation_port.h"
+
+namespace rollfs {
+
+enum class StorageProtocol : uint8_t { kScsi, kNvme };
+
+struct DevicePath {
+  std::string name;  // Such as sdb or nvme0n1.
+  StorageProtocol protocol = StorageProtocol::kScsi;
+
+  bool operator==(const DevicePath&) const = default;
+};
+
+// `directory` is the sysfs directory of a device. Returns the device itself or, for dm-multipath,
+// its paths, without those that the kernel knows to be down. Fails with EOPNOTSUPP for a device
+// that is not a whole SCSI logical unit or NVMe namespace.
+Result<std::vector<DevicePath>> list_device_paths(const std::filesystem::path& directory);
+
+// Performs no I/O: the port looks up and opens the paths for each command.
+std::unique_ptr<ReservationPort> create_device_port(dev_t device_number);
+
+}  // namespace rollfs

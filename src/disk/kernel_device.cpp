@@ -1,0 +1,279 @@
+#include "disk/kernel_device.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/snapshot.h"
+#include "disk/device_file.h"
+#include "disk/fencing_support.h"
+#include "disk/io_ring.h"
+#include "runtime/blocking_worker.h"
+
+namespace rollfs {
+namespace {
+
+constexpr int kMaxAttemptCount = 10;
+// The delay doubles, so the bounded attempts span 511 ms.
+constexpr Duration kFirstRetryDelay = 1ms;
+constexpr Duration kMaxRetryDelay = 500ms;
+constexpr Duration kLockRetryDelay = 50ms;
+
+// Awaits `start_command()` for as long as the device is unreachable, and a bounded number of times
+// after an I/O error.
+template <typename Function>
+auto retry_command(EventLoop& loop, Function start_command) -> decltype(start_command()) {
+  int io_error_count = 0;
+  for (Duration delay = kFirstRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    auto result = co_await start_command();
+    const int code = result ? 0 : result.error().code;
+    if (code == kErrorUnreachable || code == ETIMEDOUT || code == EAGAIN || code == EINTR) {
+      if (delay == kFirstRetryDelay) {
+        log_warning("waiting for the disk: {}", result.error().to_string());
+      }
+    } else if (code != EIO || ++io_error_count == kMaxAttemptCount) {
+      co_return result;
+    }
+    co_await sleep_for(loop, delay);
+  }
+}
+
+struct DeviceParts {
+  SharedDescriptor read_descriptor;
+  dev_t device_number = 0;
+  uint32_t sector_size = 0;
+  std::shared_ptr<ReservationPort> port;
+  std::unique_ptr<BlockingWorker> worker;
+  std::unique_ptr<IoRing> ring;
+};
+
+class KernelDevice final : public BlockDevice {
+ public:
+  KernelDevice(EventLoop& loop, DeviceParts parts, Duration lock_timeout)
+      : loop_(loop), parts_(std::move(parts)), lock_timeout_(lock_timeout) {}
+
+  // Follows a resize as soon as the kernel has seen it.
+  [[nodiscard]] uint64_t get_size() const override {
+    return get_device_size(parts_.read_descriptor->get()).value_or(0);
+  }
+  [[nodiscard]] uint32_t get_sector_size() const override { return parts_.sector_size; }
+
+  Task<Result<Buffer>> read(uint64_t offset, size_t size) override {
+    CO_TRY(check_range(offset, size, kMaxTransferSize));
+    Result<Buffer> result = co_await retry_command(
+        loop_, [&] { return parts_.ring->read(parts_.read_descriptor, offset, size); });
+    if (!result) {
+      co_return describe_failure(result.error(), "read", offset, size);
+    }
+    co_return result;
+  }
+
+  Task<Result<>> write(uint64_t offset, BufferList data, Durability /*durability*/) override {
+    const size_t size = get_total_size(data);
+    CO_TRY(check_range(offset, size, kMaxTransferSize));
+    co_return co_await modify_device("write", offset, size,
+                                     [&] { return parts_.ring->write(claim_, offset, data); });
+  }
+
+  Task<Result<>> flush() override {
+    CO_TRY(co_await modify_device("flush", 0, 0, [&] { return parts_.ring->flush(claim_); }));
+    co_return co_await check_write_access();
+  }
+
+  Task<Result<>> discard(uint64_t offset, uint64_t size) override {
+    CO_TRY(check_range(offset, size, UINT64_MAX));
+    CO_TRY(co_await modify_device("discard", offset, size, [&] {
+      return parts_.worker->run_function<Result<>>([claim = claim_, offset, size] {
+        return discard_device_range(claim->get(), offset, size);
+      });
+    }));
+    co_return co_await check_write_access();
+  }
+
+  Task<Result<>> register_key(ReservationKey key) override {
+    CO_TRY(co_await lock_host());
+    co_await drain_cancelled_commands();
+    key_ = key;  // A registration that fails or is cancelled may still have taken effect.
+    CO_TRY(co_await call_port<void>(
+        [key](ReservationPort& port) { return register_if_able_to_fence(port, key); }));
+    is_fenced_ = false;
+    co_return {};
+  }
+
+  Task<Result<>> unregister_key() override {
+    return change_reservation(
+        [](ReservationPort& port, ReservationKey key) { return port.unregister_key(key); });
+  }
+
+  Task<Result<>> reserve() override {
+    return change_reservation(
+        [](ReservationPort& port, ReservationKey key) { return port.reserve(key); });
+  }
+
+  Task<Result<>> preempt_and_abort(ReservationKey victim) override {
+    return change_reservation([victim](ReservationPort& port, ReservationKey key) {
+      return port.preempt_and_abort(key, victim);
+    });
+  }
+
+  Task<Result<std::vector<ReservationKey>>> read_keys() override {
+    std::vector<ReservationKey> keys = CO_TRY(co_await read_state(&ReservationPort::read_keys));
+    std::ranges::sort(keys);
+    keys.erase(std::ranges::unique(keys).begin(), keys.end());
+    co_return keys;
+  }
+
+  Task<Result<std::optional<ReservationKey>>> read_reservation() override {
+    return read_state(&ReservationPort::read_reservation);
+  }
+
+  Task<> drain_cancelled_commands() override {
+    co_await parts_.ring->drain_cancelled_commands();
+    co_await parts_.worker->wait_until_idle();
+  }
+
+  void save_initiator(SnapshotWriter& writer) const override {
+    CHECK(claim_ != nullptr);
+    writer.write(key_, is_fenced_);
+    writer.write_descriptor(claim_->get());
+  }
+
+  void restore_initiator(SnapshotReader& reader) override {
+    reader.read_into(key_, is_fenced_);
+    claim_ = std::make_shared<FileDescriptor>(reader.read_descriptor());
+    reader.require(get_device_number(claim_->get()) == parts_.device_number,
+                   "the path of the disk now names another device");
+  }
+
+ private:
+  Result<> check_range(uint64_t offset, uint64_t size, uint64_t max_size) {
+    const auto is_within_device = [&] { return size <= size_ && offset <= size_ - size; };
+    if (!is_within_device()) {
+      size_ = get_size();
+    }
+    if (size == 0 || size > max_size || (offset | size) % parts_.sector_size != 0 ||
+        !is_within_device()) {
+      return make_error(EINVAL,
+                        "invalid range of {} bytes at offset {} on a disk of {} bytes with "
+                        "sectors of {} bytes",
+                        size, offset, size_, parts_.sector_size);
+    }
+    return {};
+  }
+
+  // The callers give ENOSPC (an exhausted thin pool) and ENODATA (a medium error) other meanings.
+  static Failure describe_failure(const Error& error, std::string_view operation, uint64_t offset,
+                                  uint64_t size) {
+    const bool is_conflict = error.code == kErrorFenced;
+    return make_error(is_conflict ? kErrorFenced : EIO, "{} of {} bytes at offset {}: {}",
+                      operation, size, offset,
+                      is_conflict ? "reservation conflict" : error.to_string());
+  }
+
+  Task<Result<>> lock_host() {
+    const Mutex::Guard guard = co_await claim_mutex_.lock();
+    const TimePoint deadline = loop_.get_time() + lock_timeout_;
+    while (!claim_) {
+      Result<FileDescriptor> claim = co_await parts_.worker->run_function<Result<FileDescriptor>>(
+          [descriptor = parts_.read_descriptor] { return claim_device(descriptor->get()); });
+      if (claim) {
+        claim_ = std::make_shared<FileDescriptor>(std::move(*claim));
+      } else if (claim.error().code != EBUSY) {
+        co_return Failure(claim.error());
+      } else if (loop_.get_time() >= deadline) {
+        co_return make_error(EBUSY,
+                             "the device is in use on this host: it is mounted, it is one path of "
+                             "a multipath map, or a process that has ended has commands in flight");
+      } else {
+        co_await sleep_for(loop_, kLockRetryDelay);
+      }
+    }
+    co_return {};
+  }
+
+  // After one conflict every write fails. Otherwise an unregistered path could reject file data
+  // while heartbeats, on a registered path, keep the node a member.
+  template <typename Function>
+  Task<Result<>> modify_device(std::string_view operation, uint64_t offset, uint64_t size,
+                               Function start_command) {
+    if (!claim_) {
+      CO_TRY(co_await lock_host());
+    }
+    const Result<> result =
+        is_fenced_ ? make_error(kErrorFenced) : co_await retry_command(loop_, start_command);
+    if (result) {
+      co_return {};
+    }
+    is_fenced_ = is_fenced_ || (result.error().code == kErrorFenced && key_ != 0);
+    co_return describe_failure(result.error(), operation, offset, size);
+  }
+
+  // The kernel omits a flush or a discard that the device has no use for, and LIO accepts a flush
+  // from an unregistered initiator.
+  Task<Result<>> check_write_access() {
+    const std::vector<ReservationKey> keys = CO_TRY(co_await read_keys());
+    if (std::ranges::binary_search(keys, key_)) {
+      co_return {};
+    }
+    const std::optional<ReservationKey> holder = CO_TRY(co_await read_reservation());
+    if (holder) {
+      co_return make_error(kErrorFenced, "reservation key {:#x} is not registered", key_);
+    }
+    co_return {};
+  }
+
+  // The thread holds the host lock, so that no command outlives it.
+  template <typename T>
+  Task<Result<T>> call_port(std::function<Result<T>(ReservationPort&)> command) {
+    co_return co_await retry_command(loop_, [&] {
+      return parts_.worker->run_function<Result<T>>(
+          [port = parts_.port, claim = claim_, command] { return command(*port); });
+    });
+  }
+
+  Task<Result<>> change_reservation(
+      std::function<Result<>(ReservationPort&, ReservationKey)> command) {
+    if (key_ == 0) {
+      co_return make_error(kErrorFenced, "this initiator has not registered a key");
+    }
+    co_return co_await call_port<void>(
+        [command, key = key_](ReservationPort& port) { return command(port, key); });
+  }
+
+  // A device without reservations has none, so that fsck can read a copy of a volume anywhere.
+  template <typename T>
+  Task<Result<T>> read_state(Result<T> (ReservationPort::*method)()) {
+    Result<T> result = co_await call_port<T>(method);
+    if (!result && result.error().code == EOPNOTSUPP && key_ == 0) {
+      co_return T{};
+    }
+    co_return result;
+  }
+
+  EventLoop& loop_;
+  DeviceParts parts_;
+  Duration lock_timeout_;
+  uint64_t size_ = 0;
+  Mutex claim_mutex_;
+  SharedDescriptor claim_;  // The host lock, and the descriptor of all writes.
+  ReservationKey key_ = 0;  // The argument of the latest register_key().
+  bool is_fenced_ = false;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<BlockDevice>>> open_kernel_device(Reactor& reactor, std::string path,
+                                                              KernelDeviceOptions options) {
+  DeviceParts parts;
+  parts.worker = CO_TRY(BlockingWorker::create(reactor));
+  FileDescriptor descriptor = CO_TRY(co_await parts.worker->run_function<Result<FileDescriptor>>(
+      [path] { return open_device_for_reading(path); }));
+  parts.device_number = CO_TRY(get_device_number(descriptor.get()));
+  parts.sector_size = CO_TRY(get_logical_sector_size(descriptor.get()));
+  parts.read_descriptor = std::make_shared<FileDescriptor>(std::move(descriptor));
+  parts.port = options.create_port(parts.device_number);
+  parts.ring = CO_TRY(IoRing::create(reactor, parts.sector_size));
+  co_return std::make_unique<KernelDevice>(reactor.get_environment().loop, std::move(parts),
+                                           options.lock_timeout);
+}
+
+}  // namespace rollfs

@@ -1,0 +1,96 @@
+// A read of an empty pipe stands for a command that the device has not completed.
+#include "disk/io_ring.h"
+
+#include <fcntl.h>
+#include <poll.h>
+
+#include "base/units.h"
+#include "runtime/combinators.h"
+#include "support/result_matchers.h"
+
+namespace rollfs {
+namespace {
+
+template <typename T>
+Task<Result<>> discard_value(Task<T> task) {
+  std::ignore = co_await task;
+  co_return {};
+}
+
+class IoRingTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    auto ring = IoRing::create(*reactor_, 512);
+    if (!ring) {
+      GTEST_SKIP() << ring.error().to_string();
+    }
+    ring_ = std::move(*ring);
+    std::array<int, 2> ends{};
+    ASSERT_EQ(::pipe2(ends.data(), O_CLOEXEC), 0);
+    pipe_output_ = std::make_shared<FileDescriptor>(ends[0]);
+    pipe_input_ = FileDescriptor(ends[1]);
+  }
+
+  // Returns ETIMEDOUT, and cancels `task`, unless it completes without help.
+  template <typename T>
+  int run_briefly(Task<T> task) {
+    return get_error_code(
+        reactor_->run(run_with_timeout(loop_, 50ms, discard_value(std::move(task)))));
+  }
+
+  void fill_pipe(size_t size) const {
+    ASSERT_EQ(::write(pipe_input_.get(), Bytes(size).data(), size), size);
+  }
+
+  std::unique_ptr<Reactor> reactor_ = Reactor::create().value();
+  EventLoop& loop_ = reactor_->get_environment().loop;
+  std::unique_ptr<IoRing> ring_;
+  SharedDescriptor zeros_ =
+      std::make_shared<FileDescriptor>(::open("/dev/zero", O_RDONLY | O_CLOEXEC));
+  SharedDescriptor pipe_output_;
+  FileDescriptor pipe_input_;
+};
+
+TEST_F(IoRingTest, ReportsAShortTransferAndAKernelError) {
+  fill_pipe(512);
+  EXPECT_EQ(get_error_code(reactor_->run_for_result(ring_->read(pipe_output_, 0, 1024))), EIO);
+  EXPECT_EQ(get_error_code(reactor_->run(ring_->write(zeros_, 0, {Buffer::copy_from({}, 512)}))),
+            EBADF);
+}
+
+TEST_F(IoRingTest, SmallCommandPassesABacklogOfBulkCommands) {
+  for (int index = 0; index < 2; ++index) {
+    ASSERT_EQ(run_briefly(ring_->read(pipe_output_, 0, 3 * kMiB)), ETIMEDOUT);
+  }
+  EXPECT_EQ(run_briefly(ring_->read(zeros_, 0, 8 * kKiB)), ETIMEDOUT);
+  EXPECT_OK(reactor_->run_for_result(ring_->read(zeros_, 0, 4 * kKiB)));
+  pipe_input_ = {};
+  EXPECT_OK(reactor_->run_for_result(ring_->read(zeros_, 0, 8 * kKiB)));
+}
+
+TEST_F(IoRingTest, DrainWaitsForACancelledCommand) {
+  ASSERT_EQ(run_briefly(ring_->read(pipe_output_, 0, 512)), ETIMEDOUT);
+  const auto drain = [](IoRing& ring) -> Task<Result<>> {
+    co_await ring.drain_cancelled_commands();
+    co_return {};
+  };
+  EXPECT_EQ(run_briefly(drain(*ring_)), ETIMEDOUT);
+  fill_pipe(512);
+  EXPECT_OK(reactor_->run(drain(*ring_)));
+}
+
+TEST_F(IoRingTest, DescriptorStaysOpenAfterDestructionUntilItsCommandCompletes) {
+  const std::weak_ptr<const FileDescriptor> descriptor = pipe_output_;
+  ASSERT_EQ(run_briefly(ring_->read(std::move(pipe_output_), 0, 512)), ETIMEDOUT);
+  ring_.reset();
+  EXPECT_FALSE(descriptor.expired());
+  fill_pipe(512);
+  pollfd request{.fd = pipe_input_.get()};
+  while (::poll(&request, 1, 60'000) < 0) {
+    ASSERT_EQ(errno, EINTR);
+  }
+  EXPECT_EQ(request.revents, POLLERR);  // The pipe has no reader any more.
+}
+
+}  // namespace
+}  // namespace rollfs
