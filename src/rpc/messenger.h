@@ -65,9 +65,9 @@ class Messenger : public Transport {
   // Handlers run concurrently. Setting another handler, or null, cancels the running ones.
   virtual void set_call_handler(CallHandler handler) = 0;
 
-  // A link is in use for 5 s after it carried a message, and is then probed every 200 ms; an idle
-  // link carries nothing. This puts the link to `peer` in use as a message would, connecting if
-  // necessary, so calling it periodically monitors `peer`.
+  // A link is in use for 5 s after it carried a message, and is then probed every 800 ms; an idle
+  // link carries nothing. This probes the link to `peer` every 200 ms for the next 5 s, connecting
+  // if necessary, so calling it periodically monitors `peer`.
   virtual void probe_peer(NodeId peer) = 0;
   // Returns, sorted by slot, the members that are dead or have left a message or probe
   // unacknowledged for at least 300 ms. A failed link is retried until it recovers.

@@ -12,7 +12,10 @@ namespace {
 
 // Also the longest time that an acknowledgement waits for a batch to carry it.
 constexpr Duration kTickInterval = 100ms;
-constexpr uint64_t kProbeTickCount = 200ms / kTickInterval;
+constexpr uint64_t kMonitorProbeTickCount = 200ms / kTickInterval;
+// A busy cluster uses every link, and a failure of one that is not monitored matters only after
+// seconds.
+constexpr uint64_t kProbeTickCount = 800ms / kTickInterval;
 constexpr uint64_t kResponsiveTickCount = 400ms / kTickInterval;
 constexpr uint64_t kFailureTickCount = 300ms / kTickInterval;
 constexpr uint64_t kInUseTickCount = 5s / kTickInterval;
@@ -95,7 +98,7 @@ void Session::flush_messages() {
 }
 
 void Session::probe_link() {
-  if (in_use_tick_count_ == 0) {
+  if (std::exchange(monitored_tick_count_, kInUseTickCount) == 0) {
     send_probe_if_idle();
   }
   mark_in_use();
@@ -343,7 +346,9 @@ void Session::handle_tick() {
   responsive_tick_count_ -= is_responsive() ? 1 : 0;
   if (in_use_tick_count_ > 0) {
     --in_use_tick_count_;
-    if (progress_tick_count_ >= kProbeTickCount) {
+    monitored_tick_count_ -= monitored_tick_count_ > 0 ? 1 : 0;
+    if (progress_tick_count_ >=
+        (monitored_tick_count_ > 0 ? kMonitorProbeTickCount : kProbeTickCount)) {
       send_probe_if_idle();
     }
   }

@@ -97,6 +97,7 @@ class Session {
   Duration retry_delay_;
 
   uint64_t in_use_tick_count_ = 0;      // Remaining until the link is idle.
+  uint64_t monitored_tick_count_ = 0;   // Remaining of the effect of probe_link().
   uint64_t responsive_tick_count_ = 0;  // Remaining until the last round trip is too old.
   uint64_t progress_tick_count_ = 0;    // Since a round trip last started or completed.
   uint64_t connection_tick_count_ = 0;  // Since `connection_` was established.

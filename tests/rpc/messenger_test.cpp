@@ -218,6 +218,20 @@ TEST_F(MessengerTest, SetsNoTimerWhenIdleAndMonitorsOnRequest) {
   EXPECT_EQ(nodes_[0].messenger->get_link_failures().at(0).peer, nodes_[1].peer.id);
 }
 
+TEST_F(MessengerTest, ProbesAMonitoredLinkSoonerThanOneThatIsOnlyInUse) {
+  start_cluster(3);
+  nodes_[0].send_text(nodes_[1], "a");
+  nodes_[0].messenger->probe_peer(nodes_[2].peer.id);
+  simulator_->run_for(150ms);
+  nodes_[1].process->set_paused(true);
+  nodes_[2].process->set_paused(true);
+  simulator_->run_for(700ms);
+  ASSERT_EQ(nodes_[0].messenger->get_link_failures().size(), 1);
+  EXPECT_EQ(nodes_[0].messenger->get_link_failures().at(0).peer, nodes_[2].peer.id);
+  simulator_->run_for(600ms);
+  EXPECT_EQ(nodes_[0].messenger->get_link_failures().size(), 2);
+}
+
 TEST_F(MessengerTest, FailsLinkPermanentlyAfterSendQueueOverflows) {
   start_cluster(2);
   const std::string message(kMiB, 'x');
