@@ -30,7 +30,7 @@ Task<Result<LockedBucket>> BucketCache::lock(Access access, RecordNumber number,
   if (!access.is_covered) {
     if (auto pin = pins_.extract(number)) {
       locked.guard = std::move(pin.mapped().guard);
-      locked.pin_expiry = pin.mapped().expiry;
+      locked.pin_expiry = pin.mapped().latest_expiry;
       pins_changed_.notify_all();
     } else {
       locked.guard = CO_TRY(co_await volume_.lock(LockType::kBucket, number, mode));
@@ -232,15 +232,25 @@ void BucketCache::pin(LockedBucket bucket) {
     return;
   }
   const TimePoint now = volume_.get_loop().get_time();
-  if (const TimePoint expiry = bucket.pin_expiry.value_or(now + kPinDuration); expiry > now) {
-    pins_[bucket->number_] = {std::move(bucket.guard), expiry};
-    pins_changed_.notify_all();
+  if (const TimePoint expiry = bucket.pin_expiry.value_or(now + kMaxPinDuration); expiry > now) {
+    pins_[bucket->number_] = {std::move(bucket.guard), bucket->directory_, expiry};
   }
+  extend_pins(bucket->directory_, now);
+}
+
+void BucketCache::extend_pins(RecordNumber directory, TimePoint now) {
+  for (auto& [number, pin] : pins_) {
+    if (pin.directory == directory) {
+      pin.expiry = std::min(now + kPinIdleTimeout, pin.latest_expiry);
+    }
+  }
+  pins_changed_.notify_all();
 }
 
 void BucketCache::release(LockedBucket bucket) {
   if (bucket.guard) {
     volume_.locks.release_when_idle(make_lock_name(LockType::kBucket, bucket->number_));
+    extend_pins(bucket->directory_, volume_.get_loop().get_time());
   }
 }
 

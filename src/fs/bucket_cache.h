@@ -12,7 +12,7 @@ namespace rollfs {
 struct LockedBucket {
   LockGuard guard;  // Empty if the index lock covers the bucket.
   std::shared_ptr<Bucket> bucket;
-  std::optional<TimePoint> pin_expiry;  // Set if the guard was pinned.
+  std::optional<TimePoint> pin_expiry;  // Set if the guard was pinned: the latest end of the pin.
 
   Bucket* operator->() const { return bucket.get(); }
   Bucket& operator*() const { return *bucket; }
@@ -33,8 +33,9 @@ class BucketCache : private LockHooks {
   Task<Result<LockedBucket>> lock(Access access, RecordNumber number, LockMode mode);
   [[nodiscard]] bool is_current(RecordNumber number) const;
 
-  // Keeps the EX guard for the next operation on the bucket, for at most kPinDuration after it was
-  // first pinned. LOOKUP, CREATE and UNLINK of a scratch file thus share one grant.
+  // Keeps the EX guard for the next operation on the bucket, so that LOOKUP, CREATE and UNLINK of a
+  // scratch file share one grant. The kernel queues that operation behind the others in the
+  // directory, so a pin lasts while they make progress, but at most kMaxPinDuration.
   void pin(LockedBucket bucket);
   // Gives the lock back to its master, so that the next node needs no callback.
   void release(LockedBucket bucket);
@@ -51,10 +52,13 @@ class BucketCache : private LockHooks {
   void evict_covered_buckets(RecordNumber directory);
 
  private:
-  static constexpr Duration kPinDuration = 1ms;
+  static constexpr Duration kPinIdleTimeout = 1ms;
+  static constexpr Duration kMaxPinDuration = 5ms;
 
   struct Pin {
     LockGuard guard;
+    RecordNumber directory = 0;
+    TimePoint latest_expiry;
     TimePoint expiry;
   };
 
@@ -70,6 +74,7 @@ class BucketCache : private LockHooks {
   void evict(RecordNumber number);
   [[nodiscard]] std::vector<RecordNumber> list_buckets(RecordNumber directory) const;
   void evict_excess();
+  void extend_pins(RecordNumber directory, TimePoint now);
   Task<> run_pin_expiry();
 
   Volume& volume_;

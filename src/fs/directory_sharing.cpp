@@ -22,10 +22,12 @@ constexpr Duration kRefreshInterval = 350ms;
 constexpr int64_t kCancelledChangeIntervalSeconds = 10;
 
 // A change adds this much to the score if another node waited for it, and otherwise subtracts 1.
-constexpr uint16_t kContentionPenalty = 16;
-constexpr uint16_t kContentionLimit = 64;
+constexpr uint16_t kContentionPenalty = 32;
+constexpr uint16_t kContentionLimit = 4 * kContentionPenalty;
 constexpr uint32_t kSpreadFactor = 16;
-constexpr uint32_t kMaxBucketsPerMember = 16;
+// Each thread that is between a create and its unlink occupies one bucket.
+constexpr uint32_t kMaxBucketsPerMember = 64;
+constexpr size_t kMaxSpreadBucketCount = 16384;
 
 Timestamp add_nanosecond(Timestamp time) {
   return time.nanoseconds < 999'999'999 ? Timestamp{time.seconds, time.nanoseconds + 1}
@@ -292,8 +294,9 @@ void DirectorySharing::score_contention(Directory& directory, const Bucket& buck
   score = 0;
   const uint64_t key = get_hash_key(name_hash);
   const uint32_t width = directory.buckets.find(key, key + 1).front().length;
-  const auto min_width = static_cast<uint32_t>(
-      kHashKeyCount / std::bit_ceil(volume_.view->members.size() * kMaxBucketsPerMember));
+  const size_t max_bucket_count = std::min(
+      std::bit_ceil(volume_.view->members.size() * kMaxBucketsPerMember), kMaxSpreadBucketCount);
+  const auto min_width = static_cast<uint32_t>(kHashKeyCount / max_bucket_count);
   if (width > min_width) {
     start_task(directory.get_id(),
                spread_buckets(directory.get_id(), std::max(width / kSpreadFactor, min_width)));
