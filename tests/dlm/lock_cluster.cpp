@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/snapshot.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {
@@ -73,6 +74,16 @@ void LockNode::apply_view(std::shared_ptr<const View> view) {
     view_ = std::move(view);
     manager_->apply_view(view_);
   }
+}
+
+void LockNode::restore_manager() {
+  SnapshotWriter writer(1);
+  manager_->save_state(writer);
+  manager_.reset();
+  manager_ = LockManager::create(process_.get_environment(), *this, id_);
+  SnapshotReader reader(1, writer.take_snapshot().value());
+  manager_->restore_state(view_, reader);
+  EXPECT_TRUE(reader.check_complete());
 }
 
 void LockNode::terminate() {

@@ -39,6 +39,8 @@ class LockNode final : public Transport {
   void set_sender_blocked(NodeId sender, bool is_blocked);
 
   void apply_view(std::shared_ptr<const View> view);
+  // Replaces the lock manager, which has no guard, with one restored from its state.
+  void restore_manager();
   // Cancels the tasks of get_scope() and destroys the lock manager.
   void terminate();
 

@@ -292,6 +292,11 @@ class ClusterSimulation {
   void inject_fault(Fault fault, size_t node_index, Duration duration) {
     add_event(
         fmt::format("{} on node {} for {} ms", get_fault_name(fault), node_index, duration / 1ms));
+    if (fault == Fault::kPauseNode &&
+        cluster_.get_node(node_index).get_handover_step() >= HandoverStep::kDrain) {
+      const Duration now = simulator_.get_elapsed_time();
+      upgrade_pauses_.emplace_back(node_index, now, now + duration);
+    }
     faults_.inject_fault(fault, node_index, duration);
     injected_faults_.push_back({fault, node_index, duration});
   }
@@ -387,14 +392,26 @@ class ClusterSimulation {
     return node.run_task(run_final_reads(client));
   }
 
+  // A live upgrade holds calls back, so one of them can outlast the eviction of its paused node.
+  // The time for which that node did not run is no stall of the filesystem.
+  [[nodiscard]] Duration get_stall(const Operation& operation) const {
+    Duration stall = operation.response_time - operation.invocation_time;
+    for (const auto& [node_index, start_time, end_time] : upgrade_pauses_) {
+      if (nodes_[node_index].has_incarnation(operation.incarnation) &&
+          operation.invocation_time <= start_time && operation.response_time >= end_time) {
+        stall -= end_time - start_time;
+      }
+    }
+    return stall;
+  }
+
   Result<> check_stalls() const {
     for (const Operation& operation : workload_.history.get_operations()) {
       const auto overlaps = [&](const std::pair<Duration, Duration>& interval) {
         return operation.invocation_time <= interval.second &&
                operation.response_time >= interval.first;
       };
-      if (operation.is_outcome_known &&
-          operation.response_time - operation.invocation_time > kMaxStall &&
+      if (operation.is_outcome_known && get_stall(operation) > kMaxStall &&
           std::ranges::none_of(compound_fault_intervals_, overlaps)) {
         return make_error(ETIMEDOUT, "stall of {}", operation.to_string());
       }
@@ -437,6 +454,8 @@ class ClusterSimulation {
   std::vector<InjectedFault> injected_faults_;  // Of the current episode.
   // The bound on stalls applies to one fault at a time.
   std::vector<std::pair<Duration, Duration>> compound_fault_intervals_;
+  // The node, start and end of each pause that began while a live upgrade held its calls back.
+  std::vector<std::tuple<size_t, Duration, Duration>> upgrade_pauses_;
 };
 
 }  // namespace
