@@ -69,6 +69,8 @@ struct DecodedLogEntry {
   size_t encoded_size = 0;  // Whole sectors.
 };
 
+// Returns the log identifier that an entry at the start of `bytes` would have. Validates nothing.
+uint64_t peek_log_id(ByteSpan bytes);
 // Returns nothing unless `bytes` starts with a completely written entry of the log `log_id`.
 Result<std::optional<DecodedLogEntry>> decode_log_entry(ByteSpan bytes, uint64_t log_id,
                                                         const Superblock& superblock);

@@ -14,7 +14,8 @@ constexpr uint64_t kMaxVolumeSize = 4096 * kTiB;
 constexpr uint64_t kMaxSlotCount = 2048;
 constexpr uint64_t kMaxSlotAreaSize = 4 * kMiB;
 constexpr uint64_t kFeatureAcls = 1;
-constexpr uint64_t kKnownIncompatibleFeatures = kFeatureAcls;
+constexpr uint64_t kFeatureUnderRepair = 2;
+constexpr uint64_t kKnownIncompatibleFeatures = kFeatureAcls | kFeatureUnderRepair;
 
 struct DiskSuperblock {
   Le64 magic;
@@ -88,6 +89,11 @@ uint64_t Superblock::get_heartbeat_offset(SlotIndex slot) const {
 
 uint64_t Superblock::get_slot_header_offset(SlotIndex slot) const {
   return get_heartbeat_offset(slot_count) + uint64_t{slot} * sector_size;
+}
+
+std::optional<uint64_t> Superblock::get_backup_offset() const {
+  const uint64_t offset = get_log_offset(0) - kSuperblockSize;
+  return offset >= get_slot_header_offset(slot_count) ? std::optional(offset) : std::nullopt;
 }
 
 uint64_t Superblock::get_log_offset(SlotIndex slot) const {
@@ -172,6 +178,9 @@ Result<Superblock> plan_layout(uint64_t volume_size, uint32_t sector_size) {
       .group_count =
           static_cast<uint32_t>(std::clamp<uint64_t>(volume_size / (256 * kMiB), 4, 4096)),
   };
+  while (!layout.get_backup_offset()) {
+    --layout.slot_count;
+  }
   const uint64_t group_size =
       (volume_size - layout.get_log_offset(layout.slot_count)) / layout.group_count;
   const uint64_t sectors_per_record = is_large ? 128 : 32;
@@ -182,11 +191,21 @@ Result<Superblock> plan_layout(uint64_t volume_size, uint32_t sector_size) {
   return layout;
 }
 
+std::vector<uint64_t> list_backup_offsets(uint32_t sector_size) {
+  const Superblock largest{.sector_size = sector_size, .slot_count = kMaxSlotCount};
+  std::vector<uint64_t> offsets;
+  for (uint64_t log_offset = 2 * kMiB; log_offset <= largest.get_log_offset(0); log_offset += kMiB) {
+    offsets.push_back(log_offset - kSuperblockSize);
+  }
+  return offsets;
+}
+
 Bytes encode_superblock(const Superblock& superblock) {
   DiskSuperblock encoded{
       .magic = kMagic,
       .format_version = kFormatVersion,
-      .incompatible_features = superblock.has_acls ? kFeatureAcls : 0,
+      .incompatible_features = (superblock.has_acls ? kFeatureAcls : 0) |
+ (superblock.is_under_repair ? kFeatureUnderRepair : 0),
       .volume_id = superblock.volume_id,
       .secret = superblock.secret,
       .name_hash_key = superblock.name_hash_key,
@@ -237,6 +256,7 @@ Result<Superblock> decode_superblock(ByteSpan bytes) {
       .records_per_group = encoded.records_per_group,
       .blocks_per_group = encoded.blocks_per_group,
       .has_acls = (encoded.incompatible_features & kFeatureAcls) != 0,
+      .is_under_repair = (encoded.incompatible_features & kFeatureUnderRepair) != 0,
   };
   if (superblock.slot_count != encoded.slot_count ||
       superblock.group_count != encoded.group_count || !has_valid_layout(superblock)) {

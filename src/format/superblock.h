@@ -1,7 +1,9 @@
-// The immutable description of a volume, and the disk addresses that follow from it.
+// The description of a volume, and the disk addresses that follow from it.
 #pragma once
 
 #include <array>
+#include <optional>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/node_id.h"
@@ -39,6 +41,7 @@ struct Superblock {
   uint64_t records_per_group = 0;
   uint64_t blocks_per_group = 0;  // Data blocks only.
   bool has_acls = false;          // Every node enforces POSIX ACLs.
+  bool is_under_repair = false;   // A repair has begun and not finished, so no node may mount.
 
   bool operator==(const Superblock&) const = default;
 
@@ -47,6 +50,8 @@ struct Superblock {
   // The heartbeat sectors are contiguous, and so are the slot headers.
   [[nodiscard]] uint64_t get_heartbeat_offset(SlotIndex slot) const;
   [[nodiscard]] uint64_t get_slot_header_offset(SlotIndex slot) const;
+  // The block before the first log. Empty if the slot headers extend into it.
+  [[nodiscard]] std::optional<uint64_t> get_backup_offset() const;
   [[nodiscard]] uint64_t get_log_offset(SlotIndex slot) const;
   [[nodiscard]] uint64_t get_slot_table_offset(SlotIndex slot) const;
   // Also the offset of the group header. Accepts `group_count`, for the end of the last group.
@@ -73,6 +78,9 @@ struct Superblock {
 // Returns the layout for a device, with a zero identifier and zero keys. Fails if the device is too
 // small or its sector size is neither 512 nor 4096.
 Result<Superblock> plan_layout(uint64_t volume_size, uint32_t sector_size);
+
+// Returns every offset at which a layout with this sector size can have its backup superblock.
+std::vector<uint64_t> list_backup_offsets(uint32_t sector_size);
 
 Bytes encode_superblock(const Superblock& superblock);
 // The error distinguishes a foreign device (EMEDIUMTYPE), damage (kErrorCorrupt) and a newer

@@ -2,7 +2,6 @@
 
 #include "fsck/bitmap.h"
 #include "fsck/passes.h"
-#include "runtime/combinators.h"
 
 namespace rollfs {
 namespace {
@@ -42,7 +41,7 @@ class BitmapCheck {
                              claim.owner.to_string());
       }
       check_unclaimed_range(claimed_end, claim.first_index);
-      const uint64_t end = uint64_t{claim.first_index} + claim.count;
+      const uint64_t end = claim.get_end();
       if (bitmap_.count_set_bits(claim.first_index, end) != claim.count) {
         context_.add_problem("{} {} belongs to {}, but is free in the bitmap", unit_name_,
                              first_unit_ + bitmap_.find_bit(claim.first_index, end, false),
@@ -101,7 +100,7 @@ Task<Result<>> check_group_bitmap(CheckContext& context, GroupIndex group, UnitK
   const Bitmap bitmap = CO_TRY(co_await Bitmap::read(context.reader, context.superblock, group,
                                                      kind, summary.initialized_sector_count));
   BitmapCheck check(context, group, kind, bitmap);
-  check.check_claims(std::move(state.claims.at(static_cast<size_t>(kind))));
+  check.check_claims(std::move(state.get_claims(kind)));
   check.check_summary(summary);
   co_return {};
 }
@@ -126,7 +125,7 @@ Task<Result<>> check_allocation(CheckContext& context) {
       }
     }
   }
-  CO_TRY(co_await run_all(context.loop, std::move(tasks), kMaxConcurrentBitmapCount));
+  CO_TRY(co_await context.run_phase("checking bitmaps", std::move(tasks), kMaxConcurrentBitmapCount));
   check_usage_counter(context, UnitKind::kRecord, context.report.used_record_count);
   check_usage_counter(context, UnitKind::kBlock, context.report.used_block_count);
   co_return {};

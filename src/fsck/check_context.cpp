@@ -1,8 +1,22 @@
 #include "fsck/check_context.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
+#include "runtime/combinators.h"
+
 namespace rollfs {
+namespace {
+
+Task<Result<>> run_step(const CheckContext& context, Task<Result<>> task, FsckProgress& progress) {
+  CO_TRY(co_await task);
+  ++progress.completed_count;
+  context.report_progress(progress);
+  co_return {};
+}
+
+}  // namespace
 
 std::string Owner::to_string() const {
   return is_inode() ? fmt::format("inode {}", value_)
@@ -19,10 +33,27 @@ Task<Result<>> CheckContext::report_damage(std::string_view subject, uint64_t nu
   co_return result;
 }
 
+void CheckContext::report_progress(const FsckProgress& progress) const {
+  if (handle_progress) {
+    handle_progress(progress);
+  }
+}
+
+Task<Result<>> CheckContext::run_phase(std::string_view phase, std::vector<Task<Result<>>> tasks,
+                                       size_t max_concurrency) const {
+  FsckProgress progress{.phase = phase, .total_count = tasks.size()};
+  std::vector<Task<Result<>>> steps;
+  steps.reserve(tasks.size());
+  for (Task<Result<>>& task : tasks) {
+    steps.push_back(run_step(*this, std::move(task), progress));
+  }
+  co_return co_await run_all(loop, std::move(steps), max_concurrency);
+}
+
 void CheckContext::claim_units(UnitKind kind, uint64_t first, uint32_t count, Owner owner) {
   const GroupIndex group = superblock.get_group_of(kind, first);
   const auto first_index = static_cast<uint32_t>(first - superblock.get_first_unit(group, kind));
-  std::vector<Claim>& claims = groups.at(group).claims.at(static_cast<size_t>(kind));
+  std::vector<Claim>& claims = groups.at(group).get_claims(kind);
   if (!claims.empty() && claims.back().owner == owner &&
       claims.back().first_index + claims.back().count == first_index) {
     claims.back().count += count;
@@ -31,6 +62,26 @@ void CheckContext::claim_units(UnitKind kind, uint64_t first, uint32_t count, Ow
   }
   if (owner.is_inode()) {
     (kind == UnitKind::kBlock ? report.used_block_count : report.used_record_count) += count;
+  }
+}
+
+void CheckContext::claim_blocks(std::span<const BlockNumber> blocks, Owner owner) {
+  for (const BlockNumber block : blocks) {
+    claim_units(UnitKind::kBlock, block, 1, owner);
+  }
+}
+
+void CheckContext::add_inode_summary(RecordNumber number, const InodeFields& fields) {
+  std::vector<InodeSummary>& inodes =
+      groups.at(superblock.get_group_of(UnitKind::kRecord, number)).inodes;
+  const auto index = static_cast<uint32_t>(number % superblock.records_per_group);
+  inodes.insert(std::ranges::upper_bound(inodes, index, {}, &InodeSummary::index),
+                {.index = index,
+                 .generation = fields.generation,
+                 .link_count = fields.link_count,
+                 .file_type = static_cast<uint16_t>(fields.mode & S_IFMT)});
+  if (S_ISDIR(fields.mode)) {
+    directories[number] = {.index_record = fields.index_record, .parent = fields.parent};
   }
 }
 

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "format/group.h"
+#include "format/inode.h"
 #include "fsck/fsck.h"
 #include "fsck/volume_reader.h"
 
@@ -19,6 +20,8 @@ class Owner {
   static Owner from_slot(SlotIndex slot) { return Owner(kSlotFlag | slot); }
 
   [[nodiscard]] bool is_inode() const { return (value_ & kSlotFlag) == 0; }
+  // Requires is_inode().
+  [[nodiscard]] RecordNumber get_inode_number() const { return value_; }
   [[nodiscard]] std::string to_string() const;
   auto operator<=>(const Owner&) const = default;
 
@@ -36,6 +39,7 @@ struct Claim {
   uint32_t count = 0;
   Owner owner;
 
+  [[nodiscard]] uint64_t get_end() const { return uint64_t{first_index} + count; }
   auto operator<=>(const Claim&) const = default;
 };
 static_assert(sizeof(Claim) == 16);
@@ -60,6 +64,8 @@ struct GroupState {
   std::optional<GroupHeader> header;         // Empty if it is damaged.
   std::vector<InodeSummary> inodes;          // Sorted by index.
   std::array<std::vector<Claim>, 2> claims;  // By UnitKind.
+
+  std::vector<Claim>& get_claims(UnitKind kind) { return claims.at(static_cast<size_t>(kind)); }
 };
 
 struct ListedOrphan {
@@ -76,11 +82,12 @@ struct SlotTotals {
 };
 
 struct CheckContext {
-  CheckContext(EventLoop& event_loop, BlockDevice& device, const Superblock& volume)
+  CheckContext(EventLoop& event_loop, BlockDevice& device, const Superblock& volume, ProgressHandler progress_handler)
       : loop(event_loop),
         disk(device),
         superblock(volume),
         reader(device, volume),
+ handle_progress(std::move(progress_handler)),
         groups(volume.group_count) {}
 
   template <typename... Arguments>
@@ -93,8 +100,16 @@ struct CheckContext {
   // Runs `task`, and turns kErrorCorrupt into a problem of "<subject> <number>".
   Task<Result<>> report_damage(std::string_view subject, uint64_t number, Task<Result<>> task);
 
+  void report_progress(const FsckProgress& progress) const;
+  // As run_all(), and reports each finished task as a step of `phase`.
+  Task<Result<>> run_phase(std::string_view phase, std::vector<Task<Result<>>> tasks,
+                           size_t max_concurrency) const;
+
   // The range must be valid.
   void claim_units(UnitKind kind, uint64_t first, uint32_t count, Owner owner);
+  void claim_blocks(std::span<const BlockNumber> blocks, Owner owner);
+  // Invalidates the results of find_inode().
+  void add_inode_summary(RecordNumber number, const InodeFields& fields);
   // Returns null unless the record scan has found an intact inode at `number`.
   InodeSummary* find_inode(RecordNumber number);
 
@@ -102,6 +117,7 @@ struct CheckContext {
   BlockDevice& disk;
   const Superblock& superblock;
   VolumeReader reader;
+  ProgressHandler handle_progress;
   FsckReport report;
 
   SlotTotals slots;

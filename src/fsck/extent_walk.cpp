@@ -7,39 +7,61 @@ namespace {
 
 constexpr size_t kMaxConcurrentNodeCount = 32;
 
-Task<Result<>> read_child(CheckContext& context, Extent reference, uint16_t parent_level,
-                          TreeKind kind, ExtentNode& child) {
-  const Metadata block = CO_TRY(co_await context.reader.read_block(reference.value));
-  child = CO_TRY(decode_child_node(block, reference, parent_level, kind, context.superblock));
+Task<Result<>> read_child(const CheckContext& context, Extent reference, uint16_t parent_level,
+                          TreeKind kind, Result<ExtentNode>& child) {
+  const Result<Metadata> block = co_await context.reader.read_block(reference.value);
+  if (!block && block.error().code != kErrorCorrupt) {
+    co_return Failure(block.error());
+  }
+  child = block ? decode_child_node(*block, reference, parent_level, kind, context.superblock)
+                : Failure(block.error());
   co_return {};
+}
+
+void append_child(TreeContents& tree, Result<ExtentNode> child) {
+  if (child && !tree.extents.empty() && tree.extents.back().get_end() > child->extents.front().key) {
+    child = make_error(kErrorCorrupt, "two extent nodes of level {} overlap at key {}",
+                       child->level, child->extents.front().key);
+  }
+  if (child) {
+    tree.extents.insert(tree.extents.end(), child->extents.begin(), child->extents.end());
+  } else if (!tree.damage) {
+    tree.damage = child.error();
+  }
 }
 
 }  // namespace
 
 // Descends one whole level at a time. The keys of a level ascend and each node must start with the
 // key of its reference, so even a damaged tree reaches no node twice.
-Task<Result<std::vector<Extent>>> read_leaf_extents(CheckContext& context, ExtentNode root,
-                                                    TreeKind kind, Owner owner) {
-  std::vector<Extent> extents = std::move(root.extents);
+Task<Result<TreeContents>> read_tree_contents(const CheckContext& context, ExtentNode root,
+                                              TreeKind kind) {
+  TreeContents tree{.extents = std::move(root.extents)};
   for (uint16_t level = root.level; level > 0; --level) {
-    std::vector<ExtentNode> children(extents.size());
+    const std::vector<Extent> references = std::exchange(tree.extents, {});
+    std::vector<Result<ExtentNode>> children(references.size());
     std::vector<Task<Result<>>> reads;
-    reads.reserve(extents.size());
-    for (size_t index = 0; index < extents.size(); ++index) {
-      context.claim_units(UnitKind::kBlock, extents[index].value, 1, owner);
-      reads.push_back(read_child(context, extents[index], level, kind, children[index]));
+    reads.reserve(references.size());
+    for (size_t index = 0; index < references.size(); ++index) {
+      tree.node_blocks.push_back(references[index].value);
+      reads.push_back(read_child(context, references[index], level, kind, children[index]));
     }
     CO_TRY(co_await run_all(context.loop, std::move(reads), kMaxConcurrentNodeCount));
-    extents.clear();
-    for (const ExtentNode& child : children) {
-      if (!extents.empty() && extents.back().get_end() > child.extents.front().key) {
-        co_return make_error(kErrorCorrupt, "two extent nodes of level {} overlap at key {}",
-                             child.level, child.extents.front().key);
-      }
-      extents.insert(extents.end(), child.extents.begin(), child.extents.end());
+    for (Result<ExtentNode>& child : children) {
+      append_child(tree, std::move(child));
     }
   }
-  co_return extents;
+  co_return tree;
+}
+
+Task<Result<std::vector<Extent>>> read_leaf_extents(CheckContext& context, ExtentNode root,
+                                                    TreeKind kind, Owner owner) {
+  TreeContents tree = CO_TRY(co_await read_tree_contents(context, std::move(root), kind));
+  context.claim_blocks(tree.node_blocks, owner);
+  if (tree.damage) {
+    co_return Failure(std::move(*tree.damage));
+  }
+  co_return std::move(tree.extents);
 }
 
 }  // namespace rollfs

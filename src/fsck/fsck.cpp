@@ -31,32 +31,40 @@ std::string FsckReport::to_string() const {
   return text;
 }
 
-Task<Result<FsckReport>> check_volume(Environment environment, BlockDevice& disk) {
-  const Superblock superblock = CO_TRY(co_await read_superblock(disk));
+Task<Result<FsckReport>> run_check_passes(EventLoop& loop, BlockDevice& disk,
+                                          const Superblock& superblock, const View& view,
+                                          ProgressHandler handle_progress) {
   if (std::max(superblock.records_per_group, superblock.blocks_per_group) > UINT32_MAX) {
     co_return make_error(EOVERFLOW, "cannot check groups of {} records and {} blocks",
                          superblock.records_per_group, superblock.blocks_per_group);
   }
-  const View view = CO_TRY(co_await read_current_view(disk, superblock));
-  const bool is_in_use = CO_TRY(co_await is_volume_in_use(environment, disk, superblock));
-  if (is_in_use) {
-    co_return make_error(EBUSY, "the volume is in use; unmount it on every node first");
-  }
-
-  CheckContext context(environment.loop, disk, superblock);
+  CheckContext context(loop, disk, superblock, std::move(handle_progress));
   context.report.was_shut_down_cleanly = view.is_clean_shutdown();
   CO_TRY(co_await load_logs(context, view));
   CO_TRY(co_await check_slots(context));
   CO_TRY(co_await scan_inodes(context));
   CO_TRY(co_await check_namespace(context));
   CO_TRY(co_await check_allocation(context));
+  co_return std::move(context.report);
+}
 
+Task<Result<FsckReport>> check_volume(Environment environment, BlockDevice& disk,
+                                      ProgressHandler handle_progress) {
+  const Superblock superblock = CO_TRY(co_await read_superblock(disk));
+  const View view = CO_TRY(co_await read_current_view(disk, superblock));
+  const bool is_in_use = CO_TRY(co_await is_volume_in_use(environment, disk, superblock));
+  if (is_in_use) {
+    co_return make_error(EBUSY, "the volume is in use; unmount it on every node first");
+  }
+
+  FsckReport report = CO_TRY(co_await run_check_passes(environment.loop, disk, superblock, view,
+                                                       std::move(handle_progress)));
   const View final_view = CO_TRY(co_await read_current_view(disk, superblock));
   if (final_view.epoch != view.epoch) {
     co_return make_error(EBUSY, "the volume was in use during the check: view {} became view {}",
                          view.epoch, final_view.epoch);
   }
-  co_return std::move(context.report);
+  co_return report;
 }
 
 }  // namespace rollfs

@@ -1,6 +1,7 @@
 // The offline consistency check of a volume.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -8,6 +9,15 @@
 #include "runtime/environment.h"
 
 namespace rollfs {
+
+struct FsckProgress {
+  std::string_view phase;
+  uint64_t completed_count = 0;
+  uint64_t total_count = 0;
+};
+
+// Called after each step of a phase. May be empty.
+using ProgressHandler = std::function<void(const FsckProgress&)>;
 
 struct FsckReport {
   static constexpr size_t kMaxListedProblemCount = 1000;
@@ -36,6 +46,6 @@ struct FsckReport {
 // Never writes. Checks the state that replaying every log would produce. Damage goes into the
 // report; the call fails only if the volume is in use (EBUSY), if it has no valid superblock or
 // view record, or on an I/O error.
-Task<Result<FsckReport>> check_volume(Environment environment, BlockDevice& disk);
+Task<Result<FsckReport>> check_volume(Environment environment, BlockDevice& disk, ProgressHandler handle_progress = {});
 
 }  // namespace rollfs

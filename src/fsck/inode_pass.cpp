@@ -5,6 +5,7 @@
 #include "format/inode.h"
 #include "fsck/bitmap.h"
 #include "fsck/extent_walk.h"
+#include "fsck/inode_contents.h"
 #include "fsck/passes.h"
 #include "fsck/xattr_check.h"
 #include "runtime/combinators.h"
@@ -33,6 +34,9 @@ void check_file_extents(CheckContext& context, RecordNumber number, const InodeF
   if (fields.link_count == 0) {
     return;  // An orphan may be partly freed.
   }
+  if (fields.is_being_freed) {
+    context.add_problem("inode {}: it has links, but is marked as being freed", number);
+  }
   if (fields.has_unfinished_hole() &&
       !context.slots.truncations.contains({number, fields.generation})) {
     context.add_problem("inode {}: no slot table lists its unfinished hole", number);
@@ -46,7 +50,7 @@ void check_file_extents(CheckContext& context, RecordNumber number, const InodeF
     context.add_problem("inode {}: an extent ends at block {}, past the size of {} bytes", number,
                         extents.back().get_end(), fields.size);
   }
-  if (S_ISLNK(fields.mode) && block_count == 0) {
+  if (S_ISLNK(fields.mode) && !has_symlink_target(fields, extents)) {
     context.add_problem("inode {}: the symbolic link has no target", number);
   }
 }
@@ -56,18 +60,6 @@ Task<Result<>> check_file_tree(CheckContext& context, RecordNumber number, Inode
       context, std::move(inode.root), TreeKind::kFile, Owner::from_inode(number)));
   check_file_extents(context, number, inode.fields, extents);
   co_return {};
-}
-
-void add_inode_summary(CheckContext& context, RecordNumber number, const InodeFields& fields) {
-  const Superblock& superblock = context.superblock;
-  context.groups[superblock.get_group_of(UnitKind::kRecord, number)].inodes.push_back(
-      {.index = static_cast<uint32_t>(number % superblock.records_per_group),
-       .generation = fields.generation,
-       .link_count = fields.link_count,
-       .file_type = static_cast<uint16_t>(fields.mode & S_IFMT)});
-  if (S_ISDIR(fields.mode)) {
-    context.directories[number] = {.index_record = fields.index_record, .parent = fields.parent};
-  }
 }
 
 void check_free_record(CheckContext& context, RecordNumber number, const Result<Metadata>& sector) {
@@ -93,7 +85,7 @@ Result<> check_record(CheckContext& context, RecordNumber number, Result<Metadat
     return {};
   }
   InodeRecord inode = TRY(decode_inode(sector, context.superblock));
-  add_inode_summary(context, number, inode.fields);
+  context.add_inode_summary(number, inode.fields);
   if (inode.fields.xattr_block != 0) {
     tree_checks.push_back(
         context.report_damage("inode", number, check_xattr_block(context, number, inode.fields)));
@@ -157,7 +149,7 @@ Task<Result<>> scan_inodes(CheckContext& context) {
   for (GroupIndex group = 0; group < context.superblock.group_count; ++group) {
     tasks.push_back(context.report_damage("group", group, scan_group(context, group)));
   }
-  return run_all(context.loop, std::move(tasks), kMaxConcurrentGroupCount);
+  return context.run_phase("checking inodes", std::move(tasks), kMaxConcurrentGroupCount);
 }
 
 }  // namespace rollfs

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "format/directory.h"
+#include "fsck/bucket_reader.h"
 #include "fsck/extent_walk.h"
 #include "fsck/passes.h"
 #include "runtime/combinators.h"
@@ -24,6 +25,7 @@ class NamespaceWalk {
     for (const ListedOrphan& orphan : context_.slots.orphans) {
       add_orphan(orphan);
     }
+    FsckProgress progress{.phase = "checking directories", .total_count = context_.directories.size()};
     while (!pending_.empty()) {
       std::vector<Task<Result<>>> tasks;
       for (; !pending_.empty() && tasks.size() < kDirectoryBatchSize; pending_.pop_front()) {
@@ -31,7 +33,9 @@ class NamespaceWalk {
         tasks.push_back(
             context_.report_damage("directory", directory.id.number, check_directory(directory)));
       }
+      progress.completed_count += tasks.size();
       CO_TRY(co_await run_all(context_.loop, std::move(tasks), kMaxConcurrentDirectoryCount));
+      context_.report_progress(progress);
     }
     for (GroupIndex group = 0; group < superblock_.group_count; ++group) {
       const RecordNumber first_record = superblock_.get_first_unit(group, UnitKind::kRecord);
@@ -121,8 +125,9 @@ class NamespaceWalk {
     }
     const std::vector<Extent> buckets = CO_TRY(co_await read_leaf_extents(
         context_, std::move(index.root), TreeKind::kDirectory, directory.get_owner()));
-    if (!directory.is_orphan) {
-      check_key_coverage(number, buckets);
+    if (!directory.is_orphan && !partitions_hash_keys(buckets)) {
+      context_.add_problem("directory {}: its {} buckets do not partition the {} hash keys", number,
+                           buckets.size(), kHashKeyCount);
     }
 
     std::vector<Task<Result<>>> tasks;
@@ -142,17 +147,6 @@ class NamespaceWalk {
     co_return {};
   }
 
-  void check_key_coverage(RecordNumber number, const std::vector<Extent>& buckets) {
-    uint64_t key_count = 0;
-    for (const Extent& bucket : buckets) {
-      key_count += bucket.length;
-    }
-    if (key_count != kHashKeyCount || buckets.back().get_end() != kHashKeyCount) {
-      context_.add_problem("directory {}: its {} buckets do not partition the {} hash keys", number,
-                           buckets.size(), kHashKeyCount);
-    }
-  }
-
   Task<Result<>> check_times(const Directory& directory, RecordNumber record) {
     const Metadata sector = CO_TRY(co_await claim_record(record, directory));
     const DirectoryTimesRecord times = CO_TRY(decode_directory_times(sector));
@@ -164,14 +158,10 @@ class NamespaceWalk {
     const Metadata sector = CO_TRY(co_await claim_record(keys.value, directory));
     BucketRecord bucket = CO_TRY(decode_bucket(sector, superblock_));
     CO_TRY(check_back_pointer("bucket", keys.value, bucket.directory, directory));
-    Bytes encoded_entries = std::move(bucket.inline_entries);
     if (bucket.block != 0) {
       context_.claim_units(UnitKind::kBlock, bucket.block, 1, directory.get_owner());
-      Metadata block = CO_TRY(co_await context_.reader.read_block(bucket.block));
-      CO_TRY(check_type(block, MetadataType::kBucketBlock));
-      encoded_entries = std::move(block.payload);
     }
-    const auto entries = CO_TRY(decode_bucket_entries(encoded_entries, superblock_));
+    const auto entries = CO_TRY(co_await read_bucket_entries(context_, std::move(bucket)));
     if (directory.is_orphan && !entries.empty()) {
       co_return make_error(kErrorCorrupt, "it is removed, but bucket record {} has {} entries",
                            keys.value, entries.size());

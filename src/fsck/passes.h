@@ -6,6 +6,11 @@
 
 namespace rollfs {
 
+// Runs all of the following.
+Task<Result<FsckReport>> run_check_passes(EventLoop& loop, BlockDevice& disk,
+                                          const Superblock& superblock, const View& view,
+                                          ProgressHandler handle_progress);
+
 // Makes the reader return what the replay of the logs would write.
 Task<Result<>> load_logs(CheckContext& context, const View& view);
 

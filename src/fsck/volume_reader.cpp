@@ -44,6 +44,24 @@ Task<Result<std::vector<Result<Metadata>>>> VolumeReader::read_sectors(uint64_t 
   co_return sectors;
 }
 
+Task<Result<uint64_t>> VolumeReader::find_written_end(uint64_t offset, uint64_t count) const {
+  const uint64_t sector_size = superblock_.sector_size;
+  while (count > 0) {
+    const uint64_t first = count - std::min(count, BlockDevice::kMaxTransferSize / sector_size);
+    const Buffer buffer =
+        CO_TRY(co_await disk_.read(offset + (first * sector_size), (count - first) * sector_size));
+    for (; count > first; --count) {
+      const Result<Metadata> sector =
+          decode_metadata(buffer.get_span().subspan((count - 1 - first) * sector_size, sector_size),
+                          superblock_.volume_id, offset + ((count - 1) * sector_size));
+      if (sector || sector.error().code != ENODATA) {
+        co_return count;
+      }
+    }
+  }
+  co_return 0;
+}
+
 Result<Metadata> VolumeReader::decode(ByteSpan bytes, uint64_t offset) const {
   if (const auto update = updates_.find(offset); update != updates_.end()) {
     return update->second;

@@ -25,6 +25,9 @@ class VolumeReader {
   // Returns `count` consecutive sectors, each with its own outcome.
   [[nodiscard]] Task<Result<std::vector<Result<Metadata>>>> read_sectors(uint64_t offset,
                                                                          size_t count) const;
+  // Returns the index after the last of `count` sectors that this volume has written at home,
+  // intact or not.
+  [[nodiscard]] Task<Result<uint64_t>> find_written_end(uint64_t offset, uint64_t count) const;
 
  private:
   [[nodiscard]] Result<Metadata> decode(ByteSpan bytes, uint64_t offset) const;

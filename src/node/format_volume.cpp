@@ -3,19 +3,16 @@
 #include "fs/mkfs.h"
 #include "membership/read_superblock.h"
 #include "membership/volume_state.h"
+#include "membership/write_superblock.h"
 #include "rpc/protocol_version.h"
 
 namespace rollfs {
 namespace {
 
-Task<Result<>> write_first_block(BlockDevice& disk, ByteSpan contents) {
-  return disk.write(0, {Buffer::copy_from(contents, kSuperblockSize)}, Durability::kDurable);
-}
-
 // Returns the volume that mkfs replaces, if the disk has a readable one.
 Task<Result<std::optional<Superblock>>> check_existing_volume(Environment environment,
                                                               BlockDevice& disk, bool is_forced) {
-  const Result<Superblock> existing = co_await read_superblock(disk);
+  const Result<Superblock> existing = co_await read_superblock_copy(disk, 0);
   if (existing) {
     if (is_forced) {
       co_return *existing;
@@ -56,11 +53,11 @@ Task<Result<Superblock>> format_volume(Environment environment, BlockDevice& dis
       CO_TRY(co_await check_existing_volume(environment, disk, options.is_forced));
   CO_TRY(co_await acquire_unused_disk(environment, disk, existing));
 
-  CO_TRY(co_await write_first_block(disk, {}));
+  CO_TRY(co_await disk.write(0, {Buffer::copy_from({}, kSuperblockSize)}, Durability::kDurable));
   CO_TRY(co_await write_empty_filesystem(environment, disk, superblock, options.root_user_id,
                                          options.root_group_id));
   CO_TRY(co_await write_initial_view(disk, superblock, versions.back()));
-  CO_TRY(co_await write_first_block(disk, encode_superblock(superblock)));
+  CO_TRY(co_await write_superblock(disk, superblock));
   co_return superblock;
 }
 

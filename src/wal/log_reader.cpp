@@ -55,6 +55,33 @@ Result<std::vector<LogEntry>> parse_entries(ByteSpan ring, const LogHeader& head
   return entries;
 }
 
+// Returns the intact entries anywhere in `ring`, in order, up to a gap that may be a torn write.
+// Each opening of a log starts at position 0, so the first entry has the latest `log_id`.
+std::vector<LogEntry> salvage_entries(ByteSpan ring, std::optional<uint64_t> log_id,
+                                      const Superblock& superblock) {
+  Bytes unrolled(ring.begin(), ring.end());
+  append_bytes(unrolled, ring);  // An entry can wrap around.
+  std::map<uint64_t, LogEntry> by_sequence;
+  uint64_t durable_sequence = 0;
+  for (size_t position = 0; position < ring.size(); position += superblock.sector_size) {
+    const ByteSpan bytes = ByteSpan(unrolled).subspan(position);
+    const auto decoded = decode_log_entry(bytes, log_id.value_or(peek_log_id(bytes)), superblock);
+    if (const std::optional<DecodedLogEntry> found = decoded.value_or(std::nullopt)) {
+      log_id = found->entry.log_id;
+      durable_sequence = std::max(durable_sequence, found->entry.durable_sequence);
+      by_sequence[found->entry.sequence] = found->entry;
+    }
+  }
+  std::vector<LogEntry> entries;
+  for (auto& [sequence, entry] : by_sequence) {
+    if (sequence > std::max(durable_sequence, entries.empty() ? 0 : entries.back().sequence) + 1) {
+      break;
+    }
+    entries.push_back(std::move(entry));
+  }
+  return entries;
+}
+
 Task<Result<>> read_home_version(MetadataDevice device, uint64_t offset,
                                  std::optional<uint64_t>& version) {
   const Result<Metadata> home = co_await device.read_sector(offset);
@@ -62,7 +89,7 @@ Task<Result<>> read_home_version(MetadataDevice device, uint64_t offset,
     version = home->version;
   } else if (home.error().code == kErrorCorrupt) {
     // The logged copy may be older than the damaged one, so it must not replace it.
-    log_warning("replay leaves a damaged sector unchanged: {}", home.error().to_string());
+    log_warning("the home of a logged sector is damaged: {}", home.error().to_string());
   } else {
     co_return Failure(home.error());
   }
@@ -122,20 +149,11 @@ Task<Result<bool>> has_intact_blocks(EventLoop& loop, BlockDevice& disk, const L
   co_return is_intact;
 }
 
-}  // namespace
-
-Task<Result<std::vector<SectorUpdate>>> read_unapplied_updates(EventLoop& loop, BlockDevice& disk,
-                                                               const Superblock& superblock,
-                                                               SlotIndex slot) {
-  const MetadataDevice device(disk, superblock);
-  const Metadata sector = CO_TRY(co_await device.read_sector(superblock.get_log_offset(slot)));
-  const LogHeader header = CO_TRY(decode_log_header(sector, superblock));
-  if (header.log_id == LogHeader::kClosed) {
-    co_return std::vector<SectorUpdate>();
-  }
-  const Bytes ring = CO_TRY(co_await read_ring(disk, superblock, slot, header));
-  std::vector<LogEntry> entries = CO_TRY(parse_entries(ring, header, superblock));
-  const HomeVersions versions = CO_TRY(co_await read_home_versions(loop, device, entries));
+Task<Result<std::vector<SectorUpdate>>> select_updates(EventLoop& loop, BlockDevice& disk,
+                                                       const Superblock& superblock,
+                                                       std::vector<LogEntry> entries,
+                                                       bool replaces_damaged_sectors) {
+  const HomeVersions versions = CO_TRY(co_await read_home_versions(loop, MetadataDevice(disk, superblock), entries));
   const uint64_t durable_sequence = find_durable_sequence(entries, versions);
 
   std::map<uint64_t, Metadata> latest;
@@ -155,13 +173,49 @@ Task<Result<std::vector<SectorUpdate>>> read_unapplied_updates(EventLoop& loop, 
   std::vector<SectorUpdate> updates;
   for (auto& [offset, metadata] : latest) {
     const std::optional<uint64_t> home_version = versions.at(offset);
-    if (home_version && metadata.version > *home_version) {
+    if (home_version ? metadata.version > *home_version : replaces_damaged_sectors) {
       updates.push_back({offset, std::move(metadata)});
     } else if (home_version > metadata.version) {
       count_probe("wal.update_superseded");
     }
   }
   co_return updates;
+}
+
+}  // namespace
+
+Task<Result<std::vector<SectorUpdate>>> read_unapplied_updates(EventLoop& loop, BlockDevice& disk,
+                                                               const Superblock& superblock,
+                                                               SlotIndex slot) {
+  const MetadataDevice device(disk, superblock);
+  const Metadata sector = CO_TRY(co_await device.read_sector(superblock.get_log_offset(slot)));
+  const LogHeader header = CO_TRY(decode_log_header(sector, superblock));
+  if (header.log_id == LogHeader::kClosed) {
+    co_return std::vector<SectorUpdate>();
+  }
+  const Bytes ring = CO_TRY(co_await read_ring(disk, superblock, slot, header));
+  std::vector<LogEntry> entries = CO_TRY(parse_entries(ring, header, superblock));
+  co_return co_await select_updates(loop, disk, superblock, std::move(entries),
+                                    /*replaces_damaged_sectors=*/false);
+}
+
+Task<Result<std::vector<SectorUpdate>>> salvage_unapplied_updates(EventLoop& loop,
+                                                                  BlockDevice& disk,
+                                                                  const Superblock& superblock,
+                                                                  SlotIndex slot) {
+  const Result<Metadata> sector =
+      co_await MetadataDevice(disk, superblock).read_sector(superblock.get_log_offset(slot));
+  if (!sector && sector.error().code != kErrorCorrupt) {
+    co_return Failure(sector.error());
+  }
+  std::optional<uint64_t> log_id;
+  if (const Result<LogHeader> header = decode_log_header(sector.value_or(Metadata{}), superblock)) {
+    log_id = header->log_id;
+  }
+  const Bytes ring = CO_TRY(co_await read_ring(disk, superblock, slot, {}));
+  co_return co_await select_updates(loop, disk, superblock,
+                                    salvage_entries(ring, log_id, superblock),
+                                    /*replaces_damaged_sectors=*/true);
 }
 
 }  // namespace rollfs

@@ -16,4 +16,11 @@ Task<Result<std::vector<SectorUpdate>>> read_unapplied_updates(EventLoop& loop, 
                                                                const Superblock& superblock,
                                                                SlotIndex slot);
 
+// As read_unapplied_updates(), for a repair. It skips damaged entries, works without a valid log
+// header, and also returns the updates of sectors that are damaged at home.
+Task<Result<std::vector<SectorUpdate>>> salvage_unapplied_updates(EventLoop& loop,
+                                                                  BlockDevice& disk,
+                                                                  const Superblock& superblock,
+                                                                  SlotIndex slot);
+
 }  // namespace rollfs

@@ -1,0 +1,184 @@
+#include "fsck/directory_contents.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "fsck/bucket_reader.h"
+#include "fsck/extent_walk.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+namespace {
+
+constexpr size_t kMaxConcurrentBucketCount = 32;
+
+class DirectorySalvage {
+ public:
+  DirectorySalvage(RepairContext& context, RecordNumber number)
+      : context_(context), number_(number) {}
+
+  Task<Result<DirectoryContents>> run() {
+    CO_TRY(note_damage(co_await read_index()));
+    add_unindexed_buckets();
+    // By position, so that the outcome does not depend on the order in which the reads complete.
+    std::vector<std::vector<BucketEntry>> entries(buckets_.size());
+    std::vector<Task<Result<>>> reads;
+    reads.reserve(buckets_.size());
+    for (size_t index = 0; index < buckets_.size(); ++index) {
+      reads.push_back(tolerate_damage(read_bucket(buckets_[index], entries[index])));
+    }
+    CO_TRY(co_await run_all(context_.loop, std::move(reads), kMaxConcurrentBucketCount));
+    for (std::vector<BucketEntry>& bucket_entries : entries) {
+      for (BucketEntry& entry : std::exchange(bucket_entries, {})) {
+        if (S_ISDIR(entry.file_type) && context_.find_inode(entry.inode.number) == nullptr) {
+          CO_TRY(co_await recreate_if_damaged(entry.inode));
+        }
+        add_entry(std::move(entry));
+      }
+    }
+    sort_entries(contents_.entries);
+    if (contents_.fields &&
+        contents_.fields->subdirectory_count != count_subdirectories(contents_.entries)) {
+      add_damage("its subdirectory count is wrong");
+    }
+    co_return std::move(contents_);
+  }
+
+ private:
+  void add_damage(std::string message) {
+    if (!contents_.damage) {
+      contents_.damage = Error{kErrorCorrupt, std::move(message)};
+    }
+  }
+
+  Result<> note_damage(Result<> result) {
+    if (!result && result.error().code == kErrorCorrupt) {
+      add_damage(result.error().to_string());
+      return {};
+    }
+    return result;
+  }
+
+  Task<Result<>> tolerate_damage(Task<Result<>> task) { co_return note_damage(co_await task); }
+
+  Result<> adopt_record(RecordNumber record, RecordNumber recorded_directory) {
+    if (recorded_directory != number_ || record == kRootInode.number) {
+      return make_error(kErrorCorrupt, "record {} belongs to directory {}", record,
+                        recorded_directory);
+    }
+    contents_.records.push_back(record);
+    return {};
+  }
+
+  Task<Result<>> read_index() {
+    const RecordNumber record = context_.directories.at(number_).index_record;
+    if (record == 0) {
+      co_return {};  // The inode is new.
+    }
+    const Metadata sector = CO_TRY(co_await context_.reader.read_record(record));
+    DirectoryIndexRecord index = CO_TRY(decode_directory_index(sector, context_.superblock));
+    CO_TRY(adopt_record(record, index.fields.directory));
+    contents_.fields = index.fields;
+    TreeContents tree =
+        CO_TRY(co_await read_tree_contents(context_, std::move(index.root), TreeKind::kDirectory));
+    contents_.blocks = std::move(tree.node_blocks);
+    buckets_ = std::move(tree.extents);
+    if (tree.damage) {
+      co_return Failure(std::move(*tree.damage));
+    }
+    if (index.fields.is_removed || !partitions_hash_keys(buckets_)) {
+      add_damage("its index is inconsistent");
+    }
+    if (index.fields.times_record == 0) {
+      co_return {};
+    }
+    const Metadata times_sector =
+        CO_TRY(co_await context_.reader.read_record(index.fields.times_record));
+    const DirectoryTimesRecord times = CO_TRY(decode_directory_times(times_sector));
+    co_return adopt_record(index.fields.times_record, times.directory);
+  }
+
+  void add_unindexed_buckets() {
+    std::set<RecordNumber> indexed;
+    for (const Extent& bucket : buckets_) {
+      if (!indexed.insert(bucket.value).second) {
+        add_damage(fmt::format("its index lists bucket {} twice", bucket.value));
+      }
+    }
+    for (auto [bucket, end] = context_.buckets.equal_range(number_); bucket != end; ++bucket) {
+      if (!indexed.contains(bucket->second)) {
+        add_damage(fmt::format("its index lacks bucket {}", bucket->second));
+        buckets_.push_back({0, kHashKeyCount, bucket->second});
+      }
+    }
+  }
+
+  Task<Result<>> read_bucket(Extent keys, std::vector<BucketEntry>& entries) {
+    const Metadata sector = CO_TRY(co_await context_.reader.read_record(keys.value));
+    BucketRecord bucket = CO_TRY(decode_bucket(sector, context_.superblock));
+    CO_TRY(adopt_record(keys.value, bucket.directory));
+    if (bucket.block != 0) {
+      contents_.blocks.push_back(bucket.block);
+    }
+    entries = CO_TRY(co_await read_bucket_entries(context_, std::move(bucket)));
+    if (!entries.empty() && (get_hash_key(entries.front().hash) < keys.key ||
+                             get_hash_key(entries.back().hash) >= keys.get_end())) {
+      add_damage(fmt::format("bucket {} has names of another bucket", keys.value));
+    }
+    co_return {};
+  }
+
+  // An intact record of another kind means that the entry is stale.
+  Task<Result<>> recreate_if_damaged(InodeId id) {
+    const std::optional<Metadata> sector =
+        CO_TRY(ignore_damage(co_await context_.reader.read_record(id.number)));
+    const bool is_damaged = !sector || (sector->type == MetadataType::kInode &&
+                                        !decode_inode(*sector, context_.superblock));
+    if (is_damaged && context_.find_inode(id.number) == nullptr) {
+      context_.add_new_directory(id, "lost its inode; it now has owner root and mode 0700");
+    }
+    co_return {};
+  }
+
+  void add_entry(BucketEntry entry) {
+    const InodeSummary* inode = context_.find_inode(entry.inode.number);
+    if (inode == nullptr || inode->generation != entry.inode.generation) {
+      add_damage("it lists a lost inode");
+      contents_.dangling_entries.push_back(std::move(entry));
+      return;
+    }
+    if (std::exchange(entry.file_type, inode->file_type) != inode->file_type) {
+      add_damage(fmt::format("the entry '{}' has the wrong file type", entry.name));
+    }
+    // A second entry of a name is from a misplaced or unindexed bucket, which is damage already.
+    if (!contents_.damage || names_.insert(entry.name).second) {
+      contents_.entries.push_back(std::move(entry));
+    }
+  }
+
+  RepairContext& context_;
+  RecordNumber number_;
+  std::vector<Extent> buckets_;
+  boost::unordered_flat_set<std::string> names_;
+  DirectoryContents contents_;
+};
+
+}  // namespace
+
+Task<Result<DirectoryContents>> salvage_directory_contents(RepairContext& context,
+                                                           RecordNumber number) {
+  DirectorySalvage salvage(context, number);
+  co_return co_await salvage.run();
+}
+
+void sort_entries(std::vector<BucketEntry>& entries) {
+  std::ranges::sort(entries, {},
+                    [](const BucketEntry& entry) { return std::tie(entry.hash, entry.name); });
+}
+
+uint32_t count_subdirectories(const std::vector<BucketEntry>& entries) {
+  return std::ranges::count(entries, S_IFDIR, &BucketEntry::file_type);
+}
+
+}  // namespace rollfs

@@ -1,0 +1,47 @@
+// Keeps nodes and other tools out of a volume while it is repaired.
+#pragma once
+
+#include "fsck/repair.h"
+#include "membership/view_store.h"
+#include "runtime/task_scope.h"
+
+namespace rollfs {
+
+// Holds the reservation, and shows that it is alive by committing views, as a cold start does. If
+// it stalls for the silence timeout, a node may take over; every write then fails.
+class ExclusiveAccess {
+ public:
+  ExclusiveAccess(Environment environment, BlockDevice& disk, const Superblock& superblock)
+      : environment_(environment),
+        disk_(disk),
+        superblock_(superblock),
+        store_(disk, superblock),
+        tasks_(environment.loop) {}
+
+  // Fences every former member, and replaces a damaged view record. Fails with EBUSY, having
+  // changed nothing, if the volume is in use.
+  Task<Result<>> acquire(RepairReport& report);
+  // Records a clean shutdown. Every log must be closed.
+  Task<Result<>> release();
+
+  [[nodiscard]] SlotIndex get_used_slot_count() const { return view_.used_slot_count; }
+
+ private:
+  Task<Result<>> load_view(RepairReport& report);
+  Task<Result<Bytes>> read_heartbeats();
+  Task<Result<Bytes>> wait_for_silence();
+  void include_heartbeats(ByteSpan heartbeats);
+  Task<Result<>> commit_view();
+  Task<> run_keepalive();
+
+  Environment environment_;
+  BlockDevice& disk_;
+  const Superblock& superblock_;
+  ViewStore store_;
+  View view_;
+  bool is_releasing_ = false;
+  WaitQueue release_requested_;
+  TaskScope tasks_;
+};
+
+}  // namespace rollfs

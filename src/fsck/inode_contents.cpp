@@ -1,0 +1,110 @@
+#include "fsck/inode_contents.h"
+
+#include <sys/stat.h>
+
+#include "format/acl.h"
+#include "fsck/extent_walk.h"
+#include "fsck/xattr_check.h"
+
+namespace rollfs {
+namespace {
+
+constexpr uint64_t kMaxFileBlockCount = kMaxFileSize / kBlockSize;
+
+// Unmaps the file blocks [begin, end).
+void remove_range(std::vector<Extent>& extents, uint64_t begin, uint64_t end) {
+  for (const Extent& extent : std::exchange(extents, {})) {
+    if (extent.key < begin) {
+      extents.push_back({extent.key,
+                         static_cast<uint32_t>(std::min(extent.get_end(), begin) - extent.key),
+                         extent.value});
+    }
+    if (const uint64_t key = std::max(extent.key, end); key < extent.get_end()) {
+      extents.push_back(
+          {key, static_cast<uint32_t>(extent.get_end() - key), extent.value + (key - extent.key)});
+    }
+  }
+}
+
+void finish_interrupted_operations(InodeContents& contents) {
+  InodeFields& fields = contents.fields;
+  if (std::exchange(fields.has_extents_past_end, false)) {
+    remove_range(contents.extents, divide_rounding_up(fields.size, kBlockSize), UINT64_MAX);
+    contents.corrections.emplace_back("finished its truncation");
+  }
+  if (fields.has_unfinished_hole()) {
+    remove_range(contents.extents, std::exchange(fields.hole_begin, 0),
+                 std::exchange(fields.hole_end, 0));
+    contents.corrections.emplace_back("finished its hole");
+  }
+  if (std::exchange(fields.is_being_freed, false)) {
+    contents.corrections.emplace_back("removed the mark that it is being freed");
+  }
+}
+
+// Where the size and the extents disagree, the data is kept.
+void match_fields_to_extents(InodeContents& contents) {
+  InodeFields& fields = contents.fields;
+  std::vector<Extent>& extents = contents.extents;
+  const uint64_t block_limit =
+      S_ISREG(fields.mode) || S_ISLNK(fields.mode) ? kMaxFileBlockCount : 0;
+  if (!extents.empty() && extents.back().get_end() > block_limit) {
+    remove_range(extents, block_limit, UINT64_MAX);
+    contents.corrections.emplace_back("removed extents that it cannot have");
+  }
+  if (!extents.empty() && extents.back().get_end() > divide_rounding_up(fields.size, kBlockSize)) {
+    fields.size = extents.back().get_end() * kBlockSize;
+    contents.corrections.push_back(fmt::format("extended the size to {} bytes", fields.size));
+  }
+  uint64_t block_count = 0;
+  for (const Extent& extent : extents) {
+    block_count += extent.length;
+  }
+  if (std::exchange(fields.block_count, block_count) != block_count) {
+    contents.corrections.push_back(fmt::format("set the block count to {}", block_count));
+  }
+}
+
+Task<Result<>> salvage_xattrs(const CheckContext& context, InodeContents& contents) {
+  contents.metadata_blocks.push_back(contents.fields.xattr_block);
+  const Result<Xattrs> xattrs = co_await read_xattr_block(context, contents.fields.xattr_block);
+  if (!xattrs) {
+    contents.corrections.push_back("lost its extended attributes: " + xattrs.error().to_string());
+    co_return xattrs.error().code == kErrorCorrupt ? Result<>() : Failure(xattrs.error());
+  }
+  for (const auto& [name, value] : *xattrs) {
+    if (!is_acl_name(name) ||
+        (context.superblock.has_acls && check_acl(name, value, contents.fields.mode))) {
+      contents.xattrs.emplace(name, value);
+    } else {
+      contents.corrections.push_back("removed the invalid " + name);
+    }
+  }
+  co_return {};
+}
+
+}  // namespace
+
+bool has_symlink_target(const InodeFields& fields, const std::vector<Extent>& extents) {
+  return fields.size > 0 && extents.size() == 1 && extents.front().get_end() == 1;
+}
+
+Task<Result<InodeContents>> salvage_inode_contents(const CheckContext& context, InodeRecord inode) {
+  TreeContents tree =
+      CO_TRY(co_await read_tree_contents(context, std::move(inode.root), TreeKind::kFile));
+  InodeContents contents{.fields = inode.fields,
+                         .extents = std::move(tree.extents),
+                         .metadata_blocks = std::move(tree.node_blocks)};
+  if (tree.damage) {
+    contents.corrections.push_back("lost data, which now reads as zeros: " +
+                                   tree.damage->to_string());
+  }
+  finish_interrupted_operations(contents);
+  match_fields_to_extents(contents);
+  if (contents.fields.xattr_block != 0) {
+    CO_TRY(co_await salvage_xattrs(context, contents));
+  }
+  co_return contents;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,181 @@
+#include "fsck/inode_writer.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "format/xattrs.h"
+#include "fsck/directory_contents.h"
+
+namespace rollfs {
+namespace {
+
+constexpr uint64_t kMaxCopiedBlockCount = BlockDevice::kMaxTransferSize / kBlockSize;
+
+struct ExtentPrefix {
+  uint64_t block_count = 0;
+  bool is_shared = false;
+};
+
+// Returns leading blocks of `extent` of which all or none are in `shared_blocks`.
+ExtentPrefix find_uniform_prefix(const Extent& extent, const std::vector<UnitRange>& shared_blocks) {
+  uint64_t end = extent.value + extent.length;
+  for (const UnitRange& range : shared_blocks) {
+    if (range.first > extent.value) {
+      end = std::min(end, range.first);
+    } else if (range.first + range.count > extent.value) {
+      return {std::min(end, range.first + range.count) - extent.value, true};
+    }
+  }
+  return {end - extent.value, false};
+}
+
+}  // namespace
+
+Task<Result<>> InodeWriter::write_inode(const InodeRewrite& rewrite) {
+  InodeContents contents = CO_TRY(co_await read_contents(rewrite));
+  InodeFields& fields = contents.fields;
+  fields.link_count = context_.find_inode(number_)->entry_count;
+  if (S_ISDIR(fields.mode)) {
+    if (const InodeId parent = context_.links.at(number_).parent; parent.number != 0) {
+      fields.parent = parent;
+    }
+    fields.index_record = CO_TRY(co_await write_directory(rewrite));
+  }
+  fields.xattr_block = 0;
+  if (!contents.xattrs.empty()) {
+    fields.xattr_block = CO_TRY(co_await write_new_block(encode_xattrs(contents.xattrs)));
+  }
+  std::vector<Extent> extents =
+      CO_TRY(co_await unshare_extents(std::move(contents.extents), rewrite.shared_blocks));
+  const ExtentNode root =
+      CO_TRY(co_await write_tree(std::move(extents), get_inode_root_capacity(context_.superblock)));
+  units_.emplace_back(UnitKind::kRecord, UnitRange{number_, 1});
+  co_return co_await context_.write_sectors(
+      {context_.make_record(number_, MetadataType::kInode, encode_inode(fields, root))});
+}
+
+Task<Result<InodeContents>> InodeWriter::read_contents(const InodeRewrite& rewrite) {
+  if (rewrite.new_fields) {
+    co_return InodeContents{.fields = *rewrite.new_fields};
+  }
+  const Metadata sector = CO_TRY(co_await context_.reader.read_record(number_));
+  InodeRecord inode = CO_TRY(decode_inode(sector, context_.superblock));
+  co_return co_await salvage_inode_contents(context_, std::move(inode));
+}
+
+Task<Result<std::vector<Extent>>> InodeWriter::unshare_extents(
+    std::vector<Extent> extents, const std::vector<UnitRange>& shared_blocks) {
+  std::vector<Extent> unshared;
+  for (Extent& extent : extents) {
+    while (extent.length > 0) {
+      const ExtentPrefix prefix = find_uniform_prefix(extent, shared_blocks);
+      UnitRange blocks{extent.value, prefix.block_count};
+      if (prefix.is_shared) {
+        blocks = CO_TRY(allocator_.allocate_units(UnitKind::kBlock,
+                                                  std::min(blocks.count, kMaxCopiedBlockCount)));
+        const Buffer data = CO_TRY(
+            co_await context_.disk.read(extent.value * kBlockSize, blocks.count * kBlockSize));
+        CO_TRY(co_await context_.disk.write(blocks.first * kBlockSize, {data}, Durability::kDurable));
+      }
+      const auto count = static_cast<uint32_t>(blocks.count);
+      units_.emplace_back(UnitKind::kBlock, blocks);
+      unshared.push_back({extent.key, count, blocks.first});
+      extent = {extent.key + count, extent.length - count, extent.value + count};
+    }
+  }
+  co_return unshared;
+}
+
+// Returns the index record.
+Task<Result<RecordNumber>> InodeWriter::write_directory(const InodeRewrite& rewrite) {
+  DirectoryContents contents = CO_TRY(co_await salvage_directory_contents(context_, number_));
+  std::vector<BucketEntry>& entries = contents.entries;
+  std::erase_if(entries, [this](const BucketEntry& entry) {
+    const auto link = context_.links.find(entry.inode.number);
+    return link != context_.links.end() &&
+           (link->second.parent.number != number_ || link->second.name != entry.name);
+  });
+  entries.insert(entries.end(), rewrite.added_entries.begin(), rewrite.added_entries.end());
+  sort_entries(entries);
+
+  std::vector<Extent> buckets;
+  CO_TRY(co_await write_buckets(entries, 0, kHashKeyCount, buckets));
+  const ExtentNode root =
+      CO_TRY(co_await write_tree(std::move(buckets), get_index_root_capacity(context_.superblock)));
+  const Timestamp now = context_.get_timestamp();
+  const DirectoryIndexFields fields{
+      .directory = number_,
+      .subdirectory_count = count_subdirectories(entries),
+      .modification_time = contents.fields ? contents.fields->modification_time : now,
+      .change_time = now};
+  co_return co_await write_new_record(MetadataType::kDirectoryIndex,
+                                      encode_directory_index(fields, root));
+}
+
+// Splits the key range in halves until the entries of each part fit a bucket.
+Task<Result<>> InodeWriter::write_buckets(std::span<const BucketEntry> entries, uint64_t first_key,
+                                          uint32_t key_count, std::vector<Extent>& buckets) {
+  size_t encoded_size = 0;
+  for (const BucketEntry& entry : entries) {
+    encoded_size += get_encoded_entry_size(entry.name);
+  }
+  if (encoded_size > kMaxBucketSize) {
+    if (key_count == 1) {
+      co_return make_error(ENOSPC, "too many names have the hash key {}", first_key);
+    }
+    const uint32_t half = key_count / 2;
+    const auto middle = std::ranges::partition_point(
+        entries, [&](const BucketEntry& entry) { return get_hash_key(entry.hash) < first_key + half; });
+    CO_TRY(co_await write_buckets({entries.begin(), middle}, first_key, half, buckets));
+    co_return co_await write_buckets({middle, entries.end()}, first_key + half, half, buckets);
+  }
+  BucketRecord bucket{.directory = number_,
+                      .inline_entries = encode_bucket_entries({entries.begin(), entries.end()})};
+  if (encoded_size > get_bucket_inline_capacity(context_.superblock)) {
+    bucket.block = CO_TRY(co_await write_new_block(
+        {MetadataType::kBucketBlock, 0, std::exchange(bucket.inline_entries, {})}));
+  }
+  const RecordNumber record =
+      CO_TRY(co_await write_new_record(MetadataType::kDirectoryBucket, encode_bucket(bucket)));
+  buckets.push_back({first_key, key_count, record});
+  co_return {};
+}
+
+// Returns the root.
+Task<Result<ExtentNode>> InodeWriter::write_tree(std::vector<Extent> extents,
+                                                 size_t root_capacity) {
+  const size_t node_capacity = get_extent_capacity(kBlockSize - kEnvelopeSize);
+  ExtentNode root{.extents = std::move(extents)};
+  for (; root.extents.size() > root_capacity; ++root.level) {
+    const std::vector<Extent> level_extents = std::exchange(root.extents, {});
+    for (std::span<const Extent> rest = level_extents; !rest.empty();) {
+      const std::span<const Extent> part = rest.first(std::min(rest.size(), node_capacity));
+      rest = rest.subspan(part.size());
+      Metadata node{.type = MetadataType::kExtentNode};
+      append_extent_node(node.payload, {root.level, {part.begin(), part.end()}});
+      const BlockNumber block = CO_TRY(co_await write_new_block(std::move(node)));
+      root.extents.push_back({part.front().key, 1, block});
+    }
+  }
+  co_return root;
+}
+
+Task<Result<BlockNumber>> InodeWriter::write_new_block(Metadata metadata) {
+  const UnitRange range = CO_TRY(allocator_.allocate_units(UnitKind::kBlock, 1));
+  units_.emplace_back(UnitKind::kBlock, range);
+  CO_TRY(co_await context_.disk.write(range.first * kBlockSize,
+                                      {context_.device.encode_block(range.first, metadata)},
+                                      Durability::kDurable));
+  co_return range.first;
+}
+
+Task<Result<RecordNumber>> InodeWriter::write_new_record(MetadataType type, Bytes payload) {
+  const UnitRange range = CO_TRY(allocator_.allocate_units(UnitKind::kRecord, 1));
+  units_.emplace_back(UnitKind::kRecord, range);
+  CO_TRY(co_await context_.write_sectors(
+      {context_.make_record(range.first, type, std::move(payload))}));
+  co_return range.first;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,186 @@
+#include <sys/stat.h>
+
+#include <deque>
+
+#include "fsck/directory_contents.h"
+#include "fsck/repair_passes.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+namespace {
+
+constexpr size_t kDirectoryBatchSize = 4096;
+constexpr size_t kMaxConcurrentDirectoryCount = 64;
+
+// Gives each directory one parent, and counts the entries of every inode.
+class NamespaceConnector {
+ public:
+  explicit NamespaceConnector(RepairContext& context) : context_(context) {}
+
+  Task<Result<>> run() {
+    if (context_.find_inode(kRootInode.number) == nullptr) {
+      context_.add_new_directory(kRootInode, "lost its inode; it now has owner root and mode 0700");
+    }
+    link_directory(kRootInode, {.parent = kRootInode});
+    CO_TRY(co_await walk_pending_directories());
+
+    std::set<RecordNumber> detached;
+    for (const auto& [number, directory] : context_.directories) {
+      if (is_detached_directory(number)) {
+        detached.insert(number);
+      }
+    }
+    for (const RecordNumber number : detached) {
+      while (is_detached_directory(number)) {
+        const InodeId id = get_id(find_top_of_subtree(number));
+        context_.unreachable_inodes.push_back(id);
+        link_directory(id, {.name = fmt::format("#{}", id.number)});
+        CO_TRY(co_await walk_pending_directories());
+      }
+    }
+    co_return co_await settle_link_counts();
+  }
+
+ private:
+  struct DoubtfulEntry {
+    InodeId id;
+    DirectoryLink link;
+  };
+
+  InodeId get_id(RecordNumber number) { return {number, context_.find_inode(number)->generation}; }
+
+  bool is_detached_directory(RecordNumber number) {
+    return context_.directories.contains(number) && !context_.links.contains(number) &&
+           context_.find_inode(number)->link_count > 0;
+  }
+
+  RecordNumber find_top_of_subtree(RecordNumber number) {
+    for (std::set<RecordNumber> visited{number};;) {
+      const RecordNumber parent = context_.directories.at(number).parent.number;
+      if (!is_detached_directory(parent) || !visited.insert(parent).second) {
+        return number;
+      }
+      number = parent;
+    }
+  }
+
+  void link_directory(InodeId id, DirectoryLink link) {
+    if (const InodeId recorded = context_.directories.at(id.number).parent;
+        recorded.number != 0 && recorded != link.parent) {
+      context_.add_correction(id.number, "changed its parent pointer");
+    }
+    context_.find_inode(id.number)->entry_count = 1;
+    context_.links.emplace(id.number, std::move(link));
+    pending_.push_back(id);
+  }
+
+  // An entry that the parent pointer contradicts counts only if no other one turns up.
+  Task<Result<>> walk_pending_directories() {
+    while (!pending_.empty() || !doubtful_.empty()) {
+      if (pending_.empty()) {
+        settle_doubtful_entry(std::move(doubtful_.front()));
+        doubtful_.pop_front();
+        continue;
+      }
+      std::vector<Task<Result<>>> tasks;
+      for (; !pending_.empty() && tasks.size() < kDirectoryBatchSize; pending_.pop_front()) {
+        tasks.push_back(visit_directory(pending_.front()));
+      }
+      CO_TRY(co_await run_all(context_.loop, std::move(tasks), kMaxConcurrentDirectoryCount));
+      context_.report_progress({"connecting directories", context_.links.size() - pending_.size(),
+                                context_.directories.size()});
+    }
+    co_return {};
+  }
+
+  void settle_doubtful_entry(DoubtfulEntry entry) {
+    if (context_.links.contains(entry.id.number)) {
+      context_.add_correction(entry.link.parent.number,
+                              fmt::format("removed '{}', a second name of {}", entry.link.name,
+                                          context_.describe_inode(entry.id.number)));
+    } else {
+      link_directory(entry.id, std::move(entry.link));
+    }
+  }
+
+  Task<Result<>> visit_directory(InodeId id) {
+    const DirectoryContents contents =
+        CO_TRY(co_await salvage_directory_contents(context_, id.number));
+    const Owner owner = Owner::from_inode(id.number);
+    context_.claim_blocks(contents.blocks, owner);
+    for (const RecordNumber record : contents.records) {
+      context_.claim_units(UnitKind::kRecord, record, 1, owner);
+    }
+    if (contents.damage) {
+      context_.add_correction(id.number, "rebuilt the directory: " + contents.damage->to_string());
+    }
+    for (const BucketEntry& entry : contents.dangling_entries) {
+      context_.add_action("{} (inode {}): removed the name, because the file is lost",
+                          context_.get_path(id.number, entry.name), entry.inode.number);
+    }
+    for (const BucketEntry& entry : contents.entries) {
+      add_entry(id, entry);
+    }
+    co_return {};
+  }
+
+  void add_entry(InodeId parent, const BucketEntry& entry) {
+    const RecordNumber number = entry.inode.number;
+    if (!S_ISDIR(entry.file_type)) {
+      ++context_.find_inode(number)->entry_count;
+      if (context_.rewrites.contains(number)) {
+        context_.file_paths.emplace(number, context_.get_path(parent.number, entry.name));
+      }
+    } else if (context_.directories.at(number).parent == parent &&
+               !context_.links.contains(number)) {
+      link_directory(entry.inode, {parent, entry.name});
+    } else {
+      doubtful_.push_back({entry.inode, {parent, entry.name}});
+    }
+  }
+
+  Task<Result<>> settle_link_counts() {
+    for (GroupIndex group = 0; group < context_.superblock.group_count; ++group) {
+      const RecordNumber first = context_.superblock.get_first_unit(group, UnitKind::kRecord);
+      for (InodeSummary& inode : context_.groups[group].inodes) {
+        const RecordNumber number = first + inode.index;
+        if (inode.link_count == 0 && inode.entry_count > 0) {
+          const Metadata sector = CO_TRY(co_await context_.reader.read_record(number));
+          InodeRecord record = CO_TRY(decode_inode(sector, context_.superblock));
+          CO_TRY(co_await inspect_inode(context_, number, std::move(record)));
+        }
+        settle_link_count(number, inode);
+      }
+    }
+    co_return {};
+  }
+
+  void settle_link_count(RecordNumber number, InodeSummary& inode) {
+    if (inode.entry_count == 0 && inode.link_count == 0) {
+      context_.discarded_inodes.push_back(number);
+      return;
+    }
+    if (inode.entry_count == 0) {
+      context_.unreachable_inodes.push_back({number, inode.generation});
+      inode.entry_count = 1;
+    }
+    context_.claim_units(UnitKind::kRecord, number, 1, Owner::from_inode(number));
+    if (inode.entry_count != inode.link_count) {
+      context_.add_correction(number, fmt::format("changed the link count from {} to {}",
+                                                  inode.link_count, inode.entry_count));
+    }
+  }
+
+  RepairContext& context_;
+  std::deque<InodeId> pending_;
+  std::deque<DoubtfulEntry> doubtful_;
+};
+
+}  // namespace
+
+Task<Result<>> connect_namespace(RepairContext& context) {
+  NamespaceConnector connector(context);
+  co_return co_await connector.run();
+}
+
+}  // namespace rollfs

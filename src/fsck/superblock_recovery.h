@@ -1,0 +1,13 @@
+// The choice between the superblock and its backup.
+#pragma once
+
+#include "format/superblock.h"
+#include "fsck/repair.h"
+
+namespace rollfs {
+
+// Read-only. Returns the backup if the superblock is damaged or predates a growth of the volume.
+// Fails if neither copy is usable, or if both are intact and contradict each other.
+Task<Result<Superblock>> recover_superblock(BlockDevice& disk, RepairReport& report);
+
+}  // namespace rollfs

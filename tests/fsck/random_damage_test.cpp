@@ -1,0 +1,110 @@
+// ROLLFS_SIMULATION_SEEDS=FIRST-LAST, or one seed, replaces the default seeds.
+#include <cstdlib>
+
+#include "base/parse.h"
+#include "base/probe.h"
+#include "fsck/sample_volume.h"
+#include "fsck/volume_editor.h"
+#include "support/required_value.h"
+#include "support/result_matchers.h"
+
+namespace rollfs {
+namespace {
+
+constexpr std::string_view kDefaultSeeds = "1-24";
+
+Result<> repair_and_verify(SampleVolume& volume, bool verifies_files) {
+  const RepairReport report = TRY(volume.repair());
+  Result<> result = verifies_files ? volume.verify_undamaged_files() : Result<>();
+  if (result) {
+    result = volume.verify_usable();
+  }
+  return result ? result : add_context(result.error(), report.to_string());
+}
+
+Result<> repair_before_mounting(SampleVolume& volume, uint64_t seed) {
+  const Result<FsckReport> report = volume.get_cluster().check_volume();
+  if (!report && report.error().code != kErrorCorrupt && report.error().code != EMEDIUMTYPE) {
+    return Failure(report.error());
+  }
+  for (uint64_t count = seed % 3; count > 0; --count) {
+    volume.interrupt_repair(1 + volume.get_cluster().get_simulator().get_random().generate_below(60));
+  }
+  return repair_and_verify(volume, /*verifies_files=*/true);
+}
+
+// A node that writes by valid but wrong metadata, such as a stale bitmap, can overwrite any file.
+Result<> repair_after_mounting(SampleVolume& volume, uint64_t /*seed*/) {
+  TRY(volume.use_damaged_volume());
+  return repair_and_verify(volume, volume.get_damage().is_detectable);
+}
+
+void run_seeds(Result<> (*run_scenario)(SampleVolume&, uint64_t)) {
+  const char* selection = std::getenv("ROLLFS_SIMULATION_SEEDS");
+  const std::string_view seeds = selection != nullptr ? selection : kDefaultSeeds;
+  const auto first_seed = parse_integer<uint64_t>(seeds.substr(0, seeds.find('-')));
+  const auto last_seed = parse_integer<uint64_t>(seeds.substr(seeds.find('-') + 1));
+  ASSERT_TRUE(first_seed && last_seed) << "invalid seed range " << seeds;
+  for (uint64_t seed = *first_seed; seed <= *last_seed; ++seed) {
+    SampleVolume volume(seed);
+    volume.add_random_damage(std::array<size_t, 7>{1, 1, 2, 3, 5, 8, 30}.at(seed % 7));
+    fmt::print(stderr, "seed {}: {}\n", seed, volume.get_damage().description);
+    EXPECT_OK(run_scenario(volume, seed)) << "reproduce with ROLLFS_SIMULATION_SEEDS=" << seed;
+  }
+  for (const auto& [name, count] : get_probe_counts()) {
+    fmt::print("probe {}: {}\n", name, count);
+  }
+}
+
+TEST(RandomDamageTest, RepairKeepsUndamagedFiles) { run_seeds(repair_before_mounting); }
+
+TEST(RandomDamageTest, NodesSurviveAndRepairSucceedsAfterward) { run_seeds(repair_after_mounting); }
+
+// The checks of the tests above must be able to fail.
+class DamageVerifierTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    require_value(volume_.repair());
+    ASSERT_OK(volume_.verify_undamaged_files());
+    require_value(node_.start());
+  }
+
+  static void expect_failure(const Result<>& result, const std::string& text) {
+    ASSERT_FALSE(result);
+    EXPECT_THAT(result.error().to_string(), testing::HasSubstr(text));
+  }
+
+  SampleVolume volume_{1};
+  SimulatedCluster& cluster_ = volume_.get_cluster();
+  SimulatedNode& node_ = cluster_.get_node(0);
+  VolumeEditor editor_{cluster_.get_disk(), cluster_.get_superblock()};
+};
+
+TEST_F(DamageVerifierTest, FindsChangedData) {
+  const InodeId id = require_value(node_.open_file("/kept/linked"));
+  require_value(node_.stop());
+  const BlockNumber block = editor_.read_inode(id.number).root.extents.at(0).value;
+  cluster_.get_disk().write_image(block * kBlockSize, as_bytes("L"));
+  expect_failure(volume_.verify_undamaged_files(), "is changed");
+}
+
+TEST_F(DamageVerifierTest, FindsMovedAndMissingFile) {
+  require_value(node_.rename_file("/kept/fragmented", "/moved"));
+  expect_failure(volume_.verify_undamaged_files(), "has lost its path");
+  require_value(node_.unlink_file("/moved"));
+  expect_failure(volume_.verify_undamaged_files(), "is missing");
+}
+
+TEST_F(DamageVerifierTest, FindsUnrepairedDamage) {
+  require_value(node_.stop());
+  editor_.flip_payload_bit(cluster_.get_superblock().get_group_offset(0));
+  expect_failure(volume_.verify_usable(), "checksum mismatch");
+}
+
+TEST_F(DamageVerifierTest, FindsHangingCall) {
+  cluster_.get_disk().pause_commands(1000s);
+  EXPECT_EQ(get_error_code(read_tree_snapshot(node_)), ETIMEDOUT);
+}
+
+}  // namespace
+}  // namespace rollfs
