@@ -1,5 +1,6 @@
 #include "fs/block_pool.h"
 
+#include "base/log.h"
 #include "fs/group_allocator.h"
 
 namespace rollfs {
@@ -108,6 +109,12 @@ void BlockPool::free(BlockRange range) {
 
 // Metadata separates the groups, so adjacent ranges always belong to one group.
 void BlockPool::add(OwnedRange range) {
+  if (const auto next = ranges_.lower_bound(range.first + range.count);
+      next != ranges_.begin() && std::prev(next)->first + std::prev(next)->second.count > range.first) {
+    log_error("{} blocks from block {} were freed twice; run fsck", range.count, range.first);
+    table_.erase(range.position);
+    return;
+  }
   const auto absorb = [&](BlockNumber first) {
     const OwnedRange neighbor = unindex_range(first);
     table_.erase(std::max(range.position, neighbor.position));

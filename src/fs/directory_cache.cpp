@@ -50,7 +50,11 @@ Task<Result<LockedDirectory>> DirectoryCache::lock(InodeId id, LockMode mode) {
   locked.guard = CO_TRY(co_await volume_.lock(LockType::kDirectoryIndex, id.number, mode));
   locked.directory = find(id.number);
   if (!locked.directory) {
-    locked.directory = CO_TRY(co_await load(id));
+    Result<std::shared_ptr<Directory>> loaded = co_await load(id);
+    if (!loaded && loaded.error().code == kErrorCorrupt) {
+      co_return add_context(loaded.error(), fmt::format("index of directory {}", id.number));
+    }
+    locked.directory = CO_TRY(std::move(loaded));
   }
   if (locked->get_id() != id) {
     co_return make_error(ESTALE);

@@ -1,5 +1,6 @@
 #include "fs/entry_operations.h"
 
+#include "base/log.h"
 #include "base/probe.h"
 #include "fs/xattr_operations.h"
 
@@ -262,13 +263,21 @@ Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent,
   if (entry == nullptr || S_ISDIR(entry->file_type)) {
     co_return make_error(entry == nullptr ? ENOENT : EISDIR);
   }
-  const LockedInode inode = CO_TRY(co_await services.lock_listed_inode(entry->inode));
+  const Result<LockedInode> inode = co_await services.lock_listed_inode(entry->inode);
+  if (!inode && inode.error().code != kErrorCorrupt) {
+    co_return Failure(inode.error());
+  }
   const Reservation reservation =
       CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
 
   bucket->erase(hash, name);
   services.sharing.record_change(directory, *bucket, hash);
-  services.orphans.drop_link(*inode, services.volume.get_timestamp());
+  if (inode) {
+    services.orphans.drop_link(**inode, services.volume.get_timestamp());
+  } else {
+    log_warning("unlinked a damaged file, whose space only a repair can free: {}",
+                inode.error().to_string());
+  }
   services.buckets.release(std::move(bucket));
   co_return {};
 }

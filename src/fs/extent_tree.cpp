@@ -105,10 +105,11 @@ Task<Result<>> ExtentTree::load_child(MissingChild child) {
   if (parent->children[index] || parent->content.extents[index] != child.reference) {
     co_return {};
   }
-  const Metadata metadata = CO_TRY(std::move(block));
-  ExtentNode content = CO_TRY(
-      decode_child_node(metadata, child.reference, child.parent_level, kind_, volume_.superblock));
-  parent->children[index] = std::make_unique<Node>(std::move(content));
+  Result<ExtentNode> content = block ? decode_child_node(*block, child.reference, child.parent_level, kind_, volume_.superblock) : Failure(block.error());
+  if (!content) {
+    co_return add_context(content.error(), fmt::format("extent node {}", child.reference.value));
+  }
+  parent->children[index] = std::make_unique<Node>(std::move(*content));
   parent->children[index]->block = child.reference.value;
   co_return {};
 }

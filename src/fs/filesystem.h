@@ -137,6 +137,8 @@ class Filesystem {
 
   virtual ~Filesystem() = default;
 
+  // For a file whose inode is damaged, returns a placeholder on which every call fails with
+  // kErrorCorrupt. Its name can be unlinked.
   virtual Task<Result<Entry>> lookup(InodeId parent, std::string_view name) = 0;
   // Adds a reference without a name, after a rejoin. Fails with ESTALE if the file was freed.
   virtual Task<Result<>> add_reference(InodeId id) = 0;

@@ -25,6 +25,9 @@ void Inode::serialize() {
 }
 
 Task<Result<LockedInode>> InodeCache::lock(InodeId id, LockMode mode) {
+  if (id.number == 0) {
+    co_return make_error(kErrorCorrupt, "inode {} is damaged", id.generation);
+  }
   LockedInode locked;
   locked.guard = CO_TRY(co_await volume_.lock(LockType::kInode, id.number, mode));
   locked.inode = find(id.number);

@@ -1,5 +1,6 @@
 #include "fs/name_resolver.h"
 
+#include "base/log.h"
 #include "base/probe.h"
 
 namespace rollfs {
@@ -17,6 +18,18 @@ uint64_t to_first_key(uint64_t cookie) {
     return 0;
   }
   return get_hash_key((std::min(cookie, to_cookie(UINT64_MAX)) - to_cookie(0)) << kCookieShift);
+}
+
+// A directory has no placeholder: it cannot be removed without knowing that it is empty.
+Result<Entry> make_placeholder_entry(InodeId id, uint32_t file_type, const Error& damage) {
+  if (S_ISDIR(file_type)) {
+    return Failure(damage);
+  }
+  log_error("{}; the file can only be unlinked", damage.to_string());
+  return Entry{{.id = make_placeholder_id(id.number),
+                .mode = S_IFREG,
+                .link_count = 1,
+                .max_cache_duration = {}}};
 }
 
 }  // namespace
@@ -58,13 +71,17 @@ Task<Result<Entry>> NameResolver::lookup(InodeId parent, std::string_view name) 
   for (std::optional<InodeId> stale_id;;) {
     const FoundEntry found = CO_TRY(co_await find_entry(parent, name, hash));
     if (found.id == stale_id) {
-      co_return make_error(kErrorCorrupt, "directory {} lists inode {}, which has no link",
+      const Failure damage = make_error(kErrorCorrupt, "directory {} lists inode {}, which is lost",
                            parent.number, found.id.number);
+      co_return make_placeholder_entry(found.id, found.file_type, damage.value());
     }
     stat_ahead_.record_lookup(parent.number, found.id);
     const Result<Attributes> attributes = co_await reference_linked_inode(found.id);
     if (attributes) {
       co_return Entry{*attributes, static_cast<bool>(found.name_guard)};
+    }
+    if (attributes.error().code == kErrorCorrupt) {
+      co_return make_placeholder_entry(found.id, found.file_type, attributes.error());
     }
     if (attributes.error().code != ESTALE) {
       co_return Failure(attributes.error());
@@ -90,7 +107,7 @@ Task<Result<NameResolver::FoundEntry>> NameResolver::find_entry(InodeId parent,
     buckets_.pin(std::move(bucket));
     co_return make_error(ENOENT);
   }
-  FoundEntry found{.id = entry->inode};
+  FoundEntry found{.id = entry->inode, .file_type = entry->file_type};
   if (S_ISDIR(entry->file_type)) {
     // A renamer holds this lock while it waits for the bucket, so a lookup must not wait for it.
     const LockName lock_name = make_lock_name(LockType::kDirectoryName, found.id.number);

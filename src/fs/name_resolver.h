@@ -23,6 +23,7 @@ class NameResolver : private LockHooks {
  private:
   struct FoundEntry {
     InodeId id;
+    uint32_t file_type = 0;
     LockGuard name_guard;  // Held if the kernel may cache the name.
   };
 

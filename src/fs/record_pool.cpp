@@ -31,8 +31,11 @@ Task<Result<RecordClaim>> RecordPool::claim() {
                   sector.error().to_string());
       const auto version =
           static_cast<uint64_t>(volume_.get_loop().get_wall_time().time_since_epoch().count());
-      sector = std::make_shared<Sector>(volume_.superblock.get_record_offset(claim.get_number()),
-                                        Metadata{.version = version});
+      const uint64_t offset = volume_.superblock.get_record_offset(claim.get_number());
+      const Metadata free_record{MetadataType::kFreeRecord, version};
+      // Replay would not write the record while its home is damaged.
+      CO_TRY(co_await volume_.get_device().write_sector(offset, free_record));
+      sector = std::make_shared<Sector>(offset, free_record);
     }
     claim.record_.sector = CO_TRY(std::move(sector));
   }

@@ -6,8 +6,12 @@ namespace rollfs {
 
 Task<Result<>> XattrStore::load() {
   if (block_ != 0 && xattrs_.empty()) {
-    const Metadata block = CO_TRY(co_await volume_.get_device().read_block(block_));
-    xattrs_ = CO_TRY(decode_xattrs(block));
+    const Result<Metadata> block = co_await volume_.get_device().read_block(block_);
+    Result<Xattrs> xattrs = block ? decode_xattrs(*block) : Failure(block.error());
+    if (!xattrs) {
+      co_return add_context(xattrs.error(), fmt::format("extended attribute block {}", block_));
+    }
+    xattrs_ = std::move(*xattrs);
   }
   co_return {};
 }

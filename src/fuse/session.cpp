@@ -505,7 +505,9 @@ class KernelSession final : public FuseSession {
   void send_error(const Request& request, int error_code) {
     pages_.end_request(request);
     // The kernel takes ENOSYS to mean that the operation, even FSYNC, never needs to be sent.
-    channel_.send_error(request.header.unique, error_code == ENOSYS ? EIO : error_code);
+    // Applications know no errno for damage other than EIO.
+    const bool is_io_error = error_code == ENOSYS || error_code == kErrorCorrupt;
+    channel_.send_error(request.header.unique, is_io_error ? EIO : error_code);
   }
 
   void undo_lookup(Request& request) {

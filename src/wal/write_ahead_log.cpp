@@ -1,6 +1,7 @@
 #include "wal/write_ahead_log.h"
 
 #include "base/checksum.h"
+#include "base/log.h"
 #include "base/probe.h"
 #include "runtime/combinators.h"
 
@@ -26,9 +27,16 @@ WriteAheadLog::WriteAheadLog(Environment environment, BlockDevice& disk,
       tasks_(environment.loop) {}
 
 Task<Result<>> WriteAheadLog::open() {
-  const Metadata sector = CO_TRY(co_await device_.read_sector(superblock_.get_log_offset(slot_)));
-  const LogHeader previous = CO_TRY(decode_log_header(sector, superblock_));
-  if (previous.log_id != LogHeader::kClosed) {
+  const Result<Metadata> sector = co_await device_.read_sector(superblock_.get_log_offset(slot_));
+  const Result<LogHeader> previous =
+      sector ? decode_log_header(*sector, superblock_) : Failure(sector.error());
+  if (!previous && previous.error().code != kErrorCorrupt) {
+    co_return Failure(previous.error());
+  }
+  if (!previous) {
+    // The slot was free, so its log is empty.
+    log_warning("overwriting the log header of slot {}: {}", slot_, previous.error().to_string());
+  } else if (previous->log_id != LogHeader::kClosed) {
     co_return make_error(kErrorCorrupt, "the log of slot {} was neither closed nor replayed",
                          slot_);
   }

@@ -51,8 +51,10 @@ INSTANTIATE_TEST_SUITE_P(Offsets, DamageTest, testing::Values(8, 40));
 TEST_P(DamageTest, Inode) {
   damage_record(file_.number);
   EXPECT_EQ(get_error_code(get_node(0).read_file("/directory/file")), kErrorCorrupt);
-  EXPECT_EQ(get_error_code(get_node(1).unlink_file("/directory/file")), kErrorCorrupt);
+  EXPECT_EQ(get_error_code(get_node(0).get_attributes("/directory/file")), kErrorCorrupt);
   EXPECT_EQ(require_value(get_node(0).list_directory("/directory")).size(), 1);
+  EXPECT_OK(get_node(1).unlink_file("/directory/file"));
+  EXPECT_OK(get_node(0).remove_directory("/directory"));
   expect_rest_usable();
 }
 
