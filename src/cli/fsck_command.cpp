@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/disk_task.h"
-#include "fsck/fsck.h"
+#include "fsck/repair.h"
 
 namespace rollfs {
 namespace {
@@ -12,52 +12,99 @@ namespace {
 struct FsckArguments {
   std::string disk_url;
   bool prints_json = false;
+  bool repairs_volume = false;
 };
 
-std::string format_json(const FsckReport& report) {
-  const nlohmann::ordered_json object{{"is_clean", report.is_clean()},
-                                      {"problem_count", report.problem_count},
-                                      {"problems", report.problems},
-                                      {"was_shut_down_cleanly", report.was_shut_down_cleanly},
-                                      {"unreplayed_log_count", report.unreplayed_log_count},
-                                      {"file_count", report.file_count},
-                                      {"directory_count", report.directory_count},
-                                      {"orphan_count", report.orphan_count},
-                                      {"used_block_count", report.used_block_count},
-                                      {"used_record_count", report.used_record_count},
-                                      {"leaked_block_count", report.leaked_block_count},
-                                      {"leaked_record_count", report.leaked_record_count}};
-  // A problem may quote a file name that is not UTF-8.
-  return object.dump(2, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace);
+nlohmann::ordered_json to_json(const FsckReport& report) {
+  return {{"is_clean", report.is_clean()},
+          {"problem_count", report.problem_count},
+          {"problems", report.problems},
+          {"was_shut_down_cleanly", report.was_shut_down_cleanly},
+          {"unreplayed_log_count", report.unreplayed_log_count},
+          {"file_count", report.file_count},
+          {"directory_count", report.directory_count},
+          {"orphan_count", report.orphan_count},
+          {"used_block_count", report.used_block_count},
+          {"used_record_count", report.used_record_count},
+          {"leaked_block_count", report.leaked_block_count},
+          {"leaked_record_count", report.leaked_record_count}};
 }
 
-Task<Result<>> print_report(Environment environment, BlockDevice& disk, bool prints_json) {
-  const FsckReport report = CO_TRY(co_await check_volume(environment, disk));
-  fmt::print("{}\n", prints_json ? format_json(report) : boost::trim_copy(report.to_string()));
+nlohmann::ordered_json to_json(const RepairReport& report) {
+  nlohmann::ordered_json object = to_json(report.after);
+  object["found_problem_count"] = report.before.problem_count;
+  object["found_problems"] = report.before.problems;
+  object["repair_count"] = report.action_count;
+  object["repairs"] = report.actions;
+  return object;
+}
+
+template <typename Report>
+void print_report(const Report& report, bool prints_json) {
+  // A problem may quote a file name that is not UTF-8.
+  fmt::print("{}\n", prints_json ? to_json(report).dump(2, ' ', /*ensure_ascii=*/false,
+                                                        nlohmann::json::error_handler_t::replace)
+                                 : boost::trim_copy(report.to_string()));
+}
+
+// Prints to standard error, at most every 2 s, and first after `initial_delay`.
+ProgressHandler make_progress_printer(EventLoop& loop, Duration initial_delay) {
+  return [&loop, next_time = std::make_shared<TimePoint>(loop.get_time() + initial_delay)](
+             const FsckProgress& progress) {
+    if (loop.get_time() >= *next_time) {
+      *next_time = loop.get_time() + 2s;
+      fmt::print(stderr, "{}: {} of {}\n", progress.phase, progress.completed_count,
+                 progress.total_count);
+    }
+  };
+}
+
+Task<Result<>> run_check(Environment environment, BlockDevice& disk, bool prints_json) {
+  const FsckReport report = CO_TRY(
+      co_await check_volume(environment, disk, make_progress_printer(environment.loop, 10s)));
+  print_report(report, prints_json);
   if (!report.is_clean()) {
-    co_return make_error(kErrorCorrupt, "fsck found {} problems; the first is: {}",
+    co_return make_error(kErrorCorrupt,
+                         "fsck found {} problems, which --repair corrects; the first is: {}",
                          report.problem_count, report.problems.front());
+  }
+  co_return {};
+}
+
+Task<Result<>> run_repair(Environment environment, BlockDevice& disk, bool prints_json) {
+  const RepairReport report = CO_TRY(
+      co_await repair_volume(environment, disk, make_progress_printer(environment.loop, 0s)));
+  print_report(report, prints_json);
+  if (!report.after.is_clean()) {
+    co_return make_error(
+        kErrorCorrupt, "{} problems remain; mount the volume, free some space and repair it again",
+        report.after.problem_count);
   }
   co_return {};
 }
 
 }  // namespace
 
-Result<> run_fsck(const std::string& disk_url, bool prints_json) {
+Result<> run_fsck(const std::string& disk_url, bool prints_json, bool repairs_volume) {
   return run_disk_task(disk_url, [&](Environment environment, BlockDevice& disk) {
-    return print_report(environment, disk, prints_json);
+    return (repairs_volume ? run_repair : run_check)(environment, disk, prints_json);
   });
 }
 
 void add_fsck_command(CLI::App& app, CommandAction& action) {
   const auto arguments = std::make_shared<FsckArguments>();
   CLI::App* command = app.add_subcommand(
-      "fsck", "Check an unmounted volume for inconsistencies and leaked space; never writes");
+      "fsck", "Check an unmounted volume for inconsistencies and leaked space, or repair it");
   command->add_option("DISK", arguments->disk_url, kDiskArgumentDescription)->required();
   command->add_flag("--json", arguments->prints_json, "Print the report as JSON");
-  command->footer("Example:\n  rollfs fsck tcp://127.0.0.1:7600");
+  command->add_flag("--repair", arguments->repairs_volume,
+                    "Replay the logs and correct every problem; without it, fsck never writes");
+  command->footer(
+      "Examples:\n  rollfs fsck tcp://127.0.0.1:7600\n  rollfs fsck tcp://127.0.0.1:7600 --repair");
   command->callback([arguments, &action] {
-    action = [arguments] { return run_fsck(arguments->disk_url, arguments->prints_json); };
+    action = [arguments] {
+      return run_fsck(arguments->disk_url, arguments->prints_json, arguments->repairs_volume);
+    };
   });
 }
 

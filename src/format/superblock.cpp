@@ -194,7 +194,8 @@ Result<Superblock> plan_layout(uint64_t volume_size, uint32_t sector_size) {
 std::vector<uint64_t> list_backup_offsets(uint32_t sector_size) {
   const Superblock largest{.sector_size = sector_size, .slot_count = kMaxSlotCount};
   std::vector<uint64_t> offsets;
-  for (uint64_t log_offset = 2 * kMiB; log_offset <= largest.get_log_offset(0); log_offset += kMiB) {
+  for (uint64_t log_offset = 2 * kMiB; log_offset <= largest.get_log_offset(0);
+       log_offset += kMiB) {
     offsets.push_back(log_offset - kSuperblockSize);
   }
   return offsets;
@@ -205,7 +206,7 @@ Bytes encode_superblock(const Superblock& superblock) {
       .magic = kMagic,
       .format_version = kFormatVersion,
       .incompatible_features = (superblock.has_acls ? kFeatureAcls : 0) |
- (superblock.is_under_repair ? kFeatureUnderRepair : 0),
+                               (superblock.is_under_repair ? kFeatureUnderRepair : 0),
       .volume_id = superblock.volume_id,
       .secret = superblock.secret,
       .name_hash_key = superblock.name_hash_key,

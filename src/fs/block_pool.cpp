@@ -110,7 +110,8 @@ void BlockPool::free(BlockRange range) {
 // Metadata separates the groups, so adjacent ranges always belong to one group.
 void BlockPool::add(OwnedRange range) {
   if (const auto next = ranges_.lower_bound(range.first + range.count);
-      next != ranges_.begin() && std::prev(next)->first + std::prev(next)->second.count > range.first) {
+      next != ranges_.begin() &&
+      std::prev(next)->first + std::prev(next)->second.count > range.first) {
     log_error("{} blocks from block {} were freed twice; run fsck", range.count, range.first);
     table_.erase(range.position);
     return;

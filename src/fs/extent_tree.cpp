@@ -105,7 +105,10 @@ Task<Result<>> ExtentTree::load_child(MissingChild child) {
   if (parent->children[index] || parent->content.extents[index] != child.reference) {
     co_return {};
   }
-  Result<ExtentNode> content = block ? decode_child_node(*block, child.reference, child.parent_level, kind_, volume_.superblock) : Failure(block.error());
+  Result<ExtentNode> content = block
+                                   ? decode_child_node(*block, child.reference, child.parent_level,
+                                                       kind_, volume_.superblock)
+                                   : Failure(block.error());
   if (!content) {
     co_return add_context(content.error(), fmt::format("extent node {}", child.reference.value));
   }

@@ -13,7 +13,9 @@ namespace rollfs {
 
 // Stands for a file whose inode is damaged, so that the kernel can look its name up and unlink it.
 // No record has number 0. It needs no reference, and every call on it fails with kErrorCorrupt.
-inline InodeId make_placeholder_id(RecordNumber number) { return {0, static_cast<uint32_t>(number)}; }
+inline InodeId make_placeholder_id(RecordNumber number) {
+  return {0, static_cast<uint32_t>(number)};
+}
 
 // The reads of a file that have each continued the previous one.
 struct SequentialRead {

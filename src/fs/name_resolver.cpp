@@ -72,7 +72,7 @@ Task<Result<Entry>> NameResolver::lookup(InodeId parent, std::string_view name) 
     const FoundEntry found = CO_TRY(co_await find_entry(parent, name, hash));
     if (found.id == stale_id) {
       const Failure damage = make_error(kErrorCorrupt, "directory {} lists inode {}, which is lost",
-                           parent.number, found.id.number);
+                                        parent.number, found.id.number);
       co_return make_placeholder_entry(found.id, found.file_type, damage.value());
     }
     stat_ahead_.record_lookup(parent.number, found.id);

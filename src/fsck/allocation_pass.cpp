@@ -125,7 +125,8 @@ Task<Result<>> check_allocation(CheckContext& context) {
       }
     }
   }
-  CO_TRY(co_await context.run_phase("checking bitmaps", std::move(tasks), kMaxConcurrentBitmapCount));
+  CO_TRY(
+      co_await context.run_phase("checking bitmaps", std::move(tasks), kMaxConcurrentBitmapCount));
   check_usage_counter(context, UnitKind::kRecord, context.report.used_record_count);
   check_usage_counter(context, UnitKind::kBlock, context.report.used_block_count);
   co_return {};

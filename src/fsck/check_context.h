@@ -82,12 +82,13 @@ struct SlotTotals {
 };
 
 struct CheckContext {
-  CheckContext(EventLoop& event_loop, BlockDevice& device, const Superblock& volume, ProgressHandler progress_handler)
+  CheckContext(EventLoop& event_loop, BlockDevice& device, const Superblock& volume,
+               ProgressHandler progress_handler)
       : loop(event_loop),
         disk(device),
         superblock(volume),
         reader(device, volume),
- handle_progress(std::move(progress_handler)),
+        handle_progress(std::move(progress_handler)),
         groups(volume.group_count) {}
 
   template <typename... Arguments>

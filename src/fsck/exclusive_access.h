@@ -24,8 +24,6 @@ class ExclusiveAccess {
   // Records a clean shutdown. Every log must be closed.
   Task<Result<>> release();
 
-  [[nodiscard]] SlotIndex get_used_slot_count() const { return view_.used_slot_count; }
-
  private:
   Task<Result<>> load_view(RepairReport& report);
   Task<Result<Bytes>> read_heartbeats();

@@ -19,7 +19,8 @@ Task<Result<>> read_child(const CheckContext& context, Extent reference, uint16_
 }
 
 void append_child(TreeContents& tree, Result<ExtentNode> child) {
-  if (child && !tree.extents.empty() && tree.extents.back().get_end() > child->extents.front().key) {
+  if (child && !tree.extents.empty() &&
+      tree.extents.back().get_end() > child->extents.front().key) {
     child = make_error(kErrorCorrupt, "two extent nodes of level {} overlap at key {}",
                        child->level, child->extents.front().key);
   }

@@ -46,6 +46,7 @@ struct FsckReport {
 // Never writes. Checks the state that replaying every log would produce. Damage goes into the
 // report; the call fails only if the volume is in use (EBUSY), if it has no valid superblock or
 // view record, or on an I/O error.
-Task<Result<FsckReport>> check_volume(Environment environment, BlockDevice& disk, ProgressHandler handle_progress = {});
+Task<Result<FsckReport>> check_volume(Environment environment, BlockDevice& disk,
+                                      ProgressHandler handle_progress = {});
 
 }  // namespace rollfs

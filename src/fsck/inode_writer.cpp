@@ -18,7 +18,8 @@ struct ExtentPrefix {
 };
 
 // Returns leading blocks of `extent` of which all or none are in `shared_blocks`.
-ExtentPrefix find_uniform_prefix(const Extent& extent, const std::vector<UnitRange>& shared_blocks) {
+ExtentPrefix find_uniform_prefix(const Extent& extent,
+                                 const std::vector<UnitRange>& shared_blocks) {
   uint64_t end = extent.value + extent.length;
   for (const UnitRange& range : shared_blocks) {
     if (range.first > extent.value) {
@@ -76,7 +77,8 @@ Task<Result<std::vector<Extent>>> InodeWriter::unshare_extents(
                                                   std::min(blocks.count, kMaxCopiedBlockCount)));
         const Buffer data = CO_TRY(
             co_await context_.disk.read(extent.value * kBlockSize, blocks.count * kBlockSize));
-        CO_TRY(co_await context_.disk.write(blocks.first * kBlockSize, {data}, Durability::kDurable));
+        CO_TRY(
+            co_await context_.disk.write(blocks.first * kBlockSize, {data}, Durability::kDurable));
       }
       const auto count = static_cast<uint32_t>(blocks.count);
       units_.emplace_back(UnitKind::kBlock, blocks);
@@ -125,8 +127,9 @@ Task<Result<>> InodeWriter::write_buckets(std::span<const BucketEntry> entries, 
       co_return make_error(ENOSPC, "too many names have the hash key {}", first_key);
     }
     const uint32_t half = key_count / 2;
-    const auto middle = std::ranges::partition_point(
-        entries, [&](const BucketEntry& entry) { return get_hash_key(entry.hash) < first_key + half; });
+    const auto middle = std::ranges::partition_point(entries, [&](const BucketEntry& entry) {
+      return get_hash_key(entry.hash) < first_key + half;
+    });
     CO_TRY(co_await write_buckets({entries.begin(), middle}, first_key, half, buckets));
     co_return co_await write_buckets({middle, entries.end()}, first_key + half, half, buckets);
   }

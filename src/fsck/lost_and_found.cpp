@@ -10,7 +10,8 @@ namespace {
 using EntriesByName = std::map<std::string, BucketEntry>;
 
 Task<Result<EntriesByName>> read_entries(RepairContext& context, RecordNumber directory) {
-  const DirectoryContents contents = CO_TRY(co_await salvage_directory_contents(context, directory));
+  const DirectoryContents contents =
+      CO_TRY(co_await salvage_directory_contents(context, directory));
   EntriesByName entries;
   for (const BucketEntry& entry : contents.entries) {
     entries.emplace(entry.name, entry);

@@ -25,7 +25,8 @@ class NamespaceWalk {
     for (const ListedOrphan& orphan : context_.slots.orphans) {
       add_orphan(orphan);
     }
-    FsckProgress progress{.phase = "checking directories", .total_count = context_.directories.size()};
+    FsckProgress progress{.phase = "checking directories",
+                          .total_count = context_.directories.size()};
     while (!pending_.empty()) {
       std::vector<Task<Result<>>> tasks;
       for (; !pending_.empty() && tasks.size() < kDirectoryBatchSize; pending_.pop_front()) {

@@ -9,12 +9,12 @@
 namespace rollfs {
 namespace {
 
-Task<Result<>> rebuild_metadata(RepairContext& context, SlotIndex used_slot_count) {
+Task<Result<>> rebuild_metadata(RepairContext& context) {
   CO_TRY(co_await scan_records(context));
   CO_TRY(co_await connect_namespace(context));
   CO_TRY(co_await rewrite_inodes(context));
   CO_TRY(co_await rebuild_groups(context));
-  co_return co_await rebuild_slots(context, used_slot_count);
+  co_return co_await rebuild_slots(context);
 }
 
 }  // namespace
@@ -57,7 +57,7 @@ Task<Result<RepairReport>> repair_volume(Environment environment, BlockDevice& d
     CO_TRY(co_await write_superblock(disk, superblock));
     {
       RepairContext context(environment, disk, superblock, handle_progress, report);
-      CO_TRY(co_await rebuild_metadata(context, access.get_used_slot_count()));
+      CO_TRY(co_await rebuild_metadata(context));
     }
     report.after = CO_TRY(
         co_await run_check_passes(environment.loop, disk, superblock, empty_view, handle_progress));

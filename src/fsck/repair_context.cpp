@@ -49,7 +49,8 @@ void RepairContext::sort_claims() {
 }
 
 Timestamp RepairContext::get_timestamp() const {
-  return {std::chrono::floor<std::chrono::seconds>(loop.get_wall_time().time_since_epoch()).count()};
+  return {
+      std::chrono::floor<std::chrono::seconds>(loop.get_wall_time().time_since_epoch()).count()};
 }
 
 // The old version may be unreadable. The time in nanoseconds exceeds any version counted from 0.

@@ -11,8 +11,9 @@ Task<Result<>> salvage_log(RepairContext& context, SlotIndex slot) {
     co_return Failure(updates.error());
   }
   if (!updates) {
-    context.add_action("log of slot {}: replayed its intact entries; recent changes may be lost: {}",
-                       slot, updates.error().to_string());
+    context.add_action(
+        "log of slot {}: replayed its intact entries; recent changes may be lost: {}", slot,
+        updates.error().to_string());
   }
   // Unlike a replay, this also restores the sectors that are damaged at home.
   updates = co_await salvage_unapplied_updates(context.loop, context.disk, superblock, slot);
@@ -26,7 +27,8 @@ Task<Result<>> list_slot_unless_closed(RepairContext& context, SlotIndex slot,
                                        std::set<SlotIndex>& slots) {
   const std::optional<Metadata> sector = CO_TRY(
       ignore_damage(co_await context.reader.read_sector(context.superblock.get_log_offset(slot))));
-  const Result<LogHeader> header = decode_log_header(sector.value_or(Metadata{}), context.superblock);
+  const Result<LogHeader> header =
+      decode_log_header(sector.value_or(Metadata{}), context.superblock);
   if (!header || header->log_id != LogHeader::kClosed) {
     slots.insert(slot);
   }

@@ -24,6 +24,6 @@ Task<Result<>> rewrite_inodes(RepairContext& context);
 Task<Result<>> rebuild_groups(RepairContext& context);
 
 // Empties every slot table, and gives slot 0 the usage of the volume.
-Task<Result<>> rebuild_slots(RepairContext& context, SlotIndex used_slot_count);
+Task<Result<>> rebuild_slots(RepairContext& context);
 
 }  // namespace rollfs

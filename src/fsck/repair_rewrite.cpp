@@ -20,9 +20,9 @@ void plan_copies_of_shared_blocks(RepairContext& context, GroupIndex group) {
                              std::min(claim.get_end(), farthest->get_end()) - claim.first_index};
       context.rewrites[number].shared_blocks.push_back(shared);
       context.add_correction(
-          number, fmt::format("copied {} blocks that it shared with {}; one of the two is wrong",
-                              shared.count,
-                              context.describe_inode(farthest->owner.get_inode_number())));
+          number,
+          fmt::format("copied {} blocks that it shared with {}; one of the two is wrong",
+                      shared.count, context.describe_inode(farthest->owner.get_inode_number())));
     }
     if (farthest == nullptr || claim.get_end() > farthest->get_end()) {
       farthest = &claim;
@@ -31,7 +31,8 @@ void plan_copies_of_shared_blocks(RepairContext& context, GroupIndex group) {
 }
 
 // An inode that does not fit stays as it is, and keeps its claims.
-Task<Result<>> rewrite_inode(RepairContext& context, RepairAllocator& allocator, RecordNumber number,
+Task<Result<>> rewrite_inode(RepairContext& context, RepairAllocator& allocator,
+                             RecordNumber number,
                              std::map<RecordNumber, InodeWriter>& finished_writers) {
   const InodeRewrite& rewrite = context.rewrites.at(number);
   InodeWriter writer(context, allocator, number);
@@ -110,7 +111,8 @@ Task<Result<>> rewrite_inodes(RepairContext& context) {
   for (const auto& [number, rewrite] : context.rewrites) {
     tasks.push_back(rewrite_inode(context, allocator, number, writers));
   }
-  CO_TRY(co_await context.run_phase("rewriting inodes", std::move(tasks), kMaxConcurrentInodeCount));
+  CO_TRY(
+      co_await context.run_phase("rewriting inodes", std::move(tasks), kMaxConcurrentInodeCount));
   replace_claims(context, writers);
   // The buckets of a directory that was not rewritten are still claimed.
   co_return co_await erase_replaced_buckets(context);

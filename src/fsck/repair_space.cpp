@@ -71,15 +71,16 @@ Task<Result<BitmapSummary>> rebuild_bitmap(RepairContext& context, GroupIndex gr
     summary.free_count -= range.count;
   }
 
-  const auto stored = CO_TRY(
-      co_await context.reader.read_sectors(superblock.get_bitmap_offset(group, kind, 0), sector_count));
+  const auto stored = CO_TRY(co_await context.reader.read_sectors(
+      superblock.get_bitmap_offset(group, kind, 0), sector_count));
   for (size_t index = 0; index < sector_count; ++index) {
     const ByteSpan payload = ByteSpan(bitmap).subspan(index * superblock.get_payload_capacity(),
                                                       superblock.get_payload_capacity());
     if (!stored[index] || stored[index]->type != MetadataType::kBitmap ||
         !std::ranges::equal(stored[index]->payload, payload)) {
       updates.push_back(context.make_update(superblock.get_bitmap_offset(group, kind, index),
-                                            MetadataType::kBitmap, {payload.begin(), payload.end()}));
+                                            MetadataType::kBitmap,
+                                            {payload.begin(), payload.end()}));
     }
   }
   co_return summary;
@@ -110,21 +111,19 @@ int64_t count_claimed_units(RepairContext& context, UnitKind kind) {
 }
 
 // Zeros make the table unwritten again: see count_written_sectors().
-Task<Result<>> reset_slot(RepairContext& context, SlotIndex slot, bool was_used, SlotHeader header) {
+Task<Result<>> reset_slot(RepairContext& context, SlotIndex slot, SlotHeader header) {
   const Superblock& superblock = context.superblock;
   const uint64_t offset = superblock.get_slot_table_offset(slot);
-  uint64_t written_count = CO_TRY(co_await context.reader.find_written_end(offset, 1));
-  if (was_used || written_count > 0) {
-    written_count = CO_TRY(co_await context.reader.find_written_end(
-        offset, superblock.slot_table_size / superblock.sector_size));
-  }
+  const uint64_t written_count = CO_TRY(co_await context.reader.find_written_end(
+      offset, superblock.slot_table_size / superblock.sector_size));
   if (written_count > 0) {
     CO_TRY(co_await context.disk.write(
         offset, {Buffer::copy_from({}, written_count * superblock.sector_size)},
         Durability::kDurable));
   }
-  co_return co_await context.write_sectors({context.make_update(
-      superblock.get_slot_header_offset(slot), MetadataType::kSlotHeader, encode_slot_header(header))});
+  co_return co_await context.write_sectors(
+      {context.make_update(superblock.get_slot_header_offset(slot), MetadataType::kSlotHeader,
+                           encode_slot_header(header))});
 }
 
 }  // namespace
@@ -136,19 +135,19 @@ Task<Result<>> rebuild_groups(RepairContext& context) {
   for (GroupIndex group = 0; group < context.superblock.group_count; ++group) {
     tasks.push_back(rebuild_group(context, group, changed_count));
   }
-  CO_TRY(co_await context.run_phase("rebuilding bitmaps", std::move(tasks), kMaxConcurrentTaskCount));
+  CO_TRY(
+      co_await context.run_phase("rebuilding bitmaps", std::move(tasks), kMaxConcurrentTaskCount));
   context.add_action("rebuilt the slot tables, and the bitmaps of {} groups", changed_count);
   co_return {};
 }
 
-Task<Result<>> rebuild_slots(RepairContext& context, SlotIndex used_slot_count) {
+Task<Result<>> rebuild_slots(RepairContext& context) {
   const SlotHeader usage{.used_block_count = count_claimed_units(context, UnitKind::kBlock),
                          .used_record_count = count_claimed_units(context, UnitKind::kRecord)};
   std::vector<Task<Result<>>> tasks;
   tasks.reserve(context.superblock.slot_count);
   for (SlotIndex slot = 0; slot < context.superblock.slot_count; ++slot) {
-    tasks.push_back(
-        reset_slot(context, slot, slot < used_slot_count, slot == 0 ? usage : SlotHeader{}));
+    tasks.push_back(reset_slot(context, slot, slot == 0 ? usage : SlotHeader{}));
   }
   return context.run_phase("rebuilding slots", std::move(tasks), kMaxConcurrentTaskCount);
 }

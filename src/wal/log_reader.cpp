@@ -153,7 +153,8 @@ Task<Result<std::vector<SectorUpdate>>> select_updates(EventLoop& loop, BlockDev
                                                        const Superblock& superblock,
                                                        std::vector<LogEntry> entries,
                                                        bool replaces_damaged_sectors) {
-  const HomeVersions versions = CO_TRY(co_await read_home_versions(loop, MetadataDevice(disk, superblock), entries));
+  const HomeVersions versions =
+      CO_TRY(co_await read_home_versions(loop, MetadataDevice(disk, superblock), entries));
   const uint64_t durable_sequence = find_durable_sequence(entries, versions);
 
   std::map<uint64_t, Metadata> latest;

@@ -123,7 +123,7 @@ TEST_F(ValidationTest, SuperblockNeedsAKnownVersionAndAPossibleLayout) {
     return get_error_code(decode_superblock(reseal_superblock(bytes)));
   };
   EXPECT_EQ(get_error_with_byte(12, 2), EPROTONOSUPPORT);  // The format version.
-  EXPECT_EQ(get_error_with_byte(16, 2), EPROTONOSUPPORT);  // An incompatible feature.
+  EXPECT_EQ(get_error_with_byte(23, 2), EPROTONOSUPPORT);  // An unknown incompatible feature.
   EXPECT_EQ(get_error_with_byte(24, 1), 0);                // A compatible feature.
   EXPECT_EQ(get_error_with_byte(97, 0), kErrorCorrupt);    // Sector size 0.
   EXPECT_EQ(get_error_with_byte(100, 0), kErrorCorrupt);   // No slot.

@@ -28,7 +28,8 @@ Result<> repair_before_mounting(SampleVolume& volume, uint64_t seed) {
     return Failure(report.error());
   }
   for (uint64_t count = seed % 3; count > 0; --count) {
-    volume.interrupt_repair(1 + volume.get_cluster().get_simulator().get_random().generate_below(60));
+    volume.interrupt_repair(1 +
+                            volume.get_cluster().get_simulator().get_random().generate_below(60));
   }
   return repair_and_verify(volume, /*verifies_files=*/true);
 }

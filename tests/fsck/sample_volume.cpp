@@ -108,7 +108,8 @@ void SampleVolume::add_random_file(const std::string& path) {
   const InodeId id = require_value(node.create_file(path));
   const uint64_t extent_count = kind == 1 ? 20 + generate_below(20) : generate_below(3);
   for (uint64_t index = 0; index < extent_count; ++index) {
-    require_value(node.write_data(id, 3 * index * kBlockSize, generate_data(1 + generate_below(6000))));
+    require_value(
+        node.write_data(id, 3 * index * kBlockSize, generate_data(1 + generate_below(6000))));
   }
   if (kind == 2 || kind == 3) {
     const bool sets_acl = kind == 3 && cluster_.get_superblock().has_acls;
@@ -225,10 +226,16 @@ Result<> SampleVolume::use_damaged_volume() {
   for (size_t index = 0; index < 2; ++index) {
     SimulatedNode& node = cluster_.get_node(index);
     if (node.is_running()) {
-      if (const NodeStatus status = node.get_status(); !status.last_error.empty()) {
+      const NodeStatus status = node.get_status();
+      if (!status.last_error.empty()) {
         return make_error(EIO, "{} lost its membership: {}", node.get_host(), status.last_error);
       }
-      TRY(check_returned(node.stop()));
+      // Only a repair ends the recovery of a damaged log, and the last member waits for it.
+      if (damage_.has_damaged_log && !status.view->recoveries.empty()) {
+        node.kill();
+      } else {
+        TRY(check_returned(node.stop()));
+      }
     }
   }
   return {};
@@ -253,7 +260,8 @@ void SampleVolume::interrupt_repair(uint64_t write_count) {
 Result<RepairReport> SampleVolume::repair() {
   SimulatedProcess& process = cluster_.get_tool_process();
   const auto device = cluster_.get_disk().open_device(process);
-  return cluster_.get_simulator().run_task(process, repair_volume(process.get_environment(), *device));
+  return cluster_.get_simulator().run_task(process,
+                                           repair_volume(process.get_environment(), *device));
 }
 
 Result<> SampleVolume::verify_usable() {

@@ -77,7 +77,8 @@ class StructureFinder {
     add_written_sectors("slot_table", superblock_.get_slot_table_offset(slot));
     add_sector("log_header", superblock_.get_log_offset(slot));
     const LogHeader header =
-        decode_log_header(read_sector(superblock_.get_log_offset(slot)).value(), superblock_).value();
+        decode_log_header(read_sector(superblock_.get_log_offset(slot)).value(), superblock_)
+            .value();
     for (uint64_t index = 0; index < 16 && header.log_id != LogHeader::kClosed; ++index) {
       add_sector("log_entry", get_log_ring_offset(superblock_, slot) +
                                   ((header.tail_position + (index * superblock_.sector_size)) %
@@ -88,7 +89,8 @@ class StructureFinder {
   void add_group(GroupIndex group) {
     add_sector("group_header", superblock_.get_group_offset(group));
     for (const UnitKind kind : {UnitKind::kRecord, UnitKind::kBlock}) {
-      if (const uint64_t offset = superblock_.get_bitmap_offset(group, kind, 0); read_sector(offset)) {
+      if (const uint64_t offset = superblock_.get_bitmap_offset(group, kind, 0);
+          read_sector(offset)) {
         add_sector(kind == UnitKind::kRecord ? "record_bitmap" : "block_bitmap", offset);
       }
     }
@@ -103,7 +105,8 @@ class StructureFinder {
   void add_record(RecordNumber number, const Metadata& sector) {
     const uint64_t offset = superblock_.get_record_offset(number);
     if (const Result<InodeRecord> inode = decode_inode(sector, superblock_)) {
-      add_sector(inode->fields.index_record != 0 ? "directory_inode" : "file_inode", offset, number);
+      add_sector(inode->fields.index_record != 0 ? "directory_inode" : "file_inode", offset,
+                 number);
       add_block("xattr_block", MetadataType::kXattrBlock, inode->fields.xattr_block, number);
       add_children("file_extent_node", inode->root, TreeKind::kFile, number);
     } else if (const auto index = decode_directory_index(sector, superblock_)) {
@@ -124,7 +127,8 @@ class StructureFinder {
     for (size_t index = 0; node.level > 0 && index < node.extents.size(); ++index) {
       if (const auto block =
               add_block(type, MetadataType::kExtentNode, node.extents[index].value, owner)) {
-        add_children(type, decode_extent_node(block->payload, kind, superblock_).value(), kind, owner);
+        add_children(type, decode_extent_node(block->payload, kind, superblock_).value(), kind,
+                     owner);
       }
     }
   }
@@ -224,8 +228,8 @@ class DamageGenerator {
   // The result is valid in itself, and points to what another structure owns.
   void copy_payload_of_peer(Structure target, Structure peer, Bytes& bytes) {
     const Result<Metadata> own = decode_metadata(bytes, superblock_.volume_id, target.offset);
-    const Result<Metadata> other =
-        decode_metadata(disk_.read_image(peer.offset, peer.size), superblock_.volume_id, peer.offset);
+    const Result<Metadata> other = decode_metadata(disk_.read_image(peer.offset, peer.size),
+                                                   superblock_.volume_id, peer.offset);
     if (own && other) {
       encode_metadata({other->type, own->version, other->payload}, superblock_.volume_id,
                       target.offset, bytes);

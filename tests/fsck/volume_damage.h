@@ -21,8 +21,8 @@ struct DamageRecord {
 
 OldSectors copy_metadata(const SimulatedDisk& disk, const Superblock& superblock);
 
-// Picks `count` times a type of structure, one such structure and a kind of damage. Counts the probe
-// "damage.TYPE.KIND" for each.
+// Picks `count` times a type of structure, one such structure and a kind of damage. Counts the
+// probe "damage.TYPE.KIND" for each.
 DamageRecord damage_metadata(SimulatedDisk& disk, const Superblock& superblock,
                              const OldSectors& old_sectors, Random& random, size_t count);
 

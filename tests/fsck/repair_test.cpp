@@ -1,0 +1,258 @@
+// What a repair does with specific damage, and how it excludes nodes.
+#include <sys/stat.h>
+
+#include "fsck/sample_volume.h"
+#include "fsck/volume_editor.h"
+#include "support/required_value.h"
+#include "support/result_matchers.h"
+
+namespace rollfs {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class RepairTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    require_value(node_.start());
+    require_value(node_.create_directory("/parent"));
+    require_value(node_.create_directory("/parent/child"));
+    require_value(node_.write_file("/parent/child/file", "file"));
+    require_value(node_.write_file("/other", "other"));
+    parent_ = require_value(node_.open_file("/parent")).number;
+    child_ = require_value(node_.open_file("/parent/child")).number;
+    file_ = require_value(node_.open_file("/parent/child/file")).number;
+    other_ = require_value(node_.open_file("/other")).number;
+    require_value(node_.stop());
+  }
+
+  Result<RepairReport> repair(ProgressHandler handle_progress = {}) {
+    const auto device = disk_.open_device(process_);
+    return cluster_.get_simulator().run_task(
+        process_, repair_volume(process_.get_environment(), *device, std::move(handle_progress)));
+  }
+
+  RepairReport repair_and_mount() {
+    RepairReport report = require_value(repair());
+    EXPECT_TRUE(report.after.is_clean()) << report.to_string();
+    EXPECT_OK(cluster_.run_fsck());
+    require_value(node_.start());
+    return report;
+  }
+
+  void damage_record(RecordNumber number) {
+    editor_.flip_payload_bit(superblock_.get_record_offset(number));
+  }
+  void erase_sector(uint64_t offset) { disk_.write_image(offset, Bytes(superblock_.sector_size)); }
+  void damage_bucket(RecordNumber directory) {
+    damage_record(editor_.read_index(directory).root.extents.at(0).value);
+  }
+  void share_block_of_file_with_other() {
+    editor_.edit_inode(other_,
+                       [&](InodeRecord& inode) { inode.root = editor_.read_inode(file_).root; });
+  }
+
+  SimulatedCluster cluster_{{.node_count = 1, .disk = {.size = 64 * kMiB}}};
+  SimulatedNode& node_ = cluster_.get_node(0);
+  SimulatedDisk& disk_ = cluster_.get_disk();
+  SimulatedProcess& process_ = cluster_.get_tool_process();
+  const Superblock& superblock_ = cluster_.get_superblock();
+  VolumeEditor editor_{disk_, superblock_};
+  RecordNumber parent_ = 0;
+  RecordNumber child_ = 0;
+  RecordNumber file_ = 0;
+  RecordNumber other_ = 0;
+};
+
+TEST_F(RepairTest, ChangesNoMetadataOfCleanVolume) {
+  const uint64_t offset = superblock_.get_slot_header_offset(0);
+  const uint64_t size = superblock_.volume_size - offset;
+  const Bytes image = disk_.read_image(offset, size);
+  EXPECT_EQ(require_value(repair()).action_count, 0);
+  EXPECT_TRUE(disk_.read_image(offset, size) == image);
+}
+
+TEST_F(RepairTest, RefusesVolumeInUseEvenWithoutViewRecord) {
+  require_value(node_.start());
+  EXPECT_EQ(get_error_code(repair()), EBUSY);
+  erase_sector(superblock_.get_view_offset(0));
+  erase_sector(superblock_.get_view_offset(1));
+  EXPECT_EQ(get_error_code(repair()), EBUSY);
+  EXPECT_OK(node_.write_file("/new", "new"));
+  EXPECT_EQ(node_.get_status().rejoin_count, 0);
+}
+
+TEST_F(RepairTest, KeepsNodesOutUntilItEnds) {
+  damage_record(other_);
+  disk_.set_latency(150ms, 0ms);  // The repair takes several silence timeouts.
+  const auto device = disk_.open_device(process_);
+  bool has_started = false;
+  std::optional<Result<RepairReport>> result;
+  WaitQueue finished;
+  TaskScope scope(process_.get_environment().loop);
+  scope.spawn(detail::store_result(
+      repair_volume(process_.get_environment(), *device,
+                    [&](const FsckProgress& /*progress*/) { has_started = true; }),
+      result, finished));
+  ASSERT_TRUE(cluster_.wait_until([&] { return has_started; }, 60s));
+
+  const Result<> mount = node_.start();  // It has read the superblock before the first change.
+  EXPECT_TRUE(result.has_value()) << "the node did not wait for the repair";
+  EXPECT_OK(mount);
+  EXPECT_TRUE(require_value(result.value()).after.is_clean());
+}
+
+TEST_F(RepairTest, UnfinishedRepairPreventsMounting) {
+  Superblock marked = superblock_;
+  marked.is_under_repair = true;
+  disk_.write_image(0, encode_superblock(marked));
+  const Result<> mount = node_.start();
+  ASSERT_FALSE(mount);
+  EXPECT_THAT(mount.error().to_string(), HasSubstr("fsck --repair"));
+  repair_and_mount();
+}
+
+TEST_F(RepairTest, ReportsProgressOfEveryPhase) {
+  damage_record(other_);
+  std::set<std::string_view> finished_phases;
+  require_value(repair([&](const FsckProgress& progress) {
+    if (progress.completed_count == progress.total_count) {
+      finished_phases.insert(progress.phase);
+    }
+  }));
+  EXPECT_THAT(finished_phases,
+              testing::IsSupersetOf({"checking inodes", "scanning records",
+                                     "connecting directories", "rebuilding bitmaps"}));
+}
+
+TEST_F(RepairTest, RemovesNameOfLostFileAndReportsItsPath) {
+  damage_record(file_);
+  EXPECT_THAT(repair_and_mount().actions, Contains(HasSubstr("/parent/child/file (inode")));
+  EXPECT_THAT(require_value(node_.list_directory("/parent/child")), ElementsAre());
+  EXPECT_THAT(require_value(node_.list_directory("/")), ElementsAre("other", "parent"));
+}
+
+TEST_F(RepairTest, KeepsNamesIfDirectoryInodesAndIndexesAreLost) {
+  damage_record(editor_.read_inode(child_).fields.index_record);
+  damage_record(parent_);
+  damage_record(kRootInode.number);
+  repair_and_mount();
+  EXPECT_EQ(require_value(node_.read_file("/parent/child/file")), "file");
+  EXPECT_EQ(require_value(node_.get_attributes("/parent")).mode, S_IFDIR | 0700);
+}
+
+TEST_F(RepairTest, MovesDetachedSubtreeToLostAndFoundAsAWhole) {
+  damage_bucket(kRootInode.number);
+  repair_and_mount();
+  EXPECT_EQ(require_value(node_.read_file(fmt::format("/lost+found/#{}/child/file", parent_))),
+            "file");
+  EXPECT_EQ(require_value(node_.read_file(fmt::format("/lost+found/#{}", other_))), "other");
+  EXPECT_EQ(require_value(node_.get_attributes("/lost+found")).mode, S_IFDIR | 0700);
+}
+
+TEST_F(RepairTest, ReusesLostAndFoundOnlyIfItIsPrivate) {
+  require_value(node_.start());
+  require_value(node_.create_directory("/lost+found"));
+  require_value(node_.stop());
+  damage_bucket(child_);
+  repair_and_mount();
+  EXPECT_OK(node_.read_file(fmt::format("/lost+found.1/#{}", file_)));
+
+  require_value(node_.rename_file("/lost+found.1", "/lost+found"));
+  require_value(node_.stop());
+  damage_bucket(parent_);
+  repair_and_mount();
+  EXPECT_EQ(require_value(node_.list_directory("/lost+found")).size(), 2);
+}
+
+TEST_F(RepairTest, BreaksDetachedDirectoryCycle) {
+  const InodeId parent{parent_, editor_.read_inode(parent_).fields.generation};
+  editor_.edit_entries(child_, [&](std::vector<BucketEntry>& entries) {
+    entries.push_back({.name = "cycle", .inode = parent, .file_type = S_IFDIR});
+  });
+  editor_.edit_inode(parent_, [&](InodeRecord& inode) {
+    inode.fields.parent = {child_, editor_.read_inode(child_).fields.generation};
+  });
+  damage_bucket(kRootInode.number);
+  EXPECT_EQ(repair_and_mount().after.file_count, 2);
+}
+
+TEST_F(RepairTest, GivesEachOwnerOfSharedBlockItsOwnCopy) {
+  share_block_of_file_with_other();
+  EXPECT_THAT(repair_and_mount().actions, Contains(HasSubstr("copied 1 blocks")));
+  require_value(node_.unlink_file("/other"));
+  require_value(node_.write_file("/new", std::string(kMiB, 'n')));
+  EXPECT_EQ(require_value(node_.read_file("/parent/child/file")), "file");
+}
+
+TEST_F(RepairTest, LeavesVolumeMountableIfCopiesDoNotFit) {
+  require_value(node_.start());
+  const InodeId filler = require_value(node_.create_file("/filler"));
+  while (node_.append_data(filler, std::string(kMiB, 'f'))) {
+  }
+  require_value(node_.write_file("/parent/child/file", ""));
+  require_value(node_.stop());
+  editor_.edit_inode(other_, [&](InodeRecord& inode) {
+    const InodeRecord source = editor_.read_inode(filler.number);
+    inode.root = source.root;
+    inode.fields.size = source.fields.size;
+  });
+  const RepairReport report = require_value(repair());
+  EXPECT_FALSE(report.after.is_clean());
+  EXPECT_THAT(report.actions, Contains(HasSubstr("not repaired: the volume has no free block")));
+  require_value(node_.start());
+  EXPECT_EQ(require_value(node_.read_data(require_value(node_.open_file("/filler")), 0, 4)),
+            "ffff");
+}
+
+TEST_F(RepairTest, RestoresSuperblockAndViewRecord) {
+  erase_sector(0);
+  EXPECT_THAT(repair_and_mount().actions, ElementsAre(HasSubstr("restored the superblock")));
+  require_value(node_.stop());
+  erase_sector(superblock_.get_view_offset(0));
+  erase_sector(superblock_.get_view_offset(1));
+  EXPECT_THAT(repair_and_mount().actions, ElementsAre(HasSubstr("replaced the view record")));
+  EXPECT_EQ(require_value(node_.read_file("/other")), "other");
+}
+
+TEST_F(RepairTest, WritesNothingIfSuperblocksContradictOrVolumeWasReplaced) {
+  Superblock wrong = superblock_;
+  wrong.name_hash_key = {};
+  disk_.write_image(0, encode_superblock(wrong));
+  uint64_t digest = disk_.compute_digest();
+  EXPECT_EQ(get_error_code(repair()), kErrorCorrupt);
+  EXPECT_EQ(disk_.compute_digest(), digest);
+
+  disk_.write_image(0, Bytes(2 * kSuperblockSize, std::byte{1}));
+  digest = disk_.compute_digest();
+  EXPECT_EQ(get_error_code(repair()), EMEDIUMTYPE);
+  EXPECT_EQ(disk_.compute_digest(), digest);
+}
+
+TEST_F(RepairTest, ReplaysLogWhoseHeaderIsLost) {
+  require_value(node_.start());
+  require_value(node_.write_file("/logged", "logged"));
+  node_.kill();
+  erase_sector(superblock_.get_log_offset(0));
+  EXPECT_EQ(get_error_code(node_.start()), kErrorCorrupt);
+  repair_and_mount();
+  EXPECT_EQ(require_value(node_.read_file("/logged")), "logged");
+}
+
+TEST_F(RepairTest, WriteToDamagedUnusedRecordSurvivesCrash) {
+  for (RecordNumber number = other_ + 1; number < other_ + 32; ++number) {
+    editor_.write_metadata(superblock_.get_record_offset(number), superblock_.sector_size,
+                           {MetadataType::kFreeRecord, 1, {}});
+    damage_record(number);
+  }
+  require_value(node_.start());
+  require_value(node_.write_file("/new", "new"));
+  node_.kill();
+  require_value(node_.start());
+  EXPECT_EQ(require_value(node_.read_file("/new")), "new");
+}
+
+}  // namespace
+}  // namespace rollfs
