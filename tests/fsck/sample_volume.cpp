@@ -208,8 +208,7 @@ Result<> SampleVolume::use_damaged_volume() {
       }
     }
     TRY(check_returned(node.get_space_usage()));
-    for (auto entry = tree.rbegin(); entry != tree.rend(); ++entry) {
-      const std::string& path = entry->first;
+    for (const auto& [path, file] : std::views::reverse(tree)) {
       if (!path.starts_with("/scratch/") || (index == 0 && generate_below(2) == 0)) {
         continue;
       }
