@@ -18,8 +18,9 @@ add_layer(fuse rollfs_node)
 add_layer(disk_server rollfs_disk)
 add_layer(fsck rollfs_membership rollfs_wal)
 add_layer(bench rollfs_base nlohmann_json::nlohmann_json)
+add_layer(floor rollfs_fuse)
 add_layer(cluster rollfs_node)
-add_layer(cli rollfs_bench rollfs_cluster rollfs_disk_server rollfs_fsck rollfs_fuse CLI11::CLI11)
+add_layer(cli rollfs_bench rollfs_cluster rollfs_disk_server rollfs_floor rollfs_fsck CLI11::CLI11)
 
 set_property(TARGET rollfs_cli PROPERTY PRECOMPILE_HEADERS <CLI/CLI.hpp>)
 

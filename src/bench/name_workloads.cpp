@@ -6,23 +6,16 @@
 
 #include "base/parse.h"
 #include "bench/data_pattern.h"
+#include "bench/file_layout.h"
 #include "bench/workloads.h"
 
 namespace rollfs {
 namespace {
 
-constexpr uint64_t kFilesPerDirectory = 1000;
-constexpr uint64_t kDirectoriesPerParent = 200;
-constexpr uint64_t kNonEmptyFileInterval = 100;
 constexpr size_t kSetupThreadCount = 16;
 constexpr uint64_t kHotNameCount = 100;
 constexpr uint64_t kStatBatchSize = 32;
 constexpr uint64_t kSampleCount = 2000;
-
-// Sizes do not depend on the seed, so that a later run can verify a kept tree.
-uint64_t get_file_size(uint64_t index) {
-  return index % kNonEmptyFileInterval == 0 ? 1 + (derive_key(0, index) % (4 * kKiB)) : 0;
-}
 
 // Returns the size that lstat() reports, or nothing for ENOENT. Records no call on the mount.
 Result<std::optional<uint64_t>> query_size(const std::string& full_path) {
@@ -65,82 +58,50 @@ Result<> verify_sizes(BenchMount& mount, uint64_t count, SelectFile select_file)
   return result;
 }
 
-// Numbered files below `root`: all directly in it, or in a tree of two further levels.
-class FileSet {
- public:
-  enum class Layout : uint8_t { kFlat, kTree };
+ExpectedFile get_expected_file(const FileLayout& files, const BenchMount& mount, uint64_t index) {
+  return {.full_path = mount.get_full_path(files.get_path(index)),
+          .size = FileLayout::get_file_size(index)};
+}
 
-  FileSet(std::string root, uint64_t file_count, Layout layout)
-      : root_(std::move(root)), file_count_(file_count), layout_(layout) {}
+Result<> verify_file_size(const FileLayout& files, BenchMount& mount, uint64_t index) {
+  return verify_sizes(mount, 1, [&] { return get_expected_file(files, mount, index); });
+}
 
-  [[nodiscard]] uint64_t get_file_count() const { return file_count_; }
-
-  [[nodiscard]] std::string get_directory(uint64_t file_index) const {
-    const uint64_t index = file_index / kFilesPerDirectory;
-    return layout_ == Layout::kFlat
-               ? root_
-               : fmt::format("{}/{}/{}", root_, index / kDirectoriesPerParent, index);
+// Creates the files that share a directory in a tree.
+Result<> create_file_batch(const FileLayout& files, PhaseClient& client, uint64_t index) {
+  if (files.shape == FileLayout::Shape::kTree) {
+    TRY(client.mount.create_directory(files.get_directory(index)));
   }
+  return client.repeat_operation(
+      [&](uint64_t) -> Result<> {
+        BenchFile file = TRY(client.mount.create_file(files.get_path(index)));
+        TRY(file.write_pattern(index, FileLayout::get_file_size(index), client.buffer));
+        ++index;
+        return file.close();
+      },
+      std::min(FileLayout::kFilesPerDirectory, files.file_count - index));
+}
 
-  [[nodiscard]] std::string get_path(uint64_t index) const {
-    return fmt::format("{}/{}", get_directory(index), index);
+// Runs a phase in which an operation is the creation of one file.
+Result<> create_files(WorkloadRun& run, const FileLayout& files, const Phase& phase) {
+  BenchMount& mount = run.get_mounts().get_mount(0);
+  TRY(mount.create_directory(files.root));
+  for (uint64_t index = 0; files.shape == FileLayout::Shape::kTree && index < files.file_count;
+       index += FileLayout::kFilesPerParent) {
+    TRY(mount.create_directory(
+        std::filesystem::path(files.get_directory(index)).parent_path().native()));
   }
-
-  [[nodiscard]] ExpectedFile get_expected_file(const BenchMount& mount, uint64_t index) const {
-    return {.full_path = mount.get_full_path(get_path(index)), .size = get_file_size(index)};
-  }
-
-  Result<> verify_size(BenchMount& mount, uint64_t index) const {
-    return verify_sizes(mount, 1, [&] { return get_expected_file(mount, index); });
-  }
-
-  // Creates the files with `client_count` clients. An operation of the phase is one file.
-  // In a tree, each directory is filled by one client.
-  Result<> create_files(WorkloadRun& run, std::string phase_name, size_t client_count) const {
-    TRY(create_upper_directories(run.get_mounts().get_mount(0)));
-    std::atomic<uint64_t> next_batch_start = 0;
-    TRY(run.run_phase({.name = std::move(phase_name), .client_count = client_count},
-                      [&](PhaseClient& client) -> Result<> {
-                        for (uint64_t start = 0; (start = next_batch_start.fetch_add(
-                                                      kFilesPerDirectory)) < file_count_;) {
-                          TRY(run.check_interruption());
-                          TRY(create_batch(client, start));
-                        }
-                        return {};
-                      }));
-    return {};
-  }
-
- private:
-  Result<> create_upper_directories(BenchMount& mount) const {
-    TRY(mount.create_directory(root_));
-    constexpr uint64_t kFilesPerParent = kFilesPerDirectory * kDirectoriesPerParent;
-    for (uint64_t index = 0; layout_ == Layout::kTree && index * kFilesPerParent < file_count_;
-         ++index) {
-      TRY(mount.create_directory(fmt::format("{}/{}", root_, index)));
+  std::atomic<uint64_t> next_index = 0;
+  TRY(run.run_phase(phase, [&](PhaseClient& client) -> Result<> {
+    for (uint64_t index = 0;
+         (index = next_index.fetch_add(FileLayout::kFilesPerDirectory)) < files.file_count;) {
+      TRY(run.check_interruption());
+      TRY(create_file_batch(files, client, index));
     }
     return {};
-  }
-
-  Result<> create_batch(PhaseClient& client, uint64_t first_index) const {
-    if (layout_ == Layout::kTree) {
-      TRY(client.mount.create_directory(get_directory(first_index)));
-    }
-    uint64_t index = first_index;
-    return client.repeat_operation(
-        [&](uint64_t) -> Result<> {
-          BenchFile file = TRY(client.mount.create_file(get_path(index)));
-          TRY(file.write_pattern(index, get_file_size(index), client.buffer));
-          ++index;
-          return file.close();
-        },
-        std::min(kFilesPerDirectory, file_count_ - first_index));
-  }
-
-  std::string root_;
-  uint64_t file_count_;
-  Layout layout_;
-};
+  }));
+  return {};
+}
 
 // Calls lstat() on each of `file_count` results of `get_file` once, then on random ones in a phase.
 Result<> run_stat_phase(WorkloadRun& run, std::string name, uint64_t file_count,
@@ -184,30 +145,30 @@ Result<> run_stat(WorkloadRun& run) {
     }
     deep_root += fmt::format("/level{}", level);
   }
-  const FileSet hot_files("hot", kHotNameCount, FileSet::Layout::kFlat);
-  const FileSet deep_files(deep_root, *run.get_parameters().file_count, FileSet::Layout::kTree);
+  const FileLayout hot_files{"hot", kHotNameCount, FileLayout::Shape::kFlat};
+  const FileLayout deep_files{deep_root, *run.get_parameters().file_count,
+                              FileLayout::Shape::kTree};
   if (!run.reuses_tree()) {
-    TRY(hot_files.create_files(run, "create_hot", 1));
-    TRY(deep_files.create_files(run, "create_deep", kSetupThreadCount));
+    TRY(create_files(run, hot_files, {.name = "create_hot"}));
+    TRY(create_files(run, deep_files, {.name = "create_deep", .client_count = kSetupThreadCount}));
   }
-  TRY(run_stat_phase(run, "hot", kHotNameCount,
-                     std::bind_front(&FileSet::get_expected_file, &hot_files)));
+  TRY(run_stat_phase(run, "hot", kHotNameCount, std::bind_front(get_expected_file, hot_files)));
   TRY(run_stat_phase(run, "negative", kHotNameCount, [&](BenchMount& mount, uint64_t index) {
     return ExpectedFile{.full_path =
                             mount.get_full_path(hot_files.get_path(kHotNameCount + index))};
   }));
-  return run_stat_phase(run, "deep", deep_files.get_file_count(),
-                        std::bind_front(&FileSet::get_expected_file, &deep_files));
+  return run_stat_phase(run, "deep", deep_files.file_count,
+                        std::bind_front(get_expected_file, deep_files));
 }
 
 // Reads the next entry of a directory and verifies its size, as `ls -l` does.
 class Listing {
  public:
-  Listing(BenchMount& mount, const FileSet& files)
+  Listing(BenchMount& mount, const FileLayout& files)
       : mount_(mount),
         files_(files),
         full_path_(mount.get_full_path(files.get_directory(0))),
-        is_listed_(files.get_file_count()) {}
+        is_listed_(files.file_count) {}
 
   Result<> verify_next_entry() {
     const std::optional<std::string> name = TRY(read_name());
@@ -216,7 +177,7 @@ class Listing {
       return make_wrong_entry_error(name);
     }
     is_listed_[*index] = true;
-    return files_.verify_size(mount_, *index);
+    return verify_file_size(files_, mount_, *index);
   }
 
   Result<> verify_end() {
@@ -250,21 +211,21 @@ class Listing {
   }
 
   BenchMount& mount_;
-  const FileSet& files_;
+  const FileLayout& files_;
   std::string full_path_;
   std::optional<std::filesystem::directory_iterator> entry_;
   std::vector<bool> is_listed_;
 };
 
 Result<> run_listing(WorkloadRun& run) {
-  const FileSet files("large", *run.get_parameters().file_count, FileSet::Layout::kFlat);
+  const FileLayout files{"large", *run.get_parameters().file_count, FileLayout::Shape::kFlat};
   if (!run.reuses_tree()) {
-    TRY(files.create_files(run, "create", 1));
+    TRY(create_files(run, files, {.name = "create"}));
   }
   TRY(run.run_phase(
       {.name = "list",
        .first_mount_index = run.get_last_mount_index(),
-       .operation_count = files.get_file_count()},
+       .operation_count = files.file_count},
       [&](PhaseClient& client) -> Result<> {
         Listing listing(client.mount, files);
         TRY(client.repeat_operation([&](uint64_t) { return listing.verify_next_entry(); }));
@@ -275,12 +236,12 @@ Result<> run_listing(WorkloadRun& run) {
 }
 
 // Times lookups of random files, and creations beside random files, on the last mount.
-Result<> sample_latencies(WorkloadRun& run, std::string_view name, const FileSet& files) {
+Result<> sample_latencies(WorkloadRun& run, std::string_view name, const FileLayout& files) {
   Phase phase{.name = fmt::format("lookup_{}", name),
               .first_mount_index = run.get_last_mount_index(),
-              .operation_count = std::min(kSampleCount, files.get_file_count())};
+              .operation_count = std::min(kSampleCount, files.file_count)};
   TRY(run.run_operations(phase, [&](PhaseClient& client, uint64_t) {
-    return files.verify_size(client.mount, client.random.generate_below(files.get_file_count()));
+    return verify_file_size(files, client.mount, client.random.generate_below(files.file_count));
   }));
 
   std::vector<std::string> paths;
@@ -288,7 +249,7 @@ Result<> sample_latencies(WorkloadRun& run, std::string_view name, const FileSet
   TRY(run.run_operations(phase, [&](PhaseClient& client, uint64_t) -> Result<> {
     const uint64_t key = client.random.generate_key();
     paths.push_back(
-        fmt::format("{}/new-{:016x}", files.get_directory(key % files.get_file_count()), key));
+        fmt::format("{}/new-{:016x}", files.get_directory(key % files.file_count), key));
     BenchFile file = TRY(client.mount.create_file(paths.back()));
     return file.close();
   }));
@@ -306,11 +267,11 @@ Result<> run_populate(WorkloadRun& run) {
     return make_error(EINVAL, "the large directory has {} files, so the total must exceed {}",
                       large_count, large_count);
   }
-  const FileSet large_files("large", large_count, FileSet::Layout::kFlat);
-  const FileSet tree_files("tree", file_count - large_count, FileSet::Layout::kTree);
+  const auto [large_files, tree_files] = PopulatedLayouts(file_count, large_count);
   if (!run.reuses_tree()) {
-    TRY(large_files.create_files(run, "fill_large", 1));
-    TRY(tree_files.create_files(run, "fill_tree", run.get_total_thread_count()));
+    TRY(create_files(run, large_files, {.name = "fill_large"}));
+    TRY(create_files(run, tree_files,
+                     {.name = "fill_tree", .client_count = run.get_total_thread_count()}));
   }
   TRY(sample_latencies(run, "large", large_files));
   return sample_latencies(run, "tree", tree_files);

@@ -8,6 +8,7 @@
 #include <memory>
 #include <random>
 
+#include "base/heap.h"
 #include "base/parse.h"
 #include "bench/farm_report.h"
 #include "bench/history_report.h"
@@ -16,6 +17,7 @@
 #include "bench/workload_report.h"
 #include "bench/workloads.h"
 #include "cli/parsed_option.h"
+#include "floor/floor_server.h"
 #include "node/control_client.h"
 
 namespace rollfs {
@@ -299,6 +301,31 @@ void add_workload_command(CLI::App& bench, const Workload& workload, CommandActi
       [&action, arguments] { action = [arguments] { return run_workload_command(*arguments); }; });
 }
 
+Result<> run_floor_command(const std::vector<std::string>& mountpoints) {
+  retain_freed_memory();
+  const BenchRun run(/*tolerates_failed_calls=*/false, install_interrupt_handler());
+  FloorServer server;
+  for (const std::string& mountpoint : mountpoints) {
+    TRY(server.add_mount(mountpoint));
+  }
+  print_progress("mounted");
+  run.sleep_until(TimePoint::max());
+  return {};
+}
+
+void add_floor_command(CLI::App& bench, CommandAction& action) {
+  const auto mountpoints = std::make_shared<std::vector<std::string>>();
+  CLI::App& command = *bench.add_subcommand(
+      "floor", "Mount one in-memory FUSE filesystem, for comparison, until SIGINT or SIGTERM");
+  add_mounts_option(command, *mountpoints)->required();
+  command.footer(R"(Example:
+  rollfs bench floor --mounts /mnt/0,/mnt/1 &
+  rollfs bench farm --mounts /mnt/0,/mnt/1 --scale 0.02 --find-capacity)");
+  command.callback([&action, mountpoints] {
+    action = [mountpoints] { return run_floor_command(*mountpoints); };
+  });
+}
+
 }  // namespace
 
 void add_bench_command(CLI::App& app, CommandAction& action) {
@@ -307,6 +334,7 @@ void add_bench_command(CLI::App& app, CommandAction& action) {
   add_farm_command(bench, action);
   add_history_command(bench, action);
   add_node_loss_command(bench, action);
+  add_floor_command(bench, action);
   for (const Workload& workload : get_workloads()) {
     add_workload_command(bench, workload, action);
   }
