@@ -23,7 +23,7 @@ struct MountOptions {
   MirrorScope mirror = MirrorScope::kMasteredShards;     // mirror=mastered|all
   // name=LABEL. Identifies the node across restarts, so no two nodes should share it.
   std::string name;
-  Duration network_delay{};         // network_delay=DURATION, added to each frame sent to a peer
+  Duration network_delay{};         // network_delay=DURATION, half of the added round trip
   bool is_hard = false;             // hard: calls wait for a rejoin instead of failing with EIO
   bool is_close_strict = false;     // strict_close: every close() releases fcntl locks
   bool allows_other_users = false;  // allow_other

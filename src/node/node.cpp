@@ -31,7 +31,7 @@ class RejoiningNode final : public Node {
       : environment_(environment),
         options_(std::move(options)),
         frontend_(frontend),
-        peer_network_(create_impaired_network(environment, options_.mount.network_delay)),
+        peer_network_(create_impaired_network(environment, 2 * options_.mount.network_delay)),
         tasks_(environment.loop) {}
 
   ~RejoiningNode() override { abort_node(); }

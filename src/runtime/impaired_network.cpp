@@ -9,8 +9,7 @@ namespace {
 
 // The impairments of one network, shared by its connections.
 struct Impairment {
-  Impairment(EventLoop& event_loop, Duration delay)
-      : loop(event_loop), send_delay(delay), senders(event_loop) {}
+  explicit Impairment(EventLoop& event_loop) : loop(event_loop), senders(event_loop) {}
 
   [[nodiscard]] bool selects_peer(const Address& peer) const {
     return filter.peers.empty() || std::ranges::find(filter.peers, peer) != filter.peers.end();
@@ -23,7 +22,6 @@ struct Impairment {
   }
 
   EventLoop& loop;
-  Duration send_delay;
   TrafficFilter filter;
   WaitQueue filter_changed;
   TaskScope senders;
@@ -62,8 +60,9 @@ Task<> send_delayed_frames(Impairment& impairment, std::shared_ptr<DelayLine> li
 
 class ImpairedConnection final : public Connection {
  public:
-  ImpairedConnection(Impairment& impairment, std::unique_ptr<Connection> connection, Address peer)
-      : impairment_(impairment), line_(std::make_shared<DelayLine>()) {
+  ImpairedConnection(Impairment& impairment, std::unique_ptr<Connection> connection, Address peer,
+                     Duration send_delay)
+      : impairment_(impairment), send_delay_(send_delay), line_(std::make_shared<DelayLine>()) {
     line_->connection = std::move(connection);
     line_->peer = std::move(peer);
   }
@@ -77,13 +76,12 @@ class ImpairedConnection final : public Connection {
 
   void send(BufferList frame) override {
     const bool has_sender = !line_->frames.empty();
-    if (!has_sender && impairment_.send_delay == 0s && !impairment_.blocks_outgoing(line_->peer)) {
+    if (!has_sender && send_delay_ == 0s && !impairment_.blocks_outgoing(line_->peer)) {
       line_->connection->send(std::move(frame));
       return;
     }
     line_->queued_size += get_total_size(frame);
-    line_->frames.push_back(
-        {impairment_.loop.get_time() + impairment_.send_delay, std::move(frame)});
+    line_->frames.push_back({impairment_.loop.get_time() + send_delay_, std::move(frame)});
     if (!has_sender) {
       impairment_.senders.spawn_inline(send_delayed_frames(impairment_, line_));
     }
@@ -110,6 +108,7 @@ class ImpairedConnection final : public Connection {
 
  private:
   Impairment& impairment_;
+  Duration send_delay_;
   std::shared_ptr<DelayLine> line_;
   std::optional<Result<Buffer>> held_result_;  // Survives the cancellation of receive().
 };
@@ -121,7 +120,8 @@ class ImpairedListener final : public Listener {
 
   Task<Result<std::unique_ptr<Connection>>> accept() override {
     std::unique_ptr<Connection> connection = CO_TRY(co_await listener_->accept());
-    co_return std::make_unique<ImpairedConnection>(impairment_, std::move(connection), Address{});
+    co_return std::make_unique<ImpairedConnection>(impairment_, std::move(connection), Address{},
+                                                   0s);
   }
 
   [[nodiscard]] Address get_address() const override { return listener_->get_address(); }
@@ -134,8 +134,8 @@ class ImpairedListener final : public Listener {
 
 class NetworkDecorator final : public ImpairedNetwork {
  public:
-  NetworkDecorator(Environment environment, Duration send_delay)
-      : network_(environment.network), impairment_(environment.loop, send_delay) {}
+  NetworkDecorator(Environment environment, Duration round_trip)
+      : network_(environment.network), round_trip_(round_trip), impairment_(environment.loop) {}
 
   Result<std::unique_ptr<Listener>> listen(const Address& address) override {
     std::unique_ptr<Listener> listener = TRY(network_.listen(address));
@@ -154,7 +154,7 @@ class NetworkDecorator final : public ImpairedNetwork {
     }
     std::unique_ptr<Connection> connection = CO_TRY(co_await network_.connect(address));
     co_return std::make_unique<ImpairedConnection>(impairment_, std::move(connection),
-                                                   std::move(address));
+                                                   std::move(address), round_trip_);
   }
 
   [[nodiscard]] const TrafficFilter& get_filter() const override { return impairment_.filter; }
@@ -166,14 +166,15 @@ class NetworkDecorator final : public ImpairedNetwork {
 
  private:
   Network& network_;
+  Duration round_trip_;
   Impairment impairment_;
 };
 
 }  // namespace
 
 std::unique_ptr<ImpairedNetwork> create_impaired_network(Environment environment,
-                                                         Duration send_delay) {
-  return std::make_unique<NetworkDecorator>(environment, send_delay);
+                                                         Duration round_trip) {
+  return std::make_unique<NetworkDecorator>(environment, round_trip);
 }
 
 }  // namespace rollfs

@@ -36,9 +36,10 @@ class ImpairedNetwork : public Network {
   [[nodiscard]] virtual const TrafficFilter& get_filter() const = 0;
 };
 
-// Wraps `environment.network` and delays each sent frame by `send_delay`, which is half of the
-// round trip if both ends use it. The result must outlive its listeners and connections.
+// Wraps `environment.network` and adds `round_trip` to each connection that it opens. The whole
+// delay is in the sending direction, so a round trip costs one timer wakeup instead of two. The
+// result must outlive its listeners and connections.
 std::unique_ptr<ImpairedNetwork> create_impaired_network(Environment environment,
-                                                         Duration send_delay);
+                                                         Duration round_trip);
 
 }  // namespace rollfs
