@@ -243,12 +243,20 @@ void LockClient::set_idle(CachedLock& lock, bool is_idle) {
 }
 
 CachedLock* LockClient::find_lock(LockName name) const {
+  CachedLock*& recent = get_recent_lock(name);
+  if (recent != nullptr && recent->get_name() == name) {
+    return recent;
+  }
   const auto& table = tables_[get_shard_index(name)];
   if (!table) {
     return nullptr;
   }
   const auto entry = table->find(name);
-  return entry == table->end() ? nullptr : entry->get();
+  if (entry == table->end()) {
+    return nullptr;
+  }
+  recent = entry->get();
+  return recent;
 }
 
 CachedLock& LockClient::open_lock(LockName name) {
@@ -264,6 +272,7 @@ CachedLock& LockClient::open_lock(LockName name) {
 
 void LockClient::erase_lock(LockName name) {
   auto& table = tables_[get_shard_index(name)];
+  get_recent_lock(name) = nullptr;
   table->erase(name);
   if (table->empty()) {
     table.reset();

@@ -61,6 +61,9 @@ class LockClient {
 
   void visit_locks(const auto& visit) const;
   [[nodiscard]] CachedLock* find_lock(LockName name) const;
+  [[nodiscard]] CachedLock*& get_recent_lock(LockName name) const {
+    return recent_locks_[hash_lock_name(name) % recent_locks_.size()];
+  }
   CachedLock& open_lock(LockName name);
   void erase_lock(LockName name);
   Task<Result<LockGuard>> wait_for_guard(LockName name, LockMode mode, LockQueueing queueing);
@@ -79,6 +82,8 @@ class LockClient {
   LockList<WorkListHook> work_list_;   // The locks that have actions or are unused.
   // One table per shard bounds a rehash, and lets a report visit only its own locks. Null if empty.
   std::array<std::unique_ptr<LockTable<CachedLock>>, kShardCount> tables_;
+  // Indexed by the hash of the name. A hit saves the three CPU cache misses of a table lookup.
+  mutable std::array<CachedLock*, 256> recent_locks_{};
   size_t held_lock_count_ = 0;
   size_t idle_lock_count_ = 0;
   size_t failed_lock_count_ = 0;
