@@ -6,13 +6,15 @@
 #include <optional>
 #include <utility>
 
+#include "runtime/frame_pool.h"
+
 namespace rollfs {
 
 class EventLoop;
 
 namespace detail {
 
-struct TaskPromiseBase {
+struct TaskPromiseBase : PooledFrame {
   struct FinalAwaiter : std::suspend_always {
     template <typename Promise>
     std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> coroutine) noexcept {
