@@ -381,7 +381,7 @@ Task<Result<>> FileData::resize(Inode& inode, uint64_t size) {
   }
   if (!last_block.empty()) {
     CO_TRY(co_await put_blocks(inode, size / kBlockSize, std::move(last_block),
-                               SpacePriority::kRemoval));
+                               SpacePriority::kPartialRemoval));
   } else {
     CO_TRY(co_await space_.wait_for_admission(SpacePriority::kRemoval));
   }

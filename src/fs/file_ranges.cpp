@@ -141,7 +141,8 @@ Task<Result<>> FileData::start_hole(Inode& inode, uint64_t begin, uint64_t end) 
       edges.push_back({block, std::move(data)});
     }
   }
-  Reservation reservation = CO_TRY(co_await space_.reserve(edges.size(), SpacePriority::kRemoval));
+  Reservation reservation =
+      CO_TRY(co_await space_.reserve(edges.size(), SpacePriority::kPartialRemoval));
 
   for (FileCache::Run& edge : edges) {
     stage_blocks(inode, edge.first_block, std::move(edge.data), reservation);

@@ -1,5 +1,7 @@
 #include "fs/slot_table.h"
 
+#include "base/log.h"
+
 namespace rollfs {
 
 Task<Result<>> SlotTable::load() {
@@ -12,6 +14,11 @@ Task<Result<>> SlotTable::load() {
   for (const SectorPtr& sector : sectors) {
     std::vector<SlotEntry> entries = CO_TRY(decode_slot_sector(sector->get_content(), superblock));
     add_sector(sector, std::move(entries));
+  }
+  if (const size_t count = list_positions().size(); count != header_.entry_count) {
+    log_error("the table of slot {} has {} entries, but its header counts {}; run fsck", slot_,
+              count, header_.entry_count);
+    modify_header().entry_count = count;
   }
   if (header_.cached_block_count != 0) {
     modify_header().cached_block_count = 0;  // That cache ended with the previous member.

@@ -26,7 +26,7 @@ TableLimit get_table_limit(SpacePriority priority) {
     return {4, 5s};
   }
   // Orphans that nobody holds are freed within this time, also during a recovery.
-  return {priority == SpacePriority::kRemoval ? 5U : 6U, 60s};
+  return {priority == SpacePriority::kReclaim ? 6U : 5U, 60s};
 }
 
 size_t to_index(UnitKind kind) { return static_cast<size_t>(kind); }
@@ -82,7 +82,8 @@ Task<Result<LockGuard>> SpaceManager::lock_space(LockMode mode) {
 }
 
 Task<Result<Reservation>> SpaceManager::reserve(uint64_t data_block_count, SpacePriority priority) {
-  const uint64_t count = data_block_count + kMetadataBlockCount;
+  const uint64_t headroom = priority == SpacePriority::kPartialRemoval ? kMetadataBlockCount : 0;
+  const uint64_t count = data_block_count + kMetadataBlockCount + headroom;
   if (!has_units(UnitKind::kBlock, count) || must_return_reserve(priority)) {
     CO_TRY(co_await refill(UnitKind::kBlock, count, priority));
   }

@@ -8,7 +8,9 @@
 namespace rollfs {
 
 enum class SpacePriority : uint8_t {
-  kGrowth,   // Fails with ENOSPC on a full volume.
+  kGrowth,  // Fails with ENOSPC on a full volume.
+  // A removal of data that can add extents. As kRemoval, but leaves enough for one more removal.
+  kPartialRemoval,
   kRemoval,  // May use the reserve of the groups.
   kReclaim,  // As kRemoval, and proceeds while orphans congest the slot table.
 };

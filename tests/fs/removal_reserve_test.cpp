@@ -34,7 +34,7 @@ class RemovalReserveTest : public SeededFilesystemTest {
   uint64_t file_count_ = 0;
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RemovalReserveTest, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(Seeds, RemovalReserveTest, testing::Values(1, 2, 3, 4));
 
 TEST_P(RemovalReserveTest, VolumeCanBeEmptiedAfterPunchesHaveRunOutOfSpace) {
   fill_volume();

@@ -118,7 +118,7 @@ class StructureFinder {
     } else if (const Result<DirectoryTimesRecord> times = decode_directory_times(sector)) {
       add_sector("times", offset, times->directory);
     } else {
-      add_sector("free_record", offset);
+      add_sector("free_record", offset, number);  // A log can have made it an inode.
     }
   }
 

@@ -18,7 +18,8 @@ Task<Result<>> erase_inode(Environment environment, std::string url, RecordNumbe
   const Superblock superblock = CO_TRY(co_await read_superblock(*disk));
   CO_TRY(co_await disk->register_key(1));
   CO_TRY(co_await disk->write(superblock.get_record_offset(number),
-                              {Buffer::copy_from({}, superblock.sector_size)}, Durability::kDurable));
+                              {Buffer::copy_from({}, superblock.sector_size)},
+                              Durability::kDurable));
   co_return co_await disk->unregister_key();
 }
 
