@@ -1,10 +1,17 @@
 // Tuning of the C library's allocator.
 #pragma once
 
+#include <cstddef>
+
 namespace rollfs {
 
 // Keeps freed bulk buffers in the heap. Otherwise glibc returns each one to the kernel, and the
 // next one faults in page by page.
 void retain_freed_memory();
+
+// Faults in up to `size` bytes of free memory in the heap of the calling thread, in huge pages
+// where possible, so that the next allocations take no page fault. Call retain_freed_memory()
+// first.
+void prefault_heap(size_t size);
 
 }  // namespace rollfs

@@ -4,6 +4,10 @@
 
 namespace rollfs {
 
+void SnapshotWriter::reserve(size_t size) {
+  snapshot_.bytes.resize(std::max(snapshot_.bytes.size(), written_size_ + size));
+}
+
 void SnapshotWriter::write_descriptor(int descriptor) {
   const FileDescriptor& duplicate =
       snapshot_.descriptors.emplace_back(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
@@ -14,14 +18,8 @@ void SnapshotWriter::write_descriptor(int descriptor) {
 
 Result<Snapshot> SnapshotWriter::take_snapshot() {
   TRY(status_);
+  snapshot_.bytes.resize(std::exchange(written_size_, 0));
   return std::move(snapshot_);
-}
-
-ByteSpan SnapshotReader::read_bytes(size_t size) {
-  if (!require(size <= input_.size(), "the input is truncated")) {
-    return {};
-  }
-  return std::exchange(input_, input_.subspan(size)).first(size);
 }
 
 size_t SnapshotReader::read_count() {
@@ -36,11 +34,10 @@ FileDescriptor SnapshotReader::read_descriptor() {
   return std::move(snapshot_.descriptors[read_descriptor_count_++]);
 }
 
-bool SnapshotReader::require(bool condition, std::string_view violation) {
-  if (!condition && violation_.empty()) {
+void SnapshotReader::record_violation(std::string_view violation) {
+  if (violation_.empty()) {
     violation_ = fmt::format("at offset {}: {}", snapshot_.bytes.size() - input_.size(), violation);
   }
-  return violation_.empty();
 }
 
 Result<> SnapshotReader::get_status() const {

@@ -60,6 +60,8 @@ class SnapshotWriter {
   explicit SnapshotWriter(uint32_t format) : format_(format) {}
 
   [[nodiscard]] uint32_t get_format() const { return format_; }
+  // Faults in the memory for `size` more bytes, so that writing them takes no page fault.
+  void reserve(size_t size);
 
   template <typename... Values>
   void write(const Values&... values) {
@@ -73,12 +75,20 @@ class SnapshotWriter {
   Result<Snapshot> take_snapshot();
 
  private:
+  void write_bytes(ByteSpan bytes) {
+    if (bytes.size() > snapshot_.bytes.size() - written_size_) [[unlikely]] {
+      reserve(std::max(bytes.size(), written_size_));
+    }
+    std::ranges::copy(bytes, snapshot_.bytes.data() + written_size_);
+    written_size_ += bytes.size();
+  }
+
   template <typename T>
   void write_value(const T& value) {
     if constexpr (std::same_as<T, bool>) {
       write(static_cast<uint8_t>(value));
     } else if constexpr (std::integral<T>) {
-      append_packed(snapshot_.bytes, detail::LittleEndian<T>(value));
+      write_bytes(as_bytes(detail::LittleEndian<T>(value)));
     } else if constexpr (std::is_enum_v<T>) {
       write(static_cast<std::underlying_type_t<T>>(value));
     } else if constexpr (requires { value.time_since_epoch(); }) {
@@ -96,7 +106,7 @@ class SnapshotWriter {
       if constexpr (!detail::FixedSize<T>) {
         write_count(value.size());
       }
-      append_bytes(snapshot_.bytes, std::as_bytes(std::span(value.data(), value.size())));
+      write_bytes(std::as_bytes(std::span(value.data(), value.size())));
     } else if constexpr (detail::FixedSize<T>) {
       std::apply([this](const auto&... elements) { this->write(elements...); }, value);
     } else if constexpr (std::ranges::sized_range<T>) {
@@ -111,6 +121,7 @@ class SnapshotWriter {
 
   uint32_t format_;
   Snapshot snapshot_;
+  size_t written_size_ = 0;  // The bytes of `snapshot_` beyond it are reserved.
   Result<> status_;
 };
 
@@ -141,14 +152,26 @@ class SnapshotReader {
   FileDescriptor read_descriptor();
 
   // Records an error unless `condition` holds, and returns true if there has been none.
-  bool require(bool condition, std::string_view violation);
+  bool require(bool condition, std::string_view violation) {
+    if (!condition) [[unlikely]] {
+      record_violation(violation);
+    }
+    return violation_.empty();
+  }
   // The error is EBADMSG.
   [[nodiscard]] Result<> get_status() const;
   // Also fails if bytes or descriptors are unread.
   Result<> check_complete();
 
  private:
-  ByteSpan read_bytes(size_t size);
+  void record_violation(std::string_view violation);
+
+  ByteSpan read_bytes(size_t size) {
+    if (!require(size <= input_.size(), "the input is truncated")) {
+      return {};
+    }
+    return std::exchange(input_, input_.subspan(size)).first(size);
+  }
 
   template <typename T>
   void read_value(T& value) {

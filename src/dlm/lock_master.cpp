@@ -277,6 +277,7 @@ void LockMaster::save_state(SnapshotWriter& writer) const {
     if (shard) {
       writer.write(shard->unreported_nodes, shard->represented_nodes, shard->has_departed_nodes);
       writer.write_count(shard->resources.size());
+      prefetch_entries(shard->resources);
       for (const auto& resource : shard->resources) {
         writer.write(resource->get_name());
         resource->save_state(writer);

@@ -11,7 +11,6 @@ namespace {
 constexpr uint32_t kFrameMagic = 0x4f484652;  // "RFHO"
 constexpr uint64_t kMaxContentSize = 64 * kGiB;
 constexpr size_t kMaxDescriptorsPerByte = 253;  // SCM_MAX_FD
-constexpr int kSendBufferSize = 4 * kMiB;
 
 // The content follows. The descriptors come last, in groups that are attached to one zero byte.
 struct FrameHeader {
@@ -61,8 +60,6 @@ Result<std::pair<HandoverChannel, HandoverChannel>> HandoverChannel::create_pair
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
     return make_system_error("cannot create the handover socket");
   }
-  // Lets the sender encode one message while the receiver decodes the previous one.
-  ::setsockopt(sockets[0], SOL_SOCKET, SO_SNDBUF, &kSendBufferSize, sizeof(kSendBufferSize));
   return std::pair(HandoverChannel(FileDescriptor(sockets[0])),
                    HandoverChannel(FileDescriptor(sockets[1])));
 }

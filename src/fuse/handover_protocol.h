@@ -57,17 +57,21 @@ struct MountDescription {
   KernelProtocol protocol;
   pid_t supervisor_id = 0;
   bool is_logging_to_syslog = false;
+  // The present size of the state, for which the successor prepares its memory.
+  uint64_t inode_count = 0;
+  uint64_t lock_count = 0;
 
   static constexpr auto get_snapshot_fields() {
     return std::tuple(&MountDescription::format, &MountDescription::software_version,
                       &MountDescription::mountpoint, &MountDescription::configuration,
                       &MountDescription::protocol, &MountDescription::supervisor_id,
-                      &MountDescription::is_logging_to_syslog);
+                      &MountDescription::is_logging_to_syslog, &MountDescription::inode_count,
+                      &MountDescription::lock_count);
   }
 };
 
-// The start of kMountState. The control listener, the connection of the client and the FuseSession
-// follow.
+// Follows the FuseSession in kMountState, and precedes the control listener and the connection of
+// the client.
 struct HandoverPause {
   TimePoint start_time;
   uint32_t attempt_count = 0;

@@ -1,5 +1,7 @@
 #include "fuse/predecessor.h"
 
+#include <future>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
@@ -14,6 +16,8 @@ namespace {
 constexpr Duration kPreflightTimeout = 10s;
 // For each transfer while the event loop is blocked. Below the lease.
 constexpr Duration kTransferTimeout = 2s;
+// Extends that, so that a state of any size can be passed.
+constexpr Duration kTransferTimeoutPerMiB = 20ms;
 // For all attempts to pause. A request can wait for an eviction, which takes up to 30 s.
 constexpr Duration kRetryTimeout = 60s;
 // For the other control clients, whose connections end with this process.
@@ -27,6 +31,10 @@ constexpr Duration kMaxDrainTimeout = 1200ms;
 constexpr uint32_t kAttemptsPerDrainTimeout = 8;
 // The node serves for this many drain timeouts between two attempts.
 constexpr int kRetryDelayFactor = 3;
+
+// Estimates, with a margin for growth.
+constexpr size_t kEncodedSizePerInode = 128;
+constexpr size_t kEncodedSizePerLock = 64;
 
 bool is_termination_pending() {
   sigset_t pending;
@@ -51,6 +59,7 @@ class Predecessor {
         SuccessorProcess::start(daemon_.get_workers(), std::move(binary), context_.mountpoint)));
     CO_TRY(explain_result(co_await negotiate_format(), "its greeting"));
     CO_TRY(explain_result(co_await run_preflight(), "the end of its checks"));
+    co_await create_writers();
     const TimePoint deadline = loop_.get_time() + kRetryTimeout;
     for (Duration drain_timeout = kMinDrainTimeout;;) {
       const Result<> result = co_await attempt_handover(drain_timeout);
@@ -58,8 +67,8 @@ class Predecessor {
         co_return result;
       }
       if (loop_.get_time() >= deadline) {
-        co_return make_error(ETIMEDOUT, "{} in each of {} attempts", result.error().to_string(),
-                             pause_.attempt_count);
+        co_return make_error(ETIMEDOUT, "{} attempts to pause the mount failed; in the last, {}",
+                             pause_.attempt_count, result.error().to_string());
       }
       count_probe("fuse.handover_retried");
       log_info("the upgrade is postponed: {}", result.error().to_string());
@@ -71,6 +80,32 @@ class Predecessor {
   }
 
  private:
+  struct StateWriters {
+    SnapshotWriter mount;
+    SnapshotWriter node;
+  };
+
+  [[nodiscard]] uint64_t count_inodes() const {
+    return daemon_.get_session().get_inode_table().get_id_limit();
+  }
+
+  [[nodiscard]] uint64_t count_locks() const {
+    const LockStatistics locks = daemon_.get_node().get_status().locks;
+    return locks.cached_lock_count + locks.mastered_resource_count;
+  }
+
+  // Takes their page faults before the pause, and on another thread.
+  Task<> create_writers() {
+    writers_ = std::make_shared<StateWriters>(
+        StateWriters{SnapshotWriter(format_), SnapshotWriter(format_)});
+    const std::shared_ptr<WorkerThreads::Job> job = daemon_.get_workers().start_job(
+        [writers = writers_, inode_count = count_inodes(), lock_count = count_locks()] {
+          writers->mount.reserve(inode_count * kEncodedSizePerInode);
+          writers->node.reserve(lock_count * kEncodedSizePerLock);
+        });
+    co_await job->wait();
+  }
+
   Task<Result<>> negotiate_format() {
     Snapshot content = CO_TRY(co_await await_content(HandoverMessageType::kHello));
     SnapshotReader reader(kBaseHandoverFormat, std::move(content));
@@ -103,7 +138,9 @@ class Predecessor {
                                   .configuration = daemon_.get_configuration(),
                                   .protocol = *protocol,
                                   .supervisor_id = context_.supervisor_id,
-                                  .is_logging_to_syslog = is_logging_to_syslog()});
+                                  .is_logging_to_syslog = is_logging_to_syslog(),
+                                  .inode_count = count_inodes(),
+                                  .lock_count = count_locks()});
     writer.write_descriptor(context_.channel.get_descriptor());
     writer.write_descriptor(context_.shared_state_descriptor);
     CO_TRY(send_content(HandoverMessageType::kMountDescription, writer));
@@ -115,6 +152,10 @@ class Predecessor {
   // Returns only with an error.
   Task<Result<>> attempt_handover(Duration drain_timeout) {
     ++pause_.attempt_count;
+    // A request that is blocked, as by a failed node, would make the pause futile.
+    if (const Duration age = daemon_.get_session().get_oldest_request_age(); age > drain_timeout) {
+      co_return make_error(ETIMEDOUT, "a request has been running for {} ms", age / 1ms);
+    }
     CO_TRY(co_await run_step(daemon_.get_node().prepare_handover(),
                              loop_.get_time() + kRetryTimeout,
                              "the node did not write its cached data"));
@@ -134,11 +175,10 @@ class Predecessor {
     });
     CO_TRY(co_await run_step(daemon_.get_session().suspend(), deadline,
                              "the running requests did not finish"));
-    const TimePoint drain_end = loop_.get_time();
+    log_step("the requests have finished");
     CO_TRY(co_await run_step(daemon_.get_node().suspend(), deadline,
                              "the disk commands did not finish"));
-    log_info("handing over: the requests took {} us to finish, and the disk commands {} us",
-             (drain_end - pause_.start_time) / 1us, (loop_.get_time() - drain_end) / 1us);
+    log_step("the node is suspended");
 
     // Nothing suspends from here on, because the saved state must stay current.
     co_return explain_result(transfer_state(), "it had restored the state");
@@ -146,16 +186,19 @@ class Predecessor {
 
   // Returns only with an error.
   Result<> transfer_state() {
-    SnapshotWriter mount_writer(format_);
+    SnapshotWriter& mount_writer = writers_->mount;
+    std::future<Result<>> mount_result = std::async(
+        std::launch::async, [&] { return daemon_.get_session().save_state(mount_writer); });
+    SnapshotWriter& node_writer = writers_->node;
+    TRY(daemon_.get_node().save_state(node_writer));
+    TRY(send_content(HandoverMessageType::kNodeState, node_writer));
+    TRY(mount_result.get());
     mount_writer.write(pause_);
     mount_writer.write_descriptor(daemon_.get_control_server().get_listener());
     mount_writer.write_descriptor(client_);
-    TRY(daemon_.get_session().save_state(mount_writer));
     TRY(send_content(HandoverMessageType::kMountState, mount_writer));
-    SnapshotWriter node_writer(format_);
-    TRY(daemon_.get_node().save_state(node_writer));
-    TRY(send_content(HandoverMessageType::kNodeState, node_writer));
-    TRY(receive_content(get_channel(), HandoverMessageType::kAcceptance, kTransferTimeout));
+    TRY(receive_content(get_channel(), HandoverMessageType::kAcceptance, transfer_timeout_));
+    log_step("the state is restored");
     return commit_handover();
   }
 
@@ -213,12 +256,20 @@ class Predecessor {
   }
 
   Result<> send_content(HandoverMessageType type, const Snapshot& content) {
-    Result<> result = get_channel().send_message(type, content, kTransferTimeout);
+    log_debug("handover: sending message {} of {} bytes", static_cast<uint32_t>(type),
+              content.bytes.size());
+    transfer_timeout_ += kTransferTimeoutPerMiB * (content.bytes.size() / kMiB);
+    Result<> result = get_channel().send_message(type, content, transfer_timeout_);
     if (!result && result.error().code == EPIPE) {
       // Returns the refusal that the successor may have sent before it exited.
       TRY(receive_content(get_channel(), HandoverMessageType::kAcceptance, 0s));
     }
     return result;
+  }
+
+  void log_step(std::string_view step) const {
+    log_debug("handover: {}, {} us into the pause", step,
+              (loop_.get_time() - pause_.start_time) / 1us);
   }
 
   HandoverChannel& get_channel() { return successor_->get_channel(); }
@@ -229,6 +280,8 @@ class Predecessor {
   int client_;
   std::shared_ptr<SuccessorProcess> successor_;  // Null once it has been terminated.
   uint32_t format_ = 0;
+  Duration transfer_timeout_ = kTransferTimeout;
+  std::shared_ptr<StateWriters> writers_;
   HandoverPause pause_;
 };
 

@@ -83,6 +83,13 @@ class KernelSession final : public FuseSession {
     co_await workers_.join();
   }
 
+  [[nodiscard]] Duration get_oldest_request_age() override {
+    const auto oldest = std::ranges::find_if(requests_, [](const PendingRequest& request) {
+      return request.state == RequestState::kRunning || request.state == RequestState::kAbandoned;
+    });
+    return oldest == requests_.end() ? 0s : loop_.get_time() - oldest->arrival_time;
+  }
+
   Task<Result<>> suspend() override {
     if (file_lock_manager_ != nullptr && !is_stopping_) {
       mode_ = Mode::kDraining;
@@ -116,8 +123,8 @@ class KernelSession final : public FuseSession {
     if (mode_ != Mode::kSuspended) {
       return make_error(EBUSY, "the node has stopped serving");
     }
-    writer.write(protocol_);
     table_.save_state(writer);
+    writer.write(protocol_);
     requests_.save_state(writer);
     twins_.save_state(writer);
     page_writer_.save_state(writer);
@@ -127,11 +134,11 @@ class KernelSession final : public FuseSession {
     return {};
   }
 
-  Result<> restore_state(SnapshotReader& reader) override {
+  Result<> restore_state(InodeTable table, SnapshotReader& reader) override {
     mode_ = Mode::kSuspended;
     pages_.set_suspended(true);
+    table_ = std::move(table);
     reader.read_into(protocol_);
-    table_.restore_state(reader);
     requests_.restore_state(reader);
     for (const Request& request : requests_) {
       reader.require(Operations::find_handler(request.header.opcode).execute != nullptr &&
@@ -147,6 +154,7 @@ class KernelSession final : public FuseSession {
     return reader.get_status();
   }
 
+  [[nodiscard]] const InodeTable& get_inode_table() const override { return table_; }
   [[nodiscard]] std::optional<KernelProtocol> get_protocol() const override { return protocol_; }
 
   [[nodiscard]] uint64_t get_request_count(fuse_opcode opcode) const override {

@@ -5,6 +5,7 @@
 
 #include "base/snapshot.h"
 #include "fuse/handshake.h"
+#include "fuse/inode_table.h"
 #include "fuse/shared_state.h"
 #include "node/mount_backend.h"
 #include "runtime/reactor.h"
@@ -39,17 +40,22 @@ class FuseSession : public MountFrontend {
   // filesystem and empties the kernel's caches. Needs serve_requests(), unless that has returned.
   virtual Task<> stop() = 0;
 
+  // Returns how long ago the oldest request that suspend() would wait for has arrived, or 0.
+  [[nodiscard]] virtual Duration get_oldest_request_age() = 0;
   // Starts no further request, and returns when the running ones are answered. The session then
   // reads no request and makes no call into the node. Fails with EBUSY if it has no filesystem.
   // Call resume() after a failure or a cancellation too. detach_filesystem() also resumes it.
   virtual Task<Result<>> suspend() = 0;
   virtual void resume() = 0;
-  // Changes nothing. Fails unless the session is suspended.
+  // Writes the InodeTable, then the rest. Changes nothing, so another thread may call it while the
+  // event loop is blocked. Fails unless the session is suspended.
   virtual Result<> save_state(SnapshotWriter& writer) const = 0;
   // Call it on a new session, before serve_requests(). Sends nothing until the event loop runs. The
   // session is suspended until the node has attached its file locks or detached its filesystem.
-  virtual Result<> restore_state(SnapshotReader& reader) = 0;
+  // The caller has restored `table` from `reader`, which it can do on another thread.
+  virtual Result<> restore_state(InodeTable table, SnapshotReader& reader) = 0;
 
+  [[nodiscard]] virtual const InodeTable& get_inode_table() const = 0;
   // Returns nothing before INIT is answered.
   [[nodiscard]] virtual std::optional<KernelProtocol> get_protocol() const = 0;
   // Returns the number of requests with `opcode` that have arrived.

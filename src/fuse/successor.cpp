@@ -1,5 +1,8 @@
 #include "fuse/successor.h"
 
+#include <future>
+
+#include "base/heap.h"
 #include "base/log.h"
 #include "base/system_log.h"
 #include "fuse/daemon.h"
@@ -18,6 +21,10 @@ constexpr Duration kCheckTimeout = 8s;
 // For the supervisor and the view to catch up with the new daemon.
 constexpr Duration kCompletionTimeout = 5s;
 constexpr Duration kCompletionPollInterval = 2ms;
+
+// Measured, including the messages.
+constexpr size_t kMemoryPerInode = 450;
+constexpr size_t kMemoryPerLock = 280;
 
 // A page fault in the executable would wait for the daemon itself.
 Result<> check_executable_location(const std::filesystem::path& mountpoint) {
@@ -55,11 +62,11 @@ class Successor {
     TRY(send_message(HandoverMessageType::kHello, hello.take_snapshot().value()));
     TRY(create_daemon());
     TRY(check_node());
+    prefault_memory();
     TRY(send_message(HandoverMessageType::kAcceptance));
     TRY(daemon_->get_reactor().run(channel_.wait_until_readable(daemon_->get_reactor())));
     // The event loop must not run from here until the commit.
-    TRY(restore_mount());
-    TRY(restore_node());
+    TRY(restore_state());
     TRY(send_message(HandoverMessageType::kAcceptance));
     TRY(receive_message(HandoverMessageType::kCommit));
     shared_state_->record_handover(predecessor_, ::getpid(), description_.format);
@@ -93,26 +100,41 @@ class Successor {
         get_loop(), kCheckTimeout, daemon_->get_node().check_handover(std::move(description))));
   }
 
-  Result<> restore_mount() {
-    Snapshot content = TRY(receive_message(HandoverMessageType::kMountState));
-    SnapshotReader reader(description_.format, std::move(content));
+  // The thread that decodes the table gets the heap of `table_thread`, which has ended by then.
+  void prefault_memory() const {
+    const std::jthread table_thread(prefault_heap, description_.inode_count * kMemoryPerInode);
+    prefault_heap(description_.lock_count * kMemoryPerLock);
+  }
+
+  // The inode table is the bulk of the mount's state, and is decoded in parallel with the node.
+  Result<> restore_state() {
+    Snapshot node_content = TRY(receive_message(HandoverMessageType::kNodeState));
+    std::optional<SnapshotReader> mount_reader;
+    InodeTable table;
+    std::future<Result<>> table_result = std::async(std::launch::async, [&]() -> Result<> {
+      Snapshot content = TRY(receive_message(HandoverMessageType::kMountState));
+      table.restore_state(mount_reader.emplace(description_.format, std::move(content)));
+      return mount_reader->get_status();
+    });
+    SnapshotReader node_reader(description_.format, std::move(node_content));
+    TRY(daemon_->get_node().restore_state(node_reader));
+    TRY(node_reader.check_complete());
+    log_debug("handover: the node is restored");
+    TRY(table_result.get());
+    return restore_mount(std::move(table), *mount_reader);
+  }
+
+  Result<> restore_mount(InodeTable table, SnapshotReader& reader) {
+    TRY(daemon_->get_session().restore_state(std::move(table), reader));
     reader.read_into(pause_);
     FileDescriptor listener = reader.read_descriptor();
     FileDescriptor client = reader.read_descriptor();
-    TRY(daemon_->get_session().restore_state(reader));
     TRY(reader.check_complete());
     TRY(daemon_->create_control_server(std::move(listener)));
     daemon_->get_control_server().adopt_client(std::move(client), report_outcome());
     predecessor_ = shared_state_->daemon;
     shared_state_->lock_liveness_mutex(predecessor_.handover_count + 1);
     return {};
-  }
-
-  Result<> restore_node() {
-    Snapshot content = TRY(receive_message(HandoverMessageType::kNodeState));
-    SnapshotReader reader(description_.format, std::move(content));
-    TRY(daemon_->get_node().restore_state(reader));
-    return reader.check_complete();
   }
 
   // Returns the response to the request that started the upgrade.

@@ -87,9 +87,10 @@ FileDescriptor open_null_device() {
 TEST(HandoverFormatTest, EncodesMessages) {
   expect_encoding(HandoverHello{7, "1.0", {1, 2}},
                   "07000000 03000000 312e30 02000000 01000000 02000000");
-  expect_encoding(MountDescription{1, "v", "/m", {"d", "o", "n"}, {2, 3, 4, 5}, 6, true},
-                  "01000000 01000000 76 02000000 2f6d 01000000 64 01000000 6f 01000000 6e"
-                  "02000000 03000000 04000000 05000000 06000000 01");
+  expect_encoding(
+      MountDescription{1, "v", "/m", {"d", "o", "n"}, {2, 3, 4, 5}, 6, true, 7, 8},
+      "01000000 01000000 76 02000000 2f6d 01000000 64 01000000 6f 01000000 6e"
+      "02000000 03000000 04000000 05000000 06000000 01 0700000000000000 0800000000000000");
   expect_encoding(HandoverPause{TimePoint(258ns), 3}, "0201000000000000 03000000");
   expect_encoding(SupervisorHeader{1, 2, true}, "01000000 02000000 01");
   expect_bytes(encode_refusal({EINVAL, "no"}).bytes, "02000000 6e6f");
@@ -159,11 +160,14 @@ class SessionStateTest : public testing::Test {
     Snapshot snapshot{{bytes.begin(), bytes.end()}};
     snapshot.descriptors.push_back(open_process(::getpid()));
     SnapshotReader reader(kFormat, std::move(snapshot));
-    TRY(session_->restore_state(reader));
+    InodeTable table;
+    table.restore_state(reader);
+    TRY(reader.get_status());
+    TRY(session_->restore_state(std::move(table), reader));
     return reader.check_complete();
   }
 
-  std::string state_ = fmt::format("{}{}{}", kProtocol, kInodeTable, kPendingWork);
+  std::string state_ = fmt::format("{}{}{}", kInodeTable, kProtocol, kPendingWork);
   std::unique_ptr<Reactor> reactor_ = Reactor::create().value();
   std::pair<HandoverChannel, HandoverChannel> device_ = HandoverChannel::create_pair().value();
   SharedState::Pointer shared_state_ = SharedState::create().value();
@@ -213,7 +217,7 @@ TEST(HandoverChannelTest, EncodesFrame) {
   auto [sender, receiver] = HandoverChannel::create_pair().value();
   Snapshot content{decode_hex("abcd")};
   content.descriptors.push_back(open_null_device());
-  ASSERT_OK(sender.send_message(HandoverMessageType::kMountState, content, 0s));
+  ASSERT_OK(sender.send_message(HandoverMessageType::kNodeState, content, 0s));
   Bytes frame(23);
   ASSERT_EQ(::recv(receiver.get_descriptor(), frame.data(), frame.size(), MSG_DONTWAIT), 23);
   expect_bytes(frame, "5246484f 04000000 01000000 0200000000000000 abcd 00");

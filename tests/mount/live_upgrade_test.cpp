@@ -9,7 +9,9 @@
 #include "cluster/text_file.h"
 #include "mount/cluster_fixture.h"
 #include "mount/locking_process.h"
+#include "mount/other_user.h"
 #include "mount/write_load.h"
+#include "node/control_client.h"
 #include "support/shared_mapping.h"
 
 namespace rollfs {
@@ -310,7 +312,7 @@ class PostponedUpgradeTest : public LiveUpgradeTest {
     });
     ASSERT_EQ(read_.wait_for(kWaitObservationPeriod), std::future_status::timeout);
     upgrade_ = std::async(std::launch::async, run_upgrade, get_path(0), ROLLFS_EXECUTABLE);
-    ASSERT_TRUE(wait_for_log_text(0, "the upgrade is postponed"));
+    ASSERT_TRUE(wait_for_log_text(0, "the upgrade is postponed: a request has been running"));
   }
 
   void TearDown() override {
@@ -403,6 +405,20 @@ TEST_F(LiveUpgradeTest, KeepsServingAfterEachFailureOfTheNewBinary) {
   EXPECT_EQ(read_all(scratch), "cached");
   EXPECT_OK(load.stop());
   load.verify_durable_files(get_path(1));
+}
+
+TEST_F(LiveUpgradeTest, RunsNoBinaryForAnotherUser) {
+  ASSERT_TRUE(start_cluster(1));
+  const Path marker = get_directory() / "marker";
+  const nlohmann::json request = {{"command", "upgrade_node"},
+                                  {"binary", create_script("touch " + marker.string()).string()}};
+  const LockingProcess caller([&] {
+    return ::setuid(kUser) == 0 ? get_error_code(call_daemon(get_path(0), request)) : errno;
+  });
+  EXPECT_EQ(caller.wait_for_result(), EACCES);
+  EXPECT_FALSE(exists(marker));
+  EXPECT_EQ(get_error_code(call_daemon(get_path(0), request)), ECANCELED);
+  EXPECT_TRUE(exists(marker));
 }
 
 TEST_F(LiveUpgradeTest, KillsHangingScriptWithItsChildren) {

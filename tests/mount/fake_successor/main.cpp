@@ -24,8 +24,8 @@ class FakeSuccessor {
     TRY(inject_fault("preflight"));
     TRY(channel_.send_message(HandoverMessageType::kAcceptance, {}, kTimeout));
     TRY(inject_fault("drain"));
-    TRY(receive_content(channel_, HandoverMessageType::kMountState, kTimeout));
     TRY(receive_content(channel_, HandoverMessageType::kNodeState, kTimeout));
+    TRY(receive_content(channel_, HandoverMessageType::kMountState, kTimeout));
     return inject_fault("restore");
   }
 
