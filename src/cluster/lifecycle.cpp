@@ -1,6 +1,7 @@
 #include "cluster/lifecycle.h"
 
 #include <csignal>
+#include <future>
 
 #include "base/log.h"
 #include "base/parse.h"
@@ -17,6 +18,7 @@ constexpr uint64_t kDefaultVolumeSize = 200 * kTiB;
 constexpr Duration kStartTimeout = 120s;
 constexpr Duration kStopTimeout = 60s;
 constexpr Duration kKillTimeout = 30s;
+constexpr size_t kUnmountThreadCount = 32;
 // Precedes the error with which a rollfs command exits.
 constexpr std::string_view kFailurePrefix = "rollfs: ";
 
@@ -57,19 +59,34 @@ Result<> check_stopped(const ClusterDirectory& cluster, const NodeIndexes& index
   return {};
 }
 
-// Attempts every node, and returns the last error.
+// Attempts every node, and returns the last error. An unmount waits for a grace period of the
+// kernel and evicts every cached inode, so several run at once.
 Result<> unmount_nodes(const ClusterDirectory& cluster, const NodeIndexes& indexes) {
   const FuseMountTable mounts = TRY(read_fuse_mount_table());
-  Result<> result;
-  for (const NodeIndex index : indexes) {
-    const auto mount = mounts.find(cluster.get_mountpoint(index));
-    if (mount == mounts.end()) {
-      continue;
+  const auto unmount_share = [&](size_t first_position) {
+    Result<> result;
+    for (size_t position = first_position; position < indexes.size();
+         position += kUnmountThreadCount) {
+      const auto mount = mounts.find(cluster.get_mountpoint(indexes[position]));
+      if (mount == mounts.end()) {
+        continue;
+      }
+      Result<> removal =
+          remove_fuse_mount(mount->first, mount->second, cluster.get_log_path("umount"));
+      if (!removal) {
+        result = std::move(removal);
+      }
     }
-    Result<> removal =
-        remove_fuse_mount(mount->first, mount->second, cluster.get_log_path("umount"));
-    if (!removal) {
-      result = std::move(removal);
+    return result;
+  };
+  std::vector<std::future<Result<>>> shares(std::min(indexes.size(), kUnmountThreadCount));
+  for (size_t index = 0; index < shares.size(); ++index) {
+    shares[index] = std::async(std::launch::async, unmount_share, index);
+  }
+  Result<> result;
+  for (std::future<Result<>>& share : shares) {
+    if (Result<> share_result = share.get(); !share_result) {
+      result = std::move(share_result);
     }
   }
   return result;
