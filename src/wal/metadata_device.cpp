@@ -33,7 +33,12 @@ Task<Result<Metadata>> MetadataDevice::read_block(BlockNumber block) const {
 }
 
 Task<Result<>> MetadataDevice::write_sector(uint64_t offset, const Metadata& metadata) const {
-  return disk_.write(offset, {encode(offset, superblock_.sector_size, metadata)},
+  return write_adjacent_sectors(offset, {&metadata, 1});
+}
+
+Task<Result<>> MetadataDevice::write_adjacent_sectors(uint64_t offset,
+                                                      std::span<const Metadata> sectors) const {
+  return disk_.write(offset, {encode(offset, superblock_.sector_size, sectors)},
                      Durability::kDurable);
 }
 
@@ -48,7 +53,7 @@ Task<Result<>> MetadataDevice::write_sectors(EventLoop& loop,
 }
 
 Buffer MetadataDevice::encode_block(BlockNumber block, const Metadata& metadata) const {
-  return encode(block * kBlockSize, kBlockSize, metadata);
+  return encode(block * kBlockSize, kBlockSize, {&metadata, 1});
 }
 
 Result<Metadata> MetadataDevice::decode(ByteSpan bytes, uint64_t offset) const {
@@ -59,9 +64,13 @@ Result<Metadata> MetadataDevice::decode(ByteSpan bytes, uint64_t offset) const {
   return metadata;
 }
 
-Buffer MetadataDevice::encode(uint64_t offset, size_t size, const Metadata& metadata) const {
-  Buffer buffer = Buffer::allocate(size);
-  encode_metadata(metadata, superblock_.volume_id, offset, buffer.get_mutable_span());
+Buffer MetadataDevice::encode(uint64_t offset, size_t unit_size,
+                              std::span<const Metadata> units) const {
+  Buffer buffer = Buffer::allocate(units.size() * unit_size);
+  for (size_t index = 0; index < units.size(); ++index) {
+    encode_metadata(units[index], superblock_.volume_id, offset + (index * unit_size),
+                    buffer.get_mutable_span().subspan(index * unit_size, unit_size));
+  }
   return buffer;
 }
 

@@ -20,6 +20,9 @@ class MetadataDevice {
   [[nodiscard]] Task<Result<Metadata>> read_block(BlockNumber block) const;
   // The write is durable on return.
   [[nodiscard]] Task<Result<>> write_sector(uint64_t offset, const Metadata& metadata) const;
+  // As write_sector(), with one command. Only each sector by itself is atomic.
+  [[nodiscard]] Task<Result<>> write_adjacent_sectors(uint64_t offset,
+                                                      std::span<const Metadata> sectors) const;
   // Writes in parallel.
   [[nodiscard]] Task<Result<>> write_sectors(EventLoop& loop,
                                              const std::vector<SectorUpdate>& sectors) const;
@@ -28,7 +31,8 @@ class MetadataDevice {
 
  private:
   [[nodiscard]] Result<Metadata> decode(ByteSpan bytes, uint64_t offset) const;
-  [[nodiscard]] Buffer encode(uint64_t offset, size_t size, const Metadata& metadata) const;
+  [[nodiscard]] Buffer encode(uint64_t offset, size_t unit_size,
+                              std::span<const Metadata> units) const;
 
   BlockDevice& disk_;
   const Superblock& superblock_;

@@ -8,6 +8,8 @@
 namespace rollfs {
 namespace {
 
+// A lock that covers one of the sectors cannot move until the whole write has completed.
+constexpr uint64_t kMaxHomeWriteSize = 32 * kKiB;
 constexpr uint64_t kMaxEntriesInFlight = 4;
 constexpr uint64_t kMaxStagedSize = 2 * kMiB;
 // Sectors reach home this soon, so that a later downconversion usually has nothing to write.
@@ -303,27 +305,85 @@ Task<Result<>> WriteAheadLog::write_home(SectorPtr sector) {
   const uint64_t version = sector->logged_.version;
   while (!failure_ && sector->home_version_ < version) {
     if (!std::exchange(sector->is_being_written_, true)) {
-      tasks_.spawn(run_home_write(sector));
+      tasks_.spawn(run_home_write({sector}));
     }
     co_await home_progress_.wait();
   }
   co_return get_status();
 }
 
-Task<> WriteAheadLog::run_home_write(SectorPtr sector) {
-  const Metadata content = sector->logged_;
-  Result<> result = co_await wait_until_durable(sector->logged_sequence_);
+// As write_home() for every sector, but with one disk command for adjacent sectors, which the
+// records of files that were created together are.
+Task<Result<>> WriteAheadLog::write_all_home() {
+  struct Target {
+    SectorPtr sector;
+    uint64_t version = 0;
+
+    [[nodiscard]] bool is_reached() const { return sector->home_version_ >= version; }
+  };
+  std::vector<Target> targets;
+  targets.reserve(unwritten_.size());
+  for (const auto& [offset, sector] : unwritten_) {
+    targets.push_back({sector, sector->logged_.version});
+  }
+  std::ranges::sort(targets, {}, [](const Target& target) { return target.sector->offset_; });
+  // A second pass writes the sectors of which an older version was in flight during the first.
+  while (!failure_ && !targets.empty()) {
+    std::vector<SectorPtr> idle_sectors;
+    for (const Target& target : targets) {
+      if (!target.is_reached() && !std::exchange(target.sector->is_being_written_, true)) {
+        idle_sectors.push_back(target.sector);
+      }
+    }
+    start_home_writes(std::move(idle_sectors));
+    for (const Target& target : targets) {
+      while (!failure_ && !target.is_reached() && target.sector->is_being_written_) {
+        co_await home_progress_.wait();
+      }
+    }
+    std::erase_if(targets, std::mem_fn(&Target::is_reached));
+  }
+  co_return get_status();
+}
+
+// `sectors` is sorted by offset.
+void WriteAheadLog::start_home_writes(std::vector<SectorPtr> sectors) {
+  for (auto first = sectors.begin(); first != sectors.end();) {
+    auto last = std::next(first);
+    for (uint64_t size = superblock_.sector_size;
+         last != sectors.end() && size < kMaxHomeWriteSize &&
+         (*last)->offset_ == (*first)->offset_ + size;
+         size += superblock_.sector_size) {
+      ++last;
+    }
+    tasks_.spawn(run_home_write({std::exchange(first, last), last}));
+  }
+}
+
+// `sectors` are adjacent.
+Task<> WriteAheadLog::run_home_write(std::vector<SectorPtr> sectors) {
+  std::vector<Metadata> contents;
+  contents.reserve(sectors.size());
+  uint64_t sequence = 0;
+  for (const SectorPtr& sector : sectors) {
+    contents.push_back(sector->logged_);
+    sequence = std::max(sequence, sector->logged_sequence_);
+  }
+  Result<> result = co_await wait_until_durable(sequence);
   if (result) {
-    result = co_await device_.write_sector(sector->offset_, content);
+    result = co_await device_.write_adjacent_sectors(sectors.front()->offset_, contents);
   }
   if (!result) {
     fail(result.error());
     co_return;
   }
-  sector->home_version_ = content.version;
-  sector->is_being_written_ = false;
-  if (sector->is_at_home()) {
-    unwritten_.erase(sector->offset_);
+  for (size_t index = 0; index < sectors.size(); ++index) {
+    Sector& sector = *sectors[index];
+    sector.home_version_ = contents[index].version;
+    sector.is_being_written_ = false;
+    if (sector.is_at_home()) {
+      unwritten_.erase(sector.offset_);
+    }
   }
   home_progress_.notify_all();
 }
@@ -359,12 +419,7 @@ Task<> WriteAheadLog::run_checkpointer() {
 
 Task<Result<>> WriteAheadLog::write_checkpoint() {
   const LogHeader header{header_.log_id, head_position_, next_sequence_};
-  std::vector<Task<Result<>>> writes;
-  writes.reserve(unwritten_.size());
-  for (const auto& [offset, sector] : unwritten_) {
-    writes.push_back(write_home(sector));
-  }
-  CO_TRY(co_await run_all(environment_.loop, std::move(writes)));
+  CO_TRY(co_await write_all_home());
   CO_TRY(co_await wait_until_durable(header.tail_sequence - 1));
   if (head_position_ - header_.tail_position > get_log_ring_size(superblock_) / 2) {
     count_probe("wal.log_full");

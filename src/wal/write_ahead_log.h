@@ -131,7 +131,9 @@ class WriteAheadLog {
   Task<> run_checkpointer();
   Task<Result<>> write_checkpoint();
   Task<Result<>> write_home(SectorPtr sector);
-  Task<> run_home_write(SectorPtr sector);
+  Task<Result<>> write_all_home();
+  void start_home_writes(std::vector<SectorPtr> sectors);
+  Task<> run_home_write(std::vector<SectorPtr> sectors);
   Task<Result<>> write_header(LogHeader header);
 
   Environment environment_;

@@ -10,7 +10,7 @@
 namespace rollfs {
 namespace {
 
-constexpr std::string_view kDefaultSeeds = "1-32";
+constexpr std::string_view kDefaultSeeds = "1-36";
 
 TEST(ClusterSimulationTest, KeepsItsPromisesUnderRandomFaults) {
   const char* selection = std::getenv("ROLLFS_SIMULATION_SEEDS");

@@ -77,6 +77,22 @@ TEST_P(WriteAheadLogTest, CommitsAndCheckpointsWithoutARequest) {
   EXPECT_EQ(read_log_header().tail_sequence, 2);
 }
 
+TEST_P(WriteAheadLogTest, CheckpointWritesAdjacentSectorsWithOneCommand) {
+  const std::array<size_t, 5> indexes = {3, 1, 2, 6, 5};
+  for (const size_t index : indexes) {
+    update_sector(load_sector(index), std::to_string(index));
+  }
+  ASSERT_OK(commit());
+  const uint64_t initial_write_count = disk_.get_statistics().write_count;
+  ASSERT_OK(run_task(log_->checkpoint()));
+  // Two ranges and the header of the log.
+  EXPECT_EQ(disk_.get_statistics().write_count - initial_write_count, 3);
+  for (const size_t index : indexes) {
+    EXPECT_EQ(read_home(index), make_metadata(1, std::to_string(index)));
+  }
+  EXPECT_EQ(read_home(4), Metadata{});
+}
+
 TEST_P(WriteAheadLogTest, FlushCommitsTheWholeTransactionAndWritesOneSectorHome) {
   const std::array sectors = {load_sector(0), load_sector(1)};
   update_sector(sectors[0], "flushed");
