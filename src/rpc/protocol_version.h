@@ -26,8 +26,10 @@ constexpr bool has_feature(ProtocolVersion version, ProtocolFeature feature) {
 // code tests a feature and never compares versions. See docs/adding-a-version.md.
 inline constexpr ProtocolVersion kProtocol10{.major = 1, .minor = 0};
 
+inline constexpr ProtocolVersion kProtocol11{.major = 1, .minor = 1};
+
 // In ascending order.
-inline constexpr std::array kSupportedVersions{kProtocol10};
+inline constexpr std::array kSupportedVersions{kProtocol10, kProtocol11};
 
 // Returns the versions of kSupportedVersions that are at most `limit`.
 std::vector<ProtocolVersion> get_supported_versions(std::optional<ProtocolVersion> limit = {});

@@ -32,7 +32,7 @@ TEST_F(ClusterCommandTest, StatusDescribesNodeAndMembers) {
   ASSERT_TRUE(start_cluster(2));
   ASSERT_TRUE(wait_for_members(0, 2));
   const nlohmann::json status = get_status(0);
-  EXPECT_EQ(status.at("protocol_version"), "1.0");
+  EXPECT_EQ(status.at("protocol_version"), "1.1");
   EXPECT_EQ(status.at("orphan_count"), 0);
   EXPECT_TRUE(status.at("lock_resource_count").is_number());
   EXPECT_TRUE(status.at("lock_messages_sent").is_number());
@@ -45,7 +45,7 @@ TEST_F(ClusterCommandTest, StatusDescribesNodeAndMembers) {
     EXPECT_THAT(member.at("supported_protocol_versions"), testing::Contains("1.0"));
   }
   EXPECT_THAT(run_rollfs("status " + get_path(0).string()).output,
-              testing::ContainsRegex("protocol_version: +1.0"));
+              testing::ContainsRegex("protocol_version: +1.1"));
 }
 
 TEST_F(ClusterCommandTest, DownWorksInEveryState) {
