@@ -100,6 +100,11 @@ Result<> run_power_cycle_disk(const ClusterArguments& arguments) {
   return power_cycle_disk(cluster);
 }
 
+Result<> run_grow_disk(const ClusterArguments& arguments) {
+  ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kExclusive));
+  return grow_disk(cluster, arguments.cluster.volume_size.value_or(0));
+}
+
 Result<> run_partition(const ClusterArguments& arguments) {
   const ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kShared));
   return partition_network(cluster, arguments.node_indexes, arguments.is_one_way);
@@ -161,6 +166,11 @@ class ClusterParser {
 
     add_command("power-cycle-disk", "Lose, reorder and tear the writes that are not durable",
                 run_power_cycle_disk);
+
+    CLI::App& grow = add_command("grow-disk", "Enlarge the disk, for `rollfs grow`", run_grow_disk);
+    add_parsed_option(grow, "--size", arguments_->cluster.volume_size, parse_size,
+                      "New size, such as 400T")
+        ->required();
 
     CLI::App& partition = add_command("partition", "Partition the peer network", run_partition);
     partition.add_option("--nodes", arguments_->node_indexes, "The nodes of one side, such as 0,1")

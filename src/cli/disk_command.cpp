@@ -7,7 +7,9 @@
 #include "base/parse.h"
 #include "cli/disk_check_command.h"
 #include "cli/parsed_option.h"
+#include "disk/control_client.h"
 #include "disk_server/disk_server.h"
+#include "runtime/reactor.h"
 
 namespace rollfs {
 namespace {
@@ -29,6 +31,32 @@ Result<> serve_disk(const DiskServerOptions& options) {
   return {};
 }
 
+struct GrowArguments {
+  std::string url;
+  uint64_t size = 0;
+  std::string key_file;
+};
+
+Result<> run_disk_grow(const GrowArguments& arguments) {
+  const std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
+  DiskControlClient client(reactor->get_environment(), arguments.url, arguments.key_file);
+  return reactor->run(client.grow_disk(arguments.size));
+}
+
+void add_disk_grow_command(CLI::App& disk, CommandAction& action) {
+  const auto arguments = std::make_shared<GrowArguments>();
+  CLI::App* command = disk.add_subcommand("grow", "Enlarge the image of a running stand-in");
+  command->add_option("URL", arguments->url, "tcp://HOST:PORT")->required();
+  add_parsed_option(*command, "--size", arguments->size, parse_size,
+                    "New size, which a later `disk serve` needs too")
+      ->required();
+  command->add_option("--key-file", arguments->key_file,
+                      "File with the access key (default: $ROLLFS_DISK_KEY_FILE)");
+  command->footer("Example:\n  rollfs disk grow tcp://127.0.0.1:7600 --size 400T");
+  command->callback(
+      [arguments, &action] { action = [arguments] { return run_disk_grow(*arguments); }; });
+}
+
 }  // namespace
 
 void add_disk_command(CLI::App& app, CommandAction& action) {
@@ -36,6 +64,7 @@ void add_disk_command(CLI::App& app, CommandAction& action) {
   CLI::App* disk = app.add_subcommand("disk", "Check a shared disk, or run the stand-in for one");
   disk->require_subcommand(1);
   add_disk_check_command(*disk, action);
+  add_disk_grow_command(*disk, action);
   CLI::App* command = disk->add_subcommand("serve", "Serve a sparse image over TCP until SIGTERM");
   command
       ->add_option("IMAGE_DIRECTORY", options->image_directory,

@@ -140,6 +140,14 @@ Result<> power_cycle_disk(const ClusterDirectory& cluster) {
                            [](DiskControlClient& client) { return client.inject_power_loss(); });
 }
 
+Result<> grow_disk(ClusterDirectory& cluster, uint64_t size) {
+  TRY(send_disk_request(cluster,
+                        [size](DiskControlClient& client) { return client.grow_disk(size); }));
+  ClusterConfiguration configuration = cluster.get_configuration();
+  configuration.volume_size = size;
+  return cluster.store_configuration(configuration);
+}
+
 Result<> heal_cluster(const ClusterDirectory& cluster) {
   const NodeIndexes indexes = cluster.get_node_indexes();
   Result<> result = send_disk_request(

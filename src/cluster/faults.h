@@ -25,6 +25,8 @@ Result<> set_disk_disconnected(const ClusterDirectory& cluster, NodeIndex index,
                                bool is_disconnected);
 // Loses, reorders and tears the writes that are not durable.
 Result<> power_cycle_disk(const ClusterDirectory& cluster);
+// Enlarges the disk, but not the volume on it.
+Result<> grow_disk(ClusterDirectory& cluster, uint64_t size);
 
 // Ends every fault above. Does not start nodes that were stopped or killed.
 Result<> heal_cluster(const ClusterDirectory& cluster);

@@ -25,6 +25,9 @@ class CommandChannel {
   // Commands are sent in the order of the calls.
   Task<Reply> execute_command(DiskRequestHeader header, BufferList payload);
 
+  // As of the latest connection.
+  [[nodiscard]] const DiskDescription& get_description() const { return description_; }
+
   // Returns once no command that was cancelled before this call can execute any more.
   Task<> drain_cancelled_commands();
 

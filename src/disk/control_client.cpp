@@ -37,6 +37,10 @@ Task<Result<>> DiskControlClient::inject_power_loss() {
   return inject_fault({.opcode = DiskOpcode::kInjectPowerLoss}, {});
 }
 
+Task<Result<>> DiskControlClient::grow_disk(uint64_t size) {
+  return inject_fault({.opcode = DiskOpcode::kGrow, .argument = size}, {});
+}
+
 Task<Result<DiskStatistics>> DiskControlClient::get_statistics() {
   const Buffer payload =
       CO_TRY(co_await execute_command({.opcode = DiskOpcode::kGetStatistics}, {}));

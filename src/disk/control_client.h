@@ -27,6 +27,8 @@ class DiskControlClient {
   // Loses, reorders and tears the writes that are not durable, and closes every connection.
   // Reservations persist, and the disk is available again at once.
   Task<Result<>> inject_power_loss();
+  // Makes the disk `size` bytes large, and closes every connection, so that its client learns that.
+  Task<Result<>> grow_disk(uint64_t size);
   Task<Result<DiskStatistics>> get_statistics();
 
  private:

@@ -67,7 +67,7 @@ class TcpBlockDevice final : public BlockDevice {
         bulk_channel_(environment, endpoint, {identity.initiator, DiskLane::kBulk, identity.label},
                       description_, nullptr) {}
 
-  [[nodiscard]] uint64_t get_size() const override { return description_.size; }
+  [[nodiscard]] uint64_t get_size() const override { return small_channel_.get_description().size; }
   [[nodiscard]] uint32_t get_sector_size() const override { return description_.sector_size; }
 
   Task<Result<Buffer>> read(uint64_t offset, size_t size) override {

@@ -44,6 +44,7 @@ enum class DiskOpcode : uint8_t {
   kSetLatency = 35,
   kInjectPowerLoss = 36,
   kGetStatistics = 37,
+  kGrow = 38,
 };
 
 // The argument of DiskOpcode::kSetErrorRate is the probability times this value.

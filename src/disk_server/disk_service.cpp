@@ -62,6 +62,8 @@ Result<> DiskService::inject_fault(const DiskRequest& request) {
       return target_.set_latency(Duration(argument), Duration(request.header.size.value()));
     case DiskOpcode::kInjectPowerLoss:
       return target_.inject_power_loss(environment_.random);
+    case DiskOpcode::kGrow:
+      return target_.grow_image(argument);
     default:
       return make_error(EOPNOTSUPP, "opcode {} is not a control command",
                         static_cast<int>(request.header.opcode));

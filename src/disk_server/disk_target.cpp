@@ -207,6 +207,18 @@ Result<> DiskTarget::inject_power_loss(Random& random) {
   return {};
 }
 
+Result<> DiskTarget::grow_image(uint64_t size) {
+  const std::scoped_lock lock(mutex_);
+  if (const uint64_t old_size = image_.get_geometry().size; size < old_size) {
+    return make_error(EINVAL, "the disk has {} bytes and cannot shrink to {}", old_size, size);
+  }
+  TRY(image_.grow(size));
+  for (CommandQueue* queue : get_open_queues()) {
+    queue->close();
+  }
+  return {};
+}
+
 DiskStatistics DiskTarget::get_statistics() const {
   const std::scoped_lock lock(mutex_);
   DiskStatistics statistics = statistics_;

@@ -79,6 +79,7 @@ class DiskTarget {
   Result<> set_error_rate(const std::string& label, uint64_t scaled_error_rate);
   Result<> set_latency(Duration latency, Duration jitter);
   Result<> inject_power_loss(Random& random);
+  Result<> grow_image(uint64_t size);
   [[nodiscard]] DiskStatistics get_statistics() const;
 
   [[nodiscard]] ReservationTable get_reservations() const;

@@ -42,6 +42,18 @@ uint64_t get_stripe_offset(uint64_t stripe_index, uint64_t offset) {
          (std::clamp(offset % kRowSize, chunk_start, chunk_start + kChunkSize) - chunk_start);
 }
 
+Result<> validate_geometry(ImageGeometry geometry) {
+  if (geometry.sector_size != 512 && geometry.sector_size != 4 * kKiB) {
+    return make_error(EINVAL, "sector size {} is neither 512 nor 4096", geometry.sector_size);
+  }
+  if (geometry.size == 0 || geometry.size > kMaxImageSize ||
+      geometry.size % geometry.sector_size != 0) {
+    return make_error(EINVAL, "image size {} must be a positive multiple of {} and at most {}T",
+                      geometry.size, geometry.sector_size, kMaxImageSize / kTiB);
+  }
+  return {};
+}
+
 // Reports the first error of several syncs when its last reference ends.
 class SyncGroup {
  public:
@@ -66,7 +78,7 @@ class SyncGroup {
 class FileImage final : public Image {
  public:
   FileImage(std::filesystem::path path, ImageGeometry geometry)
-      : path_(std::move(path)), geometry_(geometry) {}
+      : path_(std::move(path)), size_(geometry.size), sector_size_(geometry.sector_size) {}
 
   Result<> open_files(Random& random) {
     TRY(lock_directory());
@@ -78,12 +90,11 @@ class FileImage final : public Image {
     id_ = random.generate_integer();
     TRY(open_stripes(/*is_new=*/true));
     TRY(store_reservations({}));
-    const ImageHeader header{kImageMagic, id_, geometry_.size, geometry_.sector_size};
-    TRY(store_metadata(kHeaderFileName, as_bytes(header)));
+    TRY(store_header(size_));
     return sync_parent_directory();
   }
 
-  [[nodiscard]] ImageGeometry get_geometry() const override { return geometry_; }
+  [[nodiscard]] ImageGeometry get_geometry() const override { return {size_, sector_size_}; }
   [[nodiscard]] uint64_t get_id() const override { return id_; }
   [[nodiscard]] bool needs_sync() const override { return needs_sync_; }
 
@@ -99,6 +110,16 @@ class FileImage final : public Image {
     for (const auto& [stripe, stripe_range] : find_stripe_ranges(range)) {
       TRY(stripe->discard(stripe_range));
     }
+    return {};
+  }
+
+  Result<> grow(uint64_t size) override {
+    TRY(validate_geometry({size, sector_size_}));
+    for (uint64_t index = 0; index < kStripeCount; ++index) {
+      TRY(stripes_[index].resize(get_stripe_offset(index, size)));
+    }
+    TRY(store_header(size));
+    size_ = size;
     return {};
   }
 
@@ -170,6 +191,11 @@ class FileImage final : public Image {
     return {};
   }
 
+  Result<> store_header(uint64_t size) const {
+    const ImageHeader header{kImageMagic, id_, size, sector_size_};
+    return store_metadata(kHeaderFileName, as_bytes(header));
+  }
+
   Result<> load_header() {
     const Bytes contents = TRY(load_metadata(kHeaderFileName));
     ByteReader reader(contents);
@@ -177,10 +203,10 @@ class FileImage final : public Image {
     if (!reader.is_complete() || header.magic != kImageMagic) {
       return make_error(kErrorCorrupt, "image {} has an unknown format", path_.string());
     }
-    if (ImageGeometry{header.size, header.sector_size} != geometry_) {
+    if (ImageGeometry{header.size, header.sector_size} != get_geometry()) {
       return make_error(EINVAL, "image {} has size {} and sector size {}, not {} and {}",
                         path_.string(), header.size.value(), header.sector_size.value(),
-                        geometry_.size, geometry_.sector_size);
+                        size_.load(), sector_size_);
     }
     id_ = header.image_id;
     return {};
@@ -189,7 +215,7 @@ class FileImage final : public Image {
   Result<> open_stripes(bool is_new) {
     for (uint64_t index = 0; index < kStripeCount; ++index) {
       const std::string path = path_ / fmt::format("stripe-{:02}", index);
-      const auto size = static_cast<off_t>(get_stripe_offset(index, geometry_.size));
+      const auto size = static_cast<off_t>(get_stripe_offset(index, size_));
       FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC | (is_new ? O_CREAT : 0), 0600));
       struct stat status{};
       if (!file.is_valid() || ::fstat(file.get(), &status) != 0) {
@@ -199,7 +225,7 @@ class FileImage final : public Image {
         if (::ftruncate(file.get(), size) != 0 || ::fsync(file.get()) != 0) {
           return make_system_error("extend {} to {} bytes", path, size);
         }
-      } else if (status.st_size != size) {
+      } else if (status.st_size < size) {  // An interrupted grow() leaves it larger.
         return make_error(kErrorCorrupt, "{} has {} bytes instead of {}", path, status.st_size,
                           size);
       }
@@ -247,7 +273,8 @@ class FileImage final : public Image {
   }
 
   std::filesystem::path path_;
-  ImageGeometry geometry_;
+  std::atomic<uint64_t> size_;
+  uint32_t sector_size_;
   FileDescriptor directory_;  // Holds the lock.
   uint64_t id_ = 0;
   bool needs_sync_ = true;
@@ -258,14 +285,7 @@ class FileImage final : public Image {
 
 Result<std::unique_ptr<Image>> open_file_image(const std::filesystem::path& directory,
                                                ImageGeometry geometry, Random& random) {
-  if (geometry.sector_size != 512 && geometry.sector_size != 4 * kKiB) {
-    return make_error(EINVAL, "sector size {} is neither 512 nor 4096", geometry.sector_size);
-  }
-  if (geometry.size == 0 || geometry.size > kMaxImageSize ||
-      geometry.size % geometry.sector_size != 0) {
-    return make_error(EINVAL, "image size {} must be a positive multiple of {} and at most {}T",
-                      geometry.size, geometry.sector_size, kMaxImageSize / kTiB);
-  }
+  TRY(validate_geometry(geometry));
   auto image = std::make_unique<FileImage>(directory, geometry);
   TRY(image->open_files(random));
   return image;

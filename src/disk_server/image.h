@@ -38,6 +38,9 @@ class Image {
   virtual Result<> write(uint64_t offset, ByteSpan data) = 0;
   virtual Result<> discard(ImageRange range) = 0;
 
+  // `size` is at least the current size. Durable on return. The caller serializes these calls.
+  virtual Result<> grow(uint64_t size) = 0;
+
   // False if the image is in memory, where start_sync() has no effect.
   [[nodiscard]] virtual bool needs_sync() const = 0;
   // Calls `on_complete` from any thread once the earlier writes to `range` survive a host crash.

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <future>
+
 namespace rollfs {
 
 Result<> read_exactly(int descriptor, const std::string& path, uint64_t offset,
@@ -52,6 +54,18 @@ Result<> StripeFile::discard(ImageRange range) {
                              range.offset);
   }
   return {};
+}
+
+Result<> StripeFile::resize(uint64_t size) {
+  if (::ftruncate(file_.get(), static_cast<off_t>(size)) != 0) {
+    return make_system_error("resize {} to {} bytes", path_, size);
+  }
+  // Through the sync thread, which must see every error that the kernel reports only once.
+  is_dirty_ = true;
+  const auto synced = std::make_shared<std::promise<Result<>>>();
+  std::future<Result<>> outcome = synced->get_future();
+  start_sync([synced](Result<> result) { synced->set_value(std::move(result)); });
+  return outcome.get();
 }
 
 void StripeFile::start_sync(Image::SyncCallback on_complete) {

@@ -27,6 +27,8 @@ class StripeFile {
   Result<> read(uint64_t offset, MutableByteSpan output);
   Result<> write(uint64_t offset, ByteSpan data);
   Result<> discard(ImageRange range);
+  // Durable on return.
+  Result<> resize(uint64_t size);
 
   // One fdatasync on the thread of this file serves all the calls that arrived during the previous
   // one. After a failure every sync fails, because the kernel reports a lost write only once.

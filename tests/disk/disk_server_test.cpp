@@ -83,6 +83,24 @@ TEST_F(DiskServerTest, DataAndReservationsSurviveARestart) {
   EXPECT_THAT(run_task(unregistered->read_keys()).value(), ElementsAre(7));
 }
 
+TEST_F(DiskServerTest, GrowsForConnectedClientsAndKeepsItsSizeAcrossARestart) {
+  options.geometry.size = kGiB;
+  ASSERT_OK(restart_server());
+  const std::unique_ptr<BlockDevice> device = open_device().value();
+  ASSERT_OK(run_task(write_filled(*device, kGiB - 512, 512, 1)));
+  DiskControlClient client(environment, server->get_url());
+  EXPECT_EQ(get_error_code(run_task(client.grow_disk(kMiB))), EINVAL);
+  EXPECT_EQ(get_error_code(run_task(client.grow_disk(kTiB + 1))), EINVAL);
+  ASSERT_OK(run_task(client.grow_disk(kTiB)));
+  ASSERT_OK(run_task(write_filled(*device, kTiB - 512, 512, 2)));
+  EXPECT_EQ(device->get_size(), kTiB);
+
+  options.geometry.size = kTiB;
+  ASSERT_OK(restart_server());
+  EXPECT_EQ(copy_bytes(run_task(device->read(kGiB - 512, 512)).value()), make_filled_bytes(512, 1));
+  EXPECT_EQ(copy_bytes(run_task(device->read(kTiB - 512, 512)).value()), make_filled_bytes(512, 2));
+}
+
 TEST_F(DiskServerTest, DiscardAffectsOnlyItsRange) {
   ASSERT_OK(restart_server());
   const std::unique_ptr<BlockDevice> device = open_device().value();

@@ -20,6 +20,10 @@ class MemoryImage : public Image {
   Result<> read(uint64_t offset, MutableByteSpan output) override;
   Result<> write(uint64_t offset, ByteSpan data) override;
   Result<> discard(ImageRange range) override;
+  Result<> grow(uint64_t size) override {
+    geometry_.size = size;
+    return {};
+  }
 
   [[nodiscard]] bool needs_sync() const override { return false; }
   void start_sync(ImageRange /*range*/, SyncCallback on_complete) override { on_complete({}); }

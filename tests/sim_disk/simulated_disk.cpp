@@ -69,6 +69,8 @@ void SimulatedDisk::set_error_rate(double error_rate, const std::string& label) 
   CHECK(state_->target->set_error_rate(label, std::llround(error_rate * kErrorRateScale)));
 }
 
+void SimulatedDisk::grow_disk(uint64_t size) { CHECK(state_->target->grow_image(size)); }
+
 void SimulatedDisk::set_latency(Duration latency, Duration jitter) {
   CHECK(state_->target->set_latency(latency, jitter));
 }

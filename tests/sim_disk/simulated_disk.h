@@ -40,6 +40,7 @@ class SimulatedDisk {
   void set_error_rate(double error_rate, const std::string& label = {});
   void set_latency(Duration latency, Duration jitter);
   void inject_power_loss();
+  void grow_disk(uint64_t size);
   [[nodiscard]] DiskStatistics get_statistics() const;
 
   [[nodiscard]] std::vector<ReservationKey> get_registered_keys() const;
