@@ -29,9 +29,6 @@ Attributes AttributeOperations::make_attributes(const Inode& inode, const Direct
   attributes.modification_time =
       shared_time > index.change_time ? shared_time : index.modification_time;
   attributes.change_time = std::max({fields.change_time, index.change_time, shared_time});
-  if (index.is_shared) {
-    attributes.max_cache_duration = DirectorySharing::kAttributeCacheDuration;
-  }
   return attributes;
 }
 
@@ -51,13 +48,17 @@ Task<Result<AttributeOperations::LockedFile>> AttributeOperations::lock_file(Ino
   co_return file;
 }
 
-Task<Result<Attributes>> AttributeOperations::get_attributes(InodeId id, Freshness freshness) {
+Task<Result<Attributes>> AttributeOperations::get_attributes(InodeId id) {
   const LockedFile file =
       CO_TRY(co_await lock_file(id, LockMode::kProtectedRead, LockMode::kProtectedRead));
-  if (file.inode->is_directory() && freshness == Freshness::kCurrent) {
-    CO_TRY(co_await sharing_.refresh_times(file.directory));
+  if (!file.inode->is_directory()) {
+    co_return make_attributes(*file.inode, nullptr);
   }
-  co_return make_attributes(*file.inode, file.directory.directory.get());
+  CO_TRY(co_await sharing_.refresh_times(file.directory));
+  Attributes attributes = make_attributes(*file.inode, &*file.directory);
+  attributes.max_cache_duration =
+      DirectorySharing::get_cache_duration(*file.directory, volume_.get_loop().get_time());
+  co_return attributes;
 }
 
 Task<Result<Reservation>> AttributeOperations::prepare_xattrs(Inode& inode,

@@ -8,11 +8,6 @@ namespace rollfs {
 
 class AttributeOperations {
  public:
-  enum class Freshness : uint8_t {
-    kCurrent,
-    kCachedTimes,  // The timestamps of a shared directory may be older than usual.
-  };
-
   AttributeOperations(Volume& volume, SpaceManager& space, InodeCache& inodes, FileData& files,
                       DirectoryCache& directories, DirectorySharing& sharing)
       : volume_(volume),
@@ -22,7 +17,7 @@ class AttributeOperations {
         directories_(directories),
         sharing_(sharing) {}
 
-  Task<Result<Attributes>> get_attributes(InodeId id, Freshness freshness);
+  Task<Result<Attributes>> get_attributes(InodeId id);
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes);
 
   // `directory` is the index of `inode`, or null if that is not a directory.

@@ -109,6 +109,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return resolver_.lookup(parent, name);
   }
 
+  std::optional<TimePoint> get_entries_stable_time(InodeId directory) override {
+    return directories_.get_entries_stable_time(directory);
+  }
+
   Task<Result<>> add_reference(InodeId id) override {
     InodeReference reference = CO_TRY(co_await references_.acquire(id));
     const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
@@ -122,7 +126,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   void drop_references(InodeId id, uint64_t count) override { references_.drop(id, count); }
 
   Task<Result<Attributes>> get_attributes(InodeId id) override {
-    return attributes_.get_attributes(id, AttributeOperations::Freshness::kCurrent);
+    return attributes_.get_attributes(id);
   }
 
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) override {

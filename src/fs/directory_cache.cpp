@@ -11,6 +11,7 @@ constexpr uint64_t kPrefetchBucketCount = 64;
 Directory::Directory(Volume& volume, BlockPool& blocks, InodeId id, RecordNumber index_record,
                      SectorPtr sector, DirectoryIndexRecord record)
     : buckets(volume, blocks, TreeKind::kDirectory, std::move(record.root)),
+      stable_since(volume.get_loop().get_time()),
       volume_(volume),
       id_(id),
       index_record_(index_record),
@@ -43,6 +44,17 @@ DirectoryCache::DirectoryCache(Volume& volume, SpaceManager& space, InodeCache& 
 std::shared_ptr<Directory> DirectoryCache::find(RecordNumber number) const {
   const auto found = directories_.find(number);
   return found == directories_.end() ? nullptr : found->second;
+}
+
+std::optional<TimePoint> DirectoryCache::get_entries_stable_time(InodeId id) const {
+  const std::shared_ptr<Directory> directory = find(id.number);
+  // A guard is refused once a downconversion has started.
+  if (!directory || directory->fields_.is_shared ||
+      !volume_.locks.acquire_if_cached(make_lock_name(LockType::kDirectoryIndex, id.number),
+                                       LockMode::kProtectedRead)) {
+    return std::nullopt;
+  }
+  return directory->stable_since;
 }
 
 Task<Result<LockedDirectory>> DirectoryCache::lock(InodeId id, LockMode mode) {
@@ -100,8 +112,14 @@ Task<Result<>> DirectoryCache::prepare_downconversion(LockName name, LockMode /*
   }
   CO_TRY(co_await run_all(volume_.get_loop(), std::move(flushes)));
 
+  const std::optional<InodeId> id = references_.find(name.number);
+  if (id && (target_mode != LockMode::kProtectedRead || directory->fields_.is_shared)) {
+    co_await volume_.kernel_cache.revoke_entries(*id);
+  }
   if (target_mode != LockMode::kProtectedRead) {
-    invalidate_kernel_attributes(name.number);
+    if (id) {
+      co_await volume_.kernel_cache.revoke_attributes(*id);
+    }
     buckets_.evict_directory(name.number);
     directories_.erase(name.number);
   } else if (directory->fields_.is_shared) {

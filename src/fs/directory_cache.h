@@ -34,6 +34,8 @@ class Directory : public Serializable {
   // While positive, a lookup expects a create to follow it.
   uint8_t creation_credit = 2;
   uint16_t contention_score = 0;
+  // When this node last obtained the index lock, changed an entry or ended sharing.
+  TimePoint stable_since;
 
  private:
   friend class DirectoryCache;
@@ -69,6 +71,8 @@ class DirectoryCache : private LockHooks {
   Task<Result<LockedDirectory>> lock(InodeId id, LockMode mode);
   // Returns null if the directory is not cached.
   [[nodiscard]] std::shared_ptr<Directory> find(RecordNumber number) const;
+  // As in Filesystem.
+  [[nodiscard]] std::optional<TimePoint> get_entries_stable_time(InodeId id) const;
 
   // Returns the range of hash keys that contains `key`, with the record of its bucket.
   static Task<Result<Extent>> find_bucket(const LockedDirectory& directory, uint64_t key);

@@ -16,7 +16,10 @@ constexpr int64_t kWriterChangeWindowSeconds = 5;
 constexpr int64_t kSingleWriterSeconds = 60;
 
 constexpr Duration kPublicationDelay = 100ms;
-constexpr Duration kRefreshInterval = 350ms;
+// A time that was read is reported, also from the kernel's cache, for at most this long. With the
+// delay of publishing, a remote change shows within 1 s.
+constexpr Duration kMaxTimeAge = 700ms;
+constexpr Duration kRefreshInterval = kMaxTimeAge / 2;
 // A create and an unlink that cancel change no entry that another node could have seen. They are
 // published this rarely, only to show that the directory still has several writers.
 constexpr int64_t kCancelledChangeIntervalSeconds = 10;
@@ -123,6 +126,14 @@ Timestamp DirectorySharing::get_shared_time(const Directory& directory) {
   return std::max(directory.times->local_time, directory.times->published.modification_time);
 }
 
+Duration DirectorySharing::get_cache_duration(const Directory& directory, TimePoint now) {
+  if (!directory.get_fields().is_shared) {
+    return Duration::max();
+  }
+  const std::optional<TimePoint> read_time = directory.times->read_time;
+  return read_time ? std::max(*read_time + kMaxTimeAge - now, Duration(0)) : 0s;
+}
+
 void DirectorySharing::record_change(const LockedDirectory& directory, Bucket& bucket,
                                      uint64_t name_hash) {
   Timestamp time = volume_.get_timestamp();
@@ -134,6 +145,7 @@ void DirectorySharing::record_change(const LockedDirectory& directory, Bucket& b
     DirectoryIndexFields& fields = directory->modify_fields();
     fields.modification_time = fields.change_time = time;
     directory->invalidate_bucket_values();
+    directory->stable_since = volume_.get_loop().get_time();
     return;
   }
   const std::shared_ptr<SharedTimes>& times = directory->times;
@@ -204,6 +216,7 @@ Task<Result<>> DirectorySharing::end_sharing(const LockedDirectory& directory) {
     fields.modification_time = fields.change_time = shared_time;
   }
   fields.is_shared = false;
+  directory->stable_since = volume_.get_loop().get_time();
   count_probe("fs.directory_unshared");
   co_return {};
 }

@@ -8,10 +8,6 @@ namespace rollfs {
 
 class DirectorySharing {
  public:
-  // How long the kernel may cache the attributes of a shared directory. With the delays of
-  // publishing and reading, a remote change shows within 1 s.
-  static constexpr Duration kAttributeCacheDuration = 350ms;
-
   DirectorySharing(Volume& volume, SpaceManager& space, DirectoryCache& directories);
 
   // Locks a directory to add or remove names of files: in PR if it is shared, otherwise in EX.
@@ -24,6 +20,8 @@ class DirectorySharing {
   // Returns the time of the last change under a bucket lock, or zero if the directory is not
   // shared.
   static Timestamp get_shared_time(const Directory& directory);
+  // Returns how long the kernel may cache the timestamps of `directory`.
+  static Duration get_cache_duration(const Directory& directory, TimePoint now);
   // Moves the timestamps back into the index. Requires the index lock in EX.
   Task<Result<>> end_sharing(const LockedDirectory& directory);
 

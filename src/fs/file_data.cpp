@@ -58,12 +58,22 @@ Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode /*grante
   CO_TRY(co_await volume_.flush_record(name.number));
   if (target_mode != LockMode::kProtectedRead) {
     if (const std::optional<InodeId> id = references_.find(name.number)) {
-      volume_.kernel_cache.invalidate_attributes(*id);
+      co_await revoke_kernel_metadata(*id);
       co_await volume_.kernel_cache.invalidate_pages(*id);
     }
     inodes_.evict(name.number);
   }
   co_return {};
+}
+
+// Removing or renaming any name of a file takes its lock in EX, so that lock backs the cached name
+// of a new file.
+Task<> FileData::revoke_kernel_metadata(InodeId id) {
+  if (const std::shared_ptr<Inode> inode = inodes_.find(id.number);
+      inode && !inode->is_directory() && inode->get_fields().link_count > 0) {
+    co_await volume_.kernel_cache.revoke_name(id);
+  }
+  co_await volume_.kernel_cache.revoke_attributes(id);
 }
 
 bool FileData::is_private(const Inode& inode) const {

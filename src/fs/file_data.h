@@ -49,6 +49,9 @@ class FileData : private LockHooks {
   // and otherwise records that it is deferred.
   bool requires_commit(Inode& inode) const;
 
+  // Returns when the kernel has no attributes of `id`, and no name that its lock backs.
+  Task<> revoke_kernel_metadata(InodeId id);
+
  private:
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;

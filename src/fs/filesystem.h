@@ -36,7 +36,8 @@ struct Attributes {
 // The result of resolving or creating a name. It carries one reference to the inode.
 struct Entry {
   Attributes attributes;
-  // The caller may cache the name until KernelCache::revoke_name(). Only for directories.
+  // The caller may cache the name of this directory until KernelCache::revoke_name(). It always
+  // may for a non-directory that it has created.
   bool is_name_cacheable = false;
   bool was_created = false;
 };
@@ -114,13 +115,17 @@ class KernelCache {
  public:
   virtual ~KernelCache() = default;
 
-  // Drops the cached attributes. Never blocks.
+  // Drops the cached attributes, except those in a reply that is on its way. Never blocks.
   virtual void invalidate_attributes(InodeId id) = 0;
+  // Returns when no attributes of the inode are cached. Follows revoke_name() for a file.
+  virtual Task<> revoke_attributes(InodeId id) = 0;
   // Returns when no page of the file is cached.
   virtual Task<> invalidate_pages(InodeId id) = 0;
-  // Returns when no cached name resolves to the directory `id`, which another node is about to
-  // rename or remove.
+  // Returns when no cached name resolves to `id`, which another node may then rename or remove.
+  // Does not cover the names that revoke_entries() does.
   virtual Task<> revoke_name(InodeId id) = 0;
+  // Returns when nothing is cached on the strength of Filesystem::get_entries_stable_time().
+  virtual Task<> revoke_entries(InodeId directory) = 0;
   // The inode has no link left. Starts to drop the references that only a cached name keeps alive.
   virtual void drop_idle_references(InodeId id) = 0;
 };
@@ -140,6 +145,9 @@ class Filesystem {
   // For a file whose inode is damaged, returns a placeholder on which every call fails with
   // kErrorCorrupt. Its name can be unlinked.
   virtual Task<Result<Entry>> lookup(InodeId parent, std::string_view name) = 0;
+  // Returns a time since which the entries of `directory` are unchanged. No other node changes
+  // them before KernelCache::revoke_entries(). Returns nothing if one may.
+  virtual std::optional<TimePoint> get_entries_stable_time(InodeId /*directory*/) { return {}; }
   // Adds a reference without a name, after a rejoin. Fails with ESTALE if the file was freed.
   virtual Task<Result<>> add_reference(InodeId id) = 0;
   virtual void drop_references(InodeId id, uint64_t count) = 0;

@@ -124,8 +124,7 @@ Task<Result<NameResolver::FoundEntry>> NameResolver::find_entry(InodeId parent,
 
 Task<Result<Attributes>> NameResolver::reference_linked_inode(InodeId id) {
   InodeReference reference = CO_TRY(co_await references_.acquire(id));
-  const Attributes attributes =
-      CO_TRY(co_await attributes_.get_attributes(id, AttributeOperations::Freshness::kCachedTimes));
+  const Attributes attributes = CO_TRY(co_await attributes_.get_attributes(id));
   if (attributes.link_count == 0) {
     co_return make_error(ESTALE);
   }

@@ -53,9 +53,9 @@ void FuseChannel::send_error(uint64_t request_id, int error_code) const {
   send_message({.error = -error_code, .unique = request_id}, {});
 }
 
-void FuseChannel::invalidate_attributes(KernelInodeId inode) const {
+bool FuseChannel::invalidate_attributes(KernelInodeId inode) const {
   const fuse_notify_inval_inode_out body{.ino = inode, .off = -1};
-  send_message({.error = FUSE_NOTIFY_INVAL_INODE}, as_message(body));
+  return send_message({.error = FUSE_NOTIFY_INVAL_INODE}, as_message(body));
 }
 
 void FuseChannel::invalidate_pages(KernelInodeId inode, FileRange range) const {

@@ -49,8 +49,8 @@ class FuseChannel {
   void send_reply(uint64_t request_id, ByteSpan body, const BufferList& data = {}) const;
   void send_error(uint64_t request_id, int error_code) const;
 
-  // Never blocks.
-  void invalidate_attributes(KernelInodeId inode) const;
+  // Never blocks. Returns false if the kernel does not have `inode`.
+  bool invalidate_attributes(KernelInodeId inode) const;
   // Blocks until every page-cache READ within `range` has been answered.
   void invalidate_pages(KernelInodeId inode, FileRange range) const;
   // Blocks until every request that holds the kernel's lock on `parent` has been answered.

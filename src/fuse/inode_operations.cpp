@@ -57,11 +57,8 @@ Task<Result<size_t>> copy_chunk(Filesystem& filesystem, InodeId source, uint64_t
 Task<Result<Reply>> Operations::get_attributes(Request& request) {
   const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
   const Attributes attributes = CO_TRY(co_await filesystem_.get_attributes(id));
-  // The kernel would not notice that a write cleared these bits.
-  const bool has_privileges =
-      S_ISREG(attributes.mode) && (attributes.mode & (S_ISUID | S_ISGID)) != 0;
   co_return Reply{.body = fuse_attr_out{.attr = encode_attributes(attributes)},
-                  .max_cache_duration = has_privileges ? 0s : attributes.max_cache_duration};
+                  .max_attribute_duration = get_attribute_duration(attributes)};
 }
 
 // Also serves O_TRUNC, which the kernel sends after the OPEN and all of its own checks.

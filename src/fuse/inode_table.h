@@ -36,7 +36,7 @@ struct Name {
 struct KernelInode {
   InodeId id;
   uint64_t lookup_count = 0;  // 0 marks an unused element of the table.
-  // The kernel has stopped using the name of this directory by this time.
+  // The kernel has stopped using the name of this directory or new file by this time.
   TimePoint name_expiry;
   uint32_t open_count = 0;
   uint32_t read_write_count = 0;  // The part of `open_count` that has O_RDWR.

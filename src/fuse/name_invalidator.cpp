@@ -20,7 +20,7 @@ Task<> NameInvalidator::revoke_name(InodeId id) {
       co_return;
     }
     const std::vector<Name> names = table_.list_names(inode);
-    if (names.empty() || !co_await try_invalidate_name(names.front(), expiry)) {
+    if (names.size() != 1 || !co_await try_invalidate_name(names.front(), expiry)) {
       count_probe("fuse.name_revoked_by_expiry");
       co_await sleep_until(expiry);
     } else if (table_.find_inode(id) == inode && table_.get_inode(inode).name_expiry == expiry &&

@@ -19,7 +19,7 @@ class NameInvalidator {
         max_inode_count_(max_inode_count),
         background_tasks_(loop) {}
 
-  // Returns when the name of the directory `id` is invalidated or has expired.
+  // Returns when the cached name of `id` is invalidated or has expired.
   Task<> revoke_name(InodeId id);
   // Starts to invalidate the names of `inode`, so that the kernel forgets it once it is unused.
   void release_inode(KernelInodeId inode);

@@ -5,6 +5,7 @@
 #include <cstdio>
 
 #include "base/probe.h"
+#include "base/scope_exit.h"
 #include "fuse/operations.h"
 
 namespace rollfs {
@@ -63,12 +64,25 @@ Buffer encode_directory_entries(const std::vector<DirectoryEntry>& entries, size
 Task<Result<Reply>> Operations::lookup(Request& request) {
   const std::string_view name = ArgumentReader(request.arguments).read_string();
   const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
+  const TimePoint start_time = loop_.get_time();
   Result<Entry> entry = co_await filesystem_.lookup(parent, name);
+  const Duration name_duration = cache_policy_.choose_lookup_duration(
+      request.header.nodeid, start_time, filesystem_.get_entries_stable_time(parent));
   if (!entry) {
     table_.remove_name({request.header.nodeid, name});  // The kernel drops it on any error.
+    if (entry.error().code == ENOENT && name_duration > 0s) {
+      co_return Reply{.body = fuse_entry_out{.nodeid = 0}, .max_name_duration = name_duration};
+    }
     co_return Failure(std::move(entry.error()));
   }
-  co_return add_entry(request, name, *entry);
+  Reply reply = CO_TRY(add_entry(request, name, *entry));
+  if (!S_ISDIR(entry->attributes.mode)) {
+    reply.max_name_duration = name_duration;
+  }
+  if (caches_lookup_attributes_) {
+    reply.max_attribute_duration = get_attribute_duration(entry->attributes);
+  }
+  co_return reply;
 }
 
 Task<Result<Reply>> Operations::create_and_open(Request& request) {
@@ -97,7 +111,15 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
     body.entry.attr = encode_attributes(attributes);
     co_await pages_.invalidate_pages(request.entry_inode);
   }
-  co_return Reply{.body = body};
+  // The kernel applies these attributes even after an invalidation, so they must not outlast the
+  // name, whose revocation proves that it has processed the reply.
+  const Duration duration = entry.was_created ? cache_policy_.choose_new_file_duration(
+                                                    request.header.nodeid, loop_.get_time())
+                                              : 0s;
+  co_return Reply{
+      .body = body,
+      .max_name_duration = duration,
+      .max_attribute_duration = std::min(duration, get_attribute_duration(entry.attributes))};
 }
 
 Task<Result<Reply>> Operations::create_temporary_file(Request& request) {
@@ -150,7 +172,10 @@ Task<Result<Reply>> Operations::remove_name(Request& request) {
   } else {
     CO_TRY(co_await filesystem_.unlink(parent, name));
   }
-  table_.remove_name({request.header.nodeid, name});
+  const KernelInode& removed = table_.get_inode(table_.remove_name({request.header.nodeid, name}));
+  if (removed.open_count > 0) {
+    cache_policy_.record_scratch_file(request.header.nodeid);
+  }
   co_return Reply{};
 }
 
@@ -165,6 +190,15 @@ Task<Result<Reply>> Operations::rename(Request& request) {
   const RenameMode mode = CO_TRY(decode_rename_flags(input.flags));
   const InodeId source_parent = CO_TRY(resolve_inode(source.parent));
   const InodeId target_parent = CO_TRY(resolve_inode(target.parent));
+  // A dentry must not take its timeout out of the directory whose lock backs it.
+  cache_policy_.suspend_lookups();
+  const ScopeExit resume_lookups([this] { cache_policy_.resume_lookups(); });
+  if (source.parent != target.parent) {
+    co_await cache_policy_.revoke_lookups(source.parent, loop_.get_time());
+    if (mode == RenameMode::kExchange) {
+      co_await cache_policy_.revoke_lookups(target.parent, loop_.get_time());
+    }
+  }
   CO_TRY(co_await filesystem_.rename(source_parent, source.text, target_parent, target.text, mode));
 
   // The kernel moves its dentries, with their timeouts.
@@ -195,8 +229,6 @@ Task<Result<Reply>> Operations::create_entry(Request& request, std::string_view 
   co_return add_entry(request, name, entry);
 }
 
-// The attributes get no timeout: an invalidation cannot reach an inode that the kernel has not
-// instantiated yet, so it could be lost.
 Result<Reply> Operations::add_entry(Request& request, std::string_view name, const Entry& entry) {
   const Attributes& attributes = entry.attributes;
   const Result<KernelInodeId> inode = table_.add_lookup(attributes.id, S_ISDIR(attributes.mode));
@@ -210,7 +242,7 @@ Result<Reply> Operations::add_entry(Request& request, std::string_view name, con
   return Reply{.body = fuse_entry_out{.nodeid = *inode,
                                       .generation = attributes.id.generation,
                                       .attr = encode_attributes(attributes)},
-               .max_cache_duration = entry.is_name_cacheable ? Duration::max() : 0s};
+               .max_name_duration = entry.is_name_cacheable ? Duration::max() : 0s};
 }
 
 }  // namespace rollfs

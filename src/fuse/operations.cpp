@@ -1,5 +1,7 @@
 #include "fuse/operations.h"
 
+#include <sys/stat.h>
+
 #include "fuse/file_handle.h"
 
 namespace rollfs {
@@ -96,6 +98,13 @@ fuse_open_out Operations::make_open_reply(KernelInodeId inode) {
   const FileHandle handle{state.loss_count, state.next_handle_number++, needs_flush};
   const uint32_t flags = kFileFlags | (needs_flush ? 0 : FOPEN_NOFLUSH);
   return {.fh = encode_file_handle(handle), .open_flags = state.is_directory ? 0 : flags};
+}
+
+Duration Operations::get_attribute_duration(const Attributes& attributes) {
+  // The kernel would not notice that a write cleared these bits.
+  const bool has_privileges =
+      S_ISREG(attributes.mode) && (attributes.mode & (S_ISUID | S_ISGID)) != 0;
+  return has_privileges ? 0s : attributes.max_cache_duration;
 }
 
 fuse_attr Operations::encode_attributes(const Attributes& attributes) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fs/filesystem.h"
+#include "fuse/entry_cache_policy.h"
 #include "fuse/inode_table.h"
 #include "fuse/page_invalidator.h"
 #include "fuse/request.h"
@@ -18,11 +19,12 @@ class Operations {
   };
 
   Operations(EventLoop& loop, Filesystem& filesystem, InodeTable& table, PageInvalidator& pages,
-             bool is_close_strict)
+             EntryCachePolicy& cache_policy, bool is_close_strict)
       : loop_(loop),
         filesystem_(filesystem),
         table_(table),
         pages_(pages),
+        cache_policy_(cache_policy),
         is_close_strict_(is_close_strict) {}
 
   // `execute` is null if `opcode` is not an operation of the filesystem.
@@ -72,12 +74,17 @@ class Operations {
   Result<InodeId> resolve_open_file(KernelInodeId inode, uint64_t file_handle);
   fuse_open_out make_open_reply(KernelInodeId inode);
   static fuse_attr encode_attributes(const Attributes& attributes);
+  static Duration get_attribute_duration(const Attributes& attributes);
 
   EventLoop& loop_;
   Filesystem& filesystem_;
   InodeTable& table_;
   PageInvalidator& pages_;
+  EntryCachePolicy& cache_policy_;
   bool is_close_strict_;  // As in SessionOptions.
+  // A LOOKUP reply does not always make the kernel drop the ACLs that it has cached.
+  bool caches_lookup_attributes_ =
+      EntryCachePolicy::supports_lookup_attributes() && !filesystem_.has_acls();
 };
 
 }  // namespace rollfs

@@ -8,11 +8,6 @@
 #include "runtime/system_clock.h"
 
 namespace rollfs {
-namespace {
-
-constexpr Duration kSendInterval = 100ms;
-
-}  // namespace
 
 Result<std::unique_ptr<PauseGuard>> PauseGuard::create() {
   std::unique_ptr<PauseGuard> guard(new PauseGuard);
@@ -58,17 +53,26 @@ TimePoint PauseGuard::get_send_deadline() {
   return deadline_;
 }
 
-void PauseGuard::begin_send(uint32_t& timeout) {
-  guarded_timeout_ = &timeout;
+void PauseGuard::begin_send(uint32_t& timeout, uint32_t* second_timeout) {
+  guarded_timeouts_[0] = &timeout;
+  guarded_timeouts_[1] = second_timeout;
   if (has_expired_) {
-    timeout = 0;
+    handle_expiry();
+  }
+}
+
+void PauseGuard::end_send() {
+  for (std::atomic<uint32_t*>& timeout : guarded_timeouts_) {
+    timeout = nullptr;
   }
 }
 
 void PauseGuard::handle_expiry() {
   has_expired_ = true;
-  if (uint32_t* timeout = guarded_timeout_) {
-    std::atomic_ref(*timeout).store(0);
+  for (uint32_t* timeout : guarded_timeouts_) {
+    if (timeout != nullptr) {
+      std::atomic_ref(*timeout).store(0);
+    }
   }
 }
 

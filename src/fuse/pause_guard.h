@@ -1,6 +1,7 @@
 // Keeps a pause of the daemon from extending a kernel cache timeout beyond the lease.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <ctime>
@@ -19,6 +20,9 @@ namespace rollfs {
 // Belongs to the thread that created it.
 class PauseGuard {
  public:
+  // The longest time until a deadline.
+  static constexpr Duration kSendInterval = 100ms;
+
   static Result<std::unique_ptr<PauseGuard>> create();
   PauseGuard(const PauseGuard&) = delete;
   PauseGuard& operator=(const PauseGuard&) = delete;
@@ -28,9 +32,9 @@ class PauseGuard {
   // calls make no system call.
   TimePoint get_send_deadline();
 
-  // Between these calls, `timeout` becomes 0 once the last returned deadline has expired.
-  void begin_send(uint32_t& timeout);
-  void end_send() { guarded_timeout_ = nullptr; }
+  // Between these calls, the timeouts become 0 once the last returned deadline has expired.
+  void begin_send(uint32_t& timeout, uint32_t* second_timeout = nullptr);
+  void end_send();
 
  private:
   PauseGuard() = default;
@@ -39,7 +43,7 @@ class PauseGuard {
   std::optional<timer_t> timer_;
   TimePoint deadline_;
   std::atomic<bool> has_expired_ = true;
-  std::atomic<uint32_t*> guarded_timeout_ = nullptr;
+  std::array<std::atomic<uint32_t*>, 2> guarded_timeouts_{};
 };
 
 }  // namespace rollfs

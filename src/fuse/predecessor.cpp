@@ -60,6 +60,8 @@ class Predecessor {
     CO_TRY(explain_result(co_await negotiate_format(), "its greeting"));
     CO_TRY(explain_result(co_await run_preflight(), "the end of its checks"));
     co_await create_writers();
+    const ScopeExit lift_restriction([&] { daemon_.get_session().lift_caching_restriction(); });
+    co_await daemon_.get_session().restrict_caching();
     const TimePoint deadline = loop_.get_time() + kRetryTimeout;
     for (Duration drain_timeout = kMinDrainTimeout;;) {
       const Result<> result = co_await attempt_handover(drain_timeout);

@@ -79,9 +79,10 @@ struct Reply {
                fuse_statfs_out, fuse_lseek_out, fuse_getxattr_out, CreateReply>
       body;
   BufferList data;
-  // How long the kernel may cache the name in a fuse_entry_out, or the attributes in a
-  // fuse_attr_out, apart from the limit that the lease sets.
-  Duration max_cache_duration{0};
+  // How long the kernel may cache the name and the attributes in `body`, apart from the limit that
+  // the lease sets.
+  Duration max_name_duration{0};
+  Duration max_attribute_duration{0};
 };
 
 }  // namespace rollfs

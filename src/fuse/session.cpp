@@ -8,6 +8,7 @@
 #include "fuse/operations.h"
 #include "fuse/page_writer.h"
 #include "fuse/pause_guard.h"
+#include "fuse/reply_tracker.h"
 #include "fuse/request_queue.h"
 
 namespace rollfs {
@@ -17,17 +18,19 @@ namespace {
 constexpr Duration kMaxCacheTimeout = 1s - 1ns;
 // The kernel starts a timeout when the calling thread wakes, and rounds it up to clock ticks.
 constexpr Duration kCacheTimeoutMargin = 250ms;
+// The kernel has processed a reply this long after its timeouts were computed.
+constexpr Duration kMaxReplyDelay = PauseGuard::kSendInterval + kCacheTimeoutMargin;
+constexpr Duration kInvalidationRetryDelay = 100us;
 // How long requests are served before the reactor polls its sockets.
 constexpr Duration kTimeSlice = 200us;
 constexpr Duration kLeasePollInterval = 500ms;
 constexpr Duration kTimeoutPollInterval = 100ms;
 constexpr size_t kMaxConcurrentReferenceCount = 256;
 
-// Returns the timeout field of `reply`, which must have one.
-uint32_t& get_timeout_field(Reply& reply) {
-  auto* entry = std::get_if<fuse_entry_out>(&reply.body);
-  return entry != nullptr ? entry->entry_valid_nsec
-                          : std::get<fuse_attr_out>(reply.body).attr_valid_nsec;
+// Returns null if `reply` has no directory entry.
+fuse_entry_out* find_entry(Reply& reply) {
+  auto* created = std::get_if<CreateReply>(&reply.body);
+  return created != nullptr ? &created->entry : std::get_if<fuse_entry_out>(&reply.body);
 }
 
 ByteSpan encode_body(const Reply& reply) {
@@ -90,6 +93,13 @@ class KernelSession final : public FuseSession {
     return oldest == requests_.end() ? 0s : loop_.get_time() - oldest->arrival_time;
   }
 
+  Task<> restrict_caching() override {
+    is_caching_restricted_ = true;
+    co_await sleep_until(unsaved_cache_expiry_);
+  }
+
+  void lift_caching_restriction() override { is_caching_restricted_ = false; }
+
   Task<Result<>> suspend() override {
     if (file_lock_manager_ != nullptr && !is_stopping_) {
       mode_ = Mode::kDraining;
@@ -138,6 +148,7 @@ class KernelSession final : public FuseSession {
     mode_ = Mode::kSuspended;
     pages_.set_suspended(true);
     table_ = std::move(table);
+    replies_ = ReplyTracker(loop_.get_time() + kMaxReplyDelay);
     reader.read_into(protocol_);
     requests_.restore_state(reader);
     for (const Request& request : requests_) {
@@ -224,7 +235,30 @@ class KernelSession final : public FuseSession {
     return pages_.invalidate_pages(table_.find_inode(id));
   }
 
-  Task<> revoke_name(InodeId id) override { return names_.revoke_name(id); }
+  // An invalidation cannot reach an inode whose LOOKUP reply the kernel has yet to process.
+  Task<> revoke_attributes(InodeId id) override {
+    const TimePoint expiry = loop_.get_time() + kMaxReplyDelay + kMaxCacheTimeout;
+    while (!invalidate_cached_attributes(table_.find_inode(id)) && loop_.get_time() < expiry) {
+      count_probe("fuse.attribute_invalidation_repeated");
+      co_await sleep_for(loop_, kInvalidationRetryDelay);
+    }
+  }
+
+  Task<> revoke_name(InodeId id) override {
+    if (const KernelInode& inode = table_.get_inode(table_.find_inode(id));
+        !inode.is_directory && inode.name_expiry > loop_.get_time()) {
+      count_probe("fuse.new_file_name_revoked");
+      cache_policy_.record_new_file_revocation(loop_.get_time());
+    }
+    return names_.revoke_name(id);
+  }
+
+  Task<> revoke_entries(InodeId directory) override {
+    // detach_filesystem() has invalidated the attributes that a path walk needs to use an entry.
+    if (filesystem_ != nullptr) {
+      co_await cache_policy_.revoke_lookups(table_.find_inode(directory), loop_.get_time());
+    }
+  }
 
   void drop_idle_references(InodeId id) override { names_.release_inode(table_.find_inode(id)); }
 
@@ -239,7 +273,8 @@ class KernelSession final : public FuseSession {
   };
 
   void create_operations() {
-    operations_.emplace(loop_, *filesystem_, table_, pages_, options_.is_close_strict);
+    operations_.emplace(loop_, *filesystem_, table_, pages_, cache_policy_,
+                        options_.is_close_strict);
   }
 
   Task<> wait_until_resumed() {
@@ -282,6 +317,7 @@ class KernelSession final : public FuseSession {
       request->state = RequestState::kDeferred;
       return {};
     }
+    replies_.observe_request(request->header.pid);
     if (Operations::find_handler(opcode).execute == nullptr || request->is_write_back()) {
       Result<> result = handle_session_request(*request);
       requests_.erase(request);
@@ -483,8 +519,8 @@ class KernelSession final : public FuseSession {
       page_writer_.record_page_read(request, result->data);
     }
     pages_.end_request(request);
-    if (is_current && result->max_cache_duration > 0s) {
-      send_cacheable_reply(request, *result, table_.get_inode(inode));
+    if (is_current && (result->max_name_duration > 0s || result->max_attribute_duration > 0s)) {
+      send_cacheable_reply(request, *result, inode);
     } else {
       channel_.send_reply(request.header.unique, encode_body(*result), result->data);
     }
@@ -493,21 +529,50 @@ class KernelSession final : public FuseSession {
     }
   }
 
-  // Sets the timeout of `reply` so that it ends before the lease does.
-  void send_cacheable_reply(const Request& request, Reply& reply, KernelInode& inode) {
+  // Sets the timeouts of `reply` so that they end before the lease does.
+  void send_cacheable_reply(const Request& request, Reply& reply, KernelInodeId inode) {
     const TimePoint latest_start = pause_guard_->get_send_deadline() + kCacheTimeoutMargin;
-    const Duration timeout = std::clamp(backend_->get_lease_expiry() - latest_start, Duration(0),
-                                        std::min(reply.max_cache_duration, kMaxCacheTimeout));
-    if (request.header.opcode == FUSE_GETATTR) {
-      inode.has_cached_attributes = true;
-    } else {
-      inode.name_expiry = std::max(inode.name_expiry, latest_start + timeout);
+    const Duration max_timeout =
+        std::clamp(backend_->get_lease_expiry() - latest_start, Duration(0), kMaxCacheTimeout);
+    KernelInode& state = table_.get_inode(inode);
+    fuse_entry_out* entry = find_entry(reply);
+    const bool is_restricted = is_caching_restricted_ && entry != nullptr;
+    const bool names_directory = entry != nullptr && entry->nodeid != 0 && state.is_directory;
+    const Duration attribute_timeout =
+        is_restricted ? 0s : std::min(reply.max_attribute_duration, max_timeout);
+    const Duration name_timeout =
+        is_restricted && !names_directory ? 0s : std::min(reply.max_name_duration, max_timeout);
+    if (attribute_timeout > 0s) {
+      state.has_cached_attributes = true;
+      if (state.is_directory) {
+        replies_.add_reply(request.header.pid, inode, latest_start);
+      }
     }
-    uint32_t& field = get_timeout_field(reply);
-    field = static_cast<uint32_t>(timeout.count());
-    pause_guard_->begin_send(field);
+    if (entry != nullptr) {
+      unsaved_cache_expiry_ =
+          std::max(unsaved_cache_expiry_, latest_start + (names_directory ? 0s : name_timeout));
+      if (name_timeout > 0s) {
+        record_cached_name(request, *entry, latest_start + name_timeout);
+      }
+      entry->entry_valid_nsec = static_cast<uint32_t>(name_timeout.count());
+      entry->attr_valid_nsec = static_cast<uint32_t>(attribute_timeout.count());
+      pause_guard_->begin_send(entry->entry_valid_nsec, &entry->attr_valid_nsec);
+    } else {
+      uint32_t& field = std::get<fuse_attr_out>(reply.body).attr_valid_nsec;
+      field = static_cast<uint32_t>(attribute_timeout.count());
+      pause_guard_->begin_send(field);
+    }
     channel_.send_reply(request.header.unique, encode_body(reply));
     pause_guard_->end_send();
+  }
+
+  void record_cached_name(const Request& request, const fuse_entry_out& entry, TimePoint expiry) {
+    KernelInode& inode = table_.get_inode(entry.nodeid);
+    if (inode.is_directory || request.header.opcode != FUSE_LOOKUP) {
+      inode.name_expiry = std::max(inode.name_expiry, expiry);
+    } else {
+      cache_policy_.record_cached_lookup(request.header.nodeid, expiry);
+    }
   }
 
   void send_error(const Request& request, int error_code) {
@@ -540,6 +605,7 @@ class KernelSession final : public FuseSession {
     table_.erase_inode(inode);
     shared_state_.inodes_with_pages.erase(inode);
     page_writer_.erase_inode(inode);
+    cache_policy_.erase_inode(inode);
     if (has_reference) {
       filesystem_->drop_references(id, 1);
     }
@@ -549,16 +615,22 @@ class KernelSession final : public FuseSession {
   // an earlier GETATTR, which its thread can process later. An invalidation makes it discard that.
   void invalidate_changed_attributes(const Request& request) {
     switch (request.header.opcode) {
+      // Recent kernels expire only the times here. An invalidation would cost a GETATTR for the
+      // next permission check.
+      case FUSE_CREATE:
+      case FUSE_UNLINK:
+        if (replies_.take_replies(request.header.nodeid, loop_.get_time())) {
+          invalidate_cached_attributes(request.header.nodeid);
+        }
+        break;
       case FUSE_RENAME:
       case FUSE_RENAME2:
         invalidate_cached_attributes(request.get_argument<fuse_rename_in>().newdir);
         [[fallthrough]];
-      case FUSE_CREATE:
       case FUSE_MKNOD:
       case FUSE_MKDIR:
       case FUSE_SYMLINK:
       case FUSE_LINK:
-      case FUSE_UNLINK:
       case FUSE_RMDIR:
       case FUSE_SETXATTR:
       case FUSE_REMOVEXATTR:
@@ -570,10 +642,11 @@ class KernelSession final : public FuseSession {
     }
   }
 
-  void invalidate_cached_attributes(KernelInodeId inode) {
-    if (std::exchange(table_.get_inode(inode).has_cached_attributes, false)) {
-      channel_.invalidate_attributes(inode);
-    }
+  // Returns false if the kernel does not have `inode`, but may yet cache its attributes.
+  bool invalidate_cached_attributes(KernelInodeId inode) {
+    bool& is_cached = table_.get_inode(inode).has_cached_attributes;
+    is_cached = is_cached && !channel_.invalidate_attributes(inode);
+    return !is_cached;
   }
 
   // Several of these tasks share `next_inode`. Inodes can be forgotten meanwhile, but not added.
@@ -669,6 +742,10 @@ class KernelSession final : public FuseSession {
   std::optional<PendingInit> pending_init_;
   std::optional<KernelProtocol> protocol_;
   InodeTable table_;
+  EntryCachePolicy cache_policy_;
+  ReplyTracker replies_{loop_.get_time() + kMaxReplyDelay};
+  bool is_caching_restricted_ = false;
+  TimePoint unsaved_cache_expiry_;  // See restrict_caching().
   RequestQueue requests_;
   size_t abandoned_request_count_ = 0;
   std::vector<fuse_forget_one> deferred_forgets_;

@@ -42,6 +42,12 @@ class FuseSession : public MountFrontend {
 
   // Returns how long ago the oldest request that suspend() would wait for has arrived, or 0.
   [[nodiscard]] virtual Duration get_oldest_request_age() = 0;
+
+  // Stops giving timeouts to the names of non-directories and to attributes in entries, which the
+  // saved state does not describe. Returns when the earlier ones need no revocation any more.
+  virtual Task<> restrict_caching() = 0;
+  virtual void lift_caching_restriction() = 0;
+
   // Starts no further request, and returns when the running ones are answered. The session then
   // reads no request and makes no call into the node. Fails with EBUSY if it has no filesystem.
   // Call resume() after a failure or a cancellation too. detach_filesystem() also resumes it.

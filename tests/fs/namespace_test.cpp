@@ -135,6 +135,44 @@ TEST_F(NamespaceTest, RemoteRenameRevokesACachedDirectoryName) {
   EXPECT_THAT(mount.get_kernel_cache_calls().revoked_names, Contains(entry.attributes.id));
 }
 
+TEST_F(NamespaceTest, RemoteRenameAndUnlinkRevokeTheNameOfANewFile) {
+  start_cluster();
+  const InodeId renamed = require_value(get_node(1).create_file("/old"));
+  const InodeId unlinked = require_value(get_node(1).create_file("/unlinked"));
+  const std::vector<InodeId>& names =
+      get_node(1).get_mount().get_kernel_cache_calls().revoked_names;
+  ASSERT_OK(get_node(0).read_file("/old"));
+  EXPECT_THAT(names, testing::IsEmpty());
+  ASSERT_OK(get_node(0).rename_file("/old", "/new"));
+  ASSERT_OK(get_node(0).unlink_file("/unlinked"));
+  EXPECT_THAT(names, testing::ElementsAre(renamed, unlinked));
+}
+
+TEST_F(NamespaceTest, EntriesAreStableUntilTheyChangeOrTheDirectoryIsShared) {
+  start_cluster();
+  ASSERT_OK(get_node(0).create_directory("/directory"));
+  const InodeId id = require_value(get_node(1).open_file("/directory"));
+  SimulatedMount& mount = get_node(1).get_mount();
+  const std::optional<TimePoint> first_time = mount.get_entries_stable_time(id);
+  ASSERT_TRUE(first_time);
+  ASSERT_OK(get_node(2).list_directory("/directory"));
+  EXPECT_EQ(mount.get_entries_stable_time(id), first_time);
+  EXPECT_THAT(mount.get_kernel_cache_calls().revoked_entries, testing::Not(Contains(id)));
+
+  ASSERT_OK(get_node(0).write_file("/directory/remote", ""));
+  EXPECT_THAT(mount.get_kernel_cache_calls().revoked_entries, Contains(id));
+  EXPECT_FALSE(mount.get_entries_stable_time(id));
+  ASSERT_OK(get_node(1).list_directory("/directory"));
+  const std::optional<TimePoint> second_time = mount.get_entries_stable_time(id);
+  EXPECT_GT(second_time, first_time);
+  ASSERT_OK(get_node(1).write_file("/directory/local", ""));
+  EXPECT_GT(mount.get_entries_stable_time(id), second_time);
+
+  share_directory("/directory");
+  ASSERT_OK(get_node(1).list_directory("/directory"));
+  EXPECT_FALSE(mount.get_entries_stable_time(id));
+}
+
 TEST_F(NamespaceTest, RemovedDirectoryAcceptsNoNameAndIsFreedAfterItsLastReference) {
   start_cluster();
   const FreeSpace empty_space = get_free_space(0);

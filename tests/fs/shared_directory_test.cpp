@@ -117,11 +117,16 @@ TEST_P(SharedDirectoryTest, ChangeShowsInTheTimestampAtOnceLocallyAndWithinASeco
     const Timestamp new_time = get_modification_time(writer);
     ASSERT_GT(new_time, old_time);
 
-    // The kernel may cache the attributes for the rest of the second.
+    // No reply lets the kernel cache an older time beyond the second.
     const size_t reader = (writer + 1) % 4;
-    const Attributes attributes = require_value(get_node(reader).get_attributes(directory_));
-    ASSERT_LT(attributes.max_cache_duration, 1s);
-    cluster_->advance_clock(1s - attributes.max_cache_duration);
+    const Simulator& simulator = cluster_->get_simulator();
+    const Duration deadline = simulator.get_elapsed_time() + 1s;
+    for (; simulator.get_elapsed_time() < deadline; cluster_->advance_clock(10ms)) {
+      const Attributes attributes = require_value(get_node(reader).get_attributes(directory_));
+      if (attributes.modification_time != new_time) {
+        ASSERT_LE(attributes.max_cache_duration, deadline - simulator.get_elapsed_time());
+      }
+    }
     ASSERT_EQ(get_modification_time(reader), new_time);
   }
 }

@@ -22,6 +22,14 @@ class LeaseTest : public MountedSession {
     await_on_loop([&] { return session_->attach_filesystem(filesystem_); });
   }
 
+  // Returns an O_PATH descriptor of `name`, whose attributes the kernel does not cache.
+  FileDescriptor open_uncached_path(const std::string& name) {
+    FileDescriptor file = open_file(name, O_PATH);
+    call_on_loop(
+        [&] { session_->invalidate_attributes(filesystem_.get_file(name).attributes.id); });
+    return file;
+  }
+
   // Calls `function` on a new thread, and returns once its request with `opcode` has arrived.
   template <typename Function>
   auto start_request(fuse_opcode opcode, Function function) {
@@ -51,7 +59,7 @@ TEST_F(LeaseTest, StartsNoCallWithoutALease) {
 
 TEST_F(LeaseTest, WithholdsAResultComputedAfterTheLapseAndDoesNotCacheIt) {
   create_remotely("file", "old");
-  const FileDescriptor file = open_file("file", O_PATH);
+  const FileDescriptor file = open_uncached_path("file");
   auto size = start_blocked_call("get_attributes", [&] { return get_status(file).st_size; });
   lapse_lease();
   unblock_calls();
@@ -78,7 +86,7 @@ TEST_F(LeaseTest, RereadsAPageAfterWaitingForTheLease) {
 TEST_F(LeaseTest, KernelCachesEndWithTheLease) {
   create_remotely("file", "data");
   create_remotely("directory", "", S_IFDIR | 0777);
-  const FileDescriptor file = open_file("file", O_PATH);
+  const FileDescriptor file = open_uncached_path("file");
   const TimePoint expiry = SystemClock().get_time() + 700ms;
   set_lease_expiry(expiry);
   auto caching = std::async(std::launch::async, [&] {

@@ -87,6 +87,7 @@ Task<Result<Entry>> MemoryFilesystem::create(InodeId parent, std::string_view na
   const auto& entries = get_referenced_file(parent).entries;
   const auto found = entries.find(name);
   if (found == entries.end()) {
+    ++files_.at(parent).attributes.modification_time.seconds;
     co_return make_entry(add_file(parent, name, file), /*was_created=*/true);
   }
   if (file.is_exclusive) {

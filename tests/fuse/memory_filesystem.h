@@ -16,6 +16,7 @@ class MemoryFilesystem final : public Filesystem {
     Xattrs xattrs;
     std::map<std::string, InodeId, std::less<>> entries;
     uint64_t reference_count = 0;
+    std::optional<TimePoint> stable_since;
   };
 
   MemoryFilesystem();
@@ -23,6 +24,9 @@ class MemoryFilesystem final : public Filesystem {
   void enable_acls() { has_acls_ = true; }
 
   Task<Result<Entry>> lookup(InodeId parent, std::string_view name) override;
+  std::optional<TimePoint> get_entries_stable_time(InodeId directory) override {
+    return files_.at(directory).stable_since;
+  }
   Task<Result<>> add_reference(InodeId id) override;
   void drop_references(InodeId id, uint64_t count) override;
   Task<Result<Attributes>> get_attributes(InodeId id) override;
@@ -51,6 +55,7 @@ class MemoryFilesystem final : public Filesystem {
   void remove_file(InodeId parent, std::string_view name);
   // Returns the file with `name` in the root directory.
   File& get_file(const std::string& name);
+  File& get_root() { return files_.at(kRootInode); }
 
   // Forgets every reference as a new incarnation does, which frees the unlinked files.
   void reset_references();

@@ -69,8 +69,9 @@ TEST_F(OperationsTest, ScratchCycleSendsFewRequestsAndLeavesNoReference) {
     ASSERT_EQ(read_text(file, name.size()), name);
   }
   EXPECT_TRUE(wait_on_loop([&] { return filesystem_.get_file_count() == 1; }));
-  EXPECT_EQ(get_request_count(FUSE_LOOKUP), 2 * kCycleCount);
-  // One per cycle, and on Linux 6.1 two more for the parent.
+  // A second one if the timeout of the name ends before the unlink.
+  EXPECT_LE(get_request_count(FUSE_LOOKUP), 2 * kCycleCount);
+  // At most one per cycle, and on Linux 6.1 two more for the parent.
   EXPECT_LE(get_request_count(FUSE_GETATTR), 3 * kCycleCount + 1);
   EXPECT_EQ(get_request_count(FUSE_READ), kCycleCount);
   for (const fuse_opcode opcode :

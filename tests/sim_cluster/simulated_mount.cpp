@@ -128,6 +128,16 @@ Task<> SimulatedMount::revoke_name(InodeId id) {
   co_await yield_to_loop();
 }
 
+Task<> SimulatedMount::revoke_attributes(InodeId id) {
+  invalidate_attributes(id);
+  co_await yield_to_loop();
+}
+
+Task<> SimulatedMount::revoke_entries(InodeId directory) {
+  record_call(kernel_cache_calls_.revoked_entries, directory);
+  co_await yield_to_loop();
+}
+
 void SimulatedMount::drop_idle_references(InodeId id) {
   record_call(kernel_cache_calls_.dropped_idle_references, id);
 }

@@ -16,6 +16,7 @@ struct KernelCacheCalls {
   std::vector<InodeId> invalidated_attributes;
   std::vector<InodeId> invalidated_pages;
   std::vector<InodeId> revoked_names;
+  std::vector<InodeId> revoked_entries;
   std::vector<InodeId> dropped_idle_references;
 };
 
@@ -55,10 +56,15 @@ class SimulatedMount : public MountFrontend, public Filesystem {
 
   void invalidate_attributes(InodeId id) override;
   Task<> invalidate_pages(InodeId id) override;
+  Task<> revoke_attributes(InodeId id) override;
   Task<> revoke_name(InodeId id) override;
+  Task<> revoke_entries(InodeId directory) override;
   void drop_idle_references(InodeId id) override;
 
   Task<Result<Entry>> lookup(InodeId parent, std::string_view name) override;
+  std::optional<TimePoint> get_entries_stable_time(InodeId directory) override {
+    return is_serving_ ? filesystem_->get_entries_stable_time(directory) : std::nullopt;
+  }
   Task<Result<>> add_reference(InodeId id) override;
   void drop_references(InodeId id, uint64_t count) override;
   Task<Result<Attributes>> get_attributes(InodeId id) override;

@@ -56,7 +56,9 @@ class VolumeFiller final : public MountFrontend {
   void attach_file_locks(FileLockManager& /*file_locks*/) override {}
   void invalidate_attributes(InodeId /*id*/) override {}
   Task<> invalidate_pages(InodeId /*id*/) override { co_return; }
+  Task<> revoke_attributes(InodeId /*id*/) override { co_return; }
   Task<> revoke_name(InodeId /*id*/) override { co_return; }
+  Task<> revoke_entries(InodeId /*directory*/) override { co_return; }
   void drop_idle_references(InodeId /*id*/) override {}
 
  private:

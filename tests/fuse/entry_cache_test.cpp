@@ -1,0 +1,226 @@
+// The names and attributes that the kernel caches from LOOKUP and CREATE replies.
+#include "fuse/entry_cache_policy.h"
+#include "fuse/mounted_session.h"
+#include "fuse/reply_tracker.h"
+#include "runtime/system_clock.h"
+
+namespace rollfs {
+namespace {
+
+constexpr TimePoint kStart(1h);
+
+TEST(ReplyTrackerTest, ReplyIsProcessedAtTheNextRequestOfItsThreadOrAtItsDeadline) {
+  ReplyTracker tracker(kStart);
+  EXPECT_TRUE(tracker.take_replies(7, kStart - 1ns));
+  tracker.add_reply(/*thread_id=*/1, /*inode=*/7, kStart + 1s);
+  tracker.add_reply(2, 8, kStart + 1s);
+  tracker.add_reply(0, 9, kStart + 1s);
+  tracker.add_reply(3, 10, kStart + 1s);
+  tracker.observe_request(1);
+  tracker.observe_request(0);
+  EXPECT_FALSE(tracker.take_replies(7, kStart));
+  EXPECT_TRUE(tracker.take_replies(8, kStart));
+  EXPECT_FALSE(tracker.take_replies(8, kStart));
+  EXPECT_TRUE(tracker.take_replies(9, kStart));
+  EXPECT_FALSE(tracker.take_replies(10, kStart + 1s));
+}
+
+TEST(ReplyTrackerTest, RepliesBeyondItsCapacityStayUnprocessed) {
+  ReplyTracker tracker(kStart);
+  for (uint32_t index = 1; index <= 1000; ++index) {
+    tracker.add_reply(index, index, kStart + 1s);
+  }
+  EXPECT_TRUE(tracker.take_replies(1, kStart));
+  EXPECT_FALSE(tracker.take_replies(1, kStart + 1s));
+}
+
+TEST(EntryCachePolicyTest, CachesNewFilesOnlyAfterAScratchFileAndNotAfterARevocation) {
+  EntryCachePolicy policy;
+  EXPECT_EQ(policy.choose_new_file_duration(7, kStart), 0s);
+  policy.record_scratch_file(7);
+  EXPECT_EQ(policy.choose_new_file_duration(8, kStart), 0s);
+  EXPECT_GT(policy.choose_new_file_duration(7, kStart), 0s);
+  policy.record_new_file_revocation(kStart);
+  EXPECT_EQ(policy.choose_new_file_duration(7, kStart + 59s), 0s);
+  EXPECT_GT(policy.choose_new_file_duration(7, kStart + 60s), 0s);
+  for (size_t index = 0; index < 16; ++index) {
+    policy.choose_new_file_duration(7, kStart + 60s);
+  }
+  EXPECT_EQ(policy.choose_new_file_duration(7, kStart + 60s), 0s);
+}
+
+TEST(EntryCachePolicyTest, CachesOnlyFrequentLookupsInAStableDirectory) {
+  const auto is_cached = [](Duration interval, std::optional<TimePoint> stable_since) {
+    EntryCachePolicy policy;
+    bool result = false;
+    for (int index = 0; index < 500; ++index) {
+      result |= policy.choose_lookup_duration(7, kStart + index * interval, stable_since) > 0s;
+    }
+    return result;
+  };
+  EXPECT_TRUE(is_cached(1ms, kStart - 10s));
+  EXPECT_FALSE(is_cached(10ms, kStart - 10s));
+  EXPECT_FALSE(is_cached(1ms, kStart - 9s));
+  EXPECT_FALSE(is_cached(1ms, std::nullopt));
+}
+
+class EntryCacheTest : public MountedSession {
+ protected:
+  // Returns the size of the file, or the negated errno.
+  off_t get_size(const std::string& name) {
+    struct stat status{};
+    return ::stat(get_path(name).c_str(), &status) == 0 ? status.st_size : -errno;
+  }
+
+  // Repeats `operation` until it needs no request with `opcode`.
+  bool wait_until_cached(fuse_opcode opcode, const std::function<void()>& operation) {
+    return wait_until([&] {
+      const uint64_t count = get_request_count(opcode);
+      operation();
+      return get_request_count(opcode) == count;
+    });
+  }
+
+  bool wait_until_lookup_is_cached(const std::string& name) {
+    return wait_until([&] {
+      for (size_t index = 0; index < 200; ++index) {
+        get_size(name);
+      }
+      const uint64_t count = get_request_count(FUSE_LOOKUP);
+      get_size(name);
+      return get_request_count(FUSE_LOOKUP) == count;
+    });
+  }
+
+  void use_scratch_file() {
+    const FileDescriptor file = open_file("scratch", O_RDWR | O_CREAT | O_EXCL);
+    ASSERT_EQ(::unlink(get_path("scratch").c_str()), 0);
+  }
+
+  // Does what the filesystem does when another node requests the lock of the file in EX.
+  Task<> revoke_and_change(InodeId id, std::function<void()> change) {
+    co_await session_->revoke_name(id);
+    co_await session_->revoke_attributes(id);
+    change();
+  }
+
+  Task<> unblock_and_run(Task<> task) {
+    filesystem_.unblock_calls();
+    co_await yield_to_loop();
+    co_await task;
+  }
+
+  Task<> revoke_entries_and_change(std::function<void()> change) {
+    filesystem_.get_root().stable_since.reset();
+    co_await session_->revoke_entries(kRootInode);
+    change();
+  }
+
+  void mark_root_stable() {
+    call_on_loop([&] { filesystem_.get_root().stable_since = SystemClock().get_time() - 1h; });
+  }
+};
+
+TEST_F(EntryCacheTest, StatNeedsNoRequestBesidesItsLookup) {
+  if (!EntryCachePolicy::supports_lookup_attributes()) {
+    GTEST_SKIP() << "requires Linux 6.13";
+  }
+  create_remotely("file", "data");
+  EXPECT_TRUE(wait_until_cached(FUSE_GETATTR, [&] { EXPECT_EQ(get_size("file"), 4); }));
+}
+
+// The revocation follows the LOOKUP reply in the same step of the event loop, so it usually
+// arrives before the kernel has created the inode.
+TEST_F(EntryCacheTest, RevokesAttributesWhoseLookupReplyIsOnItsWay) {
+  for (size_t index = 0; index < 100; ++index) {
+    const std::string name = std::to_string(index);
+    const InodeId id = create_remotely(name, "old");
+    auto file = start_blocked_call("lookup", [&] { return open_file(name, O_PATH); });
+    await_on_loop([&] {
+      return unblock_and_run(
+          revoke_and_change(id, [&] { filesystem_.get_file(name).data = "longer"; }));
+    });
+    ASSERT_EQ(get_status(file.get()).st_size, 6);
+  }
+}
+
+TEST_F(EntryCacheTest, ScratchFileNeedsOneLookup) {
+  EXPECT_TRUE(wait_until([&] {
+    const uint64_t count = get_request_count(FUSE_LOOKUP);
+    use_scratch_file();
+    return get_request_count(FUSE_LOOKUP) == count + 1;
+  }));
+}
+
+TEST_F(EntryCacheTest, LocalCreateShowsInTheTimesOfTheDirectoryWhileOtherThreadsReadThem) {
+  const FileDescriptor root = open_file(".", O_PATH);
+  const std::jthread reader([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      get_status(root);
+      std::this_thread::sleep_for(10us);
+    }
+  });
+  // Longer than the time for which a new session invalidates after every change.
+  const TimePoint end_time = SystemClock().get_time() + 700ms;
+  for (int64_t count = 1; SystemClock().get_time() < end_time; ++count) {
+    ASSERT_TRUE(open_file(std::to_string(count), O_RDWR | O_CREAT).is_valid());
+    ASSERT_EQ(get_status(root).st_mtim.tv_sec, count);
+  }
+}
+
+TEST_F(EntryCacheTest, RevokesTheNameOfANewFile) {
+  use_scratch_file();
+  const FileDescriptor file = open_file("file", O_RDWR | O_CREAT);
+  await_on_loop([&] {
+    return revoke_and_change(filesystem_.get_file("file").attributes.id,
+                             [&] { filesystem_.remove_file(kRootInode, "file"); });
+  });
+  EXPECT_EQ(get_size("file"), -ENOENT);
+  EXPECT_EQ(get_status(file).st_nlink, 0);
+}
+
+TEST_F(EntryCacheTest, CachesPresentAndAbsentNamesUntilTheEntriesAreRevoked) {
+  create_remotely("present", "data");
+  mark_root_stable();
+  ASSERT_TRUE(wait_until_lookup_is_cached("present"));
+  ASSERT_TRUE(wait_until_lookup_is_cached("absent"));
+  EXPECT_EQ(get_size("absent"), -ENOENT);
+  await_on_loop([&] {
+    return revoke_entries_and_change([&] {
+      filesystem_.remove_file(kRootInode, "present");
+      filesystem_.add_file(kRootInode, "absent", {.mode = S_IFREG});
+    });
+  });
+  EXPECT_EQ(get_size("present"), -ENOENT);
+  EXPECT_EQ(get_size("absent"), 0);
+}
+
+TEST_F(EntryCacheTest, NoEntryNeedsARevocationWhileCachingIsRestricted) {
+  create_remotely("present");
+  mark_root_stable();
+  ASSERT_TRUE(wait_until_lookup_is_cached("present"));
+  await_on_loop([&] { return session_->restrict_caching(); });
+  use_scratch_file();
+  const FileDescriptor file = open_file("new", O_RDWR | O_CREAT);
+  call_on_loop([&] {
+    filesystem_.remove_file(kRootInode, "present");
+    filesystem_.remove_file(kRootInode, "new");
+  });
+  EXPECT_EQ(get_size("present"), -ENOENT);
+  EXPECT_EQ(get_size("new"), -ENOENT);
+  call_on_loop([&] { session_->lift_caching_restriction(); });
+  EXPECT_TRUE(wait_until_lookup_is_cached("present"));
+}
+
+TEST_F(EntryCacheTest, CachedNameLosesItsTimeoutWhenItMovesToAnotherDirectory) {
+  const InodeId directory = create_remotely("directory", "", S_IFDIR | 0777);
+  create_remotely("file");
+  mark_root_stable();
+  ASSERT_TRUE(wait_until_lookup_is_cached("file"));
+  ASSERT_EQ(::rename(get_path("file").c_str(), get_path("directory/file").c_str()), 0);
+  call_on_loop([&] { filesystem_.remove_file(directory, "file"); });
+  EXPECT_EQ(get_size("directory/file"), -ENOENT);
+}
+
+}  // namespace
+}  // namespace rollfs
