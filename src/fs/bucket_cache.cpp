@@ -25,6 +25,13 @@ bool BucketCache::is_current(RecordNumber number) const {
   return found != buckets_.end() && found->second->coverage_ != Bucket::Coverage::kNone;
 }
 
+std::optional<InodeId> BucketCache::guess_inode(RecordNumber number, uint64_t hash,
+                                                std::string_view name) const {
+  const std::shared_ptr<Bucket> bucket = find(number);
+  const BucketEntry* entry = bucket ? bucket->find(hash, name) : nullptr;
+  return entry != nullptr ? std::optional(entry->inode) : std::nullopt;
+}
+
 Task<Result<LockedBucket>> BucketCache::lock(Access access, RecordNumber number, LockMode mode) {
   LockedBucket locked;
   if (!access.is_covered) {

@@ -32,6 +32,9 @@ class BucketCache : private LockHooks {
 
   Task<Result<LockedBucket>> lock(Access access, RecordNumber number, LockMode mode);
   [[nodiscard]] bool is_current(RecordNumber number) const;
+  // Returns the inode of a name as this node last saw it, without a lock. Only a hint.
+  [[nodiscard]] std::optional<InodeId> guess_inode(RecordNumber number, uint64_t hash,
+                                                   std::string_view name) const;
 
   // Keeps the EX guard for the next operation on the bucket, so that LOOKUP, CREATE and UNLINK of a
   // scratch file share one grant. The kernel queues that operation behind the others in the

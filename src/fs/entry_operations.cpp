@@ -257,8 +257,15 @@ Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent,
                            std::string_view name) {
   const uint64_t hash = CO_TRY(check_and_hash_name(name, services.volume.superblock));
   const LockedDirectory directory = CO_TRY(co_await services.sharing.lock_for_update(parent));
-  LockedBucket bucket =
-      CO_TRY(co_await services.directories.lock_bucket(directory, hash, LockMode::kExclusive));
+  const Extent range = CO_TRY(co_await DirectoryCache::find_bucket(directory, get_hash_key(hash)));
+  // A node that has opened the file has both locks, so both are requested in one round trip.
+  if (const std::optional<InodeId> id = services.buckets.guess_inode(range.value, hash, name);
+      id && services.references.find(id->number) == id) {
+    services.volume.locks.prefetch(make_lock_name(LockType::kInode, id->number),
+                                   LockMode::kExclusive);
+  }
+  LockedBucket bucket = CO_TRY(
+      co_await services.buckets.lock(directory.get_access(), range.value, LockMode::kExclusive));
   const BucketEntry* entry = bucket->find(hash, name);
   if (entry == nullptr || S_ISDIR(entry->file_type)) {
     co_return make_error(entry == nullptr ? ENOENT : EISDIR);
