@@ -12,8 +12,10 @@
 namespace rollfs {
 namespace {
 
-// Of the attributes in a reply to GETATTR, and of the names of directories.
+// Of the attributes in a reply to GETATTR or LOOKUP, and of the names of directories.
 constexpr uint64_t kCacheTimeoutSeconds = 1;
+// Of the name and the attributes of a new file.
+constexpr uint32_t kNewFileTimeoutNanoseconds = 50'000'000;
 constexpr uint32_t kFileOpenFlags =
     FOPEN_DIRECT_IO | FOPEN_KEEP_CACHE | FOPEN_PARALLEL_DIRECT_WRITES | FOPEN_NOFLUSH;
 constexpr uint32_t kBlockSize = 4 * kKiB;
@@ -106,13 +108,17 @@ class FloorConnection {
 
   Result<> handle_directory_request(ArgumentReader& arguments) {
     switch (header_.opcode) {
-      case FUSE_LOOKUP:
-        return send_reply(
-            as_message(add_lookup(TRY(get_inode().find_entry(arguments.read_string())))));
+      case FUSE_LOOKUP: {
+        fuse_entry_out entry = add_lookup(TRY(get_inode().find_entry(arguments.read_string())));
+        entry.attr_valid = kCacheTimeoutSeconds;
+        return send_reply(as_message(entry));
+      }
       case FUSE_CREATE: {
         const uint32_t mode = arguments.read<fuse_create_in>().mode;
-        return send_reply(as_message(CreateReply{.entry = TRY(create_entry(mode, arguments)),
-                                                 .open = {.open_flags = kFileOpenFlags}}));
+        fuse_entry_out entry = TRY(create_entry(mode, arguments));
+        entry.entry_valid_nsec = entry.attr_valid_nsec = kNewFileTimeoutNanoseconds;
+        return send_reply(
+            as_message(CreateReply{.entry = entry, .open = {.open_flags = kFileOpenFlags}}));
       }
       case FUSE_MKDIR:
         return send_reply(as_message(
