@@ -20,6 +20,7 @@ foreach(helper IN ITEMS umount.fuse mkfs fsck)
 endforeach()
 install(FILES ${completion_file} DESTINATION share/bash-completion/completions)
 install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/rollfs)
+install(FILES prometheus-alerts.yml DESTINATION share/doc/rollfs)
 install(DIRECTORY ../docs DESTINATION share/doc/rollfs)
 
 set(CPACK_GENERATOR DEB)

@@ -20,7 +20,9 @@ add_layer(fsck rollfs_membership rollfs_wal)
 add_layer(bench rollfs_base nlohmann_json::nlohmann_json)
 add_layer(floor rollfs_fuse)
 add_layer(cluster rollfs_node)
-add_layer(cli rollfs_bench rollfs_cluster rollfs_disk_server rollfs_floor rollfs_fsck CLI11::CLI11)
+add_layer(monitor rollfs_node)
+add_layer(cli rollfs_bench rollfs_cluster rollfs_disk_server rollfs_floor rollfs_fsck rollfs_monitor
+          CLI11::CLI11)
 
 set_property(TARGET rollfs_cli PROPERTY PRECOMPILE_HEADERS <CLI/CLI.hpp>)
 

@@ -23,6 +23,7 @@ add_executable(volume_filler node/filler/main.cpp)
 target_link_libraries(volume_filler PRIVATE rollfs_bench rollfs_node CLI11::CLI11)
 add_test_program(fuse rollfs_fuse)
 add_test_program(floor rollfs_bench rollfs_floor)
+add_test_program(monitor rollfs_monitor)
 add_test_program(bench rollfs_bench)
 target_compile_definitions(bench_test
                            PRIVATE ROLLFS_SCRIPT_DIRECTORY="${PROJECT_SOURCE_DIR}/scripts")

@@ -8,7 +8,9 @@
 #include "cli/command.h"
 #include "cli/disk_command.h"
 #include "cli/fsck_command.h"
+#include "cli/generate_command.h"
 #include "cli/mkfs_command.h"
+#include "cli/monitor_commands.h"
 #include "cli/mount_command.h"
 #include "cli/node_command.h"
 #include "cli/status_command.h"
@@ -42,6 +44,7 @@ int main(int argument_count, char** arguments) {
   add_mkfs_command(app, action);
   add_mount_command(app, action);
   add_status_command(app, action);
+  add_monitor_commands(app, action);
   add_upgrade_command(app, action);
   add_handover_command(app, action);
   add_node_command(app, action);
@@ -49,6 +52,7 @@ int main(int argument_count, char** arguments) {
   add_disk_command(app, action);
   add_cluster_command(app, action);
   add_bench_command(app, action);
+  add_generate_command(app, action);
 
   // Set last, because a subcommand inherits the footer that exists when it is added.
   app.footer(R"(Examples:

@@ -22,7 +22,8 @@ Failure make_stopped_error() { return make_error(ESHUTDOWN, "the lock manager is
 
 LockClient::LockClient(EventLoop& loop, LockRouter& router, LockManagerOptions options,
                        std::function<void(LockName)> on_release)
-    : router_(router),
+    : loop_(loop),
+      router_(router),
       options_(std::move(options)),
       on_release_(std::move(on_release)),
       downconversions_(loop),
@@ -128,6 +129,10 @@ Task<Result<LockGuard>> LockClient::wait_for_guard(LockName name, LockMode mode,
   });
   update_lock(lock);
   if (waiter.is_linked()) {
+    ListedWait wait{{name, mode, loop_.get_time()}};
+    if (queueing != LockQueueing::kYielding) {
+      waits_.push_back(wait);
+    }
     co_await waiter.completed.wait();
   }
   if (is_stopped_) {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "dlm/cached_lock.h"
+#include "dlm/lock_inspection.h"
 #include "dlm/lock_router.h"
 #include "runtime/task_scope.h"
 
@@ -47,10 +48,13 @@ class LockClient {
   void update_lock(CachedLock& lock);
 
   [[nodiscard]] size_t get_held_lock_count() const { return held_lock_count_; }
+  [[nodiscard]] std::vector<LockWait> list_waits() const { return {waits_.begin(), waits_.end()}; }
   [[nodiscard]] LockMode get_held_mode(LockName name) const;
   [[nodiscard]] std::vector<ReportedLock> list_held_locks(ShardIndex shard_index) const;
 
  private:
+  struct ListedWait : LockWait, ListHook {};
+
   template <typename Hook>
   using LockList = boost::intrusive::list<CachedLock, boost::intrusive::base_hook<Hook>,
                                           boost::intrusive::constant_time_size<false>>;
@@ -74,6 +78,7 @@ class LockClient {
   void perform_actions(CachedLock& lock);
   Task<> run_downconversion(CachedLock& lock, CachedLock::Downconversion downconversion);
 
+  EventLoop& loop_;
   LockRouter& router_;
   LockManagerOptions options_;
   std::function<void(LockName)> on_release_;
@@ -84,6 +89,7 @@ class LockClient {
   std::array<std::unique_ptr<LockTable<CachedLock>>, kShardCount> tables_;
   // Indexed by the hash of the name. A hit saves the three CPU cache misses of a table lookup.
   mutable std::array<CachedLock*, 256> recent_locks_{};
+  IntrusiveList<ListedWait> waits_;
   size_t held_lock_count_ = 0;
   size_t idle_lock_count_ = 0;
   size_t failed_lock_count_ = 0;

@@ -67,6 +67,27 @@ class ShardedLockManager final : public LockManager {
   void release_when_idle(LockName name) override { client_.release_when_idle(name); }
   Task<Result<>> release_all() override { return client_.release_all(); }
 
+  [[nodiscard]] std::vector<LockWait> list_waits() const override { return client_.list_waits(); }
+
+  [[nodiscard]] std::vector<LockName> list_held_names(size_t max_count) const override {
+    std::vector<LockName> names;
+    for (ShardIndex index = 0; index < kShardCount && names.size() < max_count; ++index) {
+      for (const ReportedLock& lock : client_.list_held_locks(index)) {
+        names.push_back(lock.name);
+      }
+    }
+    names.resize(std::min(names.size(), max_count));
+    return names;
+  }
+
+  [[nodiscard]] LockInspection inspect_lock(LockName name) const override {
+    LockInspection inspection = master_.inspect_lock(name);
+    if (const LockMode mode = client_.get_held_mode(name); mode != LockMode::kNull) {
+      inspection.holders.emplace(router_.get_self(), mode);
+    }
+    return inspection;
+  }
+
   [[nodiscard]] LockStatistics get_statistics() const override {
     return {.messages_sent = router_.get_remote_message_count(),
             .cached_lock_count = client_.get_held_lock_count(),

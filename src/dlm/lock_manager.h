@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/result.h"
+#include "dlm/lock_inspection.h"
 #include "dlm/lock_types.h"
 #include "format/view.h"
 #include "rpc/transport.h"
@@ -138,6 +139,10 @@ class LockManager {
   virtual Task<Result<>> release_all() = 0;
 
   [[nodiscard]] virtual LockStatistics get_statistics() const = 0;
+  // Returns the suspended acquisitions that are not kYielding, oldest first.
+  [[nodiscard]] virtual std::vector<LockWait> list_waits() const = 0;
+  [[nodiscard]] virtual std::vector<LockName> list_held_names(size_t max_count) const = 0;
+  [[nodiscard]] virtual LockInspection inspect_lock(LockName name) const = 0;
 
   // Saves both roles, without guards and waiters, and without the values that this node may write.
   virtual void save_state(SnapshotWriter& writer) const = 0;

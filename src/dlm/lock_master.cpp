@@ -89,6 +89,19 @@ Result<> LockMaster::handle_report(NodeId sender, uint64_t shard_epoch, const Lo
   return {};
 }
 
+LockInspection LockMaster::inspect_lock(LockName name) const {
+  const std::unique_ptr<Shard>& shard = shards_[get_shard_index(name)];
+  if (!shard) {
+    return {};
+  }
+  LockInspection inspection{
+      .unreported_nodes = {shard->unreported_nodes.begin(), shard->unreported_nodes.end()}};
+  if (const auto resource = shard->resources.find(name); resource != shard->resources.end()) {
+    inspection.holders = (*resource)->list_holders();
+  }
+  return inspection;
+}
+
 size_t LockMaster::get_resource_count() const {
   size_t resource_count = 0;
   for (const auto& shard : shards_) {

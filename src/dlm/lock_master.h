@@ -4,6 +4,7 @@
 #include <array>
 #include <memory>
 
+#include "dlm/lock_inspection.h"
 #include "dlm/lock_resource.h"
 #include "runtime/task_scope.h"
 
@@ -26,6 +27,8 @@ class LockMaster {
   Result<> handle_report(NodeId sender, uint64_t shard_epoch, const LockReport& report);
 
   [[nodiscard]] size_t get_resource_count() const;
+  // The result is empty unless this node masters the lock.
+  [[nodiscard]] LockInspection inspect_lock(LockName name) const;
 
   // The view of the router tells which shards the state has.
   void save_state(SnapshotWriter& writer) const;

@@ -2,12 +2,19 @@
 #pragma once
 
 #include <array>
+#include <string_view>
 
 #include "dlm/lock_types.h"
 
 namespace rollfs {
 
 inline constexpr size_t kLockModeCount = 6;
+inline constexpr std::array<std::string_view, kLockModeCount> kLockModeNames = {"NL", "CR", "CW",
+                                                                                "PR", "PW", "EX"};
+
+constexpr std::string_view get_mode_name(LockMode mode) {
+  return kLockModeNames[static_cast<size_t>(mode)];
+}
 
 // The modes form a lattice: NL < CR < {CW, PR} < PW < EX, in which only CW and PR are unordered.
 constexpr bool are_unordered(LockMode first, LockMode second) {

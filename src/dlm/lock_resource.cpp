@@ -86,6 +86,14 @@ LockResource::Holder& LockResource::find_or_add_holder(NodeId node) {
   return holder != nullptr ? *holder : holders_.emplace_back(Holder{.node = node});
 }
 
+std::map<NodeId, LockMode> LockResource::list_holders() const {
+  std::map<NodeId, LockMode> modes;
+  for (const Holder& holder : holders_) {
+    modes.emplace(holder.node, holder.mode);
+  }
+  return modes;
+}
+
 LockMode LockResource::get_held_mode(NodeId node) const {
   const auto holder = std::ranges::find(holders_, node, &Holder::node);
   return holder != holders_.end() ? holder->mode : LockMode::kNull;

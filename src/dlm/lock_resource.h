@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <map>
 #include <vector>
 
 #include "dlm/lock_router.h"
@@ -19,6 +20,7 @@ class LockResource : public ListHook {
   [[nodiscard]] bool is_unused() const { return holders_.empty() && requests_.empty(); }
   [[nodiscard]] bool has_value() const { return value_ != LockValue{}; }
   [[nodiscard]] LockMode get_held_mode(NodeId node) const;
+  [[nodiscard]] std::map<NodeId, LockMode> list_holders() const;
 
   void discard_value() { value_ = {}; }
   void apply_request(NodeId node, const LockRequest& request);

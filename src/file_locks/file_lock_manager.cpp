@@ -14,12 +14,6 @@
 namespace rollfs {
 namespace {
 
-// Types of distributed locks, in the order of acquisition. They are part of the wire protocol.
-// EX: only this node may add locks to the table. Its value is a HolderSummary.
-constexpr uint8_t kTokenLockType = 64;
-// PR: the node may hold locks in the table. EX: no other node does.
-constexpr uint8_t kPresenceLockType = 65;
-
 uint64_t get_table_number(FileLockTarget target) {
   return (2 * target.inode_number) + static_cast<uint64_t>(target.kind);
 }
@@ -47,6 +41,8 @@ struct HeldLock {
   NodeId node;
   FileLock lock;
 };
+
+struct ListedRequest : FileLockUse, ListHook {};
 
 struct QueuedQuery {
   NodeId sender;
@@ -105,6 +101,8 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
         })) {
       release_owner(target, lock.owner);
     }
+    ListedRequest request{{target, lock, loop_.get_time()}};
+    requests_.push_back(request);
     const Intent intent = wait == FileLockWait::kBlocking ? Intent::kWait : Intent::kTry;
     while (true) {
       const uint64_t unlock_count = file.unlock_count;
@@ -146,6 +144,16 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
   [[nodiscard]] std::span<const FileLock> get_locks(FileLockTarget target) const override {
     const auto file = files_.find(get_table_number(target));
     return file == files_.end() ? std::span<const FileLock>() : file->second.table.get_locks();
+  }
+
+  [[nodiscard]] std::vector<FileLockUse> list_uses() const override {
+    std::vector<FileLockUse> uses(requests_.begin(), requests_.end());
+    for (const auto& [table_number, file] : files_) {
+      for (const FileLock& lock : file.table.get_locks()) {
+        uses.push_back({get_file_lock_target(table_number), lock});
+      }
+    }
+    return uses;
   }
 
   [[nodiscard]] uint64_t get_message_count() const override { return message_count_; }
@@ -429,6 +437,7 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
   std::vector<QueuedQuery> queries_;      // Of the current iteration of the loop.
   WaitQueue query_queued_;
   uint64_t last_query_id_ = 0;
+  IntrusiveList<ListedRequest> requests_;  // The running calls of set_lock().
   uint64_t message_count_ = 0;
   TaskScope tasks_;
 };

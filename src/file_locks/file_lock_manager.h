@@ -7,6 +7,12 @@
 
 namespace rollfs {
 
+// Types of distributed locks, in the order of acquisition. They are part of the wire protocol.
+// EX: only this node may add locks to the table. Its value is a HolderSummary.
+inline constexpr uint8_t kTokenLockType = 64;
+// PR: the node may hold locks in the table. EX: no other node does.
+inline constexpr uint8_t kPresenceLockType = 65;
+
 // As on a local filesystem, locks of different kinds never conflict.
 enum class FileLockKind : uint8_t { kFcntl = 0, kFlock = 1 };
 
@@ -14,6 +20,18 @@ enum class FileLockKind : uint8_t { kFcntl = 0, kFlock = 1 };
 struct FileLockTarget {
   RecordNumber inode_number = 0;
   FileLockKind kind = FileLockKind::kFcntl;
+};
+
+// `table_number` is the number of a lock of kTokenLockType or kPresenceLockType.
+inline FileLockTarget get_file_lock_target(uint64_t table_number) {
+  return {table_number / 2, static_cast<FileLockKind>(table_number % 2)};
+}
+
+// A lock that a process of this node holds or waits for.
+struct FileLockUse {
+  FileLockTarget target;
+  FileLock lock;
+  std::optional<TimePoint> wait_start_time;  // Without a value if the lock is held.
 };
 
 enum class FileLockWait : bool { kNonBlocking, kBlocking };
@@ -50,6 +68,7 @@ class FileLockManager {
 
   // Returns the locks of this node. Valid until the caller next suspends or changes a lock.
   [[nodiscard]] virtual std::span<const FileLock> get_locks(FileLockTarget target) const = 0;
+  [[nodiscard]] virtual std::vector<FileLockUse> list_uses() const = 0;
   // Returns the number of messages sent, apart from those of the LockManager.
   [[nodiscard]] virtual uint64_t get_message_count() const = 0;
 

@@ -20,6 +20,11 @@ std::shared_ptr<Bucket> BucketCache::find(RecordNumber number) const {
   return found == buckets_.end() ? nullptr : found->second;
 }
 
+std::optional<RecordNumber> BucketCache::find_directory(RecordNumber number) const {
+  const std::shared_ptr<Bucket> bucket = find(number);
+  return bucket ? std::optional(bucket->directory_) : std::nullopt;
+}
+
 bool BucketCache::is_current(RecordNumber number) const {
   const auto found = buckets_.find(number);
   return found != buckets_.end() && found->second->coverage_ != Bucket::Coverage::kNone;

@@ -35,6 +35,8 @@ class BucketCache : private LockHooks {
   // Returns the inode of a name as this node last saw it, without a lock. Only a hint.
   [[nodiscard]] std::optional<InodeId> guess_inode(RecordNumber number, uint64_t hash,
                                                    std::string_view name) const;
+  // Returns the directory of a cached bucket. Requires no lock.
+  [[nodiscard]] std::optional<RecordNumber> find_directory(RecordNumber number) const;
 
   // Keeps the EX guard for the next operation on the bucket, so that LOOKUP, CREATE and UNLINK of a
   // scratch file share one grant. The kernel queues that operation behind the others in the

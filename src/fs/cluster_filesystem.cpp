@@ -105,6 +105,17 @@ class AssembledFilesystem final : public ClusterFilesystem {
             .commit_count = log_.get_durable_sequence()};
   }
 
+  [[nodiscard]] std::vector<PendingOrphan> list_orphans(size_t max_count) const override {
+    return orphans_.list_orphans(max_count);
+  }
+
+  [[nodiscard]] RecordInspection inspect_record(RecordNumber number) const override {
+    const std::shared_ptr<Inode> inode = inodes_.find(number);
+    return {.is_referenced = references_.find(number).has_value(),
+            .inode = inode ? std::optional(inode->get_fields()) : std::nullopt,
+            .bucket_directory = buckets_.find_directory(number)};
+  }
+
   Task<Result<Entry>> lookup(InodeId parent, std::string_view name) override {
     return resolver_.lookup(parent, name);
   }

@@ -8,6 +8,7 @@
 #include "dlm/lock_manager.h"
 #include "format/superblock.h"
 #include "fs/filesystem.h"
+#include "fs/filesystem_inspection.h"
 
 namespace rollfs {
 
@@ -64,6 +65,9 @@ class ClusterFilesystem : public Filesystem {
   // Returns the files that have lost acknowledged writes if this incarnation ends now.
   [[nodiscard]] virtual std::vector<InodeId> list_files_with_unwritten_data() const = 0;
   [[nodiscard]] virtual FilesystemStatistics get_statistics() const = 0;
+  // Returns the oldest of the orphans that this node is responsible for, oldest first.
+  [[nodiscard]] virtual std::vector<PendingOrphan> list_orphans(size_t max_count) const = 0;
+  [[nodiscard]] virtual RecordInspection inspect_record(RecordNumber number) const = 0;
 };
 
 }  // namespace rollfs

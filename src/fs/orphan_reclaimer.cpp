@@ -103,6 +103,8 @@ Task<> OrphanReclaimer::run_idle_reference_scan() {
 }
 
 Task<> OrphanReclaimer::reclaim_with_retries(InodeId id, TablePosition position) {
+  ListedOrphan orphan{{id, volume_.get_loop().get_time()}};
+  pending_orphans_.push_back(orphan);
   Result<> result = co_await reclaim(id, position);
   while (!result && result.error().code != kErrorCorrupt && result.error().code != ESTALE) {
     co_await sleep_for(volume_.get_loop(), kRetryInterval);
@@ -171,6 +173,15 @@ Task<> OrphanReclaimer::resume_truncation(InodeId id, TablePosition position) {
     log_error("cannot finish the truncation of inode {}: {}", id.number,
               result.error().to_string());
   }
+}
+
+std::vector<PendingOrphan> OrphanReclaimer::list_orphans(size_t max_count) const {
+  std::vector<PendingOrphan> orphans;
+  for (auto orphan = pending_orphans_.begin();
+       orphan != pending_orphans_.end() && orphans.size() < max_count; ++orphan) {
+    orphans.push_back(*orphan);
+  }
+  return orphans;
 }
 
 Task<> OrphanReclaimer::throttle_creation() {

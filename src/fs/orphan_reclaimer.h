@@ -6,6 +6,7 @@
 
 #include "fs/directory_cache.h"
 #include "fs/file_data.h"
+#include "fs/filesystem_inspection.h"
 
 namespace rollfs {
 
@@ -31,12 +32,15 @@ class OrphanReclaimer {
   Task<> stop(Duration timeout);
 
   [[nodiscard]] uint64_t get_orphan_count() const { return orphan_count_; }
+  [[nodiscard]] std::vector<PendingOrphan> list_orphans(size_t max_count) const;
 
   // The slot table does not tell the temporary files from the other orphans.
   void save_state(SnapshotWriter& writer) const;
   void restore_state(SnapshotReader& reader) { reader.read_into(restored_temporary_files_); }
 
  private:
+  struct ListedOrphan : PendingOrphan, ListHook {};
+
   struct TemporaryFile {
     TablePosition position = 0;
     TaskScope* reclaim_task = nullptr;
@@ -65,7 +69,8 @@ class OrphanReclaimer {
   std::vector<InodeId> recent_orphans_;
   WaitQueue orphan_added_;
   std::map<InodeId, TemporaryFile> temporary_files_;
-  std::set<InodeId> restored_temporary_files_;  // Until adopt() finds their entries.
+  std::set<InodeId> restored_temporary_files_;   // Until adopt() finds their entries.
+  IntrusiveList<ListedOrphan> pending_orphans_;  // Oldest first.
   TaskScope tasks_;
   TaskScope scan_task_;
 };

@@ -52,6 +52,8 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
       environment,
       {.open_disk = make_disk_opener(environment, disk_location, options.name), .mount = options},
       *daemon->session_);
+  daemon->inspection_.emplace(*daemon->reactor_, *daemon->node_, *daemon->session_,
+                              context.mountpoint);
   return daemon;
 }
 
@@ -65,6 +67,7 @@ Daemon::Daemon(const DaemonContext& context, DaemonConfiguration configuration,
 
 Result<> Daemon::run() {
   Result<> result = reactor_->run(serve_and_leave());
+  inspection_.reset();
   node_.reset();
   return result;
 }
@@ -78,6 +81,7 @@ Task<> Daemon::wait_until_serving() {
 Result<> Daemon::create_control_server(FileDescriptor listener) {
   ControlCommandTable commands = make_node_commands(*node_);
   commands.emplace(kUpgradeNodeCommand, std::bind_front(&Daemon::upgrade_node, this));
+  inspection_->add_commands(commands);
   control_server_ = TRY(ControlServer::create(*reactor_, std::move(listener), std::move(commands)));
   return {};
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fuse/handover_protocol.h"
+#include "fuse/inspection_service.h"
 #include "fuse/session.h"
 #include "fuse/supervisor.h"
 #include "fuse/worker_threads.h"
@@ -55,6 +56,7 @@ class Daemon {
   WorkerThreads workers_;
   std::unique_ptr<FuseSession> session_;
   std::unique_ptr<Node> node_;
+  std::optional<InspectionService> inspection_;
   bool is_serving_ = false;
   bool is_upgrading_ = false;
   std::optional<Result<>> exit_cause_;

@@ -1,7 +1,6 @@
 #include "fuse/kernel_mount.h"
 
 #include <fcntl.h>
-#include <mntent.h>
 #include <spawn.h>
 #include <sys/mount.h>
 #include <sys/socket.h>
@@ -18,18 +17,12 @@
 namespace rollfs {
 namespace {
 
-constexpr const char* kFilesystemType = "fuse.rollfs";
-
 bool is_root() { return ::geteuid() == 0; }
 
 Result<> check_not_mounted(const std::filesystem::path& mountpoint) {
-  const std::unique_ptr<FILE, decltype(&::endmntent)> mounts(::setmntent("/proc/self/mounts", "re"),
-                                                             &::endmntent);
-  if (!mounts) {
-    return make_system_error("cannot open /proc/self/mounts");
-  }
-  while (const mntent* entry = ::getmntent(mounts.get())) {
-    if (entry->mnt_dir == mountpoint && std::string_view(entry->mnt_type) == kFilesystemType) {
+  const std::vector<MountEntry> mounts = TRY(list_rollfs_mounts());
+  for (const MountEntry& mount : mounts) {
+    if (mount.mountpoint == mountpoint) {
       return make_error(EBUSY, "rollfs is already mounted at {}; unmount it first",
                         mountpoint.string());
     }
@@ -134,12 +127,6 @@ Result<FileDescriptor> mount_with_fusermount(const KernelMountOptions& options) 
 }
 
 }  // namespace
-
-dev_t get_device_number(const std::filesystem::path& path) {
-  struct statx status{};
-  ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status);
-  return makedev(status.stx_dev_major, status.stx_dev_minor);
-}
 
 Result<KernelMount> KernelMount::create(KernelMountOptions options) {
   std::error_code error;

@@ -6,6 +6,7 @@
 
 #include "base/snapshot.h"
 #include "fuse/channel.h"
+#include "node/mount_table.h"
 
 namespace rollfs {
 
@@ -15,9 +16,6 @@ struct KernelMountOptions {
   uint64_t mount_flags = 0;         // MS_* flags of mount(2).
   bool allows_other_users = false;  // Implied for root.
 };
-
-// Returns 0 on failure. Sends no request to a FUSE filesystem at `path`.
-dev_t get_device_number(const std::filesystem::path& path);
 
 // A mount of type fuse.rollfs. Destruction only closes this process's descriptors.
 class KernelMount {

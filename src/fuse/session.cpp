@@ -172,6 +172,15 @@ class KernelSession final : public FuseSession {
     return opcode < request_counts_.size() ? request_counts_[opcode] : 0;
   }
 
+  [[nodiscard]] const RequestStatistics& get_statistics() const override { return statistics_; }
+
+  RequestBacklog get_backlog() override {
+    const auto count = static_cast<size_t>(std::distance(requests_.begin(), requests_.end()));
+    return {count, count == 0 ? 0s : loop_.get_time() - requests_.begin()->arrival_time};
+  }
+
+  InodeTable& get_inode_table() override { return table_; }
+
   Task<> attach_filesystem(Filesystem& filesystem) override {
     CHECK(filesystem_ == nullptr);
     filesystem_ = &filesystem;
@@ -458,6 +467,8 @@ class KernelSession final : public FuseSession {
         co_await pages_.wait_for_invalidation(request->header.nodeid);
       } else if (request->state == RequestState::kRunning) {
         send_result(*request, reply, is_current);
+        statistics_.record_result(request->header.opcode, reply,
+                                  loop_.get_time() - request->arrival_time);
         break;
       }
     }
@@ -576,6 +587,7 @@ class KernelSession final : public FuseSession {
   }
 
   void send_error(const Request& request, int error_code) {
+    statistics_.record_error(error_code);
     pages_.end_request(request);
     // The kernel takes ENOSYS to mean that the operation, even FSYNC, never needs to be sent.
     // Applications know no errno for damage other than EIO.
@@ -750,6 +762,7 @@ class KernelSession final : public FuseSession {
   size_t abandoned_request_count_ = 0;
   std::vector<fuse_forget_one> deferred_forgets_;
   std::array<uint64_t, FUSE_TMPFILE + 1> request_counts_{};
+  RequestStatistics statistics_;
   bool is_stopping_ = false;
   Mode mode_ = Mode::kServing;
   WaitQueue resumed_;

@@ -6,6 +6,7 @@
 #include "base/snapshot.h"
 #include "fuse/handshake.h"
 #include "fuse/inode_table.h"
+#include "fuse/request_statistics.h"
 #include "fuse/shared_state.h"
 #include "node/mount_backend.h"
 #include "runtime/reactor.h"
@@ -66,6 +67,9 @@ class FuseSession : public MountFrontend {
   [[nodiscard]] virtual std::optional<KernelProtocol> get_protocol() const = 0;
   // Returns the number of requests with `opcode` that have arrived.
   [[nodiscard]] virtual uint64_t get_request_count(fuse_opcode opcode) const = 0;
+  [[nodiscard]] virtual const RequestStatistics& get_statistics() const = 0;
+  virtual RequestBacklog get_backlog() = 0;
+  virtual InodeTable& get_inode_table() = 0;
 };
 
 }  // namespace rollfs

@@ -108,6 +108,10 @@ Task<Result<>> Coordinator::process_changes() {
   std::vector<Result<NodeId>> join_results;
   for (const auto& join : joins) {
     join_results.push_back(admit_candidate(next, join->candidate, keys));
+    if (!join_results.back() && refusal_log_limit_.try_acquire(context_.loop.get_time())) {
+      log_warning("refused to admit {}: {}", join->candidate.node_name,
+                  join_results.back().error().to_string());
+    }
   }
   hand_over_if_departing(next, cluster);
   update_recoveries(next, cluster);
@@ -189,7 +193,7 @@ void Coordinator::evict_for_cause(View& next, NodeId id, EvictionCause cause) {
   const std::string& node_name = next.find_member(id)->node_name;
   count_probe(fmt::format("membership.evicted.{}", format_eviction_cause(cause)));
   log_warning("view {} evicts node {} ({}): {}", next.epoch, id.slot, node_name,
-              format_eviction_cause(cause));
+              explain_eviction_cause(cause, next.timeouts));
   backoff_.record_eviction(node_name, cause, context_.loop.get_time());
   evict_member(next, id);
 }

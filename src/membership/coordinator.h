@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/rate_limit.h"
 #include "membership/failure_detector.h"
 #include "membership/local_member.h"
 #include "membership/rejoin_backoff.h"
@@ -73,6 +74,7 @@ class Coordinator {
   std::set<NodeId> fencing_started_;
   std::set<NodeId> lease_expired_;
   std::set<NodeId> replayed_;
+  RateLimit refusal_log_limit_{1s, 16};
   TaskScope fencing_tasks_;
 };
 

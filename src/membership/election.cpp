@@ -77,7 +77,7 @@ class CoordinatorWatcher {
     }
     count_probe("membership.coordinator_preempted");
     log_warning("taking over from coordinator {}: {}", watched_.slot,
-                format_eviction_cause(*cause));
+                explain_eviction_cause(*cause, member_.get_timeouts()));
     co_return co_await acquire_reservation(context_.disk, context_.key, holder_);
   }
 

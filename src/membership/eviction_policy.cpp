@@ -1,5 +1,7 @@
 #include "membership/eviction_policy.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
@@ -22,6 +24,31 @@ void remove_node(FailureGraph& graph, NodeId id) {
   }
 }
 
+std::string describe_observation(EvictionCause cause, const Timeouts& timeouts) {
+  switch (cause) {
+    case EvictionCause::kProcessDead:
+      return "its address refuses connections and its heartbeat has stopped";
+    case EvictionCause::kSilent:
+      return fmt::format("no heartbeat on the disk and no answer on the network for {} ms",
+                         timeouts.silence / 1ms);
+    case EvictionCause::kDiskLost:
+      return fmt::format("its heartbeats have failed to reach the disk for a total of {} ms",
+                         timeouts.partial_failure / 1ms);
+    case EvictionCause::kLinkFailed:
+      return fmt::format(
+          "it reaches the disk, but a network link to another member has failed for a total of {} "
+          "ms",
+          timeouts.partial_failure / 1ms);
+    case EvictionCause::kKeyRemoved:
+      return "its reservation key is no longer registered on the disk";
+    case EvictionCause::kReplaced:
+      return "it ended its membership after an error and asks to join again";
+    case EvictionCause::kRequested:
+      return "an administrator ran `rollfs node evict`";
+  }
+  return "unknown";
+}
+
 }  // namespace
 
 std::string_view format_eviction_cause(EvictionCause cause) {
@@ -42,6 +69,10 @@ std::string_view format_eviction_cause(EvictionCause cause) {
       return "replaced";
   }
   return "unknown";
+}
+
+std::string explain_eviction_cause(EvictionCause cause, const Timeouts& timeouts) {
+  return fmt::format("{}: {}", format_eviction_cause(cause), describe_observation(cause, timeouts));
 }
 
 bool has_missed_heartbeat(const MemberHealth& health, const Timeouts& timeouts) {

@@ -20,6 +20,8 @@ enum class EvictionCause : uint8_t {
 };
 
 std::string_view format_eviction_cause(EvictionCause cause);
+// Returns the name of `cause`, followed by what was observed.
+std::string explain_eviction_cause(EvictionCause cause, const Timeouts& timeouts);
 
 // What one node observes of a member.
 struct MemberHealth {

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/log.h"
+#include "base/rate_limit.h"
 #include "node/control_protocol.h"
 #include "node/control_socket.h"
 #include "runtime/combinators.h"
@@ -136,7 +137,11 @@ class SocketControlServer final : public ControlServer {
 
   Task<Result<Json>> execute_request(int socket, DescriptorWatch& watch) {
     // An unauthorized client is answered at once, so that it cannot occupy a connection.
-    const uid_t user_id = CO_TRY(authorize_client(socket));
+    const Result<uid_t> authorization = authorize_client(socket);
+    if (!authorization && refusal_log_limit_.try_acquire(loop_.get_time())) {
+      log_warning("refused a control connection: {}", authorization.error().message);
+    }
+    const uid_t user_id = CO_TRY(authorization);
     const std::string text =
         CO_TRY(co_await run_with_timeout(loop_, kTransferTimeout, receive_request(socket, watch)));
     Json message = Json::parse(text, nullptr, /*allow_exceptions=*/false);
@@ -154,6 +159,7 @@ class SocketControlServer final : public ControlServer {
   ControlCommandTable commands_;
   FileDescriptor listener_;
   std::unique_ptr<DescriptorWatch> watch_;
+  RateLimit refusal_log_limit_{10s, 4};
   TaskScope clients_;
   TaskScope acceptor_;
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/log.h"
+#include "node/view_log.h"
 #include "rpc/protocol_version.h"
 #include "runtime/combinators.h"
 #include "wal/replay.h"
@@ -65,6 +67,7 @@ void Incarnation::create_upper_layers() {
   LockManagerOptions lock_options = dependencies_.options.locks;
   lock_options.mirror_scope = dependencies_.options.mount.mirror;
   lock_options.handle_failure = handle_failure;
+  messenger_->set_inspection_handler(dependencies_.inspection_handler);
   locks_ = LockManager::create(dependencies_.environment, *messenger_, id, lock_options);
   file_locks_ = FileLockManager::create(dependencies_.environment.loop, *messenger_, *locks_, id);
   filesystem_ = ClusterFilesystem::create_instance({.environment = dependencies_.environment,
@@ -81,6 +84,11 @@ void Incarnation::create_upper_layers() {
 void Incarnation::apply_view(const std::shared_ptr<const View>& view) {
   if (!is_admitted()) {
     create_upper_layers();
+  }
+  if (const auto previous_view = std::exchange(logged_view_, view)) {
+    for (const std::string& message : describe_view_changes(*previous_view, *view)) {
+      log_info("view {}: {}", view->epoch, message);
+    }
   }
   locks_->apply_view(view);
   file_locks_->apply_view(view);

@@ -20,6 +20,7 @@ class Incarnation {
     Environment environment;  // Its network reaches the peers.
     const NodeOptions& options;
     KernelCache& kernel_cache;
+    const Messenger::CallHandler& inspection_handler;
     DiskSession disk;
     Superblock superblock;
     ReservationKey previous_key = 0;  // Of the last incarnation that was admitted, if any.
@@ -48,8 +49,10 @@ class Incarnation {
 
   [[nodiscard]] const Superblock& get_superblock() const { return dependencies_.superblock; }
   [[nodiscard]] bool is_admitted() const { return filesystem_ != nullptr; }
-  // These four require is_admitted().
+  // These require is_admitted().
   ClusterFilesystem& get_filesystem() { return *filesystem_; }
+  LockManager& get_locks() { return *locks_; }
+  Messenger& get_messenger() { return *messenger_; }
   FileLockManager& get_file_locks() { return *file_locks_; }
   Membership& get_membership() { return *membership_; }
   void fill_status(NodeStatus& status) const;
@@ -69,6 +72,7 @@ class Incarnation {
   std::optional<Error> failure_;
   WaitQueue finished_;
   bool is_filesystem_stopped_ = false;
+  std::shared_ptr<const View> logged_view_;
   std::unique_ptr<Messenger> messenger_;
   std::optional<Membership> membership_;
   std::unique_ptr<LockManager> locks_;

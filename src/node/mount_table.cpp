@@ -1,6 +1,9 @@
 #include "node/mount_table.h"
 
+#include <fcntl.h>
 #include <mntent.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <array>
 #include <cstdlib>
@@ -26,6 +29,12 @@ Result<std::vector<MountEntry>> list_rollfs_mounts() {
     }
   }
   return mounts;
+}
+
+dev_t get_device_number(const std::filesystem::path& path) {
+  struct statx status{};
+  ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status);
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
 }
 
 }  // namespace rollfs

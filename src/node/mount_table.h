@@ -20,4 +20,7 @@ struct MountEntry {
 // Lists the rollfs mounts of this mount namespace. Sends no request to any of them.
 Result<std::vector<MountEntry>> list_rollfs_mounts();
 
+// Returns 0 on failure. Sends no request to a FUSE filesystem at `path`.
+dev_t get_device_number(const std::filesystem::path& path);
+
 }  // namespace rollfs

@@ -163,6 +163,17 @@ class RejoiningNode final : public Node {
     return status;
   }
 
+  Incarnation* find_incarnation() override {
+    return incarnation_ && incarnation_->is_admitted() ? &*incarnation_ : nullptr;
+  }
+
+  void set_inspection_handler(Messenger::CallHandler handler) override {
+    inspection_handler_ = std::move(handler);
+    if (Incarnation* incarnation = find_incarnation()) {
+      incarnation->get_messenger().set_inspection_handler(inspection_handler_);
+    }
+  }
+
   void set_peer_filter(TrafficFilter filter) override {
     peer_network_->set_filter(std::move(filter));
   }
@@ -223,6 +234,7 @@ class RejoiningNode final : public Node {
         .environment = {environment_.loop, *peer_network_, environment_.random},
         .options = options_,
         .kernel_cache = frontend_,
+        .inspection_handler = inspection_handler_,
         .disk = std::move(disk),
         .superblock = superblock,
         .previous_key = previous_key_});
@@ -272,6 +284,13 @@ class RejoiningNode final : public Node {
         lease_extended_.notify_all();
       }
       co_await sleep_until(std::min(expiry, get_time() + kLeasePollInterval));
+      if (const Duration lapse = get_time() - get_lease_expiry();
+          lapse >= 0s && get_lease_expiry() == expiry) {
+        log_warning(
+            "the lease lapsed {} ms ago, so calls stall: the disk has not completed a heartbeat, "
+            "or this process did not run",
+            lapse / 1ms);
+      }
     }
   }
 
@@ -329,6 +348,7 @@ class RejoiningNode final : public Node {
   Environment environment_;
   NodeOptions options_;
   MountFrontend& frontend_;
+  Messenger::CallHandler inspection_handler_;
   std::unique_ptr<ImpairedNetwork> peer_network_;
 
   NodeState state_ = NodeState::kStopped;

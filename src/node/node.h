@@ -10,10 +10,13 @@
 #include "node/mount_options.h"
 #include "node/node_handover.h"
 #include "node/node_status.h"
+#include "rpc/messenger.h"
 #include "runtime/environment.h"
 #include "runtime/impaired_network.h"
 
 namespace rollfs {
+
+class Incarnation;
 
 // One initiator's access to the disk.
 struct DiskSession {
@@ -62,6 +65,10 @@ class Node : public MountBackend, public NodeHandover {
   virtual Task<Result<>> submit_cluster_request(ClusterRequest request) = 0;
 
   [[nodiscard]] virtual NodeStatus get_status() const = 0;
+  // Returns null while the node is not admitted. Valid until the caller next suspends.
+  virtual Incarnation* find_incarnation() = 0;
+  // See Messenger::set_inspection_handler(). Also applies to later incarnations.
+  virtual void set_inspection_handler(Messenger::CallHandler handler) = 0;
   // Fault injection in the peer network. Replaces the previous filter; `{}` blocks nothing.
   virtual void set_peer_filter(TrafficFilter filter) = 0;
 };

@@ -14,6 +14,10 @@ namespace {
 
 // The limit on accepted connections that belong to no session: handshakes and calls.
 constexpr size_t kMaxPendingConnectionCount = 4096;
+// Every other call starts with a protocol version, and no version is 0.0.
+constexpr std::array<std::byte, 4> kInspectionPrefix{};
+// The connection of a further inspection is closed. They never count against joins and sessions.
+constexpr size_t kMaxInspectionCount = 32;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
 Task<Result<Bytes>> reject_call() { co_return make_error(EAGAIN, "the node serves no calls yet"); }
@@ -103,6 +107,17 @@ class NetworkMessenger final : public Messenger {
   void set_call_handler(CallHandler handler) override {
     calls_.cancel_all();
     call_handler_ = std::move(handler);
+  }
+
+  Task<Result<Bytes>> inspect_peer(Address address, ByteSpan request, Duration timeout) override {
+    Bytes payload(kInspectionPrefix.begin(), kInspectionPrefix.end());
+    append_bytes(payload, request);
+    return call(std::move(address), std::move(payload), timeout);
+  }
+
+  void set_inspection_handler(CallHandler handler) override {
+    inspections_.cancel_all();
+    inspection_handler_ = std::move(handler);
   }
 
   void probe_peer(NodeId peer) override {
@@ -223,11 +238,21 @@ class NetworkMessenger final : public Messenger {
     if (type != RequestType::kCall) {
       co_return make_error(EPROTO, "unknown request type {}", static_cast<int>(type));
     }
-    const ByteSpan payload = reader.get_remaining();
-    calls_.spawn(answer_call(
-        loop_, std::move(connection),
-        call_handler_ ? call_handler_(Bytes(payload.begin(), payload.end())) : reject_call()));
+    dispatch_call(std::move(connection), reader.get_remaining());
     co_return {};
+  }
+
+  void dispatch_call(std::unique_ptr<Connection> connection, ByteSpan payload) {
+    if (!as_text(payload).starts_with(as_text(kInspectionPrefix))) {
+      calls_.spawn(answer_call(
+          loop_, std::move(connection),
+          call_handler_ ? call_handler_(Bytes(payload.begin(), payload.end())) : reject_call()));
+    } else if (inspections_.get_task_count() < kMaxInspectionCount) {
+      const Bytes request(payload.begin() + kInspectionPrefix.size(), payload.end());
+      inspections_.spawn(
+          answer_call(loop_, std::move(connection),
+                      inspection_handler_ ? inspection_handler_(request) : reject_call()));
+    }
   }
 
   // Nothing is lost if this times out: the peer keeps its batches and connects again.
@@ -262,7 +287,9 @@ class NetworkMessenger final : public Messenger {
   std::vector<MemberEntry> members_;  // Indexed by slot, without this node.
   StaleViewCallback stale_view_callback_;
   CallHandler call_handler_;
+  CallHandler inspection_handler_;
   TaskScope calls_{loop_};
+  TaskScope inspections_{loop_};
   TaskScope tasks_{loop_};
 };
 

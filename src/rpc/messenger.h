@@ -65,6 +65,11 @@ class Messenger : public Transport {
   // Handlers run concurrently. Setting another handler, or null, cancels the running ones.
   virtual void set_call_handler(CallHandler handler) = 0;
 
+  // As the two functions above, for read-only queries that any member answers. A peer that predates
+  // them fails with EAGAIN or EPROTONOSUPPORT, and does nothing else.
+  virtual Task<Result<Bytes>> inspect_peer(Address address, ByteSpan request, Duration timeout) = 0;
+  virtual void set_inspection_handler(CallHandler handler) = 0;
+
   // A link is in use for 5 s after it carried a message, and is then probed every 800 ms; an idle
   // link carries nothing. This probes the link to `peer` every 200 ms for the next 5 s, connecting
   // if necessary, so calling it periodically monitors `peer`.

@@ -1,0 +1,30 @@
+// Finds the processes that use given files, by reading /proc.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "format/file_types.h"
+
+namespace rollfs {
+
+struct FileUse {
+  RecordNumber inode_number = 0;
+  pid_t process_id = 0;
+  std::string command;
+  std::string path;              // As the process sees it, without the suffix " (deleted)".
+  std::optional<uint64_t> size;  // As the kernel last saw it. Unknown for a mapping.
+};
+
+// Returns one entry for each process and each of `inode_numbers` on `device` that it has open, has
+// mapped, or uses as its working directory. Omits the processes that the caller may not trace.
+//
+// Sends no request to any filesystem, but waits while a process changes its mappings, which can in
+// turn wait for a page fault on this mount. So the event loop must not call it.
+std::vector<FileUse> find_file_uses(dev_t device, const std::set<RecordNumber>& inode_numbers);
+
+}  // namespace rollfs

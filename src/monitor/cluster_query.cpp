@@ -1,0 +1,107 @@
+#include "monitor/cluster_query.h"
+
+#include <atomic>
+#include <thread>
+
+#include "node/control_client.h"
+#include "node/inspection_protocol.h"
+
+namespace rollfs {
+namespace {
+
+using Json = nlohmann::json;
+
+// Half of the connections that the control socket serves at a time.
+constexpr size_t kMaxThreadCount = 32;
+
+std::string describe_failure(const Json& member, const Error& error) {
+  const bool is_refusal = error.code == EAGAIN || error.code == EPROTONOSUPPORT;
+  return is_refusal && member.at("software_version") == "0.1.0" ? "release 0.1.0 answers no queries"
+                                                                : error.to_string();
+}
+
+}  // namespace
+
+Result<Json> query_daemon(const std::filesystem::path& mountpoint, const Json& query) {
+  return call_daemon(mountpoint, {{"command", kInspectCommand}, {"query", query}});
+}
+
+Result<ClusterQuery> ClusterQuery::create(std::filesystem::path mountpoint) {
+  const Json status = TRY(request_status(mountpoint));
+  if (status.at("node_id").is_null()) {
+    return make_error(EAGAIN, "the node of {} is {} and not a member; last error: {}",
+                      mountpoint.string(), status.at("state").get<std::string>(),
+                      status.at("last_error").get<std::string>());
+  }
+  ClusterQuery cluster;
+  cluster.mountpoint_ = std::move(mountpoint);
+  cluster.local_slot_ = status.at("node_id");
+  for (const Json& member : status.at("members")) {
+    cluster.members_[member.at("node_id")] = member;
+  }
+  for (const Json& recovery : status.at("recoveries")) {
+    cluster.evicted_slots_.push_back(recovery.at("node_id"));
+  }
+  return cluster;
+}
+
+Result<Json> ClusterQuery::ask_local_node(const Json& query) const {
+  return query_daemon(mountpoint_, query);
+}
+
+Result<Json> ClusterQuery::ask_member(SlotIndex slot, const Json& query) const {
+  return slot == local_slot_
+             ? ask_local_node(query)
+             : call_daemon(mountpoint_,
+                           {{"command", kInspectCommand}, {"query", query}, {"node_id", slot}});
+}
+
+ClusterQuery::Answers ClusterQuery::ask_members(const Json& query) {
+  std::vector<std::pair<SlotIndex, Result<Json>>> results;
+  for (const auto& [slot, member] : members_) {
+    if (!errors_.contains(slot)) {
+      results.emplace_back(slot, Json());
+    }
+  }
+  std::atomic<size_t> next_index = 0;
+  std::vector<std::jthread> threads;
+  while (threads.size() < std::min(results.size(), kMaxThreadCount)) {
+    threads.emplace_back([&] {
+      for (size_t index = next_index++; index < results.size(); index = next_index++) {
+        results[index].second = ask_member(results[index].first, query);
+      }
+    });
+  }
+  threads.clear();
+
+  Answers answers;
+  for (auto& [slot, result] : results) {
+    if (result) {
+      answers[slot] = std::move(*result);
+    } else {
+      errors_[slot] = describe_failure(members_.at(slot), result.error());
+    }
+  }
+  return answers;
+}
+
+Json ClusterQuery::describe_node(SlotIndex slot) const {
+  if (const auto member = members_.find(slot); member != members_.end()) {
+    return {{"node_id", slot},
+            {"name", member->second.at("name")},
+            {"state", member->second.at("is_suspect").get<bool>() ? "suspect" : "member"}};
+  }
+  const bool is_evicted = std::ranges::count(evicted_slots_, slot) > 0;
+  return {{"node_id", slot}, {"name", nullptr}, {"state", is_evicted ? "evicted" : "unknown"}};
+}
+
+Json ClusterQuery::list_unanswered_nodes() const {
+  Json nodes = Json::array();
+  for (const auto& [slot, error] : errors_) {
+    nodes.push_back(describe_node(slot));
+    nodes.back()["error"] = error;
+  }
+  return nodes;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,91 @@
+#include "monitor/text_format.h"
+
+#include <fmt/format.h>
+
+#include "base/units.h"
+
+namespace rollfs {
+namespace {
+
+// `text` is UTF-8, in which the C1 controls are 0xc2 followed by a byte below 0xa0.
+std::string escape_control_characters(std::string_view text) {
+  std::string output;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const auto byte = static_cast<uint8_t>(text[index]);
+    if (byte == 0xc2 && index + 1 < text.size() && static_cast<uint8_t>(text[index + 1]) < 0xa0) {
+      output += fmt::format("\\xc2\\x{:02x}", static_cast<uint8_t>(text[++index]));
+    } else if (byte < 0x20 || byte == 0x7f || byte == '\\') {
+      output += fmt::format("\\x{:02x}", byte);
+    } else {
+      output += text[index];
+    }
+  }
+  return output;
+}
+
+}  // namespace
+
+std::string format_table(const std::vector<TableRow>& rows) {
+  std::vector<size_t> widths;
+  for (const TableRow& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], escape_control_characters(row[column]).size());
+    }
+  }
+  std::string text;
+  for (const TableRow& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      const std::string cell = escape_control_characters(row[column]);
+      text += column + 1 < row.size() ? fmt::format("{:<{}}  ", cell, widths[column]) : cell;
+    }
+    text += '\n';
+  }
+  return text;
+}
+
+std::string format_cell(const nlohmann::json& value) {
+  if (value.is_null()) {
+    return "-";
+  }
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+std::string format_age(int64_t milliseconds) {
+  const std::chrono::milliseconds age(milliseconds);
+  if (age < 1s) {
+    return fmt::format("{}ms", milliseconds);
+  }
+  if (age < 2min) {
+    return fmt::format("{:.1f}s", age / 1.0s);
+  }
+  return age < 2h ? fmt::format("{}m", age / 1min) : fmt::format("{}h", age / 1h);
+}
+
+std::string format_node(const nlohmann::json& node) {
+  std::vector<std::string> details;
+  if (!node.at("name").is_null()) {
+    details.push_back(node.at("name"));
+  }
+  if (node.at("state") != "member") {
+    details.push_back(node.at("state"));
+  }
+  if (const auto process_id = node.find("pid"); process_id != node.end() && *process_id > 0) {
+    details.push_back("pid " + process_id->dump());
+  }
+  return fmt::format("{} ({})", node.at("node_id").dump(), fmt::join(details, ", "));
+}
+
+std::string format_omissions(const nlohmann::json& listing) {
+  std::vector<TableRow> rows;
+  for (const nlohmann::json& node : listing.at("unanswered_nodes")) {
+    rows.push_back({fmt::format("No answer from node {}: {}", format_node(node),
+                                format_cell(node.at("error")))});
+  }
+  if (listing.value("is_truncated", false)) {
+    rows.push_back({"The list is truncated."});
+  }
+  return format_table(rows);
+}
+
+}  // namespace rollfs

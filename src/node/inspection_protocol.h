@@ -1,0 +1,32 @@
+// The read-only queries behind `rollfs top`, `locks`, `orphans` and `metrics`.
+//
+// The control request {"command": "inspect", "query": QUERY, "node_id": SLOT} returns the answer of
+// that member, or of the local node without "node_id". QUERY is {"name": NAME, ...}. The daemon
+// relays it as JSON text in an inspection call, which is independent of the active protocol
+// version. docs/monitoring.md lists the arguments and the answers.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <utility>
+
+namespace rollfs {
+
+inline constexpr std::string_view kInspectCommand = "inspect";
+
+inline constexpr std::string_view kActivityQuery = "activity";
+inline constexpr std::string_view kLockKeysQuery = "lock_keys";
+inline constexpr std::string_view kLockStatesQuery = "lock_states";
+inline constexpr std::string_view kOrphansQuery = "orphans";
+inline constexpr std::string_view kOpenFilesQuery = "open_files";
+
+// The maximum length of a list of locks or inodes. It bounds the time for which a query occupies
+// the event loop.
+inline constexpr size_t kMaxInspectionItemCount = 1000;
+
+// The type and the number of a LockName, or one of the two types below and an inode number.
+using LockKey = std::pair<uint16_t, uint64_t>;
+inline constexpr uint16_t kFcntlKeyType = 256;
+inline constexpr uint16_t kFlockKeyType = 257;
+
+}  // namespace rollfs

@@ -1,0 +1,19 @@
+// The answers of one incarnation to the lock queries of node/inspection_protocol.h.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "node/incarnation.h"
+#include "node/inspection_protocol.h"
+
+namespace rollfs {
+
+// Returns at most kMaxInspectionItemCount + 1 keys: those that this node waits for, longest wait
+// first, and then, if `includes_held`, those that it holds.
+std::vector<LockKey> list_lock_keys(Incarnation& incarnation, bool includes_held);
+
+// Returns the state of each of `keys`, in the same order and without paths.
+nlohmann::json encode_lock_states(Incarnation& incarnation, const std::vector<LockKey>& keys,
+                                  TimePoint now);
+
+}  // namespace rollfs
