@@ -130,8 +130,16 @@ check_umount() {
   expect_status 0 umount a b
   # Without a delay: umount must have waited for both nodes to leave.
   expect_output '"was_shut_down_cleanly": true' rollfs fsck "$disk" --json
+}
+
+check_fsck() {
   expect_status 0 fsck.rollfs -f "$disk"
   expect_status 16 fsck.rollfs -n -y "$disk"
+  # Zeroes the first slot header, which follows the heartbeats of 2,048 slots.
+  dd if=/dev/zero of=image/stripe-00 bs=512 count=1 seek=$((2 * 1028 + 2048)) conv=notrunc status=none
+  expect_status 4 fsck.rollfs -n "$disk"
+  expect_status 1 fsck.rollfs -y "$disk"
+  expect_status 0 fsck.rollfs -y "$disk"
 }
 
 isolate_system_directories
@@ -140,9 +148,11 @@ start_disk
 check_mkfs
 check_mount
 expect_status 0 rollfs bench farm --mounts a,b --rate 100 --scale 0.002 --duration 3s
+expect_output "^rollfs_up{mountpoint=\"$directory/b\"} 1" rollfs metrics
 check_upgrade
 check_documentation
 check_umount
+check_fsck
 expect_status 0 dpkg --purge rollfs
 [[ ! -e /usr/bin/rollfs ]] || fail "purging the package left /usr/bin/rollfs"
 echo "The package passed: $package"

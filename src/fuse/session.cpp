@@ -587,12 +587,13 @@ class KernelSession final : public FuseSession {
   }
 
   void send_error(const Request& request, int error_code) {
-    statistics_.record_error(error_code);
     pages_.end_request(request);
     // The kernel takes ENOSYS to mean that the operation, even FSYNC, never needs to be sent.
     // Applications know no errno for damage other than EIO.
     const bool is_io_error = error_code == ENOSYS || error_code == kErrorCorrupt;
-    channel_.send_error(request.header.unique, is_io_error ? EIO : error_code);
+    const int reported_code = is_io_error ? EIO : error_code;
+    statistics_.record_error(reported_code);
+    channel_.send_error(request.header.unique, reported_code);
   }
 
   void undo_lookup(Request& request) {
