@@ -148,8 +148,8 @@ start_disk
 check_mkfs
 check_mount
 expect_status 0 rollfs bench farm --mounts a,b --rate 100 --scale 0.002 --duration 3s
-expect_output "^rollfs_up{mountpoint=\"$directory/b\"} 1" rollfs metrics
 check_upgrade
+expect_output "^rollfs_up{mountpoint=\"$directory/b\"} 1" rollfs metrics
 check_documentation
 check_umount
 check_fsck
