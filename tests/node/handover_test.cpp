@@ -259,9 +259,11 @@ class HandoverFormatTest : public HandoverTest {
     const Superblock superblock = TRY(decode_superblock(encoded_superblock));
     SimulatedMount mount(node_.get_loop());
     DiskSession disk = TRY(node_.run_task(node_.get_options().open_disk()));
+    const Messenger::CallHandler inspection_handler;
     Incarnation incarnation({.environment = node_.get_process().get_environment(),
                              .options = node_.get_options(),
                              .kernel_cache = mount,
+                             .inspection_handler = inspection_handler,
                              .disk = std::move(disk),
                              .superblock = superblock});
     TRY(incarnation.restore_state(reader));
