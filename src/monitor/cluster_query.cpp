@@ -1,6 +1,7 @@
 #include "monitor/cluster_query.h"
 
 #include <atomic>
+#include <cstring>
 #include <thread>
 
 #include "node/control_client.h"
@@ -13,11 +14,14 @@ using Json = nlohmann::json;
 
 // Half of the connections that the control socket serves at a time.
 constexpr size_t kMaxThreadCount = 32;
+constexpr const char* kFirstInspectableRelease = "1.1.0";
 
 std::string describe_failure(const Json& member, const Error& error) {
   const bool is_refusal = error.code == EAGAIN || error.code == EPROTONOSUPPORT;
-  return is_refusal && member.at("software_version") == "0.1.0" ? "release 0.1.0 answers no queries"
-                                                                : error.to_string();
+  const std::string version = member.at("software_version");
+  return is_refusal && ::strverscmp(version.c_str(), kFirstInspectableRelease) < 0
+             ? fmt::format("release {} answers no queries", version)
+             : error.to_string();
 }
 
 }  // namespace
