@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kSetupThreadCount = 16;
 constexpr uint64_t kHotNameCount = 100;
 constexpr uint64_t kStatBatchSize = 32;
+constexpr int kStatWarmUpFactor = 3;
 constexpr uint64_t kSampleCount = 2000;
 
 // Returns the size that lstat() reports, or nothing for ENOENT. Records no call on the mount.
@@ -104,7 +105,7 @@ Result<> create_files(WorkloadRun& run, const FileLayout& files, const Phase& ph
 }
 
 // Calls lstat() on each of `file_count` results of `get_file` once, then on random ones in a phase.
-Result<> run_stat_phase(WorkloadRun& run, std::string name, uint64_t file_count,
+Result<> run_stat_phase(WorkloadRun& run, std::string name, Duration duration, uint64_t file_count,
                         const std::function<ExpectedFile(BenchMount&, uint64_t)>& get_file) {
   // The paths are formatted in advance, because that takes as long as a cached lstat().
   std::vector<std::vector<ExpectedFile>> files_by_mount;
@@ -124,7 +125,7 @@ Result<> run_stat_phase(WorkloadRun& run, std::string name, uint64_t file_count,
                          }));
   TRY(run.run_operations({.name = std::move(name),
                           .client_count = run.get_total_thread_count(),
-                          .duration = run.get_parameters().duration,
+                          .duration = duration,
                           .batch_size = kStatBatchSize},
                          [&](PhaseClient& client, uint64_t) {
                            const auto& files = files_by_mount[client.mount.get_index()];
@@ -152,12 +153,17 @@ Result<> run_stat(WorkloadRun& run) {
     TRY(create_files(run, hot_files, {.name = "create_hot"}));
     TRY(create_files(run, deep_files, {.name = "create_deep", .client_count = kSetupThreadCount}));
   }
-  TRY(run_stat_phase(run, "hot", kHotNameCount, std::bind_front(get_expected_file, hot_files)));
-  TRY(run_stat_phase(run, "negative", kHotNameCount, [&](BenchMount& mount, uint64_t index) {
-    return ExpectedFile{.full_path =
-                            mount.get_full_path(hot_files.get_path(kHotNameCount + index))};
-  }));
-  return run_stat_phase(run, "deep", deep_files.file_count,
+  const Duration duration = *run.get_parameters().duration;
+  const auto get_hot_file = std::bind_front(get_expected_file, hot_files);
+  // A filesystem may cache names only in a directory that has been unchanged for some time.
+  TRY(run_stat_phase(run, "warm_up", kStatWarmUpFactor * duration, kHotNameCount, get_hot_file));
+  TRY(run_stat_phase(run, "hot", duration, kHotNameCount, get_hot_file));
+  TRY(run_stat_phase(
+      run, "negative", duration, kHotNameCount, [&](BenchMount& mount, uint64_t index) {
+        return ExpectedFile{.full_path =
+                                mount.get_full_path(hot_files.get_path(kHotNameCount + index))};
+      }));
+  return run_stat_phase(run, "deep", duration, deep_files.file_count,
                         std::bind_front(get_expected_file, deep_files));
 }
 
