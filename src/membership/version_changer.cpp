@@ -8,7 +8,7 @@
 namespace rollfs {
 namespace {
 
-// An acknowledgement of a batch takes up to 100 ms.
+// An acknowledgement of a batch takes up to 200 ms.
 constexpr Duration kDrainQueryInterval = 50ms;
 
 }  // namespace

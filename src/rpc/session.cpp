@@ -10,7 +10,8 @@
 namespace rollfs {
 namespace {
 
-// Also the longest time that an acknowledgement waits for a batch to carry it.
+// An acknowledgement waits for a batch to carry it until the next tick on a monitored link, and
+// until the one after that on another.
 constexpr Duration kTickInterval = 100ms;
 constexpr uint64_t kMonitorProbeTickCount = 200ms / kTickInterval;
 // A busy cluster uses every link, and a failure of one that is not monitored matters only after
@@ -137,8 +138,7 @@ void Session::seal_batch() {
     abandon_link();
   } else if (connection_ != nullptr) {
     connection_->send({batch});
-    size_to_acknowledge_ = 0;
-    is_acknowledgement_urgent_ = false;
+    record_acknowledgement();
   } else if (link_task_.get_task_count() == 0) {
     restart_link(nullptr);
   }
@@ -154,9 +154,14 @@ void Session::send_acknowledgement() {
   // The size check bounds the queue of a peer that sends probes and never reads.
   if (connection_ != nullptr && connection_->get_queued_size() <= kMaxUnacknowledgedSize) {
     connection_->send({encode_batch(0, {})});
-    size_to_acknowledge_ = 0;
-    is_acknowledgement_urgent_ = false;
+    record_acknowledgement();
   }
+}
+
+void Session::record_acknowledgement() {
+  size_to_acknowledge_ = 0;
+  is_acknowledgement_due_ = false;
+  is_acknowledgement_urgent_ = false;
 }
 
 void Session::request_acknowledgement() {
@@ -352,7 +357,8 @@ void Session::handle_tick() {
       send_probe_if_idle();
     }
   }
-  if (size_to_acknowledge_ > 0) {
+  if (size_to_acknowledge_ > 0 &&
+      (std::exchange(is_acknowledgement_due_, true) || monitored_tick_count_ > 0)) {
     send_acknowledgement();
   }
   if (connection_ != nullptr && awaits_acknowledgement() &&

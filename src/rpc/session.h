@@ -54,6 +54,7 @@ class Session {
   void seal_batch();
   void send_probe_if_idle();
   void send_acknowledgement();
+  void record_acknowledgement();
   void request_acknowledgement();
   void abandon_link();
 
@@ -87,7 +88,8 @@ class Session {
   bool is_abandoned_ = false;  // Messages were dropped, so the stream can never continue.
 
   uint64_t received_sequence_ = 0;
-  size_t size_to_acknowledge_ = 0;  // Received since the last acknowledgement was sent.
+  size_t size_to_acknowledge_ = 0;       // Received since the last acknowledgement was sent.
+  bool is_acknowledgement_due_ = false;  // At the next tick.
   bool is_acknowledgement_urgent_ = false;
   std::vector<Inbox::Message> decoded_messages_;  // Reused between batches.
 
