@@ -109,6 +109,14 @@ TEST(CapacitySearchTest, ReturnsOnlyRateThatPassedFullTrial) {
   EXPECT_EQ(search_with_limits(0, 0), 0);
 }
 
+TEST(CapacitySearchTest, ColdStartDoesNotLimitTheResult) {
+  bool is_warm = false;
+  const auto run_trial = [&](double rate, TrialLength) -> Result<bool> {
+    return std::exchange(is_warm, true) && rate <= 20'000;
+  };
+  EXPECT_EQ(search_capacity(5000, run_trial).value(), 20'000);
+}
+
 TEST(CapacitySearchTest, PropagatesError) {
   const auto fail = [](double, TrialLength) -> Result<bool> { return make_error(ENOSPC); };
   EXPECT_EQ(get_error_code(search_capacity(5000, fail)), ENOSPC);
