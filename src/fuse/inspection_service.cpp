@@ -15,10 +15,6 @@ using Json = nlohmann::json;
 constexpr Duration kProcessScanTimeout = 2s;
 constexpr Duration kPeerTimeout = 3s;
 
-Json parse_json(ByteSpan text) {
-  return Json::parse(as_text(text), nullptr, /*allow_exceptions=*/false);
-}
-
 Bytes encode_json(const Json& value) {
   Bytes bytes;
   append_bytes(bytes, as_bytes(std::string_view(serialize_control_message(value))));
@@ -66,15 +62,12 @@ Task<Result<Json>> InspectionService::handle_inspect(ControlRequest request) {
   }
   const Bytes response = CO_TRY(co_await incarnation->get_messenger().inspect_peer(
       {member->host, member->port}, encode_json(query), kPeerTimeout));
-  Json answer = parse_json(response);
-  if (answer.is_discarded()) {
-    co_return make_error(EPROTO, "the answer of node {} is not JSON", slot);
-  }
-  co_return answer;
+  co_return parse_control_message(as_text(response));
 }
 
 Task<Result<Bytes>> InspectionService::answer_peer(Bytes request) {
-  const Json answer = CO_TRY(co_await answer_query(parse_json(request)));
+  Json query = CO_TRY(parse_control_message(as_text(request)));
+  const Json answer = CO_TRY(co_await answer_query(std::move(query)));
   co_return encode_json(answer);
 }
 

@@ -11,6 +11,15 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr int kMaxMessageDepth = 32;
+
+bool exceeds_depth(const Json& value, int max_depth) {
+  return value.is_structured() &&
+         (max_depth == 0 || std::ranges::any_of(value, [&](const Json& child) {
+            return exceeds_depth(child, max_depth - 1);
+          }));
+}
+
 std::string_view get_state_name(NodeState state) {
   constexpr auto kNames =
       std::to_array<std::string_view>({"stopped", "joining", "serving", "leaving"});
@@ -52,6 +61,14 @@ void add_view(Json& output, const View& view, NodeId self) {
 }
 
 }  // namespace
+
+Result<Json> parse_control_message(std::string_view text) {
+  Json message = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (message.is_discarded() || exceeds_depth(message, kMaxMessageDepth)) {
+    return make_error(EINVAL, "the message is not JSON of at most {} levels", kMaxMessageDepth);
+  }
+  return message;
+}
 
 std::string serialize_control_message(const Json& message) {
   return message.dump(-1, ' ', false, Json::error_handler_t::replace);

@@ -27,6 +27,9 @@ Result<T> get_control_argument(const nlohmann::json& message, const std::string&
   }
 }
 
+// Fails with EINVAL unless `text` is JSON of a depth that is safe to copy and to serialize, both of
+// which recurse.
+Result<nlohmann::json> parse_control_message(std::string_view text);
 std::string serialize_control_message(const nlohmann::json& message);
 
 nlohmann::json encode_status(const NodeStatus& status);

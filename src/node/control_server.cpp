@@ -144,7 +144,7 @@ class SocketControlServer final : public ControlServer {
     const uid_t user_id = CO_TRY(authorization);
     const std::string text =
         CO_TRY(co_await run_with_timeout(loop_, kTransferTimeout, receive_request(socket, watch)));
-    Json message = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+    Json message = CO_TRY(parse_control_message(text));
     const auto name = CO_TRY(get_control_argument<std::string>(message, "command"));
     const auto command = commands_.find(name);
     if (command == commands_.end()) {

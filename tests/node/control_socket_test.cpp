@@ -133,6 +133,15 @@ TEST_F(ControlSocketTest, RejectsMalformedRequests) {
   EXPECT_EQ(send_request({{"command", kFilterPeersCommand}, {"incoming", "yes"}}), EINVAL);
 }
 
+TEST(ControlMessageTest, RejectsDeepNesting) {
+  const auto parse_arrays = [](size_t depth) {
+    return get_error_code(parse_control_message(std::string(depth, '[') + std::string(depth, ']')));
+  };
+  EXPECT_EQ(parse_arrays(32), 0);
+  EXPECT_EQ(parse_arrays(33), EINVAL);
+  EXPECT_EQ(parse_arrays(100'000), EINVAL);
+}
+
 TEST_F(ControlSocketTest, RefusesOtherUser) {
   if (::geteuid() != 0) {
     GTEST_SKIP() << "only root can act as another user";
