@@ -1,0 +1,363 @@
+#!/usr/bin/env bash
+# Tests the block device backend against real targets, in four QEMU guests on a private network.
+# docs/san.md describes the scenarios. Requires Debian 12 on x86-64 with qemu-system-x86,
+# vde-switch, kmod, xz-utils and jq, and 6 GiB of memory.
+# Usage: san-test.sh OUTPUT_DIRECTORY [iscsi|iscsi-4k|multipath|tgt|nvmet]...
+# Environment:
+#   ROLLFS           the executable (default: build/release/rollfs)
+#   KERNEL_PACKAGES  .deb files of another guest kernel, separated by spaces
+#   ACCELERATOR      for qemu -accel (default: tcg)
+set -euo pipefail
+
+script_directory=$(dirname "$(realpath "$0")")
+readonly rollfs=${ROLLFS:-$script_directory/../build/release/rollfs}
+readonly nodes=(0 1 2) target=3
+readonly clock_skew_ms=10
+declare -A pids=()
+
+fail() {
+  echo "error: $1" >&2
+  exit 1
+}
+
+print_progress() { printf '%(%T)T %s\n' -1 "$1" >&2; }
+
+# Usage: wait_until TIMEOUT_SECONDS COMMAND...
+wait_until() {
+  local deadline=$((SECONDS + $1))
+  until "${@:2}"; do
+    ((SECONDS < deadline)) || fail "timeout of $1 s: ${*:2}"
+    sleep 0.2
+  done
+}
+
+# Guests
+
+# With the HPET as their clock source, all guests count time at the same rate, also while paused.
+start_guest() {
+  local index=$1 prefix=$directory/guest$1 options=(-smp 2)
+  if ((index == target)); then
+    options=(-smp 1 -drive "if=none,id=disk,format=raw,file=$state_directory/disk" -device
+      "virtio-blk-pci,drive=disk,logical_block_size=$sector_size,physical_block_size=$sector_size")
+  fi
+  rm -f "$prefix.ready" "$state_directory/jobs$index".{in,out}
+  mkfifo "$state_directory/jobs$index".{in,out}
+  qemu-system-x86_64 -nodefaults -display none -no-reboot -accel "${ACCELERATOR:-tcg}" \
+    -cpu Westmere -m 1024 "${options[@]}" \
+    -kernel "$output_directory/image/vmlinuz" -initrd "$output_directory/image/initramfs.cpio" \
+    -append "console=ttyS0 panic=-1 mitigations=off clocksource=hpet GUEST_INDEX=$index" \
+    -chardev "file,id=console,path=$prefix.console,append=on" -serial chardev:console \
+    -netdev "vde,id=network,sock=$state_directory/switch" \
+    -device "virtio-net-pci,netdev=network,romfile=,mac=52:54:00:00:00:0$index" \
+    -virtfs "local,mount_tag=exchange,path=$directory,security_model=none" \
+    -chardev "pipe,id=jobs,path=$state_directory/jobs$index" \
+    -device virtio-serial-pci -device virtserialport,chardev=jobs </dev/null &
+  pids[$index]=$!
+}
+
+stop_process() {
+  { kill -KILL "${pids[$1]}" && wait "${pids[$1]}"; } 2>/dev/null || true
+  unset "pids[$1]"
+}
+
+stop_guests() {
+  local name
+  for name in "${!pids[@]}"; do
+    stop_process "$name"
+  done
+  rm -rf "${state_directory:-}"
+}
+
+# Usage: start_job GUEST COMMAND. Prints the path of the job.
+start_job() {
+  local job
+  job=$(mktemp "$directory/job.XXXXXX")
+  echo "$(basename "$job") ${2//$'\n'/}" | tee "$job" 1<>"$state_directory/jobs$1.in"
+  echo "$job"
+}
+
+# Prints the output of the job, and returns its status.
+wait_for_job() {
+  wait_until 400 test -s "$1.status"
+  cat "$1.output"
+  return "$(<"$1.status")"
+}
+
+try_on() { wait_for_job "$(start_job "$1" "$2")"; }
+
+# Usage: run_on GUEST COMMAND
+run_on() {
+  local output
+  output=$(try_on "$1" "$2") || fail "guest $1: $2: $output"
+  echo "$output"
+}
+
+run_on_nodes() {
+  local index jobs=()
+  for index in "${nodes[@]}"; do
+    jobs[index]=$(start_job "$index" "$1")
+  done
+  for index in "${nodes[@]}"; do
+    wait_for_job "${jobs[index]}" >/dev/null ||
+      fail "guest $index: $1: $(<"${jobs[index]}.output")"
+  done
+}
+
+# Usage: expect_refusal GUEST COMMAND MESSAGE
+expect_refusal() {
+  local output
+  ! output=$(try_on "$1" "$2") || fail "guest $1: $2 succeeded"
+  [[ $output == *"$3"* ]] || fail "guest $1: $2 did not report '$3': $output"
+  print_progress "refused: $2: $output"
+}
+
+# Usage: start_guests TARGET_FUNCTION CONNECT_FUNCTION SECTOR_SIZE
+start_guests() {
+  local index
+  sector_size=$3
+  state_directory=$(mktemp -d --tmpdir="${TMPDIR:-/dev/shm}" san-test-XXXXXX)
+  truncate -s 8G "$state_directory/disk"
+  mkfifo "$state_directory/input" # The switch exits at the end of its input, which never comes.
+  vde_switch --sock "$state_directory/switch" <>"$state_directory/input" &
+  pids[switch]=$!
+  wait_until 10 test -S "$state_directory/switch/ctl"
+  for index in "${nodes[@]}" "$target"; do
+    start_guest "$index"
+  done
+  for index in "${nodes[@]}" "$target"; do
+    wait_until 180 test -e "$directory/guest$index.ready"
+  done
+  run_on "$target" "$1" >/dev/null
+  run_on_nodes "$2"
+  print_progress "connected, on Linux $(run_on 0 'uname -r')"
+}
+
+# Usage: restart_target TARGET_FUNCTION
+restart_target() {
+  stop_process "$target"
+  start_guest "$target"
+  wait_until 180 test -e "$directory/guest$target.ready"
+  run_on "$target" "$1" >/dev/null
+}
+
+# Cluster state
+
+get_status() { run_on "$1" 'rollfs status /mnt --json' | jq -r "$2"; }
+
+has_status() { [[ $(get_status "$1" "$2") == true ]]; }
+
+is_cluster_complete() {
+  local index
+  for index in "${nodes[@]}"; do
+    has_status "$index" '.state == "serving" and (.members | length) == 3' || return 1
+  done
+}
+
+find_coordinator() {
+  local index
+  for index in "${nodes[@]}"; do
+    if has_status "$index" .is_coordinator; then
+      echo "$index"
+      return
+    fi
+  done
+  fail "no node is the coordinator"
+}
+
+# Prints the number of distinct keys on the target, without the help of rollfs.
+count_keys() {
+  run_on "$1" 'if [ -b /dev/sda ]; then sg_persist --read-keys /dev/sda | grep "^ *0x"; else
+    nvme resv-report /dev/nvme0n1 --eds --numd 1023 | grep rkey; fi' | sort -u | wc -l
+}
+
+has_key_count() { (($(count_keys "$1") == $2)); }
+
+# Steps
+
+check_disk_from() { run_on "$1" 'rollfs disk check /dev/farm --json' | jq -r "$2"; }
+
+# Usage: check_persistence TARGET_FUNCTION
+check_persistence() {
+  local holder
+  holder=$(check_disk_from 0 .holder)
+  restart_target "$1"
+  run_on_nodes 'if [ -b /dev/dm-0 ]; then reinstate_path sda; reinstate_path sdb; fi'
+  [[ $(check_disk_from 1 '"\(.previous_holder) \(.has_tested_other_host)"') == "$holder true" ]] ||
+    fail "the second disk check did not find and preempt key $holder"
+  print_progress "passed: disk check on two hosts, with a power loss of the target in between"
+}
+
+create_cluster() {
+  run_on 0 'rollfs mkfs /dev/farm'
+  run_on 0 mount_volume >/dev/null
+  run_on 1 mount_volume >/dev/null
+  run_on 2 mount_volume >/dev/null
+  wait_until 60 is_cluster_complete
+  expect_refusal 1 'rollfs disk check /dev/farm' 'is in use'
+  expect_refusal 1 'rollfs mkfs --force /dev/farm' 'is in use'
+  expect_refusal 1 'rollfs mount /dev/farm /tmp' 'in use on this host'
+  has_key_count 0 3 || fail "the target does not have three keys"
+}
+
+start_history() {
+  local index
+  run_on_nodes 'run_chrony -q'
+  history_jobs=()
+  for index in "${nodes[@]}"; do
+    history_jobs[index]=$(start_job "$index" "rollfs bench history --mounts /mnt --name run \
+--node-count 3 --first-node $index --duration 100s --record /tmp/history")
+  done
+  for index in "${nodes[@]}"; do
+    wait_until 120 grep -qs recording "${history_jobs[index]}.output"
+  done
+  sleep 10
+}
+
+# Usage: check_history FAULTY_NODES
+check_history() {
+  local index
+  for index in "${nodes[@]}"; do
+    wait_for_job "${history_jobs[index]}" >"$directory/history$index.log" ||
+      fail "the workload failed; see $directory/history$index.log"
+    run_on "$index" "cp /tmp/history /exchange/node$index.history; run_chrony -Q" |
+      awk -v limit="$clock_skew_ms" '/wrong by/ {offset = 2000 * $6; is_measured = 1}
+        END {exit !(is_measured && offset ^ 2 < limit ^ 2)}' ||
+      fail "the clock of guest $index is off by more than half of $clock_skew_ms ms"
+  done
+  "$rollfs" bench history --check "$directory"/node?.history --faulty-nodes "$1" \
+    --clock-skew "${clock_skew_ms}ms" | tee "$directory/history.txt"
+}
+
+# Usage: pause_until_fenced GUEST
+pause_until_fenced() {
+  local observer=$((($1 + 1) % 3)) start_time=$SECONDS rejoin_count
+  rejoin_count=$(get_status "$1" .rejoin_count)
+  kill -STOP "${pids[$1]}"
+  wait_until 15 has_key_count "$observer" 2
+  print_progress "guest $1 is paused, and lost its key after $((SECONDS - start_time)) s"
+  wait_until 10 has_status "$observer" '(.members | length) == 2 and .recoveries == []'
+  kill -CONT "${pids[$1]}"
+  wait_until 60 has_status "$1" ".rejoin_count > $rejoin_count"
+  wait_until 60 is_cluster_complete
+  grep -q 'reservation conflict' "$directory/node$1.log" ||
+    fail "the target rejected no write of guest $1"
+  print_progress "passed: the target rejected the writes of guest $1, which then rejoined"
+}
+
+upgrade_node() {
+  local before
+  before=$(get_status "$1" .)
+  run_on "$1" 'cp /bin/rollfs /tmp/rollfs; rollfs upgrade node /mnt --binary /tmp/rollfs'
+  has_status "$1" "($before) as \$before | .pid != \$before.pid and
+    .incarnation == \$before.incarnation" || fail "guest $1 did not continue its incarnation"
+  expect_refusal "$1" 'rollfs mount /dev/farm /tmp' 'in use on this host'
+}
+
+fail_one_path() {
+  local incarnation
+  incarnation=$(get_status "$1" .incarnation)
+  run_on "$1" 'block_first_portal; wait_until eval "dmsetup status farm | grep -q \" F \""' >/dev/null
+  sleep 5
+  run_on "$1" 'unblock_first_portal; reinstate_path sda' >/dev/null
+  has_status "$1" ".incarnation == $incarnation" || fail "the path failure evicted guest $1"
+  print_progress "passed: guest $1 lost and regained a path"
+}
+
+# A path that is down at the mount stays unregistered. The first write on it makes the node rejoin.
+mount_with_one_path() {
+  run_on "$1" 'umount /mnt; block_first_portal;
+    wait_until grep -q offline /sys/block/sda/device/state; mount_volume;
+    unblock_first_portal; reinstate_path sda' >/dev/null
+  wait_until 60 has_status "$1" '.rejoin_count == 1 and .state == "serving"'
+  print_progress "passed: guest $1 mounted with one path, and registered the other by rejoining"
+}
+
+kill_with_write_in_flight() {
+  local pid
+  pid=$(get_status "$1" .pid)
+  run_on "$1" "block_first_portal; sleep 1; kill -KILL $pid;
+    wait_until test ! -e /proc/$pid" >/dev/null
+  expect_refusal "$1" is_host_lock_free busy
+  run_on "$1" "unblock_first_portal; wait_until is_host_lock_free; umount /mnt || true;
+    mount_volume" >/dev/null
+  wait_until 60 is_cluster_complete
+  print_progress "passed: the host lock of a killed daemon lasted until its write had completed"
+}
+
+check_volume() {
+  run_on 0 'dd if=/dev/urandom of=/tmp/data bs=1M count=32; cp /tmp/data /mnt/; sync /mnt/data;
+    sha256sum /mnt/data >/exchange/data.sum; cmp /tmp/data /mnt/data' >/dev/null
+  run_on_nodes 'sha256sum -c /exchange/data.sum'
+  run_on_nodes 'umount /mnt; wait_until has_daemon_exited'
+  run_on 1 'rollfs fsck /dev/farm'
+}
+
+# Scenarios
+
+# Usage: run_single_path_test SECTOR_SIZE
+run_single_path_test() {
+  start_guests start_lio connect_iscsi "$1"
+  check_persistence start_lio
+  create_cluster
+  start_history
+  pause_until_fenced 2
+  upgrade_node 0
+  check_history 2
+  kill_with_write_in_flight 0
+  pause_until_fenced "$(find_coordinator)"
+  check_volume
+}
+
+run_iscsi() { run_single_path_test 512; }
+
+run_iscsi_4k() { run_single_path_test 4096; }
+
+run_multipath() {
+  start_guests start_lio connect_multipath 512
+  check_persistence start_lio
+  create_cluster
+  expect_refusal 0 'rollfs mount /dev/sda /tmp' 'in use on this host'
+  start_history
+  fail_one_path 0
+  pause_until_fenced 2
+  upgrade_node 1
+  check_history 2
+  mount_with_one_path 1
+  pause_until_fenced "$(find_coordinator)"
+  check_volume
+}
+
+# Usage: run_refusal_test TARGET_FUNCTION CONNECT_FUNCTION
+# The volume comes from LIO, since mkfs refuses the target too.
+run_refusal_test() {
+  start_guests start_lio : 512
+  run_on 0 'connect_iscsi; rollfs mkfs /dev/farm; iscsiadm -m node --logout' >/dev/null
+  restart_target "$1"
+  run_on 1 "$2" >/dev/null
+  expect_refusal 1 mount_volume 'cannot fence'
+  expect_refusal 1 'rollfs disk check /dev/farm' 'cannot fence'
+  expect_refusal 1 'rollfs mkfs --force /dev/farm' 'cannot fence'
+  run_on 1 'rollfs fsck /dev/farm'
+}
+
+run_tgt() { run_refusal_test start_tgt connect_iscsi; }
+
+run_nvmet() { run_refusal_test start_nvmet connect_nvme; }
+
+(($# > 0)) || fail "usage: san-test.sh OUTPUT_DIRECTORY [SCENARIO...]"
+output_directory=$(realpath -m "$1")
+shift
+(($# > 0)) || set -- iscsi iscsi-4k multipath tgt nvmet
+for scenario; do
+  declare -F "run_${scenario//-/_}" >/dev/null || fail "unknown scenario $scenario"
+done
+read -ra kernel_packages <<<"${KERNEL_PACKAGES:-}"
+"$script_directory/san-test-image.sh" "$rollfs" "$output_directory/image" "${kernel_packages[@]}"
+trap stop_guests EXIT
+for scenario; do
+  directory=$(mktemp -d "$output_directory/$scenario-XXXXXX")
+  print_progress "scenario $scenario, with logs in $directory"
+  "run_${scenario//-/_}"
+  stop_guests
+  print_progress "PASSED: $scenario"
+done
