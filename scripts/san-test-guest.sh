@@ -29,17 +29,12 @@ restore_lio_registrations() {
     done
 }
 
-start_lio() {
-  local device=/sys/kernel/config/target/core/iblock_0/farm
-  local group=/sys/kernel/config/target/iscsi/$target_name/tpgt_1 index access
-  mkdir -p /exchange/target/pr "$device"
-  ln -s /exchange/target /var/target
-  echo udev_path=/dev/vda >"$device/control"
-  echo farm >"$device/wwn/vpd_unit_serial"
-  echo 1 >"$device/enable"
-  restore_lio_registrations "$device"
-  mkdir -p "$group/lun/lun_0" "$group/np/$first_portal:3260" "$group/np/$second_portal:3260"
-  ln -s "$device" "$group/lun/lun_0/farm"
+# Usage: add_lio_portal DEVICE_DIRECTORY GROUP_NUMBER PORTAL
+# LIO shares the write permission among the sessions of a host within one portal group.
+add_lio_portal() {
+  local group=/sys/kernel/config/target/iscsi/$target_name/tpgt_$2 index access
+  mkdir -p "$group/lun/lun_0" "$group/np/$3:3260"
+  ln -s "$1" "$group/lun/lun_0/farm"
   echo 0 >"$group/attrib/authentication"
   for index in 0 1 2; do
     access=$group/acls/$target_name-node$index/lun_0
@@ -47,6 +42,18 @@ start_lio() {
     ln -s "$group/lun/lun_0" "$access/farm"
   done
   echo 1 >"$group/enable"
+}
+
+start_lio() {
+  local device=/sys/kernel/config/target/core/iblock_0/farm
+  mkdir -p /exchange/target/pr "$device"
+  ln -s /exchange/target /var/target
+  echo udev_path=/dev/vda >"$device/control"
+  echo farm >"$device/wwn/vpd_unit_serial"
+  echo 1 >"$device/enable"
+  restore_lio_registrations "$device"
+  add_lio_portal "$device" 1 "$first_portal"
+  add_lio_portal "$device" 2 "$second_portal"
 }
 
 start_tgt() {

@@ -6,11 +6,13 @@
 # Environment:
 #   ROLLFS           the executable (default: build/release/rollfs)
 #   KERNEL_PACKAGES  .deb files of another guest kernel, separated by spaces
-#   ACCELERATOR      for qemu -accel (default: tcg)
+#   ACCELERATOR      for qemu -accel (default: tcg,thread=single; with parallel threads, QEMU 7.2
+#                    sometimes crashes a kernel that patches its own code)
 set -euo pipefail
 
 script_directory=$(dirname "$(realpath "$0")")
 readonly rollfs=${ROLLFS:-$script_directory/../build/release/rollfs}
+readonly accelerator=${ACCELERATOR:-tcg,thread=single}
 readonly nodes=(0 1 2) target=3
 readonly clock_skew_ms=10
 declare -A pids=()
@@ -42,7 +44,7 @@ start_guest() {
   fi
   rm -f "$prefix.ready" "$state_directory/jobs$index".{in,out}
   mkfifo "$state_directory/jobs$index".{in,out}
-  qemu-system-x86_64 -nodefaults -display none -no-reboot -accel "${ACCELERATOR:-tcg}" \
+  qemu-system-x86_64 -nodefaults -display none -no-reboot -accel "$accelerator" \
     -cpu Westmere -m 1024 "${options[@]}" \
     -kernel "$output_directory/image/vmlinuz" -initrd "$output_directory/image/initramfs.cpio" \
     -append "console=ttyS0 panic=-1 mitigations=off clocksource=hpet GUEST_INDEX=$index" \
@@ -170,6 +172,10 @@ count_keys() {
     nvme resv-report /dev/nvme0n1 --eds --numd 1023 | grep rkey; fi' | sort -u | wc -l
 }
 
+count_rejected_writes() {
+  grep -cE '(critical nexus|reservation conflict) error.*WRITE' "$directory/guest$1.console" || true
+}
+
 has_key_count() { (($(count_keys "$1") == $2)); }
 
 # Steps
@@ -230,7 +236,8 @@ check_history() {
 
 # Usage: pause_until_fenced GUEST
 pause_until_fenced() {
-  local observer=$((($1 + 1) % 3)) start_time=$SECONDS rejoin_count
+  local observer=$((($1 + 1) % 3)) start_time=$SECONDS rejoin_count rejected_count
+  rejected_count=$(count_rejected_writes "$1")
   rejoin_count=$(get_status "$1" .rejoin_count)
   kill -STOP "${pids[$1]}"
   wait_until 15 has_key_count "$observer" 2
@@ -239,7 +246,7 @@ pause_until_fenced() {
   kill -CONT "${pids[$1]}"
   wait_until 60 has_status "$1" ".rejoin_count > $rejoin_count"
   wait_until 60 is_cluster_complete
-  grep -q 'reservation conflict' "$directory/node$1.log" ||
+  (($(count_rejected_writes "$1") > rejected_count)) ||
     fail "the target rejected no write of guest $1"
   print_progress "passed: the target rejected the writes of guest $1, which then rejoined"
 }
@@ -263,13 +270,15 @@ fail_one_path() {
   print_progress "passed: guest $1 lost and regained a path"
 }
 
-# A path that is down at the mount stays unregistered. The first write on it makes the node rejoin.
 mount_with_one_path() {
-  run_on "$1" 'umount /mnt; block_first_portal;
+  run_on "$1" 'umount /mnt; wait_until has_daemon_exited; block_first_portal;
     wait_until grep -q offline /sys/block/sda/device/state; mount_volume;
-    unblock_first_portal; reinstate_path sda' >/dev/null
-  wait_until 60 has_status "$1" '.rejoin_count == 1 and .state == "serving"'
-  print_progress "passed: guest $1 mounted with one path, and registered the other by rejoining"
+    unblock_first_portal; reinstate_path sda;
+    dd if=/dev/urandom of=/mnt/data bs=64k count=64 conv=fsync' >/dev/null
+  grep -q 'registered the new path sda' "$directory/node$1.log" ||
+    fail "guest $1 did not register its second path"
+  has_status "$1" '.rejoin_count == 0' || fail "the new path made guest $1 rejoin"
+  print_progress "passed: guest $1 mounted with one path, and registered the other later"
 }
 
 kill_with_write_in_flight() {
@@ -323,6 +332,7 @@ run_multipath() {
   upgrade_node 1
   check_history 2
   mount_with_one_path 1
+  pause_until_fenced 1
   pause_until_fenced "$(find_coordinator)"
   check_volume
 }

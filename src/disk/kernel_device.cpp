@@ -7,6 +7,7 @@
 #include "disk/device_file.h"
 #include "disk/fencing_support.h"
 #include "disk/io_ring.h"
+#include "disk/registration_gate.h"
 #include "runtime/blocking_worker.h"
 
 namespace rollfs {
@@ -93,9 +94,11 @@ class KernelDevice final : public BlockDevice {
     CO_TRY(co_await lock_host());
     co_await drain_cancelled_commands();
     key_ = key;  // A registration that fails or is cancelled may still have taken effect.
-    CO_TRY(co_await call_port<void>(
-        [key](ReservationPort& port) { return register_if_able_to_fence(port, key); }));
-    is_fenced_ = false;
+    const auto command = [key](ReservationPort& port) {
+      return register_if_able_to_fence(port, key);
+    };
+    CO_TRY(co_await retry_command(loop_, [&] { return call_port<void>(command); }));
+    gate_.set_fenced(false);
     co_return {};
   }
 
@@ -127,24 +130,28 @@ class KernelDevice final : public BlockDevice {
   }
 
   Task<> drain_cancelled_commands() override {
+    co_await gate_.wait_until_decided();
     co_await parts_.ring->drain_cancelled_commands();
     co_await parts_.worker->wait_until_idle();
   }
 
   void save_initiator(SnapshotWriter& writer) const override {
     CHECK(claim_ != nullptr);
-    writer.write(key_, is_fenced_);
+    writer.write(key_, gate_.is_fenced());
     writer.write_descriptor(claim_->get());
   }
 
   void restore_initiator(SnapshotReader& reader) override {
-    reader.read_into(key_, is_fenced_);
+    reader.read_into(key_);
+    gate_.set_fenced(reader.read<bool>());
     claim_ = std::make_shared<FileDescriptor>(reader.read_descriptor());
     reader.require(get_device_number(claim_->get()) == parts_.device_number,
                    "the path of the disk now names another device");
   }
 
  private:
+  using KeyCommand = std::function<Result<>(ReservationPort&, ReservationKey)>;
+
   Result<> check_range(uint64_t offset, uint64_t size, uint64_t max_size) {
     const auto is_within_device = [&] { return size <= size_ && offset <= size_ - size; };
     if (!is_within_device()) {
@@ -190,21 +197,20 @@ class KernelDevice final : public BlockDevice {
     co_return {};
   }
 
-  // After one conflict every write fails. Otherwise an unregistered path could reject file data
-  // while heartbeats, on a registered path, keep the node a member.
-  template <typename Function>
   Task<Result<>> modify_device(std::string_view operation, uint64_t offset, uint64_t size,
-                               Function start_command) {
+                               RegistrationGate::Operation start_write) {
     if (!claim_) {
       CO_TRY(co_await lock_host());
     }
     const Result<> result =
-        is_fenced_ ? make_error(kErrorFenced) : co_await retry_command(loop_, start_command);
-    if (result) {
-      co_return {};
-    }
-    is_fenced_ = is_fenced_ || (result.error().code == kErrorFenced && key_ != 0);
-    co_return describe_failure(result.error(), operation, offset, size);
+        co_await retry_command(loop_, [&] { return gate_.run_write(start_write); });
+    co_return result ? result : describe_failure(result.error(), operation, offset, size);
+  }
+
+  Task<Result<>> confirm_registration() {
+    co_await parts_.ring->drain_cancelled_commands();
+    co_return co_await call_with_key(
+        [](ReservationPort& port, ReservationKey key) { return port.confirm_registration(key); });
   }
 
   // The kernel omits a flush or a discard that the device has no use for, and LIO accepts a flush
@@ -224,14 +230,13 @@ class KernelDevice final : public BlockDevice {
   // The thread holds the host lock, so that no command outlives it.
   template <typename T>
   Task<Result<T>> call_port(std::function<Result<T>(ReservationPort&)> command) {
-    co_return co_await retry_command(loop_, [&] {
-      return parts_.worker->run_function<Result<T>>(
-          [port = parts_.port, claim = claim_, command] { return command(*port); });
-    });
+    return parts_.worker->run_function<Result<T>>(
+        [port = parts_.port, claim = claim_, command = std::move(command)] {
+          return command(*port);
+        });
   }
 
-  Task<Result<>> change_reservation(
-      std::function<Result<>(ReservationPort&, ReservationKey)> command) {
+  Task<Result<>> call_with_key(KeyCommand command) {
     if (key_ == 0) {
       co_return make_error(kErrorFenced, "this initiator has not registered a key");
     }
@@ -239,10 +244,15 @@ class KernelDevice final : public BlockDevice {
         [command, key = key_](ReservationPort& port) { return command(port, key); });
   }
 
+  Task<Result<>> change_reservation(KeyCommand command) {
+    const auto start_command = [&] { return call_with_key(command); };
+    co_return co_await retry_command(loop_, [&] { return gate_.run_command(start_command); });
+  }
+
   // A device without reservations has none, so that fsck can read a copy of a volume anywhere.
   template <typename T>
   Task<Result<T>> read_state(Result<T> (ReservationPort::*method)()) {
-    Result<T> result = co_await call_port<T>(method);
+    Result<T> result = co_await retry_command(loop_, [&] { return call_port<T>(method); });
     if (!result && result.error().code == EOPNOTSUPP && key_ == 0) {
       co_return T{};
     }
@@ -256,7 +266,7 @@ class KernelDevice final : public BlockDevice {
   Mutex claim_mutex_;
   SharedDescriptor claim_;  // The host lock, and the descriptor of all writes.
   ReservationKey key_ = 0;  // The argument of the latest register_key().
-  bool is_fenced_ = false;
+  RegistrationGate gate_{loop_, [this] { return confirm_registration(); }};
 };
 
 }  // namespace

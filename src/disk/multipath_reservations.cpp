@@ -9,6 +9,20 @@ Failure make_no_path_error() {
   return make_error(kErrorUnreachable, "no path to the device is usable");
 }
 
+// A preemption removes `key` from all paths at once. So if `witness` still has it after `path` was
+// registered, no preemption has been undone. That holds only if the two registrations are separate,
+// which a different key proves first: NVMe paths, for example, share one.
+Result<> extend_registration(ReservationPort& witness, ReservationPort& path, ReservationKey key) {
+  for (const ReservationKey path_key : {std::max<ReservationKey>(~key, 1), key}) {
+    TRY(path.register_key(path_key));
+    if (Result<> result = witness.confirm_registration(key); !result) {
+      std::ignore = path.unregister_key(path_key);  // Otherwise the coordinator removes it.
+      return result;
+    }
+  }
+  return {};
+}
+
 class MultipathPort final : public ReservationPort {
  public:
   explicit MultipathPort(PathLister list_paths) : list_paths_(std::move(list_paths)) {}
@@ -23,6 +37,27 @@ class MultipathPort final : public ReservationPort {
 
   Result<> register_key(ReservationKey key) override {
     return call_every_path(&ReservationPort::register_key, key);
+  }
+
+  Result<> confirm_registration(ReservationKey key) override {
+    const std::vector<ReservationPath> paths = TRY(list_paths_());
+    ReservationPort* witness = nullptr;
+    std::vector<const ReservationPath*> new_paths;
+    for (const ReservationPath& path : paths) {
+      if (const Result<> result = path.port->confirm_registration(key); result) {
+        witness = path.port.get();
+      } else if (result.error().code == kErrorFenced) {
+        new_paths.push_back(&path);
+      }
+    }
+    if (witness == nullptr) {
+      return make_error(kErrorFenced, "no reachable path is registered with key {:#x}", key);
+    }
+    for (const ReservationPath* path : new_paths) {
+      TRY(extend_registration(*witness, *path->port, key));
+      log_info("registered the new path {}", path->name);
+    }
+    return {};
   }
 
   Result<> unregister_key(ReservationKey key) override {

@@ -16,8 +16,9 @@ struct ReservationPath {
 // Returns the paths that may currently be reachable. Called once per command.
 using PathLister = std::function<Result<std::vector<ReservationPath>>()>;
 
-// register_key() covers the paths that are reachable at that time. No path is registered later,
-// because that could undo a preemption; a write on such a path fails with a reservation conflict.
+// register_key() covers the paths that are reachable at that time, and confirm_registration() adds
+// the others. The latter can register a preempted key for a moment, so the host must not write
+// during the call, nor ever again under that key if it fails.
 std::unique_ptr<ReservationPort> create_multipath_port(PathLister list_paths);
 
 }  // namespace rollfs

@@ -127,6 +127,10 @@ class NvmePort final : public ReservationPort {
     return is_conflict(result) ? change_registration(kActionRegister, 0, key) : result;
   }
 
+  Result<> confirm_registration(ReservationKey key) override {
+    return change_registration(kActionReplace, key, key);
+  }
+
   Result<> unregister_key(ReservationKey key) override {
     return change_registration(kActionUnregister, key, 0);
   }

@@ -26,6 +26,8 @@ class ReservationPort {
 
   // Replaces any key of this host, and requests persistence.
   virtual Result<> register_key(ReservationKey key) = 0;
+  // Fails with kErrorFenced unless this host is registered with `key`.
+  virtual Result<> confirm_registration(ReservationKey key) = 0;
   virtual Result<> unregister_key(ReservationKey key) = 0;
   virtual Result<> reserve(ReservationKey key) = 0;
   virtual Result<> preempt_and_abort(ReservationKey key, ReservationKey victim) = 0;

@@ -141,6 +141,10 @@ class ScsiPort final : public ReservationPort {
     return change_registration(OutAction::kRegisterIgnoringKey, 0, key);
   }
 
+  Result<> confirm_registration(ReservationKey key) override {
+    return change_registration(OutAction::kRegister, key, key);
+  }
+
   Result<> unregister_key(ReservationKey key) override {
     return change_registration(OutAction::kRegister, key, 0);
   }

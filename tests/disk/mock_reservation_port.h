@@ -17,6 +17,7 @@ class MockReservationPort : public ReservationPort {
   MOCK_METHOD(Result<ReservationCapabilities>, read_capabilities, (), (override));
   MOCK_METHOD(Result<bool>, is_persistence_active, (), (override));
   MOCK_METHOD(Result<>, register_key, (ReservationKey), (override));
+  MOCK_METHOD(Result<>, confirm_registration, (ReservationKey), (override));
   MOCK_METHOD(Result<>, unregister_key, (ReservationKey), (override));
   MOCK_METHOD(Result<>, reserve, (ReservationKey), (override));
   MOCK_METHOD(Result<>, preempt_and_abort, (ReservationKey, ReservationKey), (override));

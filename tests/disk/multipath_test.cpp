@@ -59,6 +59,67 @@ TEST_F(MultipathPortTest, PreemptsOnTheFirstPathThatWorks) {
             kErrorFenced);
 }
 
+// Three paths, of which the first is registered. Another host preempts the key before the command
+// with the index `preemption_index`.
+struct PreemptedHost {
+  static constexpr ReservationKey kKey = 7;
+
+  // The command sets the key of `path` if `expected_key` is absent or matches.
+  Result<> replace_key(size_t path, std::optional<ReservationKey> expected_key,
+                       ReservationKey key) {
+    if (command_count++ == preemption_index) {
+      std::ranges::replace(keys, kKey, 0);
+    }
+    ReservationKey& current_key = keys[shares_registration ? 0 : path];
+    if (current_key != expected_key.value_or(current_key)) {
+      return make_error(kErrorFenced);
+    }
+    current_key = key;
+    return {};
+  }
+
+  std::vector<ReservationPath> list_paths() {
+    std::vector<ReservationPath> paths;
+    for (size_t path = 0; path < keys.size(); ++path) {
+      auto port = std::make_unique<NiceReservationPort>();
+      ON_CALL(*port, register_key).WillByDefault([=, this](ReservationKey key) {
+        return replace_key(path, std::nullopt, key);
+      });
+      ON_CALL(*port, confirm_registration).WillByDefault([=, this](ReservationKey key) {
+        return replace_key(path, key, key);
+      });
+      ON_CALL(*port, unregister_key).WillByDefault([=, this](ReservationKey key) {
+        return replace_key(path, key, 0);
+      });
+      paths.push_back({std::to_string(path), std::move(port)});
+    }
+    return paths;
+  }
+
+  bool shares_registration = false;
+  int preemption_index = 0;
+  int command_count = 0;
+  std::array<ReservationKey, 3> keys{kKey};
+};
+
+TEST(NewPathTest, RegistrationNeverUndoesAPreemption) {
+  for (const bool shares_registration : {false, true}) {
+    for (int index = 0;; ++index) {
+      PreemptedHost host{.shares_registration = shares_registration, .preemption_index = index};
+      const Result<> result = create_multipath_port([&] {
+                                return host.list_paths();
+                              })->confirm_registration(PreemptedHost::kKey);
+      if (host.command_count <= index) {
+        EXPECT_OK(result);
+        EXPECT_EQ(std::ranges::count(host.keys, PreemptedHost::kKey), shares_registration ? 1 : 3);
+        break;
+      }
+      EXPECT_EQ(get_error_code(result), kErrorFenced) << index;
+      EXPECT_THAT(host.keys, testing::Each(0)) << index;
+    }
+  }
+}
+
 class DeviceTopologyTest : public testing::Test {
  protected:
   void write_attribute(const std::string& path, const std::string& value = "") const {

@@ -53,11 +53,13 @@ TEST_F(ScsiPortTest, EncodesReservationChanges) {
   ASSERT_OK(port_->register_key(0x0102));
   ASSERT_OK(port_->reserve(0x0102));
   ASSERT_OK(port_->preempt_and_abort(0x0102, 0x0304));
+  ASSERT_OK(port_->confirm_registration(0x0102));
   ASSERT_OK(port_->unregister_key(0x0102));
   EXPECT_THAT(commands_,
               ElementsAre("5f060000000000001800 000000000000000000000000000001020000000001000000",
                           "5f010500000000001800 000000000000010200000000000000000000000000000000",
                           "5f050500000000001800 000000000000010200000000000003040000000000000000",
+                          "5f000000000000001800 000000000000010200000000000001020000000001000000",
                           "5f000000000000001800 000000000000010200000000000000000000000001000000"));
 }
 
@@ -149,10 +151,12 @@ TEST_F(NvmePortTest, EncodesReservationChanges) {
   ASSERT_OK(port_->register_key(0x0102));
   ASSERT_OK(port_->reserve(0x0102));
   ASSERT_OK(port_->preempt_and_abort(0x0102, 0x0304));
+  ASSERT_OK(port_->confirm_registration(0x0102));
   ASSERT_OK(port_->unregister_key(0x0102));
   EXPECT_THAT(commands_, ElementsAre("0d c0000000 0 00000000000000000201000000000000",
                                      "11 00000300 0 02010000000000000000000000000000",
                                      "11 00000302 0 02010000000000000403000000000000",
+                                     "0d c0000002 0 02010000000000000201000000000000",
                                      "0d c0000001 0 02010000000000000000000000000000"));
 }
 
