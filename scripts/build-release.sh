@@ -1,0 +1,18 @@
+#!/usr/bin/env bash
+# Builds the rollfs executable of an earlier release from its commit in releases.txt.
+# Usage: build-release.sh VERSION OUTPUT_EXECUTABLE
+set -euo pipefail
+(($# == 2)) || { echo "usage: $0 VERSION OUTPUT_EXECUTABLE" >&2 && exit 2; }
+
+repository=$(dirname "$(realpath "$0")")/..
+commit=$(awk -v version="$1" '$1 == version { print $NF }' "$repository/releases.txt")
+[[ -n $commit ]] || { echo "error: releases.txt does not list release $1" >&2 && exit 1; }
+
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+git -C "$repository" archive "$commit" | tar -x -C "$work_directory"
+cmake -S "$work_directory" -B "$work_directory/build" -G Ninja --log-level=WARNING \
+  -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_FLAGS="-O2 -DNDEBUG"
+cmake --build "$work_directory/build" --parallel "${JOBS:-$("$repository/scripts/count-jobs.sh")}" \
+  --target rollfs -- --quiet
+install -D "$work_directory/build/rollfs" "$2"

@@ -1,0 +1,225 @@
+// Clusters of this binary and release 1.0.0, which the build compiles from its recorded commit.
+#include <sys/file.h>
+
+#include <list>
+#include <regex>
+
+#include "fs/volume.h"
+#include "mount/cluster_fixture.h"
+#include "mount/wire_summary.h"
+#include "mount/write_load.h"
+#include "rpc/protocol_version.h"
+
+namespace rollfs {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsSubsetOf;
+
+constexpr size_t kNodeCount = 3;
+
+struct Release {
+  std::string version;
+  std::string executable;
+};
+
+class MixedVersionTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    ClusterFixture::SetUp();
+    if (old_.executable.empty()) {
+      GTEST_SKIP() << "the checkout lacks the commit of release " << old_.version;
+    }
+    ASSERT_TRUE(start_cluster(kNodeCount, fmt::format("--size 64G --binary '{}'", old_.executable)));
+    ASSERT_EQ(get_status(0).at("software_version"), old_.version);
+  }
+
+  [[nodiscard]] testing::AssertionResult start_node(size_t index, const Release& release) const {
+    return apply_node_action(index, fmt::format("start --binary '{}'", release.executable));
+  }
+
+  void remount_node(size_t index, const Release& release) const {
+    ASSERT_TRUE(apply_node_action(index, "stop"));
+    ASSERT_TRUE(start_node(index, release));
+    EXPECT_EQ(get_status(index).at("software_version"), release.version);
+  }
+
+  [[nodiscard]] CommandResult run_upgrade_command(const std::string& command, size_t index,
+                                                  const std::string& options = "") const {
+    return run_rollfs(
+        fmt::format("upgrade {} '{}' {}", command, get_path(index).string(), options));
+  }
+
+  [[nodiscard]] CommandResult run_live_upgrade(size_t index, const Release& release) const {
+    return run_upgrade_command("node", index, fmt::format("--binary '{}'", release.executable));
+  }
+
+  void upgrade_node(size_t index, const Release& release) const {
+    ASSERT_TRUE(has_succeeded(run_live_upgrade(index, release)));
+    EXPECT_EQ(get_status(index).at("software_version"), release.version);
+  }
+
+  void change_version(const std::string& command, const std::string& expected_version) const {
+    ASSERT_TRUE(has_succeeded(run_upgrade_command(command, 0)));
+    EXPECT_EQ(get_status(0).at("protocol_version"), expected_version);
+  }
+
+  // Makes every lock of the files move between all nodes.
+  void exchange_files(size_t round_count) const {
+    for (size_t round = 0; round < round_count; ++round) {
+      const std::string name = fmt::format("exchange-{}", round);
+      for (size_t index = 0; index < kNodeCount; ++index) {
+        const std::string data = generate_data(round, 100 + index);
+        write_file(get_path(index, name), data);
+        const Path path = get_path((index + 1) % kNodeCount, name);
+        EXPECT_EQ(get_attributes(path).st_size, data.size());
+        EXPECT_TRUE(is_same_data(read_file(path), data));
+      }
+    }
+  }
+
+  // Returns true if the node has replayed at least one sector.
+  [[nodiscard]] bool has_replayed_a_log(size_t index) const {
+    return std::regex_search(read_file(get_directory() / fmt::format("logs/node-{}.log", index)),
+                             std::regex("replayed the log of slot [0-9]+: [1-9]"));
+  }
+
+  const Release old_{"1.0.0", ROLLFS_PREVIOUS_EXECUTABLE};
+  const Release new_{ROLLFS_VERSION, ROLLFS_EXECUTABLE};
+};
+
+TEST_F(MixedVersionTest, UpgradesAndReturnsWithoutUnmounting) {
+  const std::string data = generate_data(1, 100'000);
+  const FileDescriptor scratch = open_file(get_path(1, "scratch"), O_RDWR | O_CREAT);
+  ASSERT_SYSCALL(::unlink(get_path(1, "scratch").c_str()));
+  write_at(scratch, 0, data);
+  const FileDescriptor locked = open_file(get_path(2, "locked"), O_RDWR | O_CREAT);
+  ASSERT_SYSCALL(::flock(locked.get(), LOCK_EX));
+  std::list<WriteLoad> loads;
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    loads.emplace_back(get_path(index), index);
+  }
+  const auto check_applications = [&] {
+    for (const WriteLoad& load : loads) {
+      EXPECT_TRUE(load.wait_for_progress(3));
+    }
+    exchange_files(2);
+    EXPECT_TRUE(is_same_data(read_all(scratch), data));
+    EXPECT_ERRNO(EWOULDBLOCK,
+                 ::flock(open_file(get_path(0, "locked"), O_RDWR).get(), LOCK_EX | LOCK_NB));
+  };
+
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    upgrade_node(index, new_);
+    check_applications();
+  }
+  change_version("finalize", "1.1");
+  EXPECT_TRUE(has_failed_with(run_live_upgrade(1, old_), R"(version 1\.1.* supports 1\.0)"));
+  check_applications();
+  change_version("rollback", "1.0");
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    upgrade_node(index, old_);
+    check_applications();
+  }
+
+  for (WriteLoad& load : loads) {
+    EXPECT_OK(load.stop());
+    load.verify_durable_files(get_path(0));
+  }
+}
+
+TEST_F(MixedVersionTest, UpgradesAndReturnsByRemounting) {
+  const auto remount_all = [&](const Release& release) {
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      WriteLoad load(get_path((index + 1) % kNodeCount), index);
+      remount_node(index, release);
+      EXPECT_TRUE(load.wait_for_progress(3));
+      EXPECT_OK(load.stop());
+      load.verify_durable_files(get_path(index));
+      exchange_files(2);
+      for (const std::string& name : list_directory(get_path(index))) {
+        ASSERT_SYSCALL(::unlink(get_path(index, name).c_str()));
+      }
+    }
+  };
+  remount_all(new_);
+  change_version("finalize", "1.1");
+  exchange_files(2);
+  change_version("rollback", "1.0");
+  remount_all(old_);
+}
+
+TEST_F(MixedVersionTest, RejoinsAmongOldNodesWithTheOldFormats) {
+  const Path records = get_directory() / "wire";
+  const Release recorded{new_.version, get_directory() / "recorded.sh"};
+  create_directory(records);
+  write_file(recorded.executable,
+             fmt::format("#!/bin/sh\nROLLFS_WIRE_DIRECTORY='{}' LD_PRELOAD='{}' exec '{}' \"$@\"\n",
+                         records.string(), ROLLFS_WIRE_RECORDER, new_.executable));
+  ASSERT_SYSCALL(::chmod(recorded.executable.c_str(), 0755));
+  remount_node(2, recorded);
+
+  ASSERT_TRUE(apply_node_action(2, "isolate"));
+  ASSERT_TRUE(wait_for_members(0, kNodeCount - 1));
+  ASSERT_TRUE(apply_node_action(2, "reconnect"));
+  ASSERT_TRUE(wait_until([&] { return get_status(2).at("rejoin_count") == 1; }, kRecoveryTimeout));
+  exchange_files(20);
+  const auto inode_type = static_cast<uint8_t>(LockType::kInode);
+  const WireSummary among_old_nodes = summarize_wire_records(records);
+  EXPECT_GT(among_old_nodes.inode_release_count, 0);
+  EXPECT_THAT(among_old_nodes.versions, ElementsAre(kProtocol10));
+  EXPECT_THAT(among_old_nodes.channels, IsSubsetOf({0, 1, 2}));
+  EXPECT_THAT(among_old_nodes.lock_types_with_values,
+              IsSubsetOf({static_cast<uint8_t>(LockType::kBucket)}));
+
+  // The same observation reveals the new formats once they are allowed.
+  upgrade_node(0, new_);
+  upgrade_node(1, new_);
+  change_version("finalize", "1.1");
+  exchange_files(20);
+  const WireSummary finalized = summarize_wire_records(records);
+  EXPECT_THAT(finalized.versions, Contains(kProtocol11));
+  EXPECT_THAT(finalized.lock_types_with_values, Contains(inode_type));
+}
+
+TEST_F(MixedVersionTest, RefusesAForgottenOldNodeAfterFinalize) {
+  const std::string name = get_status(2).at("name");
+  ASSERT_TRUE(apply_node_action(2, "stop"));
+  upgrade_node(0, new_);
+  upgrade_node(1, new_);
+  EXPECT_TRUE(has_failed_with(run_upgrade_command("finalize", 0), name));
+  ASSERT_TRUE(
+      has_succeeded(run_rollfs(fmt::format("node forget '{}' '{}'", get_path(0).string(), name))));
+  change_version("finalize", "1.1");
+
+  const nlohmann::json before = get_status(0);
+  EXPECT_TRUE(has_failed_with(
+      run_cluster_command("node", fmt::format("2 start --binary '{}'", old_.executable)),
+      R"(uses protocol version 1\.1, the joining node supports 1\.0)"));
+  const nlohmann::json after = get_status(0);
+  EXPECT_EQ(after.at("view_epoch"), before.at("view_epoch"));
+  EXPECT_EQ(after.at("members"), before.at("members"));
+}
+
+TEST_F(MixedVersionTest, ReplaysTheLogOfTheOtherRelease) {
+  ASSERT_TRUE(apply_node_action(2, "stop"));
+  remount_node(1, new_);
+  for (const size_t victim : {0, 1}) {
+    const size_t survivor = 1 - victim;
+    // A checkpoint can empty the log just before the kill.
+    for (uint64_t attempt = 0; attempt < 5 && !has_replayed_a_log(survivor); ++attempt) {
+      WriteLoad load(get_path(victim), (10 * victim) + attempt);
+      ASSERT_TRUE(load.wait_for_progress());
+      ASSERT_TRUE(apply_node_action(victim, "kill"));
+      std::ignore = load.stop();
+      ASSERT_TRUE(wait_for_members(survivor, 1));
+      load.verify_durable_files(get_path(survivor));
+      ASSERT_TRUE(start_node(victim, victim == 0 ? old_ : new_));
+    }
+    EXPECT_TRUE(has_replayed_a_log(survivor));
+  }
+}
+
+}  // namespace
+}  // namespace rollfs

@@ -1,0 +1,78 @@
+#include "mount/wire_summary.h"
+
+#include "dlm/lock_codec.h"
+#include "fs/volume.h"
+#include "rpc/wire_format.h"
+
+namespace rollfs {
+namespace {
+
+// Returns nothing for a connection to the disk, or for a call.
+std::vector<ByteSpan> list_batches(ByteSpan stream) {
+  std::vector<ByteSpan> frames;
+  for (ByteReader reader(stream); !reader.get_remaining().empty();) {
+    if (const ByteSpan frame = reader.read_bytes(reader.read<Le32>()); !reader.has_failed()) {
+      frames.push_back(frame);
+    }
+  }
+  if (frames.size() > 3 && frames[0].size() == sizeof(ClientGreeting) &&
+      ByteReader(frames[2]).read<RequestType>() == RequestType::kSession) {
+    return {frames.begin() + 3, frames.end()};
+  }
+  if (frames.size() > 2 && frames[0].size() == sizeof(ServerGreeting)) {
+    return {frames.begin() + 2, frames.end()};
+  }
+  return {};
+}
+
+void add_lock_message(const LockMessage& message, WireSummary& summary) {
+  const auto add_value = [&](const auto& lock) {
+    if (lock.value != LockValue{}) {
+      summary.lock_types_with_values.insert(lock.name.type);
+    }
+  };
+  summary.versions.insert(message.version);
+  if (const auto* grant = std::get_if<LockGrant>(&message.body)) {
+    add_value(*grant);
+  } else if (const auto* report = std::get_if<LockReport>(&message.body)) {
+    std::ranges::for_each(report->locks, add_value);
+  } else if (const auto* release = std::get_if<LockRelease>(&message.body)) {
+    add_value(*release);
+    if (release->name.type == static_cast<uint8_t>(LockType::kInode) &&
+        release->previous_mode == LockMode::kExclusive) {
+      ++summary.inode_release_count;
+    }
+  }
+}
+
+void add_batch(ByteSpan batch, WireSummary& summary) {
+  ByteReader reader(batch);
+  const auto batch_header = reader.read<BatchHeader>();
+  while (!reader.get_remaining().empty()) {
+    const auto header = reader.read<MessageHeader>();
+    const ByteSpan payload = reader.read_bytes(header.size);
+    summary.versions.insert({batch_header.major_version, batch_header.minor_version});
+    summary.channels.insert(static_cast<uint8_t>(header.channel));
+    if (header.channel == Channel::kLock) {
+      const Result<LockMessage> message = decode_lock_message(payload);
+      ASSERT_OK(message);
+      add_lock_message(*message, summary);
+    }
+  }
+  EXPECT_FALSE(reader.has_failed());
+}
+
+}  // namespace
+
+WireSummary summarize_wire_records(const Path& directory) {
+  WireSummary summary;
+  for (const std::string& name : list_directory(directory)) {
+    const std::string stream = read_file(directory / name);
+    for (const ByteSpan batch : list_batches(as_bytes(stream))) {
+      add_batch(batch, summary);
+    }
+  }
+  return summary;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,20 @@
+// What a node has sent to its peers, decoded from the files of the wire recorder.
+#pragma once
+
+#include <set>
+
+#include "base/node_id.h"
+#include "mount/posix_calls.h"
+
+namespace rollfs {
+
+struct WireSummary {
+  std::set<ProtocolVersion> versions;  // Of batches with messages, and of lock messages.
+  std::set<uint8_t> channels;
+  std::set<uint8_t> lock_types_with_values;  // In a grant, a release or a report.
+  size_t inode_release_count = 0;            // From EX.
+};
+
+WireSummary summarize_wire_records(const Path& directory);
+
+}  // namespace rollfs
