@@ -32,7 +32,7 @@ clean_up() {
   exit "$exit_status"
 }
 
-# Usage: start_cluster NODE_COUNT
+# Usage: start_cluster NODE_COUNT [CLUSTER_UP_OPTIONS...]
 # Sets `cluster_directory`, and `mountpoints` to the value for --mounts.
 start_cluster() {
   command -v jq >/dev/null || fail "jq is not installed"
@@ -43,7 +43,8 @@ start_cluster() {
   trap 'exit 129' HUP
   trap 'exit 130' INT
   trap 'exit 143' TERM
-  "$rollfs" cluster up "$cluster_directory" --nodes "$1" -o "${MOUNT_OPTIONS:-cache_size=256M}" >&2
+  "$rollfs" cluster up "$cluster_directory" --nodes "$1" -o "${MOUNT_OPTIONS:-cache_size=256M}" \
+    "${@:2}" >&2
   # The stand-in represents another machine, so the threads of the workloads must not starve it.
   # Where permitted, it gets the priority of the daemons.
   renice -n -10 -g "$(cut -d ' ' -f 1 "$cluster_directory/run/disk.pid")" >/dev/null 2>&1 || true

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks the format and the static analysis of every C++ file and shell script.
+# Checks the format and the static analysis of every C++ file, shell script and Python script.
 # Usage: lint.sh BUILD_DIRECTORY JOB_COUNT
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -7,6 +7,16 @@ cd "$(dirname "$0")/.."
 readonly build_directory=$1 job_count=$2
 
 shellcheck .ci/run scripts/*.sh packaging/sbin/* examples/*/*.sh
+
+# Debian 12 has no ruff.
+if ! command -v ruff >/dev/null || ! command -v mypy >/dev/null; then
+  [[ -x build/python-tools/bin/ruff ]] ||
+    micromamba create --quiet --yes --prefix "$PWD/build/python-tools" --channel conda-forge ruff mypy
+  PATH=$PWD/build/python-tools/bin:$PATH
+fi
+ruff check --no-cache --line-length 100 --select E,F,W,B,I,N,ANN scripts
+ruff format --no-cache --line-length 100 --diff scripts
+mypy --strict --cache-dir /dev/null scripts/*.py
 
 # All layers share one namespace, and the linker silently merges the inline members of two types
 # that have the same name.
