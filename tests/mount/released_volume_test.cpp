@@ -1,5 +1,5 @@
-// Opens a volume that each release has written. Its nodes were killed, so it has a log to replay and
-// an orphan to free.
+// Opens a volume that each release has written. Its nodes were killed, so it has a log to replay
+// and an orphan to free.
 #include <sys/xattr.h>
 
 #include <cstdlib>

@@ -1,5 +1,5 @@
-// A library for LD_PRELOAD. It appends the bytes that the process sends on each TCP socket to a file
-// of that socket in the directory $ROLLFS_WIRE_DIRECTORY.
+// A library for LD_PRELOAD. It appends the bytes that the process sends on each TCP socket to a
+// file of that socket in the directory $ROLLFS_WIRE_DIRECTORY.
 #include <fcntl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
