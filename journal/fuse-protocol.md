@@ -27,6 +27,8 @@ daemon's CPU (three runs each). The machine had a load average of 200 on 32 core
 only the order of magnitude. An idle daemon had 8.8 MB resident (2.9 MB proportional) and its
 supervisor 4.3 MB (0.6 MB).
 
+[Later changes](scratch-capacity.md#fewer-fuse-requests) removed the GETATTR and the second LOOKUP.
+
 | Request | Status |
 |---|---|
 | FLUSH | Removed by `FOPEN_NOFLUSH` |

@@ -1,5 +1,6 @@
 #include "fs/bucket_cache.h"
 
+#include "base/probe.h"
 #include "fs/bucket_value.h"
 #include "runtime/combinators.h"
 
@@ -85,15 +86,34 @@ std::shared_ptr<Bucket> BucketCache::restore_from_value(Access access, RecordNum
   if (bucket && bucket->sector_->get_content().version == decoded->version) {
     return bucket;
   }
-  if (!decoded->is_empty) {
+  if (!decoded->entries) {
     return nullptr;
   }
-  auto sector = std::make_shared<Sector>(volume_.superblock.get_record_offset(number),
-                                         Metadata{MetadataType::kDirectoryBucket, decoded->version,
-                                                  encode_bucket({.directory = access.directory})});
+  Result<std::vector<BucketEntry>> entries =
+      decode_bucket_entries(*decoded->entries, volume_.superblock);
+  if (!entries) {
+    return nullptr;
+  }
+  auto sector =
+      std::make_shared<Sector>(volume_.superblock.get_record_offset(number),
+                               Metadata{MetadataType::kDirectoryBucket, decoded->version,
+                                        encode_bucket({access.directory, 0, *decoded->entries})});
   bucket = std::make_shared<Bucket>(volume_, blocks_, number, access.directory, std::move(sector));
+  if (!entries->empty()) {
+    count_probe("fs.bucket_entries_from_value");
+    bucket->set_entries(std::move(*entries));
+  }
   insert(bucket);
   return bucket;
+}
+
+LockValue BucketCache::make_value(const Bucket& bucket) const {
+  BucketValue value{bucket.epoch_, bucket.sector_->get_content().version};
+  if (bucket.encoded_size_ <=
+      (volume_.has_feature(kBucketEntriesFeature) ? BucketValue::kMaxEntriesSize : 0)) {
+    value.entries = encode_bucket_entries(bucket.entries_);
+  }
+  return encode_bucket_value(value);
 }
 
 Task<Result<std::shared_ptr<Bucket>>> BucketCache::load(RecordNumber directory,
@@ -228,8 +248,7 @@ Task<Result<>> BucketCache::prepare_downconversion(LockName name, LockMode grant
   // An operation under the index lock may have taken the bucket over during the flush.
   if (bucket->coverage_ == Bucket::Coverage::kBucketLock) {
     if (granted_mode == LockMode::kExclusive) {
-      value = encode_bucket_value(
-          {bucket->epoch_, bucket->sector_->get_content().version, bucket->entries_.empty()});
+      value = make_value(*bucket);
     }
     if (target_mode != LockMode::kProtectedRead) {
       bucket->coverage_ = Bucket::Coverage::kNone;  // Kept, in case its version stays current.

@@ -74,6 +74,7 @@ class BucketCache : private LockHooks {
   [[nodiscard]] std::shared_ptr<Bucket> find(RecordNumber number) const;
   std::shared_ptr<Bucket> restore_from_value(Access access, RecordNumber number,
                                              const LockValue& value);
+  [[nodiscard]] LockValue make_value(const Bucket& bucket) const;
   Task<Result<std::shared_ptr<Bucket>>> load(RecordNumber directory, RecordNumber number);
   void insert(const std::shared_ptr<Bucket>& bucket);
   void evict(RecordNumber number);

@@ -5,48 +5,62 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/check.h"
 #include "dlm/lock_types.h"
 
 namespace rollfs {
 
 struct BucketValue {
+  static constexpr size_t kMaxEntriesSize = 46;
+
   uint64_t bucket_epoch = 0;  // The value is current only if the directory index has this epoch.
   uint64_t version = 0;       // Of the bucket record at home.
-  bool is_empty = false;
+  // The encoded entries, if the value has them. Any but none require kBucketEntriesFeature.
+  std::optional<Bytes> entries;
 
   bool operator==(const BucketValue&) const = default;
 };
 
 namespace detail {
 
-inline constexpr uint8_t kBucketValueLayout = 1;
+enum class BucketValueLayout : uint8_t { kVersion = 1, kEntries = 2 };
 
 struct WireBucketValue {
-  uint8_t layout;
-  uint8_t is_empty;
+  BucketValueLayout layout;
+  uint8_t detail;  // kVersion: 1 if the bucket is empty. kEntries: the size of what follows.
   Le64 bucket_epoch;
   Le64 version;
 };
-static_assert(sizeof(WireBucketValue) == 18);
+static_assert(sizeof(WireBucketValue) + BucketValue::kMaxEntriesSize == sizeof(LockValue));
 
 }  // namespace detail
 
 inline LockValue encode_bucket_value(const BucketValue& value) {
-  const detail::WireBucketValue encoded{detail::kBucketValueLayout,
-                                        static_cast<uint8_t>(value.is_empty), value.bucket_epoch,
-                                        value.version};
+  const ByteSpan entries = value.entries ? ByteSpan(*value.entries) : ByteSpan();
+  CHECK(entries.size() <= BucketValue::kMaxEntriesSize);
+  const detail::WireBucketValue encoded{
+      entries.empty() ? detail::BucketValueLayout::kVersion : detail::BucketValueLayout::kEntries,
+      static_cast<uint8_t>(entries.empty() ? value.entries.has_value() : entries.size()),
+      value.bucket_epoch, value.version};
   LockValue output{};
-  std::ranges::copy(as_bytes(encoded), output.begin());
+  std::ranges::copy(entries, std::ranges::copy(as_bytes(encoded), output.begin()).out);
   return output;
 }
 
 // Returns nothing for a value that is unset or has an unknown layout.
 inline std::optional<BucketValue> decode_bucket_value(const LockValue& value) {
-  const auto encoded = ByteReader(value).read<detail::WireBucketValue>();
-  if (encoded.layout != detail::kBucketValueLayout) {
+  ByteReader reader(value);
+  const auto encoded = reader.read<detail::WireBucketValue>();
+  BucketValue decoded{encoded.bucket_epoch, encoded.version};
+  if (encoded.layout == detail::BucketValueLayout::kEntries) {
+    const ByteSpan entries = reader.read_bytes(encoded.detail);
+    decoded.entries.emplace(entries.begin(), entries.end());
+  } else if (encoded.layout != detail::BucketValueLayout::kVersion) {
     return std::nullopt;
+  } else if (encoded.detail != 0) {
+    decoded.entries.emplace();
   }
-  return BucketValue{encoded.bucket_epoch, encoded.version, encoded.is_empty != 0};
+  return reader.has_failed() ? std::nullopt : std::optional(std::move(decoded));
 }
 
 }  // namespace rollfs

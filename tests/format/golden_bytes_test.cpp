@@ -170,13 +170,22 @@ TEST_F(GoldenBytesTest, DirectoryTimes) {
 }
 
 TEST_F(GoldenBytesTest, BucketLockValue) {
-  const BucketValue value{.bucket_epoch = 0x11, .version = 0x12, .is_empty = true};
+  const BucketValue value{.bucket_epoch = 0x11, .version = 0x12, .entries = Bytes()};
   const LockValue encoded = encode_bucket_value(value);
   EXPECT_EQ(Bytes(encoded.begin(), encoded.end()),
             decode_hex("01 01 1100000000000000 1200000000000000", 64));
   EXPECT_EQ(decode_bucket_value(encoded), value);
   EXPECT_EQ(decode_bucket_value(LockValue{}), std::nullopt);
-  EXPECT_EQ(decode_bucket_value(LockValue{std::byte{2}}), std::nullopt);
+  EXPECT_EQ(decode_bucket_value(LockValue{std::byte{3}}), std::nullopt);
+}
+
+TEST_F(GoldenBytesTest, BucketLockValueWithEntries) {
+  const BucketValue value{.bucket_epoch = 0x11, .version = 0x12, .entries = decode_hex("aabbcc")};
+  const LockValue encoded = encode_bucket_value(value);
+  EXPECT_EQ(Bytes(encoded.begin(), encoded.end()),
+            decode_hex("02 03 1100000000000000 1200000000000000 aabbcc", 64));
+  EXPECT_EQ(decode_bucket_value(encoded), value);
+  EXPECT_EQ(decode_bucket_value(LockValue{std::byte{2}, std::byte{47}}), std::nullopt);
 }
 
 TEST_F(GoldenBytesTest, GroupHeader) {

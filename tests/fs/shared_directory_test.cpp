@@ -183,6 +183,18 @@ TEST_P(SharedDirectoryTest, ChangeUnderTheIndexLockInvalidatesTheBucketValue) {
   EXPECT_THAT(require_value(get_node(3).list_directory("/shared")), ElementsAre("subdirectory"));
 }
 
+TEST_P(SharedDirectoryTest, BucketValueCarriesOneShortName) {
+  const std::string long_name(100, 'x');
+  for (const std::string& name : {std::string("short"), long_name}) {
+    ASSERT_OK(get_node(1).write_file("/shared/" + name, "data"));
+    const uint64_t count = probes_.get_count("fs.bucket_entries_from_value");
+    EXPECT_TRUE(has_content(get_node(2).read_file("/shared/" + name), "data"));
+    EXPECT_EQ(probes_.get_count("fs.bucket_entries_from_value") > count, name != long_name);
+    ASSERT_OK(get_node(3).unlink_file("/shared/" + name));
+    EXPECT_THAT(require_value(get_node(1).list_directory("/shared")), IsEmpty());
+  }
+}
+
 TEST_P(SharedDirectoryTest, BucketValueOfAnUncommittedEpochNeverBecomesCurrent) {
   // Fills the pools of node 0, so that the changes below need no commit.
   ASSERT_OK(get_node(0).create_directory("/shared/lost"));

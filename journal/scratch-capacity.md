@@ -1,0 +1,147 @@
+# Scratch capacity
+
+## Problem
+
+At 5,000 scratch files/s the main job took 16 to 23 of 32 cores, against a target of 40,000/s.
+
+## Method
+
+Unless stated otherwise, figures are from a quarter of the main job: 16 nodes on a virtual machine with
+8 cores (AMD EPYC family 26, Linux 7.3), default latencies, `--scale 0`. Multiply rates by 4 for the
+full machine. A temporary patch of the load generator raised the rate over the first 4 s and left the
+first 6 s out of the latencies, because new directories first have to become shared.
+
+The host was shared. The same binary at 5,500/s took 3.9 cores in one run and 5.1 in another, so CPU
+times within 20% of each other prove nothing. Counts of requests and context switches repeat to a few
+percent, and are given where they exist.
+
+## Roofline
+
+| Per scratch file | Before | After | Minimum of this design |
+|---|---|---|---|
+| FUSE requests, and those that the caller waits for | 11, 9 | 7, 5 | 7, 5 |
+| Lock messages, with the 5% that a second node opens | 5.4 to 6 | the same | 3 without them |
+| Disk commands, almost all for those 5% | 1.2 | 1.2 | |
+| Context switches at 1,250/s | 33.5 | 24.5 | 12 for FUSE and the arrival, 4.5 for three messages |
+
+Time goes to wakeups, not to instructions. A profile at 4,500/s, in percent of the 8 cores:
+
+| | Total | User | Waking another CPU | Switching | Sockets | `/dev/fuse` | Other |
+|---|---|---|---|---|---|---|---|
+| Daemons | 47 | 20.4 | 7.8 | 3.9 | 6.4 | 3.9 | 4.4 |
+| Load generator | 14 | 2.6 | 2.9 | 2.3 | | | 5.8 |
+| Stand-in | 3 | 0.9 | 0.5 | | 1.2 | | 0.6 |
+
+That is 1.1 ms per file, or 54 us per context switch. The user time has no peak: `malloc` is first with
+1.4%, and a function of two loads takes 0.5 us. It is the cost of cold CPU caches after each wakeup. One
+daemon alone, which stays warm, needs 55 us of user time per file instead of 360 us, and that run
+takes 0.4 ms per file in all.
+
+So on 32 such cores a single node's costs would allow 80,000 files/s, and the cluster's costs allow
+29,000 without the background load and with no idle time. 40,000/s needs half the wakeups, which no
+change of policy gives: 12 of them are the kernel's FUSE protocol.
+
+Two limits come before the CPU:
+
+- **The kernel's directory lock.** It is held exclusively through LOOKUP, the lock round trip and CREATE,
+  and again through UNLINK, so each node works through the shared directory serially.
+- **The second node.** Its 5% of the files put the p99 at their own 80th percentile, and they pass
+  through about 70 wakeups in series. Their latency doubles from 20% to 65% load.
+
+## Changes
+
+### Fewer FUSE requests
+
+A trace showed 11 requests, not the 9 of [the first count](fuse-protocol.md): our own invalidation of
+the parent after CREATE and UNLINK caused two GETATTRs.
+
+| Change | Requests saved | Why it is safe |
+|---|---|---|
+| Invalidate the parent only if a reply with its attributes may be unprocessed | 2 per scratch file | The next request of a thread proves that it has processed its previous reply |
+| A timeout of 50 ms on the name and attributes of a file that is probably a scratch file | 2 per scratch file | The inode lock backs the name, since every unlink and rename takes it in EX. A second node that only reads revokes nothing |
+| Attribute timeouts in LOOKUP replies | 1 per `stat`, `open` or `access`, and per expired directory | An invalidation that fails with `ENOENT` is repeated until the kernel has the inode or forgets it |
+| Times of a shared directory are cached until 700 ms after their read, instead of for 350 ms | Not counted separately | The bound of 1 s is the same |
+
+With the background load, GETATTR fell from 9,500/s at 1,250 files/s to 510/s at 3,000 files/s. The
+overloaded cluster completed 5,700 files/s instead of 4,000.
+
+The first design rejected a timeout on the new name because it would tie the *bucket* lock to an
+invalidation, which the 5% would then wait for. The inode lock has no such problem.
+
+### Names in stable directories
+
+`bench stat --files 20000`, one thread, calls/s, one run each:
+
+| | Before | After | ext4 |
+|---|---|---|---|
+| Hot `stat` | 5,360 | 393,000 | 603,000 |
+| Negative lookup | 11,300 | 498,000 | 891,000 |
+| Depth 8, 20,000 names | 4,580 | 24,500 | 374,000 |
+
+Revocation is by expiry alone. An invalidation needs the kernel's directory lock, which in a hot
+directory is held by a lookup that waits for the cluster lock being revoked. Only directories with 128
+lookups/s qualify, so that a writer rarely pays for a cache that saved nothing. The main job gains
+nothing: a node makes 312 calls/s on 20,000 names.
+
+A review found that `rename` moves a dentry with its timeout into a directory whose lock does not back
+it. Such a rename now waits for the expiry too.
+
+### The collapse of a shared directory
+
+With a third of the CPU idle, latency jumped to seconds. When threads queue for the kernel's directory
+lock, an unlink comes more than 1 ms after its create. The pin has then expired, another node takes the
+bucket, and that costs a commit, a write and a read under two directory locks, which lengthens the
+queues. Disk commands rose from 1.2 to 4 per file. p99 in ms at 6,000/s, one run each:
+
+| Buckets per member | Pin | p99 |
+|---|---|---|
+| 16 | 1 ms | 463 |
+| 256 | 1 ms | 377, 487 |
+| 64 | 1 ms | 319 |
+| 256 | 4 ms | 39 |
+| 64 | 1 ms after the last call in the directory, at most 5 ms (chosen) | 40 |
+| 64 | 4 ms after it, at most 5 ms | 426 |
+| 64 | 2 ms after it, at most 20 ms | 51 |
+
+We expected the bucket count to matter, and it was the pin. The runs are at the edge of collapse, so
+they do not rank the longer pins. The chosen one leaves an idle node's delay for the second node at
+1 ms. The split to 1,024 buckets holds the index lock for 15 ms, and to 4,096 for 60 ms.
+
+### The second node
+
+Six idle nodes, one thread, medians of 330 files in ms, each row adding one change, two runs:
+
+| | Open on the second node | Unlink |
+|---|---|---|
+| Before | 7.72, 5.90 | 3.35, 2.32 |
+| The other changes of this page | 6.29, 6.03 | 2.18, 1.98 |
+| Request the inode lock together with the bucket lock | 6.14, 5.75 | 1.21, 1.13 |
+| Carry a bucket of one short name in its lock value | 5.24, 5.07 | 1.21, 1.24 |
+
+### Fewer packets and wakeups
+
+| Change | Gain |
+|---|---|
+| Probe a link that is only in use after 800 ms instead of 200 ms | 64 nodes at 2,500/s: 4.46 and 4.24 cores fell to 4.08 and 3.22, and the p99 of the start delay from 12.7 and 10.2 ms to 4.7 and 3.6 ms. All nodes probe at the same tick |
+| Let an acknowledgement wait up to 200 ms for a batch instead of 100 ms | 32 nodes at 4,500/s: 49,800 TCP segments/s instead of 53,200, in both runs |
+| Apply the injected round trip in one direction | A cost of the test setup: one timer per round trip instead of two. Switches of the daemons at 4,500/s fell from 49,500 and 50,800/s to 48,700 and 44,800/s |
+| Pool coroutine frames | Allocation fell from 2.6% of the samples to 1.7% |
+| A direct-mapped cache in front of the lock table | Its lookup fell from 0.6% to 0.3% |
+
+## What did not help
+
+| Attempt | Result |
+|---|---|
+| Transparent huge pages for the heap | 3.6 and 3.1 cores against 2.9 and 3.3 |
+| A scheduler slice of 100 us for the daemons and the stand-in | p99 31.7 and 29.4 ms against 31.0 and 33.3 |
+| A pin of 0.5 ms after the last call | The second node's median is 17.4 ms against 17.7 to 18.2 under load, and one run of two collapsed |
+| Link-time optimization | Within the noise, and it needs a matching `llvm-ar` |
+| 8 lock masters among 64 nodes, so that they stay awake | 4.05 and 3.34 cores against 4.08 and 3.22 |
+| Binding each daemon and its load threads to one CPU | 1.29 cores instead of 2.00 at 1,250/s, but 7.5 cores for 7,300/s in overload, the same cost per file as without. It also changes the test, not the product |
+
+Rejected without a trial:
+
+- **Polling after a reply.** The caller takes 50 to 100 us to wake, which is more than a sleep costs.
+- **FUSE over io_uring.** It is disabled in these kernels.
+- **Lowering the inode lock unasked when the bucket is requested.** It would save the second node 0.5 ms,
+  and cost a round trip for each file that its creator goes on writing.
