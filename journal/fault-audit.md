@@ -93,7 +93,7 @@ cleared the dead one, which became a master again. Also, the first restart was a
 second death during the first recovery was a double loss. With 8 nodes, private work stalled for 2,738
 ms and was idle for 9.4 of 63 s; after both changes the longest stall was 25 ms.
 
-**Shared logs form a convoy after each fault (open).** Printing every slow call showed that `open` and
+**Shared logs form a convoy after each fault (fixed in protocol 1.1; see `write-forwarding.md`).** Printing every slow call showed that `open` and
 `write` on the 16 shared logs were the only calls far above the length of the fault: 2,400 calls of over
 4 s, with a mean of 8 s. While one log is blocked, all 1,024 background threads end up waiting for it.
 They then drain at one lock handoff per append, because the kernel sends a node's appends to one file

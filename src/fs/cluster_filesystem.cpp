@@ -2,6 +2,7 @@
 
 #include "fs/rename_operations.h"
 #include "fs/slot_adopter.h"
+#include "fs/write_forwarder.h"
 #include "fs/xattr_operations.h"
 #include "runtime/combinators.h"
 
@@ -12,6 +13,8 @@ namespace {
 constexpr uint64_t kBucketMemorySize = 8 * kKiB;
 // On unmount, how long to wait for other nodes to release the orphans of this one.
 constexpr Duration kOrphanStopTimeout = 1s;
+// How long forwarded writes are refused after flush_all(), which precedes a live upgrade.
+constexpr Duration kHandoverPause = 10s;
 
 // Owns the parts of the filesystem, each of which uses only those declared before it.
 class AssembledFilesystem final : public ClusterFilesystem {
@@ -24,7 +27,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
                 dependencies.slot,        options.is_writeback},
         cache_(log_, options.cache_size - options.cache_size / 8),
         buckets_(volume_, space_.get_blocks(),
-                 std::max<uint64_t>(options.cache_size / 8 / kBucketMemorySize, 16)) {}
+                 std::max<uint64_t>(options.cache_size / 8 / kBucketMemorySize, 16)),
+        write_server_(services_, dependencies.transport),
+        forwarder_(services_, dependencies.transport, write_server_,
+                   std::move(dependencies.get_lease_expiry)) {}
 
   Task<Result<>> start() override {
     CHECK(volume_.view != nullptr);
@@ -32,6 +38,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     CO_TRY(co_await adopter_.start());
     space_.start();
     is_running_ = true;
+    write_server_.start();
     co_return {};
   }
 
@@ -39,6 +46,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     set_usable_version(view->active_version);
     volume_.view = std::move(view);
     adopter_.handle_view_change();
+    forwarder_.handle_view_change();
   }
 
   Task<Result<>> prepare_version_change(ProtocolVersion target) override {
@@ -46,11 +54,13 @@ class AssembledFilesystem final : public ClusterFilesystem {
       co_return make_error(EBUSY, "its filesystem is starting or stopping");
     }
     set_usable_version(std::min(volume_.view->active_version, target));
+    co_await forwarder_.drain_requests();
     co_return co_await log_.checkpoint();
   }
 
   Task<Result<>> stop() override {
     is_running_ = false;
+    co_await write_server_.pause_until(TimePoint::max());
     resolver_.stop();
     references_.clear();
     buckets_.release_pins();
@@ -69,6 +79,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<>> flush_all() override {
+    co_await write_server_.pause_until(volume_.get_loop().get_time() + kHandoverPause);
     // The commit can schedule the publication of directory times.
     CO_TRY(co_await log_.commit());
     std::vector<Task<Result<>>> flushes;
@@ -79,6 +90,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
     CO_TRY(co_await run_all(volume_.get_loop(), std::move(flushes)));
     co_return co_await log_.checkpoint();
   }
+
+  [[nodiscard]] bool is_serving_writes() const override { return !write_server_.is_idle(); }
 
   void save_state(SnapshotWriter& writer) const override {
     references_.save_state(writer);
@@ -188,7 +201,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options) override {
-    return files_.write(id, offset, data, options);
+    return forwarder_.write(id, offset, data, options);
   }
 
   Task<Result<uint64_t>> seek(InodeId id, uint64_t offset, SeekTarget target) override {
@@ -233,6 +246,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
   NameResolver resolver_{volume_, inodes_, references_, buckets_, directories_, attributes_};
   NamespaceServices services_{volume_,  space_,       inodes_,  references_, files_,
                               buckets_, directories_, sharing_, orphans_,    resolver_};
+  WriteServer write_server_;
+  WriteForwarder forwarder_;
 };
 
 }  // namespace

@@ -34,10 +34,12 @@ class ClusterFilesystem : public Filesystem {
     BlockDevice& disk;
     const Superblock& superblock;
     LockManager& locks;
+    Transport& transport;
     KernelCache& kernel_cache;
     SlotIndex slot = 0;
     // Called once if the log cannot be written. The incarnation must then end, from another task.
     std::function<void(const Error&)> handle_failure;
+    std::function<TimePoint()> get_lease_expiry;
   };
 
   static std::unique_ptr<ClusterFilesystem> create_instance(Dependencies dependencies,
@@ -55,8 +57,11 @@ class ClusterFilesystem : public Filesystem {
   virtual Task<Result<>> stop() = 0;
 
   // Makes every change whose call has returned durable, including the data that exists only in the
-  // cache and the times of shared directories, and trims the log.
+  // cache and the times of shared directories, and trims the log. Answers the writes that other
+  // nodes have forwarded, and refuses further ones for some seconds.
   virtual Task<Result<>> flush_all() = 0;
+  // While this is true, save_state() would lose forwarded writes.
+  [[nodiscard]] virtual bool is_serving_writes() const = 0;
   // Saves what the disk does not have after flush_all(): the references and the temporary files.
   virtual void save_state(SnapshotWriter& writer) const = 0;
   // Follows LockManager::restore_state() in the same step. Replay the log before start().

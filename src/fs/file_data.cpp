@@ -53,6 +53,9 @@ Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode /*grante
     CO_TRY(co_await write_back(*inode));
     inode->serialize_if_dirty();
     inode->was_written_under_grant = false;
+    if (target_mode == LockMode::kNull) {
+      contention_.record_revocation(name.number, inode->last_write_time);
+    }
   }
   // Also without a cached inode: the record may have been freed here.
   CO_TRY(co_await volume_.flush_record(name.number));
@@ -89,6 +92,8 @@ bool FileData::requires_commit(Inode& inode) const {
 }
 
 Task<Result<BufferList>> FileData::read(InodeId id, uint64_t offset, size_t size) {
+  // A forwarded write would take the lock and the cached data away from a node that also reads.
+  contention_.clear_mark(id.number);
   LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
   if (inode->is_directory()) {
     co_return make_error(EISDIR);
@@ -248,6 +253,8 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
   if (options.clears_privileges) {
     clear_privileges(fields);
   }
+  inode.last_write_time = volume_.get_loop().get_time();
+  inode.forwarding_slot.reset();
   co_return true;
 }
 

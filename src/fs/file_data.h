@@ -5,6 +5,7 @@
 #include "fs/read_ahead.h"
 #include "fs/reference_table.h"
 #include "fs/space_manager.h"
+#include "fs/write_contention.h"
 
 namespace rollfs {
 
@@ -28,6 +29,7 @@ class FileData : private LockHooks {
 
   // Makes the results of stage_write() durable.
   Task<Result<>> commit_write(Inode& inode);
+  WriteContention& get_contention() { return contention_; }
 
   // The following methods require the kInode lock in EX.
 
@@ -89,6 +91,7 @@ class FileData : private LockHooks {
   // The kTruncation entries of the truncations that are in progress here, by inode number.
   boost::unordered_flat_map<RecordNumber, TablePosition> truncations_;
   ReadAhead read_ahead_;
+  WriteContention contention_{volume_.get_loop()};
 };
 
 }  // namespace rollfs

@@ -45,6 +45,8 @@ class Inode : public Serializable {
   // The last transaction with a write or a truncation that returned before it was durable.
   uint64_t deferred_sequence = 0;
   bool was_written_under_grant = false;  // Since this node last obtained the lock in EX.
+  TimePoint last_write_time = TimePoint::min();
+  std::optional<SlotIndex> forwarding_slot;  // The sender of the last write, if it was forwarded.
 
  private:
   friend class InodeCache;

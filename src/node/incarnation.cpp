@@ -70,14 +70,17 @@ void Incarnation::create_upper_layers() {
   messenger_->set_inspection_handler(dependencies_.inspection_handler);
   locks_ = LockManager::create(dependencies_.environment, *messenger_, id, lock_options);
   file_locks_ = FileLockManager::create(dependencies_.environment.loop, *messenger_, *locks_, id);
-  filesystem_ = ClusterFilesystem::create_instance({.environment = dependencies_.environment,
-                                                    .disk = disk_,
-                                                    .superblock = dependencies_.superblock,
-                                                    .locks = *locks_,
-                                                    .kernel_cache = dependencies_.kernel_cache,
-                                                    .slot = id.slot,
-                                                    .handle_failure = handle_failure},
-                                                   dependencies_.options.mount.filesystem);
+  filesystem_ = ClusterFilesystem::create_instance(
+      {.environment = dependencies_.environment,
+       .disk = disk_,
+       .superblock = dependencies_.superblock,
+       .locks = *locks_,
+       .transport = *messenger_,
+       .kernel_cache = dependencies_.kernel_cache,
+       .slot = id.slot,
+       .handle_failure = handle_failure,
+       .get_lease_expiry = [this] { return get_lease_expiry(); }},
+      dependencies_.options.mount.filesystem);
 }
 
 // The lock manager exists from the admitting view on, which may already make it a master.
@@ -116,6 +119,9 @@ Result<> Incarnation::save_state(SnapshotWriter& writer) const {
   }
   if (const size_t count = filesystem_->list_files_with_unwritten_data().size(); count > 0) {
     return make_error(EBUSY, "{} files have changed since the suspension", count);
+  }
+  if (filesystem_->is_serving_writes()) {
+    return make_error(EBUSY, "the node has accepted forwarded writes since the suspension");
   }
   disk_.save_initiator(writer);
   messenger_->save_listener(writer);

@@ -29,6 +29,8 @@ inline constexpr ProtocolVersion kProtocol10{.major = 1, .minor = 0};
 inline constexpr ProtocolVersion kProtocol11{.major = 1, .minor = 1};
 // The lock value of a small bucket has its entries.
 inline constexpr ProtocolFeature kBucketEntriesFeature{kProtocol11};
+// Channel::kWrite, which carries the small writes of contended files.
+inline constexpr ProtocolFeature kWriteForwardingFeature{kProtocol11};
 
 // In ascending order.
 inline constexpr std::array kSupportedVersions{kProtocol10, kProtocol11};

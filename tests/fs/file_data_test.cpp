@@ -80,6 +80,7 @@ TEST_P(FileDataTest, TreeOfThreeLevelsGrowsAndShrinks) {
     ASSERT_TRUE(matches_model(1 - step % 2));
   }
   EXPECT_EQ(read_inode_record(file_).root, ExtentNode{});
+  cluster_->advance_clock(4s);  // Frees the receipt file of the forwarded writes.
   EXPECT_EQ(get_free_space(0).block_count, empty_space_.block_count);
 }
 

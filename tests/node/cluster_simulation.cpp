@@ -10,6 +10,7 @@
 #include "node/fault_injector.h"
 #include "node/fault_trigger.h"
 #include "node/history_checker.h"
+#include "node/log_checker.h"
 #include "node/random_client.h"
 #include "sim/seeded_random.h"
 
@@ -146,6 +147,7 @@ class ClusterSimulation {
     TRY(stop_clients());
     TRY(read_final_state());
     TRY(check_history(workload_.history, max_state_count));
+    TRY(check_logs());
     TRY(check_stalls());
     return cluster_.run_fsck();
   }
@@ -403,6 +405,15 @@ class ClusterSimulation {
       }
     }
     return stall;
+  }
+
+  Result<> check_logs() {
+    for (const FileToken log : kSharedLogs) {
+      const std::string content =
+          TRY(cluster_.get_node(0).read_file("/" + Workload::get_shared_name(log)));
+      TRY(check_log(workload_.history.get_operations(), log, as_bytes(std::string_view(content))));
+    }
+    return {};
   }
 
   Result<> check_stalls() const {

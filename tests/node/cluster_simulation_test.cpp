@@ -31,9 +31,16 @@ TEST(ClusterSimulationTest, KeepsItsPromisesUnderRandomFaults) {
   }
   if (selection == nullptr) {
     EXPECT_FALSE(get_probe_counts().contains("history.object_undecided"));
+    // One seed in 64 fills a slot table, and about half of those make the reclaim lag.
+    for (uint64_t seed = 71; seed < 512 && !get_probe_counts().contains("fs.creation_throttled");
+         seed += 64) {
+      EXPECT_OK(run_cluster_simulation(seed)) << "reproduce with ROLLFS_SIMULATION_SEEDS=" << seed;
+    }
     for (const std::string_view probe : {"fs.slot_table_congested",
                                          "fs.creation_throttled",
                                          "fs.orphan_adopted",
+                                         "fs.forwarded_write_expired",
+                                         "fs.receipt_missing",
                                          "membership.replayer_replaced",
                                          "membership.cold_start_recovery",
                                          "membership.coordinator_preempted",

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/checksum.h"
+#include "format/view.h"
 #include "sim/seeded_random.h"
 
 namespace rollfs {
@@ -20,6 +21,10 @@ bool Operation::is_read_only() const {
   using enum OperationKind;
   return (is_outcome_known && error_code != 0) || kind == kLookup || kind == kListEntry ||
          kind == kObserveUnlinked || kind == kRead || kind == kGetSize;
+}
+
+Duration Operation::get_effect_deadline() const {
+  return response_time + (may_be_forwarded && !is_outcome_known ? Timeouts().lease : Duration{});
 }
 
 std::string Operation::to_string() const {

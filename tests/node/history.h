@@ -1,6 +1,9 @@
 // The record of what the clients of a simulation asked and were told.
 #pragma once
 
+#include <sys/stat.h>
+
+#include <array>
 #include <deque>
 #include <set>
 #include <string>
@@ -22,6 +25,9 @@ constexpr uint32_t get_file_type(FileToken token) { return (token % 16) << 12; }
 // The files with a serial below this one exist from the start, and are never renamed or removed.
 inline constexpr uint32_t kFirstClientSerial = 16;
 constexpr bool is_permanent(FileToken token) { return token < make_token(kFirstClientSerial, 0); }
+
+// Only appended to and read. check_log() checks them, instead of check_history().
+inline constexpr std::array kSharedLogs = {make_token(7, S_IFREG), make_token(8, S_IFREG)};
 
 // Returns the bytes of which every write takes a range.
 ByteSpan get_data_pool();
@@ -72,6 +78,7 @@ struct Operation {
   uint64_t offset = 0;
   uint64_t size = 0;
   uint64_t pool_offset = 0;
+  bool may_be_forwarded = false;
 
   // If the outcome is unknown, the operation took effect completely or not at all.
   bool is_outcome_known = false;
@@ -94,6 +101,9 @@ struct Operation {
   }
   [[nodiscard]] bool has_succeeded() const { return is_outcome_known && error_code == 0; }
   [[nodiscard]] bool is_read_only() const;
+  // Returns the time by which the operation has taken effect, if it ever does. That is its
+  // response, except for an interrupted write that may have been forwarded.
+  [[nodiscard]] Duration get_effect_deadline() const;
   [[nodiscard]] std::string to_string() const;
 };
 

@@ -183,7 +183,17 @@ std::map<IncarnationIndex, IncarnationSummary> summarize_incarnations(
 
 bool is_modeled(const Operation& operation) {
   return operation.kind < kSynchronize && operation.error_code != ENOSPC &&
+         std::ranges::count(kSharedLogs, operation.token) == 0 &&
          (operation.is_outcome_known || !operation.is_read_only());
+}
+
+// Makes `operation` concurrent with every operation that starts by its effect deadline.
+void postpone_response(Operation& operation, const OperationHistory& history) {
+  for (const Operation& other : history.get_operations()) {
+    if (other.invocation_time <= operation.get_effect_deadline()) {
+      operation.response_index = std::max(operation.response_index, other.invocation_index);
+    }
+  }
 }
 
 bool may_be_lost(const Operation& operation, const IncarnationSummary& summary) {
@@ -207,7 +217,13 @@ Result<> check_objects(std::map<uint32_t, std::vector<Operation>> objects, std::
       }
     }
     for (const IncarnationIndex incarnation : crashed) {
-      operations.push_back(summaries.at(incarnation).crash);
+      Operation crash = summaries.at(incarnation).crash;
+      for (const Operation& operation : operations) {
+        if (operation.incarnation == incarnation) {  // Its response may have been postponed.
+          crash.response_index = std::max(crash.response_index, operation.response_index);
+        }
+      }
+      operations.push_back(crash);
     }
     const Result<> result =
         LinearizationSearch<Model>(std::move(operations), max_state_count).run();
@@ -231,6 +247,9 @@ Result<> check_history(const OperationHistory& history, size_t max_state_count) 
     if (is_modeled(operation)) {
       operation.may_be_lost = !history.has_stopped_cleanly(operation.incarnation) &&
                               may_be_lost(operation, summaries.at(operation.incarnation));
+      if (operation.get_effect_deadline() > operation.response_time) {
+        postpone_response(operation, history);
+      }
       (operation.is_data_operation() ? files[operation.token] : partitions[operation.partition])
           .push_back(operation);
     }

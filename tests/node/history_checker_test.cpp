@@ -117,6 +117,19 @@ TEST_F(HistoryCheckerTest, AcceptsInterruptedWriteWhollyOrNotAtAll) {
   EXPECT_FALSE(accepts_calls({make_read(1), make_read(2)}));
 }
 
+TEST_F(HistoryCheckerTest, AcceptsInterruptedForwardedWriteUntilTheLeaseEnds) {
+  add_call(kWriter, make_write(1));
+  Operation write = make_write(2);
+  write.may_be_forwarded = true;
+  add_interrupted_call(kWriter, write);
+  simulator_->run_for(2900ms);
+  EXPECT_TRUE(accepts_calls({make_read(1), make_read(2)}));
+  EXPECT_FALSE(accepts_calls({make_read(2), make_read(1)}));
+  simulator_->run_for(200ms);
+  EXPECT_TRUE(accepts_calls({make_read(2)}));
+  EXPECT_FALSE(accepts_calls({make_read(1), make_read(2)}));
+}
+
 TEST_F(HistoryCheckerTest, AcceptsLossOfSuffixOnly) {
   add_call(kWriter, make_create(kName, kFile));
   add_call(kWriter, make_create(kOtherName, kOtherFile));

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/probe.h"
+#include "node/log_client.h"
 #include "node/orphan_client.h"
 #include "node/polling_client.h"
 #include "node/random_client.h"
@@ -68,6 +69,9 @@ Task<> LoadedNode::run_node() {
   }
   client_tasks.spawn(poll_shared_file(workload_, node_, first_incarnation_,
                                       /*is_writer=*/is_first_node_, should_idle_));
+  for (const FileToken log : kSharedLogs) {
+    client_tasks.spawn(append_to_log(workload_, node_, first_incarnation_, log, should_idle_));
+  }
   if (is_first_node_ && workload_.orphan_batch_size > 0) {
     client_tasks.spawn(create_orphan_batches(workload_, node_, should_idle_));
   }

@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "fs/forwarding_codec.h"
 
 namespace rollfs {
 namespace {
@@ -183,7 +184,8 @@ Task<> RecordingClient::write_data(Handle file, std::optional<uint64_t> offset, 
                                             .token = file.token,
                                             .offset = offset.value_or(0),
                                             .size = size,
-                                            .pool_offset = pool_offset});
+                                            .pool_offset = pool_offset,
+                                            .may_be_forwarded = size <= kMaxForwardedSize});
   const Result<> result = co_await record_call(
       operation, mount_.write(file.id, operation.offset, get_data_pool().subspan(pool_offset, size),
                               {.is_append = !offset}));

@@ -24,6 +24,9 @@ Result<> Workload::create_shared_files(SimulatedNode& node) {
   for (const FileToken token : kSharedFiles) {
     TRY(create_shared_file(node, token));
   }
+  for (const FileToken token : kSharedLogs) {
+    TRY(create_shared_file(node, token));
+  }
   TRY(create_shared_file(node, kPolledFile));
   TRY(node.create_directory(fmt::format("/{}", kOrphanDirectory)));
   return node.synchronize_file(kRootInode);

@@ -39,6 +39,8 @@ class Workload {
     return is_permanent(directory) ? partitions.at(partition).name_count : kSubdirectoryNameCount;
   }
   FileToken allocate_token(uint32_t file_type) { return make_token(next_serial_++, file_type); }
+  // Returns an offset in the data pool that no earlier call has returned.
+  size_t allocate_pool_offset() { return next_pool_offset_++; }
 
   // The clients run `operation_count` operations without a pause, and slow down afterward.
   void start_burst(uint64_t operation_count);
@@ -54,7 +56,8 @@ class Workload {
   // The request precedes the start of a burst.
   void request_orphan_batch() { is_orphan_batch_due_ = true; }
   bool take_orphan_batch_turn() { return std::exchange(is_orphan_batch_due_, false); }
-  Task<> wait_for_burst(TimePoint deadline) { co_await burst_started_.wait_until(deadline); }
+  // Yields false if `deadline` expired first.
+  Suspension wait_for_burst(TimePoint deadline) { return burst_started_.wait_until(deadline); }
 
   void report_violation(std::string text);
 
@@ -69,6 +72,7 @@ class Workload {
 
  private:
   uint32_t next_serial_ = kFirstClientSerial;
+  size_t next_pool_offset_ = 0;
   uint64_t remaining_burst_ = 0;
   bool is_full_read_due_ = false;
   bool is_orphan_batch_due_ = false;

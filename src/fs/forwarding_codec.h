@@ -1,0 +1,64 @@
+// The messages of the write channel. See docs/write-forwarding.md.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/node_id.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "format/file_types.h"
+
+namespace rollfs {
+
+inline constexpr size_t kMaxForwardedSize = 64 * kKiB;
+
+// Random, so it is unique across nodes, incarnations and live upgrades.
+using WriteRequestId = uint64_t;
+
+struct WriteRequest {
+  WriteRequestId id = 0;
+  InodeId file;
+  // The receipt file of the server, whose open lock the sender holds. Absent if it knows none.
+  std::optional<InodeId> receipt_file;
+  TimePoint deadline;  // On the clock of the server. It precedes the expiry of the sender's lease.
+  uint64_t offset = 0;
+  bool is_append = false;
+  bool clears_privileges = false;
+  std::vector<WriteRequestId> acknowledged_ids;  // The sender no longer needs their receipts.
+  Bytes data;                                    // From 1 to kMaxForwardedSize bytes.
+
+  bool operator==(const WriteRequest&) const = default;
+};
+
+enum class WriteOutcome : uint8_t {
+  kApplied,  // The write is durable.
+  kStale,    // Not applied. The sender may repeat it with the values of the reply.
+  kRefused,  // Not applied. The sender writes by itself.
+};
+
+struct WriteReply {
+  WriteRequestId id = 0;
+  WriteOutcome outcome = WriteOutcome::kRefused;
+  bool is_contended = false;  // The previous write of the file was not forwarded by this sender.
+  std::optional<InodeId> receipt_file;
+  TimePoint server_time;
+
+  bool operator==(const WriteReply&) const = default;
+};
+
+struct ForwardingMessage {
+  ProtocolVersion version;
+  std::variant<WriteRequest, WriteReply> body;
+
+  bool operator==(const ForwardingMessage&) const = default;
+};
+
+Bytes encode_forwarding_message(ProtocolVersion version, const WriteRequest& request);
+Bytes encode_forwarding_message(ProtocolVersion version, const WriteReply& reply);
+// Fails with EPROTO if `input` is malformed.
+Result<ForwardingMessage> decode_forwarding_message(ByteSpan input);
+
+}  // namespace rollfs
