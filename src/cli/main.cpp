@@ -9,6 +9,7 @@
 #include "cli/disk_command.h"
 #include "cli/fsck_command.h"
 #include "cli/generate_command.h"
+#include "cli/grow_command.h"
 #include "cli/mkfs_command.h"
 #include "cli/monitor_commands.h"
 #include "cli/mount_command.h"
@@ -48,6 +49,7 @@ int main(int argument_count, char** arguments) {
   add_upgrade_command(app, action);
   add_handover_command(app, action);
   add_node_command(app, action);
+  add_grow_command(app, action);
   add_fsck_command(app, action);
   add_disk_command(app, action);
   add_cluster_command(app, action);

@@ -13,6 +13,13 @@ static_assert(sizeof(DiskGroupHeader) == 32);
 
 }  // namespace
 
+GroupHeader make_empty_group_header(const Superblock& superblock) {
+  GroupHeader header;
+  header.get_summary(UnitKind::kRecord).free_count = superblock.records_per_group;
+  header.get_summary(UnitKind::kBlock).free_count = superblock.blocks_per_group;
+  return header;
+}
+
 Bytes encode_group_header(const GroupHeader& header) {
   Bytes payload;
   for (const BitmapSummary& summary : header.bitmaps) {

@@ -20,6 +20,11 @@ struct GroupHeader {
   bool operator==(const GroupHeader&) const = default;
 };
 
+// An empty group that offers no space yet, because some member may not know that it exists.
+inline constexpr GroupHeader kUnopenedGroupHeader{};
+
+GroupHeader make_empty_group_header(const Superblock& superblock);
+
 Bytes encode_group_header(const GroupHeader& header);
 Result<GroupHeader> decode_group_header(const Metadata& metadata, const Superblock& superblock);
 

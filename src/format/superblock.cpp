@@ -11,6 +11,8 @@ namespace {
 constexpr uint64_t kMagic = 0x0a00'7366'6c6c'6f72;  // "rollfs\0\n"
 constexpr uint64_t kMinVolumeSize = 64 * kMiB;
 constexpr uint64_t kMaxVolumeSize = 4096 * kTiB;
+// Groups keep their size, and a node reads every header before it reports ENOSPC.
+constexpr uint64_t kMaxGrownGroupCount = uint64_t{1} << 18;
 constexpr uint64_t kMaxSlotCount = 2048;
 constexpr uint64_t kMaxSlotAreaSize = 4 * kMiB;
 constexpr uint64_t kFeatureAcls = 1;
@@ -189,6 +191,19 @@ Result<Superblock> plan_layout(uint64_t volume_size, uint32_t sector_size) {
   layout.blocks_per_group = group_size / kBlockSize;
   layout.blocks_per_group = (group_size - get_data_start(layout)) / kBlockSize;
   return layout;
+}
+
+Superblock plan_growth(Superblock superblock, uint64_t device_size) {
+  const uint64_t usable_size = std::clamp(device_size, superblock.volume_size, kMaxVolumeSize);
+  const uint64_t group_count =
+      std::min((usable_size - superblock.get_group_offset(0)) / get_group_size(superblock),
+               kMaxGrownGroupCount);
+  if (group_count > superblock.group_count) {
+    superblock.group_count = static_cast<uint32_t>(group_count);
+    superblock.volume_size =
+        std::max(superblock.volume_size, superblock.get_group_offset(superblock.group_count));
+  }
+  return superblock;
 }
 
 std::vector<uint64_t> list_backup_offsets(uint32_t sector_size) {

@@ -79,6 +79,9 @@ struct Superblock {
 // small or its sector size is neither 512 nor 4096.
 Result<Superblock> plan_layout(uint64_t volume_size, uint32_t sector_size);
 
+// Returns `superblock` with as many further groups as fit a device of `device_size` bytes.
+Superblock plan_growth(Superblock superblock, uint64_t device_size);
+
 // Returns every offset at which a layout with this sector size can have its backup superblock.
 std::vector<uint64_t> list_backup_offsets(uint32_t sector_size);
 

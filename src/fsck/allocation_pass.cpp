@@ -101,7 +101,9 @@ Task<Result<>> check_group_bitmap(CheckContext& context, GroupIndex group, UnitK
                                                      kind, summary.initialized_sector_count));
   BitmapCheck check(context, group, kind, bitmap);
   check.check_claims(std::move(state.get_claims(kind)));
-  check.check_summary(summary);
+  if (state.header != kUnopenedGroupHeader) {
+    check.check_summary(summary);
+  }
   co_return {};
 }
 

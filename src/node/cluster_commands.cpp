@@ -147,6 +147,13 @@ Task<Result<Json>> handle_evict_node(Node& node, ControlRequest request) {
   co_return Json{{"name", member.node_name}, {"node_id", member.id.slot}};
 }
 
+Task<Result<Json>> handle_grow(Node& node, ControlRequest /*request*/) {
+  const GrowthResult result = CO_TRY(co_await node.grow_volume());
+  co_return Json{{"previous_size", result.previous_size},
+                 {"size", result.size},
+                 {"device_size", result.device_size}};
+}
+
 }  // namespace
 
 void add_cluster_commands(ControlCommandTable& commands, Node& node) {
@@ -157,6 +164,7 @@ void add_cluster_commands(ControlCommandTable& commands, Node& node) {
                                                      VersionDirection::kRollback));
   commands.emplace(kForgetNodeCommand, std::bind_front(handle_forget_node, std::ref(node)));
   commands.emplace(kEvictNodeCommand, std::bind_front(handle_evict_node, std::ref(node)));
+  commands.emplace(kGrowCommand, std::bind_front(handle_grow, std::ref(node)));
 }
 
 }  // namespace rollfs

@@ -1,4 +1,4 @@
-// The control commands that show and change the protocol version and the nodes of the cluster.
+// The control commands that show and change the protocol version, the nodes and the size of a volume.
 #pragma once
 
 #include "node/control_server.h"
@@ -18,6 +18,9 @@ inline constexpr std::string_view kEvictNodeCommand = "evict_node";
 
 // For a client of the last four. The daemon ends a request sooner, unless it hangs.
 inline constexpr Duration kClusterCommandTimeout = 120s;
+
+// Returns the fields of GrowthResult. Takes as long as the disk does.
+inline constexpr std::string_view kGrowCommand = "grow";
 
 // `node` must outlive `commands`.
 void add_cluster_commands(ControlCommandTable& commands, Node& node);

@@ -34,16 +34,23 @@ void Incarnation::create_membership() {
       dependencies_.environment, disk_, dependencies_.superblock, *messenger_,
       make_membership_options(),
       MembershipCallbacks{
-          .recover_slot =
-              [this](SlotIndex slot) {
-                return replay_log(dependencies_.environment, disk_, dependencies_.superblock, slot);
-              },
+          .recover_slot = std::bind_front(&Incarnation::recover_slot, this),
           .on_view = [this](const std::shared_ptr<const View>& view) { apply_view(view); },
           .on_fenced = [this](const Error& cause) { record_failure(cause); },
-          .prepare_version_change =
-              [this](ProtocolVersion target) {
-                return filesystem_->prepare_version_change(target);
-              }});
+          .prepare_version_change = std::bind_front(&Incarnation::prepare_version_change, this)});
+}
+
+// A node that has yet to finish its join may not know the groups that the log refers to.
+Task<Result<>> Incarnation::recover_slot(SlotIndex slot) {
+  CO_TRY(co_await refresh_superblock(disk_, dependencies_.superblock));
+  co_return co_await replay_log(dependencies_.environment, disk_, dependencies_.superblock, slot);
+}
+
+Task<Result<>> Incarnation::prepare_version_change(ProtocolVersion target) {
+  if (growth_) {
+    CO_TRY(growth_->prepare_version_change(target));
+  }
+  co_return co_await filesystem_->prepare_version_change(target);
 }
 
 Task<Result<>> Incarnation::join() {
@@ -58,6 +65,8 @@ Task<Result<>> Incarnation::join() {
     co_return add_context(admission.error(), "with max_protocol=" + format_version(*limit));
   }
   CO_TRY(std::move(admission));
+  // A growth or a repair may have begun while this node waited, and only members are told.
+  CO_TRY(co_await refresh_superblock(disk_, dependencies_.superblock));
   co_return co_await filesystem_->start();
 }
 
@@ -81,6 +90,9 @@ void Incarnation::create_upper_layers() {
        .handle_failure = handle_failure,
        .get_lease_expiry = [this] { return get_lease_expiry(); }},
       dependencies_.options.mount.filesystem);
+  growth_.emplace(VolumeGrowth::Dependencies{dependencies_.environment.loop, disk_,
+                                             dependencies_.superblock, *messenger_, *membership_,
+                                             *locks_});
 }
 
 // The lock manager exists from the admitting view on, which may already make it a master.
@@ -95,12 +107,17 @@ void Incarnation::apply_view(const std::shared_ptr<const View>& view) {
   }
   locks_->apply_view(view);
   file_locks_->apply_view(view);
+  if (growth_) {
+    growth_->apply_view(*view);
+  }
   if (!is_filesystem_stopped_) {
     filesystem_->apply_view(view);
   }
 }
 
 Task<Result<>> Incarnation::leave() {
+  growth_.reset();
+  co_await disk_.drain_cancelled_commands();  // Its writes must not outlast its lock.
   file_locks_->release_all();
   CO_TRY(co_await filesystem_->stop());
   is_filesystem_stopped_ = true;
@@ -145,6 +162,7 @@ Result<> Incarnation::restore_state(SnapshotReader& reader) {
   locks_->restore_state(view, reader);
   file_locks_->apply_view(view);
   file_locks_->restore_state(reader);
+  growth_->apply_view(*view);
   filesystem_->apply_view(view);
   filesystem_->restore_state(reader);
   return reader.get_status();

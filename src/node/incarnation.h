@@ -7,6 +7,7 @@
 #include "disk/suspendable_device.h"
 #include "membership/membership.h"
 #include "node/node.h"
+#include "node/volume_growth.h"
 #include "rpc/messenger.h"
 #include "runtime/sync.h"
 
@@ -55,6 +56,7 @@ class Incarnation {
   Messenger& get_messenger() { return *messenger_; }
   FileLockManager& get_file_locks() { return *file_locks_; }
   Membership& get_membership() { return *membership_; }
+  VolumeGrowth& get_growth() { return *growth_; }  // Not after leave().
   void fill_status(NodeStatus& status) const;
 
   // In the past before the admission and after a failure.
@@ -65,6 +67,8 @@ class Incarnation {
   void create_membership();
   void create_upper_layers();
   void apply_view(const std::shared_ptr<const View>& view);
+  Task<Result<>> recover_slot(SlotIndex slot);
+  Task<Result<>> prepare_version_change(ProtocolVersion target);
   void record_failure(const Error& cause);
 
   Dependencies dependencies_;
@@ -78,6 +82,7 @@ class Incarnation {
   std::unique_ptr<LockManager> locks_;
   std::unique_ptr<FileLockManager> file_locks_;
   std::unique_ptr<ClusterFilesystem> filesystem_;
+  std::optional<VolumeGrowth> growth_;
 };
 
 }  // namespace rollfs

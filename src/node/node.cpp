@@ -76,10 +76,13 @@ class RejoiningNode final : public Node {
   }
 
   Task<Result<>> submit_cluster_request(ClusterRequest request) override {
-    if (state_ != NodeState::kServing) {
-      co_return make_error(EAGAIN, "node '{}' is joining or leaving", options_.mount.name);
-    }
+    CO_TRY(check_is_serving());
     co_return co_await incarnation_->get_membership().submit_request(std::move(request));
+  }
+
+  Task<Result<GrowthResult>> grow_volume() override {
+    CO_TRY(check_is_serving());
+    co_return co_await incarnation_->get_growth().grow_volume();
   }
 
   Task<Result<Snapshot>> describe_handover(uint32_t /*format*/) override {
@@ -185,6 +188,13 @@ class RejoiningNode final : public Node {
   Task<> wait_for_lease_renewal() override { co_await lease_extended_.wait(); }
 
  private:
+  Result<> check_is_serving() const {
+    if (state_ != NodeState::kServing) {
+      return make_error(EAGAIN, "node '{}' is joining or leaving", options_.mount.name);
+    }
+    return {};
+  }
+
   Task<> run_incarnations() {
     Duration delay = kMinRejoinDelay;
     for (int attempt = 1;; ++attempt) {

@@ -6,6 +6,7 @@
 
 #include "disk/block_device.h"
 #include "membership/cluster_request.h"
+#include "node/growth_result.h"
 #include "node/mount_backend.h"
 #include "node/mount_options.h"
 #include "node/node_handover.h"
@@ -63,6 +64,8 @@ class Node : public MountBackend, public NodeHandover {
 
   // See Membership::submit_request(). Also fails with EAGAIN unless the node is serving.
   virtual Task<Result<>> submit_cluster_request(ClusterRequest request) = 0;
+  // See VolumeGrowth::grow_volume(). Also fails with EAGAIN unless the node is serving.
+  virtual Task<Result<GrowthResult>> grow_volume() = 0;
 
   [[nodiscard]] virtual NodeStatus get_status() const = 0;
   // Returns null while the node is not admitted. Valid until the caller next suspends.

@@ -31,6 +31,8 @@ inline constexpr ProtocolVersion kProtocol11{.major = 1, .minor = 1};
 inline constexpr ProtocolFeature kBucketEntriesFeature{kProtocol11};
 // Channel::kWrite, which carries the small writes of contended files.
 inline constexpr ProtocolFeature kWriteForwardingFeature{kProtocol11};
+// Channel::kGrowth, over which the members confirm that they know new allocation groups.
+inline constexpr ProtocolFeature kOnlineGrowthFeature{kProtocol11};
 
 // In ascending order.
 inline constexpr std::array kSupportedVersions{kProtocol10, kProtocol11};

@@ -41,6 +41,7 @@ class SimulatedNode {
   void kill();
   void set_paused(bool is_paused) { process_.set_paused(is_paused); }
   void set_write_delay(WriteDelay delay) { write_delay_ = delay; }
+  void set_device_size_limit(uint64_t size) { device_size_limit_ = size; }
 
   [[nodiscard]] bool is_running() const { return node_ != nullptr; }
   [[nodiscard]] bool is_serving() const { return is_running() && mount_->is_attached(); }
@@ -100,6 +101,7 @@ class SimulatedNode {
   SimulatedProcess& process_;
   NodeOptions options_;
   WriteDelay write_delay_;
+  uint64_t device_size_limit_ = UINT64_MAX;
   HandoverStep handover_step_ = HandoverStep::kNone;
   std::unique_ptr<SimulatedMount> mount_;
   std::unique_ptr<Node> node_;

@@ -1,0 +1,67 @@
+// Adds allocation groups to a mounted volume whose device has grown. See docs/grow.md.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "dlm/lock_manager.h"
+#include "membership/membership.h"
+#include "node/growth_message.h"
+#include "node/growth_result.h"
+#include "runtime/task_scope.h"
+
+namespace rollfs {
+
+// Adopts the groups that have been added since `superblock` was read. Fails as read_superblock()
+// does, or with ESTALE if the disk holds another volume.
+Task<Result<>> refresh_superblock(BlockDevice& disk, Superblock& superblock);
+
+// Both the member that grows the volume and those that it asks.
+class VolumeGrowth {
+ public:
+  struct Dependencies {
+    EventLoop& loop;
+    BlockDevice& disk;
+    Superblock& superblock;  // Shared with all layers of the incarnation.
+    Transport& transport;
+    Membership& membership;
+    LockManager& locks;
+  };
+
+  explicit VolumeGrowth(Dependencies dependencies);
+  VolumeGrowth(const VolumeGrowth&) = delete;
+  VolumeGrowth& operator=(const VolumeGrowth&) = delete;
+  ~VolumeGrowth();
+
+  // Also completes an interrupted growth. Cancelling the call does not stop the work, and destroying
+  // this object makes the call fail with EAGAIN.
+  Task<Result<GrowthResult>> grow_volume();
+
+  // As in ClusterFilesystem. The second fails with EBUSY during grow_volume().
+  void apply_view(const View& view) { usable_version_ = view.active_version; }
+  Result<> prepare_version_change(ProtocolVersion target);
+
+ private:
+  using ResultPointer = std::shared_ptr<Completion<Result<GrowthResult>>>;
+
+  Task<> run_growth(ResultPointer result);
+  Task<Result<GrowthResult>> add_groups();
+  Task<Result<>> wait_for_members(uint64_t device_size, GroupIndex group_count);
+  Task<Result<std::vector<GroupIndex>>> list_unopened_groups();
+  Task<Result<>> write_group_headers(const Superblock& layout, std::vector<GroupIndex> groups,
+                                     Bytes payload);
+
+  Result<> handle_message(NodeId sender, ByteSpan bytes);
+  Task<> answer_query(NodeId sender);
+  void send_message(NodeId receiver, GrowthMessage message);
+
+  Dependencies dependencies_;
+  ProtocolVersion usable_version_;
+  ResultPointer pending_result_;  // Set during a growth.
+  std::map<NodeId, GrowthMessage> answers_;
+  std::set<NodeId> unanswered_senders_;
+  WaitQueue answer_received_;
+  TaskScope tasks_;
+};
+
+}  // namespace rollfs
