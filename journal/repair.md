@@ -29,7 +29,7 @@ valid in itself, so every bucket that names the directory is read.
 
 | Finding | Fix |
 |---|---|
-| A node overwrote an unused record with a bad checksum through its log. Replay leaves damaged sectors alone, so a crash lost the new file. 5 of the first 500 seeds; also in 0.1.0 | The node writes the record home before using it |
+| A node overwrote an unused record with a bad checksum through its log. Replay leaves damaged sectors alone, so a crash lost the new file. At least 4 of the first 500 seeds; also in 0.1.0 | The node writes the record home before using it |
 | A range that was freed twice crashed the block pool | The second range is dropped and logged |
 | A damaged log header in a free slot made the slot unrecoverable, and the last member could not leave | A free slot's log is empty, so the header is overwritten |
 | A wrong entry count in a slot header made the table look full, and the unmount timed out | The count is recomputed on load |

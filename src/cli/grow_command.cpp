@@ -34,13 +34,15 @@ Result<> run_grow(const GrowArguments& arguments) {
 
 void add_grow_command(CLI::App& app, CommandAction& action) {
   const auto arguments = std::make_shared<GrowArguments>();
-  CLI::App* command = app.add_subcommand("grow", "Extend a mounted volume to the size of its device");
+  CLI::App* command =
+      app.add_subcommand("grow", "Extend a mounted volume to the size of its device");
   command->add_option("MOUNTPOINT", arguments->mountpoint, "Any mount of the volume")->required();
   command->add_flag("--json", arguments->prints_json, "Print the sizes as JSON");
   command->footer(
       "Enlarge the device and rescan it on every node first. A volume cannot shrink.\n\n"
       "Example:\n  rollfs grow /mnt/farm");
-  command->callback([arguments, &action] { action = [arguments] { return run_grow(*arguments); }; });
+  command->callback(
+      [arguments, &action] { action = [arguments] { return run_grow(*arguments); }; });
 }
 
 }  // namespace rollfs

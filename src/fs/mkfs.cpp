@@ -30,7 +30,8 @@ void add_groups(std::vector<SectorUpdate>& sectors, const Superblock& superblock
   for (GroupIndex group = 0; group < superblock.group_count; ++group) {
     GroupHeader header = make_empty_group_header(superblock);
     if (group == 0) {
-      header.get_summary(UnitKind::kRecord) = {superblock.records_per_group - kInitialRecordCount, 1};
+      header.get_summary(UnitKind::kRecord) = {superblock.records_per_group - kInitialRecordCount,
+                                               1};
     }
     sectors.push_back({superblock.get_group_offset(group),
                        {MetadataType::kGroupHeader, 0, encode_group_header(header)}});

@@ -23,7 +23,7 @@ enum class LockType : uint8_t {
   kDirectoryTimes = 9,  // Updates of the times record of a shared directory.
   kSpace = 10,          // PR: the node may keep unused space in its slot table. There is one.
   kGroup = 11,          // The header and the bitmaps of an allocation group.
-  kGrowth = 12,  // The addition of groups to the volume. There is one.
+  kGrowth = 12,         // The addition of groups to the volume. There is one.
 };
 
 inline LockName make_lock_name(LockType type, uint64_t number = 0) {

@@ -1,4 +1,5 @@
-// The control commands that show and change the protocol version, the nodes and the size of a volume.
+// The control commands that show and change the protocol version, the nodes and the size of a
+// volume.
 #pragma once
 
 #include "node/control_server.h"

@@ -16,8 +16,8 @@ static_assert(sizeof(PackedGrowthMessage) == 17);
 
 Bytes encode_growth_message(const GrowthMessage& message) {
   Bytes bytes;
-  append_packed(bytes, PackedGrowthMessage{message.version.major, message.version.minor, message.type,
-                                           message.device_size, message.group_count});
+  append_packed(bytes, PackedGrowthMessage{message.version.major, message.version.minor,
+                                           message.type, message.device_size, message.group_count});
   return bytes;
 }
 
@@ -29,8 +29,10 @@ Result<GrowthMessage> decode_growth_message(ByteSpan bytes) {
     return make_error(EPROTO, "malformed growth message: type {}, {} bytes",
                       static_cast<int>(packed.type), bytes.size());
   }
-  return GrowthMessage{
-      {packed.major_version, packed.minor_version}, packed.type, packed.device_size, packed.group_count};
+  return GrowthMessage{{packed.major_version, packed.minor_version},
+                       packed.type,
+                       packed.device_size,
+                       packed.group_count};
 }
 
 }  // namespace rollfs

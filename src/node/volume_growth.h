@@ -33,8 +33,8 @@ class VolumeGrowth {
   VolumeGrowth& operator=(const VolumeGrowth&) = delete;
   ~VolumeGrowth();
 
-  // Also completes an interrupted growth. Cancelling the call does not stop the work, and destroying
-  // this object makes the call fail with EAGAIN.
+  // Also completes an interrupted growth. Cancelling the call does not stop the work, and
+  // destroying this object makes the call fail with EAGAIN.
   Task<Result<GrowthResult>> grow_volume();
 
   // As in ClusterFilesystem. The second fails with EBUSY during grow_volume().

@@ -13,7 +13,8 @@ constexpr size_t kLargeFileSize = 56 * kMiB;  // Exceeds the initial groups.
 class GrowthTest : public SeededFilesystemTest {
  protected:
   void start_small_cluster(std::optional<ProtocolVersion> protocol = {}) {
-    start_cluster({.seed = GetParam(), .disk = {.size = kInitialSize}, .initial_protocol = protocol});
+    start_cluster(
+        {.seed = GetParam(), .disk = {.size = kInitialSize}, .initial_protocol = protocol});
     initial_space_ = get_free_space(0);
   }
 
@@ -38,8 +39,8 @@ class GrowthTest : public SeededFilesystemTest {
 
 class GrowthFaultTest : public GrowthTest {
  protected:
-  // Runs a growth on node 0 for as many disk writes as the seed, then calls `inject_fault`. It takes
-  // 78: a header for each of 38 groups, both superblocks, and the headers again.
+  // Runs a growth on node 0 for as many disk writes as the seed, then calls `inject_fault`. It
+  // takes 78: a header for each of 38 groups, both superblocks, and the headers again.
   void interrupt_growth(const std::function<void()>& inject_fault) {
     SimulatedDisk& disk = cluster_->get_disk();
     disk.grow_disk(kGrownSize);
@@ -55,11 +56,13 @@ class GrowthFaultTest : public GrowthTest {
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, GrowthTest, testing::Values(1));
-INSTANTIATE_TEST_SUITE_P(Seeds, GrowthFaultTest, testing::Values(1, 20, 37, 38, 39, 40, 41, 42, 60, 77, 78));
+INSTANTIATE_TEST_SUITE_P(Seeds, GrowthFaultTest,
+                         testing::Values(1, 20, 37, 38, 39, 40, 41, 42, 60, 77, 78));
 
 TEST_P(GrowthTest, FullVolumeGetsSpaceOnEveryNode) {
   start_small_cluster();
-  EXPECT_EQ(get_error_code(get_node(1).write_file("/large", std::string(kLargeFileSize, 'x'))), ENOSPC);
+  EXPECT_EQ(get_error_code(get_node(1).write_file("/large", std::string(kLargeFileSize, 'x'))),
+            ENOSPC);
   cluster_->get_disk().grow_disk(kGrownSize);
   const GrowthResult result = require_value(grow_volume(0));
   EXPECT_LE(result.previous_size, kInitialSize);

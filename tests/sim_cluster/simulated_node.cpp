@@ -16,7 +16,8 @@ std::string_view get_last_component(std::string_view path) {
 }
 
 Task<Result<DiskSession>> open_simulated_disk(Environment environment, std::string url,
-                                              std::string host, const WriteDelay& write_delay, const uint64_t& size_limit) {
+                                              std::string host, const WriteDelay& write_delay,
+                                              const uint64_t& size_limit) {
   auto device = CO_TRY(co_await open_block_device(environment, url, {.label = host}));
   co_return DiskSession{
       .device = create_slow_write_device(environment, std::move(device), write_delay, size_limit),
@@ -51,7 +52,8 @@ SimulatedNode::SimulatedNode(Simulator& simulator, std::string host, std::string
       options_(std::move(options)) {
   options_.mount.name = host_;
   options_.open_disk = [this, url = std::move(disk_url)] {
-    return open_simulated_disk(process_.get_environment(), url, host_, write_delay_, device_size_limit_);
+    return open_simulated_disk(process_.get_environment(), url, host_, write_delay_,
+                               device_size_limit_);
   };
 }
 

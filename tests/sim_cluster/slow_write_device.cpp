@@ -7,7 +7,10 @@ class SlowWriteDevice final : public BlockDevice {
  public:
   SlowWriteDevice(Environment environment, std::unique_ptr<BlockDevice> device,
                   const WriteDelay& delay, const uint64_t& size_limit)
-      : environment_(environment), device_(std::move(device)), delay_(delay), size_limit_(size_limit) {}
+      : environment_(environment),
+        device_(std::move(device)),
+        delay_(delay),
+        size_limit_(size_limit) {}
 
   Task<Result<>> write(uint64_t offset, BufferList data, Durability durability) override {
     if (delay_.max_delay > Duration() && offset >= delay_.first_offset &&
@@ -18,7 +21,9 @@ class SlowWriteDevice final : public BlockDevice {
     co_return co_await device_->write(offset, std::move(data), durability);
   }
 
-  [[nodiscard]] uint64_t get_size() const override { return std::min(device_->get_size(), size_limit_); }
+  [[nodiscard]] uint64_t get_size() const override {
+    return std::min(device_->get_size(), size_limit_);
+  }
   [[nodiscard]] uint32_t get_sector_size() const override { return device_->get_sector_size(); }
   Task<Result<Buffer>> read(uint64_t offset, size_t size) override {
     return device_->read(offset, size);
@@ -52,7 +57,8 @@ class SlowWriteDevice final : public BlockDevice {
 
 std::unique_ptr<BlockDevice> create_slow_write_device(Environment environment,
                                                       std::unique_ptr<BlockDevice> device,
-                                                      const WriteDelay& delay, const uint64_t& size_limit) {
+                                                      const WriteDelay& delay,
+                                                      const uint64_t& size_limit) {
   return std::make_unique<SlowWriteDevice>(environment, std::move(device), delay, size_limit);
 }
 

@@ -14,10 +14,11 @@ struct WriteDelay {
   Duration max_delay{};
 };
 
-// The device reports at most `size_limit`, like one that has not been rescanned. Both arguments must
-// outlive it, and may change at any time.
+// The device reports at most `size_limit`, like one that has not been rescanned. Both arguments
+// must outlive it, and may change at any time.
 std::unique_ptr<BlockDevice> create_slow_write_device(Environment environment,
                                                       std::unique_ptr<BlockDevice> device,
-                                                      const WriteDelay& delay, const uint64_t& size_limit);
+                                                      const WriteDelay& delay,
+                                                      const uint64_t& size_limit);
 
 }  // namespace rollfs
