@@ -39,7 +39,11 @@ Two failures were errors of the test. It took a record that is free at home, but
 nobody's. And it expected the last member to leave while a damaged log awaited recovery; that unmount
 fails after 45 s by design.
 
-RESULTS
+After these fixes, seeds 1 to 5,000 passed in both scenarios: 10,000 damaged volumes, about 0.1 s each.
+
+A volume of 200 TiB with a million files from `bench populate` and one orphan, on the stand-in of a
+loaded machine, in one run: the check took 0.5 s of CPU and 56 MiB, and the repair 4.2 s of CPU, 67 MiB
+and 17 s, of which 10 s wait for silence.
 
 The files of a volume that nodes wrote to while it had wrong metadata under a valid checksum are not
 verified, only that it is clean after the repair: a stale bitmap makes a node overwrite other files, and

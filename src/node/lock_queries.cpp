@@ -34,6 +34,7 @@ constexpr auto kLockTypes = std::to_array<LockTypeDescription>({
     {to_key_type(LockType::kDirectoryTimes), "directory_times", LockSubject::kInode},
     {to_key_type(LockType::kSpace), "space"},
     {to_key_type(LockType::kGroup), "group"},
+    {to_key_type(LockType::kGrowth), "growth"},
     {kTokenLockType, "file_lock_token", LockSubject::kFileLockTable},
     {kPresenceLockType, "file_lock_presence", LockSubject::kFileLockTable},
     {kFcntlKeyType, "fcntl", LockSubject::kInode},

@@ -85,6 +85,18 @@ TEST_P(GrowthTest, LogWithNewGroupsIsReplayed) {
   EXPECT_TRUE(has_content(get_node(2).read_file("/large"), data));
 }
 
+TEST_P(GrowthTest, SuccessorOfLiveUpgradeKeepsNewGroupsAndAnswers) {
+  start_small_cluster();
+  cluster_->get_disk().grow_disk(kGrownSize / 2);
+  require_value(grow_volume(0));
+  require_value(get_node(1).upgrade());
+  require_value(get_node(1).write_file("/first", std::string(kLargeFileSize, 'x')));
+  require_value(get_node(1).unlink_file("/first"));
+  cluster_->get_disk().grow_disk(2 * kGrownSize);
+  require_value(grow_volume(1));
+  expect_new_space_usable(0);
+}
+
 TEST_P(GrowthTest, NeedsProtocol11AndSurvivesRollback) {
   start_small_cluster(kProtocol10);
   cluster_->get_disk().grow_disk(kGrownSize);
