@@ -24,11 +24,16 @@ constexpr Duration kMaintenanceInterval = 200ms;
 constexpr Duration kProgressInterval = 5s;
 // Lets the filesystem finish the deferred work of an overloaded trial before the next one.
 constexpr Duration kRecoveryPause = 3s;
+constexpr Duration kLeaderSetupTimeout = 30min;
+constexpr Duration kProcessTimeout = 120s;
 
 // The indexes of the keys that are derived from the seed.
 enum SeedIndex : uint8_t { kAssetSeed, kLogSeed, kLongLivedSeed, kTrialSeed };
 
 Result<> validate_options(const FarmOptions& options) {
+  if (options.mountpoints.empty()) {
+    return make_error(EINVAL, "the list of mounts is empty");
+  }
   if (!(options.rate >= 0 && options.rate <= kMaximumRate)) {
     return make_error(EINVAL, "rate is {}, expected 0 to {}", options.rate, kMaximumRate);
   }
@@ -41,7 +46,16 @@ Result<> validate_options(const FarmOptions& options) {
                         to_fractional_seconds(duration), kMaximumDuration / 1s);
     }
   }
-  return {};
+  if (options.group.size > 1 && options.finds_capacity) {
+    return make_error(EINVAL, "a capacity search cannot span processes");
+  }
+  return options.group.validate();
+}
+
+// Processes with different seeds would expect different assets, so they do not find each other.
+std::string choose_tree_name(const FarmOptions& options) {
+  return options.group.name.empty() ? generate_tree_name("farm")
+                                    : fmt::format("{}-{}", options.group.name, options.seed);
 }
 
 class Farm {
@@ -49,19 +63,20 @@ class Farm {
   explicit Farm(const FarmOptions& options)
       : options_(options),
         run_(options.tolerates_node_failures, options.is_interrupted),
-        mounts_(options.mountpoints, generate_tree_name("farm")),
+        mounts_(options.mountpoints, choose_tree_name(options)),
         scratch_files_(mounts_, options.syncs_scratch_files),
         assets_(derive_key(options.seed, kAssetSeed), options.scale),
-        logs_(mounts_, derive_key(options.seed, kLogSeed)),
-        frames_(mounts_, options.scale) {}
+        logs_(mounts_, derive_key(options.seed, kLogSeed), options.group.index),
+        frames_(mounts_, options.scale, options.group.index) {}
 
   Result<FarmReport> run() {
     const PeriodicThread watchdog(1s, [this] { mounts_.terminate_if_hung(); });
-    TRY(mounts_.create_tree());
+    TRY(group_.is_leader() ? mounts_.create_tree() : wait_for_step("created", 1));
     require_success(run_workload());
-    report_progress("removing the tree");
-    require_success(assets_.remove_files(mounts_));
-    require_success(mounts_.remove_tree());
+    require_success(group_.announce_step(mounts_.get_mount(0), "finished"));
+    if (group_.is_leader()) {
+      remove_tree();
+    }
     report_.asset_count = assets_.get_assets().size();
     report_.asset_size = assets_.get_total_size();
     for (const BenchMount& mount : mounts_) {
@@ -84,7 +99,28 @@ class Farm {
     }
   }
 
-  Result<> create_files() {
+  Result<> wait_for_step(std::string_view step, uint32_t process_count) {
+    return group_.wait_for_step(mounts_.get_mount(0), run_, step, process_count,
+                                step == "created" ? kLeaderSetupTimeout : kProcessTimeout);
+  }
+
+  // Each process has its own sequence, so that the names of their files differ.
+  [[nodiscard]] uint64_t get_process_seed(SeedIndex index) const {
+    const uint64_t seed = derive_key(options_.seed, index);
+    return group_.is_leader() ? seed : derive_key(~seed, group_.index);
+  }
+
+  void remove_tree() {
+    // A process that has failed reports that itself.
+    if (const Result<> result = wait_for_step("finished", group_.size); !result) {
+      report_progress(result.error().to_string());
+    }
+    report_progress("removing the tree");
+    require_success(assets_.remove_files(mounts_));
+    require_success(mounts_.remove_tree());
+  }
+
+  Result<> create_shared_files() {
     const auto report_written_size = [this] {
       report_progress(fmt::format("setup: {} of {} MiB of assets written",
                                   assets_.get_written_size() / kMiB,
@@ -94,18 +130,19 @@ class Farm {
                                 mounts_.get_mount(0).get_full_path("")));
     const PeriodicThread progress(kProgressInterval, report_written_size);
     TRY(scratch_files_.create_directories());
-    TRY(frames_.create_directories());
-    TRY(logs_.create_files());
-    return assets_.create_files(mounts_, run_);
+    TRY(frames_.create_shared_directories());
+    TRY(logs_.create_shared_files());
+    TRY(assets_.create_files(mounts_, run_));
+    return group_.announce_step(mounts_.get_mount(0), "created");
   }
 
   // Keeps the long-lived files of `mount` and deletes its old frames until `is_finished`.
   void maintain_mount(BenchMount& mount, MutableByteSpan buffer, std::latch& ready,
                       const std::atomic<bool>& is_finished) {
-    const uint64_t seed = derive_key(derive_key(options_.seed, kLongLivedSeed), mount.get_index());
+    const uint64_t seed = derive_key(get_process_seed(kLongLivedSeed), mount.get_index());
     LongLivedFiles files(scratch_files_,
                          {.mount = mount, .random = BenchRandom(seed), .buffer = buffer},
-                         options_.scale);
+                         options_.scale, (group_.index * mounts_.size()) + mount.get_index());
     run_.check_result(files.replace_expired_files(read_bench_clock()));
     ready.count_down();
     while (run_.sleep_until(read_bench_clock() + kMaintenanceInterval) && !is_finished) {
@@ -119,7 +156,11 @@ class Farm {
 
   Result<> run_workload() {
     const TimePoint setup_start_time = read_bench_clock();
-    TRY(create_files());
+    if (group_.is_leader()) {
+      TRY(create_shared_files());
+    }
+    TRY(frames_.create_work_directories());
+    TRY(logs_.create_task_files());
     std::latch ready(static_cast<ptrdiff_t>(mounts_.size()));
     std::atomic<bool> is_finished = false;
     std::vector<std::jthread> threads;
@@ -138,8 +179,10 @@ class Farm {
 
   Result<> run_trials() {
     TRY(run_.get_result());
+    TRY(group_.announce_step(mounts_.get_mount(0), "ready"));
+    TRY(wait_for_step("ready", group_.size));
     if (!options_.finds_capacity) {
-      TRY(run_trial(options_.rate, options_.duration));
+      TRY(run_trial(options_.rate / group_.size, options_.duration));
       return {};
     }
     report_.capacity = TRY(search_capacity(options_.rate, [this](double rate, TrialLength length) {
@@ -172,11 +215,11 @@ class Farm {
              .covered_latency = kCoveredCallLatency,
              .run_operation = std::bind_front(&ScratchFiles::run_operation, &scratch_files_)},
             {.part = FarmPart::kBackground,
-             .rate = kBackgroundRate * options_.scale,
+             .rate = kBackgroundRate * options_.scale / group_.size,
              .covered_latency = kCoveredCallLatency,
              .run_operation = std::bind_front(&Farm::run_background_operation, this)},
             {.part = FarmPart::kFrames,
-             .rate = options_.scale > 0 ? kFrameRate : 0,
+             .rate = options_.scale > 0 ? kFrameRate / group_.size : 0,
              .covered_latency = kCoveredFrameLatency,
              .run_operation = std::bind_front(&FarmFrames::publish_frame, &frames_)}};
   }
@@ -217,7 +260,7 @@ class Farm {
     if (has_node_counters_) {
       sampler.emplace(mounts_, options_.read_node_counters);
     }
-    const uint64_t seed = derive_key(derive_key(options_.seed, kTrialSeed), report_.trials.size());
+    const uint64_t seed = derive_key(get_process_seed(kTrialSeed), report_.trials.size());
     OpenLoop loop(mounts_, run_, make_loads(rate),
                   {.seed = seed, .duration = duration, .drain_timeout = options_.drain_timeout});
     monitor_trial(loop, duration, sampler);
@@ -234,6 +277,7 @@ class Farm {
   }
 
   const FarmOptions& options_;
+  const ProcessGroup& group_ = options_.group;
   bool has_node_counters_ = options_.read_node_counters && !options_.mountpoints.empty() &&
                             options_.read_node_counters(options_.mountpoints.front());
   BenchRun run_;

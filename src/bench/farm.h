@@ -3,6 +3,7 @@
 
 #include "bench/node_sampler.h"
 #include "bench/open_loop.h"
+#include "bench/process_group.h"
 
 namespace rollfs {
 
@@ -17,6 +18,7 @@ struct FarmOptions {
   Duration short_trial_duration = 15s;
   Duration drain_timeout = 5s;
   bool tolerates_node_failures = false;
+  ProcessGroup group;  // Each process runs an equal share of the load on its own mounts.
   NodeCounterReader read_node_counters;                   // May be empty.
   std::function<void(std::string_view)> report_progress;  // May be empty. Must be thread-safe.
   const std::atomic<bool>* is_interrupted = nullptr;

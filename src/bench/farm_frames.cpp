@@ -13,14 +13,24 @@ constexpr Duration kFrameLifetime = 30s;
 
 }  // namespace
 
-FarmFrames::FarmFrames(BenchMounts& mounts, double scale)
-    : mounts_(mounts), scale_(scale), frames_by_mount_(mounts.size()) {}
+FarmFrames::FarmFrames(BenchMounts& mounts, double scale, uint32_t process_index)
+    : mounts_(mounts),
+      scale_(scale),
+      process_index_(process_index),
+      frames_by_mount_(mounts.size()) {}
 
-Result<> FarmFrames::create_directories() {
+std::string FarmFrames::get_work_directory(const BenchMount& mount) const {
+  return fmt::format("work/{}.{}", process_index_, mount.get_index());
+}
+
+Result<> FarmFrames::create_shared_directories() {
   TRY(mounts_.get_mount(0).create_directory("shot"));
-  TRY(mounts_.get_mount(0).create_directory("work"));
+  return mounts_.get_mount(0).create_directory("work");
+}
+
+Result<> FarmFrames::create_work_directories() {
   for (BenchMount& mount : mounts_) {
-    TRY(mount.create_directory(fmt::format("work/{}", mount.get_index())));
+    TRY(mount.create_directory(get_work_directory(mount)));
   }
   return {};
 }
@@ -32,7 +42,8 @@ Result<FarmKind> FarmFrames::publish_frame(FarmClient& client) {
       get_log_uniform_quantile(kMinimumFrameSize, kMaximumFrameSize, random.generate_fraction()),
       scale_);
   const bool is_synced = random.generate_bool(kSyncProbability);
-  const std::string work_path = fmt::format("work/{}/{:016x}.exr", client.mount.get_index(), key);
+  const std::string work_path =
+      fmt::format("{}/{:016x}.exr", get_work_directory(client.mount), key);
   const std::string shot_path = fmt::format("shot/{:016x}.exr", key);
 
   BenchFile file = TRY(client.mount.create_file(work_path));

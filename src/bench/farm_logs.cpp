@@ -9,20 +9,27 @@ constexpr size_t kThreadCount = 16;
 
 }  // namespace
 
-FarmLogs::FarmLogs(BenchMounts& mounts, uint64_t seed) : mounts_(mounts) {
+FarmLogs::FarmLogs(BenchMounts& mounts, uint64_t seed, uint32_t process_index) : mounts_(mounts) {
   for (size_t index = 0; index < kSharedLogCount; ++index) {
-    logs_.emplace_back(fmt::format("logs/shared{}.log", index), derive_key(seed, logs_.size()));
+    logs_.emplace_back(fmt::format("logs/shared{}.log", index), derive_key(seed, logs_.size()),
+                       process_index);
   }
   for (size_t index = 0; index < kTaskLogsPerMount * mounts.size(); ++index) {
-    logs_.emplace_back(fmt::format("logs/task{}.log", index), derive_key(seed, logs_.size()));
+    logs_.emplace_back(fmt::format("logs/task{}.{}.log", process_index, index),
+                       derive_key(seed, logs_.size()));
   }
 }
 
-Result<> FarmLogs::create_files() {
-  BenchMount& mount = mounts_.get_mount(0);
-  TRY(mount.create_directory("logs"));
-  return run_parallel_tasks(logs_.size(), kThreadCount, [&](size_t index, MutableByteSpan) {
-    return logs_[index].create_file(mount);
+Result<> FarmLogs::create_shared_files() {
+  TRY(mounts_.get_mount(0).create_directory("logs"));
+  return create_files(0, kSharedLogCount);
+}
+
+Result<> FarmLogs::create_task_files() { return create_files(kSharedLogCount, logs_.size()); }
+
+Result<> FarmLogs::create_files(size_t begin, size_t end) {
+  return run_parallel_tasks(end - begin, kThreadCount, [&](size_t index, MutableByteSpan) {
+    return logs_[begin + index].create_file(mounts_.get_mount(0));
   });
 }
 

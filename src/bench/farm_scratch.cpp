@@ -88,12 +88,12 @@ Result<FarmKind> ScratchFiles::run_operation(FarmClient& client) {
 }
 
 LongLivedFiles::LongLivedFiles(const ScratchFiles& scratch_files, const FarmClient& client,
-                               double scale)
+                               double scale, size_t node_index)
     : scratch_files_(scratch_files),
       client_(client),
       large_file_size_(apply_scale(kLargeFileSize, scale)),
       slots_(apply_scale(kLongLivedFileCount, scale)) {
-  if (client.mount.get_index() < kLargeFileNodeCount && large_file_size_ > 0) {
+  if (node_index < kLargeFileNodeCount && large_file_size_ > 0) {
     slots_.push_back({.is_large = true});
   }
 }

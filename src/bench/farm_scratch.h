@@ -29,7 +29,8 @@ class ScratchFiles {
 // The scratch files that one node keeps open. All calls come from one thread.
 class LongLivedFiles {
  public:
-  LongLivedFiles(const ScratchFiles& scratch_files, const FarmClient& client, double scale);
+  LongLivedFiles(const ScratchFiles& scratch_files, const FarmClient& client, double scale,
+                 size_t node_index);
 
   // Verifies and closes the files that have expired at `now`, and creates the missing ones. Every
   // file expires when a call on the mount has failed, since its descriptor may be dead.

@@ -10,6 +10,9 @@
 namespace rollfs {
 namespace {
 
+// The higher bits of a sequence number are the index of its process.
+constexpr int kCounterBitCount = 48;
+
 // Includes the sequence number.
 size_t get_record_size(uint64_t record_key) {
   return BenchRandom(record_key).generate_between(64, 512);
@@ -28,7 +31,8 @@ Result<BenchFile> RecordLog::open_for_append(BenchMount& mount) const {
 }
 
 Result<> RecordLog::append_record(BenchFile& file, MutableByteSpan buffer) {
-  const Le64 sequence_number = record_count_++;
+  const uint64_t counter = record_count_++;
+  const Le64 sequence_number = (process_index_ << kCounterBitCount) + counter;
   const uint64_t key = derive_key(key_, sequence_number);
   const MutableByteSpan record = buffer.first(get_record_size(key));
   std::ranges::copy(as_bytes(sequence_number), record.begin());
@@ -36,7 +40,7 @@ Result<> RecordLog::append_record(BenchFile& file, MutableByteSpan buffer) {
   const Result<> result = file.write_at(0, record);
   if (!result) {
     const std::scoped_lock lock(mutex_);
-    failed_records_.insert(sequence_number);
+    failed_records_.insert(counter);
   }
   return result;
 }
@@ -48,15 +52,19 @@ Result<> RecordLog::verify_contents(ByteSpan contents) const {
     const uint64_t sequence_number = reader.read<Le64>();
     const uint64_t key = derive_key(key_, sequence_number);
     const ByteSpan payload = reader.read_bytes(get_record_size(key) - sizeof(Le64));
-    if (reader.has_failed() || sequence_number >= is_present.size() ||
+    const bool is_own = sequence_number >> kCounterBitCount == process_index_;
+    const uint64_t counter = sequence_number - (process_index_ << kCounterBitCount);
+    if (reader.has_failed() || (is_own && counter >= is_present.size()) ||
         !verify_pattern(key, 0, payload)) {
       return make_error(kErrorWrongData, "the record at offset {} is torn or foreign", offset);
     }
-    if (is_present[sequence_number]) {
-      return make_error(kErrorWrongData, "record {} is duplicated at offset {}", sequence_number,
-                        offset);
+    if (!is_own) {
+      continue;
     }
-    is_present[sequence_number] = true;
+    if (is_present[counter]) {
+      return make_error(kErrorWrongData, "record {} is duplicated at offset {}", counter, offset);
+    }
+    is_present[counter] = true;
   }
   for (uint64_t sequence_number = 0; sequence_number < is_present.size(); ++sequence_number) {
     if (!is_present[sequence_number] && !failed_records_.contains(sequence_number)) {

@@ -10,14 +10,16 @@ namespace rollfs {
 // A record is its sequence number followed by a pattern. The number determines size and key.
 class RecordLog {
  public:
-  RecordLog(std::string path, uint64_t key) : path_(std::move(path)), key_(key) {}
+  // Each process that appends has its own `process_index`, and thereby its own range of numbers.
+  RecordLog(std::string path, uint64_t key, uint32_t process_index = 0)
+      : path_(std::move(path)), key_(key), process_index_(process_index) {}
 
   Result<> create_file(BenchMount& mount) const;
   Result<BenchFile> open_for_append(BenchMount& mount) const;
   // Appends one record of 64 to 512 bytes. Thread-safe.
   Result<> append_record(BenchFile& file, MutableByteSpan buffer);
-  // Verifies that each record is whole and present exactly once, or at most once if its append
-  // failed. No append may be in progress.
+  // Verifies that each record is whole, and that each of this process is present exactly once, or
+  // at most once if its append failed. No append of this process may be in progress.
   Result<> verify_file(BenchMount& mount, MutableByteSpan buffer) const;
 
  private:
@@ -25,6 +27,7 @@ class RecordLog {
 
   std::string path_;
   uint64_t key_;
+  uint64_t process_index_;
   std::atomic<uint64_t> record_count_ = 0;
   std::mutex mutex_;
   std::set<uint64_t> failed_records_;

@@ -108,6 +108,9 @@ void add_farm_command(CLI::App& bench, CommandAction& action) {
       .add_flag("--tolerate-node-failures", options.tolerates_node_failures,
                 "Record failed calls and continue; wrong data still ends the run")
       ->excludes(find_capacity);
+  command.add_option("--name", options.group.name, "The name of a run that spans processes");
+  command.add_option("--process-count", options.group.size, "The number of its processes");
+  command.add_option("--process-index", options.group.index, "The index of this one, from 0");
   command.add_flag("--json", arguments->prints_json, "Print the report as JSON");
   command.footer(R"(Examples:
   rollfs bench farm --mounts /mnt/0,/mnt/1 --scale 0.02 --rate 500 --duration 20s

@@ -1,6 +1,7 @@
 // Runs the open-loop generator and the whole farm workload on a local directory.
 #include <fcntl.h>
 
+#include <future>
 #include <nlohmann/json.hpp>
 #include <numeric>
 
@@ -49,6 +50,21 @@ TEST_F(FarmTest, RunsEveryPartAndCleansUp) {
             json["scratch"]["count"].get<int>() + json["background"]["count"].get<int>() +
                 json["frames"]["count"].get<int>());
   EXPECT_THAT(format_farm_text(options_, report_), HasSubstr("wrong data: none"));
+}
+
+TEST_F(FarmTest, DividesTheLoadAmongProcesses) {
+  options_.group = {.name = "group", .size = 2, .index = 1};
+  auto follower = std::async(std::launch::async, run_farm, options_);
+  options_.group.index = 0;
+  const nlohmann::json json = run_with_action();
+  EXPECT_OK(report_.outcome);
+  EXPECT_NEAR(json["scratch"]["count"], 150, 45);
+  const FarmReport follower_report = follower.get().value();
+  EXPECT_OK(follower_report.outcome);
+  EXPECT_EQ(follower_report.trials.at(0).rate, 150);
+
+  options_.group.index = 2;
+  EXPECT_THAT(run_farm(options_).error().message, HasSubstr("process index 2"));
 }
 
 TEST_F(FarmTest, SumsNodeCountersOverMounts) {

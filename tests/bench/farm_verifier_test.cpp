@@ -81,7 +81,7 @@ TEST_F(FarmVerifierTest, SecondNodeDetectsDifferentScratchFile) {
 TEST_F(FarmVerifierTest, LongLivedFilesStayOpenForOverOneMinuteAndAreVerified) {
   ScratchFiles scratch_files(mounts_, /*syncs_files=*/false);
   ASSERT_OK(scratch_files.create_directories());
-  LongLivedFiles files(scratch_files, make_client(1), /*scale=*/0.02);
+  LongLivedFiles files(scratch_files, make_client(1), /*scale=*/0.02, /*node_index=*/1);
   const TimePoint start_time = read_bench_clock();
   ASSERT_OK(files.replace_expired_files(start_time));
 
@@ -99,8 +99,9 @@ TEST_F(FarmVerifierTest, LongLivedFilesStayOpenForOverOneMinuteAndAreVerified) {
 }
 
 TEST_F(FarmVerifierTest, FrameIsVerifiedOnAnotherNodeAndDeletedAfter30Seconds) {
-  FarmFrames frames(mounts_, /*scale=*/0.01);
-  ASSERT_OK(frames.create_directories());
+  FarmFrames frames(mounts_, /*scale=*/0.01, /*process_index=*/0);
+  ASSERT_OK(frames.create_shared_directories());
+  ASSERT_OK(frames.create_work_directories());
   const TimePoint start_time = read_bench_clock();
   FarmClient client = make_client(1);
   ASSERT_OK(frames.publish_frame(client));
@@ -169,8 +170,9 @@ TEST_F(AssetVerifierTest, DetectsWrongLinkTarget) {
 }
 
 TEST_F(FarmVerifierTest, DetectsLostDuplicatedTornAndForeignLogRecords) {
-  FarmLogs logs(mounts_, /*seed=*/1);
-  ASSERT_OK(logs.create_files());
+  FarmLogs logs(mounts_, /*seed=*/1, /*process_index=*/0);
+  ASSERT_OK(logs.create_shared_files());
+  ASSERT_OK(logs.create_task_files());
   ASSERT_OK(repeat_operation(logs, &FarmLogs::append_record));
   ASSERT_OK(logs.verify_files());
   const fs::path path = tree_ / "logs/shared0.log";
@@ -187,8 +189,9 @@ TEST_F(FarmVerifierTest, DetectsLostDuplicatedTornAndForeignLogRecords) {
 }
 
 TEST_F(FarmVerifierTest, RecordOfFailedAppendMayBeAbsent) {
-  FarmLogs logs(mounts_, /*seed=*/1);
-  ASSERT_OK(logs.create_files());
+  FarmLogs logs(mounts_, /*seed=*/1, /*process_index=*/0);
+  ASSERT_OK(logs.create_shared_files());
+  ASSERT_OK(logs.create_task_files());
   const fs::path path = tree_ / "logs/shared0.log";
   fs::rename(path, tree_ / "saved");
   ASSERT_EQ(::mkfifo(path.c_str(), 0600), 0);
