@@ -22,6 +22,8 @@ constexpr int kMaxFencedStartCount = 5;
 constexpr Duration kSuperblockTimeout = 60s;
 constexpr Duration kStopTimeout = 60s;
 constexpr Duration kLeasePollInterval = 100ms;
+constexpr Duration kVersionChangeWaitTimeout = 5s;
+constexpr Duration kVersionChangePollInterval = 20ms;
 // The result of describe_handover() is the same in every handover format.
 constexpr uint32_t kDescriptionFormat = 1;
 
@@ -86,6 +88,11 @@ class RejoiningNode final : public Node {
   }
 
   Task<Result<Snapshot>> describe_handover(uint32_t /*format*/) override {
+    // The rollback command returns as soon as its own node has drained, which can precede this one.
+    const TimePoint deadline = get_time() + kVersionChangeWaitTimeout;
+    while (get_status().is_changing_version && get_time() < deadline) {
+      co_await sleep_for(environment_.loop, kVersionChangePollInterval);
+    }
     CO_TRY(check_handover_allowed());
     SnapshotWriter writer(kDescriptionFormat);
     writer.write(*volume_id_, incarnation_->get_membership().get_view()->active_version);

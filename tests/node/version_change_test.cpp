@@ -112,11 +112,11 @@ TEST_P(NodeVersionTest, LiveHandoverUpdatesTheViewInBothDirections) {
   hand_over(first_, {kOld, kNew});  // The coordinator.
   EXPECT_EQ(get_error_code(change_version(first_, kNew)), EPERM);
   hand_over(second_, {kOld, kNew});
-  ASSERT_OK(change_version(second_, kNew));
+  ASSERT_OK(change_version(first_, kNew));
 
   second_.get_options().supported_versions = {kOld};
   EXPECT_EQ(get_error_code(second_.upgrade()), EPROTONOSUPPORT);
-  ASSERT_OK(change_version(second_, kOld));
+  ASSERT_OK(change_version(first_, kOld));
   hand_over(second_, {kOld});
   EXPECT_EQ(get_error_code(change_version(first_, kNew)), EPERM);
 }
