@@ -33,4 +33,4 @@ three alternating runs, each row adding one change:
 
 What remains is seven serial disk round trips: commit, home write and read of the bucket, read of the
 inode, commit of the write, and read of the inode and of the data. Carrying the inode in its lock value
-would remove two.
+would remove two; [inode-lock-value.md](inode-lock-value.md) does that.

@@ -47,3 +47,29 @@ The default name, `HOSTNAME:MOUNTPOINT`, is shared by cloned machines. Refusing 
 because a node that restarts after a crash finds its own earlier incarnation in the view. Adding the
 machine ID was rejected, because every node of 0.1.0 would leave a registration behind. A change
 therefore checks each member as well as each registration, and the status marks duplicates.
+
+## Results
+
+Eight nodes on a loaded 32-core machine (load average 10 to 40), `bench farm --scale 0.02 --rate 600
+--duration 15s`, three alternating runs. In the second row, the version changed every 0.6 s. No call
+failed and no node was evicted.
+
+| | Scratch p99 (ms) | Longest scratch operation (ms) |
+|---|---|---|
+| No change | 12.7, 12.2, 14.2 | 22, 24, 30 |
+| 32, 30 and 30 changes | 14.1, 14.2, 15.2 | 33, 27, 29 |
+
+A command took 111 to 176 ms, nearly all of it the drain: an acknowledgement waits up to 100 ms, and the
+query is repeated every 50 ms. Zeroing the values blocks a node for 8.7 to 9.4 ms with 250,000 cached and
+250,000 mastered locks (`LockBenchmark.DISABLED_DiscardsValuesOnAVersionChange`).
+
+Each of these faults was put into the code, and a test failed:
+
+| Fault | Test |
+|---|---|
+| The switch ignores the votes | `VersionFaultTest` |
+| Nobody takes over the drain from a failed coordinator | `VersionFaultTest` |
+| The view update has the new version | `VersionFaultTest` |
+| A member reports its drain with unacknowledged batches | `KeepsLocksAndDeliversAnUnlockAcrossAVersionChange` |
+| A grant that awaits its mirror keeps its value | `LockVersionTest` |
+| No checkpoint before the vote | `RollbackLeavesNoLogEntryOfTheNewerVersion` |

@@ -3,22 +3,30 @@
 #include "fs/xattr_operations.h"
 
 namespace rollfs {
+namespace {
 
-Attributes AttributeOperations::make_attributes(const Inode& inode, const Directory* directory) {
-  const InodeFields& fields = inode.get_fields();
-  Attributes attributes{
-      .id = inode.get_id(),
+Attributes make_file_attributes(InodeId id, const InodeFields& fields, uint64_t dirty_block_count) {
+  return {
+      .id = id,
       .mode = fields.mode,
       .link_count = fields.link_count,
       .user_id = fields.user_id,
       .group_id = fields.group_id,
       .device_number = fields.device_number,
       .size = fields.size,
-      .allocated_size = (fields.block_count + inode.data.get_dirty_block_count()) * kBlockSize,
+      .allocated_size = (fields.block_count + dirty_block_count) * kBlockSize,
       .access_time = fields.access_time,
       .modification_time = fields.modification_time,
       .change_time = fields.change_time,
   };
+}
+
+}  // namespace
+
+Attributes AttributeOperations::make_attributes(const Inode& inode, const Directory* directory) {
+  const InodeFields& fields = inode.get_fields();
+  Attributes attributes =
+      make_file_attributes(inode.get_id(), fields, inode.data.get_dirty_block_count());
   if (directory == nullptr) {
     return attributes;
   }
@@ -49,6 +57,13 @@ Task<Result<AttributeOperations::LockedFile>> AttributeOperations::lock_file(Ino
 }
 
 Task<Result<Attributes>> AttributeOperations::get_attributes(InodeId id) {
+  if (!inodes_.contains(id.number) && !directories_.find(id.number)) {
+    const InodeFields fields = CO_TRY(co_await inodes_.read_stat_fields(id));
+    if (!S_ISDIR(fields.mode)) {
+      const std::shared_ptr<Inode> inode = inodes_.find(id.number);
+      co_return make_file_attributes(id, fields, inode ? inode->data.get_dirty_block_count() : 0);
+    }
+  }
   const LockedFile file =
       CO_TRY(co_await lock_file(id, LockMode::kProtectedRead, LockMode::kProtectedRead));
   if (!file.inode->is_directory()) {

@@ -47,8 +47,8 @@ FileData::FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCa
   volume.set_hooks(LockType::kInode, *this);
 }
 
-Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode /*granted_mode*/,
-                                                LockMode target_mode, LockValue& /*value*/) {
+Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode granted_mode,
+                                                LockMode target_mode, LockValue& value) {
   if (const std::shared_ptr<Inode> inode = inodes_.find(name.number)) {
     CO_TRY(co_await write_back(*inode));
     inode->serialize_if_dirty();
@@ -59,6 +59,9 @@ Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode /*grante
   }
   // Also without a cached inode: the record may have been freed here.
   CO_TRY(co_await volume_.flush_record(name.number));
+  if (granted_mode == LockMode::kExclusive) {
+    value = inodes_.make_lock_value(name.number);
+  }
   if (target_mode != LockMode::kProtectedRead) {
     if (const std::optional<InodeId> id = references_.find(name.number)) {
       co_await revoke_kernel_metadata(*id);

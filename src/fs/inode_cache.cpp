@@ -1,6 +1,16 @@
 #include "fs/inode_cache.h"
 
 namespace rollfs {
+namespace {
+
+Result<> reject_placeholder(InodeId id) {
+  if (id.number == 0) {
+    return make_error(kErrorCorrupt, "inode {} is damaged", id.generation);
+  }
+  return {};
+}
+
+}  // namespace
 
 Inode::Inode(Volume& volume, BlockPool& blocks, DataCache& cache, RecordNumber number,
              SectorPtr sector, InodeRecord record)
@@ -25,28 +35,62 @@ void Inode::serialize() {
 }
 
 Task<Result<LockedInode>> InodeCache::lock(InodeId id, LockMode mode) {
-  if (id.number == 0) {
-    co_return make_error(kErrorCorrupt, "inode {} is damaged", id.generation);
-  }
+  CO_TRY(reject_placeholder(id));
   LockedInode locked;
   locked.guard = CO_TRY(co_await volume_.lock(LockType::kInode, id.number, mode));
   locked.inode = find(id.number);
-  if (!locked.inode) {
-    Result<std::shared_ptr<Inode>> loaded = co_await load(id.number);
-    if (!loaded) {
-      co_return add_context(loaded.error(), fmt::format("inode {}", id.number));
-    }
-    locked.inode = std::move(*loaded);
-  }
   if (!locked.inode || locked->get_id() != id) {
-    co_return make_error(ESTALE);
+    locked.inode = CO_TRY(co_await find_or_load(id, locked.guard));
+  }
+  if (mode == LockMode::kExclusive) {
+    locked.guard.set_value({});  // The caller may change the inode, or free it.
   }
   co_return locked;
 }
 
+Task<Result<std::shared_ptr<Inode>>> InodeCache::find_or_load(InodeId id, const LockGuard& guard) {
+  std::shared_ptr<Inode> inode = find(id.number);
+  if (!inode) {
+    Result<std::shared_ptr<Inode>> loaded = co_await load(id.number, decode_value(guard));
+    if (!loaded) {
+      co_return add_context(loaded.error(), fmt::format("inode {}", id.number));
+    }
+    inode = std::move(*loaded);
+  }
+  if (!inode || inode->get_id() != id) {
+    co_return make_error(ESTALE);
+  }
+  co_return inode;
+}
+
+std::optional<InodeValue> InodeCache::decode_value(const LockGuard& guard) const {
+  return volume_.has_feature(kInodeValueFeature) ? decode_inode_value(guard.get_value())
+                                                 : std::nullopt;
+}
+
+LockValue InodeCache::make_lock_value(RecordNumber number) const {
+  const std::shared_ptr<Inode> inode = find(number);
+  if (!inode || !volume_.has_feature(kInodeValueFeature) || inode->is_dirty() ||
+      !volume_.log.is_at_home(inode->sector_->get_offset())) {
+    return {};
+  }
+  const Metadata& home = inode->sector_->get_content();
+  const Result<InodeRecord> record = decode_inode(home, volume_.superblock);
+  return record ? encode_inode_value(*record, home.version) : LockValue{};
+}
+
 // Returns null if the record is not an inode. It is then under another lock, and is not cached.
-Task<Result<std::shared_ptr<Inode>>> InodeCache::load(RecordNumber number) {
-  SectorPtr sector = CO_TRY(co_await volume_.load_record(number));
+Task<Result<std::shared_ptr<Inode>>> InodeCache::load(RecordNumber number,
+                                                      std::optional<InodeValue> value) {
+  SectorPtr sector;
+  if (value && value->is_complete) {
+    sector =
+        std::make_shared<Sector>(volume_.superblock.get_record_offset(number),
+                                 Metadata{MetadataType::kInode, value->version,
+                                          encode_inode(value->record.fields, value->record.root)});
+  } else {
+    sector = CO_TRY(co_await volume_.load_record(number));
+  }
   if (sector->get_content().type != MetadataType::kInode) {
     co_return std::shared_ptr<Inode>();
   }
@@ -63,6 +107,20 @@ Task<Result<std::shared_ptr<Inode>>> InodeCache::load(RecordNumber number) {
 
 Task<Result<InodeFields>> InodeCache::read_fields(InodeId id) {
   const LockedInode inode = CO_TRY(co_await lock(id, LockMode::kProtectedRead));
+  co_return inode->get_fields();
+}
+
+Task<Result<InodeFields>> InodeCache::read_stat_fields(InodeId id) {
+  CO_TRY(reject_placeholder(id));
+  const LockGuard guard =
+      CO_TRY(co_await volume_.lock(LockType::kInode, id.number, LockMode::kProtectedRead));
+  if (!contains(id.number)) {
+    const std::optional<InodeValue> value = decode_value(guard);
+    if (value && !value->is_complete && value->record.fields.generation == id.generation) {
+      co_return value->record.fields;
+    }
+  }
+  const std::shared_ptr<Inode> inode = CO_TRY(co_await find_or_load(id, guard));
   co_return inode->get_fields();
 }
 

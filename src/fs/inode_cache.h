@@ -6,6 +6,7 @@
 #include "format/inode.h"
 #include "fs/data_cache.h"
 #include "fs/extent_tree.h"
+#include "fs/inode_value.h"
 #include "fs/record_pool.h"
 #include "fs/xattr_store.h"
 
@@ -76,6 +77,11 @@ class InodeCache {
   Task<Result<LockedInode>> lock(InodeId id, LockMode mode);
   // Returns a copy of the fields, and releases the lock.
   Task<Result<InodeFields>> read_fields(InodeId id);
+  // The same, but may return only the generation, `is_being_freed` and the fields that stat
+  // reports. The inode is then not cached.
+  Task<Result<InodeFields>> read_stat_fields(InodeId id);
+  // Returns the value with which to give up the kInode lock in EX, once the record is at home.
+  [[nodiscard]] LockValue make_lock_value(RecordNumber number) const;
 
   // The caller holds the kInode lock of the record in EX, and a reservation for `xattrs`.
   std::shared_ptr<Inode> create(RecordClaim claim, const InodeFields& fields, Xattrs xattrs);
@@ -91,7 +97,10 @@ class InodeCache {
   [[nodiscard]] size_t get_count() const { return inodes_.size(); }
 
  private:
-  Task<Result<std::shared_ptr<Inode>>> load(RecordNumber number);
+  // `guard` is on the kInode lock. Fails with ESTALE if the record does not hold that inode.
+  Task<Result<std::shared_ptr<Inode>>> find_or_load(InodeId id, const LockGuard& guard);
+  [[nodiscard]] std::optional<InodeValue> decode_value(const LockGuard& guard) const;
+  Task<Result<std::shared_ptr<Inode>>> load(RecordNumber number, std::optional<InodeValue> value);
 
   Volume& volume_;
   BlockPool& blocks_;

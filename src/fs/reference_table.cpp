@@ -28,7 +28,7 @@ Task<Result<InodeReference>> ReferenceTable::acquire(InodeId id) {
   LockGuard open_guard =
       CO_TRY(co_await volume_.lock(LockType::kOpen, id.number, LockMode::kProtectedRead));
   // The inode may have been freed before the grant, but not after it.
-  const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
+  const InodeFields fields = CO_TRY(co_await inodes_.read_stat_fields(id));
   if (fields.is_being_freed) {
     count_probe("fs.reference_to_partly_freed_inode");
     co_return make_error(ESTALE);

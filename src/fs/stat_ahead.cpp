@@ -58,7 +58,7 @@ void StatAhead::record_lookup(RecordNumber directory, InodeId id) {
 Task<> StatAhead::load_inode(InodeId id) {
   volume_.locks.prefetch(make_lock_name(LockType::kOpen, id.number), LockMode::kProtectedRead);
   // The entry may have been removed. Any other failure recurs in the lookup, which reports it.
-  std::ignore = co_await inodes_.read_fields(id);
+  std::ignore = co_await inodes_.read_stat_fields(id);
 }
 
 }  // namespace rollfs

@@ -33,6 +33,8 @@ inline constexpr ProtocolFeature kBucketEntriesFeature{kProtocol11};
 inline constexpr ProtocolFeature kWriteForwardingFeature{kProtocol11};
 // Channel::kGrowth, over which the members confirm that they know new allocation groups.
 inline constexpr ProtocolFeature kOnlineGrowthFeature{kProtocol11};
+// An inode lock carries the inode in its value: fs/inode_value.h.
+inline constexpr ProtocolFeature kInodeValueFeature{kProtocol11};
 
 // In ascending order.
 inline constexpr std::array kSupportedVersions{kProtocol10, kProtocol11};

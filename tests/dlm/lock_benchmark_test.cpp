@@ -92,6 +92,14 @@ TEST(LockBenchmark, DISABLED_JoinsOneThousandNodesInBatches) {
   fmt::print("CPU of 1000 nodes: {:.0f} ms; {} reports\n", join_ms, message_count - 2000);
 }
 
+TEST(LockBenchmark, DISABLED_DiscardsValuesOnAVersionChange) {
+  LockCluster cluster(/*seed=*/1);
+  add_members(cluster, 1, 1);
+  cache_locks(cluster, cluster.get_nodes().back(), 0, 250'000);
+  cluster.set_active_version({1, 1});
+  fmt::print("CPU of the switch: {:.1f} ms\n", measure_cpu_ms([&] { cluster.publish_view(); }));
+}
+
 TEST(LockBenchmark, DISABLED_AcquiresCachedLocks) {
   constexpr uint64_t kLockCount = 250'000;
   constexpr uint64_t kCallCount = 10'000'000;

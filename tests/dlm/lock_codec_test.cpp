@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "dlm/lock_fixture.h"
+#include "support/golden_versions.h"
 
 namespace rollfs {
 namespace {
@@ -57,13 +58,15 @@ TEST(LockCodecTest, HashesNamesAsSplitMix64) {
 }
 
 TEST(LockCodecTest, MatchesGoldenBytes) {
-  for (const auto& [body, expected_hex] : get_golden_messages()) {
-    const Bytes bytes = encode_body(body);
-    EXPECT_EQ(fmt::format("{:02x}", fmt::join(bytes, "")),
-              "010002002211000000000000" + expected_hex);
-    const Result<LockMessage> message = decode_lock_message(bytes);
-    ASSERT_OK(message);
-    EXPECT_EQ(*message, (LockMessage{{1, 2}, 0x1122, body}));
+  for (const auto& [version, version_hex] : kGoldenVersions) {
+    for (const auto& [body, expected_hex] : get_golden_messages()) {
+      const Bytes bytes = encode_body(body, 0x1122, version);
+      EXPECT_EQ(fmt::format("{:02x}", fmt::join(bytes, "")),
+                fmt::format("{}2211000000000000{}", version_hex, expected_hex));
+      const Result<LockMessage> message = decode_lock_message(bytes);
+      ASSERT_OK(message);
+      EXPECT_EQ(*message, (LockMessage{version, 0x1122, body}));
+    }
   }
 }
 

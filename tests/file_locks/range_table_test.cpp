@@ -2,6 +2,7 @@
 
 #include "file_locks/file_lock_codec.h"
 #include "file_locks/holder_summary.h"
+#include "support/golden_versions.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {
@@ -50,16 +51,18 @@ TEST(FileLockCodecTest, MatchesTheGoldenBytesAndRejectsEveryOtherSize) {
       {LockSnapshot{7, 8, {{{3, 4}, kExclusive}}},
        "020900000000000000070000000000000008000000000000000100" + lock},
       {UnlockNotice{}, "030900000000000000"}};
-  for (const auto& [body, expected] : cases) {
-    const FileLockMessage message{{1, 2}, 9, body};
-    Bytes bytes = encode_file_lock_message(message);
-    EXPECT_EQ(format_bytes(bytes), "01000200" + expected);
-    EXPECT_EQ(decode_file_lock_message(bytes), message);
-    for (size_t size = 0; size < bytes.size(); ++size) {
-      EXPECT_EQ(get_error_code(decode_file_lock_message(ByteSpan(bytes).first(size))), EPROTO);
+  for (const auto& [version, version_hex] : kGoldenVersions) {
+    for (const auto& [body, expected] : cases) {
+      const FileLockMessage message{version, 9, body};
+      Bytes bytes = encode_file_lock_message(message);
+      EXPECT_EQ(format_bytes(bytes), std::string(version_hex) + expected);
+      EXPECT_EQ(decode_file_lock_message(bytes), message);
+      for (size_t size = 0; size < bytes.size(); ++size) {
+        EXPECT_EQ(get_error_code(decode_file_lock_message(ByteSpan(bytes).first(size))), EPROTO);
+      }
+      bytes.emplace_back();
+      EXPECT_EQ(get_error_code(decode_file_lock_message(bytes)), EPROTO);
     }
-    bytes.emplace_back();
-    EXPECT_EQ(get_error_code(decode_file_lock_message(bytes)), EPROTO);
   }
 }
 

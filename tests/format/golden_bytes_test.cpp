@@ -6,6 +6,7 @@
 #include "format/format_fixture.h"
 #include "format/xattrs.h"
 #include "fs/bucket_value.h"
+#include "support/golden_versions.h"
 
 namespace rollfs {
 namespace {
@@ -232,16 +233,22 @@ TEST_F(GoldenBytesTest, LogHeader) {
 }
 
 TEST_F(GoldenBytesTest, LogEntry) {
-  const Bytes golden = decode_hex(
-      "a8b7886f 5a000000 8877665544332211 1100000000000000 1300000000000000 1200000000000000 "
-      "0100 0200 01000000 01000000 0032200100000000 0201000000000000 0800 0200 abcd "
-      "0020000000000000 03000000 11223344",
-      512);
-  EXPECT_EQ(encode_log_entry(log_entry_, superblock_), golden);
-  const auto decoded = require_value(decode_log_entry(golden, log_entry_.log_id, superblock_));
-  ASSERT_TRUE(decoded);
-  EXPECT_EQ(decoded->entry, log_entry_);
-  EXPECT_EQ(decoded->encoded_size, 512);
+  constexpr std::array<std::string_view, kGoldenVersions.size()> kChecksums{"a08dda57", "a490f34b"};
+  for (size_t index = 0; index < kGoldenVersions.size(); ++index) {
+    log_entry_.protocol_version = kGoldenVersions.at(index).version;
+    const Bytes golden = decode_hex(
+        fmt::format(
+            "{} 5a000000 8877665544332211 1100000000000000 1300000000000000 1200000000000000 "
+            "{} 01000000 01000000 0032200100000000 0201000000000000 0800 0200 abcd "
+            "0020000000000000 03000000 11223344",
+            kChecksums.at(index), kGoldenVersions.at(index).hex),
+        512);
+    EXPECT_EQ(encode_log_entry(log_entry_, superblock_), golden);
+    const auto decoded = require_value(decode_log_entry(golden, log_entry_.log_id, superblock_));
+    ASSERT_TRUE(decoded);
+    EXPECT_EQ(decoded->entry, log_entry_);
+    EXPECT_EQ(decoded->encoded_size, 512);
+  }
 }
 
 }  // namespace

@@ -154,7 +154,8 @@ TEST_F(ScratchFileTest, CreationIsThrottledWhileTheReclaimLags) {
   for (size_t index = 0; index < kFileCount; ++index) {
     files.push_back(require_value(get_node(1).open_file(fmt::format("/{}", index))));
     ASSERT_OK(get_node(0).unlink_file(fmt::format("/{}", index)));
-    ASSERT_OK(get_node(1).append_data(files.back(), "x"));  // The reclaim must reread the inode.
+    // The reclaim must reread the inode, since the lock value cannot describe a sparse file.
+    ASSERT_OK(get_node(1).write_data(files.back(), kBlockSize, "x"));
   }
   cluster_->get_disk().set_latency(20ms, 1ms);
   for (const InodeId file : files) {

@@ -4,6 +4,7 @@
 #include "format/heartbeat.h"
 #include "format/view_codec.h"
 #include "membership/messages.h"
+#include "support/golden_versions.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {
@@ -76,6 +77,15 @@ TEST(ViewFormatTest, MatchesGoldenBytes) {
   EXPECT_EQ(decode_view_record(record, *header, superblock).value(), make_view());
 }
 
+// The header has the checksum of the body, which differs from that of 1.0 only in the version.
+TEST(ViewFormatTest, MatchesGoldenBytesOfProtocol11) {
+  View view = make_view();
+  view.active_version = {1, 1};
+  EXPECT_EQ(format_hex(ByteSpan(encode_view_record(view, make_superblock())).first(48)),
+            "524f4c4c56494557221100000000000000100800000000000700000000000000"
+            "01000100b8000000576ea18abc0e92a7");
+}
+
 TEST(ViewFormatTest, RejectsDamagedMisplacedAndForeignRecords) {
   Superblock superblock = make_superblock();
   const uint64_t offset = superblock.get_view_offset(1);
@@ -144,29 +154,30 @@ TEST(HeartbeatFormatTest, MatchesGoldenBytesAndHoldsLongestPeerList) {
 
 TEST(MessageFormatTest, MatchesGoldenBytesAndRejectsOtherVersions) {
   const std::vector<std::pair<MembershipMessage, std::string>> cases = {
-      {JoinRequest{make_member(0), 0xcc}, fmt::format("0100000000{}cc00000000000000", kMemberHex)},
-      {JoinResponse{{2, 5}}, "010000000102000500000000000000"},
-      {ViewUpdate{7, {}}, "01000000020700000000000000"},
-      {LeaveNotice{}, "0100000003"},
-      {ReplayReport{{2, 5}}, "010000000402000500000000000000"},
-      {VersionChangeRequest{{1, 2}}, "01000000050001000200"},
-      {ForgetRequest{"n"}, "010000000501016e"},
-      {EvictionRequest{{2, 5}}, "01000000050202000500000000000000"},
-      {SoftwareDeclaration{{2, 5}, "s", {{1, 1}}},
-       "0100000005030200050000000000000001730101000100"},
-      {ClusterResponse{}, "0100000006"},
-      {VersionPrepare{7, {1, 2}}, "0100000007070000000000000001000200"},
-      {VersionVote{7, EPERM, "r"}, "0100000008070000000000000001000000010072"},
-      {DrainQuery{8}, "01000000090800000000000000"},
-      {DrainReport{8}, "010000000a0800000000000000"},
-      {DrainNotice{8}, "010000000b0800000000000000"}};
-  for (const auto& [message, expected_hex] : cases) {
-    Bytes bytes = encode_membership_message(message, {1, 0});
-    EXPECT_EQ(format_hex(bytes), expected_hex);
-    EXPECT_EQ(decode_membership_message(bytes, {1, 0}).value(), message);
-    EXPECT_EQ(get_error_code(decode_membership_message(bytes, {1, 1})), EPROTONOSUPPORT);
-    bytes.pop_back();
-    EXPECT_EQ(get_error_code(decode_membership_message(bytes, {1, 0})), EBADMSG);
+      {JoinRequest{make_member(0), 0xcc}, fmt::format("00{}cc00000000000000", kMemberHex)},
+      {JoinResponse{{2, 5}}, "0102000500000000000000"},
+      {ViewUpdate{7, {}}, "020700000000000000"},
+      {LeaveNotice{}, "03"},
+      {ReplayReport{{2, 5}}, "0402000500000000000000"},
+      {VersionChangeRequest{{1, 2}}, "050001000200"},
+      {ForgetRequest{"n"}, "0501016e"},
+      {EvictionRequest{{2, 5}}, "050202000500000000000000"},
+      {SoftwareDeclaration{{2, 5}, "s", {{1, 1}}}, "05030200050000000000000001730101000100"},
+      {ClusterResponse{}, "06"},
+      {VersionPrepare{7, {1, 2}}, "07070000000000000001000200"},
+      {VersionVote{7, EPERM, "r"}, "08070000000000000001000000010072"},
+      {DrainQuery{8}, "090800000000000000"},
+      {DrainReport{8}, "0a0800000000000000"},
+      {DrainNotice{8}, "0b0800000000000000"}};
+  for (const auto& [version, version_hex] : kGoldenVersions) {
+    for (const auto& [message, expected_hex] : cases) {
+      Bytes bytes = encode_membership_message(message, version);
+      EXPECT_EQ(format_hex(bytes), std::string(version_hex) + expected_hex);
+      EXPECT_EQ(decode_membership_message(bytes, version).value(), message);
+      EXPECT_EQ(get_error_code(decode_membership_message(bytes, {9, 0})), EPROTONOSUPPORT);
+      bytes.pop_back();
+      EXPECT_EQ(get_error_code(decode_membership_message(bytes, version)), EBADMSG);
+    }
   }
 }
 

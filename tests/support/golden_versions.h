@@ -1,0 +1,20 @@
+// The versions for which the golden-byte tests run.
+#pragma once
+
+#include <string_view>
+
+#include "rpc/protocol_version.h"
+
+namespace rollfs {
+
+struct GoldenVersion {
+  ProtocolVersion version;
+  std::string_view hex;  // Its encoding.
+};
+
+inline constexpr std::array kGoldenVersions{GoldenVersion{{1, 0}, "01000000"},
+                                            GoldenVersion{{1, 1}, "01000100"}};
+static_assert(kGoldenVersions.size() == kSupportedVersions.size(),
+              "every supported version needs golden bytes");
+
+}  // namespace rollfs
