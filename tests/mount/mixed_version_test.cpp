@@ -80,6 +80,15 @@ class MixedVersionTest : public ClusterFixture {
     }
   }
 
+  // Makes the nodes take turns in a new directory, whose bucket then has a lock and a value.
+  void share_directory(const std::string& name) const {
+    create_directory(get_path(0, name));
+    for (size_t index = 0; index < 10 * kNodeCount; ++index) {
+      write_file(get_path(index % kNodeCount, name + "/file"), "");
+      ASSERT_SYSCALL(::unlink(get_path((index + 1) % kNodeCount, name + "/file").c_str()));
+    }
+  }
+
   // Returns true if the node has replayed at least one sector.
   [[nodiscard]] bool has_replayed_a_log(size_t index) const {
     return std::regex_search(read_file(get_directory() / fmt::format("logs/node-{}.log", index)),
@@ -166,20 +175,25 @@ TEST_F(MixedVersionTest, RejoinsAmongOldNodesWithTheOldFormats) {
   ASSERT_TRUE(apply_node_action(2, "reconnect"));
   ASSERT_TRUE(wait_until([&] { return get_status(2).at("rejoin_count") == 1; }, kRecoveryTimeout));
   exchange_files(20);
+  share_directory("before");
   const WireSummary among_old_nodes = summarize_wire_records(records);
   EXPECT_GT(among_old_nodes.inode_release_count, 0);
   EXPECT_THAT(among_old_nodes.versions, ElementsAre(kProtocol10));
   EXPECT_THAT(among_old_nodes.channels, IsSubsetOf({0, 1, 2}));
   EXPECT_THAT(among_old_nodes.lock_types_with_values,
-              IsSubsetOf({static_cast<uint8_t>(LockType::kBucket)}));
+              ElementsAre(static_cast<uint8_t>(LockType::kBucket)));
+  EXPECT_THAT(among_old_nodes.bucket_value_layouts, ElementsAre(1));
 
   // The same observation reveals the new formats once they are allowed.
   upgrade_node(0, new_);
   upgrade_node(1, new_);
   change_version("finalize", "1.1");
   exchange_files(20);
+  share_directory("after");
   const WireSummary finalized = summarize_wire_records(records);
   EXPECT_THAT(finalized.versions, Contains(kProtocol11));
+  EXPECT_THAT(finalized.bucket_value_layouts, Contains(2));
+  EXPECT_THAT(finalized.lock_types_with_values, Contains(static_cast<uint8_t>(LockType::kInode)));
 }
 
 TEST_F(MixedVersionTest, RefusesAForgottenOldNodeAfterFinalize) {

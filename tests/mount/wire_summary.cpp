@@ -29,6 +29,9 @@ void add_lock_message(const LockMessage& message, WireSummary& summary) {
   const auto add_value = [&](const auto& lock) {
     if (lock.value != LockValue{}) {
       summary.lock_types_with_values.insert(lock.name.type);
+      if (lock.name.type == static_cast<uint8_t>(LockType::kBucket)) {
+        summary.bucket_value_layouts.insert(static_cast<uint8_t>(lock.value.front()));
+      }
     }
   };
   summary.versions.insert(message.version);

@@ -12,6 +12,7 @@ struct WireSummary {
   std::set<ProtocolVersion> versions;  // Of batches with messages, and of lock messages.
   std::set<uint8_t> channels;
   std::set<uint8_t> lock_types_with_values;  // In a grant, a release or a report.
+  std::set<uint8_t> bucket_value_layouts;    // The first byte of each bucket value.
   size_t inode_release_count = 0;            // From EX.
 };
 
