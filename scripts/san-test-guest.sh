@@ -6,6 +6,7 @@
 readonly target_name=iqn.2027-01.invalid.rollfs:farm
 readonly subsystem_name=nqn.2027-01.invalid.rollfs:farm
 readonly first_portal=198.18.0.101 second_portal=198.18.0.102
+readonly slow_sector=15000000
 
 wait_until() {
   local _
@@ -44,16 +45,35 @@ add_lio_portal() {
   echo 1 >"$group/enable"
 }
 
+# Usage: start_lio [BACKING_DEVICE]
 start_lio() {
   local device=/sys/kernel/config/target/core/iblock_0/farm
   mkdir -p /exchange/target/pr "$device"
   ln -s /exchange/target /var/target
-  echo udev_path=/dev/vda >"$device/control"
+  echo "udev_path=${1:-/dev/vda}" >"$device/control"
   echo farm >"$device/wwn/vpd_unit_serial"
   echo 1 >"$device/enable"
   restore_lio_registrations "$device"
   add_lio_portal "$device" 1 "$first_portal"
   add_lio_portal "$device" 2 "$second_portal"
+}
+
+# A write to one sector, which a new volume does not use, takes 10 s.
+start_slow_lio() {
+  dmsetup create slow --noudevsync <<TABLE
+0 $slow_sector linear /dev/vda 0
+$slow_sector 1 delay /dev/vda $slow_sector 0 /dev/vda $slow_sector 10000
+$((slow_sector + 1)) 1000000 linear /dev/vda $((slow_sector + 1))
+TABLE
+  start_lio /dev/dm-0
+}
+
+write_slow_sector() {
+  yes written | dd of=/dev/farm seek=$slow_sector count=1 iflag=fullblock oflag=direct
+}
+
+is_slow_sector_written() {
+  dd if=/dev/vda skip=$slow_sector count=1 iflag=direct | grep -q written
 }
 
 start_tgt() {
@@ -87,28 +107,28 @@ log_in() {
   wait_until dd if="$2" of=/dev/null count=1
 }
 
-# Usage: start_iscsid RECOVERY_TIMEOUT_SECONDS
+# Usage: start_iscsid RECOVERY_TIMEOUT_SECONDS PING_TIMEOUT_SECONDS
 start_iscsid() {
   mkdir -p /etc/iscsi
   echo "InitiatorName=$target_name-node$GUEST_INDEX" >/etc/iscsi/initiatorname.iscsi
   cat >/etc/iscsi/iscsid.conf <<CONFIGURATION
 node.session.timeo.replacement_timeout = $1
 node.conn[0].timeo.noop_out_interval = 2
-node.conn[0].timeo.noop_out_timeout = 3
+node.conn[0].timeo.noop_out_timeout = $2
 CONFIGURATION
   iscsid
 }
 
 # Each connect function makes /dev/farm the shared disk.
 connect_iscsi() {
-  start_iscsid 120
+  start_iscsid 120 30
   log_in "$first_portal" /dev/sda
   ln -s sda /dev/farm
 }
 
 # Builds the map that multipathd would build.
 connect_multipath() {
-  start_iscsid 2
+  start_iscsid 2 3
   log_in "$first_portal" /dev/sda
   log_in "$second_portal" /dev/sdb
   dmsetup create farm --noudevsync --uuid mpath-farm --table "0 $(cat /sys/block/sda/size) \

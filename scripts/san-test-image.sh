@@ -7,7 +7,7 @@ set -euo pipefail
 readonly tool_packages=(busybox-static chrony dmsetup nvme-cli open-iscsi sg3-utils tgt)
 readonly tools=(busybox chronyd dmsetup iscsiadm iscsid nvme sg_persist tgtadm tgtd)
 readonly modules=(virtio_pci virtio_blk virtio_net virtio_console 9pnet_virtio 9p fuse configfs
-  sd_mod iscsi_tcp dm_multipath dm_round_robin target_core_iblock iscsi_target_mod nvme_tcp
+  sd_mod iscsi_tcp dm_delay dm_multipath dm_round_robin target_core_iblock iscsi_target_mod nvme_tcp
   nvmet_tcp)
 
 script_directory=$(dirname "$(realpath "$0")")

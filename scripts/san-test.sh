@@ -2,7 +2,7 @@
 # Tests the block device backend against real targets, in four QEMU guests on a private network.
 # docs/san.md describes the scenarios. Requires Debian 12 on x86-64 with qemu-system-x86,
 # vde-switch, kmod, xz-utils and jq, and 6 GiB of memory.
-# Usage: san-test.sh OUTPUT_DIRECTORY [iscsi|iscsi-4k|multipath|tgt|nvmet]...
+# Usage: san-test.sh OUTPUT_DIRECTORY [iscsi|iscsi-4k|multipath|slow-write|tgt|nvmet]...
 # Environment:
 #   ROLLFS           the executable (default: build/release/rollfs)
 #   KERNEL_PACKAGES  .deb files of another guest kernel, separated by spaces
@@ -195,9 +195,9 @@ check_persistence() {
 
 create_cluster() {
   run_on 0 'rollfs mkfs /dev/farm'
+  run_on 2 mount_volume >/dev/null # The coordinator.
   run_on 0 mount_volume >/dev/null
   run_on 1 mount_volume >/dev/null
-  run_on 2 mount_volume >/dev/null
   wait_until 60 is_cluster_complete
   expect_refusal 1 'rollfs disk check /dev/farm' 'is in use'
   expect_refusal 1 'rollfs mkfs --force /dev/farm' 'is in use'
@@ -271,11 +271,13 @@ fail_one_path() {
 }
 
 mount_with_one_path() {
+  local log
   run_on "$1" 'umount /mnt; wait_until has_daemon_exited; block_first_portal;
     wait_until grep -q offline /sys/block/sda/device/state; mount_volume;
     unblock_first_portal; reinstate_path sda;
     dd if=/dev/urandom of=/mnt/data bs=64k count=64 conv=fsync' >/dev/null
-  grep -q 'registered the new path sda' "$directory/node$1.log" ||
+  log=$(<"$directory/node$1.log")
+  [[ ${log##*serving} == *'registered the path sda'* ]] ||
     fail "guest $1 did not register its second path"
   has_status "$1" '.rejoin_count == 0' || fail "the new path made guest $1 rejoin"
   print_progress "passed: guest $1 mounted with one path, and registered the other later"
@@ -309,11 +311,11 @@ run_single_path_test() {
   check_persistence start_lio
   create_cluster
   start_history
+  pause_until_fenced 1
   pause_until_fenced 2
   upgrade_node 0
-  check_history 2
-  kill_with_write_in_flight 0
-  pause_until_fenced "$(find_coordinator)"
+  check_history 1,2
+  kill_with_write_in_flight "$(find_coordinator)"
   check_volume
 }
 
@@ -328,13 +330,28 @@ run_multipath() {
   expect_refusal 0 'rollfs mount /dev/sda /tmp' 'in use on this host'
   start_history
   fail_one_path 0
-  pause_until_fenced 2
-  upgrade_node 1
-  check_history 2
-  mount_with_one_path 1
   pause_until_fenced 1
-  pause_until_fenced "$(find_coordinator)"
+  pause_until_fenced 2
+  upgrade_node 0
+  check_history 1,2
+  mount_with_one_path 2
+  pause_until_fenced 2
   check_volume
+}
+
+has_replayed_log() { grep -q 'replayed the log' "$directory"/node?.log; }
+
+# The replay must wait for a write of the evicted node that the target is still executing.
+run_slow_write() {
+  start_guests start_slow_lio connect_iscsi 512
+  create_cluster
+  start_job 1 write_slow_sector >/dev/null
+  sleep 1
+  start_job 0 'rollfs node evict /mnt guest1:/mnt' >/dev/null
+  wait_until 30 has_replayed_log
+  try_on "$target" is_slow_sector_written >/dev/null ||
+    fail "the log was replayed while a write of the evicted node was in progress"
+  wait_until 60 is_cluster_complete
 }
 
 # Usage: run_refusal_test TARGET_FUNCTION CONNECT_FUNCTION
@@ -357,7 +374,7 @@ run_nvmet() { run_refusal_test start_nvmet connect_nvme; }
 (($# > 0)) || fail "usage: san-test.sh OUTPUT_DIRECTORY [SCENARIO...]"
 output_directory=$(realpath -m "$1")
 shift
-(($# > 0)) || set -- iscsi iscsi-4k multipath tgt nvmet
+(($# > 0)) || set -- iscsi iscsi-4k multipath slow-write tgt nvmet
 for scenario; do
   declare -F "run_${scenario//-/_}" >/dev/null || fail "unknown scenario $scenario"
 done

@@ -35,4 +35,15 @@ Result<> register_if_able_to_fence(ReservationPort& port, ReservationKey key) {
   return result;
 }
 
+Result<> preempt_and_abort_on_lio(ReservationPort& port, ReservationKey key,
+                                  ReservationKey victim) {
+  const std::optional<ReservationKey> holder = TRY(port.read_reservation());
+  // A conflict may answer the repetition of a command that has removed the victim.
+  Result<> result = port.preempt_and_abort(key, victim);
+  if (holder == key && (result || result.error().code == kErrorFenced)) {
+    TRY(port.preempt_and_abort(key, key));
+  }
+  return result;
+}
+
 }  // namespace rollfs

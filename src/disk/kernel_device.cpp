@@ -60,8 +60,9 @@ class KernelDevice final : public BlockDevice {
 
   Task<Result<Buffer>> read(uint64_t offset, size_t size) override {
     CO_TRY(check_range(offset, size, kMaxTransferSize));
-    Result<Buffer> result = co_await retry_command(
-        loop_, [&] { return parts_.ring->read(parts_.read_descriptor, offset, size); });
+    Result<Buffer> result = co_await retry_command(loop_, [&] {
+      return gate_.run_read(parts_.ring->read(parts_.read_descriptor, offset, size));
+    });
     if (!result) {
       co_return describe_failure(result.error(), "read", offset, size);
     }
@@ -103,19 +104,22 @@ class KernelDevice final : public BlockDevice {
   }
 
   Task<Result<>> unregister_key() override {
-    return change_reservation(
-        [](ReservationPort& port, ReservationKey key) { return port.unregister_key(key); });
+    return change_reservation(&ReservationPort::unregister_key);
   }
 
-  Task<Result<>> reserve() override {
-    return change_reservation(
-        [](ReservationPort& port, ReservationKey key) { return port.reserve(key); });
-  }
+  Task<Result<>> reserve() override { return change_reservation(&ReservationPort::reserve); }
 
   Task<Result<>> preempt_and_abort(ReservationKey victim) override {
-    return change_reservation([victim](ReservationPort& port, ReservationKey key) {
-      return port.preempt_and_abort(key, victim);
-    });
+    const bool is_lio = CO_TRY(co_await read_state(&ReservationPort::is_lio_target));
+    const KeyCommand command = [is_lio, victim](ReservationPort& port, ReservationKey key) {
+      return is_lio ? preempt_and_abort_on_lio(port, key, victim)
+                    : port.preempt_and_abort(key, victim);
+    };
+    if (!is_lio) {
+      co_return co_await change_reservation(command);
+    }
+    const auto operation = [this, command] { return call_after_drain(command); };
+    co_return co_await retry_command(loop_, [&] { return gate_.run_exclusively(operation); });
   }
 
   Task<Result<std::vector<ReservationKey>>> read_keys() override {
@@ -130,7 +134,7 @@ class KernelDevice final : public BlockDevice {
   }
 
   Task<> drain_cancelled_commands() override {
-    co_await gate_.wait_until_decided();
+    co_await gate_.wait_until_open();
     co_await parts_.ring->drain_cancelled_commands();
     co_await parts_.worker->wait_until_idle();
   }
@@ -207,10 +211,9 @@ class KernelDevice final : public BlockDevice {
     co_return result ? result : describe_failure(result.error(), operation, offset, size);
   }
 
-  Task<Result<>> confirm_registration() {
+  Task<Result<>> call_after_drain(KeyCommand command) {
     co_await parts_.ring->drain_cancelled_commands();
-    co_return co_await call_with_key(
-        [](ReservationPort& port, ReservationKey key) { return port.confirm_registration(key); });
+    co_return co_await call_with_key(std::move(command));
   }
 
   // The kernel omits a flush or a discard that the device has no use for, and LIO accepts a flush
@@ -266,7 +269,8 @@ class KernelDevice final : public BlockDevice {
   Mutex claim_mutex_;
   SharedDescriptor claim_;  // The host lock, and the descriptor of all writes.
   ReservationKey key_ = 0;  // The argument of the latest register_key().
-  RegistrationGate gate_{loop_, [this] { return confirm_registration(); }};
+  RegistrationGate gate_{
+      loop_, [this] { return call_after_drain(&ReservationPort::confirm_registration); }};
 };
 
 }  // namespace

@@ -31,6 +31,8 @@ class MultipathPort final : public ReservationPort {
     return call_any_path(&ReservationPort::read_capabilities);
   }
 
+  Result<bool> is_lio_target() override { return call_any_path(&ReservationPort::is_lio_target); }
+
   Result<bool> is_persistence_active() override {
     return call_any_path(&ReservationPort::is_persistence_active);
   }
@@ -55,7 +57,7 @@ class MultipathPort final : public ReservationPort {
     }
     for (const ReservationPath* path : new_paths) {
       TRY(extend_registration(*witness, *path->port, key));
-      log_info("registered the new path {}", path->name);
+      log_info("registered the path {}", path->name);
     }
     return {};
   }

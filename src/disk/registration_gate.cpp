@@ -1,7 +1,6 @@
 #include "disk/registration_gate.h"
 
 #include "base/log.h"
-#include "base/scope_exit.h"
 
 namespace rollfs {
 namespace {
@@ -12,16 +11,7 @@ constexpr int kMaxConfirmationCount = 3;
 }  // namespace
 
 Task<Result<>> RegistrationGate::run_command(Operation start_command) {
-  co_await wait_until_decided();
-  if (is_fenced_) {
-    co_return make_error(kErrorFenced, "a write has ended in a reservation conflict");
-  }
-  ++running_count_;
-  const ScopeExit finish([this] {
-    --running_count_;
-    drained_.notify_all();
-  });
-  co_return co_await start_command();
+  return run_read(run_unless_fenced(std::move(start_command)));
 }
 
 Task<Result<>> RegistrationGate::run_write(Operation start_write) {
@@ -32,29 +22,47 @@ Task<Result<>> RegistrationGate::run_write(Operation start_write) {
     }
     if (confirmation_count == kMaxConfirmationCount) {
       is_fenced_ = true;
-    } else if (!std::exchange(is_confirming_, true)) {
-      tasks_.spawn(run_confirmation());
+    } else if (!std::exchange(is_confirmation_pending_, true)) {
+      tasks_.spawn(run_and_confirm(nullptr, nullptr));
     }
   }
 }
 
-Task<> RegistrationGate::wait_until_decided() {
-  while (is_confirming_) {
-    co_await decided_.wait();
-  }
+Task<Result<>> RegistrationGate::run_exclusively(Operation operation) {
+  const auto result = std::make_shared<Completion<Result<>>>();
+  tasks_.spawn(run_and_confirm(std::move(operation), result));
+  co_return co_await result->take_value();
 }
 
-Task<> RegistrationGate::run_confirmation() {
+Task<Result<>> RegistrationGate::run_unless_fenced(Operation operation) const {
+  if (is_fenced_) {
+    co_return make_error(kErrorFenced, "this host has lost its registration");
+  }
+  co_return co_await operation();
+}
+
+Task<> RegistrationGate::run_and_confirm(Operation operation,
+                                         std::shared_ptr<Completion<Result<>>> result) {
+  const Mutex::Guard guard = co_await closing_mutex_.lock();
+  is_closed_ = true;
   while (running_count_ > 0) {
     co_await drained_.wait();
   }
+  Result<> outcome;
+  if (operation) {
+    outcome = co_await run_unless_fenced(std::move(operation));
+  }
   // Never repeated: a failed attempt can leave a path registered under a preempted key.
-  if (const Result<> result = co_await confirm_registration_(); !result) {
-    log_debug("the registration is not confirmed: {}", result.error().to_string());
+  if (const Result<> confirmation = co_await run_unless_fenced(confirm_registration_);
+      !confirmation) {
+    log_debug("the registration is not confirmed: {}", confirmation.error().to_string());
     is_fenced_ = true;
   }
-  is_confirming_ = false;
-  decided_.notify_all();
+  if (result) {
+    result->set_value(std::move(outcome));
+  }
+  is_closed_ = is_confirmation_pending_ = false;
+  opened_.notify_all();  // Before the unlock, so that a heartbeat passes between two preemptions.
 }
 
 }  // namespace rollfs

@@ -29,6 +29,10 @@ constexpr uint8_t kTypeRegistrantsOnly = 5;
 constexpr size_t kInitialKeyListSize = 4 * kKiB;
 constexpr size_t kMaxAllocationLength = 0xfff8;
 
+constexpr uint8_t kInquirySize = 36;
+constexpr std::array<uint8_t, 6> kInquiryCommand{0x12, 0, 0, 0, kInquirySize, 0};
+constexpr size_t kVendorOffset = 8;
+
 enum class InAction : uint8_t { kReadKeys = 0, kReadReservation = 1, kReportCapabilities = 2 };
 enum class OutAction : uint8_t {
   kRegister = 0,
@@ -130,6 +134,13 @@ class ScsiPort final : public ReservationPort {
         .supports_registrants_only =
             !has_type_mask || (data.type_mask & CapabilityData::kHasRegistrantsOnly) != 0,
         .supports_persistence = (data.capabilities & CapabilityData::kCanPersist) != 0};
+  }
+
+  Result<bool> is_lio_target() override {
+    Bytes data(kInquirySize);
+    TRY(execute_command("INQUIRY", std::as_bytes(std::span(kInquiryCommand)), data,
+                        /*is_write=*/false));
+    return as_text(data).substr(kVendorOffset).starts_with("LIO-ORG");
   }
 
   Result<bool> is_persistence_active() override {

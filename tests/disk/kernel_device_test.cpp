@@ -167,6 +167,23 @@ TEST_P(KernelDeviceTest, SuccessorInheritsTheKeyAndTheHostLock) {
   EXPECT_EQ(get_error_code(run_task(open_device(0s)->register_key(9))), EBUSY);
 }
 
+TEST_P(KernelDeviceTest, HolderOnLioAlsoPreemptsItselfAndRestoresItsPaths) {
+  ASSERT_OK(run_task(device_->register_key(1)));
+  ON_CALL(*port_, is_lio_target).WillByDefault(Return(true));
+  {
+    const testing::InSequence sequence;
+    EXPECT_CALL(*port_, read_reservation).WillOnce(Return(2));
+    EXPECT_CALL(*port_, preempt_and_abort(1, 2));
+    EXPECT_CALL(*port_, confirm_registration(1));
+    EXPECT_CALL(*port_, read_reservation).WillOnce(Return(1));
+    EXPECT_CALL(*port_, preempt_and_abort(1, 3));
+    EXPECT_CALL(*port_, preempt_and_abort(1, 1));
+    EXPECT_CALL(*port_, confirm_registration(1));
+  }
+  EXPECT_OK(run_task(device_->preempt_and_abort(2)));
+  EXPECT_OK(run_task(device_->preempt_and_abort(3)));
+}
+
 TEST_P(KernelDeviceTest, RefusesEachMissingFencingCapability) {
   ON_CALL(*port_, preempt_and_abort).WillByDefault(Return(make_error(EOPNOTSUPP, "no abort")));
   expect_refusal("no abort");

@@ -63,6 +63,25 @@ TEST_F(RegistrationGateTest, FailedConfirmationIsFinalEvenIfItsWriteWasCancelled
   EXPECT_EQ(confirmation_.get_call_count(), 1);
 }
 
+TEST_F(RegistrationGateTest, ExclusiveOperationsExcludeCommandsWithoutStarvingThem) {
+  PendingCommand first(process_, gate_.run_exclusively(other_.get_function()));
+  const PendingCommand second(process_, gate_.run_exclusively(other_.get_function()));
+  simulator_->run_for(1ms);
+  EXPECT_EQ(other_.get_call_count(), 0);
+  finish_call(write_, {});
+  first.cancel();
+  const PendingCommand heartbeat(process_, gate_.run_write(write_.get_function()));
+  finish_call(other_, {});
+  EXPECT_EQ(write_.get_call_count(), 1);
+  finish_call(confirmation_, {});
+  EXPECT_EQ(write_.get_call_count(), 2);
+  EXPECT_EQ(other_.get_call_count(), 1);
+  finish_call(write_, {});
+  finish_call(other_, make_error(EIO));
+  finish_call(confirmation_, {});
+  EXPECT_EQ(get_error_code(second.get_result()), EIO);
+}
+
 TEST_F(RegistrationGateTest, FencesAHostWhoseWriteKeepsConflicting) {
   for (int index = 0; index < 3; ++index) {
     finish_call(write_, make_error(kErrorFenced));

@@ -123,6 +123,13 @@ TEST_F(ScsiPortTest, DecodesCapabilities) {
   EXPECT_FALSE(port_->is_persistence_active().value());
 }
 
+TEST_F(ScsiPortTest, RecognizesLioByItsVendorName) {
+  EXPECT_FALSE(port_->is_lio_target().value());
+  EXPECT_THAT(commands_, ElementsAre("120000002400"));
+  append_bytes(data_, as_bytes("........LIO-ORG IBLOCK"));
+  EXPECT_TRUE(port_->is_lio_target().value());
+}
+
 class NvmePortTest : public testing::Test {
  protected:
   static constexpr uint16_t kConflict = 0x4083;  // With the Do Not Retry bit.
