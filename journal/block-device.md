@@ -59,7 +59,7 @@ holder. Experiments with `sg_persist` on Linux 6.1, with dm-delay under the LUN:
 | The holder preempts itself | Also its own | The same hang |
 | The holder preempts itself | Only those of other hosts, 2.5 s | Waits 1.9 s; all keys stay |
 
-The first row corrupts a volume when the backing store is slow, and the fourth hangs any takeover under
+The first two rows repeat on Linux 7.3. The first corrupts a volume when the backing store is slow, and the fourth hangs any takeover under
 load. The earlier runs had paused the coordinator only while idle. Options:
 
 - Refuse LIO: it is the only SCSI target that can be tested here.
@@ -75,7 +75,8 @@ makes all nodes repeat their running commands, other vendors get the plain comma
 nvmet has reservations since Linux 6.13 but no persistence, and its source returns success without effect
 when the holder preempts another key. An option to accept volatile reservations was therefore dropped.
 SPDK 23.01 reports every capability and rejects preempt-and-abort, which the probe at registration (the
-preemption of an unused key) caught. SPDK 26.01 implements it.
+preemption of an unused key) caught. SPDK 26.01 implements it. Both were built without ISA-L against
+Debian's DPDK 22.11.11, with their check of its patch level relaxed.
 
 ## The guests
 
@@ -83,4 +84,13 @@ Software emulation, 6 cores of a loaded machine. The HPET gives all guests one c
 the offset, and the script verifies it against the 10 ms that the history check allows. With one emulation
 thread per processor, QEMU 7.2 crashed one Linux 7.3 guest during its boot, so the default is one per guest.
 
-RESULTS
+One run of each, with 100 s of history, a member and the coordinator paused in turn, and a live upgrade.
+Two sets of guests shared the 6 cores, so the stalls, which include those of the paused nodes, say nothing
+about speed.
+
+| Target | Checked calls | Violations | Longest stall | Key gone after the pause |
+|---|---|---|---|---|
+| LIO, 512 B | 13,910 | 0 | 10.9 s | 7 s, 7 s |
+| LIO, 4 KiB | 23,732 | 0 | 8.1 s | 7 s, 6 s |
+| LIO, two paths, one failing | 10,673 | 0 | 16.9 s | 8 s, 8 s |
+| SPDK 26.01, Linux 7.3 | 8,378 | 0 | 20.8 s | 8 s, 7 s |

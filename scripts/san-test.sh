@@ -301,6 +301,7 @@ check_volume() {
   run_on_nodes 'sha256sum -c /exchange/data.sum'
   run_on_nodes 'umount /mnt; wait_until has_daemon_exited'
   run_on 1 'rollfs fsck /dev/farm'
+  run_on 1 'rollfs fsck --repair /dev/farm; mount_volume; sha256sum -c /exchange/data.sum' >/dev/null
 }
 
 # Scenarios

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "disk/open_device.h"
 #include "fuse/background_process.h"
 #include "fuse/daemon.h"
 
@@ -28,10 +29,10 @@ Result<> run_mount(const MountArguments& arguments) {
       fmt::format("{},{}", kDefaultOptions, fmt::join(arguments.option_lists, ","));
   MountOptions options = TRY(parse_mount_options(option_list));
   // A background process changes its working directory.
-  const bool is_url = arguments.disk_location.find("://") != std::string::npos;
   const std::string disk_location =
-      is_url ? arguments.disk_location
-             : std::filesystem::absolute(arguments.disk_location).string();
+      is_disk_url(arguments.disk_location)
+          ? arguments.disk_location
+          : std::filesystem::absolute(arguments.disk_location).string();
   const KernelMountOptions kernel_options{
       .source = disk_location,
       .mountpoint = std::filesystem::absolute(arguments.mountpoint),
@@ -56,7 +57,7 @@ Result<> run_mount(const MountArguments& arguments) {
 void add_mount_command(CLI::App& app, CommandAction& action) {
   const auto arguments = std::make_shared<MountArguments>();
   CLI::App* command = app.add_subcommand("mount", "Join the cluster and mount the volume");
-  command->add_option("DISK", arguments->disk_location, "tcp://HOST:PORT")->required();
+  command->add_option("DISK", arguments->disk_location, kDiskArgumentDescription)->required();
   command->add_option("MOUNTPOINT", arguments->mountpoint, "An existing directory")->required();
   command
       ->add_option("-o,--options", arguments->option_lists,

@@ -14,8 +14,8 @@
 namespace rollfs {
 
 struct MountOptions {
-  // listen=HOST:PORT. The default is the local address of the disk connection, or loopback for a
-  // block device, with a port that the kernel assigns.
+  // listen=HOST:PORT. The default is the local address of the disk connection, or
+  // find_host_address() for a block device, with a port that the kernel assigns.
   std::optional<Address> listen_address;
   FilesystemOptions filesystem;                          // cache_size=SIZE, writeback
   std::optional<ProtocolVersion> max_protocol;           // max_protocol=MAJOR.MINOR
