@@ -206,6 +206,12 @@ Task<Result<>> SpaceManager::return_surplus(uint64_t keep_block_count, size_t ke
     flushes.push_back(volume_.flush_record(record.first));
   }
   CO_TRY(co_await run_all(volume_.get_loop(), std::move(flushes)));
+  // Otherwise a large removal would fill the lock cache with the locks of free records.
+  for (const OwnedRange& record : records) {
+    for (const LockType type : {LockType::kOpen, LockType::kInode}) {
+      volume_.locks.release_when_idle(make_lock_name(type, record.first));
+    }
+  }
   co_return co_await groups_.release(UnitKind::kRecord, records);
 }
 

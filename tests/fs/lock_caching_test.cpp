@@ -40,5 +40,19 @@ TEST_F(LockCachingTest, LookupOfABusySharedDirectoryRevokesNothing) {
   get_node(1).close_file(directory);
 }
 
+TEST_F(LockCachingTest, LargeRemovalKeepsOnlyTheLocksOfPooledRecords) {
+  constexpr size_t kFileCount = 2000;
+  start_cluster();
+  for (size_t index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(get_node(0).write_file(fmt::format("/file-{}", index), ""));
+  }
+  for (size_t index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(get_node(1).unlink_file(fmt::format("/file-{}", index)));
+  }
+  cluster_->advance_clock(2s);
+  // The pool has at most 512 records, with two locks each.
+  EXPECT_LT(get_node(1).get_status().locks.cached_lock_count, 1100);
+}
+
 }  // namespace
 }  // namespace rollfs
