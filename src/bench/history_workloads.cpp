@@ -49,8 +49,8 @@ class RegisterClient : public HistoryClient {
   }
 
  protected:
-  Result<> read_register(uint64_t object) {
-    BenchFile& file = *TRY(get_file(object, O_RDWR));
+  Result<> read_register(uint64_t object, int flags = O_RDWR) {
+    BenchFile& file = *TRY(get_file(object, flags));
     const Range range = get_range(object);
     TRY(record_call(
         {.action = HistoryAction::kRead, .object = object},
@@ -82,13 +82,14 @@ class RegisterClient : public HistoryClient {
 };
 
 // Only reads one register. When its node is cut off, the other clients block at their next write or
-// cache miss, so this is the one that would see stale data after the eviction.
+// cache miss, so this is the one that would see stale data after the eviction. It is also the only
+// long-lived read-only descriptor, which a filesystem may cache differently.
 class PollingClient : public RegisterClient {
  public:
   using RegisterClient::RegisterClient;
 
   Result<> run_step() override {
-    return read_register(1 + (get_context().node % (get_shared_file_count() - 1)));
+    return read_register(1 + (get_context().node % (get_shared_file_count() - 1)), O_RDONLY);
   }
 };
 
