@@ -8,9 +8,6 @@ namespace {
 
 // copy_file_range() returns a short count beyond this size, so that its caller can take signals.
 constexpr uint64_t kMaxCopySize = 64 * kMiB;
-// A read-only open uses the page cache if the file has not changed for this long. A higher value
-// makes a later write less likely, but no safer.
-constexpr int64_t kMinUnchangedSeconds = 0;
 
 AttributeChanges decode_attribute_changes(const fuse_setattr_in& input, WallTime now) {
   const auto has_flag = [&](uint32_t flag) { return (input.valid & flag) != 0; };
@@ -86,19 +83,8 @@ Task<Result<Reply>> Operations::read_symlink(Request& request) {
 }
 
 Task<Result<Reply>> Operations::open(Request& request) {
-  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
-  bool uses_page_cache = false;
-  if (request.header.opcode == FUSE_OPEN &&
-      (request.get_argument<fuse_open_in>().flags & O_ACCMODE) == O_RDONLY) {
-    const Attributes attributes = CO_TRY(co_await filesystem_.get_attributes(id));
-    const int64_t now_seconds = loop_.get_wall_time().time_since_epoch() / 1s;
-    uses_page_cache = now_seconds - attributes.change_time.seconds >= kMinUnchangedSeconds;
-  }
-  fuse_open_out body = make_open_reply(request.header.nodeid);
-  if (uses_page_cache) {
-    body.open_flags &= ~(FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES);
-  }
-  co_return Reply{.body = body};
+  CO_TRY(resolve_inode(request.header.nodeid));
+  co_return Reply{.body = make_open_reply(request.header.nodeid)};
 }
 
 Task<Result<Reply>> Operations::read(Request& request) {
