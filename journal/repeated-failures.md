@@ -33,7 +33,12 @@ What each rule gains by itself, in `RepeatedFailureTest`:
 
 **The simulation's eviction checker** had to learn both rules. It keeps upper bounds of the two sums,
 from the faults that it injected, and allows an earlier eviction only if one reaches its limit. The
-probe `eviction.allowed_by_earlier_faults` counts those cases.
+probe `eviction.allowed_by_earlier_faults` counts those cases: 676 faults in seeds 1 to 12,000, which
+all passed, as did 4,000 schedules of `RandomFaultTest`. A planted bug that evicts too early after a
+previous fault fails 2 of 1,200 seeds.
+
+On 8 real mounts, the node that is isolated for 10 s of every 10.3 s was evicted 29 s after its first
+isolation. It rejoined in a gap, and was evicted again 23 s later.
 
 **Left open.** Failures of under 2.5 s never add up, because a saturated machine produces them too.
 The coordinator's own losses of the disk do not add up either, since the members judge those.

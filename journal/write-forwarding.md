@@ -76,3 +76,7 @@ now have until the end of the lease. `docs/promises.md` lists that as a limit.
 The last two are second lines of defence. A dead server normally holds the lock of its receipt file
 until its replay, so the early read needs a master with an outdated view as well. A version change
 drains the transport by itself, and the server answers under either version.
+
+After the fix, 4,800 further seeds passed, 1,800 of them with live upgrades. So did a chaos run of
+200 s on 64 real mounts (seed 11, `SCALE=0.1`, `RATE=200`, 8 cores), whose longest call on a node without
+an outage took 26.5 s.

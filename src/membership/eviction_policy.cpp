@@ -32,12 +32,13 @@ std::string describe_observation(EvictionCause cause, const Timeouts& timeouts) 
       return fmt::format("no heartbeat on the disk and no answer on the network for {} ms",
                          timeouts.silence / 1ms);
     case EvictionCause::kDiskLost:
-      return fmt::format("its heartbeats have failed to reach the disk for a total of {} ms",
-                         timeouts.partial_failure / 1ms);
+      return fmt::format(
+          "its heartbeats have failed to reach the disk for {} ms, or after other failures",
+          timeouts.partial_failure / 1ms);
     case EvictionCause::kLinkFailed:
       return fmt::format(
-          "it reaches the disk, but a network link to another member has failed for a total of {} "
-          "ms",
+          "it reaches the disk, but a network link to another member has failed for {} ms, or "
+          "after other failures",
           timeouts.partial_failure / 1ms);
     case EvictionCause::kKeyRemoved:
       return "its reservation key is no longer registered on the disk";
