@@ -13,7 +13,7 @@ namespace {
 constexpr uint64_t kBucketMemorySize = 8 * kKiB;
 // On unmount, how long to wait for other nodes to release the orphans of this one.
 constexpr Duration kOrphanStopTimeout = 1s;
-// How long forwarded writes are refused after flush_all(), which precedes a live upgrade.
+// How long forwarded writes are refused after a flush, which precedes a live upgrade.
 constexpr Duration kHandoverPause = 10s;
 
 // Owns the parts of the filesystem, each of which uses only those declared before it.
@@ -78,12 +78,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
     co_return co_await log_.close();
   }
 
-  Task<Result<>> flush_all() override {
+  Task<Result<>> flush_data() override {
     co_await write_server_.pause_until(volume_.get_loop().get_time() + kHandoverPause);
-    // The commit can schedule the publication of directory times.
-    CO_TRY(co_await log_.commit());
     std::vector<Task<Result<>>> flushes;
-    flushes.push_back(sharing_.publish_all_times());
     for (const InodeId id : list_files_with_unwritten_data()) {
       flushes.push_back(synchronize_unless_freed(id));
     }
@@ -92,6 +89,16 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   [[nodiscard]] bool is_serving_writes() const override { return !write_server_.is_idle(); }
+
+  Task<Result<>> flush_all() override {
+    co_await write_server_.pause_until(volume_.get_loop().get_time() + kHandoverPause);
+    // The commit can schedule the publication of directory times.
+    CO_TRY(co_await log_.commit());
+    std::vector<Task<Result<>>> flushes;
+    flushes.push_back(sharing_.publish_all_times());
+    flushes.push_back(flush_data());
+    co_return co_await run_all(volume_.get_loop(), std::move(flushes));
+  }
 
   void save_state(SnapshotWriter& writer) const override {
     references_.save_state(writer);

@@ -56,9 +56,11 @@ class ClusterFilesystem : public Filesystem {
   // No call may be pending.
   virtual Task<Result<>> stop() = 0;
 
-  // Makes every change whose call has returned durable, including the data that exists only in the
-  // cache and the times of shared directories, and trims the log. Answers the writes that other
-  // nodes have forwarded, and refuses further ones for some seconds.
+  // Writes the data that exists only in the cache, and trims the log. Calls may continue meanwhile.
+  // Forwarded writes are refused for the next seconds.
+  virtual Task<Result<>> flush_data() = 0;
+  // Also publishes the times of shared directories, so that every change is durable. No call may be
+  // pending, since each one can schedule another publication.
   virtual Task<Result<>> flush_all() = 0;
   // While this is true, save_state() would lose forwarded writes.
   [[nodiscard]] virtual bool is_serving_writes() const = 0;
