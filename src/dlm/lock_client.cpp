@@ -33,6 +33,7 @@ LockClient::LockClient(EventLoop& loop, LockRouter& router, LockManagerOptions o
 void LockClient::visit_locks(const auto& visit) const {
   for (const auto& table : tables_) {
     if (table) {
+      prefetch_entries(*table);
       for (const auto& lock : *table) {
         visit(*lock);
       }

@@ -1,6 +1,7 @@
 #include "fs/reference_table.h"
 
 #include "base/probe.h"
+#include "dlm/lock_table.h"
 
 namespace rollfs {
 
@@ -98,13 +99,19 @@ void ReferenceTable::restore_state(SnapshotReader& reader) {
   size_t count = reader.read_count();
   references_.reserve(count);
   for (; count > 0; --count) {
-    const auto number = reader.read<RecordNumber>();
-    Reference& reference = references_[number];
+    Reference& reference = references_[reader.read<RecordNumber>()];
     reader.read_into(reference.generation, reference.count);
-    reference.open_guard = volume_.locks.restore_guard(make_lock_name(LockType::kOpen, number),
-                                                       LockMode::kProtectedRead);
-    if (!reader.require(reference.open_guard && reference.count > 0, "a reference is invalid")) {
-      return;
+  }
+  // The locks of a shard are adjacent in memory, so this order avoids a cache miss for each one.
+  std::vector<std::vector<std::pair<LockName, Reference*>>> references_by_shard(kShardCount);
+  for (auto& [number, reference] : references_) {
+    const LockName name = make_lock_name(LockType::kOpen, number);
+    references_by_shard[get_shard_index(name)].emplace_back(name, &reference);
+  }
+  for (const auto& shard_references : references_by_shard) {
+    for (const auto& [name, reference] : shard_references) {
+      reference->open_guard = volume_.locks.restore_guard(name, LockMode::kProtectedRead);
+      reader.require(reference->open_guard && reference->count > 0, "a reference is invalid");
     }
   }
 }
