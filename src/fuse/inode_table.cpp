@@ -59,7 +59,7 @@ void InodeTable::mark_freed(KernelInodeId inode) {
 
 void InodeTable::set_name(NameView name, KernelInodeId inode) {
   if (const auto found = inodes_by_name_.find(name); found != inodes_by_name_.end()) {
-    if (found->second == inode) {
+    if ((*found)->inode == inode) {
       return;
     }
     remove_name(name);
@@ -67,8 +67,16 @@ void InodeTable::set_name(NameView name, KernelInodeId inode) {
   if (get_inode(inode).is_directory) {
     remove_names(inode);
   }
-  const auto inserted = inodes_by_name_.emplace(Name{name.parent, std::string(name.text)}, inode);
-  get_inode(inode).names.push_back(&inserted.first->first);
+  insert_name({name.parent, std::string(name.text)}, inode);
+}
+
+bool InodeTable::insert_name(Name name, KernelInodeId inode) {
+  const auto [entry, is_inserted] =
+      inodes_by_name_.insert(std::make_unique<NameEntry>(NameEntry{std::move(name), inode}));
+  if (is_inserted) {
+    get_inode(inode).names.push_back(entry->get());
+  }
+  return is_inserted;
 }
 
 KernelInodeId InodeTable::remove_name(NameView name) {
@@ -76,9 +84,9 @@ KernelInodeId InodeTable::remove_name(NameView name) {
   if (found == inodes_by_name_.end()) {
     return 0;
   }
-  const KernelInodeId inode = found->second;
+  const KernelInodeId inode = (*found)->inode;
   auto& names = get_inode(inode).names;
-  names.erase(std::find(names.begin(), names.end(), &found->first));
+  names.erase(std::find(names.begin(), names.end(), found->get()));
   inodes_by_name_.erase(found);
   return inode;
 }
@@ -147,9 +155,7 @@ void InodeTable::restore_inode(SnapshotReader& reader) {
   reader.require(is_freed || inodes_by_id_.emplace(state.id, inode).second, "an inode is repeated");
   non_directory_count_ += state.is_directory ? 0 : 1;
   for (size_t count = reader.read_count(); count > 0; --count) {
-    const auto [entry, is_inserted] = inodes_by_name_.emplace(reader.read<Name>(), inode);
-    reader.require(is_inserted, "a name is repeated");
-    state.names.push_back(&entry->first);
+    reader.require(insert_name(reader.read<Name>(), inode), "a name is repeated");
   }
 }
 

@@ -3,9 +3,10 @@
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
+#include <memory>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "base/snapshot.h"
@@ -71,6 +72,9 @@ class InodeTable {
   [[nodiscard]] KernelInodeId find_inode(InodeId id) const;
   // `inode` must be below get_id_limit().
   KernelInode& get_inode(KernelInodeId inode) { return inodes_.at(inode); }
+  [[nodiscard]] const KernelInode& get_inode(KernelInodeId inode) const {
+    return inodes_.at(inode);
+  }
 
   // Raises the lookup count of `id`, which is inserted if necessary.
   Result<KernelInodeId> add_lookup(InodeId id, bool is_directory);
@@ -94,19 +98,36 @@ class InodeTable {
   [[nodiscard]] size_t get_non_directory_count() const { return non_directory_count_; }
 
  private:
+  struct NameEntry : Name {
+    KernelInodeId inode = 0;
+  };
+
+  static NameView get_key(NameView name) { return name; }
+  static NameView get_key(const std::unique_ptr<NameEntry>& entry) { return *entry; }
+
   struct Hash {
     using is_transparent = void;  // NOLINT(readability-identifier-naming)
     size_t operator()(InodeId id) const { return id.number; }
     size_t operator()(NameView name) const;
+    size_t operator()(const std::unique_ptr<NameEntry>& entry) const { return (*this)(*entry); }
   };
 
+  struct NameEqual {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    bool operator()(const auto& left, const auto& right) const {
+      return get_key(left) == get_key(right);
+    }
+  };
+
+  // Returns false if `name` is already recorded.
+  bool insert_name(Name name, KernelInodeId inode);
   void restore_inode(SnapshotReader& reader);
 
   std::deque<KernelInode> inodes_;  // Indexed by KernelInodeId.
   std::vector<KernelInodeId> unused_ids_;
   boost::unordered_flat_map<InodeId, KernelInodeId, Hash> inodes_by_id_;
-  // Node-based, because KernelInode::names points to the keys.
-  std::unordered_map<Name, KernelInodeId, Hash, std::equal_to<>> inodes_by_name_;
+  // KernelInode::names points to the entries.
+  boost::unordered_flat_set<std::unique_ptr<NameEntry>, Hash, NameEqual> inodes_by_name_;
   size_t non_directory_count_ = 0;
 };
 

@@ -12,8 +12,11 @@
 #include "fuse/handover_protocol.h"
 #include "fuse/inode_table.h"
 #include "fuse/kernel_mount.h"
+#include "fuse/manual_lease.h"
+#include "fuse/memory_filesystem.h"
 #include "fuse/process_watcher.h"
 #include "fuse/session.h"
+#include "runtime/combinators.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {
@@ -167,6 +170,37 @@ class SessionStateTest : public testing::Test {
     return reader.check_complete();
   }
 
+  // Does what a restored node does if it was fenced during the handover.
+  Task<Result<>> rejoin_and_stop() {
+    TaskScope tasks(reactor_->get_environment().loop);
+    ManualLease lease;
+    lease.set_expiry(TimePoint::max());
+    MemoryFilesystem filesystem;
+    std::optional<Result<>> serving_result;
+    WaitQueue serving_ended;
+    tasks.spawn_inline(
+        detail::store_result(session_->serve_requests(lease), serving_result, serving_ended));
+    session_->detach_filesystem({});
+    co_await session_->attach_filesystem(filesystem);
+    co_await session_->stop();
+    tasks.cancel_all();
+    co_return serving_result.value_or(Result<>());
+  }
+
+  // Returns the errno in each reply that the session has sent, by request identifier.
+  [[nodiscard]] std::map<uint64_t, int> read_replies() const {
+    std::map<uint64_t, int> error_codes;
+    const int socket = device_.second.get_descriptor();
+    for (fuse_out_header header{}; ::recv(socket, &header, sizeof(header), MSG_DONTWAIT) > 0;) {
+      Bytes body(header.len - sizeof(header));
+      EXPECT_TRUE(body.empty() || ::recv(socket, body.data(), body.size(), MSG_DONTWAIT) > 0);
+      if (header.unique != 0) {
+        error_codes[header.unique] = -header.error;
+      }
+    }
+    return error_codes;
+  }
+
   std::string state_ = fmt::format("{}{}{}", kInodeTable, kProtocol, kPendingWork);
   std::unique_ptr<Reactor> reactor_ = Reactor::create().value();
   std::pair<HandoverChannel, HandoverChannel> device_ = HandoverChannel::create_pair().value();
@@ -183,6 +217,15 @@ TEST_F(SessionStateTest, SavesWhatItRestoredAndSendsNothing) {
   expect_bytes(snapshot.bytes, state_);
   EXPECT_EQ(snapshot.descriptors.size(), 1);
   EXPECT_EQ(get_error_code(device_.second.receive_message(0s)), ETIMEDOUT);
+}
+
+TEST_F(SessionStateTest, AnswersInheritedRequestsAfterFence) {
+  ASSERT_EQ(::fcntl(device_.first.get_descriptor(), F_SETFL, O_NONBLOCK), 0);
+  ASSERT_OK(restore_session(decode_hex(state_)));
+  ASSERT_OK(reactor_->run(rejoin_and_stop()));
+  // The file of the GETATTR is not in the new filesystem, and the SETLKW waits until the stop.
+  EXPECT_EQ(read_replies(), (std::map<uint64_t, int>{{12, ESTALE}, {14, ENOTCONN}}));
+  EXPECT_EQ(session_->get_inode_table().get_inode(2).loss_count, 3) << "its lock was lost";
 }
 
 TEST_F(SessionStateTest, RejectsEveryTruncation) {
