@@ -68,16 +68,22 @@ class AssembledFilesystem final : public ClusterFilesystem {
     co_return co_await log_.close();
   }
 
-  Task<Result<>> flush_all() override {
-    // The commit can schedule the publication of directory times.
-    CO_TRY(co_await log_.commit());
+  Task<Result<>> flush_data() override {
     std::vector<Task<Result<>>> flushes;
-    flushes.push_back(sharing_.publish_all_times());
     for (const InodeId id : list_files_with_unwritten_data()) {
       flushes.push_back(synchronize_unless_freed(id));
     }
     CO_TRY(co_await run_all(volume_.get_loop(), std::move(flushes)));
     co_return co_await log_.checkpoint();
+  }
+
+  Task<Result<>> flush_all() override {
+    // The commit can schedule the publication of directory times.
+    CO_TRY(co_await log_.commit());
+    std::vector<Task<Result<>>> flushes;
+    flushes.push_back(sharing_.publish_all_times());
+    flushes.push_back(flush_data());
+    co_return co_await run_all(volume_.get_loop(), std::move(flushes));
   }
 
   void save_state(SnapshotWriter& writer) const override {

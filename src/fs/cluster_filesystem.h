@@ -53,8 +53,10 @@ class ClusterFilesystem : public Filesystem {
   // No call may be pending.
   virtual Task<Result<>> stop() = 0;
 
-  // Makes every change whose call has returned durable, including the data that exists only in the
-  // cache and the times of shared directories, and trims the log.
+  // Writes the data that exists only in the cache, and trims the log. Calls may continue meanwhile.
+  virtual Task<Result<>> flush_data() = 0;
+  // Also publishes the times of shared directories, so that every change is durable. No call may be
+  // pending, since each one can schedule another publication.
   virtual Task<Result<>> flush_all() = 0;
   // Saves what the disk does not have after flush_all(): the references and the temporary files.
   virtual void save_state(SnapshotWriter& writer) const = 0;

@@ -91,7 +91,7 @@ class RejoiningNode final : public Node {
 
   Task<Result<>> prepare_handover() override {
     CO_TRY(check_handover_allowed());
-    co_return co_await run_in_incarnation(incarnation_->get_filesystem().flush_all());
+    co_return co_await run_in_incarnation(incarnation_->get_filesystem().flush_data());
   }
 
   Task<Result<>> suspend() override {
