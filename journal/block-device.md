@@ -94,3 +94,19 @@ about speed.
 | LIO, 4 KiB | 23,732 | 0 | 8.1 s | 7 s, 6 s |
 | LIO, two paths, one failing | 10,673 | 0 | 16.9 s | 8 s, 8 s |
 | SPDK 26.01, Linux 7.3 | 8,378 | 0 | 20.8 s | 8 s, 7 s |
+
+## A false stale read
+
+A repetition of `multipath` reported one stale read: node 0 returned an old value 11.9 ms after a write
+had ended on node 1, although chrony found the clocks within 1.1 ms. Shifting the record of node 0 and
+checking again, with 1 ms of skew, located the fault:
+
+| Shift of node 0 to earlier times, in ms | -12 | 0 | 8 | 12 | 20 | 36 |
+|---|---|---|---|---|---|---|
+| Violations in that run | 48 | 6 | 2 | 0 | 0 | 0 |
+| Violations in the 4 KiB run | 0 | 0 | 0 | 0 | 8 | 66 |
+
+Four other runs are clean for 12 ms on either side of 0. This one is clean from 12 to at least 36 ms, so
+its whole record was about 24 ms late or more; a real stale read would not move that window. The recorder
+read the monotonic clock and then the Unix time once, and a delay between the two shifts a record in this
+direction. It now takes the smallest of 100 samples. The allowed skew stays at 10 ms.

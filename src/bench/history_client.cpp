@@ -2,6 +2,18 @@
 
 namespace rollfs {
 
+// A delay between the two readings makes a sample too late, and would shift the whole record
+// against those of other machines.
+WallTime HistoryRecorder::measure_wall_origin() {
+  constexpr int kSampleCount = 100;
+  WallTime origin = WallTime::max();
+  for (int index = 0; index < kSampleCount; ++index) {
+    const Duration elapsed = read_bench_clock().time_since_epoch();
+    origin = std::min<WallTime>(origin, std::chrono::system_clock::now() - elapsed);
+  }
+  return origin;
+}
+
 void HistoryRecorder::add_event(const HistoryEvent& event) {
   const std::scoped_lock lock(mutex_);
   events_.push_back(event);

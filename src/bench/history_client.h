@@ -14,15 +14,17 @@ class HistoryRecorder {
  public:
   // Returns Unix time that advances with the monotonic clock.
   [[nodiscard]] WallTime read_clock() const {
-    return wall_origin_ + (read_bench_clock() - origin_);
+    return wall_origin_ + read_bench_clock().time_since_epoch();
   }
   void add_event(const HistoryEvent& event);
   // Returns the events that were added since the previous call.
   std::vector<HistoryEvent> take_events();
 
  private:
-  TimePoint origin_ = read_bench_clock();
-  WallTime wall_origin_ = std::chrono::system_clock::now();
+  // Returns the Unix time at which the monotonic clock was 0.
+  static WallTime measure_wall_origin();
+
+  WallTime wall_origin_ = measure_wall_origin();
   std::mutex mutex_;
   std::vector<HistoryEvent> events_;
 };
