@@ -10,6 +10,8 @@ namespace {
 
 // A lock that covers one of the sectors cannot move until the whole write has completed.
 constexpr uint64_t kMaxHomeWriteSize = 32 * kKiB;
+// The disk works on the first part of a larger write while the others are still being transferred.
+constexpr uint64_t kMaxDataWriteSize = 256 * kKiB;
 constexpr uint64_t kMaxEntriesInFlight = 4;
 constexpr uint64_t kMaxStagedSize = 2 * kMiB;
 // Sectors reach home this soon, so that a later downconversion usually has nothing to write.
@@ -109,21 +111,25 @@ void WriteAheadLog::update_sector(const SectorPtr& sector, MetadataType type, By
   sector->pending_ = Metadata{type, sector->logged_.version, std::move(payload)};
 }
 
-void WriteAheadLog::stage_blocks(BlockNumber first_block, Buffer data) {
+void WriteAheadLog::stage_blocks(BlockNumber first_block, const Buffer& data) {
   CHECK(data.size() % kBlockSize == 0 && data.size() <= BlockDevice::kMaxTransferSize);
-  const auto extends_last_write = [&] {
-    const BlockChecksum& last = staged_blocks_.back().checksum;
-    return last.first_block + last.block_count == first_block &&
-           last.block_count * kBlockSize + data.size() <= kMiB;
-  };
-  if (staged_blocks_.empty() || !extends_last_write()) {
-    staged_blocks_.push_back({.checksum = {.first_block = first_block}});
+  for (size_t position = 0; position < data.size(); position += kMaxDataWriteSize) {
+    Buffer part = data.slice(position, std::min(data.size() - position, kMaxDataWriteSize));
+    const BlockNumber block = first_block + (position / kBlockSize);
+    const auto extends_last_write = [&] {
+      const BlockChecksum& last = staged_blocks_.back().checksum;
+      return last.first_block + last.block_count == block &&
+             last.block_count * kBlockSize + part.size() <= kMaxDataWriteSize;
+    };
+    if (staged_blocks_.empty() || !extends_last_write()) {
+      staged_blocks_.push_back({.checksum = {.first_block = block}});
+    }
+    StagedBlocks& staged = staged_blocks_.back();
+    staged.checksum.block_count += part.size() / kBlockSize;
+    staged.checksum.checksum = compute_checksum(part.get_span(), staged.checksum.checksum);
+    staged.data.push_back(std::move(part));
   }
-  StagedBlocks& staged = staged_blocks_.back();
-  staged.checksum.block_count += data.size() / kBlockSize;
-  staged.checksum.checksum = compute_checksum(data.get_span(), staged.checksum.checksum);
   staged_size_ += data.size();
-  staged.data.push_back(std::move(data));
   note_change();
 }
 

@@ -85,7 +85,7 @@ class WriteAheadLog {
   void mark_dirty(Serializable& object);
   void update_sector(const SectorPtr& sector, MetadataType type, Bytes payload);
   // Writes `data` to newly allocated blocks as part of the running transaction.
-  void stage_blocks(BlockNumber first_block, Buffer data);
+  void stage_blocks(BlockNumber first_block, const Buffer& data);
 
   // True if the running transaction may grow by one more operation.
   [[nodiscard]] bool has_capacity() const;
