@@ -3,7 +3,7 @@
 namespace rollfs {
 namespace {
 
-constexpr uint64_t kMaxWindowSize = 4 * kMiB;
+constexpr uint64_t kMaxWindowSize = 8 * kMiB;
 constexpr uint64_t kMaxLoadBlockCount = kMiB / kBlockSize;
 constexpr size_t kMaxLoadCount = 32;
 
