@@ -7,6 +7,8 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kAcceptRetryDelay = 100ms;
+// A further connection is closed. Twice the connections of the most initiators that a disk serves.
+constexpr size_t kMaxPendingLoginCount = 8192;
 
 Task<> authenticate_connection(Environment environment, std::unique_ptr<Connection> connection,
                                DiskAccessKey key, LoginHandler handle_login) {
@@ -31,11 +33,11 @@ Task<> accept_disk_connections(Environment environment, std::unique_ptr<Listener
   TaskScope logins(environment.loop);
   while (true) {
     Result<std::unique_ptr<Connection>> connection = co_await listener->accept();
-    if (connection) {
-      logins.spawn(authenticate_connection(environment, std::move(*connection), key, handle_login));
-    } else {
+    if (!connection) {
       log_warning("{}", connection.error().to_string());
       co_await sleep_for(environment.loop, kAcceptRetryDelay);
+    } else if (logins.get_task_count() < kMaxPendingLoginCount) {
+      logins.spawn(authenticate_connection(environment, std::move(*connection), key, handle_login));
     }
   }
 }

@@ -83,7 +83,7 @@ Result<std::vector<SlotEntry>> decode_slot_sector(const Metadata& metadata,
       return make_error(kErrorCorrupt, "malformed slot table entry: kind {}, number {}, detail {}",
                         encoded.kind.value(), entry.number, entry.detail);
     }
-    entries.push_back(entry);
+    entries.push_back(entry.kind == SlotEntryKind::kEmpty ? SlotEntry{} : entry);
   }
   entries.resize(get_entries_per_slot_sector(superblock));
   return entries;

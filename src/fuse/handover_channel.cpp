@@ -10,6 +10,8 @@ namespace {
 
 constexpr uint32_t kFrameMagic = 0x4f484652;  // "RFHO"
 constexpr uint64_t kMaxContentSize = 64 * kGiB;
+// More memory is allocated only as the content arrives, so a header alone cannot exhaust it.
+constexpr uint64_t kInitialContentSize = 32 * kMiB;
 constexpr size_t kMaxDescriptorsPerByte = 253;  // SCM_MAX_FD
 
 // The content follows. The descriptors come last, in groups that are attached to one zero byte.
@@ -89,8 +91,10 @@ Result<HandoverMessage> HandoverChannel::receive_message(Duration timeout) {
                       "the handover socket carries no valid message (magic {:#x}, size {})",
                       header.magic.value(), header.content_size.value());
   }
-  content.bytes.resize(header.content_size);
-  TRY(receive_bytes(content.bytes, content.descriptors, deadline));
+  for (size_t offset = 0; offset < header.content_size; offset = content.bytes.size()) {
+    content.bytes.resize(std::min(header.content_size.value(), kInitialContentSize + (2 * offset)));
+    TRY(receive_bytes(std::span(content.bytes).subspan(offset), content.descriptors, deadline));
+  }
   for (size_t count = 0; count < header.descriptor_count; count += kMaxDescriptorsPerByte) {
     std::array<std::byte, 1> carrier{};
     TRY(receive_bytes(carrier, content.descriptors, deadline));

@@ -19,7 +19,7 @@ class ArgumentReader {
   T read() {
     T value{};
     const size_t size = std::min(sizeof(T), remaining_.size());
-    std::memcpy(&value, remaining_.data(), size);
+    std::copy_n(remaining_.begin(), size, reinterpret_cast<std::byte*>(&value));
     remaining_ = remaining_.subspan(size);
     return value;
   }

@@ -48,10 +48,11 @@ struct RecordingHooks : LockHooks {
 class Acquisition {
  public:
   Acquisition(LockNode& node, LockName name, LockMode mode, LockQueueing queueing)
-      : scope_(node.get_loop()) {
+      : node_id_(node.get_id()), scope_(node.get_loop()) {
     scope_.spawn_inline(store_result(node.get_manager().acquire(name, mode, queueing)));
   }
 
+  [[nodiscard]] NodeId get_node_id() const { return node_id_; }
   [[nodiscard]] bool is_pending() const { return scope_.get_task_count() > 0; }
   [[nodiscard]] bool is_granted() const { return static_cast<bool>(guard_); }
   [[nodiscard]] int get_error_code() const { return error_code_; }
@@ -71,6 +72,7 @@ class Acquisition {
     }
   }
 
+  NodeId node_id_;
   LockGuard guard_;
   int error_code_ = 0;
   TaskScope scope_;
@@ -111,6 +113,11 @@ class LockFixture : public testing::Test {
     run_until_idle();
   }
   void kill_node(size_t index) {
+    for (Acquisition& acquisition : acquisitions_) {
+      if (acquisition.get_node_id() == get_node(index).get_id()) {
+        acquisition.reset();  // It must not outlive the manager.
+      }
+    }
     get_node(index).terminate();
     cluster_.evict_member(get_node(index));
   }
