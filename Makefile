@@ -6,7 +6,7 @@ JOBS ?= $(shell scripts/count-jobs.sh)
 BUILD_DIRECTORY := build/$(if $(SANITIZERS),sanitized,release)
 CTEST := ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error
 
-.PHONY: build package test-package test test-simulated demo lint format clean configure build-all
+.PHONY: build package test-package test test-simulated fuzz demo lint format clean configure build-all
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target rollfs
@@ -28,6 +28,14 @@ test: build-all
 # The tests that need neither FUSE nor privileges.
 test-simulated: build-all
 	$(CTEST) --label-exclude '^(fuse|mount)$$'
+
+# Example: make fuzz FUZZ_SECONDS=1200 FUZZ_TARGETS="log decoders"
+FUZZ_SECONDS ?= 60
+fuzz: override SANITIZERS := address,undefined,fuzzer-no-link
+fuzz: BUILD_DIRECTORY := build/fuzz
+fuzz: configure
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target rollfs_fuzzer
+	@scripts/fuzz.sh $(BUILD_DIRECTORY) $(JOBS) $(FUZZ_SECONDS) $(FUZZ_TARGETS)
 
 demo: build
 	@scripts/check-fuse.sh

@@ -4,6 +4,9 @@ add_layer(support rollfs_runtime GTest::gmock)
 add_layer(sim rollfs_runtime)
 add_layer(sim_disk rollfs_sim rollfs_disk_server)
 add_layer(sim_cluster rollfs_sim_disk rollfs_node rollfs_fsck)
+target_compile_definitions(rollfs_sim_cluster
+                           PRIVATE ROLLFS_DATA_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/data")
+add_layer(fuzz_targets rollfs_fuse rollfs_sim_cluster rollfs_support)
 
 add_test_program(base rollfs_base)
 add_test_program(runtime rollfs_sim)
@@ -27,6 +30,16 @@ add_test_program(monitor rollfs_monitor)
 add_test_program(bench rollfs_bench)
 target_compile_definitions(bench_test
                            PRIVATE ROLLFS_SCRIPT_DIRECTORY="${PROJECT_SOURCE_DIR}/scripts")
+
+add_test_program(fuzz rollfs_fuzz_targets)
+# Every build compiles the entry points, but only `make fuzz` has libFuzzer to link them with.
+add_library(fuzzer_main OBJECT fuzz_targets/main.cpp)
+target_link_libraries(fuzzer_main PUBLIC rollfs_fuzz_targets)
+if(ROLLFS_SANITIZERS MATCHES fuzzer-no-link)
+  add_executable(rollfs_fuzzer)
+  target_link_libraries(rollfs_fuzzer PRIVATE fuzzer_main)
+  target_link_options(rollfs_fuzzer PRIVATE -fsanitize=fuzzer)
+endif()
 
 add_test_program(mount rollfs_cluster)
 target_compile_definitions(mount_test PRIVATE ROLLFS_EXECUTABLE="$<TARGET_FILE:rollfs>")

@@ -13,9 +13,9 @@
 
 namespace rollfs {
 
-class FormatTest : public testing::Test {
+class FormatSamples {
  protected:
-  FormatTest() {
+  FormatSamples() {
     superblock_.volume_id = 0x1122334455667788;
     superblock_.secret.fill(std::byte{0xaa});
     for (size_t index = 0; index < superblock_.name_hash_key.size(); ++index) {
@@ -81,5 +81,7 @@ class FormatTest : public testing::Test {
                       .updates = {{0x1203200, metadata_}},
                       .blocks = {{0x2000, 3, 0x44332211}}};
 };
+
+class FormatTest : public testing::Test, protected FormatSamples {};
 
 }  // namespace rollfs

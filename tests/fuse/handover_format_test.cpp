@@ -2,14 +2,14 @@
 // them, so they never change.
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
-#include <boost/algorithm/hex.hpp>
-#include <boost/algorithm/string/erase.hpp>
 #include <future>
 
 #include "fuse/file_handle.h"
 #include "fuse/handover_protocol.h"
+#include "fuse/handover_samples.h"
 #include "fuse/inode_table.h"
 #include "fuse/kernel_mount.h"
 #include "fuse/manual_lease.h"
@@ -17,6 +17,7 @@
 #include "fuse/process_watcher.h"
 #include "fuse/session.h"
 #include "runtime/combinators.h"
+#include "support/hex.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {
@@ -26,54 +27,10 @@ using testing::HasSubstr;
 
 constexpr uint32_t kFormat = 1;
 
-constexpr std::string_view kInodeTable =
-    "04000000"
-    // The root: lookup count, number, generation, is_freed, name expiry, four counts, five flags.
-    "0100000000000000 0100000000000000 01000000 00 0000000000000000"
-    "00000000 00000000 00000000 00000000 00 01 00 00 01 00000000"
-    // A file, with the name "ab" in the root.
-    "0200000000000000 0700000000000000 03000000 00 0900000000000000"
-    "04000000 03000000 02000000 05000000 01 00 01 00 01 01000000 0100000000000000 02000000 6162"
-    // An unused identifier.
-    "0000000000000000"
-    // A freed directory.
-    "0100000000000000 0900000000000000 01000000 01 0000000000000000"
-    "00000000 00000000 00000000 00000000 00 01 00 01 00 00000000";
-
-constexpr std::string_view kProtocol = "01 26000000 23044450 10000000 00001000";
-
-// The structs of the kernel are in host byte order.
-constexpr std::string_view kPendingWork =
-    // One request: arrival time, the header of a GETATTR of inode 2, arguments.
-    "01000000 0b00000000000000 28000000 38000000 03000000 0c00000000000000 0200000000000000"
-    "00000000 00000000 00000000 00000000 10000000 00000000000000000000000000000000"
-    // The next twin sequence, and one twin: inode, offset, data, sequence.
-    "0600000000000000 01000000 0200000000000000 0010000000000000 02000000 7879 0500000000000000"
-    // One loss of stores: inode, ENOSPC, handle limit, notified handles.
-    "01000000 0200000000000000 1c000000 04000000 01000000 03000000"
-    // The inodes whose pages are being invalidated.
-    "01000000 0200000000000000"
-    // The inodes that are to be released, and one batch of one name.
-    "01000000 0200000000000000 01000000 01000000 0100000000000000 01000000 63"
-    // One lock owner: inode, is_flock, owner, file handle. One watched owner and its process.
-    "01000000 0200000000000000 00 aa00000000000000 0200000001000000"
-    "01000000 aa00000000000000 39300000"
-    // One lock call: the header of a SETLKW, its fuse_lk_in, has_changed_locks.
-    "01000000 28000000 58000000 21000000 0e00000000000000 0200000000000000"
-    "00000000 00000000 3a300000 00000000 30000000 0200000002000000 bb00000000000000"
-    "0000000000000000 0900000000000000 01000000 3a300000 00000000 00000000 00"
-    // The watched processes, each with a descriptor.
-    "01000000 39300000";
-
-Bytes decode_hex(std::string_view text) {
-  const std::string bytes = boost::algorithm::unhex(boost::erase_all_copy(std::string(text), " "));
-  return {as_bytes(bytes).begin(), as_bytes(bytes).end()};
-}
-
 std::string encode_hex(ByteSpan bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
 
 void expect_bytes(ByteSpan bytes, std::string_view expected) {
-  EXPECT_EQ(encode_hex(bytes), encode_hex(decode_hex(expected)));
+  EXPECT_EQ(encode_hex(bytes), encode_hex(parse_hex(expected)));
 }
 
 template <typename T>
@@ -110,7 +67,7 @@ TEST(HandoverFormatTest, EncodesFileHandle) {
 
 TEST(HandoverFormatTest, EncodesKernelMount) {
   constexpr std::string_view kMount = "02000000 2f6d 2a00000000000000 01";
-  Snapshot snapshot{decode_hex(kMount)};
+  Snapshot snapshot{parse_hex(kMount)};
   snapshot.descriptors.push_back(open_null_device());
   snapshot.descriptors.push_back(open_null_device());
   const int device = snapshot.descriptors.front().get();
@@ -144,7 +101,7 @@ TEST(HandoverFormatTest, EncodesAndDecodesInodeTable) {
   expect_bytes(writer.take_snapshot()->bytes, kInodeTable);
 
   InodeTable restored;
-  SnapshotReader reader(kFormat, {decode_hex(kInodeTable)});
+  SnapshotReader reader(kFormat, {parse_hex(kInodeTable)});
   restored.restore_state(reader);
   ASSERT_OK(reader.check_complete());
   EXPECT_EQ(restored.find_inode({7, 3}), 2);
@@ -209,7 +166,7 @@ class SessionStateTest : public testing::Test {
 };
 
 TEST_F(SessionStateTest, SavesWhatItRestoredAndSendsNothing) {
-  ASSERT_OK(restore_session(decode_hex(state_)));
+  ASSERT_OK(restore_session(parse_hex(state_)));
   EXPECT_OK(check_inherited_protocol(session_->get_protocol().value()));
   SnapshotWriter writer(kFormat);
   ASSERT_OK(session_->save_state(writer));
@@ -221,7 +178,7 @@ TEST_F(SessionStateTest, SavesWhatItRestoredAndSendsNothing) {
 
 TEST_F(SessionStateTest, AnswersInheritedRequestsAfterFence) {
   ASSERT_EQ(::fcntl(device_.first.get_descriptor(), F_SETFL, O_NONBLOCK), 0);
-  ASSERT_OK(restore_session(decode_hex(state_)));
+  ASSERT_OK(restore_session(parse_hex(state_)));
   ASSERT_OK(reactor_->run(rejoin_and_stop()));
   // The file of the GETATTR is not in the new filesystem, and the SETLKW waits until the stop.
   EXPECT_EQ(read_replies(), (std::map<uint64_t, int>{{12, ESTALE}, {14, ENOTCONN}}));
@@ -229,7 +186,7 @@ TEST_F(SessionStateTest, AnswersInheritedRequestsAfterFence) {
 }
 
 TEST_F(SessionStateTest, RejectsEveryTruncation) {
-  const Bytes bytes = decode_hex(state_);
+  const Bytes bytes = parse_hex(state_);
   for (size_t size = 0; size < bytes.size(); ++size) {
     EXPECT_EQ(get_error_code(restore_session(std::span(bytes).first(size))), EBADMSG) << size;
   }
@@ -258,7 +215,7 @@ TEST(HandoverProtocolTest, ChoosesCommonFormat) {
 
 TEST(HandoverChannelTest, EncodesFrame) {
   auto [sender, receiver] = HandoverChannel::create_pair().value();
-  Snapshot content{decode_hex("abcd")};
+  Snapshot content{parse_hex("abcd")};
   content.descriptors.push_back(open_null_device());
   ASSERT_OK(sender.send_message(HandoverMessageType::kNodeState, content, 0s));
   Bytes frame(23);
@@ -266,9 +223,19 @@ TEST(HandoverChannelTest, EncodesFrame) {
   expect_bytes(frame, "5246484f 04000000 01000000 0200000000000000 abcd 00");
 }
 
+TEST(HandoverChannelTest, AllocatesOnlyForContentThatArrives) {
+  auto [sender, receiver] = HandoverChannel::create_pair().value();
+  const Bytes header = parse_hex("5246484f 04000000 00000000 0000000010000000");  // 64 GiB
+  ASSERT_EQ(::send(sender.get_descriptor(), header.data(), header.size(), 0), header.size());
+  EXPECT_EQ(get_error_code(receiver.receive_message(0s)), ETIMEDOUT);
+  rusage usage{};
+  ASSERT_EQ(::getrusage(RUSAGE_SELF, &usage), 0);
+  EXPECT_LT(usage.ru_maxrss * kKiB, 4 * kGiB);
+}
+
 TEST(HandoverChannelTest, PassesMoreThanOneSocketBufferAndDescriptorGroup) {
   auto channels = HandoverChannel::create_pair().value();
-  Snapshot content{Bytes(16 * kMiB, std::byte{7})};
+  Snapshot content{Bytes(40 * kMiB, std::byte{7})};
   content.descriptors.resize(300);
   std::ranges::generate(content.descriptors, open_null_device);
   auto received =

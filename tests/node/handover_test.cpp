@@ -4,7 +4,7 @@
 #include <fstream>
 
 #include "node/handover_format.h"
-#include "node/incarnation.h"
+#include "sim_cluster/saved_node_state.h"
 #include "sim_cluster/simulated_cluster.h"
 #include "support/probe_counter.h"
 #include "support/result_matchers.h"
@@ -235,45 +235,7 @@ TEST_P(HandoverFaultTest, SurvivesAFaultAtEveryStep) {
                          {HandoverStep::kCheck, HandoverStep::kPrepare, HandoverStep::kContinue}));
 }
 
-// Each file is the state of a master with file locks, references and undelivered messages.
-class HandoverFormatTest : public HandoverTest {
- protected:
-  static std::string get_path(uint32_t format) {
-    return fmt::format("{}/node-handover-{}.bin", ROLLFS_DATA_DIRECTORY, format);
-  }
-
-  static Bytes read_state(uint32_t format) {
-    std::ifstream file(get_path(format), std::ios::binary);
-    const std::string text(std::istreambuf_iterator<char>(file), {});
-    Bytes bytes;
-    append_bytes(bytes, as_bytes(text));
-    return bytes;
-  }
-
-  // Restores `state` into an incarnation that never runs, and saves it again.
-  Result<Bytes> reencode_state(uint32_t format, Bytes state) {
-    SnapshotReader reader(format, {std::move(state)});
-    const auto encoded_superblock = reader.read<Bytes>();
-    const auto counters = reader.read<std::array<uint64_t, 2>>();
-    const auto peer_filter = reader.read<TrafficFilter>();
-    const Superblock superblock = TRY(decode_superblock(encoded_superblock));
-    SimulatedMount mount(node_.get_loop());
-    DiskSession disk = TRY(node_.run_task(node_.get_options().open_disk()));
-    const Messenger::CallHandler inspection_handler;
-    Incarnation incarnation({.environment = node_.get_process().get_environment(),
-                             .options = node_.get_options(),
-                             .kernel_cache = mount,
-                             .inspection_handler = inspection_handler,
-                             .disk = std::move(disk),
-                             .superblock = superblock});
-    TRY(incarnation.restore_state(reader));
-    TRY(reader.check_complete());
-    SnapshotWriter writer(format);
-    writer.write(encoded_superblock, counters, peer_filter);
-    TRY(incarnation.save_state(writer));
-    return writer.take_snapshot()->bytes;
-  }
-};
+using HandoverFormatTest = HandoverTest;
 
 INSTANTIATE_TEST_SUITE_P(Node, HandoverFormatTest, testing::Values(1),
                          testing::PrintToStringParamName());
@@ -281,8 +243,8 @@ INSTANTIATE_TEST_SUITE_P(Node, HandoverFormatTest, testing::Values(1),
 TEST_P(HandoverFormatTest, ReproducesTheGoldenBytes) {
   cluster_.kill_all_nodes();
   for (const uint32_t format : kHandoverFormats) {
-    const Bytes golden = read_state(format);
-    const Result<Bytes> reencoded = reencode_state(format, golden);
+    const Bytes golden = read_golden_node_state(format);
+    const Result<Bytes> reencoded = reencode_node_state(node_, format, golden);
     ASSERT_OK(reencoded);
     EXPECT_TRUE(*reencoded == golden) << "format " << format << " has changed";
   }
@@ -291,11 +253,11 @@ TEST_P(HandoverFormatTest, ReproducesTheGoldenBytes) {
 TEST_P(HandoverFormatTest, RejectsTruncatedState) {
   cluster_.kill_all_nodes();
   const uint32_t format = kHandoverFormats.back();
-  const Bytes golden = read_state(format);
+  const Bytes golden = read_golden_node_state(format);
   for (size_t cut_size = 1; cut_size < golden.size(); cut_size += 1 + (cut_size / 16)) {
     Bytes truncated = golden;
     truncated.resize(golden.size() - cut_size);
-    EXPECT_FALSE(reencode_state(format, truncated)) << cut_size;
+    EXPECT_FALSE(reencode_node_state(node_, format, truncated)) << cut_size;
   }
 }
 
@@ -321,8 +283,8 @@ TEST_P(HandoverFormatTest, DISABLED_WritesTheGoldenBytes) {
   }));
   cluster_.kill_all_nodes();
   const uint32_t format = kHandoverFormats.back();
-  std::ofstream(get_path(format), std::ios::binary)
-      << as_text(reencode_state(format, state).value());
+  std::ofstream(get_golden_node_state_path(format), std::ios::binary)
+      << as_text(reencode_node_state(node_, format, state).value());
 }
 
 }  // namespace

@@ -1,0 +1,29 @@
+// One message of each type, by channel.
+#pragma once
+
+#include "dlm/lock_codec.h"
+#include "file_locks/file_lock_codec.h"
+#include "fs/forwarding_codec.h"
+#include "membership/messages.h"
+#include "node/growth_message.h"
+#include "rpc/protocol_version.h"
+
+namespace rollfs {
+
+inline constexpr ProtocolVersion kSampleVersion = kSupportedVersions.back();
+
+// `view` has a member, which the messages name.
+std::vector<MembershipMessage> list_membership_samples(const View& view);
+std::vector<LockMessage> list_lock_samples(LockName name, uint64_t epoch);
+std::vector<FileLockMessage> list_file_lock_samples();
+std::vector<ForwardingMessage> list_forwarding_samples(InodeId file);
+std::vector<GrowthMessage> list_growth_samples();
+
+Bytes encode_sample(const MembershipMessage& message);
+Bytes encode_sample(const LockMessage& message);
+Bytes encode_sample(const ForwardingMessage& message);
+
+// Returns a view of the slots 0 to 2, each of which masters a third of the shards.
+View make_sample_view();
+
+}  // namespace rollfs

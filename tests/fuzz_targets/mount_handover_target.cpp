@@ -1,0 +1,99 @@
+// The frames and messages of a live upgrade, and the mount's state.
+#include <sys/socket.h>
+
+#include "fuse/handover_protocol.h"
+#include "fuse/handover_samples.h"
+#include "fuse/kernel_mount.h"
+#include "fuse/process_watcher.h"
+#include "fuse/session.h"
+#include "fuzz_targets/fuzz_target.h"
+#include "support/hex.h"
+
+namespace rollfs {
+namespace {
+
+constexpr uint32_t kFormat = 1;
+
+template <typename T>
+Result<> decode_content(Snapshot content) {
+  SnapshotReader reader(kFormat, std::move(content));
+  reader.read<T>();
+  return reader.check_complete();
+}
+
+Result<> receive_frame(ByteSpan input) {
+  auto [sender, receiver] = HandoverChannel::create_pair().value();
+  CHECK(::send(sender.get_descriptor(), input.data(), input.size(), MSG_DONTWAIT) >= 0);
+  sender = HandoverChannel({});
+  HandoverMessage message = TRY(receiver.receive_message(0s));
+  std::ignore = read_leading_format(message.content);
+  switch (message.type) {
+    case HandoverMessageType::kHello:
+      return decode_content<HandoverHello>(std::move(message.content));
+    case HandoverMessageType::kMountDescription:
+      return decode_content<MountDescription>(std::move(message.content));
+    case HandoverMessageType::kRefusal:
+      return decode_content<std::string>(std::move(message.content));
+    default:
+      SnapshotReader reader(kFormat, std::move(message.content));
+      reader.read<SupervisorHeader>();
+      std::ignore = KernelMount::restore_state(reader);
+      return {};
+  }
+}
+
+template <typename... Values>
+Bytes encode_frame(HandoverMessageType type, const Values&... values) {
+  SnapshotWriter writer(kFormat);
+  writer.write(values...);
+  auto [sender, receiver] = HandoverChannel::create_pair().value();
+  CHECK(sender.send_message(type, writer.take_snapshot().value(), 0s));
+  Bytes frame(kKiB);
+  frame.resize(::recv(receiver.get_descriptor(), frame.data(), frame.size(), MSG_DONTWAIT));
+  return frame;
+}
+
+// Restores `state` into a session that never runs, and saves it again.
+Result<Bytes> reencode_mount_state(ByteSpan state) {
+  const std::unique_ptr<Reactor> reactor = Reactor::create().value();
+  const auto device = HandoverChannel::create_pair().value();
+  const SharedState::Pointer shared_state = SharedState::create().value();
+  const auto session =
+      FuseSession::create(*reactor, FuseChannel(device.first.get_descriptor()), *shared_state, {})
+          .value();
+  Snapshot snapshot{concatenate_bytes(state)};
+  snapshot.descriptors.push_back(open_process(::getpid()));
+  SnapshotReader reader(kFormat, std::move(snapshot));
+  InodeTable table;
+  table.restore_state(reader);
+  TRY(reader.get_status());
+  TRY(session->restore_state(std::move(table), reader));
+  TRY(reader.check_complete());
+  SnapshotWriter writer(kFormat);
+  TRY(session->save_state(writer));
+  return writer.take_snapshot()->bytes;
+}
+
+// The state of a successor must suit the next one.
+Result<> restore_mount_state(ByteSpan input) {
+  const Bytes saved = TRY(reencode_mount_state(input));
+  CHECK(reencode_mount_state(saved));
+  return {};
+}
+
+}  // namespace
+
+FuzzTarget make_mount_handover_target() {
+  using enum HandoverMessageType;
+  return combine_targets({
+      {receive_frame,
+       {encode_frame(kHello, HandoverHello{7, "1.0", {1, 2}}),
+        encode_frame(kMountDescription, MountDescription{kFormat, "1.0", "/m", {"d", "o", "n"}}),
+        encode_frame(kRefusal, std::string("cause")),
+        encode_frame(kSupervisorState, SupervisorHeader{kFormat}, std::string("/m"))}},
+      {restore_mount_state,
+       {parse_hex(fmt::format("{}{}{}", kInodeTable, kProtocol, kPendingWork))}},
+  });
+}
+
+}  // namespace rollfs

@@ -1,0 +1,44 @@
+#include "sim_cluster/saved_node_state.h"
+
+#include <fstream>
+
+#include "node/incarnation.h"
+
+namespace rollfs {
+
+std::string get_golden_node_state_path(uint32_t format) {
+  return fmt::format("{}/node-handover-{}.bin", ROLLFS_DATA_DIRECTORY, format);
+}
+
+Bytes read_golden_node_state(uint32_t format) {
+  std::ifstream file(get_golden_node_state_path(format), std::ios::binary);
+  const std::string text(std::istreambuf_iterator<char>(file), {});
+  Bytes bytes;
+  append_bytes(bytes, as_bytes(text));
+  return bytes;
+}
+
+Result<Bytes> reencode_node_state(SimulatedNode& node, uint32_t format, Bytes state) {
+  SnapshotReader reader(format, {std::move(state)});
+  const auto encoded_superblock = reader.read<Bytes>();
+  const auto counters = reader.read<std::array<uint64_t, 2>>();
+  const auto peer_filter = reader.read<TrafficFilter>();
+  const Superblock superblock = TRY(decode_superblock(encoded_superblock));
+  SimulatedMount mount(node.get_loop());
+  DiskSession disk = TRY(node.run_task(node.get_options().open_disk()));
+  const Messenger::CallHandler inspection_handler;
+  Incarnation incarnation({.environment = node.get_process().get_environment(),
+                           .options = node.get_options(),
+                           .kernel_cache = mount,
+                           .inspection_handler = inspection_handler,
+                           .disk = std::move(disk),
+                           .superblock = superblock});
+  TRY(incarnation.restore_state(reader));
+  TRY(reader.check_complete());
+  SnapshotWriter writer(format);
+  writer.write(encoded_superblock, counters, peer_filter);
+  TRY(incarnation.save_state(writer));
+  return writer.take_snapshot()->bytes;
+}
+
+}  // namespace rollfs
