@@ -15,13 +15,32 @@ The host was shared. The same binary at 5,500/s took 3.9 cores in one run and 5.
 times within 20% of each other prove nothing. Counts of requests and context switches repeat to a few
 percent, and are given where they exist.
 
+## Result
+
+Both targets are missed on this machine. With `--scale 0.25`, in alternating runs:
+
+| | 0.1.0 | After | FUSE floor |
+|---|---|---|---|
+| Capacity, files/s, with trials of 5 s and a last one of 20 s | 2,266; 1,626; 2,059 | 3,931; 3,875; 3,875; 4,063 | 17,850 |
+| p99 at 1,250/s for 50 s, ms | 18.2; 21.3; 21.0 | 12.9; 13.2; 12.9 | |
+| Median of the files that a second node opens, ms | 15.1; 16.6; 16.4 | 10.6; 10.9; 10.0 | |
+| Context switches/s at that rate | 87,000 | 64,000 | |
+
+The capacity is 22% of the floor, and would be about 16,000/s on 32 cores. The last capacity and the
+other rows of "After" include the inode lock value and write forwarding, which are separate changes.
+
+Three more searches ended at 485, 485 (both 0.1.0) and 1,938/s (after), because the cold start failed
+their first rate twice and so became the upper bound. The search repeats a failed short trial for this
+reason, but trials of 5 s are still too short. Start it well below the expected capacity.
+
 ## Roofline
 
 | Per scratch file | Before | After | Minimum of this design |
 |---|---|---|---|
 | FUSE requests, and those that the caller waits for | 11, 9 | 7, 5 | 7, 5 |
-| Lock messages, with the 5% that a second node opens | 5.4 to 6 | the same | 3 without them |
-| Disk commands, almost all for those 5% | 1.2 | 1.2 | |
+| Lock messages in `bench scratch-shared`, 8 nodes | 3.51 | 3.46 | 3 |
+| The same with the 5% that a second node opens | 5.4 to 6 | the same | |
+| Disk commands, mostly for those 5% | not counted | 1.2 | |
 | Context switches at 1,250/s | 33.5 | 24.5 | 12 for FUSE and the arrival, 4.5 for three messages |
 
 Time goes to wakeups, not to instructions. A profile at 4,500/s, in percent of the 8 cores:
@@ -33,20 +52,21 @@ Time goes to wakeups, not to instructions. A profile at 4,500/s, in percent of t
 | Stand-in | 3 | 0.9 | 0.5 | | 1.2 | | 0.6 |
 
 That is 1.1 ms per file, or 54 us per context switch. The user time has no peak: `malloc` is first with
-1.4%, and a function of two loads takes 0.5 us. It is the cost of cold CPU caches after each wakeup. One
+1.4%, and a function of two loads takes 0.5 us. We take it for the cost of cold CPU caches after each wakeup; the machine has no hardware counters to
+confirm that. One
 daemon alone, which stays warm, needs 55 us of user time per file instead of 360 us, and that run
 takes 0.4 ms per file in all.
 
 So on 32 such cores a single node's costs would allow 80,000 files/s, and the cluster's costs allow
-29,000 without the background load and with no idle time. 40,000/s needs half the wakeups, which no
-change of policy gives: 12 of them are the kernel's FUSE protocol.
+29,000 without the background load and with no idle time. At the 70% load that the p99 permits, 40,000/s needs
+half the wakeups, which no change of policy gives: 12 of them are the arrival and the FUSE protocol.
 
 Two limits come before the CPU:
 
 - **The kernel's directory lock.** It is held exclusively through LOOKUP, the lock round trip and CREATE,
   and again through UNLINK, so each node works through the shared directory serially.
 - **The second node.** Its 5% of the files put the p99 at their own 80th percentile, and they pass
-  through about 70 wakeups in series. Their latency doubles from 20% to 65% load.
+  through an estimated 70 wakeups in series. Their median is 12 ms at 20% load and 20 ms at 65%.
 
 ## Changes
 
@@ -83,7 +103,7 @@ directory is held by a lookup that waits for the cluster lock being revoked. Onl
 lookups/s qualify, so that a writer rarely pays for a cache that saved nothing. The main job gains
 nothing: a node makes 312 calls/s on 20,000 names.
 
-A review found that `rename` moves a dentry with its timeout into a directory whose lock does not back
+The first version overlooked that `rename` moves a dentry with its timeout into a directory whose lock does not back
 it. Such a rename now waits for the expiry too.
 
 ### The collapse of a shared directory
@@ -113,7 +133,7 @@ Six idle nodes, one thread, medians of 330 files in ms, each row adding one chan
 
 | | Open on the second node | Unlink |
 |---|---|---|
-| Before | 7.72, 5.90 | 3.35, 2.32 |
+| 0.1.0 | 7.72, 5.90 | 3.35, 2.32 |
 | The other changes of this page | 6.29, 6.03 | 2.18, 1.98 |
 | Request the inode lock together with the bucket lock | 6.14, 5.75 | 1.21, 1.13 |
 | Carry a bucket of one short name in its lock value | 5.24, 5.07 | 1.21, 1.24 |
