@@ -181,6 +181,23 @@ Task<Result<>> FileData::copy_block(Inode& inode, uint64_t block, MutableByteSpa
   co_return {};
 }
 
+// Returns the whole blocks that result from writing `data` at `offset`.
+Task<Result<Buffer>> FileData::extend_to_blocks(Inode& inode, uint64_t offset, ByteSpan data) {
+  const uint64_t first_block = offset / kBlockSize;
+  const uint64_t block_count = to_block_count(offset + data.size()) - first_block;
+  Buffer blocks = Buffer::allocate(block_count * kBlockSize);
+  const MutableByteSpan output = blocks.get_mutable_span();
+  const bool has_partial_head = offset % kBlockSize != 0;
+  if (has_partial_head) {
+    CO_TRY(co_await copy_block(inode, first_block, output.first(kBlockSize)));
+  }
+  if ((offset + data.size()) % kBlockSize != 0 && (block_count > 1 || !has_partial_head)) {
+    CO_TRY(co_await copy_block(inode, first_block + block_count - 1, output.last(kBlockSize)));
+  }
+  std::ranges::copy(data, output.subspan(offset % kBlockSize).begin());
+  co_return blocks;
+}
+
 // Returns the data to write at `offset`, which is empty if the file would not change.
 Task<Result<Buffer>> FileData::merge_with_file(Inode& inode, uint64_t offset, ByteSpan original,
                                                ByteSpan modified) {
@@ -231,24 +248,18 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
       co_return false;
     }
     data = merged.get_span();
+    options.shared_data = merged;
   }
   if (!inode.xattrs.is_empty()) {
     CO_TRY(co_await remove_capabilities(inode, space_));
   }
 
-  const uint64_t first_block = offset / kBlockSize;
-  const uint64_t block_count = to_block_count(offset + data.size()) - first_block;
-  Buffer blocks = Buffer::allocate(block_count * kBlockSize);
-  const MutableByteSpan output = blocks.get_mutable_span();
-  const bool has_partial_head = offset % kBlockSize != 0;
-  if (has_partial_head) {
-    CO_TRY(co_await copy_block(inode, first_block, output.first(kBlockSize)));
+  Buffer blocks = std::move(options.shared_data);
+  if (blocks.empty() || offset % kBlockSize != 0 || data.size() % kBlockSize != 0) {
+    blocks = CO_TRY(co_await extend_to_blocks(inode, offset, data));
   }
-  if ((offset + data.size()) % kBlockSize != 0 && (block_count > 1 || !has_partial_head)) {
-    CO_TRY(co_await copy_block(inode, first_block + block_count - 1, output.last(kBlockSize)));
-  }
-  std::ranges::copy(data, output.subspan(offset % kBlockSize).begin());
-  CO_TRY(co_await put_blocks(inode, first_block, std::move(blocks), SpacePriority::kGrowth));
+  CO_TRY(
+      co_await put_blocks(inode, offset / kBlockSize, std::move(blocks), SpacePriority::kGrowth));
 
   InodeFields& fields = inode.modify_fields();
   fields.size = std::max(fields.size, offset + data.size());

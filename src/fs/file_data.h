@@ -64,6 +64,7 @@ class FileData : private LockHooks {
   Task<Result<BufferList>> read_blocks(Inode& inode, uint64_t begin, uint64_t end);
   Task<Result<>> read_extent(Inode& inode, Extent extent, Buffer& output);
   Task<Result<>> copy_block(Inode& inode, uint64_t block, MutableByteSpan output);
+  Task<Result<Buffer>> extend_to_blocks(Inode& inode, uint64_t offset, ByteSpan data);
   Task<Result<Buffer>> merge_with_file(Inode& inode, uint64_t offset, ByteSpan original,
                                        ByteSpan modified);
   Task<Result<>> put_blocks(Inode& inode, uint64_t first_block, Buffer data,

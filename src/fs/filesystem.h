@@ -78,6 +78,8 @@ struct WriteOptions {
   // If not empty, what the data was before it was modified, in the same size. Only the modified
   // bytes are then written, as by merge_changes(), and none past the end of the file.
   ByteSpan original_data;
+  // If not empty, holds exactly the data. The filesystem may keep it instead of making a copy.
+  Buffer shared_data;
 };
 
 enum class SeekTarget : uint8_t { kData, kHole };

@@ -102,7 +102,8 @@ Task<Result<Reply>> Operations::write(Request& request) {
   // The kernel derives the offset of an append from its cached size, which may be stale.
   const WriteOptions options{
       .is_append = (input.flags & O_APPEND) != 0,
-      .clears_privileges = (input.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0};
+      .clears_privileges = (input.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0,
+      .shared_data = request.share_arguments(arguments.get_remaining())};
   CO_TRY(co_await filesystem_.write(id, input.offset, arguments.get_remaining(), options));
   // A direct write bypasses the page cache, and not every kernel invalidates it.
   if (pages_.has_pages(inode)) {

@@ -40,6 +40,8 @@ class ArgumentReader {
 struct Request {
   fuse_in_header header{};
   ByteSpan arguments;
+  Buffer large_storage;            // Holds `arguments` if they are large.
+  bool is_storage_shared = false;  // `large_storage` must not be reused for another request.
   // The inode whose lookup count was raised for the reply, or 0. The increment must be undone if
   // the kernel does not get that reply.
   KernelInodeId entry_inode = 0;
@@ -48,6 +50,16 @@ struct Request {
   template <typename T>
   [[nodiscard]] T get_argument() const {
     return ArgumentReader(arguments).read<T>();
+  }
+
+  // Returns `bytes`, which are part of `arguments`, without a copy. The result keeps all of
+  // `large_storage` allocated, so it is empty unless they fill nearly all of it.
+  [[nodiscard]] Buffer share_arguments(ByteSpan bytes) {
+    if (bytes.size() <= large_storage.size() / 16 * 15 || large_storage.empty()) {
+      return {};
+    }
+    is_storage_shared = true;
+    return large_storage.slice(bytes.data() - large_storage.get_span().data(), bytes.size());
   }
 
   // True for a READ that fills the page cache, as opposed to the buffer of a read() call.

@@ -44,7 +44,8 @@ Result<RequestQueue::Iterator> RequestQueue::read_request(FuseChannel channel) {
 
 void RequestQueue::erase(Iterator request) {
   Buffer buffer = std::exchange(request->large_storage, {});
-  if (buffer.size() == kBufferSize && spare_buffers_.size() < kMaxSpareBufferCount) {
+  if (!std::exchange(request->is_storage_shared, false) && buffer.size() == kBufferSize &&
+      spare_buffers_.size() < kMaxSpareBufferCount) {
     spare_buffers_.push_back(std::move(buffer));
   }
   if (spare_requests_.size() < kMaxSpareRequestCount) {

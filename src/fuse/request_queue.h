@@ -20,9 +20,7 @@ enum class RequestState : uint8_t {
 struct PendingRequest : Request {
   RequestState state = RequestState::kWaiting;
   TimePoint arrival_time;
-  // One of these holds the arguments.
-  std::array<std::byte, 576> inline_storage;
-  Buffer large_storage;
+  std::array<std::byte, 576> inline_storage;  // Holds the arguments unless `large_storage` does.
 };
 
 // In order of arrival. Recycles its memory, and copies no large request such as a WRITE.

@@ -41,6 +41,21 @@ TEST_F(FileOperationsTest, AppliesUnalignedOverwritesFromBothNodes) {
   EXPECT_TRUE(is_same_data(read_all(files[1]), expected));
 }
 
+// The daemon caches the buffer of a large aligned request instead of a copy, so later requests must
+// not overwrite it.
+TEST_F(FileOperationsTest, KeepsTheDataOfConsecutiveLargeWrites) {
+  constexpr size_t kWriteSize = kMiB - (4 * kKiB);  // One request at any buffer alignment.
+  const FileDescriptor file = open_file(get_path(0, "file"), O_RDWR | O_CREAT);
+  std::string expected;
+  for (const size_t size : {kWriteSize, kWriteSize, kWriteSize - 1, kWriteSize, 64 * kKiB}) {
+    const std::string data = generate_data(expected.size(), size);
+    write_at(file, expected.size(), data);
+    expected += data;
+  }
+  EXPECT_TRUE(is_same_data(read_all(file), expected));
+  EXPECT_TRUE(is_same_data(read_file(get_path(1, "file")), expected));
+}
+
 TEST_F(FileOperationsTest, ReadsHolesAsZeros) {
   constexpr uint64_t kOffset = (5 * kGiB) + 7;
   write_at(open_file(get_path(0, "sparse"), O_WRONLY | O_CREAT), kOffset, "end");
