@@ -1,4 +1,4 @@
-// Clusters of this binary and release 1.0.0, which the build compiles from its recorded commit.
+// Clusters of this binary and release 1.0.1, which the build compiles from its recorded commit.
 #include <sys/file.h>
 
 #include <list>
@@ -95,7 +95,7 @@ class MixedVersionTest : public ClusterFixture {
                              std::regex("replayed the log of slot [0-9]+: [1-9]"));
   }
 
-  const Release old_{"1.0.0", ROLLFS_PREVIOUS_EXECUTABLE};
+  const Release old_{"1.0.1", ROLLFS_PREVIOUS_EXECUTABLE};
   const Release new_{ROLLFS_VERSION, ROLLFS_EXECUTABLE};
 };
 
