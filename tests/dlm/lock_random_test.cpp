@@ -6,6 +6,7 @@
 #include "base/scope_exit.h"
 #include "dlm/lock_cluster.h"
 #include "support/result_matchers.h"
+#include "support/seed_selection.h"
 
 namespace rollfs {
 namespace {
@@ -428,15 +429,11 @@ class RandomScenario {
   std::deque<RandomUser> users_;
 };
 
-uint64_t get_seed_count() {
-  const char* text = std::getenv("ROLLFS_SEED_COUNT");
-  return text != nullptr ? std::stoull(text) : 150;
-}
-
 TEST(LockRandomTest, IsSafeAndLiveDuringMembershipChanges) {
-  for (uint64_t seed = 0; seed < get_seed_count() && !HasFailure(); ++seed) {
+  const SeedSelection selection(0, 149);
+  for (const uint64_t seed : selection.get_seeds()) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    EXPECT_EQ(RandomScenario({.seed = seed}).run_scenario(), "");
+    ASSERT_EQ(RandomScenario({.seed = seed}).run_scenario(), "");
   }
   for (const char* probe :
        {"dlm.release_crossed_grant", "dlm.grant_during_downconversion", "dlm.message_deferred",
@@ -444,14 +441,14 @@ TEST(LockRandomTest, IsSafeAndLiveDuringMembershipChanges) {
         "dlm.rebuild_finished_by_departure", "dlm.proxy_report_used", "dlm.proxy_report_replaced",
         "dlm.provisional_holder_removed", "dlm.delayed_message_dropped", "dlm.mirror_synchronized",
         "dlm.grant_awaits_mirror_removal", "dlm.mirror_update_from_old_assignment"}) {
-    EXPECT_TRUE(get_probe_counts().contains(probe)) << probe;
+    EXPECT_TRUE(!selection.is_default() || get_probe_counts().contains(probe)) << probe;
   }
 }
 
 TEST(LockRandomTest, LosesNoValueWithoutFaults) {
-  for (uint64_t seed = 0; seed < get_seed_count() && !HasFailure(); ++seed) {
+  for (const uint64_t seed : SeedSelection(0, 149).get_seeds()) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    EXPECT_EQ(RandomScenario({.seed = seed, .has_faults = false}).run_scenario(), "");
+    ASSERT_EQ(RandomScenario({.seed = seed, .has_faults = false}).run_scenario(), "");
   }
 }
 

@@ -6,6 +6,7 @@
 #include "sim_cluster/simulated_cluster.h"
 #include "support/probe_counter.h"
 #include "support/result_matchers.h"
+#include "support/seed_selection.h"
 
 namespace rollfs {
 namespace {
@@ -231,13 +232,13 @@ class FileLockScenario {
 
 TEST(FileLockRandomTest, MatchesTheModelDuringFailures) {
   const ProbeCounter probes;
-  const char* seed_count = std::getenv("ROLLFS_SEED_COUNT");
-  for (uint64_t seed = 0; seed < std::stoull(seed_count ? seed_count : "20"); ++seed) {
+  const SeedSelection selection(0, 19);
+  for (const uint64_t seed : selection.get_seeds()) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     ASSERT_EQ(FileLockScenario(seed).run_scenario(), "");
   }
   for (const char* name : {"file_locks.waited", "file_locks.holders_unknown", "node.rejoined"}) {
-    EXPECT_GT(probes.get_count(name), 0) << name;
+    EXPECT_TRUE(!selection.is_default() || probes.get_count(name) > 0) << name;
   }
 }
 

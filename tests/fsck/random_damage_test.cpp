@@ -1,17 +1,13 @@
-// ROLLFS_SIMULATION_SEEDS=FIRST-LAST, or one seed, replaces the default seeds.
-#include <cstdlib>
-
-#include "base/parse.h"
-#include "base/probe.h"
+// Random damage to the metadata, followed by a repair.
 #include "fsck/sample_volume.h"
 #include "fsck/volume_editor.h"
+#include "support/probe_counter.h"
 #include "support/required_value.h"
 #include "support/result_matchers.h"
+#include "support/seed_selection.h"
 
 namespace rollfs {
 namespace {
-
-constexpr std::string_view kDefaultSeeds = "1-24";
 
 Result<> repair_and_verify(SampleVolume& volume, bool verifies_files) {
   const RepairReport report = TRY(volume.repair());
@@ -41,20 +37,14 @@ Result<> repair_after_mounting(SampleVolume& volume, uint64_t /*seed*/) {
 }
 
 void run_seeds(Result<> (*run_scenario)(SampleVolume&, uint64_t)) {
-  const char* selection = std::getenv("ROLLFS_SIMULATION_SEEDS");
-  const std::string_view seeds = selection != nullptr ? selection : kDefaultSeeds;
-  const auto first_seed = parse_integer<uint64_t>(seeds.substr(0, seeds.find('-')));
-  const auto last_seed = parse_integer<uint64_t>(seeds.substr(seeds.find('-') + 1));
-  ASSERT_TRUE(first_seed && last_seed) << "invalid seed range " << seeds;
-  for (uint64_t seed = *first_seed; seed <= *last_seed; ++seed) {
+  const SeedSelection selection(1, 24);
+  for (const uint64_t seed : selection.get_seeds()) {
     SampleVolume volume(seed);
     volume.add_random_damage(std::array<size_t, 7>{1, 1, 2, 3, 5, 8, 30}.at(seed % 7));
     fmt::print(stderr, "seed {}: {}\n", seed, volume.get_damage().description);
     EXPECT_OK(run_scenario(volume, seed)) << "reproduce with ROLLFS_SIMULATION_SEEDS=" << seed;
   }
-  for (const auto& [name, count] : get_probe_counts()) {
-    fmt::print("probe {}: {}\n", name, count);
-  }
+  print_probe_counts();
 }
 
 TEST(RandomDamageTest, RepairKeepsUndamagedFiles) { run_seeds(repair_before_mounting); }

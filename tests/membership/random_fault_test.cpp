@@ -1,8 +1,8 @@
 // Seeded schedules of overlapping faults. TestCluster checks safety; this checks convergence.
-#include "base/parse.h"
 #include "base/probe.h"
 #include "membership/suspicion.h"
 #include "support/result_matchers.h"
+#include "support/seed_selection.h"
 #include "test_cluster.h"
 
 namespace rollfs {
@@ -90,14 +90,12 @@ void run_schedule(uint64_t seed) {
 }
 
 TEST(RandomFaultTest, KeepsInvariantsAndConverges) {
-  const char* selection = std::getenv("ROLLFS_SIMULATION_SEEDS");
-  const std::string_view seeds = selection != nullptr ? selection : "1-100";
-  const uint64_t first_seed = parse_integer<uint64_t>(seeds.substr(0, seeds.find('-'))).value();
-  const uint64_t last_seed = parse_integer<uint64_t>(seeds.substr(seeds.find('-') + 1)).value();
-  for (uint64_t seed = first_seed; seed <= last_seed && !HasFailure(); ++seed) {
+  const SeedSelection selection(1, 100);
+  for (const uint64_t seed : selection.get_seeds()) {
     run_schedule(seed);
+    ASSERT_FALSE(HasFailure()) << "reproduce with ROLLFS_SIMULATION_SEEDS=" << seed;
   }
-  if (selection == nullptr) {
+  if (selection.is_default()) {
     for (const char* probe :
          {"cold_start_lost", "cold_start_recovery", "coordinator_preempted", "disk_retry",
           "evicted.disk_lost", "evicted.link_failed", "evicted.process_dead", "evicted.silent",

@@ -1,35 +1,24 @@
-// ROLLFS_SIMULATION_SEEDS=FIRST-LAST, or one seed, replaces the default seeds.
+// Whole clusters under random load and faults.
 #include "node/cluster_simulation.h"
 
-#include <cstdlib>
-
-#include "base/parse.h"
-#include "base/probe.h"
+#include "support/probe_counter.h"
 #include "support/result_matchers.h"
+#include "support/seed_selection.h"
 
 namespace rollfs {
 namespace {
 
-constexpr std::string_view kDefaultSeeds = "1-36";
-
 TEST(ClusterSimulationTest, KeepsItsPromisesUnderRandomFaults) {
-  const char* selection = std::getenv("ROLLFS_SIMULATION_SEEDS");
-  const std::string_view seeds = selection != nullptr ? selection : kDefaultSeeds;
-  const auto first_seed = parse_integer<uint64_t>(seeds.substr(0, seeds.find('-')));
-  const auto last_seed = parse_integer<uint64_t>(seeds.substr(seeds.find('-') + 1));
-  ASSERT_TRUE(first_seed && last_seed) << "invalid seed range " << seeds;
-
+  const SeedSelection selection(1, 36);
   // The default seeds must be decided completely, whatever that costs.
-  const size_t max_state_count = (selection == nullptr ? 50 : 1) * kDefaultMaxStateCount;
-  for (uint64_t seed = *first_seed; seed <= *last_seed; ++seed) {
+  const size_t max_state_count = (selection.is_default() ? 50 : 1) * kDefaultMaxStateCount;
+  for (const uint64_t seed : selection.get_seeds()) {
     fmt::print(stderr, "seed {}\n", seed);  // Also identifies the seed of a crash.
     EXPECT_OK(run_cluster_simulation(seed, max_state_count))
         << "reproduce with ROLLFS_SIMULATION_SEEDS=" << seed;
   }
-  for (const auto& [name, count] : get_probe_counts()) {
-    fmt::print("probe {}: {}\n", name, count);
-  }
-  if (selection == nullptr) {
+  print_probe_counts();
+  if (selection.is_default()) {
     EXPECT_FALSE(get_probe_counts().contains("history.object_undecided"));
     // One seed in 64 fills a slot table, and about half of those make the reclaim lag.
     for (uint64_t seed = 71; seed < 512 && !get_probe_counts().contains("fs.creation_throttled");

@@ -1,5 +1,7 @@
-// Probe counts relative to the start of a test.
+// Probe counts in tests.
 #pragma once
+
+#include <fmt/format.h>
 
 #include "base/probe.h"
 
@@ -22,5 +24,11 @@ class ProbeCounter {
 
   Counts initial_counts_ = get_probe_counts();
 };
+
+inline void print_probe_counts() {
+  for (const auto& [name, count] : get_probe_counts()) {
+    fmt::print("probe {}: {}\n", name, count);
+  }
+}
 
 }  // namespace rollfs
