@@ -49,13 +49,26 @@ class DamageTest : public FilesystemTest, public testing::WithParamInterface<uin
 INSTANTIATE_TEST_SUITE_P(Offsets, DamageTest, testing::Values(8, 40));
 
 TEST_P(DamageTest, Inode) {
+  require_value(get_node(0).link_file("/directory/file", "/link"));
   damage_record(file_.number);
+  const auto read_record = [&] {
+    const Superblock& superblock = cluster_->get_superblock();
+    return cluster_->get_disk().read_image(superblock.get_record_offset(file_.number),
+                                           superblock.sector_size);
+  };
+  const Bytes damaged_record = read_record();
   EXPECT_EQ(get_error_code(get_node(0).read_file("/directory/file")), kErrorCorrupt);
   EXPECT_EQ(get_error_code(get_node(0).get_attributes("/directory/file")), kErrorCorrupt);
   EXPECT_EQ(require_value(get_node(0).list_directory("/directory")).size(), 1);
   EXPECT_OK(get_node(1).unlink_file("/directory/file"));
+  EXPECT_EQ(get_error_code(get_node(0).get_attributes("/directory/file")), ENOENT);
   EXPECT_OK(get_node(0).remove_directory("/directory"));
+  EXPECT_EQ(get_error_code(get_node(1).read_file("/link")), kErrorCorrupt);
   expect_rest_usable();
+  // The link count is unknown, so the record must stay allocated, where fsck reads it.
+  EXPECT_EQ(read_record(), damaged_record);
+  EXPECT_THAT(require_value(cluster_->check_volume()).problems,
+              testing::Contains(testing::StartsWith(fmt::format("record {}: ", file_.number))));
 }
 
 TEST_P(DamageTest, ExtentNode) {

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "base/probe.h"
 #include "format/acl.h"
 #include "support/acl_value.h"
 #include "support/required_value.h"
@@ -223,21 +224,32 @@ Result<> SampleVolume::use_damaged_volume() {
     cluster_.advance_clock(kCheckpointTime);
   }
   for (size_t index = 0; index < 2; ++index) {
-    SimulatedNode& node = cluster_.get_node(index);
-    if (node.is_running()) {
-      const NodeStatus status = node.get_status();
-      if (!status.last_error.empty()) {
-        return make_error(EIO, "{} lost its membership: {}", node.get_host(), status.last_error);
-      }
-      // Only a repair ends the recovery of a damaged log, and the last member waits for it.
-      if (damage_.has_damaged_log && !status.view->recoveries.empty()) {
-        node.kill();
-      } else {
-        TRY(check_returned(node.stop()));
-      }
+    if (cluster_.get_node(index).is_running()) {
+      TRY(stop_node(index));
     }
   }
   return {};
+}
+
+Result<> SampleVolume::stop_node(size_t index) {
+  SimulatedNode& node = cluster_.get_node(index);
+  const NodeStatus status = node.get_status();
+  if (!status.last_error.empty()) {
+    return make_error(EIO, "{} lost its membership: {}", node.get_host(), status.last_error);
+  }
+  // Only a repair ends the recovery of a damaged log. The last member waits for that, and must
+  // report its own timeout.
+  const bool may_time_out =
+      status.view->members.size() == 1 &&
+      std::ranges::any_of(status.view->recoveries, [&](const PendingRecovery& recovery) {
+        return damage_.log_slots.contains(recovery.id.slot);
+      });
+  const Result<> result = node.stop();
+  if (may_time_out && !result && result.error().message.starts_with("cannot leave cleanly")) {
+    count_probe("damage.unmount_timed_out");
+    return {};
+  }
+  return check_returned(result);
 }
 
 void SampleVolume::interrupt_repair(uint64_t write_count) {
@@ -290,7 +302,7 @@ bool SampleVolume::is_damaged(const std::string& path) const {
     return damage_.inodes.contains(entry.second->id.number);
   };
   return has_damaged_owner(*expected_.find(path)) ||
-         (path.starts_with("/recent") && damage_.has_damaged_log);
+         (path.starts_with("/recent") && !damage_.log_slots.empty());
 }
 
 bool SampleVolume::has_damaged_ancestor(std::string path) const {

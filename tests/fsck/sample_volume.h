@@ -53,6 +53,7 @@ class SampleVolume {
   Result<> verify_undamaged_files();
 
  private:
+  Result<> stop_node(size_t index);
   uint64_t generate_below(uint64_t limit);
   std::string generate_data(size_t size);
   void add_random_file(const std::string& path);

@@ -17,6 +17,7 @@ struct Structure {
   uint64_t offset = 0;
   size_t size = 0;
   RecordNumber owner = 0;  // The inode, if there is one.
+  SlotIndex slot = 0;      // Of a log.
 };
 
 using StructuresByType = std::map<std::string, std::vector<Structure>>;
@@ -54,6 +55,10 @@ class StructureFinder {
     structures_[type].push_back({offset, superblock_.sector_size, owner});
   }
 
+  void add_log_sector(const std::string& type, uint64_t offset, SlotIndex slot) {
+    structures_[type].push_back({.offset = offset, .size = superblock_.sector_size, .slot = slot});
+  }
+
   void add_written_sectors(const std::string& type, uint64_t offset) {
     for (; read_sector(offset); offset += superblock_.sector_size) {
       add_sector(type, offset);
@@ -75,14 +80,16 @@ class StructureFinder {
     add_sector("heartbeat", superblock_.get_heartbeat_offset(slot));
     add_sector("slot_header", superblock_.get_slot_header_offset(slot));
     add_written_sectors("slot_table", superblock_.get_slot_table_offset(slot));
-    add_sector("log_header", superblock_.get_log_offset(slot));
+    add_log_sector("log_header", superblock_.get_log_offset(slot), slot);
     const LogHeader header =
         decode_log_header(read_sector(superblock_.get_log_offset(slot)).value(), superblock_)
             .value();
     for (uint64_t index = 0; index < 16 && header.log_id != LogHeader::kClosed; ++index) {
-      add_sector("log_entry", get_log_ring_offset(superblock_, slot) +
-                                  ((header.tail_position + (index * superblock_.sector_size)) %
-                                   get_log_ring_size(superblock_)));
+      add_log_sector("log_entry",
+                     get_log_ring_offset(superblock_, slot) +
+                         ((header.tail_position + (index * superblock_.sector_size)) %
+                          get_log_ring_size(superblock_)),
+                     slot);
     }
   }
 
@@ -158,11 +165,17 @@ class DamageGenerator {
     }
     disk_.write_image(target.offset, bytes);
     count_probe(fmt::format("damage.{}.{}", type, kind));
-    record.inodes.insert(target.owner);
-    record.has_damaged_log |= type.starts_with("log_");
+    const bool has_valid_envelope =
+        decode_metadata(bytes, superblock_.volume_id, target.offset).has_value();
+    // If a log has made a free record an inode, replay overwrites any older valid content.
+    if (type != "free_record" || !has_valid_envelope) {
+      record.inodes.insert(target.owner);
+    }
+    if (type.starts_with("log_")) {
+      record.log_slots.insert(target.slot);
+    }
     // A damaged log or view can make a node use stale metadata.
-    record.is_detectable &= !type.starts_with("log_") && type != "view" &&
-                            !decode_metadata(bytes, superblock_.volume_id, target.offset);
+    record.is_detectable &= !type.starts_with("log_") && type != "view" && !has_valid_envelope;
     record.description +=
         fmt::format("{} of {} at {} (inode {}); ", kind, type, target.offset, target.owner);
     return true;

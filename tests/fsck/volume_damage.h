@@ -14,8 +14,8 @@ using OldSectors = std::map<uint64_t, Bytes>;
 
 struct DamageRecord {
   std::set<RecordNumber> inodes;  // The owners of the damaged structures.
-  bool has_damaged_log = false;
-  bool is_detectable = true;  // No damaged structure has a valid envelope.
+  std::set<SlotIndex> log_slots;  // The slots whose log is damaged.
+  bool is_detectable = true;      // No damaged structure has a valid envelope.
   std::string description;
 };
 

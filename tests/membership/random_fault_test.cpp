@@ -1,6 +1,5 @@
 // Seeded schedules of overlapping faults. TestCluster checks safety; this checks convergence.
 #include "base/probe.h"
-#include "membership/suspicion.h"
 #include "support/result_matchers.h"
 #include "support/seed_selection.h"
 #include "test_cluster.h"
@@ -9,6 +8,7 @@ namespace rollfs {
 namespace {
 
 constexpr size_t kMaxNodeCount = 7;
+constexpr Duration kMaxProbation = 32s;  // As docs/membership.md states.
 
 void inject_fault(TestCluster& cluster, Random& random, size_t node_count) {
   const size_t index = random.generate_below(node_count);
@@ -69,8 +69,10 @@ void run_schedule(uint64_t seed) {
   TestCluster cluster(
       {.node_count = node_count, .seed = seed, .slot_count = kMaxNodeCount, .rejoins = true});
   Random& random = cluster.get_simulator().get_random();
+  std::vector<double> clock_rates;
   for (const size_t index : cluster.get_all_indexes()) {
-    cluster.get_node(index).process.set_clock_rate(0.95 + (0.01 * random.generate_below(11)));
+    clock_rates.push_back(0.95 + (0.01 * random.generate_below(11)));
+    cluster.get_node(index).process.set_clock_rate(clock_rates.back());
     cluster.start_node(index);
   }
   for (int step = 0; step < 60; ++step) {
@@ -81,9 +83,14 @@ void run_schedule(uint64_t seed) {
   }
   repair_faults(cluster);
   ASSERT_TRUE(cluster.wait_for_members(cluster.get_all_indexes(), 70s));
+  size_t coordinator_index = 0;
+  while (cluster.get_node(coordinator_index).get_id() != cluster.get_view(0).coordinator) {
+    ++coordinator_index;
+  }
+  const auto probation = kMaxProbation / clock_rates.at(coordinator_index);
   ASSERT_TRUE(cluster.wait_until(
       [&] { return std::ranges::none_of(cluster.get_view(0).members, &Member::is_suspect); },
-      SuspicionTracker::kMaxProbation * 100 / 95 + 1s));  // On the slowest clock.
+      std::chrono::duration_cast<Duration>(probation) + 1s));
   const uint64_t epoch = cluster.get_view(0).epoch;
   cluster.run_for(20s);
   EXPECT_EQ(cluster.read_view().epoch, epoch);

@@ -188,6 +188,11 @@ TEST_P(MassDeletionTest, FullVolumeRecoversAfterDeletingNodeIsInterrupted) {
   ASSERT_GE((file_count * kFileSize) + (32 * kMiB), get_initial_free_size());
 
   const std::multiset<std::string> names = list_directory(get_path(1, "files"));
+  // The files whose write failed with ENOSPC are empty.
+  std::map<std::string, size_t> sizes;
+  for (const std::string& name : names) {
+    sizes[name] = get_attributes(get_path(1, "files") / name).st_size;
+  }
   std::atomic<size_t> deleted_count = 0;
   size_t synced_count = 0;
   std::atomic<bool> is_interrupting = false;
@@ -218,7 +223,10 @@ TEST_P(MassDeletionTest, FullVolumeRecoversAfterDeletingNodeIsInterrupted) {
   EXPECT_GE(missing_count, GetParam() == "kill" ? synced_count : deleted_count.load());
   EXPECT_LE(missing_count, deleted_count + 1);
   EXPECT_TRUE(std::equal(remaining_names.rbegin(), remaining_names.rend(), names.rbegin()));
+  // A lost unlink is lost entirely, so its file is intact.
+  const std::string data = generate_data(1, kFileSize);
   for (const std::string& name : remaining_names) {
+    ASSERT_TRUE(read_file(get_path(2, "files") / name) == data.substr(0, sizes.at(name))) << name;
     ASSERT_SYSCALL(::unlink((get_path(2, "files") / name).c_str()));
   }
   ASSERT_SYSCALL(::rmdir(get_path(2, "files").c_str()));

@@ -101,6 +101,13 @@ struct InjectedFault {
   Duration duration;
 };
 
+// A pause that began while a live upgrade held back the calls of its node.
+struct UpgradePause {
+  size_t node_index;
+  Duration start_time;
+  std::optional<Duration> end_time;
+};
+
 class ClusterSimulation {
  public:
   explicit ClusterSimulation(const Configuration& configuration)
@@ -296,8 +303,7 @@ class ClusterSimulation {
         fmt::format("{} on node {} for {} ms", get_fault_name(fault), node_index, duration / 1ms));
     if (fault == Fault::kPauseNode &&
         cluster_.get_node(node_index).get_handover_step() >= HandoverStep::kDrain) {
-      const Duration now = simulator_.get_elapsed_time();
-      upgrade_pauses_.emplace_back(node_index, now, now + duration);
+      upgrade_pauses_.push_back({node_index, simulator_.get_elapsed_time()});
     }
     faults_.inject_fault(fault, node_index, duration);
     injected_faults_.push_back({fault, node_index, duration});
@@ -305,6 +311,9 @@ class ClusterSimulation {
 
   void heal_faults() {
     add_event("heal");
+    for (UpgradePause& pause : upgrade_pauses_) {
+      pause.end_time = pause.end_time.value_or(simulator_.get_elapsed_time());
+    }
     faults_.heal_faults();
   }
 
@@ -399,9 +408,11 @@ class ClusterSimulation {
   [[nodiscard]] Duration get_stall(const Operation& operation) const {
     Duration stall = operation.response_time - operation.invocation_time;
     for (const auto& [node_index, start_time, end_time] : upgrade_pauses_) {
-      if (nodes_[node_index].has_incarnation(operation.incarnation) &&
+      const Duration pause_duration = end_time.value_or(start_time) - start_time;
+      if (pause_duration >= Timeouts().silence &&
+          nodes_[node_index].has_incarnation(operation.incarnation) &&
           operation.invocation_time <= start_time && operation.response_time >= end_time) {
-        stall -= end_time - start_time;
+        stall -= pause_duration;
       }
     }
     return stall;
@@ -465,8 +476,7 @@ class ClusterSimulation {
   std::vector<InjectedFault> injected_faults_;  // Of the current episode.
   // The bound on stalls applies to one fault at a time.
   std::vector<std::pair<Duration, Duration>> compound_fault_intervals_;
-  // The node, start and end of each pause that began while a live upgrade held its calls back.
-  std::vector<std::tuple<size_t, Duration, Duration>> upgrade_pauses_;
+  std::vector<UpgradePause> upgrade_pauses_;
 };
 
 }  // namespace

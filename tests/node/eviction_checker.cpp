@@ -34,6 +34,21 @@ std::optional<Duration> get_eviction_timeout(Fault fault) {
   }
 }
 
+bool can_fail_link(Fault fault, bool involves_faulty_node, bool is_heartbeat) {
+  switch (fault) {
+    case Fault::kPartition:
+    case Fault::kOneWayPartition:
+      return !is_heartbeat;
+    case Fault::kIsolateNode:
+      return involves_faulty_node && !is_heartbeat;
+    case Fault::kPauseDiskOfNode:
+    case Fault::kLoseDiskOfNode:
+      return involves_faulty_node && is_heartbeat;
+    default:
+      return involves_faulty_node;
+  }
+}
+
 }  // namespace
 
 void EvictionChecker::record_members() {
@@ -54,8 +69,10 @@ void EvictionChecker::record_single_fault(Fault fault, size_t node_index, Durati
   }
   const std::optional<Duration> timeout = get_eviction_timeout(fault);
   const Duration start_time = cluster_.get_simulator().get_elapsed_time() - duration;
+  const std::vector<Link> links = list_links(fault, node_index);
   if (fault == Fault::kCrashHost) {
-    accumulate_failure(start_time, std::min(duration, Timeouts().silence) + kMaxDetectionLag);
+    accumulate_failure(links, start_time,
+                       std::min(duration, Timeouts().silence) + kMaxDetectionLag);
   }
   if (!timeout) {
     return;
@@ -64,7 +81,8 @@ void EvictionChecker::record_single_fault(Fault fault, size_t node_index, Durati
                               (fault == Fault::kIsolateNode && deadlines_.size() == 2);
   // The eviction ends a failure, unless the victim can rejoin and fail its links again.
   const Duration failure_duration = is_either_side ? duration : std::min(duration, *timeout);
-  const bool is_overdue = accumulate_failure(start_time, failure_duration + kMaxDetectionLag);
+  const bool is_overdue =
+      accumulate_failure(links, start_time, failure_duration + kMaxDetectionLag);
   if (duration + kMaxDetectionLag < *timeout) {
     if (!is_overdue) {
       return;
@@ -80,7 +98,8 @@ void EvictionChecker::record_single_fault(Fault fault, size_t node_index, Durati
 
 void EvictionChecker::record_compound_fault(Duration duration) {
   std::ranges::fill(expected_ids_, std::nullopt);
-  const bool is_overdue = accumulate_failure(cluster_.get_simulator().get_elapsed_time() - duration,
+  const bool is_overdue = accumulate_failure(list_links(std::nullopt, 0),
+                                             cluster_.get_simulator().get_elapsed_time() - duration,
                                              duration + kMaxDetectionLag);
   if (is_overdue || duration + kMaxDetectionLag >= Timeouts().silence) {
     for (size_t index = 0; index < deadlines_.size(); ++index) {
@@ -89,17 +108,37 @@ void EvictionChecker::record_compound_fault(Duration duration) {
   }
 }
 
-bool EvictionChecker::accumulate_failure(Duration start_time, Duration duration) {
+std::vector<EvictionChecker::Link> EvictionChecker::list_links(std::optional<Fault> fault,
+                                                               size_t node_index) const {
+  std::vector<Link> links;
+  for (size_t second = 0; second < deadlines_.size(); ++second) {
+    for (size_t first = 0; first <= second; ++first) {
+      if (!fault || can_fail_link(*fault, first == node_index || second == node_index,
+                                  /*is_heartbeat=*/first == second)) {
+        links.emplace_back(first, second);
+      }
+    }
+  }
+  return links;
+}
+
+bool EvictionChecker::accumulate_failure(const std::vector<Link>& links, Duration start_time,
+                                         Duration duration) {
   if (duration < kMinCountedFailure) {
     return false;
   }
+  const Duration end_time = start_time + duration;
   // Negative if this failure starts while the coordinator may still see the previous one.
-  const Duration gap = start_time - std::exchange(failure_end_time_, start_time + duration);
-  outage_duration_ = duration + (gap <= kMaxOutageGap ? outage_duration_ + gap : Duration{});
-  accumulated_duration_ =
-      duration + std::max(accumulated_duration_ - std::max(gap, Duration{}), Duration{});
-  return accumulated_duration_ >= kMaxAccumulatedFailure ||
-         (outage_duration_ >= kMaxOutage && duration >= kMinFailureInOutage);
+  const Duration gap = start_time - outage_.end_time;
+  outage_ = {end_time, duration + (gap <= kMaxOutageGap ? outage_.duration + gap : Duration{})};
+  bool is_overdue = outage_.duration >= kMaxOutage && duration >= kMinFailureInOutage;
+  for (const Link& link : links) {
+    FailureSum& sum = link_sums_[link];
+    const Duration working_duration = std::max(start_time - sum.end_time, Duration{});
+    sum = {end_time, duration + std::max(sum.duration - working_duration, Duration{})};
+    is_overdue |= sum.duration >= kMaxAccumulatedFailure;
+  }
+  return is_overdue;
 }
 
 void EvictionChecker::allow_eviction(size_t node_index) {

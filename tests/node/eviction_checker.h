@@ -2,6 +2,8 @@
 // faults that preceded it.
 #pragma once
 
+#include <map>
+
 #include "node/fault_injector.h"
 
 namespace rollfs {
@@ -25,18 +27,27 @@ class EvictionChecker {
   }
 
  private:
+  // Two node indexes, the lower first. The heartbeat of a node is its link to itself.
+  using Link = std::pair<size_t, size_t>;
+
+  // An upper bound of what the coordinator has added up by `end_time`.
+  struct FailureSum {
+    Duration end_time{};
+    Duration duration{};
+  };
+
   void allow_eviction(size_t node_index);
-  // Records that the coordinator may have seen a failure for `duration` from `start_time` on.
-  // Returns true if that and the earlier ones can add up to an eviction.
-  bool accumulate_failure(Duration start_time, Duration duration);
+  // Returns the links that `fault` can fail, or all links without a fault.
+  [[nodiscard]] std::vector<Link> list_links(std::optional<Fault> fault, size_t node_index) const;
+  // Records that the coordinator may have seen `links` fail for `duration` from `start_time` on.
+  // Returns true if that and the earlier failures can add up to an eviction.
+  bool accumulate_failure(const std::vector<Link>& links, Duration start_time, Duration duration);
 
   SimulatedCluster& cluster_;
   std::vector<std::optional<NodeId>> expected_ids_;  // Empty where any incarnation is valid.
   std::vector<Duration> deadlines_;
-  // Upper bounds of what the coordinator has added up by `failure_end_time_`.
-  Duration failure_end_time_{};
-  Duration outage_duration_{};
-  Duration accumulated_duration_{};
+  FailureSum outage_;
+  std::map<Link, FailureSum> link_sums_;
 };
 
 }  // namespace rollfs

@@ -1,0 +1,54 @@
+// EvictionChecker must allow an eviction only where docs/membership.md does.
+#include "node/eviction_checker.h"
+
+#include <gtest/gtest.h>
+
+namespace rollfs {
+namespace {
+
+class EvictionCheckerTest : public testing::Test {
+ protected:
+  // Returns true if a fault that starts 5 s after the previous one may evict its node.
+  bool allows_eviction(Fault fault, size_t node_index, Duration duration) {
+    cluster_.advance_clock(5s + duration);
+    checker_.record_members();
+    checker_.record_single_fault(fault, node_index, duration);
+    return checker_.is_eviction_allowed(node_index, cluster_.get_simulator().get_elapsed_time());
+  }
+
+  // A third such failure of the same link or heartbeat exceeds the limit of 30 s.
+  void record_two_failures(Fault fault, size_t node_index) {
+    ASSERT_FALSE(allows_eviction(fault, node_index, 12s));
+    ASSERT_FALSE(allows_eviction(fault, node_index, 12s));
+  }
+
+  SimulatedCluster cluster_{{.node_count = 3}};
+  EvictionChecker checker_{cluster_};
+};
+
+TEST_F(EvictionCheckerTest, AllowsEvictionAfterTheTimeoutOfOneFault) {
+  EXPECT_TRUE(allows_eviction(Fault::kLoseDiskOfNode, 1, Timeouts().partial_failure));
+}
+
+TEST_F(EvictionCheckerTest, AddsUpFailuresOfOneHeartbeat) {
+  record_two_failures(Fault::kLoseDiskOfNode, 1);
+  EXPECT_TRUE(allows_eviction(Fault::kLoseDiskOfNode, 1, 12s));
+}
+
+TEST_F(EvictionCheckerTest, AddsUpFailuresOfOneLinkFromBothEnds) {
+  record_two_failures(Fault::kIsolateNode, 1);
+  EXPECT_TRUE(allows_eviction(Fault::kIsolateNode, 2, 12s));
+}
+
+TEST_F(EvictionCheckerTest, KeepsTheHeartbeatsOfTwoNodesApart) {
+  record_two_failures(Fault::kLoseDiskOfNode, 1);
+  EXPECT_FALSE(allows_eviction(Fault::kLoseDiskOfNode, 2, 12s));
+}
+
+TEST_F(EvictionCheckerTest, KeepsLinksAndHeartbeatsApart) {
+  record_two_failures(Fault::kIsolateNode, 1);
+  EXPECT_FALSE(allows_eviction(Fault::kLoseDiskOfNode, 1, 12s));
+}
+
+}  // namespace
+}  // namespace rollfs
