@@ -2,42 +2,23 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "base/scope_exit.h"
 #include "fuse/file_lock_handler.h"
+#include "fuse/init_responder.h"
+#include "fuse/inode_references.h"
+#include "fuse/metadata_cache.h"
 #include "fuse/name_invalidator.h"
 #include "fuse/operations.h"
 #include "fuse/page_writer.h"
-#include "fuse/pause_guard.h"
-#include "fuse/reply_tracker.h"
+#include "fuse/reply_body.h"
 #include "fuse/request_queue.h"
 
 namespace rollfs {
 namespace {
 
-// Below 1 s, so that a timeout is the one nanosecond field that PauseGuard can zero.
-constexpr Duration kMaxCacheTimeout = 1s - 1ns;
-// The kernel starts a timeout when the calling thread wakes, and rounds it up to clock ticks.
-constexpr Duration kCacheTimeoutMargin = 250ms;
-// The kernel has processed a reply this long after its timeouts were computed.
-constexpr Duration kMaxReplyDelay = PauseGuard::kSendInterval + kCacheTimeoutMargin;
-constexpr Duration kInvalidationRetryDelay = 100us;
 // How long requests are served before the reactor polls its sockets.
 constexpr Duration kTimeSlice = 200us;
 constexpr Duration kLeasePollInterval = 500ms;
 constexpr Duration kTimeoutPollInterval = 100ms;
-constexpr size_t kMaxConcurrentReferenceCount = 256;
-
-// Returns null if `reply` has no directory entry.
-fuse_entry_out* find_entry(Reply& reply) {
-  auto* created = std::get_if<CreateReply>(&reply.body);
-  return created != nullptr ? &created->entry : std::get_if<fuse_entry_out>(&reply.body);
-}
-
-ByteSpan encode_body(const Reply& reply) {
-  return std::holds_alternative<std::monostate>(reply.body)
-             ? ByteSpan()
-             : std::visit([](const auto& body) { return as_message(body); }, reply.body);
-}
 
 class KernelSession final : public FuseSession {
  public:
@@ -49,13 +30,16 @@ class KernelSession final : public FuseSession {
         shared_state_(shared_state),
         options_(options),
         watch_(std::move(watch)),
-        pause_guard_(std::move(pause_guard)),
+        init_responder_(channel),
         workers_(reactor),
         pages_(loop_, channel, workers_, shared_state.inodes_with_pages, table_, twins_,
                [this](KernelInodeId inode) { release_write_backs(inode); }),
         page_writer_(loop_, channel, table_, twins_, pages_, options.max_twin_memory_size,
-                     [this](KernelInodeId inode) { forget_inode(inode, 1); }),
+                     [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
         names_(loop_, channel, workers_, table_, options.max_inode_count),
+        metadata_cache_(loop_, channel, table_, names_, std::move(pause_guard)),
+        references_(loop_, table_, names_,
+                    [this](KernelInodeId inode) { erase_inode_state(inode); }),
         file_locks_(loop_, channel, table_, std::move(processes), options.request_timeout),
         running_requests_(loop_) {}
 
@@ -93,12 +77,8 @@ class KernelSession final : public FuseSession {
     return oldest == requests_.end() ? 0s : loop_.get_time() - oldest->arrival_time;
   }
 
-  Task<> restrict_caching() override {
-    is_caching_restricted_ = true;
-    co_await sleep_until(unsaved_cache_expiry_);
-  }
-
-  void lift_caching_restriction() override { is_caching_restricted_ = false; }
+  Task<> restrict_caching() override { return metadata_cache_.restrict_caching(); }
+  void lift_caching_restriction() override { metadata_cache_.lift_caching_restriction(); }
 
   Task<Result<>> suspend() override {
     if (file_lock_manager_ != nullptr && !is_stopping_) {
@@ -134,7 +114,7 @@ class KernelSession final : public FuseSession {
       return make_error(EBUSY, "the node has stopped serving");
     }
     table_.save_state(writer);
-    writer.write(protocol_);
+    init_responder_.save_state(writer);
     requests_.save_state(writer);
     twins_.save_state(writer);
     page_writer_.save_state(writer);
@@ -148,8 +128,8 @@ class KernelSession final : public FuseSession {
     mode_ = Mode::kSuspended;
     pages_.set_suspended(true);
     table_ = std::move(table);
-    replies_ = ReplyTracker(loop_.get_time() + kMaxReplyDelay);
-    reader.read_into(protocol_);
+    metadata_cache_.inherit_replies();
+    init_responder_.restore_state(reader);
     requests_.restore_state(reader);
     for (const Request& request : requests_) {
       reader.require(Operations::find_handler(request.header.opcode).execute != nullptr &&
@@ -166,7 +146,9 @@ class KernelSession final : public FuseSession {
   }
 
   [[nodiscard]] const InodeTable& get_inode_table() const override { return table_; }
-  [[nodiscard]] std::optional<KernelProtocol> get_protocol() const override { return protocol_; }
+  [[nodiscard]] std::optional<KernelProtocol> get_protocol() const override {
+    return init_responder_.get_protocol();
+  }
 
   [[nodiscard]] uint64_t get_request_count(fuse_opcode opcode) const override {
     return opcode < request_counts_.size() ? request_counts_[opcode] : 0;
@@ -182,25 +164,16 @@ class KernelSession final : public FuseSession {
   InodeTable& get_inode_table() override { return table_; }
 
   Task<> attach_filesystem(Filesystem& filesystem) override {
-    CHECK(filesystem_ == nullptr);
-    filesystem_ = &filesystem;
-    page_writer_.attach_filesystem(filesystem);
-    answer_init();
-    KernelInodeId next_inode = FUSE_ROOT_ID + 1;
-    TaskScope scope(loop_);
-    while (next_inode < table_.get_id_limit() &&
-           scope.get_task_count() < kMaxConcurrentReferenceCount) {
-      scope.spawn_inline(restore_references(filesystem, next_inode));
-    }
-    co_await scope.join();
+    set_filesystem(filesystem);
+    init_responder_.send_reply(filesystem.has_acls());
+    co_await references_.restore_references();
     create_operations();
     start_waiting_requests();
   }
 
   void resume_filesystem(Filesystem& filesystem) override {
-    CHECK(filesystem_ == nullptr && mode_ == Mode::kSuspended);
-    filesystem_ = &filesystem;
-    page_writer_.attach_filesystem(filesystem);
+    CHECK(mode_ == Mode::kSuspended);
+    set_filesystem(filesystem);
     create_operations();
   }
 
@@ -219,14 +192,9 @@ class KernelSession final : public FuseSession {
     running_requests_.cancel_all();
     operations_.reset();
     filesystem_ = nullptr;
-    for (const InodeId id : lost_files) {
-      if (const KernelInodeId inode = table_.find_inode(id)) {
-        ++table_.get_inode(inode).loss_count;
-      }
-    }
+    references_.detach_filesystem(lost_files);
     for (KernelInodeId inode = FUSE_ROOT_ID; inode < table_.get_id_limit(); ++inode) {
-      table_.get_inode(inode).has_reference = false;
-      invalidate_cached_attributes(inode);
+      metadata_cache_.invalidate_attributes(inode);
     }
     for (auto next = requests_.begin(); next != requests_.end();) {
       reset_cancelled_request(next++);
@@ -237,35 +205,20 @@ class KernelSession final : public FuseSession {
   }
 
   void invalidate_attributes(InodeId id) override {
-    invalidate_cached_attributes(table_.find_inode(id));
+    metadata_cache_.invalidate_attributes(table_.find_inode(id));
   }
 
   Task<> invalidate_pages(InodeId id) override {
     return pages_.invalidate_pages(table_.find_inode(id));
   }
 
-  // An invalidation cannot reach an inode whose LOOKUP reply the kernel has yet to process.
-  Task<> revoke_attributes(InodeId id) override {
-    const TimePoint expiry = loop_.get_time() + kMaxReplyDelay + kMaxCacheTimeout;
-    while (!invalidate_cached_attributes(table_.find_inode(id)) && loop_.get_time() < expiry) {
-      count_probe("fuse.attribute_invalidation_repeated");
-      co_await sleep_for(loop_, kInvalidationRetryDelay);
-    }
-  }
-
-  Task<> revoke_name(InodeId id) override {
-    if (const KernelInode& inode = table_.get_inode(table_.find_inode(id));
-        !inode.is_directory && inode.name_expiry > loop_.get_time()) {
-      count_probe("fuse.new_file_name_revoked");
-      cache_policy_.record_new_file_revocation(loop_.get_time());
-    }
-    return names_.revoke_name(id);
-  }
+  Task<> revoke_attributes(InodeId id) override { return metadata_cache_.revoke_attributes(id); }
+  Task<> revoke_name(InodeId id) override { return metadata_cache_.revoke_name(id); }
 
   Task<> revoke_entries(InodeId directory) override {
     // detach_filesystem() has invalidated the attributes that a path walk needs to use an entry.
     if (filesystem_ != nullptr) {
-      co_await cache_policy_.revoke_lookups(table_.find_inode(directory), loop_.get_time());
+      co_await metadata_cache_.revoke_entries(directory);
     }
   }
 
@@ -276,13 +229,15 @@ class KernelSession final : public FuseSession {
 
   enum class Mode : uint8_t { kServing, kDraining, kSuspended };
 
-  struct PendingInit {
-    uint64_t request_id = 0;
-    fuse_init_in offer;
-  };
+  void set_filesystem(Filesystem& filesystem) {
+    CHECK(filesystem_ == nullptr);
+    filesystem_ = &filesystem;
+    references_.attach_filesystem(filesystem);
+    page_writer_.attach_filesystem(filesystem);
+  }
 
   void create_operations() {
-    operations_.emplace(loop_, *filesystem_, table_, pages_, cache_policy_,
+    operations_.emplace(loop_, *filesystem_, table_, pages_, metadata_cache_.get_policy(),
                         options_.is_close_strict);
   }
 
@@ -326,7 +281,7 @@ class KernelSession final : public FuseSession {
       request->state = RequestState::kDeferred;
       return {};
     }
-    replies_.observe_request(request->header.pid);
+    metadata_cache_.observe_request(*request);
     if (Operations::find_handler(opcode).execute == nullptr || request->is_write_back()) {
       Result<> result = handle_session_request(*request);
       requests_.erase(request);
@@ -343,17 +298,18 @@ class KernelSession final : public FuseSession {
     ArgumentReader arguments(request.arguments);
     switch (header.opcode) {
       case FUSE_INIT:
-        pending_init_ = {header.unique, arguments.read<fuse_init_in>()};
-        TRY(negotiate_protocol(pending_init_->offer, /*has_acls=*/false));  // Fails before a join.
-        answer_init();
+        TRY(init_responder_.accept_request(request));
+        if (filesystem_ != nullptr) {
+          init_responder_.send_reply(filesystem_->has_acls());
+        }
         break;
       case FUSE_FORGET:
-        forget_inode(header.nodeid, arguments.read<fuse_forget_in>().nlookup);
+        references_.forget_inode(header.nodeid, arguments.read<fuse_forget_in>().nlookup);
         break;
       case FUSE_BATCH_FORGET:
         for (uint32_t count = arguments.read<fuse_batch_forget_in>().count; count > 0; --count) {
           const auto forget = arguments.read<fuse_forget_one>();
-          forget_inode(forget.nodeid, forget.nlookup);
+          references_.forget_inode(forget.nodeid, forget.nlookup);
         }
         break;
       case FUSE_WRITE:
@@ -405,28 +361,6 @@ class KernelSession final : public FuseSession {
         requests_.erase(request);
       }
     }
-  }
-
-  // The reply depends on the volume. The kernel sends no other request before it.
-  void answer_init() {
-    if (!pending_init_ || filesystem_ == nullptr) {
-      return;
-    }
-    const Result<fuse_init_out> reply =
-        negotiate_protocol(pending_init_->offer, filesystem_->has_acls());
-    if (reply) {
-      if (!supports_shared_mappings(pending_init_->offer)) {
-        log_warning(
-            "MAP_SHARED will fail with ENODEV: the kernel lacks FUSE_DIRECT_IO_ALLOW_MMAP (Linux "
-            "6.6)");
-      }
-      protocol_ = {reply->minor, reply->flags, reply->flags2, reply->max_write};
-      channel_.send_reply(pending_init_->request_id, as_message(*reply));
-    } else {
-      log_error("{}", reply.error().to_string());
-      channel_.send_error(pending_init_->request_id, reply.error().code);
-    }
-    pending_init_.reset();
   }
 
   void try_start_request(RequestIterator request) {
@@ -494,16 +428,14 @@ class KernelSession final : public FuseSession {
 
   void erase_request(RequestIterator request) {
     undo_lookup(*request);
-    if (request->state == RequestState::kAbandoned && --abandoned_request_count_ == 0) {
-      for (const fuse_forget_one& forget : std::exchange(deferred_forgets_, {})) {
-        forget_inode(forget.nodeid, forget.nlookup);
-      }
+    if (request->state == RequestState::kAbandoned) {
+      references_.resume_forgets();
     }
     requests_.erase(request);
   }
 
   void send_result(Request& request, Result<Reply>& result, bool is_current) {
-    invalidate_changed_attributes(request);
+    metadata_cache_.invalidate_changed_attributes(request);
     if (result && request.header.opcode == FUSE_FSYNC) {
       const uint64_t file_handle = request.get_argument<fuse_fsync_in>().fh;
       if (const Result<> stores = page_writer_.take_error(request.header.nodeid, file_handle);
@@ -531,58 +463,12 @@ class KernelSession final : public FuseSession {
     }
     pages_.end_request(request);
     if (is_current && (result->max_name_duration > 0s || result->max_attribute_duration > 0s)) {
-      send_cacheable_reply(request, *result, inode);
+      metadata_cache_.send_cacheable_reply(request, *result, inode, backend_->get_lease_expiry());
     } else {
       channel_.send_reply(request.header.unique, encode_body(*result), result->data);
     }
     if (entry_inode != 0) {
       names_.enforce_inode_limit();
-    }
-  }
-
-  // Sets the timeouts of `reply` so that they end before the lease does.
-  void send_cacheable_reply(const Request& request, Reply& reply, KernelInodeId inode) {
-    const TimePoint latest_start = pause_guard_->get_send_deadline() + kCacheTimeoutMargin;
-    const Duration max_timeout =
-        std::clamp(backend_->get_lease_expiry() - latest_start, Duration(0), kMaxCacheTimeout);
-    KernelInode& state = table_.get_inode(inode);
-    fuse_entry_out* entry = find_entry(reply);
-    const bool is_restricted = is_caching_restricted_ && entry != nullptr;
-    const bool names_directory = entry != nullptr && entry->nodeid != 0 && state.is_directory;
-    const Duration attribute_timeout =
-        is_restricted ? 0s : std::min(reply.max_attribute_duration, max_timeout);
-    const Duration name_timeout =
-        is_restricted && !names_directory ? 0s : std::min(reply.max_name_duration, max_timeout);
-    if (attribute_timeout > 0s) {
-      state.has_cached_attributes = true;
-      if (state.is_directory) {
-        replies_.add_reply(request.header.pid, inode, latest_start);
-      }
-    }
-    if (entry != nullptr) {
-      unsaved_cache_expiry_ =
-          std::max(unsaved_cache_expiry_, latest_start + (names_directory ? 0s : name_timeout));
-      if (name_timeout > 0s) {
-        record_cached_name(request, *entry, latest_start + name_timeout);
-      }
-      entry->entry_valid_nsec = static_cast<uint32_t>(name_timeout.count());
-      entry->attr_valid_nsec = static_cast<uint32_t>(attribute_timeout.count());
-      pause_guard_->begin_send(entry->entry_valid_nsec, &entry->attr_valid_nsec);
-    } else {
-      uint32_t& field = std::get<fuse_attr_out>(reply.body).attr_valid_nsec;
-      field = static_cast<uint32_t>(attribute_timeout.count());
-      pause_guard_->begin_send(field);
-    }
-    channel_.send_reply(request.header.unique, encode_body(reply));
-    pause_guard_->end_send();
-  }
-
-  void record_cached_name(const Request& request, const fuse_entry_out& entry, TimePoint expiry) {
-    KernelInode& inode = table_.get_inode(entry.nodeid);
-    if (inode.is_directory || request.header.opcode != FUSE_LOOKUP) {
-      inode.name_expiry = std::max(inode.name_expiry, expiry);
-    } else {
-      cache_policy_.record_cached_lookup(request.header.nodeid, expiry);
     }
   }
 
@@ -598,93 +484,14 @@ class KernelSession final : public FuseSession {
 
   void undo_lookup(Request& request) {
     if (const KernelInodeId inode = std::exchange(request.entry_inode, 0)) {
-      forget_inode(inode, 1);
+      references_.forget_inode(inode, 1);
     }
   }
 
-  void forget_inode(KernelInodeId inode, uint64_t count) {
-    // The kernel no longer keeps the inodes of an abandoned request, whose task still uses them.
-    if (abandoned_request_count_ > 0) {
-      deferred_forgets_.push_back({inode, count});
-      return;
-    }
-    KernelInode& state = table_.get_inode(inode);
-    state.lookup_count -= std::min(count, state.lookup_count);
-    if (state.lookup_count > 0 || inode == FUSE_ROOT_ID) {
-      return;
-    }
-    const InodeId id = state.id;
-    const bool has_reference = state.has_reference;
-    table_.erase_inode(inode);
+  void erase_inode_state(KernelInodeId inode) {
     shared_state_.inodes_with_pages.erase(inode);
     page_writer_.erase_inode(inode);
-    cache_policy_.erase_inode(inode);
-    if (has_reference) {
-      filesystem_->drop_references(id, 1);
-    }
-  }
-
-  // After these requests the kernel expires its cached attributes, but still accepts the reply to
-  // an earlier GETATTR, which its thread can process later. An invalidation makes it discard that.
-  void invalidate_changed_attributes(const Request& request) {
-    switch (request.header.opcode) {
-      // Recent kernels expire only the times here. An invalidation would cost a GETATTR for the
-      // next permission check.
-      case FUSE_CREATE:
-      case FUSE_UNLINK:
-        if (replies_.take_replies(request.header.nodeid, loop_.get_time())) {
-          invalidate_cached_attributes(request.header.nodeid);
-        }
-        break;
-      case FUSE_RENAME:
-      case FUSE_RENAME2:
-        invalidate_cached_attributes(request.get_argument<fuse_rename_in>().newdir);
-        [[fallthrough]];
-      case FUSE_MKNOD:
-      case FUSE_MKDIR:
-      case FUSE_SYMLINK:
-      case FUSE_LINK:
-      case FUSE_RMDIR:
-      case FUSE_SETXATTR:
-      case FUSE_REMOVEXATTR:
-      case FUSE_FALLOCATE:
-        invalidate_cached_attributes(request.header.nodeid);
-        break;
-      default:
-        break;
-    }
-  }
-
-  // Returns false if the kernel does not have `inode`, but may yet cache its attributes.
-  bool invalidate_cached_attributes(KernelInodeId inode) {
-    bool& is_cached = table_.get_inode(inode).has_cached_attributes;
-    is_cached = is_cached && !channel_.invalidate_attributes(inode);
-    return !is_cached;
-  }
-
-  // Several of these tasks share `next_inode`. Inodes can be forgotten meanwhile, but not added.
-  Task<> restore_references(Filesystem& filesystem, KernelInodeId& next_inode) {
-    while (next_inode < table_.get_id_limit()) {
-      const KernelInodeId inode = next_inode++;
-      const InodeId id = table_.get_inode(inode).id;
-      if (table_.find_inode(id) != inode) {
-        continue;
-      }
-      const Result<> result = co_await filesystem.add_reference(id);
-      if (table_.find_inode(id) != inode) {
-        if (result) {
-          filesystem.drop_references(id, 1);
-        }
-      } else if (result) {
-        table_.get_inode(inode).has_reference = true;
-      } else if (result.error().code == ESTALE) {
-        count_probe("fuse.inode_freed_during_rejoin");
-        table_.mark_freed(inode);
-        names_.release_inode(inode);
-      } else {
-        log_error("cannot reference inode {} again: {}", id.number, result.error().to_string());
-      }
-    }
+    metadata_cache_.get_policy().erase_inode(inode);
   }
 
   // Publishes the lease to the supervisor, and handles its lapse and its renewal.
@@ -727,7 +534,8 @@ class KernelSession final : public FuseSession {
     } else {
       // A call may be cancelled only together with its filesystem.
       request->state = RequestState::kAbandoned;
-      ++abandoned_request_count_;
+      // The kernel no longer keeps the inodes of the request, whose task still uses them.
+      references_.defer_forgets();
     }
   }
 
@@ -749,19 +557,11 @@ class KernelSession final : public FuseSession {
   SharedState& shared_state_;
   SessionOptions options_;
   std::unique_ptr<DescriptorWatch> watch_;
-  std::unique_ptr<PauseGuard> pause_guard_;
   MountBackend* backend_ = nullptr;
 
-  std::optional<PendingInit> pending_init_;
-  std::optional<KernelProtocol> protocol_;
+  InitResponder init_responder_;
   InodeTable table_;
-  EntryCachePolicy cache_policy_;
-  ReplyTracker replies_{loop_.get_time() + kMaxReplyDelay};
-  bool is_caching_restricted_ = false;
-  TimePoint unsaved_cache_expiry_;  // See restrict_caching().
   RequestQueue requests_;
-  size_t abandoned_request_count_ = 0;
-  std::vector<fuse_forget_one> deferred_forgets_;
   std::array<uint64_t, FUSE_TMPFILE + 1> request_counts_{};
   RequestStatistics statistics_;
   bool is_stopping_ = false;
@@ -773,6 +573,8 @@ class KernelSession final : public FuseSession {
   PageInvalidator pages_;
   PageWriter page_writer_;
   NameInvalidator names_;
+  KernelMetadataCache metadata_cache_;
+  InodeReferences references_;
   FileLockHandler file_locks_;
   Filesystem* filesystem_ = nullptr;
   FileLockManager* file_lock_manager_ = nullptr;

@@ -1,0 +1,58 @@
+// The names and attributes that the kernel caches: their timeouts and their revocation.
+#pragma once
+
+#include <memory>
+
+#include "fuse/entry_cache_policy.h"
+#include "fuse/inode_table.h"
+#include "fuse/name_invalidator.h"
+#include "fuse/pause_guard.h"
+#include "fuse/reply_tracker.h"
+#include "fuse/request.h"
+
+namespace rollfs {
+
+class KernelMetadataCache {
+ public:
+  KernelMetadataCache(EventLoop& loop, FuseChannel channel, InodeTable& table,
+                      NameInvalidator& names, std::unique_ptr<PauseGuard> pause_guard);
+
+  EntryCachePolicy& get_policy() { return policy_; }
+
+  // Call for each request that arrives.
+  void observe_request(const Request& request) { replies_.observe_request(request.header.pid); }
+  // Call before the reply to `request` is sent, whatever its result.
+  void invalidate_changed_attributes(const Request& request);
+  // Sends `reply`, which describes `inode`, with timeouts that end before `lease_expiry`.
+  void send_cacheable_reply(const Request& request, Reply& reply, KernelInodeId inode,
+                            TimePoint lease_expiry);
+
+  // Returns false if the kernel does not have `inode`, but may yet cache its attributes.
+  bool invalidate_attributes(KernelInodeId inode);
+  // See KernelCache.
+  Task<> revoke_attributes(InodeId id);
+  Task<> revoke_name(InodeId id);
+  Task<> revoke_entries(InodeId directory);
+
+  // See FuseSession.
+  Task<> restrict_caching();
+  void lift_caching_restriction() { is_restricted_ = false; }
+  // Call when this daemon takes over, since the kernel may not have processed the last replies of
+  // the previous one.
+  void inherit_replies();
+
+ private:
+  void record_cached_name(const Request& request, const fuse_entry_out& entry, TimePoint expiry);
+
+  EventLoop& loop_;
+  FuseChannel channel_;
+  InodeTable& table_;
+  NameInvalidator& names_;
+  std::unique_ptr<PauseGuard> pause_guard_;
+  EntryCachePolicy policy_;
+  ReplyTracker replies_;
+  bool is_restricted_ = false;
+  TimePoint unsaved_cache_expiry_;  // Of the timeouts that the saved state does not describe.
+};
+
+}  // namespace rollfs
