@@ -101,13 +101,6 @@ struct InjectedFault {
   Duration duration;
 };
 
-// A pause that began while a live upgrade held back the calls of its node.
-struct UpgradePause {
-  size_t node_index;
-  Duration start_time;
-  std::optional<Duration> end_time;
-};
-
 class ClusterSimulation {
  public:
   explicit ClusterSimulation(const Configuration& configuration)
@@ -131,8 +124,8 @@ class ClusterSimulation {
         configuration.is_nearly_full || configuration.orphan_batch_size == kOrphanCountToFillTable;
   }
 
-  Result<uint64_t> run(size_t max_state_count) {
-    const Result<> result = run_phases(max_state_count);
+  Result<uint64_t> run() {
+    const Result<> result = run_phases();
     if (!workload_.violations.empty()) {
       return describe_failure(fmt::format("{}", fmt::join(workload_.violations, "\n")));
     }
@@ -143,7 +136,7 @@ class ClusterSimulation {
   }
 
  private:
-  Result<> run_phases(size_t max_state_count) {
+  Result<> run_phases() {
     TRY(prepare_volume());
     faults_.heal_faults();
     TRY(wait_for_recovery(/*expects_no_errors=*/true));
@@ -153,7 +146,7 @@ class ClusterSimulation {
     }
     TRY(stop_clients());
     TRY(read_final_state());
-    TRY(check_history(workload_.history, max_state_count));
+    TRY(check_history(workload_.history));
     TRY(check_logs());
     TRY(check_stalls());
     return cluster_.run_fsck();
@@ -301,19 +294,12 @@ class ClusterSimulation {
   void inject_fault(Fault fault, size_t node_index, Duration duration) {
     add_event(
         fmt::format("{} on node {} for {} ms", get_fault_name(fault), node_index, duration / 1ms));
-    if (fault == Fault::kPauseNode &&
-        cluster_.get_node(node_index).get_handover_step() >= HandoverStep::kDrain) {
-      upgrade_pauses_.push_back({node_index, simulator_.get_elapsed_time()});
-    }
     faults_.inject_fault(fault, node_index, duration);
     injected_faults_.push_back({fault, node_index, duration});
   }
 
   void heal_faults() {
     add_event("heal");
-    for (UpgradePause& pause : upgrade_pauses_) {
-      pause.end_time = pause.end_time.value_or(simulator_.get_elapsed_time());
-    }
     faults_.heal_faults();
   }
 
@@ -403,21 +389,6 @@ class ClusterSimulation {
     return node.run_task(run_final_reads(client));
   }
 
-  // A live upgrade holds calls back, so one of them can outlast the eviction of its paused node.
-  // The time for which that node did not run is no stall of the filesystem.
-  [[nodiscard]] Duration get_stall(const Operation& operation) const {
-    Duration stall = operation.response_time - operation.invocation_time;
-    for (const auto& [node_index, start_time, end_time] : upgrade_pauses_) {
-      const Duration pause_duration = end_time.value_or(start_time) - start_time;
-      if (pause_duration >= Timeouts().silence &&
-          nodes_[node_index].has_incarnation(operation.incarnation) &&
-          operation.invocation_time <= start_time && operation.response_time >= end_time) {
-        stall -= pause_duration;
-      }
-    }
-    return stall;
-  }
-
   Result<> check_logs() {
     for (const FileToken log : kSharedLogs) {
       const std::string content =
@@ -433,7 +404,8 @@ class ClusterSimulation {
         return operation.invocation_time <= interval.second &&
                operation.response_time >= interval.first;
       };
-      if (operation.is_outcome_known && get_stall(operation) > kMaxStall &&
+      if (operation.is_outcome_known &&
+          operation.response_time - operation.invocation_time > kMaxStall &&
           std::ranges::none_of(compound_fault_intervals_, overlaps)) {
         return make_error(ETIMEDOUT, "stall of {}", operation.to_string());
       }
@@ -476,13 +448,12 @@ class ClusterSimulation {
   std::vector<InjectedFault> injected_faults_;  // Of the current episode.
   // The bound on stalls applies to one fault at a time.
   std::vector<std::pair<Duration, Duration>> compound_fault_intervals_;
-  std::vector<UpgradePause> upgrade_pauses_;
 };
 
 }  // namespace
 
-Result<uint64_t> run_cluster_simulation(uint64_t seed, size_t max_state_count) {
-  return ClusterSimulation(choose_configuration(seed)).run(max_state_count);
+Result<uint64_t> run_cluster_simulation(uint64_t seed) {
+  return ClusterSimulation(choose_configuration(seed)).run();
 }
 
 }  // namespace rollfs

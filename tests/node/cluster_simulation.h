@@ -4,7 +4,6 @@
 #include <cstdint>
 
 #include "base/result.h"
-#include "node/history_checker.h"
 
 namespace rollfs {
 
@@ -16,9 +15,7 @@ inline constexpr uint64_t kFirstUpgradeSeed = 1'000'000;
 // orphans outlive their references by 60 s (P3), if a single fault evicts a node against the
 // policy, or if the final fsck is not clean.
 //
-// `max_state_count` is that of check_history().
 // Returns a digest of the run. The error includes the configuration and the fault schedule.
-Result<uint64_t> run_cluster_simulation(uint64_t seed,
-                                        size_t max_state_count = kDefaultMaxStateCount);
+Result<uint64_t> run_cluster_simulation(uint64_t seed);
 
 }  // namespace rollfs

@@ -12,6 +12,8 @@
 namespace rollfs {
 namespace {
 
+constexpr size_t kMaxStateCount = 20'000;  // For one response.
+
 using enum OperationKind;
 
 constexpr size_t kShownOperationCount = 60;
@@ -22,8 +24,8 @@ constexpr size_t kShownStateCount = 4;
 template <typename Model>
 class LinearizationSearch {
  public:
-  LinearizationSearch(std::vector<Operation> operations, size_t max_state_count)
-      : operations_(std::move(operations)), max_state_count_(max_state_count) {
+  explicit LinearizationSearch(std::vector<Operation> operations)
+      : operations_(std::move(operations)) {
     // A crash shares the response index of the last call of its incarnation, and follows it.
     std::ranges::sort(operations_, {}, [](const Operation& operation) {
       return std::pair(operation.response_index, operation.kind);
@@ -76,7 +78,7 @@ class LinearizationSearch {
       if (!visited.insert(current).second) {
         continue;
       }
-      if (visited.size() > max_state_count_) {
+      if (visited.size() > kMaxStateCount) {
         return make_error(E2BIG, "{} states and {} pending operations allow too many orders at {}",
                           configurations.size(), pending_.size(),
                           operations_[returning].to_string());
@@ -148,7 +150,6 @@ class LinearizationSearch {
   }
 
   std::vector<Operation> operations_;  // In the order of their responses.
-  size_t max_state_count_;
   boost::container::flat_set<size_t> pending_;
 };
 
@@ -206,8 +207,7 @@ bool may_be_lost(const Operation& operation, const IncarnationSummary& summary) 
 
 template <typename Model>
 Result<> check_objects(std::map<uint32_t, std::vector<Operation>> objects, std::string_view subject,
-                       const std::map<IncarnationIndex, IncarnationSummary>& summaries,
-                       size_t max_state_count) {
+                       const std::map<IncarnationIndex, IncarnationSummary>& summaries) {
   for (auto& [object, operations] : objects) {
     std::set<IncarnationIndex> crashed;
     for (const Operation& operation : operations) {
@@ -225,8 +225,7 @@ Result<> check_objects(std::map<uint32_t, std::vector<Operation>> objects, std::
       }
       operations.push_back(crash);
     }
-    const Result<> result =
-        LinearizationSearch<Model>(std::move(operations), max_state_count).run();
+    const Result<> result = LinearizationSearch<Model>(std::move(operations)).run();
     if (!result && result.error().code == E2BIG) {
       count_probe("history.object_undecided");
       log_warning("{} {:x} is undecided: {}", subject, object, result.error().to_string());
@@ -239,7 +238,7 @@ Result<> check_objects(std::map<uint32_t, std::vector<Operation>> objects, std::
 
 }  // namespace
 
-Result<> check_history(const OperationHistory& history, size_t max_state_count) {
+Result<> check_history(const OperationHistory& history) {
   const auto summaries = summarize_incarnations(history);
   std::map<uint32_t, std::vector<Operation>> partitions;
   std::map<uint32_t, std::vector<Operation>> files;
@@ -254,9 +253,8 @@ Result<> check_history(const OperationHistory& history, size_t max_state_count) 
           .push_back(operation);
     }
   }
-  TRY(check_objects<NamespaceModel>(std::move(partitions), "partition", summaries,
-                                    max_state_count));
-  return check_objects<FileModel>(std::move(files), "file", summaries, max_state_count);
+  TRY(check_objects<NamespaceModel>(std::move(partitions), "partition", summaries));
+  return check_objects<FileModel>(std::move(files), "file", summaries);
 }
 
 }  // namespace rollfs

@@ -5,17 +5,14 @@
 
 namespace rollfs {
 
-inline constexpr size_t kDefaultMaxStateCount = 20'000;
-
 // Checks each partition of the namespace against NamespaceModel and each file against FileModel.
 // An incarnation that did not stop cleanly has crashed. It may lose its operations with an unknown
 // outcome, and its namespace changes other than renames that no synchronization followed.
 //
-// An object whose search exceeds `max_state_count` is checked only up to that point, and is counted
+// An object whose search has too many states is checked only up to that point, and is counted
 // by the probe "history.object_undecided".
 //
 // The error shows the first operation that no order explains, and the operations before it.
-Result<> check_history(const OperationHistory& history,
-                       size_t max_state_count = kDefaultMaxStateCount);
+Result<> check_history(const OperationHistory& history);
 
 }  // namespace rollfs

@@ -28,10 +28,6 @@ LoadedNode::LoadedNode(Workload& workload, SimulatedNode& node, size_t index, si
       first_incarnation_(static_cast<IncarnationIndex>(index) * kIncarnationsPerNode),
       tasks_(node.get_loop()) {}
 
-bool LoadedNode::has_incarnation(IncarnationIndex incarnation) const {
-  return incarnation / kIncarnationsPerNode == first_incarnation_ / kIncarnationsPerNode;
-}
-
 void LoadedNode::request_start() {
   if (is_down()) {
     should_idle_ = false;

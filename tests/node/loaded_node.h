@@ -28,7 +28,6 @@ class LoadedNode {
   [[nodiscard]] bool is_serving() const { return !should_idle_ && node_.is_serving(); }
   [[nodiscard]] bool is_idle() const { return stop_requested_.has_waiters(); }
   [[nodiscard]] bool is_down() const { return tasks_.get_task_count() == 0; }
-  [[nodiscard]] bool has_incarnation(IncarnationIndex incarnation) const;
   std::vector<LifeCycleError> take_errors() { return std::exchange(errors_, {}); }
 
  private:

@@ -184,7 +184,7 @@ class LoadedVersionTest : public NodeVersionTest {
     ASSERT_TRUE(cluster_.wait_until(
         [&] { return std::ranges::all_of(nodes_, &LoadedNode::is_down); }, 180s));
     EXPECT_THAT(workload_.violations, testing::IsEmpty());
-    EXPECT_OK(check_history(workload_.history, kDefaultMaxStateCount));
+    EXPECT_OK(check_history(workload_.history));
     EXPECT_EQ(probes_.get_count("rpc.malformed_message"), 0);
     EXPECT_OK(cluster_.run_fsck());
   }

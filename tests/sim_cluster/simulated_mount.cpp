@@ -171,7 +171,13 @@ void SimulatedMount::drop_references(InodeId id, uint64_t count) {
 
 template <typename T>
 Task<Result<T>> SimulatedMount::forward_call(std::vector<InodeId> inodes, Operation<T> operation) {
+  const bool is_held_back = is_paused_;
+  const uint64_t detach_count = detach_count_;
   co_await wait_until_attached();
+  if (is_held_back && detach_count_ != detach_count) {
+    count_probe("mount.held_call_interrupted");
+    co_return make_error(kErrorInterrupted, "the incarnation ended while the call was held back");
+  }
   for (const InodeId id : inodes) {
     CHECK(id == kRootInode || references_.contains(id));
     if (const int error_code = get_reference_error(id); error_code != 0) {

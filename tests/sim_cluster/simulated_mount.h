@@ -39,6 +39,7 @@ class SimulatedMount : public MountFrontend, public Filesystem {
   // Holds back new calls, and returns when none is pending. Precedes a clean stop.
   Task<> drain_calls();
   // Holds back new calls until resume_calls(), also if cancelled, and returns when none is pending.
+  // An eviction interrupts them, as it does the running calls.
   Task<Result<>> pause_calls();
   void resume_calls();
   // Keeps the references for a successor, and ignores the detachment by `destroy_predecessor`.
