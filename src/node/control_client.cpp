@@ -109,6 +109,11 @@ Result<Json> request_status(const std::filesystem::path& mountpoint, Duration ti
   return call_daemon(mountpoint, {{"command", kStatusCommand}}, timeout);
 }
 
+Result<Json> request_status_without_view(const std::filesystem::path& mountpoint,
+                                         Duration timeout) {
+  return call_daemon(mountpoint, {{"command", kStatusCommand}, {kOmitViewArgument, true}}, timeout);
+}
+
 Result<> request_peer_filter(const std::filesystem::path& mountpoint, const TrafficFilter& filter,
                              Duration timeout) {
   TRY(call_daemon(mountpoint, encode_peer_filter(filter), timeout));

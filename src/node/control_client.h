@@ -31,6 +31,11 @@ Result<nlohmann::json> call_daemon(const std::filesystem::path& mountpoint,
 Result<nlohmann::json> request_status(const std::filesystem::path& mountpoint,
                                       Duration timeout = kDefaultControlTimeout);
 
+// Like request_status(), but the keys that depend on the view may be null, 0 or empty. Its cost is
+// independent of the member count, so it suits polling every node.
+Result<nlohmann::json> request_status_without_view(const std::filesystem::path& mountpoint,
+                                                   Duration timeout = kDefaultControlTimeout);
+
 // Replaces the injected partition of the node. `{}` reconnects it. TrafficFilter::peers
 // holds the `address` values of their status.
 Result<> request_peer_filter(const std::filesystem::path& mountpoint, const TrafficFilter& filter,

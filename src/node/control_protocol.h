@@ -15,6 +15,8 @@ namespace rollfs {
 
 inline constexpr size_t kMaxControlMessageSize = 4 * kMiB;
 inline constexpr std::string_view kStatusCommand = "status";
+// A flag of the status request. Releases before 1.1.0 ignore it.
+inline constexpr std::string_view kOmitViewArgument = "omit_view";
 inline constexpr std::string_view kFilterPeersCommand = "filter_peers";
 
 // Returns the member `name` of `message`. Fails with EINVAL if it is missing or is no T.

@@ -8,8 +8,12 @@ namespace {
 
 using Json = nlohmann::json;
 
-Task<Result<Json>> handle_status(Node& node, ControlRequest /*request*/) {
-  co_return encode_status(node.get_status());
+Task<Result<Json>> handle_status(Node& node, ControlRequest request) {
+  NodeStatus status = node.get_status();
+  if (request.message.contains(kOmitViewArgument)) {
+    status.view.reset();
+  }
+  co_return encode_status(status);
 }
 
 Task<Result<Json>> handle_filter_peers(Node& node, ControlRequest request) {
