@@ -1,75 +1,22 @@
 #include "cli/bench_command.h"
 
-#include <unistd.h>
-
-#include <csignal>
-#include <cstdio>
-#include <fstream>
-#include <memory>
-#include <random>
-
 #include "base/heap.h"
 #include "base/parse.h"
 #include "bench/farm_report.h"
-#include "bench/history_report.h"
-#include "bench/history_run.h"
 #include "bench/node_loss_report.h"
 #include "bench/workload_report.h"
 #include "bench/workloads.h"
+#include "cli/bench_history_command.h"
+#include "cli/bench_support.h"
 #include "cli/parsed_option.h"
 #include "floor/floor_server.h"
-#include "node/control_client.h"
 
 namespace rollfs {
 namespace {
 
-constexpr Duration kStatusTimeout = 2s;
-
-std::atomic<bool> is_interrupted = false;
-
-// The first SIGINT or SIGTERM sets the returned flag, so that the workload cleans up. The second
-// ends the process.
-const std::atomic<bool>* install_interrupt_handler() {
-  struct sigaction action{};
-  action.sa_handler = [](int) { is_interrupted = true; };
-  action.sa_flags = SA_RESTART | SA_RESETHAND;
-  ::sigaction(SIGINT, &action, nullptr);
-  ::sigaction(SIGTERM, &action, nullptr);
-  return &is_interrupted;
-}
-
-void print_progress(std::string_view message) { fmt::print(stderr, "{}\n", message); }
-
-// Returns 0 if the process does not exist.
-uint64_t read_resident_size(pid_t process_id) {
-  uint64_t total_page_count = 0;
-  uint64_t resident_page_count = 0;
-  std::ifstream(fmt::format("/proc/{}/statm", process_id)) >> total_page_count >>
-      resident_page_count;
-  return resident_page_count * ::getpagesize();
-}
-
-Result<NodeCounterSample> read_node_counters(const std::string& mountpoint) {
-  const nlohmann::json status = TRY(request_status(mountpoint, kStatusTimeout));
-  return NodeCounterSample{.orphan_count = status.at("orphan_count"),
-                           .lock_messages_sent = status.at("lock_messages_sent"),
-                           .lock_resource_count = status.at("lock_resource_count"),
-                           .resident_size = read_resident_size(status.at("pid"))};
-}
-
-CLI::Option* add_mounts_option(CLI::App& command, std::vector<std::string>& mountpoints) {
-  return command
-      .add_option("--mounts", mountpoints, "The same directory as seen by each node: A,B,...")
-      ->delimiter(',');
-}
-
-void add_seed_option(CLI::App& command, uint64_t& seed) {
-  seed = std::random_device()();
-  command.add_option("--seed", seed, "Determines the data and the choices (default: random)");
-}
-
 struct FarmArguments {
-  FarmOptions options{.read_node_counters = read_node_counters, .report_progress = print_progress};
+  FarmOptions options{.read_node_counters = read_node_counters,
+                      .report_progress = print_bench_progress};
   bool prints_json = false;
 };
 
@@ -115,98 +62,12 @@ void add_farm_command(CLI::App& bench, CommandAction& action) {
   command.footer(R"(Examples:
   rollfs bench farm --mounts /mnt/0,/mnt/1 --scale 0.02 --rate 500 --duration 20s
   rollfs bench farm --mounts /mnt/0,/mnt/1 --find-capacity --json)");
-  command.callback(
-      [&action, arguments] { action = [arguments] { return run_farm_command(*arguments); }; });
-}
-
-struct HistoryArguments {
-  HistoryOptions options{.report_progress = print_progress};
-  HistoryCheckOptions check_options;
-  std::vector<std::filesystem::path> checked_paths;
-  bool prints_json = false;
-};
-
-Result<std::set<uint32_t>> parse_node_list(std::string_view text) {
-  std::set<uint32_t> nodes;
-  if (text == "none") {
-    return nodes;
-  }
-  for (size_t begin = 0; begin <= text.size();) {
-    const size_t end = std::min(text.find(',', begin), text.size());
-    const std::optional<uint32_t> node = parse_integer<uint32_t>(text.substr(begin, end - begin));
-    if (!node) {
-      return make_error(EINVAL, "\"{}\" is neither \"none\" nor a list such as 1,4", text);
-    }
-    nodes.insert(*node);
-    begin = end + 1;
-  }
-  return nodes;
-}
-
-Result<> run_history_command(HistoryArguments arguments) {
-  HistoryOptions& options = arguments.options;
-  History history;
-  if (!arguments.checked_paths.empty()) {
-    history = TRY(read_history_files(arguments.checked_paths));
-  } else if (options.mountpoints.empty()) {
-    return make_error(EINVAL, "either --mounts or --check is required");
-  } else {
-    options.is_interrupted = install_interrupt_handler();
-    history = TRY(record_history(options));
-    if (!options.has_all_nodes()) {
-      print_progress("recorded; pass the records of all processes to --check");
-      return {};
-    }
-  }
-  const HistoryVerdict verdict = check_history(std::move(history.events), arguments.check_options);
-  fmt::print("{}",
-             arguments.prints_json ? format_history_json(verdict) : format_history_text(verdict));
-  if (const uint64_t count = verdict.violations.get_total_count(); count > 0) {
-    return make_error(EIO, "the history has {} violations", count);
-  }
-  return {};
-}
-
-void add_history_recording_options(CLI::App& group, HistoryOptions& options) {
-  add_mounts_option(group, options.mountpoints);
-  add_parsed_option(group, "--duration", options.duration, parse_duration,
-                    "Length of the recording; SIGINT ends it early (default: 60s)");
-  add_parsed_option(group, "--interval", options.step_interval, parse_duration,
-                    "Mean pause of each of the six clients of a mount (default: 20ms)");
-  add_parsed_option(group, "--space-tolerance", options.space_tolerance, parse_size,
-                    "Space that may stay in use after the run (default: 16M)");
-  add_seed_option(group, options.seed);
-  group.add_option("--record", options.record_path, "Write every call to this file");
-  group.add_option("--name", options.tree_name, "The name of a run that spans processes");
-  group.add_option("--node-count", options.node_count, "The number of mounts in all processes");
-  group.add_option("--first-node", options.first_node, "The node number of the first mount");
-}
-
-void add_history_command(CLI::App& bench, CommandAction& action) {
-  const auto arguments = std::make_shared<HistoryArguments>();
-  CLI::App& command = *bench.add_subcommand(
-      "history", "Record concurrent calls during faults and check them against the promises");
-  CLI::App& recording = *command.add_option_group("Recording");
-  add_history_recording_options(recording, arguments->options);
-  recording.excludes(
-      command.add_option("--check", arguments->checked_paths,
-                         "Check these record files of one run instead of recording"));
-  add_parsed_option(command, "--clock-skew", arguments->check_options.clock_skew, parse_duration,
-                    "Bound on the difference between the clocks of the records (default: 0)");
-  add_parsed_option(command, "--faulty-nodes", arguments->check_options.faulty_nodes,
-                    parse_node_list,
-                    "Such as 1,4 or none: a failed call on any other node is a violation");
-  command.add_flag("--json", arguments->prints_json, "Print the verdict as JSON");
-  command.footer(R"(Examples:
-  rollfs bench history --mounts /mnt/0,/mnt/1,/mnt/2 --duration 120s --record run.history
-  rollfs bench history --check run.history --faulty-nodes 1)");
-  command.callback(
-      [&action, arguments] { action = [arguments] { return run_history_command(*arguments); }; });
+  bind_action(command, action, run_farm_command, arguments);
 }
 
 struct NodeLossArguments {
   NodeLossOptions options{.read_node_counters = read_node_counters,
-                          .report_progress = print_progress};
+                          .report_progress = print_bench_progress};
   bool prints_json = false;
 };
 
@@ -241,15 +102,14 @@ void add_node_loss_command(CLI::App& bench, CommandAction& action) {
   command.add_flag("--json", arguments->prints_json, "Print the report and timelines as JSON");
   command.footer(R"(Example:
   rollfs bench node-loss --mounts /mnt/0,/mnt/1,/mnt/2 --faulty-nodes 2 --lock-resources 100000)");
-  command.callback(
-      [&action, arguments] { action = [arguments] { return run_node_loss_command(*arguments); }; });
+  bind_action(command, action, run_node_loss_command, arguments);
 }
 
 struct WorkloadArguments {
   Workload workload;
   WorkloadOptions options{.parameters = workload.defaults,
                           .read_node_counters = read_node_counters,
-                          .report_progress = print_progress};
+                          .report_progress = print_bench_progress};
   bool prints_json = false;
 };
 
@@ -300,8 +160,7 @@ void add_workload_command(CLI::App& bench, const Workload& workload, CommandActi
   add_seed_option(command, arguments->options.seed);
   command.add_flag("--json", arguments->prints_json, "Print the report as JSON");
   command.footer(fmt::format("Example:\n  rollfs bench {} --mounts /mnt/0,/mnt/1", workload.name));
-  command.callback(
-      [&action, arguments] { action = [arguments] { return run_workload_command(*arguments); }; });
+  bind_action(command, action, run_workload_command, arguments);
 }
 
 Result<> run_floor_command(const std::vector<std::string>& mountpoints) {
@@ -311,7 +170,7 @@ Result<> run_floor_command(const std::vector<std::string>& mountpoints) {
   for (const std::string& mountpoint : mountpoints) {
     TRY(server.add_mount(mountpoint));
   }
-  print_progress("mounted");
+  print_bench_progress("mounted");
   run.sleep_until(TimePoint::max());
   return {};
 }
@@ -324,9 +183,7 @@ void add_floor_command(CLI::App& bench, CommandAction& action) {
   command.footer(R"(Example:
   rollfs bench floor --mounts /mnt/0,/mnt/1 &
   rollfs bench farm --mounts /mnt/0,/mnt/1 --scale 0.02 --find-capacity)");
-  command.callback([&action, mountpoints] {
-    action = [mountpoints] { return run_floor_command(*mountpoints); };
-  });
+  bind_action(command, action, run_floor_command, mountpoints);
 }
 
 }  // namespace

@@ -204,9 +204,7 @@ class ClusterParser {
     CLI::App& command = *parent_.add_subcommand(name, description);
     command.add_option("DIRECTORY", arguments_->directory, "Holds the image, mounts and logs")
         ->required();
-    command.callback([&action = action_, arguments = arguments_, run] {
-      action = [arguments, run] { return run(*arguments); };
-    });
+    bind_action(command, action_, run, arguments_);
     return command;
   }
 

@@ -70,8 +70,7 @@ void add_disk_check_command(CLI::App& disk, CommandAction& action) {
       "the\n"
       "second run must find the reservation that the first one left.\n\n"
       "Example:\n  rollfs disk check /dev/mapper/farm");
-  command->callback(
-      [arguments, &action] { action = [arguments] { return run_check(*arguments); }; });
+  bind_action(*command, action, run_check, arguments);
 }
 
 }  // namespace rollfs

@@ -53,8 +53,7 @@ void add_disk_grow_command(CLI::App& disk, CommandAction& action) {
   command->add_option("--key-file", arguments->key_file,
                       "File with the access key (default: $ROLLFS_DISK_KEY_FILE)");
   command->footer("Example:\n  rollfs disk grow tcp://127.0.0.1:7600 --size 400T");
-  command->callback(
-      [arguments, &action] { action = [arguments] { return run_disk_grow(*arguments); }; });
+  bind_action(*command, action, run_disk_grow, arguments);
 }
 
 }  // namespace
@@ -92,7 +91,7 @@ void add_disk_command(CLI::App& app, CommandAction& action) {
   command->footer(
       "Example:\n  rollfs disk serve /srv/image --size 200T --listen 127.0.0.1:7600 "
       "--latency 500us");
-  command->callback([options, &action] { action = [options] { return serve_disk(*options); }; });
+  bind_action(*command, action, serve_disk, options);
 }
 
 }  // namespace rollfs

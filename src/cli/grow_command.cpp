@@ -41,8 +41,7 @@ void add_grow_command(CLI::App& app, CommandAction& action) {
   command->footer(
       "Enlarge the device and rescan it on every node first. A volume cannot shrink.\n\n"
       "Example:\n  rollfs grow /mnt/farm");
-  command->callback(
-      [arguments, &action] { action = [arguments] { return run_grow(*arguments); }; });
+  bind_action(*command, action, run_grow, arguments);
 }
 
 }  // namespace rollfs

@@ -45,8 +45,7 @@ void add_mkfs_command(CLI::App& app, CommandAction& action) {
                     "Start at an older protocol version, so that older nodes can join")
       ->type_name("MAJOR.MINOR");
   command->footer("Example:\n  rollfs mkfs tcp://127.0.0.1:7600");
-  command->callback(
-      [arguments, &action] { action = [arguments] { return run_mkfs(*arguments); }; });
+  bind_action(*command, action, run_mkfs, arguments);
 }
 
 }  // namespace rollfs

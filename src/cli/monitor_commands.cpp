@@ -113,8 +113,7 @@ void add_monitor_commands(CLI::App& app, CommandAction& action) {
     CLI::App* command = app.add_subcommand(name, description);
     command->add_option("MOUNTPOINT", listing->mountpoint, "A rollfs mount")->required();
     command->add_flag("--json", listing->prints_json, "Print JSON");
-    command->callback(
-        [listing, run, &action] { action = [listing, run] { return run(*listing); }; });
+    bind_action(*command, action, run, listing);
     return command;
   };
 
@@ -139,8 +138,7 @@ void add_monitor_commands(CLI::App& app, CommandAction& action) {
   metrics->add_option("--output", arguments->output_path, "Replace this file atomically instead");
   metrics->footer(
       "Example:\n  rollfs metrics --output /var/lib/prometheus/node-exporter/rollfs.prom");
-  metrics->callback(
-      [arguments, &action] { action = [arguments] { return run_metrics(*arguments); }; });
+  bind_action(*metrics, action, run_metrics, arguments);
 }
 
 }  // namespace rollfs

@@ -74,8 +74,7 @@ void add_mount_command(CLI::App& app, CommandAction& action) {
   command->footer(
       "Returns once the node is admitted. `umount MOUNTPOINT` leaves the cluster.\n\n"
       "Example:\n  rollfs mount tcp://127.0.0.1:7600 /mnt/farm -o cache_size=4G");
-  command->callback(
-      [arguments, &action] { action = [arguments] { return run_mount(*arguments); }; });
+  bind_action(*command, action, run_mount, arguments);
 }
 
 }  // namespace rollfs

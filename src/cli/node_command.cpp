@@ -34,8 +34,7 @@ void add_node_arguments(CLI::App& command, CommandAction& action,
   const auto arguments = std::make_shared<NodeArguments>();
   command.add_option("MOUNTPOINT", arguments->mountpoint, "Any mount of the volume")->required();
   command.add_option("NODE", arguments->node, description)->required();
-  command.callback(
-      [arguments, run, &action] { action = [arguments, run] { return run(*arguments); }; });
+  bind_action(command, action, run, arguments);
 }
 
 }  // namespace

@@ -53,8 +53,7 @@ void add_status_command(CLI::App& app, CommandAction& action) {
   command->add_option("MOUNTPOINT", arguments->mountpoint, "A rollfs mount")->required();
   command->add_flag("--json", arguments->prints_json, "Print JSON");
   command->footer("Example:\n  rollfs status /mnt/farm --json");
-  command->callback(
-      [arguments, &action] { action = [arguments] { return run_status(*arguments); }; });
+  bind_action(*command, action, run_status, arguments);
 }
 
 }  // namespace rollfs

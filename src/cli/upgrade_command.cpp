@@ -87,8 +87,7 @@ void add_status_subcommand(CLI::App& parent, CommandAction& action) {
   command->add_option("MOUNTPOINT", arguments->mountpoint, "Any mount of the volume")->required();
   command->add_flag("--json", arguments->prints_json, "Print JSON");
   command->footer("Example:\n  rollfs upgrade status /mnt/farm");
-  command->callback(
-      [arguments, &action] { action = [arguments] { return run_status(*arguments); }; });
+  bind_action(*command, action, run_status, arguments);
 }
 
 void add_version_change_options(CLI::App& command, CommandAction& action,

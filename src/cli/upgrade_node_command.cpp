@@ -72,8 +72,7 @@ void add_upgrade_node_command(CLI::App& upgrade_command, CommandAction& action) 
   command->footer(
       "Returns when the new binary serves the mount. If it cannot, the old one keeps serving.\n\n"
       "Example:\n  rollfs upgrade node /mnt/farm --binary /opt/rollfs-1.1/bin/rollfs");
-  command->callback(
-      [arguments, &action] { action = [arguments] { return run_upgrade(*arguments); }; });
+  bind_action(*command, action, run_upgrade, arguments);
 }
 
 void add_handover_command(CLI::App& app, CommandAction& action) {
@@ -86,8 +85,7 @@ void add_handover_command(CLI::App& app, CommandAction& action) {
       ->check(CLI::IsMember({std::string(kDaemonRole), std::string(kSupervisorRole)}));
   command->add_option("SOCKET", arguments->socket)->required();
   command->add_option("MOUNTPOINT", arguments->mountpoint)->required();
-  command->callback(
-      [arguments, &action] { action = [arguments] { return run_handover(*arguments); }; });
+  bind_action(*command, action, run_handover, arguments);
 }
 
 }  // namespace rollfs
