@@ -29,10 +29,7 @@ class NetworkMessenger final : public Messenger {
       : loop_(environment.loop),
         listener_(std::move(listener)),
         inbox_(loop_, [this](NodeId id) { return id == context_.local_id || find_member(id); }),
-        context_{.environment = environment,
-                 .secret = secret,
-                 .inbox = inbox_,
-                 .report_stale_view = [this](NodeId peer) { report_stale_view(peer); }} {
+        context_{.environment = environment, .secret = secret, .inbox = inbox_} {
     tasks_.spawn(accept_connections());
   }
 
@@ -79,10 +76,6 @@ class NetworkMessenger final : public Messenger {
     }
     members_ = std::move(entries);
     context_.view_changed.notify_all();
-  }
-
-  void set_stale_view_callback(StaleViewCallback callback) override {
-    stale_view_callback_ = std::move(callback);
   }
 
   void send(NodeId receiver, Channel channel, ByteSpan message) override {
@@ -188,19 +181,6 @@ class NetworkMessenger final : public Messenger {
     return *member.session;
   }
 
-  void report_stale_view(NodeId peer) {
-    count_probe("rpc.stale_view");
-    tasks_.spawn(run_stale_view_callback(peer));
-  }
-
-  Task<> run_stale_view_callback(NodeId peer) {
-    // A copy, because the callback may replace itself.
-    if (const StaleViewCallback callback = stale_view_callback_) {
-      callback(peer);
-    }
-    co_return;
-  }
-
   Task<> accept_connections() {
     while (true) {
       Result<std::unique_ptr<Connection>> connection = co_await listener_->accept();
@@ -263,7 +243,7 @@ class NetworkMessenger final : public Messenger {
     const auto is_view_stale = [&] { return !is_for_other_node() && !find_member(sender); };
 
     if (is_view_stale()) {
-      report_stale_view(sender);
+      count_probe("rpc.stale_view");
     }
     const TimePoint deadline = loop_.get_time() + kViewWaitTimeout;
     while (is_view_stale()) {
@@ -285,7 +265,6 @@ class NetworkMessenger final : public Messenger {
   Inbox inbox_;
   SessionContext context_;
   std::vector<MemberEntry> members_;  // Indexed by slot, without this node.
-  StaleViewCallback stale_view_callback_;
   CallHandler call_handler_;
   CallHandler inspection_handler_;
   TaskScope calls_{loop_};

@@ -31,7 +31,6 @@ class Messenger : public Transport {
  public:
   // The caller of call() receives the result, including the code and message of an error.
   using CallHandler = std::function<Task<Result<Bytes>>(Bytes request)>;
-  using StaleViewCallback = std::function<void(NodeId peer)>;
 
   // Listens at once. Connections from members wait for set_identity().
   static Result<std::unique_ptr<Messenger>> create(Environment environment, const Secret& secret,
@@ -51,12 +50,9 @@ class Messenger : public Transport {
   // Stops accepting messages of get_previous_version().
   virtual void retire_previous_version() = 0;
   // Replaces the member list, which may include this node. Drops the connection and the undelivered
-  // messages, in both directions, of each member that is no longer listed.
+  // messages, in both directions, of each member that is no longer listed. The messages of a peer
+  // that is not listed yet are delivered once it is.
   virtual void set_members(const std::vector<PeerAddress>& members) = 0;
-  // `callback` runs when an authenticated `peer` is not listed (it may also be a former member),
-  // connects before set_identity(), or uses another protocol version. Its messages are delivered
-  // once it is listed. The callback recurs every few seconds until then. Null removes it.
-  virtual void set_stale_view_callback(StaleViewCallback callback) = 0;
 
   // Sends one request on a connection of its own and returns the response. Needs no identity. Both
   // are limited to kMaxMessageSize. Fails with ECONNREFUSED, ETIMEDOUT, EACCES (another secret),

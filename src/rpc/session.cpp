@@ -202,7 +202,7 @@ Task<Result<>> Session::receive_batches(Connection& connection) {
 }
 
 Task<Result<>> Session::wait_for_version(ProtocolVersion version) {
-  context_.report_stale_view(peer_.id);
+  count_probe("rpc.stale_view");
   const TimePoint deadline = context_.environment.loop.get_time() + kViewWaitTimeout;
   while (version != context_.active_version) {
     if (!co_await context_.view_changed.wait_until(deadline)) {

@@ -16,8 +16,7 @@ struct SessionContext {
   Environment environment;
   Secret secret;
   Inbox& inbox;
-  std::function<void(NodeId peer)> report_stale_view;  // Destroys no session inline.
-  NodeId local_id;                                     // Its incarnation is 0 until it is known.
+  NodeId local_id;  // Its incarnation is 0 until it is known.
   ProtocolVersion active_version;
   std::optional<ProtocolVersion> previous_version;  // See Transport::get_previous_version().
   WaitQueue view_changed;

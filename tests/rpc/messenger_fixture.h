@@ -4,9 +4,9 @@
 #include <deque>
 #include <map>
 
-#include "base/probe.h"
 #include "rpc/messenger.h"
 #include "sim/simulator.h"
+#include "support/probe_counter.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {
@@ -73,17 +73,9 @@ class MessengerFixture : public testing::Test {
     }
   }
 
-  // Returns how often the probe `name` was counted during this test.
-  uint64_t get_probe_count(const std::string& name) {
-    const auto entry = get_probe_counts().find(name);
-    return entry == get_probe_counts().end() ? 0 : entry->second - initial_probe_counts_[name];
-  }
-
+  ProbeCounter probes_;
   std::unique_ptr<Simulator> simulator_;
   std::deque<MessengerNode> nodes_;
-
- private:
-  std::map<std::string, uint64_t, std::less<>> initial_probe_counts_ = get_probe_counts();
 };
 
 }  // namespace rollfs

@@ -75,24 +75,22 @@ TEST_F(MessengerTest, ContinuesAfterHandlerRejectsMessage) {
   });
   nodes_[0].send_text(nodes_[1], "malformed", Channel::kMembership);
   exchange_message();
-  EXPECT_EQ(get_probe_count("rpc.malformed_message"), 1);
+  EXPECT_EQ(probes_.get_count("rpc.malformed_message"), 1);
 }
 
 TEST_F(MessengerTest, HoldsMessagesUntilReceiverLoadsView) {
   MessengerNode& sender = add_node();
   MessengerNode& receiver = add_node();
-  std::vector<NodeId> reported_peers;
-  receiver.messenger->set_stale_view_callback([&](NodeId id) { reported_peers.push_back(id); });
   install_view(sender);
   sender.send_text(receiver, "a");
   simulator_->run_for(1s);
-  EXPECT_THAT(reported_peers, ElementsAre(sender.peer.id));
+  EXPECT_EQ(probes_.get_count("rpc.stale_view"), 1);
   EXPECT_FALSE(sender.messenger->get_link_failures().at(0).is_process_dead);
 
   receiver.messenger->set_identity(receiver.peer.id, kTestVersion);
   simulator_->run_for(10s);
   EXPECT_THAT(receiver.received, IsEmpty());
-  receiver.messenger->set_stale_view_callback([&](NodeId) { install_view(receiver); });
+  install_view(receiver);
   simulator_->run_for(4s);
   EXPECT_THAT(receiver.received[0], ElementsAre("a"));
 }
@@ -104,7 +102,7 @@ TEST_F(MessengerTest, HoldsBatchOfOtherVersionUntilReceiverSwitches) {
   nodes_[0].send_text(nodes_[1], "a");
   simulator_->run_for(4s);
   EXPECT_THAT(nodes_[1].received, IsEmpty());
-  EXPECT_EQ(get_probe_count("rpc.stale_view"), 2);
+  EXPECT_EQ(probes_.get_count("rpc.stale_view"), 2);
   nodes_[1].messenger->set_identity(nodes_[1].peer.id, kNextVersion);
   simulator_->run_for(1ms);
   EXPECT_THAT(nodes_[1].received[0], ElementsAre("a"));
@@ -185,7 +183,7 @@ TEST_F(MessengerTest, ReportsOneWayFailureOnBothNodesUntilItHeals) {
     EXPECT_THAT(failure.duration, testing::AllOf(testing::Gt(11s), testing::Le(12s)));
     EXPECT_FALSE(failure.is_process_dead);
   }
-  EXPECT_GT(get_probe_count("rpc.stalled_connection"), 0);
+  EXPECT_GT(probes_.get_count("rpc.stalled_connection"), 0);
   simulator_->set_link_blocked("node0", "node1", false);
   simulator_->run_for(1s);
   for (const MessengerNode& node : nodes_) {
@@ -240,7 +238,7 @@ TEST_F(MessengerTest, FailsLinkPermanentlyAfterSendQueueOverflows) {
   }
   nodes_[1].send_text(nodes_[0], "a");
   simulator_->run_for(20s);
-  EXPECT_EQ(get_probe_count("rpc.send_queue_overflow"), 1);
+  EXPECT_EQ(probes_.get_count("rpc.send_queue_overflow"), 1);
   for (const MessengerNode& node : nodes_) {
     EXPECT_THAT(node.received, IsEmpty());
     EXPECT_GT(node.messenger->get_link_failures().at(0).duration, 19s);
@@ -359,9 +357,9 @@ TEST_P(MessengerFaultTest, DeliversOnceAndInOrder) {
     EXPECT_TRUE(node.received == expected[node.peer.id.slot]);
     EXPECT_THAT(node.messenger->get_link_failures(), IsEmpty());
   }
-  EXPECT_GT(get_probe_count("rpc.duplicate_batch"), 0);
-  EXPECT_GT(get_probe_count("rpc.simultaneous_connect"), 0);
-  EXPECT_EQ(get_probe_count("rpc.invalid_input"), 0);
+  EXPECT_GT(probes_.get_count("rpc.duplicate_batch"), 0);
+  EXPECT_GT(probes_.get_count("rpc.simultaneous_connect"), 0);
+  EXPECT_EQ(probes_.get_count("rpc.invalid_input"), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MessengerFaultTest, testing::Range<uint64_t>(1, 11));

@@ -87,14 +87,14 @@ class WireFormatTest : public MessengerFixture {
 
   void expect_rejection(const std::string& hex) {
     SCOPED_TRACE(hex.substr(0, 100));
-    const uint64_t previous_count = get_probe_count("rpc.invalid_input");
+    const uint64_t previous_count = probes_.get_count("rpc.invalid_input");
     send_frame(hex);
     Result<Buffer> frame;
     while (frame) {
       frame = run_task(connection_->receive());
     }
     EXPECT_EQ(get_error_code(frame), ECONNRESET);
-    EXPECT_EQ(get_probe_count("rpc.invalid_input"), previous_count + 1);
+    EXPECT_EQ(probes_.get_count("rpc.invalid_input"), previous_count + 1);
     EXPECT_THAT(nodes_[0].received, IsEmpty());
   }
 
@@ -218,7 +218,7 @@ TEST_F(WireFormatTest, RejectsMalformedBatchAndRecovers) {
 }
 
 TEST_F(WireFormatTest, RefusesConnectionsAboveLimitUntilSilentOnesTimeOut) {
-  const uint64_t previous_count = get_probe_count("rpc.too_many_connections");
+  const uint64_t previous_count = probes_.get_count("rpc.too_many_connections");
   std::vector<Task<Result<>>> attempts;
   std::vector<std::unique_ptr<Connection>> connections;
   constexpr size_t kConnectionCount = 4200;
@@ -228,7 +228,7 @@ TEST_F(WireFormatTest, RefusesConnectionsAboveLimitUntilSilentOnesTimeOut) {
   }
   ASSERT_OK(run_task(run_all(nodes_[1].process->get_environment().loop, std::move(attempts))));
   simulator_->run_for(6s);
-  EXPECT_GT(get_probe_count("rpc.too_many_connections"), previous_count);
+  EXPECT_GT(probes_.get_count("rpc.too_many_connections"), previous_count);
   open_session();
 }
 
