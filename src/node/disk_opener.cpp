@@ -1,5 +1,5 @@
 #include "disk/open_device.h"
-#include "node/node.h"
+#include "node/node_options.h"
 #include "runtime/combinators.h"
 #include "runtime/host_address.h"
 

@@ -5,8 +5,10 @@
 #include <optional>
 
 #include "disk/suspendable_device.h"
+#include "file_locks/file_lock_manager.h"
 #include "membership/membership.h"
-#include "node/node.h"
+#include "node/node_options.h"
+#include "node/node_status.h"
 #include "node/volume_growth.h"
 #include "rpc/messenger.h"
 #include "runtime/sync.h"

@@ -1,15 +1,13 @@
 // One node of the cluster, across its successive incarnations.
 #pragma once
 
-#include <functional>
 #include <memory>
 
-#include "disk/block_device.h"
 #include "membership/cluster_request.h"
 #include "node/growth_result.h"
 #include "node/mount_backend.h"
-#include "node/mount_options.h"
 #include "node/node_handover.h"
+#include "node/node_options.h"
 #include "node/node_status.h"
 #include "rpc/messenger.h"
 #include "runtime/environment.h"
@@ -18,30 +16,6 @@
 namespace rollfs {
 
 class Incarnation;
-
-// One initiator's access to the disk.
-struct DiskSession {
-  std::unique_ptr<BlockDevice> device;
-  std::string local_host;  // The default host of MountOptions::listen_address.
-};
-
-// Opens a new initiator. Called once per attempt to join, after the previous one is destroyed.
-using DiskOpener = std::function<Task<Result<DiskSession>>()>;
-
-// Returns the opener of `location`: tcp://HOST:PORT or the path of a block device. `label` selects
-// the node as the target of an injected disk fault.
-DiskOpener make_disk_opener(Environment environment, std::string location, std::string label = {});
-
-struct NodeOptions {
-  DiskOpener open_disk;
-  MountOptions mount;
-  LockManagerOptions locks;
-  // Replaces the protocol versions of this binary, if not empty. Only tests set it.
-  std::vector<ProtocolVersion> supported_versions;
-
-  // Returns the supported versions up to MountOptions::max_protocol.
-  [[nodiscard]] std::vector<ProtocolVersion> list_usable_versions() const;
-};
 
 // When an incarnation is fenced or cannot write back its state, the node detaches the frontend,
 // drops all cached state and rejoins with backoff, for as long as it takes.

@@ -1,0 +1,37 @@
+// What a node is created with.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "disk/block_device.h"
+#include "node/mount_options.h"
+#include "runtime/environment.h"
+
+namespace rollfs {
+
+// One initiator's access to the disk.
+struct DiskSession {
+  std::unique_ptr<BlockDevice> device;
+  std::string local_host;  // The default host of MountOptions::listen_address.
+};
+
+// Opens a new initiator. Called once per attempt to join, after the previous one is destroyed.
+using DiskOpener = std::function<Task<Result<DiskSession>>()>;
+
+// Returns the opener of `location`: tcp://HOST:PORT or the path of a block device. `label` selects
+// the node as the target of an injected disk fault.
+DiskOpener make_disk_opener(Environment environment, std::string location, std::string label = {});
+
+struct NodeOptions {
+  DiskOpener open_disk;
+  MountOptions mount;
+  LockManagerOptions locks;
+  // Replaces the protocol versions of this binary, if not empty. Only tests set it.
+  std::vector<ProtocolVersion> supported_versions;
+
+  // Returns the supported versions up to MountOptions::max_protocol.
+  [[nodiscard]] std::vector<ProtocolVersion> list_usable_versions() const;
+};
+
+}  // namespace rollfs
