@@ -6,6 +6,7 @@
 #include "disk/control_client.h"
 #include "disk/disk_fixture.h"
 #include "runtime/reactor.h"
+#include "support/temporary_directory.h"
 
 namespace rollfs {
 namespace {
@@ -16,18 +17,10 @@ using testing::HasSubstr;
 class DiskServerTest : public testing::Test {
  public:
   void SetUp() override {
-    std::string pattern = testing::TempDir() + "rollfs-disk-XXXXXX";
-    ASSERT_NE(::mkdtemp(pattern.data()), nullptr);
-    directory = pattern;
     options = {.image_directory = directory / "image",
                .geometry = {.size = 200 * kTiB},
                .listen_address = {"127.0.0.1", 0},
                .thread_count = 3};
-  }
-
-  void TearDown() override {
-    server.reset();
-    std::filesystem::remove_all(directory);
   }
 
   // A restart keeps the port.
@@ -52,7 +45,8 @@ class DiskServerTest : public testing::Test {
     return directory / name;
   }
 
-  std::filesystem::path directory;
+  TemporaryDirectory temporary_directory;
+  std::filesystem::path directory = temporary_directory.get_path();
   DiskServerOptions options;
   std::unique_ptr<DiskServer> server;
   std::unique_ptr<Reactor> reactor = Reactor::create().value();

@@ -1,6 +1,7 @@
 #include "node/disk_check.h"
 
 #include "sim_cluster/simulated_cluster.h"
+#include "sim_disk/forwarding_device.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {
@@ -35,42 +36,23 @@ TEST(DiskCheckTest, RefusesAVolumeInUseAndLeavesAnUnusedOneIntact) {
 
 enum class DiskDefect : uint8_t { kAcceptsUnregisteredWrite, kIgnoresPreemption };
 
-class DefectiveDisk final : public BlockDevice {
+class DefectiveDisk final : public ForwardingDevice {
  public:
-  DefectiveDisk(BlockDevice& disk, DiskDefect defect) : disk_(disk), defect_(defect) {}
+  DefectiveDisk(BlockDevice& disk, DiskDefect defect) : ForwardingDevice(disk), defect_(defect) {}
 
-  [[nodiscard]] uint64_t get_size() const override { return disk_.get_size(); }
-  [[nodiscard]] uint32_t get_sector_size() const override { return disk_.get_sector_size(); }
-  Task<Result<Buffer>> read(uint64_t offset, size_t size) override {
-    return disk_.read(offset, size);
-  }
   Task<Result<>> write(uint64_t offset, BufferList data, Durability durability) override {
-    const Result<> result = co_await disk_.write(offset, data, durability);
+    const Result<> result = co_await ForwardingDevice::write(offset, data, durability);
     co_return defect_ == DiskDefect::kAcceptsUnregisteredWrite ? Result<>() : result;
   }
-  Task<Result<>> flush() override { return disk_.flush(); }
-  Task<Result<>> discard(uint64_t offset, uint64_t size) override {
-    return disk_.discard(offset, size);
-  }
-  Task<Result<>> register_key(ReservationKey key) override { return disk_.register_key(key); }
-  Task<Result<>> unregister_key() override { return disk_.unregister_key(); }
-  Task<Result<>> reserve() override { return disk_.reserve(); }
+
   Task<Result<>> preempt_and_abort(ReservationKey victim) override {
     if (defect_ == DiskDefect::kIgnoresPreemption) {
       co_return {};
     }
-    co_return co_await disk_.preempt_and_abort(victim);
+    co_return co_await ForwardingDevice::preempt_and_abort(victim);
   }
-  Task<Result<std::vector<ReservationKey>>> read_keys() override { return disk_.read_keys(); }
-  Task<Result<std::optional<ReservationKey>>> read_reservation() override {
-    return disk_.read_reservation();
-  }
-  Task<> drain_cancelled_commands() override { return disk_.drain_cancelled_commands(); }
-  void save_initiator(SnapshotWriter& writer) const override { disk_.save_initiator(writer); }
-  void restore_initiator(SnapshotReader& reader) override { disk_.restore_initiator(reader); }
 
  private:
-  BlockDevice& disk_;
   DiskDefect defect_;
 };
 
