@@ -101,7 +101,7 @@ class EventLoopRing final : public IoRing {
         kernel_(std::move(kernel)),
         watch_(std::move(watch)),
         sector_size_(sector_size) {
-    tasks_.spawn(drive_ring());
+    tasks_.spawn(process_ring());
   }
 
   ~EventLoopRing() override {
@@ -180,7 +180,7 @@ class EventLoopRing final : public IoRing {
                        offset);
     entry->rw_flags = opcode == IORING_OP_WRITE ? RWF_DSYNC : 0;
     ::io_uring_sqe_set_data(entry, &command);
-    watch_->readable.notify_all();  // Wakes drive_ring(), which submits a batch.
+    watch_->readable.notify_all();  // Wakes process_ring(), which submits a batch.
   }
 
   void release_command(Command& command) {
@@ -203,7 +203,7 @@ class EventLoopRing final : public IoRing {
     }
   }
 
-  Task<> drive_ring() {
+  Task<> process_ring() {
     io_uring* const ring = &kernel_->ring;
     while (true) {
       ::io_uring_submit(ring);  // After a failure, such as ENOMEM, the entries stay in the ring.

@@ -29,8 +29,8 @@ void LockMaster::apply_view(const View* previous_view) {
     }
   }
   if (has_departed_nodes) {
-    sweeper_.cancel_all();
-    sweeper_.spawn(sweep_shards());
+    sweep_task_.cancel_all();
+    sweep_task_.spawn(sweep_shards());
   }
   trim_retained_values();
 }
@@ -197,9 +197,9 @@ void LockMaster::remove_departed_nodes(Shard& shard) {
       process_resource(shard, resource);
     }
   }
-  const auto is_gone = [&](NodeId node) { return !router_.can_hold_locks(node); };
-  erase_if(shard.represented_nodes, is_gone);
-  if (erase_if(shard.unreported_nodes, is_gone) > 0 && shard.unreported_nodes.empty()) {
+  const auto has_departed = [&](NodeId node) { return !router_.can_hold_locks(node); };
+  erase_if(shard.represented_nodes, has_departed);
+  if (erase_if(shard.unreported_nodes, has_departed) > 0 && shard.unreported_nodes.empty()) {
     count_probe("dlm.rebuild_finished_by_departure");
     finish_rebuild(shard);
   }
@@ -316,7 +316,7 @@ void LockMaster::restore_state(SnapshotReader& reader) {
       retain_or_erase_if_unused(shard, resource);
     }
   }
-  sweeper_.spawn(sweep_shards());
+  sweep_task_.spawn(sweep_shards());
 }
 
 }  // namespace rollfs

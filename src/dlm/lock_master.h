@@ -13,7 +13,7 @@ namespace rollfs {
 class LockMaster {
  public:
   LockMaster(EventLoop& loop, LockRouter& router, size_t max_retained_value_count)
-      : router_(router), max_retained_value_count_(max_retained_value_count), sweeper_(loop) {}
+      : router_(router), max_retained_value_count_(max_retained_value_count), sweep_task_(loop) {}
 
   // Adopts the view of the router. `previous_view` is null for the first view.
   void apply_view(const View* previous_view);
@@ -73,7 +73,7 @@ class LockMaster {
   IntrusiveList<LockResource> retained_;
   size_t retained_count_ = 0;
   std::array<std::unique_ptr<Shard>, kShardCount> shards_;  // Null unless mastered here.
-  TaskScope sweeper_;
+  TaskScope sweep_task_;
 };
 
 }  // namespace rollfs

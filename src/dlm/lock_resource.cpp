@@ -66,8 +66,10 @@ bool LockResource::confirm_holder(NodeId node) {
 bool LockResource::remove_departed_nodes(const LockRouter& router) {
   const size_t previous_count = holders_.size() + requests_.size();
   std::erase_if(requests_, [&](const Request& request) { return !router.is_member(request.node); });
-  const auto is_gone = [&](const Holder& holder) { return !router.can_hold_locks(holder.node); };
-  holders_.erase(std::remove_if(holders_.begin(), holders_.end(), is_gone), holders_.end());
+  const auto has_departed = [&](const Holder& holder) {
+    return !router.can_hold_locks(holder.node);
+  };
+  holders_.erase(std::remove_if(holders_.begin(), holders_.end(), has_departed), holders_.end());
   return holders_.size() + requests_.size() != previous_count;
 }
 

@@ -25,7 +25,7 @@ const BucketEntry* Bucket::find(uint64_t hash, std::string_view name) const {
   return index < entries_.size() && entries_[index].name == name ? &entries_[index] : nullptr;
 }
 
-bool Bucket::has_room_for(std::string_view name) const {
+bool Bucket::has_capacity_for(std::string_view name) const {
   return encoded_size_ + get_encoded_entry_size(name) <= kMaxBucketSize;
 }
 
@@ -55,7 +55,7 @@ void Bucket::put(BucketEntry entry) {
     entries_[index] = std::move(entry);
     return;
   }
-  CHECK(has_room_for(entry.name));
+  CHECK(has_capacity_for(entry.name));
   encoded_size_ += get_encoded_entry_size(entry.name);
   entries_.insert(entries_.begin() + static_cast<ptrdiff_t>(index), std::move(entry));
 }

@@ -17,7 +17,7 @@ class Bucket : public Serializable {
   [[nodiscard]] const std::vector<BucketEntry>& get_entries() const { return entries_; }
   // Returns null if there is no such entry. Any change of the bucket invalidates the pointer.
   [[nodiscard]] const BucketEntry* find(uint64_t hash, std::string_view name) const;
-  [[nodiscard]] bool has_room_for(std::string_view name) const;
+  [[nodiscard]] bool has_capacity_for(std::string_view name) const;
   // True if another node has asked for the kBucket lock since this node obtained it.
   [[nodiscard]] bool is_contended() const { return is_contended_; }
 

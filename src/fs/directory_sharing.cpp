@@ -76,7 +76,7 @@ Task<Result<LockedDirectory>> DirectorySharing::lock_for_update(InodeId id) {
   const DirectoryIndexFields& fields = directory->get_fields();
   if (!fields.is_shared && !fields.is_removed && fields.last_writer != volume_.slot) {
     // Sharing is an optimization, so a full volume must not fail the operation.
-    if (Result<> result = co_await note_writer(directory);
+    if (Result<> result = co_await record_writer(directory);
         !result && result.error().code != ENOSPC) {
       co_return Failure(result.error());
     }
@@ -84,7 +84,7 @@ Task<Result<LockedDirectory>> DirectorySharing::lock_for_update(InodeId id) {
   co_return directory;
 }
 
-Task<Result<>> DirectorySharing::note_writer(const LockedDirectory& directory) {
+Task<Result<>> DirectorySharing::record_writer(const LockedDirectory& directory) {
   const Timestamp now = volume_.get_timestamp();
   const DirectoryIndexFields previous = directory->get_fields();
   const bool is_recent = now.seconds - previous.change_time.seconds <= kWriterChangeWindowSeconds;

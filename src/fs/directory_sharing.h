@@ -32,7 +32,7 @@ class DirectorySharing {
 
  private:
   Task<Result<LockGuard>> elect_maintainer(InodeId id);
-  Task<Result<>> note_writer(const LockedDirectory& directory);
+  Task<Result<>> record_writer(const LockedDirectory& directory);
   Task<Result<>> read_times(const LockedDirectory& directory, SharedTimes& times);
   [[nodiscard]] bool has_single_writer(const Directory& directory) const;
   Task<Result<>> end_sharing_if_single_writer(InodeId id);

@@ -46,11 +46,11 @@ Task<Result<VacantName>> lock_vacant_name(const NamespaceServices& services, Ino
     if (vacant.bucket->find(hash, name) != nullptr) {
       co_return make_error(EEXIST);
     }
-    if (vacant.bucket->has_room_for(name)) {
+    if (vacant.bucket->has_capacity_for(name)) {
       co_return vacant;
     }
     vacant = {};
-    CO_TRY(co_await services.make_room(parent, name, hash));
+    CO_TRY(co_await services.ensure_bucket_capacity(parent, name, hash));
   }
 }
 
@@ -171,13 +171,13 @@ Task<Result<LockedInode>> NamespaceServices::lock_listed_inode(InodeId id) const
   co_return inode;
 }
 
-Task<Result<>> NamespaceServices::make_room(InodeId parent, std::string_view name,
-                                            uint64_t hash) const {
+Task<Result<>> NamespaceServices::ensure_bucket_capacity(InodeId parent, std::string_view name,
+                                                         uint64_t hash) const {
   const LockedDirectory directory = CO_TRY(co_await directories.lock(parent, LockMode::kExclusive));
   while (true) {
     const LockedBucket bucket =
         CO_TRY(co_await directories.lock_bucket(directory, hash, LockMode::kExclusive));
-    if (bucket->has_room_for(name)) {
+    if (bucket->has_capacity_for(name)) {
       co_return {};
     }
     CO_TRY(co_await directories.split_bucket(directory, get_hash_key(hash)));

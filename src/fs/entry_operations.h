@@ -22,8 +22,8 @@ struct NamespaceServices {
   // Locks the inode that a locked bucket lists, so it must exist and have a link.
   [[nodiscard]] Task<Result<LockedInode>> lock_listed_inode(InodeId id) const;
   // Splits until the bucket of `name` has room for it. The caller holds no lock.
-  [[nodiscard]] Task<Result<>> make_room(InodeId parent, std::string_view name,
-                                         uint64_t hash) const;
+  [[nodiscard]] Task<Result<>> ensure_bucket_capacity(InodeId parent, std::string_view name,
+                                                      uint64_t hash) const;
 };
 
 Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId parent,

@@ -88,11 +88,11 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
   while (true) {
     CO_TRY(co_await locks.lock(names));
     CO_TRY(check_rename(from, to, mode));
-    if (to.entry || (*to.bucket)->has_room_for(to.name)) {
+    if (to.entry || (*to.bucket)->has_capacity_for(to.name)) {
       break;
     }
     locks.unlock();
-    CO_TRY(co_await services.make_room(to.parent, to.name, to.hash));
+    CO_TRY(co_await services.ensure_bucket_capacity(to.parent, to.name, to.hash));
   }
   if (from.inode == to.inode) {
     co_return {};  // POSIX: two links of one file stay as they are.

@@ -103,7 +103,7 @@ Task<Result<>> SpaceManager::wait_for_admission(SpacePriority priority) {
     } else if (!holds_space_lock_) {
       const LockGuard guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
     } else if (is_table_congested(priority)) {
-      CO_TRY(co_await relieve_table(priority));
+      CO_TRY(co_await wait_for_table_capacity(priority));
     } else {
       co_return {};
     }
@@ -229,7 +229,7 @@ bool SpaceManager::is_table_congested(SpacePriority priority) const {
          table_.get_capacity() * get_table_limit(priority).eighths / 8;
 }
 
-Task<Result<>> SpaceManager::relieve_table(SpacePriority priority) {
+Task<Result<>> SpaceManager::wait_for_table_capacity(SpacePriority priority) {
   count_probe("fs.slot_table_congested");
   const TimePoint deadline = volume_.get_loop().get_time() + get_table_limit(priority).timeout;
   while (is_table_congested(priority)) {

@@ -55,7 +55,7 @@ class SpaceManager : private LockHooks {
                                 size_t max_fragment_count);
   Task<Result<>> return_all();
   [[nodiscard]] bool is_table_congested(SpacePriority priority) const;
-  Task<Result<>> relieve_table(SpacePriority priority);
+  Task<Result<>> wait_for_table_capacity(SpacePriority priority);
 
   void request_maintenance() { maintenance_wakeup_.notify_all(); }
   bool is_low(UnitKind kind);

@@ -19,7 +19,7 @@ class DirectorySalvage {
       : context_(context), number_(number) {}
 
   Task<Result<DirectoryContents>> run() {
-    CO_TRY(note_damage(co_await read_index()));
+    CO_TRY(record_damage(co_await read_index()));
     add_unindexed_buckets();
     // By position, so that the outcome does not depend on the order in which the reads complete.
     std::vector<std::vector<BucketEntry>> entries(buckets_.size());
@@ -52,7 +52,7 @@ class DirectorySalvage {
     }
   }
 
-  Result<> note_damage(Result<> result) {
+  Result<> record_damage(Result<> result) {
     if (!result && result.error().code == kErrorCorrupt) {
       add_damage(result.error().to_string());
       return {};
@@ -60,7 +60,7 @@ class DirectorySalvage {
     return result;
   }
 
-  Task<Result<>> tolerate_damage(Task<Result<>> task) { co_return note_damage(co_await task); }
+  Task<Result<>> tolerate_damage(Task<Result<>> task) { co_return record_damage(co_await task); }
 
   Result<> adopt_record(RecordNumber record, RecordNumber recorded_directory) {
     if (recorded_directory != number_ || record == kRootInode.number) {

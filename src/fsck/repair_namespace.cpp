@@ -38,11 +38,11 @@ class NamespaceConnector {
         CO_TRY(co_await walk_pending_directories());
       }
     }
-    co_return co_await settle_link_counts();
+    co_return co_await reconcile_link_counts();
   }
 
  private:
-  struct DoubtfulEntry {
+  struct DeferredEntry {
     InodeId id;
     DirectoryLink link;
   };
@@ -76,10 +76,10 @@ class NamespaceConnector {
 
   // An entry that the parent pointer contradicts counts only if no other one turns up.
   Task<Result<>> walk_pending_directories() {
-    while (!pending_.empty() || !doubtful_.empty()) {
+    while (!pending_.empty() || !deferred_entries_.empty()) {
       if (pending_.empty()) {
-        settle_doubtful_entry(std::move(doubtful_.front()));
-        doubtful_.pop_front();
+        resolve_deferred_entry(std::move(deferred_entries_.front()));
+        deferred_entries_.pop_front();
         continue;
       }
       std::vector<Task<Result<>>> tasks;
@@ -93,7 +93,7 @@ class NamespaceConnector {
     co_return {};
   }
 
-  void settle_doubtful_entry(DoubtfulEntry entry) {
+  void resolve_deferred_entry(DeferredEntry entry) {
     if (context_.links.contains(entry.id.number)) {
       context_.add_correction(entry.link.parent.number,
                               fmt::format("removed '{}', a second name of {}", entry.link.name,
@@ -135,11 +135,11 @@ class NamespaceConnector {
                !context_.links.contains(number)) {
       link_directory(entry.inode, {parent, entry.name});
     } else {
-      doubtful_.push_back({entry.inode, {parent, entry.name}});
+      deferred_entries_.push_back({entry.inode, {parent, entry.name}});
     }
   }
 
-  Task<Result<>> settle_link_counts() {
+  Task<Result<>> reconcile_link_counts() {
     for (GroupIndex group = 0; group < context_.superblock.group_count; ++group) {
       const RecordNumber first = context_.superblock.get_first_unit(group, UnitKind::kRecord);
       for (InodeSummary& inode : context_.groups[group].inodes) {
@@ -149,13 +149,13 @@ class NamespaceConnector {
           InodeRecord record = CO_TRY(decode_inode(sector, context_.superblock));
           CO_TRY(co_await inspect_inode(context_, number, std::move(record)));
         }
-        settle_link_count(number, inode);
+        reconcile_link_count(number, inode);
       }
     }
     co_return {};
   }
 
-  void settle_link_count(RecordNumber number, InodeSummary& inode) {
+  void reconcile_link_count(RecordNumber number, InodeSummary& inode) {
     if (inode.entry_count == 0 && inode.link_count == 0) {
       context_.discarded_inodes.push_back(number);
       return;
@@ -173,7 +173,7 @@ class NamespaceConnector {
 
   RepairContext& context_;
   std::deque<InodeId> pending_;
-  std::deque<DoubtfulEntry> doubtful_;
+  std::deque<DeferredEntry> deferred_entries_;
 };
 
 }  // namespace

@@ -71,7 +71,7 @@ Json compute_activity_rates(const Json& previous, const Json& current) {
 }
 
 Json ActivitySampler::sample_activity(ClusterQuery& cluster) {
-  ClusterQuery::Answers answers = cluster.ask_members({{"name", kActivityQuery}});
+  ClusterQuery::Answers answers = cluster.query_members({{"name", kActivityQuery}});
   std::vector<Json> nodes;
   for (const auto& [slot, answer] : answers) {
     Json node = cluster.describe_node(slot);

@@ -49,18 +49,18 @@ Result<ClusterQuery> ClusterQuery::create(std::filesystem::path mountpoint) {
   return cluster;
 }
 
-Result<Json> ClusterQuery::ask_local_node(const Json& query) const {
+Result<Json> ClusterQuery::query_local_node(const Json& query) const {
   return query_daemon(mountpoint_, query);
 }
 
-Result<Json> ClusterQuery::ask_member(SlotIndex slot, const Json& query) const {
+Result<Json> ClusterQuery::query_member(SlotIndex slot, const Json& query) const {
   return slot == local_slot_
-             ? ask_local_node(query)
+             ? query_local_node(query)
              : call_daemon(mountpoint_,
                            {{"command", kInspectCommand}, {"query", query}, {"node_id", slot}});
 }
 
-ClusterQuery::Answers ClusterQuery::ask_members(const Json& query) {
+ClusterQuery::Answers ClusterQuery::query_members(const Json& query) {
   std::vector<std::pair<SlotIndex, Result<Json>>> results;
   for (const auto& [slot, member] : members_) {
     if (!errors_.contains(slot)) {
@@ -72,7 +72,7 @@ ClusterQuery::Answers ClusterQuery::ask_members(const Json& query) {
   while (threads.size() < std::min(results.size(), kMaxThreadCount)) {
     threads.emplace_back([&] {
       for (size_t index = next_index++; index < results.size(); index = next_index++) {
-        results[index].second = ask_member(results[index].first, query);
+        results[index].second = query_member(results[index].first, query);
       }
     });
   }

@@ -19,8 +19,8 @@ class ClusterQuery {
   // Fails if the daemon of `mountpoint` does not answer or is not a member.
   static Result<ClusterQuery> create(std::filesystem::path mountpoint);
 
-  Answers ask_members(const nlohmann::json& query);
-  Result<nlohmann::json> ask_local_node(const nlohmann::json& query) const;
+  Answers query_members(const nlohmann::json& query);
+  Result<nlohmann::json> query_local_node(const nlohmann::json& query) const;
 
   // Returns node_id, name and state (member, suspect, evicted or unknown) of the node in `slot`.
   [[nodiscard]] nlohmann::json describe_node(SlotIndex slot) const;
@@ -30,7 +30,7 @@ class ClusterQuery {
  private:
   ClusterQuery() = default;
 
-  Result<nlohmann::json> ask_member(SlotIndex slot, const nlohmann::json& query) const;
+  Result<nlohmann::json> query_member(SlotIndex slot, const nlohmann::json& query) const;
 
   std::filesystem::path mountpoint_;
   SlotIndex local_slot_ = 0;

@@ -27,7 +27,7 @@ LockMode get_mode(const Json& entry) {
 // Takes the keys of the members in turn, so that a truncation keeps the longest waits of each.
 Result<std::vector<LockKey>> collect_keys(ClusterQuery& cluster, bool is_blocked_only) {
   const ClusterQuery::Answers answers =
-      cluster.ask_members({{"name", kLockKeysQuery}, {"includes_held", false}});
+      cluster.query_members({{"name", kLockKeysQuery}, {"includes_held", false}});
   std::vector<LockKey> keys;
   for (size_t index = 0; index <= kMaxInspectionItemCount; ++index) {
     for (const auto& [slot, answer] : answers) {
@@ -38,7 +38,7 @@ Result<std::vector<LockKey>> collect_keys(ClusterQuery& cluster, bool is_blocked
   }
   if (!is_blocked_only) {
     const Json held =
-        TRY(cluster.ask_local_node({{"name", kLockKeysQuery}, {"includes_held", true}}));
+        TRY(cluster.query_local_node({{"name", kLockKeysQuery}, {"includes_held", true}}));
     keys.insert(keys.end(), held.begin(), held.end());
   }
   std::set<LockKey> seen_keys;
@@ -131,7 +131,7 @@ Result<Json> list_locks(ClusterQuery& cluster, bool is_blocked_only) {
   std::vector<Json> locks;
   for (size_t first = 0; first < keys.size(); first += kKeysPerQuery) {
     const auto batch = std::span(keys).subspan(first, std::min(kKeysPerQuery, keys.size() - first));
-    const auto answers = cluster.ask_members({{"name", kLockStatesQuery}, {"keys", batch}});
+    const auto answers = cluster.query_members({{"name", kLockStatesQuery}, {"keys", batch}});
     for (size_t index = 0; index < batch.size(); ++index) {
       Json lock = {{"number", batch[index].second},
                    {"holders", Json::array()},

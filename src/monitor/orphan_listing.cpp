@@ -36,7 +36,7 @@ void merge_file(const Json& node, const Json& file, Json& orphan) {
 Json list_cluster_orphans(ClusterQuery& cluster) {
   uint64_t orphan_count = 0;
   std::vector<Json> orphans;
-  for (const auto& [slot, answer] : cluster.ask_members({{"name", kOrphansQuery}})) {
+  for (const auto& [slot, answer] : cluster.query_members({{"name", kOrphansQuery}})) {
     orphan_count += answer.at("orphan_count").get<uint64_t>();
     for (Json orphan : answer.at("orphans")) {
       orphan.update({{"responsible_node_id", slot},
@@ -57,7 +57,7 @@ Json list_cluster_orphans(ClusterQuery& cluster) {
     inode_numbers.push_back(orphan.at("inode"));
   }
   for (const auto& [slot, files] :
-       cluster.ask_members({{"name", kOpenFilesQuery}, {"inodes", inode_numbers}})) {
+       cluster.query_members({{"name", kOpenFilesQuery}, {"inodes", inode_numbers}})) {
     for (const Json& entry : files) {
       merge_file(cluster.describe_node(slot), entry.at(1), *orphans_by_inode.at(entry.at(0)));
     }

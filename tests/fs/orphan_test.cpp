@@ -51,14 +51,14 @@ TEST_P(OrphanTest, IsFreedAfterTheLastOfThreeHoldersCloses) {
 TEST_P(OrphanTest, HoldersAreAskedToDropIdleReferences) {
   open_file_on({0, 1});
   ASSERT_OK(get_node(0).unlink_file("/file"));
-  const auto was_asked = [&](size_t index) {
+  const auto was_notified = [&](size_t index) {
     const KernelCacheCalls& calls = get_node(index).get_mount().get_kernel_cache_calls();
     return std::ranges::count(calls.dropped_idle_references, file_) > 0;
   };
-  ASSERT_TRUE(cluster_->wait_until([&] { return was_asked(0); }, 1s));
+  ASSERT_TRUE(cluster_->wait_until([&] { return was_notified(0); }, 1s));
   get_node(0).close_file(file_);
-  EXPECT_TRUE(cluster_->wait_until([&] { return was_asked(1); }, 1s));
-  EXPECT_FALSE(was_asked(2));
+  EXPECT_TRUE(cluster_->wait_until([&] { return was_notified(1); }, 1s));
+  EXPECT_FALSE(was_notified(2));
 }
 
 TEST_P(OrphanTest, CachedOpenLocksDoNotDelayTheReclaim) {

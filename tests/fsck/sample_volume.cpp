@@ -79,8 +79,7 @@ SampleVolume::SampleVolume(uint64_t seed) : cluster_(make_options(seed)) {
   change_subtree("/kept");
   change_subtree("/scratch");
   expected_ = require_value(read_tree_snapshot(cluster_.get_node(0)));
-  has_crashed_ = generate_below(2) == 0;
-  if (has_crashed_) {
+  if (generate_below(2) == 0) {
     add_recent_changes();
     cluster_.kill_all_nodes();
     cluster_.advance_clock(1s);

@@ -37,7 +37,6 @@ class SampleVolume {
   explicit SampleVolume(uint64_t seed);
 
   SimulatedCluster& get_cluster() { return cluster_; }
-  [[nodiscard]] bool has_crashed() const { return has_crashed_; }
   void add_random_damage(size_t count);
   [[nodiscard]] const DamageRecord& get_damage() const { return damage_; }
 
@@ -64,7 +63,6 @@ class SampleVolume {
   [[nodiscard]] bool has_damaged_ancestor(std::string path) const;
 
   SimulatedCluster cluster_;
-  bool has_crashed_ = false;
   bool has_changed_scratch_ = false;
   OldSectors old_sectors_;
   TreeSnapshot expected_;

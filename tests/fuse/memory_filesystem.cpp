@@ -174,14 +174,14 @@ Task<Result<BufferList>> MemoryFilesystem::read(InodeId id, uint64_t offset, siz
   co_await begin_call("read");
   const std::string_view data = get_referenced_file(id).data;
   const ByteSpan bytes = as_bytes(data.substr(std::min(offset, data.size()), size));
-  // Small pieces, so that the largest reply has more of them than one writev() accepts.
-  constexpr size_t kPieceSize = 1000;
+  // Small segments, so that the largest reply has more of them than one writev() accepts.
+  constexpr size_t kSegmentSize = 1000;
   const Buffer buffer = Buffer::copy_from(bytes);
-  BufferList pieces;
-  for (size_t start = 0; start < bytes.size(); start += kPieceSize) {
-    pieces.push_back(buffer.slice(start, std::min(kPieceSize, bytes.size() - start)));
+  BufferList segments;
+  for (size_t start = 0; start < bytes.size(); start += kSegmentSize) {
+    segments.push_back(buffer.slice(start, std::min(kSegmentSize, bytes.size() - start)));
   }
-  co_return pieces;
+  co_return segments;
 }
 
 Task<Result<>> MemoryFilesystem::write(InodeId id, uint64_t offset, ByteSpan data,
