@@ -5,6 +5,7 @@
 #include "rpc/protocol_version.h"
 #include "rpc/wire_format.h"
 #include "sim/simulator.h"
+#include "support/probe_counter.h"
 
 namespace rollfs {
 namespace {
@@ -33,10 +34,9 @@ class PeerConnectionRun {
     };
     messenger_->set_call_handler(handle_call);
     messenger_->set_inspection_handler(handle_call);
-    messenger_->set_stale_view_callback([this](NodeId) { ++delivery_count_; });
   }
 
-  // Returns how often the Messenger has called the layers above it.
+  // Returns how often the Messenger has called the layers above it, or waited for a view.
   size_t send_frames(ByteSpan input, PeerRole role, bool has_secret) {
     const auto connection = simulator_->run_task(peer_, open_connection(role, has_secret)).value();
     for (const Bytes& frame : split_records(input)) {
@@ -44,7 +44,7 @@ class PeerConnectionRun {
       simulator_->run_for(1ms);
     }
     simulator_->run_for(kHandshakeTimeout + 1s);
-    return delivery_count_;
+    return delivery_count_ + probes_.get_count("rpc.stale_view");
   }
 
  private:
@@ -69,6 +69,7 @@ class PeerConnectionRun {
   std::unique_ptr<Messenger> messenger_ =
       Messenger::create(node_.get_environment(), kSecret, kNode.address).value();
   size_t delivery_count_ = 0;
+  ProbeCounter probes_;
 };
 
 // No input of a peer without the secret may reach a handler.
