@@ -18,6 +18,8 @@ ruff check --no-cache --line-length 100 --select E,F,W,B,I,N,ANN scripts
 ruff format --no-cache --line-length 100 --diff scripts
 mypy --strict --cache-dir /dev/null scripts/*.py
 
+scripts/check-layers.py
+
 # All layers share one namespace, and the linker silently merges the inline members of two types
 # that have the same name.
 duplicate_types=$(grep -rhoP --include='*.h' \
