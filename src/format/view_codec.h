@@ -11,9 +11,6 @@ namespace rollfs {
 // The limit on the bytes of each string, and on the entries of each version list, in a view.
 inline constexpr size_t kMaxViewFieldLength = 255;
 
-// Fails with EINVAL unless each timeout leaves room for the one before it.
-Result<> validate_timeouts(const Timeouts& timeouts);
-
 // Neither `text` nor `versions` may exceed kMaxViewFieldLength.
 void append_short_string(Bytes& output, std::string_view text);
 std::string read_short_string(ByteReader& reader);

@@ -1,5 +1,6 @@
 #include "membership/volume_state.h"
 
+#include "format/view_validation.h"
 #include "membership/fencing.h"
 #include "membership/inactivity.h"
 
