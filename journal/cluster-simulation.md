@@ -55,7 +55,8 @@ home writes delayed by up to 40 ms.
 - A random strike during a replay replaced no replayer in one run of 32 seeds. One seed of 32 now always
   kills the replayer, so that the assertion on the probe survives unrelated changes.
 - Any change reshuffles the runs, and about 1 seed of 150 is undecided, so the assertion that the default
-  seeds are decided failed by chance. They now get 50 times the search limit.
+  seeds are decided failed by chance. They got 50 times the search limit, which could take minutes; see
+  `architecture-review.md`.
 - A lookup of a directory reads its index. It revokes nothing only if the directory is shared. With a
   single writer, each remote lookup costs that writer two lock messages.
 

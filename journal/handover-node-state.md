@@ -53,4 +53,4 @@ Found by reading each downconversion hook:
 The first sweep, 4,000 seeds with 207,000 completed and 122,000 abandoned upgrades, had no failure.
 One later seed reported a stall of 34.7 s: a node was paused for 34.5 s while an upgrade held one of its
 own calls back. Without an upgrade, the eviction interrupts such a call and the checker ignores it. The
-checker now subtracts the pause of the calling node in exactly that case.
+checker first subtracted the pause. Now the eviction interrupts that call too; see `architecture-review.md`.
