@@ -28,12 +28,13 @@ only the order of magnitude. An idle daemon had 8.8 MB resident (2.9 MB proporti
 supervisor 4.3 MB (0.6 MB).
 
 [Later changes](scratch-capacity.md#fewer-fuse-requests) removed the GETATTR and the second LOOKUP.
+The table has the state of release 0.1.0.
 
 | Request | Status |
 |---|---|
 | FLUSH | Removed by `FOPEN_NOFLUSH` |
 | GETXATTR before a write, GETATTR before a read | Removed by `FOPEN_DIRECT_IO` |
-| GETATTR of the new file | Kept. A timeout in the CREATE reply would remove it, but an invalidation that arrives before the kernel has instantiated the inode is lost. It could be made safe by delaying a revocation until a later request names the inode, with expiry as the fallback. Not built |
+| GETATTR of the new file | Kept. A timeout in the CREATE reply would remove it, but an invalidation that arrives before the kernel has instantiated the inode is lost. It could be made safe by delaying a revocation until a later request names the inode, with expiry as the fallback. Left for later |
 | LOOKUP before UNLINK | Kept. A timeout on the name would tie the release of a bucket lock to an invalidation that blocks behind any pending CREATE in the directory |
 | RELEASE | Kept. Only `FUSE_NO_OPEN_SUPPORT` removes it, and that forces cached reads, which tear |
 

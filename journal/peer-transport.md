@@ -48,7 +48,7 @@ us under the same load, so an injected delay is somewhat longer than configured.
 - The lower node rejected new connections while it had an idle one that the peer had already lost.
   A rejection now sends a probe, which reveals that.
 
-## Open
+## Version changes
 
-A batch of the old version that is still undelivered when its receiver switches blocks the session.
-`upgrade finalize` must drain both channels first, or handlers must be told the version of a batch.
+In release 0.1.0, a batch of the old version that was still undelivered when its receiver switched blocked
+the session. [version-change.md](version-change.md#messages-in-transit) has the drain that solved this.
