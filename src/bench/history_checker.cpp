@@ -16,12 +16,21 @@ constexpr Duration kFaultEvidenceDelay = 5s;
 
 using EventSpan = std::span<const HistoryEvent>;
 
-Duration get_duration(const HistoryEvent& event) { return event.end_time - event.start_time; }
-
 bool is_call(const HistoryEvent& event) {
-  constexpr std::array kMarkers = {HistoryAction::kLogEntry, HistoryAction::kStart,
-                                   HistoryAction::kFinish, HistoryAction::kRelease};
+  constexpr std::array kMarkers = {HistoryAction::kLogEntry,      HistoryAction::kSharedLock,
+                                   HistoryAction::kExclusiveLock, HistoryAction::kStart,
+                                   HistoryAction::kFinish,        HistoryAction::kRelease};
   return std::ranges::find(kMarkers, event.action) == kMarkers.end();
+}
+
+Duration get_duration(const HistoryEvent& event) {
+  return is_call(event) ? event.end_time - event.start_time : Duration{};
+}
+
+void count_access(HistoryAction action, HistoryWorkloadSummary& workload) {
+  using enum HistoryAction;
+  workload.write_count += action == kWrite || action == kExclusiveLock ? 1 : 0;
+  workload.read_count += action == kRead || action == kLogStatus || action == kSharedLock ? 1 : 0;
 }
 
 // Requires events in the order of their end times.
@@ -29,6 +38,10 @@ void summarize_calls(EventSpan events, HistoryVerdict& verdict) {
   for (const HistoryEvent& event : events) {
     const uint64_t node_count = event.action == HistoryAction::kStart ? event.argument : 0;
     verdict.nodes.resize(std::max<size_t>({verdict.nodes.size(), event.node + 1, node_count}));
+    HistoryWorkloadSummary& workload = verdict.workloads.at(static_cast<size_t>(event.workload));
+    if (event.error_code == 0) {
+      count_access(event.action, workload);
+    }
     if (!is_call(event)) {
       continue;
     }
@@ -38,11 +51,7 @@ void summarize_calls(EventSpan events, HistoryVerdict& verdict) {
     add_call_if_stalled(node.stalls, event.start_time, event.end_time);
     if (event.error_code != 0) {
       add_call_error(node.errors, get_name(event.action), event.error_code, event.end_time);
-      continue;
     }
-    HistoryWorkloadSummary& workload = verdict.workloads.at(static_cast<size_t>(event.workload));
-    workload.write_count += event.action == HistoryAction::kWrite ? 1 : 0;
-    workload.read_count += event.action == HistoryAction::kRead ? 1 : 0;
   }
 }
 
@@ -166,7 +175,10 @@ void check_objects(std::vector<HistoryEvent>& events, const ObjectCheckContext& 
   for (auto begin = events.begin(); begin != events.end();) {
     const auto end =
         std::ranges::upper_bound(begin, events.end(), get_object(*begin), {}, get_object);
-    if (begin->workload != HistoryWorkload::kLog) {
+    if (begin->workload == HistoryWorkload::kLock) {
+      check_file_locks({begin, end}, context, violations);
+    } else if (begin->workload != HistoryWorkload::kLog &&
+               begin->workload != HistoryWorkload::kAppend) {
       check_register({begin, end}, context, violations);
     } else if (has_final_logs) {
       check_log({begin, end}, context, violations);

@@ -33,13 +33,14 @@ struct HistoryClientContext {
   HistoryRecorder& recorder;
   BenchMount& mount;
   HistoryWorkload workload = HistoryWorkload::kControl;
-  bool is_polling = false;  // Selects the client of kRegister that never writes.
+  bool is_polling = false;  // Selects the client of the workload that never writes.
   uint32_t node = 0;
   uint32_t node_count = 0;
   uint64_t salt = 0;  // The same in every process of a run.
   uint64_t seed = 0;
   uint64_t large_orphan_size = 0;
-  MutableByteSpan buffer;  // kClientBufferSize bytes.
+  Duration name_change_interval{};  // Before the first change of a directory of kName.
+  MutableByteSpan buffer;           // kClientBufferSize bytes.
 };
 
 // Runs one workload on one node, on one thread. A method fails if one of its calls fails. Wrong

@@ -12,10 +12,22 @@ namespace rollfs {
 
 inline constexpr uint32_t kMaximumHistoryNodeCount = 4096;
 
-enum class HistoryWorkload : uint8_t { kRegister, kTruncate, kPublish, kOrphan, kLog, kControl };
+enum class HistoryWorkload : uint8_t {
+  kRegister,
+  kTruncate,
+  kPublish,
+  kOrphan,
+  kLog,
+  kAppend,
+  kName,
+  kSize,
+  kLock,
+  kControl,
+};
 
-inline constexpr std::array<std::string_view, 6> kHistoryWorkloadNames = {
-    "register", "truncate", "publish", "orphan", "log", "control"};
+inline constexpr std::array<std::string_view, 10> kHistoryWorkloadNames = {
+    "register", "truncate", "publish", "orphan", "log",
+    "append",   "name",     "size",    "lock",   "control"};
 
 enum class HistoryAction : uint8_t {
   // Gave the object the unique `value`, by write, truncate or rename; or appended it to a log.
@@ -33,6 +45,11 @@ enum class HistoryAction : uint8_t {
   kMissingName,
   // After the last append, record number `argument` of the log was `value`.
   kLogEntry,
+  // fstat found `argument` records in a log, and the modification time `value` in Unix ns.
+  kLogStatus,
+  // The node held a file lock from the start time to the end time.
+  kSharedLock,
+  kExclusiveLock,
   // Calls whose only checked properties are their duration and their error.
   kOpen,
   kClose,
@@ -48,9 +65,10 @@ enum class HistoryAction : uint8_t {
   kSpace,
 };
 
-inline constexpr std::array<std::string_view, 15> kHistoryActionNames = {
-    "write", "sync",     "read",   "torn_read", "corrupt_read", "missing_name", "log_entry", "open",
-    "close", "other_io", "unlink", "start",     "finish",       "release",      "space"};
+inline constexpr std::array<std::string_view, 18> kHistoryActionNames = {
+    "write",     "sync",       "read",        "torn_read",      "corrupt_read", "missing_name",
+    "log_entry", "log_status", "shared_lock", "exclusive_lock", "open",         "close",
+    "other_io",  "unlink",     "start",       "finish",         "release",      "space"};
 
 struct HistoryEvent {
   uint32_t node = 0;

@@ -9,6 +9,8 @@ namespace rollfs {
 namespace {
 
 constexpr uint64_t kExamplesPerRule = 10;
+// A file may get its times from a coarse clock.
+constexpr Duration kFileTimeResolution = 20ms;
 
 bool is_success(const HistoryEvent& event, HistoryAction action) {
   return event.action == action && event.error_code == 0;
@@ -185,6 +187,16 @@ void check_log_order(std::vector<LengthWitness> by_start, const FinalLog& log,
   }
 }
 
+// Checks that `status` shows a modification time from after the start of its last append.
+void check_log_time(const HistoryEvent& status, const HistoryEvent& last_append,
+                    const ObjectCheckContext& context, HistoryViolations& violations) {
+  const WallTime earliest_time = last_append.start_time - context.clock_skew - kFileTimeResolution;
+  if (std::cmp_less(status.value, earliest_time.time_since_epoch().count())) {
+    violations.add(HistoryRule::kStaleTime, "the modification time is older than the last append",
+                   {status, last_append});
+  }
+}
+
 }  // namespace
 
 void HistoryViolations::add(HistoryRule rule, std::string description,
@@ -254,10 +266,12 @@ void check_log(std::span<const HistoryEvent> events, const ObjectCheckContext& c
   WriteIndex writes(events, context);
   const FinalLog log = collect_final_log(events, violations);
   std::vector<LengthWitness> witnesses;
+  std::vector<const HistoryEvent*> appends_by_length(log.digests.size());
   for (size_t index = 0; index < log.entries.size(); ++index) {
     const HistoryEvent& entry = *log.entries[index];
     if (const HistoryEvent* write = writes.find_source(entry.value, entry, violations)) {
       witnesses.push_back({.event = write, .length = index + 1});
+      appends_by_length[index + 1] = write;
     }
   }
   const HistoryEvent end_of_run{.start_time = WallTime::max()};
@@ -273,9 +287,43 @@ void check_log(std::span<const HistoryEvent> events, const ObjectCheckContext& c
                        "the records that the read found are not a prefix of the final log",
                        {event});
       }
+    } else if (is_success(event, HistoryAction::kLogStatus)) {
+      if (event.argument > log.entries.size()) {
+        violations.add(HistoryRule::kChangedLog, "the size exceeds that of the final log", {event});
+      } else if (const HistoryEvent* last_append = appends_by_length[event.argument]) {
+        check_log_time(event, *last_append, context, violations);
+      }
+      witnesses.push_back(
+          {.event = &event, .length = std::min(event.argument, log.entries.size())});
     }
   }
   check_log_order(std::move(witnesses), log, writes, context, violations);
+}
+
+void check_file_locks(std::span<const HistoryEvent> events, const ObjectCheckContext& context,
+                      HistoryViolations& violations) {
+  std::vector<HistoryEvent> locks;
+  std::ranges::copy_if(events, std::back_inserter(locks), [](const HistoryEvent& event) {
+    return event.action == HistoryAction::kSharedLock ||
+           event.action == HistoryAction::kExclusiveLock;
+  });
+  std::ranges::sort(locks, {}, &HistoryEvent::start_time);
+  // Those that end last among the locks that started earlier.
+  HistoryEvent last_lock;
+  HistoryEvent last_exclusive_lock;
+  for (const HistoryEvent& lock : locks) {
+    const bool is_exclusive = lock.action == HistoryAction::kExclusiveLock;
+    const HistoryEvent& other = is_exclusive ? last_lock : last_exclusive_lock;
+    if (lock.start_time + context.clock_skew < std::min(lock.end_time, other.end_time)) {
+      violations.add(HistoryRule::kConflictingLocks, "two nodes held conflicting file locks",
+                     {lock, other});
+    }
+    last_lock = std::ranges::max(last_lock, lock, {}, &HistoryEvent::end_time);
+    if (is_exclusive) {
+      last_exclusive_lock =
+          std::ranges::max(last_exclusive_lock, lock, {}, &HistoryEvent::end_time);
+    }
+  }
 }
 
 }  // namespace rollfs

@@ -19,6 +19,8 @@ enum class HistoryRule : uint8_t {
   kDuplicateAppend,
   kReorderedAppend,
   kChangedLog,
+  kStaleTime,
+  kConflictingLocks,
   kUnusableOrphan,
   kLeakedSpace,
   kUnexpectedError,
@@ -34,7 +36,7 @@ struct HistoryRuleInfo {
 };
 
 // Indexed by HistoryRule.
-inline constexpr std::array<HistoryRuleInfo, 16> kHistoryRules = {{
+inline constexpr std::array<HistoryRuleInfo, 18> kHistoryRules = {{
     {.name = "lost_synced_write", .promise = "P1"},
     {.name = "stale_read", .promise = "P2"},
     {.name = "resurrected_value", .promise = "P2"},
@@ -44,6 +46,8 @@ inline constexpr std::array<HistoryRuleInfo, 16> kHistoryRules = {{
     {.name = "duplicate_append", .promise = "P2"},
     {.name = "reordered_append", .promise = "P2"},
     {.name = "changed_log", .promise = "P2"},
+    {.name = "stale_time", .promise = "P2"},
+    {.name = "conflicting_locks", .promise = "P2"},
     {.name = "unusable_orphan", .promise = "P3"},
     {.name = "leaked_space", .promise = "P3"},
     {.name = "unexpected_error", .promise = "P5"},
@@ -82,12 +86,15 @@ struct ObjectCheckContext {
   std::set<uint64_t> unfinished_nodes;
 };
 
-// Both take all events of one object, in any order.
+// These take all events of one object, in any order.
 // Checks that writes and reads are linearizable. O(n log n), since each value is written once.
 void check_register(std::span<const HistoryEvent> events, const ObjectCheckContext& context,
                     HistoryViolations& violations);
 // Checks appends and reads against the final contents of the log.
 void check_log(std::span<const HistoryEvent> events, const ObjectCheckContext& context,
                HistoryViolations& violations);
+// Checks that no exclusive lock overlaps another lock.
+void check_file_locks(std::span<const HistoryEvent> events, const ObjectCheckContext& context,
+                      HistoryViolations& violations);
 
 }  // namespace rollfs

@@ -181,6 +181,7 @@ class HistoryRun {
                                 .salt = compute_checksum(as_bytes(history_.tree_name)),
                                 .seed = options_.seed,
                                 .large_orphan_size = options_.large_orphan_size,
+                                .name_change_interval = options_.name_change_interval,
                                 .buffer = buffer});
   }
 
@@ -229,7 +230,9 @@ class HistoryRun {
       for (const HistoryWorkload workload : kHistoryClientWorkloads) {
         start_client(workload, mount, /*is_polling=*/false);
       }
-      start_client(HistoryWorkload::kRegister, mount, /*is_polling=*/true);
+      for (const HistoryWorkload workload : kHistoryPollingWorkloads) {
+        start_client(workload, mount, /*is_polling=*/true);
+      }
     }
     for (Duration time = 1s; time <= options_.duration && run_.sleep_until(start_time + time);
          time += 1s) {

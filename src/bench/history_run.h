@@ -16,6 +16,8 @@ struct HistoryOptions {
   std::filesystem::path record_path;  // Written during the run, unless empty.
   uint64_t space_tolerance = 16 * kMiB;
   uint64_t large_orphan_size = 32 * kMiB;
+  // Exceeds the 10 s after which rollfs lets the kernel cache the entries of a directory.
+  Duration name_change_interval = 12s;
 
   // A run can span processes that share `tree_name` and `node_count`. The process with node 0
   // creates the tree, waits for the others at the end, reads the final state and removes the tree.

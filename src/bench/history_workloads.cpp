@@ -1,12 +1,14 @@
 #include "bench/history_workloads.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <bit>
 
 #include "base/check.h"
 #include "bench/data_pattern.h"
+#include "bench/history_metadata_workloads.h"
 
 namespace rollfs {
 namespace {
@@ -471,23 +473,24 @@ class LogClient : public HistoryClient {
     return {};
   }
 
- private:
+ protected:
   static constexpr uint64_t kLogCount = 4;
   static constexpr size_t kRecordSize = 200;  // Records cross sector and page boundaries.
   static constexpr size_t kReadSize = 1000 * kRecordSize;
   static constexpr int kOpenFlags = O_RDWR | O_APPEND;
-
-  // The part of a log that this client has read.
-  struct Cursor {
-    uint64_t record_count = 0;
-    uint64_t digest = 0;
-  };
 
   Result<> append_record(uint64_t object, uint64_t value, int flags) {
     BenchFile& file = *TRY(get_file(object, flags));
     TRY(write_value(file, object, value, 0, kRecordSize));
     return sync_value_randomly(file, object, value);
   }
+
+ private:
+  // The part of a log that this client has read.
+  struct Cursor {
+    uint64_t record_count = 0;
+    uint64_t digest = 0;
+  };
 
   // Advances the cursor over `data` and completes `event`, the read that returned it. A full buffer
   // says nothing about the end of the log, so that read is not checked further.
@@ -534,22 +537,68 @@ class LogClient : public HistoryClient {
   std::array<Cursor, kLogCount> cursors_;
 };
 
+// Never reads the data of its logs, since a node that does so stops forwarding its writes. It
+// checks their sizes and times instead.
+class AppendClient : public LogClient {
+ public:
+  using LogClient::LogClient;
+
+  Result<> run_step() override {
+    const uint64_t object = get_random().generate_below(kLogCount);
+    for (uint64_t count = get_random().generate_below(kMaxBurstLength + 1); count > 0; --count) {
+      TRY(append_record(object, generate_value(), kOpenFlags));
+    }
+    return get_random().generate_bool(kStatusProbability) ? read_status(object) : Result<>();
+  }
+
+ private:
+  static constexpr uint64_t kMaxBurstLength = 2;
+  static constexpr double kStatusProbability = 0.3;
+
+  Result<> read_status(uint64_t object) {
+    BenchFile& file = *TRY(get_file(object, kOpenFlags));
+    struct stat attributes{};
+    TRY(record_call(
+        {.action = HistoryAction::kLogStatus, .object = object},
+        [&] {
+          return file.invoke_call("fstat",
+                                  [&](int descriptor) { return ::fstat(descriptor, &attributes); });
+        },
+        [&](HistoryEvent& event, const auto&) {
+          const auto size = static_cast<uint64_t>(attributes.st_size);
+          const Duration time =
+              (attributes.st_mtim.tv_sec * 1s) + (attributes.st_mtim.tv_nsec * 1ns);
+          apply_observation(event, size % kRecordSize == 0
+                                       ? HistoryObservation{HistoryAction::kLogStatus,
+                                                            static_cast<uint64_t>(time.count()),
+                                                            size / kRecordSize}
+                                       : HistoryObservation{HistoryAction::kCorruptRead, 0, size});
+        }));
+    return {};
+  }
+};
+
 }  // namespace
 
 std::unique_ptr<HistoryClient> make_history_client(const HistoryClientContext& context) {
-  if (context.is_polling) {
-    CHECK(context.workload == HistoryWorkload::kRegister);
-    return std::make_unique<PollingClient>(context);
-  }
   switch (context.workload) {
     case HistoryWorkload::kRegister:
-      return std::make_unique<RegisterClient>(context);
+      return context.is_polling ? std::make_unique<PollingClient>(context)
+                                : std::make_unique<RegisterClient>(context);
     case HistoryWorkload::kTruncate:
       return std::make_unique<TruncateClient>(context);
     case HistoryWorkload::kPublish:
       return std::make_unique<PublishClient>(context);
     case HistoryWorkload::kOrphan:
       return std::make_unique<OrphanClient>(context);
+    case HistoryWorkload::kAppend:
+      return std::make_unique<AppendClient>(context);
+    case HistoryWorkload::kName:
+      return make_name_client(context);
+    case HistoryWorkload::kSize:
+      return make_size_client(context);
+    case HistoryWorkload::kLock:
+      return make_file_lock_client(context);
     default:
       CHECK(context.workload == HistoryWorkload::kLog);
       return std::make_unique<LogClient>(context);

@@ -9,7 +9,11 @@ namespace rollfs {
 
 inline constexpr std::array kHistoryClientWorkloads = {
     HistoryWorkload::kRegister, HistoryWorkload::kTruncate, HistoryWorkload::kPublish,
-    HistoryWorkload::kOrphan, HistoryWorkload::kLog};
+    HistoryWorkload::kOrphan,   HistoryWorkload::kLog,      HistoryWorkload::kAppend,
+    HistoryWorkload::kName,     HistoryWorkload::kSize,     HistoryWorkload::kLock};
+// These have a second client on each node, which only reads.
+inline constexpr std::array kHistoryPollingWorkloads = {
+    HistoryWorkload::kRegister, HistoryWorkload::kName, HistoryWorkload::kSize};
 
 // `context.workload` is one of kHistoryClientWorkloads.
 std::unique_ptr<HistoryClient> make_history_client(const HistoryClientContext& context);

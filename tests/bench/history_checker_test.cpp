@@ -246,6 +246,35 @@ TEST_F(LogCheckerTest, ReadSeesEveryRecordThatWasAcknowledgedOrRead) {
   EXPECT_EQ(get_violations(), Names{"stale_read"});
 }
 
+TEST_F(LogCheckerTest, StatusShowsTheSizeAndTimeOfTheLastAppend) {
+  add_event(kWrite, kC, 100, 110);
+  set_final_log({kA, kB, kC});
+  const auto check_status = [&](uint64_t record_count, int modification_time) {
+    remove_events(kLogStatus);
+    add_event(kLogStatus, make_time(modification_time).time_since_epoch().count(), 200, 201,
+              record_count);
+    return get_violations();
+  };
+  EXPECT_EQ(check_status(3, 105), Names{});
+  EXPECT_EQ(check_status(3, 5), Names{"stale_time"});
+  EXPECT_EQ(check_status(2, 105), Names{"stale_read"});
+  EXPECT_EQ(check_status(4, 105), Names{"changed_log"});
+}
+
+TEST_F(HistoryCheckerTest, ExclusiveFileLockOverlapsNoOther) {
+  workload_ = HistoryWorkload::kLock;
+  add_event(kSharedLock, 0, 1, 40'000);
+  add_event(kSharedLock, 0, 2, 5);
+  add_event(kExclusiveLock, 0, 40'001, 40'010);
+  EXPECT_EQ(get_violations(), Names{});
+  for (const auto& [action, start] : {std::pair(kExclusiveLock, 10), std::pair(kSharedLock, 40'005),
+                                      std::pair(kExclusiveLock, 40'005)}) {
+    add_event(action, 0, start, start + 1);
+    EXPECT_EQ(get_violations(), Names{"conflicting_locks"});
+    events_.pop_back();
+  }
+}
+
 TEST_F(LogCheckerTest, RecordThatWasReadMustRemain) {
   add_event(kWrite, kC, 1, 2).error_code = EIO;
   set_final_log({kA, kB});

@@ -159,7 +159,7 @@ class HistoryWorkloadTest : public BenchFixture,
   }
 
   void run_steps() {
-    for (int step = 0; step < 300; ++step) {
+    for (int step = 0; step < 600; ++step) {
       ASSERT_OK(clients_[step % 2]->run_step());
     }
   }
@@ -209,7 +209,9 @@ TEST_P(HistoryWorkloadTest, CorrectFilesystemPasses) {
   EXPECT_GT(verdict.workloads.at(static_cast<size_t>(GetParam())).read_count, 20);
 }
 
-TEST_P(HistoryWorkloadTest, DetectsRollback) {
+class DataWorkloadTest : public HistoryWorkloadTest {};
+
+TEST_P(DataWorkloadTest, DetectsRollback) {
   std::map<ino_t, std::string> contents_by_inode;
   std::map<fs::path, std::string> contents_by_path;
   // Keeps the inode numbers from being reused.
@@ -232,15 +234,62 @@ TEST_P(HistoryWorkloadTest, DetectsRollback) {
             0);
 }
 
-TEST_P(HistoryWorkloadTest, DetectsOverwrittenData) {
+TEST_P(DataWorkloadTest, DetectsOverwrittenData) {
   for (const fs::path& path : list_files()) {
     write_file(path, std::string(fs::file_size(path), 'x'));
   }
   EXPECT_GT(finish_run().violations.get_count(HistoryRule::kCorruptRead), 0);
 }
 
+std::string get_test_name(const testing::TestParamInfo<HistoryWorkload>& test) {
+  return std::string(get_name(test.param));
+}
+
 INSTANTIATE_TEST_SUITE_P(All, HistoryWorkloadTest, testing::ValuesIn(kHistoryClientWorkloads),
-                         [](const auto& test) { return std::string(get_name(test.param)); });
+                         get_test_name);
+INSTANTIATE_TEST_SUITE_P(All, DataWorkloadTest,
+                         testing::Values(HistoryWorkload::kRegister, HistoryWorkload::kTruncate,
+                                         HistoryWorkload::kPublish, HistoryWorkload::kOrphan,
+                                         HistoryWorkload::kLog, HistoryWorkload::kAppend),
+                         get_test_name);
+
+class SizeWorkloadTest : public HistoryWorkloadTest {};
+INSTANTIATE_TEST_SUITE_P(All, SizeWorkloadTest, testing::Values(HistoryWorkload::kSize),
+                         get_test_name);
+
+TEST_P(SizeWorkloadTest, DetectsEarlierSize) {
+  const uintmax_t size = fs::file_size(data_directory_ / "2");
+  run_steps();
+  fs::resize_file(data_directory_ / "2", size);
+  EXPECT_GT(finish_run().violations.get_total_count(), 0);
+}
+
+class NameWorkloadTest : public HistoryWorkloadTest {};
+INSTANTIATE_TEST_SUITE_P(All, NameWorkloadTest, testing::Values(HistoryWorkload::kName),
+                         get_test_name);
+
+// Directories 0 to 2 gain names, and 3 to 5 lose them.
+TEST_P(NameWorkloadTest, DetectsEachKindOfUndoneChange) {
+  for (const char* path : {"0/8", "1/8", "2/8"}) {
+    EXPECT_TRUE(fs::remove(data_directory_ / path));
+  }
+  for (const char* path : {"3/8", "4/8", "5/8"}) {
+    write_file(data_directory_ / path, "");
+  }
+  EXPECT_EQ(finish_run().violations.get_count(HistoryRule::kStaleRead), 6);
+}
+
+class FileLockWorkloadTest : public HistoryWorkloadTest {};
+INSTANTIATE_TEST_SUITE_P(All, FileLockWorkloadTest, testing::Values(HistoryWorkload::kLock),
+                         get_test_name);
+
+TEST_P(FileLockWorkloadTest, DetectsLocksThatDoNotExcludeOtherNodes) {
+  fs::copy(volume_ / "tree", bare_mountpoint_ / "tree", fs::copy_options::recursive);
+  redirect_mount(1, bare_mountpoint_);
+  clients_[1]->close_files();
+  run_steps();
+  EXPECT_GT(finish_run().violations.get_count(HistoryRule::kConflictingLocks), 0);
+}
 
 TEST_F(HistoryRunTest, DetectsMissingPublishedName) {
   options_.duration = 0s;
