@@ -80,6 +80,9 @@ struct WriteOptions {
   ByteSpan original_data;
   // If not empty, holds exactly the data. The filesystem may keep it instead of making a copy.
   Buffer shared_data;
+  // If not null, set to true before the write is sent to another node. Such a write can take effect
+  // after its call is cancelled.
+  bool* was_forwarded = nullptr;
 };
 
 enum class SeekTarget : uint8_t { kData, kHole };

@@ -59,6 +59,9 @@ Task<Result<>> WriteForwarder::forward_write(InodeId id, uint64_t offset, ByteSp
     if (!server) {
       break;
     }
+    if (options.was_forwarded != nullptr) {
+      *options.was_forwarded = true;
+    }
     outcome = CO_TRY(co_await attempt_request(*server, request, /*is_first=*/attempt == 0));
   }
   if (outcome == WriteOutcome::kApplied) {

@@ -5,7 +5,6 @@
 #include "base/checksum.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
-#include "fs/forwarding_codec.h"
 
 namespace rollfs {
 namespace {
@@ -184,11 +183,11 @@ Task<> RecordingClient::write_data(Handle file, std::optional<uint64_t> offset, 
                                             .token = file.token,
                                             .offset = offset.value_or(0),
                                             .size = size,
-                                            .pool_offset = pool_offset,
-                                            .may_be_forwarded = size <= kMaxForwardedSize});
+                                            .pool_offset = pool_offset});
   const Result<> result = co_await record_call(
-      operation, mount_.write(file.id, operation.offset, get_data_pool().subspan(pool_offset, size),
-                              {.is_append = !offset}));
+      operation,
+      mount_.write(file.id, operation.offset, get_data_pool().subspan(pool_offset, size),
+                   {.is_append = !offset, .was_forwarded = &operation.may_be_forwarded}));
   if (result && !is_permanent(file.token)) {
     workload_.history.record_observation(
         operation, {.kind = kPersistFile, .partition = file.partition, .token = file.token});
