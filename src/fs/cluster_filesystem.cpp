@@ -2,6 +2,7 @@
 
 #include "fs/rename_operations.h"
 #include "fs/slot_adopter.h"
+#include "fs/uncommitted_changes.h"
 #include "fs/write_forwarder.h"
 #include "fs/xattr_operations.h"
 #include "runtime/combinators.h"
@@ -118,6 +119,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return ids;
   }
 
+  [[nodiscard]] std::vector<InodeId> list_uncommitted_inodes() const override {
+    return changes_.list_inodes();
+  }
+
   [[nodiscard]] FilesystemStatistics get_statistics() const override {
     return {.orphan_count = orphans_.get_orphan_count(),
             .cached_data_size = cache_.get_size(),
@@ -161,7 +166,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) override {
-    return attributes_.set_attributes(id, changes);
+    return changes_.track_change(attributes_.set_attributes(id, changes), id);
   }
 
   [[nodiscard]] bool has_acls() const override { return volume_.superblock.has_acls; }
@@ -169,11 +174,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
   Task<Result<Xattrs>> read_xattrs(InodeId id) override { return xattrs_.read_xattrs(id); }
 
   Task<Result<>> change_xattr(InodeId id, XattrChange change) override {
-    return xattrs_.change_xattr(id, std::move(change));
+    return changes_.track_change(xattrs_.change_xattr(id, std::move(change)), id);
   }
 
   Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) override {
-    return create_file(services_, parent, name, std::move(file));
+    return changes_.track_change(create_file(services_, parent, name, std::move(file)), parent);
   }
 
   Task<Result<Entry>> create_temporary_file(InodeId parent, NewFile file) override {
@@ -181,21 +186,22 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name) override {
-    return link_file(services_, id, parent, name);
+    return changes_.track_change(link_file(services_, id, parent, name), parent, id);
   }
 
   Task<Result<>> unlink(InodeId parent, std::string_view name) override {
-    return unlink_file(services_, parent, name);
+    return changes_.track_change(unlink_file(services_, parent, name), parent);
   }
 
   Task<Result<>> remove_directory(InodeId parent, std::string_view name) override {
-    return remove_empty_directory(services_, {parent, name});
+    return changes_.track_change(remove_empty_directory(services_, {parent, name}), parent);
   }
 
   Task<Result<>> rename(InodeId source_parent, std::string_view source_name, InodeId target_parent,
                         std::string_view target_name, RenameMode mode) override {
-    return rename_entry(services_, {source_parent, source_name}, {target_parent, target_name},
-                        mode);
+    return changes_.track_change(
+        rename_entry(services_, {source_parent, source_name}, {target_parent, target_name}, mode),
+        source_parent, target_parent);
   }
 
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
@@ -236,6 +242,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   bool is_running_ = false;
   WriteAheadLog log_;
+  UncommittedChanges changes_{log_};
   Volume volume_;
   SlotTable table_{volume_, volume_.slot};
   SpaceManager space_{volume_, table_};

@@ -135,12 +135,16 @@ void PageWriter::send_replies(MergeQueue& queue, uint64_t last_batch) {
 void PageWriter::record_loss(KernelInodeId inode, const Error& error) {
   count_probe("fuse.mapped_stores_lost");
   const KernelInode& state = table_.get_inode(inode);
-  StoreLoss& loss = losses_[inode];
+  const StoreLoss& loss = losses_[inode];
   if (loss.error_code == 0 || !loss.notified_handles.empty()) {
     log_warning("stores to a mapping of inode {} are lost: {}", state.id.number, error.to_string());
   }
-  loss = {.error_code = error.code == ENOSPC ? ENOSPC : EIO,
-          .handle_limit = state.next_handle_number};
+  set_error(inode, error.code == ENOSPC ? ENOSPC : EIO);
+}
+
+void PageWriter::set_error(KernelInodeId inode, int error_code) {
+  losses_[inode] = {.error_code = error_code,
+                    .handle_limit = table_.get_inode(inode).next_handle_number};
 }
 
 Result<> PageWriter::take_error(KernelInodeId inode, uint64_t file_handle) {

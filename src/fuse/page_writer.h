@@ -46,7 +46,9 @@ class PageWriter {
   // Returns when the stores written back so far to the files of `request` are merged or lost. For a
   // page READ, also frees memory for its twins.
   Task<> wait_for_merges(const Request& request);
-  // Returns the error of lost stores, once to each descriptor that was open at the loss.
+  // Records a loss of stores, or of other changes that fsync covers.
+  void set_error(KernelInodeId inode, int error_code);
+  // Returns the error of the last loss, once to each descriptor that was open at the loss.
   Result<> take_error(KernelInodeId inode, uint64_t file_handle);
   // Returns when no store is queued.
   Task<> join() { return merge_tasks_.join(); }

@@ -204,6 +204,15 @@ class KernelSession final : public FuseSession {
     pages_.start_invalidating_all();
   }
 
+  void record_lost_changes(const std::vector<InodeId>& inodes) override {
+    for (const InodeId id : inodes) {
+      if (const KernelInodeId inode = table_.find_inode(id)) {
+        count_probe("fuse.metadata_change_lost");
+        page_writer_.set_error(inode, EIO);
+      }
+    }
+  }
+
   void invalidate_attributes(InodeId id) override {
     metadata_cache_.invalidate_attributes(table_.find_inode(id));
   }
@@ -436,7 +445,7 @@ class KernelSession final : public FuseSession {
 
   void send_result(Request& request, Result<Reply>& result, bool is_current) {
     metadata_cache_.invalidate_changed_attributes(request);
-    if (result && request.header.opcode == FUSE_FSYNC) {
+    if (result && (request.header.opcode == FUSE_FSYNC || request.header.opcode == FUSE_FSYNCDIR)) {
       const uint64_t file_handle = request.get_argument<fuse_fsync_in>().fh;
       if (const Result<> stores = page_writer_.take_error(request.header.nodeid, file_handle);
           !stores) {

@@ -320,6 +320,9 @@ class RejoiningNode final : public Node {
   void end_incarnation() {
     handover_tasks_.cancel_all();
     if (incarnation_ && incarnation_->is_admitted()) {
+      if (is_frontend_attached_) {
+        frontend_.record_lost_changes(incarnation_->get_filesystem().list_uncommitted_inodes());
+      }
       detach_frontend(incarnation_->get_filesystem().list_files_with_unwritten_data());
       earlier_lock_message_count_ = get_status().locks.messages_sent;
       previous_key_ = incarnation_->get_membership().get_reservation_key();

@@ -178,6 +178,17 @@ Result<> WriteAheadLog::get_status() const {
   return {};
 }
 
+WriteAheadLog::CommitMark WriteAheadLog::get_commit_mark() const {
+  return commit_deadline_ ? CommitMark{seal_count_ + 1, next_sequence_}
+                          : CommitMark{seal_count_, next_sequence_ - 1};
+}
+
+bool WriteAheadLog::is_durable(CommitMark mark) const {
+  // A transaction without a net change takes no sequence number.
+  return seal_count_ >= mark.seal_count &&
+         durable_sequence_ >= std::min(mark.sequence, next_sequence_ - 1);
+}
+
 Task<Result<>> WriteAheadLog::commit() {
   if (!commit_deadline_) {
     co_return co_await wait_until_durable(next_sequence_ - 1);

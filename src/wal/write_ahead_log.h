@@ -91,6 +91,14 @@ class WriteAheadLog {
   [[nodiscard]] bool has_capacity() const;
   Task<Result<>> wait_for_capacity();
 
+  // Stands for the changes that were made before it was taken.
+  struct CommitMark {
+    uint64_t seal_count = 0;
+    uint64_t sequence = 0;
+  };
+  [[nodiscard]] CommitMark get_commit_mark() const;
+  [[nodiscard]] bool is_durable(CommitMark mark) const;
+
   // Returns when every change made so far is durable.
   Task<Result<>> commit();
   // Returns when the serialized content of the sector at `offset` is durable at home. Performs no

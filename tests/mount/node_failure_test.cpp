@@ -121,6 +121,43 @@ TEST_F(NodeFailureTest, NodeWithoutDiskAndPeersReturnsNothingStale) {
   EXPECT_EQ(size.get(), 8);
 }
 
+TEST_F(NodeFailureTest, FsyncReportsNamesAndAttributesThatFencingHasUndone) {
+  constexpr size_t kSurvivor = 0;
+  constexpr size_t kVictim = 1;
+  ASSERT_TRUE(start_cluster(2));
+  for (const char* name : {"changed", "unchanged"}) {
+    ASSERT_SYSCALL(::mkdir(get_path(kVictim, name).c_str(), 0755));
+    write_file(get_path(kVictim, name) / "removed", "");
+    write_file(get_path(kVictim, name) / "file", "");
+  }
+  ASSERT_SYSCALL(::unlink(get_path(kVictim, "unchanged/removed").c_str()));
+  const FileDescriptor unchanged = open_file(get_path(kVictim, "unchanged"), O_RDONLY);
+  const FileDescriptor directory = open_file(get_path(kVictim, "changed"), O_RDONLY);
+  const FileDescriptor file = open_file(get_path(kVictim, "changed/file"), O_RDWR);
+  ASSERT_SYSCALL(::fsync(unchanged.get()));
+
+  // These calls return only if the lease outlasts the command. Otherwise they follow the rejoin.
+  EXPECT_TRUE(apply_node_action(kVictim, "disconnect-disk"));
+  auto changes = std::async(std::launch::async, [&] {
+    return std::pair(::fchmod(file.get(), 0600) == 0,
+                     ::unlinkat(directory.get(), "removed", 0) == 0);
+  });
+  EXPECT_TRUE(wait_for_members(kSurvivor, 1));
+  EXPECT_TRUE(has_succeeded(run_cluster_command("heal")));
+  const auto [has_changed_mode, has_unlinked] = changes.get();
+  EXPECT_TRUE(wait_for_members(kVictim, 2));
+
+  if (has_changed_mode && (get_attributes(file).st_mode & 0777) != 0600) {
+    EXPECT_ERRNO(EIO, ::fsync(file.get()));
+  }
+  if (has_unlinked && std::filesystem::exists(get_path(kSurvivor, "changed/removed"))) {
+    EXPECT_ERRNO(EIO, ::fsync(open_file(get_path(kVictim, "changed"), O_RDONLY).get()));
+    EXPECT_ERRNO(EIO, ::fsync(directory.get()));
+    EXPECT_ERRNO(0, ::fsync(directory.get()));
+  }
+  EXPECT_ERRNO(0, ::fsync(unchanged.get()));
+}
+
 TEST_F(NodeFailureTest, FlappingNodeFailsNoCallOfHealthyNodes) {
   constexpr size_t kVictim = 2;
   ASSERT_TRUE(start_cluster(3));
