@@ -10,7 +10,7 @@ violation it would now miss.
 
 | Check | It would have missed | Now |
 |---|---|---|
-| `EvictionChecker`, repeated failures (`4f0f4d6`) | It kept one 30 s sum for the cluster, where the manual has one per link and per heartbeat. After two disk losses of node 1 it allowed the eviction of node 2 for a first, short one | One sum per link and per heartbeat. `EvictionCheckerTest` has the allowed and the forbidden cases |
+| `EvictionChecker`, repeated failures (`4f0f4d6`) | It kept one 30 s sum for the cluster, where the manual has one per link and per heartbeat. After two disk losses of node 1 it allowed the eviction of node 2 for its first one, below the timeout | One sum per link and per heartbeat. `EvictionCheckerTest` has the allowed and the forbidden cases |
 | `get_stall` (`0bb0ba9`) | It subtracted the planned length of a pause, which a trigger can cut from 25 s to 7.5 s, and also pauses too short to evict | Removed. An eviction interrupts the calls that an upgrade holds back, as it does running calls. Every call with a known outcome has the plain bound of 30 s |
 | `DamageTest.Inode` (`28e81f6`) | An unlink that frees or overwrites the damaged record, whose link count is unknown | A second name still fails, the sector is unchanged, and fsck still finds it allocated |
 | Random damage: a free record belongs to the file that a log puts there | The loss of that file after stale or wrong content under a valid checksum, which replay must overwrite | The file is exempt only if the envelope is invalid |
@@ -55,7 +55,7 @@ without the lock. Only a timeout of 0 would avoid that, so it is now a documente
 | `format/view_codec.cpp` also held the consistency rules | `view_validation` |
 | Each subcommand nested the same two lambdas | `bind_action()` |
 | Five copies of the seed selection, with two environment variables | `SeedSelection`, and `ROLLFS_SIMULATION_SEEDS` only |
-| Two test devices forwarded 15 methods each; copies of the probe counter and the temporary directory | `ForwardingDevice`, and the existing helpers |
+| Two test devices forwarded 13 methods each; copies of the probe counter and the temporary directory | `ForwardingDevice`, and the existing helpers |
 | `Messenger::set_stale_view_callback()` never had a caller outside tests | Removed |
 | Everyday words: `make_room`, `has_room_for`, `relieve_table`, `note_writer`, `ask_members`, `drive_ring`, `DoubtfulEntry`, `is_gone` and others | Renamed. The method was a list of every word in an identifier, and of every leading verb |
 

@@ -16,7 +16,7 @@ using CommandAction = std::function<Result<>()>;
 // If the command line selects `command`, sets `action` to call `run` with the parsed `arguments`.
 template <typename Arguments>
 void bind_action(CLI::App& command, CommandAction& action, auto run,
-                 std::shared_ptr<Arguments> arguments) {
+                 const std::shared_ptr<Arguments>& arguments) {
   command.callback([&action, run, arguments] { action = [=] { return run(*arguments); }; });
 }
 
