@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "node/superblock_refresh.h"
 #include "node/view_log.h"
 #include "rpc/protocol_version.h"
 #include "runtime/combinators.h"

@@ -7,6 +7,8 @@
 #include "base/scope_exit.h"
 #include "membership/read_superblock.h"
 #include "node/incarnation.h"
+#include "node/lease_monitor.h"
+#include "node/superblock_refresh.h"
 #include "rpc/protocol_version.h"
 #include "runtime/combinators.h"
 
@@ -21,7 +23,6 @@ constexpr Duration kStableDuration = 60s;
 constexpr int kMaxFencedStartCount = 5;
 constexpr Duration kSuperblockTimeout = 60s;
 constexpr Duration kStopTimeout = 60s;
-constexpr Duration kLeasePollInterval = 100ms;
 constexpr Duration kVersionChangeWaitTimeout = 5s;
 constexpr Duration kVersionChangePollInterval = 20ms;
 // The result of describe_handover() is the same in every handover format.
@@ -237,10 +238,10 @@ class RejoiningNode final : public Node {
   Task<Result<Superblock>> read_own_superblock(BlockDevice& disk) {
     const Superblock superblock = CO_TRY(
         co_await run_with_timeout(environment_.loop, kSuperblockTimeout, read_superblock(disk)));
-    if (volume_id_.value_or(superblock.volume_id) != superblock.volume_id) {
+    if (Result<> result = check_volume_id(superblock, volume_id_.value_or(superblock.volume_id));
+        !result) {
       count_probe("node.volume_replaced");
-      co_return make_error(ESTALE, "the disk now holds volume {:x} instead of volume {:x}",
-                           superblock.volume_id, *volume_id_);
+      co_return Failure(result.error());
     }
     volume_id_ = superblock.volume_id;
     co_return superblock;
@@ -268,7 +269,7 @@ class RejoiningNode final : public Node {
       CO_TRY(co_await incarnation_->join());
       scope.spawn(attach_frontend());
     }
-    co_return co_await announce_lease_extensions();
+    co_return co_await monitor_lease(environment_.loop, *incarnation_, lease_extended_);
   }
 
   Task<> attach_frontend() {
@@ -288,27 +289,6 @@ class RejoiningNode final : public Node {
     has_served_ = true;
     serving_since_ = get_time();
     set_state(NodeState::kServing);
-  }
-
-  // Announces the renewal of a lapsed lease at once, and any other extension with a short delay.
-  Task<Result<>> announce_lease_extensions() {
-    TimePoint announced_expiry;
-    while (true) {
-      CO_TRY(co_await incarnation_->get_membership().wait_for_lease_renewal());
-      const TimePoint expiry = incarnation_->get_membership().get_lease_expiry();
-      if (expiry > announced_expiry) {
-        announced_expiry = expiry;
-        lease_extended_.notify_all();
-      }
-      co_await sleep_until(std::min(expiry, get_time() + kLeasePollInterval));
-      if (const Duration lapse = get_time() - get_lease_expiry();
-          lapse >= 0s && get_lease_expiry() == expiry) {
-        log_warning(
-            "the lease lapsed {} ms ago, so calls stall: the disk has not completed a heartbeat, "
-            "or this process did not run",
-            lapse / 1ms);
-      }
-    }
   }
 
   void detach_frontend(const std::vector<InodeId>& lost_files) {
@@ -392,15 +372,6 @@ class RejoiningNode final : public Node {
 };
 
 }  // namespace
-
-std::vector<ProtocolVersion> NodeOptions::list_usable_versions() const {
-  std::vector<ProtocolVersion> versions =
-      supported_versions.empty() ? get_supported_versions() : supported_versions;
-  if (const auto limit = mount.max_protocol) {
-    std::erase_if(versions, [&](ProtocolVersion version) { return version > *limit; });
-  }
-  return versions;
-}
 
 std::unique_ptr<Node> Node::create(Environment environment, NodeOptions options,
                                    MountFrontend& frontend) {

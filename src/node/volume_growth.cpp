@@ -6,9 +6,9 @@
 #include "base/log.h"
 #include "format/group.h"
 #include "fs/volume.h"
-#include "membership/read_superblock.h"
 #include "membership/view_store.h"
 #include "membership/write_superblock.h"
+#include "node/superblock_refresh.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -33,17 +33,6 @@ Task<Result<>> list_if_unopened(MetadataDevice device, const Superblock& superbl
 }
 
 }  // namespace
-
-Task<Result<>> refresh_superblock(BlockDevice& disk, Superblock& superblock) {
-  const Superblock stored = CO_TRY(co_await read_superblock(disk));
-  if (stored.volume_id != superblock.volume_id) {
-    co_return make_error(ESTALE, "the disk now holds volume {:x} instead of volume {:x}",
-                         stored.volume_id, superblock.volume_id);
-  }
-  superblock.group_count = std::max(superblock.group_count, stored.group_count);
-  superblock.volume_size = std::max(superblock.volume_size, stored.volume_size);
-  co_return {};
-}
 
 VolumeGrowth::VolumeGrowth(Dependencies dependencies)
     : dependencies_(dependencies), tasks_(dependencies.loop) {

@@ -12,10 +12,6 @@
 
 namespace rollfs {
 
-// Adopts the groups that have been added since `superblock` was read. Fails as read_superblock()
-// does, or with ESTALE if the disk holds another volume.
-Task<Result<>> refresh_superblock(BlockDevice& disk, Superblock& superblock);
-
 // Both the member that grows the volume and those that it asks.
 class VolumeGrowth {
  public:

@@ -1,0 +1,23 @@
+#include "node/superblock_refresh.h"
+
+#include "membership/read_superblock.h"
+
+namespace rollfs {
+
+Result<> check_volume_id(const Superblock& stored, VolumeId expected_id) {
+  if (stored.volume_id != expected_id) {
+    return make_error(ESTALE, "the disk now holds volume {:x} instead of volume {:x}",
+                      stored.volume_id, expected_id);
+  }
+  return {};
+}
+
+Task<Result<>> refresh_superblock(BlockDevice& disk, Superblock& superblock) {
+  const Superblock stored = CO_TRY(co_await read_superblock(disk));
+  CO_TRY(check_volume_id(stored, superblock.volume_id));
+  superblock.group_count = std::max(superblock.group_count, stored.group_count);
+  superblock.volume_size = std::max(superblock.volume_size, stored.volume_size);
+  co_return {};
+}
+
+}  // namespace rollfs
