@@ -51,6 +51,7 @@ without the lock. Only a timeout of 0 would avoid that, so it is now a documente
 | No include crossed the layers upward, but nothing enforced that: all layers share one include directory | `scripts/check-layers.py`, in lint |
 | `Incarnation` included the header of its owner, `Node`, for the options | `node/node_options.h` |
 | `fuse/session.cpp` had 795 lines and four jobs | `KernelMetadataCache`, `InodeReferences` and `InitResponder` leave it the life cycle of requests, in 597 lines |
+| `node/node.cpp` also watched the lease and interpreted options, and shared a check with `volume_growth.cpp` | `lease_monitor`, `node_options` and `superblock_refresh` |
 | `cli/bench_command.cpp` mixed signal handling, `/proc` and parsing with five commands | `bench_support` and `bench_history_command` |
 | `format/view_codec.cpp` also held the consistency rules | `view_validation` |
 | Each subcommand nested the same two lambdas | `bind_action()` |
@@ -70,4 +71,5 @@ without the lock. Only a timeout of 0 would avoid that, so it is now a documente
 | `fs/file_data.cpp`, `file_lock_manager.cpp`, `write_ahead_log.cpp`, `rpc/session.cpp`: 420 to 470 lines | Each is one state machine |
 | `cluster` and `monitor` link all of `node` for its control client | Downward, and there is one binary. A `control` layer would be cleaner |
 | About 140 pairs of places with six lines of the same shape | Of the 70 largest, the rest are lists of constants, struct fields, overrides of one interface and parallel test cases |
+| `note_change` and `vouched_sequence` in `wal` are everyday words | Private names in a file that was being changed |
 | A few accessors that only tests call, such as `DiskTarget::overwrite_image()` | The simulated disk is built from the stand-in's target |
