@@ -132,6 +132,23 @@ check_umount() {
   expect_output '"was_shut_down_cleanly": true' rollfs fsck "$disk" --json
 }
 
+# Without fstab, and with the mountpoint spelled in several ways.
+check_manual_mount() {
+  local mountpoint daemon_pid
+  : >/etc/fstab
+  expect_status 0 mount -t rollfs -o cache_size=64m,log_file=a.log "$disk" a/
+  daemon_pid=$(get_daemon_pid a)
+  expect_status 0 umount "$directory/a"
+  if grep -qs '^State:\s*[RSD]' "/proc/$daemon_pid/status"; then
+    fail "umount returned before the daemon (pid $daemon_pid) had exited"
+  fi
+  for mountpoint in ./a "$directory/a/"; do
+    expect_status 0 rollfs mount "$disk" "$mountpoint" --log-file a.log
+    expect_output "^name: *$HOSTNAME:$directory/a$" rollfs status a
+    expect_status 0 umount a
+  done
+}
+
 check_fsck() {
   expect_status 0 fsck.rollfs -f "$disk"
   expect_status 16 fsck.rollfs -n -y "$disk"
@@ -152,6 +169,7 @@ check_upgrade
 expect_output "^rollfs_up{mountpoint=\"$directory/b\"} 1" rollfs metrics
 check_documentation
 check_umount
+check_manual_mount
 check_fsck
 expect_status 0 dpkg --purge rollfs
 [[ ! -e /usr/bin/rollfs ]] || fail "purging the package left /usr/bin/rollfs"

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <limits>
 #include <ranges>
 #include <span>
@@ -35,7 +36,8 @@ std::optional<uint64_t> parse_quantity(std::string_view text, std::span<const Un
 }  // namespace
 
 Result<uint64_t> parse_size(std::string_view text) {
-  if (const std::optional<uint64_t> size = parse_quantity(text, kSizeUnits)) {
+  if (const std::optional<uint64_t> size =
+          parse_quantity(boost::to_upper_copy(std::string(text)), kSizeUnits)) {
     return *size;
   }
   return make_error(EINVAL,

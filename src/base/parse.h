@@ -23,7 +23,8 @@ std::optional<T> parse_integer(std::string_view text) {
   return value;
 }
 
-// Parses an integer number of bytes with an optional suffix K, M, G or T (powers of 1024).
+// Parses an integer number of bytes with an optional suffix K, M, G or T (powers of 1024), in
+// either case.
 Result<uint64_t> parse_size(std::string_view text);
 
 // Parses an integer with the suffix us, ms or s. "0" needs no suffix.

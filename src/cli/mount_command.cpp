@@ -33,13 +33,14 @@ Result<> run_mount(const MountArguments& arguments) {
       is_disk_url(arguments.disk_location)
           ? arguments.disk_location
           : std::filesystem::absolute(arguments.disk_location).string();
-  const KernelMountOptions kernel_options{
-      .source = disk_location,
-      .mountpoint = std::filesystem::absolute(arguments.mountpoint),
-      .mount_flags = options.mount_flags,
-      .allows_other_users = options.allows_other_users};
+  // The node's name must not depend on how the path is spelled, since the volume registers it.
+  const std::string mountpoint = TRY(resolve_mountpoint(arguments.mountpoint));
+  const KernelMountOptions kernel_options{.source = disk_location,
+                                          .mountpoint = mountpoint,
+                                          .mount_flags = options.mount_flags,
+                                          .allows_other_users = options.allows_other_users};
   if (options.name.empty()) {
-    options.name = make_default_node_name(kernel_options.mountpoint);
+    options.name = make_default_node_name(mountpoint);
   }
 
   const auto run_node = [&](const DaemonContext& context) {
@@ -62,9 +63,8 @@ void add_mount_command(CLI::App& app, CommandAction& action) {
   command
       ->add_option("-o,--options", arguments->option_lists,
                    "Comma-separated: listen=HOST:PORT, cache_size=SIZE, writeback, hard, "
-                   "max_protocol=MAJOR.MINOR, master=prefer|never, mirror=mastered|all, "
-                   "name=LABEL, allow_other, ro, "
-                   "suid, dev, noexec, sync")
+                   "strict_close, max_protocol=MAJOR.MINOR, master=prefer|never, "
+                   "mirror=mastered|all, name=LABEL, allow_other, ro, suid, dev, noexec, sync")
       ->allow_extra_args(false);
   CLI::Option* foreground = command->add_flag(
       "--foreground", arguments->is_foreground,

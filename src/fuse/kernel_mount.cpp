@@ -129,12 +129,7 @@ Result<FileDescriptor> mount_with_fusermount(const KernelMountOptions& options) 
 }  // namespace
 
 Result<KernelMount> KernelMount::create(KernelMountOptions options) {
-  std::error_code error;
-  std::filesystem::path mountpoint = std::filesystem::canonical(options.mountpoint, error);
-  if (error) {
-    return make_error(error.value(), "cannot resolve mountpoint {}: {}",
-                      options.mountpoint.string(), error.message());
-  }
+  std::filesystem::path mountpoint = TRY(resolve_mountpoint(options.mountpoint));
   TRY(check_not_mounted(mountpoint));
   options.mountpoint = mountpoint;
   FileDescriptor device = TRY(is_root() ? mount_as_root(options) : mount_with_fusermount(options));

@@ -163,8 +163,7 @@ void write_latency_histogram(MetricWriter& writer) {
 std::string collect_metrics(const std::vector<std::filesystem::path>& mountpoints) {
   std::vector<MountSample> mounts;
   for (const std::filesystem::path& mountpoint : mountpoints) {
-    // A label must be UTF-8, and the serializer replaces other bytes.
-    const std::string path = Json::parse(serialize_control_message(mountpoint.string()));
+    const std::string path = replace_invalid_utf8(mountpoint.native());
     mounts.push_back({format_label("mountpoint", path), sample_mount(mountpoint)});
   }
   MetricWriter writer(std::move(mounts));

@@ -116,10 +116,13 @@ Task<Result<Json>> handle_version_change(Node& node, VersionDirection direction,
 Task<Result<Json>> handle_forget_node(Node& node, ControlRequest request) {
   const auto name = CO_TRY(get_control_argument<std::string>(request.message, "node"));
   const auto view = CO_TRY(get_member_view(node.get_status()));
-  if (std::ranges::count(view->registered_nodes, name, &RegisteredNode::name) == 0) {
+  const auto registration = std::ranges::find(
+      view->registered_nodes, name,
+      [](const RegisteredNode& registered) { return replace_invalid_utf8(registered.name); });
+  if (registration == view->registered_nodes.end()) {
     co_return make_error(ENOENT, "no registered node is named '{}'", name);
   }
-  CO_TRY(co_await node.submit_cluster_request(ForgetRequest{name}));
+  CO_TRY(co_await node.submit_cluster_request(ForgetRequest{registration->name}));
   co_return Json();
 }
 
@@ -127,7 +130,7 @@ Result<Member> select_member(const View& view, const std::string& text) {
   const std::optional<SlotIndex> slot = parse_integer<SlotIndex>(text);
   std::vector<Member> matches;
   std::ranges::copy_if(view.members, std::back_inserter(matches), [&](const Member& member) {
-    return member.node_name == text || member.id.slot == slot;
+    return replace_invalid_utf8(member.node_name) == text || member.id.slot == slot;
   });
   if (matches.empty()) {
     return make_error(ENOENT, "no member has the name or the node_id '{}'", text);

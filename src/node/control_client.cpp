@@ -85,8 +85,14 @@ Result<Json> exchange_messages(const std::filesystem::path& mountpoint, const Js
   try {
     const Json response = Json::parse(text);
     if (response.contains("error_code")) {
-      return Failure(Error{.code = response.at("error_code").get<int>(),
-                           .message = response.at("error").get<std::string>()});
+      Error error{.code = response.at("error_code").get<int>(),
+                  .message = response.at("error").get<std::string>()};
+      // Installing a package leaves the daemons on their release, which cannot give this advice.
+      if (error.message.starts_with(kUnknownCommandMessage)) {
+        error.message +=
+            "; the daemon may be older than this executable, see `rollfs upgrade node`";
+      }
+      return Failure(std::move(error));
     }
     return response.at("result");
   } catch (const Json::exception& exception) {

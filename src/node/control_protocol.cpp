@@ -74,6 +74,10 @@ std::string serialize_control_message(const Json& message) {
   return message.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
+std::string replace_invalid_utf8(std::string_view text) {
+  return Json::parse(serialize_control_message(text));
+}
+
 Json encode_status(const NodeStatus& status) {
   Json output = {{"name", status.name},
                  {"pid", ::getpid()},

@@ -18,6 +18,8 @@ inline constexpr std::string_view kStatusCommand = "status";
 // A flag of the status request. Releases before 1.1.0 ignore it.
 inline constexpr std::string_view kOmitViewArgument = "omit_view";
 inline constexpr std::string_view kFilterPeersCommand = "filter_peers";
+// How the error for a command that the daemon lacks starts, in every release.
+inline constexpr std::string_view kUnknownCommandMessage = "unknown control command";
 
 // Returns the member `name` of `message`. Fails with EINVAL if it is missing or is no T.
 template <typename T>
@@ -33,6 +35,8 @@ Result<T> get_control_argument(const nlohmann::json& message, const std::string&
 // which recurse.
 Result<nlohmann::json> parse_control_message(std::string_view text);
 std::string serialize_control_message(const nlohmann::json& message);
+// Returns `text` as a control message carries it, with U+FFFD for the bytes that are not UTF-8.
+std::string replace_invalid_utf8(std::string_view text);
 
 nlohmann::json encode_status(const NodeStatus& status);
 nlohmann::json encode_peer_filter(const TrafficFilter& filter);

@@ -148,7 +148,7 @@ class SocketControlServer final : public ControlServer {
     const auto name = CO_TRY(get_control_argument<std::string>(message, "command"));
     const auto command = commands_.find(name);
     if (command == commands_.end()) {
-      co_return make_error(EOPNOTSUPP, "unknown control command '{}'", name);
+      co_return make_error(EOPNOTSUPP, "{} '{}'", kUnknownCommandMessage, name);
     }
     co_return co_await command->second(
         {.message = std::move(message), .user_id = user_id, .connection = socket});

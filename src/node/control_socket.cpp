@@ -19,29 +19,6 @@ namespace {
 
 constexpr size_t kSuffixByteCount = 16;
 
-// realpath(3) would call into the mount. Opening with O_PATH only crosses into it.
-Result<std::string> resolve_mountpoint(const std::filesystem::path& mountpoint) {
-  // A final "." would make the kernel check the search permission of the mount's root.
-  std::filesystem::path path = mountpoint;
-  while (path.has_parent_path() && path.has_relative_path() &&
-         (path.filename() == "." || path.filename().empty())) {
-    path = path.parent_path();
-  }
-  const FileDescriptor directory(::open(path.c_str(), O_PATH | O_CLOEXEC));
-  if (!directory.is_valid()) {
-    return make_system_error("cannot open mountpoint {}", mountpoint.string());
-  }
-  // /proc/self would show another descriptor table if this thread has unshared its own.
-  std::error_code error;
-  const auto resolved =
-      std::filesystem::read_symlink(fmt::format("/proc/thread-self/fd/{}", directory.get()), error);
-  if (error) {
-    return make_error(error.value(), "cannot resolve mountpoint {}: {}", mountpoint.string(),
-                      error.message());
-  }
-  return resolved.string();
-}
-
 std::string get_default_name(std::string_view path) {
   std::array<unsigned char, crypto_hash_sha256_BYTES> hash{};
   crypto_hash_sha256(hash.data(), reinterpret_cast<const unsigned char*>(path.data()), path.size());
@@ -134,7 +111,9 @@ Result<FileDescriptor> connect_to_control_listener(const std::filesystem::path& 
     }
   }
   if (outcome.error().code == ECONNREFUSED) {
-    return make_error(ECONNREFUSED, "no rollfs daemon serves this path");
+    return make_error(ECONNREFUSED,
+                      "no rollfs daemon serves this path: it is not the mountpoint of a rollfs "
+                      "volume, or the daemon has died");
   }
   return outcome;
 }

@@ -9,7 +9,32 @@
 #include <cstdlib>
 #include <memory>
 
+#include "base/file_descriptor.h"
+
 namespace rollfs {
+
+// realpath(3) would call into the mount. Opening with O_PATH only crosses into it.
+Result<std::string> resolve_mountpoint(const std::filesystem::path& mountpoint) {
+  // A final "." would make the kernel check the search permission of the mount's root.
+  std::filesystem::path path = mountpoint;
+  while (path.has_parent_path() && path.has_relative_path() &&
+         (path.filename() == "." || path.filename().empty())) {
+    path = path.parent_path();
+  }
+  const FileDescriptor directory(::open(path.c_str(), O_PATH | O_CLOEXEC));
+  if (!directory.is_valid()) {
+    return make_system_error("cannot open mountpoint {}", mountpoint.string());
+  }
+  // /proc/self would show another descriptor table if this thread has unshared its own.
+  std::error_code error;
+  const auto resolved =
+      std::filesystem::read_symlink(fmt::format("/proc/thread-self/fd/{}", directory.get()), error);
+  if (error) {
+    return make_error(error.value(), "cannot resolve mountpoint {}: {}", mountpoint.string(),
+                      error.message());
+  }
+  return resolved.string();
+}
 
 Result<std::vector<MountEntry>> list_rollfs_mounts() {
   const std::unique_ptr<FILE, decltype(&::endmntent)> table(::setmntent("/proc/self/mounts", "re"),

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <string>
 #include <vector>
 
 #include "base/result.h"
@@ -16,6 +17,10 @@ struct MountEntry {
   std::filesystem::path mountpoint;
   uid_t owner = 0;  // The user who mounted it.
 };
+
+// Returns the absolute path without symbolic links, as the mount table has it. Sends no request to
+// a FUSE filesystem at `mountpoint`.
+Result<std::string> resolve_mountpoint(const std::filesystem::path& mountpoint);
 
 // Lists the rollfs mounts of this mount namespace. Sends no request to any of them.
 Result<std::vector<MountEntry>> list_rollfs_mounts();

@@ -11,6 +11,7 @@ TEST(ParseTest, ParsesSizes) {
   EXPECT_EQ(parse_size("4K").value(), 4096);
   EXPECT_EQ(parse_size("3M").value(), 3 * kMiB);
   EXPECT_EQ(parse_size("2G").value(), 2 * kGiB);
+  EXPECT_EQ(parse_size("2g").value(), 2 * kGiB);
   EXPECT_EQ(parse_size("200T").value(), 200 * kTiB);
 }
 

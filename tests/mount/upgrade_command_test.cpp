@@ -39,6 +39,23 @@ TEST_F(UpgradeCommandTest, ListsAndForgetsAnAbsentNode) {
   EXPECT_EQ(get_upgrade_status().at("nodes").size(), 1);
 }
 
+TEST_F(UpgradeCommandTest, EvictsAndForgetsANodeWhoseNameIsNotUtf8) {
+  const std::string name = "caf\xe9";
+  ASSERT_TRUE(start_cluster(2));
+  ASSERT_TRUE(apply_node_action(1, "stop"));
+  ASSERT_TRUE(apply_node_action(1, "start -o name=" + name));
+  ASSERT_TRUE(wait_for_members(0, 2));
+  EXPECT_TRUE(has_succeeded(run_on_mount("node evict", name)));
+  ASSERT_TRUE(wait_for_members(0, 2));
+  ASSERT_TRUE(wait_for_members(1, 2));
+
+  ASSERT_TRUE(apply_node_action(1, "stop"));
+  ASSERT_TRUE(wait_for_members(0, 1));
+  EXPECT_THAT(run_on_mount("upgrade status").output, ContainsRegex("absent.*caf"));
+  EXPECT_TRUE(has_succeeded(run_on_mount("node forget", name)));
+  EXPECT_THAT(run_on_mount("upgrade status").output, testing::Not(ContainsRegex("caf")));
+}
+
 TEST_F(UpgradeCommandTest, RejectsInvalidTargets) {
   ASSERT_TRUE(start_cluster(1, "--size 64G -o max_protocol=1.0"));
   const nlohmann::json status = get_upgrade_status();
