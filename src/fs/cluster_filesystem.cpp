@@ -166,7 +166,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) override {
-    return changes_.track_change(attributes_.set_attributes(id, changes), id);
+    Task<Result<Attributes>> change = attributes_.set_attributes(id, changes);
+    const bool is_durable_on_return = changes.size && !volume_.is_writeback;
+    return is_durable_on_return ? std::move(change) : changes_.track_change(std::move(change), id);
   }
 
   [[nodiscard]] bool has_acls() const override { return volume_.superblock.has_acls; }
@@ -199,9 +201,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   Task<Result<>> rename(InodeId source_parent, std::string_view source_name, InodeId target_parent,
                         std::string_view target_name, RenameMode mode) override {
-    return changes_.track_change(
-        rename_entry(services_, {source_parent, source_name}, {target_parent, target_name}, mode),
-        source_parent, target_parent);
+    Task<Result<>> change =
+        rename_entry(services_, {source_parent, source_name}, {target_parent, target_name}, mode);
+    return volume_.is_writeback
+               ? changes_.track_change(std::move(change), source_parent, target_parent)
+               : std::move(change);
   }
 
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,

@@ -24,7 +24,7 @@ WriteForwarder::WriteForwarder(const NamespaceServices& services, Transport& tra
 }
 
 Task<Result<>> WriteForwarder::write(InodeId id, uint64_t offset, ByteSpan data,
-                                     WriteOptions options) {
+                                     const WriteOptions& options) {
   const bool should_forward =
       files_.get_contention().is_contended(id.number) && !data.empty() &&
       data.size() <= kMaxForwardedSize && options.original_data.empty() && find_server(id) &&

@@ -19,7 +19,7 @@ class WriteForwarder {
   ~WriteForwarder() { transport_.set_handler(Channel::kWrite, nullptr); }
 
   // Implements Filesystem::write().
-  Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options);
+  Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, const WriteOptions& options);
   void handle_view_change();
   // Returns when no request awaits its reply.
   Task<> drain_requests();
