@@ -2,21 +2,40 @@
 # Runs `bench farm` and `bench history` under `cluster chaos` on a temporary local cluster, then
 # prints the verdict of check-chaos-run.sh. docs/bench.md describes the variables and the output.
 # Usage: [NODES=64] [DURATION_S=1800] [SEED=N] [SCALE=1] [RATE=5000] [FAULTS=A,B] \
-#          chaos-run.sh ROLLFS_EXECUTABLE OUTPUT_DIRECTORY
+#          [OLD_EXECUTABLE=PATH] chaos-run.sh ROLLFS_EXECUTABLE OUTPUT_DIRECTORY
 set -euo pipefail
 (($# == 2)) || { echo "usage: $0 ROLLFS_EXECUTABLE OUTPUT_DIRECTORY" >&2 && exit 2; }
 
 rollfs=$(realpath "$1")
 output_directory=$2
 duration_s=${DURATION_S:-1800}
+node_count=${NODES:-64}
 seed=${SEED:-$RANDOM}
 # shellcheck source=scripts/cluster-run-common.sh
 source "$(dirname "$0")/cluster-run-common.sh"
+# shellcheck source=scripts/upgrade-cycle.sh
+source "$(dirname "$0")/upgrade-cycle.sh"
 
 # The farm continues for this long after the last fault, so that the last recovery is under load.
 readonly recovery_margin_s=15
 
-start_cluster "${NODES:-64}"
+# Prints the versions that the nodes report, asking one at a time.
+sample_statuses() {
+  while sleep 0.2; do
+    timeout 1 "$rollfs" status "$cluster_directory/mnt/$((RANDOM % node_count))" --json |
+      jq -c '{view_epoch, protocol_version,
+              members: [.members[]? | {name, supported_protocol_versions}]}' || true
+  done
+}
+
+if [[ -v OLD_EXECUTABLE ]]; then
+  old_rollfs=$(realpath "$OLD_EXECUTABLE")
+  prepare_cluster_directory
+  set_restart_executable "$old_rollfs"
+  start_cluster "$node_count" --binary "$(get_restart_executable)"
+else
+  start_cluster "$node_count"
+fi
 print_progress "seed $seed: setting up the workloads"
 # The history starts before the farm and ends after it, so its space check covers both.
 start_workload history recording --seed "$seed" --duration 86400s \
@@ -28,11 +47,19 @@ print_progress "injecting faults for $duration_s s"
 "$rollfs" cluster chaos "$cluster_directory" --seed "$seed" --duration "${duration_s}s" \
   ${FAULTS:+--faults "$FAULTS"} >"$output_directory/faults.jsonl" 2>"$output_directory/chaos.log" &
 workload_pids[chaos]=$!
+sample_statuses >"$output_directory/statuses.jsonl" 2>/dev/null &
+workload_pids[statuses]=$!
+if [[ -v OLD_EXECUTABLE ]]; then
+  cycle_upgrades "$old_rollfs" $((SECONDS + duration_s)) &>"$output_directory/upgrades.log" &
+  workload_pids[upgrades]=$!
+fi
 
 # The verdict reports each failure of these steps.
 wait_for_workload chaos || stop_workload farm || true
 print_progress "waiting for the final checks"
 [[ ! -v workload_pids[farm] ]] || wait_for_workload farm || true
+[[ ! -v workload_pids[upgrades] ]] || wait_for_workload upgrades || true
+stop_workload statuses || true
 stop_workload history || true
 stop_and_check_cluster || true
 cp -r "$cluster_directory/logs" "$output_directory"

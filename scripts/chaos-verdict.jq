@@ -37,7 +37,22 @@ def subtract_outages($outages):
   | .[range(0; length; 2):][:2];
 
 def is_lost_descriptor:
-  test("^(read|write|sync|fsync|fstat|close|other_io) (ESTALE|EIO|ENOTCONN|ECONNABORTED)$");
+  test("^(read|write|sync|fsync|fstat|log_status|close|other_io) (ESTALE|EIO|ENOTCONN|ECONNABORTED)$");
+
+# The input is statuses of nodes at any times.
+def find_version_failures:
+  map(select(.view_epoch != null))
+  | (select(. == []) | "no status of a member was sampled"),
+    (group_by(.view_epoch)[] | . as $samples
+     | ((map(.protocol_version) | unique | select(length > 1) | "has protocols \(join(" and "))"),
+        ([.[] | .protocol_version as $version | .members[]
+         | select(all(.supported_protocol_versions[]; . != $version))
+         | "has member \(.name), which lacks protocol \($version)"] | unique[]))
+     | "view \($samples[0].view_epoch) \(.)");
+
+def count_version_changes:
+  map(select(.view_epoch != null)) | sort_by(.view_epoch) | map(.protocol_version)
+  | [range(1; length) as $index | select(.[$index] != .[$index - 1])] | length;
 
 ($faults | group_rounds) as $rounds
 | [inputs | parse_log_line] as $log_lines
@@ -64,6 +79,7 @@ def is_lost_descriptor:
    # The stalls are judged per node below.
    ($history.violations_by_rule // {} | del(.stall) | to_entries[] | select(.value > 0)
     | "history: \(.value) x \(.key)"),
+   ($statuses | find_version_failures),
    (select($fsck.is_clean != true) | "fsck: \($fsck.problems // "no report")"),
    ($log_lines[] | select(.text | startswith("error"))
     | "node \(.node) logged at \(.time | format_time): \(.text)"),
@@ -88,6 +104,7 @@ def is_lost_descriptor:
   "history: \([$history.nodes[]?.call_count] | add) calls,"
     + " \([$history.nodes[]?.errors[].count] | add // 0) failed;"
     + " space returned after \($history.space_reclaim_s) s",
+  "versions: \($statuses | length) statuses, \($statuses | count_version_changes) protocol changes",
   "longest call: \([$reports[].longest_stall_ms] | max // 0 | round) ms on any node,"
     + " \([$reports[] | select(.outages == []) | .longest_stall_ms] | max // 0 | round) ms on the"
     + " nodes without an outage",

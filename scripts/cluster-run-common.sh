@@ -32,9 +32,8 @@ clean_up() {
   exit "$exit_status"
 }
 
-# Usage: start_cluster NODE_COUNT [CLUSTER_UP_OPTIONS...]
-# Sets `cluster_directory`, and `mountpoints` to the value for --mounts.
-start_cluster() {
+# Creates the output directory, and sets `cluster_directory`.
+prepare_cluster_directory() {
   command -v jq >/dev/null || fail "jq is not installed"
   mkdir -p "$output_directory"
   [[ -z $(ls -A "$output_directory") ]] || fail "$output_directory is not empty"
@@ -43,6 +42,12 @@ start_cluster() {
   trap 'exit 129' HUP
   trap 'exit 130' INT
   trap 'exit 143' TERM
+}
+
+# Usage: start_cluster NODE_COUNT [CLUSTER_UP_OPTIONS...]
+# Sets `cluster_directory`, and `mountpoints` to the value for --mounts.
+start_cluster() {
+  [[ -n $cluster_directory ]] || prepare_cluster_directory
   "$rollfs" cluster up "$cluster_directory" --nodes "$1" -o "${MOUNT_OPTIONS:-cache_size=256M}" \
     "${@:2}" >&2
   # The stand-in represents another machine, so the threads of the workloads must not starve it.

@@ -48,7 +48,7 @@ class NameClient : public HistoryClient {
         TRY(read_count(object));
       } else if (!context.is_polling && is_owner && is_change_due(object, 0s)) {
         TRY(raise_count(object));
-      } else if (!context.is_polling && object == random_object) {
+      } else if (object == random_object && !(context.is_polling && is_owner)) {
         TRY(read_count(object));
       }
     }

@@ -49,9 +49,19 @@ class ChaosVerdictTest : public BenchFixture {
     node_report["stalls"] = make_stalls_json(stalls);
   }
 
+  // The only member supports protocols 1.0 and 1.1.
+  static std::string make_status(uint64_t view_epoch, std::string_view version) {
+    const BenchJson member = {{"name", "n"},
+                              {"supported_protocol_versions", BenchJson::array({"1.0", "1.1"})}};
+    return dump_bench_json({{"view_epoch", view_epoch},
+                            {"protocol_version", version},
+                            {"members", BenchJson::array({member})}});
+  }
+
   // Returns the exit status of the script.
   int run_check() {
     write_file(volume_ / "faults.jsonl", faults_);
+    write_file(volume_ / "statuses.jsonl", statuses_);
     write_file(volume_ / "chaos.log", chaos_log_);
     write_file(volume_ / "farm.json", farm_.is_null() ? "" : dump_bench_json(farm_));
     write_file(volume_ / "history.json", history_.is_null() ? "" : dump_bench_json(history_));
@@ -71,6 +81,7 @@ class ChaosVerdictTest : public BenchFixture {
   }
 
   std::string faults_;
+  std::string statuses_ = make_status(1, "1.0") + make_status(2, "1.1");
   std::string chaos_log_;
   std::array<std::string, kMountCount> logs_;
   BenchJson farm_ = {{"ok", true}};
@@ -87,6 +98,14 @@ TEST_F(ChaosVerdictTest, AcceptsErrorsAndStallsOfKilledAndEvictedNodes) {
   add_round("one-way-partition", 0, 300s, 320s);
   add_eviction(2, "00:05:15");
   EXPECT_EQ(run_check(), 0) << read_file(volume_ / "verdict.txt");
+}
+
+TEST_F(ChaosVerdictTest, RejectsViewWithoutOneCommonProtocol) {
+  statuses_ += make_status(2, "1.0") + make_status(3, "1.2");
+  expect_failure("view 2 has protocols 1.0 and 1.1");
+  expect_failure("view 3 has member n, which lacks protocol 1.2");
+  statuses_.clear();
+  expect_failure("no status of a member was sampled");
 }
 
 TEST_F(ChaosVerdictTest, RejectsErrorOnHealthyNode) {
