@@ -199,15 +199,13 @@ std::vector<RecordNumber> BucketCache::list_buckets(RecordNumber directory) cons
 }
 
 Task<Result<>> BucketCache::flush_directory(RecordNumber directory) {
-  std::vector<Task<Result<>>> flushes;
+  std::vector<uint64_t> offsets;
   for (const RecordNumber number : list_buckets(directory)) {
     Bucket& bucket = *buckets_.at(number);
     bucket.serialize_if_dirty();
-    if (!volume_.log.is_at_home(bucket.sector_->get_offset())) {
-      flushes.push_back(volume_.flush_record(number));
-    }
+    offsets.push_back(bucket.sector_->get_offset());
   }
-  return run_all(volume_.get_loop(), std::move(flushes));
+  return volume_.log.flush_sectors(std::move(offsets));
 }
 
 void BucketCache::evict_directory(RecordNumber directory) {

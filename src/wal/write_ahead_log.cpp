@@ -1,5 +1,7 @@
 #include "wal/write_ahead_log.h"
 
+#include <ranges>
+
 #include "base/checksum.h"
 #include "base/log.h"
 #include "base/probe.h"
@@ -308,6 +310,20 @@ Task<Result<>> WriteAheadLog::flush_sector(uint64_t offset) {
   co_return co_await write_home(std::move(sector));
 }
 
+Task<Result<>> WriteAheadLog::flush_sectors(std::vector<uint64_t> offsets) {
+  std::vector<SectorPtr> sectors;
+  for (const uint64_t offset : offsets) {
+    if (const auto found = unwritten_.find(offset); found != unwritten_.end()) {
+      sectors.push_back(found->second);
+    }
+  }
+  if (std::ranges::any_of(sectors,
+                          [](const SectorPtr& sector) { return sector->pending_.has_value(); })) {
+    CO_TRY(co_await commit());
+  }
+  co_return co_await write_all_home(std::move(sectors));
+}
+
 // fail() reports any error.
 Task<> WriteAheadLog::commit_and_flush(uint64_t offset) {
   std::ignore = co_await commit();
@@ -329,9 +345,9 @@ Task<Result<>> WriteAheadLog::write_home(SectorPtr sector) {
   co_return get_status();
 }
 
-// As write_home() for every sector, but with one disk command for adjacent sectors, which the
+// As write_home() for each of `sectors`, but with one disk command for adjacent ones, which the
 // records of files that were created together are.
-Task<Result<>> WriteAheadLog::write_all_home() {
+Task<Result<>> WriteAheadLog::write_all_home(std::vector<SectorPtr> sectors) {
   struct Target {
     SectorPtr sector;
     uint64_t version = 0;
@@ -339,8 +355,8 @@ Task<Result<>> WriteAheadLog::write_all_home() {
     [[nodiscard]] bool is_reached() const { return sector->home_version_ >= version; }
   };
   std::vector<Target> targets;
-  targets.reserve(unwritten_.size());
-  for (const auto& [offset, sector] : unwritten_) {
+  targets.reserve(sectors.size());
+  for (const SectorPtr& sector : sectors) {
     targets.push_back({sector, sector->logged_.version});
   }
   std::ranges::sort(targets, {}, [](const Target& target) { return target.sector->offset_; });
@@ -436,7 +452,8 @@ Task<> WriteAheadLog::run_checkpointer() {
 
 Task<Result<>> WriteAheadLog::write_checkpoint() {
   const LogHeader header{header_.log_id, head_position_, next_sequence_};
-  CO_TRY(co_await write_all_home());
+  const auto sectors = std::views::values(unwritten_);
+  CO_TRY(co_await write_all_home({sectors.begin(), sectors.end()}));
   CO_TRY(co_await wait_until_durable(header.tail_sequence - 1));
   if (head_position_ - header_.tail_position > get_log_ring_size(superblock_) / 2) {
     count_probe("wal.log_full");

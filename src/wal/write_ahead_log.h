@@ -104,6 +104,9 @@ class WriteAheadLog {
   // Returns when the serialized content of the sector at `offset` is durable at home. Performs no
   // I/O if the sector has no net change.
   Task<Result<>> flush_sector(uint64_t offset);
+  // As flush_sector() for each of `offsets`. Use it instead of many concurrent calls of that, which
+  // write adjacent sectors separately and all wake at each completed write.
+  Task<Result<>> flush_sectors(std::vector<uint64_t> offsets);
   // Commits and then flushes in the background, for a sector whose lock is likely to move next.
   void start_flush(uint64_t offset) { tasks_.spawn(commit_and_flush(offset)); }
   [[nodiscard]] bool is_at_home(uint64_t offset) const { return !unwritten_.contains(offset); }
@@ -139,7 +142,7 @@ class WriteAheadLog {
   Task<> run_checkpointer();
   Task<Result<>> write_checkpoint();
   Task<Result<>> write_home(SectorPtr sector);
-  Task<Result<>> write_all_home();
+  Task<Result<>> write_all_home(std::vector<SectorPtr> sectors);
   void start_home_writes(std::vector<SectorPtr> sectors);
   Task<> run_home_write(std::vector<SectorPtr> sectors);
   Task<Result<>> write_header(LogHeader header);

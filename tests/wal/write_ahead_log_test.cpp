@@ -93,6 +93,21 @@ TEST_P(WriteAheadLogTest, CheckpointWritesAdjacentSectorsWithOneCommand) {
   EXPECT_EQ(read_home(4), Metadata{});
 }
 
+TEST_P(WriteAheadLogTest, FlushOfSeveralSectorsCommitsAndWritesAdjacentOnesWithOneCommand) {
+  const std::array sectors = {load_sector(0), load_sector(1), load_sector(2), load_sector(3)};
+  for (const size_t index : {0, 1, 2}) {
+    update_sector(sectors.at(index), std::to_string(index));
+  }
+  const uint64_t initial_write_count = disk_.get_statistics().write_count;
+  ASSERT_OK(run_task(log_->flush_sectors(
+      {sectors[1]->get_offset(), sectors[3]->get_offset(), sectors[0]->get_offset()})));
+  // The log entry and one range.
+  EXPECT_EQ(disk_.get_statistics().write_count - initial_write_count, 2);
+  EXPECT_EQ(read_home(0), make_metadata(1, "0"));
+  EXPECT_EQ(read_home(1), make_metadata(1, "1"));
+  EXPECT_EQ(read_home(2), Metadata{});
+}
+
 TEST_P(WriteAheadLogTest, FlushCommitsTheWholeTransactionAndWritesOneSectorHome) {
   const std::array sectors = {load_sector(0), load_sector(1)};
   update_sector(sectors[0], "flushed");
