@@ -19,7 +19,8 @@ measure_cluster() (
   start_time=$EPOCHREALTIME
   start_cluster "$1"
   mount_time=$(jq -n "$EPOCHREALTIME - $start_time")
-  start_workload farm trial: "${farm_options[@]}" --duration "${duration_s}s"
+  start_workload farm trial: "${farm_options[@]}" --warm-up "${duration_s}s" \
+    --duration "${duration_s}s" --keep-files
   wait_for_workload farm || fail "$(tail -n 1 "$2/farm.log")"
   # At least 64 threads in total, so that a small cluster is saturated too.
   "$rollfs" bench unlink-storm --mounts "$mountpoints" --json --threads $(((63 + $1) / $1)) \

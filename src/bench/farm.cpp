@@ -46,6 +46,10 @@ Result<> validate_options(const FarmOptions& options) {
                         to_fractional_seconds(duration), kMaximumDuration / 1s);
     }
   }
+  if (options.warm_up_duration > kMaximumDuration) {
+    return make_error(EINVAL, "warm-up duration is {} s, expected at most {} s",
+                      to_fractional_seconds(options.warm_up_duration), kMaximumDuration / 1s);
+  }
   if (options.group.size > 1 && options.finds_capacity) {
     return make_error(EINVAL, "a capacity search cannot span processes");
   }
@@ -74,7 +78,7 @@ class Farm {
     TRY(group_.is_leader() ? mounts_.create_tree() : wait_for_step("created", 1));
     require_success(run_workload());
     require_success(group_.announce_step(mounts_.get_mount(0), "finished"));
-    if (group_.is_leader()) {
+    if (group_.is_leader() && !options_.keeps_files) {
       remove_tree();
     }
     report_.asset_count = assets_.get_assets().size();
@@ -181,6 +185,9 @@ class Farm {
     TRY(run_.get_result());
     TRY(group_.announce_step(mounts_.get_mount(0), "ready"));
     TRY(wait_for_step("ready", group_.size));
+    if (options_.warm_up_duration > 0ns) {
+      TRY(run_trial(options_.rate / group_.size, options_.warm_up_duration));
+    }
     if (!options_.finds_capacity) {
       TRY(run_trial(options_.rate / group_.size, options_.duration));
       return {};

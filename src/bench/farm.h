@@ -15,8 +15,10 @@ struct FarmOptions {
   uint64_t seed = 0;
   bool syncs_scratch_files = false;
   bool finds_capacity = false;
+  Duration warm_up_duration{};  // Of a first trial at `rate`, unless it is 0.
   Duration short_trial_duration = 15s;
   Duration drain_timeout = 5s;
+  bool keeps_files = false;
   bool tolerates_node_failures = false;
   ProcessGroup group;  // Each process runs an equal share of the load on its own mounts.
   NodeCounterReader read_node_counters;                   // May be empty.

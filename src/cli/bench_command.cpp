@@ -39,6 +39,9 @@ void add_farm_command(CLI::App& bench, CommandAction& action) {
       ->capture_default_str();
   add_parsed_option(command, "--duration", options.duration, parse_duration,
                     "Length of the measurement (default: 300s)");
+  add_parsed_option(command, "--warm-up", options.warm_up_duration, parse_duration,
+                    "Length of an unreported trial before the measurement (default: 0)");
+  command.add_flag("--keep-files", options.keeps_files, "Do not remove the tree at the end");
   command
       .add_option("--scale", options.scale,
                   "From 0 to 1: shrinks every part but the scratch files; 0 omits those parts")

@@ -46,6 +46,8 @@ void add_history_recording_options(CLI::App& group, HistoryOptions& options) {
                     "Length of the recording; SIGINT ends it early (default: 60s)");
   add_parsed_option(group, "--interval", options.step_interval, parse_duration,
                     "Mean pause of each of the six clients of a mount (default: 20ms)");
+  add_parsed_option(group, "--orphan-size", options.large_orphan_size, parse_size,
+                    "Size of the unlinked file that each node keeps open (default: 32M)");
   add_parsed_option(group, "--space-tolerance", options.space_tolerance, parse_size,
                     "Space that may stay in use after the run (default: 16M)");
   add_seed_option(group, options.seed);

@@ -56,7 +56,7 @@ Result<std::set<uint32_t>> parse_node_list(std::string_view text) {
 }
 
 Result<NodeCounterSample> read_node_counters(const std::string& mountpoint) {
-  const nlohmann::json status = TRY(request_status(mountpoint, kStatusTimeout));
+  const nlohmann::json status = TRY(request_status_without_view(mountpoint, kStatusTimeout));
   return NodeCounterSample{.orphan_count = status.at("orphan_count"),
                            .lock_messages_sent = status.at("lock_messages_sent"),
                            .lock_resource_count = status.at("lock_resource_count"),

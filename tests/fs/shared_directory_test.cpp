@@ -53,6 +53,22 @@ TEST_P(SharedDirectoryTest, NamesNeverLag) {
   EXPECT_TRUE(read_directory_index(directory_).fields.is_shared);
 }
 
+TEST_P(SharedDirectoryTest, LongQueueSpreadsTheBucketsAfterOneChangePerNode) {
+  ASSERT_EQ(probes_.get_count("fs.buckets_spread"), 0);
+  cluster_->get_disk().set_latency(50ms, 0ms);
+  std::deque<PendingCall<void>> writers;
+  for (size_t index = 0; index < 4; ++index) {
+    SimulatedNode& node = get_node(index);
+    writers.emplace_back(node, create_files(node.get_mount(), directory_, {std::to_string(index)}));
+  }
+  for (PendingCall<void>& writer : writers) {
+    ASSERT_OK(writer.wait_for_result());
+  }
+  EXPECT_THAT(require_value(get_node(0).list_directory("/shared")),
+              ElementsAre("0", "1", "2", "3"));
+  EXPECT_GT(probes_.get_count("fs.buckets_spread"), 0);
+}
+
 TEST_P(SharedDirectoryTest, ContentionSpreadsTheBucketsAndLosesNoName) {
   std::vector<std::string> all_names;
   std::deque<PendingCall<void>> writers;
