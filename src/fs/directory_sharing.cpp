@@ -326,18 +326,19 @@ void DirectorySharing::score_contention(Directory& directory, const Bucket& buck
 Task<Result<>> DirectorySharing::spread_buckets(InodeId id, uint32_t max_width) {
   const LockGuard election = CO_TRY(co_await elect_maintainer(id));
   const LockedDirectory directory = CO_TRY(co_await directories_.lock(id, LockMode::kExclusive));
-  bool is_loaded = false;
+  bool has_split = false;
   for (uint64_t key = 0; key < kHashKeyCount && !directory->get_fields().is_removed;) {
     const Extent range = CO_TRY(co_await DirectoryCache::find_bucket(directory, key));
     if (range.length <= max_width) {
       key = range.get_end();
       continue;
     }
-    if (!std::exchange(is_loaded, true)) {
+    if (!std::exchange(has_split, true)) {
       count_probe("fs.buckets_spread");
-      CO_TRY(
-          co_await directories_.visit_buckets(directory, key, [](const Bucket&) { return true; }));
     }
+    // Prefetches the next buckets. If all were loaded at the start, the cache would evict them.
+    CO_TRY(
+        co_await directories_.visit_buckets(directory, key, [](const Bucket&) { return false; }));
     CO_TRY(co_await directories_.split_bucket(directory, key));
   }
   co_return {};
