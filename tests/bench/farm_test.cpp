@@ -52,6 +52,18 @@ TEST_F(FarmTest, RunsEveryPartAndCleansUp) {
   EXPECT_THAT(format_farm_text(options_, report_), HasSubstr("wrong data: none"));
 }
 
+TEST_F(FarmTest, ReportsTheTrialAfterTheWarmUpAndKeepsFiles) {
+  options_.warm_up_duration = 100ms;
+  options_.keeps_files = true;
+  const FarmReport report = run_farm(options_).value();
+  EXPECT_OK(report.outcome);
+  ASSERT_EQ(report.trials.size(), 2);
+  EXPECT_EQ(report.trials.front().duration, 100ms);
+  EXPECT_EQ(report.trials.back().duration, options_.duration);
+  EXPECT_TRUE(std::filesystem::exists(get_tree() / "logs/shared3.log"));
+  std::filesystem::remove_all(get_tree());
+}
+
 TEST_F(FarmTest, DividesTheLoadAmongProcesses) {
   options_.group = {.name = "group", .size = 2, .index = 1};
   auto follower = std::async(std::launch::async, run_farm, options_);

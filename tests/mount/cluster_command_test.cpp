@@ -5,6 +5,7 @@
 
 #include "cluster/process.h"
 #include "mount/cluster_fixture.h"
+#include "node/control_client.h"
 
 namespace rollfs {
 namespace {
@@ -46,6 +47,10 @@ TEST_F(ClusterCommandTest, StatusDescribesNodeAndMembers) {
   }
   EXPECT_THAT(run_rollfs("status " + get_path(0).string()).output,
               testing::ContainsRegex("protocol_version: +1.1"));
+
+  const nlohmann::json counters = request_status_without_view(get_path(0)).value();
+  EXPECT_EQ(counters.at("orphan_count"), 0);
+  EXPECT_TRUE(counters.at("members").empty());
 }
 
 TEST_F(ClusterCommandTest, DownWorksInEveryState) {
