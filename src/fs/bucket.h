@@ -20,8 +20,6 @@ class Bucket : public Serializable {
   [[nodiscard]] bool has_capacity_for(std::string_view name) const;
   // True if another node has asked for the kBucket lock since this node obtained it.
   [[nodiscard]] bool is_contended() const { return is_contended_; }
-  // The longest wait for the kBucket lock since this node last lowered it.
-  [[nodiscard]] Duration get_lock_wait_time() const { return lock_wait_time_; }
 
   // A change requires a reservation from SpaceManager::reserve().
 
@@ -58,7 +56,6 @@ class Bucket : public Serializable {
   Coverage coverage_ = Coverage::kIndexLock;
   uint64_t epoch_ = 0;  // The bucket epoch of the directory at the last use of the kBucket lock.
   bool is_contended_ = false;
-  Duration lock_wait_time_{};
   RecordNumber last_added_inode_ = 0;
 };
 

@@ -39,7 +39,6 @@ std::optional<InodeId> BucketCache::guess_inode(RecordNumber number, uint64_t ha
 
 Task<Result<LockedBucket>> BucketCache::lock(Access access, RecordNumber number, LockMode mode) {
   LockedBucket locked;
-  const TimePoint start_time = volume_.get_loop().get_time();
   if (!access.is_covered) {
     if (auto pin = pins_.extract(number)) {
       locked.guard = std::move(pin.mapped().guard);
@@ -49,7 +48,6 @@ Task<Result<LockedBucket>> BucketCache::lock(Access access, RecordNumber number,
       locked.guard = CO_TRY(co_await volume_.lock(LockType::kBucket, number, mode));
     }
   }
-  const Duration wait_time = volume_.get_loop().get_time() - start_time;
   if (is_current(number)) {
     locked.bucket = find(number);
   } else if (locked.guard) {
@@ -69,7 +67,6 @@ Task<Result<LockedBucket>> BucketCache::lock(Access access, RecordNumber number,
   }
   locked->coverage_ = Bucket::Coverage::kBucketLock;
   locked->epoch_ = access.epoch;
-  locked->lock_wait_time_ = std::max(locked->lock_wait_time_, wait_time);
   if (locked.guard.get_mode() == LockMode::kExclusive) {
     // The value stays unset if the bucket changes and is evicted before the downconversion.
     locked.guard.set_value({});
@@ -158,8 +155,9 @@ void BucketCache::destroy(RecordNumber number) {
 }
 
 void BucketCache::insert(const std::shared_ptr<Bucket>& bucket) {
-  bucket->is_contended_ = contended_buckets_.contains(bucket->number_);
-  buckets_[bucket->number_] = bucket;
+  std::shared_ptr<Bucket>& cached = buckets_[bucket->number_];
+  bucket->is_contended_ = cached && cached->is_contended_;
+  cached = bucket;
   buckets_by_directory_[bucket->directory_].insert(bucket->number_);
   if (buckets_.size() > eviction_threshold_) {
     evict_excess();
@@ -224,7 +222,6 @@ void BucketCache::evict_covered_buckets(RecordNumber directory) {
 }
 
 void BucketCache::handle_conflict(LockName name, LockMode /*requested_mode*/) {
-  contended_buckets_.insert(name.number);
   if (const std::shared_ptr<Bucket> bucket = find(name.number)) {
     bucket->is_contended_ = true;
   }
@@ -234,7 +231,6 @@ Task<Result<>> BucketCache::prepare_downconversion(LockName name, LockMode grant
                                                    LockMode target_mode, LockValue& value) {
   const std::shared_ptr<Bucket> bucket = find(name.number);
   if (!bucket) {
-    contended_buckets_.erase(name.number);
     co_return {};
   }
   if (bucket->coverage_ == Bucket::Coverage::kBucketLock) {
@@ -255,9 +251,7 @@ Task<Result<>> BucketCache::prepare_downconversion(LockName name, LockMode grant
       bucket->coverage_ = Bucket::Coverage::kNone;  // Kept, in case its version stays current.
     }
   }
-  contended_buckets_.erase(name.number);
   bucket->is_contended_ = false;
-  bucket->lock_wait_time_ = {};
   co_return {};
 }
 

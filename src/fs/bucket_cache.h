@@ -89,8 +89,6 @@ class BucketCache : private LockHooks {
   size_t eviction_threshold_;
   boost::unordered_flat_map<RecordNumber, std::shared_ptr<Bucket>> buckets_;
   boost::unordered_flat_map<RecordNumber, std::set<RecordNumber>> buckets_by_directory_;
-  // A conflict can arrive with the grant, before the bucket is cached.
-  std::set<RecordNumber> contended_buckets_;
   std::map<RecordNumber, Pin> pins_;
   WaitQueue pins_changed_;
   TaskScope tasks_;

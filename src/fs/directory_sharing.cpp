@@ -27,9 +27,6 @@ constexpr int64_t kCancelledChangeIntervalSeconds = 10;
 // A change adds this much to the score if another node waited for it, and otherwise subtracts 1.
 constexpr uint16_t kContentionPenalty = 32;
 constexpr uint16_t kContentionLimit = 4 * kContentionPenalty;
-// It counts once more for each such period that it waited itself. Among hundreds of writers, the
-// queue is seconds long before any one of them has made four changes.
-constexpr Duration kWaitTimePerPenalty = 25ms;
 constexpr uint32_t kSpreadFactor = 16;
 // Each thread that is between a create and its unlink occupies one bucket.
 constexpr uint32_t kMaxBucketsPerMember = 64;
@@ -303,10 +300,7 @@ Task<Result<>> DirectorySharing::publish_time(InodeId id, Timestamp time) {
 void DirectorySharing::score_contention(Directory& directory, const Bucket& bucket,
                                         uint64_t name_hash) {
   uint16_t& score = directory.contention_score;
-  const auto penalty = static_cast<uint16_t>(std::min<int64_t>(
-      kContentionPenalty * (1 + (bucket.get_lock_wait_time() / kWaitTimePerPenalty)),
-      kContentionLimit));
-  score = bucket.is_contended() ? score + penalty : std::max<uint16_t>(score, 1) - 1;
+  score = bucket.is_contended() ? score + kContentionPenalty : std::max<uint16_t>(score, 1) - 1;
   if (score < kContentionLimit) {
     return;
   }

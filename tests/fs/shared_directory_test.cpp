@@ -53,25 +53,6 @@ TEST_P(SharedDirectoryTest, NamesNeverLag) {
   EXPECT_TRUE(read_directory_index(directory_).fields.is_shared);
 }
 
-TEST_P(SharedDirectoryTest, LongQueueSpreadsTheBucketsAfterOneChangePerNode) {
-  ASSERT_EQ(probes_.get_count("fs.buckets_spread"), 0);
-  cluster_->get_disk().set_latency(50ms, 0ms);
-  std::vector<std::string> names;
-  std::deque<PendingCall<void>> writers;
-  for (size_t index = 0; index < 4; ++index) {
-    SimulatedNode& node = get_node(index);
-    // The lock value cannot carry this name, so each node learns of the next while it reads.
-    names.emplace_back(100, static_cast<char>('a' + index));
-    writers.emplace_back(node, create_files(node.get_mount(), directory_, {names.back()}));
-  }
-  for (PendingCall<void>& writer : writers) {
-    ASSERT_OK(writer.wait_for_result());
-  }
-  cluster_->advance_clock(2s);
-  EXPECT_EQ(require_value(get_node(0).list_directory("/shared")), names);
-  EXPECT_GT(probes_.get_count("fs.buckets_spread"), 0);
-}
-
 TEST_P(SharedDirectoryTest, ContentionSpreadsTheBucketsAndLosesNoName) {
   std::vector<std::string> all_names;
   std::deque<PendingCall<void>> writers;
