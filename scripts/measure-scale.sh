@@ -1,14 +1,14 @@
 #!/usr/bin/env bash
 # Measures temporary local clusters of increasing size, then kills 5% of the nodes of a large one
 # under `bench farm` and `bench history`. docs/bench.md describes the variables and the output.
-# Usage: [NODE_COUNTS="1 4 ..."] [LOSS_NODES=1000] [SCALE=0.1] [RATE=5000] [DURATION_S=30] \
+# Usage: [NODE_COUNTS="1 4 ..."] [LOSS_NODES=1000] [SCALE=0.1] [RATE=2000] [DURATION_S=30] \
 #          measure-scale.sh ROLLFS_EXECUTABLE OUTPUT_DIRECTORY
 set -euo pipefail
 (($# == 2)) || { echo "usage: $0 ROLLFS_EXECUTABLE OUTPUT_DIRECTORY" >&2 && exit 2; }
 
 rollfs=$(realpath "$1")
 duration_s=${DURATION_S:-30}
-farm_options=(--scale "${SCALE:-0.1}" --rate "${RATE:-5000}")
+farm_options=(--scale "${SCALE:-0.1}" --rate "${RATE:-2000}")
 : "${MOUNT_OPTIONS:=cache_size=16M}"
 # shellcheck source=scripts/cluster-run-common.sh
 source "$(dirname "$0")/cluster-run-common.sh"
