@@ -216,6 +216,36 @@ TEST(LeaveTest, AllNodesStartAndLeaveAtOnce) {
   }
 }
 
+// A node that releases many locks on a loaded host runs only at intervals.
+TEST(LeaveTest, StaggeredLeavesOfSlowNodesAreClean) {
+  constexpr size_t kNodeCount = 12;
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    SCOPED_TRACE(seed);
+    TestCluster cluster({.node_count = kNodeCount, .seed = seed});
+    ASSERT_OK(cluster.join_all());
+    Random& random = cluster.get_tool_environment().random;
+    const std::vector<size_t> indexes = cluster.get_all_indexes();
+    const auto has_left = [&](size_t index) { return !cluster.get_node(index).incarnation; };
+    for (int step = 0; step < 100 && !std::ranges::all_of(indexes, has_left); ++step) {
+      for (const size_t index : indexes) {
+        cluster.get_node(index).process.set_paused(random.generate_below(2) == 0);
+        if (random.generate_below(5) == 0) {
+          cluster.start_leave(index);
+        }
+      }
+      cluster.run_for(1ms * random.generate_below(2500));
+      for (const size_t index : indexes) {
+        cluster.get_node(index).process.set_paused(false);
+      }
+      cluster.run_for(1ms * (5 + random.generate_below(20)));
+    }
+    for (const size_t index : indexes) {
+      EXPECT_OK(cluster.get_node(index).leave_result.value_or(make_error(EINPROGRESS)));
+    }
+    EXPECT_TRUE(cluster.get_replays().empty());
+  }
+}
+
 TEST(ScaleTest, ThousandNodesStartAndLeaveAtOnce) {
   TestCluster cluster({.node_count = 1000, .slot_count = 1024});
   start_all(cluster);
