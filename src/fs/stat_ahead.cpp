@@ -39,6 +39,11 @@ void StatAhead::record_lookup(RecordNumber directory, InodeId id) {
   if (listing == listings_.end()) {
     return;
   }
+  std::deque<InodeId>& ids = listing->unloaded_ids;
+  // A late start must not lock the files that `rm -r` has already removed.
+  if (!ids.empty() && ids.front() == id) {
+    ids.pop_front();
+  }
   if (listing->miss_count < kMissesToStart) {
     if (!inodes_.contains(id.number)) {
       const TimePoint now = volume_.get_loop().get_time();
@@ -47,7 +52,6 @@ void StatAhead::record_lookup(RecordNumber directory, InodeId id) {
     }
     return;
   }
-  std::deque<InodeId>& ids = listing->unloaded_ids;
   for (size_t count = 0;
        count < kLoadsPerLookup && !ids.empty() && tasks_.get_task_count() < kMaxLoadCount;
        ++count, ids.pop_front()) {
