@@ -74,22 +74,54 @@ Task<Result<LockedDirectory>> DirectoryCache::lock(InodeId id, LockMode mode) {
   co_return locked;
 }
 
-Task<Result<std::shared_ptr<Directory>>> DirectoryCache::load(InodeId id) {
+Task<> DirectoryCache::preload(InodeId id) {
+  for (const LockType type : {LockType::kOpen, LockType::kInode}) {
+    volume_.locks.prefetch(make_lock_name(type, id.number), LockMode::kProtectedRead);
+  }
+  std::ignore = co_await lock(id, LockMode::kProtectedRead);
+}
+
+// The index is usually in the record after the inode, so both are read at once. That read is
+// current if the inode confirms the guess, because the caller already holds the index lock.
+Task<Result<DirectoryCache::IndexSector>> DirectoryCache::load_index_sector(InodeId id) {
+  const RecordNumber next_record = id.number + 1;
+  const bool reads_ahead =
+      !inodes_.contains(id.number) && volume_.superblock.is_valid_record(next_record);
+  std::optional<Result<SectorPtr>> next_sector;
+  WaitQueue read_completed;
+  TaskScope scope(volume_.get_loop());
+  if (reads_ahead) {
+    scope.spawn_inline(
+        detail::store_result(volume_.load_record(next_record), next_sector, read_completed));
+  }
   const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
   if (!S_ISDIR(fields.mode)) {
     co_return make_error(ENOTDIR);
   }
-  SectorPtr sector = CO_TRY(co_await volume_.load_record(fields.index_record));
+  if (!reads_ahead || fields.index_record != next_record) {
+    SectorPtr sector = CO_TRY(co_await volume_.load_record(fields.index_record));
+    co_return IndexSector{fields.index_record, std::move(sector)};
+  }
+  count_probe("fs.index_read_with_inode");
+  if (!next_sector) {
+    co_await read_completed.wait();
+  }
+  SectorPtr sector = CO_TRY(std::move(*next_sector));
+  co_return IndexSector{next_record, std::move(sector)};
+}
+
+Task<Result<std::shared_ptr<Directory>>> DirectoryCache::load(InodeId id) {
+  auto [index_record, sector] = CO_TRY(co_await load_index_sector(id));
   DirectoryIndexRecord record =
       CO_TRY(decode_directory_index(sector->get_content(), volume_.superblock));
   if (record.fields.directory != id.number) {
     co_return make_error(kErrorCorrupt, "index record {} of directory {} belongs to directory {}",
-                         fields.index_record, id.number, record.fields.directory);
+                         index_record, id.number, record.fields.directory);
   }
   // Another reader may have loaded the directory meanwhile.
   std::shared_ptr<Directory>& directory = directories_[id.number];
   if (!directory) {
-    directory = std::make_shared<Directory>(volume_, space_.get_blocks(), id, fields.index_record,
+    directory = std::make_shared<Directory>(volume_, space_.get_blocks(), id, index_record,
                                             std::move(sector), std::move(record));
   }
   co_return directory;

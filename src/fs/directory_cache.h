@@ -69,6 +69,9 @@ class DirectoryCache : private LockHooks {
 
   // Fails with ENOTDIR or ESTALE. Briefly takes the kInode lock of the directory.
   Task<Result<LockedDirectory>> lock(InodeId id, LockMode mode);
+  // Loads a directory that is about to be referenced, requesting all its locks at once. Leaves any
+  // error to the operation that follows.
+  Task<> preload(InodeId id);
   // Returns null if the directory is not cached.
   [[nodiscard]] std::shared_ptr<Directory> find(RecordNumber number) const;
   // As in Filesystem.
@@ -94,10 +97,16 @@ class DirectoryCache : private LockHooks {
   void destroy(Directory& directory);
 
  private:
+  struct IndexSector {
+    RecordNumber number = 0;
+    SectorPtr sector;
+  };
+
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
   void invalidate_kernel_attributes(RecordNumber number);
 
+  Task<Result<IndexSector>> load_index_sector(InodeId id);
   Task<Result<std::shared_ptr<Directory>>> load(InodeId id);
   Task<Result<>> prefetch_buckets(const LockedDirectory& directory, Extent first);
   Task<Result<>> load_bucket(BucketCache::Access access, RecordNumber number);

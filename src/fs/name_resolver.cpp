@@ -76,6 +76,9 @@ Task<Result<Entry>> NameResolver::lookup(InodeId parent, std::string_view name) 
       co_return make_placeholder_entry(found.id, found.file_type, damage.value());
     }
     stat_ahead_.record_lookup(parent.number, found.id);
+    if (S_ISDIR(found.file_type) && !directories_.find(found.id.number)) {
+      co_await directories_.preload(found.id);
+    }
     const Result<Attributes> attributes = co_await reference_linked_inode(found.id);
     if (attributes) {
       co_return Entry{*attributes, static_cast<bool>(found.name_guard)};

@@ -62,6 +62,56 @@ TEST_F(NamespaceTest, RenameSplitsAFullTargetBucket) {
   EXPECT_EQ(require_value(get_node(1).list_directory("/target")).size(), 40);
 }
 
+TEST_F(NamespaceTest, ColdLookupFindsTheIndexWhetherOrNotItFollowsTheInode) {
+  start_cluster({.node_count = 2});
+  SimulatedNode& writer = get_node(0);
+  ASSERT_OK(writer.create_directory("/adjacent"));
+  ASSERT_OK(writer.write_file("/adjacent/file", "first"));
+  // The next directory reuses the record of "/removed", whose successor is in use.
+  ASSERT_OK(writer.write_file("/removed", ""));
+  ASSERT_OK(writer.write_file("/kept", ""));
+  ASSERT_OK(writer.unlink_file("/removed"));
+  cluster_->advance_clock(100ms);
+  ASSERT_OK(writer.create_directory("/separate"));
+  ASSERT_OK(writer.write_file("/separate/file", "second"));
+  ASSERT_OK(writer.stop());
+
+  const ProbeCounter probes;
+  EXPECT_TRUE(has_content(get_node(1).read_file("/separate/file"), "second"));
+  const InodeId id = require_value(get_node(1).get_attributes("/separate")).id;
+  ASSERT_NE(read_inode_record(id).fields.index_record, id.number + 1);
+  const uint64_t earlier_count = probes.get_count("fs.index_read_with_inode");
+  EXPECT_TRUE(has_content(get_node(1).read_file("/adjacent/file"), "first"));
+  EXPECT_EQ(probes.get_count("fs.index_read_with_inode"), earlier_count + 1);
+}
+
+TEST_F(NamespaceTest, StatAheadSkipsTheEntriesThatWereRemovedBeforeItStarted) {
+  constexpr size_t kFileCount = 100;
+  constexpr size_t kRemovedCount = 80;
+  start_cluster({.node_count = 1});
+  SimulatedNode& node = get_node(0);
+  for (size_t index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(node.write_file(fmt::format("/{}", index), ""));
+  }
+  ASSERT_OK(node.stop());
+  ASSERT_OK(node.start());
+  const std::vector<DirectoryEntry> entries =
+      require_value(node.run_task(node.get_mount().read_directory(kRootInode, 0, kFileCount + 2)));
+  const std::span files = std::span(entries).last(kFileCount);
+  for (const DirectoryEntry& entry : files.first(kRemovedCount)) {
+    ASSERT_OK(node.get_attributes("/" + entry.name));
+    ASSERT_OK(node.unlink_file("/" + entry.name));
+    cluster_->advance_clock(20ms);  // Too slow to start the stat-ahead.
+  }
+  cluster_->advance_clock(60s);
+
+  const uint64_t read_count = cluster_->get_disk().get_statistics().read_count;
+  for (const DirectoryEntry& entry : files.subspan(kRemovedCount)) {
+    ASSERT_OK(node.get_attributes("/" + entry.name));
+  }
+  EXPECT_LT(cluster_->get_disk().get_statistics().read_count - read_count, kRemovedCount / 2);
+}
+
 TEST_F(NamespaceTest, InvalidOperationsFailWithTheirPosixErrorAndChangeNothing) {
   start_cluster({.node_count = 1});
   SimulatedNode& node = get_node(0);
