@@ -52,6 +52,7 @@ fi
 start_workload history recording --duration 86400s "${history_options[@]}"
 start_workload farm trial: --duration "${DURATION_S:-600}s" "${farm_options[@]}"
 
+sleep 20 # The new directories become shared and split.
 replace_binaries "$rollfs" upgrade
 change_version finalize
 change_version rollback
