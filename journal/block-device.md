@@ -110,3 +110,6 @@ Four other runs are clean for 12 ms on either side of 0. This one is clean from 
 its whole record was about 24 ms late or more; a real stale read would not move that window. The recorder
 read the monotonic clock and then the Unix time once, and a delay between the two shifts a record in this
 direction. It now takes the smallest of 100 samples. The allowed skew stays at 10 ms.
+
+The delay is inferred from the table, and was not observed. If a violation recurs with this recorder,
+this explanation does not apply to it.

@@ -7,8 +7,8 @@ At 5,000 scratch files/s the main job took 16 to 23 of 32 cores, against a targe
 ## Method
 
 Unless stated otherwise, figures are from a quarter of the main job: 16 nodes on a virtual machine with
-8 cores (AMD EPYC family 26, Linux 7.3), default latencies, `--scale 0`. Multiply rates by 4 for the
-full machine. A temporary patch of the load generator raised the rate over the first 4 s and left the
+8 cores (AMD EPYC family 26, Linux 7.3), default latencies, `--scale 0`. Rates times 4 estimate the
+full machine, but [overstate it](#on-64-nodes). A temporary patch of the load generator raised the rate over the first 4 s and left the
 first 6 s out of the latencies, because new directories first have to become shared.
 
 The host was shared. The same binary at 5,500/s took 3.9 cores in one run and 5.1 in another, so CPU
@@ -26,12 +26,38 @@ Both targets are missed on this machine. With `--scale 0.25`, in alternating run
 | Median of the files that a second node opens, ms | 15.1; 16.6; 16.4 | 10.6; 10.9; 10.0 | |
 | Context switches/s at that rate | 87,000 | 64,000 | |
 
-The capacity is 22% of the floor, and would be about 16,000/s on 32 cores. The last capacity and the
+The capacity is 22% of the floor. The last capacity and the
 other rows of "After" include the inode lock value and write forwarding, which are separate changes.
 
 Three more searches ended at 485, 485 (both 0.1.0) and 1,938/s (after), because the cold start failed
 their first rate twice and so became the upper bound. The search repeats a failed short trial for this
 reason, but trials of 5 s are still too short. Start it well below the expected capacity.
+
+## On 64 nodes
+
+[Benchmarks](../docs/benchmarks.md#scratch-capacity) has the method and the result of six alternating
+searches: a median of 10,000/s for `47019f4` and 6,750/s for the baseline. The quarter job predicted
+16,000/s, but on a newer CPU. These are all trials in order, as the rate and its scratch p99 in ms. A
+second p99 is the repetition of a failed trial, and the bold one is the final trial of 30 s.
+
+| Run | Version | Trials |
+|---|---|---|
+| A1 | Baseline | 2,000: 178, 30.5; 1,000: 23.8; 1,500: 21.5; 1,750: 23.0; 1,875: 20.7; 1,938: 21.0, **19.2** |
+| B1 | `47019f4` | 2,000: 40.4, 12.9; 4,000: 12.8; 8,000: 186, 18.2; 16,000: 2,160, 2,160; 12,000: 39.4, 32.3; 10,000: 18.7; 11,000: 30.7, 31.2; 10,500: 26.4, 28.2; 10,000: **22.8** |
+| A2 | Baseline | 2,000: 68.6, 22.8; 4,000: 24.8; 8,000: 71.7, 45.6; 6,000: 26.9, 24.1; 7,000: 27.9, 26.1; 6,500: 24.3; 6,750: 25.3, 24.6, **24.6** |
+| B2 | `47019f4` | 2,000: 35.3, 14.7; 4,000: 15.4; 8,000: 27.6, 30.0; 6,000: 18.4; 7,000: 24.1; 7,500: 21.2; 7,750: 20.5, **20.5** |
+| A3 | Baseline | 2,000: 61.4, 21.5; 4,000: 22.5; 8,000: 36.9, 34.8; 6,000: 22.8; 7,000: 27.1, 25.6; 6,500: 23.8; 6,750: 24.8, **24.1** |
+| B3 | `47019f4` | 2,000: 27.1, 12.4; 4,000: 126, 11.8; 8,000: 15.0; 16,000: 664, 393; 12,000: 23.6; 14,000: 54.8, 53.2; 13,000: 33.3, 28.4; 12,500: 26.1, 25.3; 12,000: **24.8** |
+
+- The baseline's p99 is above 19 ms at every rate, so a few ms move its capacity far. The p99 at equal
+  rates is the steadier comparison: at 2,000/s, once warm, 12.4 to 14.7 ms against 21.5 to 30.5 ms.
+- At that rate the CPUs are 39 to 45% busy against 52 to 54%, including the background load.
+- The first trial failed in every run, with a background p99 of 103 to 426 ms.
+- In B1 and B3, one trial at a doubled rate had a scratch p99 above 100 ms with a normal background p99,
+  and its repetition passed. A split of the shared directory would explain that; we did not confirm it.
+- At 16,000/s, scratch files queue for 0.4 to 2 s while the CPUs are still 20 to 26% idle.
+- The gain includes [the round trip that is injected in one direction](#fewer-packets-and-wakeups), which
+  changes the test setup and not the product. Its share was not measured at this size.
 
 ## Roofline
 
