@@ -123,6 +123,8 @@ TEST_P(SharedDirectoryTest, ChangeShowsInTheTimestampAtOnceLocallyAndWithinASeco
     const Duration deadline = simulator.get_elapsed_time() + 1s;
     for (; simulator.get_elapsed_time() < deadline; cluster_->advance_clock(10ms)) {
       const Attributes attributes = require_value(get_node(reader).get_attributes(directory_));
+      // The next change can make a current reply stale at once.
+      ASSERT_LT(attributes.max_cache_duration, 1s);
       if (attributes.modification_time != new_time) {
         ASSERT_LE(attributes.max_cache_duration, deadline - simulator.get_elapsed_time());
       }

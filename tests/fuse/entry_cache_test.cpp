@@ -1,4 +1,7 @@
 // The names and attributes that the kernel caches from LOOKUP and CREATE replies.
+#include <sys/utsname.h>
+
+#include <cstring>
 #include <mutex>
 
 #include "fuse/entry_cache_policy.h"
@@ -152,6 +155,15 @@ TEST_F(EntryCacheTest, ScratchFileNeedsOneLookup) {
     use_scratch_file();
     return get_request_count(FUSE_LOOKUP) == count + 1;
   }));
+}
+
+TEST_F(EntryCacheTest, ScratchFileNeedsNoGetattr) {
+  utsname system{};
+  ASSERT_EQ(::uname(&system), 0);
+  if (::strverscmp(&system.release[0], "7.3") < 0) {
+    GTEST_SKIP() << "kernels before 7.3 may invalidate all attributes of a changed directory";
+  }
+  EXPECT_TRUE(wait_until_cached(FUSE_GETATTR, [&] { use_scratch_file(); }));
 }
 
 TEST_F(EntryCacheTest, LocalCreateShowsInTheTimesOfTheDirectoryWhileOtherThreadsReadThem) {

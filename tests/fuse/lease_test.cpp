@@ -102,6 +102,20 @@ TEST_F(LeaseTest, KernelCachesEndWithTheLease) {
   EXPECT_TRUE(caching.get());
 }
 
+TEST_F(LeaseTest, AttributesFromALookupExpireWithTheLease) {
+  create_remotely("file", "data");
+  const TimePoint expiry = SystemClock().get_time() + 200ms;
+  set_lease_expiry(expiry);
+  // On a loaded machine, the lookup itself can wait for the lease.
+  auto file = std::async(std::launch::async, [&] { return open_file("file", O_PATH); });
+  std::this_thread::sleep_for(expiry - SystemClock().get_time());
+
+  auto size = std::async(std::launch::async, [&] { return get_status(file.get()).st_size; });
+  EXPECT_TRUE(is_pending(size));
+  renew_lease();
+  EXPECT_EQ(size.get(), 4);
+}
+
 TEST_F(LeaseTest, DropsPagesWhenTheLeaseLapses) {
   create_remotely("file", "data");
   const PrivateMapping mapping(open_file("file"), 4);
