@@ -37,7 +37,10 @@ reason, but trials of 5 s are still too short. Start it well below the expected 
 
 [Benchmarks](../docs/benchmarks.md#scratch-capacity) has the method and the result of six alternating
 searches: a median of 10,000/s for `47019f4` and 6,750/s for the baseline. The quarter job predicted
-16,000/s, but on a newer CPU. These are all trials in order, as the rate and its scratch p99 in ms. A
+16,000/s, but on a newer CPU and on Linux 7.3. Older kernels invalidate the parent after CREATE and UNLINK
+themselves, so this machine's 6.18 probably still sent those two GETATTRs; we did not count them.
+
+These are all trials in order, as the rate and its scratch p99 in ms. A
 second p99 is the repetition of a failed trial, and the bold one is the final trial of 30 s.
 
 | Run | Version | Trials |
