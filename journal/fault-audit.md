@@ -158,3 +158,24 @@ are failed history calls outside any outage of their node; the farm had none. Th
 time with the monotonic clock, and the machine's wall clock appears to have stepped twice: the failures
 precede the logged evictions by a constant 34 s, and later by 57 s. With those two offsets, which were
 fitted to the logs, none of the 167 remains. The run has to be repeated to count as a pass.
+
+## With repeated failures adding up
+
+Three runs of 30 minutes on commit `7492c81`, each with 64 mounts on 8 cores, so at a reduced load
+(`SCALE=0.08 RATE=700 MOUNT_OPTIONS=cache_size=64M HISTORY_INTERVAL=400ms`). All three verdicts passed,
+and no other run was started. The run at full load has not been repeated.
+
+| Seed | Rounds of faults | Scratch files | History calls | Longest call on a node without an outage |
+|---|---|---|---|---|
+| 2027 | 163 | 1,254,704 | 2,251,686 | 23.9 s |
+| 81 | 176 | 1,264,127 | 2,064,203 | 25.4 s |
+| 82 | 175 | 1,267,283 | 2,144,727 | 23.9 s |
+
+Simulation seeds 1 to 100,032 on `c20dd40` had one failure, and 867 histories were checked only in part.
+10,000 seeds with live upgrades, 513,000 in all, had none.
+
+**Seed 12328 is open.** After two shorter faults the coordinator is isolated for 7.9 s, which is overdue
+under the [rule for repeated failures](repeated-failures.md). The network heals and all nodes unmount
+70 ms later. The coordinator then evicts a healthy node, whose unmount fails with an error. No result is
+wrong. Presumably the other links had reconnected first, and a single failed link is decided in favour of
+the coordinator. Not tried: postponing an eviction by one round while failed links are recovering.

@@ -79,3 +79,27 @@ since neighbours in a ring of slots fail together.
   it has lost. Those links were too young to count, so links count from half the silence timeout.
 - A departure scanned all resources in one step. It now scans about 2,000 per step, and a shard that a
   message touches first. The total CPU time is the same.
+
+## Stalls of release 0.1.0
+
+The range of three runs on 8 idle cores, with 64 nodes and `cache_size=64M`, in seconds.
+[The manual](../docs/promises.md#measured-stalls) has the current figures.
+
+| Loss | Private files | With `mirror=all` | Files that the lost node had locked |
+|---|---|---|---|
+| One node killed | 0.13-0.15 | 0.14-0.15 | 3.6-3.7 |
+| The coordinator killed | 0.13-0.21 | 0.17-0.24 | 3.3-3.6 |
+| One node paused | 0.18-0.34 | 0.33-0.36 | 5.8-6.1 |
+| One node isolated | 0.26-0.47 | 0.38-0.43 | 18.9-19.5 |
+| 8 nodes killed at once | 3.4-3.6 | 0.35-0.48 | 3.9-4.1 |
+
+## Ways to make several losses cheap
+
+None is built.
+
+| Idea | Gain | Remaining cost |
+|---|---|---|
+| Mirror the request instead of the grant, in parallel with it. A replica is only an upper bound | Removes the added round trip | The messages stay |
+| Also leave bucket locks in the replica after their release | Most messages of a scratch file | Buckets that a lost node once used wait for its replay |
+| Mirror no bucket locks | The same | A report must be able to be complete for some lock types only, which is a protocol change |
+| Replay right after the fence, and grant PR before the lease ends | No cost in normal operation | EX still waits, so the private workload gains nothing |
