@@ -40,12 +40,76 @@ group. After `rm -rf` of 40,000 files, the node has 589 locks instead of 80,177,
 resources instead of 80,179. The removal took 10 s instead of 9 s. The releases are messages that the
 limit would have caused later. Scratch files are unaffected, since they reuse the pool's records.
 
+That did not end the growth. In the next storm (`c20dd40`) the node with the most locks went from
+3,800 to 20,100 in 10 minutes, and kept 31,700 after the removal, with 28 cached inodes. `rollfs locks`
+showed pairs of open and inode locks in PR, which a removal would have left in EX. They came from the
+stat-ahead. It starts after four lookups in quick succession, which on a saturated machine can be late
+in a directory. It then loaded the listing from its beginning, and so locked and read the records that
+`rm` had already freed. A lookup now removes its entry from the head of the listing. One run each:
+
+| Storm of 64 nodes, most on any node | Before | After |
+|---|---|---|
+| Locks after 3, 6 and 10 minutes | 9,063, 16,374, 20,143 | 2,871, 3,307, 2,729 |
+| Locks at the end of the removal | 31,721 | 8,169 |
+| Resident size after 10 minutes, and at the end | 24.7 and 35.4 MiB | 23.2 and 33.7 MiB |
+| Removal of 5 million files | 871 s | 838 s |
+
+Once the storm has ended, the removal is twice as fast and the count peaks at 25,700 before it falls.
+The probable cause is that freed records wait for their group: in the earlier run, `rollfs locks` showed
+59 waiters for group locks, some for 2 s. Nothing but the lock cache's limit was shown to bound that.
+
+## The unclean stop
+
+After the first storm (`09bbc70`), stopping 64 nodes took 52 s, and two were fenced. One of the two
+errors can come only from a coordinator that has been deposed. The logs were not kept, and **the cause
+is not established**. That run differed from all of the following in two ways: its nodes still had the
+locks of every removed file, about 160,000 each, and half of its image was on ext4.
+
+| Attempt to reproduce it, with the parallel unmount | Result |
+|---|---|
+| 64 nodes that have created 1,000 files each, four times | Clean, 2-3 s |
+| 60,000 locks per node | Clean, 10 s. No function has over 6% of the profile |
+| 32,000 locks per node, with all daemons and the stand-in bound to one CPU | Clean, 12 s |
+| Simulation: 12 nodes leave at random times and pause for up to 2.5 s, 1,500 seeds | Clean. 50 seeds are now a test |
+| The two later storms | Clean, 4.6 s and 2.7 s, and so was `fsck` |
+
+So the parallel unmount alone does not cause it, and we found no race in the succession of leaving
+coordinators. A coordinator that stalled for the 5 s of the silence timeout would explain it.
+
 ## Lookup and create
 
-The target of 2x is missed for create, and no change was tried. A first operation in a directory reads
-its inode, its index, a bucket record, the bucket's block and the file's inode, each named by the
-previous one. Requesting the index lock together with the inode lock would save about 0.3 ms of 7.
-Reaching 2x needs fewer levels on the disk, which is a change of format.
+`bench populate` showed 2.0x for lookup and 5.3x for create, against a target of 2x. It does not compare
+like with like: its 2,000 lookups cache the 390 directories of the small volume before the creations
+start. `scripts/measure-cold-names.py` uses each directory once after a remount. By that method the same
+code had ratios of 1.2 to 1.6. What remains fits one more cold level: the large volume has 195
+parent directories instead of 2, and its large directory has a deeper index.
+
+A first operation in a directory read its inode, its index, a bucket record, the bucket's block and the
+file's inode, each named by the previous one. We tried two changes and kept both:
+
+1. The lookup of a directory requests its index lock together with its open and inode locks.
+2. The record after the inode is read together with the inode. `mkdir` claims the two in sequence, so it
+   is usually the index. The read is valid because the index lock is already held, which needs change 1.
+   A wrong guess, as after records have been reused, wastes the read of one sector.
+
+Cold medians in the tree, in ms, as the middle and range of three alternating runs:
+
+| Version | Lookup, 400,000 | Lookup, 40 million | Create, 400,000 | Create, 40 million |
+|---|---|---|---|---|
+| `c20dd40` | 5.86 (5.81-6.82) | 9.20 (8.99-10.89) | 5.13 (4.55-6.07) | 8.39 (7.80-9.88) |
+| With 1 | 5.33 (5.22-5.33) | 8.25 (7.52-9.32) | 4.66 (4.47-4.80) | 7.76 (7.42-8.45) |
+| With 1 and 2 | 4.33 (4.25-5.08) | 6.69 (6.51-6.76) | 3.92 (3.88-3.94) | 5.95 (5.87-6.43) |
+
+Change 1 gains 8 to 10%, with ranges that mostly overlap, and change 2 another 16 to 23%. Neither
+affects the large directory. The ratio of `bench populate` for create is now over 7x, although the large
+volume's latency in the tree fell from 6.3 to 3.9 ms: with the image on tmpfs and a quieter host, the
+cached case takes 0.2 to 0.5 ms. That is less than one disk read, so no cold creation can be within 2x.
+
+## The main job on the large volume
+
+At 1,500 files/s, with half of each image on ext4, the scratch p99 of one volume varied from 22 to 97 ms,
+which hid any difference. At 1,000 files/s on tmpfs it stays between 10 and 12.2 ms, and the large
+volume is 1 to 9% slower in each of four pairs.
 
 ## The 270 inodes
 
