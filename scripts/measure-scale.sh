@@ -45,8 +45,10 @@ measure_node_loss() (
   print_progress "killing nodes $victims"
   tr , '\n' <<<"$victims" | xargs -P 0 -I '{}' "$rollfs" cluster node "$cluster_directory" '{}' kill >&2
   wait_for_workload farm || fail "$(tail -n 1 "$2/farm.log")"
-  stop_workload history || fail "$(tail -n 1 "$2/history.log")"
+  history_status=0
+  stop_workload history || history_status=$?
   stop_and_check_cluster || fail "fsck failed; see $2/fsck.json"
+  ((history_status == 0)) || fail "$(tail -n 1 "$2/history.log")"
   jq -c -e ".mounts | del(.[$victims]) | select(all(.errors == []))
     | {survivor_count: length, longest_stall_ms: map(.longest_stall_ms) | max}" "$2/farm.json" ||
     fail "a call failed on a surviving node; see $2/farm.json"
