@@ -62,7 +62,7 @@ The probable cause is that freed records wait for their group: in the earlier ru
 
 After the first storm (`09bbc70`), stopping 64 nodes took 52 s, and two were fenced. One of the two
 errors can come only from a coordinator that has been deposed. The logs were not kept, and **the cause
-is not established**. That run differed from all of the following in two ways: its nodes still had the
+is not established**. Besides its older code, that run differed from the following in two ways: its nodes still had the
 locks of every removed file, about 160,000 each, and half of its image was on ext4.
 
 | Attempt to reproduce it, with the parallel unmount | Result |
@@ -109,7 +109,7 @@ cached case takes 0.2 to 0.5 ms. That is less than one disk read, so no cold cre
 
 At 1,500 files/s, with half of each image on ext4, the scratch p99 of one volume varied from 22 to 97 ms,
 which hid any difference. At 1,000 files/s on tmpfs it stays between 10 and 12.2 ms, and the large
-volume is 1 to 9% slower in each of four pairs.
+volume is 1 to 9% slower in each of five pairs.
 
 ## The 270 inodes
 
