@@ -6,7 +6,7 @@ cd "$(dirname "$0")/.."
 
 readonly build_directory=$1 job_count=$2
 
-shellcheck .ci/run scripts/*.sh packaging/sbin/* examples/*/*.sh
+shellcheck .ci/run scripts/*.sh scripts/*/*.sh packaging/sbin/* examples/*/*.sh
 
 # Debian 12 has no ruff.
 if ! command -v ruff >/dev/null || ! command -v mypy >/dev/null; then
