@@ -21,12 +21,6 @@ Result<std::shared_ptr<const View>> get_member_view(const NodeStatus& status) {
   return status.view;
 }
 
-Json encode_versions(const std::vector<ProtocolVersion>& versions) {
-  Json list = Json::array();
-  std::ranges::transform(versions, std::back_inserter(list), format_version);
-  return list;
-}
-
 Json encode_nodes(const View& view) {
   Json nodes = Json::array();
   std::map<std::string_view, size_t> member_counts;

@@ -27,17 +27,13 @@ std::string_view get_state_name(NodeState state) {
 }
 
 Json encode_member(const Member& member) {
-  Json versions = Json::array();
-  for (const ProtocolVersion version : member.supported_versions) {
-    versions.push_back(format_version(version));
-  }
   return {{"node_id", member.id.slot},
           {"incarnation", member.id.incarnation},
           {"name", member.node_name},
           {"is_suspect", member.is_suspect},
           {"address", Address{member.host, member.port}.to_string()},
           {"software_version", member.software_version},
-          {"supported_protocol_versions", versions}};
+          {"supported_protocol_versions", encode_versions(member.supported_versions)}};
 }
 
 void add_view(Json& output, const View& view, NodeId self) {
@@ -76,6 +72,12 @@ std::string serialize_control_message(const Json& message) {
 
 std::string replace_invalid_utf8(std::string_view text) {
   return Json::parse(serialize_control_message(text));
+}
+
+Json encode_versions(const std::vector<ProtocolVersion>& versions) {
+  Json list = Json::array();
+  std::ranges::transform(versions, std::back_inserter(list), format_version);
+  return list;
 }
 
 Json encode_status(const NodeStatus& status) {

@@ -38,6 +38,7 @@ std::string serialize_control_message(const nlohmann::json& message);
 // Returns `text` as a control message carries it, with U+FFFD for the bytes that are not UTF-8.
 std::string replace_invalid_utf8(std::string_view text);
 
+nlohmann::json encode_versions(const std::vector<ProtocolVersion>& versions);
 nlohmann::json encode_status(const NodeStatus& status);
 nlohmann::json encode_peer_filter(const TrafficFilter& filter);
 Result<TrafficFilter> decode_peer_filter(const nlohmann::json& request);
