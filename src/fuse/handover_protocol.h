@@ -5,6 +5,7 @@
 
 #include "fuse/handover_channel.h"
 #include "fuse/handshake.h"
+#include "node/handover_format.h"
 
 namespace rollfs {
 
@@ -21,9 +22,6 @@ struct HandoverCommandLine {
 
   std::vector<std::string> arguments;
 };
-
-// The encoding of kHello and kRefusal, which is the same in every format.
-inline constexpr uint32_t kBaseHandoverFormat = 1;
 
 struct HandoverHello {
   pid_t process_id = 0;

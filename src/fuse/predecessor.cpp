@@ -128,7 +128,7 @@ class Predecessor {
   }
 
   Task<Result<>> run_preflight() {
-    const Snapshot node = CO_TRY(co_await daemon_.get_node().describe_handover(format_));
+    const Snapshot node = CO_TRY(co_await daemon_.get_node().describe_handover());
     const std::optional<KernelProtocol> protocol = daemon_.get_session().get_protocol();
     if (!protocol) {
       co_return make_error(EBUSY, "the mount is not initialized yet");

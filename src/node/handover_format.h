@@ -9,4 +9,8 @@ namespace rollfs {
 // This binary reads and writes each of these. Two daemons use the highest one that both list.
 inline constexpr auto kHandoverFormats = std::to_array<uint32_t>({1});
 
+// The encoding of the hello, the refusal and the node description, which is the same in every
+// format.
+inline constexpr uint32_t kBaseHandoverFormat = 1;
+
 }  // namespace rollfs

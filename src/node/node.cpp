@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "membership/read_superblock.h"
+#include "node/handover_format.h"
 #include "node/incarnation.h"
 #include "node/lease_monitor.h"
 #include "node/superblock_refresh.h"
@@ -25,8 +26,6 @@ constexpr Duration kSuperblockTimeout = 60s;
 constexpr Duration kStopTimeout = 60s;
 constexpr Duration kVersionChangeWaitTimeout = 5s;
 constexpr Duration kVersionChangePollInterval = 20ms;
-// The result of describe_handover() is the same in every handover format.
-constexpr uint32_t kDescriptionFormat = 1;
 
 class RejoiningNode final : public Node {
  public:
@@ -88,14 +87,14 @@ class RejoiningNode final : public Node {
     co_return co_await incarnation_->get_growth().grow_volume();
   }
 
-  Task<Result<Snapshot>> describe_handover(uint32_t /*format*/) override {
+  Task<Result<Snapshot>> describe_handover() override {
     // The rollback command returns as soon as its own node has drained, which can precede this one.
     const TimePoint deadline = get_time() + kVersionChangeWaitTimeout;
     while (get_status().is_changing_version && get_time() < deadline) {
       co_await sleep_for(environment_.loop, kVersionChangePollInterval);
     }
     CO_TRY(check_handover_allowed());
-    SnapshotWriter writer(kDescriptionFormat);
+    SnapshotWriter writer(kBaseHandoverFormat);
     writer.write(*volume_id_, incarnation_->get_membership().get_view()->active_version);
     co_return writer.take_snapshot();
   }
@@ -136,7 +135,7 @@ class RejoiningNode final : public Node {
   }
 
   Task<Result<>> check_handover(Snapshot description) override {
-    SnapshotReader reader(kDescriptionFormat, std::move(description));
+    SnapshotReader reader(kBaseHandoverFormat, std::move(description));
     volume_id_ = reader.read<VolumeId>();
     const auto active_version = reader.read<ProtocolVersion>();
     CO_TRY(reader.check_complete());

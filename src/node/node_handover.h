@@ -16,7 +16,7 @@ class NodeHandover {
   // protocol version changes.
 
   // Returns the argument of check_handover().
-  virtual Task<Result<Snapshot>> describe_handover(uint32_t format) = 0;
+  virtual Task<Result<Snapshot>> describe_handover() = 0;
   // Shortens the later suspend() by doing most of its writes while the frontend still serves.
   virtual Task<Result<>> prepare_handover() = 0;
   // Makes every returned call durable and holds back all disk commands. The frontend has no pending

@@ -22,7 +22,7 @@ Task<Result<>> SimulatedNode::run_upgrade(HandoverFilter filter) {
   });
   handover_step_ = HandoverStep::kCheck;
   auto successor = Node::create(process_.get_environment(), options_, *mount_);
-  Snapshot description = CO_TRY(co_await node_->describe_handover(format));
+  Snapshot description = CO_TRY(co_await node_->describe_handover());
   CO_TRY(co_await run_with_timeout(get_loop(), kPreparationTimeout,
                                    successor->check_handover(std::move(description))));
   handover_step_ = HandoverStep::kPrepare;
