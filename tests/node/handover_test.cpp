@@ -31,6 +31,13 @@ class HandoverTest : public testing::TestWithParam<size_t> {
                                                                     FileLockWait::kNonBlocking));
   }
 
+  void start_waiting_on_peer(InodeId file) {
+    peer_.get_mount().spawn_file_lock_task(
+        detail::store_result(peer_.get_mount().get_file_locks().set_lock(
+                                 {file.number}, kExclusiveLock, FileLockWait::kBlocking),
+                             peer_grant_, peer_granted_));
+  }
+
   // Returns an open file without a name, whose data only the cache of `node_` has.
   InodeId create_scratch_file(std::string_view data) {
     const InodeId file = node_.create_file("/scratch").value();
@@ -45,6 +52,8 @@ class HandoverTest : public testing::TestWithParam<size_t> {
         ->attributes.id;
   }
 
+  std::optional<Result<>> peer_grant_;
+  WaitQueue peer_granted_;
   SimulatedCluster cluster_{{.node_count = kNodeCount}};
   SimulatedNode& node_ = cluster_.get_node(GetParam());
   SimulatedNode& peer_ = cluster_.get_node((GetParam() + 1) % kNodeCount);
@@ -101,21 +110,16 @@ TEST_P(HandoverTest, LinksATemporaryFileOfThePredecessor) {
 TEST_P(HandoverTest, KeepsFileLocksAndWakesTheirWaiters) {
   const InodeId file = node_.create_file("/locked").value();
   ASSERT_OK(try_lock(node_, file));
-  std::optional<Result<>> grant;
-  WaitQueue granted;
-  peer_.get_mount().spawn_file_lock_task(
-      detail::store_result(peer_.get_mount().get_file_locks().set_lock(
-                               {file.number}, kExclusiveLock, FileLockWait::kBlocking),
-                           grant, granted));
+  start_waiting_on_peer(file);
   cluster_.advance_clock(1s);
 
   ASSERT_OK(node_.upgrade());
   cluster_.advance_clock(10s);
-  EXPECT_FALSE(grant.has_value());
+  EXPECT_FALSE(peer_grant_.has_value());
   EXPECT_EQ(get_error_code(try_lock(cluster_.get_node((GetParam() + 2) % kNodeCount), file)),
             EAGAIN);
   node_.get_mount().get_file_locks().release_owner({file.number}, kExclusiveLock.owner);
-  EXPECT_TRUE(cluster_.wait_until([&] { return grant && grant->has_value(); }, 100ms));
+  EXPECT_TRUE(cluster_.wait_until([&] { return peer_grant_ && peer_grant_->has_value(); }, 100ms));
 }
 
 TEST_P(HandoverTest, InvalidatesWhatThePredecessorGaveTheKernel) {
@@ -270,12 +274,7 @@ TEST_P(HandoverFormatTest, DISABLED_WritesTheGoldenBytes) {
   for (int index = 0; index < 40; ++index) {
     ASSERT_OK(cluster_.get_node(index % kNodeCount).write_file(fmt::format("/{}", index), "data"));
   }
-  std::optional<Result<>> grant;
-  WaitQueue granted;
-  peer_.get_mount().spawn_file_lock_task(
-      detail::store_result(peer_.get_mount().get_file_locks().set_lock(
-                               {file.number}, kExclusiveLock, FileLockWait::kBlocking),
-                           grant, granted));
+  start_waiting_on_peer(file);
   Bytes state;
   ASSERT_OK(node_.upgrade([&](Snapshot& saved) {
     state = saved.bytes;
