@@ -32,3 +32,5 @@ with this fix and two speed-ups of the handover, on a branch that is merged into
 | 64 nodes on 8 cores, `SCALE=0.08 RATE=700`, 1.0.1 and `7492c81`, live | Passed. Upgrades: median 66 ms on the node and 34 ms on the others, maximum 541 and 581 ms. It began during the cold start of the farm, and the half second before an upgrade also reached 581 ms; the script now waits 20 s. Downgrades: at most 81 and 50 ms. The longest call of the history took 7.3 s, which was not analysed |
 | The same by remounting | Passed, with 647 failed calls of the farm, whose descriptors each unmount ends. The run does not check that they are all on the unmounted node; `MixedVersionTest` does, on three nodes |
 | 8 machines and the stand-in's, 3 ms round trips, 1.0.0 and `fc399b0`, under `bench history` | Passed. A partition of 25 s after five upgrades evicted three nodes of both releases. One upgrade was refused until its node had rejoined. Then came finalize, a partition of 8 s, rollback and 8 downgrades. 348,000 reads and writes, no violation, no failed call on the five other nodes, longest call 26.0 s, pauses of 66 to 160 ms |
+| 64 nodes, full job, 1.0.1 and `c4a3932`, live, default priorities, no other load on the machine | **Missed the pause targets** ([figures](../docs/handover.md#pause)). The cold start left the job 6 s behind for about 45 s, and node 0 needed 26 attempts. The farm ended after its 300 s without an error, but before the last downgrade, so the script stopped: the history has no failed call but was not checked, and there was no `fsck`. Why this run is so much slower than the one at nice -10 is not established: the commit and the scheduler's autogrouping also differ |
+| The same by remounting | Passed, with 6,882 failed calls of the farm. One unmount of 1.0.1 reported an error after it had left: its read of `/dev/fuse` failed with `ECONNABORTED`, and the daemon takes only `ENODEV` for the end of the connection. Main has the same check |
