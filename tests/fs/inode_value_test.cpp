@@ -109,11 +109,6 @@ class InodeValueTest : public FilesystemTest {
     return result;
   }
 
-  Result<> change_version(ProtocolVersion target) {
-    return get_node(0).run_task(
-        get_node(0).get_daemon().submit_cluster_request(VersionChangeRequest{target}));
-  }
-
   InodeId file_;
 };
 

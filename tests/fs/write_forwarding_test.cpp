@@ -64,11 +64,6 @@ class WriteForwardingTest : public SeededFilesystemTest {
     EXPECT_EQ(records, records_);
   }
 
-  Result<> change_version(ProtocolVersion target) {
-    SimulatedNode& node = get_node(0);
-    return node.run_task(node.get_daemon().submit_cluster_request(VersionChangeRequest{target}));
-  }
-
   uint64_t count_forwarded_writes() { return probes_.get_count("fs.write_forwarded"); }
 
   InodeId id_;
