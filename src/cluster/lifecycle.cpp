@@ -1,9 +1,9 @@
 #include "cluster/lifecycle.h"
 
 #include <csignal>
-#include <future>
 
 #include "base/log.h"
+#include "base/parallel.h"
 #include "base/parse.h"
 #include "cluster/faults.h"
 #include "cluster/fuse_mounts.h"
@@ -63,30 +63,18 @@ Result<> check_stopped(const ClusterDirectory& cluster, const NodeIndexes& index
 // kernel and evicts every cached inode, so several run at once.
 Result<> unmount_nodes(const ClusterDirectory& cluster, const NodeIndexes& indexes) {
   const FuseMountTable mounts = TRY(read_fuse_mount_table());
-  const auto unmount_share = [&](size_t first_position) {
-    Result<> result;
-    for (size_t position = first_position; position < indexes.size();
-         position += kUnmountThreadCount) {
-      const auto mount = mounts.find(cluster.get_mountpoint(indexes[position]));
-      if (mount == mounts.end()) {
-        continue;
-      }
-      Result<> removal =
+  std::vector<Result<>> removals(indexes.size());
+  run_on_threads(indexes.size(), kUnmountThreadCount, [&](size_t position) {
+    if (const auto mount = mounts.find(cluster.get_mountpoint(indexes[position]));
+        mount != mounts.end()) {
+      removals[position] =
           remove_fuse_mount(mount->first, mount->second, cluster.get_log_path("umount"));
-      if (!removal) {
-        result = std::move(removal);
-      }
     }
-    return result;
-  };
-  std::vector<std::future<Result<>>> shares(std::min(indexes.size(), kUnmountThreadCount));
-  for (size_t index = 0; index < shares.size(); ++index) {
-    shares[index] = std::async(std::launch::async, unmount_share, index);
-  }
+  });
   Result<> result;
-  for (std::future<Result<>>& share : shares) {
-    if (Result<> share_result = share.get(); !share_result) {
-      result = std::move(share_result);
+  for (Result<>& removal : removals) {
+    if (!removal) {
+      result = std::move(removal);
     }
   }
   return result;

@@ -1,9 +1,8 @@
 #include "monitor/cluster_query.h"
 
-#include <atomic>
 #include <cstring>
-#include <thread>
 
+#include "base/parallel.h"
 #include "node/control_client.h"
 #include "node/inspection_protocol.h"
 
@@ -67,16 +66,9 @@ ClusterQuery::Answers ClusterQuery::query_members(const Json& query) {
       results.emplace_back(slot, Json());
     }
   }
-  std::atomic<size_t> next_index = 0;
-  std::vector<std::jthread> threads;
-  while (threads.size() < std::min(results.size(), kMaxThreadCount)) {
-    threads.emplace_back([&] {
-      for (size_t index = next_index++; index < results.size(); index = next_index++) {
-        results[index].second = query_member(results[index].first, query);
-      }
-    });
-  }
-  threads.clear();
+  run_on_threads(results.size(), kMaxThreadCount, [&](size_t index) {
+    results[index].second = query_member(results[index].first, query);
+  });
 
   Answers answers;
   for (auto& [slot, result] : results) {
