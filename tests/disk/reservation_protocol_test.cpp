@@ -4,6 +4,7 @@
 
 #include "disk/nvme_reservations.h"
 #include "disk/scsi_reservations.h"
+#include "support/hex.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {
@@ -16,20 +17,13 @@ std::string encode_hex(ByteSpan bytes) {
   return boost::algorithm::hex_lower(std::string(as_text(bytes)));
 }
 
-Bytes decode_hex(std::string text) {
-  std::erase(text, ' ');
-  Bytes bytes;
-  append_bytes(bytes, as_bytes(boost::algorithm::unhex(text)));
-  return bytes;
-}
-
 void copy_truncated(ByteSpan input, MutableByteSpan output) {
   std::ranges::copy(input.first(std::min(input.size(), output.size())), output.begin());
 }
 
 class ScsiPortTest : public testing::Test {
  protected:
-  void add_sense(const std::string& sense) { replies_.push_back({0x02, decode_hex(sense)}); }
+  void add_sense(const std::string& sense) { replies_.push_back({0x02, parse_hex(sense)}); }
 
   std::deque<ScsiReply> replies_;  // GOOD once it is empty.
   Bytes data_;
@@ -91,7 +85,7 @@ TEST_F(ScsiPortTest, ClassifiesFailures) {
 }
 
 TEST_F(ScsiPortTest, ReadsAKeyListThatExceedsTheFirstBuffer) {
-  data_ = decode_hex("00000007 00001f40");  // 1,000 keys
+  data_ = parse_hex("00000007 00001f40");  // 1,000 keys
   std::vector<ReservationKey> expected_keys;
   for (ReservationKey key = 1; key <= 1000; ++key) {
     append_packed(data_, boost::endian::big_uint64_t(key));
@@ -100,24 +94,24 @@ TEST_F(ScsiPortTest, ReadsAKeyListThatExceedsTheFirstBuffer) {
   EXPECT_EQ(port_->read_keys(), expected_keys);
   EXPECT_THAT(commands_, ElementsAre("5e000000000000100000", "5e000000000000fff800"));
 
-  data_ = decode_hex("00000007 00010000");
+  data_ = parse_hex("00000007 00010000");
   EXPECT_EQ(get_error_code(port_->read_keys()), EIO);
 }
 
 TEST_F(ScsiPortTest, ReadsTheHolderAndRejectsAnotherType) {
   EXPECT_EQ(port_->read_reservation().value(), std::nullopt);
-  data_ = decode_hex("00000001 00000010 0000000000000102 0000000000 05 0000");
+  data_ = parse_hex("00000001 00000010 0000000000000102 0000000000 05 0000");
   EXPECT_EQ(port_->read_reservation().value(), 0x0102);
-  data_ = decode_hex("00000001 00000010 0000000000000000 0000000000 07 0000");
+  data_ = parse_hex("00000001 00000010 0000000000000000 0000000000 07 0000");
   EXPECT_EQ(get_error_code(port_->read_reservation()), EBUSY);
 }
 
 TEST_F(ScsiPortTest, DecodesCapabilities) {
-  data_ = decode_hex("0008 1d 81 ea01 0000");
+  data_ = parse_hex("0008 1d 81 ea01 0000");
   EXPECT_TRUE(port_->read_capabilities()->supports_persistence);
   EXPECT_TRUE(port_->read_capabilities()->supports_registrants_only);
   EXPECT_TRUE(port_->is_persistence_active().value());
-  data_ = decode_hex("0008 00 80 ca01 0000");
+  data_ = parse_hex("0008 00 80 ca01 0000");
   EXPECT_FALSE(port_->read_capabilities()->supports_persistence);
   EXPECT_FALSE(port_->read_capabilities()->supports_registrants_only);
   EXPECT_FALSE(port_->is_persistence_active().value());
@@ -185,11 +179,11 @@ TEST_F(NvmePortTest, ClassifiesFailures) {
 }
 
 TEST_F(NvmePortTest, ReadsAnExtendedReportThatExceedsTheFirstBuffer) {
-  data_ = decode_hex("01000000 03 6400 0000 01");  // 100 registrants
+  data_ = parse_hex("01000000 03 6400 0000 01");  // 100 registrants
   std::vector<ReservationKey> expected_keys;
   for (ReservationKey key = 1; key <= 100; ++key) {
     data_.resize(64 * key);
-    append_bytes(data_, decode_hex(key == 99 ? "ffff 01 0000000000" : "ffff 00 0000000000"));
+    append_bytes(data_, parse_hex(key == 99 ? "ffff 01 0000000000" : "ffff 00 0000000000"));
     append_packed(data_, Le64(key));
     expected_keys.push_back(key);
   }
@@ -202,7 +196,7 @@ TEST_F(NvmePortTest, ReadsAnExtendedReportThatExceedsTheFirstBuffer) {
 }
 
 TEST_F(NvmePortTest, FallsBackToTheReportForShortHostIdentifiers) {
-  data_ = decode_hex(
+  data_ = parse_hex(
       "01000000 03 0100 0000 00 0000000000000000000000000000"
       "0100 01 0000000000 aaaaaaaaaaaaaaaa 0201000000000000");
   statuses_ = {0x4018};

@@ -1,12 +1,11 @@
 // The bytes of docs/disk-format.md, field by field. A failure means that the format has changed.
 // The checksums and hashes come from independent implementations of CRC32C and SipHash-2-4.
-#include <boost/algorithm/hex.hpp>
-
 #include "format/acl.h"
 #include "format/format_fixture.h"
 #include "format/xattrs.h"
 #include "fs/bucket_value.h"
 #include "support/golden_versions.h"
+#include "support/hex.h"
 
 namespace rollfs {
 namespace {
@@ -14,10 +13,8 @@ namespace {
 using GoldenBytesTest = FormatTest;
 
 // Ignores spaces, and appends zeros up to `minimum_size`.
-Bytes decode_hex(std::string text, size_t minimum_size = 0) {
-  std::erase(text, ' ');
-  Bytes bytes;
-  append_bytes(bytes, as_bytes(boost::algorithm::unhex(text)));
+Bytes decode_hex(std::string_view text, size_t minimum_size = 0) {
+  Bytes bytes = parse_hex(text);
   bytes.resize(std::max(bytes.size(), minimum_size));
   return bytes;
 }
