@@ -13,7 +13,6 @@
 namespace rollfs {
 
 enum class HandoverStep : uint8_t { kNone, kCheck, kPrepare, kDrain, kSuspend, kContinue };
-inline constexpr size_t kHandoverStepCount = static_cast<size_t>(HandoverStep::kContinue) + 1;
 
 // Receives the saved state, and may change it. After false, the predecessor resumes.
 using HandoverFilter = std::function<bool(Snapshot&)>;
