@@ -11,7 +11,7 @@ namespace rollfs {
 struct HistoryOptions {
   std::vector<std::string> mountpoints;
   Duration duration = 60s;
-  Duration step_interval = 20ms;  // The mean pause of each of the six clients of a mount.
+  Duration step_interval = 20ms;  // The mean pause of a client between steps.
   uint64_t seed = 0;
   std::filesystem::path record_path;  // Written during the run, unless empty.
   uint64_t space_tolerance = 16 * kMiB;

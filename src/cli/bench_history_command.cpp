@@ -45,7 +45,7 @@ void add_history_recording_options(CLI::App& group, HistoryOptions& options) {
   add_parsed_option(group, "--duration", options.duration, parse_duration,
                     "Length of the recording; SIGINT ends it early (default: 60s)");
   add_parsed_option(group, "--interval", options.step_interval, parse_duration,
-                    "Mean pause of each of the six clients of a mount (default: 20ms)");
+                    "Mean pause of a client between steps (default: 20ms)");
   add_parsed_option(group, "--orphan-size", options.large_orphan_size, parse_size,
                     "Size of the unlinked file that each node keeps open (default: 32M)");
   add_parsed_option(group, "--space-tolerance", options.space_tolerance, parse_size,
