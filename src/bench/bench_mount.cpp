@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -149,6 +150,13 @@ Result<> BenchMount::remove_tree(std::string_view path) {
     return error ? -1 : 0;
   }));
   return {};
+}
+
+Result<uint64_t> BenchMount::measure_used_size() {
+  const std::string root = get_full_path("");
+  struct statvfs usage{};
+  TRY(invoke_call("statvfs", root, [&] { return ::statvfs(root.c_str(), &usage); }));
+  return (usage.f_blocks - usage.f_bfree) * usage.f_frsize;
 }
 
 Result<ByteSpan> BenchFile::read_at(uint64_t offset, MutableByteSpan buffer) {

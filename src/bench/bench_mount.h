@@ -51,6 +51,8 @@ class alignas(64) BenchMount {
   Result<> rename_file(std::string_view old_path, std::string_view new_path);
   // Removes `path` and everything below it, if it exists.
   Result<> remove_tree(std::string_view path);
+  // Returns the bytes that statvfs() reports as in use on the whole filesystem.
+  Result<uint64_t> measure_used_size();
 
   // False from a failed call until the tree can be opened again, which is tried every 100 ms.
   bool check_availability();

@@ -1,7 +1,6 @@
 #include "bench/history_run.h"
 
 #include <fcntl.h>
-#include <sys/statvfs.h>
 
 #include <fstream>
 
@@ -74,7 +73,7 @@ class HistoryRun {
   }
 
   Result<> run_in_new_tree() {
-    const uint64_t initial_used_size = TRY(measure_used_size(mounts_.get_mount(0)));
+    const uint64_t initial_used_size = TRY(mounts_.get_mount(0).measure_used_size());
     TRY(create_files(mounts_.get_mount(0)));
     TRY(run_clients());
     wait_for_followers();
@@ -249,13 +248,6 @@ class HistoryRun {
     return save_events();
   }
 
-  static Result<uint64_t> measure_used_size(BenchMount& mount) {
-    const std::string root = mount.get_full_path("");
-    struct statvfs usage{};
-    TRY(mount.invoke_call("statvfs", root, [&] { return ::statvfs(root.c_str(), &usage); }));
-    return (usage.f_blocks - usage.f_bfree) * usage.f_frsize;
-  }
-
   // Samples until the space is back, or until a sample starts after the time limit.
   Result<> record_free_space(uint64_t initial_used_size) {
     const WallTime deadline = record_marker(0, HistoryAction::kRelease) + kSpaceReclaimLimit;
@@ -264,7 +256,7 @@ class HistoryRun {
       TRY(retry_on_any_mount([&](BenchMount& mount) -> Result<> {
         sample.node = get_node(mount);
         sample.start_time = recorder_.read_clock();
-        const uint64_t used_size = TRY(measure_used_size(mount));
+        const uint64_t used_size = TRY(mount.measure_used_size());
         sample.end_time = recorder_.read_clock();
         sample.value = used_size - std::min(used_size, initial_used_size);
         return {};

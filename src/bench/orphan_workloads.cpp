@@ -1,6 +1,5 @@
 // The workloads that unlink open files.
 #include <fcntl.h>
-#include <sys/statvfs.h>
 
 #include "bench/farm_scratch.h"
 #include "bench/workloads.h"
@@ -63,18 +62,11 @@ Result<> run_unlink_storm(WorkloadRun& run) {
   });
 }
 
-Result<uint64_t> get_used_space(BenchMount& mount) {
-  struct statvfs space{};
-  const std::string path = mount.get_full_path("");
-  TRY(mount.invoke_call("statvfs", path, [&] { return ::statvfs(path.c_str(), &space); }));
-  return (space.f_blocks - space.f_bfree) * space.f_frsize;
-}
-
 // Waits until the used space is above `threshold`, or with `is_above` false, until it is not.
 Result<> wait_for_used_space(WorkloadRun& run, BenchMount& mount, uint64_t threshold,
                              bool is_above) {
   const TimePoint deadline = read_bench_clock() + kSpaceTimeout;
-  while ((TRY(get_used_space(mount)) > threshold) != is_above) {
+  while ((TRY(mount.measure_used_size()) > threshold) != is_above) {
     TRY(run.check_interruption());
     if (read_bench_clock() > deadline) {
       return make_error(ETIMEDOUT, "the used space of {} did not {} {} bytes within {} s",
@@ -95,7 +87,7 @@ Result<> reclaim_file(WorkloadRun& run, PhaseClient& client, uint64_t index) {
   const uint64_t key = client.random.generate_key();
   const std::string path = std::to_string(index);
   // `holder` observed the previous file, so its figure no longer includes that file.
-  const uint64_t threshold = TRY(get_used_space(holder)) + (size / 2);
+  const uint64_t threshold = TRY(holder.measure_used_size()) + (size / 2);
 
   BenchFile written_file = TRY(writer.create_file(path));
   TRY(written_file.write_pattern(key, size, client.buffer));
