@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/upgrade_node_command.h"
+#include "monitor/text_format.h"
 #include "node/cluster_commands.h"
 #include "node/control_client.h"
 
@@ -17,14 +18,8 @@ struct UpgradeArguments {
   bool prints_json = false;
 };
 
-std::string format_cell(const Json& value) {
-  if (value.is_array()) {
-    return fmt::format("{}", fmt::join(value.get<std::vector<std::string>>(), ","));
-  }
-  if (value.is_string()) {
-    return value.get<std::string>();
-  }
-  return value.is_null() ? "-" : value.dump();
+std::string format_versions(const Json& versions) {
+  return fmt::format("{}", fmt::join(versions.get<std::vector<std::string>>(), ","));
 }
 
 void print_step(std::string_view name, const Json& step, std::string_view missing_kind) {
@@ -55,7 +50,8 @@ Result<> run_status(const UpgradeArguments& arguments) {
   for (const Json& node : status.at("nodes")) {
     fmt::print(kRowFormat, format_cell(node.at("node_id")), format_cell(node.at("state")),
                format_cell(node.at("software_version")),
-               format_cell(node.at("supported_protocol_versions")), format_cell(node.at("name")),
+               format_versions(node.at("supported_protocol_versions")),
+               format_cell(node.at("name")),
                node.at("has_duplicate_name") ? " (not unique: mount with -o name=)" : "");
   }
   fmt::print("\n");
