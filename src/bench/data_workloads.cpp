@@ -50,19 +50,18 @@ class BlockFile {
   }
 
   Result<> read_blocks() {
-    TRY(run_.run_phase({.name = "read",
-                        .first_mount_index = run_.get_last_mount_index(),
-                        .operation_count = keys_.size(),
-                        .operation_size = block_size_},
-                       [&](PhaseClient& client) -> Result<> {
-                         BenchFile file = TRY(client.mount.open_file(kDataPath, O_RDONLY));
-                         TRY(client.repeat_operation([&](uint64_t index) {
-                           return file.verify_range(keys_[index], index * block_size_,
-                                                    client.buffer.first(block_size_));
-                         }));
-                         return file.close();
-                       }));
-    return {};
+    return run_.run_phase({.name = "read",
+                           .first_mount_index = run_.get_last_mount_index(),
+                           .operation_count = keys_.size(),
+                           .operation_size = block_size_},
+                          [&](PhaseClient& client) -> Result<> {
+                            BenchFile file = TRY(client.mount.open_file(kDataPath, O_RDONLY));
+                            TRY(client.repeat_operation([&](uint64_t index) {
+                              return file.verify_range(keys_[index], index * block_size_,
+                                                       client.buffer.first(block_size_));
+                            }));
+                            return file.close();
+                          });
   }
 
  private:
@@ -70,7 +69,7 @@ class BlockFile {
                         const std::function<uint64_t(BenchRandom&)>& select_block) {
     phase.duration = run_.get_parameters().duration;
     phase.operation_size = block_size_;
-    TRY(run_.run_phase(phase, [&](PhaseClient& client) -> Result<> {
+    return run_.run_phase(phase, [&](PhaseClient& client) -> Result<> {
       BenchFile file = TRY(client.mount.open_file(kDataPath, O_WRONLY | open_flags));
       const MutableByteSpan block = client.buffer.first(block_size_);
       TRY(client.repeat_operation([&](uint64_t) {
@@ -81,8 +80,7 @@ class BlockFile {
       }));
       TRY(file.sync());
       return file.close();
-    }));
-    return {};
+    });
   }
 
   WorkloadRun& run_;

@@ -93,15 +93,14 @@ Result<> create_files(WorkloadRun& run, const FileLayout& files, const Phase& ph
         std::filesystem::path(files.get_directory(index)).parent_path().native()));
   }
   std::atomic<uint64_t> next_index = 0;
-  TRY(run.run_phase(phase, [&](PhaseClient& client) -> Result<> {
+  return run.run_phase(phase, [&](PhaseClient& client) -> Result<> {
     for (uint64_t index = 0;
          (index = next_index.fetch_add(FileLayout::kFilesPerDirectory)) < files.file_count;) {
       TRY(run.check_interruption());
       TRY(create_file_batch(files, client, index));
     }
     return {};
-  }));
-  return {};
+  });
 }
 
 // Calls lstat() on each of `file_count` results of `get_file` once, then on random ones in a phase.
@@ -123,18 +122,17 @@ Result<> run_stat_phase(WorkloadRun& run, std::string name, Duration duration, u
                              return files_by_mount[mount.get_index()][index % file_count];
                            });
                          }));
-  TRY(run.run_operations({.name = std::move(name),
-                          .client_count = run.get_total_thread_count(),
-                          .duration = duration,
-                          .batch_size = kStatBatchSize},
-                         [&](PhaseClient& client, uint64_t) {
-                           const auto& files = files_by_mount[client.mount.get_index()];
-                           return verify_sizes(
-                               client.mount, kStatBatchSize, [&]() -> const ExpectedFile& {
-                                 return files[client.random.generate_below(file_count)];
-                               });
-                         }));
-  return {};
+  return run.run_operations({.name = std::move(name),
+                             .client_count = run.get_total_thread_count(),
+                             .duration = duration,
+                             .batch_size = kStatBatchSize},
+                            [&](PhaseClient& client, uint64_t) {
+                              const auto& files = files_by_mount[client.mount.get_index()];
+                              return verify_sizes(
+                                  client.mount, kStatBatchSize, [&]() -> const ExpectedFile& {
+                                    return files[client.random.generate_below(file_count)];
+                                  });
+                            });
 }
 
 Result<> run_stat(WorkloadRun& run) {
@@ -228,7 +226,7 @@ Result<> run_listing(WorkloadRun& run) {
   if (!run.reuses_tree()) {
     TRY(create_files(run, files, {.name = "create"}));
   }
-  TRY(run.run_phase(
+  return run.run_phase(
       {.name = "list",
        .first_mount_index = run.get_last_mount_index(),
        .operation_count = files.file_count},
@@ -237,8 +235,7 @@ Result<> run_listing(WorkloadRun& run) {
         TRY(client.repeat_operation([&](uint64_t) { return listing.verify_next_entry(); }));
         TRY(run.check_interruption());
         return listing.verify_end();
-      }));
-  return {};
+      });
 }
 
 // Times lookups of random files, and creations beside random files, on the last mount.
@@ -260,10 +257,9 @@ Result<> sample_latencies(WorkloadRun& run, std::string_view name, const FileLay
     return file.close();
   }));
   phase.name = fmt::format("unlink_{}", name);
-  TRY(run.run_operations(phase, [&](PhaseClient& client, uint64_t index) {
+  return run.run_operations(phase, [&](PhaseClient& client, uint64_t index) {
     return client.mount.unlink_file(paths[index]);
-  }));
-  return {};
+  });
 }
 
 Result<> run_populate(WorkloadRun& run) {

@@ -20,9 +20,8 @@ Result<> run_with_warm_up(WorkloadRun& run,
                           .client_count = client_count,
                           .duration = std::min(duration / 2, kMaximumWarmUpDuration)},
                          operation));
-  TRY(run.run_operations({.name = "scratch", .client_count = client_count, .duration = duration},
-                         operation));
-  return {};
+  return run.run_operations({.name = "scratch", .client_count = client_count, .duration = duration},
+                            operation);
 }
 
 Result<> use_scratch_file(PhaseClient& client, std::string_view directory) {
@@ -107,10 +106,9 @@ Result<> run_reclaim(WorkloadRun& run) {
   if (const uint64_t size = *run.get_parameters().size; size < kMiB) {
     return make_error(EINVAL, "the size {} is less than 1 MiB", size);
   }
-  TRY(run.run_operations(
+  return run.run_operations(
       {.name = "reclaim", .operation_count = run.get_parameters().file_count},
-      [&](PhaseClient& client, uint64_t index) { return reclaim_file(run, client, index); }));
-  return {};
+      [&](PhaseClient& client, uint64_t index) { return reclaim_file(run, client, index); });
 }
 
 }  // namespace

@@ -66,8 +66,8 @@ Result<WorkloadReport> WorkloadRun::execute(const Workload& workload,
   return WorkloadReport{.phases = std::move(run.phases_), .outcome = result ? removal : result};
 }
 
-Result<uint64_t> WorkloadRun::run_phase(const Phase& phase,
-                                        const std::function<Result<>(PhaseClient&)>& run_client) {
+Result<> WorkloadRun::run_phase(const Phase& phase,
+                                const std::function<Result<>(PhaseClient&)>& run_client) {
   report_progress(fmt::format("phase: {}", phase.name));
   std::optional<NodeSampler> sampler;
   if (options_.read_node_counters && options_.read_node_counters(options_.mountpoints.front())) {
@@ -114,10 +114,11 @@ Result<uint64_t> WorkloadRun::run_phase(const Phase& phase,
   if (sampler) {
     report.nodes = sampler->finish();
   }
-  return phases_.emplace_back(std::move(report)).latency.count;
+  phases_.push_back(std::move(report));
+  return {};
 }
 
-Result<uint64_t> WorkloadRun::run_operations(
+Result<> WorkloadRun::run_operations(
     const Phase& phase, const std::function<Result<>(PhaseClient&, uint64_t index)>& operation) {
   return run_phase(phase, [&](PhaseClient& client) {
     return client.repeat_operation([&](uint64_t index) { return operation(client, index); });

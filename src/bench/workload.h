@@ -100,12 +100,11 @@ class WorkloadRun {
   // Fails only if the tree cannot be created. Ends the process if a mount hangs.
   static Result<WorkloadReport> execute(const Workload& workload, const WorkloadOptions& options);
 
-  // Calls `run_client` on each thread of `phase`. Returns the number of completed operations.
-  Result<uint64_t> run_phase(const Phase& phase,
-                             const std::function<Result<>(PhaseClient&)>& run_client);
+  // Calls `run_client` on each thread of `phase`.
+  Result<> run_phase(const Phase& phase, const std::function<Result<>(PhaseClient&)>& run_client);
   // As run_phase(), for clients that need no state of their own.
-  Result<uint64_t> run_operations(
-      const Phase& phase, const std::function<Result<>(PhaseClient&, uint64_t index)>& operation);
+  Result<> run_operations(const Phase& phase,
+                          const std::function<Result<>(PhaseClient&, uint64_t index)>& operation);
 
   [[nodiscard]] const WorkloadParameters& get_parameters() const { return options_.parameters; }
   [[nodiscard]] uint64_t get_seed() const { return options_.seed; }
