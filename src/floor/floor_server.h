@@ -1,5 +1,6 @@
 // The FUSE floor: a filesystem in memory that does only what the benchmarks need, with the kernel
-// settings of rollfs. Its speed bounds that of any FUSE filesystem with those settings.
+// settings of rollfs, except that it caches no file names in stable directories. Its speed bounds
+// that of any FUSE filesystem with those settings.
 #pragma once
 
 #include <string>
