@@ -84,6 +84,7 @@ class ReleasedVolumeTest : public ClusterFixture {
 TEST_F(ReleasedVolumeTest, OpensRelease010) { check_release("0.1.0", "1.0"); }
 TEST_F(ReleasedVolumeTest, OpensRelease100) { check_release("1.0.0", "1.0"); }
 TEST_F(ReleasedVolumeTest, OpensRelease101) { check_release("1.0.1", "1.0"); }
+TEST_F(ReleasedVolumeTest, OpensRelease110) { check_release("1.1.0", "1.1"); }
 
 // Run it once per release, with the path of the binary in ROLLFS_RELEASE_EXECUTABLE.
 TEST_F(ReleasedVolumeTest, DISABLED_WritesTheVolumeOfARelease) {
