@@ -160,6 +160,7 @@ Result<> Incarnation::restore_state(SnapshotReader& reader) {
   messenger_->restore_sessions(reader);
   create_upper_layers();
   const std::shared_ptr<const View> view = membership_->get_view();
+  logged_view_ = view;
   locks_->restore_state(view, reader);
   file_locks_->apply_view(view);
   file_locks_->restore_state(reader);
