@@ -40,5 +40,12 @@ previous fault fails 2 of 1,200 seeds.
 On 8 real mounts, the node that is isolated for 10 s of every 10.3 s was evicted 29 s after its first
 isolation. It rejoined in a gap, and was evicted again 23 s later.
 
+**A failure that ends as it becomes due.** In seed 12328 the isolated coordinator evicted a healthy
+member. Links recover one by one, and heartbeats report that up to 0.5 s late, so one link was left and
+the tie went against the other end. Postponing the eviction while links recover was rejected without a
+trial: a flapping link could extend the stall. A tie now goes against the end that had more failed links
+in the last 2.5 s. A link that fails for longer than that after the others counts as a failure of its own,
+which can evict either end.
+
 **Left open.** Failures of under 2.5 s never add up, because a saturated machine produces them too.
 The coordinator's own losses of the disk do not add up either, since the members judge those.

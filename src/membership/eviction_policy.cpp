@@ -3,15 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
-#include <set>
 #include <tuple>
 
 namespace rollfs {
 namespace {
-
-// The members with a failed link, each with the other ends of those links.
-using FailureGraph = std::map<NodeId, std::set<NodeId>>;
 
 void remove_node(FailureGraph& graph, NodeId id) {
   const auto node = graph.extract(id);
@@ -96,7 +91,15 @@ std::optional<EvictionCause> find_eviction_cause(const MemberHealth& health,
   return std::nullopt;
 }
 
-std::vector<NodeId> select_link_victims(const std::vector<FailedLink>& links, NodeId coordinator,
+void add_failed_link(FailureGraph& graph, NodeId first, NodeId second) {
+  if (first != second) {
+    graph[first].insert(second);
+    graph[second].insert(first);
+  }
+}
+
+std::vector<NodeId> select_link_victims(const std::vector<FailedLink>& links,
+                                        const FailureGraph& recent_failures, NodeId coordinator,
                                         size_t member_count, const Timeouts& timeouts) {
   if (std::ranges::none_of(links, [&](const FailedLink& link) {
         return link.is_overdue || link.duration >= timeouts.partial_failure;
@@ -106,10 +109,8 @@ std::vector<NodeId> select_link_victims(const std::vector<FailedLink>& links, No
   // The links of one partition are noticed at different times, so younger failures count too.
   FailureGraph graph;
   for (const FailedLink& link : links) {
-    if (link.duration + link.earlier_duration >= get_noise_threshold(timeouts) &&
-        link.first != link.second) {
-      graph[link.first].insert(link.second);
-      graph[link.second].insert(link.first);
+    if (link.duration + link.earlier_duration >= get_noise_threshold(timeouts)) {
+      add_failed_link(graph, link.first, link.second);
     }
   }
   const std::set<NodeId> unreachable =
@@ -136,7 +137,9 @@ std::vector<NodeId> select_link_victims(const std::vector<FailedLink>& links, No
   }
   // A greedy vertex cover, which is optimal for an isolated member and for a two-sided partition.
   const auto get_priority = [&](const FailureGraph::value_type& node) {
-    return std::tuple(node.second.size(), node.first != coordinator,
+    const auto recent = recent_failures.find(node.first);
+    const size_t recent_count = recent == recent_failures.end() ? 0 : recent->second.size();
+    return std::tuple(node.second.size(), recent_count, node.first != coordinator,
                       unreachable.contains(node.first), node.first.incarnation, node.first.slot);
   };
   while (!graph.empty()) {

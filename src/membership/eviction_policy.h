@@ -1,7 +1,9 @@
 // The rules that decide who is evicted. Pure functions: timing affects liveness, never safety.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -48,13 +50,22 @@ struct FailedLink {
   bool is_overdue = false;
 };
 
+// The members with a failed link, each with the other ends of those links.
+using FailureGraph = std::map<NodeId, std::set<NodeId>>;
+
+// Adds the link to both of its ends, unless they are the same member.
+void add_failed_link(FailureGraph& graph, NodeId first, NodeId second);
+
 // A shorter failure may be a delay under load.
 inline Duration get_noise_threshold(const Timeouts& timeouts) { return timeouts.silence / 2; }
 
 // Returns nothing until a link is overdue or has failed for `timeouts.partial_failure`. Then
 // returns a small set of members, possibly with the coordinator, without which no link has reached
-// the noise threshold. A tie keeps the coordinator's side, then the older member.
-std::vector<NodeId> select_link_victims(const std::vector<FailedLink>& links, NodeId coordinator,
+// the noise threshold. A tie keeps the member with fewer `recent_failures`, since links recover
+// one by one and the last one does not show which end was faulty. Then it keeps the coordinator's
+// side, then the older member.
+std::vector<NodeId> select_link_victims(const std::vector<FailedLink>& links,
+                                        const FailureGraph& recent_failures, NodeId coordinator,
                                         size_t member_count, const Timeouts& timeouts);
 
 }  // namespace rollfs

@@ -40,8 +40,8 @@ void apply_history(ClusterHealth& cluster, std::vector<FailedLink>& links,
   }
 }
 
-void evict_for_failed_links(ClusterHealth& cluster, std::vector<FailedLink> links, const View& view,
-                            NodeId own_id) {
+void evict_for_failed_links(ClusterHealth& cluster, std::vector<FailedLink> links,
+                            const FailureGraph& recent_failures, const View& view, NodeId own_id) {
   const auto is_departing = [&](NodeId id) {
     return cluster.leaving.contains(id) || cluster.evictions.contains(id);
   };
@@ -50,7 +50,8 @@ void evict_for_failed_links(ClusterHealth& cluster, std::vector<FailedLink> link
   });
   const size_t member_count =
       view.members.size() - cluster.leaving.size() - cluster.evictions.size();
-  for (const NodeId id : select_link_victims(links, own_id, member_count, view.timeouts)) {
+  for (const NodeId id :
+       select_link_victims(links, recent_failures, own_id, member_count, view.timeouts)) {
     cluster.evictions.emplace(id, EvictionCause::kLinkFailed);
   }
   std::erase_if(cluster.reachable, is_departing);
@@ -95,8 +96,10 @@ Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMemb
       }
     }
   }
-  apply_history(cluster, links, disk_silences, history, view.timeouts, context.loop.get_time());
-  evict_for_failed_links(cluster, std::move(links), view, own_id);
+  const TimePoint now = context.loop.get_time();
+  apply_history(cluster, links, disk_silences, history, view.timeouts, now);
+  evict_for_failed_links(cluster, std::move(links), history.get_recent_failures(view.timeouts, now),
+                         view, own_id);
   co_return cluster;
 }
 

@@ -60,4 +60,14 @@ bool FailureHistory::is_overdue(const FailedLink& failure, const Timeouts& timeo
   return is_flapping || prolongs_outage;
 }
 
+FailureGraph FailureHistory::get_recent_failures(const Timeouts& timeouts, TimePoint now) const {
+  FailureGraph graph;
+  for (const auto& [ends, record] : links_) {
+    if (now - record.observation_time <= get_noise_threshold(timeouts)) {
+      add_failed_link(graph, ends.first, ends.second);
+    }
+  }
+  return graph;
+}
+
 }  // namespace rollfs

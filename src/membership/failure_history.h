@@ -23,6 +23,8 @@ class FailureHistory {
   // link fails again and again, or it prolongs an outage of the cluster. Record it first.
   [[nodiscard]] bool is_overdue(const FailedLink& failure, const Timeouts& timeouts,
                                 TimePoint now) const;
+  // Returns the links that have failed within the noise threshold before `now`.
+  [[nodiscard]] FailureGraph get_recent_failures(const Timeouts& timeouts, TimePoint now) const;
 
  private:
   struct LinkRecord {

@@ -159,7 +159,7 @@ TEST(EvictionPolicyTest, AppliesEachTimeout) {
 TEST(EvictionPolicyTest, EvictsFewestMembersForFailedLinks) {
   const auto [coordinator, first, second] = std::tuple(NodeId{0, 1}, NodeId{1, 2}, NodeId{2, 3});
   const auto select_victims = [&](const std::vector<FailedLink>& links) {
-    return select_link_victims(links, coordinator, 10, {});
+    return select_link_victims(links, {}, coordinator, 10, {});
   };
   EXPECT_THAT(select_victims({{first, second, 14s}}), IsEmpty());
   EXPECT_THAT(select_victims({{first, second, 15s}, {first, coordinator, 1s}}),

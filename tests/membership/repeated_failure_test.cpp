@@ -101,5 +101,16 @@ TEST(FlappingCoordinatorTest, EvictsItselfAndNoOtherMember) {
   EXPECT_TRUE(cluster.wait_for_members({1, 2, 3, 4}, 5s));
 }
 
+// Without the recent failures, the tie would keep the coordinator.
+TEST(PartialRecoveryTest, LastFailedLinkEvictsTheEndThatWasJustIsolated) {
+  TestCluster cluster({.node_count = 5});
+  ASSERT_OK(cluster.join_all());
+  cluster.set_isolated(0, true);
+  cluster.run_for(14s);
+  cluster.set_isolated(0, false);
+  cluster.set_link_blocked(0, 4, true);
+  EXPECT_TRUE(cluster.wait_for_members({1, 2, 3, 4}, 15s));
+}
+
 }  // namespace
 }  // namespace rollfs
