@@ -38,6 +38,11 @@ Result<size_t> FuseChannel::read_request(MutableByteSpan buffer) const {
   if (errno == EAGAIN) {
     return 0;
   }
+  // The connection ended after this read had dequeued a request. The kernel then returns
+  // ECONNABORTED instead of ENODEV, also for an unmount and without FUSE_ABORT_ERROR.
+  if (errno == ECONNABORTED) {
+    errno = ENODEV;
+  }
   return make_system_error("cannot read a request from /dev/fuse");
 }
 
