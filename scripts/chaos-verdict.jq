@@ -1,14 +1,10 @@
 # The rules of check-chaos-run.sh, which docs/bench.md lists. The input is lines of the nodes' logs,
 # each preceded by its path. All times are Unix times in seconds.
 
-# A workload keeps a descriptor for at most 91 s, so it can notice the loss of one this much later.
-def descriptor_lifetime: 100;
-# A call that failed just before the recovery can be recorded just after it.
-def reporting_delay: 1;
+include "call-errors";
+
 def stall_limit: 30;
 def max_printed_failure_count: 40;
-
-def format_time: floor | strftime("%T");
 
 def parse_log_line:
   capture("node-(?<node>[0-9]+)\\.log:(?<date>[-0-9]+ [0-9:]+)(?<fraction>\\.[0-9]+) (?<text>.*)")
@@ -24,8 +20,6 @@ def group_rounds:
       elif length > 0 and .[-1].end_time == infinite then .[-1].faults += [$event]
       else . + [{start_time: $time, end_time: infinite, faults: [$event]}] end);
 
-def contains_time($time): .start_time <= $time and $time <= .end_time + reporting_delay;
-
 # Either side of a partition may be evicted.
 def may_evict($node): any(.faults[]; (.fault | endswith("partition")) or any(.nodes[]; . == $node));
 
@@ -35,9 +29,6 @@ def subtract_outages($outages):
   | [$outages[] | select(.start_time < $stall.end_unix_time and .end_time > $stall.start_unix_time)]
   | [$stall.start_unix_time, (.[] | .start_time, .end_time), $stall.end_unix_time]
   | .[range(0; length; 2):][:2];
-
-def is_lost_descriptor:
-  test("^(read|write|sync|fsync|fstat|log_status|close|other_io) (ESTALE|EIO|ENOTCONN|ECONNABORTED)$");
 
 # The input is statuses of nodes at any times.
 def find_version_failures:
@@ -87,11 +78,7 @@ def count_version_changes:
     | select(any($rounds[]; contains_time($eviction.time) and may_evict($eviction.node)) | not)
     | "healthy node \(.node) lost its membership at \(.time | format_time): \(.text)"),
    ($reports[] | . as $report
-    | (.errors[] | . as $error
-       | (if .kind | is_lost_descriptor then descriptor_lifetime else 0 end) as $delay
-       | def is_explained($time): any($report.outages[]; .end_time += $delay | contains_time($time));
-         select(is_explained($error.first_unix_time) and is_explained($error.last_unix_time) | not)
-       | "\(.count) x \(.kind) at \(.first_unix_time | format_time)"),
+    | (.errors[] | describe_unexplained_error($report.outages)),
       (.stalls[]? | subtract_outages($report.outages) | select(.[1] - .[0] > stall_limit)
        | "stall of \(.[1] - .[0] | round) s from \(.[0] | format_time)")
     | "\($report.workload) on healthy node \($report.node): \(.)")] as $failures

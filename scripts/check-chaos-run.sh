@@ -11,7 +11,8 @@ touch fsck.json
 # A node writes the first kind of line whenever it loses its membership.
 verdict=$(
   { grep -HE "^[-0-9]+ [0-9:.]+ (warning: node '.*' joins again|error: )" logs/node-*.log || (($? == 1)); } |
-    jq -R -n -r -f "$program" --slurpfile faults faults.jsonl --slurpfile farm farm.json \
+    jq -R -n -r -L "${program%/*}" -f "$program" \
+      --slurpfile faults faults.jsonl --slurpfile farm farm.json \
       --slurpfile history history.json --slurpfile fsck fsck.json --rawfile chaos_log chaos.log \
       --slurpfile statuses statuses.jsonl
 )

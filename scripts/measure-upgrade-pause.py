@@ -2,8 +2,9 @@
 """Measure the pause of `rollfs upgrade node`, as applications see it.
 
 On every mount, a probe creates, writes, unlinks and closes a file in one shared directory. For each
-upgrade, one line of JSON has the longest probe cycle on the upgraded mount and on the others, and
-the same for the period before it. Run a load, such as `rollfs bench farm`, at the same time.
+upgrade, one line of JSON has the longest probe cycle on the upgraded mount and on the others. Lines
+with `is_control` have the same for windows of equal length without an upgrade. Run a load, such as
+`rollfs bench farm`, at the same time.
 """
 
 import argparse
@@ -14,10 +15,14 @@ import subprocess
 import time
 from multiprocessing.queues import Queue
 from multiprocessing.synchronize import Event
+from typing import Any
 
 Interval = tuple[float, float]
+Row = dict[str, Any]
 
-WINDOW_SECONDS = 0.5
+WARM_UP_SECONDS = 5  # The directory of the probes becomes shared and splits.
+RECOVERY_SECONDS = 0.3  # A window ends this long after the command, to cover the cold caches.
+CONTROL_SECONDS = 15
 FILES_PER_DIRECTORY = 1000
 
 
@@ -29,17 +34,17 @@ def run_probe(
     while not stop_event.is_set():
         time.sleep(interval)
         path = f"{directory}/{os.getpid()}-{len(cycles)}"
-        start_time = time.monotonic()
+        start_time = time.time()
         descriptor = os.open(path, os.O_CREAT | os.O_EXCL | os.O_RDWR)
         os.unlink(path)
         os.write(descriptor, b"probe")
         os.close(descriptor)
-        cycles.append((start_time, time.monotonic()))
+        cycles.append((start_time, time.time()))
     results.put((directory, cycles))
 
 
 def reference_inodes(directory: str, inode_count: int) -> None:
-    """Create files, which the kernel references for as long as it caches their names."""
+    """Open or create files, which the kernel references for as long as it caches their names."""
     for index in range(inode_count):
         parent = f"{directory}/{index // FILES_PER_DIRECTORY}"
         if index % FILES_PER_DIRECTORY == 0:
@@ -47,17 +52,53 @@ def reference_inodes(directory: str, inode_count: int) -> None:
         os.close(os.open(f"{parent}/frame-{index:08}.exr", os.O_CREAT | os.O_RDONLY))
 
 
+def upgrade_mount(binary: str, mounts: list[str], index: int) -> Row:
+    """Return the window of one upgrade, which covers its preparation, pause and recovery."""
+    start_time = time.time()
+    command = [binary, "upgrade", "node", mounts[index], "--binary", binary, "--json"]
+    outcome = json.loads(subprocess.check_output(command))
+    time.sleep(RECOVERY_SECONDS)
+    return {
+        "is_control": False,
+        "mount_index": index,
+        "start_unix_time": start_time,
+        "end_unix_time": time.time(),
+        "attempt_count": outcome["attempt_count"],
+        "reported_pause_ms": round(outcome["pause_us"] / 1000, 1),
+    }
+
+
+def wait_for_control_windows(upgrades: list[Row]) -> list[Row]:
+    """Repeat the windows of the last `upgrades` without the command, for CONTROL_SECONDS."""
+    rows: list[Row] = []
+    deadline = time.time() + CONTROL_SECONDS
+    for upgrade in reversed(upgrades):
+        start_time = time.time()
+        if start_time >= deadline:
+            break
+        time.sleep(upgrade["end_unix_time"] - upgrade["start_unix_time"])
+        rows.append(
+            {
+                "is_control": True,
+                "mount_index": upgrade["mount_index"],
+                "start_unix_time": start_time,
+                "end_unix_time": time.time(),
+            }
+        )
+    return rows
+
+
 def get_longest_cycle_ms(cycles: list[Interval], window: Interval) -> float:
     """Return the duration of the longest of `cycles` that overlaps `window`."""
     durations = (end - start for start, end in cycles if end >= window[0] and start <= window[1])
-    return round(1000 * max(durations), 1)
+    return round(1000 * max(durations, default=0), 1)
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", required=True, help="the rollfs executable to upgrade to")
     parser.add_argument("--mounts", required=True, help="A,B,...; at least two")
-    parser.add_argument("--inodes", type=int, default=100_000, help="referenced on the first mount")
+    parser.add_argument("--inodes", type=int, default=100_000, help="opened before an upgrade")
     parser.add_argument("--upgrades", type=int, default=10, help="of the first mount")
     parser.add_argument("--all", action="store_true", help="upgrade each mount once instead")
     parser.add_argument("--probe-interval", type=float, default=0.005, help="in seconds")
@@ -67,7 +108,6 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> None:
     arguments = parse_arguments()
     mounts = arguments.mounts.split(",")
-    reference_inodes(f"{mounts[0]}/upgrade-references", arguments.inodes)
     directories = [f"{mount}/upgrade-probes" for mount in mounts]
     os.makedirs(directories[0], exist_ok=True)
     stop_event = multiprocessing.Event()
@@ -76,31 +116,20 @@ def main() -> None:
         probe_arguments = (directory, arguments.probe_interval, stop_event, results)
         multiprocessing.Process(target=run_probe, args=probe_arguments, daemon=True).start()
 
-    time.sleep(10 * WINDOW_SECONDS)  # The directory becomes shared and splits.
-    upgrades = []
+    time.sleep(WARM_UP_SECONDS)
+    rows = []
     for index in range(len(mounts)) if arguments.all else [0] * arguments.upgrades:
-        time.sleep(WINDOW_SECONDS)
-        start_time = time.monotonic()
-        command = ["upgrade", "node", mounts[index], "--binary", arguments.binary, "--json"]
-        outcome = json.loads(subprocess.check_output([arguments.binary, *command]))
-        upgrades.append((index, start_time, time.monotonic(), outcome))
-        time.sleep(WINDOW_SECONDS)
+        reference_inodes(f"{mounts[index]}/upgrade-references", arguments.inodes)
+        rows.append(upgrade_mount(arguments.binary, mounts, index))
+    rows += wait_for_control_windows(rows)
     stop_event.set()
     cycles = dict(results.get(timeout=60) for _ in directories)
 
-    for index, start_time, end_time, outcome in upgrades:
-        row = {
-            "mount_index": index,
-            "attempt_count": outcome["attempt_count"],
-            "reported_pause_ms": round(outcome["pause_us"] / 1000, 1),
-        }
-        for prefix, window in (
-            ("", (start_time, end_time + WINDOW_SECONDS)),
-            ("baseline_", (start_time - WINDOW_SECONDS, start_time)),
-        ):
-            longest = [get_longest_cycle_ms(cycles[directory], window) for directory in directories]
-            row[f"{prefix}own_ms"] = longest.pop(index)
-            row[f"{prefix}others_ms"] = max(longest)
+    for row in rows:
+        window = (row["start_unix_time"], row["end_unix_time"])
+        longest = [get_longest_cycle_ms(cycles[directory], window) for directory in directories]
+        row["own_ms"] = longest.pop(row["mount_index"])
+        row["others_ms"] = max(longest)
         print(json.dumps(row))
 
 

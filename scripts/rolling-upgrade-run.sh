@@ -11,6 +11,7 @@ rollfs=$(realpath "$2")
 output_directory=$3
 node_count=${NODES:-64}
 method=${METHOD:-live}
+rate=${RATE:-5000}
 # shellcheck source=scripts/cluster-run-common.sh
 source "$(dirname "$0")/cluster-run-common.sh"
 [[ $method == live || $method == remount ]] || fail "METHOD is $method, not live or remount"
@@ -21,16 +22,15 @@ replace_binaries() {
   if [[ $method == live ]]; then
     "$(dirname "$0")/measure-upgrade-pause.py" --binary "$1" --mounts "$mountpoints" --all \
       --inodes 0 --probe-interval 0.05 >"$output_directory/$2.jsonl"
-    jq -r -s --arg name "$2" '. as $rows | "own_ms", "others_ms", "baseline_others_ms"
-      | . as $key | [$rows[][$key]] | sort
-      | "\($name) \($key): median \(.[length / 2 | floor]), maximum \(.[-1])"' \
-      "$output_directory/$2.jsonl"
     return
   fi
-  local index
+  local index start_time
   for ((index = 0; index < node_count; ++index)); do
+    start_time=$(date +%s.%N)
     "$rollfs" cluster node "$cluster_directory" "$index" stop
     "$rollfs" cluster node "$cluster_directory" "$index" start --binary "$1"
+    printf '{"node": %d, "start_time": %s, "end_time": %s}\n' "$index" "$start_time" \
+      "$(date +%s.%N)" >>"$output_directory/outages.jsonl"
   done
 }
 
@@ -38,11 +38,35 @@ replace_binaries() {
 change_version() {
   print_progress "$1"
   "$rollfs" upgrade "$1" "$cluster_directory/mnt/0"
-  sleep 10
+  sleep 5
+}
+
+# The farm falls behind while its new directories become shared and split, and then catches up.
+wait_for_steady_rate() {
+  local deadline=$((SECONDS + 120))
+  until awk -v rate="$rate" '$3 == "scratch" { count = (($4 / rate - 1) ^ 2 < 0.05 ^ 2) ? count + 1 : 0 }
+      END { exit count < 2 }' "$output_directory/farm.log"; do
+    ((SECONDS < deadline)) || fail "bench farm is not within 5% of $rate files/s after 120 s"
+    sleep 0.5
+  done
+}
+
+print_pauses() {
+  jq -r -n -f "$(dirname "$0")/upgrade-pauses.jq" --slurpfile farm "$output_directory/farm.json" \
+    --slurpfile upgrades "$output_directory/upgrade.jsonl" \
+    --slurpfile downgrades "$output_directory/downgrade.jsonl"
+}
+
+# Prints the failed calls on a node that its own remount does not explain.
+list_unexplained_errors() {
+  jq -r -L "$(dirname "$0")" --slurpfile outages "$output_directory/outages.jsonl" \
+    'include "call-errors"; .mounts // .nodes | to_entries[] | .key as $node | .value.errors[]
+     | describe_unexplained_error($outages | map(select(.node == $node))) | "node \($node): \(.)"' \
+    "$output_directory"/{farm,history}.json
 }
 
 start_cluster "$node_count" --binary "$old_rollfs"
-farm_options=(--scale "${SCALE:-1}" --rate "${RATE:-5000}")
+farm_options=(--scale "${SCALE:-1}" --rate "$rate")
 history_options=(--interval "${HISTORY_INTERVAL:-100ms}")
 if [[ $method == live ]]; then
   history_options+=(--record "$output_directory/run.history")
@@ -50,22 +74,26 @@ else
   farm_options+=(--tolerate-node-failures) # An unmount ends the jobs of its node.
 fi
 start_workload history recording --duration 86400s "${history_options[@]}"
-start_workload farm trial: --duration "${DURATION_S:-600}s" "${farm_options[@]}"
+start_workload farm trial: --duration 3600s "${farm_options[@]}"
 
-sleep 20 # The new directories become shared and split.
+wait_for_steady_rate
 replace_binaries "$rollfs" upgrade
 change_version finalize
 change_version rollback
 replace_binaries "$old_rollfs" downgrade
-kill -0 "${workload_pids[farm]}" || fail "bench farm ended before the last step; raise DURATION_S"
+kill -USR1 "${workload_pids[farm]}" || fail "bench farm ended before the last step; see farm.json"
 
 print_progress "waiting for the final checks"
 wait_for_workload farm || fail "bench farm failed: $(jq -r .failure "$output_directory/farm.json")"
 stop_workload history || fail "bench history found violations; see history.json"
 if [[ $method == live ]]; then
+  print_pauses
   "$rollfs" bench history --check "$output_directory/run.history" --faulty-nodes none >&2 ||
     fail "a call of bench history failed"
   rm "$output_directory/run.history"
+else
+  errors=$(list_unexplained_errors)
+  [[ -z $errors ]] || fail "calls failed on nodes that were not being remounted:"$'\n'"$errors"
 fi
 ! grep -E '^[-0-9]+ [0-9:.]+ (warning|error): ' "$cluster_directory"/logs/node-*.log ||
   fail "a node logged a problem"

@@ -233,10 +233,13 @@ class Farm {
 
   // Samples the backlog and reports progress until the end of the schedule. Rates are those since
   // the previous line; percentiles are cumulative.
-  void monitor_trial(const OpenLoop& loop, Duration duration, std::optional<NodeSampler>& sampler) {
+  void monitor_trial(OpenLoop& loop, std::optional<NodeSampler>& sampler) {
     std::array<uint64_t, kFarmPartNames.size()> previous_counts{};
-    for (Duration time = 1s; time <= duration && run_.sleep_until(loop.get_start_time() + time);
+    for (Duration time = 1s; time <= loop.get_duration() && run_.sleep_until(loop.get_start_time() + time);
          time += 1s) {
+      if (options_.is_end_requested != nullptr && *options_.is_end_requested) {
+        loop.shorten_schedule(time);
+      }
       if (sampler) {
         sampler->record_samples();
       }
@@ -270,9 +273,9 @@ class Farm {
     const uint64_t seed = derive_key(get_process_seed(kTrialSeed), report_.trials.size());
     OpenLoop loop(mounts_, run_, make_loads(rate),
                   {.seed = seed, .duration = duration, .drain_timeout = options_.drain_timeout});
-    monitor_trial(loop, duration, sampler);
+    monitor_trial(loop, sampler);
     FarmTrial& trial = report_.trials.emplace_back(
-        FarmTrial{.rate = rate, .duration = duration, .measurement = loop.finish()});
+        FarmTrial{.rate = rate, .duration = loop.get_duration(), .measurement = loop.finish()});
     if (sampler) {
       trial.nodes = sampler->finish();
     }

@@ -24,6 +24,8 @@ struct FarmOptions {
   NodeCounterReader read_node_counters;                   // May be empty.
   std::function<void(std::string_view)> report_progress;  // May be empty. Must be thread-safe.
   const std::atomic<bool>* is_interrupted = nullptr;
+  // Ends each trial at its next full second. Unlike an interruption, this is no failure.
+  const std::atomic<bool>* is_end_requested = nullptr;
 };
 
 // One measurement at a constant rate.

@@ -141,6 +141,9 @@ void add_timelines(BenchJson& json, const OpenLoopMeasurement& measurement) {
     json["mounts"][index]["longest_stall_ms"] = to_fractional_milliseconds(mount.longest_call);
     json["mounts"][index]["stalls"] = make_stalls_json(mount.stalls);
     json["mounts"][index]["completed_per_100ms"] = mount.completion_counts;
+    std::ranges::transform(mount.longest_calls,
+                           std::back_inserter(json["mounts"][index]["longest_stall_ms_per_100ms"]),
+                           to_fractional_milliseconds);
     std::ranges::transform(total_counts, mount.completion_counts, total_counts.begin(),
                            std::plus());
   }

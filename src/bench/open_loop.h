@@ -36,6 +36,7 @@ struct MountMeasurement {
   Duration longest_call{};
   std::vector<StallInterval> stalls;
   std::vector<uint32_t> completion_counts;  // Per kTimelineInterval.
+  std::vector<Duration> longest_calls;      // Per kTimelineInterval, by the end of the call.
 };
 
 struct OpenLoopMeasurement {
@@ -61,6 +62,9 @@ class OpenLoop {
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   // Returns the latency of the operations of `part` that have completed so far.
   [[nodiscard]] LatencySummary summarize_latency(FarmPart part) const;
+  // Drops the arrivals from `duration` after the start on. `duration` is at most the current one.
+  void shorten_schedule(Duration duration) { duration_ = duration; }
+  [[nodiscard]] Duration get_duration() const { return duration_; }
   // Waits for the end of the schedule and of every operation in progress.
   OpenLoopMeasurement finish();
 
@@ -68,6 +72,7 @@ class OpenLoop {
   struct MountState {
     std::array<LatencyHistogram, kFarmKinds.size()> latencies;
     std::vector<std::atomic<uint32_t>> completion_counts;
+    std::vector<std::atomic<Duration>> longest_calls;
     std::atomic<Duration> last_completion;  // Since the start of the schedule.
   };
 
@@ -93,6 +98,8 @@ class OpenLoop {
   };
 
   std::optional<Arrival> claim_arrival(Stream& stream) const;
+  // Returns early, with false, if the run stops or the schedule ends before `time`.
+  [[nodiscard]] bool sleep_until_due(TimePoint time) const;
   void run_arrival(Stream& stream, const Arrival& arrival, MutableByteSpan buffer);
   void serve_stream(Stream& stream, MutableByteSpan buffer);
   [[nodiscard]] PartMeasurement measure_part(const OpenLoopLoad& load, Duration elapsed_time) const;
@@ -100,7 +107,8 @@ class OpenLoop {
   BenchMounts& mounts_;
   BenchRun& run_;
   std::vector<OpenLoopLoad> loads_;
-  OpenLoopOptions options_;
+  std::atomic<Duration> duration_;
+  Duration drain_timeout_;
   std::vector<MountState> mount_states_;
   std::deque<Stream> streams_;
   TimePoint start_time_;

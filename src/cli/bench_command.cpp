@@ -23,6 +23,9 @@ struct FarmArguments {
 Result<> run_farm_command(FarmArguments arguments) {
   FarmOptions& options = arguments.options;
   options.is_interrupted = install_interrupt_handler();
+  if (!options.finds_capacity) {
+    options.is_end_requested = install_end_request_handler();
+  }
   const FarmReport report = TRY(run_farm(options));
   fmt::print("{}", arguments.prints_json ? format_farm_json(options, report)
                                          : format_farm_text(options, report));

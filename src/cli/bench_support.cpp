@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kStatusTimeout = 2s;
 
 std::atomic<bool> is_interrupted = false;
+std::atomic<bool> is_end_requested = false;
 
 // Returns 0 if the process does not exist.
 uint64_t read_resident_size(pid_t process_id) {
@@ -35,6 +36,11 @@ const std::atomic<bool>* install_interrupt_handler() {
   ::sigaction(SIGINT, &action, nullptr);
   ::sigaction(SIGTERM, &action, nullptr);
   return &is_interrupted;
+}
+
+const std::atomic<bool>* install_end_request_handler() {
+  std::signal(SIGUSR1, [](int) { is_end_requested = true; });
+  return &is_end_requested;
 }
 
 void print_bench_progress(std::string_view message) { fmt::print(stderr, "{}\n", message); }

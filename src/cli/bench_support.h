@@ -12,6 +12,8 @@ namespace rollfs {
 // The first SIGINT or SIGTERM sets the returned flag, so that the workload cleans up. The second
 // ends the process.
 const std::atomic<bool>* install_interrupt_handler();
+// SIGUSR1 sets the returned flag.
+const std::atomic<bool>* install_end_request_handler();
 
 void print_bench_progress(std::string_view message);
 Result<NodeCounterSample> read_node_counters(const std::string& mountpoint);

@@ -123,6 +123,20 @@ TEST_F(FarmTest, InterruptionEndsRunAndCleansUp) {
   EXPECT_EQ(get_error_code(report_.outcome), EINTR);
 }
 
+TEST_F(FarmTest, EndRequestShortensTrialWithoutFailure) {
+  const std::atomic<bool> is_end_requested = true;
+  options_.is_end_requested = &is_end_requested;
+  options_.duration = 3000s;
+  const nlohmann::json json = run_with_action();
+  EXPECT_OK(report_.outcome);
+  EXPECT_EQ(json["duration_s"], 1);
+  EXPECT_GT(json["scratch"]["count"], 0);
+  const nlohmann::json& mount = json["mounts"][0];
+  const std::vector<double> longest_calls = mount["longest_stall_ms_per_100ms"];
+  EXPECT_EQ(longest_calls.size(), mount["completed_per_100ms"].size());
+  EXPECT_EQ(std::ranges::max(longest_calls), mount["longest_stall_ms"]);
+}
+
 TEST_F(FarmTest, RejectsInvalidOptionsAndUnrelatedMounts) {
   options_.scale = 2;
   EXPECT_THAT(run_farm(options_).error().message, HasSubstr("scale is 2"));

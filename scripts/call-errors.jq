@@ -1,0 +1,20 @@
+# Attributes the failed calls in the report of a workload to the outages of their node.
+
+# A workload keeps a descriptor for at most 91 s, so it can notice the loss of one this much later.
+def descriptor_lifetime: 100;
+# A call that failed just before the recovery can be recorded just after it.
+def reporting_delay: 1;
+
+def contains_time($time): .start_time <= $time and $time <= .end_time + reporting_delay;
+
+def is_lost_descriptor:
+  test("^(read|write|sync|fsync|fstat|log_status|close|other_io) (ESTALE|EIO|ENOTCONN|ECONNABORTED)$");
+
+def format_time: floor | strftime("%T");
+
+# The input is one interval of failed calls. Yields nothing if $outages explain it.
+def describe_unexplained_error($outages):
+  (if .kind | is_lost_descriptor then descriptor_lifetime else 0 end) as $delay
+  | def is_explained($time): any($outages[]; .end_time += $delay | contains_time($time));
+    select(is_explained(.first_unix_time) and is_explained(.last_unix_time) | not)
+  | "\(.count) x \(.kind) at \(.first_unix_time | format_time)";
