@@ -235,7 +235,8 @@ class Farm {
   // the previous line; percentiles are cumulative.
   void monitor_trial(OpenLoop& loop, std::optional<NodeSampler>& sampler) {
     std::array<uint64_t, kFarmPartNames.size()> previous_counts{};
-    for (Duration time = 1s; time <= loop.get_duration() && run_.sleep_until(loop.get_start_time() + time);
+    for (Duration time = 1s;
+         time <= loop.get_duration() && run_.sleep_until(loop.get_start_time() + time);
          time += 1s) {
       if (options_.is_end_requested != nullptr && *options_.is_end_requested) {
         loop.shorten_schedule(time);

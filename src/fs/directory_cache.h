@@ -11,8 +11,8 @@ namespace rollfs {
 struct SharedTimes {
   Timestamp local_time;  // Of the last change by this node.
   DirectoryTimesRecord published;
-  std::optional<TimePoint> read_time;  // When `published` was last read.
-  bool is_publication_scheduled = false;
+  std::optional<TimePoint> read_time;       // When `published` was last read.
+  std::optional<Timestamp> scheduled_time;  // `published` must reach this, through any node.
   bool has_publisher = false;
 };
 

@@ -222,7 +222,7 @@ Task<Result<>> DirectorySharing::end_sharing(const LockedDirectory& directory) {
 }
 
 void DirectorySharing::schedule_publication(InodeId id, std::shared_ptr<SharedTimes> times) {
-  times->is_publication_scheduled = true;
+  times->scheduled_time = times->local_time;
   if (!std::exchange(times->has_publisher, true)) {
     ++publisher_count_;
     start_task(id, run_publisher(id, std::move(times)));
@@ -237,12 +237,12 @@ Task<Result<>> DirectorySharing::run_publisher(InodeId id, std::shared_ptr<Share
     --publisher_count_;
     publisher_finished_.notify_all();
   });
-  while (times->is_publication_scheduled) {
+  while (times->scheduled_time) {
     if (flush_count_ == 0) {
       co_await flush_requested_.wait_until(volume_.get_loop().get_time() + kPublicationDelay);
     }
-    times->is_publication_scheduled = false;
-    CO_TRY(co_await publish_time(id, times->local_time));
+    const Timestamp time = *std::exchange(times->scheduled_time, std::nullopt);
+    CO_TRY(co_await publish_time(id, time));
   }
   co_return {};
 }
@@ -287,7 +287,9 @@ Task<Result<>> DirectorySharing::publish_time(InodeId id, Timestamp time) {
   if (time <= record.modification_time) {
     co_return {};
   }
-  record.modification_time = time;
+  count_probe("fs.directory_time_published");
+  // The newest time saves the other nodes the most publications.
+  record.modification_time = std::max(time, directory->times->local_time);
   if (std::exchange(record.last_writer, volume_.slot) != volume_.slot) {
     record.writer_change_time = volume_.get_timestamp();
   }

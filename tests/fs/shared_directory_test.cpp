@@ -133,6 +133,24 @@ TEST_P(SharedDirectoryTest, ChangeShowsInTheTimestampAtOnceLocallyAndWithinASeco
   }
 }
 
+TEST_P(SharedDirectoryTest, BusyWriterDoesNotPublishAChangeThatAnotherNodeHasCovered) {
+  const auto [slow_clock_index, fast_clock_index] = std::ranges::minmax(
+      {0, 1}, {}, [&](int index) { return get_node(index).get_loop().get_wall_time(); });
+  SimulatedNode& busy_writer = get_node(slow_clock_index);
+  cluster_->advance_clock(5s);
+  const uint64_t previous_count = probes_.get_count("fs.directory_time_published");
+  for (const int index : {fast_clock_index, slow_clock_index}) {
+    SimulatedNode& node = get_node(index);
+    ASSERT_OK(node.run_task(create_files(node.get_mount(), directory_, {std::to_string(index)})));
+    ASSERT_OK(node.run_task(node.get_mount().synchronize(directory_)));
+    cluster_->advance_clock(60ms);
+  }
+  ASSERT_EQ(get_modification_time(slow_clock_index), get_modification_time(fast_clock_index));
+  ASSERT_OK(busy_writer.run_task(use_scratch_file(busy_writer, directory_, "scratch", 0s)));
+  cluster_->advance_clock(1s);
+  EXPECT_EQ(probes_.get_count("fs.directory_time_published") - previous_count, 1);
+}
+
 // On this disk, the nodes change the directory faster than they can publish its times in turn.
 TEST_P(SharedDirectoryTest, PublicationsDoNotAccumulateOnASlowDisk) {
   cluster_->get_disk().set_latency(50ms, 0ms);
