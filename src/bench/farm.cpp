@@ -75,9 +75,11 @@ class Farm {
 
   Result<FarmReport> run() {
     const PeriodicThread watchdog(1s, [this] { mounts_.terminate_if_hung(); });
-    TRY(group_.is_leader() ? mounts_.create_tree() : wait_for_step("created", 1));
+    if (group_.is_leader()) {
+      TRY(mounts_.create_tree());
+    }
     require_success(run_workload());
-    require_success(group_.announce_step(mounts_.get_mount(0), "finished"));
+    require_success(group_.announce_step(mounts_.get_mount(0), ProcessGroup::kFinalStep));
     if (group_.is_leader() && !options_.keeps_files) {
       remove_tree();
     }
@@ -116,7 +118,7 @@ class Farm {
 
   void remove_tree() {
     // A process that has failed reports that itself.
-    if (const Result<> result = wait_for_step("finished", group_.size); !result) {
+    if (const Result<> result = wait_for_step(ProcessGroup::kFinalStep, group_.size); !result) {
       report_progress(result.error().to_string());
     }
     report_progress("removing the tree");
@@ -160,9 +162,7 @@ class Farm {
 
   Result<> run_workload() {
     const TimePoint setup_start_time = read_bench_clock();
-    if (group_.is_leader()) {
-      TRY(create_shared_files());
-    }
+    TRY(group_.is_leader() ? create_shared_files() : wait_for_step("created", 1));
     TRY(frames_.create_work_directories());
     TRY(logs_.create_task_files());
     std::latch ready(static_cast<ptrdiff_t>(mounts_.size()));
@@ -186,7 +186,11 @@ class Farm {
     TRY(group_.announce_step(mounts_.get_mount(0), "ready"));
     TRY(wait_for_step("ready", group_.size));
     if (options_.warm_up_duration > 0ns) {
-      TRY(run_trial(options_.rate / group_.size, options_.warm_up_duration));
+      const Result<bool> result = run_trial(options_.rate / group_.size, options_.warm_up_duration);
+      if (!result) {
+        report_.trials.clear();  // The report would present the warm-up as the result.
+        return add_context(result.error(), "warm-up");
+      }
     }
     if (!options_.finds_capacity) {
       TRY(run_trial(options_.rate / group_.size, options_.duration));

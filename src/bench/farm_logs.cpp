@@ -16,7 +16,7 @@ FarmLogs::FarmLogs(BenchMounts& mounts, uint64_t seed, uint32_t process_index) :
   }
   for (size_t index = 0; index < kTaskLogsPerMount * mounts.size(); ++index) {
     logs_.emplace_back(fmt::format("logs/task{}.{}.log", process_index, index),
-                       derive_key(seed, logs_.size()));
+                       derive_key(derive_key(seed, logs_.size()), process_index));
   }
 }
 

@@ -8,6 +8,8 @@ namespace rollfs {
 // Process 0 creates and removes the tree. A group of one process makes no call.
 struct ProcessGroup {
   static constexpr uint32_t kMaxSize = 1U << 16;
+  // A process announces this step last, also after a failure.
+  static constexpr std::string_view kFinalStep = "finished";
 
   std::string name;  // The same in all processes. May be empty if there is only one.
   uint32_t size = 1;
@@ -18,7 +20,8 @@ struct ProcessGroup {
 
   // Records that this process has reached `step`.
   Result<> announce_step(BenchMount& mount, std::string_view step) const;
-  // Returns when the first `process_count` processes have reached `step`. Fails with ETIMEDOUT.
+  // Returns when the first `process_count` processes have reached `step`. Fails with ETIMEDOUT,
+  // or with ECANCELED if one has ended before that step.
   Result<> wait_for_step(BenchMount& mount, const BenchRun& run, std::string_view step,
                          uint32_t process_count, Duration timeout) const;
 };

@@ -79,6 +79,26 @@ TEST_F(FarmTest, DividesTheLoadAmongProcesses) {
   EXPECT_THAT(run_farm(options_).error().message, HasSubstr("process index 2"));
 }
 
+TEST_F(FarmTest, FollowerStopsWhenTheSetupOfTheLeaderFails) {
+  options_.group = {.name = "group", .size = 2, .index = 0};
+  options_.keeps_files = true;
+  options_.report_progress = [&](std::string_view) {
+    std::filesystem::create_directory(get_tree() / "logs");
+  };
+  EXPECT_EQ(run_farm(options_).value().outcome.error().code, EEXIST);
+  options_.group.index = 1;
+  EXPECT_THAT(run_farm(options_).value().outcome.error().message, HasSubstr("process 0 ended"));
+  std::filesystem::remove_all(get_tree());
+}
+
+TEST_F(FarmTest, DoesNotReportAnInterruptedWarmUp) {
+  std::atomic<bool> is_interrupted = false;
+  options_.is_interrupted = [&] { return is_interrupted.load(); };
+  options_.warm_up_duration = 100s;
+  EXPECT_FALSE(run_with_action([&] { is_interrupted = true; }).contains("scratch"));
+  EXPECT_THAT(report_.outcome.error().message, HasSubstr("warm-up"));
+}
+
 TEST_F(FarmTest, SumsNodeCountersOverMounts) {
   std::atomic<uint64_t> message_count = 1000;
   options_.read_node_counters = [&](const std::string&) -> Result<NodeCounterSample> {
