@@ -93,7 +93,7 @@ TEST_F(FarmTest, FollowerStopsWhenTheSetupOfTheLeaderFails) {
 
 TEST_F(FarmTest, DoesNotReportAnInterruptedWarmUp) {
   std::atomic<bool> is_interrupted = false;
-  options_.is_interrupted = [&] { return is_interrupted.load(); };
+  options_.is_interrupted = &is_interrupted;
   options_.warm_up_duration = 100s;
   EXPECT_FALSE(run_with_action([&] { is_interrupted = true; }).contains("scratch"));
   EXPECT_THAT(report_.outcome.error().message, HasSubstr("warm-up"));

@@ -261,7 +261,7 @@ TEST_P(SizeWorkloadTest, DetectsEarlierSize) {
   const uintmax_t size = fs::file_size(data_directory_ / "2");
   run_steps();
   fs::resize_file(data_directory_ / "2", size);
-  EXPECT_GT(finish_run().violations.get_total_count(), 0);
+  EXPECT_GT(finish_run().violations.get_count(HistoryRule::kStaleRead), 0);
 }
 
 class NameWorkloadTest : public HistoryWorkloadTest {};
