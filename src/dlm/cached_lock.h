@@ -44,6 +44,7 @@ class CachedLock : public IdleListHook, public WorkListHook {
   [[nodiscard]] LockValue& get_value() { return value_; }
   [[nodiscard]] LockMode get_held_mode() const { return held_mode_; }
   [[nodiscard]] LockMode get_usable_mode() const { return usable_mode_; }
+  [[nodiscard]] LockMode get_conflicting_mode() const { return conflicts_.fair_mode; }
 
   // Local users.
   [[nodiscard]] bool can_issue_guard(LockMode mode) const;

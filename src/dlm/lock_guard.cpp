@@ -23,6 +23,8 @@ LockGuard::~LockGuard() {
 
 LockMode LockGuard::get_granted_mode() const { return lock_->get_usable_mode(); }
 
+LockMode LockGuard::get_conflicting_mode() const { return lock_->get_conflicting_mode(); }
+
 const LockValue& LockGuard::get_value() const { return lock_->get_value(); }
 
 void LockGuard::set_value(const LockValue& value) {

@@ -33,6 +33,8 @@ class [[nodiscard]] LockGuard {
   // Returns the mode that the node holds, which covers get_mode(). During a downconversion this is
   // already the target mode.
   [[nodiscard]] LockMode get_granted_mode() const;
+  // Returns the mode of the first kFair request of another node that this node blocks, or kNull.
+  [[nodiscard]] LockMode get_conflicting_mode() const;
 
   // Current while the node holds the lock in kProtectedRead or above.
   [[nodiscard]] const LockValue& get_value() const;

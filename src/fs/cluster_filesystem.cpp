@@ -261,7 +261,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
   SlotAdopter adopter_{volume_, table_, space_, orphans_};
   AttributeOperations attributes_{volume_, space_, inodes_, files_, directories_, sharing_};
   XattrOperations xattrs_{volume_, space_, inodes_};
-  NameResolver resolver_{volume_, inodes_, references_, buckets_, directories_, attributes_};
+  NameResolver resolver_{volume_,      inodes_,  references_, buckets_,
+                         directories_, sharing_, attributes_};
   NamespaceServices services_{volume_,  space_,       inodes_,  references_, files_,
                               buckets_, directories_, sharing_, orphans_,    resolver_};
   WriteServer write_server_;

@@ -57,9 +57,14 @@ std::optional<TimePoint> DirectoryCache::get_entries_stable_time(InodeId id) con
   return directory->stable_since;
 }
 
-Task<Result<LockedDirectory>> DirectoryCache::lock(InodeId id, LockMode mode) {
+Task<Result<LockedDirectory>> DirectoryCache::lock(InodeId id, LockMode mode,
+                                                   std::optional<Duration> timeout) {
   LockedDirectory locked;
-  locked.guard = CO_TRY(co_await volume_.lock(LockType::kDirectoryIndex, id.number, mode));
+  Task<Result<LockGuard>> acquisition = volume_.lock(LockType::kDirectoryIndex, id.number, mode);
+  if (timeout) {
+    acquisition = run_with_timeout(volume_.get_loop(), *timeout, std::move(acquisition));
+  }
+  locked.guard = CO_TRY(co_await acquisition);
   locked.directory = find(id.number);
   if (!locked.directory) {
     Result<std::shared_ptr<Directory>> loaded = co_await load(id);
@@ -125,6 +130,12 @@ Task<Result<std::shared_ptr<Directory>>> DirectoryCache::load(InodeId id) {
                                             std::move(sector), std::move(record));
   }
   co_return directory;
+}
+
+void DirectoryCache::handle_conflict(LockName name, LockMode /*requested_mode*/) {
+  if (const std::shared_ptr<Directory> directory = find(name.number)) {
+    directory->lock_progress.notify_all();
+  }
 }
 
 Task<Result<>> DirectoryCache::prepare_downconversion(LockName name, LockMode /*granted_mode*/,
@@ -216,25 +227,35 @@ Task<Result<>> DirectoryCache::load_bucket(BucketCache::Access access, RecordNum
   co_return {};
 }
 
-Task<Result<>> DirectoryCache::split_bucket(const LockedDirectory& directory, uint64_t key) {
+Task<Result<>> DirectoryCache::split_bucket(const LockedDirectory& directory, uint64_t key,
+                                            std::span<RecordClaim> claims, ClaimContent content) {
+  const size_t part_count = claims.size() + 1;
   const Extent range = CO_TRY(co_await find_bucket(directory, key));
-  if (range.length < 2) {
+  if (range.length < part_count) {
     co_return make_error(ENOSPC, "directory {} has too many names with hash key {}",
                          directory->get_id().number, key);
   }
   const LockedBucket lower =
       CO_TRY(co_await buckets_.lock(directory.get_access(), range.value, LockMode::kExclusive));
-  RecordClaim claim = CO_TRY(co_await space_.claim_record());
-  const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kGrowth));
+  const Reservation reservation = CO_TRY(co_await space_.reserve(
+      std::min(claims.size(), lower->get_entries().size()), SpacePriority::kGrowth));
 
-  const std::shared_ptr<Bucket> upper =
-      buckets_.create(directory->get_id().number, std::move(claim));
-  const uint32_t lower_length = range.length / 2;
-  lower->move_upper_entries(range.key + lower_length, *upper);
-  directory->buckets.replace(
-      range.key, range.get_end(),
-      {{range.key, lower_length, range.value},
-       {range.key + lower_length, range.length - lower_length, upper->get_number()}});
+  Extents parts(part_count, range);
+  const auto width = static_cast<uint32_t>(range.length / part_count);
+  for (size_t index = claims.size(); index > 0; --index) {
+    RecordClaim& claim = claims[index - 1];
+    parts.front().length -= width;
+    parts[index] = {parts.front().get_end(), width, claim.get_number()};
+    const std::vector<BucketEntry>& entries = lower->get_entries();
+    if (content == ClaimContent::kEmptyBucket &&
+        (entries.empty() || get_hash_key(entries.back().hash) < parts[index].key)) {
+      claim.consume();
+    } else {
+      lower->move_upper_entries(parts[index].key,
+                                *buckets_.create(directory->get_id().number, std::move(claim)));
+    }
+  }
+  directory->buckets.replace(range.key, range.get_end(), parts);
   directory->invalidate_bucket_values();
   count_probe("fs.bucket_split");
   co_return {};

@@ -36,6 +36,8 @@ class Directory : public Serializable {
   uint16_t contention_score = 0;
   // When this node last obtained the index lock, changed an entry or ended sharing.
   TimePoint stable_since;
+  // Notified when another node requests the index lock, and when a wait that yields to it ends.
+  WaitQueue lock_progress;
 
  private:
   friend class DirectoryCache;
@@ -62,13 +64,20 @@ struct LockedDirectory {
   }
 };
 
+// What the home sectors of claimed records contain.
+enum class ClaimContent : uint8_t { kArbitrary, kEmptyBucket };
+
 class DirectoryCache : private LockHooks {
  public:
+  static constexpr size_t kMaxPartCount = 256;
+
   DirectoryCache(Volume& volume, SpaceManager& space, InodeCache& inodes,
                  ReferenceTable& references, BucketCache& buckets);
 
-  // Fails with ENOTDIR or ESTALE. Briefly takes the kInode lock of the directory.
-  Task<Result<LockedDirectory>> lock(InodeId id, LockMode mode);
+  // Fails with ENOTDIR or ESTALE, and with ETIMEDOUT if the index lock is not granted within
+  // `timeout`. Briefly takes the kInode lock of the directory.
+  Task<Result<LockedDirectory>> lock(InodeId id, LockMode mode,
+                                     std::optional<Duration> timeout = {});
   // Loads a directory that is about to be referenced, requesting all its locks at once. Leaves any
   // error to the operation that follows.
   Task<> preload(InodeId id);
@@ -88,8 +97,10 @@ class DirectoryCache : private LockHooks {
 
   // The following methods require the index lock in EX.
 
-  // Halves the bucket that contains `key`.
-  Task<Result<>> split_bucket(const LockedDirectory& directory, uint64_t key);
+  // Divides the bucket that contains `key` into equal parts, at most kMaxPartCount. The first part
+  // keeps its record, and the others consume `claims`.
+  Task<Result<>> split_bucket(const LockedDirectory& directory, uint64_t key,
+                              std::span<RecordClaim> claims, ClaimContent content);
   void create(InodeId id, RecordClaim index_claim, RecordClaim bucket_claim, Timestamp time);
   // Frees the buckets of a removed directory, in transactions of bounded size.
   Task<Result<>> free_buckets(Directory& directory);
@@ -102,6 +113,7 @@ class DirectoryCache : private LockHooks {
     SectorPtr sector;
   };
 
+  void handle_conflict(LockName name, LockMode requested_mode) override;
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
   void invalidate_kernel_attributes(RecordNumber number);

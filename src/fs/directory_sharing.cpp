@@ -1,15 +1,15 @@
 #include "fs/directory_sharing.h"
 
-#include <bit>
-
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "runtime/combinators.h"
 
 namespace rollfs {
 namespace {
 
-// A directory becomes shared when its writer changes this often, each time within the window.
+// A directory becomes shared when its writer changes this often, each time within the window,
+// or once while yet another writer waits.
 constexpr uint16_t kWriterChangesToShare = 3;
 constexpr int64_t kWriterChangeWindowSeconds = 5;
 // It stops being shared when only one node has published for this long.
@@ -24,13 +24,38 @@ constexpr Duration kRefreshInterval = kMaxTimeAge / 2;
 // published this rarely, only to show that the directory still has several writers.
 constexpr int64_t kCancelledChangeIntervalSeconds = 10;
 
-// A change adds this much to the score if another node waited for it, and otherwise subtracts 1.
-constexpr uint16_t kContentionPenalty = 32;
-constexpr uint16_t kContentionLimit = 4 * kContentionPenalty;
-constexpr uint32_t kSpreadFactor = 16;
-// Each thread that is between a create and its unlink occupies one bucket.
-constexpr uint32_t kMaxBucketsPerMember = 64;
-constexpr size_t kMaxSpreadBucketCount = 16384;
+// These two double with each retry of an operation, so that it cannot starve.
+constexpr Duration kMinIndexTimeout = 5ms;
+constexpr Duration kMinYieldDelay = 3ms;
+constexpr uint32_t kMaxBackoffExponent = 20;
+
+Duration apply_backoff(Duration duration, uint32_t retry_count) {
+  return duration * (1U << std::min(retry_count, kMaxBackoffExponent));
+}
+
+// Awaits `acquisition` under the index lock in PR, but cancels it and returns an empty T when
+// another node requests that lock. Otherwise the request, and every user of the directory behind
+// it, would wait for the whole queue.
+template <typename T>
+Task<Result<T>> acquire_or_yield(EventLoop& loop, const LockedDirectory& directory,
+                                 uint32_t retry_count, Task<Result<T>> acquisition) {
+  std::optional<Result<T>> result;
+  TaskScope scope(loop);
+  scope.spawn_inline(
+      detail::store_result(std::move(acquisition), result, directory->lock_progress));
+  const TimePoint yield_time = loop.get_time() + apply_backoff(kMinYieldDelay, retry_count);
+  while (!result) {
+    if (directory.guard.get_conflicting_mode() != LockMode::kExclusive) {
+      co_await directory->lock_progress.wait();
+    } else if (loop.get_time() < yield_time) {
+      co_await directory->lock_progress.wait_until(yield_time);
+    } else {
+      count_probe("fs.index_yielded");
+      co_return T();
+    }
+  }
+  co_return std::move(*result);
+}
 
 Timestamp add_nanosecond(Timestamp time) {
   return time.nanoseconds < 999'999'999 ? Timestamp{time.seconds, time.nanoseconds + 1}
@@ -64,15 +89,26 @@ Task<Result<LockGuard>> DirectorySharing::elect_maintainer(InodeId id) {
 }
 
 Task<Result<LockedDirectory>> DirectorySharing::lock_for_update(InodeId id) {
-  // An unknown directory is read first, because EX on a shared one would stall all its writers.
-  if (const std::shared_ptr<Directory> cached = directories_.find(id.number);
-      !cached || cached->get_fields().is_shared) {
-    LockedDirectory directory = CO_TRY(co_await directories_.lock(id, LockMode::kProtectedRead));
-    if (directory->get_fields().is_shared) {
-      co_return directory;
+  Result<LockedDirectory> locked;
+  // A queued EX request is withdrawn from time to time, because a writer ahead of it may have
+  // started sharing. Then all the others proceed at once in PR, instead of one after the other.
+  for (uint32_t retry_count = 0;; ++retry_count) {
+    // An unknown directory is read first, because EX on a shared one would stall all its writers.
+    if (const std::shared_ptr<Directory> cached = directories_.find(id.number);
+        !cached || cached->get_fields().is_shared) {
+      LockedDirectory directory = CO_TRY(co_await directories_.lock(id, LockMode::kProtectedRead));
+      if (directory->get_fields().is_shared) {
+        co_return directory;
+      }
     }
+    locked = co_await directories_.lock(id, LockMode::kExclusive,
+                                        apply_backoff(kMinIndexTimeout, retry_count));
+    if (locked || locked.error().code != ETIMEDOUT) {
+      break;
+    }
+    count_probe("fs.index_request_withdrawn");
   }
-  LockedDirectory directory = CO_TRY(co_await directories_.lock(id, LockMode::kExclusive));
+  LockedDirectory directory = CO_TRY(std::move(locked));
   const DirectoryIndexFields& fields = directory->get_fields();
   if (!fields.is_shared && !fields.is_removed && fields.last_writer != volume_.slot) {
     // Sharing is an optimization, so a full volume must not fail the operation.
@@ -84,23 +120,53 @@ Task<Result<LockedDirectory>> DirectorySharing::lock_for_update(InodeId id) {
   co_return directory;
 }
 
-Task<Result<>> DirectorySharing::record_writer(const LockedDirectory& directory) {
-  const Timestamp now = volume_.get_timestamp();
-  const DirectoryIndexFields previous = directory->get_fields();
-  const bool is_recent = now.seconds - previous.change_time.seconds <= kWriterChangeWindowSeconds;
-  const uint16_t change_count = is_recent ? previous.writer_change_count + 1 : 0;
-  if (change_count < kWriterChangesToShare) {
-    directory->modify_fields().last_writer = volume_.slot;
-    directory->modify_fields().writer_change_count = change_count;
-    co_return {};
+Task<Result<LockedBucket>> DirectorySharing::lock_bucket_or_yield(const LockedDirectory& directory,
+                                                                  uint64_t name_hash, LockMode mode,
+                                                                  uint32_t retry_count) {
+  if (directory.get_access().is_covered) {
+    return directories_.lock_bucket(directory, name_hash, mode);
   }
+  return lock_shared_bucket(directory, name_hash, mode, retry_count);
+}
 
+Task<Result<LockedBucket>> DirectorySharing::lock_shared_bucket(const LockedDirectory& directory,
+                                                                uint64_t name_hash, LockMode mode,
+                                                                uint32_t retry_count) {
+  EventLoop& loop = volume_.get_loop();
+  const TimePoint request_time = loop.get_time();
+  LockedBucket bucket = CO_TRY(co_await acquire_or_yield(
+      loop, directory, retry_count, directories_.lock_bucket(directory, name_hash, mode)));
+  if (bucket.guard && bucket.guard.get_conflicting_mode() != LockMode::kNull) {
+    start_spread(*directory,
+                 spreader_.score_wait(*directory, name_hash, loop.get_time() - request_time));
+  }
+  co_return bucket;
+}
+
+Task<Result<>> DirectorySharing::record_writer(const LockedDirectory& directory) {
+  const DirectoryIndexFields& fields = directory->get_fields();
+  const bool is_recent =
+      volume_.get_timestamp().seconds - fields.change_time.seconds <= kWriterChangeWindowSeconds;
+  const uint16_t change_count = is_recent ? fields.writer_change_count + 1 : 0;
+  if (is_recent && directory.guard.get_conflicting_mode() == LockMode::kExclusive) {
+    CO_TRY(co_await start_sharing(directory));
+    co_return co_await spreader_.spread_for_queued_writers(directory);
+  }
+  if (change_count >= kWriterChangesToShare) {
+    co_return co_await start_sharing(directory);
+  }
+  directory->modify_fields().last_writer = volume_.slot;
+  directory->modify_fields().writer_change_count = change_count;
+  co_return {};
+}
+
+Task<Result<>> DirectorySharing::start_sharing(const LockedDirectory& directory) {
   RecordClaim claim;
   SectorPtr sector;
-  if (previous.times_record == 0) {
+  if (const RecordNumber times_record = directory->get_fields().times_record; times_record == 0) {
     claim = CO_TRY(co_await space_.claim_record());
   } else {
-    sector = CO_TRY(co_await volume_.load_record(previous.times_record));
+    sector = CO_TRY(co_await volume_.load_record(times_record));
   }
   CO_TRY(co_await space_.wait_for_admission(SpacePriority::kRemoval));
   DirectoryIndexFields& fields = directory->modify_fields();
@@ -111,7 +177,7 @@ Task<Result<>> DirectorySharing::record_writer(const LockedDirectory& directory)
   fields.is_shared = true;
   directory->invalidate_bucket_values();
   fields.writer_change_count = 0;
-  *directory->times = {.published = {fields.directory, {}, volume_.slot, now}};
+  *directory->times = {.published = {fields.directory, {}, volume_.slot, volume_.get_timestamp()}};
   volume_.log.update_sector(sector, MetadataType::kDirectoryTimes,
                             encode_directory_times(directory->times->published));
   volume_.kernel_cache.invalidate_attributes(directory->get_id());
@@ -157,7 +223,7 @@ void DirectorySharing::record_change(const LockedDirectory& directory, Bucket& b
       kCancelledChangeIntervalSeconds) {
     schedule_publication(directory->get_id(), times);
   }
-  score_contention(*directory, bucket, name_hash);
+  start_spread(*directory, spreader_.score_change(*directory, bucket, name_hash));
 }
 
 // A sector is written atomically, so a reader needs no lock.
@@ -242,7 +308,10 @@ Task<Result<>> DirectorySharing::run_publisher(InodeId id, std::shared_ptr<Share
       co_await flush_requested_.wait_until(volume_.get_loop().get_time() + kPublicationDelay);
     }
     const Timestamp time = *std::exchange(times->scheduled_time, std::nullopt);
-    CO_TRY(co_await publish_time(id, time));
+    bool is_published = false;
+    for (uint32_t retry_count = 0; !is_published; ++retry_count) {
+      is_published = CO_TRY(co_await publish_time(id, time, retry_count));
+    }
   }
   co_return {};
 }
@@ -257,35 +326,41 @@ Task<Result<>> DirectorySharing::publish_all_times() {
   co_return {};
 }
 
-Task<Result<>> DirectorySharing::publish_time(InodeId id, Timestamp time) {
+// Returns false if it has yielded the index lock instead.
+Task<Result<bool>> DirectorySharing::publish_time(InodeId id, Timestamp time,
+                                                  uint32_t retry_count) {
   const LockedDirectory directory = CO_TRY(co_await lock_for_update(id));
   // Setting the time explicitly ends sharing, so it followed this change whatever the clocks say.
   if (const DirectoryIndexFields& index = directory->get_fields();
       time <= index.change_time ||
       (!index.is_shared && index.modification_time != index.change_time)) {
-    co_return {};
+    co_return true;
   }
   if (directory.is_exclusive()) {
     CO_TRY(co_await volume_.log.wait_for_capacity());
     DirectoryIndexFields& fields = directory->modify_fields();
     fields.modification_time = fields.change_time = time;
     volume_.kernel_cache.invalidate_attributes(id);
-    co_return {};
+    co_return true;
   }
   // In a busy directory, another node has usually published a later time already.
   CO_TRY(co_await read_times(directory, *directory->times));
   if (time <= directory->times->published.modification_time) {
-    co_return {};
+    co_return true;
   }
 
-  const LockGuard guard =
-      CO_TRY(co_await volume_.lock(LockType::kDirectoryTimes, id.number, LockMode::kExclusive));
+  const LockGuard guard = CO_TRY(co_await acquire_or_yield(
+      volume_.get_loop(), directory, retry_count,
+      volume_.lock(LockType::kDirectoryTimes, id.number, LockMode::kExclusive)));
+  if (!guard) {
+    co_return false;
+  }
   volume_.locks.release_when_idle(make_lock_name(LockType::kDirectoryTimes, id.number));
   const SectorPtr sector =
       CO_TRY(co_await volume_.load_record(directory->get_fields().times_record));
   DirectoryTimesRecord record = CO_TRY(decode_directory_times(sector->get_content()));
   if (time <= record.modification_time) {
-    co_return {};
+    co_return true;
   }
   count_probe("fs.directory_time_published");
   // The newest time saves the other nodes the most publications.
@@ -296,48 +371,19 @@ Task<Result<>> DirectorySharing::publish_time(InodeId id, Timestamp time) {
   CO_TRY(co_await volume_.log.wait_for_capacity());
   volume_.log.update_sector(sector, MetadataType::kDirectoryTimes, encode_directory_times(record));
   directory->times->published = record;
-  co_return co_await volume_.log.flush_sector(sector->get_offset());
+  CO_TRY(co_await volume_.log.flush_sector(sector->get_offset()));
+  co_return true;
 }
 
-void DirectorySharing::score_contention(Directory& directory, const Bucket& bucket,
-                                        uint64_t name_hash) {
-  uint16_t& score = directory.contention_score;
-  score = bucket.is_contended() ? score + kContentionPenalty : std::max<uint16_t>(score, 1) - 1;
-  if (score < kContentionLimit) {
-    return;
-  }
-  score = 0;
-  const uint64_t key = get_hash_key(name_hash);
-  const uint32_t width = directory.buckets.find(key, key + 1).front().length;
-  const size_t max_bucket_count = std::min(
-      std::bit_ceil(volume_.view->members.size() * kMaxBucketsPerMember), kMaxSpreadBucketCount);
-  const auto min_width = static_cast<uint32_t>(kHashKeyCount / max_bucket_count);
-  if (width > min_width) {
-    start_task(directory.get_id(),
-               spread_buckets(directory.get_id(), std::max(width / kSpreadFactor, min_width)));
+void DirectorySharing::start_spread(const Directory& directory, std::optional<uint32_t> max_width) {
+  if (max_width) {
+    start_task(directory.get_id(), spread_buckets(directory.get_id(), *max_width));
   }
 }
 
-// Splits every bucket that covers more than `max_width` hash keys.
 Task<Result<>> DirectorySharing::spread_buckets(InodeId id, uint32_t max_width) {
   const LockGuard election = CO_TRY(co_await elect_maintainer(id));
-  const LockedDirectory directory = CO_TRY(co_await directories_.lock(id, LockMode::kExclusive));
-  bool has_split = false;
-  for (uint64_t key = 0; key < kHashKeyCount && !directory->get_fields().is_removed;) {
-    const Extent range = CO_TRY(co_await DirectoryCache::find_bucket(directory, key));
-    if (range.length <= max_width) {
-      key = range.get_end();
-      continue;
-    }
-    if (!std::exchange(has_split, true)) {
-      count_probe("fs.buckets_spread");
-    }
-    // Prefetches the next buckets. If all were loaded at the start, the cache would evict them.
-    CO_TRY(
-        co_await directories_.visit_buckets(directory, key, [](const Bucket&) { return false; }));
-    CO_TRY(co_await directories_.split_bucket(directory, key));
-  }
-  co_return {};
+  co_return co_await spreader_.spread_buckets(id, max_width);
 }
 
 }  // namespace rollfs

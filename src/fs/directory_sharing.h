@@ -1,8 +1,8 @@
-// The policy for directories that several nodes write: when one becomes shared, how far it splits,
+// The policy for directories that several nodes write: when one becomes shared, how it is locked,
 // and how its timestamps travel without the index lock in EX.
 #pragma once
 
-#include "fs/directory_cache.h"
+#include "fs/bucket_spreader.h"
 
 namespace rollfs {
 
@@ -12,6 +12,11 @@ class DirectorySharing {
 
   // Locks a directory to add or remove names of files: in PR if it is shared, otherwise in EX.
   Task<Result<LockedDirectory>> lock_for_update(InodeId id);
+  // Returns no bucket if the wait for it delays another node's request for the index lock. The
+  // operation then releases its locks, and starts again with a higher `retry_count`.
+  Task<Result<LockedBucket>> lock_bucket_or_yield(const LockedDirectory& directory,
+                                                  uint64_t name_hash, LockMode mode,
+                                                  uint32_t retry_count);
   // Updates the timestamps, in the step that changes the entry `name_hash` of `bucket`.
   void record_change(const LockedDirectory& directory, Bucket& bucket, uint64_t name_hash);
 
@@ -32,21 +37,26 @@ class DirectorySharing {
 
  private:
   Task<Result<LockGuard>> elect_maintainer(InodeId id);
+  Task<Result<LockedBucket>> lock_shared_bucket(const LockedDirectory& directory,
+                                                uint64_t name_hash, LockMode mode,
+                                                uint32_t retry_count);
   Task<Result<>> record_writer(const LockedDirectory& directory);
+  Task<Result<>> start_sharing(const LockedDirectory& directory);
   Task<Result<>> read_times(const LockedDirectory& directory, SharedTimes& times);
   [[nodiscard]] bool has_single_writer(const Directory& directory) const;
   Task<Result<>> end_sharing_if_single_writer(InodeId id);
 
   void schedule_publication(InodeId id, std::shared_ptr<SharedTimes> times);
   Task<Result<>> run_publisher(InodeId id, std::shared_ptr<SharedTimes> times);
-  Task<Result<>> publish_time(InodeId id, Timestamp time);
-  void score_contention(Directory& directory, const Bucket& bucket, uint64_t name_hash);
+  Task<Result<bool>> publish_time(InodeId id, Timestamp time, uint32_t retry_count);
+  void start_spread(const Directory& directory, std::optional<uint32_t> max_width);
   Task<Result<>> spread_buckets(InodeId id, uint32_t max_width);
   void start_task(InodeId id, Task<Result<>> task);
 
   Volume& volume_;
   SpaceManager& space_;
   DirectoryCache& directories_;
+  BucketSpreader spreader_{volume_, space_, directories_};
   size_t publisher_count_ = 0;
   size_t flush_count_ = 0;  // Running calls of publish_all_times().
   WaitQueue flush_requested_;

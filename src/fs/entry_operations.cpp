@@ -33,7 +33,7 @@ struct NewInode {
 Task<Result<VacantName>> lock_vacant_name(const NamespaceServices& services, InodeId parent,
                                           std::string_view name, bool is_exclusive) {
   const uint64_t hash = CO_TRY(check_and_hash_name(name, services.volume.superblock));
-  while (true) {
+  for (uint32_t retry_count = 0;; ++retry_count) {
     VacantName vacant{.name = name, .hash = hash};
     vacant.directory =
         CO_TRY(co_await (is_exclusive ? services.directories.lock(parent, LockMode::kExclusive)
@@ -41,8 +41,11 @@ Task<Result<VacantName>> lock_vacant_name(const NamespaceServices& services, Ino
     if (vacant.directory->get_fields().is_removed) {
       co_return make_error(ENOENT);
     }
-    vacant.bucket = CO_TRY(
-        co_await services.directories.lock_bucket(vacant.directory, hash, LockMode::kExclusive));
+    vacant.bucket = CO_TRY(co_await services.sharing.lock_bucket_or_yield(
+        vacant.directory, hash, LockMode::kExclusive, retry_count));
+    if (!vacant.bucket.bucket) {
+      continue;
+    }
     if (vacant.bucket->find(hash, name) != nullptr) {
       co_return make_error(EEXIST);
     }
@@ -180,7 +183,9 @@ Task<Result<>> NamespaceServices::ensure_bucket_capacity(InodeId parent, std::st
     if (bucket->has_capacity_for(name)) {
       co_return {};
     }
-    CO_TRY(co_await directories.split_bucket(directory, get_hash_key(hash)));
+    RecordClaim claim = CO_TRY(co_await space.claim_record());
+    CO_TRY(co_await directories.split_bucket(directory, get_hash_key(hash), {&claim, 1},
+                                             ClaimContent::kArbitrary));
   }
 }
 
@@ -256,16 +261,22 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
 Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent,
                            std::string_view name) {
   const uint64_t hash = CO_TRY(check_and_hash_name(name, services.volume.superblock));
-  const LockedDirectory directory = CO_TRY(co_await services.sharing.lock_for_update(parent));
-  const Extent range = CO_TRY(co_await DirectoryCache::find_bucket(directory, get_hash_key(hash)));
-  // A node that has opened the file has both locks, so both are requested in one round trip.
-  if (const std::optional<InodeId> id = services.buckets.guess_inode(range.value, hash, name);
-      id && services.references.find(id->number) == id) {
-    services.volume.locks.prefetch(make_lock_name(LockType::kInode, id->number),
-                                   LockMode::kExclusive);
+  LockedDirectory directory;
+  LockedBucket bucket;
+  for (uint32_t retry_count = 0; !bucket.bucket; ++retry_count) {
+    directory = {};
+    directory = CO_TRY(co_await services.sharing.lock_for_update(parent));
+    const Extent range =
+        CO_TRY(co_await DirectoryCache::find_bucket(directory, get_hash_key(hash)));
+    // A node that has opened the file has both locks, so both are requested in one round trip.
+    if (const std::optional<InodeId> id = services.buckets.guess_inode(range.value, hash, name);
+        id && services.references.find(id->number) == id) {
+      services.volume.locks.prefetch(make_lock_name(LockType::kInode, id->number),
+                                     LockMode::kExclusive);
+    }
+    bucket = CO_TRY(co_await services.sharing.lock_bucket_or_yield(
+        directory, hash, LockMode::kExclusive, retry_count));
   }
-  LockedBucket bucket = CO_TRY(
-      co_await services.buckets.lock(directory.get_access(), range.value, LockMode::kExclusive));
   const BucketEntry* entry = bucket->find(hash, name);
   if (entry == nullptr || S_ISDIR(entry->file_type)) {
     co_return make_error(entry == nullptr ? ENOENT : EISDIR);

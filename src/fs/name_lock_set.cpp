@@ -26,6 +26,7 @@ Task<Result<>> NameLockSet::lock(std::span<LockedName> names) {
     }
     count_probe("fs.name_changed_while_locking");
     unlock();
+    ++retry_count_;
   }
 }
 
@@ -62,13 +63,16 @@ Task<Result<bool>> NameLockSet::try_lock(std::span<LockedName> names) {
   co_return true;
 }
 
-// Returns false if the entry is already stale.
+// Returns false if the entry is already stale, or if the set must yield the index lock.
 Task<Result<bool>> NameLockSet::read_entry(LockedName& name) {
   {
     const LockedDirectory directory =
         CO_TRY(co_await services_.directories.lock(name.parent, LockMode::kProtectedRead));
-    LockedBucket bucket = CO_TRY(
-        co_await services_.directories.lock_bucket(directory, name.hash, LockMode::kExclusive));
+    LockedBucket bucket = CO_TRY(co_await services_.sharing.lock_bucket_or_yield(
+        directory, name.hash, LockMode::kExclusive, retry_count_));
+    if (!bucket.bucket) {
+      co_return false;
+    }
     name.entry = copy_entry(*bucket, name);
     services_.buckets.pin(std::move(bucket));
   }
@@ -149,18 +153,21 @@ Task<Result<>> NameLockSet::lock_directories(std::span<LockedName> names, bool m
   co_return {};
 }
 
-// Returns false if an entry has changed since it was read.
+// Returns false if an entry has changed since it was read, or if the set must yield an index lock.
 Task<Result<bool>> NameLockSet::lock_buckets(std::span<LockedName> names) {
-  std::map<RecordNumber, BucketCache::Access> accesses;
+  std::map<RecordNumber, const LockedName*> names_by_bucket;
   for (LockedName& name : names) {
     const Extent range =
         CO_TRY(co_await DirectoryCache::find_bucket(*name.directory, get_hash_key(name.hash)));
-    accesses[range.value] = name.directory->get_access();
+    names_by_bucket[range.value] = &name;
     name.bucket = &guards_.buckets[range.value];
   }
-  for (const auto& [number, access] : accesses) {
-    LockedBucket bucket =
-        CO_TRY(co_await services_.buckets.lock(access, number, LockMode::kExclusive));
+  for (const auto& [number, name] : names_by_bucket) {
+    LockedBucket bucket = CO_TRY(co_await services_.sharing.lock_bucket_or_yield(
+        *name->directory, name->hash, LockMode::kExclusive, retry_count_));
+    if (!bucket.bucket) {
+      co_return false;
+    }
     guards_.buckets[number] = std::move(bucket);
   }
   co_return std::ranges::all_of(

@@ -56,6 +56,7 @@ class NameLockSet {
   Task<Result<>> lock_inodes(std::span<LockedName> names);
 
   const NamespaceServices& services_;
+  uint32_t retry_count_ = 0;
   Guards guards_;
   std::set<InodeId> stale_ids_;  // An entry that is stale twice is damaged.
 };

@@ -46,12 +46,13 @@ Result<uint64_t> check_and_hash_name(std::string_view name, const Superblock& su
 
 NameResolver::NameResolver(Volume& volume, InodeCache& inodes, ReferenceTable& references,
                            BucketCache& buckets, DirectoryCache& directories,
-                           AttributeOperations& attributes)
+                           DirectorySharing& sharing, AttributeOperations& attributes)
     : volume_(volume),
       inodes_(inodes),
       references_(references),
       buckets_(buckets),
       directories_(directories),
+      sharing_(sharing),
       attributes_(attributes) {
   volume.set_hooks(LockType::kDirectoryName, *this);
 }
@@ -97,11 +98,16 @@ Task<Result<Entry>> NameResolver::lookup(InodeId parent, std::string_view name) 
 Task<Result<NameResolver::FoundEntry>> NameResolver::find_entry(InodeId parent,
                                                                 std::string_view name,
                                                                 uint64_t hash) {
-  const LockedDirectory directory =
-      CO_TRY(co_await directories_.lock(parent, LockMode::kProtectedRead));
-  const bool expects_create = directory->creation_credit > 0;
-  LockedBucket bucket = CO_TRY(co_await directories_.lock_bucket(
-      directory, hash, expects_create ? LockMode::kExclusive : LockMode::kProtectedRead));
+  LockedDirectory directory;
+  LockedBucket bucket;
+  for (uint32_t retry_count = 0; !bucket.bucket; ++retry_count) {
+    directory = {};
+    directory = CO_TRY(co_await directories_.lock(parent, LockMode::kProtectedRead));
+    const bool expects_create = directory->creation_credit > 0;
+    bucket = CO_TRY(co_await sharing_.lock_bucket_or_yield(
+        directory, hash, expects_create ? LockMode::kExclusive : LockMode::kProtectedRead,
+        retry_count));
+  }
   if (!bucket.pin_expiry && directory->creation_credit > 0) {
     --directory->creation_credit;
   }

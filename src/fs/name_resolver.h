@@ -12,7 +12,8 @@ Result<uint64_t> check_and_hash_name(std::string_view name, const Superblock& su
 class NameResolver : private LockHooks {
  public:
   NameResolver(Volume& volume, InodeCache& inodes, ReferenceTable& references, BucketCache& buckets,
-               DirectoryCache& directories, AttributeOperations& attributes);
+               DirectoryCache& directories, DirectorySharing& sharing,
+               AttributeOperations& attributes);
 
   Task<Result<Entry>> lookup(InodeId parent, std::string_view name);
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
@@ -38,6 +39,7 @@ class NameResolver : private LockHooks {
   ReferenceTable& references_;
   BucketCache& buckets_;
   DirectoryCache& directories_;
+  DirectorySharing& sharing_;
   AttributeOperations& attributes_;
   StatAhead stat_ahead_{volume_, inodes_};
 };

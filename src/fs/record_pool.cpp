@@ -24,22 +24,37 @@ Task<Result<RecordClaim>> RecordPool::claim() {
   RecordClaim claim(*this, std::move(records_.back()));
   records_.pop_back();
   if (!claim.record_.sector) {
-    Result<SectorPtr> sector = co_await volume_.load_record(claim.get_number());
-    if (!sector && sector.error().code == kErrorCorrupt) {
-      // Only its version matters. The time in nanoseconds exceeds any version counted from 0.
-      log_warning("overwriting the unused record {}: {}", claim.get_number(),
-                  sector.error().to_string());
-      const auto version =
-          static_cast<uint64_t>(volume_.get_loop().get_wall_time().time_since_epoch().count());
-      const uint64_t offset = volume_.superblock.get_record_offset(claim.get_number());
-      const Metadata free_record{MetadataType::kFreeRecord, version};
-      // Replay would not write the record while its home is damaged.
-      CO_TRY(co_await volume_.get_device().write_sector(offset, free_record));
-      sector = std::make_shared<Sector>(offset, free_record);
-    }
-    claim.record_.sector = CO_TRY(std::move(sector));
+    CO_TRY(co_await load_sector(claim));
   }
   co_return claim;
+}
+
+std::vector<RecordClaim> RecordPool::claim_last(size_t count) {
+  std::vector<RecordClaim> claims;
+  claims.reserve(count);
+  for (; count > 0; --count) {
+    claims.emplace_back(*this, std::move(records_.front()));
+    records_.pop_front();
+  }
+  return claims;
+}
+
+Task<Result<>> RecordPool::load_sector(RecordClaim& claim) {
+  Result<SectorPtr> sector = co_await volume_.load_record(claim.get_number());
+  if (!sector && sector.error().code == kErrorCorrupt) {
+    // Only its version matters. The time in nanoseconds exceeds any version counted from 0.
+    log_warning("overwriting the unused record {}: {}", claim.get_number(),
+                sector.error().to_string());
+    const auto version =
+        static_cast<uint64_t>(volume_.get_loop().get_wall_time().time_since_epoch().count());
+    const uint64_t offset = volume_.superblock.get_record_offset(claim.get_number());
+    const Metadata free_record{MetadataType::kFreeRecord, version};
+    // Replay would not write the record while its home is damaged.
+    CO_TRY(co_await volume_.get_device().write_sector(offset, free_record));
+    sector = std::make_shared<Sector>(offset, free_record);
+  }
+  claim.record_.sector = CO_TRY(std::move(sector));
+  co_return {};
 }
 
 void RecordPool::free(RecordNumber number, SectorPtr sector) {

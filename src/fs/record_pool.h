@@ -32,6 +32,7 @@ class RecordClaim {
   ~RecordClaim();
 
   [[nodiscard]] RecordNumber get_number() const { return record_.number; }
+  [[nodiscard]] const SectorPtr& get_sector() const { return record_.sector; }
   // Removes the record from the slot table, in the step that gives it to a file or a directory.
   SectorPtr consume();
 
@@ -50,6 +51,10 @@ class RecordPool {
 
   // Requires a record in the pool. Loads its sector if necessary.
   Task<Result<RecordClaim>> claim();
+  // Claims the `count` records that claim() would return last, which leaves it those whose locks
+  // are cached. Their sectors may be null until load_sector().
+  std::vector<RecordClaim> claim_last(size_t count);
+  Task<Result<>> load_sector(RecordClaim& claim);
   // Takes back a record that nothing refers to any more. `sector` may be null.
   void free(RecordNumber number, SectorPtr sector);
   // Requests the locks of the next few records, so that creating a file does not wait for them.

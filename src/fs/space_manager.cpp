@@ -121,6 +121,21 @@ Task<Result<RecordClaim>> SpaceManager::claim_record() {
   co_return co_await records_.claim();
 }
 
+Task<Result<std::vector<RecordClaim>>> SpaceManager::claim_records(size_t count) {
+  if (!has_units(UnitKind::kRecord, count)) {
+    CO_TRY(co_await refill(UnitKind::kRecord, count + record_batch_size_, SpacePriority::kGrowth));
+  }
+  std::vector<RecordClaim> claims = records_.claim_last(count);
+  std::vector<Task<Result<>>> loads;
+  for (RecordClaim& claim : claims) {
+    if (!claim.get_sector()) {
+      loads.push_back(records_.load_sector(claim));
+    }
+  }
+  CO_TRY(co_await run_all(volume_.get_loop(), std::move(loads)));
+  co_return claims;
+}
+
 bool SpaceManager::has_units(UnitKind kind, uint64_t count) {
   return (kind == UnitKind::kBlock ? blocks_.get_available_count() : records_.get_count()) >= count;
 }
@@ -175,7 +190,7 @@ Task<Result<bool>> SpaceManager::claim_until_available(UnitKind kind, uint64_t c
       request.count = may_use_reserve ? count : std::max(count, block_batch_size_);
       request.accept_range = [this](OwnedRange range) { blocks_.add(range); };
     } else {
-      request.count = record_batch_size_;
+      request.count = std::max(count - records_.get_count(), record_batch_size_);
       request.accept_range = [&records](OwnedRange range) { records.push_back(range); };
     }
     Result<uint64_t> result = co_await groups_.claim(std::move(request));

@@ -32,6 +32,8 @@ class SpaceManager : private LockHooks {
   // As reserve(), for an operation that allocates no block.
   Task<Result<>> wait_for_admission(SpacePriority priority);
   Task<Result<RecordClaim>> claim_record();
+  // Refills the pool once for all `count` records.
+  Task<Result<std::vector<RecordClaim>>> claim_records(size_t count);
 
   BlockPool& get_blocks() { return blocks_; }
   RecordPool& get_records() { return records_; }

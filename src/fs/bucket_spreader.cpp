@@ -1,0 +1,159 @@
+#include "fs/bucket_spreader.h"
+
+#include <bit>
+
+#include "base/probe.h"
+
+namespace rollfs {
+namespace {
+
+// A change adds this much to the score if another node waited for it, and otherwise subtracts 1.
+constexpr uint16_t kContentionPenalty = 32;
+constexpr uint16_t kContentionLimit = 4 * kContentionPenalty;
+// Longer than one holder keeps a bucket, so such a wait shows a queue.
+constexpr Duration kQueueWaitDuration = 10ms;
+
+constexpr uint32_t kSpreadFactor = 16;
+// Each thread that is between a create and its unlink occupies one bucket.
+constexpr size_t kMaxBucketsPerMember = 64;
+constexpr size_t kMaxBucketCount = 16384;
+// A queue for one of this many buckets has a cause that a split does not remove, such as overload.
+constexpr size_t kQueueBucketsPerMember = 4;
+constexpr size_t kMaxQueueBucketCount = 256;
+
+constexpr size_t kMaxClaimCount = 4096;
+
+// Returns the number of equal parts that `range` needs, which is a power of 2.
+size_t count_parts(const Extent& range, uint32_t max_width) {
+  return std::bit_ceil((size_t{range.length} + max_width - 1) / max_width);
+}
+
+Task<Result<size_t>> count_missing_buckets(const LockedDirectory& directory, uint32_t max_width) {
+  size_t count = 0;
+  if (!directory->get_fields().is_removed) {
+    CO_TRY(co_await directory->buckets.load(0, kHashKeyCount));
+    for (const Extent& range : directory->buckets.find(0, kHashKeyCount)) {
+      count += count_parts(range, max_width) - 1;
+    }
+  }
+  co_return count;
+}
+
+uint32_t compute_width(const View& view, size_t buckets_per_member, size_t max_bucket_count) {
+  return kHashKeyCount /
+         std::min(std::bit_ceil(view.members.size() * buckets_per_member), max_bucket_count);
+}
+
+uint32_t compute_queue_width(const View& view) {
+  return compute_width(view, kQueueBucketsPerMember, kMaxQueueBucketCount);
+}
+
+uint32_t get_bucket_width(const Directory& directory, uint64_t name_hash) {
+  const uint64_t key = get_hash_key(name_hash);
+  return directory.buckets.find(key, key + 1).front().length;
+}
+
+bool has_unreachable_node(const View& view) {
+  return !view.recoveries.empty() || std::ranges::any_of(view.members, &Member::is_suspect);
+}
+
+}  // namespace
+
+std::optional<uint32_t> BucketSpreader::score_change(Directory& directory, const Bucket& bucket,
+                                                     uint64_t name_hash) const {
+  uint16_t& score = directory.contention_score;
+  score = bucket.is_contended() ? score + kContentionPenalty : std::max<uint16_t>(score, 1) - 1;
+  if (score < kContentionLimit) {
+    return std::nullopt;
+  }
+  score = 0;
+  const uint32_t width = get_bucket_width(directory, name_hash);
+  const uint32_t max_width = std::max(
+      width / kSpreadFactor, compute_width(*volume_.view, kMaxBucketsPerMember, kMaxBucketCount));
+  return max_width < width ? std::optional(max_width) : std::nullopt;
+}
+
+// Among many nodes, each one changes the directory too rarely for its score to rise in time.
+std::optional<uint32_t> BucketSpreader::score_wait(const Directory& directory, uint64_t name_hash,
+                                                   Duration wait_duration) const {
+  if (wait_duration < kQueueWaitDuration) {
+    return std::nullopt;
+  }
+  const uint32_t max_width = compute_queue_width(*volume_.view);
+  return max_width < get_bucket_width(directory, name_hash) ? std::optional(max_width)
+                                                            : std::nullopt;
+}
+
+// The index lock in EX stops all users of the directory, so the new buckets are written before.
+Task<Result<>> BucketSpreader::spread_buckets(InodeId id, uint32_t max_width) {
+  const Mutex::Guard spread_guard = co_await spread_mutex_.lock();
+  size_t missing_count = 0;
+  {
+    const LockedDirectory directory =
+        CO_TRY(co_await directories_.lock(id, LockMode::kProtectedRead));
+    missing_count = CO_TRY(co_await count_missing_buckets(directory, max_width));
+  }
+  // A lost node keeps the index lock until its recovery, and all users would queue behind the EX.
+  while (missing_count > 0 && !has_unreachable_node(*volume_.view)) {
+    std::vector<RecordClaim> claims =
+        CO_TRY(co_await write_empty_buckets(id, std::min(missing_count, kMaxClaimCount)));
+    missing_count -= claims.size();
+    const LockedDirectory directory = CO_TRY(co_await directories_.lock(id, LockMode::kExclusive));
+    CO_TRY(co_await split_buckets(directory, max_width, claims));
+  }
+  co_return {};
+}
+
+Task<Result<>> BucketSpreader::spread_for_queued_writers(const LockedDirectory& directory) {
+  const uint32_t max_width = compute_queue_width(*volume_.view);
+  const size_t missing_count = CO_TRY(co_await count_missing_buckets(directory, max_width));
+  std::vector<RecordClaim> claims =
+      CO_TRY(co_await write_empty_buckets(directory->get_id(), missing_count));
+  co_return co_await split_buckets(directory, max_width, claims);
+}
+
+// The records stay unused in the slot table, where their content has no meaning, until a split
+// consumes them.
+Task<Result<std::vector<RecordClaim>>> BucketSpreader::write_empty_buckets(InodeId id,
+                                                                           size_t count) {
+  CO_TRY(co_await space_.reserve(0, SpacePriority::kGrowth));  // Fails if the split would.
+  std::vector<RecordClaim> claims = CO_TRY(co_await space_.claim_records(count));
+  const Bytes payload = encode_bucket({.directory = id.number});
+  std::vector<uint64_t> offsets;
+  for (const RecordClaim& claim : claims) {
+    CO_TRY(co_await volume_.log.wait_for_capacity());
+    volume_.log.update_sector(claim.get_sector(), MetadataType::kDirectoryBucket, payload);
+    offsets.push_back(claim.get_sector()->get_offset());
+  }
+  CO_TRY(co_await volume_.log.flush_sectors(std::move(offsets)));
+  co_return claims;
+}
+
+// Ends early if `claims` run out.
+Task<Result<>> BucketSpreader::split_buckets(const LockedDirectory& directory, uint32_t max_width,
+                                             std::span<RecordClaim> claims) {
+  const size_t claim_count = claims.size();
+  for (uint64_t key = 0;
+       key < kHashKeyCount && !claims.empty() && !directory->get_fields().is_removed;) {
+    const Extent range = CO_TRY(co_await DirectoryCache::find_bucket(directory, key));
+    if (range.length <= max_width) {
+      key = range.get_end();
+      continue;
+    }
+    // Prefetches the next buckets. If all were loaded at the start, the cache would evict them.
+    CO_TRY(
+        co_await directories_.visit_buckets(directory, key, [](const Bucket&) { return false; }));
+    const size_t part_count =
+        std::min({count_parts(range, max_width), std::bit_floor(claims.size() + 1),
+                  DirectoryCache::kMaxPartCount});
+    CO_TRY(co_await directories_.split_bucket(directory, key, claims.first(part_count - 1),
+                                              ClaimContent::kEmptyBucket));
+    claims = claims.subspan(part_count - 1);
+  }
+  if (claims.size() < claim_count) {
+    count_probe("fs.buckets_spread");
+  }
+  co_return {};
+}
+
+}  // namespace rollfs

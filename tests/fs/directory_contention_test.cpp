@@ -1,0 +1,109 @@
+// Many nodes that start to write one directory at once. All durations are simulated.
+#include "fs/filesystem_fixture.h"
+
+namespace rollfs {
+namespace {
+
+// Creates a file in `source` and renames it to `name` in `target`.
+Task<Result<>> publish_file(Filesystem& filesystem, InodeId source, InodeId target,
+                            std::string name) {
+  const std::string source_name = name + ".tmp";
+  const Entry entry = CO_TRY(co_await filesystem.create(source, source_name, {.mode = S_IFREG}));
+  filesystem.drop_references(entry.attributes.id, 1);
+  co_return co_await filesystem.rename(source, source_name, target, name, RenameMode::kNoReplace);
+}
+
+class DirectoryContentionTest : public FilesystemTest {
+ protected:
+  static constexpr size_t kNodeCount = 48;
+  static constexpr Duration kDiskLatency = 2ms;
+  // A lock that passes through all nodes costs each of them a read, a commit and a home write.
+  static constexpr Duration kQueueDuration = kNodeCount * 3 * kDiskLatency;
+
+  void create_directories(const SimulatedClusterOptions& options) {
+    start_cluster(options);
+    cluster_->get_disk().set_latency(kDiskLatency, 0ms);
+    require_value(get_node(0).create_directory("/source"));
+    require_value(get_node(0).create_directory("/target"));
+    for (size_t index = 0; index < options.node_count; ++index) {
+      source_ = require_value(get_node(index).open_file("/source"));
+      target_ = require_value(get_node(index).open_file("/target"));
+    }
+  }
+
+  void start_large_cluster() {
+    create_directories({.node_count = kNodeCount, .disk = {.size = 16 * kGiB}});
+  }
+
+  // Each node from `first_index` on publishes one file, named by its index.
+  std::deque<PendingCall<void>> start_publishers(size_t first_index = 0) {
+    std::deque<PendingCall<void>> calls;
+    for (size_t index = first_index; index < cluster_->get_node_count(); ++index) {
+      SimulatedNode& node = get_node(index);
+      names_.push_back(std::to_string(index));
+      calls.emplace_back(node, publish_file(node.get_mount(), source_, target_, names_.back()));
+    }
+    return calls;
+  }
+
+  // Returns the time until the last call has finished.
+  Duration wait_for_calls(std::deque<PendingCall<void>> calls) {
+    const Duration start_time = cluster_->get_simulator().get_elapsed_time();
+    for (PendingCall<void>& call : calls) {
+      EXPECT_OK(call.wait_for_result());
+    }
+    return cluster_->get_simulator().get_elapsed_time() - start_time;
+  }
+
+  void expect_published_names() {
+    EXPECT_THAT(require_value(get_node(1).list_directory("/target")),
+                testing::UnorderedElementsAreArray(names_));
+    EXPECT_THAT(require_value(get_node(1).list_directory("/source")), testing::IsEmpty());
+  }
+
+  InodeId source_;
+  InodeId target_;
+  std::vector<std::string> names_;
+};
+
+TEST_F(DirectoryContentionTest, WritersOfANewDirectoryDoNotTakeItsIndexInTurn) {
+  start_large_cluster();
+  EXPECT_LT(wait_for_calls(start_publishers()) / 1ms, kQueueDuration / 1ms);
+  EXPECT_GT(probes_.get_count("fs.index_request_withdrawn"), 0);
+  EXPECT_EQ(probes_.get_count("fs.buckets_spread"), 2);
+  expect_published_names();
+}
+
+TEST_F(DirectoryContentionTest, QueueForABucketStartsASpreadAndYieldsToIt) {
+  start_large_cluster();
+  share_directory("/source");
+  share_directory("/target");
+  ASSERT_EQ(probes_.get_count("fs.buckets_spread"), 0);
+  EXPECT_LT(wait_for_calls(start_publishers()) / 1ms, kQueueDuration / 1ms);
+  EXPECT_GT(probes_.get_count("fs.index_yielded"), 0);
+  EXPECT_EQ(probes_.get_count("fs.buckets_spread"), 2);
+  expect_published_names();
+}
+
+TEST_F(DirectoryContentionTest, PowerLossAtAnyStepOfASpreadLosesNoNameAndNoRecord) {
+  for (Duration delay = 0ms; probes_.get_count("fs.buckets_spread") < 8; delay += kDiskLatency) {
+    ASSERT_LT(delay, 200ms);
+    create_directories({.node_count = 3});
+    std::vector<std::string> old_names;
+    while (old_names.size() < 8) {
+      old_names.push_back(fmt::format("old{}", old_names.size()));
+      ASSERT_OK(get_node(0).write_file("/source/" + old_names.back(), "data"));
+    }
+    {
+      const std::deque<PendingCall<void>> calls = start_publishers(1);
+      cluster_->advance_clock(delay);
+    }
+    crash_and_restart_cluster();
+    ASSERT_THAT(require_value(get_node(1).list_directory("/source")),
+                testing::IsSupersetOf(old_names));
+    ASSERT_OK(cluster_->run_fsck());
+  }
+}
+
+}  // namespace
+}  // namespace rollfs
