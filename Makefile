@@ -41,8 +41,9 @@ demo: build
 	@scripts/check-fuse.sh
 	@scripts/demo.sh $(BUILD_DIRECTORY)/rollfs
 
-# clang-tidy reads the precompiled header that the build produces.
+# clang-tidy reads the precompiled headers that the build produces.
 lint: build
+	cmake --build $(BUILD_DIRECTORY) --target test_headers
 	@scripts/install-packages.sh lint
 	scripts/lint.sh $(BUILD_DIRECTORY) $(JOBS)
 

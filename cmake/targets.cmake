@@ -1,19 +1,25 @@
 # Functions that turn one directory into one target.
 
 # Builds the sources of `directory` as the library rollfs_<directory>, linked to the remaining
-# arguments.
+# arguments. HEADERS names library headers to precompile besides the common ones.
 function(add_layer directory)
+  cmake_parse_arguments(PARSE_ARGV 1 layer "" "" HEADERS)
   file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   set(scope PUBLIC)
   if(sources)
     add_library(rollfs_${directory} STATIC ${sources})
+    if(layer_HEADERS)
+      target_precompile_headers(rollfs_${directory} PRIVATE ${ROLLFS_COMMON_HEADERS} ${layer_HEADERS})
+    else()
+      target_precompile_headers(rollfs_${directory} REUSE_FROM layer_headers)
+    endif()
   else()
     add_library(rollfs_${directory} INTERFACE)
     set(scope INTERFACE)
   endif()
   target_include_directories(rollfs_${directory} ${scope} ${CMAKE_CURRENT_SOURCE_DIR})
-  target_link_libraries(rollfs_${directory} ${scope} ${ARGN})
+  target_link_libraries(rollfs_${directory} ${scope} ${layer_UNPARSED_ARGUMENTS})
 endfunction()
 
 # Builds the sources of `directory` as the GoogleTest program <directory>_test, linked to the
@@ -24,6 +30,7 @@ function(add_test_program directory)
     return()
   endif()
   add_executable(${directory}_test ${sources})
+  target_precompile_headers(${directory}_test REUSE_FROM test_headers)
   target_link_libraries(${directory}_test PRIVATE rollfs_support GTest::gtest_main ${ARGN})
   target_compile_definitions(${directory}_test
                              PRIVATE ROLLFS_DATA_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/data")

@@ -22,9 +22,7 @@ add_layer(floor rollfs_fuse)
 add_layer(cluster rollfs_node)
 add_layer(monitor rollfs_node)
 add_layer(cli rollfs_bench rollfs_cluster rollfs_disk_server rollfs_floor rollfs_fsck rollfs_monitor
-          CLI11::CLI11)
-
-set_property(TARGET rollfs_cli PROPERTY PRECOMPILE_HEADERS <CLI/CLI.hpp>)
+          CLI11::CLI11 HEADERS <CLI/CLI.hpp> <nlohmann/json.hpp>)
 
 add_executable(rollfs cli/main.cpp)
 target_link_libraries(rollfs PRIVATE rollfs_cli)
