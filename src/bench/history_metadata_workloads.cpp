@@ -285,16 +285,10 @@ class SizeClient : public HistoryClient {
   }
 
   Result<> run_step() override {
-    const uint64_t polled_object = get_context().node % get_shared_file_count();
     if (get_context().is_polling) {
-      return read_size(polled_object);
+      return read_size(get_context().node % get_shared_file_count());
     }
     const uint64_t object = get_random().generate_below(get_shared_file_count());
-    // The kernel can return an outdated size to a stat that is concurrent with a truncate or
-    // another stat of the same file on the same node.
-    if (object == polled_object) {
-      return {};
-    }
     return get_random().generate_bool(kWriteProbability)
                ? write_size(object, generate_value(), O_RDWR)
                : read_size(object);

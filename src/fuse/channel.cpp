@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <array>
 #include <climits>
 
 #include "base/log.h"
@@ -76,6 +77,20 @@ bool FuseChannel::invalidate_name(KernelInodeId parent, std::string_view name) c
   const Buffer terminated_name = Buffer::copy_from(as_bytes(name), name.size() + 1);
   return send_message({.error = FUSE_NOTIFY_INVAL_ENTRY}, as_message(body), {terminated_name});
 }
+
+// The kernel extends the file before it copies the data of a FUSE_NOTIFY_STORE. The null address
+// makes that copy fail with EFAULT, so that it cannot overwrite a newer byte in a cached page.
+void FuseChannel::raise_size(KernelInodeId inode, uint64_t size) const {
+  const fuse_notify_store_out body{.nodeid = inode, .offset = size - 1, .size = 1};
+  const fuse_out_header header{.len = sizeof(header) + sizeof(body) + 1,
+                               .error = FUSE_NOTIFY_STORE};
+  const std::array parts{make_iovec(as_message(header)), make_iovec(as_message(body)),
+                         iovec{.iov_base = nullptr, .iov_len = 1}};
+  std::ignore = ::writev(descriptor_, parts.data(), parts.size());
+}
+
+// The kernel locks the parent of a name before it finds that it is not a directory.
+void FuseChannel::wait_for_inode_lock(KernelInodeId inode) const { invalidate_name(inode, "."); }
 
 bool FuseChannel::send_message(fuse_out_header header, ByteSpan body,
                                const BufferList& data) const {

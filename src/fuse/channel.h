@@ -9,11 +9,16 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "base/units.h"
 
 namespace rollfs {
 
 // The identifier by which the kernel names an inode in requests: the FUSE nodeid.
 using KernelInodeId = uint64_t;
+
+// The calling thread itself queues a request and processes the reply. It is assumed to be scheduled
+// within this time.
+inline constexpr Duration kMaxCallerDelay = 250ms;
 
 // The bytes [begin, end) of a file.
 struct FileRange {
@@ -56,6 +61,12 @@ class FuseChannel {
   // Blocks until every request that holds the kernel's lock on `parent` has been answered.
   // Returns false if the kernel has no dentry for `name`.
   bool invalidate_name(KernelInodeId parent, std::string_view name) const;
+  // Raises the cached size of the regular file `inode` to `size`, which is positive, and expires
+  // its attributes if it was lower. Then blocks until a READ of the last page has been answered.
+  void raise_size(KernelInodeId inode, uint64_t size) const;
+  // Blocks until the calls that hold the kernel's lock on the regular file `inode` have released
+  // it.
+  void wait_for_inode_lock(KernelInodeId inode) const;
 
   // False after the filesystem was unmounted or the connection aborted.
   [[nodiscard]] bool is_connected() const;

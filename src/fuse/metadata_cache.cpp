@@ -1,5 +1,7 @@
 #include "fuse/metadata_cache.h"
 
+#include <sys/stat.h>
+
 #include "base/probe.h"
 #include "fuse/reply_body.h"
 
@@ -9,7 +11,7 @@ namespace {
 // Below 1 s, so that a timeout is the one nanosecond field that PauseGuard can zero.
 constexpr Duration kMaxCacheTimeout = 1s - 1ns;
 // The kernel starts a timeout when the calling thread wakes, and rounds it up to clock ticks.
-constexpr Duration kCacheTimeoutMargin = 250ms;
+constexpr Duration kCacheTimeoutMargin = kMaxCallerDelay;
 // The kernel has processed a reply this long after its timeouts were computed.
 constexpr Duration kMaxReplyDelay = PauseGuard::kSendInterval + kCacheTimeoutMargin;
 constexpr Duration kInvalidationRetryDelay = 100us;
@@ -17,14 +19,73 @@ constexpr Duration kInvalidationRetryDelay = 100us;
 }  // namespace
 
 KernelMetadataCache::KernelMetadataCache(EventLoop& loop, FuseChannel channel, InodeTable& table,
-                                         NameInvalidator& names,
+                                         NameInvalidator& names, SizeUpdater& sizes,
                                          std::unique_ptr<PauseGuard> pause_guard)
     : loop_(loop),
       channel_(channel),
       table_(table),
       names_(names),
+      sizes_(sizes),
       pause_guard_(std::move(pause_guard)),
       replies_(loop.get_time() + kMaxReplyDelay) {}
+
+bool KernelMetadataCache::needs_size_update(const Request& request, const Reply& reply,
+                                            RequestQueue& requests) {
+  const auto* body = std::get_if<fuse_attr_out>(&reply.body);
+  if (body == nullptr || !S_ISREG(body->attr.mode)) {
+    return false;
+  }
+  const KernelInodeId inode = request.header.nodeid;
+  if (sizes_.is_updating(inode)) {
+    return true;
+  }
+  if (request.header.opcode != FUSE_GETATTR || !sizes_.needs_update(inode, body->attr.size)) {
+    return false;
+  }
+  const auto changes_size = [&](const PendingRequest& other) {
+    return other.header.nodeid == inode && other.state != RequestState::kAbandoned &&
+           (other.is_truncation() || other.header.opcode == FUSE_FALLOCATE);
+  };
+  // The update makes the kernel discard the reply, which must not hide new permissions from a
+  // permission check. During a change of the size, the kernel discards it anyway.
+  return request.is_size_query() || attributes_.has_stored_permissions(inode, body->attr) ||
+         std::ranges::any_of(requests, changes_size);
+}
+
+Task<bool> KernelMetadataCache::update_size(const Request& request, Reply& reply) {
+  const KernelInodeId inode = request.header.nodeid;
+  if (sizes_.is_updating(inode)) {
+    co_await sizes_.wait_for_update(inode);
+    co_return request.header.opcode != FUSE_GETATTR;
+  }
+  attributes_.record_invalidation(inode);
+  reply.max_attribute_duration = 0s;  // The lock of the file can be revoked meanwhile.
+  co_return co_await sizes_.try_raise_size(request, std::get<fuse_attr_out>(reply.body).attr.size);
+}
+
+void KernelMetadataCache::record_reply(const PendingRequest& request, Reply& reply,
+                                       KernelInodeId inode) {
+  const fuse_attr* attributes = find_attributes(reply);
+  if (attributes != nullptr && find_entry(reply) != nullptr &&
+      table_.get_inode(inode).lookup_count == 1) {
+    attributes_.add_inode(inode, *attributes);
+    sizes_.add_inode(inode, attributes->size);
+    return;
+  }
+  sizes_.record_reply(request, reply, inode);
+  if (attributes != nullptr) {
+    attributes_.record_reply(inode, *attributes, request.arrival_time, loop_.get_time());
+    if (!attributes_.has_stored_attributes(inode)) {
+      reply.max_attribute_duration = 0s;
+    }
+  }
+}
+
+void KernelMetadataCache::erase_inode(KernelInodeId inode) {
+  policy_.erase_inode(inode);
+  attributes_.erase_inode(inode);
+  sizes_.erase_inode(inode);
+}
 
 void KernelMetadataCache::send_cacheable_reply(const Request& request, Reply& reply,
                                                KernelInodeId inode, TimePoint lease_expiry) {

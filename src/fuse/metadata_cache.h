@@ -3,19 +3,22 @@
 
 #include <memory>
 
+#include "fuse/attribute_tracker.h"
 #include "fuse/entry_cache_policy.h"
 #include "fuse/inode_table.h"
 #include "fuse/name_invalidator.h"
 #include "fuse/pause_guard.h"
 #include "fuse/reply_tracker.h"
-#include "fuse/request.h"
+#include "fuse/request_queue.h"
+#include "fuse/size_updater.h"
 
 namespace rollfs {
 
 class KernelMetadataCache {
  public:
   KernelMetadataCache(EventLoop& loop, FuseChannel channel, InodeTable& table,
-                      NameInvalidator& names, std::unique_ptr<PauseGuard> pause_guard);
+                      NameInvalidator& names, SizeUpdater& sizes,
+                      std::unique_ptr<PauseGuard> pause_guard);
 
   EntryCachePolicy& get_policy() { return policy_; }
 
@@ -23,9 +26,18 @@ class KernelMetadataCache {
   void observe_request(const Request& request) { replies_.observe_request(request.header.pid); }
   // Call before the reply to `request` is sent, whatever its result.
   void invalidate_changed_attributes(const Request& request);
+  // True if update_size() must precede `reply`. `requests` includes `request`.
+  bool needs_size_update(const Request& request, const Reply& reply, RequestQueue& requests);
+  // Returns false if `request`, then a GETATTR, must be executed again.
+  Task<bool> update_size(const Request& request, Reply& reply);
+  // Call before each successful `reply`, which describes `inode`, is sent.
+  void record_reply(const PendingRequest& request, Reply& reply, KernelInodeId inode);
   // Sends `reply`, which describes `inode`, with timeouts that end before `lease_expiry`.
   void send_cacheable_reply(const Request& request, Reply& reply, KernelInodeId inode,
                             TimePoint lease_expiry);
+
+  // Call when the kernel has forgotten `inode`.
+  void erase_inode(KernelInodeId inode);
 
   // Returns false if the kernel does not have `inode`, but may yet cache its attributes.
   bool invalidate_attributes(KernelInodeId inode);
@@ -48,7 +60,9 @@ class KernelMetadataCache {
   FuseChannel channel_;
   InodeTable& table_;
   NameInvalidator& names_;
+  SizeUpdater& sizes_;
   std::unique_ptr<PauseGuard> pause_guard_;
+  AttributeTracker attributes_;
   EntryCachePolicy policy_;
   ReplyTracker replies_;
   bool is_restricted_ = false;

@@ -78,6 +78,12 @@ struct Request {
     return header.opcode == FUSE_SETATTR &&
            (get_argument<fuse_setattr_in>().valid & FATTR_SIZE) != 0;
   }
+
+  // True for the GETATTR of an lseek(), as opposed to that of a stat() or a permission check.
+  [[nodiscard]] bool is_size_query() const {
+    return header.opcode == FUSE_GETATTR &&
+           (get_argument<fuse_getattr_in>().getattr_flags & FUSE_GETATTR_FH) != 0;
+  }
 };
 
 struct CreateReply {

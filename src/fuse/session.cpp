@@ -37,7 +37,8 @@ class KernelSession final : public FuseSession {
         page_writer_(loop_, channel, table_, twins_, pages_, options.max_twin_memory_size,
                      [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
         names_(loop_, channel, workers_, table_, options.max_inode_count),
-        metadata_cache_(loop_, channel, table_, names_, std::move(pause_guard)),
+        sizes_(loop_, channel, workers_, pages_),
+        metadata_cache_(loop_, channel, table_, names_, sizes_, std::move(pause_guard)),
         references_(loop_, table_, names_,
                     [this](KernelInodeId inode) { erase_inode_state(inode); }),
         file_locks_(loop_, channel, table_, std::move(processes), options.request_timeout),
@@ -397,6 +398,10 @@ class KernelSession final : public FuseSession {
         co_await page_writer_.wait_for_merges(*request);
       }
       Result<Reply> reply = co_await (*operations_.*execute)(*request);
+      if (reply && metadata_cache_.needs_size_update(*request, *reply, requests_) &&
+          !co_await metadata_cache_.update_size(*request, *reply)) {
+        continue;
+      }
       // The result may be returned once the lease is valid, because it was computed after the
       // request arrived. It may be cached only if this task has not been suspended since.
       bool is_current = has_lease();
@@ -443,7 +448,7 @@ class KernelSession final : public FuseSession {
     requests_.erase(request);
   }
 
-  void send_result(Request& request, Result<Reply>& result, bool is_current) {
+  void send_result(PendingRequest& request, Result<Reply>& result, bool is_current) {
     metadata_cache_.invalidate_changed_attributes(request);
     if (result && (request.header.opcode == FUSE_FSYNC || request.header.opcode == FUSE_FSYNCDIR)) {
       const uint64_t file_handle = request.get_argument<fuse_fsync_in>().fh;
@@ -471,6 +476,7 @@ class KernelSession final : public FuseSession {
       page_writer_.record_page_read(request, result->data);
     }
     pages_.end_request(request);
+    metadata_cache_.record_reply(request, *result, inode);
     if (is_current && (result->max_name_duration > 0s || result->max_attribute_duration > 0s)) {
       metadata_cache_.send_cacheable_reply(request, *result, inode, backend_->get_lease_expiry());
     } else {
@@ -500,7 +506,7 @@ class KernelSession final : public FuseSession {
   void erase_inode_state(KernelInodeId inode) {
     shared_state_.inodes_with_pages.erase(inode);
     page_writer_.erase_inode(inode);
-    metadata_cache_.get_policy().erase_inode(inode);
+    metadata_cache_.erase_inode(inode);
   }
 
   // Publishes the lease to the supervisor, and handles its lapse and its renewal.
@@ -582,6 +588,7 @@ class KernelSession final : public FuseSession {
   PageInvalidator pages_;
   PageWriter page_writer_;
   NameInvalidator names_;
+  SizeUpdater sizes_;
   KernelMetadataCache metadata_cache_;
   InodeReferences references_;
   FileLockHandler file_locks_;

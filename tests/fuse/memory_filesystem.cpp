@@ -213,6 +213,7 @@ Task<Result<uint64_t>> MemoryFilesystem::seek(InodeId id, uint64_t offset, SeekT
 }
 
 Task<Result<>> MemoryFilesystem::change_range(InodeId /*id*/, RangeChange /*change*/) {
+  co_await begin_call("change_range");
   co_return make_error(EOPNOTSUPP);
 }
 

@@ -1,0 +1,52 @@
+// Decides whether a reply may give a timeout to the attributes that it carries.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "base/units.h"
+#include "fuse/channel.h"
+
+namespace rollfs {
+
+// The kernel starts the timeout of a reply before it stores the attributes, and stat() reads both
+// without a lock. So attributes get a timeout only once the kernel has stored the same values from
+// an earlier reply. See journal/kernel-attributes.md.
+//
+// Of a directory, only the permissions are tracked: each path walk needs its timeout, and its times
+// can change with every request.
+class AttributeTracker {
+ public:
+  // Call for the reply from which the kernel creates `inode`.
+  void add_inode(KernelInodeId inode, const fuse_attr& attributes);
+  // Call for each later reply with attributes, whose request arrived at `arrival_time`.
+  void record_reply(KernelInodeId inode, const fuse_attr& attributes, TimePoint arrival_time,
+                    TimePoint now);
+  // Call if the kernel may discard the next reply.
+  void record_invalidation(KernelInodeId inode) { inodes_[inode].attribute_hash = 0; }
+  void erase_inode(KernelInodeId inode) { inodes_.erase(inode); }
+
+  // True if the kernel has stored the attributes of the last recorded reply.
+  [[nodiscard]] bool has_stored_attributes(KernelInodeId inode) const;
+  // True if the kernel has stored the mode, the owner and the group in `attributes`.
+  [[nodiscard]] bool has_stored_permissions(KernelInodeId inode, const fuse_attr& attributes) const;
+
+ private:
+  enum class Stage : uint8_t {
+    kSent,      // The kernel discards the reply if it created the request before the change.
+    kAccepted,  // A request that was created after the change has been answered.
+    kStored,    // The kernel has processed that reply.
+  };
+
+  struct InodeState {
+    size_t attribute_hash = 0;  // Of the last reply, as is `permission_hash`.
+    size_t permission_hash = 0;
+    TimePoint stage_start;
+    Stage stage = Stage::kSent;
+    bool has_stored_permissions = false;
+  };
+
+  // Lacks the inodes that only a previous daemon has described to the kernel.
+  boost::unordered_flat_map<KernelInodeId, InodeState> inodes_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,133 @@
+// The attributes that calls return while the kernel discards, limits or stores a reply.
+#include "fuse/attribute_tracker.h"
+#include "fuse/mounted_session.h"
+
+namespace rollfs {
+namespace {
+
+constexpr TimePoint kStart(1h);
+constexpr KernelInodeId kInode = 7;
+
+// Returns true if a reply at `time` may have a timeout.
+bool record_reply(AttributeTracker& tracker, const fuse_attr& attributes, Duration time) {
+  tracker.record_reply(kInode, attributes, kStart + time, kStart + time);
+  return tracker.has_stored_attributes(kInode);
+}
+
+TEST(AttributeTrackerTest, ChangedAttributesNeedAnAcceptedAndProcessedReply) {
+  AttributeTracker tracker;
+  fuse_attr attributes{.mode = S_IFREG | 0644};
+  tracker.add_inode(kInode, attributes);
+  EXPECT_TRUE(record_reply(tracker, attributes, 0s));
+  attributes.mtimensec = 1;
+  EXPECT_FALSE(record_reply(tracker, attributes, 0s));
+  EXPECT_TRUE(tracker.has_stored_permissions(kInode, attributes));
+  EXPECT_FALSE(record_reply(tracker, attributes, kMaxCallerDelay - 1ns));
+  EXPECT_FALSE(record_reply(tracker, attributes, 10s));
+  EXPECT_FALSE(record_reply(tracker, attributes, 10s + kMaxCallerDelay - 1ns));
+  EXPECT_TRUE(record_reply(tracker, attributes, 10s + kMaxCallerDelay));
+  tracker.record_invalidation(kInode);
+  EXPECT_FALSE(record_reply(tracker, attributes, 20s));
+}
+
+TEST(AttributeTrackerTest, DirectoryLosesItsTimeoutOnlyForNewPermissions) {
+  AttributeTracker tracker;
+  fuse_attr attributes{.mode = S_IFDIR | 0755};
+  EXPECT_TRUE(record_reply(tracker, attributes, 0s));
+  attributes.mtime = 1;
+  EXPECT_TRUE(record_reply(tracker, attributes, 0s));
+  attributes.uid = 1;
+  EXPECT_FALSE(record_reply(tracker, attributes, 0s));
+  EXPECT_FALSE(tracker.has_stored_permissions(kInode, attributes));
+}
+
+class AttributeCoherenceTest : public MountedSession {
+ protected:
+  void SetUp() override {
+    MountedSession::SetUp();
+    if (!IsSkipped()) {
+      id_ = create_remotely("file", "0123456789");
+      file_ = open_file("file");
+    }
+  }
+
+  void TearDown() override {
+    file_ = {};
+    MountedSession::TearDown();
+  }
+
+  void resize_remotely(size_t size, uint32_t permissions = 0666) {
+    call_on_loop([&] {
+      session_->invalidate_attributes(id_);
+      filesystem_.get_file("file").data.resize(size, 'x');
+      filesystem_.get_file("file").attributes.mode = S_IFREG | permissions;
+    });
+  }
+
+  void expect_remote_sizes() {
+    for (const off_t size : {20, 5, 0, 5000}) {
+      resize_remotely(size);
+      EXPECT_EQ(get_status(file_).st_size, size);
+      resize_remotely(size + 1);
+      EXPECT_EQ(std::filesystem::file_size(get_path("file")), size + 1);
+    }
+    resize_remotely(6000, 0600);
+    EXPECT_EQ(get_status(file_).st_size, 6000);
+  }
+
+  InodeId id_;
+  FileDescriptor file_;
+};
+
+TEST_F(AttributeCoherenceTest, StatDuringTruncateReturnsTheSizeOfRemoteChanges) {
+  auto result = start_blocked_call("set_attributes", [&] { return ::ftruncate(file_.get(), 3); });
+  expect_remote_sizes();
+  unblock_calls();
+  EXPECT_EQ(result.get(), 0);
+  EXPECT_EQ(::lseek(file_.get(), 0, SEEK_END), 3);
+}
+
+TEST_F(AttributeCoherenceTest, StatDuringFallocateReturnsTheSizeOfRemoteChanges) {
+  auto result =
+      start_blocked_call("change_range", [&] { return ::fallocate(file_.get(), 0, 0, 30); });
+  expect_remote_sizes();
+  unblock_calls();
+  result.wait();
+}
+
+// The first change leaves the kernel with an old size, and the invalidation of the second makes it
+// discard the reply.
+TEST_F(AttributeCoherenceTest, SeekToTheEndSeesGrowthAlthoughItsReplyIsDiscarded) {
+  const PrivateMapping mapping(file_, 1);
+  resize_remotely(20);
+  EXPECT_EQ(mapping.read_byte(0), '0');
+  auto offset =
+      start_blocked_call("get_attributes", [&] { return ::lseek(file_.get(), 0, SEEK_END); });
+  await_on_loop([&] { return session_->invalidate_pages(id_); });
+  resize_remotely(30);
+  unblock_calls();
+  EXPECT_EQ(offset.get(), 30);
+  EXPECT_EQ(mapping.read_byte(29), 'x');
+}
+
+TEST_F(AttributeCoherenceTest, PermissionCheckSeesAModeThatChangedTogetherWithTheSize) {
+  resize_remotely(20, 0777);
+  EXPECT_EQ(get_errno(::faccessat(file_.get(), "", X_OK, AT_EMPTY_PATH)), 0);
+  resize_remotely(30, 0666);
+  EXPECT_EQ(get_errno(::faccessat(file_.get(), "", X_OK, AT_EMPTY_PATH)), EACCES);
+}
+
+TEST_F(AttributeCoherenceTest, ReplyWithChangedAttributesHasNoTimeout) {
+  const auto is_cached = [&] {
+    const uint64_t count = get_request_count(FUSE_GETATTR);
+    EXPECT_EQ(get_status(file_).st_size, 5);
+    return get_request_count(FUSE_GETATTR) == count;
+  };
+  resize_remotely(5);
+  EXPECT_FALSE(is_cached());
+  EXPECT_FALSE(is_cached());
+  EXPECT_TRUE(wait_until(is_cached));
+}
+
+}  // namespace
+}  // namespace rollfs
