@@ -46,6 +46,8 @@ class PageWriter {
   // Returns when the stores written back so far to the files of `request` are merged or lost. For a
   // page READ, also frees memory for its twins.
   Task<> wait_for_merges(const Request& request);
+  // Returns when the stores written back so far to `inode` are merged or lost.
+  Task<> wait_for_inode(KernelInodeId inode);
   // Records a loss of stores, or of other changes that fsync covers.
   void set_error(KernelInodeId inode, int error_code);
   // Returns the error of the last loss, once to each descriptor that was open at the loss.
@@ -94,7 +96,6 @@ class PageWriter {
   void queue_page(KernelInodeId inode, uint64_t offset, ByteSpan data);
   void send_replies(MergeQueue& queue, uint64_t last_batch);
   void record_loss(KernelInodeId inode, const Error& error);
-  Task<> wait_for_inode(KernelInodeId inode);
   Task<> free_memory();
   Task<> merge_batches(KernelInodeId inode);
   Task<Result<>> merge_pages(InodeId id, const ChangedPages& pages);

@@ -1,31 +1,21 @@
 #include "fuse/process_scan.h"
 
-#include <fcntl.h>
 #include <linux/kcmp.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <map>
-#include <sstream>
 
 #include "base/parse.h"
+#include "fuse/process_files.h"
 
 namespace rollfs {
 namespace {
 
 using Path = std::filesystem::path;
-
-// Returns zeros on failure.
-struct statx get_cached_status(const Path& path) {
-  struct statx status{};
-  ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_SIZE, &status);
-  return status;
-}
 
 // A process can exit at any time, which ends the listing.
 std::vector<Path> list_directory(const Path& directory) {
@@ -55,27 +45,17 @@ std::map<RecordNumber, FileUse> scan_process(const Path& directory, pid_t proces
                                              const std::set<RecordNumber>& inode_numbers) {
   std::map<RecordNumber, FileUse> uses;
   for (const Path& link : list_file_links(directory, process_id)) {
-    const struct statx status = get_cached_status(link);
-    if (makedev(status.stx_dev_major, status.stx_dev_minor) == device &&
-        inode_numbers.contains(status.stx_ino)) {
+    const CachedStatus status = get_cached_status(link);
+    if (status.device == device &&
+        inode_numbers.contains(status.inode_number)) {
       std::error_code error;
-      uses[status.stx_ino] = {.path = std::filesystem::read_symlink(link, error),
-                              .size = status.stx_size};
+      uses[status.inode_number] = {.path = std::filesystem::read_symlink(link, error),
+                              .size = status.size};
     }
   }
-  // Each line is: addresses, permissions, offset, device, inode, path.
-  const std::string device_field = fmt::format(" {:02x}:{:02x} ", major(device), minor(device));
-  std::ifstream mappings(directory / "maps");
-  for (std::string line; std::getline(mappings, line);) {
-    const size_t index = line.find(device_field);
-    if (index == std::string::npos || index > line.find('/')) {
-      continue;
-    }
-    std::istringstream fields(line.substr(index + device_field.size()));
-    RecordNumber number = 0;
-    std::string path;
-    if (std::getline(fields >> number >> std::ws, path) && inode_numbers.contains(number)) {
-      uses.try_emplace(number, FileUse{.path = path});
+  for (FileMapping& mapping : list_file_mappings(directory, device)) {
+    if (inode_numbers.contains(mapping.inode_number)) {
+      uses.try_emplace(mapping.inode_number, FileUse{.path = std::move(mapping.path)});
     }
   }
   return uses;

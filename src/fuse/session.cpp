@@ -5,6 +5,7 @@
 #include "fuse/file_lock_handler.h"
 #include "fuse/init_responder.h"
 #include "fuse/inode_references.h"
+#include "fuse/mapped_read_writer.h"
 #include "fuse/metadata_cache.h"
 #include "fuse/name_invalidator.h"
 #include "fuse/operations.h"
@@ -36,6 +37,8 @@ class KernelSession final : public FuseSession {
                [this](KernelInodeId inode) { release_write_backs(inode); }),
         page_writer_(loop_, channel, table_, twins_, pages_, options.max_twin_memory_size,
                      [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
+        mapped_reads_(workers_, table_, pages_, page_writer_,
+                      [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
         names_(loop_, channel, workers_, table_, options.max_inode_count),
         sizes_(loop_, channel, workers_, pages_),
         metadata_cache_(loop_, channel, table_, names_, sizes_, std::move(pause_guard)),
@@ -141,6 +144,11 @@ class KernelSession final : public FuseSession {
     twins_.restore_state(reader);
     page_writer_.restore_state(reader);
     pages_.restore_state(reader);
+    for (const KernelInodeId inode : shared_state_.inodes_with_pages.list_inodes()) {
+      if (inode < table_.get_id_limit()) {
+        mapped_reads_.record_write_back(inode);  // The saved state does not say which had one.
+      }
+    }
     names_.restore_state(reader);
     TRY(file_locks_.restore_state(reader));
     return reader.get_status();
@@ -286,6 +294,9 @@ class KernelSession final : public FuseSession {
     if (opcode < request_counts_.size()) {
       ++request_counts_[opcode];
     }
+    if (request->is_write_back()) {
+      mapped_reads_.record_write_back(request->header.nodeid);
+    }
     if (mode_ == Mode::kDraining && request->is_write_back() &&
         !pages_.is_invalidating(request->header.nodeid)) {
       request->state = RequestState::kDeferred;
@@ -343,6 +354,7 @@ class KernelSession final : public FuseSession {
         --table_.get_inode(header.nodeid).open_count;
         page_writer_.remove_descriptor(header.nodeid,
                                        request.get_argument<fuse_release_in>().flags);
+        mapped_reads_.record_release(header.nodeid);
         [[fallthrough]];
       case FUSE_RELEASEDIR:
       case FUSE_DESTROY:
@@ -402,6 +414,12 @@ class KernelSession final : public FuseSession {
           !co_await metadata_cache_.update_size(*request, *reply)) {
         continue;
       }
+      if (reply && mapped_reads_.may_lose_data(*request)) {
+        const Result<> result = co_await mapped_reads_.write_data(*filesystem_, *request, reply->data);
+        if (!result) {
+          reply = Failure(result.error());
+        }
+      }
       // The result may be returned once the lease is valid, because it was computed after the
       // request arrived. It may be cached only if this task has not been suspended since.
       bool is_current = has_lease();
@@ -413,7 +431,8 @@ class KernelSession final : public FuseSession {
           (!is_current || pages_.is_invalidating(request->header.nodeid))) {
         count_probe("fuse.page_read_repeated");
         co_await pages_.wait_for_invalidation(request->header.nodeid);
-      } else if (request->state == RequestState::kRunning) {
+      } else if (request->state == RequestState::kRunning &&
+                 (is_current || !mapped_reads_.may_lose_data(*request))) {
         send_result(*request, reply, is_current);
         statistics_.record_result(request->header.opcode, reply,
                                   loop_.get_time() - request->arrival_time);
@@ -476,6 +495,7 @@ class KernelSession final : public FuseSession {
       page_writer_.record_page_read(request, result->data);
     }
     pages_.end_request(request);
+    mapped_reads_.record_reply(request);
     metadata_cache_.record_reply(request, *result, inode);
     if (is_current && (result->max_name_duration > 0s || result->max_attribute_duration > 0s)) {
       metadata_cache_.send_cacheable_reply(request, *result, inode, backend_->get_lease_expiry());
@@ -587,6 +607,7 @@ class KernelSession final : public FuseSession {
   PageTwins twins_;
   PageInvalidator pages_;
   PageWriter page_writer_;
+  MappedReadWriter mapped_reads_;
   NameInvalidator names_;
   SizeUpdater sizes_;
   KernelMetadataCache metadata_cache_;

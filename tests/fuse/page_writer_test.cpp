@@ -1,3 +1,4 @@
+#include <sys/uio.h>
 #include <sys/wait.h>
 
 #include "fuse/mounted_session.h"
@@ -75,6 +76,41 @@ TEST_F(PageWriterTest, RejoinReportsLostStoresOnceToEachDescriptor) {
   EXPECT_EQ(get_errno(::fsync(other_file.get())), EIO);
   EXPECT_EQ(get_errno(::fsync(open_file("file").get())), 0);
   EXPECT_EQ(read_remotely("file"), "....");
+}
+
+TEST_F(PageWriterTest, ReadIntoAMappingSurvivesAnInvalidation) {
+  create_remotely("source", "abcdef");
+  const InodeId id = create_remotely("target", "......");
+  const SharedMapping mapping(open_file("target"), 6);
+  mapping.store_text(1, "ss");
+  const FileDescriptor source = open_file("source");
+  ASSERT_EQ(::lseek(source.get(), 1, SEEK_SET), 1);
+  auto size = start_blocked_call("read", [&] { return ::read(source.get(), mapping.get_address() + 2, 9); });
+  await_on_loop([&] { return session_->invalidate_pages(id); });
+  call_on_loop([&] { filesystem_.get_file("target").data[0] = 'r'; });
+  unblock_calls();
+  EXPECT_EQ(size.get(), 5);
+  EXPECT_EQ(mapping.load_text(0, 6), "rsbcde");
+  EXPECT_EQ(mapping.synchronize(), 0);
+  EXPECT_EQ(read_remotely("target"), "rsbcde");
+}
+
+// The kernel itself drops the pages in mmap().
+TEST_F(PageWriterTest, VectoredReadIntoAMappingSurvivesAnotherMmap) {
+  create_remotely("source", "abcdefg");
+  create_remotely("target", "......");
+  const SharedMapping mapping(open_file("target"), 6);
+  mapping.store_text(2, "s");
+  const FileDescriptor source = open_file("source");
+  std::string text = "..";
+  const std::array buffers{iovec{mapping.get_address() + 4, 2}, iovec{text.data(), 2},
+                           iovec{mapping.get_address(), 2}};
+  auto size = start_blocked_call("read", [&] { return ::preadv(source.get(), buffers.data(), buffers.size(), 1); });
+  const SharedMapping other_mapping(open_file("target"), 6);
+  unblock_calls();
+  EXPECT_EQ(size.get(), 6);
+  EXPECT_EQ(text, "de");
+  EXPECT_EQ(mapping.load_text(0, 6), "fgs.bc");
 }
 
 TEST_F(PageWriterTest, ReadsIntoAMappingLargerThanTheTwinMemory) {
