@@ -37,6 +37,7 @@ void AttributeTracker::record_reply(KernelInodeId inode, const fuse_attr& attrib
     state = {.attribute_hash = hash,
              .permission_hash = hash_permissions(attributes),
              .stage_start = now,
+             .expiry = state.expiry,
              .has_stored_permissions = has_stored_permissions(inode, attributes)};
   } else if (state.stage != Stage::kStored && arrival_time >= state.stage_start + kMaxCallerDelay) {
     state.stage = state.stage == Stage::kSent ? Stage::kAccepted : Stage::kStored;

@@ -23,6 +23,9 @@ class AttributeTracker {
                     TimePoint now);
   // Call if the kernel may discard the next reply.
   void record_invalidation(KernelInodeId inode) { inodes_[inode].attribute_hash = 0; }
+  // The timeout that the kernel has for the attributes ends by `expiry`.
+  void set_expiry(KernelInodeId inode, TimePoint expiry) { inodes_[inode].expiry = expiry; }
+  [[nodiscard]] TimePoint get_expiry(KernelInodeId inode) const { return inodes_.at(inode).expiry; }
   void erase_inode(KernelInodeId inode) { inodes_.erase(inode); }
 
   // True if the kernel has stored the attributes of the last recorded reply.
@@ -41,6 +44,7 @@ class AttributeTracker {
     size_t attribute_hash = 0;  // Of the last reply, as is `permission_hash`.
     size_t permission_hash = 0;
     TimePoint stage_start;
+    TimePoint expiry;
     Stage stage = Stage::kSent;
     bool has_stored_permissions = false;
   };

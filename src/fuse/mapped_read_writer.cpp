@@ -50,7 +50,8 @@ Task<Result<>> MappedReadWriter::write_data(Filesystem& filesystem, const Pendin
       break;
     }
     count_probe("fuse.mapped_read_written");
-    const Buffer part = concatenate_buffers(data).slice(destination->data_offset, destination->size);
+    const Buffer part =
+        concatenate_buffers(data).slice(destination->data_offset, destination->size);
     CO_TRY(co_await write_to_file(filesystem, mapped_files_.at(destination->inode_number),
                                   destination->file_offset, part.get_span()));
     destinations.erase(destination);
@@ -65,7 +66,9 @@ Task<std::vector<ReadDestination>> MappedReadWriter::find_destinations(const Req
                          .offset = request.get_argument<fuse_read_in>().offset,
                          .size = size};
   const auto destinations = std::make_shared<std::vector<ReadDestination>>();
-  std::function<void()> find = [read, destinations] { *destinations = find_read_destinations(read); };
+  std::function<void()> find = [read, destinations] {
+    *destinations = find_read_destinations(read);
+  };
   const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job(std::move(find));
   co_await job->wait();
   co_return std::move(*destinations);

@@ -72,12 +72,29 @@ void KernelMetadataCache::record_reply(const PendingRequest& request, Reply& rep
     sizes_.add_inode(inode, attributes->size);
     return;
   }
-  sizes_.record_reply(request, reply, inode);
   if (attributes != nullptr) {
     attributes_.record_reply(inode, *attributes, request.arrival_time, loop_.get_time());
     if (!attributes_.has_stored_attributes(inode)) {
       reply.max_attribute_duration = 0s;
+      defer_storing(request, *attributes, inode);
     }
+  }
+  sizes_.record_reply(request, reply, inode);
+}
+
+// An invalidation suspends the timeout of the old attributes, and the kernel resumes it just before
+// it stores a reply, even one without a timeout. So until that timeout ends, an invalidation makes
+// the kernel discard the replies that only a stat() needs.
+void KernelMetadataCache::defer_storing(const Request& request, const fuse_attr& attributes,
+                                        KernelInodeId inode) {
+  if (sizes_.has_shrunk(inode, attributes.size) ||
+      !attributes_.has_stored_permissions(inode, attributes)) {
+    attributes_.set_expiry(inode, {});  // The kernel needs these for appends and permission checks.
+  } else if (request.header.opcode == FUSE_GETATTR && !request.is_size_query() &&
+             loop_.get_time() < attributes_.get_expiry(inode)) {
+    count_probe("fuse.attribute_reply_discarded");
+    channel_.invalidate_attributes(inode);
+    attributes_.record_invalidation(inode);
   }
 }
 
@@ -102,6 +119,7 @@ void KernelMetadataCache::send_cacheable_reply(const Request& request, Reply& re
       is_restricted && !names_directory ? 0s : std::min(reply.max_name_duration, max_timeout);
   if (attribute_timeout > 0s) {
     state.has_cached_attributes = true;
+    attributes_.set_expiry(inode, latest_start + attribute_timeout);
     if (state.is_directory) {
       replies_.add_reply(request.header.pid, inode, latest_start);
     }

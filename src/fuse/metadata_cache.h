@@ -54,6 +54,7 @@ class KernelMetadataCache {
   void inherit_replies();
 
  private:
+  void defer_storing(const Request& request, const fuse_attr& attributes, KernelInodeId inode);
   void record_cached_name(const Request& request, const fuse_entry_out& entry, TimePoint expiry);
 
   EventLoop& loop_;

@@ -46,11 +46,10 @@ std::map<RecordNumber, FileUse> scan_process(const Path& directory, pid_t proces
   std::map<RecordNumber, FileUse> uses;
   for (const Path& link : list_file_links(directory, process_id)) {
     const CachedStatus status = get_cached_status(link);
-    if (status.device == device &&
-        inode_numbers.contains(status.inode_number)) {
+    if (status.device == device && inode_numbers.contains(status.inode_number)) {
       std::error_code error;
       uses[status.inode_number] = {.path = std::filesystem::read_symlink(link, error),
-                              .size = status.size};
+                                   .size = status.size};
     }
   }
   for (FileMapping& mapping : list_file_mappings(directory, device)) {

@@ -106,10 +106,11 @@ std::vector<ReadDestination> find_read_destinations(const BlockedRead& read) {
       const uint64_t begin = std::max(mapping.begin_address, first_address);
       const uint64_t end = std::min(mapping.end_address, get_address(read.offset + read.size));
       if (begin < end && mapping.is_shared_and_writable) {
-        destinations.push_back({.data_offset = data_offset + (begin - first_address),
-                                .size = end - begin,
-                                .inode_number = mapping.inode_number,
-                                .file_offset = mapping.file_offset + (begin - mapping.begin_address)});
+        destinations.push_back(
+            {.data_offset = data_offset + (begin - first_address),
+             .size = end - begin,
+             .inode_number = mapping.inode_number,
+             .file_offset = mapping.file_offset + (begin - mapping.begin_address)});
       }
     }
     buffer_offset += buffer.iov_len;

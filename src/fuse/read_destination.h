@@ -25,8 +25,8 @@ struct ReadDestination {
   uint64_t file_offset = 0;
 };
 
-// Returns the parts of `read` that go to writable shared mappings of files on the same mount. Returns
-// none if the thread is in another system call, or if the caller may not trace it.
+// Returns the parts of `read` that go to writable shared mappings of files on the same mount.
+// Returns none if the thread is in another system call, or if the caller may not trace it.
 //
 // Blocks like list_file_mappings().
 std::vector<ReadDestination> find_read_destinations(const BlockedRead& read);

@@ -415,7 +415,8 @@ class KernelSession final : public FuseSession {
         continue;
       }
       if (reply && mapped_reads_.may_lose_data(*request)) {
-        const Result<> result = co_await mapped_reads_.write_data(*filesystem_, *request, reply->data);
+        const Result<> result =
+            co_await mapped_reads_.write_data(*filesystem_, *request, reply->data);
         if (!result) {
           reply = Failure(result.error());
         }

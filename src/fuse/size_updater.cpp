@@ -11,6 +11,7 @@ void SizeUpdater::record_reply(const Request& request, const Reply& reply, Kerne
   if (const fuse_attr* attributes = find_attributes(reply)) {
     InodeState& state = inodes_[inode];
     state.min_size = std::min(state.min_size, attributes->size);
+    state.last_size = attributes->size;
     if (opcode == FUSE_SETATTR) {
       state.setattr_size = attributes->size;
       state.setattr_deadline = loop_.get_time() + kMaxCallerDelay;
@@ -22,16 +23,23 @@ void SizeUpdater::record_reply(const Request& request, const Reply& reply, Kerne
       state.min_size = std::min(state.min_size, read.offset + size);
     }
   } else if (opcode == FUSE_WRITE) {
-    // This request and those below hold the inode's lock, so an earlier SETATTR has finished.
     const auto write = request.get_argument<fuse_write_in>();
+    record_extension(inode, write.offset + write.size);
     InodeState& state = inodes_[inode];
     state.min_size = std::max(state.min_size, write.offset + write.size);
-    state.setattr_deadline = {};
   } else if (opcode == FUSE_FALLOCATE) {
-    inodes_[inode].setattr_deadline = {};
+    const auto range = request.get_argument<fuse_fallocate_in>();
+    record_extension(inode, range.offset + range.length);
   } else if (opcode == FUSE_COPY_FILE_RANGE) {
-    inodes_[request.get_argument<fuse_copy_file_range_in>().nodeid_out].setattr_deadline = {};
+    const auto copy = request.get_argument<fuse_copy_file_range_in>();
+    record_extension(copy.nodeid_out, copy.off_out + std::get<fuse_write_out>(reply.body).size);
   }
+}
+
+void SizeUpdater::record_extension(KernelInodeId inode, uint64_t end) {
+  InodeState& state = inodes_[inode];
+  state.last_size = std::max(state.last_size, end);
+  state.setattr_deadline = {};
 }
 
 bool SizeUpdater::needs_update(KernelInodeId inode, uint64_t size) {

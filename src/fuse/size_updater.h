@@ -19,11 +19,16 @@ class SizeUpdater {
       : loop_(loop), channel_(channel), workers_(workers), pages_(pages) {}
 
   // Call for the reply from which the kernel creates `inode`.
-  void add_inode(KernelInodeId inode, uint64_t size) { inodes_[inode] = {.min_size = size}; }
+  void add_inode(KernelInodeId inode, uint64_t size) {
+    inodes_[inode] = {.min_size = size, .last_size = size};
+  }
   // Call for each later successful reply about `inode`.
   void record_reply(const Request& request, const Reply& reply, KernelInodeId inode);
   void erase_inode(KernelInodeId inode) { inodes_.erase(inode); }
 
+  [[nodiscard]] bool has_shrunk(KernelInodeId inode, uint64_t size) {
+    return size < inodes_[inode].last_size;
+  }
   // True if the cached size of the regular file `inode` may be below `size`.
   [[nodiscard]] bool needs_update(KernelInodeId inode, uint64_t size);
   // Raises the cached size of the file of the GETATTR `request` to `size`. If that changes it, the
@@ -39,7 +44,8 @@ class SizeUpdater {
 
  private:
   struct InodeState {
-    uint64_t min_size = 0;  // A lower bound of the cached size, once all replies are processed.
+    uint64_t min_size = 0;   // A lower bound of the cached size, once all replies are processed.
+    uint64_t last_size = 0;  // The cached size if the kernel has discarded no reply.
     // The size in the last SETATTR reply. The kernel stores it even after an invalidation, at the
     // latest by `setattr_deadline`.
     uint64_t setattr_size = 0;
@@ -47,6 +53,8 @@ class SizeUpdater {
     uint64_t updating_request_id = 0;  // Of the running update, which `min_size` includes, or 0.
   };
 
+  // For a request that holds the lock of `inode`, and can extend the cached size to `end`.
+  void record_extension(KernelInodeId inode, uint64_t end);
   Task<> wait_for_setattr(KernelInodeId inode, TimePoint deadline);
   Task<> run_update(KernelInodeId inode, uint64_t request_id, uint64_t size);
 

@@ -129,5 +129,27 @@ TEST_F(AttributeCoherenceTest, ReplyWithChangedAttributesHasNoTimeout) {
   EXPECT_TRUE(wait_until(is_cached));
 }
 
+TEST_F(AttributeCoherenceTest, KernelStoresNewTimesOnlyAfterTheOldTimeoutHasEnded) {
+  const auto get_stored_time = [&] {
+    struct statx status{};
+    EXPECT_EQ(::statx(file_.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MTIME, &status),
+              0);
+    return status.stx_mtime.tv_sec;
+  };
+  int64_t time = get_stored_time();
+  // Repeated in case this thread is delayed until the timeout has ended.
+  EXPECT_TRUE(wait_until([&] {
+    get_status(file_);
+    call_on_loop([&] {
+      session_->invalidate_attributes(id_);
+      filesystem_.get_file("file").attributes.modification_time.seconds = ++time;
+    });
+    EXPECT_EQ(get_status(file_).st_mtim.tv_sec, time);
+    const bool was_stored = get_stored_time() == time;
+    EXPECT_TRUE(wait_until([&] { return get_status(file_).st_mtim.tv_sec == get_stored_time(); }));
+    return !was_stored;
+  }));
+}
+
 }  // namespace
 }  // namespace rollfs

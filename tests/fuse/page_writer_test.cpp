@@ -85,7 +85,8 @@ TEST_F(PageWriterTest, ReadIntoAMappingSurvivesAnInvalidation) {
   mapping.store_text(1, "ss");
   const FileDescriptor source = open_file("source");
   ASSERT_EQ(::lseek(source.get(), 1, SEEK_SET), 1);
-  auto size = start_blocked_call("read", [&] { return ::read(source.get(), mapping.get_address() + 2, 9); });
+  auto size = start_blocked_call(
+      "read", [&] { return ::read(source.get(), mapping.get_address() + 2, 9); });
   await_on_loop([&] { return session_->invalidate_pages(id); });
   call_on_loop([&] { filesystem_.get_file("target").data[0] = 'r'; });
   unblock_calls();
@@ -105,7 +106,8 @@ TEST_F(PageWriterTest, VectoredReadIntoAMappingSurvivesAnotherMmap) {
   std::string text = "..";
   const std::array buffers{iovec{mapping.get_address() + 4, 2}, iovec{text.data(), 2},
                            iovec{mapping.get_address(), 2}};
-  auto size = start_blocked_call("read", [&] { return ::preadv(source.get(), buffers.data(), buffers.size(), 1); });
+  auto size = start_blocked_call(
+      "read", [&] { return ::preadv(source.get(), buffers.data(), buffers.size(), 1); });
   const SharedMapping other_mapping(open_file("target"), 6);
   unblock_calls();
   EXPECT_EQ(size.get(), 6);
