@@ -181,6 +181,12 @@ LockMode CachedLock::choose_target_mode() const {
   return target_mode;
 }
 
+bool CachedLock::can_downconvert(LockMode target_mode) const {
+  return phase_ == Phase::kStable && held_mode_ != target_mode &&
+         is_covering(held_mode_, target_mode) && is_covering(target_mode, guard_mode_) &&
+         waiters_.empty() && prefetch_mode_ == LockMode::kNull;
+}
+
 void CachedLock::begin_downconversion(LockMode target_mode) {
   phase_ = Phase::kHookPending;
   source_mode_ = held_mode_;

@@ -67,6 +67,8 @@ class CachedLock : public IdleListHook, public WorkListHook {
 
   // Serves local waiters, then decides on a downconversion if the guards permit one.
   void advance_state();
+  // True if no local user needs more than `target_mode`, which is below the held mode.
+  [[nodiscard]] bool can_downconvert(LockMode target_mode) const;
   void begin_downconversion(LockMode target_mode);
   // Returns the message for the master, or nothing if a grant arrived during the downconversion.
   std::optional<LockRelease> finish_downconversion();

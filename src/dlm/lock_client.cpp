@@ -164,6 +164,13 @@ void LockClient::release_when_idle(LockName name) {
   }
 }
 
+void LockClient::try_downconvert(LockName name, LockMode mode) {
+  if (CachedLock* lock = find_lock(name); lock != nullptr && lock->can_downconvert(mode)) {
+    lock->begin_downconversion(mode);
+    update_lock(*lock);
+  }
+}
+
 Task<Result<>> LockClient::release_all() {
   ++release_all_count_;
   const ScopeExit restore_limit([this] { --release_all_count_; });

@@ -32,6 +32,7 @@ class LockClient {
   LockGuard acquire_if_cached(LockName name, LockMode mode);
   void prefetch(LockName name, LockMode mode);
   void release_when_idle(LockName name);
+  void try_downconvert(LockName name, LockMode mode);
   Task<Result<>> release_all();
 
   void save_state(SnapshotWriter& writer) const;

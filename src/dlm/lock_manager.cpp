@@ -65,6 +65,9 @@ class ShardedLockManager final : public LockManager {
   }
   void prefetch(LockName name, LockMode mode) override { client_.prefetch(name, mode); }
   void release_when_idle(LockName name) override { client_.release_when_idle(name); }
+  void try_downconvert(LockName name, LockMode mode) override {
+    client_.try_downconvert(name, mode);
+  }
   Task<Result<>> release_all() override { return client_.release_all(); }
 
   [[nodiscard]] std::vector<LockWait> list_waits() const override { return client_.list_waits(); }

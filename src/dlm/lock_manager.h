@@ -136,6 +136,9 @@ class LockManager {
   virtual void prefetch(LockName name, LockMode mode) = 0;
   // Gives up the cached lock, unasked, at the first moment without a guard or a local waiter.
   virtual void release_when_idle(LockName name) = 0;
+  // Starts to lower the cached lock to `mode`, unasked. Does nothing if that would affect a guard
+  // or a pending acquisition, or if a downconversion is running.
+  virtual void try_downconvert(LockName name, LockMode mode) = 0;
   // Gives up every lock, before a clean leave. Waits for the remaining guards, but not for grants:
   // a prefetch or a cancelled acquisition can still add an unused lock, which the leave frees.
   virtual Task<Result<>> release_all() = 0;

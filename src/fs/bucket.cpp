@@ -50,6 +50,7 @@ void Bucket::begin_change() {
 void Bucket::put(BucketEntry entry) {
   begin_change();
   last_added_inode_ = entry.inode.number;
+  addition_time_ = volume_.get_loop().get_time();
   const size_t index = find_index(entry.hash, entry.name);
   if (index < entries_.size() && entries_[index].name == entry.name) {
     entries_[index] = std::move(entry);

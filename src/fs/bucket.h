@@ -57,6 +57,7 @@ class Bucket : public Serializable {
   uint64_t epoch_ = 0;  // The bucket epoch of the directory at the last use of the kBucket lock.
   bool is_contended_ = false;
   RecordNumber last_added_inode_ = 0;
+  std::optional<TimePoint> addition_time_;  // Set if the last use of the bucket added a name.
 };
 
 }  // namespace rollfs

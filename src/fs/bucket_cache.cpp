@@ -5,9 +5,11 @@
 
 namespace rollfs {
 
-BucketCache::BucketCache(Volume& volume, BlockPool& blocks, size_t capacity)
+BucketCache::BucketCache(Volume& volume, BlockPool& blocks, LockPredictor& predictor,
+                         size_t capacity)
     : volume_(volume),
       blocks_(blocks),
+      predictor_(predictor),
       capacity_(capacity),
       eviction_threshold_(capacity),
       tasks_(volume.get_loop()) {
@@ -39,7 +41,13 @@ std::optional<InodeId> BucketCache::guess_inode(RecordNumber number, uint64_t ha
 
 Task<Result<LockedBucket>> BucketCache::lock(Access access, RecordNumber number, LockMode mode) {
   LockedBucket locked;
+  if (const auto cached = buckets_.find(number); cached != buckets_.end()) {
+    cached->second->addition_time_.reset();
+  }
   if (!access.is_covered) {
+    for (auto& [pinned_number, pin] : pins_) {
+      pin.has_later_call |= pin.directory == access.directory;
+    }
     if (auto pin = pins_.extract(number)) {
       locked.guard = std::move(pin.mapped().guard);
       locked.pin_expiry = pin.mapped().latest_expiry;
@@ -222,8 +230,15 @@ void BucketCache::evict_covered_buckets(RecordNumber directory) {
 }
 
 void BucketCache::handle_conflict(LockName name, LockMode /*requested_mode*/) {
-  if (const std::shared_ptr<Bucket> bucket = find(name.number)) {
-    bucket->is_contended_ = true;
+  const std::shared_ptr<Bucket> bucket = find(name.number);
+  if (!bucket) {
+    return;
+  }
+  bucket->is_contended_ = true;
+  if (const auto pin = pins_.find(name.number);
+      pin != pins_.end() && bucket->addition_time_ && !pin->second.has_later_call) {
+    pin->second.expiry = std::min(pin->second.expiry, *bucket->addition_time_ + kMaxUnlinkDelay);
+    pins_changed_.notify_all();
   }
 }
 
@@ -236,11 +251,15 @@ Task<Result<>> BucketCache::prepare_downconversion(LockName name, LockMode grant
   if (bucket->coverage_ == Bucket::Coverage::kBucketLock) {
     bucket->serialize_if_dirty();
     // The node that asks for the bucket is often about to open the file that was just added.
-    if (const RecordNumber inode = std::exchange(bucket->last_added_inode_, 0);
-        inode != 0 && !volume_.log.is_at_home(bucket->sector_->get_offset())) {
+    const RecordNumber inode = std::exchange(bucket->last_added_inode_, 0);
+    if (inode != 0 && !volume_.log.is_at_home(bucket->sector_->get_offset())) {
       volume_.start_record_flush(inode);
     }
     CO_TRY(co_await volume_.flush_record(name.number));
+    if (const auto time = std::exchange(bucket->addition_time_, {});
+        time && bucket->is_contended_) {
+      predictor_.handle_bucket_revocation(inode, *time);
+    }
   }
   // An operation under the index lock may have taken the bucket over during the flush.
   if (bucket->coverage_ == Bucket::Coverage::kBucketLock) {

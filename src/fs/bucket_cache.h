@@ -5,6 +5,7 @@
 #include <set>
 
 #include "fs/bucket.h"
+#include "fs/lock_predictor.h"
 #include "fs/record_pool.h"
 
 namespace rollfs {
@@ -28,7 +29,7 @@ class BucketCache : private LockHooks {
     uint64_t epoch = 0;
   };
 
-  BucketCache(Volume& volume, BlockPool& blocks, size_t capacity);
+  BucketCache(Volume& volume, BlockPool& blocks, LockPredictor& predictor, size_t capacity);
 
   Task<Result<LockedBucket>> lock(Access access, RecordNumber number, LockMode mode);
   [[nodiscard]] bool is_current(RecordNumber number) const;
@@ -58,6 +59,9 @@ class BucketCache : private LockHooks {
 
  private:
   static constexpr Duration kPinIdleTimeout = 1ms;
+  // An unlink that queues behind no other call follows its create this soon. If none does, the node
+  // that asks for the bucket probably opens the file, and the creator waits for that.
+  static constexpr Duration kMaxUnlinkDelay = 400us;
   static constexpr Duration kMaxPinDuration = 5ms;
 
   struct Pin {
@@ -65,6 +69,7 @@ class BucketCache : private LockHooks {
     RecordNumber directory = 0;
     TimePoint latest_expiry;
     TimePoint expiry;
+    bool has_later_call = false;  // A call in `directory` has started since the pin.
   };
 
   void handle_conflict(LockName name, LockMode requested_mode) override;
@@ -85,6 +90,7 @@ class BucketCache : private LockHooks {
 
   Volume& volume_;
   BlockPool& blocks_;
+  LockPredictor& predictor_;
   size_t capacity_;
   size_t eviction_threshold_;
   boost::unordered_flat_map<RecordNumber, std::shared_ptr<Bucket>> buckets_;

@@ -27,7 +27,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
                 dependencies.locks,       dependencies.kernel_cache, log_,
                 dependencies.slot,        options.is_writeback},
         cache_(log_, options.cache_size - options.cache_size / 8),
-        buckets_(volume_, space_.get_blocks(),
+        buckets_(volume_, space_.get_blocks(), predictor_,
                  std::max<uint64_t>(options.cache_size / 8 / kBucketMemorySize, 16)),
         write_server_(services_, dependencies.transport),
         forwarder_(services_, dependencies.transport, write_server_,
@@ -161,6 +161,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   void drop_references(InodeId id, uint64_t count) override { references_.drop(id, count); }
 
+  void record_open(InodeId id) override { predictor_.handle_open(id.number); }
+
   Task<Result<Attributes>> get_attributes(InodeId id) override {
     return attributes_.get_attributes(id);
   }
@@ -253,7 +255,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
   DataCache cache_;
   InodeCache inodes_{volume_, space_.get_blocks(), space_.get_records(), cache_};
   ReferenceTable references_{volume_, inodes_};
-  FileData files_{volume_, table_, space_, cache_, inodes_, references_};
+  LockPredictor predictor_{volume_, inodes_};
+  FileData files_{volume_, table_, space_, cache_, inodes_, references_, predictor_};
   BucketCache buckets_;
   DirectoryCache directories_{volume_, space_, inodes_, references_, buckets_};
   DirectorySharing sharing_{volume_, space_, directories_};
@@ -262,7 +265,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   AttributeOperations attributes_{volume_, space_, inodes_, files_, directories_, sharing_};
   XattrOperations xattrs_{volume_, space_, inodes_};
   NameResolver resolver_{volume_,      inodes_,  references_, buckets_,
-                         directories_, sharing_, attributes_};
+                         directories_, sharing_, attributes_, predictor_};
   NamespaceServices services_{volume_,  space_,       inodes_,  references_, files_,
                               buckets_, directories_, sharing_, orphans_,    resolver_};
   WriteServer write_server_;

@@ -10,6 +10,9 @@
 namespace rollfs {
 namespace {
 
+// The longest time from the read of a read-modify-write to its write.
+constexpr Duration kMaxModifyDuration = 50ms;
+
 uint64_t to_block_count(uint64_t size) { return divide_rounding_up(size, kBlockSize); }
 
 // Removes `head_size` bytes from the start of `buffers`, and keeps `size` bytes of the rest.
@@ -36,13 +39,14 @@ void clear_privileges(InodeFields& fields) {
 }
 
 FileData::FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCache& cache,
-                   InodeCache& inodes, ReferenceTable& references)
+                   InodeCache& inodes, ReferenceTable& references, LockPredictor& predictor)
     : volume_(volume),
       table_(table),
       space_(space),
       cache_(cache),
       inodes_(inodes),
       references_(references),
+      predictor_(predictor),
       read_ahead_(volume, cache.get_capacity(), std::bind_front(&FileData::read_blocks, this)) {
   volume.set_hooks(LockType::kInode, *this);
 }
@@ -50,6 +54,7 @@ FileData::FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCa
 Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode granted_mode,
                                                 LockMode target_mode, LockValue& value) {
   if (const std::shared_ptr<Inode> inode = inodes_.find(name.number)) {
+    predictor_.handle_downconversion(*inode);
     CO_TRY(co_await write_back(*inode));
     inode->serialize_if_dirty();
     inode->was_written_under_grant = false;
@@ -105,6 +110,9 @@ Task<Result<BufferList>> FileData::read(InodeId id, uint64_t offset, size_t size
     count_probe("fs.hole_finished_by_reader");
     inode = {};
     inode = CO_TRY(co_await lock_with_exact_extents(id));
+  }
+  if (!inode->first_read_time) {
+    inode->first_read_time = volume_.get_loop().get_time();
   }
   const uint64_t file_size = inode->get_fields().size;
   if (offset >= file_size || size == 0) {
@@ -268,6 +276,8 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
     clear_privileges(fields);
   }
   inode.last_write_time = volume_.get_loop().get_time();
+  inode.is_read_modify_write |=
+      inode.first_read_time && inode.last_write_time < *inode.first_read_time + kMaxModifyDuration;
   inode.forwarding_slot.reset();
   co_return true;
 }

@@ -2,6 +2,7 @@
 // lock moves to another node.
 #pragma once
 
+#include "fs/lock_predictor.h"
 #include "fs/read_ahead.h"
 #include "fs/reference_table.h"
 #include "fs/space_manager.h"
@@ -15,7 +16,7 @@ void clear_privileges(InodeFields& fields);
 class FileData : private LockHooks {
  public:
   FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCache& cache,
-           InodeCache& inodes, ReferenceTable& references);
+           InodeCache& inodes, ReferenceTable& references, LockPredictor& predictor);
 
   Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size);
   Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options);
@@ -89,6 +90,7 @@ class FileData : private LockHooks {
   DataCache& cache_;
   InodeCache& inodes_;
   ReferenceTable& references_;
+  LockPredictor& predictor_;
   // The kTruncation entries of the truncations that are in progress here, by inode number.
   boost::unordered_flat_map<RecordNumber, TablePosition> truncations_;
   ReadAhead read_ahead_;

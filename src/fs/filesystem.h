@@ -156,6 +156,8 @@ class Filesystem {
   // Adds a reference without a name, after a rejoin. Fails with ESTALE if the file was freed.
   virtual Task<Result<>> add_reference(InodeId id) = 0;
   virtual void drop_references(InodeId id, uint64_t count) = 0;
+  // A hint that the caller has finished the permission check of an open.
+  virtual void record_open(InodeId /*id*/) {}
 
   virtual Task<Result<Attributes>> get_attributes(InodeId id) = 0;
   virtual Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) = 0;

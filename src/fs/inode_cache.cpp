@@ -1,5 +1,7 @@
 #include "fs/inode_cache.h"
 
+#include "base/probe.h"
+
 namespace rollfs {
 namespace {
 
@@ -34,14 +36,32 @@ void Inode::serialize() {
                             encode_inode(fields_, extents.serialize()));
 }
 
+// Nodes that take turns to read and write a file request EX at once, which saves the conversion.
+Task<Result<LockGuard>> InodeCache::acquire_lock(RecordNumber number, LockMode mode) {
+  if (updated_inodes_.contains(number)) {
+    count_probe("fs.write_after_read_predicted");
+    updated_inodes_.erase(number);
+    volume_.locks.prefetch(make_lock_name(LockType::kInode, number), LockMode::kExclusive);
+  }
+  return volume_.lock(LockType::kInode, number, mode);
+}
+
+void InodeCache::evict(RecordNumber number) {
+  if (const std::shared_ptr<Inode> inode = find(number); inode && inode->is_read_modify_write) {
+    updated_inodes_.insert(number);
+  }
+  inodes_.erase(number);
+}
+
 Task<Result<LockedInode>> InodeCache::lock(InodeId id, LockMode mode) {
   CO_TRY(reject_placeholder(id));
   LockedInode locked;
-  locked.guard = CO_TRY(co_await volume_.lock(LockType::kInode, id.number, mode));
+  locked.guard = CO_TRY(co_await acquire_lock(id.number, mode));
   locked.inode = find(id.number);
   if (!locked.inode || locked->get_id() != id) {
     locked.inode = CO_TRY(co_await find_or_load(id, locked.guard));
   }
+  locked->handoff_state = HandoffState::kNone;
   if (mode == LockMode::kExclusive) {
     locked.guard.set_value({});  // The caller may change the inode, or free it.
   }
@@ -112,8 +132,7 @@ Task<Result<InodeFields>> InodeCache::read_fields(InodeId id) {
 
 Task<Result<InodeFields>> InodeCache::read_stat_fields(InodeId id) {
   CO_TRY(reject_placeholder(id));
-  const LockGuard guard =
-      CO_TRY(co_await volume_.lock(LockType::kInode, id.number, LockMode::kProtectedRead));
+  const LockGuard guard = CO_TRY(co_await acquire_lock(id.number, LockMode::kProtectedRead));
   if (!contains(id.number)) {
     const std::optional<InodeValue> value = decode_value(guard);
     if (value && !value->is_complete && value->record.fields.generation == id.generation) {
@@ -141,7 +160,7 @@ void InodeCache::destroy(Inode& inode) {
   // A free record has no content, so a file that lives between two commits leaves no net change.
   volume_.log.update_sector(inode.sector_, MetadataType::kFreeRecord, {});
   records_.free(inode.number_, inode.sector_);
-  evict(inode.get_id().number);
+  inodes_.erase(inode.get_id().number);
 }
 
 std::shared_ptr<Inode> InodeCache::find(RecordNumber number) const {

@@ -5,6 +5,7 @@
 
 #include "format/inode.h"
 #include "fs/data_cache.h"
+#include "fs/expiring_set.h"
 #include "fs/extent_tree.h"
 #include "fs/inode_value.h"
 #include "fs/record_pool.h"
@@ -23,6 +24,15 @@ struct SequentialRead {
   uint64_t first_block = 0;
   uint64_t next_offset = 0;
   uint64_t requested_end = 0;  // The block up to which read-ahead has been started.
+};
+
+// The last event in the move of a new file between two nodes. Any use of the inode resets it.
+enum class HandoffState : uint8_t {
+  kNone,
+  kNameExposed,    // Another node has taken the bucket with its new name.
+  kLookedUp,       // This node has found it empty,
+  kOpened,         // and has then opened it.
+  kReleaseAtOpen,  // As kLookedUp, but the open gives up the lock.
 };
 
 class Inode : public Serializable {
@@ -48,6 +58,10 @@ class Inode : public Serializable {
   bool was_written_under_grant = false;  // Since this node last obtained the lock in EX.
   TimePoint last_write_time = TimePoint::min();
   std::optional<SlotIndex> forwarding_slot;  // The sender of the last write, if it was forwarded.
+  HandoffState handoff_state = HandoffState::kNone;
+  TimePoint handoff_time;
+  std::optional<TimePoint> first_read_time;
+  bool is_read_modify_write = false;  // A write has closely followed the first read.
 
  private:
   friend class InodeCache;
@@ -91,12 +105,16 @@ class InodeCache {
   // Returns null if the inode is not cached.
   [[nodiscard]] std::shared_ptr<Inode> find(RecordNumber number) const;
   [[nodiscard]] bool contains(RecordNumber number) const { return inodes_.contains(number); }
-  void evict(RecordNumber number) { inodes_.erase(number); }
+  // Call it when this node gives up the kInode lock.
+  void evict(RecordNumber number);
   // Returns the inodes with a change of their data that has returned and is not durable.
   [[nodiscard]] std::vector<std::shared_ptr<Inode>> list_inodes_with_unwritten_data() const;
   [[nodiscard]] size_t get_count() const { return inodes_.size(); }
 
  private:
+  static constexpr Duration kUpdateHintDuration = 1s;
+
+  Task<Result<LockGuard>> acquire_lock(RecordNumber number, LockMode mode);
   // `guard` is on the kInode lock. Fails with ESTALE if the record does not hold that inode.
   Task<Result<std::shared_ptr<Inode>>> find_or_load(InodeId id, const LockGuard& guard);
   [[nodiscard]] std::optional<InodeValue> decode_value(const LockGuard& guard) const;
@@ -107,6 +125,8 @@ class InodeCache {
   RecordPool& records_;
   DataCache& cache_;
   boost::unordered_flat_map<RecordNumber, std::shared_ptr<Inode>> inodes_;
+  // The evicted inodes whose last use here was a read-modify-write.
+  ExpiringSet updated_inodes_{volume_.get_loop(), kUpdateHintDuration};
 };
 
 }  // namespace rollfs

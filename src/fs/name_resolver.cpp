@@ -46,14 +46,16 @@ Result<uint64_t> check_and_hash_name(std::string_view name, const Superblock& su
 
 NameResolver::NameResolver(Volume& volume, InodeCache& inodes, ReferenceTable& references,
                            BucketCache& buckets, DirectoryCache& directories,
-                           DirectorySharing& sharing, AttributeOperations& attributes)
+                           DirectorySharing& sharing, AttributeOperations& attributes,
+                           LockPredictor& predictor)
     : volume_(volume),
       inodes_(inodes),
       references_(references),
       buckets_(buckets),
       directories_(directories),
       sharing_(sharing),
-      attributes_(attributes) {
+      attributes_(attributes),
+      predictor_(predictor) {
   volume.set_hooks(LockType::kDirectoryName, *this);
 }
 
@@ -80,8 +82,12 @@ Task<Result<Entry>> NameResolver::lookup(InodeId parent, std::string_view name) 
     if (S_ISDIR(found.file_type) && !directories_.find(found.id.number)) {
       co_await directories_.preload(found.id);
     }
+    const bool is_first_lookup = !references_.find(found.id.number);
     const Result<Attributes> attributes = co_await reference_linked_inode(found.id);
     if (attributes) {
+      if (is_first_lookup) {
+        predictor_.handle_first_lookup(found.id.number, found.bucket);
+      }
       co_return Entry{*attributes, static_cast<bool>(found.name_guard)};
     }
     if (attributes.error().code == kErrorCorrupt) {
@@ -116,7 +122,8 @@ Task<Result<NameResolver::FoundEntry>> NameResolver::find_entry(InodeId parent,
     buckets_.pin(std::move(bucket));
     co_return make_error(ENOENT);
   }
-  FoundEntry found{.id = entry->inode, .file_type = entry->file_type};
+  FoundEntry found{
+      .id = entry->inode, .file_type = entry->file_type, .bucket = bucket->get_number()};
   if (S_ISDIR(entry->file_type)) {
     // A renamer holds this lock while it waits for the bucket, so a lookup must not wait for it.
     const LockName lock_name = make_lock_name(LockType::kDirectoryName, found.id.number);

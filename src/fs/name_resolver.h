@@ -13,7 +13,7 @@ class NameResolver : private LockHooks {
  public:
   NameResolver(Volume& volume, InodeCache& inodes, ReferenceTable& references, BucketCache& buckets,
                DirectoryCache& directories, DirectorySharing& sharing,
-               AttributeOperations& attributes);
+               AttributeOperations& attributes, LockPredictor& predictor);
 
   Task<Result<Entry>> lookup(InodeId parent, std::string_view name);
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
@@ -25,6 +25,7 @@ class NameResolver : private LockHooks {
   struct FoundEntry {
     InodeId id;
     uint32_t file_type = 0;
+    RecordNumber bucket = 0;
     LockGuard name_guard;  // Held if the kernel may cache the name.
   };
 
@@ -41,6 +42,7 @@ class NameResolver : private LockHooks {
   DirectoryCache& directories_;
   DirectorySharing& sharing_;
   AttributeOperations& attributes_;
+  LockPredictor& predictor_;
   StatAhead stat_ahead_{volume_, inodes_};
 };
 

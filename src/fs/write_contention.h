@@ -1,10 +1,7 @@
 // The files that other nodes write at the same time as this one.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
-#include "format/file_types.h"
-#include "runtime/event_loop.h"
+#include "fs/expiring_set.h"
 
 namespace rollfs {
 
@@ -15,16 +12,9 @@ class WriteContention {
   static constexpr Duration kMaxRevocationDelay = 100ms;
   static constexpr Duration kMarkDuration = 1s;
 
-  explicit WriteContention(EventLoop& loop) : loop_(loop) {}
+  explicit WriteContention(EventLoop& loop) : loop_(loop), files_(loop, kMarkDuration) {}
 
-  void mark_file(RecordNumber number) {
-    const TimePoint now = loop_.get_time();
-    if (now >= next_sweep_time_) {
-      erase_if(expiry_times_, [&](const auto& entry) { return entry.second <= now; });
-      next_sweep_time_ = now + kMarkDuration;
-    }
-    expiry_times_[number] = now + kMarkDuration;
-  }
+  void mark_file(RecordNumber number) { files_.insert(number); }
 
   // Call it when this node gives up the lock of a file completely.
   void record_revocation(RecordNumber number, TimePoint last_write_time) {
@@ -33,17 +23,13 @@ class WriteContention {
     }
   }
 
-  void clear_mark(RecordNumber number) { expiry_times_.erase(number); }
+  void clear_mark(RecordNumber number) { files_.erase(number); }
 
-  [[nodiscard]] bool is_contended(RecordNumber number) const {
-    const auto entry = expiry_times_.find(number);
-    return entry != expiry_times_.end() && loop_.get_time() < entry->second;
-  }
+  [[nodiscard]] bool is_contended(RecordNumber number) const { return files_.contains(number); }
 
  private:
   EventLoop& loop_;
-  boost::unordered_flat_map<RecordNumber, TimePoint> expiry_times_;
-  TimePoint next_sweep_time_;
+  ExpiringSet files_;
 };
 
 }  // namespace rollfs

@@ -83,7 +83,8 @@ Task<Result<Reply>> Operations::read_symlink(Request& request) {
 }
 
 Task<Result<Reply>> Operations::open(Request& request) {
-  CO_TRY(resolve_inode(request.header.nodeid));
+  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
+  filesystem_.record_open(id);
   co_return Reply{.body = make_open_reply(request.header.nodeid)};
 }
 

@@ -57,6 +57,21 @@ TEST_F(LockManagerTest, MovesAnUncontendedValueInThreeMessages) {
   }
 }
 
+TEST_F(LockManagerTest, DownconvertsUnaskedOnlyToAModeThatCoversItsGuards) {
+  Acquisition& acquisition = acquire_lock(1, kEx);
+  acquisition.get_guard().set_value(make_lock_value(1));
+  take_messages();
+  get_manager(1).try_downconvert(kLock, kPr);
+  acquisition.get_guard().downgrade(kPr);
+  get_manager(1).try_downconvert(kLock, kNl);
+  run_until_idle();
+  EXPECT_THAT(take_messages(), IsEmpty());
+
+  get_manager(1).try_downconvert(kLock, kPr);
+  run_until_idle();
+  EXPECT_THAT(take_messages(), ElementsAre(LockRelease{kLock, kEx, kPr, make_lock_value(1)}));
+}
+
 TEST_F(LockManagerTest, GrantsInArrivalOrderAndPiggybacksCallbacks) {
   Acquisition& reader = acquire_lock(0, kPr);
   Acquisition& writer = acquire_lock(1, kEx);

@@ -189,6 +189,9 @@ class RandomUser final : public LockHooks {
       if (generate_below(10) == 0) {
         node_.get_manager().prefetch({kLockType, generate_below(kLockCount)}, generate_mode());
       }
+      if (index % 8 == 7) {
+        node_.get_manager().try_downconvert({kLockType, index / 8 % kLockCount}, kPr);
+      }
       const Duration timeout = generate_below(5) == 0 ? 1us * generate_below(3000) : Duration(1h);
       const Result<> result = co_await run_with_timeout(node_.get_loop(), timeout, use_lock(0));
       EXPECT_TRUE(result || result.error().code == ETIMEDOUT);

@@ -71,6 +71,7 @@ Task<std::optional<Handle>> RecordingClient::record_entry_call(Operation operati
   }
   const Handle file{entry->attributes.id, entry->attributes.user_id, operation.partition};
   recorded.result_token = file.token;
+  mount_.record_open(file.id);
   check_identity(recorded, file, entry->attributes);
   if (recorded.kind == kOpenOrCreate && entry->was_created != (file.token == recorded.token)) {
     workload_.report_violation("was_created is wrong in " + recorded.to_string());

@@ -68,6 +68,11 @@ class SimulatedMount : public MountFrontend, public Filesystem {
   }
   Task<Result<>> add_reference(InodeId id) override;
   void drop_references(InodeId id, uint64_t count) override;
+  void record_open(InodeId id) override {
+    if (is_serving_ && !is_paused_) {
+      filesystem_->record_open(id);
+    }
+  }
   Task<Result<Attributes>> get_attributes(InodeId id) override;
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) override;
   [[nodiscard]] bool has_acls() const override { return filesystem_->has_acls(); }

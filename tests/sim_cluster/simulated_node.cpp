@@ -132,7 +132,9 @@ Result<InodeId> SimulatedNode::create_file(std::string_view path) {
 
 Result<InodeId> SimulatedNode::open_file(std::string_view path) {
   ScopedReference file = TRY(resolve_path(path));
-  return file.release();
+  const InodeId id = file.release();
+  mount_->record_open(id);
+  return id;
 }
 
 void SimulatedNode::close_file(InodeId id) { mount_->drop_references(id, 1); }
