@@ -171,6 +171,13 @@ void LockClient::try_downconvert(LockName name, LockMode mode) {
   }
 }
 
+void LockClient::set_cached_lock_limit(size_t count) {
+  cached_lock_limit_ = std::min(count, options_.max_cached_lock_count);
+  if (is_eviction_due()) {
+    work_added_.notify_all();
+  }
+}
+
 Task<Result<>> LockClient::release_all() {
   ++release_all_count_;
   const ScopeExit restore_limit([this] { --release_all_count_; });
@@ -315,9 +322,9 @@ Task<> LockClient::run_worker() {
 
 bool LockClient::is_eviction_due() const {
   const size_t running_count = downconversions_.get_task_count();
-  const bool is_over_limit = release_all_count_ > 0 ||
-                             (held_lock_count_ > options_.max_cached_lock_count + running_count &&
-                              idle_lock_count_ > options_.max_cached_lock_count / 4);
+  const bool is_over_limit =
+      release_all_count_ > 0 || (held_lock_count_ > cached_lock_limit_ + running_count &&
+                                 idle_lock_count_ > cached_lock_limit_ / 4);
   return is_over_limit && !idle_locks_.empty() && running_count < kMaxEvictionConcurrency;
 }
 

@@ -33,6 +33,7 @@ class LockClient {
   void prefetch(LockName name, LockMode mode);
   void release_when_idle(LockName name);
   void try_downconvert(LockName name, LockMode mode);
+  void set_cached_lock_limit(size_t count);
   Task<Result<>> release_all();
 
   void save_state(SnapshotWriter& writer) const;
@@ -91,6 +92,7 @@ class LockClient {
   // Indexed by the hash of the name. A hit saves the three CPU cache misses of a table lookup.
   mutable std::array<CachedLock*, 256> recent_locks_{};
   IntrusiveList<ListedWait> waits_;
+  size_t cached_lock_limit_ = options_.max_cached_lock_count;
   size_t held_lock_count_ = 0;
   size_t idle_lock_count_ = 0;
   size_t failed_lock_count_ = 0;

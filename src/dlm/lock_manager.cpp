@@ -68,6 +68,7 @@ class ShardedLockManager final : public LockManager {
   void try_downconvert(LockName name, LockMode mode) override {
     client_.try_downconvert(name, mode);
   }
+  void set_cached_lock_limit(size_t count) override { client_.set_cached_lock_limit(count); }
   Task<Result<>> release_all() override { return client_.release_all(); }
 
   [[nodiscard]] std::vector<LockWait> list_waits() const override { return client_.list_waits(); }

@@ -139,6 +139,8 @@ class LockManager {
   // Starts to lower the cached lock to `mode`, unasked. Does nothing if that would affect a guard
   // or a pending acquisition, or if a downconversion is running.
   virtual void try_downconvert(LockName name, LockMode mode) = 0;
+  // Replaces LockManagerOptions::max_cached_lock_count with `count`, if that is less.
+  virtual void set_cached_lock_limit(size_t count) = 0;
   // Gives up every lock, before a clean leave. Waits for the remaining guards, but not for grants:
   // a prefetch or a cancelled acquisition can still add an unused lock, which the leave frees.
   virtual Task<Result<>> release_all() = 0;

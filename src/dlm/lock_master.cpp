@@ -20,6 +20,7 @@ void LockMaster::apply_view(const View* previous_view) {
       for (const auto& resource : shard->resources) {
         remove_from_retained(*resource);
       }
+      resource_count_ -= shard->resources.size();
       shard.reset();
     }
     if (is_master && !shard) {
@@ -100,14 +101,6 @@ LockInspection LockMaster::inspect_lock(LockName name) const {
     inspection.holders = (*resource)->list_holders();
   }
   return inspection;
-}
-
-size_t LockMaster::get_resource_count() const {
-  size_t resource_count = 0;
-  for (const auto& shard : shards_) {
-    resource_count += shard ? shard->resources.size() : 0;
-  }
-  return resource_count;
 }
 
 std::unique_ptr<LockMaster::Shard> LockMaster::create_shard(uint64_t epoch) const {
@@ -246,6 +239,7 @@ LockResource& LockMaster::open_resource(Shard& shard, LockName name) {
   auto entry = shard.resources.find(name);
   if (entry == shard.resources.end()) {
     entry = shard.resources.insert(std::make_unique<LockResource>(name)).first;
+    ++resource_count_;
   }
   remove_from_retained(**entry);
   return **entry;
@@ -266,7 +260,7 @@ void LockMaster::retain_or_erase_if_unused(Shard& shard, LockResource& resource)
     retained_.push_back(resource);
     ++retained_count_;
   } else {
-    shard.resources.erase(resource.get_name());
+    resource_count_ -= shard.resources.erase(resource.get_name());
   }
 }
 
@@ -281,7 +275,7 @@ void LockMaster::trim_retained_values(size_t max_count) {
   while (retained_count_ > max_count) {
     const LockName name = retained_.front().get_name();
     remove_from_retained(retained_.front());
-    shards_[get_shard_index(name)]->resources.erase(name);
+    resource_count_ -= shards_[get_shard_index(name)]->resources.erase(name);
   }
 }
 

@@ -26,7 +26,7 @@ class LockMaster {
   // Ignores the parts of `report` whose shards have moved since `shard_epoch`.
   Result<> handle_report(NodeId sender, uint64_t shard_epoch, const LockReport& report);
 
-  [[nodiscard]] size_t get_resource_count() const;
+  [[nodiscard]] size_t get_resource_count() const { return resource_count_; }
   // The result is empty unless this node masters the lock.
   [[nodiscard]] LockInspection inspect_lock(LockName name) const;
 
@@ -72,6 +72,7 @@ class LockMaster {
   // The unused resources with a nonzero value, least recently used first.
   IntrusiveList<LockResource> retained_;
   size_t retained_count_ = 0;
+  size_t resource_count_ = 0;
   std::array<std::unique_ptr<Shard>, kShardCount> shards_;  // Null unless mastered here.
   TaskScope sweep_task_;
 };

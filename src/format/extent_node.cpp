@@ -33,6 +33,9 @@ size_t get_extent_capacity(size_t size) {
 }
 
 void append_extent_node(Bytes& output, const ExtentNode& node) {
+  // The output stays cached with its inode, so its capacity must not double.
+  output.reserve(output.size() + sizeof(DiskNodeHeader) +
+                 (node.extents.size() * sizeof(DiskExtent)));
   append_packed(output, DiskNodeHeader{node.level, static_cast<uint16_t>(node.extents.size())});
   for (const Extent& extent : node.extents) {
     append_packed(output, DiskExtent{extent.key, extent.length, extent.value});

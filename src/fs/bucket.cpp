@@ -29,8 +29,16 @@ bool Bucket::has_capacity_for(std::string_view name) const {
   return encoded_size_ + get_encoded_entry_size(name) <= kMaxBucketSize;
 }
 
+uint64_t Bucket::estimate_memory_size() const {
+  constexpr uint64_t kTableEntriesSize = 200;
+  // A long name has an allocation of its own, and a small bucket has its entries in the sector too.
+  return sizeof(Bucket) + sizeof(Sector) + kTableEntriesSize +
+         (entries_.capacity() * sizeof(BucketEntry)) + encoded_size_;
+}
+
 void Bucket::set_entries(std::vector<BucketEntry> entries) {
   entries_ = std::move(entries);
+  entries_.shrink_to_fit();
   encoded_size_ = 0;
   for (const BucketEntry& entry : entries_) {
     encoded_size_ += get_encoded_entry_size(entry.name);

@@ -39,6 +39,7 @@ class Bucket : public Serializable {
   enum class Coverage : uint8_t { kNone, kBucketLock, kIndexLock };
 
   [[nodiscard]] size_t find_index(uint64_t hash, std::string_view name) const;
+  [[nodiscard]] uint64_t estimate_memory_size() const;
   void set_entries(std::vector<BucketEntry> entries);
   void begin_change();
   void serialize() override;
@@ -50,6 +51,7 @@ class Bucket : public Serializable {
   SectorPtr sector_;
   std::vector<BucketEntry> entries_;
   size_t encoded_size_ = 0;
+  uint64_t charged_size_ = 0;  // Its part of BucketCache::get_size().
   BlockNumber block_ = 0;
   Reservation reservation_;            // One block while dirty.
   std::optional<Bytes> old_encoding_;  // While dirty, unless the bucket is new.

@@ -6,7 +6,7 @@
 namespace rollfs {
 
 BucketCache::BucketCache(Volume& volume, BlockPool& blocks, LockPredictor& predictor,
-                         size_t capacity)
+                         uint64_t capacity)
     : volume_(volume),
       blocks_(blocks),
       predictor_(predictor),
@@ -69,6 +69,7 @@ Task<Result<LockedBucket>> BucketCache::lock(Access access, RecordNumber number,
     }
     locked.bucket = std::move(*loaded);
   }
+  update_size(*locked);
   if (access.is_covered) {
     locked->coverage_ = Bucket::Coverage::kIndexLock;
     co_return locked;
@@ -165,9 +166,20 @@ void BucketCache::destroy(RecordNumber number) {
 void BucketCache::insert(const std::shared_ptr<Bucket>& bucket) {
   std::shared_ptr<Bucket>& cached = buckets_[bucket->number_];
   bucket->is_contended_ = cached && cached->is_contended_;
+  size_ -= cached ? cached->charged_size_ : 0;
   cached = bucket;
   buckets_by_directory_[bucket->directory_].insert(bucket->number_);
-  if (buckets_.size() > eviction_threshold_) {
+  update_size(*bucket);
+}
+
+// The caller has a pointer to `bucket`, which keeps it from being evicted.
+void BucketCache::update_size(Bucket& bucket) {
+  const uint64_t size = bucket.estimate_memory_size();
+  if (size == bucket.charged_size_ || find(bucket.number_).get() != &bucket) {
+    return;
+  }
+  size_ = size_ + size - std::exchange(bucket.charged_size_, size);
+  if (size_ > eviction_threshold_) {
     evict_excess();
   }
 }
@@ -179,22 +191,25 @@ void BucketCache::evict(RecordNumber number) {
   if (siblings->second.empty()) {
     buckets_by_directory_.erase(siblings);
   }
+  size_ -= found->second->charged_size_;
   buckets_.erase(found);
 }
 
 // The order of the hash table makes this a random replacement.
 void BucketCache::evict_excess() {
   std::vector<RecordNumber> victims;
+  uint64_t victim_size = 0;
   for (const auto& [number, bucket] : buckets_) {
-    if (victims.size() <= capacity_ / 4 && bucket.use_count() == 1 && !bucket->is_dirty() &&
+    if (victim_size <= capacity_ / 4 && bucket.use_count() == 1 && !bucket->is_dirty() &&
         volume_.log.is_at_home(bucket->sector_->get_offset())) {
       victims.push_back(number);
+      victim_size += bucket->charged_size_;
     }
   }
   for (const RecordNumber number : victims) {
     evict(number);
   }
-  eviction_threshold_ = std::max(capacity_, buckets_.size() + capacity_ / 4);
+  eviction_threshold_ = std::max(capacity_, size_ + capacity_ / 4);
 }
 
 std::vector<RecordNumber> BucketCache::list_buckets(RecordNumber directory) const {

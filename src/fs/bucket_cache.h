@@ -29,7 +29,9 @@ class BucketCache : private LockHooks {
     uint64_t epoch = 0;
   };
 
-  BucketCache(Volume& volume, BlockPool& blocks, LockPredictor& predictor, size_t capacity);
+  // `capacity` and the size are in bytes of memory.
+  BucketCache(Volume& volume, BlockPool& blocks, LockPredictor& predictor, uint64_t capacity);
+  [[nodiscard]] uint64_t get_size() const { return size_; }
 
   Task<Result<LockedBucket>> lock(Access access, RecordNumber number, LockMode mode);
   [[nodiscard]] bool is_current(RecordNumber number) const;
@@ -82,6 +84,7 @@ class BucketCache : private LockHooks {
   [[nodiscard]] LockValue make_value(const Bucket& bucket) const;
   Task<Result<std::shared_ptr<Bucket>>> load(RecordNumber directory, RecordNumber number);
   void insert(const std::shared_ptr<Bucket>& bucket);
+  void update_size(Bucket& bucket);
   void evict(RecordNumber number);
   [[nodiscard]] std::vector<RecordNumber> list_buckets(RecordNumber directory) const;
   void evict_excess();
@@ -91,8 +94,9 @@ class BucketCache : private LockHooks {
   Volume& volume_;
   BlockPool& blocks_;
   LockPredictor& predictor_;
-  size_t capacity_;
-  size_t eviction_threshold_;
+  uint64_t capacity_;
+  uint64_t eviction_threshold_;
+  uint64_t size_ = 0;  // Counts each bucket as of its last use.
   boost::unordered_flat_map<RecordNumber, std::shared_ptr<Bucket>> buckets_;
   boost::unordered_flat_map<RecordNumber, std::set<RecordNumber>> buckets_by_directory_;
   std::map<RecordNumber, Pin> pins_;

@@ -1,5 +1,6 @@
 #include "fs/cluster_filesystem.h"
 
+#include "fs/cache_budget.h"
 #include "fs/rename_operations.h"
 #include "fs/slot_adopter.h"
 #include "fs/uncommitted_changes.h"
@@ -10,8 +11,6 @@
 namespace rollfs {
 namespace {
 
-// A cached bucket takes about this much memory when it is full.
-constexpr uint64_t kBucketMemorySize = 8 * kKiB;
 // On unmount, how long to wait for other nodes to release the orphans of this one.
 constexpr Duration kOrphanStopTimeout = 1s;
 // How long forwarded writes are refused after a flush, which precedes a live upgrade.
@@ -27,8 +26,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
                 dependencies.locks,       dependencies.kernel_cache, log_,
                 dependencies.slot,        options.is_writeback},
         cache_(log_, options.cache_size - options.cache_size / 8),
-        buckets_(volume_, space_.get_blocks(), predictor_,
-                 std::max<uint64_t>(options.cache_size / 8 / kBucketMemorySize, 16)),
+        buckets_(volume_, space_.get_blocks(), predictor_, options.cache_size / 8),
+        budget_(volume_, options.cache_size,
+                {cache_, inodes_, references_, buckets_, directories_}),
         write_server_(services_, dependencies.transport),
         forwarder_(services_, dependencies.transport, write_server_,
                    std::move(dependencies.get_lease_expiry)) {}
@@ -126,6 +126,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   [[nodiscard]] FilesystemStatistics get_statistics() const override {
     return {.orphan_count = orphans_.get_orphan_count(),
             .cached_data_size = cache_.get_size(),
+            .cached_metadata_size = budget_.get_metadata_size(),
             .cached_inode_count = inodes_.get_count(),
             .commit_count = log_.get_durable_sequence()};
   }
@@ -142,6 +143,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<Entry>> lookup(InodeId parent, std::string_view name) override {
+    budget_.record_operation();
     return resolver_.lookup(parent, name);
   }
 
@@ -164,6 +166,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   void record_open(InodeId id) override { predictor_.handle_open(id.number); }
 
   Task<Result<Attributes>> get_attributes(InodeId id) override {
+    budget_.record_operation();
     return attributes_.get_attributes(id);
   }
 
@@ -182,6 +185,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) override {
+    budget_.record_operation();
     return changes_.track_change(create_file(services_, parent, name, std::move(file)), parent);
   }
 
@@ -212,14 +216,17 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
                                                            size_t max_count) override {
+    budget_.record_operation();
     return resolver_.read_directory(id, cookie, max_count);
   }
 
   Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size) override {
+    budget_.record_operation();
     return files_.read(id, offset, std::min(size, kMaxTransferSize));
   }
 
   Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options) override {
+    budget_.record_operation();
     return forwarder_.write(id, offset, data, options);
   }
 
@@ -268,6 +275,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
                          directories_, sharing_, attributes_, predictor_};
   NamespaceServices services_{volume_,  space_,       inodes_,  references_, files_,
                               buckets_, directories_, sharing_, orphans_,    resolver_};
+  CacheBudget budget_;
   WriteServer write_server_;
   WriteForwarder forwarder_;
 };

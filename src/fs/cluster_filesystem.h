@@ -21,6 +21,7 @@ struct FilesystemOptions {
 struct FilesystemStatistics {
   uint64_t orphan_count = 0;
   uint64_t cached_data_size = 0;
+  uint64_t cached_metadata_size = 0;
   uint64_t cached_inode_count = 0;
   uint64_t commit_count = 0;
 };

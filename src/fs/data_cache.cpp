@@ -3,6 +3,9 @@
 namespace rollfs {
 namespace {
 
+// The memory of a Segment, its Charge and the header of its buffer.
+constexpr uint64_t kSegmentOverhead = 256;
+
 Buffer slice_blocks(const Buffer& data, uint64_t first_index, uint64_t count) {
   return data.slice(first_index * kBlockSize, count * kBlockSize);
 }
@@ -17,6 +20,11 @@ void DataCache::evict_excess() {
       segment.file->segments_.erase(first_block);
     }
   }
+}
+
+void DataCache::set_capacity(uint64_t capacity) {
+  capacity_ = std::min(capacity, max_capacity_);
+  evict_excess();
 }
 
 // Returns the first segment that ends after `begin`.
@@ -52,8 +60,8 @@ FileCache::Run FileCache::find_first_dirty(uint64_t begin) const {
 
 bool FileCache::can_add_dirty(uint64_t size) const {
   // Overwritten parts of a dirty buffer stay allocated, which only the total size shows.
-  return dirty_block_count_ * kBlockSize + size <= cache_.capacity_ / 8 &&
-         cache_.dirty_block_count_ * kBlockSize + size <= cache_.capacity_ / 2 &&
+  return dirty_block_count_ * kBlockSize + size <= cache_.max_capacity_ / 8 &&
+         cache_.dirty_block_count_ * kBlockSize + size <= cache_.max_capacity_ / 2 &&
          cache_.size_ <= cache_.capacity_;
 }
 
@@ -67,7 +75,7 @@ void FileCache::insert_clean(uint64_t first_block, Buffer data, uint64_t sequenc
 
 void FileCache::insert(uint64_t first_block, Buffer data, bool is_dirty, uint64_t sequence) {
   erase(first_block, first_block + data.size() / kBlockSize);
-  auto charge = std::make_shared<DataCache::Charge>(cache_, data.size());
+  auto charge = std::make_shared<DataCache::Charge>(cache_, data.size() + kSegmentOverhead);
   add_segment({{}, this, first_block, std::move(data), std::move(charge), is_dirty, sequence});
   cache_.evict_excess();
 }

@@ -13,12 +13,16 @@ class FileCache;
 // Accounts for the caches of all files, and evicts their clean data in LRU order.
 class DataCache {
  public:
-  DataCache(const WriteAheadLog& log, uint64_t capacity) : log_(log), capacity_(capacity) {}
+  DataCache(const WriteAheadLog& log, uint64_t max_capacity)
+      : log_(log), max_capacity_(max_capacity), capacity_(max_capacity) {}
 
   // Data stays cached until its transaction is durable, so only a commit may end this state.
   [[nodiscard]] bool is_over_capacity() const { return size_ > capacity_; }
   void evict_excess();
+  // Evicts down to `capacity`, or to the maximum if that is less.
+  void set_capacity(uint64_t capacity);
 
+  [[nodiscard]] uint64_t get_max_capacity() const { return max_capacity_; }
   [[nodiscard]] uint64_t get_capacity() const { return capacity_; }
   [[nodiscard]] uint64_t get_size() const { return size_; }
   [[nodiscard]] uint64_t get_dirty_block_count() const { return dirty_block_count_; }
@@ -52,6 +56,7 @@ class DataCache {
   };
 
   const WriteAheadLog& log_;
+  uint64_t max_capacity_;
   uint64_t capacity_;
   uint64_t size_ = 0;
   uint64_t dirty_block_count_ = 0;

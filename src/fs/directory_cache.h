@@ -83,6 +83,7 @@ class DirectoryCache : private LockHooks {
   Task<> preload(InodeId id);
   // Returns null if the directory is not cached.
   [[nodiscard]] std::shared_ptr<Directory> find(RecordNumber number) const;
+  [[nodiscard]] size_t get_count() const { return directories_.size(); }
   // As in Filesystem.
   [[nodiscard]] std::optional<TimePoint> get_entries_stable_time(InodeId id) const;
 

@@ -47,7 +47,7 @@ FileData::FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCa
       inodes_(inodes),
       references_(references),
       predictor_(predictor),
-      read_ahead_(volume, cache.get_capacity(), std::bind_front(&FileData::read_blocks, this)) {
+      read_ahead_(volume, cache.get_max_capacity(), std::bind_front(&FileData::read_blocks, this)) {
   volume.set_hooks(LockType::kInode, *this);
 }
 

@@ -133,6 +133,8 @@ class KernelCache {
   virtual Task<> revoke_entries(InodeId directory) = 0;
   // The inode has no link left. Starts to drop the references that only a cached name keeps alive.
   virtual void drop_idle_references(InodeId id) = 0;
+  // Starts to drop such references of the least recently used files, above a total of `count`.
+  virtual void set_inode_limit(size_t /*count*/) {}
 };
 
 // Every InodeId argument is kRootInode or is referenced by the caller. A referenced inode stays

@@ -52,8 +52,15 @@ void ReferenceTable::drop(InodeId id, uint64_t count) {
     return;
   }
   found->second.count -= std::min(found->second.count, count);
-  if (found->second.count == 0) {
-    references_.erase(found);
+  if (found->second.count > 0) {
+    return;
+  }
+  references_.erase(found);
+  // The next reference requests both locks at once, so the open lock alone would save no time.
+  if (!inodes_.contains(id.number) &&
+      !volume_.locks.acquire_if_cached(make_lock_name(LockType::kInode, id.number),
+                                       LockMode::kProtectedRead)) {
+    volume_.locks.release_when_idle(make_lock_name(LockType::kOpen, id.number));
   }
 }
 

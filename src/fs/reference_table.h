@@ -43,6 +43,7 @@ class ReferenceTable : private LockHooks {
   [[nodiscard]] std::optional<InodeId> find(RecordNumber number) const;
   // True if this node references the inode and no other node can.
   [[nodiscard]] bool is_only_holder(InodeId id) const;
+  [[nodiscard]] size_t get_count() const { return references_.size(); }
 
   void save_state(SnapshotWriter& writer) const;
   void restore_state(SnapshotReader& reader);

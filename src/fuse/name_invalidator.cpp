@@ -9,7 +9,9 @@ namespace {
 constexpr Duration kBatchDelay = 5ms;
 constexpr size_t kMaxBatchCount = 4;
 // Each lookup can add one inode, so it must be able to release more than one.
-constexpr size_t kEvictionScanLength = 8;
+constexpr size_t kLookupScanLength = 8;
+// The limit also falls while there is no lookup, when file data needs the memory.
+constexpr size_t kLimitChangeScanLength = 1024;
 
 }  // namespace
 
@@ -40,13 +42,25 @@ void NameInvalidator::release_inode(KernelInodeId inode) {
   }
 }
 
+void NameInvalidator::enforce_inode_limit() { release_excess_inodes(kLookupScanLength); }
+
+void NameInvalidator::set_inode_limit(size_t count) {
+  inode_limit_ = std::min(count, max_inode_count_);
+  release_excess_inodes(kLimitChangeScanLength);
+}
+
+bool NameInvalidator::is_over_inode_limit() const {
+  size_t released_count = queued_inodes_.size();
+  for (const std::vector<Name>& batch : running_batches_) {
+    released_count += batch.size();
+  }
+  return table_.get_non_directory_count() > inode_limit_ + released_count;
+}
+
 // The CLOCK algorithm. Directories and open files are exempt, because the kernel reports the path
 // of an invalidated name as deleted, which breaks getcwd().
-void NameInvalidator::enforce_inode_limit() {
-  if (table_.get_non_directory_count() <= max_inode_count_ + queued_inodes_.size()) {
-    return;
-  }
-  for (size_t step = 0; step < kEvictionScanLength; ++step) {
+void NameInvalidator::release_excess_inodes(size_t max_scan_length) {
+  for (size_t step = 0; step < max_scan_length && is_over_inode_limit(); ++step) {
     eviction_cursor_ = (eviction_cursor_ + 1) % table_.get_id_limit();
     KernelInode& inode = table_.get_inode(eviction_cursor_);
     if (!std::exchange(inode.is_recently_used, false) && !inode.is_directory &&

@@ -25,6 +25,8 @@ class NameInvalidator {
   void release_inode(KernelInodeId inode);
   // Call after each lookup. Releases a few idle non-directories if there are too many.
   void enforce_inode_limit();
+  // Replaces `max_inode_count` with `count`, if that is less, and releases part of the excess.
+  void set_inode_limit(size_t count);
   // Starts no further job for release_inode().
   void stop();
 
@@ -37,6 +39,8 @@ class NameInvalidator {
 
   // Returns true if the kernel has dropped the dentry of `name` before `deadline`.
   Task<bool> try_invalidate_name(Name name, TimePoint deadline);
+  [[nodiscard]] bool is_over_inode_limit() const;
+  void release_excess_inodes(size_t max_scan_length);
   Task<> release_queued_inodes();
   Task<> invalidate_batch(BatchList::iterator batch);
   Task<> resume_batch(BatchList::iterator batch);
@@ -46,6 +50,7 @@ class NameInvalidator {
   WorkerThreads& workers_;
   InodeTable& table_;
   size_t max_inode_count_;
+  size_t inode_limit_ = max_inode_count_;
   KernelInodeId eviction_cursor_ = 0;
   std::vector<std::pair<KernelInodeId, InodeId>> queued_inodes_;
   BatchList running_batches_;  // The table no longer has these names.

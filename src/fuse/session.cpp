@@ -241,6 +241,7 @@ class KernelSession final : public FuseSession {
   }
 
   void drop_idle_references(InodeId id) override { names_.release_inode(table_.find_inode(id)); }
+  void set_inode_limit(size_t count) override { names_.set_inode_limit(count); }
 
  private:
   using RequestIterator = RequestQueue::Iterator;

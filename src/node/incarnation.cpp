@@ -76,6 +76,10 @@ void Incarnation::create_upper_layers() {
   const auto handle_failure = [this](const Error& cause) { record_failure(cause); };
   LockManagerOptions lock_options = dependencies_.options.locks;
   lock_options.mirror_scope = dependencies_.options.mount.mirror;
+  // The retained values take at most a tenth of the cache.
+  lock_options.max_retained_value_count =
+      std::min<size_t>(lock_options.max_retained_value_count,
+                       dependencies_.options.mount.filesystem.cache_size / (2 * kKiB));
   lock_options.handle_failure = handle_failure;
   messenger_->set_inspection_handler(dependencies_.inspection_handler);
   locks_ = LockManager::create(dependencies_.environment, *messenger_, id, lock_options);

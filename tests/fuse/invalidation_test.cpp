@@ -241,5 +241,18 @@ TEST_F(InodeLimitTest, ReleasesIdleInodesAndKeepsThePathsOfOpenOnes) {
             get_path("open"));
 }
 
+TEST_F(InodeLimitTest, LowerLimitReleasesInodesWithoutALookup) {
+  constexpr size_t kLowerLimit = 10;
+  for (size_t index = 0; index < kMaxInodeCount; ++index) {
+    ASSERT_TRUE(open_file(std::to_string(index), O_RDWR | O_CREAT).is_valid());
+  }
+  EXPECT_TRUE(wait_until([&] {
+    return call_on_loop([&] {
+      session_->set_inode_limit(kLowerLimit);
+      return filesystem_.get_reference_count() <= kLowerLimit;
+    });
+  }));
+}
+
 }  // namespace
 }  // namespace rollfs
