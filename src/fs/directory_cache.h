@@ -32,7 +32,7 @@ class Directory : public Serializable {
   // Shared with a scheduled publication, which may outlive this object.
   std::shared_ptr<SharedTimes> times = std::make_shared<SharedTimes>();
   // While positive, a lookup expects a create to follow it.
-  uint8_t creation_credit = 2;
+  uint8_t creation_credit = 0;
   uint16_t contention_score = 0;
   // When this node last obtained the index lock, changed an entry or ended sharing.
   TimePoint stable_since;

@@ -24,8 +24,9 @@ constexpr Duration kRefreshInterval = kMaxTimeAge / 2;
 // published this rarely, only to show that the directory still has several writers.
 constexpr int64_t kCancelledChangeIntervalSeconds = 10;
 
-// These two double with each retry of an operation, so that it cannot starve.
+// These double with each retry of an operation, so that it cannot starve.
 constexpr Duration kMinIndexTimeout = 5ms;
+constexpr Duration kMinTimesTimeout = 10ms;
 constexpr Duration kMinYieldDelay = 3ms;
 constexpr uint32_t kMaxBackoffExponent = 20;
 
@@ -33,13 +34,13 @@ Duration apply_backoff(Duration duration, uint32_t retry_count) {
   return duration * (1U << std::min(retry_count, kMaxBackoffExponent));
 }
 
-// Awaits `acquisition` under the index lock in PR, but cancels it and returns an empty T when
+// Awaits `acquisition` under the index lock in PR, but cancels it and returns no bucket when
 // another node requests that lock. Otherwise the request, and every user of the directory behind
-// it, would wait for the whole queue.
-template <typename T>
-Task<Result<T>> acquire_or_yield(EventLoop& loop, const LockedDirectory& directory,
-                                 uint32_t retry_count, Task<Result<T>> acquisition) {
-  std::optional<Result<T>> result;
+// it, would wait for the whole queue of the bucket.
+Task<Result<LockedBucket>> acquire_or_yield(EventLoop& loop, const LockedDirectory& directory,
+                                            uint32_t retry_count,
+                                            Task<Result<LockedBucket>> acquisition) {
+  std::optional<Result<LockedBucket>> result;
   TaskScope scope(loop);
   scope.spawn_inline(
       detail::store_result(std::move(acquisition), result, directory->lock_progress));
@@ -51,7 +52,7 @@ Task<Result<T>> acquire_or_yield(EventLoop& loop, const LockedDirectory& directo
       co_await directory->lock_progress.wait_until(yield_time);
     } else {
       count_probe("fs.index_yielded");
-      co_return T();
+      co_return LockedBucket();
     }
   }
   co_return std::move(*result);
@@ -308,10 +309,7 @@ Task<Result<>> DirectorySharing::run_publisher(InodeId id, std::shared_ptr<Share
       co_await flush_requested_.wait_until(volume_.get_loop().get_time() + kPublicationDelay);
     }
     const Timestamp time = *std::exchange(times->scheduled_time, std::nullopt);
-    bool is_published = false;
-    for (uint32_t retry_count = 0; !is_published; ++retry_count) {
-      is_published = CO_TRY(co_await publish_time(id, time, retry_count));
-    }
+    CO_TRY(co_await publish_time(id, time));
   }
   co_return {};
 }
@@ -326,41 +324,52 @@ Task<Result<>> DirectorySharing::publish_all_times() {
   co_return {};
 }
 
-// Returns false if it has yielded the index lock instead.
-Task<Result<bool>> DirectorySharing::publish_time(InodeId id, Timestamp time,
-                                                  uint32_t retry_count) {
+// One publication of a later time makes all those that are queued unnecessary, so they time out and
+// read the record again. Nodes arrive in the order of their times, which the jitter shuffles.
+Task<Result<>> DirectorySharing::publish_time(InodeId id, Timestamp time) {
+  for (uint32_t retry_count = 0;; ++retry_count) {
+    const Duration jitter(volume_.environment.random.generate_below(kMinTimesTimeout.count()));
+    Result<> result =
+        co_await try_publish_time(id, time, apply_backoff(kMinTimesTimeout + jitter, retry_count));
+    if (result || result.error().code != ETIMEDOUT) {
+      co_return result;
+    }
+    count_probe("fs.times_request_withdrawn");
+  }
+}
+
+// Fails with ETIMEDOUT if the times lock is not granted within `lock_timeout`.
+Task<Result<>> DirectorySharing::try_publish_time(InodeId id, Timestamp time,
+                                                  Duration lock_timeout) {
   const LockedDirectory directory = CO_TRY(co_await lock_for_update(id));
   // Setting the time explicitly ends sharing, so it followed this change whatever the clocks say.
   if (const DirectoryIndexFields& index = directory->get_fields();
       time <= index.change_time ||
       (!index.is_shared && index.modification_time != index.change_time)) {
-    co_return true;
+    co_return {};
   }
   if (directory.is_exclusive()) {
     CO_TRY(co_await volume_.log.wait_for_capacity());
     DirectoryIndexFields& fields = directory->modify_fields();
     fields.modification_time = fields.change_time = time;
     volume_.kernel_cache.invalidate_attributes(id);
-    co_return true;
+    co_return {};
   }
   // In a busy directory, another node has usually published a later time already.
   CO_TRY(co_await read_times(directory, *directory->times));
   if (time <= directory->times->published.modification_time) {
-    co_return true;
+    co_return {};
   }
 
-  const LockGuard guard = CO_TRY(co_await acquire_or_yield(
-      volume_.get_loop(), directory, retry_count,
+  const LockGuard guard = CO_TRY(co_await run_with_timeout(
+      volume_.get_loop(), lock_timeout,
       volume_.lock(LockType::kDirectoryTimes, id.number, LockMode::kExclusive)));
-  if (!guard) {
-    co_return false;
-  }
   volume_.locks.release_when_idle(make_lock_name(LockType::kDirectoryTimes, id.number));
   const SectorPtr sector =
       CO_TRY(co_await volume_.load_record(directory->get_fields().times_record));
   DirectoryTimesRecord record = CO_TRY(decode_directory_times(sector->get_content()));
   if (time <= record.modification_time) {
-    co_return true;
+    co_return {};
   }
   count_probe("fs.directory_time_published");
   // The newest time saves the other nodes the most publications.
@@ -371,8 +380,7 @@ Task<Result<bool>> DirectorySharing::publish_time(InodeId id, Timestamp time,
   CO_TRY(co_await volume_.log.wait_for_capacity());
   volume_.log.update_sector(sector, MetadataType::kDirectoryTimes, encode_directory_times(record));
   directory->times->published = record;
-  CO_TRY(co_await volume_.log.flush_sector(sector->get_offset()));
-  co_return true;
+  co_return co_await volume_.log.flush_sector(sector->get_offset());
 }
 
 void DirectorySharing::start_spread(const Directory& directory, std::optional<uint32_t> max_width) {

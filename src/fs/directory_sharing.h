@@ -48,7 +48,8 @@ class DirectorySharing {
 
   void schedule_publication(InodeId id, std::shared_ptr<SharedTimes> times);
   Task<Result<>> run_publisher(InodeId id, std::shared_ptr<SharedTimes> times);
-  Task<Result<bool>> publish_time(InodeId id, Timestamp time, uint32_t retry_count);
+  Task<Result<>> publish_time(InodeId id, Timestamp time);
+  Task<Result<>> try_publish_time(InodeId id, Timestamp time, Duration lock_timeout);
   void start_spread(const Directory& directory, std::optional<uint32_t> max_width);
   Task<Result<>> spread_buckets(InodeId id, uint32_t max_width);
   void start_task(InodeId id, Task<Result<>> task);

@@ -109,7 +109,11 @@ Task<Result<NameResolver::FoundEntry>> NameResolver::find_entry(InodeId parent,
   for (uint32_t retry_count = 0; !bucket.bucket; ++retry_count) {
     directory = {};
     directory = CO_TRY(co_await directories_.lock(parent, LockMode::kProtectedRead));
-    const bool expects_create = directory->creation_credit > 0;
+    const Extent range =
+        CO_TRY(co_await DirectoryCache::find_bucket(directory, get_hash_key(hash)));
+    // All nodes may read an existing name, such as that of a subdirectory.
+    const bool expects_create =
+        directory->creation_credit > 0 && !buckets_.guess_inode(range.value, hash, name);
     bucket = CO_TRY(co_await sharing_.lock_bucket_or_yield(
         directory, hash, expects_create ? LockMode::kExclusive : LockMode::kProtectedRead,
         retry_count));

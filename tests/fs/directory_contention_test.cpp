@@ -85,6 +85,42 @@ TEST_F(DirectoryContentionTest, QueueForABucketStartsASpreadAndYieldsToIt) {
   expect_published_names();
 }
 
+TEST_F(DirectoryContentionTest, LatestTimeIsPublishedAlthoughRequestsAreWithdrawn) {
+  start_large_cluster();
+  wait_for_calls(start_publishers());
+  const auto collect_times = [&] {
+    std::set<Timestamp> times;
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      times.insert(require_value(get_node(index).get_attributes(target_)).modification_time);
+    }
+    return times;
+  };
+  const Timestamp latest_time = *collect_times().rbegin();
+  cluster_->advance_clock(1s);
+  EXPECT_THAT(collect_times(), testing::ElementsAre(latest_time));
+  EXPECT_GT(probes_.get_count("fs.times_request_withdrawn"), 0);
+}
+
+TEST_F(DirectoryContentionTest, LookupOfAnExistingNameRevokesNoReader) {
+  create_directories({.node_count = 3});
+  ASSERT_OK(get_node(0).write_file("/target/name", ""));
+  share_directory("/target");
+  for (const bool has_created_file : {false, true}) {
+    if (has_created_file) {
+      ASSERT_OK(get_node(1).write_file("/target/other", ""));
+    } else {
+      ASSERT_OK(get_node(0).create_directory("/target/subdirectory"));  // Empties the caches.
+    }
+    cluster_->advance_clock(2s);
+    ASSERT_OK(get_node(2).list_directory("/target"));
+    ASSERT_OK(get_node(1).get_attributes("/target/name"));
+    cluster_->advance_clock(100ms);
+    const uint64_t message_count = count_lock_messages();
+    ASSERT_OK(get_node(2).list_directory("/target"));
+    EXPECT_EQ(count_lock_messages(), message_count) << "has_created_file: " << has_created_file;
+  }
+}
+
 TEST_F(DirectoryContentionTest, PowerLossAtAnyStepOfASpreadLosesNoNameAndNoRecord) {
   for (Duration delay = 0ms; probes_.get_count("fs.buckets_spread") < 8; delay += kDiskLatency) {
     ASSERT_LT(delay, 200ms);
