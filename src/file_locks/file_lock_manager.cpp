@@ -14,6 +14,10 @@
 namespace rollfs {
 namespace {
 
+// A request asks this many holders at first, and this many times more in each further round.
+constexpr size_t kFirstQueryCount = 2;
+constexpr size_t kQueryCountFactor = 8;
+
 uint64_t get_table_number(FileLockTarget target) {
   return (2 * target.inode_number) + static_cast<uint64_t>(target.kind);
 }
@@ -202,17 +206,25 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
     LockGuard token =
         CO_TRY(co_await locks_.acquire({kTokenLockType, file.table_number}, LockMode::kExclusive));
     HolderSummary summary = CO_TRY(co_await load_summary(file, token));
-    const SlotFilter candidates =
+    SlotFilter unasked =
         request.mode == FileLockMode::kShared ? summary.exclusive_holders : summary.holders;
-    co_await collect_snapshots(file, candidates, summary.view_epoch, request, intent);
-
-    const std::optional<HeldLock> conflict = find_known_conflict(file, request);
-    if (!conflict && intent != Intent::kTest) {
-      CO_TRY(apply_lock(file, request));
+    // One conflict ends the request, so it does not keep the token until every holder has answered.
+    // Only the answers of all members can replace a lost summary.
+    size_t query_count = summary.view_epoch == 0 ? SlotFilter::kBitCount : kFirstQueryCount;
+    while (true) {
+      const SlotFilter candidates = unasked.take_slots(query_count);
+      co_await collect_snapshots(file, candidates, summary.view_epoch, request, intent);
+      const std::optional<HeldLock> conflict = find_known_conflict(file, request);
+      if (!conflict && unasked.is_empty() && intent != Intent::kTest) {
+        CO_TRY(apply_lock(file, request));
+      }
+      update_summary(file, candidates, summary);
+      if (conflict || unasked.is_empty()) {
+        token.set_value(std::bit_cast<LockValue>(summary));
+        co_return conflict;
+      }
+      query_count *= kQueryCountFactor;
     }
-    update_summary(file, candidates, summary);
-    token.set_value(std::bit_cast<LockValue>(summary));
-    co_return conflict;
   }
 
   // Also acquires the presence lock.

@@ -85,6 +85,20 @@ TEST_F(FileLockManagerTest, RepeatsAnUncontendedLockWithoutMessages) {
   EXPECT_EQ(count_messages(), message_count);
 }
 
+TEST_F(FileLockManagerTest, AsksHoldersOnlyUntilTheFirstConflict) {
+  constexpr size_t kHolderCount = 7;
+  start_cluster({.node_count = kHolderCount + 1});
+  for (size_t index = 1; index <= kHolderCount; ++index) {
+    ASSERT_EQ(try_lock(index, {{index, index}, kShared}), 0);
+  }
+  EXPECT_EQ(try_lock(0, {{}, kExclusive}), EAGAIN);
+  EXPECT_EQ(get_manager(0).get_message_count(), 2);
+  for (size_t index = 1; index <= kHolderCount; ++index) {
+    EXPECT_EQ(try_lock(index - 1, {{index, index}, kExclusive}), EAGAIN) << "holder " << index;
+  }
+  EXPECT_EQ(try_lock(0, {{0, 0}, kExclusive}), 0);
+}
+
 TEST_F(FileLockManagerTest, WaitsWithoutMessagesUntilADowngrade) {
   start_cluster();
   EXPECT_EQ(try_lock(0, {{0, 99}, kExclusive}), 0);
