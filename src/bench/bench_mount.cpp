@@ -22,6 +22,7 @@ constexpr Duration kProbeInterval = 100ms;
 // Operations of other mounts avoid a mount that has stalled for this long. Otherwise one paused
 // node would eventually block every thread, which would look like a stall of the whole cluster.
 constexpr Duration kStallThreshold = 500ms;
+constexpr size_t kMountsPerUnlinkThread = 16;
 constexpr Duration kHangTimeout = 120s;
 
 }  // namespace
@@ -132,19 +133,37 @@ Result<> BenchMount::rename_file(std::string_view old_path, std::string_view new
   return {};
 }
 
+void BenchMount::visit_files(std::string_view path,
+                             const std::function<void(const std::string&)>& visit) {
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(get_full_path(path), error), end;
+       entry != end; entry.increment(error)) {
+    if (entry->is_regular_file(error)) {
+      visit(entry->path());
+      // Each file counts as progress, so that a large tree does not look like a hung call.
+      last_progress_time_ = read_bench_clock();
+    }
+  }
+}
+
+Result<std::vector<std::string>> BenchMount::list_files(std::string_view path) {
+  const size_t root_size = get_full_path("").size();
+  std::vector<std::string> paths;
+  TRY(invoke_call("readdir", get_full_path(path), [&] {
+    visit_files(
+        path, [&](const std::string& file_path) { paths.push_back(file_path.substr(root_size)); });
+    return 0;
+  }));
+  return paths;
+}
+
 Result<> BenchMount::remove_tree(std::string_view path) {
   // On a vanished mount, removing nothing must not count as success.
   TRY(open_file("", O_RDONLY));
   const std::string full_path = get_full_path(path);
   TRY(invoke_call("remove", full_path, [&] {
+    visit_files(path, [](const std::string& file_path) { ::unlink(file_path.c_str()); });
     std::error_code error;
-    // Each file counts as progress, so that a large tree does not look like a hung call.
-    for (std::filesystem::recursive_directory_iterator entry(full_path, error), end; entry != end;
-         entry.increment(error)) {
-      if (entry->is_regular_file(error) && ::unlink(entry->path().c_str()) == 0) {
-        last_progress_time_ = read_bench_clock();
-      }
-    }
     std::filesystem::remove_all(full_path, error);
     errno = error.value();
     return error ? -1 : 0;
@@ -270,6 +289,23 @@ Result<> BenchMounts::create_tree() {
 
 Result<> BenchMounts::remove_tree() {
   return run_on_any_mount(0, [](BenchMount& mount) { return mount.remove_tree(""); });
+}
+
+void BenchMounts::unlink_files_in_parallel(std::string_view path) {
+  const size_t thread_count = size() / kMountsPerUnlinkThread;
+  if (thread_count < 2) {
+    return;
+  }
+  std::ignore = run_on_any_mount(0, [&](BenchMount& listing_mount) -> Result<> {
+    const std::vector<std::string> paths = TRY(listing_mount.list_files(path));
+    return run_parallel_tasks(
+        paths.size(), thread_count, [&](size_t index, MutableByteSpan) -> Result<> {
+          if (BenchMount& mount = get_mount(index % thread_count); mount.check_availability()) {
+            std::ignore = mount.unlink_file(paths[index], /*expected_error=*/ENOENT);
+          }
+          return {};
+        });
+  });
 }
 
 uint64_t BenchMounts::get_error_count() const {

@@ -49,6 +49,8 @@ class alignas(64) BenchMount {
   Result<> create_directory(std::string_view path);
   Result<> unlink_file(std::string_view path, int expected_error = 0);
   Result<> rename_file(std::string_view old_path, std::string_view new_path);
+  // Returns the paths of the regular files below `path`.
+  Result<std::vector<std::string>> list_files(std::string_view path);
   // Removes `path` and everything below it, if it exists.
   Result<> remove_tree(std::string_view path);
   // Returns the bytes that statvfs() reports as in use on the whole filesystem.
@@ -66,6 +68,8 @@ class alignas(64) BenchMount {
   std::vector<StallInterval> take_stalls();
 
  private:
+  // Passes the full path of each regular file below `path`, and stops at the first error.
+  void visit_files(std::string_view path, const std::function<void(const std::string&)>& visit);
   TimePoint begin_call();
   void end_call(TimePoint start_time);
 
@@ -136,6 +140,9 @@ class BenchMounts {
   // Creates the root of the tree. Fails and removes it if some mount does not see it.
   Result<> create_tree();
   Result<> remove_tree();
+  // Unlinks the files below `path` on one of every 16 mounts at once, and leaves any that fail to
+  // remove_tree(). In a large cluster, each unlink waits for the nodes that have used the file.
+  void unlink_files_in_parallel(std::string_view path);
   [[nodiscard]] uint64_t get_error_count() const;
   // Returns a mount that is selected by `key`, available and not stalled. That is `mount` only if
   // there is no other.

@@ -123,6 +123,7 @@ class Farm {
     }
     report_progress("removing the tree");
     require_success(assets_.remove_files(mounts_));
+    mounts_.unlink_files_in_parallel("");
     require_success(mounts_.remove_tree());
   }
 

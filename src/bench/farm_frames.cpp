@@ -29,8 +29,8 @@ Result<> FarmFrames::create_shared_directories() {
 }
 
 Result<> FarmFrames::create_work_directories() {
-  for (BenchMount& mount : mounts_) {
-    TRY(mount.create_directory(get_work_directory(mount)));
+  for (const BenchMount& mount : mounts_) {
+    TRY(mounts_.get_mount(0).create_directory(get_work_directory(mount)));
   }
   return {};
 }

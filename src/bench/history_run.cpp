@@ -83,6 +83,7 @@ class HistoryRun {
         return run_client(workload, mount, &HistoryClient::read_final_state);
       }));
     }
+    mounts_.unlink_files_in_parallel("data");
     TRY(retry_on_any_mount([](BenchMount& mount) { return mount.remove_tree("data"); }));
     report_progress("waiting for the space to return");
     return record_free_space(initial_used_size);
