@@ -46,6 +46,7 @@ void Bucket::set_entries(std::vector<BucketEntry> entries) {
 }
 
 void Bucket::begin_change() {
+  has_local_change_ = true;
   if (!is_dirty()) {
     old_encoding_ = encode_bucket_entries(entries_);
     volume_.log.mark_dirty(*this);

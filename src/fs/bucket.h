@@ -20,6 +20,8 @@ class Bucket : public Serializable {
   [[nodiscard]] bool has_capacity_for(std::string_view name) const;
   // True if another node has asked for the kBucket lock since this node obtained it.
   [[nodiscard]] bool is_contended() const { return is_contended_; }
+  // True if this node has changed the bucket since it loaded it.
+  [[nodiscard]] bool has_local_change() const { return has_local_change_; }
 
   // A change requires a reservation from SpaceManager::reserve().
 
@@ -58,6 +60,7 @@ class Bucket : public Serializable {
   Coverage coverage_ = Coverage::kIndexLock;
   uint64_t epoch_ = 0;  // The bucket epoch of the directory at the last use of the kBucket lock.
   bool is_contended_ = false;
+  bool has_local_change_ = false;
   RecordNumber last_added_inode_ = 0;
   std::optional<TimePoint> addition_time_;  // Set if the last use of the bucket added a name.
 };

@@ -18,6 +18,9 @@ struct SharedTimes {
 
 class Directory : public Serializable {
  public:
+  // After a new name, this many lookups in a shared directory take their bucket in EX.
+  static constexpr uint8_t kCreationCredit = 4;
+
   Directory(Volume& volume, BlockPool& blocks, InodeId id, RecordNumber index_record,
             SectorPtr sector, DirectoryIndexRecord record);
 

@@ -8,8 +8,6 @@ namespace rollfs {
 namespace {
 
 constexpr uint32_t kMaxLinkCount = (uint32_t{1} << 31) - 3;
-// After a create, this many lookups in a shared directory take their bucket in EX.
-constexpr uint8_t kCreationCredit = 4;
 
 // A name that does not exist, in a locked bucket with room for it.
 struct VacantName {
@@ -61,7 +59,7 @@ void insert_name(const NamespaceServices& services, VacantName& vacant, const In
   vacant.bucket->put(
       {vacant.hash, std::string(vacant.name), inode.get_id(), inode.get_fields().mode & S_IFMT});
   services.sharing.record_change(vacant.directory, *vacant.bucket, vacant.hash);
-  vacant.directory->creation_credit = kCreationCredit;
+  vacant.directory->creation_credit = Directory::kCreationCredit;
   services.buckets.pin(std::move(vacant.bucket));
 }
 

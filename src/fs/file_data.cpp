@@ -54,7 +54,7 @@ FileData::FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCa
 Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode granted_mode,
                                                 LockMode target_mode, LockValue& value) {
   if (const std::shared_ptr<Inode> inode = inodes_.find(name.number)) {
-    predictor_.handle_downconversion(*inode);
+    predictor_.handle_downconversion(*inode, target_mode);
     CO_TRY(co_await write_back(*inode));
     inode->serialize_if_dirty();
     inode->was_written_under_grant = false;
@@ -231,6 +231,10 @@ Task<Result<>> FileData::write(InodeId id, uint64_t offset, ByteSpan data, Write
     co_return {};
   }
   inode.guard = {};  // Other writes of the file can join the commit.
+  if (inode->is_read_modify_write && !inode->was_written_under_grant &&
+      !references_.is_only_holder(id)) {
+    predictor_.handle_update(*inode);
+  }
   co_return co_await commit_write(*inode);
 }
 

@@ -26,13 +26,14 @@ struct SequentialRead {
   uint64_t requested_end = 0;  // The block up to which read-ahead has been started.
 };
 
-// The last event in the move of a new file between two nodes. Any use of the inode resets it.
+// The last event in the move of a file between two nodes. Any use of the inode resets it.
 enum class HandoffState : uint8_t {
   kNone,
   kNameExposed,    // Another node has taken the bucket with its new name.
   kLookedUp,       // This node has found it empty,
   kOpened,         // and has then opened it.
   kReleaseAtOpen,  // As kLookedUp, but the open gives up the lock.
+  kUpdated,        // This node has read it, and has then written it once.
 };
 
 class Inode : public Serializable {

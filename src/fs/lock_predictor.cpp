@@ -55,7 +55,17 @@ void LockPredictor::handle_open(RecordNumber number) {
   }
 }
 
-void LockPredictor::handle_downconversion(Inode& inode) {
+void LockPredictor::handle_update(Inode& inode) {
+  if (!remote_update_credit_.try_consume()) {
+    set_state(inode, HandoffState::kUpdated);
+    return;
+  }
+  count_probe("fs.remote_update_predicted");
+  volume_.locks.try_downconvert(make_lock_name(LockType::kInode, inode.get_id().number),
+                                LockMode::kNull);
+}
+
+void LockPredictor::handle_downconversion(Inode& inode, LockMode target_mode) {
   const HandoffState state = std::exchange(inode.handoff_state, HandoffState::kNone);
   if (volume_.get_loop().get_time() > inode.handoff_time + kMaxEventInterval) {
     return;
@@ -64,6 +74,8 @@ void LockPredictor::handle_downconversion(Inode& inode) {
     remote_open_credit_.refill();
   } else if (state == HandoffState::kOpened) {
     remote_change_credit_.refill();
+  } else if (state == HandoffState::kUpdated && target_mode == LockMode::kNull) {
+    remote_update_credit_.refill();
   }
 }
 

@@ -1,4 +1,4 @@
-// Gives up the locks of a new file before another node asks for them.
+// Gives up the locks of a file before another node asks for them.
 #pragma once
 
 #include "fs/inode_cache.h"
@@ -16,8 +16,10 @@ class LockPredictor {
   // Call it when a lookup in `bucket` has added this node's first reference to inode `number`.
   void handle_first_lookup(RecordNumber number, RecordNumber bucket);
   void handle_open(RecordNumber number);
+  // Call it, without a guard, after the first write of a read-modify-write under a grant.
+  void handle_update(Inode& inode);
   // Call it before each downconversion of the kInode lock.
-  void handle_downconversion(Inode& inode);
+  void handle_downconversion(Inode& inode, LockMode target_mode);
 
  private:
   // Each observation of a pattern permits a few predictions of it. A prediction prevents the
@@ -39,6 +41,7 @@ class LockPredictor {
   InodeCache& inodes_;
   Credit remote_open_credit_;    // The node that takes the bucket of a new name opens that file.
   Credit remote_change_credit_;  // An empty file changes before the node that opened it uses it.
+  Credit remote_update_credit_;  // The next use after a read-modify-write is that of another node.
 };
 
 }  // namespace rollfs

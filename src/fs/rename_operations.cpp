@@ -101,6 +101,7 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
     CO_TRY(co_await check_is_empty(services, *to.removed_directory));
   }
 
+  const bool reuses_bucket = (*to.bucket)->has_local_change();
   {
     const Reservation reservation = CO_TRY(co_await services.space.reserve(
         0, to.entry ? SpacePriority::kRemoval : SpacePriority::kGrowth));
@@ -108,6 +109,13 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
     assign_name(services, to, from.inode->inode.get());
     if (to.entry && mode == RenameMode::kReplace) {
       drop_old_link(services, to);
+    }
+  }
+  if (!to.entry) {
+    (*to.directory)->creation_credit = Directory::kCreationCredit;
+    // Where nodes publish files, the next name in this bucket is probably that of another node.
+    if (!reuses_bucket && !services.volume.is_writeback) {
+      services.buckets.release(std::move(*to.bucket));
     }
   }
   locks.unlock();

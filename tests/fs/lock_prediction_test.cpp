@@ -94,6 +94,7 @@ TEST_F(LockPredictionTest, LookupOfAnotherNameLeavesAScratchFilePrivate) {
 TEST_F(LockPredictionTest, ReadModifyWriteTakesOneGrantPerTurn) {
   increment_in_turns(open_counter_on_two_nodes(), 12);
   EXPECT_EQ(probes_.get_count("fs.write_after_read_predicted"), 10);
+  EXPECT_EQ(probes_.get_count("fs.remote_update_predicted"), 9);
 }
 
 TEST_F(LockPredictionTest, FormerWritersShareTheLockOnceTheyOnlyRead) {
@@ -108,6 +109,50 @@ TEST_F(LockPredictionTest, FormerWritersShareTheLockOnceTheyOnlyRead) {
   const TimePoint start_time = get_node(0).get_loop().get_time();
   read_in_turns();
   EXPECT_EQ(get_node(0).get_loop().get_time(), start_time);
+}
+
+TEST_F(LockPredictionTest, LastRemainingWriterKeepsTheLock) {
+  const InodeId counter = open_counter_on_two_nodes();
+  increment_in_turns(counter, 6);
+  const auto update_alone = [&](size_t update_count) {
+    for (size_t index = 0; index < update_count; ++index) {
+      require_value(get_node(0).read_data(counter, 0, kKiB));
+      require_value(get_node(0).write_data(counter, 0, "x"));
+    }
+  };
+  update_alone(40);
+  const ProbeCounter probes;
+  update_alone(5);
+  EXPECT_EQ(probes.get_count("fs.remote_update_predicted"), 0);
+}
+
+TEST_F(LockPredictionTest, RenameReleasesItsTargetBucketUnlessThisNodeChangedItLast) {
+  SimulatedNode& node = get_node(1);
+  ASSERT_OK(node.write_file("/file", "data"));
+  ASSERT_OK(node.get_attributes("/shared"));
+  ASSERT_OK(get_node(0).write_file("/shared/other", "data"));
+  cluster_->advance_clock(2s);
+  const uint64_t lock_count = node.get_status().locks.cached_lock_count;
+
+  ASSERT_OK(node.rename_file("/file", "/shared/first"));
+  cluster_->advance_clock(2s);
+  EXPECT_EQ(node.get_status().locks.cached_lock_count, lock_count);
+  ASSERT_OK(node.rename_file("/shared/first", "/shared/second"));
+  cluster_->advance_clock(2s);
+  EXPECT_EQ(node.get_status().locks.cached_lock_count, lock_count + 1);
+}
+
+TEST_F(LockPredictionTest, LookupAfterARenameTakesTheBucketExclusively) {
+  for (int index = 0; index < 8; ++index) {
+    const std::string target_path = fmt::format("/shared/{}", index);
+    ASSERT_OK(get_node(1).write_file("/file", "data"));
+    ASSERT_OK(get_node(0).write_file(target_path + "-other", "data"));
+    cluster_->advance_clock(2s);
+    const uint64_t lock_count = get_node(0).get_status().locks.cached_lock_count;
+    ASSERT_EQ(get_error_code(get_node(1).open_file(target_path)), ENOENT);
+    EXPECT_EQ(get_node(0).get_status().locks.cached_lock_count, lock_count - (index > 0 ? 1 : 0));
+    ASSERT_OK(get_node(1).rename_file("/file", target_path));
+  }
 }
 
 }  // namespace
