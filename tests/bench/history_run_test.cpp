@@ -261,7 +261,11 @@ TEST_P(SizeWorkloadTest, DetectsEarlierSize) {
   const uintmax_t size = fs::file_size(data_directory_ / "2");
   run_steps();
   fs::resize_file(data_directory_ / "2", size);
-  EXPECT_GT(finish_run().violations.get_count(HistoryRule::kStaleRead), 0);
+  // The rule depends on whether the workload synced one of the later sizes.
+  const auto violations = finish_run().violations;
+  EXPECT_GT(violations.get_count(HistoryRule::kStaleRead) +
+                violations.get_count(HistoryRule::kLostSyncedWrite),
+            0);
 }
 
 class NameWorkloadTest : public HistoryWorkloadTest {};
