@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <fstream>
+#include <latch>
 
 #include "base/checksum.h"
 #include "bench/history_checker.h"
@@ -220,10 +221,15 @@ class HistoryRun {
     report_progress(fmt::format("recording: seed {}, tree {}", options_.seed,
                                 mounts_.get_mount(0).get_full_path("")));
     const TimePoint start_time = read_bench_clock();
+    // Thousands of exiting threads queue for the mmap_lock of this process, for tens of seconds
+    // under load. A recorded call that has a page fault would wait behind them.
+    std::latch finished_clients(std::ssize(mounts_) * (std::ssize(kHistoryClientWorkloads) +
+                                                       std::ssize(kHistoryPollingWorkloads)));
     std::vector<std::jthread> threads;
     const auto start_client = [&](HistoryWorkload workload, BenchMount& mount, bool is_polling) {
       threads.push_back(start_client_thread([&, workload, is_polling](MutableByteSpan buffer) {
         run_steps(make_client(workload, mount, buffer, is_polling), start_time + options_.duration);
+        finished_clients.arrive_and_wait();
       }));
     };
     for (BenchMount& mount : mounts_) {
