@@ -80,11 +80,11 @@ class AttributeCoherenceTest : public MountedSession {
 };
 
 TEST_F(AttributeCoherenceTest, StatDuringTruncateReturnsTheSizeOfRemoteChanges) {
-  auto result = start_blocked_call("set_attributes", [&] { return ::ftruncate(file_.get(), 3); });
+  auto result = start_blocked_call("set_attributes", [&] { return ::ftruncate(file_.get(), 30); });
   expect_remote_sizes();
   unblock_calls();
   EXPECT_EQ(result.get(), 0);
-  EXPECT_EQ(::lseek(file_.get(), 0, SEEK_END), 3);
+  EXPECT_EQ(::lseek(file_.get(), 0, SEEK_END), 30);
 }
 
 TEST_F(AttributeCoherenceTest, StatDuringFallocateReturnsTheSizeOfRemoteChanges) {
