@@ -258,6 +258,12 @@ TEST_F(LiveUpgradeTest, ReplacesSupervisorWhichKeepsItsDuties) {
       wait_for_log_text(0, fmt::format("the daemon (pid {}) was ended by signal 9", daemon)));
   EXPECT_EQ(get_open_error(get_path(0, "file"), O_RDONLY), ENOTCONN);
   ASSERT_SYSCALL(::munmap(text, 4));
+  // The supervisor logs before it exits, and `start` refuses a node that still has a process.
+  const auto has_supervisor_exited = [&] {
+    const std::optional<ProcessStatus> status = read_process_status(supervisor);
+    return !status || status->has_exited;
+  };
+  EXPECT_TRUE(wait_until(has_supervisor_exited, kRecoveryTimeout));
   EXPECT_TRUE(apply_node_action(0, "start"));
 }
 
