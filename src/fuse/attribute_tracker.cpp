@@ -46,6 +46,12 @@ void AttributeTracker::record_reply(KernelInodeId inode, const fuse_attr& attrib
   }
 }
 
+bool AttributeTracker::has_new_permissions(KernelInodeId inode, const fuse_attr& attributes) const {
+  const auto found = inodes_.find(inode);
+  return found != inodes_.end() && found->second.permission_hash != 0 &&
+         found->second.permission_hash != hash_permissions(attributes);
+}
+
 bool AttributeTracker::has_stored_attributes(KernelInodeId inode) const {
   const auto found = inodes_.find(inode);
   return found != inodes_.end() && found->second.stage == Stage::kStored;

@@ -28,6 +28,8 @@ class AttributeTracker {
   [[nodiscard]] TimePoint get_expiry(KernelInodeId inode) const { return inodes_.at(inode).expiry; }
   void erase_inode(KernelInodeId inode) { inodes_.erase(inode); }
 
+  // True if the last recorded reply had another mode, owner or group than `attributes`.
+  [[nodiscard]] bool has_new_permissions(KernelInodeId inode, const fuse_attr& attributes) const;
   // True if the kernel has stored the attributes of the last recorded reply.
   [[nodiscard]] bool has_stored_attributes(KernelInodeId inode) const;
   // True if the kernel has stored the mode, the owner and the group in `attributes`.

@@ -63,6 +63,17 @@ Task<bool> KernelMetadataCache::update_size(const Request& request, Reply& reply
   co_return co_await sizes_.try_raise_size(request, std::get<fuse_attr_out>(reply.body).attr.size);
 }
 
+std::optional<TimePoint> KernelMetadataCache::get_earliest_reply_time(const Request& request) {
+  if (request.header.opcode != FUSE_WRITE) {
+    return std::nullopt;
+  }
+  const auto found = write_resume_times_.find(request.header.nodeid);
+  if (found == write_resume_times_.end() || found->second <= loop_.get_time()) {
+    return std::nullopt;
+  }
+  return found->second;
+}
+
 void KernelMetadataCache::record_reply(const PendingRequest& request, Reply& reply,
                                        KernelInodeId inode) {
   const fuse_attr* attributes = find_attributes(reply);
@@ -73,6 +84,11 @@ void KernelMetadataCache::record_reply(const PendingRequest& request, Reply& rep
     return;
   }
   if (attributes != nullptr) {
+    // The kernel never discards a SETATTR reply.
+    if (request.header.opcode != FUSE_SETATTR && table_.get_inode(inode).open_count > 0 &&
+        attributes_.has_new_permissions(inode, *attributes)) {
+      write_resume_times_[inode] = loop_.get_time() + kMaxCallerDelay;
+    }
     attributes_.record_reply(inode, *attributes, request.arrival_time, loop_.get_time());
     if (!attributes_.has_stored_attributes(inode)) {
       reply.max_attribute_duration = 0s;
@@ -102,6 +118,7 @@ void KernelMetadataCache::erase_inode(KernelInodeId inode) {
   policy_.erase_inode(inode);
   attributes_.erase_inode(inode);
   sizes_.erase_inode(inode);
+  write_resume_times_.erase(inode);
 }
 
 void KernelMetadataCache::send_cacheable_reply(const Request& request, Reply& reply,

@@ -30,6 +30,8 @@ class KernelMetadataCache {
   bool needs_size_update(const Request& request, const Reply& reply, RequestQueue& requests);
   // Returns false if `request`, then a GETATTR, must be executed again.
   Task<bool> update_size(const Request& request, Reply& reply);
+  // Returns the time until which the reply to `request` must be delayed, if any.
+  std::optional<TimePoint> get_earliest_reply_time(const Request& request);
   // Call before each successful `reply`, which describes `inode`, is sent.
   void record_reply(const PendingRequest& request, Reply& reply, KernelInodeId inode);
   // Sends `reply`, which describes `inode`, with timeouts that end before `lease_expiry`.
@@ -66,6 +68,9 @@ class KernelMetadataCache {
   AttributeTracker attributes_;
   EntryCachePolicy policy_;
   ReplyTracker replies_;
+  // The completion of a write makes the kernel discard the attributes of each concurrent request,
+  // so a stream of writes would hide new permissions. Their replies wait until this time.
+  boost::unordered_flat_map<KernelInodeId, TimePoint> write_resume_times_;
   bool is_restricted_ = false;
   TimePoint unsaved_cache_expiry_;  // Of the timeouts that the saved state does not describe.
 };

@@ -422,6 +422,10 @@ class KernelSession final : public FuseSession {
           reply = Failure(result.error());
         }
       }
+      if (const std::optional<TimePoint> time = metadata_cache_.get_earliest_reply_time(*request)) {
+        count_probe("fuse.write_waited_for_permissions");
+        co_await sleep_until(*time);
+      }
       // The result may be returned once the lease is valid, because it was computed after the
       // request arrived. It may be cached only if this task has not been suspended since.
       bool is_current = has_lease();

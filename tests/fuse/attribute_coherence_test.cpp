@@ -117,6 +117,20 @@ TEST_F(AttributeCoherenceTest, PermissionCheckSeesAModeThatChangedTogetherWithTh
   EXPECT_EQ(get_errno(::faccessat(file_.get(), "", X_OK, AT_EMPTY_PATH)), EACCES);
 }
 
+TEST_F(AttributeCoherenceTest, PermissionCheckSeesANewModeAlthoughAWriteFinishesMeanwhile) {
+  resize_remotely(10, 0777);
+  auto error = start_blocked_call(
+      "get_attributes", [&] { return get_errno(::access(get_path("file").c_str(), X_OK)); });
+  auto write = std::async(std::launch::async, [&] { return write_text(file_, "x"); });
+  EXPECT_TRUE(wait_until([&] {
+    return get_probe_count("fuse.write_waited_for_permissions") > 0 ||
+           write.wait_for(0s) == std::future_status::ready;
+  }));
+  unblock_calls();
+  EXPECT_EQ(error.get(), 0);
+  EXPECT_EQ(write.get(), 0);
+}
+
 TEST_F(AttributeCoherenceTest, ReplyWithChangedAttributesHasNoTimeout) {
   const auto is_cached = [&] {
     const uint64_t count = get_request_count(FUSE_GETATTR);
