@@ -11,7 +11,6 @@ BucketCache::BucketCache(Volume& volume, BlockPool& blocks, LockPredictor& predi
       blocks_(blocks),
       predictor_(predictor),
       capacity_(capacity),
-      eviction_threshold_(capacity),
       tasks_(volume.get_loop()) {
   volume.set_hooks(LockType::kBucket, *this);
   tasks_.spawn(run_pin_expiry());
@@ -179,9 +178,12 @@ void BucketCache::update_size(Bucket& bucket) {
     return;
   }
   size_ = size_ + size - std::exchange(bucket.charged_size_, size);
-  if (size_ > eviction_threshold_) {
-    evict_excess();
-  }
+  evict_excess();
+}
+
+void BucketCache::set_capacity(uint64_t capacity) {
+  capacity_ = capacity;
+  evict_excess();
 }
 
 void BucketCache::evict(RecordNumber number) {
@@ -197,10 +199,14 @@ void BucketCache::evict(RecordNumber number) {
 
 // The order of the hash table makes this a random replacement.
 void BucketCache::evict_excess() {
+  if (size_ <= std::max(capacity_, size_after_eviction_ + (capacity_ / 4))) {
+    return;
+  }
+  const uint64_t target_size = capacity_ / 4 * 3;
   std::vector<RecordNumber> victims;
   uint64_t victim_size = 0;
   for (const auto& [number, bucket] : buckets_) {
-    if (victim_size <= capacity_ / 4 && bucket.use_count() == 1 && !bucket->is_dirty() &&
+    if (size_ - victim_size > target_size && bucket.use_count() == 1 && !bucket->is_dirty() &&
         volume_.log.is_at_home(bucket->sector_->get_offset())) {
       victims.push_back(number);
       victim_size += bucket->charged_size_;
@@ -209,7 +215,7 @@ void BucketCache::evict_excess() {
   for (const RecordNumber number : victims) {
     evict(number);
   }
-  eviction_threshold_ = std::max(capacity_, size_ + capacity_ / 4);
+  size_after_eviction_ = size_ > target_size ? size_ : 0;
 }
 
 std::vector<RecordNumber> BucketCache::list_buckets(RecordNumber directory) const {

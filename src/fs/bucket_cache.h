@@ -31,6 +31,8 @@ class BucketCache : private LockHooks {
 
   // `capacity` and the size are in bytes of memory.
   BucketCache(Volume& volume, BlockPool& blocks, LockPredictor& predictor, uint64_t capacity);
+  void set_capacity(uint64_t capacity);
+  [[nodiscard]] uint64_t get_capacity() const { return capacity_; }
   [[nodiscard]] uint64_t get_size() const { return size_; }
 
   Task<Result<LockedBucket>> lock(Access access, RecordNumber number, LockMode mode);
@@ -95,8 +97,8 @@ class BucketCache : private LockHooks {
   BlockPool& blocks_;
   LockPredictor& predictor_;
   uint64_t capacity_;
-  uint64_t eviction_threshold_;
-  uint64_t size_ = 0;  // Counts each bucket as of its last use.
+  uint64_t size_after_eviction_ = 0;  // If the last eviction found too few victims, else 0.
+  uint64_t size_ = 0;                 // Counts each bucket as of its last use.
   boost::unordered_flat_map<RecordNumber, std::shared_ptr<Bucket>> buckets_;
   boost::unordered_flat_map<RecordNumber, std::set<RecordNumber>> buckets_by_directory_;
   std::map<RecordNumber, Pin> pins_;

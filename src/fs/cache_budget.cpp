@@ -50,6 +50,9 @@ void CacheBudget::update_limits() {
       std::max(subtract_saturating(cache_size_, std::max(metadata_size, metadata_share_)),
                std::min(caches_.data.get_capacity(), data_share)));
 
+  // Three eighths remain for inodes and locks.
+  caches_.buckets.set_capacity((cache_size_ / 8 * 5) - data_share);
+
   // Not every lock covers kSizePerLock bytes. The next update corrects the resulting error.
   const uint64_t lock_count = volume_.locks.get_statistics().cached_lock_count;
   const uint64_t target_lock_count = subtract_saturating(

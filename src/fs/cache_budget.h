@@ -13,7 +13,7 @@ class CacheBudget {
     DataCache& data;
     const InodeCache& inodes;
     const ReferenceTable& references;
-    const BucketCache& buckets;
+    BucketCache& buckets;
     const DirectoryCache& directories;
   };
 
@@ -21,7 +21,7 @@ class CacheBudget {
       : volume_(volume), cache_size_(cache_size), caches_(caches) {}
 
   // Call before each operation that can add to a cache. Every few calls, updates the limits of the
-  // data cache, of the lock cache and of the kernel's inodes.
+  // data, bucket and lock caches, and of the kernel's inodes.
   void record_operation();
   // Estimates the memory of everything but file data, with that of the layers above and below.
   [[nodiscard]] uint64_t get_metadata_size() const;

@@ -5,7 +5,13 @@
 
 namespace rollfs {
 namespace {
+
 constexpr uint64_t kPrefetchBucketCount = 64;
+// After this many misses in a directory, each further one also loads the adjacent buckets.
+constexpr uint64_t kMissesBeforeReadAhead = 32;
+constexpr uint64_t kReadAheadBucketCount = 32;
+constexpr uint64_t kTypicalBucketMemorySize = 10 * kKiB;
+
 }  // namespace
 
 Directory::Directory(Volume& volume, BlockPool& blocks, InodeId id, RecordNumber index_record,
@@ -190,7 +196,23 @@ Task<Result<Extent>> DirectoryCache::find_bucket(const LockedDirectory& director
 Task<Result<LockedBucket>> DirectoryCache::lock_bucket(const LockedDirectory& directory,
                                                        uint64_t name_hash, LockMode mode) {
   const Extent range = CO_TRY(co_await find_bucket(directory, get_hash_key(name_hash)));
+  if (!directory->fields_.is_shared && !buckets_.is_current(range.value) &&
+      record_bucket_miss(*directory)) {
+    const uint64_t width = kReadAheadBucketCount * range.length;
+    const uint64_t begin = range.key / width * width;
+    // Damage in another bucket must not fail this operation.
+    std::ignore = co_await prefetch_buckets(directory, begin, begin + width);
+  }
   co_return co_await buckets_.lock(directory.get_access(), range.value, mode);
+}
+
+// Returns true if the miss is to read ahead. That ends once it has loaded as much as the cache
+// holds.
+bool DirectoryCache::record_bucket_miss(Directory& directory) const {
+  const uint64_t max_batch_count =
+      buckets_.get_capacity() / (kReadAheadBucketCount * kTypicalBucketMemorySize);
+  const uint64_t count = ++directory.bucket_miss_count_;
+  return count > kMissesBeforeReadAhead && count <= kMissesBeforeReadAhead + max_batch_count;
 }
 
 Task<Result<>> DirectoryCache::visit_buckets(const LockedDirectory& directory, uint64_t key,
@@ -198,8 +220,9 @@ Task<Result<>> DirectoryCache::visit_buckets(const LockedDirectory& directory, u
   for (uint64_t prefetch_end = 0; key < kHashKeyCount;) {
     const Extent range = CO_TRY(co_await find_bucket(directory, key));
     if (key >= prefetch_end && !buckets_.is_current(range.value)) {
-      CO_TRY(co_await prefetch_buckets(directory, range));
+      // Hashing keeps the buckets about equally wide, so the width of one estimates the others.
       prefetch_end = range.key + kPrefetchBucketCount * range.length;
+      CO_TRY(co_await prefetch_buckets(directory, range.key, prefetch_end));
     }
     const LockedBucket bucket = CO_TRY(
         co_await buckets_.lock(directory.get_access(), range.value, LockMode::kProtectedRead));
@@ -211,12 +234,11 @@ Task<Result<>> DirectoryCache::visit_buckets(const LockedDirectory& directory, u
   co_return {};
 }
 
-// Hashing keeps the buckets about equally wide, so the width of `first` estimates the others.
-Task<Result<>> DirectoryCache::prefetch_buckets(const LockedDirectory& directory, Extent first) {
-  const uint64_t end = first.key + kPrefetchBucketCount * first.length;
-  CO_TRY(co_await directory->buckets.load(first.key, end));
+Task<Result<>> DirectoryCache::prefetch_buckets(const LockedDirectory& directory, uint64_t begin,
+                                                uint64_t end) {
+  CO_TRY(co_await directory->buckets.load(begin, end));
   std::vector<Task<Result<>>> loads;
-  for (const Extent& range : directory->buckets.find(first.key, end)) {
+  for (const Extent& range : directory->buckets.find(begin, end)) {
     loads.push_back(load_bucket(directory.get_access(), range.value));
   }
   co_return co_await run_all(volume_.get_loop(), std::move(loads));

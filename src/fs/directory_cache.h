@@ -52,6 +52,7 @@ class Directory : public Serializable {
   RecordNumber index_record_;
   SectorPtr sector_;
   DirectoryIndexFields fields_;
+  uint64_t bucket_miss_count_ = 0;
 };
 
 struct LockedDirectory {
@@ -124,7 +125,8 @@ class DirectoryCache : private LockHooks {
 
   Task<Result<IndexSector>> load_index_sector(InodeId id);
   Task<Result<std::shared_ptr<Directory>>> load(InodeId id);
-  Task<Result<>> prefetch_buckets(const LockedDirectory& directory, Extent first);
+  bool record_bucket_miss(Directory& directory) const;
+  Task<Result<>> prefetch_buckets(const LockedDirectory& directory, uint64_t begin, uint64_t end);
   Task<Result<>> load_bucket(BucketCache::Access access, RecordNumber number);
 
   Volume& volume_;

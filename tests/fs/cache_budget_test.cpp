@@ -26,6 +26,13 @@ class CacheBudgetTest : public FilesystemTest {
     EXPECT_LT(statistics.cached_inode_count * kMinFileMemorySize, kCacheSize / 2);
   }
 
+  void fill_data_cache(InodeId id) {
+    const std::string data = generate_data(16 * kKiB, 1);
+    for (uint64_t offset = 0; offset < kCacheSize; offset += data.size()) {
+      ASSERT_OK(get_node(0).write_data(id, offset, data));
+    }
+  }
+
   void write_data_files() {
     const std::string data = generate_data(16 * kKiB, 1);
     for (size_t index = 0; index < kCacheSize / data.size(); ++index) {
@@ -48,10 +55,7 @@ TEST_F(CacheBudgetTest, MetadataUsesTheShareOfDataUntilDataNeedsIt) {
 
 TEST_F(CacheBudgetTest, DataUsesTheShareOfMetadataUntilMetadataNeedsIt) {
   const InodeId id = require_value(get_node(0).create_file("/data"));
-  const std::string data = generate_data(16 * kKiB, 1);
-  for (uint64_t offset = 0; offset < kCacheSize; offset += data.size()) {
-    ASSERT_OK(get_node(0).write_data(id, offset, data));
-  }
+  fill_data_cache(id);
   EXPECT_GT(get_statistics().cached_data_size, kCacheSize * 3 / 4);
 
   for (size_t index = 0; index < kFileCount; ++index) {
@@ -73,6 +77,18 @@ TEST_F(CacheBudgetTest, LastReferenceReleasesTheOpenLockOfAnUncachedInode) {
   get_node(0).close_file(id);
   cluster_->advance_clock(1s);
   EXPECT_EQ(get_node(0).get_status().locks.cached_lock_count, lock_count - 1);
+}
+
+TEST_F(CacheBudgetTest, BucketsShrinkWhenDataNeedsItsShare) {
+  const InodeId id = require_value(get_node(0).create_file("/data"));
+  for (size_t index = 0; index < 3000; ++index) {
+    ASSERT_OK(get_node(0).link_file("/data", fmt::format("/{:0250}", index)));
+  }
+  cluster_->advance_clock(2s);
+  EXPECT_GT(get_statistics().cached_metadata_size, kCacheSize / 4);
+
+  fill_data_cache(id);
+  EXPECT_LT(get_statistics().cached_metadata_size, kCacheSize / 6);
 }
 
 }  // namespace

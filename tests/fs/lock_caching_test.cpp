@@ -54,5 +54,26 @@ TEST_F(LockCachingTest, LargeRemovalKeepsOnlyTheLocksOfPooledRecords) {
   EXPECT_LT(get_node(1).get_status().locks.cached_lock_count, 1100);
 }
 
+TEST_F(LockCachingTest, RepeatedMissesLoadALargeDirectory) {
+  constexpr size_t kNameCount = 2000;  // About 200 buckets.
+  constexpr size_t kFirstLookupCount = 200;
+  const auto get_path = [](size_t index) { return fmt::format("/{:0250}", index); };
+  start_cluster();
+  ASSERT_OK(get_node(0).write_file("/file", ""));
+  for (size_t index = 0; index < kNameCount; ++index) {
+    ASSERT_OK(get_node(0).link_file("/file", get_path(index)));
+  }
+  for (size_t index = 0; index < kFirstLookupCount; ++index) {
+    ASSERT_OK(get_node(1).read_file(get_path(index)));
+  }
+
+  // A disk read would advance the simulated clock.
+  const TimePoint start_time = get_node(1).get_loop().get_time();
+  for (size_t index = kFirstLookupCount; index < kNameCount; ++index) {
+    ASSERT_OK(get_node(1).read_file(get_path(index)));
+  }
+  EXPECT_EQ(get_node(1).get_loop().get_time(), start_time);
+}
+
 }  // namespace
 }  // namespace rollfs
