@@ -6,7 +6,7 @@ namespace {
 // Bytes of heap per object, with its hash table entries. Measured in journal/cache-budget.md.
 constexpr uint64_t kLockSize = 210;
 constexpr uint64_t kMasteredResourceSize = 220;
-constexpr uint64_t kReferenceSize = 250;  // With the inode and the name in the FUSE layer.
+constexpr uint64_t kReferenceSize = 450;  // With the state and the name in the FUSE layer.
 constexpr uint64_t kSectorSize = sizeof(Sector) + 160;
 constexpr uint64_t kInodeSize = sizeof(Inode) + kSectorSize + 60;
 constexpr uint64_t kDirectorySize = sizeof(Directory) + kSectorSize + 400;
@@ -44,7 +44,7 @@ void CacheBudget::update_limits() {
   const uint64_t max_share = cache_size_ / 2;
   const uint64_t metadata_size = get_metadata_size();
   metadata_share_ = std::clamp(metadata_size, metadata_share_, max_share);
-  const uint64_t data_share = std::min(caches_.data.get_size() + (cache_size_ / 4), max_share);
+  const uint64_t data_share = std::min(caches_.data.get_size() + (cache_size_ / 5), max_share);
   // Data keeps its share while the eviction of metadata lags, but grows only into free memory.
   caches_.data.set_capacity(
       std::max(subtract_saturating(cache_size_, std::max(metadata_size, metadata_share_)),

@@ -6,7 +6,7 @@
 namespace rollfs {
 
 // Each side is entitled to half of the size, and may use what the other does not. Metadata leaves
-// the cache with its lock, which takes messages, so a quarter is kept free for data to grow into.
+// the cache with its lock, which takes messages, so a fifth is kept free for data to grow into.
 class CacheBudget {
  public:
   struct Caches {
