@@ -120,7 +120,15 @@ TEST_F(AttributeCoherenceTest, PermissionCheckSeesAModeThatChangedTogetherWithTh
 TEST_F(AttributeCoherenceTest, PermissionCheckSeesANewModeAlthoughAWriteFinishesMeanwhile) {
   resize_remotely(10, 0777);
   auto error = start_blocked_call(
-      "get_attributes", [&] { return get_errno(::access(get_path("file").c_str(), X_OK)); });
+      "lookup", [&] { return get_errno(::access(get_path("file").c_str(), X_OK)); });
+  // One write overtakes the LOOKUP, and another would overtake the GETATTR that follows it.
+  EXPECT_EQ(write_text(file_, "x"), 0);
+  const uint64_t getattr_count = get_request_count(FUSE_GETATTR);
+  call_on_loop([&] {
+    filesystem_.unblock_calls();
+    filesystem_.block_calls("get_attributes");
+  });
+  EXPECT_TRUE(wait_until([&] { return get_request_count(FUSE_GETATTR) > getattr_count; }));
   auto write = std::async(std::launch::async, [&] { return write_text(file_, "x"); });
   EXPECT_TRUE(wait_until([&] {
     return get_probe_count("fuse.write_waited_for_permissions") > 0 ||
