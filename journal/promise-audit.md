@@ -68,7 +68,7 @@ descriptor of the inode for good would break listings, and failing every `fsync`
 end jobs that lost nothing. The first version also tracked `truncate` and `rename`, which are durable
 on return and could have caused false errors. The cost per call was not measured.
 
-**2. `stat` returns an old size during a local `truncate` (P2; not fixed, now a documented limit).** The
+**2. `stat` returns an old size during a local `truncate` (P2; [fixed later](kernel-attributes.md)).** The
 first three runs had 4, 2 and 18 stale reads of sizes. Those examined (the 4 and the 18) all overlapped
 an `ftruncate` of the same file on the same node. The first guess, the kernel's race between two `stat`
 calls, was wrong: the reads took milliseconds. A loop reproduced it in 1,889 of 2,000 `fstat` calls, and
@@ -76,7 +76,7 @@ with an extending `fallocate` in 96 of 100. `strace` showed the daemon replying 
 the caller got the new time with the old size. So the kernel substitutes its cached size while it changes
 the size itself. Concurrent writes, appends and `chmod` gave no stale size in 4,872 calls. Delaying the
 reply until the truncate has been answered would not close the window: `stat` by name, whose lookup
-mostly ends after the truncate, was still stale in 97 of 2,000 calls. **The `size` workload now avoids this
+mostly ends after the truncate, was still stale in 97 of 2,000 calls. **The `size` workload then avoided this
 overlap,** so the clean runs below say nothing about it.
 
 **3. A failed node can wait longer than 30 s (within the limits of P5; documented).** Faults of 12 s were

@@ -42,3 +42,31 @@ Linux 7.3, three nodes on one machine with a load average near 300 on 32 cores, 
   `msync`, `munmap` and `ftruncate`. None was lost.
 - fsx with mapped reads and writes passed 3 runs of 6,000 operations, two of them while another node
   read the file or changed its times.
+
+## Reads into a mapping
+
+A direct READ pins its buffer. An invalidation drops pinned pages, and the reply then fills pages that
+no longer belong to the file. Release 1.1.0 listed that as a limit.
+
+| Option | Verdict |
+|---|---|
+| Delay invalidations while a READ is pending | The pin precedes the request, and `mmap` drops all pages without asking the daemon |
+| Update the pages with `FUSE_NOTIFY_STORE` instead | `mmap` still drops them, and each writer would have to send its data to all mapping nodes |
+| Fail each READ that overlaps an invalidation | The request does not name its buffer, so unrelated reads would fail |
+| Find the buffer in `/proc`, and write the data to the mapped file | Chosen; the others were not built |
+
+Pinning dirties a page, so a write-back precedes every loss. Only the first READ of each thread after a
+write-back needs the search, and none does on a node without stores. Linux 6.12 copies a page when it
+queues the write-back, so there a loss remains possible until the daemon has read that request.
+
+Reads of random sizes up to 2 MiB that lost data, with a pause of 5 ms between the concurrent calls;
+sums of three alternating runs of 4 s on 8 cores:
+
+| Concurrent call | Before | After |
+|---|---|---|
+| A write to another page, on another node | 117 of 1,723 | 0 of 483 |
+| The same on this node | 102 of 2,178 | 0 of 2,086 |
+| Another `mmap` | 22 of 416 | 0 of 523 |
+
+A thread that read 4 KiB into private memory, beside 150 write-backs/s, made 8,700-10,000 calls/s before
+and 8,100-11,100 after.
