@@ -20,14 +20,21 @@ from typing import Any
 Interval = tuple[float, float]
 Row = dict[str, Any]
 
-WARM_UP_SECONDS = 5  # The directory of the probes becomes shared and splits.
+# The directory of the probes has become shared and has split once no cycle was slow for this long.
+STEADY_SECONDS = 5
+SLOW_CYCLE_SECONDS = 0.25
+MAX_WARM_UP_SECONDS = 60
 RECOVERY_SECONDS = 0.3  # A window ends this long after the command, to cover the cold caches.
-CONTROL_SECONDS = 15
+CONTROL_SECONDS = 10
 FILES_PER_DIRECTORY = 1000
 
 
 def run_probe(
-    directory: str, interval: float, stop_event: Event, results: "Queue[tuple[str, list[Interval]]]"
+    directory: str,
+    interval: float,
+    stop_event: Event,
+    slow_event: Event,
+    results: "Queue[tuple[str, list[Interval]]]",
 ) -> None:
     """Put the interval of each cycle into `results` once `stop_event` is set."""
     cycles: list[Interval] = []
@@ -40,6 +47,8 @@ def run_probe(
         os.write(descriptor, b"probe")
         os.close(descriptor)
         cycles.append((start_time, time.time()))
+        if time.time() - start_time > SLOW_CYCLE_SECONDS:
+            slow_event.set()
     results.put((directory, cycles))
 
 
@@ -111,12 +120,15 @@ def main() -> None:
     directories = [f"{mount}/upgrade-probes" for mount in mounts]
     os.makedirs(directories[0], exist_ok=True)
     stop_event = multiprocessing.Event()
+    slow_event = multiprocessing.Event()
     results: Queue[tuple[str, list[Interval]]] = multiprocessing.Queue()
     for directory in directories:
-        probe_arguments = (directory, arguments.probe_interval, stop_event, results)
+        probe_arguments = (directory, arguments.probe_interval, stop_event, slow_event, results)
         multiprocessing.Process(target=run_probe, args=probe_arguments, daemon=True).start()
 
-    time.sleep(WARM_UP_SECONDS)
+    deadline = time.time() + MAX_WARM_UP_SECONDS
+    while slow_event.wait(STEADY_SECONDS) and time.time() < deadline:
+        slow_event.clear()
     rows = []
     for index in range(len(mounts)) if arguments.all else [0] * arguments.upgrades:
         reference_inodes(f"{mounts[index]}/upgrade-references", arguments.inodes)

@@ -118,7 +118,7 @@ Task<> CommandChannel::maintain_connection() {
 
 Task<> CommandChannel::reconnect() {
   for (Duration delay = kMinReconnectDelay;; delay = std::min(2 * delay, kMaxReconnectDelay)) {
-    while (unsent_.empty() && unanswered_.empty()) {
+    while (!std::exchange(is_login_due_, false) && unsent_.empty() && unanswered_.empty()) {
       co_await command_queued_.wait();
     }
     Result<DiskConnection> result = co_await connect_to_disk(environment_, endpoint_, identity_);
@@ -184,6 +184,7 @@ void CommandChannel::restore_state(SnapshotReader& reader) {
   unanswered_.clear();
   unanswered_size_ = 0;
   reader.read_into(identity_.initiator, last_request_id_);
+  is_login_due_ = true;  // Otherwise the lanes would log in one after the other, during the pause.
   scope_.spawn(maintain_connection());
 }
 

@@ -62,6 +62,7 @@ class CommandChannel {
   DiskClientIdentity identity_;
   DiskDescription description_;
   std::unique_ptr<Connection> connection_;
+  bool is_login_due_ = false;  // Even without a command.
 
   uint64_t last_request_id_ = 0;
   IntrusiveList<Command> unsent_;

@@ -178,6 +178,19 @@ void LockClient::set_cached_lock_limit(size_t count) {
   }
 }
 
+size_t LockClient::release_idle_locks(ShardIndex shard_index,
+                                      const std::function<bool(LockName)>& is_selected) {
+  if (!tables_[shard_index]) {
+    return 0;
+  }
+  for (const auto& lock : *tables_[shard_index]) {
+    if (lock->is_idle() && is_selected(lock->get_name())) {
+      release_when_idle(lock->get_name());
+    }
+  }
+  return tables_[shard_index]->size();
+}
+
 Task<Result<>> LockClient::release_all() {
   ++release_all_count_;
   const ScopeExit restore_limit([this] { --release_all_count_; });

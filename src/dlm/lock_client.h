@@ -35,6 +35,9 @@ class LockClient {
   void try_downconvert(LockName name, LockMode mode);
   void set_cached_lock_limit(size_t count);
   Task<Result<>> release_all();
+  // Releases the idle locks of one shard that `is_selected` accepts. Returns how many it visited.
+  size_t release_idle_locks(ShardIndex shard_index,
+                            const std::function<bool(LockName)>& is_selected);
 
   void save_state(SnapshotWriter& writer) const;
   void restore_state(SnapshotReader& reader);

@@ -14,12 +14,18 @@ namespace {
 // Far above the reports of a full cluster to one master.
 constexpr size_t kMaxDeferredSize = 256 * kMiB;
 
+// This many locks, and as many retained values, add about 1 ms to the pause of a live upgrade.
+constexpr size_t kSmallStateLockCount = 1024;
+constexpr size_t kShrinkStepLockCount = 512;
+constexpr Duration kShrinkStepDelay = 1ms;
+
 // Combines the roles, and passes each message to one of them in the right view.
 class ShardedLockManager final : public LockManager {
  public:
   ShardedLockManager(EventLoop& loop, Transport& transport, NodeId self,
                      const LockManagerOptions& options)
-      : transport_(transport),
+      : loop_(loop),
+        transport_(transport),
         router_(transport, self),
         master_(loop, router_, options.max_retained_value_count),
         backup_(router_),
@@ -96,6 +102,23 @@ class ShardedLockManager final : public LockManager {
     return {.messages_sent = router_.get_remote_message_count(),
             .cached_lock_count = client_.get_held_lock_count(),
             .mastered_resource_count = master_.get_resource_count()};
+  }
+
+  Task<> shrink_state(std::function<bool(LockName)> is_disposable) override {
+    size_t visited_count = 0;
+    for (ShardIndex index = 0;
+         index < kShardCount && client_.get_held_lock_count() > kSmallStateLockCount; ++index) {
+      visited_count += client_.release_idle_locks(index, is_disposable);
+      if (visited_count >= kShrinkStepLockCount) {
+        visited_count = 0;
+        co_await sleep_for(loop_, kShrinkStepDelay);
+      }
+    }
+    for (size_t count = master_.get_retained_count(); count > kSmallStateLockCount;) {
+      count -= kShrinkStepLockCount;
+      master_.trim_retained_values(count);
+      co_await sleep_for(loop_, kShrinkStepDelay);
+    }
   }
 
   void save_state(SnapshotWriter& writer) const override {
@@ -198,6 +221,7 @@ class ShardedLockManager final : public LockManager {
     return {};
   }
 
+  EventLoop& loop_;
   Transport& transport_;
   LockRouter router_;
   LockMaster master_;

@@ -151,6 +151,9 @@ class LockManager {
   [[nodiscard]] virtual std::vector<LockName> list_held_names(size_t max_count) const = 0;
   [[nodiscard]] virtual LockInspection inspect_lock(LockName name) const = 0;
 
+  // Shortens save_state() and restore_state() if the state is large: releases the idle locks that
+  // `is_disposable` selects, and drops retained values. Works in short steps, and may be cancelled.
+  virtual Task<> shrink_state(std::function<bool(LockName)> is_disposable) = 0;
   // Saves both roles, without guards and waiters, and without the values that this node may write.
   virtual void save_state(SnapshotWriter& writer) const = 0;
   // Replaces the first apply_view(); `view` is that of the saving manager. Until resume_client(),

@@ -31,6 +31,10 @@ class LockMaster {
   [[nodiscard]] LockInspection inspect_lock(LockName name) const;
 
   // The view of the router tells which shards the state has.
+  // The values of the locks that no node holds.
+  [[nodiscard]] size_t get_retained_count() const { return retained_count_; }
+  void trim_retained_values(size_t max_count);
+
   void save_state(SnapshotWriter& writer) const;
   void restore_state(SnapshotReader& reader);
 
@@ -65,7 +69,6 @@ class LockMaster {
   void retain_or_erase_if_unused(Shard& shard, LockResource& resource);
   void remove_from_retained(LockResource& resource);
   void trim_retained_values() { trim_retained_values(max_retained_value_count_); }
-  void trim_retained_values(size_t max_count);
 
   LockRouter& router_;
   size_t max_retained_value_count_;

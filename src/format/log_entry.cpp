@@ -126,6 +126,10 @@ Bytes encode_log_entry(const LogEntry& entry, const Superblock& superblock) {
 
 uint64_t peek_log_id(ByteSpan bytes) { return ByteReader(bytes).read<DiskEntryHeader>().log_id; }
 
+uint64_t peek_log_sequence(ByteSpan bytes) {
+  return ByteReader(bytes).read<DiskEntryHeader>().sequence;
+}
+
 Result<std::optional<DecodedLogEntry>> decode_log_entry(ByteSpan bytes, uint64_t log_id,
                                                         const Superblock& superblock) {
   const auto header = ByteReader(bytes).read<DiskEntryHeader>();

@@ -69,8 +69,9 @@ struct DecodedLogEntry {
   size_t encoded_size = 0;  // Whole sectors.
 };
 
-// Returns the log identifier that an entry at the start of `bytes` would have. Validates nothing.
+// These return the field that an entry at the start of `bytes` would have, and validate nothing.
 uint64_t peek_log_id(ByteSpan bytes);
+uint64_t peek_log_sequence(ByteSpan bytes);
 // Returns nothing unless `bytes` starts with a completely written entry of the log `log_id`.
 Result<std::optional<DecodedLogEntry>> decode_log_entry(ByteSpan bytes, uint64_t log_id,
                                                         const Superblock& superblock);

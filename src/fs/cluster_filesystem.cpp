@@ -15,6 +15,9 @@ namespace {
 constexpr Duration kOrphanStopTimeout = 1s;
 // How long forwarded writes are refused after a flush, which precedes a live upgrade.
 constexpr Duration kHandoverPause = 10s;
+// Among nodes before release 1.1.1, a publication can queue for longer than an upgrade may pause.
+// So a flush finishes them beforehand, unless the calls keep scheduling new ones.
+constexpr uint32_t kFlushPublicationRoundCount = 4;
 
 // Owns the parts of the filesystem, each of which uses only those declared before it.
 class AssembledFilesystem final : public ClusterFilesystem {
@@ -38,6 +41,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     CO_TRY(co_await log_.open());
     CO_TRY(co_await adopter_.start());
     space_.start();
+    restored_space_guard_ = {};
     is_running_ = true;
     write_server_.start();
     co_return {};
@@ -86,7 +90,21 @@ class AssembledFilesystem final : public ClusterFilesystem {
       flushes.push_back(synchronize_unless_freed(id));
     }
     CO_TRY(co_await run_all(volume_.get_loop(), std::move(flushes)));
-    co_return co_await log_.checkpoint();
+    CO_TRY(co_await log_.checkpoint());
+    co_return co_await sharing_.publish_all_times(kFlushPublicationRoundCount);
+  }
+
+  [[nodiscard]] bool is_lock_disposable(LockName name) const override {
+    switch (static_cast<LockType>(name.type)) {
+      case LockType::kDirectoryName:
+      case LockType::kDirectoryIndex:
+      case LockType::kBucket:
+      case LockType::kOpen:
+      case LockType::kInode:
+        return !references_.find(name.number);
+      default:
+        return false;
+    }
   }
 
   [[nodiscard]] bool is_serving_writes() const override { return !write_server_.is_idle(); }
@@ -109,6 +127,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
   void restore_state(SnapshotReader& reader) override {
     references_.restore_state(reader);
     orphans_.restore_state(reader);
+    restored_space_guard_ =
+        volume_.locks.restore_guard(make_lock_name(LockType::kSpace), LockMode::kProtectedRead);
   }
 
   [[nodiscard]] std::vector<InodeId> list_files_with_unwritten_data() const override {
@@ -254,6 +274,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   bool is_running_ = false;
+  LockGuard
+      restored_space_guard_;  // Until start() has loaded the pools, which its release returns.
   WriteAheadLog log_;
   UncommittedChanges changes_{log_};
   Volume volume_;

@@ -63,11 +63,15 @@ class ClusterFilesystem : public Filesystem {
   // Also publishes the times of shared directories, so that every change is durable. No call may be
   // pending, since each one can schedule another publication.
   virtual Task<Result<>> flush_all() = 0;
+  // True if the lock covers a record that the kernel does not reference, so that releasing it
+  // invalidates nothing there.
+  [[nodiscard]] virtual bool is_lock_disposable(LockName name) const = 0;
   // While this is true, save_state() would lose forwarded writes.
   [[nodiscard]] virtual bool is_serving_writes() const = 0;
   // Saves what the disk does not have after flush_all(): the references and the temporary files.
   virtual void save_state(SnapshotWriter& writer) const = 0;
-  // Follows LockManager::restore_state() in the same step. Replay the log before start().
+  // Follows LockManager::restore_state() in the same step. Replay the log before start(), and
+  // before any lock is released.
   virtual void restore_state(SnapshotReader& reader) = 0;
 
   // Returns the files that have lost acknowledged writes if this incarnation ends now.

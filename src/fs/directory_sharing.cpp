@@ -29,6 +29,8 @@ constexpr Duration kMinIndexTimeout = 5ms;
 constexpr Duration kMinTimesTimeout = 10ms;
 constexpr Duration kMinYieldDelay = 3ms;
 constexpr uint32_t kMaxBackoffExponent = 20;
+// A flush stays in the queue, because only its own write covers the changes made while it waits.
+constexpr Duration kFlushTimesTimeout = 1s;
 
 Duration apply_backoff(Duration duration, uint32_t retry_count) {
   return duration * (1U << std::min(retry_count, kMaxBackoffExponent));
@@ -302,7 +304,7 @@ Task<Result<>> DirectorySharing::run_publisher(InodeId id, std::shared_ptr<Share
   const ScopeExit finish([&] {
     times->has_publisher = false;
     --publisher_count_;
-    publisher_finished_.notify_all();
+    publication_finished_.notify_all();
   });
   while (times->scheduled_time) {
     if (flush_count_ == 0) {
@@ -310,16 +312,19 @@ Task<Result<>> DirectorySharing::run_publisher(InodeId id, std::shared_ptr<Share
     }
     const Timestamp time = *std::exchange(times->scheduled_time, std::nullopt);
     CO_TRY(co_await publish_time(id, time));
+    ++publication_count_;
+    publication_finished_.notify_all();
   }
   co_return {};
 }
 
-Task<Result<>> DirectorySharing::publish_all_times() {
+Task<Result<>> DirectorySharing::publish_all_times(uint32_t max_round_count) {
   ++flush_count_;
   const ScopeExit finish([this] { --flush_count_; });
   flush_requested_.notify_all();
-  while (publisher_count_ > 0) {
-    co_await publisher_finished_.wait();
+  const uint64_t end_count = publication_count_ + (publisher_count_ * max_round_count);
+  while (publisher_count_ > 0 && publication_count_ < end_count) {
+    co_await publication_finished_.wait();
   }
   co_return {};
 }
@@ -329,8 +334,9 @@ Task<Result<>> DirectorySharing::publish_all_times() {
 Task<Result<>> DirectorySharing::publish_time(InodeId id, Timestamp time) {
   for (uint32_t retry_count = 0;; ++retry_count) {
     const Duration jitter(volume_.environment.random.generate_below(kMinTimesTimeout.count()));
-    Result<> result =
-        co_await try_publish_time(id, time, apply_backoff(kMinTimesTimeout + jitter, retry_count));
+    const Duration timeout = std::max(apply_backoff(kMinTimesTimeout + jitter, retry_count),
+                                      flush_count_ > 0 ? kFlushTimesTimeout : 0s);
+    Result<> result = co_await try_publish_time(id, time, timeout);
     if (result || result.error().code != ETIMEDOUT) {
       co_return result;
     }

@@ -12,6 +12,13 @@
 namespace rollfs {
 namespace {
 
+// Protocol 7.45, which is newer than <linux/fuse.h>.
+constexpr int32_t kNotifyPrune = 9;
+struct PruneNotification {
+  uint32_t inode_count = 0;
+  std::array<uint32_t, 3> reserved{};
+};
+
 iovec make_iovec(ByteSpan bytes) {
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): writev() only reads the bytes.
   return {const_cast<std::byte*>(bytes.data()), bytes.size()};
@@ -92,18 +99,33 @@ void FuseChannel::raise_size(KernelInodeId inode, uint64_t size) const {
 // The kernel locks the parent of a name before it finds that it is not a directory.
 void FuseChannel::wait_for_inode_lock(KernelInodeId inode) const { invalidate_name(inode, "."); }
 
-bool FuseChannel::send_message(fuse_out_header header, ByteSpan body,
-                               const BufferList& data) const {
+Result<> FuseChannel::prune_inodes(std::span<const KernelInodeId> inodes) const {
+  const PruneNotification body{.inode_count = static_cast<uint32_t>(inodes.size())};
+  return write_message({.error = kNotifyPrune}, as_message(body),
+                       {Buffer::copy_from(std::as_bytes(inodes))});
+}
+
+Result<> FuseChannel::write_message(fuse_out_header header, ByteSpan body,
+                                    const BufferList& data) const {
   header.len = static_cast<uint32_t>(sizeof(header) + body.size() + get_total_size(data));
   boost::container::small_vector<iovec, 32> parts = {make_iovec(as_message(header)),
                                                      make_iovec(body)};
   for (const Buffer& buffer : data) {
     parts.push_back(make_iovec(buffer.get_span()));
   }
-  if (::writev(descriptor_, parts.data(), static_cast<int>(parts.size())) >= 0) {
+  if (::writev(descriptor_, parts.data(), static_cast<int>(parts.size())) < 0) {
+    return make_error(errno);
+  }
+  return {};
+}
+
+bool FuseChannel::send_message(fuse_out_header header, ByteSpan body,
+                               const BufferList& data) const {
+  const Result<> result = write_message(header, body, data);
+  if (result) {
     return true;
   }
-  if (const Error error{.code = errno};
+  if (const Error& error = result.error();
       error.code != ENOENT && error.code != ENOTDIR && is_connected()) {
     log_warning("the kernel rejected a FUSE message (request {}, code {}): {}", header.unique,
                 header.error, error.to_string());

@@ -67,12 +67,16 @@ class FuseChannel {
   // Blocks until the calls that hold the kernel's lock on the regular file `inode` have released
   // it.
   void wait_for_inode_lock(KernelInodeId inode) const;
+  // Makes the kernel drop those of `inodes` that nothing uses, as memory pressure would. Blocks on
+  // their locked pages. Fails with EINVAL before Linux 6.18.
+  Result<> prune_inodes(std::span<const KernelInodeId> inodes) const;
 
   // False after the filesystem was unmounted or the connection aborted.
   [[nodiscard]] bool is_connected() const;
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
 
  private:
+  Result<> write_message(fuse_out_header header, ByteSpan body, const BufferList& data) const;
   // Returns true if the kernel accepted the message.
   bool send_message(fuse_out_header header, ByteSpan body, const BufferList& data = {}) const;
 

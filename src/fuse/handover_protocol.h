@@ -55,7 +55,7 @@ struct MountDescription {
   KernelProtocol protocol;
   pid_t supervisor_id = 0;
   bool is_logging_to_syslog = false;
-  // The present size of the state, for which the successor prepares its memory.
+  // The expected size of the state, for which the successor prepares its memory.
   uint64_t inode_count = 0;
   uint64_t lock_count = 0;
 

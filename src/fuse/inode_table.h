@@ -95,6 +95,7 @@ class InodeTable {
   void restore_state(SnapshotReader& reader);
 
   [[nodiscard]] KernelInodeId get_id_limit() const { return inodes_.size(); }
+  [[nodiscard]] size_t get_inode_count() const { return inodes_by_id_.size(); }
   [[nodiscard]] size_t get_non_directory_count() const { return non_directory_count_; }
 
  private:

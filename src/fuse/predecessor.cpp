@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "base/system_log.h"
+#include "fuse/inode_pruning.h"
 #include "fuse/successor_process.h"
 #include "runtime/combinators.h"
 
@@ -26,7 +27,7 @@ constexpr Duration kClientPollInterval = 1ms;
 
 // An attempt is abandoned if the node is not suspended in this time, which doubles after every few
 // attempts so that a node with slow requests is upgraded too.
-constexpr Duration kMinDrainTimeout = 150ms;
+constexpr Duration kMinDrainTimeout = 75ms;
 constexpr Duration kMaxDrainTimeout = 1200ms;
 constexpr uint32_t kAttemptsPerDrainTimeout = 8;
 // The node serves for this many drain timeouts between two attempts.
@@ -35,6 +36,8 @@ constexpr int kRetryDelayFactor = 3;
 // Estimates, with a margin for growth.
 constexpr size_t kEncodedSizePerInode = 128;
 constexpr size_t kEncodedSizePerLock = 64;
+// Makes the successor prepare 16 MiB more. Releases before 1.1.1 need that to read their log.
+constexpr uint64_t kLockCountMargin = 60'000;
 
 bool is_termination_pending() {
   sigset_t pending;
@@ -62,6 +65,8 @@ class Predecessor {
     co_await create_writers();
     const ScopeExit lift_restriction([&] { daemon_.get_session().lift_caching_restriction(); });
     co_await daemon_.get_session().restrict_caching();
+    co_await prune_idle_inodes(loop_, daemon_.get_workers(), context_.channel,
+                               daemon_.get_session().get_inode_table());
     const TimePoint deadline = loop_.get_time() + kRetryTimeout;
     for (Duration drain_timeout = kMinDrainTimeout;;) {
       const Result<> result = co_await attempt_handover(drain_timeout);
@@ -142,7 +147,7 @@ class Predecessor {
                                   .supervisor_id = context_.supervisor_id,
                                   .is_logging_to_syslog = is_logging_to_syslog(),
                                   .inode_count = count_inodes(),
-                                  .lock_count = count_locks()});
+                                  .lock_count = count_locks() + kLockCountMargin});
     writer.write_descriptor(context_.channel.get_descriptor());
     writer.write_descriptor(context_.shared_state_descriptor);
     CO_TRY(send_content(HandoverMessageType::kMountDescription, writer));

@@ -25,6 +25,8 @@ constexpr Duration kCompletionPollInterval = 2ms;
 // Measured, including the messages.
 constexpr size_t kMemoryPerInode = 450;
 constexpr size_t kMemoryPerLock = 280;
+// Covers the rest of the state, and the first requests.
+constexpr size_t kMinMemorySize = 16 * kMiB;
 
 // A page fault in the executable would wait for the daemon itself.
 Result<> check_executable_location(const std::filesystem::path& mountpoint) {
@@ -103,7 +105,7 @@ class Successor {
   // The thread that decodes the table gets the heap of `table_thread`, which has ended by then.
   void prefault_memory() const {
     const std::jthread table_thread(prefault_heap, description_.inode_count * kMemoryPerInode);
-    prefault_heap(description_.lock_count * kMemoryPerLock);
+    prefault_heap(std::max(kMinMemorySize, description_.lock_count * kMemoryPerLock));
   }
 
   // The inode table is the bulk of the mount's state, and is decoded in parallel with the node.

@@ -129,6 +129,12 @@ Task<Result<>> Incarnation::leave() {
   co_return co_await membership_->leave();
 }
 
+Task<Result<>> Incarnation::prepare_handover() {
+  co_await locks_->shrink_state(
+      [this](LockName name) { return filesystem_->is_lock_disposable(name); });
+  co_return co_await filesystem_->flush_data();
+}
+
 Task<Result<>> Incarnation::suspend() {
   CO_TRY(co_await filesystem_->flush_all());
   co_await disk_.suspend();
@@ -155,13 +161,13 @@ Result<> Incarnation::save_state(SnapshotWriter& writer) const {
   return {};
 }
 
-Result<> Incarnation::restore_state(SnapshotReader& reader) {
+Result<> Incarnation::restore_state(SnapshotReader& reader, ConnectionsByAddress connections) {
   disk_.restore_initiator(reader);
   messenger_ = TRY(Messenger::restore_listener(dependencies_.environment,
                                                dependencies_.superblock.secret, reader));
   create_membership();
   TRY(membership_->restore_state(reader));
-  messenger_->restore_sessions(reader);
+  messenger_->restore_sessions(reader, std::move(connections));
   create_upper_layers();
   const std::shared_ptr<const View> view = membership_->get_view();
   logged_view_ = view;
@@ -179,10 +185,9 @@ Result<> Incarnation::restore_state(SnapshotReader& reader) {
 Task<Result<>> Incarnation::continue_restored() {
   membership_->resume();
   CO_TRY(co_await replay_log(dependencies_.environment, disk_, dependencies_.superblock,
-                             membership_->get_node_id().slot));
-  CO_TRY(co_await filesystem_->start());
+                             membership_->get_node_id().slot, LogScan::kTailWindow));
   locks_->resume_client();
-  co_return {};
+  co_return co_await filesystem_->start();
 }
 
 void Incarnation::record_failure(const Error& cause) {

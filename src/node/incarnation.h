@@ -43,11 +43,12 @@ class Incarnation {
   Task<Result<>> run_until_failure(Task<Result<>> task);
 
   // See NodeHandover. resume_disk() also follows a failed or cancelled suspend().
+  Task<Result<>> prepare_handover();
   Task<Result<>> suspend();
   void resume_disk() { disk_.resume(); }
   Result<> save_state(SnapshotWriter& writer) const;
   // These two replace join(). The second one returns once the filesystem accepts calls.
-  Result<> restore_state(SnapshotReader& reader);
+  Result<> restore_state(SnapshotReader& reader, ConnectionsByAddress connections);
   Task<Result<>> continue_restored();
 
   [[nodiscard]] const Superblock& get_superblock() const { return dependencies_.superblock; }

@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "membership/read_superblock.h"
+#include "membership/view_store.h"
 #include "node/handover_format.h"
 #include "node/incarnation.h"
 #include "node/lease_monitor.h"
@@ -26,6 +27,17 @@ constexpr Duration kSuperblockTimeout = 60s;
 constexpr Duration kStopTimeout = 60s;
 constexpr Duration kVersionChangeWaitTimeout = 5s;
 constexpr Duration kVersionChangePollInterval = 20ms;
+
+std::vector<Address> list_master_addresses(const View& view) {
+  std::vector<Address> addresses;
+  for (const Member& member : view.members) {
+    if (std::ranges::find(view.shards, member.id.slot, &ShardAssignment::master) !=
+        view.shards.end()) {
+      addresses.push_back({member.host, member.port});
+    }
+  }
+  return addresses;
+}
 
 class RejoiningNode final : public Node {
  public:
@@ -101,7 +113,7 @@ class RejoiningNode final : public Node {
 
   Task<Result<>> prepare_handover() override {
     CO_TRY(check_handover_allowed());
-    co_return co_await run_in_incarnation(incarnation_->get_filesystem().flush_data());
+    co_return co_await run_in_incarnation(incarnation_->prepare_handover());
   }
 
   Task<Result<>> suspend() override {
@@ -141,7 +153,13 @@ class RejoiningNode final : public Node {
     CO_TRY(reader.check_complete());
     CO_TRY(check_version_support(active_version, options_.list_usable_versions()));
     checked_disk_ = CO_TRY(co_await options_.open_disk());
-    CO_TRY(co_await read_own_superblock(*checked_disk_.device));
+    const Superblock superblock = CO_TRY(co_await read_own_superblock(*checked_disk_.device));
+    prepared_connections_.emplace(get_peer_environment(), superblock.secret);
+    // The read fails if the coordinator overwrites the view, and only the pause depends on it.
+    if (const auto view =
+            co_await ViewStore(*checked_disk_.device, superblock).read_newest_view()) {
+      co_await prepared_connections_->connect_to_peers(list_master_addresses(**view));
+    }
     co_return {};
   }
 
@@ -153,7 +171,9 @@ class RejoiningNode final : public Node {
     TRY(reader.get_status());
     const Superblock superblock = TRY(decode_superblock(encoded_superblock));
     create_incarnation(std::move(checked_disk_), superblock);
-    if (Result<> result = incarnation_->restore_state(reader); !result) {
+    if (Result<> result =
+            incarnation_->restore_state(reader, prepared_connections_->take_connections());
+        !result) {
       incarnation_.reset();
       return result;
     }
@@ -247,14 +267,13 @@ class RejoiningNode final : public Node {
   }
 
   void create_incarnation(DiskSession disk, const Superblock& superblock) {
-    incarnation_.emplace(Incarnation::Dependencies{
-        .environment = {environment_.loop, *peer_network_, environment_.random},
-        .options = options_,
-        .kernel_cache = frontend_,
-        .inspection_handler = inspection_handler_,
-        .disk = std::move(disk),
-        .superblock = superblock,
-        .previous_key = previous_key_});
+    incarnation_.emplace(Incarnation::Dependencies{.environment = get_peer_environment(),
+                                                   .options = options_,
+                                                   .kernel_cache = frontend_,
+                                                   .inspection_handler = inspection_handler_,
+                                                   .disk = std::move(disk),
+                                                   .superblock = superblock,
+                                                   .previous_key = previous_key_});
   }
 
   Task<Result<>> serve_frontend() {
@@ -342,6 +361,10 @@ class RejoiningNode final : public Node {
     state_changed_.notify_all();
   }
 
+  Environment get_peer_environment() {
+    return {environment_.loop, *peer_network_, environment_.random};
+  }
+
   [[nodiscard]] TimePoint get_time() const { return environment_.loop.get_time(); }
 
   Environment environment_;
@@ -355,7 +378,9 @@ class RejoiningNode final : public Node {
   bool is_frontend_attached_ = false;
   bool is_suspended_ = false;
   bool is_restored_ = false;  // `incarnation_` is that of a predecessor, and does not serve yet.
-  DiskSession checked_disk_;  // From check_handover() to restore_state().
+  // These two pass from check_handover() to restore_state().
+  DiskSession checked_disk_;
+  std::optional<PreparedConnections> prepared_connections_;
   TimePoint serving_since_;
   std::optional<VolumeId> volume_id_;
   ReservationKey previous_key_ = 0;

@@ -149,14 +149,15 @@ class NetworkMessenger final : public Messenger {
     }
   }
 
-  void restore_sessions(SnapshotReader& reader) override {
+  void restore_sessions(SnapshotReader& reader, ConnectionsByAddress connections) override {
     inbox_.restore_state(reader);
     for (size_t count = reader.read_count(); count > 0; --count) {
       MemberEntry* member = find_member(reader.read<NodeId>());
       if (!reader.require(member != nullptr && !member->session, "a session has no member")) {
         return;
       }
-      get_session(*member).restore_state(reader);
+      get_session(*member).restore_state(reader,
+                                         std::move(connections[member->peer.address.to_string()]));
     }
   }
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "rpc/prepared_connections.h"
 #include "rpc/secret.h"
 #include "rpc/transport.h"
 #include "runtime/environment.h"
@@ -80,7 +81,8 @@ class Messenger : public Transport {
   // Saves the undelivered messages of both directions. Calls in progress are not saved.
   virtual void save_sessions(SnapshotWriter& writer) const = 0;
   // Follows set_members() with the members of the saving Messenger, and precedes any send().
-  virtual void restore_sessions(SnapshotReader& reader) = 0;
+  // A session that has none of `connections` opens its own.
+  virtual void restore_sessions(SnapshotReader& reader, ConnectionsByAddress connections) = 0;
 };
 
 }  // namespace rollfs

@@ -304,8 +304,13 @@ Task<Result<>> Session::connect_and_serve() {
 }
 
 Task<Result<std::unique_ptr<Connection>>> Session::open_connection() {
-  std::unique_ptr<Connection> connection =
-      CO_TRY(co_await connect_to_peer(context_.environment, context_.secret, peer_.address));
+  std::unique_ptr<Connection> connection = std::move(prepared_connection_);
+  if (connection) {
+    count_probe("rpc.prepared_connection_used");
+  } else {
+    connection =
+        CO_TRY(co_await connect_to_peer(context_.environment, context_.secret, peer_.address));
+  }
   connection->send(
       {encode_peer_frame(SessionRequest{.sender_slot = context_.local_id.slot,
                                         .sender_incarnation = context_.local_id.incarnation,
@@ -401,7 +406,7 @@ void Session::save_state(SnapshotWriter& writer) const {
                unacknowledged_batches_, pending_messages_);
 }
 
-void Session::restore_state(SnapshotReader& reader) {
+void Session::restore_state(SnapshotReader& reader, std::unique_ptr<Connection> authenticated) {
   reader.read_into(sent_sequence_, received_sequence_, is_abandoned_, progress_tick_count_,
                    unacknowledged_batches_, pending_messages_);
   for (const Buffer& batch : unacknowledged_batches_) {
@@ -411,6 +416,7 @@ void Session::restore_state(SnapshotReader& reader) {
   activated_.notify_all();
   has_output_.notify_all();
   if (!is_abandoned_) {
+    prepared_connection_ = std::move(authenticated);
     restart_link(nullptr);  // Sooner than the retry of the peer.
   }
 }

@@ -41,9 +41,10 @@ class Session {
   [[nodiscard]] bool has_unacknowledged_previous_version() const;
   [[nodiscard]] bool is_responsive() const { return responsive_tick_count_ > 0; }
 
-  // The connection is not part of the state: the restored session opens another one.
+  // The connection is not part of the state: the restored session continues on `authenticated`,
+  // or opens a connection if that is null or fails.
   void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void restore_state(SnapshotReader& reader, std::unique_ptr<Connection> authenticated);
 
  private:
   // Sending.
@@ -91,6 +92,8 @@ class Session {
   bool is_acknowledgement_due_ = false;  // At the next tick.
   bool is_acknowledgement_urgent_ = false;
   std::vector<Inbox::Message> decoded_messages_;  // Reused between batches.
+
+  std::unique_ptr<Connection> prepared_connection_;  // For the next open_connection().
 
   Connection* connection_ = nullptr;  // Owned by serve_connection().
   bool is_initiator_ = false;         // This node is opening, or has opened, the connection.

@@ -12,6 +12,8 @@
 namespace rollfs {
 namespace {
 
+constexpr uint64_t kTailWindowSize = 64 * kKiB;
+
 // The home version of each updated sector, by offset. A damaged sector has no version.
 using HomeVersions = std::map<uint64_t, std::optional<uint64_t>>;
 
@@ -29,11 +31,17 @@ Task<Result<Bytes>> read_ring(BlockDevice& disk, const Superblock& superblock, S
   co_return ring;
 }
 
+struct ParsedEntries {
+  std::vector<LogEntry> entries;
+  size_t size = 0;  // In the ring.
+};
+
 // Returns the consecutive entries from the tail. Entries are written concurrently, so a complete
 // one can follow a torn one; it was never acknowledged unless it vouches for the torn one.
-Result<std::vector<LogEntry>> parse_entries(ByteSpan ring, const LogHeader& header,
-                                            const Superblock& superblock) {
+Result<ParsedEntries> parse_entries(ByteSpan ring, const LogHeader& header,
+                                    const Superblock& superblock) {
   std::vector<LogEntry> entries;
+  size_t size = 0;
   bool has_gap = false;
   for (size_t position = 0; position < ring.size();) {
     std::optional<DecodedLogEntry> decoded =
@@ -42,6 +50,7 @@ Result<std::vector<LogEntry>> parse_entries(ByteSpan ring, const LogHeader& head
     const uint64_t next_sequence = header.tail_sequence + entries.size();
     if (decoded && !has_gap && decoded->entry.sequence == next_sequence) {
       entries.push_back(std::move(decoded->entry));
+      size = position;
       continue;
     }
     has_gap = true;
@@ -52,7 +61,31 @@ Result<std::vector<LogEntry>> parse_entries(ByteSpan ring, const LogHeader& head
       count_probe("wal.entry_after_gap");
     }
   }
-  return entries;
+  return ParsedEntries{std::move(entries), size};
+}
+
+// False if `bytes` is empty, or may start with entry `next_sequence` or a later one.
+bool is_end_of_log(ByteSpan bytes, uint64_t log_id, uint64_t next_sequence) {
+  return !bytes.empty() &&
+         (peek_log_id(bytes) != log_id || peek_log_sequence(bytes) < next_sequence);
+}
+
+Task<Result<std::vector<LogEntry>>> read_entries(BlockDevice& disk, const Superblock& superblock,
+                                                 SlotIndex slot, LogHeader header, LogScan scan) {
+  if (scan == LogScan::kTailWindow) {
+    const uint64_t ring_size = get_log_ring_size(superblock);
+    const uint64_t position = header.tail_position % ring_size;
+    const Buffer window =
+        CO_TRY(co_await disk.read(get_log_ring_offset(superblock, slot) + position,
+                                  std::min(kTailWindowSize, ring_size - position)));
+    ParsedEntries parsed = CO_TRY(parse_entries(window.get_span(), header, superblock));
+    if (is_end_of_log(window.get_span().subspan(parsed.size), header.log_id,
+                      header.tail_sequence + parsed.entries.size())) {
+      co_return std::move(parsed.entries);
+    }
+  }
+  const Bytes ring = CO_TRY(co_await read_ring(disk, superblock, slot, header));
+  co_return CO_TRY(parse_entries(ring, header, superblock)).entries;
 }
 
 // Returns the intact entries anywhere in `ring`, in order, up to a gap that may be a torn write.
@@ -187,15 +220,15 @@ Task<Result<std::vector<SectorUpdate>>> select_updates(EventLoop& loop, BlockDev
 
 Task<Result<std::vector<SectorUpdate>>> read_unapplied_updates(EventLoop& loop, BlockDevice& disk,
                                                                const Superblock& superblock,
-                                                               SlotIndex slot) {
+                                                               SlotIndex slot, LogScan scan) {
   const MetadataDevice device(disk, superblock);
   const Metadata sector = CO_TRY(co_await device.read_sector(superblock.get_log_offset(slot)));
   const LogHeader header = CO_TRY(decode_log_header(sector, superblock));
   if (header.log_id == LogHeader::kClosed) {
     co_return std::vector<SectorUpdate>();
   }
-  const Bytes ring = CO_TRY(co_await read_ring(disk, superblock, slot, header));
-  std::vector<LogEntry> entries = CO_TRY(parse_entries(ring, header, superblock));
+  std::vector<LogEntry> entries =
+      CO_TRY(co_await read_entries(disk, superblock, slot, header, scan));
   co_return co_await select_updates(loop, disk, superblock, std::move(entries),
                                     /*replaces_damaged_sectors=*/false);
 }

@@ -9,12 +9,20 @@
 
 namespace rollfs {
 
+// How far beyond the last entry the reader searches for proof that a later one was committed.
+enum class LogScan : uint8_t {
+  kWholeRing,
+  // 64 KiB from the tail, unless the entries continue. For a log that its owner has just written.
+  kTailWindow,
+};
+
 // Returns, sorted by offset, the last committed update of each sector in the log of `slot` that is
 // newer than the sector at home. Where the logs of several slots update one sector, the highest
 // version is current. Fails with kErrorCorrupt if a committed entry is damaged.
 Task<Result<std::vector<SectorUpdate>>> read_unapplied_updates(EventLoop& loop, BlockDevice& disk,
                                                                const Superblock& superblock,
-                                                               SlotIndex slot);
+                                                               SlotIndex slot,
+                                                               LogScan scan = LogScan::kWholeRing);
 
 // As read_unapplied_updates(), for a repair. It skips damaged entries, works without a valid log
 // header, and also returns the updates of sectors that are damaged at home.

@@ -1,15 +1,14 @@
 #include "wal/replay.h"
 
 #include "base/log.h"
-#include "wal/log_reader.h"
 #include "wal/metadata_device.h"
 
 namespace rollfs {
 
 Task<Result<>> replay_log(Environment environment, BlockDevice& disk, const Superblock& superblock,
-                          SlotIndex slot) {
+                          SlotIndex slot, LogScan scan) {
   const Result<std::vector<SectorUpdate>> updates =
-      co_await read_unapplied_updates(environment.loop, disk, superblock, slot);
+      co_await read_unapplied_updates(environment.loop, disk, superblock, slot, scan);
   if (!updates) {
     co_return add_context(updates.error(), fmt::format("cannot read the log of slot {}", slot));
   }

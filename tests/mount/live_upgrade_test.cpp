@@ -1,6 +1,7 @@
 // `rollfs upgrade node` on real mounts.
 #include <dirent.h>
 #include <sys/file.h>
+#include <sys/utsname.h>
 
 #include <future>
 #include <list>
@@ -123,6 +124,22 @@ TEST_F(LiveUpgradeTest, KeepsDescriptorsAndWorkingDirectories) {
   ASSERT_SYSCALL(::rename(get_path(1, "directory").c_str(), get_path(1, "renamed").c_str()));
   EXPECT_EQ(get_open_error(get_path(0, "directory"), O_RDONLY), ENOENT);
   EXPECT_EQ(read_file(get_path(0, "renamed/new")), "text");
+}
+
+TEST_F(LiveUpgradeTest, PassesOnlyTheInodesInUseOfALargeTable) {
+  if (utsname system{}; ::uname(&system) != 0 || ::strverscmp(&system.release[0], "6.18") < 0) {
+    GTEST_SKIP() << "FUSE_NOTIFY_PRUNE requires Linux 6.18";
+  }
+  ASSERT_TRUE(start_cluster(1));
+  constexpr int kFileCount = 3000;
+  for (int index = 1; index <= kFileCount; ++index) {
+    ASSERT_SYSCALL(::mknod(get_path(0, std::to_string(index)).c_str(), S_IFREG | 0644, 0));
+  }
+  const Path used_path = get_path(0, std::to_string(kFileCount));
+  const FileDescriptor used_file = open_file(used_path, O_PATH);
+  ASSERT_TRUE(upgrade_node(0));
+  EXPECT_LT(get_status(0).at("cached_lock_count"), kFileCount);
+  EXPECT_EQ(read_symlink(Path(fmt::format("/proc/self/fd/{}", used_file.get()))), used_path);
 }
 
 TEST_F(LiveUpgradeTest, FreesInheritedOrphansAtTheirLastClose) {

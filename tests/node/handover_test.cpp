@@ -168,6 +168,25 @@ TEST_P(HandoverTest, KeepsServingAfterAFailedSuccessor) {
   EXPECT_OK(cluster_.run_fsck());
 }
 
+TEST_P(HandoverTest, ContinuesSessionsOnPreparedConnections) {
+  const ProbeCounter probes;
+  ASSERT_OK(node_.upgrade());
+  EXPECT_GT(probes.get_count("rpc.prepared_connection_used"), 0);
+}
+
+TEST_P(HandoverTest, ReleasesIdleLocksOfALargeState) {
+  const InodeId scratch = create_scratch_file("data");
+  for (size_t index = 0; index < 1500; ++index) {
+    ASSERT_OK(node_.write_file(fmt::format("/{}", index), ""));
+  }
+  ASSERT_GT(node_.get_status().locks.cached_lock_count, 3000);
+  ASSERT_OK(node_.upgrade());
+  EXPECT_LT(node_.get_status().locks.cached_lock_count, 1500);
+  EXPECT_EQ(node_.read_data(scratch, 0, 100).value(), "data");
+  EXPECT_EQ(peer_.list_directory("/")->size(), 1500);
+  EXPECT_OK(cluster_.run_fsck());
+}
+
 TEST_P(HandoverTest, UpgradesTheOnlyMember) {
   for (size_t offset = 1; offset < kNodeCount; ++offset) {
     ASSERT_OK(cluster_.get_node((GetParam() + offset) % kNodeCount).stop());

@@ -33,7 +33,7 @@ Result<Bytes> reencode_node_state(SimulatedNode& node, uint32_t format, Bytes st
                            .inspection_handler = inspection_handler,
                            .disk = std::move(disk),
                            .superblock = superblock});
-  TRY(incarnation.restore_state(reader));
+  TRY(incarnation.restore_state(reader, /*connections=*/{}));
   TRY(reader.check_complete());
   SnapshotWriter writer(format);
   writer.write(encoded_superblock, counters, peer_filter);

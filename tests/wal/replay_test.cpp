@@ -1,4 +1,6 @@
 // The replay rule, on logs that are written directly into the image.
+#include "wal/replay.h"
+
 #include "base/checksum.h"
 #include "wal/log_fixture.h"
 
@@ -96,6 +98,33 @@ TEST_P(ReplayTest, FailsWithoutWritingIfACommittedEntryIsDamaged) {
   ASSERT_EQ(get_error_code(result), kErrorCorrupt);
   EXPECT_THAT(result.error().message, testing::HasSubstr("slot 1: committed log entry 2"));
   EXPECT_EQ(disk_.compute_digest(), digest);
+}
+
+class TailWindowReplayTest : public ReplayTest {
+ protected:
+  // Returns the number of applied entries.
+  size_t replay_entries(uint64_t entry_count) {
+    for (uint64_t sequence = 1; sequence <= entry_count; ++sequence) {
+      append_entry(sequence, sequence - 1);
+    }
+    EXPECT_OK(run_task(replay_log(process_.get_environment(), *device_, superblock_, kSlot,
+                                  LogScan::kTailWindow)));
+    return list_applied_entries().size();
+  }
+};
+
+// The parameter is also the entry count. The window holds 64 entries of two sectors, or 42 of
+// three.
+INSTANTIATE_TEST_SUITE_P(Counts, TailWindowReplayTest, testing::Values(2, 43, 64, 65));
+
+TEST_P(TailWindowReplayTest, AppliesTheEntriesAfterTheWindow) {
+  EXPECT_EQ(replay_entries(GetParam()), GetParam());
+}
+
+TEST_P(TailWindowReplayTest, AppliesAnEntryThatCrossesTheEndOfTheWindow) {
+  content_ = make_metadata(5, std::string(superblock_.get_payload_capacity(), 'x'));
+  EXPECT_EQ(replay_entries(GetParam()), GetParam());
+  EXPECT_EQ(head_offset_, get_log_ring_offset(superblock_, kSlot) + (GetParam() * 3 * 512));
 }
 
 TEST_P(ReplayTest, FailsIfTheHeaderIsDamaged) {
