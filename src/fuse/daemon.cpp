@@ -3,13 +3,16 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
+#include <sys/sysmacros.h>
 
 #include "base/heap.h"
 #include "base/log.h"
 #include "base/scope_exit.h"
+#include "fuse/metadata_cache.h"
 #include "fuse/predecessor.h"
 #include "node/control_protocol.h"
 #include "node/control_socket.h"
+#include "node/mount_table.h"
 #include "node/node_commands.h"
 #include "runtime/combinators.h"
 
@@ -20,6 +23,16 @@ constexpr Duration kDrainTimeout = 30s;
 // The daemon of a mount that was just removed may still own the control socket.
 constexpr Duration kControlSocketTimeout = 2s;
 constexpr Duration kControlSocketRetryDelay = 20ms;
+constexpr Duration kSuperblockPollInterval = 1ms;
+
+// The kernel lists the superblock of a FUSE mount here until its last user is gone. True without
+// sysfs.
+bool may_superblock_exist(dev_t device_number) {
+  const std::string path =
+      fmt::format("/sys/class/bdi/{}:{}", major(device_number), minor(device_number));
+  return device_number == 0 || ::access("/sys/class/bdi", F_OK) != 0 ||
+         ::access(path.c_str(), F_OK) == 0;
+}
 
 // Render jobs make the machine swap, and a daemon that misses its heartbeats is evicted. This needs
 // a privilege, and is skipped without it.
@@ -60,6 +73,7 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
 Daemon::Daemon(const DaemonContext& context, DaemonConfiguration configuration,
                std::unique_ptr<Reactor> reactor)
     : context_(context),
+      device_number_(get_device_number(context.mountpoint)),
       configuration_(std::move(configuration)),
       reactor_(std::move(reactor)),
       loop_(reactor_->get_environment().loop),
@@ -177,7 +191,19 @@ Task<Result<>> Daemon::wait_for_termination_signal() {
 
 Task<Result<>> Daemon::stop_session() {
   co_await session_->stop();
+  if (!context_.channel.is_connected()) {
+    co_await wait_for_kernel_cache_expiry();
+  }
   co_return {};
+}
+
+// After `umount -f` or another abort, the kernel accepts no invalidation, but still answers the
+// remaining users of the mount from its cache. The node must keep its locks for that long.
+Task<> Daemon::wait_for_kernel_cache_expiry() {
+  const TimePoint expiry = loop_.get_time() + KernelMetadataCache::get_max_cache_lifetime();
+  while (may_superblock_exist(device_number_) && loop_.get_time() < expiry) {
+    co_await sleep_for(loop_, kSuperblockPollInterval);
+  }
 }
 
 Result<> run_daemon(const DaemonContext& context, DaemonConfiguration configuration) {

@@ -48,8 +48,10 @@ class Daemon {
   Task<Result<nlohmann::json>> upgrade_node(ControlRequest request);
   Task<Result<>> wait_for_termination_signal();
   Task<Result<>> stop_session();
+  Task<> wait_for_kernel_cache_expiry();
 
   const DaemonContext& context_;
+  dev_t device_number_;  // Of the mount.
   DaemonConfiguration configuration_;
   std::unique_ptr<Reactor> reactor_;
   EventLoop& loop_;

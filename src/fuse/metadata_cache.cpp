@@ -121,6 +121,8 @@ void KernelMetadataCache::erase_inode(KernelInodeId inode) {
   write_resume_times_.erase(inode);
 }
 
+Duration KernelMetadataCache::get_max_cache_lifetime() { return kMaxReplyDelay + kMaxCacheTimeout; }
+
 void KernelMetadataCache::send_cacheable_reply(const Request& request, Reply& reply,
                                                KernelInodeId inode, TimePoint lease_expiry) {
   const TimePoint latest_start = pause_guard_->get_send_deadline() + kCacheTimeoutMargin;
@@ -208,7 +210,7 @@ bool KernelMetadataCache::invalidate_attributes(KernelInodeId inode) {
 
 // An invalidation cannot reach an inode whose LOOKUP reply the kernel has yet to process.
 Task<> KernelMetadataCache::revoke_attributes(InodeId id) {
-  const TimePoint expiry = loop_.get_time() + kMaxReplyDelay + kMaxCacheTimeout;
+  const TimePoint expiry = loop_.get_time() + get_max_cache_lifetime();
   while (!invalidate_attributes(table_.find_inode(id)) && loop_.get_time() < expiry) {
     count_probe("fuse.attribute_invalidation_repeated");
     co_await sleep_for(loop_, kInvalidationRetryDelay);

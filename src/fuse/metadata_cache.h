@@ -20,6 +20,9 @@ class KernelMetadataCache {
                       NameInvalidator& names, SizeUpdater& sizes,
                       std::unique_ptr<PauseGuard> pause_guard);
 
+  // The kernel uses no reply for longer than this after it was sent.
+  static Duration get_max_cache_lifetime();
+
   EntryCachePolicy& get_policy() { return policy_; }
 
   // Call for each request that arrives.

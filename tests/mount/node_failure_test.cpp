@@ -57,6 +57,17 @@ class NodeFailureTest : public ClusterFixture {
   uint64_t next_seed_ = 0;
 };
 
+TEST_F(NodeFailureTest, ForcedUnmountLeavesNoStaleAttributes) {
+  ASSERT_TRUE(start_cluster(2));
+  const FileDescriptor writer = open_file(get_path(1, "file"), O_RDWR | O_CREAT);
+  const FileDescriptor reader = open_file(get_path(0, "file"), O_RDONLY);
+  ASSERT_EQ(get_attributes(reader).st_size, 0);
+  ASSERT_TRUE(apply_node_action(0, "stop"));  // Aborts the connection, because of `reader`.
+  write_at(writer, 0, "data");
+  struct stat attributes{};
+  EXPECT_ERRNO(ENOTCONN, ::fstat(reader.get(), &attributes));
+}
+
 TEST_F(NodeFailureTest, TwoNodesSurviveKillOfEither) {
   ASSERT_TRUE(start_cluster(2));
   const size_t coordinator = find_coordinator(2);
