@@ -20,8 +20,7 @@ from typing import Any
 Interval = tuple[float, float]
 Row = dict[str, Any]
 
-# The directory of the probes has become shared and has split once no cycle was slow for this long.
-STEADY_SECONDS = 5
+# Cycles are slow while the directory of the probes becomes shared and splits.
 SLOW_CYCLE_SECONDS = 0.25
 MAX_WARM_UP_SECONDS = 60
 RECOVERY_SECONDS = 0.3  # A window ends this long after the command, to cover the cold caches.
@@ -53,7 +52,7 @@ def run_probe(
 
 
 def reference_inodes(directory: str, inode_count: int) -> None:
-    """Open or create files, which the kernel references for as long as it caches their names."""
+    """Create files, which the kernel references for as long as it caches their names."""
     for index in range(inode_count):
         parent = f"{directory}/{index // FILES_PER_DIRECTORY}"
         if index % FILES_PER_DIRECTORY == 0:
@@ -107,10 +106,11 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", required=True, help="the rollfs executable to upgrade to")
     parser.add_argument("--mounts", required=True, help="A,B,...; at least two")
-    parser.add_argument("--inodes", type=int, default=100_000, help="opened before an upgrade")
+    parser.add_argument("--inodes", type=int, default=100_000, help="created before an upgrade")
     parser.add_argument("--upgrades", type=int, default=10, help="of the first mount")
     parser.add_argument("--all", action="store_true", help="upgrade each mount once instead")
     parser.add_argument("--probe-interval", type=float, default=0.005, help="in seconds")
+    parser.add_argument("--warm-up", type=float, default=5, help="seconds without a slow cycle")
     return parser.parse_args()
 
 
@@ -127,11 +127,11 @@ def main() -> None:
         multiprocessing.Process(target=run_probe, args=probe_arguments, daemon=True).start()
 
     deadline = time.time() + MAX_WARM_UP_SECONDS
-    while slow_event.wait(STEADY_SECONDS) and time.time() < deadline:
+    while slow_event.wait(arguments.warm_up) and time.time() < deadline:
         slow_event.clear()
     rows = []
     for index in range(len(mounts)) if arguments.all else [0] * arguments.upgrades:
-        reference_inodes(f"{mounts[index]}/upgrade-references", arguments.inodes)
+        reference_inodes(f"{mounts[index]}/upgrade-references/{time.time_ns()}", arguments.inodes)
         rows.append(upgrade_mount(arguments.binary, mounts, index))
     rows += wait_for_control_windows(rows)
     stop_event.set()

@@ -16,12 +16,12 @@ rate=${RATE:-5000}
 source "$(dirname "$0")/cluster-run-common.sh"
 [[ $method == live || $method == remount ]] || fail "METHOD is $method, not live or remount"
 
-# Usage: replace_binaries EXECUTABLE NAME
+# Usage: replace_binaries EXECUTABLE NAME PROBE_WARM_UP_SECONDS
 replace_binaries() {
   print_progress "$2: replacing $node_count binaries"
   if [[ $method == live ]]; then
     "$(dirname "$0")/measure-upgrade-pause.py" --binary "$1" --mounts "$mountpoints" --all \
-      --inodes 0 --probe-interval 0.05 >"$output_directory/$2.jsonl"
+      --inodes 0 --probe-interval 0.05 --warm-up "$3" >"$output_directory/$2.jsonl"
     return
   fi
   local index start_time
@@ -77,10 +77,10 @@ start_workload history recording --duration 86400s "${history_options[@]}"
 start_workload farm trial: --duration 3600s "${farm_options[@]}"
 
 wait_for_steady_rate
-replace_binaries "$rollfs" upgrade
+replace_binaries "$rollfs" upgrade 20
 change_version finalize
 change_version rollback
-replace_binaries "$old_rollfs" downgrade
+replace_binaries "$old_rollfs" downgrade 1
 kill -USR1 "${workload_pids[farm]}" || fail "bench farm ended before the last step; see farm.json"
 
 print_progress "waiting for the final checks"
