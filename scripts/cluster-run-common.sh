@@ -89,6 +89,12 @@ stop_workload() {
   wait_for_workload "$1"
 }
 
+# Usage: has_protocol_change finalize|rollback
+has_protocol_change() {
+  ! "$rollfs" upgrade status "$cluster_directory/mnt/$((RANDOM % node_count))" --json |
+    jq -e -n "input | .$1 == null" >/dev/null
+}
+
 # Writes the report to fsck.json, and returns the exit status of fsck.
 stop_and_check_cluster() {
   "$rollfs" cluster down "$cluster_directory" >&2 &&

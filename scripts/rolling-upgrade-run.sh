@@ -66,6 +66,10 @@ list_unexplained_errors() {
 }
 
 start_cluster "$node_count" --binary "$old_rollfs"
+# An old binary that has the newest protocol creates the volume with it.
+if has_protocol_change rollback; then
+  "$rollfs" upgrade rollback "$cluster_directory/mnt/0"
+fi
 farm_options=(--scale "${SCALE:-1}" --rate "$rate")
 history_options=(--interval "${HISTORY_INTERVAL:-100ms}")
 if [[ $method == live ]]; then

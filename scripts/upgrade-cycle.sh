@@ -31,12 +31,6 @@ upgrade_all_nodes() {
   wait
 }
 
-# Usage: has_protocol_change finalize|rollback
-has_protocol_change() {
-  ! "$rollfs" upgrade status "$cluster_directory/mnt/$((RANDOM % node_count))" --json |
-    jq -e -n "input | .$1 == null" >/dev/null
-}
-
 # Usage: cycle_upgrades OLD_EXECUTABLE END_TIME
 # END_TIME is a value of SECONDS.
 cycle_upgrades() {
