@@ -22,21 +22,12 @@ constexpr size_t kQueueBucketsPerMember = 4;
 constexpr size_t kMaxQueueBucketCount = 256;
 
 constexpr size_t kMaxClaimCount = 4096;
+// The buckets that split together with a full one. They are read in one round trip.
+constexpr uint64_t kNeighborhoodSize = 64;
 
 // Returns the number of equal parts that `range` needs, which is a power of 2.
 size_t count_parts(const Extent& range, uint32_t max_width) {
   return std::bit_ceil((size_t{range.length} + max_width - 1) / max_width);
-}
-
-Task<Result<size_t>> count_missing_buckets(const LockedDirectory& directory, uint32_t max_width) {
-  size_t count = 0;
-  if (!directory->get_fields().is_removed) {
-    CO_TRY(co_await directory->buckets.load(0, kHashKeyCount));
-    for (const Extent& range : directory->buckets.find(0, kHashKeyCount)) {
-      count += count_parts(range, max_width) - 1;
-    }
-  }
-  co_return count;
 }
 
 uint32_t compute_width(const View& view, size_t buckets_per_member, size_t max_bucket_count) {
@@ -91,7 +82,7 @@ Task<Result<>> BucketSpreader::spread_buckets(InodeId id, uint32_t max_width) {
   {
     const LockedDirectory directory =
         CO_TRY(co_await directories_.lock(id, LockMode::kProtectedRead));
-    missing_count = CO_TRY(co_await count_missing_buckets(directory, max_width));
+    missing_count = CO_TRY(co_await count_missing_buckets(directory, {max_width}));
   }
   // A lost node keeps the index lock until its recovery, and all users would queue behind the EX.
   while (missing_count > 0 && !has_unreachable_node(*volume_.view)) {
@@ -99,17 +90,50 @@ Task<Result<>> BucketSpreader::spread_buckets(InodeId id, uint32_t max_width) {
         CO_TRY(co_await write_empty_buckets(id, std::min(missing_count, kMaxClaimCount)));
     missing_count -= claims.size();
     const LockedDirectory directory = CO_TRY(co_await directories_.lock(id, LockMode::kExclusive));
-    CO_TRY(co_await split_buckets(directory, max_width, claims));
+    CO_TRY(co_await split_buckets(directory, {max_width}, claims, ClaimContent::kEmptyBucket));
   }
   co_return {};
 }
 
 Task<Result<>> BucketSpreader::spread_for_queued_writers(const LockedDirectory& directory) {
   const uint32_t max_width = compute_queue_width(*volume_.view);
-  const size_t missing_count = CO_TRY(co_await count_missing_buckets(directory, max_width));
+  const size_t missing_count = CO_TRY(co_await count_missing_buckets(directory, {max_width}));
   std::vector<RecordClaim> claims =
       CO_TRY(co_await write_empty_buckets(directory->get_id(), missing_count));
-  co_return co_await split_buckets(directory, max_width, claims);
+  co_return co_await split_buckets(directory, {max_width}, claims, ClaimContent::kEmptyBucket);
+}
+
+Task<Result<>> BucketSpreader::split_full_bucket(const LockedDirectory& directory, uint64_t key) {
+  const Extent range = CO_TRY(co_await DirectoryCache::find_bucket(directory, key));
+  RecordClaim claim = CO_TRY(co_await space_.claim_record());
+  CO_TRY(co_await directories_.split_bucket(directory, key, {&claim, 1}, ClaimContent::kArbitrary));
+  if (!directory->get_fields().is_shared) {
+    co_return {};
+  }
+  const Result<> result = co_await split_neighbors(directory, range);
+  co_return result || result.error().code == ENOSPC ? Result<>() : result;
+}
+
+// Buckets that are as wide as a full one are nearly full, and each would stop all writers again.
+Task<Result<>> BucketSpreader::split_neighbors(const LockedDirectory& directory, Extent range) {
+  const uint64_t key_count = std::min<uint64_t>(kNeighborhoodSize * range.length, kHashKeyCount);
+  const uint64_t begin = range.key / key_count * key_count;
+  const Target target{range.length / 2, begin, begin + key_count};
+  const size_t missing_count = CO_TRY(co_await count_missing_buckets(directory, target));
+  std::vector<RecordClaim> claims = CO_TRY(co_await space_.claim_records(missing_count));
+  co_return co_await split_buckets(directory, target, claims, ClaimContent::kArbitrary);
+}
+
+Task<Result<size_t>> BucketSpreader::count_missing_buckets(const LockedDirectory& directory,
+                                                           Target target) {
+  size_t count = 0;
+  if (!directory->get_fields().is_removed) {
+    CO_TRY(co_await directory->buckets.load(target.begin, target.end));
+    for (const Extent& range : directory->buckets.find(target.begin, target.end)) {
+      count += count_parts(range, target.max_width) - 1;
+    }
+  }
+  co_return count;
 }
 
 // The records stay unused in the slot table, where their content has no meaning, until a split
@@ -130,13 +154,13 @@ Task<Result<std::vector<RecordClaim>>> BucketSpreader::write_empty_buckets(Inode
 }
 
 // Ends early if `claims` run out.
-Task<Result<>> BucketSpreader::split_buckets(const LockedDirectory& directory, uint32_t max_width,
-                                             std::span<RecordClaim> claims) {
+Task<Result<>> BucketSpreader::split_buckets(const LockedDirectory& directory, Target target,
+                                             std::span<RecordClaim> claims, ClaimContent content) {
   const size_t claim_count = claims.size();
-  for (uint64_t key = 0;
-       key < kHashKeyCount && !claims.empty() && !directory->get_fields().is_removed;) {
+  for (uint64_t key = target.begin;
+       key < target.end && !claims.empty() && !directory->get_fields().is_removed;) {
     const Extent range = CO_TRY(co_await DirectoryCache::find_bucket(directory, key));
-    if (range.length <= max_width) {
+    if (range.length <= target.max_width) {
       key = range.get_end();
       continue;
     }
@@ -144,10 +168,10 @@ Task<Result<>> BucketSpreader::split_buckets(const LockedDirectory& directory, u
     CO_TRY(
         co_await directories_.visit_buckets(directory, key, [](const Bucket&) { return false; }));
     const size_t part_count =
-        std::min({count_parts(range, max_width), std::bit_floor(claims.size() + 1),
+        std::min({count_parts(range, target.max_width), std::bit_floor(claims.size() + 1),
                   DirectoryCache::kMaxPartCount});
-    CO_TRY(co_await directories_.split_bucket(directory, key, claims.first(part_count - 1),
-                                              ClaimContent::kEmptyBucket));
+    CO_TRY(
+        co_await directories_.split_bucket(directory, key, claims.first(part_count - 1), content));
     claims = claims.subspan(part_count - 1);
   }
   if (claims.size() < claim_count) {

@@ -1,5 +1,5 @@
-// Splits the buckets of a shared directory before they are full, so that its writers do not wait
-// for each other. See journal/directory-cold-start.md.
+// Decides which buckets split. Those of a shared directory split before they are full, so that its
+// writers wait neither for each other nor for many splits. See journal/directory-cold-start.md.
 #pragma once
 
 #include "fs/directory_cache.h"
@@ -23,11 +23,23 @@ class BucketSpreader {
   Task<Result<>> spread_buckets(InodeId id, uint32_t max_width);
   // The first spread of a directory for which writers are queued. Requires the index lock in EX.
   Task<Result<>> spread_for_queued_writers(const LockedDirectory& directory);
+  // Halves the bucket that contains `key`. Requires the index lock in EX.
+  Task<Result<>> split_full_bucket(const LockedDirectory& directory, uint64_t key);
 
  private:
+  // The buckets of the hash keys [begin, end) are to be at most `max_width` wide.
+  struct Target {
+    uint32_t max_width = 0;
+    uint64_t begin = 0;
+    uint64_t end = kHashKeyCount;
+  };
+
+  Task<Result<>> split_neighbors(const LockedDirectory& directory, Extent range);
+  static Task<Result<size_t>> count_missing_buckets(const LockedDirectory& directory,
+                                                    Target target);
   Task<Result<std::vector<RecordClaim>>> write_empty_buckets(InodeId id, size_t count);
-  Task<Result<>> split_buckets(const LockedDirectory& directory, uint32_t max_width,
-                               std::span<RecordClaim> claims);
+  Task<Result<>> split_buckets(const LockedDirectory& directory, Target target,
+                               std::span<RecordClaim> claims, ClaimContent content);
 
   Volume& volume_;
   SpaceManager& space_;

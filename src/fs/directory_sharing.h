@@ -17,6 +17,10 @@ class DirectorySharing {
   Task<Result<LockedBucket>> lock_bucket_or_yield(const LockedDirectory& directory,
                                                   uint64_t name_hash, LockMode mode,
                                                   uint32_t retry_count);
+  // Halves the full bucket of `name_hash`. Requires the index lock in EX.
+  Task<Result<>> split_full_bucket(const LockedDirectory& directory, uint64_t name_hash) {
+    return spreader_.split_full_bucket(directory, get_hash_key(name_hash));
+  }
   // Updates the timestamps, in the step that changes the entry `name_hash` of `bucket`.
   void record_change(const LockedDirectory& directory, Bucket& bucket, uint64_t name_hash);
 

@@ -181,9 +181,7 @@ Task<Result<>> NamespaceServices::ensure_bucket_capacity(InodeId parent, std::st
     if (bucket->has_capacity_for(name)) {
       co_return {};
     }
-    RecordClaim claim = CO_TRY(co_await space.claim_record());
-    CO_TRY(co_await directories.split_bucket(directory, get_hash_key(hash), {&claim, 1},
-                                             ClaimContent::kArbitrary));
+    CO_TRY(co_await sharing.split_full_bucket(directory, hash));
   }
 }
 

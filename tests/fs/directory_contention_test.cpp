@@ -35,10 +35,13 @@ class DirectoryContentionTest : public FilesystemTest {
     create_directories({.node_count = kNodeCount, .disk = {.size = 16 * kGiB}});
   }
 
-  // Each node from `first_index` on publishes one file, named by its index.
-  std::deque<PendingCall<void>> start_publishers(size_t first_index = 0) {
+  // Each node except `idle_index` publishes one file, named by its index.
+  std::deque<PendingCall<void>> start_publishers(std::optional<size_t> idle_index = {}) {
     std::deque<PendingCall<void>> calls;
-    for (size_t index = first_index; index < cluster_->get_node_count(); ++index) {
+    for (size_t index = 0; index < cluster_->get_node_count(); ++index) {
+      if (index == idle_index) {
+        continue;
+      }
       SimulatedNode& node = get_node(index);
       names_.push_back(std::to_string(index));
       calls.emplace_back(node, publish_file(node.get_mount(), source_, target_, names_.back()));
@@ -82,6 +85,36 @@ TEST_F(DirectoryContentionTest, QueueForABucketStartsASpreadAndYieldsToIt) {
   EXPECT_LT(wait_for_calls(start_publishers()) / 1ms, kQueueDuration / 1ms);
   EXPECT_GT(probes_.get_count("fs.index_yielded"), 0);
   EXPECT_EQ(probes_.get_count("fs.buckets_spread"), 2);
+  expect_published_names();
+}
+
+TEST_F(DirectoryContentionTest, NoSpreadWaitsForTheIndexLockOfALostNode) {
+  create_directories({.node_count = 8});
+  share_directory("/source");
+  share_directory("/target");
+  constexpr size_t kLostIndex = 7;
+  ASSERT_OK(get_node(kLostIndex).get_attributes(source_));
+  cluster_->advance_clock(1s);
+  get_node(kLostIndex).set_paused(true);
+  cluster_->advance_clock(1s);
+  EXPECT_LT(wait_for_calls(start_publishers(kLostIndex)) / 1ms, 1000);
+  get_node(kLostIndex).set_paused(false);
+  expect_published_names();
+}
+
+TEST_F(DirectoryContentionTest, FullBucketsOfASharedDirectorySplitTogether) {
+  create_directories({.node_count = 2});
+  share_directory("/target");
+  std::vector<InodeId>& revocations =
+      get_node(1).get_mount().get_kernel_cache_calls().revoked_entries;
+  revocations.clear();
+  // These names need at least 32 buckets.
+  while (names_.size() < 500) {
+    names_.push_back(fmt::format("{:0250}", names_.size()));
+    ASSERT_OK(get_node(0).write_file("/target/" + names_.back(), ""));
+    ASSERT_OK(get_node(1).get_attributes(target_));
+  }
+  EXPECT_THAT(revocations.size(), testing::AllOf(testing::Gt(0), testing::Lt(16)));
   expect_published_names();
 }
 
@@ -131,7 +164,7 @@ TEST_F(DirectoryContentionTest, PowerLossAtAnyStepOfASpreadLosesNoNameAndNoRecor
       ASSERT_OK(get_node(0).write_file("/source/" + old_names.back(), "data"));
     }
     {
-      const std::deque<PendingCall<void>> calls = start_publishers(1);
+      const std::deque<PendingCall<void>> calls = start_publishers(/*idle_index=*/0);
       cluster_->advance_clock(delay);
     }
     crash_and_restart_cluster();
