@@ -12,8 +12,10 @@
 namespace rollfs {
 namespace {
 
-// Of the attributes in a reply to GETATTR or LOOKUP, and of the names of directories.
+// Of the attributes in a reply to GETATTR or LOOKUP.
 constexpr uint64_t kCacheTimeoutSeconds = 1;
+// Of the name and the attributes of a directory: the longest timeout of rollfs, rounded up.
+constexpr uint64_t kDirectoryTimeoutSeconds = 3;
 // Of the name and the attributes of a new file.
 constexpr uint32_t kNewFileTimeoutNanoseconds = 50'000'000;
 constexpr uint32_t kFileOpenFlags =
@@ -110,7 +112,7 @@ class FloorConnection {
     switch (header_.opcode) {
       case FUSE_LOOKUP: {
         fuse_entry_out entry = add_lookup(TRY(get_inode().find_entry(arguments.read_string())));
-        entry.attr_valid = kCacheTimeoutSeconds;
+        entry.attr_valid = std::max(kCacheTimeoutSeconds, entry.entry_valid);
         return send_reply(as_message(entry));
       }
       case FUSE_CREATE: {
@@ -149,7 +151,7 @@ class FloorConnection {
   fuse_entry_out add_lookup(const FloorInode::Pointer& inode) {
     ++inodes_.try_emplace(inode->get_number(), KnownInode{inode}).first->second.lookup_count;
     return {.nodeid = inode->get_number(),
-            .entry_valid = inode->is_directory() ? kCacheTimeoutSeconds : 0,
+            .entry_valid = inode->is_directory() ? kDirectoryTimeoutSeconds : 0,
             .attr = inode->get_attributes()};
   }
 
