@@ -12,10 +12,8 @@
 namespace rollfs {
 namespace {
 
-// Of the attributes in a reply to GETATTR or LOOKUP.
+// Of the attributes in a reply to GETATTR or LOOKUP, and of the names of directories.
 constexpr uint64_t kCacheTimeoutSeconds = 1;
-// Of the name and the attributes of a directory: the longest timeout of rollfs, rounded up.
-constexpr uint64_t kDirectoryTimeoutSeconds = 3;
 // Of the name and the attributes of a new file.
 constexpr uint32_t kNewFileTimeoutNanoseconds = 50'000'000;
 constexpr uint32_t kFileOpenFlags =
@@ -112,7 +110,7 @@ class FloorConnection {
     switch (header_.opcode) {
       case FUSE_LOOKUP: {
         fuse_entry_out entry = add_lookup(TRY(get_inode().find_entry(arguments.read_string())));
-        entry.attr_valid = std::max(kCacheTimeoutSeconds, entry.entry_valid);
+        entry.attr_valid = kCacheTimeoutSeconds;
         return send_reply(as_message(entry));
       }
       case FUSE_CREATE: {
@@ -151,7 +149,7 @@ class FloorConnection {
   fuse_entry_out add_lookup(const FloorInode::Pointer& inode) {
     ++inodes_.try_emplace(inode->get_number(), KnownInode{inode}).first->second.lookup_count;
     return {.nodeid = inode->get_number(),
-            .entry_valid = inode->is_directory() ? kDirectoryTimeoutSeconds : 0,
+            .entry_valid = inode->is_directory() ? kCacheTimeoutSeconds : 0,
             .attr = inode->get_attributes()};
   }
 

@@ -46,7 +46,8 @@ void EntryCachePolicy::record_new_file_revocation(TimePoint now) {
 
 Duration EntryCachePolicy::choose_lookup_duration(KernelInodeId parent, TimePoint start_time,
                                                   std::optional<TimePoint> stable_since) {
-  if (!is_stable(stable_since, start_time) || lookup_suspension_count_ > 0) {
+  if (!stable_since || start_time - *stable_since < kMinStableDuration ||
+      lookup_suspension_count_ > 0) {
     return 0s;
   }
   DirectoryState& directory = directories_[parent];

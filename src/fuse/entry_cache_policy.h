@@ -18,12 +18,6 @@ class EntryCachePolicy {
   // then an eviction of the inode have overtaken. Linux does since 6.13.
   static bool supports_lookup_attributes();
 
-  // True if a directory has been unchanged for so long that its names will probably stay.
-  // `stable_since` is the result of Filesystem::get_entries_stable_time().
-  static bool is_stable(std::optional<TimePoint> stable_since, TimePoint now) {
-    return stable_since && now - *stable_since >= kMinStableDuration;
-  }
-
   // Call when a file is unlinked while it is open.
   void record_scratch_file(KernelInodeId parent);
   // Returns how long the kernel may cache the name and the attributes of a file that was just
@@ -33,7 +27,7 @@ class EntryCachePolicy {
   void record_new_file_revocation(TimePoint now);
 
   // Returns how long the kernel may cache the result of a LOOKUP in `parent` that started at
-  // `start_time`.
+  // `start_time`. `stable_since` is the result of Filesystem::get_entries_stable_time().
   Duration choose_lookup_duration(KernelInodeId parent, TimePoint start_time,
                                   std::optional<TimePoint> stable_since);
   // Call when such a result is sent with a timeout that ends by `expiry`.

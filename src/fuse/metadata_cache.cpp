@@ -8,10 +8,8 @@
 namespace rollfs {
 namespace {
 
-// A revocation may have to wait this long.
-constexpr Duration kMaxCacheTimeout = 1s;
-// Every path walk needs the directories, and few of the old ones are ever renamed.
-constexpr Duration kMaxStableDirectoryTimeout = 2500ms;
+// Below 1 s, so that a timeout is the one nanosecond field that PauseGuard can zero.
+constexpr Duration kMaxCacheTimeout = 1s - 1ns;
 // The kernel starts a timeout when the calling thread wakes, and rounds it up to clock ticks.
 constexpr Duration kCacheTimeoutMargin = kMaxCallerDelay;
 // The kernel has processed a reply this long after its timeouts were computed.
@@ -129,8 +127,7 @@ void KernelMetadataCache::send_cacheable_reply(const Request& request, Reply& re
                                                KernelInodeId inode, TimePoint lease_expiry) {
   const TimePoint latest_start = pause_guard_->get_send_deadline() + kCacheTimeoutMargin;
   const Duration max_timeout =
-      std::clamp(lease_expiry - latest_start, Duration(0),
-                 reply.names_stable_directory ? kMaxStableDirectoryTimeout : kMaxCacheTimeout);
+      std::clamp(lease_expiry - latest_start, Duration(0), kMaxCacheTimeout);
   KernelInode& state = table_.get_inode(inode);
   fuse_entry_out* entry = find_entry(reply);
   const bool is_restricted = is_restricted_ && entry != nullptr;
@@ -152,8 +149,14 @@ void KernelMetadataCache::send_cacheable_reply(const Request& request, Reply& re
     if (name_timeout > 0s) {
       record_cached_name(request, *entry, latest_start + name_timeout);
     }
+    entry->entry_valid_nsec = static_cast<uint32_t>(name_timeout.count());
+    entry->attr_valid_nsec = static_cast<uint32_t>(attribute_timeout.count());
+    pause_guard_->begin_send(entry->entry_valid_nsec, &entry->attr_valid_nsec);
+  } else {
+    uint32_t& field = std::get<fuse_attr_out>(reply.body).attr_valid_nsec;
+    field = static_cast<uint32_t>(attribute_timeout.count());
+    pause_guard_->begin_send(field);
   }
-  pause_guard_->begin_send(set_timeouts(reply, name_timeout, attribute_timeout));
   channel_.send_reply(request.header.unique, encode_body(reply));
   pause_guard_->end_send();
 }

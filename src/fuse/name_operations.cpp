@@ -66,9 +66,8 @@ Task<Result<Reply>> Operations::lookup(Request& request) {
   const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
   const TimePoint start_time = loop_.get_time();
   Result<Entry> entry = co_await filesystem_.lookup(parent, name);
-  const std::optional<TimePoint> stable_since = filesystem_.get_entries_stable_time(parent);
-  const Duration name_duration =
-      cache_policy_.choose_lookup_duration(request.header.nodeid, start_time, stable_since);
+  const Duration name_duration = cache_policy_.choose_lookup_duration(
+      request.header.nodeid, start_time, filesystem_.get_entries_stable_time(parent));
   if (!entry) {
     table_.remove_name({request.header.nodeid, name});  // The kernel drops it on any error.
     if (entry.error().code == ENOENT && name_duration > 0s) {
@@ -77,9 +76,7 @@ Task<Result<Reply>> Operations::lookup(Request& request) {
     co_return Failure(std::move(entry.error()));
   }
   Reply reply = CO_TRY(add_entry(request, name, *entry));
-  if (S_ISDIR(entry->attributes.mode)) {
-    reply.names_stable_directory = EntryCachePolicy::is_stable(stable_since, start_time);
-  } else {
+  if (!S_ISDIR(entry->attributes.mode)) {
     reply.max_name_duration = name_duration;
   }
   if (caches_lookup_attributes_) {

@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include <algorithm>
 #include <csignal>
 
 #include "base/check.h"
@@ -54,20 +53,26 @@ TimePoint PauseGuard::get_send_deadline() {
   return deadline_;
 }
 
-void PauseGuard::begin_send(MutableByteSpan timeouts) {
-  timeouts_ = timeouts;
-  is_sending_ = true;
+void PauseGuard::begin_send(uint32_t& timeout, uint32_t* second_timeout) {
+  guarded_timeouts_[0] = &timeout;
+  guarded_timeouts_[1] = second_timeout;
   if (has_expired_) {
     handle_expiry();
   }
 }
 
-void PauseGuard::end_send() { is_sending_ = false; }
+void PauseGuard::end_send() {
+  for (std::atomic<uint32_t*>& timeout : guarded_timeouts_) {
+    timeout = nullptr;
+  }
+}
 
 void PauseGuard::handle_expiry() {
   has_expired_ = true;
-  if (is_sending_) {
-    std::ranges::fill(timeouts_, std::byte{0});
+  for (uint32_t* timeout : guarded_timeouts_) {
+    if (timeout != nullptr) {
+      std::atomic_ref(*timeout).store(0);
+    }
   }
 }
 

@@ -1,12 +1,13 @@
 // Keeps a pause of the daemon from extending a kernel cache timeout beyond the lease.
 #pragma once
 
+#include <array>
 #include <atomic>
+#include <cstdint>
 #include <ctime>
 #include <memory>
 #include <optional>
 
-#include "base/bytes.h"
 #include "base/result.h"
 #include "base/units.h"
 
@@ -31,8 +32,8 @@ class PauseGuard {
   // calls make no system call.
   TimePoint get_send_deadline();
 
-  // Between these calls, `timeouts` is zeroed once the last returned deadline has expired.
-  void begin_send(MutableByteSpan timeouts);
+  // Between these calls, the timeouts become 0 once the last returned deadline has expired.
+  void begin_send(uint32_t& timeout, uint32_t* second_timeout = nullptr);
   void end_send();
 
  private:
@@ -42,8 +43,7 @@ class PauseGuard {
   std::optional<timer_t> timer_;
   TimePoint deadline_;
   std::atomic<bool> has_expired_ = true;
-  std::atomic<bool> is_sending_ = false;
-  MutableByteSpan timeouts_;  // Valid while `is_sending_`.
+  std::array<std::atomic<uint32_t*>, 2> guarded_timeouts_{};
 };
 
 }  // namespace rollfs

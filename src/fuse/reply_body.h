@@ -11,25 +11,6 @@ auto* find_entry(std::convertible_to<Reply> auto& reply) {
   return created != nullptr ? &created->entry : std::get_if<fuse_entry_out>(&reply.body);
 }
 
-// Stores the timeouts in `reply`, which has an entry or attributes. Returns the bytes of the body
-// that hold them.
-inline MutableByteSpan set_timeouts(Reply& reply, Duration name_timeout,
-                                    Duration attribute_timeout) {
-  const auto set_attribute_timeout = [&](auto& body, uint64_t& first_timeout) {
-    body.attr_valid = attribute_timeout / 1s;
-    body.attr_valid_nsec = (attribute_timeout % 1s).count();
-    return MutableByteSpan(reinterpret_cast<std::byte*>(&first_timeout),
-                           reinterpret_cast<std::byte*>(&body.attr));
-  };
-  if (fuse_entry_out* entry = find_entry(reply)) {
-    entry->entry_valid = name_timeout / 1s;
-    entry->entry_valid_nsec = (name_timeout % 1s).count();
-    return set_attribute_timeout(*entry, entry->entry_valid);
-  }
-  auto& attributes = std::get<fuse_attr_out>(reply.body);
-  return set_attribute_timeout(attributes, attributes.attr_valid);
-}
-
 inline ByteSpan encode_body(const Reply& reply) {
   return std::holds_alternative<std::monostate>(reply.body)
              ? ByteSpan()

@@ -101,8 +101,6 @@ struct Reply {
   // the lease sets.
   Duration max_name_duration{0};
   Duration max_attribute_duration{0};
-  // Permits longer timeouts. See EntryCachePolicy::is_stable().
-  bool names_stable_directory = false;
 };
 
 }  // namespace rollfs

@@ -126,27 +126,6 @@ class EntryCacheTest : public MountedSession {
   }
 };
 
-TEST_F(EntryCacheTest, CachesSubdirectoriesOfAStableDirectoryLongerButWithinTheLease) {
-  const auto look_up_directory = [&](const std::string& name) {
-    const InodeId id = create_remotely(name, "", S_IFDIR | 0777);
-    EXPECT_GE(get_size(name), 0);
-    return call_on_loop([&] {
-      InodeTable& table = session_->get_inode_table();
-      return table.get_inode(table.find_inode(id)).name_expiry;
-    });
-  };
-  const TimePoint default_expiry = look_up_directory("default");
-  const TimePoint now = SystemClock().get_time();
-  EXPECT_LE(default_expiry, now + 1350ms);
-
-  mark_root_stable();
-  EXPECT_GT(look_up_directory("stable"), now + 2500ms);
-
-  const TimePoint lease_expiry = SystemClock().get_time() + 2700ms;
-  set_lease_expiry(lease_expiry);
-  EXPECT_LE(look_up_directory("limited"), lease_expiry);
-}
-
 TEST_F(EntryCacheTest, StatNeedsNoRequestBesidesItsLookup) {
   if (!EntryCachePolicy::supports_lookup_attributes()) {
     GTEST_SKIP() << "requires Linux 6.13";
