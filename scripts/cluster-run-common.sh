@@ -52,7 +52,11 @@ start_cluster() {
     "${@:2}" >&2
   # The stand-in represents another machine, so the threads of the workloads must not starve it.
   # Where permitted, it gets the priority of the daemons.
-  renice -n -10 -g "$(cut -d ' ' -f 1 "$cluster_directory/run/disk.pid")" >/dev/null 2>&1 || true
+  local disk_pid
+  read -r disk_pid _ <"$cluster_directory/run/disk.pid"
+  renice -n -10 -g "$disk_pid" >/dev/null 2>&1 || true
+  # With autogroup scheduling, a nice value counts only among the threads of one session.
+  echo -10 2>/dev/null >"/proc/$disk_pid/autogroup" || true
   mountpoints=$cluster_directory/mnt/0
   local index
   for ((index = 1; index < $1; ++index)); do
