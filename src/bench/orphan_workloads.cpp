@@ -49,40 +49,6 @@ Result<> run_shared_scratch(WorkloadRun& run) {
       run, [](PhaseClient& client, uint64_t) { return use_scratch_file(client, ""); });
 }
 
-// Scratch files first make the directory shared and split it.
-Result<> run_shared_names(WorkloadRun& run) {
-  TRY(run.get_mounts().get_mount(0).create_directory("shared"));
-  for (BenchMount& mount : run.get_mounts()) {
-    TRY(run.get_mounts().get_mount(0).create_directory(std::to_string(mount.get_index())));
-  }
-  Phase phase{.name = "warm_up", .client_count = run.get_total_thread_count(), .duration = 3s};
-  TRY(run.run_operations(
-      phase, [](PhaseClient& client, uint64_t) { return use_scratch_file(client, "shared/"); }));
-  phase.duration.reset();
-  phase.operation_count = run.get_parameters().file_count;
-  phase.name = "create";
-  TRY(run.run_operations(phase, [](PhaseClient& client, uint64_t index) -> Result<> {
-    return TRY(client.mount.create_file(fmt::format("shared/{:012}.new", index))).close();
-  }));
-  phase.name = "publish";
-  TRY(run.run_operations(phase, [](PhaseClient& client, uint64_t index) -> Result<> {
-    const std::string path = fmt::format("{}/{}", client.mount.get_index(), index);
-    BenchFile file = TRY(client.mount.create_file(path));
-    TRY(file.write_pattern(index, 4 * kKiB, client.buffer));
-    TRY(file.close());
-    return client.mount.rename_file(path, fmt::format("shared/{:012}.exr", index));
-  }));
-  phase.name = "verify";
-  TRY(run.run_operations(phase, [](PhaseClient& client, uint64_t index) -> Result<> {
-    BenchFile file = TRY(client.mount.open_file(fmt::format("shared/{:012}.exr", index), O_RDONLY));
-    return file.verify_file(index, 4 * kKiB, client.buffer);
-  }));
-  phase.name = "unlink";
-  return run.run_operations(phase, [](PhaseClient& client, uint64_t index) {
-    return client.mount.unlink_file(fmt::format("shared/{:012}.new", index));
-  });
-}
-
 Result<> run_unlink_storm(WorkloadRun& run) {
   ScratchFiles files(run.get_mounts(), /*syncs_files=*/false);
   TRY(files.create_directories());
@@ -156,10 +122,6 @@ std::vector<Workload> get_orphan_workloads() {
            .description = "Use scratch files at full speed, in one directory for all mounts",
            .defaults = {.duration = 10s, .thread_count = 1},
            .run_phases = run_shared_scratch},
-          {.name = "names-shared",
-           .description = "Create, publish, read and unlink lasting files in one directory",
-           .defaults = {.thread_count = 1, .file_count = 10'000},
-           .run_phases = run_shared_names},
           {.name = "unlink-storm",
            .description = "Run the scratch files of the farm at full speed",
            .defaults = {.duration = 600s, .thread_count = 4},

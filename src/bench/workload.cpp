@@ -62,7 +62,6 @@ Result<WorkloadReport> WorkloadRun::execute(const Workload& workload,
   run.report_progress(
       fmt::format("setup: seed {}, tree {}", options.seed, first_mount.get_full_path("")));
   const Result<> result = workload.run_phases(run);
-  run.report_progress("removing the tree");
   const Result<> removal = keeps_tree ? Result<>() : run.mounts_.remove_tree();
   return WorkloadReport{.phases = std::move(run.phases_), .outcome = result ? removal : result};
 }

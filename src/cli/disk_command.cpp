@@ -56,25 +56,6 @@ void add_disk_grow_command(CLI::App& disk, CommandAction& action) {
   bind_action(*command, action, run_disk_grow, arguments);
 }
 
-Task<Result<>> print_command_count(DiskControlClient& client) {
-  const DiskStatistics statistics = CO_TRY(co_await client.get_statistics());
-  fmt::print("{}\n", statistics.read_count + statistics.write_count + statistics.flush_count);
-  co_return {};
-}
-
-Result<> run_disk_count(const std::string& url) {
-  const std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
-  DiskControlClient client(reactor->get_environment(), url);
-  return reactor->run(print_command_count(client));
-}
-
-void add_disk_count_command(CLI::App& disk, CommandAction& action) {
-  const auto url = std::make_shared<std::string>();
-  CLI::App* command = disk.add_subcommand("count", "Print the number of commands served");
-  command->add_option("URL", *url, "tcp://HOST:PORT")->required();
-  bind_action(*command, action, run_disk_count, url);
-}
-
 }  // namespace
 
 void add_disk_command(CLI::App& app, CommandAction& action) {
@@ -83,7 +64,6 @@ void add_disk_command(CLI::App& app, CommandAction& action) {
   disk->require_subcommand(1);
   add_disk_check_command(*disk, action);
   add_disk_grow_command(*disk, action);
-  add_disk_count_command(*disk, action);
   CLI::App* command = disk->add_subcommand("serve", "Serve a sparse image over TCP until SIGTERM");
   command
       ->add_option("IMAGE_DIRECTORY", options->image_directory,

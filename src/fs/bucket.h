@@ -18,7 +18,6 @@ class Bucket : public Serializable {
   // Returns null if there is no such entry. Any change of the bucket invalidates the pointer.
   [[nodiscard]] const BucketEntry* find(uint64_t hash, std::string_view name) const;
   [[nodiscard]] bool has_capacity_for(std::string_view name) const;
-  [[nodiscard]] size_t get_free_size() const { return kMaxBucketSize - encoded_size_; }
   // True if another node has asked for the kBucket lock since this node obtained it.
   [[nodiscard]] bool is_contended() const { return is_contended_; }
 

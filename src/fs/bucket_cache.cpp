@@ -40,7 +40,6 @@ std::optional<InodeId> BucketCache::guess_inode(RecordNumber number, uint64_t ha
 Task<Result<LockedBucket>> BucketCache::lock(Access access, RecordNumber number, LockMode mode) {
   LockedBucket locked;
   if (!access.is_covered) {
-    volume_.handle_lock_demand(make_lock_name(LockType::kBucket, number));
     if (auto pin = pins_.extract(number)) {
       locked.guard = std::move(pin.mapped().guard);
       locked.pin_expiry = pin.mapped().latest_expiry;
@@ -223,7 +222,6 @@ void BucketCache::evict_covered_buckets(RecordNumber directory) {
 }
 
 void BucketCache::handle_conflict(LockName name, LockMode /*requested_mode*/) {
-  volume_.handle_lock_demand(name);
   if (const std::shared_ptr<Bucket> bucket = find(name.number)) {
     bucket->is_contended_ = true;
   }

@@ -1,6 +1,5 @@
 #include "fs/cluster_filesystem.h"
 
-#include "fs/name_owner.h"
 #include "fs/rename_operations.h"
 #include "fs/slot_adopter.h"
 #include "fs/uncommitted_changes.h"
@@ -30,8 +29,6 @@ class AssembledFilesystem final : public ClusterFilesystem {
         cache_(log_, options.cache_size - options.cache_size / 8),
         buckets_(volume_, space_.get_blocks(),
                  std::max<uint64_t>(options.cache_size / 8 / kBucketMemorySize, 16)),
-        name_channel_(dependencies.transport, dependencies.slot),
-        name_owner_(services_, dependencies.transport, name_channel_),
         write_server_(services_, dependencies.transport),
         forwarder_(services_, dependencies.transport, write_server_,
                    std::move(dependencies.get_lease_expiry)) {}
@@ -65,8 +62,6 @@ class AssembledFilesystem final : public ClusterFilesystem {
   Task<Result<>> stop() override {
     is_running_ = false;
     co_await write_server_.pause_until(TimePoint::max());
-    co_await names_.drain_reservations();
-    co_await name_owner_.drain_grants();
     resolver_.stop();
     references_.clear();
     buckets_.release_pins();
@@ -132,8 +127,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return {.orphan_count = orphans_.get_orphan_count(),
             .cached_data_size = cache_.get_size(),
             .cached_inode_count = inodes_.get_count(),
-            .commit_count = log_.get_durable_sequence(),
-            .name_message_count = name_channel_.get_message_count()};
+            .commit_count = log_.get_durable_sequence()};
   }
 
   [[nodiscard]] std::vector<PendingOrphan> list_orphans(size_t max_count) const override {
@@ -267,13 +261,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
   SlotAdopter adopter_{volume_, table_, space_, orphans_};
   AttributeOperations attributes_{volume_, space_, inodes_, files_, directories_, sharing_};
   XattrOperations xattrs_{volume_, space_, inodes_};
-  NameChannel name_channel_;
-  NameClient names_{volume_, directories_, name_channel_};
-  NameResolver resolver_{volume_,      inodes_,     references_, buckets_,
-                         directories_, attributes_, names_};
-  NamespaceServices services_{volume_,      space_,   inodes_,  references_, files_, buckets_,
-                              directories_, sharing_, orphans_, resolver_,   names_};
-  NameOwner name_owner_;
+  NameResolver resolver_{volume_, inodes_, references_, buckets_, directories_, attributes_};
+  NamespaceServices services_{volume_,  space_,       inodes_,  references_, files_,
+                              buckets_, directories_, sharing_, orphans_,    resolver_};
   WriteServer write_server_;
   WriteForwarder forwarder_;
 };

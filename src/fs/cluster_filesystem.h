@@ -23,7 +23,6 @@ struct FilesystemStatistics {
   uint64_t cached_data_size = 0;
   uint64_t cached_inode_count = 0;
   uint64_t commit_count = 0;
-  uint64_t name_message_count = 0;
 };
 
 // Lives for one incarnation. To destroy it: cancel every call, call LockManager::stop(), destroy

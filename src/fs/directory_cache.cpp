@@ -58,9 +58,6 @@ std::optional<TimePoint> DirectoryCache::get_entries_stable_time(InodeId id) con
 }
 
 Task<Result<LockedDirectory>> DirectoryCache::lock(InodeId id, LockMode mode) {
-  if (mode == LockMode::kExclusive) {
-    volume_.handle_lock_demand(make_lock_name(LockType::kDirectoryIndex, id.number));
-  }
   LockedDirectory locked;
   locked.guard = CO_TRY(co_await volume_.lock(LockType::kDirectoryIndex, id.number, mode));
   locked.directory = find(id.number);

@@ -102,9 +102,6 @@ class DirectoryCache : private LockHooks {
     SectorPtr sector;
   };
 
-  void handle_conflict(LockName name, LockMode /*requested_mode*/) override {
-    volume_.handle_lock_demand(name);
-  }
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
   void invalidate_kernel_attributes(RecordNumber number);

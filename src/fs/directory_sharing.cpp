@@ -157,19 +157,7 @@ void DirectorySharing::record_change(const LockedDirectory& directory, Bucket& b
       kCancelledChangeIntervalSeconds) {
     schedule_publication(directory->get_id(), times);
   }
-  score_contention(*directory, bucket.is_contended(), name_hash);
-}
-
-void DirectorySharing::record_shipped_change(InodeId id) {
-  if (const std::shared_ptr<Directory> directory = directories_.find(id.number)) {
-    SharedTimes& times = *directory->times;
-    times.local_time =
-        std::max(volume_.get_timestamp(), add_nanosecond(get_shared_time(*directory)));
-    if (times.local_time.seconds - times.published.modification_time.seconds >=
-        kCancelledChangeIntervalSeconds) {
-      schedule_publication(id, directory->times);
-    }
-  }
+  score_contention(*directory, bucket, name_hash);
 }
 
 // A sector is written atomically, so a reader needs no lock.
@@ -309,10 +297,10 @@ Task<Result<>> DirectorySharing::publish_time(InodeId id, Timestamp time) {
   co_return co_await volume_.log.flush_sector(sector->get_offset());
 }
 
-void DirectorySharing::score_contention(Directory& directory, bool is_contended,
+void DirectorySharing::score_contention(Directory& directory, const Bucket& bucket,
                                         uint64_t name_hash) {
   uint16_t& score = directory.contention_score;
-  score = is_contended ? score + kContentionPenalty : std::max<uint16_t>(score, 1) - 1;
+  score = bucket.is_contended() ? score + kContentionPenalty : std::max<uint16_t>(score, 1) - 1;
   if (score < kContentionLimit) {
     return;
   }

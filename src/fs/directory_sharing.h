@@ -14,9 +14,6 @@ class DirectorySharing {
   Task<Result<LockedDirectory>> lock_for_update(InodeId id);
   // Updates the timestamps, in the step that changes the entry `name_hash` of `bucket`.
   void record_change(const LockedDirectory& directory, Bucket& bucket, uint64_t name_hash);
-  // As record_change(), for a reserved name. Its owner publishes the time of a net change.
-  void record_shipped_change(InodeId id);
-  void score_contention(Directory& directory, bool is_contended, uint64_t name_hash);
 
   // Reads the changes that other nodes have published, unless it did so recently.
   Task<Result<>> refresh_times(const LockedDirectory& directory);
@@ -43,6 +40,7 @@ class DirectorySharing {
   void schedule_publication(InodeId id, std::shared_ptr<SharedTimes> times);
   Task<Result<>> run_publisher(InodeId id, std::shared_ptr<SharedTimes> times);
   Task<Result<>> publish_time(InodeId id, Timestamp time);
+  void score_contention(Directory& directory, const Bucket& bucket, uint64_t name_hash);
   Task<Result<>> spread_buckets(InodeId id, uint32_t max_width);
   void start_task(InodeId id, Task<Result<>> task);
 

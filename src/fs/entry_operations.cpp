@@ -17,8 +17,6 @@ struct VacantName {
   LockedBucket bucket;
   std::string_view name;
   uint64_t hash = 0;
-  InodeId parent;
-  NameClient::ReservedName reserved;  // If set, it replaces `directory` and `bucket`.
 };
 
 // The records and locks of a new inode.
@@ -35,15 +33,6 @@ struct NewInode {
 Task<Result<VacantName>> lock_vacant_name(const NamespaceServices& services, InodeId parent,
                                           std::string_view name, bool is_exclusive) {
   const uint64_t hash = CO_TRY(check_and_hash_name(name, services.volume.superblock));
-  if (!is_exclusive && services.names.is_enabled()) {
-    auto reserved = CO_TRY(co_await services.names.reserve_name({parent, std::string(name)}, hash));
-    if (reserved && reserved->target.exists()) {
-      co_return make_error(EEXIST);
-    }
-    if (reserved) {
-      co_return VacantName{.parent = parent, .reserved = std::move(reserved)};
-    }
-  }
   while (true) {
     VacantName vacant{.name = name, .hash = hash};
     vacant.directory =
@@ -66,11 +55,6 @@ Task<Result<VacantName>> lock_vacant_name(const NamespaceServices& services, Ino
 }
 
 void insert_name(const NamespaceServices& services, VacantName& vacant, const Inode& inode) {
-  if (vacant.reserved) {
-    services.change_reserved_name(vacant.parent, *vacant.reserved,
-                                  {inode.get_id(), inode.get_fields().mode & S_IFMT});
-    return;
-  }
   vacant.bucket->put(
       {vacant.hash, std::string(vacant.name), inode.get_id(), inode.get_fields().mode & S_IFMT});
   services.sharing.record_change(vacant.directory, *vacant.bucket, vacant.hash);
@@ -177,38 +161,7 @@ Task<Result<Entry>> create_exclusively(const NamespaceServices& services, InodeI
                   .was_created = true};
 }
 
-// Returns false if the caller must take the bucket lock.
-Task<Result<bool>> unlink_through_owner(const NamespaceServices& services, NameKey key,
-                                        uint64_t hash) {
-  if (const std::optional<InodeId> id = services.names.take_recalled_inode(key)) {
-    services.volume.locks.prefetch(make_lock_name(LockType::kInode, id->number),
-                                   LockMode::kExclusive);
-  }
-  const auto reserved = CO_TRY(co_await services.names.reserve_name(key, hash));
-  if (!reserved) {
-    co_return false;
-  }
-  if (!reserved->target.exists() || S_ISDIR(reserved->target.file_type)) {
-    co_return make_error(reserved->target.exists() ? EISDIR : ENOENT);
-  }
-  const LockedInode inode = CO_TRY(co_await services.lock_listed_inode(reserved->target.inode));
-  const Reservation reservation =
-      CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
-  services.orphans.drop_link(*inode, services.volume.get_timestamp());
-  services.change_reserved_name(key.parent, *reserved, {});
-  co_return true;
-}
-
 }  // namespace
-
-void NamespaceServices::change_reserved_name(InodeId parent, NameReservation& reservation,
-                                             NameTarget target) const {
-  names.change_name(reservation, target);
-  sharing.record_shipped_change(parent);
-  if (const std::shared_ptr<Directory> directory = directories.find(parent.number)) {
-    directory->creation_credit = kCreationCredit;
-  }
-}
 
 Task<Result<LockedInode>> NamespaceServices::lock_listed_inode(InodeId id) const {
   Result<LockedInode> inode = co_await inodes.lock(id, LockMode::kExclusive);
@@ -303,13 +256,6 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
 Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent,
                            std::string_view name) {
   const uint64_t hash = CO_TRY(check_and_hash_name(name, services.volume.superblock));
-  if (services.names.is_enabled()) {
-    const bool is_unlinked =
-        CO_TRY(co_await unlink_through_owner(services, {parent, std::string(name)}, hash));
-    if (is_unlinked) {
-      co_return {};
-    }
-  }
   const LockedDirectory directory = CO_TRY(co_await services.sharing.lock_for_update(parent));
   const Extent range = CO_TRY(co_await DirectoryCache::find_bucket(directory, get_hash_key(hash)));
   // A node that has opened the file has both locks, so both are requested in one round trip.

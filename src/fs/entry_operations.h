@@ -18,10 +18,7 @@ struct NamespaceServices {
   DirectorySharing& sharing;
   OrphanReclaimer& orphans;
   NameResolver& resolver;
-  NameClient& names;
 
-  // Makes a reserved name in `parent` refer to `target`.
-  void change_reserved_name(InodeId parent, NameReservation& reservation, NameTarget target) const;
   // Locks the inode that a locked bucket lists, so it must exist and have a link.
   [[nodiscard]] Task<Result<LockedInode>> lock_listed_inode(InodeId id) const;
   // Splits until the bucket of `name` has room for it. The caller holds no lock.

@@ -46,14 +46,13 @@ Result<uint64_t> check_and_hash_name(std::string_view name, const Superblock& su
 
 NameResolver::NameResolver(Volume& volume, InodeCache& inodes, ReferenceTable& references,
                            BucketCache& buckets, DirectoryCache& directories,
-                           AttributeOperations& attributes, NameClient& names)
+                           AttributeOperations& attributes)
     : volume_(volume),
       inodes_(inodes),
       references_(references),
       buckets_(buckets),
       directories_(directories),
-      attributes_(attributes),
-      names_(names) {
+      attributes_(attributes) {
   volume.set_hooks(LockType::kDirectoryName, *this);
 }
 
@@ -98,16 +97,6 @@ Task<Result<Entry>> NameResolver::lookup(InodeId parent, std::string_view name) 
 Task<Result<NameResolver::FoundEntry>> NameResolver::find_entry(InodeId parent,
                                                                 std::string_view name,
                                                                 uint64_t hash) {
-  if (names_.is_enabled()) {
-    const std::optional<NameTarget> target =
-        CO_TRY(co_await names_.look_up_name({parent, std::string(name)}, hash));
-    if (target && !target->exists()) {
-      co_return make_error(ENOENT);
-    }
-    if (target && !S_ISDIR(target->file_type)) {
-      co_return FoundEntry{.id = target->inode, .file_type = target->file_type};
-    }
-  }
   const LockedDirectory directory =
       CO_TRY(co_await directories_.lock(parent, LockMode::kProtectedRead));
   const bool expects_create = directory->creation_credit > 0;

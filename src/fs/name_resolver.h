@@ -2,7 +2,6 @@
 #pragma once
 
 #include "fs/attribute_operations.h"
-#include "fs/name_client.h"
 #include "fs/stat_ahead.h"
 
 namespace rollfs {
@@ -13,7 +12,7 @@ Result<uint64_t> check_and_hash_name(std::string_view name, const Superblock& su
 class NameResolver : private LockHooks {
  public:
   NameResolver(Volume& volume, InodeCache& inodes, ReferenceTable& references, BucketCache& buckets,
-               DirectoryCache& directories, AttributeOperations& attributes, NameClient& names);
+               DirectoryCache& directories, AttributeOperations& attributes);
 
   Task<Result<Entry>> lookup(InodeId parent, std::string_view name);
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
@@ -40,7 +39,6 @@ class NameResolver : private LockHooks {
   BucketCache& buckets_;
   DirectoryCache& directories_;
   AttributeOperations& attributes_;
-  NameClient& names_;
   StatAhead stat_ahead_{volume_, inodes_};
 };
 

@@ -62,53 +62,6 @@ Result<> check_rename(const LockedName& source, const LockedName& target, Rename
   return {};
 }
 
-// Renames a file to a vacant name in a shared directory. Returns false in all other cases, and if
-// a name is recalled before both are in use: waiting for one while using the other could deadlock.
-Task<Result<bool>> rename_through_owner(const NamespaceServices& services, NameKey source,
-                                        NameKey target) {
-  const Volume& volume = services.volume;
-  const uint64_t source_hash = CO_TRY(check_and_hash_name(source.name, volume.superblock));
-  const uint64_t target_hash = CO_TRY(check_and_hash_name(target.name, volume.superblock));
-  const bool is_source_shared =
-      CO_TRY(co_await services.names.reserve_name(source, source_hash)) != nullptr;
-  const auto to = CO_TRY(co_await services.names.reserve_name(target, target_hash));
-  const auto from = services.names.use_if_reserved(source);
-  if (!to || to->target.exists() || (is_source_shared && !from)) {
-    co_return false;
-  }
-  NameTarget moved = from ? from->target : NameTarget{};
-  LockedDirectory directory;
-  LockedBucket bucket;
-  if (!from) {
-    if (!volume.locks.acquire_if_cached(
-            make_lock_name(LockType::kDirectoryIndex, source.parent.number),
-            LockMode::kExclusive)) {
-      co_return false;
-    }
-    directory = CO_TRY(co_await services.directories.lock(source.parent, LockMode::kExclusive));
-    bucket = CO_TRY(
-        co_await services.directories.lock_bucket(directory, source_hash, LockMode::kExclusive));
-    if (const BucketEntry* entry = bucket->find(source_hash, source.name)) {
-      moved = {entry->inode, entry->file_type};
-    }
-  }
-  if (!moved.exists() || S_ISDIR(moved.file_type)) {
-    co_return false;
-  }
-  const LockedInode inode = CO_TRY(co_await services.lock_listed_inode(moved.inode));
-  const Reservation reservation =
-      CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
-  inode->modify_fields().change_time = volume.get_timestamp();
-  if (from) {
-    services.change_reserved_name(source.parent, *from, {});
-  } else {
-    bucket->erase(source_hash, source.name);
-    services.sharing.record_change(directory, *bucket, source_hash);
-  }
-  services.change_reserved_name(target.parent, *to, moved);
-  co_return true;
-}
-
 }  // namespace
 
 Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentAndName target) {
@@ -128,14 +81,6 @@ Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentA
 
 Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName source,
                             ParentAndName target, RenameMode mode) {
-  if (services.names.is_enabled() && mode != RenameMode::kExchange) {
-    const bool is_renamed =
-        CO_TRY(co_await rename_through_owner(services, {source.parent, std::string(source.name)},
-                                             {target.parent, std::string(target.name)}));
-    if (is_renamed) {
-      co_return services.volume.is_writeback ? Result<>() : co_await services.volume.log.commit();
-    }
-  }
   std::array names = {LockedName{source.parent, source.name},
                       LockedName{target.parent, target.name, mode != RenameMode::kExchange}};
   const auto& [from, to] = names;

@@ -47,8 +47,6 @@ struct Volume {
   std::shared_ptr<const View> view;
   // The active version, or the target of a rollback for which this node has prepared.
   ProtocolVersion usable_version;
-  // Called when this or another node needs a bucket lock, or an index lock in EX.
-  std::function<void(LockName)> handle_lock_demand = [](LockName) {};
 
   // The result can change at any suspension.
   [[nodiscard]] bool has_feature(ProtocolFeature feature) const {

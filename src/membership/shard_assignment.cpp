@@ -1,7 +1,6 @@
 #include "membership/shard_assignment.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <tuple>
 
 #include "membership/backup_assignment.h"
@@ -46,8 +45,7 @@ std::vector<Candidate> select_masters(const View& previous, const View& next) {
   });
   const MasterRank worst_rank = std::max(masters.front().rank, MasterRank::kOrdinary);
   std::erase_if(masters, [&](const Candidate& master) { return master.rank > worst_rank; });
-  const char* limit = std::getenv("ROLLFS_MASTER_COUNT");  // NOLINT(concurrency-mt-unsafe)
-  masters.resize(std::min(masters.size(), limit != nullptr ? std::stoul(limit) : kMaxMasterCount));
+  masters.resize(std::min(masters.size(), kMaxMasterCount));
   std::ranges::sort(masters, [](const Candidate& left, const Candidate& right) {
     return std::tie(right.shard_count, left.slot) < std::tie(left.shard_count, right.slot);
   });

@@ -211,7 +211,6 @@ void Incarnation::fill_status(NodeStatus& status) const {
   status.locks = locks_->get_statistics();
   status.locks.messages_sent += file_locks_->get_message_count();
   status.filesystem = filesystem_->get_statistics();
-  status.locks.messages_sent += status.filesystem.name_message_count;
 }
 
 }  // namespace rollfs
