@@ -27,6 +27,11 @@ inline constexpr auto kSnapshotFields = T::get_snapshot_fields();
 template <typename T>
 extern const T kLastEnumerator;
 
+// True if the bytes of T are its encoding. A vector of it is copied in one step, without
+// validation.
+template <typename T>
+inline constexpr bool kIsPacked = std::same_as<T, std::byte> || std::same_as<T, char>;
+
 template <>
 inline constexpr auto kSnapshotFields<NodeId> = std::tuple(&NodeId::slot, &NodeId::incarnation);
 template <>
@@ -46,9 +51,8 @@ concept OptionalValue = std::same_as<T, std::optional<typename T::value_type>>;
 template <typename T>
 concept TimeValue = requires { typename T::period; };  // A duration or a time point.
 template <typename T>
-concept ByteSequence =
-    std::ranges::contiguous_range<T> && (std::same_as<std::ranges::range_value_t<T>, std::byte> ||
-                                         std::same_as<std::ranges::range_value_t<T>, char>);
+concept PackedSequence =
+    std::ranges::contiguous_range<T> && kIsPacked<std::ranges::range_value_t<T>>;
 
 }  // namespace detail
 
@@ -102,7 +106,7 @@ class SnapshotWriter {
       }
     } else if constexpr (std::same_as<T, Buffer>) {
       write(value.get_span());
-    } else if constexpr (detail::ByteSequence<T>) {
+    } else if constexpr (detail::PackedSequence<T>) {
       if constexpr (!detail::FixedSize<T>) {
         write_count(value.size());
       }
@@ -191,11 +195,12 @@ class SnapshotReader {
       value = read<bool>() ? T(read<typename T::value_type>()) : std::nullopt;
     } else if constexpr (std::same_as<T, Buffer>) {
       value = Buffer::copy_from(read_bytes(read_count()));
-    } else if constexpr (detail::ByteSequence<T>) {
+    } else if constexpr (detail::PackedSequence<T>) {
       if constexpr (!detail::FixedSize<T>) {
         value.resize(read_count());
       }
-      std::ranges::copy(read_bytes(value.size()), reinterpret_cast<std::byte*>(value.data()));
+      const MutableByteSpan bytes = std::as_writable_bytes(std::span(value.data(), value.size()));
+      std::ranges::copy(read_bytes(bytes.size()), bytes.data());
     } else if constexpr (detail::FixedSize<T>) {
       std::apply([this](auto&... elements) { this->read_into(elements...); }, value);
     } else if constexpr (std::ranges::sized_range<T>) {

@@ -7,6 +7,17 @@
 
 namespace rollfs {
 
+void LockBackup::Shard::set_mode(LockName name, LockMode mode) {
+  if (const auto lock = std::ranges::find(locks, name, &MirroredLock::get_name);
+      lock != locks.end()) {
+    *lock = locks.back();
+    locks.pop_back();
+  }
+  if (mode != LockMode::kNull) {
+    locks.push_back({name.type, name.number, mode});
+  }
+}
+
 void LockBackup::apply_view() {
   std::erase_if(replicas_, [&](const auto& entry) {
     return !is_assigned(entry.first, entry.second.assignment_epoch);
@@ -25,15 +36,10 @@ void LockBackup::handle_update(NodeId owner, uint64_t assignment_epoch,
   Replica& replica = replicas_[owner];
   replica.assignment_epoch = assignment_epoch;
   for (const ReportedLock& lock : update.locks) {
-    LockMap<LockMode>& modes = replica.shards[get_shard_index(lock.name)].modes;
-    if (lock.mode == LockMode::kNull) {
-      modes.erase(lock.name);
-    } else {
-      modes[lock.name] = lock.mode;
-    }
+    replica.shards[get_shard_index(lock.name)].set_mode(lock.name, lock.mode);
   }
   for (const ShardIndex index : update.removed_shards) {
-    replica.shards.erase(index);
+    replica.shards[index] = {};
   }
   for (const ShardIndex index : update.added_shards) {
     replica.shards[index].is_complete = true;
@@ -58,7 +64,8 @@ void LockBackup::report_if_unreachable(NodeId owner, Replica& replica) {
     return;
   }
   std::vector<ShardIndex> shard_indexes;
-  for (auto& [index, shard] : replica.shards) {
+  for (ShardIndex index = 0; index < kShardCount; ++index) {
+    Shard& shard = replica.shards[index];
     const uint64_t epoch = router_.get_shard_epoch(index);
     if (shard.is_complete && std::exchange(shard.reported_epoch, epoch) != epoch) {
       shard_indexes.push_back(index);
@@ -66,18 +73,44 @@ void LockBackup::report_if_unreachable(NodeId owner, Replica& replica) {
   }
   send_lock_reports(router_, owner, shard_indexes, [&](ShardIndex index) {
     std::vector<ReportedLock> locks;
-    for (const auto& [name, mode] : replica.shards.at(index).modes) {
-      locks.push_back({name, mode});
+    for (const MirroredLock& lock : replica.shards[index].locks) {
+      locks.push_back({lock.get_name(), lock.mode});
     }
     return locks;
   });
 }
 
-void LockBackup::restore_state(SnapshotReader& reader) {
-  reader.read_into(replicas_);
+void LockBackup::save_state(SnapshotWriter& writer) const {
+  writer.write_count(replicas_.size());
   for (const auto& [owner, replica] : replicas_) {
-    reader.require(replica.shards.empty() || replica.shards.rbegin()->first < kShardCount,
-                   "a replica has an unknown shard");
+    writer.write(owner, replica.assignment_epoch);
+    writer.write_count(std::ranges::count_if(replica.shards, &Shard::is_used));
+    for (ShardIndex index = 0; index < kShardCount; ++index) {
+      if (replica.shards[index].is_used()) {
+        writer.write(index, replica.shards[index]);
+      }
+    }
+  }
+}
+
+void LockBackup::restore_state(SnapshotReader& reader) {
+  for (size_t replica_count = reader.read_count(); replica_count > 0; --replica_count) {
+    const auto [owner, assignment_epoch] = reader.read<std::pair<NodeId, uint64_t>>();
+    if (!reader.require(is_assigned(owner, assignment_epoch), "a replica is not in the view")) {
+      return;
+    }
+    Replica& replica = replicas_[owner];
+    replica.assignment_epoch = assignment_epoch;
+    for (size_t shard_count = reader.read_count(); shard_count > 0; --shard_count) {
+      const auto index = reader.read<ShardIndex>();
+      if (!reader.require(index < kShardCount, "a replica has an unknown shard")) {
+        return;
+      }
+      reader.read_into(replica.shards[index]);
+      for (const MirroredLock& lock : replica.shards[index].locks) {
+        reader.require(lock.mode <= kLastEnumerator<LockMode>, "a replica has an unknown mode");
+      }
+    }
   }
 }
 

@@ -21,11 +21,11 @@ Failure make_stopped_error() { return make_error(ESHUTDOWN, "the lock manager is
 }  // namespace
 
 LockClient::LockClient(EventLoop& loop, LockRouter& router, LockManagerOptions options,
-                       std::function<void(LockName)> on_release)
+                       Callbacks callbacks)
     : loop_(loop),
       router_(router),
       options_(std::move(options)),
-      on_release_(std::move(on_release)),
+      callbacks_(std::move(callbacks)),
       downconversions_(loop),
       worker_(loop) {
   worker_.spawn(run_worker());
@@ -352,6 +352,9 @@ void LockClient::perform_actions(CachedLock& lock) {
       downconversions_.spawn_inline(run_downconversion(lock, *downconversion));
     } else if (const auto request = lock.take_request()) {
       router_.send_to_master(*request);
+      if (request->mode != LockMode::kNull) {
+        callbacks_.on_request(request->name, join_modes(request->mode, lock.get_held_mode()));
+      }
     }
   }
   lock.WorkListHook::unlink();
@@ -381,7 +384,7 @@ Task<> LockClient::run_downconversion(CachedLock& lock, CachedLock::Downconversi
     }
   } else if (const auto release = lock.finish_downconversion()) {
     router_.send_to_master(*release);
-    on_release_(name);
+    callbacks_.on_release(name, release->previous_mode);
     held_lock_count_ -= release->mode == LockMode::kNull ? 1 : 0;
   }
   update_lock(lock);

@@ -14,9 +14,14 @@ namespace rollfs {
 // The functions that LockManager also declares have the same contracts.
 class LockClient {
  public:
-  // `on_release` is called after each reduction of a held mode.
-  LockClient(EventLoop& loop, LockRouter& router, LockManagerOptions options,
-             std::function<void(LockName)> on_release);
+  struct Callbacks {
+    // Follows each request that is not a cancellation. `mode` is the one that its grant will have.
+    std::function<void(LockName name, LockMode mode)> on_request;
+    // Follows each reduction of a held mode.
+    std::function<void(LockName name, LockMode previous_mode)> on_release;
+  };
+
+  LockClient(EventLoop& loop, LockRouter& router, LockManagerOptions options, Callbacks callbacks);
   LockClient(const LockClient&) = delete;
   LockClient& operator=(const LockClient&) = delete;
   ~LockClient() { stop(); }
@@ -86,7 +91,7 @@ class LockClient {
   EventLoop& loop_;
   LockRouter& router_;
   LockManagerOptions options_;
-  std::function<void(LockName)> on_release_;
+  Callbacks callbacks_;
   std::array<LockHooks*, 256> hooks_{};
   LockList<IdleListHook> idle_locks_;  // Least recently used first.
   LockList<WorkListHook> work_list_;   // The locks that have actions or are unused.

@@ -29,8 +29,10 @@ class ShardedLockManager final : public LockManager {
         router_(transport, self),
         master_(loop, router_, options.max_retained_value_count),
         backup_(router_),
-        client_(loop, router_, options, [this](LockName name) { mirror_.record_release(name); }),
-        mirror_(loop, router_, client_, options.mirror_scope) {
+        client_(loop, router_, options,
+                {[this](LockName name, LockMode mode) { mirror_.record_request(name, mode); },
+                 [this](LockName name, LockMode mode) { mirror_.record_release(name, mode); }}),
+        mirror_(loop, router_, client_, options) {
     transport_.set_handler(Channel::kLock, [this](NodeId sender, ByteSpan encoded_message) {
       return receive_message(sender, encoded_message);
     });

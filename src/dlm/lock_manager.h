@@ -89,9 +89,12 @@ struct LockStatistics {
 enum class MirrorScope : uint8_t {
   // A moved shard grants without waiting for recovery after the loss of one node.
   kMasteredShards,
-  // The same after the loss of several nodes at once. Not the default, since it adds a round trip
-  // and six messages to every uncached acquisition. Use it where whole racks fail and a stall of
-  // 4 to 20 s is worse than that cost. See journal/lock-mirror.md.
+  // The same after the loss of several nodes at once, except for the locks within their LockBounds,
+  // which the shards of other masters use instead of an update for each grant.
+  kRecentLocks,
+  // The same without that exception. Not the default, since it adds a round trip and nine messages
+  // to every uncached acquisition and its release. Use it where whole racks fail and a stall of 4
+  // to 20 s in their shared directories is worse than that cost. See journal/lock-mirror.md.
   kAllShards,
 };
 
@@ -101,7 +104,14 @@ struct LockManagerOptions {
   size_t max_cached_lock_count = 250'000;
   // A master keeps the values of this many locks that no node holds, and drops them in LRU order.
   size_t max_retained_value_count = 131'072;
-  MirrorScope mirror_scope = MirrorScope::kMasteredShards;
+  MirrorScope mirror_scope = MirrorScope::kRecentLocks;
+  // With kRecentLocks: a bound expires one to two of these periods after its last request.
+  Duration bound_period = 30s;
+  // With kRecentLocks: above this count of locks with a bound, the oldest bounds expire early.
+  size_t max_bounded_lock_count = 131'072;
+  // With kRecentLocks: the types of which a node acquires many adjacent locks, each briefly. One
+  // bound may cover a range of them in any mode.
+  std::vector<uint8_t> transient_types;
   // Called for the first failed downconversion. Other nodes wait for that lock until this one is
   // evicted, so the owner must end the incarnation, from another task.
   std::function<void(const Error&)> handle_failure;

@@ -231,6 +231,7 @@ void LockMaster::finish_rebuild(Shard& shard) {
   // Processing a queue never leaves a used resource unused, except by denying a request that a
   // holder or another request blocks.
   for (const auto& resource : shard.resources) {
+    resource->tighten_proxy_modes();
     resource->process_queue(router_);
   }
 }

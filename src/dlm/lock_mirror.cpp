@@ -10,6 +10,8 @@ namespace {
 
 // How long a release waits for a grant to share its update. A backup overstates the mode meanwhile.
 constexpr Duration kReleaseDelay = 10ms;
+// Bounds the time that an update takes on this node and on a backup.
+constexpr size_t kMaxReleasesPerUpdate = 2048;
 
 void write_shard_set(SnapshotWriter& writer, const std::bitset<kShardCount>& shards) {
   writer.write_count(shards.count());
@@ -37,8 +39,15 @@ bool is_for_client(const LockMessageBody& body) {
 
 }  // namespace
 
-LockMirror::LockMirror(EventLoop& loop, LockRouter& router, LockClient& client, MirrorScope scope)
-    : loop_(loop), router_(router), client_(client), scope_(scope), flusher_(loop) {
+LockMirror::LockMirror(EventLoop& loop, LockRouter& router, LockClient& client,
+                       const LockManagerOptions& options)
+    : loop_(loop),
+      router_(router),
+      client_(client),
+      scope_(options.mirror_scope),
+      bounds_(options),
+      flusher_(loop),
+      expiry_task_(loop) {
   flusher_.spawn(run_flusher());
 }
 
@@ -63,6 +72,7 @@ void LockMirror::apply_view() {
   }
 
   const ShardSet previous_shards = std::exchange(mirrored_shards_, select_shards());
+  update_bounded_shards();
   MirrorUpdate update;
   if (!backups_.empty()) {
     add_shards(update, mirrored_shards_ & ~previous_shards);
@@ -97,14 +107,13 @@ Result<> LockMirror::forward_message(LockName name, uint64_t shard_epoch, LockMe
   const auto* grant = std::get_if<LockGrant>(&body);
   uint64_t required_sequence = 0;
   if (grant != nullptr && mirrored_shards_[shard_index] && !backups_.empty()) {
-    required_sequence = sent_sequence_ + 1;
-    changed_names_.push_back(name);
-    is_acknowledgement_required_ = true;
-    changed_.notify_all();
+    required_sequence =
+        bounded_shards_[shard_index] ? raise_bound(name, grant->mode) : record_raise(name);
   } else if (grant != nullptr && removed_shards_[shard_index]) {
     count_probe("dlm.grant_awaits_mirror_removal");
     required_sequence = removal_sequence_;
-  } else if (!delayed_locks_.contains(name)) {
+  }
+  if (required_sequence <= get_acknowledged_sequence() && !delayed_locks_.contains(name)) {
     return client_.handle_message(body);
   }
   delay_message({name, shard_epoch, required_sequence, std::move(body)});
@@ -128,28 +137,77 @@ void LockMirror::handle_acknowledgement(NodeId backup, uint64_t sequence) {
   }
 }
 
-void LockMirror::record_release(LockName name) {
-  if (mirrored_shards_[get_shard_index(name)] && !backups_.empty()) {
-    if (changed_names_.empty()) {
-      changed_.notify_all();
-    }
-    changed_names_.push_back(name);
+void LockMirror::record_request(LockName name, LockMode mode) {
+  if (bounded_shards_[get_shard_index(name)] && !backups_.empty()) {
+    raise_bound(name, mode);
   }
 }
 
+void LockMirror::record_release(LockName name, LockMode previous_mode) {
+  if (mirrored_shards_[get_shard_index(name)] && !backups_.empty() &&
+      !is_covering(get_mirrored_mode(name), previous_mode)) {
+    if (lowered_names_.empty()) {
+      changed_.notify_all();
+    }
+    lowered_names_.push_back(name);
+  }
+}
+
+LockMirror::ShardSet LockMirror::get_mastered_shards() const {
+  ShardSet shards;
+  for (ShardIndex index = 0; index < kShardCount; ++index) {
+    shards[index] = router_.get_view().shards[index].master == router_.get_self().slot;
+  }
+  return shards;
+}
+
 LockMirror::ShardSet LockMirror::select_shards() const {
-  if (scope_ == MirrorScope::kAllShards) {
+  if (scope_ != MirrorScope::kMasteredShards) {
     return ShardSet().set();
   }
   // A suspect keeps its former shards mirrored, since its own reports may not arrive.
-  const NodeId self = router_.get_self();
-  ShardSet shards = router_.get_view().is_unreachable(self) ? mirrored_shards_ : ShardSet();
-  for (ShardIndex index = 0; index < kShardCount; ++index) {
-    if (router_.get_view().shards[index].master == self.slot) {
-      shards.set(index);
-    }
+  const bool is_suspect = router_.get_view().is_unreachable(router_.get_self());
+  return get_mastered_shards() | (is_suspect ? mirrored_shards_ : ShardSet());
+}
+
+// The mastered shards stay exact, so that the loss of one node blocks only the locks that it held.
+void LockMirror::update_bounded_shards() {
+  if (scope_ != MirrorScope::kRecentLocks) {
+    return;
   }
-  return shards;
+  const ShardSet shards = mirrored_shards_ & ~get_mastered_shards();
+  const ShardSet changed_shards = std::exchange(bounded_shards_, shards) ^ shards;
+  if (changed_shards.none()) {
+    return;
+  }
+  for (const LockRange range : bounds_.list_ranges()) {
+    range.visit_names([&](LockName name) {
+      if (changed_shards[get_shard_index(name)]) {
+        bounds_.set_sequence(range, record_raise(name));
+      }
+    });
+  }
+}
+
+LockMode LockMirror::get_bound(LockName name) const {
+  return bounded_shards_[get_shard_index(name)] ? bounds_.get_mode(name) : LockMode::kNull;
+}
+
+uint64_t LockMirror::raise_bound(LockName name, LockMode mode) {
+  const LockBounds::Coverage coverage =
+      bounds_.cover_request(name, mode, sent_sequence_ + 1, loop_.get_time());
+  coverage.raised_range.visit_names([this](LockName raised) { record_raise(raised); });
+  if (expiry_task_.get_task_count() == 0) {
+    expiry_task_.spawn(expire_bounds());
+  }
+  return coverage.sequence;
+}
+
+uint64_t LockMirror::record_raise(LockName name) {
+  raised_names_.push_back(name);
+  is_acknowledgement_required_ = true;
+  changed_.notify_all();
+  return sent_sequence_ + 1;
 }
 
 uint64_t LockMirror::get_acknowledged_sequence() const {
@@ -162,9 +220,8 @@ uint64_t LockMirror::get_acknowledged_sequence() const {
 
 LockMode LockMirror::get_mirrored_mode(LockName name) const {
   const auto delayed = delayed_locks_.find(name);
-  return join_modes(client_.get_held_mode(name), delayed != delayed_locks_.end()
-                                                     ? delayed->second.granted_mode
-                                                     : LockMode::kNull);
+  const LockMode mode = join_modes(client_.get_held_mode(name), get_bound(name));
+  return delayed != delayed_locks_.end() ? join_modes(mode, delayed->second.granted_mode) : mode;
 }
 
 void LockMirror::add_shards(MirrorUpdate& update, const ShardSet& shards) const {
@@ -178,15 +235,27 @@ void LockMirror::add_shards(MirrorUpdate& update, const ShardSet& shards) const 
     }
   }
   // A later entry replaces an earlier one.
-  for (const auto& [name, lock] : delayed_locks_) {
-    if (shards[get_shard_index(name)]) {
-      update.locks.push_back({name, get_mirrored_mode(name)});
+  const auto add_lock = [&](LockName name) {
+    if (const LockMode mode = get_mirrored_mode(name);
+        shards[get_shard_index(name)] && mode != client_.get_held_mode(name)) {
+      update.locks.push_back({name, mode});
     }
+  };
+  for (const auto& [name, lock] : delayed_locks_) {
+    add_lock(name);
+  }
+  for (const LockRange range : bounds_.list_ranges()) {
+    range.visit_names(add_lock);
   }
 }
 
 void LockMirror::flush_changes(MirrorUpdate update) {
-  for (const LockName name : std::exchange(changed_names_, {})) {
+  std::vector<LockName> names = std::exchange(raised_names_, {});
+  for (size_t count = 0; count < kMaxReleasesPerUpdate && !lowered_names_.empty(); ++count) {
+    names.push_back(lowered_names_.back());
+    lowered_names_.pop_back();
+  }
+  for (const LockName name : names) {
     if (mirrored_shards_[get_shard_index(name)]) {
       update.locks.push_back({name, get_mirrored_mode(name)});
     }
@@ -217,6 +286,7 @@ void LockMirror::send_update(const Backup& backup, const MirrorUpdate& update) {
 }
 
 void LockMirror::deliver_acknowledged_messages() {
+  acknowledged_.notify_all();
   const uint64_t sequence = get_acknowledged_sequence();
   if (removal_sequence_ != 0 && sequence >= removal_sequence_) {
     removed_shards_.reset();
@@ -232,28 +302,57 @@ void LockMirror::deliver_acknowledged_messages() {
     }
     const auto lock = delayed_locks_.find(message.name);
     if (--lock->second.message_count == 0) {
-      if (!is_covering(client_.get_held_mode(message.name), lock->second.granted_mode)) {
-        record_release(message.name);
-      }
+      const LockMode granted_mode = lock->second.granted_mode;
       delayed_locks_.erase(lock);
+      record_release(message.name, granted_mode);
     }
   }
 }
 
 Task<> LockMirror::run_flusher() {
   while (true) {
-    while (changed_names_.empty()) {
+    while (!is_acknowledgement_required_ && lowered_names_.empty()) {
       co_await changed_.wait();
     }
     if (!is_acknowledgement_required_) {
       co_await changed_.wait_until(loop_.get_time() + kReleaseDelay);
     }
+    // With one update in flight, the changes of a burst share the next one.
+    while (get_acknowledged_sequence() < sent_sequence_) {
+      co_await acknowledged_.wait();
+    }
     flush_changes({});
   }
 }
 
+Task<> LockMirror::expire_bounds() {
+  constexpr int kChecksPerPeriod = 64;  // The bounds that expire in one check share an update.
+  constexpr size_t kBatchSize = 2048;
+  size_t lock_count = 0;
+  while (const std::optional<TimePoint> end_time = bounds_.get_period_end()) {
+    if (*end_time > loop_.get_time()) {
+      co_await sleep_for(loop_, bounds_.get_period() / kChecksPerPeriod);
+      continue;
+    }
+    const LockBounds::Expiry expiry = bounds_.end_period(loop_.get_time());
+    expiry.lowered_range.visit_names(
+        [&](LockName name) { record_release(name, expiry.previous_mode); });
+    lock_count += 1 + expiry.lowered_range.size;
+    if (lock_count >= kBatchSize) {
+      lock_count = 0;
+      co_await yield_to_loop();
+    }
+  }
+}
+
+// The bounds are not saved. Their locks count as changed, so the successor lowers the replicas.
 void LockMirror::save_state(SnapshotWriter& writer) const {
-  writer.write(backups_, sent_sequence_, removal_sequence_, changed_names_,
+  std::vector<LockName> changed_names = raised_names_;
+  changed_names.insert(changed_names.end(), lowered_names_.begin(), lowered_names_.end());
+  for (const LockRange range : bounds_.list_ranges()) {
+    range.visit_names([&](LockName name) { changed_names.push_back(name); });
+  }
+  writer.write(backups_, sent_sequence_, removal_sequence_, changed_names,
                is_acknowledgement_required_);
   write_shard_set(writer, mirrored_shards_);
   write_shard_set(writer, removed_shards_);
@@ -267,10 +366,14 @@ void LockMirror::save_state(SnapshotWriter& writer) const {
 }
 
 void LockMirror::restore_state(SnapshotReader& reader) {
-  reader.read_into(backups_, sent_sequence_, removal_sequence_, changed_names_,
+  reader.read_into(backups_, sent_sequence_, removal_sequence_, lowered_names_,
                    is_acknowledgement_required_);
+  if (is_acknowledgement_required_) {
+    std::swap(raised_names_, lowered_names_);  // The format does not tell which ones were raised.
+  }
   mirrored_shards_ = read_shard_set(reader);
   removed_shards_ = read_shard_set(reader);
+  update_bounded_shards();
   for (size_t count = reader.read_count(); count > 0; --count) {
     const auto name = reader.read<LockName>();
     const auto required_sequence = reader.read<uint64_t>();

@@ -4,17 +4,22 @@
 #include <bitset>
 #include <boost/container/deque.hpp>
 
+#include "dlm/lock_bounds.h"
 #include "dlm/lock_client.h"
 
 namespace rollfs {
 
 // Invariant: in a shard that a backup may consider complete, the client receives a grant only after
-// that backup's acknowledgement. The acknowledgement is deferred until this node has the backup's
-// view. So if the backup has already reported the shard to a new master without the lock, the grant
-// belongs to an old epoch by then, and is dropped. No step depends on this node being dead.
+// that backup has acknowledged an update that covers it, and every later update covers it too. The
+// acknowledgement is deferred until this node has the backup's view. So if the backup has already
+// reported the shard to a new master without the lock, the grant belongs to an old epoch by then,
+// and is dropped. No step depends on this node being dead.
+//
+// In a bounded shard that update precedes the grant: it accompanies the request, or an earlier one.
 class LockMirror {
  public:
-  LockMirror(EventLoop& loop, LockRouter& router, LockClient& client, MirrorScope scope);
+  LockMirror(EventLoop& loop, LockRouter& router, LockClient& client,
+             const LockManagerOptions& options);
 
   // Follows the shards and the backups of the router's view. Call it after
   // LockClient::apply_view().
@@ -25,8 +30,9 @@ class LockMirror {
   // lock keep their order.
   Result<> forward_message(LockName name, uint64_t shard_epoch, LockMessageBody body);
   void handle_acknowledgement(NodeId backup, uint64_t sequence);
-  // The client has lowered its mode of `name`.
-  void record_release(LockName name);
+  // These implement LockClient::Callbacks.
+  void record_request(LockName name, LockMode mode);
+  void record_release(LockName name, LockMode previous_mode);
 
   void save_state(SnapshotWriter& writer) const;
   void restore_state(SnapshotReader& reader);
@@ -56,7 +62,14 @@ class LockMirror {
     LockMode granted_mode = LockMode::kNull;  // The join of the delayed grants.
   };
 
+  [[nodiscard]] ShardSet get_mastered_shards() const;
   [[nodiscard]] ShardSet select_shards() const;
+  void update_bounded_shards();
+  [[nodiscard]] LockMode get_bound(LockName name) const;
+  // Returns the sequence of an update from which on the replicas cover `mode`.
+  uint64_t raise_bound(LockName name, LockMode mode);
+  // Adds `name` to the next update, which is then sent without delay, and returns its sequence.
+  uint64_t record_raise(LockName name);
   [[nodiscard]] uint64_t get_acknowledged_sequence() const;
   [[nodiscard]] LockMode get_mirrored_mode(LockName name) const;
   // Adds `shards` and their locks to `update`.
@@ -67,6 +80,7 @@ class LockMirror {
   void delay_message(DelayedMessage message);
   void deliver_acknowledged_messages();
   Task<> run_flusher();
+  Task<> expire_bounds();
 
   EventLoop& loop_;
   LockRouter& router_;
@@ -75,15 +89,20 @@ class LockMirror {
   std::vector<Backup> backups_;
   uint64_t sent_sequence_ = 0;
   ShardSet mirrored_shards_;
+  ShardSet bounded_shards_;  // The mirrored shards in which `bounds_` apply.
+  LockBounds bounds_;
   // A backup may consider these complete until it acknowledges `removal_sequence_`.
   ShardSet removed_shards_;
   uint64_t removal_sequence_ = 0;
-  std::vector<LockName> changed_names_;
+  std::vector<LockName> raised_names_;        // The next update must include these.
+  std::vector<LockName> lowered_names_;       // Any later update may.
   bool is_acknowledgement_required_ = false;  // A delayed grant awaits `sent_sequence_` + 1.
   boost::container::deque<DelayedMessage> delayed_messages_;
   LockMap<DelayedLock> delayed_locks_;
   WaitQueue changed_;
+  WaitQueue acknowledged_;
   TaskScope flusher_;
+  TaskScope expiry_task_;  // Runs while there are bounds.
 };
 
 }  // namespace rollfs

@@ -63,6 +63,26 @@ bool LockResource::confirm_holder(NodeId node) {
   return holder != nullptr;
 }
 
+// An earlier master that still runs cannot grant a conflicting mode either: it never receives the
+// release of a mode that was reported here.
+void LockResource::tighten_proxy_modes() {
+  LockMode reported_mode = LockMode::kNull;
+  for (const Holder& holder : holders_) {
+    if (!holder.is_provisional) {
+      reported_mode = join_modes(reported_mode, holder.mode);
+    }
+  }
+  for (Holder& holder : holders_) {
+    if (holder.is_provisional && !are_compatible(holder.mode, reported_mode)) {
+      count_probe("dlm.proxy_mode_tightened");
+      holder.mode = holder.announced_mode =
+          meet_modes(holder.mode, get_strongest_compatible_mode(reported_mode));
+    }
+  }
+  const auto removed = std::ranges::remove(holders_, LockMode::kNull, &Holder::mode);
+  holders_.erase(removed.begin(), removed.end());
+}
+
 bool LockResource::remove_departed_nodes(const LockRouter& router) {
   const size_t previous_count = holders_.size() + requests_.size();
   std::erase_if(requests_, [&](const Request& request) { return !router.is_member(request.node); });

@@ -31,6 +31,9 @@ class LockResource : public ListHook {
   // Follows the complete report of `node`, and removes it if it did not report this lock. Returns
   // true if it was a holder.
   bool confirm_holder(NodeId node);
+  // Lowers each mode from a proxy report to what the modes that other nodes have reported
+  // themselves permit. Requires that the queue has not been processed yet.
+  void tighten_proxy_modes();
   // Removes the requests of former members, and their locks unless they await recovery. Returns
   // true if it removed anything.
   bool remove_departed_nodes(const LockRouter& router);

@@ -1,10 +1,14 @@
 #include "fs/record_pool.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 
 namespace rollfs {
 namespace {
-constexpr size_t kLockPrefetchCount = 16;
+// In records. The locks of the difference are requested together, and share one mirror update.
+constexpr size_t kMinPrefetchCount = 16;
+constexpr size_t kMaxPrefetchCount = 32;
 }  // namespace
 
 RecordClaim::~RecordClaim() {
@@ -65,11 +69,16 @@ void RecordPool::free(RecordNumber number, SectorPtr sector) {
 }
 
 void RecordPool::prefetch_inode_locks() {
-  const size_t count = std::min(records_.size(), kLockPrefetchCount);
-  for (size_t index = records_.size() - count; index < records_.size(); ++index) {
-    if (FreeRecord& record = records_[index]; !std::exchange(record.has_locks, true)) {
+  const auto find_next = [&](size_t count) {
+    return records_.end() - static_cast<ptrdiff_t>(std::min(records_.size(), count));
+  };
+  if (std::ranges::all_of(find_next(kMinPrefetchCount), records_.end(), &FreeRecord::has_locks)) {
+    return;
+  }
+  for (auto record = find_next(kMaxPrefetchCount); record != records_.end(); ++record) {
+    if (!std::exchange(record->has_locks, true)) {
       for (const LockType type : {LockType::kOpen, LockType::kInode}) {
-        volume_.locks.prefetch(make_lock_name(type, record.number), LockMode::kExclusive);
+        volume_.locks.prefetch(make_lock_name(type, record->number), LockMode::kExclusive);
       }
     }
   }

@@ -49,6 +49,19 @@ constexpr auto kGenericFlags = std::to_array<GenericFlag>({
     {"_netdev"},
 });
 
+Result<MirrorScope> parse_mirror_scope(std::string_view value) {
+  if (value == "mastered") {
+    return MirrorScope::kMasteredShards;
+  }
+  if (value == "recent") {
+    return MirrorScope::kRecentLocks;
+  }
+  if (value == "all") {
+    return MirrorScope::kAllShards;
+  }
+  return make_error(EINVAL, "expected mastered, recent or all");
+}
+
 Result<> apply_flag(MountOptions& options, std::string_view name) {
   if (name == "writeback") {
     options.filesystem.is_writeback = true;
@@ -87,10 +100,7 @@ Result<> apply_assignment(MountOptions& options, std::string_view name, std::str
     }
     options.master = value == "prefer" ? MasterPreference::kPrefer : MasterPreference::kNever;
   } else if (name == "mirror") {
-    if (value != "mastered" && value != "all") {
-      return make_error(EINVAL, "expected mastered or all");
-    }
-    options.mirror = value == "all" ? MirrorScope::kAllShards : MirrorScope::kMasteredShards;
+    options.mirror = TRY(parse_mirror_scope(value));
   } else if (name == "name") {
     if (value.empty() || value.size() > kMaxLabelLength) {
       return make_error(EINVAL, "expected 1 to {} bytes", kMaxLabelLength);

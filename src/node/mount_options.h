@@ -20,7 +20,7 @@ struct MountOptions {
   FilesystemOptions filesystem;                          // cache_size=SIZE, writeback
   std::optional<ProtocolVersion> max_protocol;           // max_protocol=MAJOR.MINOR
   MasterPreference master = MasterPreference::kDefault;  // master=prefer|never
-  MirrorScope mirror = MirrorScope::kMasteredShards;     // mirror=mastered|all
+  MirrorScope mirror = MirrorScope::kRecentLocks;        // mirror=mastered|recent|all
   // name=LABEL. Identifies the node across restarts, so no two nodes should share it.
   std::string name;
   Duration network_delay{};         // network_delay=DURATION, half of the added round trip

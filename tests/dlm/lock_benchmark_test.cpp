@@ -100,6 +100,23 @@ TEST(LockBenchmark, DISABLED_DiscardsValuesOnAVersionChange) {
   fmt::print("CPU of the switch: {:.1f} ms\n", measure_cpu_ms([&] { cluster.publish_view(); }));
 }
 
+TEST(LockBenchmark, DISABLED_MeasuresTheMemoryOfReplicas) {
+  for (const uint64_t lock_count : {31'250, 250'000}) {
+    LockCluster cluster(/*seed=*/1);
+    add_members(cluster, kMaxBackupCount + 1, 1);
+    LockNode& backup = cluster.get_nodes().back();
+    for (size_t index = 0; index < kMaxBackupCount; ++index) {
+      LockNode& owner = cluster.get_nodes()[index];
+      cluster.set_backup(owner.get_id(), backup.get_id(), true);
+      cluster.publish_view();
+      cache_locks(cluster, owner, index * lock_count, lock_count);
+    }
+    const size_t full_size = get_heap_size();
+    backup.terminate();
+    fmt::print("replicas of {} locks: {} kB\n", lock_count, (full_size - get_heap_size()) / 1000);
+  }
+}
+
 TEST(LockBenchmark, DISABLED_AcquiresCachedLocks) {
   constexpr uint64_t kLockCount = 250'000;
   constexpr uint64_t kCallCount = 10'000'000;

@@ -1,4 +1,5 @@
 // Directed tests of mirrors, proxy reports and suspects.
+#include "dlm/lock_bounds.h"
 #include "dlm/lock_fixture.h"
 
 namespace rollfs {
@@ -11,7 +12,9 @@ constexpr LockName kOtherLock{.type = kLock.type, .number = 1};
 // Node 0 masters every shard, and node 1 is its backup.
 class LockMirrorTest : public LockFixture {
  protected:
-  explicit LockMirrorTest(const LockManagerOptions& options = {}) : LockFixture(options) {
+  explicit LockMirrorTest(
+      const LockManagerOptions& options = {.mirror_scope = MirrorScope::kMasteredShards})
+      : LockFixture(options) {
     set_backup(0, 1, true);
     publish_view();
   }
@@ -28,6 +31,12 @@ class LockMirrorTest : public LockFixture {
         set_link_blocked(peer_index, index, is_isolated);
       }
     }
+  }
+  void kill_master_and_client() {
+    kill_node(0);
+    kill_node(3);
+    assign_all_shards(2);
+    publish_view();
   }
   // Moves every shard to node 2, in a view that node 0 does not receive.
   std::shared_ptr<const View> replace_master() {
@@ -227,10 +236,200 @@ TEST_F(FullLockMirrorTest, SurvivesTheLossOfAMasterAndItsClient) {
   set_backup(3, 1, true);
   publish_view();
   cache_lock(3, kEx);
-  kill_node(0);
-  kill_node(3);
+  kill_master_and_client();
+  EXPECT_TRUE(acquire_lock(1, kPr).is_pending());
+  EXPECT_TRUE(acquire_lock(1, kEx, kFair, kOtherLock).is_granted());
+}
+
+constexpr uint8_t kTransientType = 2;
+constexpr size_t kMaxBoundedLockCount = 1000;
+
+// Node 3 masters nothing, and node 1 is its backup too.
+class RecentLockMirrorTest : public LockMirrorTest {
+ protected:
+  RecentLockMirrorTest()
+      : LockMirrorTest(
+            {.max_bounded_lock_count = kMaxBoundedLockCount, .transient_types = {kTransientType}}) {
+    set_backup(3, 1, true);
+    publish_view();
+    take_messages();
+  }
+
+  void acquire_and_release(LockMode mode, LockName name = kLock) {
+    cache_lock(3, mode, name);
+    get_manager(3).release_when_idle(name);
+    run_until_idle();
+  }
+  void acquire_adjacent_locks(LockMode mode, LockName first) {
+    LockRange{first, LockBounds::kMissesPerRange}.visit_names(
+        [&](LockName name) { acquire_and_release(mode, name); });
+  }
+  void expire_bounds() { get_cluster().get_simulator().run_for(62s); }
+};
+
+TEST_F(RecentLockMirrorTest, BlocksOnlyTheConflictingLocksOfAMasterAndItsClient) {
+  cache_lock(3, kEx);
+  cache_lock(3, kPr, kOtherLock);
+  take_messages();
+  expire_bounds();
+  EXPECT_EQ(take_messages().size(), 0);
+  kill_master_and_client();
+  const Acquisition& reader = acquire_lock(1, kPr);
+  EXPECT_TRUE(reader.is_pending());
+  EXPECT_EQ(acquire_lock(1, kEx, kTry, kOtherLock).get_error_code(), EAGAIN);
+  EXPECT_TRUE(acquire_lock(1, kPr, kFair, kOtherLock).is_granted());
+  EXPECT_TRUE(acquire_lock(1, kEx, kFair, {kLock.type, 2}).is_granted());
+  finish_recovery(3);
+  EXPECT_TRUE(reader.is_granted());
+}
+
+TEST_F(RecentLockMirrorTest, SendsTheUpdateWithTheRequest) {
+  set_link_blocked(3, 0, true);
+  const Acquisition& writer = acquire_lock(3, kEx);
+  set_link_blocked(3, 1, true);
+  set_link_blocked(3, 0, false);
+  EXPECT_TRUE(writer.is_granted());
+}
+
+TEST_F(RecentLockMirrorTest, SendsOneUpdateForRepeatedAcquisitions) {
+  for (int round = 0; round < 50; ++round) {  // Takes five periods.
+    acquire_and_release(round % 2 == 0 ? kEx : kPr);
+  }
+  EXPECT_EQ(count_messages<MirrorUpdate>(), 1);
+}
+
+TEST_F(RecentLockMirrorTest, BoundsARangeOfTransientLocks) {
+  acquire_adjacent_locks(kEx, {kTransientType, 130});
+  cache_lock(3, kEx, {kTransientType, 128});
+  cache_lock(3, kEx, {kTransientType, 255});
+  EXPECT_EQ(count_messages<MirrorUpdate>(), LockBounds::kMissesPerRange);
+  kill_master_and_client();
+  EXPECT_TRUE(acquire_lock(1, kPr, kFair, {kTransientType, 127}).is_granted());
+  EXPECT_TRUE(acquire_lock(1, kPr, kFair, {kTransientType, 128}).is_pending());
+  EXPECT_TRUE(acquire_lock(1, kPr, kFair, {kTransientType, 255}).is_pending());
+  EXPECT_TRUE(acquire_lock(1, kPr, kFair, {kTransientType, 256}).is_granted());
+}
+
+TEST_F(RecentLockMirrorTest, BoundsARangeOfOtherLocksOnlyInReadModes) {
+  acquire_adjacent_locks(kPr, {kLock.type, 10});
+  acquire_adjacent_locks(kEx, {kLock.type, 20});
+  take_messages();
+  cache_lock(3, kPr);
+  EXPECT_EQ(count_messages<MirrorUpdate>(), 0);
+  kill_master_and_client();
+  EXPECT_TRUE(acquire_lock(1, kEx).is_pending());
+  EXPECT_TRUE(acquire_lock(1, kPr, kFair, kOtherLock).is_granted());
+}
+
+TEST_F(RecentLockMirrorTest, DropsAConversionThatTheProxyReportMissed) {
+  cache_lock(3, kPr);
+  set_link_blocked(3, 1, true);
+  const Acquisition& stale = acquire_lock(3, kEx);
+  suspect_node(0);
+  suspect_node(3);
   assign_all_shards(2);
+  const auto view = get_cluster().commit_view();
+  get_node(1).apply_view(view);
+  get_node(2).apply_view(view);
+  EXPECT_TRUE(acquire_lock(1, kPr).is_granted());
+  set_link_blocked(3, 1, false);
+  get_node(3).apply_view(view);
+  run_until_idle();
+  EXPECT_TRUE(stale.is_pending());
+}
+
+TEST_F(RecentLockMirrorTest, LowersTheBoundsOfReleasedLocks) {
+  acquire_adjacent_locks(kPr, {kLock.type, 10});
+  acquire_and_release(kEx);
+  cache_lock(3, kEx, kOtherLock);
+  expire_bounds();
+  get_manager(3).release_when_idle(kOtherLock);
+  run_until_idle();
+  kill_master_and_client();
+  EXPECT_TRUE(acquire_lock(1, kEx).is_granted());
+  EXPECT_TRUE(acquire_lock(1, kEx, kFair, kOtherLock).is_granted());
+}
+
+TEST_F(RecentLockMirrorTest, LimitsTheNumberOfBounds) {
+  for (uint64_t number = 0; number < 3 * kMaxBoundedLockCount; ++number) {
+    get_manager(3).prefetch({kLock.type, number}, kEx);
+  }
+  run_until_idle();
+  EXPECT_OK(get_cluster().get_simulator().run_task(get_node(3).get_process(),
+                                                   get_manager(3).release_all()));
+  run_until_idle();
+  kill_master_and_client();
+  EXPECT_EQ(get_manager(2).get_statistics().mastered_resource_count, kMaxBoundedLockCount);
+}
+
+TEST_F(RecentLockMirrorTest, ReportOfASurvivorTightensABound) {
+  cache_lock(3, kEx);
+  cache_lock(1, kEx);
+  cache_lock(3, kEx, kOtherLock);
+  cache_lock(1, kPr, kOtherLock);
+  kill_master_and_client();
+  EXPECT_TRUE(acquire_lock(2, kEx).is_granted());
+  cache_lock(2, kPr, kOtherLock);
+  EXPECT_TRUE(acquire_lock(2, kEx, kFair, kOtherLock).is_pending());
+}
+
+TEST_F(RecentLockMirrorTest, SendsTheBoundsToANewBackup) {
+  acquire_and_release(kEx);
+  set_backup(3, 1, false);
+  set_backup(3, 2, true);
   publish_view();
+  cache_lock(3, kEx);
+  kill_master_and_client();
+  EXPECT_TRUE(acquire_lock(1, kPr).is_pending());
+  EXPECT_TRUE(acquire_lock(1, kEx, kFair, kOtherLock).is_granted());
+}
+
+TEST_F(RecentLockMirrorTest, KeepsTheMasteredShardsExact) {
+  acquire_and_release(kEx);
+  assign_all_shards(3);
+  publish_view();
+  acquire_and_release(kEx, kOtherLock);
+  kill_master_and_client();
+  EXPECT_TRUE(acquire_lock(1, kEx).is_granted());
+  EXPECT_TRUE(acquire_lock(1, kEx, kFair, kOtherLock).is_granted());
+}
+
+TEST_F(RecentLockMirrorTest, RestoresTheBoundsOfAFormerShard) {
+  acquire_and_release(kEx);
+  assign_all_shards(3);
+  publish_view();
+  set_link_blocked(3, 1, true);
+  assign_all_shards(0);
+  publish_view();
+  const Acquisition& writer = acquire_lock(3, kEx);
+  EXPECT_TRUE(writer.is_pending());
+  set_link_blocked(3, 1, false);
+  EXPECT_TRUE(writer.is_granted());
+  kill_master_and_client();
+  EXPECT_TRUE(acquire_lock(1, kPr).is_pending());
+}
+
+TEST_F(RecentLockMirrorTest, SuccessorLowersTheBoundsOfItsPredecessor) {
+  cache_lock(3, kEx);
+  acquire_and_release(kEx, kOtherLock);
+  get_node(3).restore_manager();
+  run_until_idle();
+  get_node(1).restore_manager();
+  get_manager(1).resume_client();
+  kill_master_and_client();
+  EXPECT_TRUE(acquire_lock(1, kPr).is_pending());
+  EXPECT_TRUE(acquire_lock(1, kEx, kFair, kOtherLock).is_granted());
+}
+
+// The successor has the default options.
+TEST_F(LockMirrorTest, SuccessorExtendsTheMirrorWithTheNextView) {
+  set_backup(3, 1, true);
+  publish_view();
+  get_node(3).restore_manager();
+  get_manager(3).resume_client();
+  cache_lock(3, kEx);
+  publish_view();
+  kill_master_and_client();
   EXPECT_TRUE(acquire_lock(1, kPr).is_pending());
   EXPECT_TRUE(acquire_lock(1, kEx, kFair, kOtherLock).is_granted());
 }

@@ -221,9 +221,24 @@ class RandomUser final : public LockHooks {
 struct ScenarioOptions {
   uint64_t seed = 0;
   bool has_faults = true;
+  bool has_bounds = false;
   // A planted coordinator bug: an evicted node skips View::recoveries.
   bool is_recovery_skipped = false;
 };
+
+LockManagerOptions choose_manager_options(const ScenarioOptions& scenario) {
+  const uint64_t seed = scenario.seed;
+  LockManagerOptions options{
+      .max_cached_lock_count = 1 + (seed % 7),
+      .mirror_scope = seed % 3 == 0 ? MirrorScope::kAllShards : MirrorScope::kMasteredShards};
+  if (scenario.has_bounds) {
+    options.mirror_scope = MirrorScope::kRecentLocks;
+    options.bound_period = 250us * (1 << (seed % 9));
+    options.max_bounded_lock_count = seed % 11 == 0 ? 2 : options.max_bounded_lock_count;
+    options.transient_types.assign(seed % 5 == 0 ? 1 : 0, kLockType);
+  }
+  return options;
+}
 
 class RandomScenario {
  public:
@@ -232,10 +247,7 @@ class RandomScenario {
       : options_(options),
         has_all_modes_(options.seed % 2 == 0),
         model_(options.has_faults || has_all_modes_),
-        cluster_(options.seed,
-                 {.max_cached_lock_count = 1 + (options.seed % 7),
-                  .mirror_scope = options.seed % 3 == 0 ? MirrorScope::kAllShards
-                                                        : MirrorScope::kMasteredShards}) {}
+        cluster_(options.seed, choose_manager_options(options)) {}
 
   // Returns the first violation, or an empty string.
   std::string run_scenario() {
@@ -305,6 +317,9 @@ class RandomScenario {
       case 8:
       case 9:
         suspect_member(node);
+        if (options_.has_bounds) {
+          isolate_with_master(node);
+        }
         break;
       case 10:
         cluster_.set_suspect(node.get_id(), false);
@@ -339,6 +354,23 @@ class RandomScenario {
       const ShardIndex index = get_shard_index({kLockType, number});
       if (cluster_.get_next_view().shards.at(index).master == suspect.get_id().slot) {
         cluster_.assign_shard(index, choose_member().get_id());
+      }
+    }
+  }
+
+  // `client` and the master of one lock reach only each other, and miss the views meanwhile.
+  void isolate_with_master(LockNode& client) {
+    const View& view = cluster_.get_next_view();
+    const ShardIndex index = get_shard_index({kLockType, generate_below(kLockCount)});
+    LockNode& master = cluster_.get_node(view.find_member_in_slot(view.shards[index].master)->id);
+    constexpr Duration kDuration = 30ms;
+    suspect_member(master);
+    for (LockNode* node : {&client, &master}) {
+      isolation_ends_[node->get_id()] = get_simulator().get_elapsed_time() + kDuration;
+      for (const Member& member : view.members) {
+        if (LockNode& peer = cluster_.get_node(member.id); &peer != &client && &peer != &master) {
+          peer.get_scope().spawn(block_sender(peer, node->get_id(), kDuration));
+        }
       }
     }
   }
@@ -391,7 +423,8 @@ class RandomScenario {
     }
     for (const Member& member : view->members) {
       LockNode& node = cluster_.get_node(member.id);
-      node.get_scope().spawn(deliver_view(node, view, generate_delay()));
+      const Duration isolation = isolation_ends_[member.id] - get_simulator().get_elapsed_time();
+      node.get_scope().spawn(deliver_view(node, view, std::max(generate_delay(), isolation)));
     }
   }
 
@@ -429,6 +462,7 @@ class RandomScenario {
   LockModel model_;
   LockCluster cluster_;
   std::vector<LockNode*> joining_nodes_;
+  std::map<NodeId, Duration> isolation_ends_;
   std::deque<RandomUser> users_;
 };
 
@@ -446,6 +480,15 @@ TEST(LockRandomTest, IsSafeAndLiveDuringMembershipChanges) {
         "dlm.grant_awaits_mirror_removal", "dlm.mirror_update_from_old_assignment"}) {
     EXPECT_TRUE(!selection.is_default() || get_probe_counts().contains(probe)) << probe;
   }
+}
+
+TEST(LockRandomTest, IsSafeAndLiveWithBounds) {
+  const SeedSelection selection(0, 29);
+  for (const uint64_t seed : selection.get_seeds()) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    ASSERT_EQ(RandomScenario({.seed = seed, .has_bounds = true}).run_scenario(), "");
+  }
+  EXPECT_TRUE(!selection.is_default() || get_probe_counts().contains("dlm.proxy_mode_tightened"));
 }
 
 TEST(LockRandomTest, LosesNoValueWithoutFaults) {

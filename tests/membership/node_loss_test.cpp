@@ -15,7 +15,7 @@ constexpr uint8_t kProbeType = 2;
 // Every survivor keeps acquiring new locks, and so uses every master. Times are simulated.
 class LossScenario {
  public:
-  explicit LossScenario(size_t node_count, MirrorScope scope = MirrorScope::kMasteredShards,
+  explicit LossScenario(size_t node_count, MirrorScope scope = MirrorScope::kRecentLocks,
                         uint64_t seed = 1, uint64_t locks_per_node = 200)
       : cluster_({.node_count = node_count,
                   .seed = seed,
@@ -134,8 +134,16 @@ TEST(NodeLossTest, FullMirrorsSurviveEightLossesAtOnce) {
   }
 }
 
-TEST(NodeLossTest, DefaultMirrorsWaitForRecoveryAfterSeveralLosses) {
-  LossScenario scenario(8);
+TEST(NodeLossTest, DefaultMirrorsSurviveThreeLossesAtOnce) {
+  for (const auto& [loss, limit] : kConflictLimits) {
+    LossScenario scenario(8);
+    EXPECT_LE(scenario.lose_nodes({1, 2, 3}, loss) / 1ms, limit / 1ms);
+    EXPECT_LE(scenario.get_longest_stall() / 1ms, 1000);
+  }
+}
+
+TEST(NodeLossTest, MirrorsOfMasteredShardsWaitForRecoveryAfterSeveralLosses) {
+  LossScenario scenario(8, MirrorScope::kMasteredShards);
   scenario.lose_nodes({1, 2}, Loss::kKilled);
   EXPECT_GT(scenario.get_longest_stall() / 1ms, 1000);
   EXPECT_LE(scenario.get_longest_stall() / 1ms, 4000);
@@ -214,11 +222,11 @@ TEST(NodeLossTest, RestartedNodeGetsNoShardsUntilTheRecoveryEnds) {
 // Prints the table of docs/lock-manager.md.
 TEST(NodeLossTest, DISABLED_MeasuresStallsWithTwoMillionLocks) {
   const std::vector<std::pair<std::vector<size_t>, MirrorScope>> cases = {
-      {{5}, MirrorScope::kMasteredShards},
-      {{0}, MirrorScope::kMasteredShards},
+      {{5}, MirrorScope::kRecentLocks},
+      {{0}, MirrorScope::kRecentLocks},
       {{1, 2, 3, 4, 5, 6, 7, 8}, MirrorScope::kMasteredShards},
-      {{1, 2, 3, 4, 5, 6, 7, 8}, MirrorScope::kAllShards},
-      {{0, 1, 2, 3, 4, 5, 6, 7}, MirrorScope::kAllShards}};
+      {{1, 2, 3, 4, 5, 6, 7, 8}, MirrorScope::kRecentLocks},
+      {{0, 1, 2, 3, 4, 5, 6, 7}, MirrorScope::kRecentLocks}};
   for (const auto& [victims, scope] : cases) {
     for (const Loss loss : {Loss::kKilled, Loss::kPaused, Loss::kIsolated}) {
       LossScenario scenario(64, scope, /*seed=*/1, /*locks_per_node=*/31'250);

@@ -42,12 +42,12 @@ struct Configuration {
   [[nodiscard]] std::string to_string() const {
     return fmt::format(
         "{} nodes with {} clients each, sectors of {} bytes, {} MiB of cache, {} cached locks, "
-        "nearly full: {}, writeback: {}, all shards mirrored: {}, orphans per batch: {}, "
+        "nearly full: {}, writeback: {}, mirror scope: {}, orphans per batch: {}, "
         "live upgrades: {}",
         cluster.node_count, clients_per_node, cluster.disk.sector_size,
         cluster.mount.filesystem.cache_size / kMiB, cluster.locks.max_cached_lock_count,
         is_nearly_full, cluster.mount.filesystem.is_writeback,
-        cluster.mount.mirror == MirrorScope::kAllShards, orphan_batch_size, has_upgrades);
+        static_cast<int>(cluster.mount.mirror), orphan_batch_size, has_upgrades);
   }
 };
 
@@ -72,6 +72,10 @@ Configuration choose_configuration(uint64_t seed) {
   cluster.mount.filesystem.is_writeback = !configuration.has_faults && choose_one_in(2);
   if (choose_one_in(4)) {
     cluster.mount.mirror = MirrorScope::kAllShards;
+  } else if (seed % 7 == 0) {
+    cluster.mount.mirror = MirrorScope::kMasteredShards;
+  } else if (seed % 2 == 0) {
+    cluster.locks.bound_period = 1s;
   }
   configuration.has_upgrades = seed >= kFirstUpgradeSeed;
   // The special variants take turns, so that the default seeds have each.
