@@ -6,7 +6,7 @@
 namespace rollfs {
 
 // A lock that its holder gives up unasked reaches the next node in one round trip instead of two.
-// Every decision here is only a hint. See journal/prefetch-and-handoff.md.
+// Every decision here is only a hint. See journal/lock-prediction.md.
 class LockPredictor {
  public:
   LockPredictor(Volume& volume, InodeCache& inodes) : volume_(volume), inodes_(inodes) {}
