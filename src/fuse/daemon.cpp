@@ -8,7 +8,6 @@
 #include "base/heap.h"
 #include "base/log.h"
 #include "base/scope_exit.h"
-#include "fuse/metadata_cache.h"
 #include "fuse/predecessor.h"
 #include "node/control_protocol.h"
 #include "node/control_socket.h"
@@ -200,7 +199,7 @@ Task<Result<>> Daemon::stop_session() {
 // After `umount -f` or another abort, the kernel accepts no invalidation, but still answers the
 // remaining users of the mount from its cache. The node must keep its locks for that long.
 Task<> Daemon::wait_for_kernel_cache_expiry() {
-  const TimePoint expiry = loop_.get_time() + KernelMetadataCache::get_max_cache_lifetime();
+  const TimePoint expiry = session_->get_cache_expiry();
   while (may_superblock_exist(device_number_) && loop_.get_time() < expiry) {
     co_await sleep_for(loop_, kSuperblockPollInterval);
   }

@@ -121,11 +121,10 @@ void KernelMetadataCache::erase_inode(KernelInodeId inode) {
   write_resume_times_.erase(inode);
 }
 
-Duration KernelMetadataCache::get_max_cache_lifetime() { return kMaxReplyDelay + kMaxCacheTimeout; }
-
 void KernelMetadataCache::send_cacheable_reply(const Request& request, Reply& reply,
                                                KernelInodeId inode, TimePoint lease_expiry) {
   const TimePoint latest_start = pause_guard_->get_send_deadline() + kCacheTimeoutMargin;
+  cache_expiry_ = std::max(cache_expiry_, latest_start + kMaxCacheTimeout);
   const Duration max_timeout =
       std::clamp(lease_expiry - latest_start, Duration(0), kMaxCacheTimeout);
   KernelInode& state = table_.get_inode(inode);
@@ -210,7 +209,7 @@ bool KernelMetadataCache::invalidate_attributes(KernelInodeId inode) {
 
 // An invalidation cannot reach an inode whose LOOKUP reply the kernel has yet to process.
 Task<> KernelMetadataCache::revoke_attributes(InodeId id) {
-  const TimePoint expiry = loop_.get_time() + get_max_cache_lifetime();
+  const TimePoint expiry = cache_expiry_;
   while (!invalidate_attributes(table_.find_inode(id)) && loop_.get_time() < expiry) {
     count_probe("fuse.attribute_invalidation_repeated");
     co_await sleep_for(loop_, kInvalidationRetryDelay);
@@ -236,6 +235,7 @@ Task<> KernelMetadataCache::restrict_caching() {
 }
 
 void KernelMetadataCache::inherit_replies() {
+  cache_expiry_ = loop_.get_time() + kMaxReplyDelay + kMaxCacheTimeout;
   replies_ = ReplyTracker(loop_.get_time() + kMaxReplyDelay);
 }
 

@@ -20,9 +20,6 @@ class KernelMetadataCache {
                       NameInvalidator& names, SizeUpdater& sizes,
                       std::unique_ptr<PauseGuard> pause_guard);
 
-  // The kernel uses no reply for longer than this after it was sent.
-  static Duration get_max_cache_lifetime();
-
   EntryCachePolicy& get_policy() { return policy_; }
 
   // Call for each request that arrives.
@@ -52,6 +49,7 @@ class KernelMetadataCache {
   Task<> revoke_entries(InodeId directory);
 
   // See FuseSession.
+  [[nodiscard]] TimePoint get_cache_expiry() const { return cache_expiry_; }
   Task<> restrict_caching();
   void lift_caching_restriction() { is_restricted_ = false; }
   // Call when this daemon takes over, since the kernel may not have processed the last replies of
@@ -75,6 +73,7 @@ class KernelMetadataCache {
   // so a stream of writes would hide new permissions. Their replies wait until this time.
   boost::unordered_flat_map<KernelInodeId, TimePoint> write_resume_times_;
   bool is_restricted_ = false;
+  TimePoint cache_expiry_;
   TimePoint unsaved_cache_expiry_;  // Of the timeouts that the saved state does not describe.
 };
 

@@ -81,6 +81,9 @@ class KernelSession final : public FuseSession {
     return oldest == requests_.end() ? 0s : loop_.get_time() - oldest->arrival_time;
   }
 
+  [[nodiscard]] TimePoint get_cache_expiry() const override {
+    return metadata_cache_.get_cache_expiry();
+  }
   Task<> restrict_caching() override { return metadata_cache_.restrict_caching(); }
   void lift_caching_restriction() override { metadata_cache_.lift_caching_restriction(); }
 

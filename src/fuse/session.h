@@ -44,6 +44,8 @@ class FuseSession : public MountFrontend {
   // Returns how long ago the oldest request that suspend() would wait for has arrived, or 0.
   [[nodiscard]] virtual Duration get_oldest_request_age() = 0;
 
+  // The kernel uses none of the replies so far after this time.
+  [[nodiscard]] virtual TimePoint get_cache_expiry() const = 0;
   // Stops giving timeouts to the names of non-directories and to attributes in entries, which the
   // saved state does not describe. Returns when the earlier ones need no revocation any more.
   virtual Task<> restrict_caching() = 0;

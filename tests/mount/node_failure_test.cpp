@@ -1,6 +1,7 @@
 // Fencing, flapping nodes and the smallest cluster.
 #include <future>
 
+#include "cluster/fuse_mounts.h"
 #include "disk/control_client.h"
 #include "mount/cluster_fixture.h"
 #include "mount/write_load.h"
@@ -62,7 +63,12 @@ TEST_F(NodeFailureTest, ForcedUnmountLeavesNoStaleAttributes) {
   const FileDescriptor writer = open_file(get_path(1, "file"), O_RDWR | O_CREAT);
   const FileDescriptor reader = open_file(get_path(0, "file"), O_RDONLY);
   ASSERT_EQ(get_attributes(reader).st_size, 0);
-  ASSERT_TRUE(apply_node_action(0, "stop"));  // Aborts the connection, because of `reader`.
+  const Path mountpoint = get_directory() / "mnt/0";
+  abort_fuse_connection(mountpoint, read_fuse_mount_table()->at(mountpoint));
+  const Path log = get_directory() / "logs/node-0.log";
+  ASSERT_TRUE(
+      wait_until([&] { return read_file(log).find("leaving the cluster") != std::string::npos; },
+                 kRecoveryTimeout));
   write_at(writer, 0, "data");
   struct stat attributes{};
   EXPECT_ERRNO(ENOTCONN, ::fstat(reader.get(), &attributes));
