@@ -19,49 +19,53 @@ size_t hash_attributes(const fuse_attr& attributes) {
 
 }  // namespace
 
+void AttributeTracker::Progress::record_reply(size_t new_hash, TimePoint arrival_time,
+                                              TimePoint now) {
+  if (new_hash != hash) {
+    *this = {new_hash, now, Stage::kSent};
+  } else if (stage != Stage::kStored && arrival_time >= stage_start + kMaxCallerDelay) {
+    *this = {hash, now, stage == Stage::kSent ? Stage::kAccepted : Stage::kStored};
+  }
+}
+
 void AttributeTracker::add_inode(KernelInodeId inode, const fuse_attr& attributes) {
-  inodes_[inode] = {.attribute_hash = hash_attributes(attributes),
-                    .permission_hash = hash_permissions(attributes),
-                    .stage = Stage::kStored,
-                    .has_stored_permissions = true};
+  inodes_[inode] = {.attributes = {.hash = hash_attributes(attributes)},
+                    .permissions = {.hash = hash_permissions(attributes)}};
 }
 
 void AttributeTracker::record_reply(KernelInodeId inode, const fuse_attr& attributes,
                                     TimePoint arrival_time, TimePoint now) {
-  // Otherwise every path walk would send a GETATTR per directory after a live upgrade.
-  if (S_ISDIR(attributes.mode) && !inodes_.contains(inode)) {
-    add_inode(inode, attributes);
+  const size_t permission_hash = hash_permissions(attributes);
+  const auto [found, is_inherited] = inodes_.try_emplace(inode);
+  InodeState& state = found->second;
+  if (is_inherited) {
+    // The permissions count as stored, and with them all tracked attributes of a directory.
+    state.attributes.hash = state.permissions.hash = permission_hash;
   }
-  InodeState& state = inodes_[inode];
-  if (const size_t hash = hash_attributes(attributes); hash != state.attribute_hash) {
-    state = {.attribute_hash = hash,
-             .permission_hash = hash_permissions(attributes),
-             .stage_start = now,
-             .expiry = state.expiry,
-             .has_stored_permissions = has_stored_permissions(inode, attributes)};
-  } else if (state.stage != Stage::kStored && arrival_time >= state.stage_start + kMaxCallerDelay) {
-    state.stage = state.stage == Stage::kSent ? Stage::kAccepted : Stage::kStored;
-    state.stage_start = now;
-    state.has_stored_permissions |= state.stage == Stage::kStored;
+  state.attributes.record_reply(hash_attributes(attributes), arrival_time, now);
+  state.permissions.record_reply(permission_hash, arrival_time, now);
+}
+
+void AttributeTracker::record_invalidation(KernelInodeId inode) {
+  if (const auto found = inodes_.find(inode); found != inodes_.end()) {
+    found->second.attributes.hash = 0;
   }
 }
 
 bool AttributeTracker::has_new_permissions(KernelInodeId inode, const fuse_attr& attributes) const {
   const auto found = inodes_.find(inode);
-  return found != inodes_.end() && found->second.permission_hash != 0 &&
-         found->second.permission_hash != hash_permissions(attributes);
+  return found != inodes_.end() && found->second.permissions.hash != hash_permissions(attributes);
 }
 
 bool AttributeTracker::has_stored_attributes(KernelInodeId inode) const {
-  const auto found = inodes_.find(inode);
-  return found != inodes_.end() && found->second.stage == Stage::kStored;
+  return inodes_.at(inode).attributes.stage == Stage::kStored;
 }
 
 bool AttributeTracker::has_stored_permissions(KernelInodeId inode,
                                               const fuse_attr& attributes) const {
   const auto found = inodes_.find(inode);
-  return found != inodes_.end() && found->second.has_stored_permissions &&
-         found->second.permission_hash == hash_permissions(attributes);
+  return found == inodes_.end() || (found->second.permissions.stage == Stage::kStored &&
+                                    !has_new_permissions(inode, attributes));
 }
 
 }  // namespace rollfs

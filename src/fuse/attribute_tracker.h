@@ -22,7 +22,7 @@ class AttributeTracker {
   void record_reply(KernelInodeId inode, const fuse_attr& attributes, TimePoint arrival_time,
                     TimePoint now);
   // Call if the kernel may discard the next reply.
-  void record_invalidation(KernelInodeId inode) { inodes_[inode].attribute_hash = 0; }
+  void record_invalidation(KernelInodeId inode);
   // The timeout that the kernel has for the attributes ends by `expiry`.
   void set_expiry(KernelInodeId inode, TimePoint expiry) { inodes_[inode].expiry = expiry; }
   [[nodiscard]] TimePoint get_expiry(KernelInodeId inode) const { return inodes_.at(inode).expiry; }
@@ -32,7 +32,8 @@ class AttributeTracker {
   [[nodiscard]] bool has_new_permissions(KernelInodeId inode, const fuse_attr& attributes) const;
   // True if the kernel has stored the attributes of the last recorded reply.
   [[nodiscard]] bool has_stored_attributes(KernelInodeId inode) const;
-  // True if the kernel has stored the mode, the owner and the group in `attributes`.
+  // True if the kernel has stored the mode, the owner and the group in `attributes`. That is
+  // assumed of an inode that only a previous daemon has described.
   [[nodiscard]] bool has_stored_permissions(KernelInodeId inode, const fuse_attr& attributes) const;
 
  private:
@@ -42,13 +43,19 @@ class AttributeTracker {
     kStored,    // The kernel has processed that reply.
   };
 
-  struct InodeState {
-    size_t attribute_hash = 0;  // Of the last reply, as is `permission_hash`.
-    size_t permission_hash = 0;
+  // How far the values of the last reply have got.
+  struct Progress {
+    void record_reply(size_t new_hash, TimePoint arrival_time, TimePoint now);
+
+    size_t hash = 0;
     TimePoint stage_start;
+    Stage stage = Stage::kStored;
+  };
+
+  struct InodeState {
+    Progress attributes;
+    Progress permissions;  // Advances even if the other attributes keep changing.
     TimePoint expiry;
-    Stage stage = Stage::kSent;
-    bool has_stored_permissions = false;
   };
 
   // Lacks the inodes that only a previous daemon has described to the kernel.

@@ -30,6 +30,20 @@ TEST(AttributeTrackerTest, ChangedAttributesNeedAnAcceptedAndProcessedReply) {
   EXPECT_FALSE(record_reply(tracker, attributes, 20s));
 }
 
+TEST(AttributeTrackerTest, PermissionsCountAsStoredAlthoughTheSizeKeepsChanging) {
+  AttributeTracker tracker;
+  fuse_attr attributes{.mode = S_IFREG | 0644};
+  EXPECT_FALSE(record_reply(tracker, attributes, 0s));
+  EXPECT_TRUE(tracker.has_stored_permissions(kInode, attributes));
+  attributes.uid = 1;
+  for (const Duration time : {1s, 2s, 3s}) {
+    EXPECT_FALSE(tracker.has_stored_permissions(kInode, attributes));
+    ++attributes.size;
+    EXPECT_FALSE(record_reply(tracker, attributes, time));
+  }
+  EXPECT_TRUE(tracker.has_stored_permissions(kInode, attributes));
+}
+
 TEST(AttributeTrackerTest, DirectoryLosesItsTimeoutOnlyForNewPermissions) {
   AttributeTracker tracker;
   fuse_attr attributes{.mode = S_IFDIR | 0755};
