@@ -48,6 +48,12 @@ such loops gave 4,568 stale results before and 0 in 10,902 calls after. No store
 That gain comes from the next section: a reply without a timeout needs no invalidation, so the next
 one is not discarded.
 
+A chaos run with upgrades then found one stale size on a new node, in 940,519 calls. The permissions counted
+as stored only once *all* attributes had stopped changing, so after a live upgrade or a `chmod` a busy file never got
+the store in time. They are now tracked apart, and assumed stored after an upgrade. In a loop of 15 s with one
+`chmod`, the changes with a stale `fstat` fell from 36 of 1,794 to 2 of 1,702. That fits the 0.5 s in which new
+permissions still suppress the store.
+
 ## Two concurrent `stat` calls
 
 Real mounts showed one stale size in 3 million calls, too few to compare options. A minimal server

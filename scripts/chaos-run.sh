@@ -38,7 +38,7 @@ else
 fi
 print_progress "seed $seed: setting up the workloads"
 # The history starts before the farm and ends after it, so its space check covers both.
-start_workload history recording --seed "$seed" --duration 86400s \
+start_history --seed "$seed" \
   --interval "${HISTORY_INTERVAL:-100ms}" --record "$output_directory/run.history"
 start_workload farm trial: --seed "$seed" --duration $((duration_s + recovery_margin_s))s \
   --scale "${SCALE:-1}" --rate "${RATE:-5000}" --tolerate-node-failures

@@ -88,7 +88,7 @@ if [[ $method == live ]]; then
 else
   farm_options+=(--tolerate-node-failures) # An unmount ends the jobs of its node.
 fi
-start_workload history recording --duration 86400s "${history_options[@]}"
+start_history "${history_options[@]}"
 start_workload farm trial: --duration 3600s "${farm_options[@]}"
 
 wait_for_steady_rate
