@@ -51,6 +51,7 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
   lock_memory();
   retain_freed_memory();
   std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
+  reactor->enable_polling();
   std::unique_ptr<Daemon> daemon(new Daemon(context, std::move(configuration), std::move(reactor)));
   SessionOptions session_options{.is_close_strict = options.is_close_strict};
   if (options.is_hard) {

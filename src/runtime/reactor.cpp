@@ -11,6 +11,7 @@
 
 #include "base/file_descriptor.h"
 #include "runtime/combinators.h"
+#include "runtime/poll_policy.h"
 #include "runtime/secure_random.h"
 #include "runtime/system_clock.h"
 #include "runtime/tcp_network.h"
@@ -74,6 +75,8 @@ class EpollReactor final : public Reactor {
     posted_functions_.push_back(std::move(function));
   }
 
+  void enable_polling() override { poll_policy_.emplace(); }
+
   Result<> run(Task<Result<>> task) override {
     ::prctl(PR_SET_TIMERSLACK, 1UL);  // The default of 50 us would delay every short timer.
     std::optional<Result<>> result;
@@ -81,7 +84,7 @@ class EpollReactor final : public Reactor {
     TaskScope scope(loop_);
     scope.spawn(detail::store_result(std::move(task), result, completed));
     while (!result) {
-      TRY(poll_descriptors());
+      TRY(wait_for_events());
       loop_.run_ready();
       network_.flush_connections();
     }
@@ -107,8 +110,26 @@ class EpollReactor final : public Reactor {
     return std::clamp(deadline, now, now + kMaxPollTimeout) - now;
   }
 
-  Result<> poll_descriptors() {
+  Result<> wait_for_events() {
     const Duration timeout = get_poll_timeout();
+    if (!poll_policy_ || timeout == 0s) {
+      TRY(poll_descriptors(timeout));
+      return {};
+    }
+    const TimePoint start_time = clock_.get_time();
+    const Duration poll_duration =
+        poll_policy_->should_poll() ? std::min(timeout, PollPolicy::kMaxPollDuration) : 0s;
+    Duration elapsed = 0s;
+    for (bool has_events = false; !has_events && elapsed < timeout;) {
+      has_events = TRY(poll_descriptors(elapsed < poll_duration ? 0s : timeout - elapsed));
+      elapsed = clock_.get_time() - start_time;
+    }
+    poll_policy_->record_wait(elapsed);
+    return {};
+  }
+
+  // Returns true if any descriptor had an event within `timeout`.
+  Result<bool> poll_descriptors(Duration timeout) {
     const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
     std::array<epoll_event, kMaxEventsPerPoll> events;
     const int event_count =
@@ -119,7 +140,7 @@ class EpollReactor final : public Reactor {
     for (int index = 0; index < event_count; ++index) {
       static_cast<EpollWatch*>(events[index].data.ptr)->handle_events(events[index].events);
     }
-    return {};
+    return event_count > 0;
   }
 
   std::vector<std::function<void()>> take_posted_functions() {
@@ -137,6 +158,7 @@ class EpollReactor final : public Reactor {
   }
 
   FileDescriptor epoll_;
+  std::optional<PollPolicy> poll_policy_;
   SystemClock clock_;
   SecureRandom random_;
   EventLoop loop_{clock_};

@@ -33,6 +33,8 @@ class Reactor {
 
   // Its network is TCP without an injected delay.
   virtual Environment get_environment() = 0;
+  // Lets run() poll instead of sleeping when PollPolicy says so.
+  virtual void enable_polling() = 0;
   virtual Result<std::unique_ptr<DescriptorWatch>> watch_descriptor(int descriptor) = 0;
   // Takes over the result of TcpConnection::release_socket() from another reactor.
   virtual Result<std::unique_ptr<Connection>> adopt_socket(FileDescriptor socket) = 0;
