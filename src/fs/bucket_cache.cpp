@@ -197,6 +197,10 @@ void BucketCache::evict(RecordNumber number) {
   buckets_.erase(found);
 }
 
+bool BucketCache::is_at_home(const Bucket& bucket) const {
+  return !bucket.is_dirty() && volume_.log.is_at_home(bucket.sector_->get_offset());
+}
+
 // The order of the hash table makes this a random replacement.
 void BucketCache::evict_excess() {
   if (size_ <= std::max(capacity_, size_after_eviction_ + (capacity_ / 4))) {
@@ -206,8 +210,7 @@ void BucketCache::evict_excess() {
   std::vector<RecordNumber> victims;
   uint64_t victim_size = 0;
   for (const auto& [number, bucket] : buckets_) {
-    if (size_ - victim_size > target_size && bucket.use_count() == 1 && !bucket->is_dirty() &&
-        volume_.log.is_at_home(bucket->sector_->get_offset())) {
+    if (size_ - victim_size > target_size && bucket.use_count() == 1 && is_at_home(*bucket)) {
       victims.push_back(number);
       victim_size += bucket->charged_size_;
     }
@@ -292,6 +295,12 @@ Task<Result<>> BucketCache::prepare_downconversion(LockName name, LockMode grant
     }
   }
   bucket->is_contended_ = false;
+  // The lock value restores an empty bucket. The two pointers are `bucket` and that in `buckets_`.
+  if (bucket->coverage_ == Bucket::Coverage::kNone && bucket->entries_.empty() &&
+      bucket.use_count() == 2 && is_at_home(*bucket) && find(name.number) == bucket) {
+    count_probe("fs.empty_bucket_evicted");
+    evict(name.number);
+  }
   co_return {};
 }
 

@@ -89,6 +89,7 @@ class BucketCache : private LockHooks {
   void update_size(Bucket& bucket);
   void evict(RecordNumber number);
   [[nodiscard]] std::vector<RecordNumber> list_buckets(RecordNumber directory) const;
+  [[nodiscard]] bool is_at_home(const Bucket& bucket) const;
   void evict_excess();
   void extend_pins(RecordNumber directory, TimePoint now);
   Task<> run_pin_expiry();

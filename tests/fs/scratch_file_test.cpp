@@ -76,6 +76,20 @@ TEST_F(ScratchFileTest, CostsAtMostFiveLockMessagesInASharedDirectory) {
   EXPECT_LT(get_written_size() - written_size, kFileCount * 512);
 }
 
+TEST_F(ScratchFileTest, LeavesNoEmptyBucketInTheCache) {
+  start_cluster();
+  ASSERT_OK(get_node(0).create_directory("/shared"));
+  share_directory("/shared");
+  const InodeId directory = require_value(get_node(1).open_file("/shared"));
+  use_scratch_file(1, directory);
+  cluster_->advance_clock(2s);
+
+  const ProbeCounter probes;
+  use_scratch_file(1, directory);
+  cluster_->advance_clock(100ms);
+  EXPECT_EQ(probes.get_count("fs.empty_bucket_evicted"), 1);
+}
+
 TEST_F(ScratchFileTest, UnlinkIsDurableBeforeAWriteStaysInTheCache) {
   start_cluster();
   const FreeSpace empty_space = get_free_space(0);
