@@ -16,12 +16,13 @@ constexpr Duration kQueueWaitDuration = 10ms;
 constexpr uint32_t kSpreadFactor = 16;
 // Each thread that is between a create and its unlink occupies one bucket.
 constexpr size_t kMaxBucketsPerMember = 64;
-constexpr size_t kMaxBucketCount = 16384;
+// A spread reads every bucket while it stops the directory.
+constexpr size_t kMaxBucketCount = 4096;
 // A queue for one of this many buckets has a cause that a split does not remove, such as overload.
 constexpr size_t kQueueBucketsPerMember = 4;
 constexpr size_t kMaxQueueBucketCount = 256;
 
-constexpr size_t kMaxClaimCount = 4096;
+constexpr Duration kMinIndexTimeout = 500ms;
 // The buckets that split together with a full one. They are read in one round trip.
 constexpr uint64_t kNeighborhoodSize = 64;
 
@@ -84,13 +85,17 @@ Task<Result<>> BucketSpreader::spread_buckets(InodeId id, uint32_t max_width) {
         CO_TRY(co_await directories_.lock(id, LockMode::kProtectedRead));
     missing_count = CO_TRY(co_await count_missing_buckets(directory, {max_width}));
   }
+  if (missing_count == 0 || has_unreachable_node(*volume_.view)) {
+    co_return {};
+  }
+  std::vector<RecordClaim> claims = CO_TRY(co_await write_empty_buckets(id, missing_count));
   // A lost node keeps the index lock until its recovery, and all users would queue behind the EX.
-  while (missing_count > 0 && !has_unreachable_node(*volume_.view)) {
-    std::vector<RecordClaim> claims =
-        CO_TRY(co_await write_empty_buckets(id, std::min(missing_count, kMaxClaimCount)));
-    missing_count -= claims.size();
-    const LockedDirectory directory = CO_TRY(co_await directories_.lock(id, LockMode::kExclusive));
-    CO_TRY(co_await split_buckets(directory, {max_width}, claims, ClaimContent::kEmptyBucket));
+  for (Duration timeout = kMinIndexTimeout; !has_unreachable_node(*volume_.view); timeout *= 2) {
+    Result<LockedDirectory> locked = co_await directories_.lock(id, LockMode::kExclusive, timeout);
+    if (locked || locked.error().code != ETIMEDOUT) {
+      const LockedDirectory directory = CO_TRY(std::move(locked));
+      co_return co_await split_buckets(directory, {max_width}, claims, ClaimContent::kEmptyBucket);
+    }
   }
   co_return {};
 }

@@ -96,8 +96,8 @@ TEST_F(DirectoryContentionTest, NoSpreadWaitsForTheIndexLockOfALostNode) {
   ASSERT_OK(get_node(kLostIndex).get_attributes(source_));
   cluster_->advance_clock(1s);
   get_node(kLostIndex).set_paused(true);
-  cluster_->advance_clock(1s);
-  EXPECT_LT(wait_for_calls(start_publishers(kLostIndex)) / 1ms, 1000);
+  // The node is a suspect within 1 s, and is evicted after 5 s.
+  EXPECT_LT(wait_for_calls(start_publishers(kLostIndex)) / 1ms, 2500);
   get_node(kLostIndex).set_paused(false);
   expect_published_names();
 }
