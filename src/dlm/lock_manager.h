@@ -68,7 +68,8 @@ class LockHooks {
 };
 
 enum class LockQueueing : uint8_t {
-  // First come, first served, within the node and at the master.
+  // First come, first served, within the node and at the master. There, a new kProtectedRead
+  // request joins those that are queued.
   kFair,
   // Fails with EAGAIN if another node holds or awaits a conflicting mode, or a local guard or fair
   // waiter conflicts. Waiting kYielding requests do not count. Causes no callback.

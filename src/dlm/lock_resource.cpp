@@ -12,8 +12,25 @@ void LockResource::apply_request(NodeId node, const LockRequest& request) {
   });
   // A covered request is a cancellation, or has crossed the grant that answers it.
   if (!is_covering(get_held_mode(node), request.mode)) {
-    requests_.push_back({node, request.mode, request.queueing});
+    const Request queued{node, request.mode, request.queueing};
+    requests_.insert(find_queue_position(queued), queued);
   }
+}
+
+// A reader joins the readers that are queued. The requests that it passes wait for those anyway,
+// and the lock then changes between readers and writers once per queue, not after every writer.
+std::vector<LockResource::Request>::iterator LockResource::find_queue_position(
+    const Request& request) {
+  const auto is_reader = [](const Request& queued) {
+    return queued.queueing == LockQueueing::kFair && queued.mode == LockMode::kProtectedRead;
+  };
+  if (!is_reader(request)) {
+    return requests_.end();
+  }
+  const auto last_reader = std::find_if(requests_.rbegin(), requests_.rend(), is_reader);
+  return last_reader == requests_.rend() || find_holder(request.node) != nullptr
+             ? requests_.end()
+             : last_reader.base();
 }
 
 void LockResource::apply_release(NodeId node, const LockRelease& release) {

@@ -68,6 +68,7 @@ class LockResource : public ListHook {
     }
   };
 
+  std::vector<Request>::iterator find_queue_position(const Request& request);
   Holder* find_holder(NodeId node);
   Holder& find_or_add_holder(NodeId node);
   [[nodiscard]] bool has_conflicting_holder(NodeId node, LockMode mode) const;

@@ -91,6 +91,21 @@ TEST_F(LockManagerTest, GrantsInArrivalOrderAndPiggybacksCallbacks) {
   EXPECT_THAT(get_hooks(1).downconversions, ElementsAre(Pair(kEx, kPr), Pair(kPr, kNl)));
 }
 
+TEST_F(LockManagerTest, GrantsAllQueuedReadersInOneTurn) {
+  Acquisition& writer = acquire_lock(0, kEx);
+  Acquisition& reader = acquire_lock(1, kPr);
+  const Acquisition& late_writer = acquire_lock(2, kEx);
+  Acquisition& late_reader = acquire_lock(3, kPr);
+  release_lock(writer);
+  EXPECT_TRUE(reader.is_granted());
+  ASSERT_TRUE(late_reader.is_granted());
+  release_lock(reader);
+  // The turn of the readers has begun, so nobody can join it.
+  EXPECT_TRUE(acquire_lock(1, kPr).is_pending());
+  release_lock(late_reader);
+  EXPECT_TRUE(late_writer.is_granted());
+}
+
 TEST_F(LockManagerTest, QueuesLocalReadersBehindALocalWriter) {
   cache_lock(1, kEx);
   Acquisition& reader = acquire_lock(1, kPr);
