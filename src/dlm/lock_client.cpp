@@ -75,6 +75,7 @@ std::vector<ReportedLock> LockClient::list_held_locks(ShardIndex shard_index) co
   if (!tables_[shard_index]) {
     return locks;
   }
+  prefetch_entries(*tables_[shard_index]);
   for (const auto& lock : *tables_[shard_index]) {
     if (const LockMode mode = lock->get_held_mode(); mode != LockMode::kNull) {
       locks.push_back({lock->get_name(), mode,

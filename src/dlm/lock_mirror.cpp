@@ -74,8 +74,9 @@ void LockMirror::apply_view() {
   const ShardSet previous_shards = std::exchange(mirrored_shards_, select_shards());
   update_bounded_shards();
   MirrorUpdate update;
-  if (!backups_.empty()) {
-    add_shards(update, mirrored_shards_ & ~previous_shards);
+  if (const ShardSet added_shards = mirrored_shards_ & ~previous_shards;
+      added_shards.any() && !backups_.empty()) {
+    add_shards(update, added_shards);
   }
   for (ShardIndex index = 0; index < kShardCount; ++index) {
     if (previous_shards[index] && !mirrored_shards_[index]) {
@@ -236,8 +237,10 @@ void LockMirror::add_shards(MirrorUpdate& update, const ShardSet& shards) const 
   }
   // A later entry replaces an earlier one.
   const auto add_lock = [&](LockName name) {
-    if (const LockMode mode = get_mirrored_mode(name);
-        shards[get_shard_index(name)] && mode != client_.get_held_mode(name)) {
+    if (!shards[get_shard_index(name)]) {
+      return;
+    }
+    if (const LockMode mode = get_mirrored_mode(name); mode != client_.get_held_mode(name)) {
       update.locks.push_back({name, mode});
     }
   };
