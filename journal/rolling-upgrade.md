@@ -25,6 +25,8 @@ with this fix and two speed-ups of the handover, on a branch that is merged into
 
 ## Runs
 
+Later runs, and the cause of the long pauses, are in [their own entry](upgrade-pause.md).
+
 | Run | Result |
 |---|---|
 | 64 nodes, full job, 1.0.1, on a machine that compilers saturated (scratch p99 11 s) | Node 0 gave up after 34 attempts and 60 s, since its requests never drained within 1.2 s. It kept serving without an error. An overloaded node cannot be upgraded live |
