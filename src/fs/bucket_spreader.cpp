@@ -49,6 +49,12 @@ bool has_unreachable_node(const View& view) {
   return !view.recoveries.empty() || std::ranges::any_of(view.members, &Member::is_suspect);
 }
 
+// The operation that starts a spread needs neither its records nor the other buckets.
+Result<> ignore_lack_of_space_and_damage(Result<> result) {
+  const int code = result ? 0 : result.error().code;
+  return code == ENOSPC || code == kErrorCorrupt ? Result<>() : std::move(result);
+}
+
 }  // namespace
 
 std::optional<uint32_t> BucketSpreader::score_change(Directory& directory, const Bucket& bucket,
@@ -105,7 +111,8 @@ Task<Result<>> BucketSpreader::spread_for_queued_writers(const LockedDirectory& 
   const size_t missing_count = CO_TRY(co_await count_missing_buckets(directory, {max_width}));
   std::vector<RecordClaim> claims =
       CO_TRY(co_await write_empty_buckets(directory->get_id(), missing_count));
-  co_return co_await split_buckets(directory, {max_width}, claims, ClaimContent::kEmptyBucket);
+  co_return ignore_lack_of_space_and_damage(
+      co_await split_buckets(directory, {max_width}, claims, ClaimContent::kEmptyBucket));
 }
 
 Task<Result<>> BucketSpreader::split_full_bucket(const LockedDirectory& directory, uint64_t key) {
@@ -115,8 +122,7 @@ Task<Result<>> BucketSpreader::split_full_bucket(const LockedDirectory& director
   if (!directory->get_fields().is_shared) {
     co_return {};
   }
-  const Result<> result = co_await split_neighbors(directory, range);
-  co_return result || result.error().code == ENOSPC ? Result<>() : result;
+  co_return ignore_lack_of_space_and_damage(co_await split_neighbors(directory, range));
 }
 
 // Buckets that are as wide as a full one are nearly full, and each would stop all writers again.

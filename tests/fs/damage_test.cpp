@@ -84,6 +84,21 @@ TEST_P(DamageTest, DirectoryIndex) {
   expect_rest_usable();
 }
 
+TEST_P(DamageTest, NeighborOfAFullBucket) {
+  const auto make_path = [](int index) { return fmt::format("/directory/{:0250}", index); };
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_OK(get_node(0).write_file(make_path(index), ""));
+  }
+  share_directory("/directory");
+  damage_record(read_directory_index(directory_).root.extents.back().value);
+  for (int index = 20; index < 100; ++index) {
+    const int lookup_code = get_error_code(get_node(0).get_attributes(make_path(index)));
+    EXPECT_EQ(get_error_code(get_node(0).write_file(make_path(index), "")),
+              lookup_code == ENOENT ? 0 : kErrorCorrupt);
+  }
+  expect_rest_usable();
+}
+
 TEST_P(DamageTest, Bucket) {
   damage_record(read_directory_index(directory_).root.extents.front().value);
   EXPECT_EQ(get_error_code(get_node(0).create_file("/directory/new")), kErrorCorrupt);
