@@ -33,10 +33,14 @@ Task<> NameInvalidator::revoke_name(InodeId id) {
 }
 
 void NameInvalidator::release_inode(KernelInodeId inode) {
+  queue_inode(inode, /*is_kept_if_open=*/false);
+}
+
+void NameInvalidator::queue_inode(KernelInodeId inode, bool is_kept_if_open) {
   if (is_stopped_ || table_.get_inode(inode).names.empty()) {
     return;
   }
-  queued_inodes_.emplace_back(inode, table_.get_inode(inode).id);
+  queued_inodes_.push_back({inode, table_.get_inode(inode).id, is_kept_if_open});
   if (!is_collecting_batch_ && background_tasks_.get_task_count() < kMaxBatchCount) {
     background_tasks_.spawn_inline(release_queued_inodes());
   }
@@ -65,7 +69,7 @@ void NameInvalidator::release_excess_inodes(size_t max_scan_length) {
     KernelInode& inode = table_.get_inode(eviction_cursor_);
     if (!std::exchange(inode.is_recently_used, false) && !inode.is_directory &&
         inode.open_count == 0) {
-      release_inode(eviction_cursor_);
+      queue_inode(eviction_cursor_, /*is_kept_if_open=*/true);
     }
   }
 }
@@ -92,8 +96,9 @@ Task<> NameInvalidator::release_queued_inodes() {
     co_await sleep_for(loop_, kBatchDelay);
     is_collecting_batch_ = false;
     std::vector<Name> names;
-    for (const auto& [inode, id] : std::exchange(queued_inodes_, {})) {
-      if (table_.get_inode(inode).id == id) {
+    for (const auto& [inode, id, is_kept_if_open] : std::exchange(queued_inodes_, {})) {
+      const KernelInode& state = table_.get_inode(inode);
+      if (state.id == id && (!is_kept_if_open || state.open_count == 0)) {
         std::ranges::move(table_.list_names(inode), std::back_inserter(names));
         table_.remove_names(inode);
       }
@@ -117,9 +122,10 @@ Task<> NameInvalidator::invalidate_batch(BatchList::iterator batch) {
 
 void NameInvalidator::save_state(SnapshotWriter& writer) const {
   std::vector<KernelInodeId> inodes;
-  for (const auto& [inode, id] : queued_inodes_) {
-    if (table_.get_inode(inode).id == id) {
-      inodes.push_back(inode);
+  for (const QueuedInode& queued : queued_inodes_) {
+    // The format cannot express `is_kept_if_open`, and the successor enforces the limit itself.
+    if (table_.get_inode(queued.inode).id == queued.id && !queued.is_kept_if_open) {
+      inodes.push_back(queued.inode);
     }
   }
   writer.write(inodes, running_batches_);
@@ -128,7 +134,7 @@ void NameInvalidator::save_state(SnapshotWriter& writer) const {
 void NameInvalidator::restore_state(SnapshotReader& reader) {
   for (const KernelInodeId inode : reader.read<std::vector<KernelInodeId>>()) {
     if (reader.require(inode < table_.get_id_limit(), "a released inode is unknown")) {
-      queued_inodes_.emplace_back(inode, table_.get_inode(inode).id);
+      queued_inodes_.push_back({inode, table_.get_inode(inode).id});
     }
   }
   reader.read_into(running_batches_);

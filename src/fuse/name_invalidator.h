@@ -37,10 +37,17 @@ class NameInvalidator {
  private:
   using BatchList = std::list<std::vector<Name>>;
 
+  struct QueuedInode {
+    KernelInodeId inode = 0;
+    InodeId id;
+    bool is_kept_if_open = false;
+  };
+
   // Returns true if the kernel has dropped the dentry of `name` before `deadline`.
   Task<bool> try_invalidate_name(Name name, TimePoint deadline);
   [[nodiscard]] bool is_over_inode_limit() const;
   void release_excess_inodes(size_t max_scan_length);
+  void queue_inode(KernelInodeId inode, bool is_kept_if_open);
   Task<> release_queued_inodes();
   Task<> invalidate_batch(BatchList::iterator batch);
   Task<> resume_batch(BatchList::iterator batch);
@@ -52,7 +59,7 @@ class NameInvalidator {
   size_t max_inode_count_;
   size_t inode_limit_ = max_inode_count_;
   KernelInodeId eviction_cursor_ = 0;
-  std::vector<std::pair<KernelInodeId, InodeId>> queued_inodes_;
+  std::vector<QueuedInode> queued_inodes_;
   BatchList running_batches_;  // The table no longer has these names.
   bool is_collecting_batch_ = false;
   bool is_stopped_ = false;

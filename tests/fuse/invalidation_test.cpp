@@ -241,6 +241,22 @@ TEST_F(InodeLimitTest, ReleasesIdleInodesAndKeepsThePathsOfOpenOnes) {
             get_path("open"));
 }
 
+TEST_F(InodeLimitTest, KeepsThePathOfAFileThatIsOpenedAfterItsSelection) {
+  const FileDescriptor file = open_file("file", O_RDWR | O_CREAT);
+  ASSERT_EQ(::mknod(get_path("idle").c_str(), S_IFREG, 0), 0);
+  call_on_loop([&] {
+    // The file is selected as if its OPEN had yet to arrive.
+    InodeTable& table = session_->get_inode_table();
+    KernelInode& inode = table.get_inode(FUSE_ROOT_ID + 1);
+    ASSERT_EQ(std::exchange(inode.open_count, 0), 1);
+    session_->set_inode_limit(0);
+    inode.open_count = 1;
+  });
+  EXPECT_TRUE(wait_on_loop([&] { return filesystem_.get_reference_count() == 1; }));
+  EXPECT_EQ(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file.get())),
+            get_path("file"));
+}
+
 TEST_F(InodeLimitTest, LowerLimitReleasesInodesWithoutALookup) {
   constexpr size_t kLowerLimit = 10;
   for (size_t index = 0; index < kMaxInodeCount; ++index) {
