@@ -17,9 +17,11 @@ namespace rollfs {
 class MappedReadWriter {
  public:
   // `forget_inode` lowers a lookup count by one.
-  MappedReadWriter(WorkerThreads& workers, InodeTable& table, PageInvalidator& pages,
-                   PageWriter& page_writer, std::function<void(KernelInodeId)> forget_inode)
-      : workers_(workers),
+  MappedReadWriter(dev_t device_number, WorkerThreads& workers, InodeTable& table,
+                   PageInvalidator& pages, PageWriter& page_writer,
+                   std::function<void(KernelInodeId)> forget_inode)
+      : device_number_(device_number),
+        workers_(workers),
         table_(table),
         pages_(pages),
         page_writer_(page_writer),
@@ -41,6 +43,7 @@ class MappedReadWriter {
   Task<Result<>> write_to_file(Filesystem& filesystem, KernelInodeId inode, uint64_t offset,
                                ByteSpan data);
 
+  dev_t device_number_;
   WorkerThreads& workers_;
   InodeTable& table_;
   PageInvalidator& pages_;

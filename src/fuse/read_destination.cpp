@@ -88,7 +88,9 @@ std::vector<ReadDestination> find_read_destinations(const BlockedRead& read) {
   const SystemCall call = read_system_call(directory);
   const CachedStatus source = get_cached_status(directory / "fd" / std::to_string(call.descriptor));
   const std::optional<uint64_t> start_offset = find_start_offset(directory, call);
-  if (source.inode_number != read.inode_number || !start_offset) {
+  // The descriptor can have been replaced, with a file of any filesystem, since the call began.
+  if (source.device != read.device_number || source.inode_number != read.inode_number ||
+      !start_offset) {
     return {};
   }
   const std::vector<FileMapping> mappings = list_file_mappings(directory, source.device);

@@ -12,6 +12,7 @@ namespace rollfs {
 // One request of a call of read(), pread(), readv(), preadv() or preadv2().
 struct BlockedRead {
   pid_t thread_id = 0;
+  dev_t device_number = 0;
   RecordNumber inode_number = 0;
   uint64_t offset = 0;
   uint64_t size = 0;

@@ -37,7 +37,7 @@ class KernelSession final : public FuseSession {
                [this](KernelInodeId inode) { release_write_backs(inode); }),
         page_writer_(loop_, channel, table_, twins_, pages_, options.max_twin_memory_size,
                      [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
-        mapped_reads_(workers_, table_, pages_, page_writer_,
+        mapped_reads_(options.device_number, workers_, table_, pages_, page_writer_,
                       [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
         names_(loop_, channel, workers_, table_, options.max_inode_count),
         sizes_(loop_, channel, workers_, pages_),

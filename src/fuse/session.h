@@ -23,6 +23,8 @@ struct SessionOptions {
   bool is_close_strict = false;
   // The memory for the twins of mapped pages, and for stores that are not merged yet.
   size_t max_twin_memory_size = 256 * kMiB;
+  // Of the mount. Identifies its files among the descriptors and mappings of a caller.
+  dev_t device_number = 0;
 };
 
 // Runs on the thread of the reactor. Destroy it only after stop() has returned or the connection

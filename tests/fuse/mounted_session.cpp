@@ -3,6 +3,7 @@
 #include <sys/mount.h>
 
 #include "base/probe.h"
+#include "node/mount_table.h"
 
 namespace rollfs {
 namespace {
@@ -53,7 +54,9 @@ void MountedSession::TearDown() {
 
 Task<Result<>> MountedSession::serve_until_torn_down() {
   const SharedState::Pointer state = CO_TRY(SharedState::create());
-  session_ = CO_TRY(FuseSession::create(*reactor_, mount_->get_channel(), *state, get_options()));
+  SessionOptions options = get_options();
+  options.device_number = get_device_number(mount_->get_mountpoint());
+  session_ = CO_TRY(FuseSession::create(*reactor_, mount_->get_channel(), *state, options));
   tasks_ = std::make_unique<TaskScope>(reactor_->get_environment().loop);
   tasks_->spawn_inline(expect_success(session_->serve_requests(lease_)));
   co_await teardown_requested_.take_value();

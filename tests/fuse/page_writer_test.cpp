@@ -2,6 +2,8 @@
 #include <sys/wait.h>
 
 #include "fuse/mounted_session.h"
+#include "fuse/read_destination.h"
+#include "node/mount_table.h"
 #include "support/shared_mapping.h"
 
 namespace rollfs {
@@ -113,6 +115,30 @@ TEST_F(PageWriterTest, VectoredReadIntoAMappingSurvivesAnotherMmap) {
   EXPECT_EQ(size.get(), 6);
   EXPECT_EQ(text, "de");
   EXPECT_EQ(mapping.load_text(0, 6), "fgs.bc");
+}
+
+// Inode numbers of another filesystem must not select files of this one.
+TEST_F(PageWriterTest, ReadHasNoDestinationOnAnotherFilesystem) {
+  create_remotely("source", "abcdef");
+  const FileDescriptor source = open_file("source");
+  const FileDescriptor other(::memfd_create("other", MFD_CLOEXEC));
+  ASSERT_EQ(::ftruncate(other.get(), 6), 0);
+  const SharedMapping mapping(other, 6);
+  std::atomic<pid_t> thread_id;
+  auto size = start_blocked_call("read", [&] {
+    thread_id = ::gettid();
+    return ::pread(source.get(), mapping.get_address(), 6, 0);
+  });
+  EXPECT_EQ(::dup2(other.get(), source.get()), source.get());
+  struct stat attributes{};
+  EXPECT_EQ(::fstat(other.get(), &attributes), 0);
+  BlockedRead read{.thread_id = thread_id, .inode_number = attributes.st_ino, .size = 6};
+  read.device_number = attributes.st_dev;
+  EXPECT_EQ(find_read_destinations(read).size(), 1);
+  read.device_number = get_device_number(get_path(""));
+  EXPECT_EQ(find_read_destinations(read).size(), 0);
+  unblock_calls();
+  EXPECT_EQ(size.get(), 6);
 }
 
 TEST_F(PageWriterTest, ReadsIntoAMappingLargerThanTheTwinMemory) {
