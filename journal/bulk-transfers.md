@@ -70,5 +70,32 @@ thread in the daemon for checksums and sending.
 
 With `writeback` they run at the FUSE floor, so nothing was changed. A default write takes 0.78 to 0.87 ms:
 the 0.5 ms of injected latency once, 0.08 ms for the FUSE request, and the wakeups of the stand-in and the
-daemon. The target needs 0.83 ms, which one run of three met. No attempt was made at it; what is left to
-remove is the wakeups, by polling.
+daemon. The target needs 0.83 ms, which one run of three met. Two ways to remove wakeups by
+[polling](polling.md) gain 4% and 11%, which does not justify their CPU time.
+
+## Second series
+
+An idle 32-core machine (AMD EPYC family 26) without CPU affinity is slower than the 16 cores above, with
+the same data path. In a profile of `writeback`, taken while the machine was busy, the writer and the
+stand-in's thread each need 0.95 ms per MiB. No function dominates. The writer spends 14% on wakeups, 12% on the
+copy from the kernel, 10% on pinning the caller's pages, 7% on the copy to the socket and 4% on the checksum.
+
+MB/s, in three alternating runs of 2 GiB. None of these changes was kept.
+
+| Attempt | Write with `writeback` |
+|---|---|
+| None | 1,007-1,067 |
+| The checksum is computed at the commit, after the reply, so that it overlaps the caller's work | 950-1,046 |
+| The same with a commit per MiB instead of per 2 MiB | 871-1,105 |
+| The daemon polls for 100 us after every event | 1,064-1,193 |
+
+Two or three alternating runs of 1 GiB. All rates fell by 10 to 25% during this series.
+
+| Attempt | Write | With `writeback` | Read |
+|---|---|---|---|
+| None | 410-458 | 817 and 1,062 | 848-1,275 |
+| Reno on the sockets instead of BBR | 420-495 | 774 and 1,274 | 951-1,313 |
+| Also `SO_RCVLOWAT`, for one wakeup per frame | 437 and 498 | 790 and 923 | 979-1,339 |
+
+Reno read faster in four of five pairs, but congestion control is the administrator's choice. The target
+needs a second thread in both the daemon and the stand-in.

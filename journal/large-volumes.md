@@ -58,6 +58,23 @@ Once the storm has ended, the removal is twice as fast and the count peaks at 25
 The probable cause is that freed records wait for their group: in the earlier run, `rollfs locks` showed
 59 waiters for group locks, some for 2 s. Nothing but the lock cache's limit was shown to bound that.
 
+## The remaining growth
+
+We summed the live heap of each daemon by call site during a storm of 200 s, with the removal of 1.5 million
+files. There was no leak: on a typical node it rose from 5.0 to 7.6 MB, and was 4.6 MB after the scratch
+directories had been removed. The largest part of the rise was 3,200 empty buckets. A node kept every bucket
+that it had ever locked, in case its version stayed current, up to the limit of 4,096. The resident size is the
+high-water mark of the heap, which the daemon does not return.
+
+[Counting buckets in bytes](cache-budget.md) made that worse, since far more empty ones fit. They are useless,
+because the lock value restores an empty bucket without a read, so they now leave the cache with their lock.
+Metadata of the median node in MB, in one run each:
+
+| Minute | 1 | 2 | 3 | 4 | 5 |
+|---|---:|---:|---:|---:|---:|
+| Empty buckets stay | 2.5 | 3.8 | 4.8 | 5.7 | 6.4 |
+| They are evicted | 1.7 | 2.0 | 2.4 | 2.3 | 2.4 |
+
 ## The unclean stop
 
 After the first storm (`09bbc70`), stopping 64 nodes took 52 s, and two were fenced. One of the two
@@ -104,6 +121,25 @@ Change 1 gains 8 to 10%, with ranges that mostly overlap, and change 2 another 1
 affects the large directory. The ratio of `bench populate` for create is now over 7x, although the large
 volume's latency in the tree fell from 6.3 to 3.9 ms: with the image on tmpfs and a quieter host, the
 cached case takes 0.2 to 0.5 ms. That is less than one disk read, so no cold creation can be within 2x.
+
+### Read-ahead in a large directory
+
+A directory of a million names has thousands of buckets, so 2,000 lookups left most creations with two serial
+reads. After 32 misses in a directory, each miss now loads 32 adjacent buckets in parallel, until it has loaded
+as much as the bucket cache holds. That directory takes about 85 MB, so buckets may now use up to 42% of
+`cache_size` while file data does not need it. With a full data cache they have an eighth, as before, and the
+directory fits only with a `cache_size` of about 700M.
+
+`bench populate` in the large directory of the large volume, one run each, in ms:
+
+| Version | Lookup: median, mean, p99 | Create: median, mean, p99 |
+|---|---|---|
+| Before | 2.69, 2.56, 3.58 | 1.65, 1.29, 2.56 |
+| After | 1.22, 1.54, 4.22 | 0.26, 0.30, 0.74 |
+
+The tree gains nothing. Nearly every operation there is the first in its directory, which takes one lock round
+trip and three dependent reads: inode with index, bucket record, bucket block. Removing one needs another disk
+format, and even a single read would miss the target.
 
 ## The main job on the large volume
 
