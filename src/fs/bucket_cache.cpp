@@ -156,6 +156,7 @@ std::shared_ptr<Bucket> BucketCache::create(RecordNumber directory, RecordClaim 
 }
 
 void BucketCache::destroy(RecordNumber number) {
+  volume_.locks.release_when_idle(make_lock_name(LockType::kBucket, number));
   if (const std::shared_ptr<Bucket> bucket = find(number)) {
     bucket->serialize_if_dirty();  // Frees the block that held its last entries.
     evict(number);

@@ -52,7 +52,7 @@ class BucketCache : private LockHooks {
   void release_pins();
 
   std::shared_ptr<Bucket> create(RecordNumber directory, RecordClaim claim);
-  // Forgets an empty bucket whose record is being freed.
+  // Forgets an empty bucket whose record is being freed, and releases its lock.
   void destroy(RecordNumber number);
 
   // Writes the changed buckets of `directory` home.

@@ -54,6 +54,21 @@ TEST_F(LockCachingTest, LargeRemovalKeepsOnlyTheLocksOfPooledRecords) {
   EXPECT_LT(get_node(1).get_status().locks.cached_lock_count, 1100);
 }
 
+TEST_F(LockCachingTest, RemovalOfASharedDirectoryReleasesItsBucketLocks) {
+  start_cluster();
+  ASSERT_OK(get_node(0).create_directory("/shared"));
+  share_directory("/shared");
+  ASSERT_OK(get_node(0).list_directory("/shared"));
+  const InodeId directory = require_value(get_node(0).open_file("/shared"));
+  ASSERT_OK(get_node(0).remove_directory("/shared"));
+  cluster_->advance_clock(2s);
+  const uint64_t lock_count = get_node(0).get_status().locks.cached_lock_count;
+
+  get_node(0).close_file(directory);
+  cluster_->advance_clock(2s);
+  EXPECT_LT(get_node(0).get_status().locks.cached_lock_count, lock_count);
+}
+
 TEST_F(LockCachingTest, RepeatedMissesLoadALargeDirectory) {
   constexpr size_t kNameCount = 2000;  // About 200 buckets.
   constexpr size_t kFirstLookupCount = 200;
