@@ -34,7 +34,6 @@ files, and read again. This order is the worst case. One run each; sizes in MiB:
 | The same with mimalloc 2.0 | 105,500 | 270 | 394 |
 | The same with jemalloc 5.3 | 105,900 | 288 | 446 |
 | Metadata may take three quarters | 88,900 | 250 | 381 |
-| Four fifths, with the 200 bytes counted. Kept | @INODES@ | @RSS@ | @PEAK@ |
 
 **The old limits wasted most of their memory.** The kernel kept 262,144 inodes, whose open locks left only the
 minimum of 62,500 idle locks. Half of those were open locks too: they became idle when the kernel forgot the
@@ -50,7 +49,8 @@ Two policies would bound the resident size, and we built neither:
   lock in two calls of five, even with no file data in the cache.
 - Charging metadata at its peak forever would leave a fifth of the cache to data after one `find`.
 
-The kept version charges the peak only up to half of the size.
+The kept version lets metadata take four fifths, counts the 200 bytes, and charges the peak only up to half
+of the size. Its figures are in [benchmarks](../docs/benchmarks.md#memory).
 
 ## Wrong guess
 
