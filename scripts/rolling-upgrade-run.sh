@@ -68,10 +68,13 @@ print_pauses() {
     --slurpfile downgrades "$output_directory/downgrade.jsonl"
 }
 
-# Prints the failed calls on a node that its own remount does not explain.
+# Prints the failed calls on a node that its own remount does not explain. The history reports
+# the one openat() on its lost directory descriptor as an open.
 list_unexplained_errors() {
   jq -r -L "$(dirname "$0")" --slurpfile outages "$output_directory/outages.jsonl" \
-    'include "call-errors"; .mounts // .nodes | to_entries[] | .key as $node | .value.errors[]
+    'include "call-errors";
+     (.nodes[]?.errors[] | select(.kind == "open ENOTCONN" and .count == 1).kind) = "other_io ENOTCONN"
+     | .mounts // .nodes | to_entries[] | .key as $node | .value.errors[]
      | describe_unexplained_error($outages | map(select(.node == $node))) | "node \($node): \(.)"' \
     "$output_directory"/{farm,history}.json
 }
