@@ -62,6 +62,8 @@ second p99 is the repetition of a failed trial, and the bold one is the final tr
 - The gain includes [the round trip that is injected in one direction](#fewer-packets-and-wakeups), which
   changes the test setup and not the product. Its share was not measured at this size.
 
+[A later profile](capacity-profile.md) covers the whole job on 32 cores.
+
 ## Roofline
 
 | Per scratch file | Before | After | Minimum of this design |
