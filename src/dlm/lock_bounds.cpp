@@ -48,7 +48,10 @@ LockBounds::Coverage LockBounds::cover_request(LockName name, LockMode mode, uin
 }
 
 LockRange LockBounds::record_miss(LockName name, LockMode mode, TimePoint now) {
-  if (transient_types_[name.type] || is_covering(LockMode::kProtectedRead, mode)) {
+  if (transient_types_[name.type]) {
+    return get_aligned_range(name);
+  }
+  if (is_covering(LockMode::kProtectedRead, mode)) {
     Bound& bound = open_bound(get_aligned_range(name), now);
     if (bound.miss_count + 1 == kMissesPerRange) {
       return get_aligned_range(name);

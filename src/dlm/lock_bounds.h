@@ -25,12 +25,13 @@ struct LockRange {
 };
 
 // A bound outlasts the release of its lock, so the backups need no update for the next acquisition.
-// It applies to one lock, or to an aligned range in which the node has requested several. Only read
-// modes and transient types get a range, so that no bound excludes the readers of other locks.
+// It applies to one lock or to an aligned range. A transient type always gets a range. Other types
+// get one only in read modes, so that no bound excludes the readers of other locks.
 class LockBounds {
  public:
   static constexpr uint64_t kRangeSize = 128;
-  static constexpr uint8_t kMissesPerRange = 3;  // The last of these creates the bound of a range.
+  // The last of this many uncovered read requests in a range raises the bound of the range.
+  static constexpr uint8_t kMissesPerRange = 3;
 
   struct Coverage {
     uint64_t sequence = 0;   // The replicas cover the request from this mirror update on.

@@ -111,7 +111,7 @@ struct LockManagerOptions {
   // With kRecentLocks: above this count of locks with a bound, the oldest bounds expire early.
   size_t max_bounded_lock_count = 131'072;
   // With kRecentLocks: the types of which a node acquires many adjacent locks, each briefly. One
-  // bound may cover a range of them in any mode.
+  // bound covers a range of them in any mode.
   std::vector<uint8_t> transient_types;
   // Called for the first failed downconversion. Other nodes wait for that lock until this one is
   // evicted, so the owner must end the incarnation, from another task.

@@ -299,10 +299,10 @@ TEST_F(RecentLockMirrorTest, SendsOneUpdateForRepeatedAcquisitions) {
 }
 
 TEST_F(RecentLockMirrorTest, BoundsARangeOfTransientLocks) {
-  acquire_adjacent_locks(kEx, {kTransientType, 130});
+  acquire_and_release(kEx, {kTransientType, 130});
   cache_lock(3, kEx, {kTransientType, 128});
   cache_lock(3, kEx, {kTransientType, 255});
-  EXPECT_EQ(count_messages<MirrorUpdate>(), LockBounds::kMissesPerRange);
+  EXPECT_EQ(count_messages<MirrorUpdate>(), 1);
   kill_master_and_client();
   EXPECT_TRUE(acquire_lock(1, kPr, kFair, {kTransientType, 127}).is_granted());
   EXPECT_TRUE(acquire_lock(1, kPr, kFair, {kTransientType, 128}).is_pending());
