@@ -65,7 +65,7 @@ It ran on 16 cores that compilers also used, before the first two fixes. The far
 kill (p99 of 6 s at 2,000/s). No read was wrong and no call failed on a survivor, but the history had 2,344
 calls of over 30 s. The ten that the report lists are renames from before the farm's measurement.
 
-## Open: renames of 1,000 nodes into one directory
+## Renames of 1,000 nodes into one directory
 
 The miss repeats on an idle machine with both fixes: 205 and 114 calls of over 30 s in two runs. Those that are
 listed began in the first 20 s of `bench history`, which then offers about 60 renames/s into a directory of a few buckets,
@@ -79,8 +79,30 @@ Our explanation comes from reading the code, and is not confirmed by a trace:
 - The split needs the index lock in EX, so it first waits for the whole queue, once per factor of 16 and
   per directory.
 
-An earlier trigger alone did not help (above). The next attempts would be to size the first split by the
-member count when a directory becomes shared, and to let waiters for a bucket yield the index lock.
+An earlier trigger alone did not help (above). A trace later found [the causes](directory-cold-start.md).
+
+## Open: files that 1,000 nodes read and write
+
+Two more runs of the loss of 50 nodes followed, with a log of long lock waits. Both were stopped at a time limit,
+so neither has a verdict of the history or of `fsck`.
+
+| Longest lock wait, s | First run, stopped 15 s after the kill | Commit `9fcc63c`, stopped after 320 s |
+|---|---:|---:|
+| Directory index and buckets, before the farm's trial | 2.0 | 2.9 |
+| The same, with the trial and the kill | 13 | 17 |
+| Token of a file lock | 41 | 9 |
+| Inode of a log, before the farm's trial | 18 | 19 |
+| The same, with the trial and the kill | 18 | 36 |
+
+In the second run, the longest rename took 10.6 s and the longest `write` 47 s. `bench history` has eight logs that
+every node reads and appends to, so that none forwards its writes. With the CPUs saturated and up to 3,800 runnable
+threads, their locks move more slowly than requests arrive. The stand-in had no priority in these runs, because
+autogroup scheduling ignored its nice value. With that priority, the longest call of 500 nodes on 8 cores was 9 s
+instead of 23 s, in one run each. The run with 1,000 nodes has not been repeated since.
+
+The farm's setup took 96 s in the first run, and 51 s once one node made all the work directories. Removing the tree
+still takes over 2.5 minutes with parallel unlinks. When all nodes unmount, they queue for up to 28 s for the allocation
+group of the node that created the files.
 
 ## Builds
 
