@@ -75,6 +75,9 @@ Metadata of the median node in MB, in one run each:
 | Empty buckets stay | 2.5 | 3.8 | 4.8 | 5.7 | 6.4 |
 | They are evicted | 1.7 | 2.0 | 2.4 | 2.3 | 2.4 |
 
+When that storm ended, one node rose to 71,000 locks and kept 60,000. The workload lists and removes its shared
+directories then, and freeing a bucket did not release its lock. It now does.
+
 ## The unclean stop
 
 After the first storm (`09bbc70`), stopping 64 nodes took 52 s, and two were fenced. One of the two
@@ -145,7 +148,10 @@ format, and even a single read would miss the target.
 
 At 1,500 files/s, with half of each image on ext4, the scratch p99 of one volume varied from 22 to 97 ms,
 which hid any difference. At 1,000 files/s on tmpfs it stays between 10 and 12.2 ms, and the large
-volume is 1 to 9% slower in each of five pairs.
+volume is 1 to 9% slower in each of five pairs. Those runs had 16 nodes and `--scale 0.02`.
+
+For the full job on 64 nodes, ten fillers at idle priority took 21 minutes, and their image 23 GiB. We had
+time for only one run on it, between two on an empty volume.
 
 ## The 270 inodes
 

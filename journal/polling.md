@@ -40,4 +40,5 @@ and the first one for `ls -l` is release 1.1.0.
 | `scratch-private`, 8 nodes with 4 threads, saturated | 48,592-49,738 | 42,996-47,728 |
 
 In these runs it polled until there were more runnable threads than CPUs. The loss in the last row is why the
-limit is now half of them.
+limit is now half of them. In 8 s of each of three runs of the main job on 64 nodes at 5,000 files/s, a counter that
+reported every 100th poll of a daemon reported nothing.
