@@ -95,7 +95,7 @@ The range of three runs on 8 idle cores, with 64 nodes and `cache_size=64M`, in 
 
 ## Ways to make several losses cheap
 
-None is built.
+Release 1.1.1 combines the first two as [bounds](lock-bounds.md), which are now the default.
 
 | Idea | Gain | Remaining cost |
 |---|---|---|

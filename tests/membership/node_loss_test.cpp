@@ -219,7 +219,6 @@ TEST(NodeLossTest, RestartedNodeGetsNoShardsUntilTheRecoveryEnds) {
   EXPECT_LE(scenario.get_longest_stall() / 1ms, 200);
 }
 
-// Prints the table of docs/lock-manager.md.
 TEST(NodeLossTest, DISABLED_MeasuresStallsWithTwoMillionLocks) {
   const std::vector<std::pair<std::vector<size_t>, MirrorScope>> cases = {
       {{5}, MirrorScope::kRecentLocks},
