@@ -164,8 +164,7 @@ TEST_F(FileLockManagerTest, KeepsLocksAndDeliversAnUnlockAcrossAVersionChange) {
 
   const auto change = std::make_shared<std::optional<Result<>>>();
   TaskScope scope(get_node(0).get_loop());
-  scope.spawn(store_result(
-      get_node(0).get_daemon().submit_cluster_request(VersionChangeRequest{kNew}), change));
+  scope.spawn(store_result(get_node(0).run_version_change(kNew), change));
   cluster_->advance_clock(2s);
   EXPECT_EQ(get_node(2).get_status().view->active_version, kNew);
   EXPECT_TRUE(get_node(2).get_status().is_changing_version);  // The unlock is still in transit.

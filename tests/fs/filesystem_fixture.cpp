@@ -50,11 +50,6 @@ void FilesystemTest::crash_and_restart_cluster() {
   require_value(cluster_->wait_until_stable());
 }
 
-Result<> FilesystemTest::change_version(ProtocolVersion target) {
-  SimulatedNode& node = get_node(0);
-  return node.run_task(node.get_daemon().submit_cluster_request(VersionChangeRequest{target}));
-}
-
 FreeSpace FilesystemTest::get_free_space(size_t node_index) {
   cluster_->advance_clock(500ms);  // The usage of other nodes lags.
   const SpaceUsage usage = require_value(get_node(node_index).get_space_usage());

@@ -76,8 +76,6 @@ class FilesystemTest : public testing::Test {
   void kill_node(size_t index);
   // Cuts the power of every node and of the disk, then starts the nodes.
   void crash_and_restart_cluster();
-  // Makes `target` the active protocol version, with a request from node 0.
-  Result<> change_version(ProtocolVersion target);
 
   FreeSpace get_free_space(size_t node_index);
   testing::AssertionResult wait_for_free_space(size_t node_index, FreeSpace expected);

@@ -101,9 +101,9 @@ TEST_P(GrowthTest, NeedsProtocol11AndSurvivesRollback) {
   start_small_cluster(kProtocol10);
   cluster_->get_disk().grow_disk(kGrownSize);
   EXPECT_EQ(get_error_code(grow_volume(0)), EOPNOTSUPP);
-  require_value(change_version(kProtocol11));
+  require_value(get_node(0).change_version(kProtocol11));
   require_value(grow_volume(0));
-  require_value(change_version(kProtocol10));
+  require_value(get_node(0).change_version(kProtocol10));
   expect_new_space_usable(2);
 }
 

@@ -115,7 +115,7 @@ class InodeValueTest : public FilesystemTest {
 TEST_F(InodeValueTest, StatReadsTheDiskOnlyUnderProtocol10) {
   open_shared_file(kProtocol10);
   for (const ProtocolVersion version : {kProtocol10, kProtocol11, kProtocol10}) {
-    ASSERT_OK(change_version(version));
+    ASSERT_OK(get_node(0).change_version(version));
     ASSERT_OK(get_node(0).append_data(file_, "data"));
     EXPECT_EQ(is_stat_without_disk(), version == kProtocol11);
   }

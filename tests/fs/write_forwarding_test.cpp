@@ -300,7 +300,7 @@ TEST_P(WriteForwardingFaultTest, AppendsApplyOnceIfTheServerAndASenderAreUpgrade
 TEST_P(WriteForwardingFaultTest, RollbackEndsForwardingSoTheServerCanReturnToAnOlderBinary) {
   open_shared_file();
   start_appends(200);
-  ASSERT_OK(change_version(kProtocol10));
+  ASSERT_OK(get_node(0).change_version(kProtocol10));
   const uint64_t forwarded_count = count_forwarded_writes();
   get_node(server_).get_options().supported_versions = {kProtocol10};
   ASSERT_TRUE(cluster_->wait_until([&] { return get_node(server_).upgrade().has_value(); }, 10s));

@@ -45,10 +45,6 @@ class NodeVersionTest : public testing::TestWithParam<uint64_t> {
     }
   }
 
-  static Result<> change_version(SimulatedNode& node, ProtocolVersion target) {
-    return node.run_task(node.get_daemon().submit_cluster_request(VersionChangeRequest{target}));
-  }
-
   size_t count_unapplied_updates(SimulatedNode& node) {
     SimulatedProcess& tool = cluster_.get_tool_process();
     const auto device = cluster_.get_disk().open_device(tool);
@@ -70,18 +66,18 @@ INSTANTIATE_TEST_SUITE_P(Seed, NodeVersionTest, testing::Range<uint64_t>(1, 3),
 
 TEST_P(NodeVersionTest, RollbackLeavesNoLogEntryOfTheNewerVersion) {
   ASSERT_OK(cluster_.start_all_nodes());
-  ASSERT_OK(change_version(first_, kNew));
+  ASSERT_OK(first_.change_version(kNew));
   ASSERT_OK(second_.write_file("/file", "data"));
   ASSERT_GT(count_unapplied_updates(second_), 0);
-  ASSERT_OK(change_version(first_, kOld));
+  ASSERT_OK(first_.change_version(kOld));
   EXPECT_EQ(count_unapplied_updates(second_), 0);
 }
 
 TEST_P(NodeVersionTest, OldAndNewNodesReplayEachOthersLogs) {
   ASSERT_OK(first_.start());
-  ASSERT_OK(change_version(first_, kNew));
+  ASSERT_OK(first_.change_version(kNew));
   ASSERT_OK(first_.write_file("/before", "1.1"));
-  ASSERT_OK(change_version(first_, kOld));
+  ASSERT_OK(first_.change_version(kOld));
   second_.get_options().supported_versions = {kOld};
   for (const auto& [writer, replayer] : {std::pair{&first_, &second_}, {&second_, &first_}}) {
     ASSERT_OK(replayer->start());
@@ -110,15 +106,15 @@ TEST_P(NodeVersionTest, LiveHandoverUpdatesTheViewInBothDirections) {
                 testing::Contains(RegisteredNode{node.get_host(), versions}));
   };
   hand_over(first_, {kOld, kNew});  // The coordinator.
-  EXPECT_EQ(get_error_code(change_version(first_, kNew)), EPERM);
+  EXPECT_EQ(get_error_code(first_.change_version(kNew)), EPERM);
   hand_over(second_, {kOld, kNew});
-  ASSERT_OK(change_version(first_, kNew));
+  ASSERT_OK(first_.change_version(kNew));
 
   second_.get_options().supported_versions = {kOld};
   EXPECT_EQ(get_error_code(second_.upgrade()), EPROTONOSUPPORT);
-  ASSERT_OK(change_version(first_, kOld));
+  ASSERT_OK(first_.change_version(kOld));
   hand_over(second_, {kOld});
-  EXPECT_EQ(get_error_code(change_version(first_, kNew)), EPERM);
+  EXPECT_EQ(get_error_code(first_.change_version(kNew)), EPERM);
 }
 
 TEST(VersionRaceTest, EitherFinalizeOrHandoverToAnOldBinarySucceeds) {
@@ -135,7 +131,7 @@ TEST(VersionRaceTest, EitherFinalizeOrHandoverToAnOldBinarySucceeds) {
     downgraded.get_options().supported_versions = {kOld};
 
     DelayedCall finalize(requester, std::max<Duration>(offset, {}),
-                         requester.get_daemon().submit_cluster_request(VersionChangeRequest{kNew}));
+                         requester.run_version_change(kNew));
     DelayedCall handover(downgraded, std::max<Duration>(-offset, {}), downgraded.run_upgrade());
     ASSERT_TRUE(cluster.wait_until([&] { return finalize.is_done() && handover.is_done(); }, 60s));
     ASSERT_OK(cluster.wait_until_stable());
@@ -201,7 +197,7 @@ INSTANTIATE_TEST_SUITE_P(Seed, LoadedVersionTest, testing::Range<uint64_t>(1, 7)
 TEST_P(LoadedVersionTest, DeliversMessagesInTransitAndEvictsNobody) {
   for (size_t round = 0; round < 8; ++round) {
     workload_.start_burst(300);
-    ASSERT_OK(change_version(cluster_.get_node(round % 4), get_other_version()));
+    ASSERT_OK(cluster_.get_node(round % 4).change_version(get_other_version()));
   }
   EXPECT_GT(probes_.get_count("dlm.message_of_previous_version"), 0);
   EXPECT_EQ(probes_.get_count("membership.suspected"), 0);
@@ -216,9 +212,7 @@ TEST_P(LoadedVersionTest, KeepsItsPromisesWithAFaultDuringEachChange) {
                                   Fault::kResetConnections, Fault::kSitePowerLoss};
   for (const Fault fault : kFaults) {
     workload_.start_burst(200);
-    const DelayedCall request(
-        second_, {},
-        second_.get_daemon().submit_cluster_request(VersionChangeRequest{get_other_version()}));
+    const DelayedCall request(second_, {}, second_.run_version_change(get_other_version()));
     // The fault strikes before, between or after the four votes, or during the drain.
     const uint64_t vote_count =
         probes_.get_count("membership.version_prepared") + generate_below(5);

@@ -36,6 +36,11 @@ class SimulatedNode {
   Result<> upgrade(HandoverFilter filter = {}) { return run_task(run_upgrade(std::move(filter))); }
   Task<Result<>> run_upgrade(HandoverFilter filter = {});
   [[nodiscard]] HandoverStep get_handover_step() const { return handover_step_; }
+  // Makes `target` the active protocol version of the cluster.
+  Result<> change_version(ProtocolVersion target) { return run_task(run_version_change(target)); }
+  Task<Result<>> run_version_change(ProtocolVersion target) {
+    return node_->submit_cluster_request(VersionChangeRequest{target});
+  }
   // Destroys the daemon and the mount; their connections close. Cancel calls of the mount first.
   void kill();
   void set_paused(bool is_paused) { process_.set_paused(is_paused); }
