@@ -15,7 +15,7 @@ InitiatorSession::InitiatorSession(Environment environment, PostFunction post, D
       scope_(environment.loop) {}
 
 Task<Result<>> InitiatorSession::run() {
-  scope_.spawn(detail::store_result(receive_requests(), receive_result_, *changed_));
+  scope_.spawn(store_result(receive_requests(), receive_result_, *changed_));
   while (!queue_.is_closed()) {
     if (std::optional<ExecutedCommand> command = target_.execute_next_command(
             queue_, environment_.loop.get_time(), environment_.random)) {

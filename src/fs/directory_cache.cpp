@@ -102,8 +102,7 @@ Task<Result<DirectoryCache::IndexSector>> DirectoryCache::load_index_sector(Inod
   WaitQueue read_completed;
   TaskScope scope(volume_.get_loop());
   if (reads_ahead) {
-    scope.spawn_inline(
-        detail::store_result(volume_.load_record(next_record), next_sector, read_completed));
+    scope.spawn_inline(store_result(volume_.load_record(next_record), next_sector, read_completed));
   }
   const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
   if (!S_ISDIR(fields.mode)) {

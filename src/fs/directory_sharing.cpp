@@ -44,8 +44,7 @@ Task<Result<LockedBucket>> acquire_or_yield(EventLoop& loop, const LockedDirecto
                                             Task<Result<LockedBucket>> acquisition) {
   std::optional<Result<LockedBucket>> result;
   TaskScope scope(loop);
-  scope.spawn_inline(
-      detail::store_result(std::move(acquisition), result, directory->lock_progress));
+  scope.spawn_inline(store_result(std::move(acquisition), result, directory->lock_progress));
   const TimePoint yield_time = loop.get_time() + apply_backoff(kMinYieldDelay, retry_count);
   while (!result) {
     if (directory.guard.get_conflicting_mode() != LockMode::kExclusive) {

@@ -53,9 +53,9 @@ Task<Result<View>> recover_volume(MembershipContext& context, View view, TimePoi
     CO_TRY(co_await commit_view(context, view, next, deadline));
     view = std::move(next);
     if (!result && scope.get_task_count() == 0) {
-      scope.spawn(detail::store_result(
-          recover_slots(context, view.recoveries, view.timeouts.lease, deadline), result,
-          finished));
+      scope.spawn(
+          store_result(recover_slots(context, view.recoveries, view.timeouts.lease, deadline),
+                       result, finished));
     }
     if (!result) {
       co_await finished.wait_until(context.loop.get_time() + view.timeouts.silence / 4);

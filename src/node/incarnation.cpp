@@ -203,7 +203,7 @@ void Incarnation::record_failure(const Error& cause) {
 Task<Result<>> Incarnation::run_until_failure(Task<Result<>> task) {
   std::optional<Result<>> result;
   TaskScope scope(dependencies_.environment.loop);
-  scope.spawn(detail::store_result(std::move(task), result, finished_));
+  scope.spawn(store_result(std::move(task), result, finished_));
   while (!result && !failure_) {
     co_await finished_.wait();
   }

@@ -333,7 +333,7 @@ class RejoiningNode final : public Node {
   Task<Result<>> run_in_incarnation(Task<Result<>> task) {
     std::optional<Result<>> result;
     const ScopeExit cancel([this] { handover_tasks_.cancel_all(); });
-    handover_tasks_.spawn(detail::store_result(std::move(task), result, state_changed_));
+    handover_tasks_.spawn(store_result(std::move(task), result, state_changed_));
     while (!result && handover_tasks_.get_task_count() > 0) {
       co_await state_changed_.wait();
     }

@@ -8,13 +8,12 @@
 
 namespace rollfs {
 
-namespace detail {
+// For spawning a task that has a result. `result` and `completed` must outlive the returned task.
 template <typename T>
 Task<> store_result(Task<T> task, std::optional<T>& result, WaitQueue& completed) {
   result.emplace(co_await task);
   completed.notify_all();
 }
-}  // namespace detail
 
 // Returns the result of `task`, or cancels it and fails with ETIMEDOUT after `timeout`.
 template <typename T>
@@ -23,7 +22,7 @@ Task<Result<T>> run_with_timeout(EventLoop& loop, Duration timeout, Task<Result<
   std::optional<Result<T>> result;
   WaitQueue completed;
   TaskScope scope(loop);
-  scope.spawn_inline(detail::store_result(std::move(task), result, completed));
+  scope.spawn_inline(store_result(std::move(task), result, completed));
   if (!result) {
     co_await completed.wait_until(deadline);
   }

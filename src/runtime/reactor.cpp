@@ -82,7 +82,7 @@ class EpollReactor final : public Reactor {
     std::optional<Result<>> result;
     WaitQueue completed;
     TaskScope scope(loop_);
-    scope.spawn(detail::store_result(std::move(task), result, completed));
+    scope.spawn(store_result(std::move(task), result, completed));
     while (!result) {
       TRY(wait_for_events());
       loop_.run_ready();

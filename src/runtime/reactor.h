@@ -47,13 +47,13 @@ class Reactor {
   template <typename T>
   Result<T> run_for_result(Task<Result<T>> task) {
     std::optional<Result<T>> result;
-    TRY(run(store_result(std::move(task), result)));
+    TRY(run(capture_result(std::move(task), result)));
     return std::move(*result);
   }
 
  private:
   template <typename T>
-  static Task<Result<>> store_result(Task<T> task, std::optional<T>& result) {
+  static Task<Result<>> capture_result(Task<T> task, std::optional<T>& result) {
     result.emplace(co_await task);
     co_return {};
   }

@@ -24,7 +24,7 @@ class PendingCommand {
  public:
   PendingCommand(SimulatedProcess& process, Task<Result<>> task)
       : scope_(process.get_environment().loop) {
-    scope_.spawn(detail::store_result(std::move(task), result_, completed_));
+    scope_.spawn(store_result(std::move(task), result_, completed_));
   }
 
   [[nodiscard]] bool is_complete() const { return result_.has_value(); }

@@ -49,7 +49,7 @@ class Acquisition {
  public:
   Acquisition(LockNode& node, LockName name, LockMode mode, LockQueueing queueing)
       : node_id_(node.get_id()), scope_(node.get_loop()) {
-    scope_.spawn_inline(store_result(node.get_manager().acquire(name, mode, queueing)));
+    scope_.spawn_inline(await_guard(node.get_manager().acquire(name, mode, queueing)));
   }
 
   [[nodiscard]] NodeId get_node_id() const { return node_id_; }
@@ -64,7 +64,7 @@ class Acquisition {
   }
 
  private:
-  Task<> store_result(Task<Result<LockGuard>> task) {
+  Task<> await_guard(Task<Result<LockGuard>> task) {
     Result<LockGuard> result = co_await task;
     error_code_ = rollfs::get_error_code(result);
     if (result) {

@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "sim_cluster/simulated_cluster.h"
 #include "support/probe_counter.h"
 #include "support/result_matchers.h"
@@ -12,7 +14,7 @@ constexpr FileLockTarget kFlockTarget{100, FileLockKind::kFlock};
 
 class FileLockManagerTest : public testing::Test {
  protected:
-  using PendingResult = std::shared_ptr<std::optional<Result<>>>;
+  using PendingResult = const std::optional<Result<>>*;
 
   void start_cluster(const SimulatedClusterOptions& options = {}) {
     cluster_.emplace(options);
@@ -32,11 +34,11 @@ class FileLockManagerTest : public testing::Test {
   }
 
   PendingResult start_waiting(size_t index, FileLock lock, FileLockTarget target = kFcntlTarget) {
-    auto result = std::make_shared<std::optional<Result<>>>();
-    get_node(index).get_mount().spawn_file_lock_task(
-        store_result(get_manager(index).set_lock(target, lock, FileLockWait::kBlocking), result));
+    std::optional<Result<>>& result = results_.emplace_back();
+    get_node(index).get_mount().spawn_file_lock_task(store_result(
+        get_manager(index).set_lock(target, lock, FileLockWait::kBlocking), result, completed_));
     cluster_->advance_clock(100ms);
-    return result;
+    return &result;
   }
 
   bool wait_for_grant(const PendingResult& result, Duration timeout = 100ms) {
@@ -52,12 +54,10 @@ class FileLockManagerTest : public testing::Test {
     return count;
   }
 
+  std::deque<std::optional<Result<>>> results_;
+  WaitQueue completed_;
   std::optional<SimulatedCluster> cluster_;
   ProbeCounter probes_;
-
-  static Task<> store_result(Task<Result<>> task, PendingResult result) {
-    result->emplace(co_await task);
-  }
 };
 
 TEST_F(FileLockManagerTest, ReportsTheConflictingLockOfAnotherNode) {
@@ -162,16 +162,16 @@ TEST_F(FileLockManagerTest, KeepsLocksAndDeliversAnUnlockAcrossAVersionChange) {
   cluster_->set_links_blocked({1}, {2}, true);
   EXPECT_EQ(try_lock(1, {{0, 9}, kUnlocked}), 0);
 
-  const auto change = std::make_shared<std::optional<Result<>>>();
+  std::optional<Result<>> change;
   TaskScope scope(get_node(0).get_loop());
-  scope.spawn(store_result(get_node(0).run_version_change(kNew), change));
+  scope.spawn(store_result(get_node(0).run_version_change(kNew), change, completed_));
   cluster_->advance_clock(2s);
   EXPECT_EQ(get_node(2).get_status().view->active_version, kNew);
   EXPECT_TRUE(get_node(2).get_status().is_changing_version);  // The unlock is still in transit.
 
   cluster_->set_links_blocked({1}, {2}, false);
   EXPECT_TRUE(wait_for_grant(waiter, 1s));
-  EXPECT_TRUE(wait_for_grant(change, 1s));
+  EXPECT_TRUE(wait_for_grant(&change, 1s));
   EXPECT_EQ(try_lock(0, {{10, 19}, kShared}), EAGAIN);
 }
 

@@ -35,8 +35,7 @@ class PendingCall {
  private:
   Task<> run_call(Task<Result<T>> task, Duration delay) {
     co_await sleep_for(node_.get_loop(), delay);
-    result_.emplace(co_await task);
-    finished_.notify_all();
+    co_await store_result(std::move(task), result_, finished_);
   }
 
   Task<Result<T>> take_result() {

@@ -92,10 +92,10 @@ TEST_F(RepairTest, KeepsNodesOutUntilItEnds) {
   std::optional<Result<RepairReport>> result;
   WaitQueue finished;
   TaskScope scope(process_.get_environment().loop);
-  scope.spawn(detail::store_result(
-      repair_volume(process_.get_environment(), *device,
-                    [&](const FsckProgress& /*progress*/) { has_started = true; }),
-      result, finished));
+  scope.spawn(
+      store_result(repair_volume(process_.get_environment(), *device,
+                                 [&](const FsckProgress& /*progress*/) { has_started = true; }),
+                   result, finished));
   ASSERT_TRUE(cluster_.wait_until([&] { return has_started; }, 60s));
 
   const Result<> mount = node_.start();  // It has read the superblock before the first change.

@@ -259,8 +259,7 @@ void SampleVolume::interrupt_repair(uint64_t write_count) {
   std::optional<Result<RepairReport>> result;
   WaitQueue finished;
   TaskScope scope(process.get_environment().loop);
-  scope.spawn(
-      detail::store_result(repair_volume(process.get_environment(), *device), result, finished));
+  scope.spawn(store_result(repair_volume(process.get_environment(), *device), result, finished));
   cluster_.get_simulator().run_until(
       [&] { return result || disk.get_statistics().write_count >= last_count; }, 120s);
   scope.cancel_all();

@@ -136,7 +136,7 @@ class SessionStateTest : public testing::Test {
     std::optional<Result<>> serving_result;
     WaitQueue serving_ended;
     tasks.spawn_inline(
-        detail::store_result(session_->serve_requests(lease), serving_result, serving_ended));
+        store_result(session_->serve_requests(lease), serving_result, serving_ended));
     session_->detach_filesystem({});
     co_await session_->attach_filesystem(filesystem);
     co_await session_->stop();

@@ -270,9 +270,9 @@ class FaultScenario {
       ASSERT_OK(cluster_.change_version(0, kNew));
     }
     TestNode& requester = cluster_.get_node(1);
-    requester.tasks.spawn(detail::store_result(
-        requester.get_membership().submit_request(VersionChangeRequest{target_}), result_,
-        finished_));
+    requester.tasks.spawn(
+        store_result(requester.get_membership().submit_request(VersionChangeRequest{target_}),
+                     result_, finished_));
   }
 
   void run_checked(const std::function<bool()>& condition, Duration timeout) {

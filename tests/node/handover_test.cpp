@@ -33,9 +33,9 @@ class HandoverTest : public testing::TestWithParam<size_t> {
 
   void start_waiting_on_peer(InodeId file) {
     peer_.get_mount().spawn_file_lock_task(
-        detail::store_result(peer_.get_mount().get_file_locks().set_lock(
-                                 {file.number}, kExclusiveLock, FileLockWait::kBlocking),
-                             peer_grant_, peer_granted_));
+        store_result(peer_.get_mount().get_file_locks().set_lock({file.number}, kExclusiveLock,
+                                                                 FileLockWait::kBlocking),
+                     peer_grant_, peer_granted_));
   }
 
   // Returns an open file without a name, whose data only the cache of `node_` has.
@@ -211,7 +211,7 @@ HandoverStep run_interrupted_upgrade(size_t upgraded_index, size_t victim_index,
   std::optional<Result<>> result;
   WaitQueue finished;
   TaskScope upgrade(node.get_loop());
-  upgrade.spawn_inline(detail::store_result(node.run_upgrade(), result, finished));
+  upgrade.spawn_inline(store_result(node.run_upgrade(), result, finished));
   cluster.get_simulator().run_until([&] { return result || step_count-- == 0; }, 1s);
   const HandoverStep step = node.get_handover_step();
 

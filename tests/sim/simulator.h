@@ -55,7 +55,7 @@ class Simulator {
     std::optional<Result<T>> result;
     WaitQueue completed;
     TaskScope scope(process.get_environment().loop);
-    scope.spawn(detail::store_result(std::move(task), result, completed));
+    scope.spawn(store_result(std::move(task), result, completed));
     run_until([&] { return result.has_value(); }, timeout);
     if (!result) {
       return make_error(ETIMEDOUT, "simulated task did not finish in {} ms", timeout / 1ms);
