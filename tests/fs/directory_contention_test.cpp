@@ -64,6 +64,23 @@ class DirectoryContentionTest : public FilesystemTest {
     EXPECT_THAT(require_value(get_node(1).list_directory("/source")), testing::IsEmpty());
   }
 
+  // Pauses a reader of the shared directories, and returns how long the other nodes need to publish
+  // a file each if they start `delay` later.
+  Duration publish_after_node_loss(Duration delay) {
+    create_directories({.node_count = 8});
+    share_directory("/source");
+    share_directory("/target");
+    constexpr size_t kLostIndex = 7;
+    EXPECT_OK(get_node(kLostIndex).get_attributes(source_));
+    cluster_->advance_clock(1s);
+    get_node(kLostIndex).set_paused(true);
+    cluster_->advance_clock(delay);
+    const Duration duration = wait_for_calls(start_publishers(kLostIndex));
+    get_node(kLostIndex).set_paused(false);
+    expect_published_names();
+    return duration;
+  }
+
   InodeId source_;
   InodeId target_;
   std::vector<std::string> names_;
@@ -88,18 +105,13 @@ TEST_F(DirectoryContentionTest, QueueForABucketStartsASpreadAndYieldsToIt) {
   expect_published_names();
 }
 
+// The node is a suspect within 1 s, and is evicted after 5 s.
 TEST_F(DirectoryContentionTest, NoSpreadWaitsForTheIndexLockOfALostNode) {
-  create_directories({.node_count = 8});
-  share_directory("/source");
-  share_directory("/target");
-  constexpr size_t kLostIndex = 7;
-  ASSERT_OK(get_node(kLostIndex).get_attributes(source_));
-  cluster_->advance_clock(1s);
-  get_node(kLostIndex).set_paused(true);
-  // The node is a suspect within 1 s, and is evicted after 5 s.
-  EXPECT_LT(wait_for_calls(start_publishers(kLostIndex)) / 1ms, 2500);
-  get_node(kLostIndex).set_paused(false);
-  expect_published_names();
+  EXPECT_LT(publish_after_node_loss(/*delay=*/0s) / 1ms, 2500);
+}
+
+TEST_F(DirectoryContentionTest, NoSpreadStartsWhileANodeIsASuspect) {
+  EXPECT_LT(publish_after_node_loss(/*delay=*/1s) / 1ms, 1000);
 }
 
 TEST_F(DirectoryContentionTest, FullBucketsOfASharedDirectorySplitTogether) {
