@@ -65,8 +65,6 @@ Task<bool> SizeUpdater::try_raise_size(const Request& request, uint64_t size) {
   }
   count_probe("fuse.size_raised");
   co_await run_update(inode, request.header.unique, size);
-  // As the kernel does when a reply changes the size: it may have zeroed the end of the last page.
-  co_await pages_.invalidate_pages(inode);
   co_return true;
 }
 
@@ -90,6 +88,9 @@ Task<> SizeUpdater::run_update(KernelInodeId inode, uint64_t request_id, uint64_
       workers_.start_job([channel = channel_, inode, size] { channel.raise_size(inode, size); });
   // A job that is still running at the deadline has raised the size, and waits for a page.
   co_await job->wait_until(loop_.get_time() + kMaxCallerDelay);
+  // The kernel may have zeroed the last page beyond the old size. No reply may report the new size
+  // while that page is cached, so this is part of the update.
+  co_await pages_.invalidate_pages(inode);
 }
 
 }  // namespace rollfs
