@@ -66,10 +66,48 @@ without the lock. Only a timeout of 0 would avoid that, so it is now a documente
 |---|---|
 | `SuspendableDevice` forwards by hand | It intercepts every command. With a forwarding base, a new command would silently bypass the suspension |
 | `RejoiningNode` both rejoins and implements `NodeHandover` | The two share the incarnation and four state flags. A second class would need all of them |
-| `detail::store_result` is used outside its header | Three classes have a member of that name that would hide it. The better fix is a type for a spawned task with a result |
 | `bench/history_workloads.cpp` has six clients in 559 lines | One job, and no client is used elsewhere |
 | `fs/file_data.cpp`, `file_lock_manager.cpp`, `write_ahead_log.cpp`, `rpc/session.cpp`: 420 to 470 lines | Each is one state machine |
 | `cluster` and `monitor` link all of `node` for its control client | Downward, and there is one binary. A `control` layer would be cleaner |
 | About 140 pairs of places with six lines of the same shape | Of the 70 largest, the rest are lists of constants, struct fields, overrides of one interface and parallel test cases |
 | `note_change` and `vouched_sequence` in `wal` are everyday words | Private names in a file that was being changed |
 | A few accessors that only tests call, such as `DiskTarget::overwrite_image()` | The simulated disk is built from the stand-in's target |
+
+## Release 1.1.1
+
+A second independent reading, of the changes since 1.1.0.
+
+### Bugs
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| After `fstat`, `sendfile` read zeros from a file that another node extends. One GETATTR had raised the kernel's size and was still invalidating the last page when a second was answered | Beside threads that stat, seek and store: 26, 18 and 36 of about 13,000 calls, against 0 of 37,127 after; alternating runs. 1.1.0 fails that loop too | The invalidation is part of the update for which replies wait |
+| A read into a mapping took the device from the caller's descriptor. After a `dup2`, inode numbers of another filesystem selected the file that the daemon writes | `ReadHasNoDestinationOnAnotherFilesystem` | The device must be the mount's |
+| With more open files than fit `cache_size`, a file was queued for eviction between its LOOKUP and its OPEN, and `/proc` showed its path as deleted | 4,000 opens at 1 MiB, three runs: 19, 20, 20; after 0, 1, 0; 1.1.0 none | The queue skips open files. An OPEN that arrives after its batch has started remains exposed |
+| A damaged bucket failed the create that split a healthy neighbor | `DamageTest.NeighborOfAFullBucket` | Optional splits ignore damage |
+
+Reading found no fault in the order of the spreader's writes, withdrawn requests, `try_downconvert`, the
+mirror's bounds or the successor's earlier release of locks. Three chaos runs of 240 s on 6 nodes passed,
+with a cache of 1 or 2 MiB and upgrade cycles against 1.1.1, 1.1.0 and 1.0.1. Nothing ran on Linux 6.1 or
+without privileges.
+
+### Changed tests and checkers
+
+| Change | Verdict |
+|---|---|
+| `NoSpreadWaitsForTheIndexLockOfALostNode` starts 1 s earlier, with a limit of 2.5 s instead of 1 s | It lost a case. Both now run |
+| The size workload overlaps `stat` with `truncate`, except beside older releases | Stricter, and as before for those |
+| `DetectsEarlierSize` names two rules instead of any | Stricter |
+| The remount run attributes failed calls to outages | Stricter: it had ignored them. It accepts a single failed `open` for 100 s after that node's remount |
+| The remount run stops the old release with SIGTERM; the upgrade run waits 5 s, not 10 s, after a version change | Less exposure. The first avoids a bug of released binaries, and the downgrade still forces the unmount |
+| `NodeLossTest` and the cluster simulation use the new default mirror | Same limits. The old scope keeps its own tests and part of the seeds |
+| `LockRandomTest` adds `try_downconvert` and bounds | Stricter |
+| `ReplacesSupervisorWhichKeepsItsDuties` waits for the exit; `ForcedUnmountLeavesNoStaleAttributes` aborts the connection itself; history clients exit together | Same assertions |
+| `BoundsARangeOfTransientLocks` expects one update instead of three | Stricter |
+| The error rule of the chaos verdict moved to `call-errors.jq` | Unchanged |
+
+### Structure
+
+No include crosses the layers upward, and the new code repeats no logic. `store_result` is public, and the tests'
+copies of it and of `change_version` are gone. `fuse/session.cpp` has grown to about 650 lines: the steps between a
+result and its reply are the next part to extract.
