@@ -32,6 +32,20 @@ void MappedReadWriter::record_reply(const Request& request) {
   }
 }
 
+void MappedReadWriter::export_files(InodeBitmap& inodes_with_pages) const {
+  for (const auto& [number, inode] : mapped_files_) {
+    inodes_with_pages.insert(inode);
+  }
+}
+
+void MappedReadWriter::import_files(const InodeBitmap& inodes_with_pages) {
+  for (const KernelInodeId inode : inodes_with_pages.list_inodes()) {
+    if (inode < table_.get_id_limit()) {
+      record_write_back(inode);
+    }
+  }
+}
+
 bool MappedReadWriter::may_lose_data(const Request& request) const {
   return !mapped_files_.empty() && request.header.opcode == FUSE_READ && !request.is_page_read() &&
          !safe_threads_.contains(request.header.pid);

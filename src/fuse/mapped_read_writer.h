@@ -33,6 +33,11 @@ class MappedReadWriter {
   // Call when `request` is answered.
   void record_reply(const Request& request);
 
+  // Handover format 1 has no field for the files that had a write-back, so they are passed in
+  // `inodes_with_pages`. That includes those whose pages were dropped under a waiting READ.
+  void export_files(InodeBitmap& inodes_with_pages) const;
+  void import_files(const InodeBitmap& inodes_with_pages);
+
   // True if write_data() must precede the reply to `request`.
   [[nodiscard]] bool may_lose_data(const Request& request) const;
   Task<Result<>> write_data(Filesystem& filesystem, const PendingRequest& request,

@@ -101,6 +101,7 @@ class KernelSession final : public FuseSession {
     }
     mode_ = Mode::kSuspended;
     pages_.set_suspended(true);
+    mapped_reads_.export_files(shared_state_.inodes_with_pages);
     file_locks_.suspend();
     co_return {};
   }
@@ -147,11 +148,7 @@ class KernelSession final : public FuseSession {
     twins_.restore_state(reader);
     page_writer_.restore_state(reader);
     pages_.restore_state(reader);
-    for (const KernelInodeId inode : shared_state_.inodes_with_pages.list_inodes()) {
-      if (inode < table_.get_id_limit()) {
-        mapped_reads_.record_write_back(inode);  // The saved state does not say which had one.
-      }
-    }
+    mapped_reads_.import_files(shared_state_.inodes_with_pages);
     names_.restore_state(reader);
     TRY(file_locks_.restore_state(reader));
     return reader.get_status();

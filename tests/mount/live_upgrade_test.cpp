@@ -181,6 +181,37 @@ TEST_F(LiveUpgradeTest, KeepsMappingsAndTheirUnwrittenStores) {
   ASSERT_SYSCALL(::munmap(text, 6));
 }
 
+// The writes of node 1 drop the pages of the buffer while a READ waits for the new daemon.
+TEST_F(LiveUpgradeTest, KeepsDataOfReadsIntoAMapping) {
+  if (!can_map_shared()) {
+    GTEST_SKIP() << "MAP_SHARED requires Linux 6.6";
+  }
+  constexpr size_t kUpgradeCount = 30;
+  ASSERT_TRUE(start_cluster(2));
+  const std::string digits = "0123456789";
+  write_file(get_path(0, "source"), digits);
+  write_file(get_path(0, "target"), "..");
+  const std::jthread reader([&](const std::stop_token& stop_token) {
+    const FileDescriptor source = open_file(get_path(0, "source"), O_RDONLY);
+    const SharedMapping mapping(open_file(get_path(0, "target"), O_RDWR), 1);
+    for (size_t offset = 0; !stop_token.stop_requested(); offset = (offset + 1) % digits.size()) {
+      ASSERT_EQ(::pread(source.get(), mapping.get_address(), 1, static_cast<off_t>(offset)), 1);
+      ASSERT_EQ(mapping.load_text(0, 1), digits.substr(offset, 1));
+    }
+  });
+  const auto repeat_write = [](const std::stop_token& stop_token, const Path& path, size_t size) {
+    const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT);
+    while (!stop_token.stop_requested()) {
+      write_at(file, 1, std::string(size, 'w'));
+    }
+  };
+  const std::jthread remote_writer(repeat_write, get_path(1, "target"), 1);
+  const std::jthread local_writer(repeat_write, get_path(0, "large"), kMiB);  // Extends the drain.
+  for (size_t index = 0; index < kUpgradeCount; ++index) {
+    ASSERT_TRUE(upgrade_node(0));
+  }
+}
+
 TEST_F(LiveUpgradeTest, KeepsFileLocksAndBlockedLockCalls) {
   ASSERT_TRUE(start_cluster(2));
   write_file(get_path(0, "file"), "");
