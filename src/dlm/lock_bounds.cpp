@@ -5,7 +5,7 @@
 namespace rollfs {
 namespace {
 
-LockRange get_aligned_range(LockName name) {
+LockNameRange get_aligned_range(LockName name) {
   return {{name.type, name.number - (name.number % LockBounds::kRangeSize)},
           LockBounds::kRangeSize};
 }
@@ -21,7 +21,7 @@ LockBounds::LockBounds(const LockManagerOptions& options)
 
 LockMode LockBounds::get_mode(LockName name) const {
   LockMode mode = LockMode::kNull;
-  for (const LockRange range : {get_aligned_range(name), LockRange{name, 1}}) {
+  for (const LockNameRange range : {get_aligned_range(name), LockNameRange{name, 1}}) {
     if (const auto entry = bounds_.find(range); entry != bounds_.end()) {
       mode = join_modes(mode, entry->second.mode);
     }
@@ -31,14 +31,14 @@ LockMode LockBounds::get_mode(LockName name) const {
 
 LockBounds::Coverage LockBounds::cover_request(LockName name, LockMode mode, uint64_t next_sequence,
                                                TimePoint now) {
-  for (const LockRange range : {get_aligned_range(name), LockRange{name, 1}}) {
+  for (const LockNameRange range : {get_aligned_range(name), LockNameRange{name, 1}}) {
     if (const auto entry = bounds_.find(range);
         entry != bounds_.end() && is_covering(entry->second.mode, mode)) {
       entry->second.requested_mode = join_modes(entry->second.requested_mode, mode);
       return {.sequence = entry->second.sequence};
     }
   }
-  const LockRange range = record_miss(name, mode, now);
+  const LockNameRange range = record_miss(name, mode, now);
   Bound& bound = open_bound(range, now);
   lock_count_ += bound.mode == LockMode::kNull ? range.size : 0;
   bound.sequence = next_sequence;
@@ -47,7 +47,7 @@ LockBounds::Coverage LockBounds::cover_request(LockName name, LockMode mode, uin
   return {next_sequence, range};
 }
 
-LockRange LockBounds::record_miss(LockName name, LockMode mode, TimePoint now) {
+LockNameRange LockBounds::record_miss(LockName name, LockMode mode, TimePoint now) {
   if (transient_types_[name.type]) {
     return get_aligned_range(name);
   }
@@ -61,7 +61,7 @@ LockRange LockBounds::record_miss(LockName name, LockMode mode, TimePoint now) {
   return {name, 1};
 }
 
-LockBounds::Bound& LockBounds::open_bound(LockRange range, TimePoint now) {
+LockBounds::Bound& LockBounds::open_bound(LockNameRange range, TimePoint now) {
   const auto [entry, is_new] = bounds_.try_emplace(range);
   if (is_new) {
     periods_.push_back({range, now + period_});
@@ -77,7 +77,7 @@ std::optional<TimePoint> LockBounds::get_period_end() const {
 }
 
 LockBounds::Expiry LockBounds::end_period(TimePoint now) {
-  const LockRange range = periods_.front().range;
+  const LockNameRange range = periods_.front().range;
   periods_.pop_front();
   const auto entry = bounds_.find(range);
   const LockMode mode = std::exchange(entry->second.requested_mode, LockMode::kNull);
@@ -88,11 +88,11 @@ LockBounds::Expiry LockBounds::end_period(TimePoint now) {
   } else {
     periods_.push_back({range, now + period_});
   }
-  return {mode != previous_mode ? range : LockRange{}, previous_mode};
+  return {mode != previous_mode ? range : LockNameRange{}, previous_mode};
 }
 
-std::vector<LockRange> LockBounds::list_ranges() const {
-  std::vector<LockRange> ranges;
+std::vector<LockNameRange> LockBounds::list_ranges() const {
+  std::vector<LockNameRange> ranges;
   for (const auto& [range, bound] : bounds_) {
     if (bound.mode != LockMode::kNull) {
       ranges.push_back(range);

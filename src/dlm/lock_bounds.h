@@ -11,7 +11,7 @@
 namespace rollfs {
 
 // Locks of one type with consecutive numbers.
-struct LockRange {
+struct LockNameRange {
   LockName first;
   uint64_t size = 0;
 
@@ -21,7 +21,7 @@ struct LockRange {
     }
   }
 
-  bool operator==(const LockRange&) const = default;
+  bool operator==(const LockNameRange&) const = default;
 };
 
 // A bound outlasts the release of its lock, so the backups need no update for the next acquisition.
@@ -34,12 +34,12 @@ class LockBounds {
   static constexpr uint8_t kMissesPerRange = 3;
 
   struct Coverage {
-    uint64_t sequence = 0;   // The replicas cover the request from this mirror update on.
-    LockRange raised_range;  // Empty if a bound covered the request already.
+    uint64_t sequence = 0;       // The replicas cover the request from this mirror update on.
+    LockNameRange raised_range;  // Empty if a bound covered the request already.
   };
 
   struct Expiry {
-    LockRange lowered_range;  // Empty if the bound is unchanged.
+    LockNameRange lowered_range;  // Empty if the bound is unchanged.
     LockMode previous_mode = LockMode::kNull;
   };
 
@@ -57,9 +57,11 @@ class LockBounds {
   Expiry end_period(TimePoint now);
 
   // Returns the range of each bound. Two can overlap.
-  [[nodiscard]] std::vector<LockRange> list_ranges() const;
+  [[nodiscard]] std::vector<LockNameRange> list_ranges() const;
   // Replaces Coverage::sequence for one of those ranges.
-  void set_sequence(LockRange range, uint64_t sequence) { bounds_.at(range).sequence = sequence; }
+  void set_sequence(LockNameRange range, uint64_t sequence) {
+    bounds_.at(range).sequence = sequence;
+  }
 
  private:
   struct Bound {
@@ -70,23 +72,25 @@ class LockBounds {
   };
 
   struct Period {
-    LockRange range;
+    LockNameRange range;
     TimePoint end_time;
   };
 
   struct RangeHash {
-    size_t operator()(LockRange range) const { return hash_lock_name(range.first) + range.size; }
+    size_t operator()(LockNameRange range) const {
+      return hash_lock_name(range.first) + range.size;
+    }
   };
 
-  Bound& open_bound(LockRange range, TimePoint now);
+  Bound& open_bound(LockNameRange range, TimePoint now);
   // Returns the range whose bound must rise for a request that no bound covers.
-  LockRange record_miss(LockName name, LockMode mode, TimePoint now);
+  LockNameRange record_miss(LockName name, LockMode mode, TimePoint now);
 
   std::bitset<256> transient_types_;
   Duration period_;
   size_t max_lock_count_;
   size_t lock_count_ = 0;  // The total size of the ranges whose mode is not kNull.
-  boost::unordered_flat_map<LockRange, Bound, RangeHash> bounds_;
+  boost::unordered_flat_map<LockNameRange, Bound, RangeHash> bounds_;
   boost::container::deque<Period> periods_;  // One per entry of `bounds_`, oldest first.
 };
 

@@ -181,7 +181,7 @@ void LockMirror::update_bounded_shards() {
   if (changed_shards.none()) {
     return;
   }
-  for (const LockRange range : bounds_.list_ranges()) {
+  for (const LockNameRange range : bounds_.list_ranges()) {
     range.visit_names([&](LockName name) {
       if (changed_shards[get_shard_index(name)]) {
         bounds_.set_sequence(range, record_raise(name));
@@ -247,7 +247,7 @@ void LockMirror::add_shards(MirrorUpdate& update, const ShardSet& shards) const 
   for (const auto& [name, lock] : delayed_locks_) {
     add_lock(name);
   }
-  for (const LockRange range : bounds_.list_ranges()) {
+  for (const LockNameRange range : bounds_.list_ranges()) {
     range.visit_names(add_lock);
   }
 }
@@ -352,7 +352,7 @@ Task<> LockMirror::expire_bounds() {
 void LockMirror::save_state(SnapshotWriter& writer) const {
   std::vector<LockName> changed_names = raised_names_;
   changed_names.insert(changed_names.end(), lowered_names_.begin(), lowered_names_.end());
-  for (const LockRange range : bounds_.list_ranges()) {
+  for (const LockNameRange range : bounds_.list_ranges()) {
     range.visit_names([&](LockName name) { changed_names.push_back(name); });
   }
   writer.write(backups_, sent_sequence_, removal_sequence_, changed_names,

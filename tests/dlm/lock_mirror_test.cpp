@@ -261,7 +261,7 @@ class RecentLockMirrorTest : public LockMirrorTest {
     run_until_idle();
   }
   void acquire_adjacent_locks(LockMode mode, LockName first) {
-    LockRange{first, LockBounds::kMissesPerRange}.visit_names(
+    LockNameRange{first, LockBounds::kMissesPerRange}.visit_names(
         [&](LockName name) { acquire_and_release(mode, name); });
   }
   void expire_bounds() { get_cluster().get_simulator().run_for(62s); }
