@@ -18,7 +18,7 @@ cp /exchange/rollfs /usr/local/bin/rollfs
 if [[ -e $ROLLFS_DISK_KEY_FILE ]]; then
   case $1 in
     format) rollfs mkfs "$disk_url" ;;
-    mount) rollfs mount "$disk_url" "$MOUNT_POINT" ;;
+    mount) rollfs mount "$disk_url" "$MOUNT_POINT" -o "$MOUNT_OPTIONS" ;;
   esac
 elif [[ $1 == mount ]]; then
   mount_floor

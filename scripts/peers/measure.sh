@@ -1,9 +1,10 @@
 #!/bin/bash
-# Runs the load generator of the peer harness on one filesystem, and prints the result lines of the
-# harness. Requires root and vde_plug. See docs/peers.md.
+# Starts one filesystem, and runs the workload that each line of standard input names. Prints its
+# results and then "finished", so that several instances can take turns. Requires root and vde_plug.
+# See docs/peers.md.
 set -euo pipefail
 
-filesystems='ocfs2|gfs2|rollfs|floor|moosefs|glusterfs|rollfs-native'
+filesystems='ocfs2|gfs2|ext4|rollfs|floor|moosefs|glusterfs|rollfs-native'
 if (($# != 5)) || [[ ! $4 =~ ^($filesystems)$ ]]; then
   echo "usage: $0 ROLLFS_BINARY HARNESS_DIRECTORY WORK_DIRECTORY $filesystems NODE_COUNT" >&2
   exit 2
@@ -14,11 +15,12 @@ if (($$ != 1)); then
 fi
 rollfs=$(realpath "$1") harness=$(realpath "$2") work_directory=$(realpath "$3")
 filesystem=$4 node_count=$5
-export CLUSTER_NAME=$filesystem-$node_count LABEL=$filesystem
-export WORKLOADS=${WORKLOADS:-scratch-shared scratch-private publish hot-read ping-pong}
+script_directory=$(dirname "$(realpath "$0")")
+export CLUSTER_NAME=$filesystem${MOUNT_OPTIONS:+-$MOUNT_OPTIONS}
+export -n PYTHON # GlusterFS would run its own scripts with it.
 state_directory=$work_directory/clusters/$CLUSTER_NAME
 rm -rf "$state_directory"
-trap 'rm -rf "$state_directory/image"' EXIT
+trap 'rm -rf "$state_directory"/{image,disk.img}' EXIT
 ip link set lo up
 # The switch of the guests uses datagram sockets. The default of 10 drops part of each 64 KiB burst.
 sysctl --quiet net.unix.max_dgram_qlen=512
@@ -37,38 +39,63 @@ prepare_guests() {
     --key-file "$state_directory/exchange/disk.key"
 }
 
-measure_guests() {
-  prepare_guests >&2 &
-  "$harness/measure.sh" "$work_directory" throughput none "$node_count" \
-    "$(dirname "$(realpath "$0")")/guest-setup.sh"
+# Usage: run_harness SUBCOMMAND [ARGUMENT...]
+run_harness() {
+  local driver=guests.sh
+  [[ ! $filesystem =~ moosefs|glusterfs ]] || driver=native.sh
+  "$harness/$driver" "$work_directory" "$@"
 }
 
-# Usage: run_fsload WORKLOAD [SECONDS]. Runs one process per mount.
-run_fsload() {
-  seq 0 $((node_count - 1)) |
-    NODE_COUNT=$node_count COORDINATOR_ADDRESS=127.0.0.1 xargs -P 0 -I INDEX_VALUE \
-      env NODE_INDEX=INDEX_VALUE MOUNT_POINT="$state_directory/mnt/INDEX_VALUE" \
-      timeout 300 "$work_directory/assets/fsload" "$@" |
-    sed -n -e "s/^result /filesystem=$LABEL experiment=throughput /p" -e '/failed/p'
+start_cluster() {
+  case $filesystem in
+    rollfs-native)
+      "$rollfs" cluster up "$state_directory" --nodes "$node_count" --disk-latency 0s \
+        --network-rtt 0s ${MOUNT_OPTIONS:+-o "$MOUNT_OPTIONS"}
+      ;;
+    rollfs | floor)
+      prepare_guests &
+      run_harness start none "$node_count" "$script_directory/guest-setup.sh"
+      ;;
+    *) run_harness start "$filesystem" "$node_count" ;;
+  esac
 }
 
-measure_native() {
-  local workload
-  "$rollfs" cluster up "$state_directory" --nodes "$node_count" --disk-latency 0s \
-    --network-rtt 0s >&2
-  for workload in $WORKLOADS; do
-    [[ $workload != hot-read ]] || run_fsload populate
-    for _ in $(seq "${RUN_COUNT:-3}"); do
-      run_fsload "$workload" "${DURATION_SECONDS:-5}"
-    done
-  done
-  "$rollfs" cluster down "$state_directory" >&2
-  "$rollfs" cluster fsck "$state_directory" >&2
+stop_cluster() {
+  if [[ $filesystem == rollfs-native ]]; then
+    "$rollfs" cluster down "$state_directory"
+    "$rollfs" cluster fsck "$state_directory"
+  else
+    run_harness stop
+  fi
 }
 
-case $filesystem in
-  rollfs-native) measure_native ;;
-  rollfs) measure_guests ;;
-  floor) WORKLOADS="scratch-private hot-read" measure_guests ;; # The guests share no files.
-  *) "$harness/measure.sh" "$work_directory" throughput "$filesystem" "$node_count" ;;
-esac
+# Usage: run_on_all_nodes SHELL_COMMAND
+run_on_all_nodes() {
+  if [[ $filesystem == rollfs-native ]]; then
+    seq 0 $((node_count - 1)) |
+      NODE_COUNT=$node_count COORDINATOR_ADDRESS=127.0.0.1 PATH=$work_directory/assets:$PATH \
+        xargs -P 0 -I INDEX_VALUE env NODE_INDEX=INDEX_VALUE \
+        MOUNT_POINT="$state_directory/mnt/INDEX_VALUE" timeout 300 bash -c "$1"
+  else
+    run_harness run "$1" | sed -E 's/^node[0-9]+: //'
+  fi
+}
+
+# Runs on node 0. A guest sees no other mount, so only the native imports run on a second node.
+run_applications() {
+  local second_mount=
+  [[ ! $filesystem =~ moosefs|glusterfs|native ]] || second_mount="\${MOUNT_POINT%0}1"
+  run_on_all_nodes "((NODE_INDEX != 0)) || SOURCE_TREE=${SOURCE_TREE:-} PYTHON=${PYTHON:-} \
+    $script_directory/../measure-applications.sh \$MOUNT_POINT $second_mount"
+}
+
+start_cluster >&2 </dev/null
+while read -r workload; do
+  if [[ $workload == applications ]]; then
+    run_applications
+  else
+    run_on_all_nodes "fsload $workload ${DURATION_SECONDS:-5}"
+  fi </dev/null || echo "failed workload=$workload"
+  echo finished
+done
+stop_cluster >&2
