@@ -47,6 +47,21 @@ In the last row the scratch p99 was 57, 15.5 and 15.7 ms with `mastered`, and 45
   a successor of any release corrects the replicas. Saving and restoring three replicas of 250,000 locks
   took 25-31 ms as structs and 16-28 ms as packed entries of 10 bytes, on a loaded machine.
 
+## Removing a tree
+
+Bounds per lock in write modes halved the rate of `rm -rf`, which converts two locks per file to EX. A range
+that a node has read now rises to a write mode at its eighth miss. A range without a read bound does not, so
+the pools of nodes that create files still block no neighbor. The cost: after several losses, a first read
+waits for the replay if a lost node was changing many existing files beside that one.
+
+32 nodes each removed 1,500 empty files after a remount, in three alternating runs:
+
+| Mirror | Files/s | Messages per file |
+|---|---|---|
+| `mastered` | 10,838; 8,393; 11,652 | 9.8 |
+| `recent`, write bounds per lock | 5,024; 5,543; 5,713 | 21.0 |
+| `recent`, with write ranges | 7,388; 10,322; 10,327 | 10.6 |
+
 ## Stalls
 
 The longest stall of the `private` class in `scripts/measure-node-loss.sh`, in ms, with 64 nodes:

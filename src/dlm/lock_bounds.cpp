@@ -57,6 +57,10 @@ LockNameRange LockBounds::record_miss(LockName name, LockMode mode, TimePoint no
       return get_aligned_range(name);
     }
     ++bound.miss_count;
+  } else if (const auto entry = bounds_.find(get_aligned_range(name));
+             entry != bounds_.end() && entry->second.mode != LockMode::kNull &&
+             ++entry->second.write_miss_count >= kWriteMissesPerRange) {
+    return entry->first;
   }
   return {name, 1};
 }
@@ -86,6 +90,7 @@ LockBounds::Expiry LockBounds::end_period(TimePoint now) {
     bounds_.erase(entry);
     lock_count_ -= previous_mode != LockMode::kNull ? range.size : 0;
   } else {
+    entry->second.write_miss_count = 0;
     periods_.push_back({range, now + period_});
   }
   return {mode != previous_mode ? range : LockNameRange{}, previous_mode};

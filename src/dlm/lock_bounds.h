@@ -26,12 +26,15 @@ struct LockNameRange {
 
 // A bound outlasts the release of its lock, so the backups need no update for the next acquisition.
 // It applies to one lock or to an aligned range. A transient type always gets a range. Other types
-// get one only in read modes, so that no bound excludes the readers of other locks.
+// get one in a write mode, which excludes the readers of other locks, only if this node first reads
+// and then changes many locks of the range, as `rm -r` does.
 class LockBounds {
  public:
   static constexpr uint64_t kRangeSize = 128;
   // The last of this many uncovered read requests in a range raises the bound of the range.
   static constexpr uint8_t kMissesPerRange = 3;
+  // The same for write requests in a range that has a bound in a read mode.
+  static constexpr uint8_t kWriteMissesPerRange = 8;
 
   struct Coverage {
     uint64_t sequence = 0;       // The replicas cover the request from this mirror update on.
@@ -69,6 +72,7 @@ class LockBounds {
     LockMode mode = LockMode::kNull;            // kNull while a range only counts its misses.
     LockMode requested_mode = LockMode::kNull;  // The join of the requests in the current period.
     uint8_t miss_count = 0;
+    uint8_t write_miss_count = 0;  // In the current period.
   };
 
   struct Period {

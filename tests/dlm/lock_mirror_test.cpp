@@ -310,7 +310,7 @@ TEST_F(RecentLockMirrorTest, BoundsARangeOfTransientLocks) {
   EXPECT_TRUE(acquire_lock(1, kPr, kFair, {kTransientType, 256}).is_granted());
 }
 
-TEST_F(RecentLockMirrorTest, BoundsARangeOfOtherLocksOnlyInReadModes) {
+TEST_F(RecentLockMirrorTest, FewWritesLeaveARangeInItsReadMode) {
   acquire_adjacent_locks(kPr, {kLock.type, 10});
   acquire_adjacent_locks(kEx, {kLock.type, 20});
   take_messages();
@@ -319,6 +319,21 @@ TEST_F(RecentLockMirrorTest, BoundsARangeOfOtherLocksOnlyInReadModes) {
   kill_master_and_client();
   EXPECT_TRUE(acquire_lock(1, kEx).is_pending());
   EXPECT_TRUE(acquire_lock(1, kPr, kFair, kOtherLock).is_granted());
+}
+
+TEST_F(RecentLockMirrorTest, ManyWritesRaiseOnlyARangeThatHasAReadBound) {
+  acquire_adjacent_locks(kPr, {kLock.type, 10});
+  for (const uint64_t first_number : {20, 148}) {
+    LockNameRange{{kLock.type, first_number}, LockBounds::kWriteMissesPerRange}.visit_names(
+        [&](LockName name) { get_manager(3).prefetch(name, kEx); });
+    run_until_idle();
+  }
+  take_messages();
+  cache_lock(3, kEx);
+  EXPECT_EQ(count_messages<MirrorUpdate>(), 0);
+  kill_master_and_client();
+  EXPECT_TRUE(acquire_lock(1, kPr).is_pending());
+  EXPECT_TRUE(acquire_lock(1, kPr, kFair, {kLock.type, 128}).is_granted());
 }
 
 TEST_F(RecentLockMirrorTest, DropsAConversionThatTheProxyReportMissed) {
