@@ -2,7 +2,8 @@
 
 An audit from outside, by POSIX calls and `rollfs status`, while nodes failed and were upgraded. It
 follows [the audit of 0.1.0](fault-audit.md). The kernel was Linux 7.3, the disk was the stand-in, and
-the old binary was release 1.0.1. Each figure is from one run.
+the old binary was release 1.0.1. Each figure is from one run. Findings 5 to 8 and
+[the last run](#the-last-run) are from the repetition for release 1.1.1.
 
 ## The promises
 
@@ -77,7 +78,7 @@ the caller got the new time with the old size. So the kernel substitutes its cac
 the size itself. Concurrent writes, appends and `chmod` gave no stale size in 4,872 calls. Delaying the
 reply until the truncate has been answered would not close the window: `stat` by name, whose lookup
 mostly ends after the truncate, was still stale in 97 of 2,000 calls. **The `size` workload then avoided this
-overlap,** so the clean runs below say nothing about it.
+overlap,** so the clean runs of 1.1.0 say nothing about it.
 
 **3. A failed node can wait longer than 30 s (within the limits of P5; documented).** Faults of 12 s were
 repeated for 75 s on 5 nodes. No healthy node saw an error.
@@ -100,16 +101,81 @@ lease, but it would have hidden a late local write of a fenced node, also under 
 filesystem now reports whether it began to forward the write, and only those get the 3 s. 400 seeds,
 half of them with upgrades, pass under the narrower rule.
 
+The last run of 1.1.0, on d926a53, found no violation in 1,231,328 calls on one machine, 1,039,260 events
+on 8 machines and 23 directed checks.
+
+**5. A live upgrade lost the data of a `read` into a shared mapping (fixed in 12fc1c2).** It happened once
+in 10,166 reads, without a fault. The new daemon searched for [such buffers](shared-mappings.md#reads-into-a-mapping)
+only in files that still had cached pages, but an invalidation during the drain had dropped them. The old
+daemon now marks every file that had a write-back. Marking every `O_RDWR` file was rejected without
+building it: each thread's first read after an upgrade would search `/proc`. Under continuous upgrades,
+three alternating runs of 20 s lost 58, 97 and 75 of 6,875 reads before, and 0 of 10,555 after.
+`LiveUpgradeTest.KeepsDataOfReadsIntoAMapping` failed 6 of 6 times without the fix.
+
+**6. The old daemon can abort after the commit of an upgrade (open).** It closes its descriptors before
+`_exit`. A worker thread that finishes in between fails the check of `eventfd_write` in `Reactor::post`;
+this cause is from reading the code. It happened once in the 778 upgrades of the tables below. The new
+daemon served normally and no client saw an error, but the logged error would fail a chaos run.
+
+**7. A node on 1.0.1 returned a stale size (P2; a [known defect](../docs/upgrades.md) of that release).** The
+chaos run with seed 202 failed on 12fc1c2 with one `stale_read`. The reader had been downgraded to 1.0.1
+2 s earlier, and had begun to leave after a forced unmount 57 ms earlier. The same seed passed in the last
+run, but nothing had fixed it: any mixed run with the `stop` fault can fail this way.
+
+**8. Two runbook steps failed (documented).** A mount right after `umount --force` finds its `listen=` port
+in use, because the daemon now waits for the kernel's attributes to expire. It succeeded 2 s later. A
+mount with an explicit `mirror=recent` cannot be downgraded live.
+
 ## The last run
 
-It ran on commit d926a53, whose last change of `src/` is 111c12c, and found **no violation**.
+It ran on the release build of 86dc624 and found **no violation of a promise**, with finding 6 as the only
+logged error. `fsck` was clean after each chaos run and each of the six directed runs with faults. Up to
+four clusters shared one machine with 8 cores. *Longest call* excludes the failed nodes.
 
-| Setup | Work | Faults and upgrades | Longest call |
-|---|---|---|---|
-| One machine, 300 s, seed 7 | 1,231,328 history calls; 93,287 scratch files and 2,973 frames; 1,297 statuses; `fsck` clean | 36 faults in 30 rounds, 8 outages, 112 live upgrades, 8 protocol changes | 24.2 s; 19.0 s on nodes without an outage |
-| 8 machines, 280 s | 1,039,260 events, with 232 name changes and 165,789 reads of names; 3,930 statuses of 76 views | As above: 14 faults, 10 rejoins, 24 live upgrades, 2 protocol changes | 25.0 s |
-| Directed | 23 checks; `fsck` clean | 84 changes of hot directories; orphans were freed and locks granted 0.2 to 5.9 s after the close or the failure | Slowest change 5.5 s |
+Each chaos run had `NODES=8 DURATION_S=180 SCALE=0.02 RATE=300 HISTORY_INTERVAL=20ms` and all faults.
 
-The run on 8 machines had no `fsck`, and did not judge which nodes' calls may fail. Three earlier runs
-with the final `size` workload were clean too. The repeated faults of finding 3 ran before the last
-commits, and were not repeated.
+| `OLD_EXECUTABLE` | Seed | History calls | Fault rounds | Live upgrades | Protocol changes | Longest call |
+|---|---|---|---|---|---|---|
+| 1.1.0 | 201 | 494,818 | 22 | 68 | 5 | 20.3 s |
+| 1.0.1 | 202 | 628,525 | 16 | 89 | 6 | 19.2 s |
+| 1.1.1, with `cache_size=2M` | 203 | 602,907 | 19 | 47 | 3 | 18.9 s |
+| 1.1.1 | 204 | 479,312 | 16 | 42 | 3 | 19.8 s |
+| None | 205 | 624,744 | 17 | 0 | 0 | 18.9 s |
+
+The directed clients were written from the documents alone, and are not in the repository. They ran
+together and recorded each call. Any error on a healthy node counted as a violation.
+
+| Change in 1.1.1 | Check |
+|---|---|
+| Sizes | `stat`, `fstat` and `SEEK_END` return at least the last acknowledged size, also during a local `fallocate` and after a forced unmount |
+| Permissions | `access` follows a remote `chmod` while the node writes the file |
+| Reads into mappings | The buffer has the data while other nodes change the file, and `msync` publishes it |
+| Lock mirror | Increments under `flock` and `fcntl` locks are unique while several nodes fail at once |
+| Predicted lock moves | Turns on one file, and new files that a second node opens, return the last write, also when the pattern changes |
+| New shared directories | All nodes start to write one at most 0.2 s before each fault. Every returned `rename` and synchronized `unlink` lasts, and one `link` wins each name |
+| Cache budget | 4,896 small files are never stale or torn, and open orphans keep their data |
+
+| Nodes | Faults | Calls | Fault rounds | Live upgrades | Longest call |
+|---|---|---|---|---|---|
+| 12, `cache_size=2M` | 2 to 4 at once are killed, paused, isolated, unmounted by force or without their disk | 578,925 | 9 | 32 | 19.0 s |
+| 12, some on 1.1.0 | The same without disk faults, and without the first three checks | 555,588 | 11 | 35 | 8.5 s |
+| 32 | 2 to 8 at once, without isolation | 1,075,603 | 8 | 14 | 14.8 s |
+| 12 | Forced unmounts; all nodes upgrade at once | 424,949 | 2 | 74 | 1.3 s |
+| 9 | The coordinator and 2 or 3 others fail for 40 s | 823,524 | 6 | 16 | 22.8 s |
+| 9 | Nodes fail during or just after their upgrade, which ended 7 more upgrades | 584,174 | 13 | 29 | 3.6 s |
+| 2 | None; the loop of finding 5 | 3,597 | 0 | 332 | |
+
+Two earlier runs with 9 nodes reported 30 `ENOENT` errors. The client had computed indexes beyond the
+files that it had created, and was corrected.
+
+**The package** was installed outside the checkout, and the README, `operations.md` and `upgrades.md` were
+followed with the stand-in. `bench farm --scale 0.05 --rate 500` ran for 60 s on 4 mounts through 8 live
+upgrades among the three releases, a finalize, a growth and a rollback. No call failed, and the p99 was 6.8 ms.
+
+**Not checked for 1.1.1:** everything listed as not checked above; several machines; more than 32 nodes;
+the full main job; the loss of all nodes; `-o writeback`; extended attributes; `sendfile`; mirror settings other
+than the default under faults; growth during a failure; the errors of finding 1; the time to free one
+orphan; the pause targets; the daemon's memory against `cache_size`; the remaining
+[outdated attributes](../docs/mount.md#outdated-attributes); `make` from a fresh clone; and the `systemctl` and
+`journalctl` steps, since the machine did not run systemd. Of the directed checks, only that of the mappings
+has been seen to detect a defect of the daemon.
