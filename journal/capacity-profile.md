@@ -27,6 +27,8 @@ and the first one is the warm-up.
 The first search of the floor understates it: 40,000/s failed soon after the setup and bounded the search, although
 38,750/s then had a p99 of 3.4 ms. The steal was up to 8% for `442b73d`, and at most 2% in the other searches.
 
+With [final trials of 5 minutes](#final-trials-of-5-minutes), `12fc1c2` reaches a median of 11,563/s.
+
 ## Method
 
 Unless stated otherwise, figures are from 64 nodes on a 32-core virtual machine (AMD EPYC family 26, Linux 7.3),
@@ -146,3 +148,102 @@ Rejected without a trial:
 - **Sending a bucket release with the next message to its master.** A link carries 20 messages/s, so the next node would
   often need a callback.
 - **Omitting the read of a shared directory's times.** The daemon cannot tell a path walk from a `stat`.
+
+## Final trials of 5 minutes
+
+[Benchmarks](../docs/benchmarks.md#method) has the method, the machine and the steal of six alternating searches.
+The final trial took 300 s for `12fc1c2`, and only 30 s for the baseline, which favours the baseline.
+
+- These runs do not establish a gain over [`47019f4`](scratch-capacity.md#on-64-nodes), which reached 7,750 to 12,000/s
+  in a separate series, with no warm-up and no priority for the stand-in's session.
+- The baseline's median was 6,750/s then, and is 5,313/s here. In runs 3 and 5, its first final trial failed by
+  0.3 and 0.1 ms, which cost it 15% each time. Against 6,750/s, the gain is 1.7 times instead of 2.2.
+- `12fc1c2` passed each final trial at the first attempt. In runs 2 and 6, its p99 was 4.6 ms below that of the
+  preceding trial of 10 s, so the short trials may have bounded those searches too low.
+- Its first trial at 10,000/s failed in every run, and the repetition passed. We did not isolate the cause.
+
+These are all trials in order, with latencies in ms. The trial of 45 s is the warm-up, and the bold rate is the capacity.
+
+| Run | Files/s | Seconds | Passed | Scratch p50 | p99 | p99.9 | Background p99 |
+|---|---:|---:|---|---:|---:|---:|---:|
+| 1, baseline | 5,000 | 45 | No | 19.5 | 1,769 | 2,064 | 248 |
+| | 5,000 | 10 | No | 10.2 | 71.7 | 114 | 31.2 |
+| | 5,000 | 10 | No | 5.4 | 36.9 | 51.7 | 15.9 |
+| | 2,500 | 10 | No | 3.5 | 25.6 | 35.8 | 11.0 |
+| | 2,500 | 10 | No | 3.5 | 25.1 | 31.7 | 10.6 |
+| | 1,250 | 10 | Yes | 3.3 | 23.3 | 34.3 | 9.9 |
+| | 1,875 | 10 | Yes | 3.2 | 23.3 | 31.7 | 10.0 |
+| | 2,188 | 10 | Yes | 3.2 | 22.3 | 32.3 | 9.5 |
+| | 2,344 | 10 | Yes | 3.2 | 22.8 | 34.3 | 10.1 |
+| | 2,422 | 10 | Yes | 3.1 | 21.8 | 31.5 | 9.6 |
+| | **2,422** | 30 | Yes | 3.1 | 21.8 | 30.0 | 9.2 |
+| 2, `12fc1c2` | 5,000 | 45 | No | 3.5 | 156 | 381 | 76.8 |
+| | 5,000 | 10 | Yes | 2.6 | 12.5 | 16.9 | 6.5 |
+| | 10,000 | 10 | No | 7.4 | 105 | 195 | 26.4 |
+| | 10,000 | 10 | Yes | 4.6 | 22.3 | 32.3 | 10.6 |
+| | 20,000 | 10 | No | 3,047 | 4,850 | 5,112 | 27.6 |
+| | 20,000 | 10 | No | 3,473 | 5,308 | 5,636 | 30.2 |
+| | 15,000 | 10 | No | 1,081 | 2,425 | 2,687 | 30.2 |
+| | 15,000 | 10 | No | 639 | 1,769 | 2,032 | 27.4 |
+| | 12,500 | 10 | No | 8.8 | 76.8 | 150 | 19.2 |
+| | 12,500 | 10 | No | 9.0 | 66.6 | 118 | 18.7 |
+| | 11,250 | 10 | No | 4.9 | 25.1 | 39.4 | 11.5 |
+| | 11,250 | 10 | No | 6.4 | 36.4 | 60.4 | 14.6 |
+| | 10,625 | 10 | Yes | 4.7 | 24.3 | 46.6 | 11.0 |
+| | 10,938 | 10 | No | 5.6 | 37.4 | 133 | 14.3 |
+| | 10,938 | 10 | Yes | 4.3 | 22.8 | 71.7 | 10.4 |
+| | **10,938** | 300 | Yes | 3.6 | 18.2 | 41.0 | 8.3 |
+| 3, baseline | 5,000 | 45 | No | 3.4 | 156 | 426 | 51.2 |
+| | 5,000 | 10 | Yes | 3.3 | 22.0 | 31.7 | 10.2 |
+| | 10,000 | 10 | No | 7.3 | 43.5 | 68.6 | 16.4 |
+| | 10,000 | 10 | No | 6.7 | 39.9 | 56.3 | 16.1 |
+| | 7,500 | 10 | Yes | 3.8 | 24.6 | 33.3 | 10.9 |
+| | 8,750 | 10 | No | 4.4 | 26.6 | 35.3 | 11.3 |
+| | 8,750 | 10 | No | 4.4 | 27.1 | 37.9 | 11.4 |
+| | 8,125 | 10 | No | 4.2 | 25.1 | 32.8 | 11.1 |
+| | 8,125 | 10 | No | 4.3 | 26.4 | 36.4 | 11.8 |
+| | 7,813 | 10 | No | 4.4 | 26.9 | 35.8 | 12.3 |
+| | 7,813 | 10 | No | 4.5 | 27.6 | 36.9 | 12.5 |
+| | 7,500 | 30 | No | 4.1 | 25.3 | 35.3 | 11.8 |
+| | **6,375** | 30 | Yes | 3.5 | 22.3 | 28.7 | 10.2 |
+| 4, `12fc1c2` | 5,000 | 45 | No | 2.5 | 94.2 | 283 | 64.0 |
+| | 5,000 | 10 | Yes | 2.2 | 11.0 | 14.5 | 6.0 |
+| | 10,000 | 10 | No | 3.5 | 28.4 | 91.1 | 13.3 |
+| | 10,000 | 10 | Yes | 3.1 | 14.8 | 21.5 | 7.3 |
+| | 20,000 | 10 | No | 1,982 | 3,539 | 3,736 | 23.0 |
+| | 20,000 | 10 | No | 1,540 | 2,949 | 3,146 | 22.3 |
+| | 15,000 | 10 | No | 8.7 | 125 | 205 | 17.2 |
+| | 15,000 | 10 | No | 46.6 | 737 | 1,040 | 23.3 |
+| | 12,500 | 10 | Yes | 4.6 | 23.3 | 38.4 | 10.1 |
+| | 13,750 | 10 | No | 6.0 | 32.3 | 52.2 | 12.3 |
+| | 13,750 | 10 | No | 5.9 | 31.7 | 53.2 | 12.4 |
+| | 13,125 | 10 | Yes | 4.6 | 22.8 | 35.3 | 10.0 |
+| | **13,125** | 300 | Yes | 4.5 | 22.8 | 36.4 | 9.9 |
+| 5, baseline | 5,000 | 45 | No | 3.5 | 266 | 508 | 54.3 |
+| | 5,000 | 10 | Yes | 3.2 | 22.0 | 31.7 | 10.4 |
+| | 10,000 | 10 | No | 8.7 | 67.6 | 128 | 19.2 |
+| | 10,000 | 10 | No | 7.2 | 43.5 | 65.5 | 17.4 |
+| | 7,500 | 10 | No | 4.3 | 26.4 | 35.3 | 11.4 |
+| | 7,500 | 10 | No | 4.3 | 26.9 | 36.4 | 11.8 |
+| | 6,250 | 10 | Yes | 3.9 | 24.8 | 34.3 | 11.1 |
+| | 6,875 | 10 | No | 4.7 | 28.4 | 39.4 | 12.9 |
+| | 6,875 | 10 | No | 4.3 | 27.1 | 37.4 | 12.0 |
+| | 6,563 | 10 | No | 4.3 | 26.4 | 35.8 | 12.0 |
+| | 6,563 | 10 | No | 4.2 | 26.4 | 36.4 | 12.2 |
+| | 6,250 | 30 | No | 4.0 | 25.1 | 33.3 | 11.3 |
+| | **5,313** | 30 | Yes | 3.5 | 22.5 | 30.7 | 10.1 |
+| 6, `12fc1c2` | 5,000 | 45 | No | 2.8 | 145 | 385 | 91.1 |
+| | 5,000 | 10 | Yes | 2.4 | 11.6 | 15.7 | 6.2 |
+| | 10,000 | 10 | No | 5.4 | 64.5 | 150 | 18.2 |
+| | 10,000 | 10 | Yes | 3.6 | 17.2 | 24.1 | 8.3 |
+| | 20,000 | 10 | No | 2,851 | 4,522 | 4,653 | 26.6 |
+| | 20,000 | 10 | No | 2,621 | 4,129 | 4,653 | 26.1 |
+| | 15,000 | 10 | No | 532 | 1,556 | 1,753 | 26.9 |
+| | 15,000 | 10 | No | 598 | 1,769 | 1,950 | 26.6 |
+| | 12,500 | 10 | No | 8.8 | 57.9 | 96.3 | 17.9 |
+| | 12,500 | 10 | No | 6.8 | 38.4 | 63.0 | 15.0 |
+| | 11,250 | 10 | Yes | 4.5 | 22.0 | 31.7 | 10.2 |
+| | 11,875 | 10 | No | 6.0 | 36.4 | 59.9 | 14.2 |
+| | 11,875 | 10 | No | 6.3 | 33.3 | 52.7 | 13.7 |
+| | 11,563 | 10 | Yes | 4.5 | 22.5 | 33.3 | 10.4 |
+| | **11,563** | 300 | Yes | 3.8 | 17.9 | 26.1 | 8.4 |

@@ -35,8 +35,41 @@ reason, but trials of 5 s are still too short. Start it well below the expected 
 
 ## On 64 nodes
 
-[Benchmarks](../docs/benchmarks.md#scratch-capacity) has the method and the result of six alternating
-searches: a median of 10,000/s for `47019f4` and 6,750/s for the baseline. The quarter job predicted
+Commit `47019f4` reaches a median of 10,000 files/s (range 7,750-12,000), 1.5 times the baseline's
+6,750 (1,938-6,750). **The final trial took 30 s instead of 5 minutes**, so the rate that holds for 5
+minutes may be lower.
+
+Six runs alternated on an otherwise idle 32-core virtual machine: AMD EPYC (family 25), 125 GiB,
+Linux 6.18.44. Each version ran its own cluster, with the stand-in at nice -10. The load generator of
+`47019f4` served both:
+
+```
+rollfs cluster up /dev/shm/farm --nodes 64 --size 200T -o cache_size=256M
+renice -n -10 -g "$(cut -d ' ' -f 1 /dev/shm/farm/run/disk.pid)"
+rollfs bench farm --mounts "$(seq -s, -f /dev/shm/farm/mnt/%g 0 63)" \
+  --find-capacity --rate 2000 --trial-duration 10s --duration 30s --json
+rollfs cluster down /dev/shm/farm
+rollfs cluster fsck /dev/shm/farm
+```
+
+The last three columns are from the final trial:
+
+| Run | Version | Capacity, files/s | Scratch p99, ms | Background p99, ms | CPU busy |
+|---:|---|---:|---:|---:|---:|
+| A1 | Baseline | 1,938 | 19.2 | 7.0 | 47% |
+| B1 | `47019f4` | 10,000 | 22.8 | 14.6 | 71% |
+| A2 | Baseline | 6,750 | 24.6 | 11.0 | 70% |
+| B2 | `47019f4` | 7,750 | 20.5 | 14.1 | 63% |
+| A3 | Baseline | 6,750 | 24.1 | 10.4 | 69% |
+| B3 | `47019f4` | 12,000 | 24.8 | 16.1 | 76% |
+
+- No call failed, no read returned wrong data, and `fsck` found every volume clean.
+- A1 understates the baseline: its cold start failed 2,000/s twice, which bounded the search.
+- The host took up to 2% of the CPU time of a trial in B2, and under 1% in all other runs.
+- Part of the gain is in the test setup. `47019f4` injects the 0.2 ms round trip as one delay, and the
+  baseline as one per direction, which takes more timer wakeups.
+
+The quarter job predicted
 16,000/s, but on a newer CPU and on Linux 7.3. Older kernels invalidate the parent after CREATE and UNLINK
 themselves, so this machine's 6.18 probably still sent those two GETATTRs; we did not count them.
 
@@ -196,3 +229,61 @@ Rejected without a trial:
 - **FUSE over io_uring.** It is disabled in these kernels.
 - **Lowering the inode lock unasked when the bucket is requested.** It would save the second node 0.5 ms,
   and cost a round trip for each file that its creator goes on writing.
+
+## Early runs at 5,000 files/s
+
+These runs precede the changes on this page. Run 8 is from `scripts/measure-farm.sh` with
+`--rate 5000 --duration 300s`. Runs 1 to 7 are from the same steps with the stand-in at nice 0:
+
+```
+rollfs cluster up /dev/shm/farm --nodes 64 --size 200T -o cache_size=256M
+rollfs bench farm --mounts "$(seq -s, -f /dev/shm/farm/mnt/%g 0 63)" --rate 5000 --duration 300s
+du -sh /dev/shm/farm/image
+rollfs cluster down /dev/shm/farm
+rollfs cluster fsck /dev/shm/farm
+```
+
+| Version | Commit |
+|---|---|
+| Baseline, the first complete version | `d46d2a8b1f16b76425c502ac2a4b13b5a6bcd3c2` |
+| Release 0.1.0 | `0c7ae4e0bc88b237e93d9eb2e1a2cb3090f25d87` |
+| Intermediate | `e0042af0cc583645e3775768fe8328403e9f262b` |
+
+Runs 1 to 6 alternated on an otherwise idle 32-core virtual machine: AMD EPYC (family 25, model 1),
+125 GiB, Linux 6.18.44. Its host was shared and overloaded. *Steal* is the share of the run's vCPU time
+that was spent waiting for a CPU of the host. Run 7 is from another 32-core virtual machine, which
+ran other work at the same time. Run 8, a single run of the script, is from that machine while it was
+idle (AMD EPYC family 26, Linux 7.3), so it is no comparison with run 7.
+
+Latencies are in ms. Each version's runs are sorted by scratch p99, so the middle one of the three has
+the median p99 and the outer two give its range.
+
+| Version | Run | Steal | Scratch files/s | p50 | p99 | p99.9 | Background p99 | Longest call |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|
+| Release 0.1.0, other machine | 8 | unknown | 4,990 | 1.22 | 11.3 | 14.9 | 4.48 | 116 |
+| Intermediate | 6 | 0.1% | 4,996 | 3.36 | 168 | 1,081 | 15.7 | 1,768 |
+| Intermediate | 2 | 21% | 4,124 | 12,059 | 52,953 | 58,196 | 18,088 | 10,235 |
+| Intermediate | 4 | 32% | 2,563 | 87,032 | 148,898 | 153,092 | 122,683 | 42,721 |
+| Baseline | 5 | 6.5% | 5,006 | 8.96 | 18,350 | 19,661 | 14,156 | 10,464 |
+| Baseline | 3 | 16% | 4,954 | 25,166 | 38,273 | 41,419 | 6,619 | 10,281 |
+| Baseline | 1 | 42% | 1,578 | 132,121 | 209,715 | 213,910 | 203,424 | 33,137 |
+| Baseline, other machine | 7 | unknown | 4,995 | 2.21 | 23.8 | 37.4 | 9.60 | 348 |
+
+In every run no call failed, no read returned wrong data, the orphan backlog was flat and `fsck` found
+a clean volume. Runs 1 to 4 were stopped by a timeout of 400 s after their measurement, so their final
+check of the logs may be incomplete.
+
+The p99 rises with the steal, whichever the version, so these runs do not show which version is
+faster. The nodes, the stand-in and the load generator together used 23 of the 32 cores in run 6.
+Arrivals are open-loop, so once the machine loses the remainder they queue, and the latency is the
+time in that queue.
+
+Three more alternating pairs of 45 s, of the baseline and `d2dc1ad478aa` with everything at nice -10 on
+an otherwise idle 32-core virtual machine, are dominated by the cold start and show no difference. Their
+scratch p99 is 532 to 950 ms and 745 to 860 ms; the lowest figure is from a run that timed out before its
+final report.
+
+Every run missed the p99 of 10 ms. Runs 1 to 5 lacked CPU. In runs 7 and 8 the 5% of files that a second node
+opens set the p99: in run 8 their median is 10.5 ms, against 1.17 ms for the others. The cause in run 6 is not
+established: both kinds were slow, and the p99 of the delay before the first call was 83 ms. The image took a
+median of 29 GiB over the eight runs, with a range of 28 to 31.
