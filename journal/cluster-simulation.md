@@ -86,3 +86,11 @@ One at a time, with seeds from 1 upward.
 | Replay without verifying data checksums | 25 |
 | Ignore a failed downconversion | 131 |
 | Accept a lock message of an old epoch | Not caught in 300 seeds. `LockRebuildTest.DropsAGrantOfAnOldEpoch` and `LockRandomTest` catch it |
+
+## Open: seed 1216
+
+Seeds 1 to 100,200, and 4,800 with live upgrades, passed on `12fc1c2`. On `86dc624`, seed 1216 fails the history
+check. A node unlinks a name, creates it again, loses its disk and starts to rename it. Another node then finds the
+name vacant, and the create and the rename are lost. The model takes that observation to commit all three changes.
+It is probably too strict: if the unlink was already committed, the other two cancel in that bucket and need no
+commit. No trace has confirmed this.
