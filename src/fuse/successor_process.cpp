@@ -1,10 +1,10 @@
 #include "fuse/successor_process.h"
 
-#include <poll.h>
 #include <spawn.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <thread>
 
 #include "base/scope_exit.h"
 #include "fuse/process_watcher.h"
@@ -14,6 +14,7 @@ namespace {
 
 constexpr int kInheritedSocket = STDERR_FILENO + 1;
 constexpr Duration kReapTimeout = 1s;
+constexpr Duration kReapInterval = 1ms;
 
 }  // namespace
 
@@ -64,17 +65,16 @@ std::string SuccessorProcess::terminate_process() {
   if (process_id == 0) {
     return "is not running";
   }
-  const FileDescriptor process = open_process(process_id);
   ::kill(process_id, SIGKILL);
   ::kill(-process_id, SIGKILL);  // The children of a script.
-  pollfd exit_event{.fd = process.get(), .events = POLLIN};
-  while (::poll(&exit_event, 1, kReapTimeout / 1ms) < 0 && errno == EINTR) {
+  // A pidfd would signal the exit before the tracer of the process, if any, lets it be reaped.
+  for (Duration time{0}; time < kReapTimeout; time += kReapInterval) {
+    if (int status = 0; ::waitpid(process_id, &status, WNOHANG) == process_id) {
+      return describe_exit_status(status);
+    }
+    std::this_thread::sleep_for(kReapInterval);
   }
-  int status = 0;
-  if (::waitpid(process_id, &status, WNOHANG) != process_id) {
-    return "was killed";
-  }
-  return describe_exit_status(status);
+  return "was killed";
 }
 
 }  // namespace rollfs
