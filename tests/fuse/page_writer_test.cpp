@@ -110,7 +110,16 @@ TEST_F(PageWriterTest, VectoredReadIntoAMappingSurvivesAnotherMmap) {
                            iovec{mapping.get_address(), 2}};
   auto size = start_blocked_call(
       "read", [&] { return ::preadv(source.get(), buffers.data(), buffers.size(), 1); });
-  const SharedMapping other_mapping(open_file("target"), 6);
+  // mmap() waits for the write-back with the address space locked, which the session shares.
+  const FileDescriptor target = open_file("target");
+  const pid_t child = ::fork();
+  if (child == 0) {
+    const SharedMapping other_mapping(target, 6);
+    ::_exit(0);
+  }
+  int status = -1;
+  EXPECT_EQ(::waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
   unblock_calls();
   EXPECT_EQ(size.get(), 6);
   EXPECT_EQ(text, "de");
