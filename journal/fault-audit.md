@@ -179,3 +179,9 @@ under the [rule for repeated failures](repeated-failures.md). The network heals 
 70 ms later. The coordinator then evicts a healthy node, whose unmount fails with an error. No result is
 wrong. Presumably the other links had reconnected first, and a single failed link is decided in favour of
 the coordinator. Not tried: postponing an eviction by one round while failed links are recovering.
+
+## Thirty minutes under the full main job
+
+`HISTORY_INTERVAL=400ms scripts/chaos-run.sh` passed on commit `86dc624` with seed 11933, on 64 mounts and 32 cores:
+173 rounds of faults, 168 outages, 8.8 million scratch files and 4.0 million history calls. The longest call took
+32.3 s, on a node with an outage, and 27.0 s on the two nodes without one.
