@@ -1,25 +1,28 @@
 # Functions that turn one directory into one target.
 
 # Builds the sources of `directory` as the library rollfs_<directory>, linked to the remaining
-# arguments. HEADERS names library headers to precompile besides the common ones.
+# arguments. PARTS names the subdirectories that belong to it, and HEADERS names library headers
+# to precompile besides the common ones.
 function(add_layer directory)
-  cmake_parse_arguments(PARSE_ARGV 1 layer "" "" HEADERS)
-  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cpp)
+  cmake_parse_arguments(PARSE_ARGV 1 layer "" "" "HEADERS;PARTS")
+  cmake_path(GET directory FILENAME name)
+  list(TRANSFORM layer_PARTS REPLACE ".+" "${directory}/\\0/*.cpp")
+  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cpp ${layer_PARTS})
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   set(scope PUBLIC)
   if(sources)
-    add_library(rollfs_${directory} STATIC ${sources})
+    add_library(rollfs_${name} STATIC ${sources})
     if(layer_HEADERS)
-      target_precompile_headers(rollfs_${directory} PRIVATE ${ROLLFS_COMMON_HEADERS} ${layer_HEADERS})
+      target_precompile_headers(rollfs_${name} PRIVATE ${ROLLFS_COMMON_HEADERS} ${layer_HEADERS})
     else()
-      target_precompile_headers(rollfs_${directory} REUSE_FROM layer_headers)
+      target_precompile_headers(rollfs_${name} REUSE_FROM layer_headers)
     endif()
   else()
-    add_library(rollfs_${directory} INTERFACE)
+    add_library(rollfs_${name} INTERFACE)
     set(scope INTERFACE)
   endif()
-  target_include_directories(rollfs_${directory} ${scope} ${CMAKE_CURRENT_SOURCE_DIR})
-  target_link_libraries(rollfs_${directory} ${scope} ${layer_UNPARSED_ARGUMENTS})
+  target_include_directories(rollfs_${name} ${scope} ${CMAKE_CURRENT_SOURCE_DIR})
+  target_link_libraries(rollfs_${name} ${scope} ${layer_UNPARSED_ARGUMENTS})
 endfunction()
 
 # Builds the sources of `directory` as the GoogleTest program <directory>_test, linked to the

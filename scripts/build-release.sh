@@ -1,12 +1,17 @@
 #!/usr/bin/env bash
 # Builds the rollfs executable of an earlier release from its commit in releases.txt.
 # Usage: build-release.sh VERSION OUTPUT_EXECUTABLE
+# Copies rollfs-VERSION from $ROLLFS_RELEASE_DIRECTORY instead, if that is set.
 set -euo pipefail
 (($# == 2)) || { echo "usage: $0 VERSION OUTPUT_EXECUTABLE" >&2 && exit 2; }
 
 repository=$(dirname "$(realpath "$0")")/..
 commit=$(awk -v version="$1" '$1 == version { print $NF }' "$repository/releases.txt")
 [[ -n $commit ]] || { echo "error: releases.txt does not list release $1" >&2 && exit 1; }
+
+if [[ -n ${ROLLFS_RELEASE_DIRECTORY:-} ]]; then
+  exec install -D "$ROLLFS_RELEASE_DIRECTORY/rollfs-$1" "$2"
+fi
 
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT

@@ -9,24 +9,30 @@ import sys
 from pathlib import Path
 
 
-def read_dependencies(cmake_file: Path) -> dict[str, set[str]]:
+def read_dependencies(cmake_file: Path) -> dict[Path, set[Path]]:
     """Returns the layers that each layer may include. The file lists the lowest layer first."""
-    dependencies: dict[str, set[str]] = {}
-    for layer, libraries in re.findall(r"add_layer\((\w+)([^)]*)\)", cmake_file.read_text()):
-        linked_layers = re.findall(r"rollfs_(\w+)", libraries)
-        dependencies[layer] = {layer}.union(*(dependencies[name] for name in linked_layers))
+    dependencies: dict[Path, set[Path]] = {}
+    for directory, libraries in re.findall(r"add_layer\(([\w/]+)([^)]*)\)", cmake_file.read_text()):
+        linked_names = re.findall(r"rollfs_(\w+)", libraries)
+        dependencies[Path(directory)] = {Path(directory)}.union(
+            *(allowed for layer, allowed in dependencies.items() if layer.name in linked_names)
+        )
     return dependencies
 
 
 def main() -> None:
     source_directory = Path(__file__).resolve().parent.parent / "src"
-    errors = [
-        f"error: {path} includes from {included_layer}, which {layer} does not link"
-        for layer, allowed_layers in read_dependencies(source_directory / "CMakeLists.txt").items()
-        for path in sorted((source_directory / layer).iterdir())
-        for included_layer in re.findall(r'^#include "([^/"]+)/', path.read_text(), re.MULTILINE)
-        if included_layer not in allowed_layers
-    ]
+    dependencies = read_dependencies(source_directory / "CMakeLists.txt")
+
+    def find_layer(path: Path) -> Path:
+        return next(parent for parent in path.parents if parent in dependencies)
+
+    errors = []
+    for path in sorted([*source_directory.rglob("*.h"), *source_directory.rglob("*.cpp")]):
+        layer = find_layer(path.relative_to(source_directory))
+        for header in re.findall(r'^#include "([^"]+)"', path.read_text(), re.MULTILINE):
+            if find_layer(Path(header)) not in dependencies[layer]:
+                errors.append(f"error: {path} includes {header}, whose layer {layer} does not link")
     sys.exit("\n".join(errors) or None)
 
 

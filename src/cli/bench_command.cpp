@@ -3,13 +3,13 @@
 #include "base/heap.h"
 #include "base/parse.h"
 #include "bench/farm_report.h"
+#include "bench/floor/floor_server.h"
 #include "bench/node_loss_report.h"
 #include "bench/workload_report.h"
 #include "bench/workloads.h"
 #include "cli/bench_history_command.h"
 #include "cli/bench_support.h"
 #include "cli/parsed_option.h"
-#include "floor/floor_server.h"
 
 namespace rollfs {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "daemon/daemon.h"
+#include "daemon/supervisor/background_process.h"
 #include "disk/open_device.h"
-#include "fuse/background_process.h"
-#include "fuse/daemon.h"
 
 namespace rollfs {
 namespace {

@@ -1,8 +1,8 @@
 #include "cli/upgrade_node_command.h"
 
 #include "base/log.h"
-#include "fuse/daemon.h"
-#include "fuse/successor.h"
+#include "daemon/daemon.h"
+#include "daemon/upgrade/successor.h"
 #include "node/control_client.h"
 
 namespace rollfs {

@@ -1,11 +1,11 @@
 #include "fs/cluster_filesystem.h"
 
-#include "fs/cache_budget.h"
-#include "fs/rename_operations.h"
-#include "fs/slot_adopter.h"
+#include "fs/forwarding/write_forwarder.h"
+#include "fs/operations/rename_operations.h"
+#include "fs/operations/xattr_operations.h"
+#include "fs/policy/cache_budget.h"
+#include "fs/space/slot_adopter.h"
 #include "fs/uncommitted_changes.h"
-#include "fs/write_forwarder.h"
-#include "fs/xattr_operations.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {

@@ -2,16 +2,16 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "fuse/file_lock_handler.h"
-#include "fuse/init_responder.h"
-#include "fuse/inode_references.h"
-#include "fuse/mapped_read_writer.h"
-#include "fuse/metadata_cache.h"
-#include "fuse/name_invalidator.h"
-#include "fuse/operations.h"
-#include "fuse/page_writer.h"
-#include "fuse/reply_body.h"
-#include "fuse/request_queue.h"
+#include "fuse/cache/inode_references.h"
+#include "fuse/cache/metadata_cache.h"
+#include "fuse/cache/name_invalidator.h"
+#include "fuse/locks/file_lock_handler.h"
+#include "fuse/mapping/mapped_read_writer.h"
+#include "fuse/mapping/page_writer.h"
+#include "fuse/operations/operations.h"
+#include "fuse/protocol/init_responder.h"
+#include "fuse/protocol/reply_body.h"
+#include "fuse/protocol/request_queue.h"
 
 namespace rollfs {
 namespace {

@@ -4,10 +4,10 @@
 #include <memory>
 
 #include "base/snapshot.h"
-#include "fuse/handshake.h"
-#include "fuse/inode_table.h"
-#include "fuse/request_statistics.h"
-#include "fuse/shared_state.h"
+#include "fuse/cache/inode_table.h"
+#include "fuse/cache/shared_state.h"
+#include "fuse/protocol/handshake.h"
+#include "fuse/protocol/request_statistics.h"
 #include "node/mount_backend.h"
 #include "runtime/reactor.h"
 

@@ -33,7 +33,7 @@ inline constexpr ProtocolFeature kBucketEntriesFeature{kProtocol11};
 inline constexpr ProtocolFeature kWriteForwardingFeature{kProtocol11};
 // Channel::kGrowth, over which the members confirm that they know new allocation groups.
 inline constexpr ProtocolFeature kOnlineGrowthFeature{kProtocol11};
-// An inode lock carries the inode in its value: fs/inode_value.h.
+// An inode lock carries the inode in its value: fs/inode/inode_value.h.
 inline constexpr ProtocolFeature kInodeValueFeature{kProtocol11};
 
 // In ascending order.

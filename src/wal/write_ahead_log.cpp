@@ -90,7 +90,7 @@ void WriteAheadLog::mark_dirty(Serializable& object) {
   if (!object.is_dirty()) {
     dirty_objects_.push_back(object);
     ++change_count_;
-    note_change();
+    schedule_commit();
   }
 }
 
@@ -98,7 +98,7 @@ void WriteAheadLog::update_sector(const SectorPtr& sector, MetadataType type, By
   CHECK(payload.size() <= superblock_.get_payload_capacity());
   if (type == sector->logged_.type && payload == sector->logged_.payload) {
     sector->pending_.reset();
-    if (sector->is_at_home()) {
+    if (sector->is_checkpointed()) {
       unwritten_.erase(sector->offset_);
     }
     return;
@@ -108,7 +108,7 @@ void WriteAheadLog::update_sector(const SectorPtr& sector, MetadataType type, By
     CHECK(position->second == sector);
     updated_sectors_.push_back(sector);
     ++change_count_;
-    note_change();
+    schedule_commit();
   }
   sector->pending_ = Metadata{type, sector->logged_.version, std::move(payload)};
 }
@@ -132,7 +132,7 @@ void WriteAheadLog::stage_blocks(BlockNumber first_block, const Buffer& data) {
     staged.data.push_back(std::move(part));
   }
   staged_size_ += data.size();
-  note_change();
+  schedule_commit();
 }
 
 bool WriteAheadLog::is_transaction_full() const {
@@ -149,7 +149,7 @@ Task<Result<>> WriteAheadLog::wait_for_capacity() {
   co_return get_status();
 }
 
-void WriteAheadLog::note_change() {
+void WriteAheadLog::schedule_commit() {
   if (!commit_deadline_) {
     commit_deadline_ = environment_.loop.get_time() + kCommitInterval;
     committer_wakeup_.notify_all();
@@ -414,7 +414,7 @@ Task<> WriteAheadLog::run_home_write(std::vector<SectorPtr> sectors) {
     Sector& sector = *sectors[index];
     sector.home_version_ = contents[index].version;
     sector.is_being_written_ = false;
-    if (sector.is_at_home()) {
+    if (sector.is_checkpointed()) {
       unwritten_.erase(sector.offset_);
     }
   }

@@ -26,7 +26,9 @@ class Sector {
  private:
   friend class WriteAheadLog;
 
-  [[nodiscard]] bool is_at_home() const { return !pending_ && home_version_ == logged_.version; }
+  [[nodiscard]] bool is_checkpointed() const {
+    return !pending_ && home_version_ == logged_.version;
+  }
 
   uint64_t offset_;
   Metadata logged_;                  // The content as of the last log entry.
@@ -109,7 +111,7 @@ class WriteAheadLog {
   Task<Result<>> flush_sectors(std::vector<uint64_t> offsets);
   // Commits and then flushes in the background, for a sector whose lock is likely to move next.
   void start_flush(uint64_t offset) { tasks_.spawn(commit_and_flush(offset)); }
-  [[nodiscard]] bool is_at_home(uint64_t offset) const { return !unwritten_.contains(offset); }
+  [[nodiscard]] bool is_checkpointed(uint64_t offset) const { return !unwritten_.contains(offset); }
   // Commits, writes every sector home and trims the log.
   Task<Result<>> checkpoint();
 
@@ -127,7 +129,7 @@ class WriteAheadLog {
 
   [[nodiscard]] bool is_transaction_full() const;
   [[nodiscard]] bool can_seal() const;
-  void note_change();
+  void schedule_commit();
   void request_commit();
   void fail(const Error& error);
   [[nodiscard]] Result<> get_status() const;

@@ -2,8 +2,8 @@
 #include <filesystem>
 
 #include "bench/farm.h"
+#include "bench/floor/floor_server.h"
 #include "bench/workloads.h"
-#include "floor/floor_server.h"
 #include "support/result_matchers.h"
 #include "support/temporary_directory.h"
 

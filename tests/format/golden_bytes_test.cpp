@@ -3,7 +3,7 @@
 #include "format/acl.h"
 #include "format/format_fixture.h"
 #include "format/xattrs.h"
-#include "fs/bucket_value.h"
+#include "fs/directory/bucket_value.h"
 #include "support/golden_versions.h"
 #include "support/hex.h"
 

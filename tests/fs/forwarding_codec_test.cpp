@@ -1,5 +1,5 @@
 // The bytes of the write channel, which protocol 1.1 fixes.
-#include "fs/forwarding_codec.h"
+#include "fs/forwarding/forwarding_codec.h"
 
 #include "rpc/protocol_version.h"
 #include "support/hex.h"

@@ -1,5 +1,5 @@
 // The value of an inode lock: its bytes, its limits, and the disk reads that it saves.
-#include "fs/inode_value.h"
+#include "fs/inode/inode_value.h"
 
 #include <fmt/format.h>
 

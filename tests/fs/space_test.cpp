@@ -1,6 +1,6 @@
 // A full volume: who gets ENOSPC, what still works, and that all space comes back.
 #include "fs/filesystem_fixture.h"
-#include "fs/space_manager.h"
+#include "fs/space/space_manager.h"
 
 namespace rollfs {
 namespace {

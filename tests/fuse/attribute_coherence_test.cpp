@@ -1,7 +1,7 @@
 // The attributes that calls return while the kernel discards, limits or stores a reply.
-#include "fuse/attribute_tracker.h"
+#include "fuse/cache/attribute_tracker.h"
+#include "fuse/cache/size_updater.h"
 #include "fuse/mounted_session.h"
-#include "fuse/size_updater.h"
 
 namespace rollfs {
 namespace {

@@ -4,9 +4,9 @@
 #include <cstring>
 #include <mutex>
 
-#include "fuse/entry_cache_policy.h"
+#include "fuse/cache/entry_cache_policy.h"
+#include "fuse/cache/reply_tracker.h"
 #include "fuse/mounted_session.h"
-#include "fuse/reply_tracker.h"
 #include "runtime/system_clock.h"
 
 namespace rollfs {

@@ -7,14 +7,14 @@
 
 #include <future>
 
-#include "fuse/file_handle.h"
-#include "fuse/handover_protocol.h"
+#include "daemon/upgrade/handover_protocol.h"
+#include "fuse/cache/inode_table.h"
 #include "fuse/handover_samples.h"
-#include "fuse/inode_table.h"
-#include "fuse/kernel_mount.h"
 #include "fuse/manual_lease.h"
 #include "fuse/memory_filesystem.h"
-#include "fuse/process_watcher.h"
+#include "fuse/process/process_watcher.h"
+#include "fuse/protocol/file_handle.h"
+#include "fuse/protocol/kernel_mount.h"
 #include "fuse/session.h"
 #include "runtime/combinators.h"
 #include "support/hex.h"

@@ -1,4 +1,4 @@
-#include "fuse/handshake.h"
+#include "fuse/protocol/handshake.h"
 
 #include "support/result_matchers.h"
 

@@ -1,6 +1,6 @@
-#include "fuse/inode_table.h"
+#include "fuse/cache/inode_table.h"
 
-#include "fuse/shared_state.h"
+#include "fuse/cache/shared_state.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {

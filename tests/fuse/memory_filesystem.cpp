@@ -3,7 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/scope_exit.h"
-#include "fs/data_merge.h"
+#include "fs/inode/data_merge.h"
 
 namespace rollfs {
 namespace {

@@ -3,10 +3,10 @@
 
 #include <future>
 
-#include "fuse/kernel_mount.h"
 #include "fuse/manual_lease.h"
 #include "fuse/memory_filesystem.h"
 #include "fuse/posix_calls.h"
+#include "fuse/protocol/kernel_mount.h"
 #include "fuse/session.h"
 #include "support/result_matchers.h"
 

@@ -1,8 +1,8 @@
 #include <sys/uio.h>
 #include <sys/wait.h>
 
+#include "fuse/mapping/read_destination.h"
 #include "fuse/mounted_session.h"
-#include "fuse/read_destination.h"
 #include "node/mount_table.h"
 #include "support/shared_mapping.h"
 

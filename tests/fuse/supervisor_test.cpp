@@ -1,4 +1,4 @@
-#include "fuse/supervisor.h"
+#include "daemon/supervisor/supervisor.h"
 
 #include <sys/mount.h>
 #include <sys/wait.h>
@@ -6,7 +6,7 @@
 #include <fstream>
 #include <future>
 
-#include "fuse/background_process.h"
+#include "daemon/supervisor/background_process.h"
 #include "fuse/manual_lease.h"
 #include "fuse/memory_filesystem.h"
 #include "fuse/posix_calls.h"

@@ -3,7 +3,7 @@
 
 #include "dlm/lock_codec.h"
 #include "file_locks/file_lock_codec.h"
-#include "fs/forwarding_codec.h"
+#include "fs/forwarding/forwarding_codec.h"
 #include "membership/messages.h"
 #include "node/growth_message.h"
 #include "rpc/protocol_version.h"

@@ -1,10 +1,10 @@
 // The frames and messages of a live upgrade, and the mount's state.
 #include <sys/socket.h>
 
-#include "fuse/handover_protocol.h"
+#include "daemon/upgrade/handover_protocol.h"
 #include "fuse/handover_samples.h"
-#include "fuse/kernel_mount.h"
-#include "fuse/process_watcher.h"
+#include "fuse/process/process_watcher.h"
+#include "fuse/protocol/kernel_mount.h"
 #include "fuse/session.h"
 #include "fuzz_targets/fuzz_target.h"
 #include "support/hex.h"

@@ -43,7 +43,7 @@ TEST_P(WriteAheadLogTest, ChangesThatCancelWriteNothing) {
   const uint64_t write_count = get_write_count();
   update_sector(sector, "changed");
   update_sector(sector, "original");
-  EXPECT_TRUE(log_->is_at_home(sector->get_offset()));
+  EXPECT_TRUE(log_->is_checkpointed(sector->get_offset()));
   ASSERT_OK(commit());
   ASSERT_OK(flush_sector(0));
   simulator_->run_for(5s);

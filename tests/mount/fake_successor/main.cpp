@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-#include "fuse/handover_protocol.h"
+#include "daemon/upgrade/handover_protocol.h"
 
 namespace rollfs {
 namespace {

@@ -1,0 +1,215 @@
+#include "daemon/daemon.h"
+
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+#include <sys/sysmacros.h>
+
+#include "base/heap.h"
+#include "base/log.h"
+#include "base/scope_exit.h"
+#include "daemon/upgrade/predecessor.h"
+#include "node/control_protocol.h"
+#include "node/control_socket.h"
+#include "node/mount_table.h"
+#include "node/node_commands.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kDrainTimeout = 30s;
+// The daemon of a mount that was just removed may still own the control socket.
+constexpr Duration kControlSocketTimeout = 2s;
+constexpr Duration kControlSocketRetryDelay = 20ms;
+constexpr Duration kSuperblockPollInterval = 1ms;
+
+// The kernel lists the superblock of a FUSE mount here until its last user is gone. True without
+// sysfs.
+bool may_superblock_exist(dev_t device_number) {
+  const std::string path =
+      fmt::format("/sys/class/bdi/{}:{}", major(device_number), minor(device_number));
+  return device_number == 0 || ::access("/sys/class/bdi", F_OK) != 0 ||
+         ::access(path.c_str(), F_OK) == 0;
+}
+
+// Render jobs make the machine swap, and a daemon that misses its heartbeats is evicted. This needs
+// a privilege, and is skipped without it.
+void lock_memory() {
+  // Under a finite limit, MCL_FUTURE would make allocations fail.
+  const rlimit unlimited{RLIM_INFINITY, RLIM_INFINITY};
+  const bool is_unlimited = ::setrlimit(RLIMIT_MEMLOCK, &unlimited) == 0;
+  ::mlockall(MCL_CURRENT | MCL_ONFAULT | (is_unlimited ? MCL_FUTURE : 0));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
+                                               DaemonConfiguration configuration) {
+  MountOptions options = TRY(parse_mount_options(configuration.mount_options));
+  options.name = configuration.node_name;
+  lock_memory();
+  retain_freed_memory();
+  std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
+  reactor->enable_polling();
+  std::unique_ptr<Daemon> daemon(new Daemon(context, std::move(configuration), std::move(reactor)));
+  SessionOptions session_options{.is_close_strict = options.is_close_strict,
+                                 .device_number = daemon->device_number_};
+  if (options.is_hard) {
+    session_options.request_timeout.reset();
+  }
+  daemon->session_ = TRY(FuseSession::create(*daemon->reactor_, context.channel,
+                                             context.shared_state, session_options));
+  const Environment environment = daemon->reactor_->get_environment();
+  const std::string& disk_location = daemon->configuration_.disk_location;
+  daemon->node_ = Node::create(
+      environment,
+      {.open_disk = make_disk_opener(environment, disk_location, options.name), .mount = options},
+      *daemon->session_);
+  daemon->inspection_.emplace(*daemon->reactor_, *daemon->node_, *daemon->session_,
+                              context.mountpoint);
+  return daemon;
+}
+
+Daemon::Daemon(const DaemonContext& context, DaemonConfiguration configuration,
+               std::unique_ptr<Reactor> reactor)
+    : context_(context),
+      device_number_(get_device_number(context.mountpoint)),
+      configuration_(std::move(configuration)),
+      reactor_(std::move(reactor)),
+      loop_(reactor_->get_environment().loop),
+      workers_(*reactor_) {}
+
+Result<> Daemon::run() {
+  Result<> result = reactor_->run(serve_and_leave());
+  inspection_.reset();
+  node_.reset();
+  return result;
+}
+
+Task<> Daemon::wait_until_serving() {
+  while (!is_serving_) {
+    co_await state_changed_.wait();
+  }
+}
+
+Result<> Daemon::create_control_server(FileDescriptor listener) {
+  ControlCommandTable commands = make_node_commands(*node_);
+  commands.emplace(kUpgradeNodeCommand, std::bind_front(&Daemon::upgrade_node, this));
+  inspection_->add_commands(commands);
+  control_server_ = TRY(ControlServer::create(*reactor_, std::move(listener), std::move(commands)));
+  return {};
+}
+
+Task<Result<>> Daemon::serve_and_leave() {
+  TaskScope tasks(loop_);
+  tasks.spawn_inline(exit_after(session_->serve_requests(*node_)));
+  tasks.spawn(exit_after(wait_for_termination_signal()));
+  {
+    TaskScope service(loop_);
+    service.spawn(exit_after(start_and_serve()));
+    while (!exit_cause_) {
+      co_await state_changed_.wait();
+    }
+  }
+  control_server_.reset();
+  if (!context_.shared_state.is_serving) {
+    CO_TRY(*exit_cause_);
+    co_return make_error(ECANCELED, "the mount was cancelled before the node was admitted");
+  }
+  log_info("leaving the cluster");
+  if (!co_await run_with_timeout(loop_, kDrainTimeout, stop_session())) {
+    co_return make_error(ETIMEDOUT, "cannot leave cleanly: requests are still running after {} s",
+                         kDrainTimeout / 1s);
+  }
+  CO_TRY(co_await node_->stop());
+  co_return *exit_cause_;
+}
+
+Task<> Daemon::exit_after(Task<Result<>> task) {
+  Result<> result = co_await task;
+  if (!exit_cause_) {
+    exit_cause_ = std::move(result);
+    context_.shared_state.is_leaving = true;
+    state_changed_.notify_all();
+  }
+}
+
+// Returns only with an error.
+Task<Result<>> Daemon::start_and_serve() {
+  if (!control_server_) {
+    FileDescriptor listener = CO_TRY(co_await acquire_control_listener());
+    CO_TRY(create_control_server(std::move(listener)));
+  }
+  CO_TRY(co_await node_->start());
+  log_info("serving {}", context_.mountpoint.string());
+  context_.report_ready();
+  is_serving_ = true;
+  state_changed_.notify_all();
+  co_await sleep_until(TimePoint::max());
+  co_return {};
+}
+
+Task<Result<FileDescriptor>> Daemon::acquire_control_listener() {
+  const TimePoint deadline = loop_.get_time() + kControlSocketTimeout;
+  while (true) {
+    Result<FileDescriptor> listener = open_control_listener(context_.mountpoint);
+    if (listener || listener.error().code != EADDRINUSE || loop_.get_time() >= deadline) {
+      co_return listener;
+    }
+    co_await sleep_for(loop_, kControlSocketRetryDelay);
+  }
+}
+
+// The server admits only root and the user of this process, so the binary gains no privilege.
+Task<Result<nlohmann::json>> Daemon::upgrade_node(ControlRequest request) {
+  const auto binary = CO_TRY(get_control_argument<std::string>(request.message, "binary"));
+  if (!binary.starts_with('/')) {
+    co_return make_error(EINVAL, "the path of the binary, '{}', is not absolute", binary);
+  }
+  if (!is_serving_ || is_upgrading_) {
+    co_return make_error(EBUSY, "cannot upgrade to {}: {}", binary,
+                         is_upgrading_ ? "another upgrade is in progress" : "the node is joining");
+  }
+  is_upgrading_ = true;
+  const ScopeExit end_upgrade([this] { is_upgrading_ = false; });
+  co_return Failure(co_await hand_over_mount(*this, binary, request.connection));
+}
+
+Task<Result<>> Daemon::wait_for_termination_signal() {
+  const sigset_t signals = get_termination_signals();
+  const FileDescriptor descriptor(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
+  if (!descriptor.is_valid()) {
+    co_return make_system_error("cannot create a signal descriptor");
+  }
+  const auto watch = CO_TRY(reactor_->watch_descriptor(descriptor.get()));
+  signalfd_siginfo signal{};
+  while (::read(descriptor.get(), &signal, sizeof(signal)) < 0) {
+    co_await watch->readable.wait();
+  }
+  co_return {};
+}
+
+Task<Result<>> Daemon::stop_session() {
+  co_await session_->stop();
+  if (!context_.channel.is_connected()) {
+    co_await wait_for_kernel_cache_expiry();
+  }
+  co_return {};
+}
+
+// After `umount -f` or another abort, the kernel accepts no invalidation, but still answers the
+// remaining users of the mount from its cache. The node must keep its locks for that long.
+Task<> Daemon::wait_for_kernel_cache_expiry() {
+  const TimePoint expiry = session_->get_cache_expiry();
+  while (may_superblock_exist(device_number_) && loop_.get_time() < expiry) {
+    co_await sleep_for(loop_, kSuperblockPollInterval);
+  }
+}
+
+Result<> run_daemon(const DaemonContext& context, DaemonConfiguration configuration) {
+  std::unique_ptr<Daemon> daemon = TRY(Daemon::create(context, std::move(configuration)));
+  return daemon.release()->run();
+}
+
+}  // namespace rollfs

@@ -1,0 +1,72 @@
+// The process that runs a node and serves its mount.
+#pragma once
+
+#include "daemon/inspection_service.h"
+#include "daemon/supervisor/supervisor.h"
+#include "daemon/upgrade/handover_protocol.h"
+#include "fuse/session.h"
+#include "fuse/worker_threads.h"
+#include "node/control_server.h"
+#include "node/node.h"
+
+namespace rollfs {
+
+// {"binary": ABSOLUTE_PATH}. Runs a live upgrade, and the new daemon sends the response.
+inline constexpr std::string_view kUpgradeNodeCommand = "upgrade_node";
+
+// Do not destroy it after run(). Its threads can stay blocked until the supervisor aborts the
+// connection, which it does only when this process ends.
+class Daemon {
+ public:
+  // Reads no request and does not touch the disk. `context` must outlive the result.
+  static Result<std::unique_ptr<Daemon>> create(const DaemonContext& context,
+                                                DaemonConfiguration configuration);
+
+  // Joins the cluster, or continues the restored node, and serves until the mount is removed or a
+  // termination signal arrives. Then leaves the cluster. The process must exit next.
+  Result<> run();
+  Task<> wait_until_serving();
+  // run() opens a listener itself unless this was called.
+  Result<> create_control_server(FileDescriptor listener);
+
+  [[nodiscard]] const DaemonContext& get_context() const { return context_; }
+  [[nodiscard]] const DaemonConfiguration& get_configuration() const { return configuration_; }
+  Reactor& get_reactor() { return *reactor_; }
+  WorkerThreads& get_workers() { return workers_; }
+  FuseSession& get_session() { return *session_; }
+  Node& get_node() { return *node_; }
+  ControlServer& get_control_server() { return *control_server_; }
+
+ private:
+  Daemon(const DaemonContext& context, DaemonConfiguration configuration,
+         std::unique_ptr<Reactor> reactor);
+
+  Task<Result<>> serve_and_leave();
+  Task<> exit_after(Task<Result<>> task);
+  Task<Result<>> start_and_serve();
+  Task<Result<FileDescriptor>> acquire_control_listener();
+  Task<Result<nlohmann::json>> upgrade_node(ControlRequest request);
+  Task<Result<>> wait_for_termination_signal();
+  Task<Result<>> stop_session();
+  Task<> wait_for_kernel_cache_expiry();
+
+  const DaemonContext& context_;
+  dev_t device_number_;  // Of the mount.
+  DaemonConfiguration configuration_;
+  std::unique_ptr<Reactor> reactor_;
+  EventLoop& loop_;
+  WorkerThreads workers_;
+  std::unique_ptr<FuseSession> session_;
+  std::unique_ptr<Node> node_;
+  std::optional<InspectionService> inspection_;
+  bool is_serving_ = false;
+  bool is_upgrading_ = false;
+  std::optional<Result<>> exit_cause_;
+  WaitQueue state_changed_;
+  std::unique_ptr<ControlServer> control_server_;
+};
+
+// Runs the first daemon of a mount. The process must exit next.
+Result<> run_daemon(const DaemonContext& context, DaemonConfiguration configuration);
+
+}  // namespace rollfs

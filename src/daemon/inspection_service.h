@@ -1,0 +1,57 @@
+// The daemon's side of node/inspection_protocol.h.
+#pragma once
+
+#include <filesystem>
+
+#include "fuse/process/process_scan.h"
+#include "fuse/session.h"
+#include "node/control_server.h"
+#include "node/node.h"
+
+namespace rollfs {
+
+// Answers the queries of peers for as long as it exists. No query takes a lock, reads the disk or
+// needs the lease, so all of them work while the mount is stalled.
+class InspectionService {
+ public:
+  // `mountpoint` must be mounted. `reactor` must exist until the process ends, because a scan of
+  // /proc is never waited for.
+  InspectionService(Reactor& reactor, Node& node, FuseSession& session,
+                    const std::filesystem::path& mountpoint);
+  InspectionService(const InspectionService&) = delete;
+  InspectionService& operator=(const InspectionService&) = delete;
+  ~InspectionService();
+
+  // The service must outlive `commands`.
+  void add_commands(ControlCommandTable& commands);
+
+ private:
+  using Json = nlohmann::json;
+
+  struct ProcessScan {
+    std::vector<FileUse> uses;
+    bool is_finished = false;
+    WaitQueue finished;
+  };
+
+  Task<Result<Json>> handle_inspect(ControlRequest request);
+  Task<Result<Bytes>> answer_peer(Bytes request);
+  Task<Result<Json>> answer_query(Json query);
+
+  Json report_activity();
+  Result<Json> report_lock_states(const Json& query);
+  Result<Json> report_orphans();
+  Task<Result<Json>> report_open_files(Json query);
+  Task<Result<std::vector<FileUse>>> scan_processes(std::set<RecordNumber> inode_numbers);
+  // The result is valid until the caller next suspends.
+  Result<Incarnation*> get_incarnation();
+
+  Reactor& reactor_;
+  EventLoop& loop_;
+  Node& node_;
+  FuseSession& session_;
+  dev_t device_number_;
+  std::shared_ptr<ProcessScan> last_scan_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,288 @@
+#include "daemon/supervisor/supervisor.h"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include <fstream>
+#include <future>
+#include <thread>
+
+#include "base/log.h"
+#include "base/system_log.h"
+#include "daemon/upgrade/handover_protocol.h"
+#include "fuse/process/process_watcher.h"
+#include "runtime/system_clock.h"
+
+namespace rollfs {
+namespace {
+
+constexpr int kNiceValue = -10;
+constexpr int kReadySignal = SIGUSR1;
+constexpr Duration kPollInterval = 1s;
+// An invalidation that takes longer is presumably blocked by a READ that the daemon has not served.
+constexpr Duration kInvalidationTimeout = 20ms;
+constexpr Duration kFinalInvalidationTimeout = 1s;
+// The lease is not watched during execve(), which therefore starts only this long before its end.
+constexpr Duration kMinLeaseForReplacement = 1500ms;
+
+// Protects this process and the daemon from render jobs that exhaust the CPU or the memory. Each
+// step needs a privilege, and is skipped without it.
+void raise_priority() {
+  ::setpriority(PRIO_PROCESS, 0, kNiceValue);
+  std::ofstream("/proc/self/oom_score_adj") << "-1000";
+}
+
+[[noreturn]] void run_daemon_process(const DaemonContext& context,
+                                     const SupervisorCallbacks& callbacks) {
+  context.shared_state.lock_liveness_mutex(0);
+  context.exit_process(callbacks.run_daemon(context));
+}
+
+class Supervisor {
+ public:
+  Supervisor(const KernelMount& mount, const SharedState::Pointer& state)
+      : mount_(mount),
+        state_(*state),
+        state_descriptor_(SharedState::get_descriptor(state)),
+        replaced_handover_count_(state_.supervisor_handover_count) {}
+
+  // `handle_ready` is null if the mount has already been reported as ready.
+  Result<> run(const sigset_t& signals, const std::function<void()>& handle_ready) {
+    bool is_ready = !handle_ready;
+    while (!has_daemon_ended()) {
+      const Duration timeout = check_lease();
+      if (is_ready) {
+        replace_outdated_binary();
+      }
+      const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+      const int signal = ::sigtimedwait(&signals, nullptr, &timeout_spec);
+      if (signal > 0 && signal != SIGCHLD && signal != kReadySignal) {
+        state_.is_leaving = true;
+        ::kill(daemon_.process_id, SIGTERM);
+      }
+      if (state_.is_serving && !std::exchange(is_ready, true)) {
+        handle_ready();
+      }
+    }
+    invalidate_pages();
+    const auto deadline = std::chrono::steady_clock::now() + kFinalInvalidationTimeout;
+    for (const std::future<void>& invalidation : invalidations_) {
+      invalidation.wait_until(deadline);
+    }
+    if (state_.is_leaving || !is_ready) {
+      if (const Result<> result = mount_.unmount(); !result) {
+        log_error("{}", result.error().to_string());
+      }
+    }
+    mount_.abort_connection();
+    return reap_daemon();
+  }
+
+ private:
+  // A daemon names its successor before it exits, so its end counts only if it is still named.
+  bool has_daemon_ended() {
+    while (true) {
+      const DaemonIdentity daemon = state_.daemon;
+      if (std::exchange(daemon_, daemon) != daemon && state_.is_leaving) {
+        ::kill(daemon.process_id, SIGTERM);
+      }
+      siginfo_t child{};
+      ::waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT);
+      const bool has_ended = child.si_pid == daemon.process_id || has_main_thread_ended();
+      if (state_.daemon.load() != daemon) {
+        continue;
+      }
+      if (has_ended || child.si_pid == 0) {
+        return has_ended;
+      }
+      ::waitpid(child.si_pid, nullptr, 0);  // An earlier daemon, or an orphan of one.
+    }
+  }
+
+  bool has_main_thread_ended() {
+    pthread_mutex_t& mutex = state_.get_liveness_mutex(daemon_.handover_count);
+    const int result = state_.is_serving ? ::pthread_mutex_trylock(&mutex) : EBUSY;
+    if (result == 0 || result == EOWNERDEAD) {
+      ::pthread_mutex_unlock(&mutex);
+    }
+    return result == EOWNERDEAD;
+  }
+
+  // execve() would wait for the threads of unfinished invalidations.
+  void replace_outdated_binary() {
+    erase_finished_invalidations();
+    if (daemon_.handover_count == replaced_handover_count_ || !invalidations_.empty() ||
+        state_.lease_expiry.load() < SystemClock().get_time() + kMinLeaseForReplacement) {
+      return;
+    }
+    replaced_handover_count_ = daemon_.handover_count;
+    log_warning("the supervisor keeps its binary: {}", execute_daemon_binary().error().to_string());
+  }
+
+  // Returns only with an error.
+  Result<> execute_daemon_binary() {
+    const std::string executable = fmt::format("/proc/{}/exe", daemon_.process_id);
+    std::error_code error;
+    const std::string path = std::filesystem::read_symlink(executable, error);
+    if (error) {
+      return make_error(error.value(), "cannot resolve {}: {}", executable, error.message());
+    }
+    const uint32_t format = TRY(choose_handover_format(std::array{state_.handover_format.load()}));
+    SnapshotWriter writer(format);
+    writer.write(SupervisorHeader{format, daemon_.handover_count, is_logging_to_syslog()});
+    writer.write_descriptor(state_descriptor_);
+    mount_.save_state(writer);
+    auto [sender, receiver] = TRY(HandoverChannel::create_pair());
+    const Snapshot snapshot = TRY(writer.take_snapshot());
+    TRY(sender.send_message(HandoverMessageType::kSupervisorState, snapshot, 0s));
+    HandoverCommandLine command(path, kSupervisorRole, receiver.get_descriptor(),
+                                mount_.get_mountpoint());
+    if (::fcntl(receiver.get_descriptor(), F_SETFD, 0) == 0) {
+      ::execv(executable.c_str(), command.list_pointers().data());
+    }
+    return make_system_error("cannot execute {}", path);
+  }
+
+  // Returns the time until the next check.
+  Duration check_lease() {
+    const TimePoint expiry = state_.lease_expiry;
+    const TimePoint now = SystemClock().get_time();
+    if (now < expiry) {
+      return std::min(expiry - now, kPollInterval);
+    }
+    if (std::exchange(handled_expiry_, expiry) != expiry) {
+      invalidate_pages();
+    }
+    return kPollInterval;
+  }
+
+  // One thread per inode, so that a blocked invalidation does not hold up the others.
+  void invalidate_pages() {
+    for (const KernelInodeId inode : state_.inodes_with_pages.list_inodes()) {
+      std::packaged_task<void()> task(
+          [channel = mount_.get_channel(), inode] { channel.invalidate_pages(inode, {}); });
+      invalidations_.push_back(task.get_future());
+      std::thread(std::move(task)).detach();
+      invalidations_.back().wait_for(kInvalidationTimeout);
+      erase_finished_invalidations();
+    }
+  }
+
+  void erase_finished_invalidations() {
+    std::erase_if(invalidations_, [](const std::future<void>& invalidation) {
+      return invalidation.wait_for(0s) == std::future_status::ready;
+    });
+  }
+
+  Result<> reap_daemon() {
+    int status = 0;
+    const pid_t daemon = daemon_.process_id;
+    // A successor becomes a child of this process only when its predecessor has exited.
+    for (pid_t child = 0; child != daemon;) {
+      child = ::waitpid(-1, &status, 0);
+      if (child < 0) {
+        return make_system_error("cannot wait for the daemon (pid {})", daemon);
+      }
+    }
+    if (!WIFSIGNALED(status) && state_.exit_message.front() != '\0') {
+      return make_error(EIO, "{}", state_.exit_message.data());
+    }
+    if (status != 0) {
+      return make_error(EIO, "the daemon (pid {}) {}", daemon, describe_exit_status(status));
+    }
+    return {};
+  }
+
+  const KernelMount& mount_;
+  SharedState& state_;
+  int state_descriptor_;
+  DaemonIdentity daemon_;
+  uint32_t replaced_handover_count_;  // That of the last attempt to replace the binary.
+  TimePoint handled_expiry_;
+  std::vector<std::future<void>> invalidations_;  // Those that have not finished.
+};
+
+}  // namespace
+
+sigset_t get_termination_signals() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int signal : {SIGTERM, SIGINT, SIGHUP}) {
+    ::sigaddset(&signals, signal);
+  }
+  return signals;
+}
+
+void DaemonContext::report_ready() const {
+  shared_state.is_serving = true;
+  if (::getppid() == supervisor_id) {
+    ::kill(supervisor_id, kReadySignal);
+  }
+}
+
+void DaemonContext::exit_process(const Result<>& result) const {
+  if (auto& message = shared_state.exit_message; !result) {
+    result.error().to_string().copy(message.data(), message.size() - 1);
+  }
+  ::_exit(result ? EXIT_SUCCESS : EXIT_FAILURE);
+}
+
+sigset_t block_process_signals() {
+  sigset_t signals = get_termination_signals();
+  ::sigaddset(&signals, SIGCHLD);
+  ::sigaddset(&signals, kReadySignal);
+  CHECK(::sigprocmask(SIG_BLOCK, &signals, nullptr) == 0);
+  std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard the exit status.
+  std::signal(SIGPIPE, SIG_IGN);
+  return signals;
+}
+
+Result<> run_supervisor(const KernelMountOptions& options, const SupervisorCallbacks& callbacks) {
+  const sigset_t signals = block_process_signals();
+  raise_priority();
+  CHECK(::prctl(PR_SET_CHILD_SUBREAPER, 1UL) == 0);  // To inherit the successors of the daemon.
+
+  const SharedState::Pointer state = TRY(SharedState::create());
+  const KernelMount mount = TRY(KernelMount::create(options));
+  const DaemonContext context{mount.get_channel(), mount.get_mountpoint(), *state,
+                              SharedState::get_descriptor(state), ::getpid()};
+  const pid_t daemon = ::fork();
+  if (daemon < 0) {
+    const Failure failure = make_system_error("cannot start the daemon");
+    TRY(mount.unmount());
+    return failure;
+  }
+  if (daemon == 0) {
+    run_daemon_process(context, callbacks);
+  }
+  state->daemon = DaemonIdentity{.process_id = daemon};
+  return Supervisor(mount, state).run(signals, callbacks.handle_ready);
+}
+
+Result<> resume_supervisor(FileDescriptor socket) {
+  const sigset_t signals = block_process_signals();
+  HandoverChannel channel(std::move(socket));
+  Snapshot content = TRY(receive_content(channel, HandoverMessageType::kSupervisorState, 0s));
+  channel = HandoverChannel({});
+  const uint32_t format = TRY(read_leading_format(content));
+  SnapshotReader reader(format, std::move(content));
+  const auto header = reader.read<SupervisorHeader>();
+  if (header.is_logging_to_syslog) {
+    send_log_to_syslog();
+  }
+  const SharedState::Pointer state = TRY(SharedState::map_file(reader.read_descriptor()));
+  const KernelMount mount = TRY(KernelMount::restore_state(reader));
+  TRY(reader.check_complete());
+  // The kernel has named the process after the link in /proc.
+  ::prctl(PR_SET_NAME, program_invocation_short_name);
+  state->supervisor_handover_count = header.handover_count;
+  Result<> result = Supervisor(mount, state).run(signals, nullptr);
+  if (!result && header.is_logging_to_syslog) {
+    log_error("{}", result.error().to_string());
+  }
+  return result;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,308 @@
+#include "daemon/upgrade/predecessor.h"
+
+#include <future>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "base/scope_exit.h"
+#include "base/system_log.h"
+#include "daemon/upgrade/successor_process.h"
+#include "fuse/cache/inode_pruning.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+namespace {
+
+// For each step of the successor before the pause.
+constexpr Duration kPreflightTimeout = 10s;
+// For each transfer while the event loop is blocked. Below the lease.
+constexpr Duration kTransferTimeout = 2s;
+// Extends that, so that a state of any size can be passed.
+constexpr Duration kTransferTimeoutPerMiB = 20ms;
+// For all attempts to pause. A request can wait for an eviction, which takes up to 30 s.
+constexpr Duration kRetryTimeout = 60s;
+// For the other control clients, whose connections end with this process.
+constexpr Duration kClientTimeout = 1s;
+constexpr Duration kClientPollInterval = 1ms;
+
+// An attempt is abandoned if the node is not suspended in this time, which doubles after every few
+// attempts so that a node with slow requests is upgraded too.
+constexpr Duration kMinDrainTimeout = 75ms;
+constexpr Duration kMaxDrainTimeout = 1200ms;
+constexpr uint32_t kAttemptsPerDrainTimeout = 8;
+// The node serves for this many drain timeouts between two attempts.
+constexpr int kRetryDelayFactor = 3;
+
+// Estimates, with a margin for growth.
+constexpr size_t kEncodedSizePerInode = 128;
+constexpr size_t kEncodedSizePerLock = 64;
+// Makes the successor prepare 16 MiB more. Releases before 1.1.1 need that to read their log.
+constexpr uint64_t kLockCountMargin = 60'000;
+
+bool is_termination_pending() {
+  sigset_t pending;
+  ::sigpending(&pending);
+  const sigset_t termination_signals = get_termination_signals();
+  ::sigandset(&pending, &pending, &termination_signals);
+  return ::sigisemptyset(&pending) == 0;
+}
+
+class Predecessor {
+ public:
+  Predecessor(Daemon& daemon, int client)
+      : daemon_(daemon),
+        context_(daemon.get_context()),
+        loop_(daemon.get_reactor().get_environment().loop),
+        client_(client) {}
+
+  // Returns only with an error.
+  Task<Result<>> run(std::string binary) {
+    successor_ = CO_TRY(co_await run_with_timeout(
+        loop_, kPreflightTimeout,
+        SuccessorProcess::start(daemon_.get_workers(), std::move(binary), context_.mountpoint)));
+    CO_TRY(explain_result(co_await negotiate_format(), "its greeting"));
+    CO_TRY(explain_result(co_await run_preflight(), "the end of its checks"));
+    co_await create_writers();
+    const ScopeExit lift_restriction([&] { daemon_.get_session().lift_caching_restriction(); });
+    co_await daemon_.get_session().restrict_caching();
+    co_await prune_idle_inodes(loop_, daemon_.get_workers(), context_.channel,
+                               daemon_.get_session().get_inode_table());
+    const TimePoint deadline = loop_.get_time() + kRetryTimeout;
+    for (Duration drain_timeout = kMinDrainTimeout;;) {
+      const Result<> result = co_await attempt_handover(drain_timeout);
+      if (!successor_ || result.error().code != ETIMEDOUT) {
+        co_return result;
+      }
+      if (loop_.get_time() >= deadline) {
+        co_return make_error(ETIMEDOUT, "{} attempts to pause the mount failed; in the last, {}",
+                             pause_.attempt_count, result.error().to_string());
+      }
+      count_probe("fuse.handover_retried");
+      log_info("the upgrade is postponed: {}", result.error().to_string());
+      co_await sleep_for(loop_, kRetryDelayFactor * drain_timeout);
+      if (pause_.attempt_count % kAttemptsPerDrainTimeout == 0) {
+        drain_timeout = std::min(2 * drain_timeout, kMaxDrainTimeout);
+      }
+    }
+  }
+
+ private:
+  struct StateWriters {
+    SnapshotWriter mount;
+    SnapshotWriter node;
+  };
+
+  [[nodiscard]] uint64_t count_inodes() const {
+    return daemon_.get_session().get_inode_table().get_id_limit();
+  }
+
+  [[nodiscard]] uint64_t count_locks() const {
+    const LockStatistics locks = daemon_.get_node().get_status().locks;
+    return locks.cached_lock_count + locks.mastered_resource_count;
+  }
+
+  // Takes their page faults before the pause, and on another thread.
+  Task<> create_writers() {
+    writers_ = std::make_shared<StateWriters>(
+        StateWriters{SnapshotWriter(format_), SnapshotWriter(format_)});
+    const std::shared_ptr<WorkerThreads::Job> job = daemon_.get_workers().start_job(
+        [writers = writers_, inode_count = count_inodes(), lock_count = count_locks()] {
+          writers->mount.reserve(inode_count * kEncodedSizePerInode);
+          writers->node.reserve(lock_count * kEncodedSizePerLock);
+        });
+    co_await job->wait();
+  }
+
+  Task<Result<>> negotiate_format() {
+    Snapshot content = CO_TRY(co_await await_content(HandoverMessageType::kHello));
+    SnapshotReader reader(kBaseHandoverFormat, std::move(content));
+    const auto hello = reader.read<HandoverHello>();
+    CO_TRY(reader.get_status());
+    if (hello.process_id != successor_->get_process_id()) {
+      co_return make_error(EINVAL,
+                           "process {} greets instead of process {}; a script must use exec",
+                           hello.process_id, successor_->get_process_id());
+    }
+    const Result<uint32_t> format = choose_handover_format(hello.formats);
+    if (!format) {
+      co_return add_context(format.error(),
+                            "rollfs " + hello.software_version + " is incompatible");
+    }
+    format_ = *format;
+    co_return {};
+  }
+
+  Task<Result<>> run_preflight() {
+    const Snapshot node = CO_TRY(co_await daemon_.get_node().describe_handover());
+    const std::optional<KernelProtocol> protocol = daemon_.get_session().get_protocol();
+    if (!protocol) {
+      co_return make_error(EBUSY, "the mount is not initialized yet");
+    }
+    SnapshotWriter writer(format_);
+    writer.write(MountDescription{.format = format_,
+                                  .software_version = ROLLFS_VERSION,
+                                  .mountpoint = context_.mountpoint,
+                                  .configuration = daemon_.get_configuration(),
+                                  .protocol = *protocol,
+                                  .supervisor_id = context_.supervisor_id,
+                                  .is_logging_to_syslog = is_logging_to_syslog(),
+                                  .inode_count = count_inodes(),
+                                  .lock_count = count_locks() + kLockCountMargin});
+    writer.write_descriptor(context_.channel.get_descriptor());
+    writer.write_descriptor(context_.shared_state_descriptor);
+    CO_TRY(send_content(HandoverMessageType::kMountDescription, writer));
+    CO_TRY(send_content(HandoverMessageType::kNodeDescription, node));
+    CO_TRY(co_await await_content(HandoverMessageType::kAcceptance));
+    co_return {};
+  }
+
+  // Returns only with an error.
+  Task<Result<>> attempt_handover(Duration drain_timeout) {
+    ++pause_.attempt_count;
+    // A request that is blocked, as by a failed node, would make the pause futile.
+    if (const Duration age = daemon_.get_session().get_oldest_request_age(); age > drain_timeout) {
+      co_return make_error(ETIMEDOUT, "a request has been running for {} ms", age / 1ms);
+    }
+    CO_TRY(co_await run_step(daemon_.get_node().prepare_handover(),
+                             loop_.get_time() + kRetryTimeout,
+                             "the node did not write its cached data"));
+    ControlServer& control_server = daemon_.get_control_server();
+    control_server.set_accepting(false);
+    const ScopeExit accept_clients([&] { control_server.set_accepting(true); });
+    for (const TimePoint deadline = loop_.get_time() + kClientTimeout;
+         control_server.get_client_count() > 1 && loop_.get_time() < deadline;) {
+      co_await sleep_for(loop_, kClientPollInterval);
+    }
+
+    pause_.start_time = loop_.get_time();
+    const TimePoint deadline = pause_.start_time + drain_timeout;
+    const ScopeExit resume_service([&] {
+      daemon_.get_node().resume();
+      daemon_.get_session().resume();
+    });
+    CO_TRY(co_await run_step(daemon_.get_session().suspend(), deadline,
+                             "the running requests did not finish"));
+    log_step("the requests have finished");
+    CO_TRY(co_await run_step(daemon_.get_node().suspend(), deadline,
+                             "the disk commands did not finish"));
+    log_step("the node is suspended");
+
+    // Nothing suspends from here on, because the saved state must stay current.
+    co_return explain_result(transfer_state(), "it had restored the state");
+  }
+
+  // Returns only with an error.
+  Result<> transfer_state() {
+    SnapshotWriter& mount_writer = writers_->mount;
+    std::future<Result<>> mount_result = std::async(
+        std::launch::async, [&] { return daemon_.get_session().save_state(mount_writer); });
+    SnapshotWriter& node_writer = writers_->node;
+    TRY(daemon_.get_node().save_state(node_writer));
+    TRY(send_content(HandoverMessageType::kNodeState, node_writer));
+    TRY(mount_result.get());
+    mount_writer.write(pause_);
+    mount_writer.write_descriptor(daemon_.get_control_server().get_listener());
+    mount_writer.write_descriptor(client_);
+    TRY(send_content(HandoverMessageType::kMountState, mount_writer));
+    TRY(receive_content(get_channel(), HandoverMessageType::kAcceptance, transfer_timeout_));
+    log_step("the state is restored");
+    return commit_handover();
+  }
+
+  // Returns only with an error.
+  Result<> commit_handover() {
+    SharedState& state = context_.shared_state;
+    if (state.is_leaving || is_termination_pending()) {
+      return make_error(ECANCELED, "the daemon was told to leave the cluster");
+    }
+    const DaemonIdentity self = state.daemon;
+    TRY(get_channel().send_message(HandoverMessageType::kCommit, {}, 0s));
+    state.record_handover(self, successor_->get_process_id(), format_);
+    // An exit closes the connections to the peers only after it has freed the memory.
+    ::close_range(STDERR_FILENO + 1, UINT32_MAX, 0);
+    ::_exit(EXIT_SUCCESS);
+  }
+
+  // After an error, terminates the successor and says what it did before `milestone`.
+  Result<> explain_result(const Result<>& result, std::string_view milestone) {
+    if (result) {
+      return {};
+    }
+    const std::string ending = std::exchange(successor_, nullptr)->terminate_process();
+    switch (result.error().code) {
+      case EPIPE:
+        return make_error(EPIPE, "it {} before {}", ending, milestone);
+      case ETIMEDOUT:
+        return make_error(ETIMEDOUT, "it stopped responding before {}, and was killed", milestone);
+      case ECONNREFUSED:
+        return make_error(EPERM, "it refused: {}", result.error().to_string());
+      default:
+        return result;
+    }
+  }
+
+  Task<Result<>> run_step(Task<Result<>> step, TimePoint deadline, std::string_view timeout_cause) {
+    const Result<> result =
+        co_await run_with_timeout(loop_, deadline - loop_.get_time(), std::move(step));
+    if (!result && result.error().code == ETIMEDOUT) {
+      co_return make_error(ETIMEDOUT, "{} in time", timeout_cause);
+    }
+    co_return result;
+  }
+
+  // The daemon serves meanwhile.
+  Task<Result<Snapshot>> await_content(HandoverMessageType type) {
+    CO_TRY(co_await run_with_timeout(loop_, kPreflightTimeout,
+                                     get_channel().wait_until_readable(daemon_.get_reactor())));
+    co_return receive_content(get_channel(), type, kTransferTimeout);
+  }
+
+  Result<> send_content(HandoverMessageType type, SnapshotWriter& writer) {
+    const Snapshot content = TRY(writer.take_snapshot());
+    return send_content(type, content);
+  }
+
+  Result<> send_content(HandoverMessageType type, const Snapshot& content) {
+    log_debug("handover: sending message {} of {} bytes", static_cast<uint32_t>(type),
+              content.bytes.size());
+    transfer_timeout_ += kTransferTimeoutPerMiB * (content.bytes.size() / kMiB);
+    Result<> result = get_channel().send_message(type, content, transfer_timeout_);
+    if (!result && result.error().code == EPIPE) {
+      // Returns the refusal that the successor may have sent before it exited.
+      TRY(receive_content(get_channel(), HandoverMessageType::kAcceptance, 0s));
+    }
+    return result;
+  }
+
+  void log_step(std::string_view step) const {
+    log_debug("handover: {}, {} us into the pause", step,
+              (loop_.get_time() - pause_.start_time) / 1us);
+  }
+
+  HandoverChannel& get_channel() { return successor_->get_channel(); }
+
+  Daemon& daemon_;
+  const DaemonContext& context_;
+  EventLoop& loop_;
+  int client_;
+  std::shared_ptr<SuccessorProcess> successor_;  // Null once it has been terminated.
+  uint32_t format_ = 0;
+  Duration transfer_timeout_ = kTransferTimeout;
+  std::shared_ptr<StateWriters> writers_;
+  HandoverPause pause_;
+};
+
+}  // namespace
+
+Task<Error> hand_over_mount(Daemon& daemon, std::string binary, int client) {
+  log_info("upgrading to {}", binary);
+  Predecessor predecessor(daemon, client);
+  const Result<> result = co_await predecessor.run(binary);
+  // The errors of the control connection itself stay distinguishable.
+  const Error error{ECANCELED, fmt::format("cannot upgrade to {}: {}; rollfs {} keeps serving",
+                                           binary, result.error().to_string(), ROLLFS_VERSION)};
+  log_warning("{}", error.message);
+  co_return error;
+}
+
+}  // namespace rollfs

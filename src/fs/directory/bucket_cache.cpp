@@ -1,0 +1,354 @@
+#include "fs/directory/bucket_cache.h"
+
+#include "base/probe.h"
+#include "fs/directory/bucket_value.h"
+
+namespace rollfs {
+
+BucketCache::BucketCache(Volume& volume, BlockPool& blocks, LockPredictor& predictor,
+                         uint64_t capacity)
+    : volume_(volume),
+      blocks_(blocks),
+      predictor_(predictor),
+      capacity_(capacity),
+      tasks_(volume.get_loop()) {
+  volume.set_hooks(LockType::kBucket, *this);
+  tasks_.spawn(run_pin_expiry());
+}
+
+std::shared_ptr<Bucket> BucketCache::find(RecordNumber number) const {
+  const auto found = buckets_.find(number);
+  return found == buckets_.end() ? nullptr : found->second;
+}
+
+std::optional<RecordNumber> BucketCache::find_directory(RecordNumber number) const {
+  const std::shared_ptr<Bucket> bucket = find(number);
+  return bucket ? std::optional(bucket->directory_) : std::nullopt;
+}
+
+bool BucketCache::is_current(RecordNumber number) const {
+  const auto found = buckets_.find(number);
+  return found != buckets_.end() && found->second->coverage_ != Bucket::Coverage::kNone;
+}
+
+std::optional<InodeId> BucketCache::guess_inode(RecordNumber number, uint64_t hash,
+                                                std::string_view name) const {
+  const std::shared_ptr<Bucket> bucket = find(number);
+  const BucketEntry* entry = bucket ? bucket->find(hash, name) : nullptr;
+  return entry != nullptr ? std::optional(entry->inode) : std::nullopt;
+}
+
+Task<Result<LockedBucket>> BucketCache::lock(Access access, RecordNumber number, LockMode mode) {
+  LockedBucket locked;
+  if (const auto cached = buckets_.find(number); cached != buckets_.end()) {
+    cached->second->addition_time_.reset();
+  }
+  if (!access.is_covered) {
+    for (auto& [pinned_number, pin] : pins_) {
+      pin.has_later_call |= pin.directory == access.directory;
+    }
+    if (auto pin = pins_.extract(number)) {
+      locked.guard = std::move(pin.mapped().guard);
+      locked.pin_expiry = pin.mapped().latest_expiry;
+      pins_changed_.notify_all();
+    } else {
+      locked.guard = CO_TRY(co_await volume_.lock(LockType::kBucket, number, mode));
+    }
+  }
+  if (is_current(number)) {
+    locked.bucket = find(number);
+  } else if (locked.guard) {
+    locked.bucket = restore_from_value(access, number, locked.guard.get_value());
+  }
+  if (!locked.bucket) {
+    Result<std::shared_ptr<Bucket>> loaded = co_await load(access.directory, number);
+    if (!loaded) {
+      co_return add_context(loaded.error(),
+                            fmt::format("bucket {} of directory {}", number, access.directory));
+    }
+    locked.bucket = std::move(*loaded);
+  }
+  update_size(*locked);
+  if (access.is_covered) {
+    locked->coverage_ = Bucket::Coverage::kIndexLock;
+    co_return locked;
+  }
+  locked->coverage_ = Bucket::Coverage::kBucketLock;
+  locked->epoch_ = access.epoch;
+  if (locked.guard.get_mode() == LockMode::kExclusive) {
+    // The value stays unset if the bucket changes and is evicted before the downconversion.
+    locked.guard.set_value({});
+  }
+  co_return locked;
+}
+
+// Returns the current content without a disk read if the lock value allows it, and otherwise null.
+std::shared_ptr<Bucket> BucketCache::restore_from_value(Access access, RecordNumber number,
+                                                        const LockValue& value) {
+  const std::optional<BucketValue> decoded = decode_bucket_value(value);
+  if (!decoded || decoded->bucket_epoch != access.epoch) {
+    return nullptr;
+  }
+  std::shared_ptr<Bucket> bucket = find(number);
+  if (bucket && bucket->sector_->get_content().version == decoded->version) {
+    return bucket;
+  }
+  if (!decoded->entries) {
+    return nullptr;
+  }
+  Result<std::vector<BucketEntry>> entries =
+      decode_bucket_entries(*decoded->entries, volume_.superblock);
+  if (!entries) {
+    return nullptr;
+  }
+  auto sector =
+      std::make_shared<Sector>(volume_.superblock.get_record_offset(number),
+                               Metadata{MetadataType::kDirectoryBucket, decoded->version,
+                                        encode_bucket({access.directory, 0, *decoded->entries})});
+  bucket = std::make_shared<Bucket>(volume_, blocks_, number, access.directory, std::move(sector));
+  if (!entries->empty()) {
+    count_probe("fs.bucket_entries_from_value");
+    bucket->set_entries(std::move(*entries));
+  }
+  insert(bucket);
+  return bucket;
+}
+
+LockValue BucketCache::make_value(const Bucket& bucket) const {
+  BucketValue value{bucket.epoch_, bucket.sector_->get_content().version};
+  if (bucket.encoded_size_ <=
+      (volume_.has_feature(kBucketEntriesFeature) ? BucketValue::kMaxEntriesSize : 0)) {
+    value.entries = encode_bucket_entries(bucket.entries_);
+  }
+  return encode_bucket_value(value);
+}
+
+Task<Result<std::shared_ptr<Bucket>>> BucketCache::load(RecordNumber directory,
+                                                        RecordNumber number) {
+  SectorPtr sector = CO_TRY(co_await volume_.load_record(number));
+  BucketRecord record = CO_TRY(decode_bucket(sector->get_content(), volume_.superblock));
+  if (record.directory != directory) {
+    co_return make_error(kErrorCorrupt, "it belongs to directory {}", record.directory);
+  }
+  if (record.block != 0) {
+    Metadata block = CO_TRY(co_await volume_.get_device().read_block(record.block));
+    CO_TRY(check_type(block, MetadataType::kBucketBlock));
+    record.inline_entries = std::move(block.payload);
+  }
+  if (is_current(number)) {
+    co_return find(number);  // Another reader has loaded it meanwhile.
+  }
+  std::vector<BucketEntry> entries =
+      CO_TRY(decode_bucket_entries(record.inline_entries, volume_.superblock));
+  auto bucket = std::make_shared<Bucket>(volume_, blocks_, number, directory, std::move(sector));
+  bucket->set_entries(std::move(entries));
+  bucket->block_ = record.block;
+  insert(bucket);
+  co_return bucket;
+}
+
+std::shared_ptr<Bucket> BucketCache::create(RecordNumber directory, RecordClaim claim) {
+  const RecordNumber number = claim.get_number();
+  auto bucket = std::make_shared<Bucket>(volume_, blocks_, number, directory, claim.consume());
+  volume_.log.mark_dirty(*bucket);
+  insert(bucket);
+  return bucket;
+}
+
+void BucketCache::destroy(RecordNumber number) {
+  volume_.locks.release_when_idle(make_lock_name(LockType::kBucket, number));
+  if (const std::shared_ptr<Bucket> bucket = find(number)) {
+    bucket->serialize_if_dirty();  // Frees the block that held its last entries.
+    evict(number);
+  }
+}
+
+void BucketCache::insert(const std::shared_ptr<Bucket>& bucket) {
+  std::shared_ptr<Bucket>& cached = buckets_[bucket->number_];
+  bucket->is_contended_ = cached && cached->is_contended_;
+  size_ -= cached ? cached->charged_size_ : 0;
+  cached = bucket;
+  buckets_by_directory_[bucket->directory_].insert(bucket->number_);
+  update_size(*bucket);
+}
+
+// The caller has a pointer to `bucket`, which keeps it from being evicted.
+void BucketCache::update_size(Bucket& bucket) {
+  const uint64_t size = bucket.estimate_memory_size();
+  if (size == bucket.charged_size_ || find(bucket.number_).get() != &bucket) {
+    return;
+  }
+  size_ = size_ + size - std::exchange(bucket.charged_size_, size);
+  evict_excess();
+}
+
+void BucketCache::set_capacity(uint64_t capacity) {
+  capacity_ = capacity;
+  evict_excess();
+}
+
+void BucketCache::evict(RecordNumber number) {
+  const auto found = buckets_.find(number);
+  const auto siblings = buckets_by_directory_.find(found->second->directory_);
+  siblings->second.erase(number);
+  if (siblings->second.empty()) {
+    buckets_by_directory_.erase(siblings);
+  }
+  size_ -= found->second->charged_size_;
+  buckets_.erase(found);
+}
+
+bool BucketCache::is_checkpointed(const Bucket& bucket) const {
+  return !bucket.is_dirty() && volume_.log.is_checkpointed(bucket.sector_->get_offset());
+}
+
+// The order of the hash table makes this a random replacement.
+void BucketCache::evict_excess() {
+  if (size_ <= std::max(capacity_, size_after_eviction_ + (capacity_ / 4))) {
+    return;
+  }
+  const uint64_t target_size = capacity_ / 4 * 3;
+  std::vector<RecordNumber> victims;
+  uint64_t victim_size = 0;
+  for (const auto& [number, bucket] : buckets_) {
+    if (size_ - victim_size > target_size && bucket.use_count() == 1 && is_checkpointed(*bucket)) {
+      victims.push_back(number);
+      victim_size += bucket->charged_size_;
+    }
+  }
+  for (const RecordNumber number : victims) {
+    evict(number);
+  }
+  size_after_eviction_ = size_ > target_size ? size_ : 0;
+}
+
+std::vector<RecordNumber> BucketCache::list_buckets(RecordNumber directory) const {
+  const auto found = buckets_by_directory_.find(directory);
+  if (found == buckets_by_directory_.end()) {
+    return {};
+  }
+  return {found->second.begin(), found->second.end()};
+}
+
+Task<Result<>> BucketCache::flush_directory(RecordNumber directory) {
+  std::vector<uint64_t> offsets;
+  for (const RecordNumber number : list_buckets(directory)) {
+    Bucket& bucket = *buckets_.at(number);
+    bucket.serialize_if_dirty();
+    offsets.push_back(bucket.sector_->get_offset());
+  }
+  return volume_.log.flush_sectors(std::move(offsets));
+}
+
+void BucketCache::evict_directory(RecordNumber directory) {
+  for (const RecordNumber number : list_buckets(directory)) {
+    evict(number);
+  }
+}
+
+void BucketCache::evict_covered_buckets(RecordNumber directory) {
+  for (const RecordNumber number : list_buckets(directory)) {
+    if (buckets_.at(number)->coverage_ == Bucket::Coverage::kIndexLock) {
+      evict(number);
+    }
+  }
+}
+
+void BucketCache::handle_conflict(LockName name, LockMode /*requested_mode*/) {
+  const std::shared_ptr<Bucket> bucket = find(name.number);
+  if (!bucket) {
+    return;
+  }
+  bucket->is_contended_ = true;
+  if (const auto pin = pins_.find(name.number);
+      pin != pins_.end() && bucket->addition_time_ && !pin->second.has_later_call) {
+    pin->second.expiry = std::min(pin->second.expiry, *bucket->addition_time_ + kMaxUnlinkDelay);
+    pins_changed_.notify_all();
+  }
+}
+
+Task<Result<>> BucketCache::prepare_downconversion(LockName name, LockMode granted_mode,
+                                                   LockMode target_mode, LockValue& value) {
+  const std::shared_ptr<Bucket> bucket = find(name.number);
+  if (!bucket) {
+    co_return {};
+  }
+  if (bucket->coverage_ == Bucket::Coverage::kBucketLock) {
+    bucket->serialize_if_dirty();
+    // The node that asks for the bucket is often about to open the file that was just added.
+    const RecordNumber inode = std::exchange(bucket->last_added_inode_, 0);
+    if (inode != 0 && !volume_.log.is_checkpointed(bucket->sector_->get_offset())) {
+      volume_.start_record_flush(inode);
+    }
+    CO_TRY(co_await volume_.flush_record(name.number));
+    if (const auto time = std::exchange(bucket->addition_time_, {});
+        time && bucket->is_contended_) {
+      predictor_.handle_bucket_revocation(inode, *time);
+    }
+  }
+  // An operation under the index lock may have taken the bucket over during the flush.
+  if (bucket->coverage_ == Bucket::Coverage::kBucketLock) {
+    if (granted_mode == LockMode::kExclusive) {
+      value = make_value(*bucket);
+    }
+    if (target_mode != LockMode::kProtectedRead) {
+      bucket->coverage_ = Bucket::Coverage::kNone;  // Kept, in case its version stays current.
+    }
+  }
+  bucket->is_contended_ = false;
+  // The lock value restores an empty bucket. The two pointers are `bucket` and that in `buckets_`.
+  if (bucket->coverage_ == Bucket::Coverage::kNone && bucket->entries_.empty() &&
+      bucket.use_count() == 2 && is_checkpointed(*bucket) && find(name.number) == bucket) {
+    count_probe("fs.empty_bucket_evicted");
+    evict(name.number);
+  }
+  co_return {};
+}
+
+void BucketCache::pin(LockedBucket bucket) {
+  if (!bucket.guard || bucket.guard.get_mode() != LockMode::kExclusive) {
+    return;
+  }
+  const TimePoint now = volume_.get_loop().get_time();
+  if (const TimePoint expiry = bucket.pin_expiry.value_or(now + kMaxPinDuration); expiry > now) {
+    pins_[bucket->number_] = {std::move(bucket.guard), bucket->directory_, expiry};
+  }
+  extend_pins(bucket->directory_, now);
+}
+
+void BucketCache::extend_pins(RecordNumber directory, TimePoint now) {
+  for (auto& [number, pin] : pins_) {
+    if (pin.directory == directory) {
+      pin.expiry = std::min(now + kPinIdleTimeout, pin.latest_expiry);
+    }
+  }
+  pins_changed_.notify_all();
+}
+
+void BucketCache::release(LockedBucket bucket) {
+  if (bucket.guard) {
+    volume_.locks.release_when_idle(make_lock_name(LockType::kBucket, bucket->number_));
+    extend_pins(bucket->directory_, volume_.get_loop().get_time());
+  }
+}
+
+void BucketCache::release_pins() { pins_.clear(); }
+
+// An expired pin leaves the lock cached: its node is probably adding names that stay.
+Task<> BucketCache::run_pin_expiry() {
+  while (true) {
+    const TimePoint now = volume_.get_loop().get_time();
+    std::erase_if(pins_, [now](const auto& entry) { return entry.second.expiry <= now; });
+    if (pins_.empty()) {
+      co_await pins_changed_.wait();
+      continue;
+    }
+    TimePoint next_expiry = TimePoint::max();
+    for (const auto& [number, pin] : pins_) {
+      next_expiry = std::min(next_expiry, pin.expiry);
+    }
+    co_await pins_changed_.wait_until(next_expiry);
+  }
+}
+
+}  // namespace rollfs

@@ -1,0 +1,323 @@
+#include "fs/directory/directory_cache.h"
+
+#include "base/probe.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+namespace {
+
+constexpr uint64_t kPrefetchBucketCount = 64;
+// After this many misses in a directory, each further one also loads the adjacent buckets.
+constexpr uint64_t kMissesBeforeReadAhead = 32;
+constexpr uint64_t kReadAheadBucketCount = 32;
+constexpr uint64_t kTypicalBucketMemorySize = 10 * kKiB;
+
+}  // namespace
+
+Directory::Directory(Volume& volume, BlockPool& blocks, InodeId id, RecordNumber index_record,
+                     SectorPtr sector, DirectoryIndexRecord record)
+    : buckets(volume, blocks, TreeKind::kDirectory, std::move(record.root)),
+      stable_since(volume.get_loop().get_time()),
+      volume_(volume),
+      id_(id),
+      index_record_(index_record),
+      sector_(std::move(sector)),
+      fields_(record.fields) {}
+
+DirectoryIndexFields& Directory::modify_fields() {
+  volume_.log.mark_dirty(*this);
+  return fields_;
+}
+
+// A counter would repeat an epoch that a node put into a lock value and died before committing.
+void Directory::invalidate_bucket_values() {
+  if (modify_fields().is_shared) {
+    fields_.bucket_epoch = volume_.environment.random.generate_integer();
+  }
+}
+
+void Directory::serialize() {
+  volume_.log.update_sector(sector_, MetadataType::kDirectoryIndex,
+                            encode_directory_index(fields_, buckets.serialize()));
+}
+
+DirectoryCache::DirectoryCache(Volume& volume, SpaceManager& space, InodeCache& inodes,
+                               ReferenceTable& references, BucketCache& buckets)
+    : volume_(volume), space_(space), inodes_(inodes), references_(references), buckets_(buckets) {
+  volume.set_hooks(LockType::kDirectoryIndex, *this);
+}
+
+std::shared_ptr<Directory> DirectoryCache::find(RecordNumber number) const {
+  const auto found = directories_.find(number);
+  return found == directories_.end() ? nullptr : found->second;
+}
+
+std::optional<TimePoint> DirectoryCache::get_entries_stable_time(InodeId id) const {
+  const std::shared_ptr<Directory> directory = find(id.number);
+  // A guard is refused once a downconversion has started.
+  if (!directory || directory->fields_.is_shared ||
+      !volume_.locks.acquire_if_cached(make_lock_name(LockType::kDirectoryIndex, id.number),
+                                       LockMode::kProtectedRead)) {
+    return std::nullopt;
+  }
+  return directory->stable_since;
+}
+
+Task<Result<LockedDirectory>> DirectoryCache::lock(InodeId id, LockMode mode,
+                                                   std::optional<Duration> timeout) {
+  LockedDirectory locked;
+  Task<Result<LockGuard>> acquisition = volume_.lock(LockType::kDirectoryIndex, id.number, mode);
+  if (timeout) {
+    acquisition = run_with_timeout(volume_.get_loop(), *timeout, std::move(acquisition));
+  }
+  locked.guard = CO_TRY(co_await acquisition);
+  locked.directory = find(id.number);
+  if (!locked.directory) {
+    Result<std::shared_ptr<Directory>> loaded = co_await load(id);
+    if (!loaded && loaded.error().code == kErrorCorrupt) {
+      co_return add_context(loaded.error(), fmt::format("index of directory {}", id.number));
+    }
+    locked.directory = CO_TRY(std::move(loaded));
+  }
+  if (locked->get_id() != id) {
+    co_return make_error(ESTALE);
+  }
+  co_return locked;
+}
+
+Task<> DirectoryCache::preload(InodeId id) {
+  for (const LockType type : {LockType::kOpen, LockType::kInode}) {
+    volume_.locks.prefetch(make_lock_name(type, id.number), LockMode::kProtectedRead);
+  }
+  std::ignore = co_await lock(id, LockMode::kProtectedRead);
+}
+
+// The index is usually in the record after the inode, so both are read at once. That read is
+// current if the inode confirms the guess, because the caller already holds the index lock.
+Task<Result<DirectoryCache::IndexSector>> DirectoryCache::load_index_sector(InodeId id) {
+  const RecordNumber next_record = id.number + 1;
+  const bool reads_ahead =
+      !inodes_.contains(id.number) && volume_.superblock.is_valid_record(next_record);
+  std::optional<Result<SectorPtr>> next_sector;
+  WaitQueue read_completed;
+  TaskScope scope(volume_.get_loop());
+  if (reads_ahead) {
+    scope.spawn_inline(store_result(volume_.load_record(next_record), next_sector, read_completed));
+  }
+  const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
+  if (!S_ISDIR(fields.mode)) {
+    co_return make_error(ENOTDIR);
+  }
+  if (!reads_ahead || fields.index_record != next_record) {
+    SectorPtr sector = CO_TRY(co_await volume_.load_record(fields.index_record));
+    co_return IndexSector{fields.index_record, std::move(sector)};
+  }
+  count_probe("fs.index_read_with_inode");
+  if (!next_sector) {
+    co_await read_completed.wait();
+  }
+  SectorPtr sector = CO_TRY(std::move(*next_sector));
+  co_return IndexSector{next_record, std::move(sector)};
+}
+
+Task<Result<std::shared_ptr<Directory>>> DirectoryCache::load(InodeId id) {
+  auto [index_record, sector] = CO_TRY(co_await load_index_sector(id));
+  DirectoryIndexRecord record =
+      CO_TRY(decode_directory_index(sector->get_content(), volume_.superblock));
+  if (record.fields.directory != id.number) {
+    co_return make_error(kErrorCorrupt, "index record {} of directory {} belongs to directory {}",
+                         index_record, id.number, record.fields.directory);
+  }
+  // Another reader may have loaded the directory meanwhile.
+  std::shared_ptr<Directory>& directory = directories_[id.number];
+  if (!directory) {
+    directory = std::make_shared<Directory>(volume_, space_.get_blocks(), id, index_record,
+                                            std::move(sector), std::move(record));
+  }
+  co_return directory;
+}
+
+void DirectoryCache::handle_conflict(LockName name, LockMode /*requested_mode*/) {
+  if (const std::shared_ptr<Directory> directory = find(name.number)) {
+    directory->lock_progress.notify_all();
+  }
+}
+
+Task<Result<>> DirectoryCache::prepare_downconversion(LockName name, LockMode /*granted_mode*/,
+                                                      LockMode target_mode, LockValue& /*value*/) {
+  const std::shared_ptr<Directory> directory = find(name.number);
+  if (!directory) {
+    // After a live upgrade, the kernel can have attributes that the previous daemon gave it.
+    invalidate_kernel_attributes(name.number);
+    co_return {};
+  }
+  directory->serialize_if_dirty();
+  std::vector<Task<Result<>>> flushes;
+  flushes.push_back(buckets_.flush_directory(name.number));
+  flushes.push_back(volume_.flush_record(directory->index_record_));
+  if (directory->fields_.times_record != 0) {
+    flushes.push_back(volume_.flush_record(directory->fields_.times_record));
+  }
+  CO_TRY(co_await run_all(volume_.get_loop(), std::move(flushes)));
+
+  const std::optional<InodeId> id = references_.find(name.number);
+  if (id && (target_mode != LockMode::kProtectedRead || directory->fields_.is_shared)) {
+    co_await volume_.kernel_cache.revoke_entries(*id);
+  }
+  if (target_mode != LockMode::kProtectedRead) {
+    if (id) {
+      co_await volume_.kernel_cache.revoke_attributes(*id);
+    }
+    buckets_.evict_directory(name.number);
+    directories_.erase(name.number);
+  } else if (directory->fields_.is_shared) {
+    buckets_.evict_covered_buckets(name.number);
+  }
+  co_return {};
+}
+
+void DirectoryCache::invalidate_kernel_attributes(RecordNumber number) {
+  if (const std::optional<InodeId> id = references_.find(number)) {
+    volume_.kernel_cache.invalidate_attributes(*id);
+  }
+}
+
+Task<Result<Extent>> DirectoryCache::find_bucket(const LockedDirectory& directory, uint64_t key) {
+  CO_TRY(co_await directory->buckets.load(key, key + 1));
+  const Extents extents = directory->buckets.find(key, key + 1);
+  if (extents.empty()) {
+    co_return make_error(kErrorCorrupt, "directory {} has no bucket for hash key {}",
+                         directory->get_id().number, key);
+  }
+  co_return extents.front();
+}
+
+Task<Result<LockedBucket>> DirectoryCache::lock_bucket(const LockedDirectory& directory,
+                                                       uint64_t name_hash, LockMode mode) {
+  const Extent range = CO_TRY(co_await find_bucket(directory, get_hash_key(name_hash)));
+  if (!directory->fields_.is_shared && !buckets_.is_current(range.value) &&
+      record_bucket_miss(*directory)) {
+    const uint64_t width = kReadAheadBucketCount * range.length;
+    const uint64_t begin = range.key / width * width;
+    // Damage in another bucket must not fail this operation.
+    std::ignore = co_await prefetch_buckets(directory, begin, begin + width);
+  }
+  co_return co_await buckets_.lock(directory.get_access(), range.value, mode);
+}
+
+// Returns true if the miss is to read ahead. That ends once it has loaded as much as the cache
+// holds.
+bool DirectoryCache::record_bucket_miss(Directory& directory) const {
+  const uint64_t max_batch_count =
+      buckets_.get_capacity() / (kReadAheadBucketCount * kTypicalBucketMemorySize);
+  const uint64_t count = ++directory.bucket_miss_count_;
+  return count > kMissesBeforeReadAhead && count <= kMissesBeforeReadAhead + max_batch_count;
+}
+
+Task<Result<>> DirectoryCache::visit_buckets(const LockedDirectory& directory, uint64_t key,
+                                             const std::function<bool(const Bucket&)>& visit) {
+  for (uint64_t prefetch_end = 0; key < kHashKeyCount;) {
+    const Extent range = CO_TRY(co_await find_bucket(directory, key));
+    if (key >= prefetch_end && !buckets_.is_current(range.value)) {
+      // Hashing keeps the buckets about equally wide, so the width of one estimates the others.
+      prefetch_end = range.key + kPrefetchBucketCount * range.length;
+      CO_TRY(co_await prefetch_buckets(directory, range.key, prefetch_end));
+    }
+    const LockedBucket bucket = CO_TRY(
+        co_await buckets_.lock(directory.get_access(), range.value, LockMode::kProtectedRead));
+    if (!visit(*bucket)) {
+      break;
+    }
+    key = range.get_end();
+  }
+  co_return {};
+}
+
+Task<Result<>> DirectoryCache::prefetch_buckets(const LockedDirectory& directory, uint64_t begin,
+                                                uint64_t end) {
+  CO_TRY(co_await directory->buckets.load(begin, end));
+  std::vector<Task<Result<>>> loads;
+  for (const Extent& range : directory->buckets.find(begin, end)) {
+    loads.push_back(load_bucket(directory.get_access(), range.value));
+  }
+  co_return co_await run_all(volume_.get_loop(), std::move(loads));
+}
+
+Task<Result<>> DirectoryCache::load_bucket(BucketCache::Access access, RecordNumber number) {
+  CO_TRY(co_await buckets_.lock(access, number, LockMode::kProtectedRead));
+  co_return {};
+}
+
+Task<Result<>> DirectoryCache::split_bucket(const LockedDirectory& directory, uint64_t key,
+                                            std::span<RecordClaim> claims, ClaimContent content) {
+  const size_t part_count = claims.size() + 1;
+  const Extent range = CO_TRY(co_await find_bucket(directory, key));
+  if (range.length < part_count) {
+    co_return make_error(ENOSPC, "directory {} has too many names with hash key {}",
+                         directory->get_id().number, key);
+  }
+  const LockedBucket lower =
+      CO_TRY(co_await buckets_.lock(directory.get_access(), range.value, LockMode::kExclusive));
+  const Reservation reservation = CO_TRY(co_await space_.reserve(
+      std::min(claims.size(), lower->get_entries().size()), SpacePriority::kGrowth));
+
+  Extents parts(part_count, range);
+  const auto width = static_cast<uint32_t>(range.length / part_count);
+  for (size_t index = claims.size(); index > 0; --index) {
+    RecordClaim& claim = claims[index - 1];
+    parts.front().length -= width;
+    parts[index] = {parts.front().get_end(), width, claim.get_number()};
+    const std::vector<BucketEntry>& entries = lower->get_entries();
+    if (content == ClaimContent::kEmptyBucket &&
+        (entries.empty() || get_hash_key(entries.back().hash) < parts[index].key)) {
+      claim.consume();
+    } else {
+      lower->move_upper_entries(parts[index].key,
+                                *buckets_.create(directory->get_id().number, std::move(claim)));
+    }
+  }
+  directory->buckets.replace(range.key, range.get_end(), parts);
+  directory->invalidate_bucket_values();
+  count_probe("fs.bucket_split");
+  co_return {};
+}
+
+void DirectoryCache::create(InodeId id, RecordClaim index_claim, RecordClaim bucket_claim,
+                            Timestamp time) {
+  const RecordNumber bucket = buckets_.create(id.number, std::move(bucket_claim))->get_number();
+  const RecordNumber index_record = index_claim.get_number();
+  DirectoryIndexRecord record{{.directory = id.number,
+                               .modification_time = time,
+                               .change_time = time,
+                               .last_writer = volume_.slot},
+                              {.extents = {{0, kHashKeyCount, bucket}}}};
+  auto directory = std::make_shared<Directory>(volume_, space_.get_blocks(), id, index_record,
+                                               index_claim.consume(), std::move(record));
+  volume_.log.mark_dirty(*directory);
+  directories_[id.number] = std::move(directory);
+}
+
+Task<Result<>> DirectoryCache::free_buckets(Directory& directory) {
+  for (uint64_t begin = ExtentTree::kEndKey; begin > 0;) {
+    begin = CO_TRY(co_await directory.buckets.load_last_leaf());
+    const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
+    for (const Extent& range : directory.buckets.replace(begin, ExtentTree::kEndKey, {})) {
+      buckets_.destroy(range.value);
+      space_.get_records().free(range.value, nullptr);
+    }
+    volume_.log.mark_dirty(directory);
+  }
+  co_return {};
+}
+
+void DirectoryCache::destroy(Directory& directory) {
+  directory.unlink();
+  for (const RecordNumber record : {directory.index_record_, directory.fields_.times_record}) {
+    if (record != 0) {
+      space_.get_records().free(record, nullptr);
+    }
+  }
+  directories_.erase(directory.get_id().number);
+}
+
+}  // namespace rollfs

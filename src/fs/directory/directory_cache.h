@@ -1,0 +1,140 @@
+// The directories whose kDirectoryIndex lock this node holds, and access to their buckets.
+#pragma once
+
+#include "fs/directory/bucket_cache.h"
+#include "fs/inode/reference_table.h"
+#include "fs/space/space_manager.h"
+
+namespace rollfs {
+
+// What this node knows of the changes that were made to a shared directory under bucket locks.
+struct SharedTimes {
+  Timestamp local_time;  // Of the last change by this node.
+  DirectoryTimesRecord published;
+  std::optional<TimePoint> read_time;       // When `published` was last read.
+  std::optional<Timestamp> scheduled_time;  // `published` must reach this, through any node.
+  bool has_publisher = false;
+};
+
+class Directory : public Serializable {
+ public:
+  // After a new name, this many lookups in a shared directory take their bucket in EX.
+  static constexpr uint8_t kCreationCredit = 4;
+
+  Directory(Volume& volume, BlockPool& blocks, InodeId id, RecordNumber index_record,
+            SectorPtr sector, DirectoryIndexRecord record);
+
+  [[nodiscard]] InodeId get_id() const { return id_; }
+  [[nodiscard]] const DirectoryIndexFields& get_fields() const { return fields_; }
+  // Marks the index dirty, which also covers a change of `buckets`.
+  DirectoryIndexFields& modify_fields();
+  // Call when sharing starts, and when a bucket changes without its own lock.
+  void invalidate_bucket_values();
+
+  ExtentTree buckets;
+  // Shared with a scheduled publication, which may outlive this object.
+  std::shared_ptr<SharedTimes> times = std::make_shared<SharedTimes>();
+  // While positive, a lookup expects a create to follow it.
+  uint8_t creation_credit = 0;
+  uint16_t contention_score = 0;
+  // When this node last obtained the index lock, changed an entry or ended sharing.
+  TimePoint stable_since;
+  // Notified when another node requests the index lock, and when a wait that yields to it ends.
+  WaitQueue lock_progress;
+
+ private:
+  friend class DirectoryCache;
+
+  void serialize() override;
+
+  Volume& volume_;
+  InodeId id_;
+  RecordNumber index_record_;
+  SectorPtr sector_;
+  DirectoryIndexFields fields_;
+  uint64_t bucket_miss_count_ = 0;
+};
+
+struct LockedDirectory {
+  LockGuard guard;
+  std::shared_ptr<Directory> directory;
+
+  Directory* operator->() const { return directory.get(); }
+  Directory& operator*() const { return *directory; }
+  [[nodiscard]] bool is_exclusive() const { return guard.get_mode() == LockMode::kExclusive; }
+  [[nodiscard]] BucketCache::Access get_access() const {
+    const DirectoryIndexFields& fields = directory->get_fields();
+    return {fields.directory, is_exclusive() || !fields.is_shared, fields.bucket_epoch};
+  }
+};
+
+// What the home sectors of claimed records contain.
+enum class ClaimContent : uint8_t { kArbitrary, kEmptyBucket };
+
+class DirectoryCache : private LockHooks {
+ public:
+  static constexpr size_t kMaxPartCount = 256;
+
+  DirectoryCache(Volume& volume, SpaceManager& space, InodeCache& inodes,
+                 ReferenceTable& references, BucketCache& buckets);
+
+  // Fails with ENOTDIR or ESTALE, and with ETIMEDOUT if the index lock is not granted within
+  // `timeout`. Briefly takes the kInode lock of the directory.
+  Task<Result<LockedDirectory>> lock(InodeId id, LockMode mode,
+                                     std::optional<Duration> timeout = {});
+  // Loads a directory that is about to be referenced, requesting all its locks at once. Leaves any
+  // error to the operation that follows.
+  Task<> preload(InodeId id);
+  // Returns null if the directory is not cached.
+  [[nodiscard]] std::shared_ptr<Directory> find(RecordNumber number) const;
+  [[nodiscard]] size_t get_count() const { return directories_.size(); }
+  // As in Filesystem.
+  [[nodiscard]] std::optional<TimePoint> get_entries_stable_time(InodeId id) const;
+
+  // Returns the range of hash keys that contains `key`, with the record of its bucket.
+  static Task<Result<Extent>> find_bucket(const LockedDirectory& directory, uint64_t key);
+  Task<Result<LockedBucket>> lock_bucket(const LockedDirectory& directory, uint64_t name_hash,
+                                         LockMode mode);
+  // Calls `visit` for each bucket from the one that contains `key`, in hash order, until it returns
+  // false. Loads the buckets in parallel batches.
+  Task<Result<>> visit_buckets(const LockedDirectory& directory, uint64_t key,
+                               const std::function<bool(const Bucket&)>& visit);
+
+  // The following methods require the index lock in EX.
+
+  // Divides the bucket that contains `key` into equal parts, at most kMaxPartCount. The first part
+  // keeps its record, and the others consume `claims`.
+  Task<Result<>> split_bucket(const LockedDirectory& directory, uint64_t key,
+                              std::span<RecordClaim> claims, ClaimContent content);
+  void create(InodeId id, RecordClaim index_claim, RecordClaim bucket_claim, Timestamp time);
+  // Frees the buckets of a removed directory, in transactions of bounded size.
+  Task<Result<>> free_buckets(Directory& directory);
+  // Frees the remaining records, in the step that frees the inode.
+  void destroy(Directory& directory);
+
+ private:
+  struct IndexSector {
+    RecordNumber number = 0;
+    SectorPtr sector;
+  };
+
+  void handle_conflict(LockName name, LockMode requested_mode) override;
+  Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
+                                        LockValue& value) override;
+  void invalidate_kernel_attributes(RecordNumber number);
+
+  Task<Result<IndexSector>> load_index_sector(InodeId id);
+  Task<Result<std::shared_ptr<Directory>>> load(InodeId id);
+  bool record_bucket_miss(Directory& directory) const;
+  Task<Result<>> prefetch_buckets(const LockedDirectory& directory, uint64_t begin, uint64_t end);
+  Task<Result<>> load_bucket(BucketCache::Access access, RecordNumber number);
+
+  Volume& volume_;
+  SpaceManager& space_;
+  InodeCache& inodes_;
+  ReferenceTable& references_;
+  BucketCache& buckets_;
+  boost::unordered_flat_map<RecordNumber, std::shared_ptr<Directory>> directories_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,193 @@
+#include "fs/directory/name_lock_set.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/probe.h"
+
+namespace rollfs {
+namespace {
+
+std::optional<BucketEntry> copy_entry(const Bucket& bucket, const LockedName& name) {
+  const BucketEntry* entry = bucket.find(name.hash, name.name);
+  return entry == nullptr ? std::nullopt : std::optional(*entry);
+}
+
+}  // namespace
+
+Task<Result<>> NameLockSet::lock(std::span<LockedName> names) {
+  for (LockedName& name : names) {
+    name.hash = CO_TRY(check_and_hash_name(name.name, services_.volume.superblock));
+  }
+  while (true) {
+    const bool is_locked = CO_TRY(co_await try_lock(names));
+    if (is_locked) {
+      co_return {};
+    }
+    count_probe("fs.name_changed_while_locking");
+    unlock();
+    ++retry_count_;
+  }
+}
+
+Task<Result<bool>> NameLockSet::try_lock(std::span<LockedName> names) {
+  std::set<RecordNumber> named_directories;
+  for (LockedName& name : names) {
+    const bool is_current = CO_TRY(co_await read_entry(name));
+    if (!is_current) {
+      co_return false;
+    }
+    if (name.entry && name.is_directory()) {
+      named_directories.insert(name.entry->inode.number);
+    }
+  }
+  Result<> ancestry;
+  if (!named_directories.empty() && names.front().parent != names.back().parent) {
+    LockGuard guard =
+        CO_TRY(co_await services_.volume.lock(LockType::kRename, 0, LockMode::kExclusive));
+    guards_.name_guards.push_back(std::move(guard));
+    ancestry = co_await check_ancestry(names);
+  }
+  for (const RecordNumber number : named_directories) {
+    LockGuard guard = CO_TRY(
+        co_await services_.volume.lock(LockType::kDirectoryName, number, LockMode::kExclusive));
+    guards_.name_guards.push_back(std::move(guard));
+  }
+  CO_TRY(co_await lock_directories(names, !named_directories.empty()));
+  const bool is_unchanged = CO_TRY(co_await lock_buckets(names));
+  if (!is_unchanged) {
+    co_return false;
+  }
+  CO_TRY(std::move(ancestry));  // Only now is it known to concern the current entries.
+  CO_TRY(co_await lock_inodes(names));
+  co_return true;
+}
+
+// Returns false if the entry is already stale, or if the set must yield the index lock.
+Task<Result<bool>> NameLockSet::read_entry(LockedName& name) {
+  {
+    const LockedDirectory directory =
+        CO_TRY(co_await services_.directories.lock(name.parent, LockMode::kProtectedRead));
+    LockedBucket bucket = CO_TRY(co_await services_.sharing.lock_bucket_or_yield(
+        directory, name.hash, LockMode::kExclusive, retry_count_));
+    if (!bucket.bucket) {
+      co_return false;
+    }
+    name.entry = copy_entry(*bucket, name);
+    services_.buckets.pin(std::move(bucket));
+  }
+  if (!name.entry || !name.is_directory()) {
+    co_return true;
+  }
+  // The reference keeps the number from being reused by a mkdir, whose lock order differs.
+  Result<InodeReference> reference = co_await services_.references.acquire(name.entry->inode);
+  if (reference) {
+    guards_.references.push_back(std::move(*reference));
+    co_return true;
+  }
+  if (reference.error().code != ESTALE) {
+    co_return Failure(reference.error());
+  }
+  if (!stale_ids_.insert(name.entry->inode).second) {
+    co_return make_error(kErrorCorrupt, "directory {} lists inode {}, which does not exist",
+                         name.parent.number, name.entry->inode.number);
+  }
+  co_return false;
+}
+
+Task<Result<>> NameLockSet::check_ancestry(std::span<LockedName> names) {
+  for (const LockedName& name : names) {
+    if (!name.entry || !name.is_directory()) {
+      continue;
+    }
+    const LockedName& other = &name == &names.front() ? names.back() : names.front();
+    const bool is_ancestor = CO_TRY(co_await is_within(other.parent, name.entry->inode));
+    if (is_ancestor) {
+      count_probe("fs.rename_into_own_subtree");
+      co_return make_error(name.is_removed ? ENOTEMPTY : EINVAL);
+    }
+  }
+  co_return {};
+}
+
+// Requires the rename lock, under which no directory changes its parent.
+Task<Result<bool>> NameLockSet::is_within(InodeId id, InodeId ancestor) {
+  std::set<InodeId> visited;
+  while (id != ancestor && id != kRootInode) {
+    if (!visited.insert(id).second) {
+      co_return make_error(kErrorCorrupt, "directory {} is its own ancestor", id.number);
+    }
+    const Result<InodeFields> fields = co_await services_.inodes.read_fields(id);
+    if (!fields && fields.error().code != ESTALE) {
+      co_return Failure(fields.error());
+    }
+    if (!fields || fields->link_count == 0) {
+      co_return make_error(ENOENT);
+    }
+    if (!S_ISDIR(fields->mode)) {
+      co_return make_error(ENOTDIR);
+    }
+    id = fields->parent;
+  }
+  co_return id == ancestor;
+}
+
+// Subdirectories change the link count in the index of a parent, which needs its lock in EX.
+Task<Result<>> NameLockSet::lock_directories(std::span<LockedName> names, bool moves_directory) {
+  std::set<InodeId> ids;
+  for (LockedName& name : names) {
+    ids.insert(name.parent);
+    name.directory = &guards_.directories[name.parent.number];
+    name.removed_directory = nullptr;
+    if (name.entry && name.is_directory() && name.is_removed) {
+      ids.insert(name.entry->inode);
+      name.removed_directory = &guards_.directories[name.entry->inode.number];
+    }
+  }
+  for (const InodeId id : ids) {
+    LockedDirectory directory =
+        CO_TRY(co_await (moves_directory ? services_.directories.lock(id, LockMode::kExclusive)
+                                         : services_.sharing.lock_for_update(id)));
+    guards_.directories[id.number] = std::move(directory);
+  }
+  co_return {};
+}
+
+// Returns false if an entry has changed since it was read, or if the set must yield an index lock.
+Task<Result<bool>> NameLockSet::lock_buckets(std::span<LockedName> names) {
+  std::map<RecordNumber, const LockedName*> names_by_bucket;
+  for (LockedName& name : names) {
+    const Extent range =
+        CO_TRY(co_await DirectoryCache::find_bucket(*name.directory, get_hash_key(name.hash)));
+    names_by_bucket[range.value] = &name;
+    name.bucket = &guards_.buckets[range.value];
+  }
+  for (const auto& [number, name] : names_by_bucket) {
+    LockedBucket bucket = CO_TRY(co_await services_.sharing.lock_bucket_or_yield(
+        *name->directory, name->hash, LockMode::kExclusive, retry_count_));
+    if (!bucket.bucket) {
+      co_return false;
+    }
+    guards_.buckets[number] = std::move(bucket);
+  }
+  co_return std::ranges::all_of(
+      names, [](const LockedName& name) { return copy_entry(**name.bucket, name) == name.entry; });
+}
+
+Task<Result<>> NameLockSet::lock_inodes(std::span<LockedName> names) {
+  std::set<InodeId> ids;
+  for (LockedName& name : names) {
+    name.inode = nullptr;
+    if (name.entry) {
+      ids.insert(name.entry->inode);
+      name.inode = &guards_.inodes[name.entry->inode.number];
+    }
+  }
+  for (const InodeId id : ids) {
+    LockedInode inode = CO_TRY(co_await services_.lock_listed_inode(id));
+    guards_.inodes[id.number] = std::move(inode);
+  }
+  co_return {};
+}
+
+}  // namespace rollfs

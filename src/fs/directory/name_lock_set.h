@@ -1,0 +1,64 @@
+// Acquires, in lock order, everything that an operation on one or two existing names needs.
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+
+#include "fs/operations/entry_operations.h"
+
+namespace rollfs {
+
+// One name of the operation.
+struct LockedName {
+  InodeId parent;
+  std::string_view name;
+  // The operation removes the file of this name, so a directory there must be locked and empty.
+  bool is_removed = false;
+
+  // Set by NameLockSet::lock(). The pointers are into the set.
+  uint64_t hash = 0;
+  std::optional<BucketEntry> entry;
+  LockedDirectory* directory = nullptr;
+  LockedBucket* bucket = nullptr;
+  LockedInode* inode = nullptr;                  // If there is an entry.
+  LockedDirectory* removed_directory = nullptr;  // If `is_removed` and the entry is a directory.
+
+  [[nodiscard]] bool is_directory() const { return entry && S_ISDIR(entry->file_type); }
+};
+
+// Which locks are needed depends on the entries, which are stable only under those locks. So the
+// set reads the entries, takes the locks, and starts again if an entry has changed meanwhile.
+class NameLockSet {
+ public:
+  explicit NameLockSet(const NamespaceServices& services) : services_(services) {}
+
+  // Fails with EINVAL, or with ENOTEMPTY for a removed name, if a named directory contains the
+  // parent of the other name.
+  Task<Result<>> lock(std::span<LockedName> names);
+  void unlock() { guards_ = {}; }
+
+ private:
+  struct Guards {
+    std::vector<InodeReference> references;
+    std::vector<LockGuard> name_guards;
+    std::map<RecordNumber, LockedDirectory> directories;
+    std::map<RecordNumber, LockedBucket> buckets;
+    std::map<RecordNumber, LockedInode> inodes;
+  };
+
+  Task<Result<bool>> try_lock(std::span<LockedName> names);
+  Task<Result<bool>> read_entry(LockedName& name);
+  Task<Result<>> check_ancestry(std::span<LockedName> names);
+  Task<Result<bool>> is_within(InodeId id, InodeId ancestor);
+  Task<Result<>> lock_directories(std::span<LockedName> names, bool moves_directory);
+  Task<Result<bool>> lock_buckets(std::span<LockedName> names);
+  Task<Result<>> lock_inodes(std::span<LockedName> names);
+
+  const NamespaceServices& services_;
+  uint32_t retry_count_ = 0;
+  Guards guards_;
+  std::set<InodeId> stale_ids_;  // An entry that is stale twice is damaged.
+};
+
+}  // namespace rollfs

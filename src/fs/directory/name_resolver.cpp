@@ -1,0 +1,183 @@
+#include "fs/directory/name_resolver.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace rollfs {
+namespace {
+
+// A listing is in hash order, so its cookies survive splits. "." and ".." come first.
+constexpr uint64_t kDotCookie = 1;
+constexpr uint64_t kDotDotCookie = 2;
+constexpr int kCookieShift = 2;
+
+uint64_t to_cookie(uint64_t name_hash) { return (name_hash >> kCookieShift) + kDotDotCookie + 1; }
+
+uint64_t to_first_key(uint64_t cookie) {
+  if (cookie <= kDotDotCookie) {
+    return 0;
+  }
+  return get_hash_key((std::min(cookie, to_cookie(UINT64_MAX)) - to_cookie(0)) << kCookieShift);
+}
+
+// A directory has no placeholder: it cannot be removed without knowing that it is empty.
+Result<Entry> make_placeholder_entry(InodeId id, uint32_t file_type, const Error& damage) {
+  if (S_ISDIR(file_type)) {
+    return Failure(damage);
+  }
+  log_error("{}; the file can only be unlinked", damage.to_string());
+  return Entry{{.id = make_placeholder_id(id.number),
+                .mode = S_IFREG,
+                .link_count = 1,
+                .max_cache_duration = {}}};
+}
+
+}  // namespace
+
+Result<uint64_t> check_and_hash_name(std::string_view name, const Superblock& superblock) {
+  if (name.size() > kMaxNameLength) {
+    return make_error(ENAMETOOLONG);
+  }
+  if (!is_valid_name(name)) {
+    return make_error(EINVAL);
+  }
+  return hash_name(name, superblock);
+}
+
+NameResolver::NameResolver(Volume& volume, InodeCache& inodes, ReferenceTable& references,
+                           BucketCache& buckets, DirectoryCache& directories,
+                           DirectorySharing& sharing, AttributeOperations& attributes,
+                           LockPredictor& predictor)
+    : volume_(volume),
+      inodes_(inodes),
+      references_(references),
+      buckets_(buckets),
+      directories_(directories),
+      sharing_(sharing),
+      attributes_(attributes),
+      predictor_(predictor) {
+  volume.set_hooks(LockType::kDirectoryName, *this);
+}
+
+Task<Result<>> NameResolver::prepare_downconversion(LockName name, LockMode /*granted_mode*/,
+                                                    LockMode target_mode, LockValue& /*value*/) {
+  if (const std::optional<InodeId> id = references_.find(name.number);
+      id && target_mode != LockMode::kProtectedRead) {
+    co_await volume_.kernel_cache.revoke_name(*id);
+  }
+  co_return {};
+}
+
+Task<Result<Entry>> NameResolver::lookup(InodeId parent, std::string_view name) {
+  const uint64_t hash = CO_TRY(check_and_hash_name(name, volume_.superblock));
+  // The bucket is not locked while the inode is, so the name can be removed in between.
+  for (std::optional<InodeId> stale_id;;) {
+    const FoundEntry found = CO_TRY(co_await find_entry(parent, name, hash));
+    if (found.id == stale_id) {
+      const Failure damage = make_error(kErrorCorrupt, "directory {} lists inode {}, which is lost",
+                                        parent.number, found.id.number);
+      co_return make_placeholder_entry(found.id, found.file_type, damage.value());
+    }
+    stat_ahead_.record_lookup(parent.number, found.id);
+    if (S_ISDIR(found.file_type) && !directories_.find(found.id.number)) {
+      co_await directories_.preload(found.id);
+    }
+    const bool is_first_lookup = !references_.find(found.id.number);
+    const Result<Attributes> attributes = co_await reference_linked_inode(found.id);
+    if (attributes) {
+      if (is_first_lookup) {
+        predictor_.handle_first_lookup(found.id.number, found.bucket);
+      }
+      co_return Entry{*attributes, static_cast<bool>(found.name_guard)};
+    }
+    if (attributes.error().code == kErrorCorrupt) {
+      co_return make_placeholder_entry(found.id, found.file_type, attributes.error());
+    }
+    if (attributes.error().code != ESTALE) {
+      co_return Failure(attributes.error());
+    }
+    count_probe("fs.lookup_raced_with_unlink");
+    stale_id = found.id;
+  }
+}
+
+Task<Result<NameResolver::FoundEntry>> NameResolver::find_entry(InodeId parent,
+                                                                std::string_view name,
+                                                                uint64_t hash) {
+  LockedDirectory directory;
+  LockedBucket bucket;
+  for (uint32_t retry_count = 0; !bucket.bucket; ++retry_count) {
+    directory = {};
+    directory = CO_TRY(co_await directories_.lock(parent, LockMode::kProtectedRead));
+    const Extent range =
+        CO_TRY(co_await DirectoryCache::find_bucket(directory, get_hash_key(hash)));
+    // All nodes may read an existing name, such as that of a subdirectory.
+    const bool expects_create =
+        directory->creation_credit > 0 && !buckets_.guess_inode(range.value, hash, name);
+    bucket = CO_TRY(co_await sharing_.lock_bucket_or_yield(
+        directory, hash, expects_create ? LockMode::kExclusive : LockMode::kProtectedRead,
+        retry_count));
+  }
+  if (!bucket.pin_expiry && directory->creation_credit > 0) {
+    --directory->creation_credit;
+  }
+  const BucketEntry* entry = bucket->find(hash, name);
+  if (entry == nullptr) {
+    buckets_.pin(std::move(bucket));
+    co_return make_error(ENOENT);
+  }
+  FoundEntry found{
+      .id = entry->inode, .file_type = entry->file_type, .bucket = bucket->get_number()};
+  if (S_ISDIR(entry->file_type)) {
+    // A renamer holds this lock while it waits for the bucket, so a lookup must not wait for it.
+    const LockName lock_name = make_lock_name(LockType::kDirectoryName, found.id.number);
+    found.name_guard = volume_.locks.acquire_if_cached(lock_name, LockMode::kProtectedRead);
+    if (!found.name_guard) {
+      volume_.locks.prefetch(lock_name, LockMode::kProtectedRead);
+    }
+  }
+  if (bucket.pin_expiry) {
+    buckets_.pin(std::move(bucket));  // The kernel repeats the lookup before an unlink.
+  }
+  co_return found;
+}
+
+Task<Result<Attributes>> NameResolver::reference_linked_inode(InodeId id) {
+  InodeReference reference = CO_TRY(co_await references_.acquire(id));
+  const Attributes attributes = CO_TRY(co_await attributes_.get_attributes(id));
+  if (attributes.link_count == 0) {
+    co_return make_error(ESTALE);
+  }
+  reference.pass_to_caller();
+  co_return attributes;
+}
+
+Task<Result<std::vector<DirectoryEntry>>> NameResolver::read_directory(InodeId id, uint64_t cookie,
+                                                                       size_t max_count) {
+  const LockedDirectory directory =
+      CO_TRY(co_await directories_.lock(id, LockMode::kProtectedRead));
+  std::vector<DirectoryEntry> entries;
+  if (cookie < kDotCookie) {
+    entries.push_back({".", id.number, S_IFDIR, kDotCookie});
+  }
+  if (cookie < kDotDotCookie) {
+    const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
+    entries.push_back({"..", fields.parent.number, S_IFDIR, kDotDotCookie});
+  }
+  std::vector<InodeId> ids;
+  const std::function<bool(const Bucket&)> collect_entries = [&](const Bucket& bucket) {
+    for (const BucketEntry& entry : bucket.get_entries()) {
+      if (to_cookie(entry.hash) > cookie && entries.size() < max_count) {
+        entries.push_back({entry.name, entry.inode.number, entry.file_type, to_cookie(entry.hash)});
+        ids.push_back(entry.inode);
+      }
+    }
+    return entries.size() < max_count;
+  };
+  CO_TRY(co_await directories_.visit_buckets(directory, to_first_key(cookie), collect_entries));
+  stat_ahead_.record_listing(id.number, cookie == 0, ids);
+  entries.resize(std::min(entries.size(), max_count));
+  co_return entries;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,49 @@
+// Lookups and listings, and the kernel's leases on the names of directories.
+#pragma once
+
+#include "fs/operations/attribute_operations.h"
+#include "fs/policy/stat_ahead.h"
+
+namespace rollfs {
+
+// Returns the hash of `name`, or the reason why it cannot name an entry.
+Result<uint64_t> check_and_hash_name(std::string_view name, const Superblock& superblock);
+
+class NameResolver : private LockHooks {
+ public:
+  NameResolver(Volume& volume, InodeCache& inodes, ReferenceTable& references, BucketCache& buckets,
+               DirectoryCache& directories, DirectorySharing& sharing,
+               AttributeOperations& attributes, LockPredictor& predictor);
+
+  Task<Result<Entry>> lookup(InodeId parent, std::string_view name);
+  Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
+                                                           size_t max_count);
+  // Ends the background work.
+  void stop() { stat_ahead_.stop(); }
+
+ private:
+  struct FoundEntry {
+    InodeId id;
+    uint32_t file_type = 0;
+    RecordNumber bucket = 0;
+    LockGuard name_guard;  // Held if the kernel may cache the name.
+  };
+
+  Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
+                                        LockValue& value) override;
+
+  Task<Result<FoundEntry>> find_entry(InodeId parent, std::string_view name, uint64_t hash);
+  Task<Result<Attributes>> reference_linked_inode(InodeId id);
+
+  Volume& volume_;
+  InodeCache& inodes_;
+  ReferenceTable& references_;
+  BucketCache& buckets_;
+  DirectoryCache& directories_;
+  DirectorySharing& sharing_;
+  AttributeOperations& attributes_;
+  LockPredictor& predictor_;
+  StatAhead stat_ahead_{volume_, inodes_};
+};
+
+}  // namespace rollfs

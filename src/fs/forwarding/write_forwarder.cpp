@@ -1,0 +1,185 @@
+#include "fs/forwarding/write_forwarder.h"
+
+#include "base/probe.h"
+#include "base/scope_exit.h"
+#include "dlm/lock_table.h"
+
+namespace rollfs {
+namespace {
+
+// Enough to learn the receipt file, lose the server, and learn the receipt file of the next one.
+constexpr int kMaxAttemptCount = 5;
+
+}  // namespace
+
+WriteForwarder::WriteForwarder(const NamespaceServices& services, Transport& transport,
+                               WriteServer& server, std::function<TimePoint()> get_lease_expiry)
+    : volume_(services.volume),
+      inodes_(services.inodes),
+      files_(services.files),
+      transport_(transport),
+      server_(server),
+      get_lease_expiry_(std::move(get_lease_expiry)) {
+  transport_.set_handler(Channel::kWrite, std::bind_front(&WriteForwarder::receive_message, this));
+}
+
+Task<Result<>> WriteForwarder::write(InodeId id, uint64_t offset, ByteSpan data,
+                                     const WriteOptions& options) {
+  const bool should_forward =
+      files_.get_contention().is_contended(id.number) && !data.empty() &&
+      data.size() <= kMaxForwardedSize && options.original_data.empty() && find_server(id) &&
+      !volume_.locks.acquire_if_cached(make_lock_name(LockType::kInode, id.number),
+                                       LockMode::kExclusive);
+  return should_forward ? forward_write(id, offset, data, options)
+                        : files_.write(id, offset, data, options);
+}
+
+std::optional<NodeId> WriteForwarder::find_server(InodeId id) const {
+  const View& view = *volume_.view;
+  const SlotIndex slot =
+      view.shards[get_shard_index(make_lock_name(LockType::kInode, id.number))].master;
+  if (slot == volume_.slot || !volume_.has_feature(kWriteForwardingFeature)) {
+    return std::nullopt;
+  }
+  return view.find_member_in_slot(slot)->id;
+}
+
+Task<Result<>> WriteForwarder::forward_write(InodeId id, uint64_t offset, ByteSpan data,
+                                             WriteOptions options) {
+  // As a local write would, this makes the earlier changes of this node durable first.
+  CO_TRY(co_await volume_.log.commit());
+  WriteRequest request{.file = id,
+                       .offset = offset,
+                       .is_append = options.is_append,
+                       .clears_privileges = options.clears_privileges,
+                       .data = Bytes(data.begin(), data.end())};
+  WriteOutcome outcome = WriteOutcome::kStale;
+  for (int attempt = 0; attempt < kMaxAttemptCount && outcome == WriteOutcome::kStale; ++attempt) {
+    const std::optional<NodeId> server = find_server(id);
+    if (!server) {
+      break;
+    }
+    if (options.was_forwarded != nullptr) {
+      *options.was_forwarded = true;
+    }
+    outcome = CO_TRY(co_await attempt_request(*server, request, /*is_first=*/attempt == 0));
+  }
+  if (outcome == WriteOutcome::kApplied) {
+    count_probe("fs.write_forwarded");
+    co_return {};
+  }
+  co_return co_await files_.write(id, offset, data, options);
+}
+
+Task<Result<WriteOutcome>> WriteForwarder::attempt_request(NodeId server, WriteRequest& request,
+                                                           bool is_first) {
+  // The guard keeps the receipt file from being freed. The server closes a file by revoking this
+  // lock, so the first attempt does not ask for it again.
+  request.receipt_file = servers_[server].receipt_file;
+  LockGuard open_guard;
+  if (request.receipt_file) {
+    const LockName name = make_lock_name(LockType::kOpen, request.receipt_file->number);
+    open_guard = volume_.locks.acquire_if_cached(name, LockMode::kProtectedRead);
+    if (!open_guard && !is_first) {
+      open_guard = CO_TRY(co_await volume_.locks.acquire(name, LockMode::kProtectedRead));
+    }
+  }
+  if (!open_guard) {
+    request.receipt_file.reset();
+  }
+  if (find_server(request.file) != server) {
+    co_return WriteOutcome::kStale;
+  }
+
+  ServerState& state = servers_[server];
+  request.id = volume_.environment.random.generate_integer();
+  // Clock rates differ by less than an eighth.
+  request.deadline = state.server_time + (get_lease_expiry_() - state.reply_time) / 8 * 7;
+  request.acknowledged_ids = std::exchange(state.acknowledged_ids, {});
+  if (const std::optional<WriteReply> reply = co_await exchange_messages(server, request)) {
+    if (reply->is_contended) {
+      files_.get_contention().mark_file(request.file.number);
+    }
+    co_return reply->outcome;
+  }
+
+  // Every other sender has waited as well, and none should now queue for the lock.
+  files_.get_contention().mark_file(request.file.number);
+  if (!request.receipt_file) {
+    co_return WriteOutcome::kStale;
+  }
+  const bool is_applied =
+      CO_TRY(co_await ReceiptFile::has_receipt(inodes_, *request.receipt_file, request.id));
+  count_probe(is_applied ? "fs.receipt_found" : "fs.receipt_missing");
+  co_return is_applied ? WriteOutcome::kApplied : WriteOutcome::kStale;
+}
+
+Task<std::optional<WriteReply>> WriteForwarder::exchange_messages(NodeId server,
+                                                                  const WriteRequest& request) {
+  PendingRequest& pending = pending_requests_[request.id];
+  pending.server = server;
+  const ScopeExit finish([&] {
+    pending_requests_.erase(request.id);
+    request_finished_.notify_all();
+  });
+  transport_.send(server, Channel::kWrite,
+                  encode_forwarding_message(volume_.view->active_version, request));
+  // An evicted server can still commit until it is fenced, so its receipts are final only later.
+  while (!pending.reply && (volume_.view->find_member(server) != nullptr ||
+                            volume_.view->find_recovery(server) != nullptr)) {
+    co_await pending.changed.wait();
+  }
+  co_return pending.reply;
+}
+
+void WriteForwarder::handle_view_change() {
+  std::erase_if(servers_, [&](const auto& entry) {
+    return volume_.view->find_member(entry.first) == nullptr;
+  });
+  for (auto& [id, pending] : pending_requests_) {
+    pending.changed.notify_all();
+  }
+}
+
+Task<> WriteForwarder::drain_requests() {
+  while (!pending_requests_.empty()) {
+    co_await request_finished_.wait();
+  }
+}
+
+Result<> WriteForwarder::receive_message(NodeId sender, ByteSpan encoded_message) {
+  ForwardingMessage message = TRY(decode_forwarding_message(encoded_message));
+  TRY(check_message_version(message.version, volume_.view->active_version,
+                            transport_.get_previous_version()));
+  if (const auto* reply = std::get_if<WriteReply>(&message.body)) {
+    return accept_reply(sender, *reply);
+  }
+  auto& request = std::get<WriteRequest>(message.body);
+  if (!volume_.superblock.is_valid_record(request.file.number)) {
+    return make_error(EPROTO, "write request for the invalid inode {}", request.file.number);
+  }
+  server_.handle_request(sender, std::move(request));
+  return {};
+}
+
+Result<> WriteForwarder::accept_reply(NodeId sender, const WriteReply& reply) {
+  const auto pending = pending_requests_.find(reply.id);
+  if (pending == pending_requests_.end() || pending->second.server != sender) {
+    return make_error(EPROTO, "reply to the unknown write request {:#x}", reply.id);
+  }
+  if (reply.receipt_file && !volume_.superblock.is_valid_record(reply.receipt_file->number)) {
+    return make_error(EPROTO, "write reply names the invalid inode {}", reply.receipt_file->number);
+  }
+  ServerState& state = servers_[sender];
+  state.receipt_file = reply.receipt_file;
+  state.server_time = reply.server_time;
+  state.reply_time = volume_.get_loop().get_time();
+  if (reply.outcome == WriteOutcome::kApplied) {
+    state.acknowledged_ids.push_back(reply.id);
+  }
+  pending->second.reply = reply;
+  pending->second.changed.notify_all();
+  return {};
+}
+
+}  // namespace rollfs

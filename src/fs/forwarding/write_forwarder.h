@@ -1,0 +1,63 @@
+// Sends the small writes of a contended file to the master of its lock, instead of moving the lock.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "fs/forwarding/write_server.h"
+
+namespace rollfs {
+
+// Owns the write channel, and passes the requests of other nodes to `server`. Has no state that
+// matters while no write is pending.
+class WriteForwarder {
+ public:
+  WriteForwarder(const NamespaceServices& services, Transport& transport, WriteServer& server,
+                 std::function<TimePoint()> get_lease_expiry);
+  WriteForwarder(const WriteForwarder&) = delete;
+  WriteForwarder& operator=(const WriteForwarder&) = delete;
+  ~WriteForwarder() { transport_.set_handler(Channel::kWrite, nullptr); }
+
+  // Implements Filesystem::write().
+  Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, const WriteOptions& options);
+  void handle_view_change();
+  // Returns when no request awaits its reply.
+  Task<> drain_requests();
+
+ private:
+  // What the last reply of a server has told this node.
+  struct ServerState {
+    std::optional<InodeId> receipt_file;
+    TimePoint server_time;
+    TimePoint reply_time;  // On the local clock. The server read `server_time` before it.
+    std::vector<WriteRequestId> acknowledged_ids;  // For the next request.
+  };
+
+  struct PendingRequest {
+    NodeId server;
+    std::optional<WriteReply> reply;
+    WaitQueue changed;  // Also notified for each view.
+  };
+
+  // Returns nothing if this node should write by itself.
+  [[nodiscard]] std::optional<NodeId> find_server(InodeId id) const;
+  Task<Result<>> forward_write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options);
+  Task<Result<WriteOutcome>> attempt_request(NodeId server, WriteRequest& request, bool is_first);
+  // Returns nothing if the server has left, or has been evicted and replayed, without a reply.
+  Task<std::optional<WriteReply>> exchange_messages(NodeId server, const WriteRequest& request);
+
+  Result<> receive_message(NodeId sender, ByteSpan encoded_message);
+  Result<> accept_reply(NodeId sender, const WriteReply& reply);
+
+  Volume& volume_;
+  InodeCache& inodes_;
+  FileData& files_;
+  Transport& transport_;
+  WriteServer& server_;
+  std::function<TimePoint()> get_lease_expiry_;
+  std::map<NodeId, ServerState> servers_;
+  std::map<WriteRequestId, PendingRequest> pending_requests_;
+  WaitQueue request_finished_;
+};
+
+}  // namespace rollfs

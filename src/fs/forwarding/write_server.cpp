@@ -1,0 +1,249 @@
+#include "fs/forwarding/write_server.h"
+
+#include "base/probe.h"
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kReceiptFileIdleTimeout = 3s;
+constexpr size_t kMaxQueuedSize = 64 * kMiB;
+// Consecutive appends are merged into one write of at most Filesystem::kMaxTransferSize.
+constexpr size_t kMaxRunSize = Filesystem::kMaxTransferSize - kMaxForwardedSize;
+
+}  // namespace
+
+WriteServer::WriteServer(const NamespaceServices& services, Transport& transport)
+    : services_(services),
+      volume_(services.volume),
+      transport_(transport),
+      file_tasks_(volume_.get_loop()),
+      receipt_task_(volume_.get_loop()) {
+  receipt_task_.spawn(run_receipt_files());
+}
+
+Task<> WriteServer::pause_until(TimePoint resume_time) {
+  resume_time_ = resume_time;
+  while (active_count_ > 0) {
+    co_await step_finished_.wait();
+  }
+  file_tasks_.cancel_all();  // They only wait for their locks.
+  for (const auto& [id, queue] : std::exchange(queues_, {})) {
+    refuse_writes(queue);
+  }
+  queued_size_ = 0;
+  refuse_writes(std::exchange(awaiting_receipt_file_, {}));
+  close_receipt_file();
+}
+
+bool WriteServer::is_idle() const {
+  return active_count_ == 0 && queues_.empty() && awaiting_receipt_file_.empty() && !receipts_;
+}
+
+bool WriteServer::is_accepting() const {
+  return volume_.get_loop().get_time() >= resume_time_ &&
+         volume_.has_feature(kWriteForwardingFeature);
+}
+
+// The deadline keeps the write of a failed sender from following the release of its locks.
+bool WriteServer::is_current(const PendingWrite& write) const {
+  return receipts_ && write.request.receipt_file == receipts_->get_id() &&
+         volume_.get_loop().get_time() < write.request.deadline &&
+         volume_.view->find_member(write.sender) != nullptr;
+}
+
+void WriteServer::handle_request(NodeId sender, WriteRequest request) {
+  PendingWrite write{sender, std::move(request)};
+  if (!is_accepting() || queued_size_ >= kMaxQueuedSize) {
+    refuse_writes({&write, 1});
+    return;
+  }
+  last_request_time_ = volume_.get_loop().get_time();
+  if (receipts_) {
+    receipts_->drop_receipts(write.request.acknowledged_ids);
+  }
+  if (!write.request.receipt_file) {
+    request_repetition(std::move(write));
+    return;
+  }
+  // The record of a closed receipt file may be free, and the next one may need its open lock. So
+  // the sender, which holds that lock, must not wait for the next one.
+  if (!is_current(write)) {
+    send_reply(write, WriteOutcome::kStale);
+    return;
+  }
+  const auto [queue, is_new] = queues_.try_emplace(write.request.file);
+  queued_size_ += write.request.data.size();
+  queue->second.push_back(std::move(write));
+  if (is_new) {
+    file_tasks_.spawn(serve_file(queue->first));
+  }
+}
+
+void WriteServer::send_reply(const PendingWrite& write, WriteOutcome outcome) {
+  const WriteReply reply{
+      .id = write.request.id,
+      .outcome = outcome,
+      .is_contended = write.is_contended,
+      .receipt_file = receipts_ ? std::optional(receipts_->get_id()) : std::nullopt,
+      .server_time = volume_.get_loop().get_time()};
+  transport_.send(write.sender, Channel::kWrite,
+                  encode_forwarding_message(volume_.view->active_version, reply));
+}
+
+void WriteServer::refuse_writes(std::span<const PendingWrite> writes) {
+  for (const PendingWrite& write : writes) {
+    count_probe("fs.forwarded_write_refused");
+    send_reply(write, WriteOutcome::kRefused);
+  }
+}
+
+void WriteServer::request_repetition(PendingWrite write) {
+  if (receipts_) {
+    send_reply(write, WriteOutcome::kStale);
+  } else {
+    write.request.data = Bytes();
+    awaiting_receipt_file_.push_back(std::move(write));
+    receipts_changed_.notify_all();
+  }
+}
+
+Task<> WriteServer::run_receipt_files() {
+  while (true) {
+    while (awaiting_receipt_file_.empty()) {
+      co_await receipts_changed_.wait();
+    }
+    if (is_accepting()) {
+      ++active_count_;
+      // After a failure, the senders write by themselves and get the error if it affects them.
+      receipts_ = (co_await ReceiptFile::create_file(services_)).value_or(nullptr);
+      --active_count_;
+      step_finished_.notify_all();
+    }
+    for (const PendingWrite& write : std::exchange(awaiting_receipt_file_, {})) {
+      send_reply(write, receipts_ ? WriteOutcome::kStale : WriteOutcome::kRefused);
+    }
+    last_request_time_ = volume_.get_loop().get_time();
+    while (receipts_ &&
+           volume_.get_loop().get_time() < last_request_time_ + kReceiptFileIdleTimeout) {
+      co_await receipts_changed_.wait_until(last_request_time_ + kReceiptFileIdleTimeout);
+    }
+    close_receipt_file();
+  }
+}
+
+void WriteServer::close_receipt_file() {
+  receipts_.reset();
+  receipts_changed_.notify_all();
+}
+
+Task<> WriteServer::serve_file(InodeId id) {
+  Batch& queue = queues_.at(id);
+  while (!queue.empty()) {
+    Result<LockedInode> inode = co_await services_.inodes.lock(id, LockMode::kExclusive);
+    Batch batch = std::exchange(queue, {});
+    for (const PendingWrite& write : batch) {
+      queued_size_ -= write.request.data.size();
+    }
+    if (!inode || !is_accepting()) {
+      refuse_writes(batch);
+      continue;
+    }
+    ++active_count_;
+    co_await apply_batch(std::move(*inode), std::move(batch));
+    --active_count_;
+    step_finished_.notify_all();
+  }
+  queues_.erase(id);
+}
+
+Task<> WriteServer::apply_batch(LockedInode inode, Batch batch) {
+  for (PendingWrite& write : std::exchange(batch, {})) {
+    if (is_current(write)) {
+      batch.push_back(std::move(write));
+    } else {
+      count_probe("fs.forwarded_write_expired");
+      request_repetition(std::move(write));
+    }
+  }
+  const size_t staged_count = batch.empty() ? 0 : co_await stage_batch(*inode, batch);
+  refuse_writes(std::span(batch).subspan(staged_count));
+  batch.resize(staged_count);
+  if (batch.empty()) {
+    co_return;
+  }
+  // The lock stays held, so that no reader sees a write that a crash would undo and its sender
+  // would then repeat. After a failure the incarnation ends, and the senders read the receipts.
+  if (!co_await services_.files.commit_write(*inode)) {
+    co_return;
+  }
+  count_probe("fs.forwarded_batch");
+  const InodeId id = inode->get_id();
+  if (services_.references.find(id.number) == id) {
+    co_await services_.files.revoke_kernel_metadata(id);
+    inode = {};  // The write-back of a dirty page may need the lock.
+    co_await volume_.kernel_cache.invalidate_pages(id);
+  }
+  for (const PendingWrite& write : batch) {
+    send_reply(write, WriteOutcome::kApplied);
+  }
+}
+
+// Returns the number of writes, from the start of `batch`, that have joined a transaction.
+Task<size_t> WriteServer::stage_batch(Inode& inode, Batch& batch) {
+  const std::shared_ptr<ReceiptFile> receipts = receipts_;
+  const Result<LockedInode> receipt_inode =
+      co_await services_.inodes.lock(receipts->get_id(), LockMode::kExclusive);
+  if (!receipt_inode) {
+    co_return 0;
+  }
+  while (batch.size() > receipts->get_free_count()) {
+    if (receipts == receipts_) {
+      count_probe("fs.receipt_file_full");
+      close_receipt_file();
+    }
+    request_repetition(std::move(batch.back()));
+    batch.pop_back();
+  }
+  size_t begin = 0;
+  while (begin < batch.size()) {
+    const WriteRequest& first = batch[begin].request;
+    size_t end = begin + 1;
+    for (size_t size = first.data.size();
+         end < batch.size() && size <= kMaxRunSize && first.is_append &&
+         batch[end].request.is_append &&
+         batch[end].request.clears_privileges == first.clears_privileges;
+         ++end) {
+      size += batch[end].request.data.size();
+    }
+    if (!co_await stage_run(inode, std::span(batch).subspan(begin, end - begin), *receipts,
+                            **receipt_inode)) {
+      break;
+    }
+    begin = end;
+  }
+  co_return begin;
+}
+
+// `run` is one write or consecutive appends. Adds it and its receipts to the same transaction.
+Task<Result<>> WriteServer::stage_run(Inode& inode, std::span<PendingWrite> run,
+                                      ReceiptFile& receipts, Inode& receipt_inode) {
+  Bytes data;
+  std::vector<WriteRequestId> ids;
+  std::optional<SlotIndex> previous_slot = inode.forwarding_slot;
+  for (PendingWrite& write : run) {
+    append_bytes(data, write.request.data);
+    ids.push_back(write.request.id);
+    write.is_contended = std::exchange(previous_slot, write.sender.slot) != write.sender.slot;
+  }
+  const Reservation reservation =
+      CO_TRY(co_await services_.space.reserve(0, SpacePriority::kGrowth));
+  const WriteRequest& first = run.front().request;
+  CO_TRY(co_await services_.files.stage_write(
+      inode, first.offset, data,
+      {.is_append = first.is_append, .clears_privileges = first.clears_privileges}));
+  receipts.add_receipts(receipt_inode, ids);
+  inode.forwarding_slot = previous_slot;
+  co_return {};
+}
+
+}  // namespace rollfs

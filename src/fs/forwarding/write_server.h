@@ -1,0 +1,65 @@
+// Applies the writes that other nodes forward, with one commit for all that wait for a file.
+#pragma once
+
+#include <map>
+
+#include "fs/forwarding/receipt_file.h"
+
+namespace rollfs {
+
+// Takes the kInode lock as any writer does, so correctness never depends on which node serves a
+// file. Answers every request, unless the incarnation ends.
+class WriteServer {
+ public:
+  WriteServer(const NamespaceServices& services, Transport& transport);
+
+  // Until this call, and during a pause, every request is refused.
+  void start() { resume_time_ = TimePoint::min(); }
+  // Starts a pause that lasts until `resume_time`. Returns when is_idle() holds.
+  Task<> pause_until(TimePoint resume_time);
+  // True if the server has no unanswered request and no receipt file, and so no state at all.
+  [[nodiscard]] bool is_idle() const;
+
+  void handle_request(NodeId sender, WriteRequest request);
+
+ private:
+  struct PendingWrite {
+    NodeId sender;
+    WriteRequest request;
+    bool is_contended = false;
+  };
+  using Batch = std::vector<PendingWrite>;
+
+  [[nodiscard]] bool is_accepting() const;
+  [[nodiscard]] bool is_current(const PendingWrite& write) const;
+  void send_reply(const PendingWrite& write, WriteOutcome outcome);
+  void refuse_writes(std::span<const PendingWrite> writes);
+  // Answers with kStale, as soon as there is a receipt file to name.
+  void request_repetition(PendingWrite write);
+
+  Task<> run_receipt_files();
+  void close_receipt_file();
+
+  Task<> serve_file(InodeId id);
+  Task<> apply_batch(LockedInode inode, Batch batch);
+  Task<size_t> stage_batch(Inode& inode, Batch& batch);
+  Task<Result<>> stage_run(Inode& inode, std::span<PendingWrite> run, ReceiptFile& receipts,
+                           Inode& receipt_inode);
+
+  const NamespaceServices& services_;
+  Volume& volume_;
+  Transport& transport_;
+  TimePoint resume_time_ = TimePoint::max();
+  TimePoint last_request_time_;
+  std::shared_ptr<ReceiptFile> receipts_;
+  Batch awaiting_receipt_file_;
+  std::map<InodeId, Batch> queues_;  // Each has a task in `file_tasks_`.
+  size_t queued_size_ = 0;
+  size_t active_count_ = 0;  // The steps in progress that must not be cancelled.
+  WaitQueue receipts_changed_;
+  WaitQueue step_finished_;
+  TaskScope file_tasks_;
+  TaskScope receipt_task_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,271 @@
+#include "fs/inode/extent_tree.h"
+
+#include <algorithm>
+
+#include "format/directory.h"
+#include "format/inode.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+namespace {
+
+// Returns the index of the last extent whose key is at most `key`, or 0.
+size_t find_index(const ExtentNode& node, uint64_t key) {
+  const auto next = std::ranges::upper_bound(node.extents, key, {}, &Extent::key);
+  return std::max<size_t>(next - node.extents.begin(), 1) - 1;
+}
+
+template <typename T>
+std::vector<T> take_tail(std::vector<T>& elements, size_t first_index) {
+  const auto first = elements.begin() + static_cast<ptrdiff_t>(first_index);
+  std::vector<T> tail(std::make_move_iterator(first), std::make_move_iterator(elements.end()));
+  elements.erase(first, elements.end());
+  return tail;
+}
+
+}  // namespace
+
+ExtentTree::Node::Node(ExtentNode node_content)
+    : content(std::move(node_content)), children(content.level > 0 ? content.extents.size() : 0) {}
+
+ExtentTree::ExtentTree(Volume& volume, BlockPool& blocks, TreeKind kind, ExtentNode root)
+    : volume_(volume), blocks_(blocks), kind_(kind), root_(std::move(root)) {}
+
+Task<Result<>> ExtentTree::load(uint64_t begin, uint64_t end) {
+  while (true) {
+    std::vector<MissingChild> missing;
+    find_missing(root_, begin, end, missing);
+    if (missing.empty()) {
+      co_return {};
+    }
+    std::vector<Task<Result<>>> loads;
+    loads.reserve(missing.size());
+    for (const MissingChild& child : missing) {
+      loads.push_back(load_child(child));
+    }
+    CO_TRY(co_await run_all(volume_.get_loop(), std::move(loads)));
+  }
+}
+
+Task<Result<uint64_t>> ExtentTree::load_last_leaf() {
+  CO_TRY(co_await load(kEndKey - 1, kEndKey));
+  const Node* node = &root_;
+  bool is_only_leaf = true;
+  for (; node->content.level > 0; node = node->children.back().get()) {
+    is_only_leaf = is_only_leaf && node->children.size() == 1;
+  }
+  co_return is_only_leaf ? 0 : node->content.extents.front().key;
+}
+
+Task<Result<Extents>> ExtentTree::load_next_extents(uint64_t key) {
+  while (true) {
+    CO_TRY(co_await load(key, key + 1));
+    uint64_t next_leaf_key = kEndKey;
+    for (const Node* node = &root_; node->content.level > 0;) {
+      const size_t index = find_index(node->content, key);
+      if (index + 1 < node->children.size()) {
+        next_leaf_key = node->content.extents[index + 1].key;
+      }
+      node = node->children[index].get();
+    }
+    Extents extents = find(key, next_leaf_key);
+    if (!extents.empty() || next_leaf_key == kEndKey) {
+      co_return extents;
+    }
+    key = next_leaf_key;
+  }
+}
+
+void ExtentTree::find_missing(const Node& node, uint64_t begin, uint64_t end,
+                              std::vector<MissingChild>& missing) {
+  if (node.content.level == 0) {
+    return;
+  }
+  const size_t last = find_index(node.content, end - 1);
+  for (size_t index = find_index(node.content, begin); index <= last; ++index) {
+    if (node.children[index]) {
+      find_missing(*node.children[index], begin, end, missing);
+    } else {
+      missing.push_back({node.content.extents[index], node.content.level});
+    }
+  }
+}
+
+Task<Result<>> ExtentTree::load_child(MissingChild child) {
+  Result<Metadata> block = co_await volume_.get_device().read_block(child.reference.value);
+  // The tree can change during the read, so find the parent again.
+  Node* parent = &root_;
+  while (parent != nullptr && parent->content.level > child.parent_level) {
+    parent = parent->children[find_index(parent->content, child.reference.key)].get();
+  }
+  if (parent == nullptr || parent->content.level != child.parent_level) {
+    co_return {};
+  }
+  const size_t index = find_index(parent->content, child.reference.key);
+  if (parent->children[index] || parent->content.extents[index] != child.reference) {
+    co_return {};
+  }
+  Result<ExtentNode> content = block
+                                   ? decode_child_node(*block, child.reference, child.parent_level,
+                                                       kind_, volume_.superblock)
+                                   : Failure(block.error());
+  if (!content) {
+    co_return add_context(content.error(), fmt::format("extent node {}", child.reference.value));
+  }
+  parent->children[index] = std::make_unique<Node>(std::move(*content));
+  parent->children[index]->block = child.reference.value;
+  co_return {};
+}
+
+Extents ExtentTree::find(uint64_t begin, uint64_t end) const {
+  Extents found;
+  find_in(root_, begin, end, found);
+  return found;
+}
+
+void ExtentTree::find_in(const Node& node, uint64_t begin, uint64_t end, Extents& found) {
+  const std::vector<Extent>& extents = node.content.extents;
+  for (size_t index = find_index(node.content, begin);
+       index < extents.size() && extents[index].key < end; ++index) {
+    if (node.content.level > 0) {
+      CHECK(node.children[index] != nullptr);
+      find_in(*node.children[index], begin, end, found);
+    } else if (extents[index].get_end() > begin) {
+      found.push_back(extents[index]);
+    }
+  }
+}
+
+void ExtentTree::mark_changed(Node& node) {
+  if (node.block != 0) {
+    blocks_.free({std::exchange(node.block, 0), 1});
+  }
+  if (node.reservation.get_count() == 0) {
+    node.reservation = blocks_.reserve(1);
+  }
+}
+
+Extents ExtentTree::replace(uint64_t begin, uint64_t end, const Extents& inserted) {
+  Extents removed;
+  replace_in(root_, begin, end, inserted, removed);
+  normalize_root();
+  return removed;
+}
+
+void ExtentTree::replace_in(Node& node, uint64_t begin, uint64_t end, const Extents& inserted,
+                            Extents& removed) {
+  if (node.content.level == 0) {
+    replace_in_leaf(node.content, begin, end, inserted, removed);
+    return;
+  }
+  // Descending, so that splitting or erasing a child does not move the ones still to visit.
+  const size_t first = find_index(node.content, begin);
+  for (size_t index = find_index(node.content, end - 1) + 1; index-- > first;) {
+    CHECK(node.children[index] != nullptr);
+    mark_changed(*node.children[index]);
+    replace_in(*node.children[index], begin, end, index == first ? inserted : Extents(), removed);
+    normalize_child(node, index);
+  }
+}
+
+Extent ExtentTree::clip(const Extent& extent, uint64_t begin, uint64_t end) const {
+  const uint64_t key = std::max(extent.key, begin);
+  return {key, static_cast<uint32_t>(std::min(extent.get_end(), end) - key),
+          kind_ == TreeKind::kFile ? extent.value + (key - extent.key) : extent.value};
+}
+
+void ExtentTree::replace_in_leaf(ExtentNode& leaf, uint64_t begin, uint64_t end,
+                                 const Extents& inserted, Extents& removed) const {
+  const std::vector<Extent> old_extents = take_tail(leaf.extents, find_index(leaf, begin));
+  const auto append = [&](const Extent& extent) {
+    Extent* last = leaf.extents.empty() ? nullptr : &leaf.extents.back();
+    if (kind_ == TreeKind::kFile && last != nullptr && last->get_end() == extent.key &&
+        last->value + last->length == extent.value) {
+      last->length += extent.length;
+    } else {
+      leaf.extents.push_back(extent);
+    }
+  };
+  if (!old_extents.empty() && old_extents.front().key < begin) {
+    append(clip(old_extents.front(), 0, begin));
+  }
+  std::ranges::for_each(inserted, append);
+  for (const Extent& extent : old_extents) {
+    if (extent.key < end && extent.get_end() > begin) {
+      removed.push_back(clip(extent, begin, end));
+    }
+    if (extent.get_end() > end) {
+      append(clip(extent, end, kEndKey));
+    }
+  }
+}
+
+// Erases the changed child at `index` if it is empty, splits it if it is too large, and updates its
+// key. Nodes are not merged: a sparse tree costs space, but no more reads.
+void ExtentTree::normalize_child(Node& parent, size_t index) {
+  Node& child = *parent.children[index];
+  const auto offset = static_cast<ptrdiff_t>(index);
+  if (child.content.extents.empty()) {
+    parent.content.extents.erase(parent.content.extents.begin() + offset);
+    parent.children.erase(parent.children.begin() + offset);
+    return;
+  }
+  parent.content.extents[index] = {child.content.extents.front().key, 1, 0};
+  const size_t capacity = get_extent_capacity(kBlockSize - kEnvelopeSize);
+  while (child.content.extents.size() > capacity) {
+    const size_t size = child.content.extents.size();
+    const size_t first_moved = size - std::min(size / 2, capacity);
+    auto sibling = std::make_unique<Node>(
+        ExtentNode{child.content.level, take_tail(child.content.extents, first_moved)});
+    if (child.content.level > 0) {
+      sibling->children = take_tail(child.children, first_moved);
+    }
+    mark_changed(*sibling);
+    parent.content.extents.insert(parent.content.extents.begin() + offset + 1,
+                                  {sibling->content.extents.front().key, 1, 0});
+    parent.children.insert(parent.children.begin() + offset + 1, std::move(sibling));
+  }
+}
+
+void ExtentTree::normalize_root() {
+  const size_t capacity = kind_ == TreeKind::kFile ? get_inode_root_capacity(volume_.superblock)
+                                                   : get_index_root_capacity(volume_.superblock);
+  if (root_.content.extents.size() > capacity) {
+    auto child = std::make_unique<Node>(std::move(root_));
+    root_ = Node({static_cast<uint16_t>(child->content.level + 1), {Extent{}}});
+    mark_changed(*child);
+    root_.children.front() = std::move(child);
+    normalize_child(root_, 0);
+  }
+  while (root_.children.size() == 1 && root_.children.front() &&
+         root_.children.front()->content.extents.size() <= capacity) {
+    const std::unique_ptr<Node> child = std::move(root_.children.front());
+    mark_changed(*child);
+    root_.content = std::move(child->content);
+    root_.children = std::move(child->children);
+  }
+  if (root_.content.extents.empty()) {
+    root_.content.level = 0;
+  }
+}
+
+const ExtentNode& ExtentTree::serialize() {
+  serialize_children(root_);
+  return root_.content;
+}
+
+void ExtentTree::serialize_children(Node& node) {
+  for (size_t index = 0; index < node.children.size(); ++index) {
+    Node* child = node.children[index].get();
+    if (child == nullptr || child->block != 0) {
+      continue;
+    }
+    serialize_children(*child);
+    Metadata metadata{.type = MetadataType::kExtentNode};
+    append_extent_node(metadata.payload, child->content);
+    child->block = blocks_.write_metadata_block(child->reservation, volume_.get_device(), metadata);
+    node.content.extents[index].value = child->block;
+  }
+}
+
+}  // namespace rollfs

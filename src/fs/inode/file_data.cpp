@@ -1,0 +1,486 @@
+#include "fs/inode/file_data.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "fs/inode/data_merge.h"
+#include "fs/operations/xattr_operations.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+namespace {
+
+// The longest time from the read of a read-modify-write to its write.
+constexpr Duration kMaxModifyDuration = 50ms;
+
+uint64_t to_block_count(uint64_t size) { return divide_rounding_up(size, kBlockSize); }
+
+// Removes `head_size` bytes from the start of `buffers`, and keeps `size` bytes of the rest.
+void trim_buffers(BufferList& buffers, size_t head_size, size_t size) {
+  for (Buffer& buffer : buffers) {
+    const size_t kept_size = std::min(buffer.size() - head_size, size);
+    buffer = buffer.slice(std::exchange(head_size, 0), kept_size);
+    size -= kept_size;
+  }
+}
+
+Result<> check_has_data(const Inode& inode) {
+  const uint32_t mode = inode.get_fields().mode;
+  if (S_ISREG(mode)) {
+    return {};
+  }
+  return make_error(S_ISDIR(mode) ? EISDIR : EINVAL);
+}
+
+}  // namespace
+
+void clear_privileges(InodeFields& fields) {
+  fields.mode &= ~(S_ISUID | ((fields.mode & S_IXGRP) != 0 ? S_ISGID : 0U));
+}
+
+FileData::FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCache& cache,
+                   InodeCache& inodes, ReferenceTable& references, LockPredictor& predictor)
+    : volume_(volume),
+      table_(table),
+      space_(space),
+      cache_(cache),
+      inodes_(inodes),
+      references_(references),
+      predictor_(predictor),
+      read_ahead_(volume, cache.get_max_capacity(), std::bind_front(&FileData::read_blocks, this)) {
+  volume.set_hooks(LockType::kInode, *this);
+}
+
+Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode granted_mode,
+                                                LockMode target_mode, LockValue& value) {
+  if (const std::shared_ptr<Inode> inode = inodes_.find(name.number)) {
+    predictor_.handle_downconversion(*inode, target_mode);
+    CO_TRY(co_await write_back(*inode));
+    inode->serialize_if_dirty();
+    inode->was_written_under_grant = false;
+    if (target_mode == LockMode::kNull) {
+      contention_.record_revocation(name.number, inode->last_write_time);
+    }
+  }
+  // Also without a cached inode: the record may have been freed here.
+  CO_TRY(co_await volume_.flush_record(name.number));
+  if (granted_mode == LockMode::kExclusive) {
+    value = inodes_.make_lock_value(name.number);
+  }
+  if (target_mode != LockMode::kProtectedRead) {
+    if (const std::optional<InodeId> id = references_.find(name.number)) {
+      co_await revoke_kernel_metadata(*id);
+      co_await volume_.kernel_cache.invalidate_pages(*id);
+    }
+    inodes_.evict(name.number);
+  }
+  co_return {};
+}
+
+// Removing or renaming any name of a file takes its lock in EX, so that lock backs the cached name
+// of a new file.
+Task<> FileData::revoke_kernel_metadata(InodeId id) {
+  if (const std::shared_ptr<Inode> inode = inodes_.find(id.number);
+      inode && !inode->is_directory() && inode->get_fields().link_count > 0) {
+    co_await volume_.kernel_cache.revoke_name(id);
+  }
+  co_await volume_.kernel_cache.revoke_attributes(id);
+}
+
+bool FileData::is_private(const Inode& inode) const {
+  return inode.get_fields().link_count == 0 && references_.is_only_holder(inode.get_id());
+}
+
+bool FileData::requires_commit(Inode& inode) const {
+  if (!volume_.is_writeback && (!is_private(inode) || inode.has_durable_link)) {
+    return true;
+  }
+  inode.deferred_sequence = volume_.log.get_running_sequence();
+  return false;
+}
+
+Task<Result<BufferList>> FileData::read(InodeId id, uint64_t offset, size_t size) {
+  // A forwarded write would take the lock and the cached data away from a node that also reads.
+  contention_.clear_mark(id.number);
+  LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
+  if (inode->is_directory()) {
+    co_return make_error(EISDIR);
+  }
+  if (inode->get_fields().has_unfinished_hole()) {
+    count_probe("fs.hole_finished_by_reader");
+    inode = {};
+    inode = CO_TRY(co_await lock_with_exact_extents(id));
+  }
+  if (!inode->first_read_time) {
+    inode->first_read_time = volume_.get_loop().get_time();
+  }
+  const uint64_t file_size = inode->get_fields().size;
+  if (offset >= file_size || size == 0) {
+    co_return BufferList();
+  }
+  size = std::min<uint64_t>(size, file_size - offset);
+  co_await read_ahead_.prepare_read(inode.inode, offset, offset + size);
+  BufferList buffers =
+      CO_TRY(co_await read_blocks(*inode, offset / kBlockSize, to_block_count(offset + size)));
+  trim_buffers(buffers, offset % kBlockSize, size);
+  co_return buffers;
+}
+
+Task<Result<BufferList>> FileData::read_blocks(Inode& inode, uint64_t begin, uint64_t end) {
+  BufferList buffers;
+  if (FileCache::Run run = inode.data.find_first(begin, end);
+      run.data.size() == (end - begin) * kBlockSize) {
+    buffers.push_back(std::move(run.data));
+    co_return buffers;
+  }
+  CO_TRY(co_await inode.extents.load(begin, end));
+
+  // The position in `buffers` and the location of each part that is neither cached nor a hole.
+  std::vector<std::pair<size_t, Extent>> missing;
+  uint64_t block = begin;
+  const auto add_zeros_until = [&](uint64_t hole_end) {
+    if (block < hole_end) {
+      buffers.push_back(Buffer::copy_from({}, (hole_end - block) * kBlockSize));
+      block = hole_end;
+    }
+  };
+  while (block < end) {
+    FileCache::Run run = inode.data.find_first(block, end);
+    if (block < run.first_block) {
+      for (const Extent& extent : inode.extents.find(block, run.first_block)) {
+        add_zeros_until(extent.key);
+        const uint64_t count = std::min(extent.get_end(), run.first_block) - block;
+        missing.emplace_back(buffers.size(), Extent{block, static_cast<uint32_t>(count),
+                                                    extent.value + (block - extent.key)});
+        buffers.emplace_back();
+        block += count;
+      }
+      add_zeros_until(run.first_block);
+    }
+    if (!run.data.empty()) {
+      block += run.data.size() / kBlockSize;
+      buffers.push_back(std::move(run.data));
+    }
+  }
+
+  std::vector<Task<Result<>>> reads;
+  reads.reserve(missing.size());
+  for (const auto& [index, extent] : missing) {
+    reads.push_back(read_extent(inode, extent, buffers[index]));
+  }
+  CO_TRY(co_await run_all(volume_.get_loop(), std::move(reads)));
+  co_return buffers;
+}
+
+Task<Result<>> FileData::read_extent(Inode& inode, Extent extent, Buffer& output) {
+  output =
+      CO_TRY(co_await volume_.disk.read(extent.value * kBlockSize, extent.length * kBlockSize));
+  inode.data.insert_clean(extent.key, output, 0);
+  co_return {};
+}
+
+Task<Result<>> FileData::copy_block(Inode& inode, uint64_t block, MutableByteSpan output) {
+  if (block >= to_block_count(inode.get_fields().size)) {
+    std::ranges::fill(output, std::byte{0});
+    co_return {};
+  }
+  const BufferList buffers = CO_TRY(co_await read_blocks(inode, block, block + 1));
+  std::ranges::copy(buffers.front().get_span(), output.begin());
+  co_return {};
+}
+
+// Returns the whole blocks that result from writing `data` at `offset`.
+Task<Result<Buffer>> FileData::extend_to_blocks(Inode& inode, uint64_t offset, ByteSpan data) {
+  const uint64_t first_block = offset / kBlockSize;
+  const uint64_t block_count = to_block_count(offset + data.size()) - first_block;
+  Buffer blocks = Buffer::allocate(block_count * kBlockSize);
+  const MutableByteSpan output = blocks.get_mutable_span();
+  const bool has_partial_head = offset % kBlockSize != 0;
+  if (has_partial_head) {
+    CO_TRY(co_await copy_block(inode, first_block, output.first(kBlockSize)));
+  }
+  if ((offset + data.size()) % kBlockSize != 0 && (block_count > 1 || !has_partial_head)) {
+    CO_TRY(co_await copy_block(inode, first_block + block_count - 1, output.last(kBlockSize)));
+  }
+  std::ranges::copy(data, output.subspan(offset % kBlockSize).begin());
+  co_return blocks;
+}
+
+// Returns the data to write at `offset`, which is empty if the file would not change.
+Task<Result<Buffer>> FileData::merge_with_file(Inode& inode, uint64_t offset, ByteSpan original,
+                                               ByteSpan modified) {
+  const uint64_t end = std::min(offset + modified.size(), inode.get_fields().size);
+  if (offset >= end) {
+    co_return Buffer();
+  }
+  BufferList buffers =
+      CO_TRY(co_await read_blocks(inode, offset / kBlockSize, to_block_count(end)));
+  trim_buffers(buffers, offset % kBlockSize, end - offset);
+  Buffer merged = Buffer::allocate(end - offset);
+  auto output = merged.get_mutable_span().begin();
+  for (const Buffer& buffer : buffers) {
+    output = std::ranges::copy(buffer.get_span(), output).out;
+  }
+  co_return merge_changes(original, modified, merged.get_mutable_span()) ? merged : Buffer();
+}
+
+Task<Result<>> FileData::write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options) {
+  LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  const bool has_changed = CO_TRY(co_await stage_write(*inode, offset, data, options));
+  if (!has_changed || (!requires_commit(*inode) && !cache_.is_over_capacity())) {
+    co_return {};
+  }
+  inode.guard = {};  // Other writes of the file can join the commit.
+  if (inode->is_read_modify_write && !inode->was_written_under_grant &&
+      !references_.is_only_holder(id)) {
+    predictor_.handle_update(*inode);
+  }
+  co_return co_await commit_write(*inode);
+}
+
+Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan data,
+                                         WriteOptions options) {
+  CO_TRY(check_has_data(inode));
+  if (options.is_append) {
+    offset = inode.get_fields().size;
+  }
+  if (data.size() > Filesystem::kMaxTransferSize || offset > kMaxFileSize - data.size()) {
+    co_return make_error(EFBIG);
+  }
+  if (data.empty()) {
+    co_return false;
+  }
+  if (inode.get_fields().has_extents_past_end || inode.get_fields().has_unfinished_hole()) {
+    CO_TRY(co_await finish_truncation(inode));
+  }
+  Buffer merged;
+  if (!options.original_data.empty()) {
+    merged = CO_TRY(co_await merge_with_file(inode, offset, options.original_data, data));
+    if (merged.empty()) {
+      co_return false;
+    }
+    data = merged.get_span();
+    options.shared_data = merged;
+  }
+  if (!inode.xattrs.is_empty()) {
+    CO_TRY(co_await remove_capabilities(inode, space_));
+  }
+
+  Buffer blocks = std::move(options.shared_data);
+  if (blocks.empty() || offset % kBlockSize != 0 || data.size() % kBlockSize != 0) {
+    blocks = CO_TRY(co_await extend_to_blocks(inode, offset, data));
+  }
+  CO_TRY(
+      co_await put_blocks(inode, offset / kBlockSize, std::move(blocks), SpacePriority::kGrowth));
+
+  InodeFields& fields = inode.modify_fields();
+  fields.size = std::max(fields.size, offset + data.size());
+  fields.modification_time = fields.change_time = volume_.get_timestamp();
+  if (options.clears_privileges) {
+    clear_privileges(fields);
+  }
+  inode.last_write_time = volume_.get_loop().get_time();
+  inode.is_read_modify_write |=
+      inode.first_read_time && inode.last_write_time < *inode.first_read_time + kMaxModifyDuration;
+  inode.forwarding_slot.reset();
+  co_return true;
+}
+
+Task<Result<>> FileData::commit_write(Inode& inode) {
+  const InodeId id = inode.get_id();
+  // Between nodes that take turns, the first write under a grant is usually the last one too.
+  if (!std::exchange(inode.was_written_under_grant, true) && !references_.is_only_holder(id)) {
+    volume_.start_record_flush(id.number);
+  }
+  CO_TRY(co_await volume_.log.commit());
+  cache_.evict_excess();
+  co_return {};
+}
+
+// Replaces whole blocks in its last step. The data stays in the cache if no crash can expose the
+// file, and joins the running transaction otherwise.
+Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer data,
+                                    SpacePriority priority) {
+  const uint64_t block_count = data.size() / kBlockSize;
+  const bool stays_in_cache = is_private(inode) && inode.data.can_add_dirty(data.size());
+  if (is_private(inode) && inode.has_durable_link) {
+    count_probe("fs.unlink_committed_for_write");
+    CO_TRY(co_await volume_.log.commit());
+    inode.has_durable_link = false;
+  }
+  if (!stays_in_cache) {
+    CO_TRY(co_await inode.extents.load(first_block - std::min<uint64_t>(first_block, 1),
+                                       first_block + block_count));
+  }
+  Reservation reservation = CO_TRY(co_await space_.reserve(block_count, priority));
+  if (stays_in_cache) {
+    inode.data.insert_dirty(first_block, std::move(data));
+    inode.dirty_reservation.merge(std::move(reservation));
+    update_dirty_reservation(inode);
+  } else {
+    stage_blocks(inode, first_block, std::move(data), reservation);
+  }
+  co_return {};
+}
+
+// Requires the extents of the blocks, and of the one before them, to be loaded.
+void FileData::stage_blocks(Inode& inode, uint64_t first_block, Buffer data,
+                            Reservation& reservation) {
+  BlockNumber goal = 0;
+  if (first_block > 0) {
+    for (const Extent& previous : inode.extents.find(first_block - 1, first_block)) {
+      goal = previous.value + (first_block - previous.key);
+    }
+  }
+  Extents extents;
+  uint64_t block = first_block;
+  for (const BlockRange& range :
+       space_.get_blocks().allocate(reservation, data.size() / kBlockSize, goal)) {
+    extents.push_back({block, static_cast<uint32_t>(range.count), range.first});
+    volume_.log.stage_blocks(
+        range.first, data.slice((block - first_block) * kBlockSize, range.count * kBlockSize));
+    block += range.count;
+  }
+  replace_extents(inode, first_block, block, extents);
+  inode.data.insert_clean(first_block, std::move(data), volume_.log.get_running_sequence());
+  update_dirty_reservation(inode);
+}
+
+void FileData::replace_extents(Inode& inode, uint64_t begin, uint64_t end,
+                               const Extents& inserted) {
+  InodeFields& fields = inode.modify_fields();
+  for (const Extent& extent : inserted) {
+    fields.block_count += extent.length;
+  }
+  for (const Extent& extent : inode.extents.replace(begin, end, inserted)) {
+    fields.block_count -= extent.length;
+    space_.get_blocks().free({extent.value, extent.length});
+  }
+}
+
+void FileData::update_dirty_reservation(Inode& inode) {
+  inode.dirty_reservation.shrink_to(inode.data.get_dirty_block_count());
+  if (table_.get_header().cached_block_count != cache_.get_dirty_block_count()) {
+    table_.modify_header().cached_block_count = cache_.get_dirty_block_count();
+  }
+}
+
+void FileData::write_initial_data(Inode& inode, ByteSpan data, Reservation& reservation) {
+  stage_blocks(inode, 0, Buffer::copy_from(data, round_up(data.size(), kBlockSize)), reservation);
+  inode.modify_fields().size = data.size();
+}
+
+void FileData::discard_cached_data(Inode& inode, uint64_t first_block) {
+  inode.data.erase(first_block, ExtentTree::kEndKey);
+  update_dirty_reservation(inode);
+}
+
+// Runs under an EX guard or as the downconversion hook, so no writer runs concurrently.
+Task<Result<>> FileData::write_back(Inode& inode) {
+  for (uint64_t block = 0; inode.data.get_dirty_block_count() > 0;) {
+    count_probe("fs.cached_data_written_back");
+    FileCache::Run run = inode.data.find_first_dirty(block);
+    block = run.first_block + run.data.size() / kBlockSize;
+    CO_TRY(co_await inode.extents.load(run.first_block - std::min<uint64_t>(run.first_block, 1),
+                                       block));
+    const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
+    stage_blocks(inode, run.first_block, std::move(run.data), inode.dirty_reservation);
+    inode.deferred_sequence = volume_.log.get_running_sequence();
+  }
+  co_return {};
+}
+
+Task<Result<>> FileData::synchronize(InodeId id) {
+  // A node that gives up the lock commits its changes. Those of this node are in its transaction.
+  CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
+  if (const std::shared_ptr<Inode> cached = inodes_.find(id.number);
+      cached && cached->data.get_dirty_block_count() > 0) {
+    const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+    CO_TRY(co_await write_back(*inode));
+  }
+  co_return co_await volume_.log.commit();
+}
+
+Task<Result<>> FileData::discard_dirty_data(InodeId id) {
+  const Result<LockedInode> inode = co_await inodes_.lock(id, LockMode::kExclusive);
+  if (!inode && inode.error().code != ESTALE) {
+    co_return Failure(inode.error());
+  }
+  if (inode && (*inode)->data.get_dirty_block_count() > 0) {
+    CO_TRY(co_await volume_.log.commit());  // The cache must not drop staged blocks.
+    discard_cached_data(**inode, 0);
+  }
+  co_return {};
+}
+
+Task<Result<>> FileData::resize(Inode& inode, uint64_t size) {
+  CO_TRY(check_has_data(inode));
+  if (size > kMaxFileSize) {
+    co_return make_error(EFBIG);
+  }
+  CO_TRY(co_await finish_truncation(inode));
+  const bool is_shrinking = size < inode.get_fields().size;
+  Buffer last_block;
+  if (is_shrinking) {
+    last_block = CO_TRY(co_await copy_with_zeros(inode, size, round_up(size, kBlockSize) - size));
+  }
+  if (!last_block.empty()) {
+    CO_TRY(co_await put_blocks(inode, size / kBlockSize, std::move(last_block),
+                               SpacePriority::kPartialRemoval));
+  } else {
+    CO_TRY(co_await space_.wait_for_admission(SpacePriority::kRemoval));
+  }
+
+  InodeFields& fields = inode.modify_fields();
+  fields.size = size;
+  discard_cached_data(inode, to_block_count(size));
+  if (is_shrinking && fields.block_count > 0) {
+    fields.has_extents_past_end = true;
+    list_truncation(inode.get_id());
+  }
+  co_return {};
+}
+
+void FileData::list_truncation(InodeId id) {
+  if (!truncations_.contains(id.number)) {
+    truncations_[id.number] = table_.insert({SlotEntryKind::kTruncation, id.number, id.generation});
+  }
+}
+
+Task<Result<>> FileData::finish_truncation(Inode& inode) {
+  if (inode.get_fields().has_extents_past_end) {
+    CO_TRY(co_await free_extents_past_end(inode));
+  }
+  if (inode.get_fields().has_unfinished_hole()) {
+    CO_TRY(co_await free_extents_in_hole(inode));
+  }
+  if (const auto found = truncations_.find(inode.get_id().number); found != truncations_.end()) {
+    table_.erase(found->second);
+    truncations_.erase(found);
+  }
+  co_return {};
+}
+
+Task<Result<>> FileData::remove_all_data(Inode& inode) {
+  discard_cached_data(inode, 0);
+  if (inode.get_fields().block_count > 0) {
+    InodeFields& fields = inode.modify_fields();
+    fields.size = 0;
+    fields.has_extents_past_end = true;
+  }
+  return finish_truncation(inode);
+}
+
+Task<Result<>> FileData::free_extents_past_end(Inode& inode) {
+  const uint64_t end_block = to_block_count(inode.get_fields().size);
+  for (uint64_t begin = ExtentTree::kEndKey; begin > end_block;) {
+    const uint64_t leaf_begin = CO_TRY(co_await inode.extents.load_last_leaf());
+    begin = std::max(leaf_begin, end_block);
+    const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
+    replace_extents(inode, begin, ExtentTree::kEndKey, {});
+  }
+  inode.modify_fields().has_extents_past_end = false;
+  co_return {};
+}
+
+}  // namespace rollfs

@@ -1,0 +1,100 @@
+// Reading, copy-on-write writing and truncation of file data, and its write-back when the kInode
+// lock moves to another node.
+#pragma once
+
+#include "fs/inode/reference_table.h"
+#include "fs/policy/lock_predictor.h"
+#include "fs/policy/read_ahead.h"
+#include "fs/policy/write_contention.h"
+#include "fs/space/space_manager.h"
+
+namespace rollfs {
+
+// Clears set-user-ID, and set-group-ID if the group may execute.
+void clear_privileges(InodeFields& fields);
+
+class FileData : private LockHooks {
+ public:
+  FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCache& cache,
+           InodeCache& inodes, ReferenceTable& references, LockPredictor& predictor);
+
+  Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size);
+  Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options);
+  Task<Result<uint64_t>> seek(InodeId id, uint64_t offset, SeekTarget target);
+  Task<Result<>> change_range(InodeId id, RangeChange change);
+  Task<Result<>> synchronize(InodeId id);
+  // Drops the data that exists only in the cache, of an orphan that this node no longer references.
+  Task<Result<>> discard_dirty_data(InodeId id);
+  // Locks the inode in EX, and makes its extents map all of its data and nothing else.
+  Task<Result<LockedInode>> lock_with_exact_extents(InodeId id);
+
+  // Makes the results of stage_write() durable.
+  Task<Result<>> commit_write(Inode& inode);
+  WriteContention& get_contention() { return contention_; }
+
+  // The following methods require the kInode lock in EX.
+
+  // Changes the file in its last step, so the caller can change other objects atomically with it.
+  // Returns false if the write has no effect.
+  Task<Result<bool>> stage_write(Inode& inode, uint64_t offset, ByteSpan data,
+                                 WriteOptions options);
+  // Sets the size in its last step, so the caller can change other fields atomically with it. The
+  // caller then calls finish_truncation().
+  Task<Result<>> resize(Inode& inode, uint64_t size);
+  // Frees the extents past the end of the file and in its unfinished hole, in transactions of
+  // bounded size.
+  Task<Result<>> finish_truncation(Inode& inode);
+  // Sets the size to 0 and frees every extent. For an orphan, which the slot table already lists.
+  Task<Result<>> remove_all_data(Inode& inode);
+  // Writes the content of a new, empty inode. `reservation` covers its blocks.
+  void write_initial_data(Inode& inode, ByteSpan data, Reservation& reservation);
+  // Applies the commit policy to a change of the data: returns true if the caller must commit it,
+  // and otherwise records that it is deferred.
+  bool requires_commit(Inode& inode) const;
+
+  // Returns when the kernel has no attributes of `id`, and no name that its lock backs.
+  Task<> revoke_kernel_metadata(InodeId id);
+
+ private:
+  Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
+                                        LockValue& value) override;
+
+  // True if no other node can reach the file, neither now nor after a crash that follows a commit.
+  [[nodiscard]] bool is_private(const Inode& inode) const;
+
+  Task<Result<BufferList>> read_blocks(Inode& inode, uint64_t begin, uint64_t end);
+  Task<Result<>> read_extent(Inode& inode, Extent extent, Buffer& output);
+  Task<Result<>> copy_block(Inode& inode, uint64_t block, MutableByteSpan output);
+  Task<Result<Buffer>> extend_to_blocks(Inode& inode, uint64_t offset, ByteSpan data);
+  Task<Result<Buffer>> merge_with_file(Inode& inode, uint64_t offset, ByteSpan original,
+                                       ByteSpan modified);
+  Task<Result<>> put_blocks(Inode& inode, uint64_t first_block, Buffer data,
+                            SpacePriority priority);
+  void stage_blocks(Inode& inode, uint64_t first_block, Buffer data, Reservation& reservation);
+  void replace_extents(Inode& inode, uint64_t begin, uint64_t end, const Extents& inserted);
+  void discard_cached_data(Inode& inode, uint64_t first_block);
+  void update_dirty_reservation(Inode& inode);
+  Task<Result<>> write_back(Inode& inode);
+  Task<Result<>> free_extents_past_end(Inode& inode);
+  void list_truncation(InodeId id);
+
+  // file_ranges.cpp
+  Task<Result<>> check_free_space(Inode& inode, uint64_t begin, uint64_t end);
+  Task<Result<>> start_hole(Inode& inode, uint64_t begin, uint64_t end);
+  Task<Result<Buffer>> copy_with_zeros(Inode& inode, uint64_t offset, size_t size);
+  Task<Result<>> free_extents_in_hole(Inode& inode);
+
+  Volume& volume_;
+  SlotTable& table_;
+  SpaceManager& space_;
+  DataCache& cache_;
+  InodeCache& inodes_;
+  ReferenceTable& references_;
+  LockPredictor& predictor_;
+  // The kTruncation entries of the truncations that are in progress here, by inode number.
+  boost::unordered_flat_map<RecordNumber, TablePosition> truncations_;
+  ReadAhead read_ahead_;
+  WriteContention contention_{volume_.get_loop()};
+};
+
+}  // namespace rollfs

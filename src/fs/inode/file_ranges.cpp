@@ -1,0 +1,195 @@
+// The part of FileData that finds and makes holes.
+#include <algorithm>
+
+#include "base/probe.h"
+#include "fs/inode/file_data.h"
+#include "fs/operations/xattr_operations.h"
+
+namespace rollfs {
+namespace {
+
+// Returns the first block from `block` on that has an extent, or ExtentTree::kEndKey.
+Task<Result<uint64_t>> find_mapped_block(ExtentTree& tree, uint64_t block) {
+  const Extents extents = CO_TRY(co_await tree.load_next_extents(block));
+  co_return extents.empty() ? ExtentTree::kEndKey : std::max(block, extents.front().key);
+}
+
+// Returns the first block from `block` on that has no extent.
+Task<Result<uint64_t>> find_unmapped_block(ExtentTree& tree, uint64_t block) {
+  while (true) {
+    const Extents extents = CO_TRY(co_await tree.load_next_extents(block));
+    if (extents.empty()) {
+      co_return block;
+    }
+    for (const Extent& extent : extents) {
+      if (extent.key > block) {
+        co_return block;
+      }
+      block = extent.get_end();
+    }
+  }
+}
+
+// Returns the extents of one leaf that overlap [begin, end), the first such leaf.
+Task<Result<Extents>> load_overlapping_extents(ExtentTree& tree, uint64_t begin, uint64_t end) {
+  Extents extents = CO_TRY(co_await tree.load_next_extents(begin));
+  while (!extents.empty() && std::max(extents.back().key, begin) >= end) {
+    extents.pop_back();
+  }
+  co_return extents;
+}
+
+}  // namespace
+
+Task<Result<LockedInode>> FileData::lock_with_exact_extents(InodeId id) {
+  LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  CO_TRY(co_await finish_truncation(*inode));
+  CO_TRY(co_await write_back(*inode));
+  co_return inode;
+}
+
+Task<Result<uint64_t>> FileData::seek(InodeId id, uint64_t offset, SeekTarget target) {
+  LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
+  if (inode->get_fields().has_unfinished_hole() || inode->data.get_dirty_block_count() > 0) {
+    inode = {};
+    inode = CO_TRY(co_await lock_with_exact_extents(id));
+  }
+  const uint64_t size = inode->get_fields().size;
+  if (offset >= size) {
+    co_return make_error(ENXIO);
+  }
+  const auto find_block = target == SeekTarget::kData ? find_mapped_block : find_unmapped_block;
+  const uint64_t block = CO_TRY(co_await find_block(inode->extents, offset / kBlockSize));
+  if (block < divide_rounding_up(size, kBlockSize)) {
+    co_return std::max(offset, block * kBlockSize);
+  }
+  if (target == SeekTarget::kData) {
+    co_return make_error(ENXIO);
+  }
+  co_return size;
+}
+
+Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
+  LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  if (!S_ISREG(inode->get_fields().mode) || change.size == 0) {
+    co_return make_error(inode->is_directory() ? EISDIR : EINVAL);
+  }
+  if (change.size > kMaxFileSize || change.offset > kMaxFileSize - change.size) {
+    co_return make_error(EFBIG);
+  }
+  const uint64_t end = change.offset + change.size;
+  CO_TRY(co_await finish_truncation(*inode));
+  if (change.checks_space) {
+    CO_TRY(co_await check_free_space(*inode, change.offset / kBlockSize,
+                                     divide_rounding_up(end, kBlockSize)));
+  }
+  CO_TRY(co_await remove_capabilities(*inode, space_));
+  const uint64_t old_size = inode->get_fields().size;
+  if (change.zeroes_data && change.offset < old_size) {
+    CO_TRY(co_await start_hole(*inode, change.offset,
+                               end < old_size ? end : round_up(old_size, kBlockSize)));
+  } else {
+    CO_TRY(co_await volume_.log.wait_for_capacity());
+  }
+
+  InodeFields& fields = inode->modify_fields();
+  fields.size = change.extends_file ? std::max(old_size, end) : old_size;
+  fields.modification_time = fields.change_time = volume_.get_timestamp();
+  clear_privileges(fields);
+
+  CO_TRY(co_await finish_truncation(*inode));
+  if (requires_commit(*inode) || cache_.is_over_capacity()) {
+    inode = {};
+    CO_TRY(co_await volume_.log.commit());
+    cache_.evict_excess();
+  }
+  co_return {};
+}
+
+// Fails with ENOSPC if the holes among the blocks [begin, end) exceed the free space.
+Task<Result<>> FileData::check_free_space(Inode& inode, uint64_t begin, uint64_t end) {
+  const SpaceUsage usage = CO_TRY(co_await space_.get_usage());
+  uint64_t missing_count = end - begin;
+  if (missing_count > usage.free_blocks) {
+    CO_TRY(co_await write_back(inode));
+  }
+  while (missing_count > usage.free_blocks) {
+    const Extents extents = CO_TRY(co_await load_overlapping_extents(inode.extents, begin, end));
+    if (extents.empty()) {
+      co_return make_error(ENOSPC);
+    }
+    for (const Extent& extent : extents) {
+      missing_count -= std::min(extent.get_end(), end) - std::max(extent.key, begin);
+    }
+    begin = extents.back().get_end();
+  }
+  co_return {};
+}
+
+// Makes the bytes [begin, end) read as zeros, in its last step: it rewrites the partly covered
+// blocks, and records the others as the unfinished hole of the inode.
+Task<Result<>> FileData::start_hole(Inode& inode, uint64_t begin, uint64_t end) {
+  CO_TRY(co_await write_back(inode));
+  const uint64_t inner_begin = std::min(round_up(begin, kBlockSize), end);
+  const uint64_t inner_end = std::max(end / kBlockSize * kBlockSize, inner_begin);
+  std::vector<FileCache::Run> edges;
+  for (const auto& [edge_begin, edge_end] : {std::pair(begin, inner_begin), {inner_end, end}}) {
+    const uint64_t block = edge_begin / kBlockSize;
+    Buffer data = CO_TRY(co_await copy_with_zeros(inode, edge_begin, edge_end - edge_begin));
+    if (!data.empty()) {
+      CO_TRY(co_await inode.extents.load(block - std::min<uint64_t>(block, 1), block + 1));
+      edges.push_back({block, std::move(data)});
+    }
+  }
+  Reservation reservation =
+      CO_TRY(co_await space_.reserve(edges.size(), SpacePriority::kPartialRemoval));
+
+  for (FileCache::Run& edge : edges) {
+    stage_blocks(inode, edge.first_block, std::move(edge.data), reservation);
+  }
+  if (inner_begin < inner_end) {
+    InodeFields& fields = inode.modify_fields();
+    fields.hole_begin = inner_begin / kBlockSize;
+    fields.hole_end = inner_end / kBlockSize;
+    inode.data.erase(fields.hole_begin, fields.hole_end);
+    list_truncation(inode.get_id());
+  }
+  co_return {};
+}
+
+// Returns the block that contains the `size` bytes at `offset`, with those bytes set to zero.
+// Returns an empty buffer if they already are.
+Task<Result<Buffer>> FileData::copy_with_zeros(Inode& inode, uint64_t offset, size_t size) {
+  if (size == 0) {
+    co_return Buffer();
+  }
+  Buffer block = Buffer::allocate(kBlockSize);
+  CO_TRY(co_await copy_block(inode, offset / kBlockSize, block.get_mutable_span()));
+  const MutableByteSpan bytes = block.get_mutable_span().subspan(offset % kBlockSize, size);
+  if (std::ranges::all_of(bytes, [](std::byte value) { return value == std::byte{0}; })) {
+    co_return Buffer();
+  }
+  std::ranges::fill(bytes, std::byte{0});
+  co_return block;
+}
+
+// Each step empties at most one leaf, which bounds its transaction.
+Task<Result<>> FileData::free_extents_in_hole(Inode& inode) {
+  const uint64_t begin = inode.get_fields().hole_begin;
+  const uint64_t end = inode.get_fields().hole_end;
+  while (true) {
+    const Extents extents = CO_TRY(co_await load_overlapping_extents(inode.extents, begin, end));
+    if (extents.empty()) {
+      break;
+    }
+    const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
+    count_probe("fs.hole_leaf_freed");
+    replace_extents(inode, std::max(begin, extents.front().key),
+                    std::min(end, extents.back().get_end()), {});
+  }
+  InodeFields& fields = inode.modify_fields();
+  fields.hole_begin = fields.hole_end = 0;
+  co_return {};
+}
+
+}  // namespace rollfs

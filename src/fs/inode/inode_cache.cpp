@@ -1,0 +1,182 @@
+#include "fs/inode/inode_cache.h"
+
+#include "base/probe.h"
+
+namespace rollfs {
+namespace {
+
+Result<> reject_placeholder(InodeId id) {
+  if (id.number == 0) {
+    return make_error(kErrorCorrupt, "inode {} is damaged", id.generation);
+  }
+  return {};
+}
+
+}  // namespace
+
+Inode::Inode(Volume& volume, BlockPool& blocks, DataCache& cache, RecordNumber number,
+             SectorPtr sector, InodeRecord record)
+    : extents(volume, blocks, TreeKind::kFile, std::move(record.root)),
+      xattrs(volume, blocks, record.fields.xattr_block),
+      data(cache),
+      volume_(volume),
+      number_(number),
+      sector_(std::move(sector)),
+      fields_(record.fields) {}
+
+InodeFields& Inode::modify_fields() {
+  volume_.log.mark_dirty(*this);
+  return fields_;
+}
+
+void Inode::serialize() {
+  has_durable_link = has_durable_link || fields_.link_count > 0;
+  fields_.xattr_block = xattrs.serialize();
+  volume_.log.update_sector(sector_, MetadataType::kInode,
+                            encode_inode(fields_, extents.serialize()));
+}
+
+// Nodes that take turns to read and write a file request EX at once, which saves the conversion.
+Task<Result<LockGuard>> InodeCache::acquire_lock(RecordNumber number, LockMode mode) {
+  if (updated_inodes_.contains(number)) {
+    count_probe("fs.write_after_read_predicted");
+    updated_inodes_.erase(number);
+    volume_.locks.prefetch(make_lock_name(LockType::kInode, number), LockMode::kExclusive);
+  }
+  return volume_.lock(LockType::kInode, number, mode);
+}
+
+void InodeCache::evict(RecordNumber number) {
+  if (const std::shared_ptr<Inode> inode = find(number); inode && inode->is_read_modify_write) {
+    updated_inodes_.insert(number);
+  }
+  inodes_.erase(number);
+}
+
+Task<Result<LockedInode>> InodeCache::lock(InodeId id, LockMode mode) {
+  CO_TRY(reject_placeholder(id));
+  LockedInode locked;
+  locked.guard = CO_TRY(co_await acquire_lock(id.number, mode));
+  locked.inode = find(id.number);
+  if (!locked.inode || locked->get_id() != id) {
+    locked.inode = CO_TRY(co_await find_or_load(id, locked.guard));
+  }
+  locked->handoff_state = HandoffState::kNone;
+  if (mode == LockMode::kExclusive) {
+    locked.guard.set_value({});  // The caller may change the inode, or free it.
+  }
+  co_return locked;
+}
+
+Task<Result<std::shared_ptr<Inode>>> InodeCache::find_or_load(InodeId id, const LockGuard& guard) {
+  std::shared_ptr<Inode> inode = find(id.number);
+  if (!inode) {
+    Result<std::shared_ptr<Inode>> loaded = co_await load(id.number, decode_value(guard));
+    if (!loaded) {
+      co_return add_context(loaded.error(), fmt::format("inode {}", id.number));
+    }
+    inode = std::move(*loaded);
+  }
+  if (!inode || inode->get_id() != id) {
+    co_return make_error(ESTALE);
+  }
+  co_return inode;
+}
+
+std::optional<InodeValue> InodeCache::decode_value(const LockGuard& guard) const {
+  return volume_.has_feature(kInodeValueFeature) ? decode_inode_value(guard.get_value())
+                                                 : std::nullopt;
+}
+
+LockValue InodeCache::make_lock_value(RecordNumber number) const {
+  const std::shared_ptr<Inode> inode = find(number);
+  if (!inode || !volume_.has_feature(kInodeValueFeature) || inode->is_dirty() ||
+      !volume_.log.is_checkpointed(inode->sector_->get_offset())) {
+    return {};
+  }
+  const Metadata& home = inode->sector_->get_content();
+  const Result<InodeRecord> record = decode_inode(home, volume_.superblock);
+  return record ? encode_inode_value(*record, home.version) : LockValue{};
+}
+
+// Returns null if the record is not an inode. It is then under another lock, and is not cached.
+Task<Result<std::shared_ptr<Inode>>> InodeCache::load(RecordNumber number,
+                                                      std::optional<InodeValue> value) {
+  SectorPtr sector;
+  if (value && value->is_complete) {
+    sector =
+        std::make_shared<Sector>(volume_.superblock.get_record_offset(number),
+                                 Metadata{MetadataType::kInode, value->version,
+                                          encode_inode(value->record.fields, value->record.root)});
+  } else {
+    sector = CO_TRY(co_await volume_.load_record(number));
+  }
+  if (sector->get_content().type != MetadataType::kInode) {
+    co_return std::shared_ptr<Inode>();
+  }
+  InodeRecord record = CO_TRY(decode_inode(sector->get_content(), volume_.superblock));
+  // Another reader may have loaded the inode meanwhile.
+  std::shared_ptr<Inode>& inode = inodes_[number];
+  if (!inode) {
+    inode = std::make_shared<Inode>(volume_, blocks_, cache_, number, std::move(sector),
+                                    std::move(record));
+    inode->has_durable_link = inode->get_fields().link_count > 0;
+  }
+  co_return inode;
+}
+
+Task<Result<InodeFields>> InodeCache::read_fields(InodeId id) {
+  const LockedInode inode = CO_TRY(co_await lock(id, LockMode::kProtectedRead));
+  co_return inode->get_fields();
+}
+
+Task<Result<InodeFields>> InodeCache::read_stat_fields(InodeId id) {
+  CO_TRY(reject_placeholder(id));
+  const LockGuard guard = CO_TRY(co_await acquire_lock(id.number, LockMode::kProtectedRead));
+  if (!contains(id.number)) {
+    const std::optional<InodeValue> value = decode_value(guard);
+    if (value && !value->is_complete && value->record.fields.generation == id.generation) {
+      co_return value->record.fields;
+    }
+  }
+  const std::shared_ptr<Inode> inode = CO_TRY(co_await find_or_load(id, guard));
+  co_return inode->get_fields();
+}
+
+std::shared_ptr<Inode> InodeCache::create(RecordClaim claim, const InodeFields& fields,
+                                          Xattrs xattrs) {
+  const RecordNumber number = claim.get_number();
+  auto inode = std::make_shared<Inode>(volume_, blocks_, cache_, number, claim.consume(),
+                                       InodeRecord{fields, {}});
+  inode->xattrs.replace(std::move(xattrs));
+  volume_.log.mark_dirty(*inode);
+  inodes_[number] = inode;
+  return inode;
+}
+
+void InodeCache::destroy(Inode& inode) {
+  inode.unlink();
+  inode.xattrs.replace({});
+  // A free record has no content, so a file that lives between two commits leaves no net change.
+  volume_.log.update_sector(inode.sector_, MetadataType::kFreeRecord, {});
+  records_.free(inode.number_, inode.sector_);
+  inodes_.erase(inode.get_id().number);
+}
+
+std::shared_ptr<Inode> InodeCache::find(RecordNumber number) const {
+  const auto found = inodes_.find(number);
+  return found == inodes_.end() ? nullptr : found->second;
+}
+
+std::vector<std::shared_ptr<Inode>> InodeCache::list_inodes_with_unwritten_data() const {
+  std::vector<std::shared_ptr<Inode>> inodes;
+  for (const auto& [number, inode] : inodes_) {
+    if (inode->data.get_dirty_block_count() > 0 ||
+        inode->deferred_sequence > volume_.log.get_durable_sequence()) {
+      inodes.push_back(inode);
+    }
+  }
+  return inodes;
+}
+
+}  // namespace rollfs

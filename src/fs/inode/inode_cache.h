@@ -1,0 +1,133 @@
+// The inodes whose kInode lock this node holds.
+#pragma once
+
+#include <sys/stat.h>
+
+#include "format/inode.h"
+#include "fs/inode/data_cache.h"
+#include "fs/inode/extent_tree.h"
+#include "fs/inode/inode_value.h"
+#include "fs/inode/xattr_store.h"
+#include "fs/policy/expiring_set.h"
+#include "fs/space/record_pool.h"
+
+namespace rollfs {
+
+// Stands for a file whose inode is damaged, so that the kernel can look its name up and unlink it.
+// No record has number 0. It needs no reference, and every call on it fails with kErrorCorrupt.
+inline InodeId make_placeholder_id(RecordNumber number) {
+  return {0, static_cast<uint32_t>(number)};
+}
+
+// The reads of a file that have each continued the previous one.
+struct SequentialRead {
+  uint64_t first_block = 0;
+  uint64_t next_offset = 0;
+  uint64_t requested_end = 0;  // The block up to which read-ahead has been started.
+};
+
+// The last event in the move of a file between two nodes. Any use of the inode resets it.
+enum class HandoffState : uint8_t {
+  kNone,
+  kNameExposed,    // Another node has taken the bucket with its new name.
+  kLookedUp,       // This node has found it empty,
+  kOpened,         // and has then opened it.
+  kReleaseAtOpen,  // As kLookedUp, but the open gives up the lock.
+  kUpdated,        // This node has read it, and has then written it once.
+};
+
+class Inode : public Serializable {
+ public:
+  Inode(Volume& volume, BlockPool& blocks, DataCache& cache, RecordNumber number, SectorPtr sector,
+        InodeRecord record);
+
+  [[nodiscard]] InodeId get_id() const { return {number_, fields_.generation}; }
+  [[nodiscard]] bool is_directory() const { return S_ISDIR(fields_.mode); }
+  [[nodiscard]] const InodeFields& get_fields() const { return fields_; }
+  // Marks the inode dirty, which also covers a change of `extents` or `xattrs`.
+  InodeFields& modify_fields();
+
+  ExtentTree extents;
+  XattrStore xattrs;
+  FileCache data;
+  SequentialRead sequential_read;
+  Reservation dirty_reservation;  // One block for each dirty block of `data`.
+  // A crash could leave the file with a link, because the log or the disk shows one.
+  bool has_durable_link = false;
+  // The last transaction with a write or a truncation that returned before it was durable.
+  uint64_t deferred_sequence = 0;
+  bool was_written_under_grant = false;  // Since this node last obtained the lock in EX.
+  TimePoint last_write_time = TimePoint::min();
+  std::optional<SlotIndex> forwarding_slot;  // The sender of the last write, if it was forwarded.
+  HandoffState handoff_state = HandoffState::kNone;
+  TimePoint handoff_time;
+  std::optional<TimePoint> first_read_time;
+  bool is_read_modify_write = false;  // A write has closely followed the first read.
+
+ private:
+  friend class InodeCache;
+
+  void serialize() override;
+
+  Volume& volume_;
+  RecordNumber number_;
+  SectorPtr sector_;
+  InodeFields fields_;
+};
+
+struct LockedInode {
+  LockGuard guard;
+  std::shared_ptr<Inode> inode;
+
+  Inode* operator->() const { return inode.get(); }
+  Inode& operator*() const { return *inode; }
+};
+
+class InodeCache {
+ public:
+  InodeCache(Volume& volume, BlockPool& blocks, RecordPool& records, DataCache& cache)
+      : volume_(volume), blocks_(blocks), records_(records), cache_(cache) {}
+
+  // Fails with ESTALE if the record no longer holds that inode.
+  Task<Result<LockedInode>> lock(InodeId id, LockMode mode);
+  // Returns a copy of the fields, and releases the lock.
+  Task<Result<InodeFields>> read_fields(InodeId id);
+  // The same, but may return only the generation, `is_being_freed` and the fields that stat
+  // reports. The inode is then not cached.
+  Task<Result<InodeFields>> read_stat_fields(InodeId id);
+  // Returns the value with which to give up the kInode lock in EX, once the record is at home.
+  [[nodiscard]] LockValue make_lock_value(RecordNumber number) const;
+
+  // The caller holds the kInode lock of the record in EX, and a reservation for `xattrs`.
+  std::shared_ptr<Inode> create(RecordClaim claim, const InodeFields& fields, Xattrs xattrs);
+  // Returns the record of `inode`, which has no extents, and its attribute block to the pools.
+  void destroy(Inode& inode);
+
+  // Returns null if the inode is not cached.
+  [[nodiscard]] std::shared_ptr<Inode> find(RecordNumber number) const;
+  [[nodiscard]] bool contains(RecordNumber number) const { return inodes_.contains(number); }
+  // Call it when this node gives up the kInode lock.
+  void evict(RecordNumber number);
+  // Returns the inodes with a change of their data that has returned and is not durable.
+  [[nodiscard]] std::vector<std::shared_ptr<Inode>> list_inodes_with_unwritten_data() const;
+  [[nodiscard]] size_t get_count() const { return inodes_.size(); }
+
+ private:
+  static constexpr Duration kUpdateHintDuration = 1s;
+
+  Task<Result<LockGuard>> acquire_lock(RecordNumber number, LockMode mode);
+  // `guard` is on the kInode lock. Fails with ESTALE if the record does not hold that inode.
+  Task<Result<std::shared_ptr<Inode>>> find_or_load(InodeId id, const LockGuard& guard);
+  [[nodiscard]] std::optional<InodeValue> decode_value(const LockGuard& guard) const;
+  Task<Result<std::shared_ptr<Inode>>> load(RecordNumber number, std::optional<InodeValue> value);
+
+  Volume& volume_;
+  BlockPool& blocks_;
+  RecordPool& records_;
+  DataCache& cache_;
+  boost::unordered_flat_map<RecordNumber, std::shared_ptr<Inode>> inodes_;
+  // The evicted inodes whose last use here was a read-modify-write.
+  ExpiringSet updated_inodes_{volume_.get_loop(), kUpdateHintDuration};
+};
+
+}  // namespace rollfs

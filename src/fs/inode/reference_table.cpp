@@ -1,0 +1,126 @@
+#include "fs/inode/reference_table.h"
+
+#include "base/probe.h"
+#include "dlm/lock_table.h"
+
+namespace rollfs {
+
+InodeReference::~InodeReference() {
+  if (table_ != nullptr) {
+    table_->drop(id_, 1);
+  }
+}
+
+ReferenceTable::ReferenceTable(Volume& volume, InodeCache& inodes)
+    : volume_(volume), inodes_(inodes) {
+  volume.set_hooks(LockType::kOpen, *this);
+}
+
+Task<Result<InodeReference>> ReferenceTable::acquire(InodeId id) {
+  if (const auto found = references_.find(id.number); found != references_.end()) {
+    if (found->second.generation != id.generation) {
+      co_return make_error(ESTALE);
+    }
+    ++found->second.count;
+    co_return InodeReference(*this, id);
+  }
+  volume_.locks.prefetch(make_lock_name(LockType::kInode, id.number), LockMode::kProtectedRead);
+  LockGuard open_guard =
+      CO_TRY(co_await volume_.lock(LockType::kOpen, id.number, LockMode::kProtectedRead));
+  // The inode may have been freed before the grant, but not after it.
+  const InodeFields fields = CO_TRY(co_await inodes_.read_stat_fields(id));
+  if (fields.is_being_freed) {
+    count_probe("fs.reference_to_partly_freed_inode");
+    co_return make_error(ESTALE);
+  }
+  co_return insert(id, std::move(open_guard));
+}
+
+InodeReference ReferenceTable::insert(InodeId id, LockGuard open_guard) {
+  Reference& reference = references_[id.number];
+  if (reference.count++ == 0) {
+    reference.generation = id.generation;
+    reference.open_guard = std::move(open_guard);
+  }
+  CHECK(reference.generation == id.generation);
+  return {*this, id};
+}
+
+void ReferenceTable::drop(InodeId id, uint64_t count) {
+  const auto found = references_.find(id.number);
+  if (found == references_.end() || found->second.generation != id.generation) {
+    return;
+  }
+  found->second.count -= std::min(found->second.count, count);
+  if (found->second.count > 0) {
+    return;
+  }
+  references_.erase(found);
+  // The next reference requests both locks at once, so the open lock alone would save no time.
+  if (!inodes_.contains(id.number) &&
+      !volume_.locks.acquire_if_cached(make_lock_name(LockType::kInode, id.number),
+                                       LockMode::kProtectedRead)) {
+    volume_.locks.release_when_idle(make_lock_name(LockType::kOpen, id.number));
+  }
+}
+
+std::optional<InodeId> ReferenceTable::find(RecordNumber number) const {
+  if (number == kRootInode.number) {
+    return kRootInode;
+  }
+  const auto found = references_.find(number);
+  if (found == references_.end()) {
+    return std::nullopt;
+  }
+  return InodeId{number, found->second.generation};
+}
+
+bool ReferenceTable::is_only_holder(InodeId id) const {
+  const auto found = references_.find(id.number);
+  return found != references_.end() &&
+         found->second.open_guard.get_granted_mode() == LockMode::kExclusive;
+}
+
+// Only the reclaimer of an orphan requests EX on the open lock of a referenced inode.
+void ReferenceTable::handle_conflict(LockName name, LockMode requested_mode) {
+  if (const std::optional<InodeId> id = find(name.number);
+      id && requested_mode == LockMode::kExclusive) {
+    volume_.kernel_cache.drop_idle_references(*id);
+  }
+}
+
+Task<Result<>> ReferenceTable::prepare_downconversion(LockName /*name*/, LockMode /*granted_mode*/,
+                                                      LockMode /*target_mode*/,
+                                                      LockValue& /*value*/) {
+  co_return {};  // The lock covers no data.
+}
+
+void ReferenceTable::save_state(SnapshotWriter& writer) const {
+  writer.write_count(references_.size());
+  for (const auto& [number, reference] : references_) {
+    writer.write(number, reference.generation, reference.count);
+  }
+}
+
+void ReferenceTable::restore_state(SnapshotReader& reader) {
+  size_t count = reader.read_count();
+  references_.reserve(count);
+  for (; count > 0; --count) {
+    Reference& reference = references_[reader.read<RecordNumber>()];
+    reader.read_into(reference.generation, reference.count);
+  }
+  // The locks of a shard are adjacent in memory, so this order avoids a cache miss for each one.
+  std::vector<std::vector<std::pair<LockName, Reference*>>> references_by_shard(kShardCount);
+  for (auto& [number, reference] : references_) {
+    const LockName name = make_lock_name(LockType::kOpen, number);
+    references_by_shard[get_shard_index(name)].emplace_back(name, &reference);
+  }
+  for (const auto& shard_references : references_by_shard) {
+    for (const auto& [name, reference] : shard_references) {
+      reference->open_guard = volume_.locks.restore_guard(name, LockMode::kProtectedRead);
+      reader.require(reference->open_guard && reference->count > 0, "a reference is invalid");
+    }
+  }
+}
+
+}  // namespace rollfs

@@ -1,0 +1,67 @@
+// The inodes that this node references. Each holds its kOpen lock, which keeps it from being freed.
+#pragma once
+
+#include "fs/inode/inode_cache.h"
+
+namespace rollfs {
+
+class ReferenceTable;
+
+// One reference, dropped on destruction unless it is handed to the caller of the filesystem.
+class InodeReference {
+ public:
+  InodeReference() = default;
+  InodeReference(ReferenceTable& table, InodeId id) : table_(&table), id_(id) {}
+  InodeReference(InodeReference&& other) noexcept
+      : table_(std::exchange(other.table_, nullptr)), id_(other.id_) {}
+  InodeReference& operator=(InodeReference&& other) noexcept {
+    std::swap(table_, other.table_);
+    std::swap(id_, other.id_);
+    return *this;
+  }
+  ~InodeReference();
+
+  void pass_to_caller() { table_ = nullptr; }
+
+ private:
+  ReferenceTable* table_ = nullptr;
+  InodeId id_;
+};
+
+class ReferenceTable : private LockHooks {
+ public:
+  ReferenceTable(Volume& volume, InodeCache& inodes);
+
+  // Fails with ESTALE if the inode has been freed, or partly freed.
+  Task<Result<InodeReference>> acquire(InodeId id);
+  // Adds a reference to an inode that exists. `open_guard` is a PR guard of its kOpen lock.
+  InodeReference insert(InodeId id, LockGuard open_guard);
+  void drop(InodeId id, uint64_t count);
+  void clear() { references_.clear(); }
+
+  // Returns the referenced inode with this number, if any. The root is always referenced.
+  [[nodiscard]] std::optional<InodeId> find(RecordNumber number) const;
+  // True if this node references the inode and no other node can.
+  [[nodiscard]] bool is_only_holder(InodeId id) const;
+  [[nodiscard]] size_t get_count() const { return references_.size(); }
+
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader);
+
+ private:
+  struct Reference {
+    uint32_t generation = 0;
+    uint64_t count = 0;
+    LockGuard open_guard;
+  };
+
+  void handle_conflict(LockName name, LockMode requested_mode) override;
+  Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
+                                        LockValue& value) override;
+
+  Volume& volume_;
+  InodeCache& inodes_;
+  boost::unordered_flat_map<RecordNumber, Reference> references_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,40 @@
+#include "fs/inode/xattr_store.h"
+
+#include "format/xattrs.h"
+
+namespace rollfs {
+
+Task<Result<>> XattrStore::load() {
+  if (block_ != 0 && xattrs_.empty()) {
+    const Result<Metadata> block = co_await volume_.get_device().read_block(block_);
+    Result<Xattrs> xattrs = block ? decode_xattrs(*block) : Failure(block.error());
+    if (!xattrs) {
+      co_return add_context(xattrs.error(), fmt::format("extended attribute block {}", block_));
+    }
+    xattrs_ = std::move(*xattrs);
+  }
+  co_return {};
+}
+
+const std::string* XattrStore::find(std::string_view name) const {
+  const auto found = xattrs_.find(name);
+  return found == xattrs_.end() ? nullptr : &found->second;
+}
+
+void XattrStore::replace(Xattrs xattrs) {
+  if (block_ != 0) {
+    blocks_.free({std::exchange(block_, 0), 1});
+  }
+  xattrs_ = std::move(xattrs);
+  reservation_ = xattrs_.empty() ? Reservation() : blocks_.reserve(1);
+}
+
+BlockNumber XattrStore::serialize() {
+  if (block_ == 0 && !xattrs_.empty()) {
+    block_ =
+        blocks_.write_metadata_block(reservation_, volume_.get_device(), encode_xattrs(xattrs_));
+  }
+  return block_;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,36 @@
+// The cached extended attributes of one inode, and their copy-on-write block.
+#pragma once
+
+#include "fs/space/block_pool.h"
+
+namespace rollfs {
+
+// A change frees the block at once, and the attributes get a new one at the next commit.
+class XattrStore {
+ public:
+  // `block` is 0 if there is no attribute.
+  XattrStore(Volume& volume, BlockPool& blocks, BlockNumber block)
+      : volume_(volume), blocks_(blocks), block_(block) {}
+
+  [[nodiscard]] bool is_empty() const { return block_ == 0 && xattrs_.empty(); }
+
+  Task<Result<>> load();
+  // These two require load(). find() returns null if `name` does not exist.
+  [[nodiscard]] const Xattrs& get_all() const { return xattrs_; }
+  [[nodiscard]] const std::string* find(std::string_view name) const;
+
+  // Requires the owner to become dirty or to be freed, and a reservation from
+  // SpaceManager::reserve() unless `xattrs` is empty. `xattrs` must fit a block.
+  void replace(Xattrs xattrs);
+  // Stages the block if it has changed, and returns its number for the record of the owner.
+  BlockNumber serialize();
+
+ private:
+  Volume& volume_;
+  BlockPool& blocks_;
+  BlockNumber block_;        // 0 after a change.
+  Xattrs xattrs_;            // Empty while `block_` is not loaded.
+  Reservation reservation_;  // One block after a change.
+};
+
+}  // namespace rollfs

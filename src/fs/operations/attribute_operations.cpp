@@ -1,0 +1,139 @@
+#include "fs/operations/attribute_operations.h"
+
+#include "fs/operations/xattr_operations.h"
+
+namespace rollfs {
+namespace {
+
+Attributes make_file_attributes(InodeId id, const InodeFields& fields, uint64_t dirty_block_count) {
+  return {
+      .id = id,
+      .mode = fields.mode,
+      .link_count = fields.link_count,
+      .user_id = fields.user_id,
+      .group_id = fields.group_id,
+      .device_number = fields.device_number,
+      .size = fields.size,
+      .allocated_size = (fields.block_count + dirty_block_count) * kBlockSize,
+      .access_time = fields.access_time,
+      .modification_time = fields.modification_time,
+      .change_time = fields.change_time,
+  };
+}
+
+}  // namespace
+
+Attributes AttributeOperations::make_attributes(const Inode& inode, const Directory* directory) {
+  const InodeFields& fields = inode.get_fields();
+  Attributes attributes =
+      make_file_attributes(inode.get_id(), fields, inode.data.get_dirty_block_count());
+  if (directory == nullptr) {
+    return attributes;
+  }
+  const DirectoryIndexFields& index = directory->get_fields();
+  const Timestamp shared_time = DirectorySharing::get_shared_time(*directory);
+  attributes.link_count = fields.link_count == 0 ? 0 : 2 + index.subdirectory_count;
+  attributes.size = kBlockSize;
+  attributes.modification_time =
+      shared_time > index.change_time ? shared_time : index.modification_time;
+  attributes.change_time = std::max({fields.change_time, index.change_time, shared_time});
+  return attributes;
+}
+
+Task<Result<AttributeOperations::LockedFile>> AttributeOperations::lock_file(InodeId id,
+                                                                             LockMode index_mode,
+                                                                             LockMode inode_mode) {
+  LockedFile file;
+  if (!directories_.find(id.number)) {
+    file.inode = CO_TRY(co_await inodes_.lock(id, inode_mode));
+    if (!file.inode->is_directory()) {
+      co_return file;
+    }
+    file.inode = {};  // The index lock comes first.
+  }
+  file.directory = CO_TRY(co_await directories_.lock(id, index_mode));
+  file.inode = CO_TRY(co_await inodes_.lock(id, inode_mode));
+  co_return file;
+}
+
+Task<Result<Attributes>> AttributeOperations::get_attributes(InodeId id) {
+  if (!inodes_.contains(id.number) && !directories_.find(id.number)) {
+    const InodeFields fields = CO_TRY(co_await inodes_.read_stat_fields(id));
+    if (!S_ISDIR(fields.mode)) {
+      const std::shared_ptr<Inode> inode = inodes_.find(id.number);
+      co_return make_file_attributes(id, fields, inode ? inode->data.get_dirty_block_count() : 0);
+    }
+  }
+  const LockedFile file =
+      CO_TRY(co_await lock_file(id, LockMode::kProtectedRead, LockMode::kProtectedRead));
+  if (!file.inode->is_directory()) {
+    co_return make_attributes(*file.inode, nullptr);
+  }
+  CO_TRY(co_await sharing_.refresh_times(file.directory));
+  Attributes attributes = make_attributes(*file.inode, &*file.directory);
+  attributes.max_cache_duration =
+      DirectorySharing::get_cache_duration(*file.directory, volume_.get_loop().get_time());
+  co_return attributes;
+}
+
+Task<Result<Reservation>> AttributeOperations::prepare_xattrs(Inode& inode,
+                                                              const AttributeChanges& changes) {
+  if (!inode.is_directory() && (changes.size || changes.user_id || changes.group_id)) {
+    CO_TRY(co_await remove_capabilities(inode, space_));
+  }
+  if (!changes.permissions || inode.xattrs.is_empty()) {
+    co_return Reservation();
+  }
+  CO_TRY(co_await inode.xattrs.load());
+  co_return co_await space_.reserve(0, SpacePriority::kRemoval);
+}
+
+Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, AttributeChanges changes) {
+  const LockedFile file = CO_TRY(co_await lock_file(
+      id, changes.modification_time ? LockMode::kExclusive : LockMode::kProtectedRead,
+      LockMode::kExclusive));
+  Inode& inode = *file.inode;
+  const bool sets_directory_time = inode.is_directory() && changes.modification_time;
+  if (sets_directory_time) {
+    CO_TRY(co_await sharing_.end_sharing(file.directory));
+  }
+  Reservation acl_reservation = CO_TRY(co_await prepare_xattrs(inode, changes));
+  const uint64_t old_size = inode.get_fields().size;
+  if (changes.size) {
+    CO_TRY(co_await files_.resize(inode, *changes.size));
+  } else {
+    CO_TRY(co_await volume_.log.wait_for_capacity());
+  }
+
+  const Timestamp now = volume_.get_timestamp();
+  InodeFields& fields = inode.modify_fields();
+  if (changes.clears_privileges) {
+    clear_privileges(fields);
+  }
+  if (changes.permissions) {
+    fields.mode = (fields.mode & S_IFMT) | (*changes.permissions & ~uint32_t{S_IFMT});
+    apply_mode_to_acl(inode);
+    acl_reservation = {};
+  }
+  fields.user_id = changes.user_id.value_or(fields.user_id);
+  fields.group_id = changes.group_id.value_or(fields.group_id);
+  fields.access_time = changes.access_time.value_or(fields.access_time);
+  fields.modification_time =
+      changes.modification_time.value_or(changes.size ? now : fields.modification_time);
+  fields.change_time = now;
+  if (sets_directory_time) {
+    DirectoryIndexFields& index = file.directory->modify_fields();
+    index.modification_time = fields.modification_time;
+    index.change_time = std::max(index.change_time, now);
+  }
+
+  if (fields.size != old_size) {
+    CO_TRY(co_await files_.finish_truncation(inode));
+    if (files_.requires_commit(inode)) {
+      CO_TRY(co_await volume_.log.commit());
+    }
+  }
+  co_return make_attributes(inode, file.directory.directory.get());
+}
+
+}  // namespace rollfs

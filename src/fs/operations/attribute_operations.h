@@ -1,0 +1,44 @@
+// Reading and changing the attributes of files and directories.
+#pragma once
+
+#include "fs/inode/file_data.h"
+#include "fs/policy/directory_sharing.h"
+
+namespace rollfs {
+
+class AttributeOperations {
+ public:
+  AttributeOperations(Volume& volume, SpaceManager& space, InodeCache& inodes, FileData& files,
+                      DirectoryCache& directories, DirectorySharing& sharing)
+      : volume_(volume),
+        space_(space),
+        inodes_(inodes),
+        files_(files),
+        directories_(directories),
+        sharing_(sharing) {}
+
+  Task<Result<Attributes>> get_attributes(InodeId id);
+  Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes);
+
+  // `directory` is the index of `inode`, or null if that is not a directory.
+  static Attributes make_attributes(const Inode& inode, const Directory* directory);
+
+ private:
+  struct LockedFile {
+    LockedDirectory directory;  // Empty unless the file is a directory.
+    LockedInode inode;
+  };
+
+  Task<Result<LockedFile>> lock_file(InodeId id, LockMode index_mode, LockMode inode_mode);
+  // Returns the reservation for an update of the access ACL, if `changes` can need one.
+  Task<Result<Reservation>> prepare_xattrs(Inode& inode, const AttributeChanges& changes);
+
+  Volume& volume_;
+  SpaceManager& space_;
+  InodeCache& inodes_;
+  FileData& files_;
+  DirectoryCache& directories_;
+  DirectorySharing& sharing_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,299 @@
+#include "fs/operations/entry_operations.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "fs/operations/xattr_operations.h"
+
+namespace rollfs {
+namespace {
+
+constexpr uint32_t kMaxLinkCount = (uint32_t{1} << 31) - 3;
+
+// A name that does not exist, in a locked bucket with room for it.
+struct VacantName {
+  LockedDirectory directory;
+  LockedBucket bucket;
+  std::string_view name;
+  uint64_t hash = 0;
+};
+
+// The records and locks of a new inode.
+struct NewInode {
+  RecordClaim record;
+  RecordClaim index_record;  // This and the next two are for a directory only.
+  RecordClaim bucket_record;
+  LockGuard index_guard;
+  LockGuard open_guard;
+  LockGuard inode_guard;
+};
+
+// A subdirectory changes the link count in the index, which needs `is_exclusive`.
+Task<Result<VacantName>> lock_vacant_name(const NamespaceServices& services, InodeId parent,
+                                          std::string_view name, bool is_exclusive) {
+  const uint64_t hash = CO_TRY(check_and_hash_name(name, services.volume.superblock));
+  for (uint32_t retry_count = 0;; ++retry_count) {
+    VacantName vacant{.name = name, .hash = hash};
+    vacant.directory =
+        CO_TRY(co_await (is_exclusive ? services.directories.lock(parent, LockMode::kExclusive)
+                                      : services.sharing.lock_for_update(parent)));
+    if (vacant.directory->get_fields().is_removed) {
+      co_return make_error(ENOENT);
+    }
+    vacant.bucket = CO_TRY(co_await services.sharing.lock_bucket_or_yield(
+        vacant.directory, hash, LockMode::kExclusive, retry_count));
+    if (!vacant.bucket.bucket) {
+      continue;
+    }
+    if (vacant.bucket->find(hash, name) != nullptr) {
+      co_return make_error(EEXIST);
+    }
+    if (vacant.bucket->has_capacity_for(name)) {
+      co_return vacant;
+    }
+    vacant = {};
+    CO_TRY(co_await services.ensure_bucket_capacity(parent, name, hash));
+  }
+}
+
+void insert_name(const NamespaceServices& services, VacantName& vacant, const Inode& inode) {
+  vacant.bucket->put(
+      {vacant.hash, std::string(vacant.name), inode.get_id(), inode.get_fields().mode & S_IFMT});
+  services.sharing.record_change(vacant.directory, *vacant.bucket, vacant.hash);
+  vacant.directory->creation_credit = Directory::kCreationCredit;
+  services.buckets.pin(std::move(vacant.bucket));
+}
+
+// Other nodes hold the locks of an unused record only briefly, when they follow a stale name.
+Task<Result<NewInode>> prepare_inode(const NamespaceServices& services, bool is_directory) {
+  const Volume& volume = services.volume;
+  NewInode inode;
+  inode.record = CO_TRY(co_await services.space.claim_record());
+  const RecordNumber number = inode.record.get_number();
+  if (is_directory) {
+    inode.index_record = CO_TRY(co_await services.space.claim_record());
+    inode.bucket_record = CO_TRY(co_await services.space.claim_record());
+  }
+  services.space.get_records().prefetch_inode_locks();
+  volume.locks.prefetch(make_lock_name(LockType::kInode, number), LockMode::kExclusive);
+  if (is_directory) {
+    inode.index_guard =
+        CO_TRY(co_await volume.lock(LockType::kDirectoryIndex, number, LockMode::kExclusive));
+  }
+  inode.open_guard = CO_TRY(co_await volume.lock(LockType::kOpen, number, LockMode::kExclusive));
+  inode.inode_guard = CO_TRY(co_await volume.lock(LockType::kInode, number, LockMode::kExclusive));
+  co_return inode;
+}
+
+Result<> check_new_file(const NewFile& file) {
+  const uint32_t mode = file.mode;
+  if (S_ISLNK(mode) &&
+      (file.symlink_target.empty() || file.symlink_target.size() > kMaxSymlinkLength)) {
+    return make_error(file.symlink_target.empty() ? ENOENT : ENAMETOOLONG);
+  }
+  if (!S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode) && !S_ISCHR(mode) && !S_ISBLK(mode) &&
+      !S_ISFIFO(mode) && !S_ISSOCK(mode)) {
+    return make_error(EINVAL);
+  }
+  return {};
+}
+
+// Applies what `file` inherits from `parent` to its mode and group, and returns its ACLs.
+Task<Result<Xattrs>> inherit_from_parent(const NamespaceServices& services, InodeId parent,
+                                         NewFile& file) {
+  const LockedInode inode = CO_TRY(co_await services.inodes.lock(parent, LockMode::kProtectedRead));
+  if (services.volume.superblock.has_acls) {
+    CO_TRY(co_await inode->xattrs.load());
+  }
+  if ((inode->get_fields().mode & S_ISGID) != 0) {
+    file.group_id = inode->get_fields().group_id;
+    file.mode |= S_ISDIR(file.mode) ? S_ISGID : 0;
+  }
+  co_return inherit_permissions(*inode, file);
+}
+
+InodeFields make_fields(const Volume& volume, const NewFile& file) {
+  const Timestamp now = volume.get_timestamp();
+  return {.generation = static_cast<uint32_t>(volume.environment.random.generate_integer()),
+          .mode = file.mode,
+          .link_count = 1,
+          .user_id = file.user_id,
+          .group_id = file.group_id,
+          .device_number = file.device_number,
+          .access_time = now,
+          .modification_time = now,
+          .change_time = now};
+}
+
+void pass_first_reference(const NamespaceServices& services, InodeId id, LockGuard open_guard) {
+  open_guard.downgrade(LockMode::kProtectedRead);
+  services.references.insert(id, std::move(open_guard)).pass_to_caller();
+}
+
+Task<Result<Entry>> create_exclusively(const NamespaceServices& services, InodeId parent,
+                                       std::string_view name, NewFile file) {
+  const bool is_directory = S_ISDIR(file.mode);
+  Xattrs acls = CO_TRY(co_await inherit_from_parent(services, parent, file));
+  VacantName vacant = CO_TRY(co_await lock_vacant_name(services, parent, name, is_directory));
+  if (is_directory && vacant.directory->get_fields().subdirectory_count >= kMaxLinkCount) {
+    co_return make_error(EMLINK);
+  }
+  NewInode prepared = CO_TRY(co_await prepare_inode(services, is_directory));
+  Reservation reservation =
+      CO_TRY(co_await services.space.reserve(S_ISLNK(file.mode) ? 1 : 0, SpacePriority::kGrowth));
+
+  InodeFields fields = make_fields(services.volume, file);
+  const InodeId id{prepared.record.get_number(), fields.generation};
+  if (is_directory) {
+    fields.index_record = prepared.index_record.get_number();
+    fields.parent = parent;
+    services.directories.create(id, std::move(prepared.index_record),
+                                std::move(prepared.bucket_record), fields.change_time);
+    ++vacant.directory->modify_fields().subdirectory_count;
+  }
+  const std::shared_ptr<Inode> inode =
+      services.inodes.create(std::move(prepared.record), fields, std::move(acls));
+  if (S_ISLNK(file.mode)) {
+    services.files.write_initial_data(*inode, as_bytes(file.symlink_target), reservation);
+  }
+  insert_name(services, vacant, *inode);
+  pass_first_reference(services, id, std::move(prepared.open_guard));
+  co_return Entry{.attributes = AttributeOperations::make_attributes(
+                      *inode, is_directory ? services.directories.find(id.number).get() : nullptr),
+                  .was_created = true};
+}
+
+}  // namespace
+
+Task<Result<LockedInode>> NamespaceServices::lock_listed_inode(InodeId id) const {
+  Result<LockedInode> inode = co_await inodes.lock(id, LockMode::kExclusive);
+  if (inode ? (*inode)->get_fields().link_count == 0 : inode.error().code == ESTALE) {
+    co_return make_error(kErrorCorrupt, "a directory lists inode {}, which has no link", id.number);
+  }
+  co_return inode;
+}
+
+Task<Result<>> NamespaceServices::ensure_bucket_capacity(InodeId parent, std::string_view name,
+                                                         uint64_t hash) const {
+  const LockedDirectory directory = CO_TRY(co_await directories.lock(parent, LockMode::kExclusive));
+  while (true) {
+    const LockedBucket bucket =
+        CO_TRY(co_await directories.lock_bucket(directory, hash, LockMode::kExclusive));
+    if (bucket->has_capacity_for(name)) {
+      co_return {};
+    }
+    CO_TRY(co_await sharing.split_full_bucket(directory, hash));
+  }
+}
+
+Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId parent,
+                                std::string_view name, NewFile file) {
+  CO_TRY(check_new_file(file));
+  co_await services.orphans.throttle_creation();
+  while (true) {
+    Result<Entry> entry = co_await create_exclusively(services, parent, name, file);
+    if (entry || file.is_exclusive || entry.error().code != EEXIST) {
+      co_return entry;
+    }
+    count_probe("fs.create_found_existing_name");
+    entry = co_await services.resolver.lookup(parent, name);
+    if (entry || entry.error().code != ENOENT) {
+      co_return entry;
+    }
+  }
+}
+
+Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, InodeId parent,
+                                        NewFile file) {
+  if (!S_ISREG(file.mode)) {
+    co_return make_error(EINVAL);
+  }
+  co_await services.orphans.throttle_creation();
+  Xattrs acls = CO_TRY(co_await inherit_from_parent(services, parent, file));
+  NewInode prepared = CO_TRY(co_await prepare_inode(services, /*is_directory=*/false));
+  const Reservation reservation =
+      CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
+
+  InodeFields fields = make_fields(services.volume, file);
+  fields.link_count = 0;
+  const std::shared_ptr<Inode> inode =
+      services.inodes.create(std::move(prepared.record), fields, std::move(acls));
+  pass_first_reference(services, inode->get_id(), std::move(prepared.open_guard));
+  services.orphans.add_temporary_file(inode->get_id());
+  co_return Entry{.attributes = AttributeOperations::make_attributes(*inode, nullptr),
+                  .was_created = true};
+}
+
+Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, InodeId parent,
+                              std::string_view name) {
+  InodeReference reference = CO_TRY(co_await services.references.acquire(id));
+  if (services.orphans.is_temporary_file(id)) {
+    // Writes the cached data now, so that the bucket is not locked meanwhile.
+    CO_TRY(co_await services.files.lock_with_exact_extents(id));
+  }
+  VacantName vacant =
+      CO_TRY(co_await lock_vacant_name(services, parent, name, /*is_exclusive=*/false));
+  // The log has the data of a temporary file before its name.
+  const LockedInode inode = CO_TRY(co_await services.files.lock_with_exact_extents(id));
+  if (inode->is_directory()) {
+    co_return make_error(EPERM);
+  }
+  if (const uint32_t link_count = inode->get_fields().link_count;
+      (link_count == 0 && !services.orphans.is_temporary_file(id)) || link_count >= kMaxLinkCount) {
+    co_return make_error(link_count == 0 ? ENOENT : EMLINK);
+  }
+  const Reservation reservation =
+      CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
+
+  InodeFields& fields = inode->modify_fields();
+  if (fields.link_count++ == 0) {
+    services.orphans.cancel_reclaim(id);
+  }
+  fields.change_time = services.volume.get_timestamp();
+  insert_name(services, vacant, *inode);
+  reference.pass_to_caller();
+  co_return Entry{.attributes = AttributeOperations::make_attributes(*inode, nullptr)};
+}
+
+Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent,
+                           std::string_view name) {
+  const uint64_t hash = CO_TRY(check_and_hash_name(name, services.volume.superblock));
+  LockedDirectory directory;
+  LockedBucket bucket;
+  for (uint32_t retry_count = 0; !bucket.bucket; ++retry_count) {
+    directory = {};
+    directory = CO_TRY(co_await services.sharing.lock_for_update(parent));
+    const Extent range =
+        CO_TRY(co_await DirectoryCache::find_bucket(directory, get_hash_key(hash)));
+    // A node that has opened the file has both locks, so both are requested in one round trip.
+    if (const std::optional<InodeId> id = services.buckets.guess_inode(range.value, hash, name);
+        id && services.references.find(id->number) == id) {
+      services.volume.locks.prefetch(make_lock_name(LockType::kInode, id->number),
+                                     LockMode::kExclusive);
+    }
+    bucket = CO_TRY(co_await services.sharing.lock_bucket_or_yield(
+        directory, hash, LockMode::kExclusive, retry_count));
+  }
+  const BucketEntry* entry = bucket->find(hash, name);
+  if (entry == nullptr || S_ISDIR(entry->file_type)) {
+    co_return make_error(entry == nullptr ? ENOENT : EISDIR);
+  }
+  const Result<LockedInode> inode = co_await services.lock_listed_inode(entry->inode);
+  if (!inode && inode.error().code != kErrorCorrupt) {
+    co_return Failure(inode.error());
+  }
+  const Reservation reservation =
+      CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
+
+  bucket->erase(hash, name);
+  services.sharing.record_change(directory, *bucket, hash);
+  if (inode) {
+    services.orphans.drop_link(**inode, services.volume.get_timestamp());
+  } else {
+    log_warning("unlinked a damaged file, whose space only a repair can free: {}",
+                inode.error().to_string());
+  }
+  services.buckets.release(std::move(bucket));
+  co_return {};
+}
+
+}  // namespace rollfs

@@ -1,0 +1,38 @@
+// The operations that add one name, or remove the name of a file.
+#pragma once
+
+#include "fs/directory/name_resolver.h"
+#include "fs/space/orphan_reclaimer.h"
+
+namespace rollfs {
+
+// The parts of the filesystem that the namespace operations use.
+struct NamespaceServices {
+  Volume& volume;
+  SpaceManager& space;
+  InodeCache& inodes;
+  ReferenceTable& references;
+  FileData& files;
+  BucketCache& buckets;
+  DirectoryCache& directories;
+  DirectorySharing& sharing;
+  OrphanReclaimer& orphans;
+  NameResolver& resolver;
+
+  // Locks the inode that a locked bucket lists, so it must exist and have a link.
+  [[nodiscard]] Task<Result<LockedInode>> lock_listed_inode(InodeId id) const;
+  // Splits until the bucket of `name` has room for it. The caller holds no lock.
+  [[nodiscard]] Task<Result<>> ensure_bucket_capacity(InodeId parent, std::string_view name,
+                                                      uint64_t hash) const;
+};
+
+Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId parent,
+                                std::string_view name, NewFile file);
+Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, InodeId parent,
+                                        NewFile file);
+Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, InodeId parent,
+                              std::string_view name);
+Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent,
+                           std::string_view name);
+
+}  // namespace rollfs

@@ -1,0 +1,128 @@
+#include "fs/operations/rename_operations.h"
+
+#include "fs/directory/name_lock_set.h"
+
+namespace rollfs {
+namespace {
+
+Task<Result<>> check_is_empty(const NamespaceServices& services, const LockedDirectory& directory) {
+  bool is_empty = true;
+  const std::function<bool(const Bucket&)> check_bucket = [&](const Bucket& bucket) {
+    is_empty = bucket.get_entries().empty();
+    return is_empty;
+  };
+  CO_TRY(co_await services.directories.visit_buckets(directory, 0, check_bucket));
+  if (!is_empty) {
+    co_return make_error(ENOTEMPTY);
+  }
+  co_return {};
+}
+
+// Makes `name` refer to `inode`, or to nothing if that is null.
+void assign_name(const NamespaceServices& services, const LockedName& name, Inode* inode) {
+  const LockedDirectory& parent = *name.directory;
+  Bucket& bucket = **name.bucket;
+  if (name.is_directory()) {
+    --parent->modify_fields().subdirectory_count;
+  }
+  if (inode == nullptr) {
+    bucket.erase(name.hash, name.name);
+  } else {
+    InodeFields& fields = inode->modify_fields();
+    fields.change_time = services.volume.get_timestamp();
+    bucket.put({name.hash, std::string(name.name), inode->get_id(), fields.mode & S_IFMT});
+    if (inode->is_directory()) {
+      fields.parent = name.parent;
+      ++parent->modify_fields().subdirectory_count;
+    }
+  }
+  services.sharing.record_change(parent, bucket, name.hash);
+}
+
+// Removes the link of the file that `name` referred to when it was locked.
+void drop_old_link(const NamespaceServices& services, const LockedName& name) {
+  if (name.removed_directory != nullptr) {
+    (*name.removed_directory)->modify_fields().is_removed = true;
+  }
+  services.orphans.drop_link(**name.inode, services.volume.get_timestamp());
+}
+
+Result<> check_rename(const LockedName& source, const LockedName& target, RenameMode mode) {
+  if (!source.entry || (mode == RenameMode::kExchange && !target.entry) ||
+      (*target.directory)->get_fields().is_removed) {
+    return make_error(ENOENT);
+  }
+  if (target.entry && mode == RenameMode::kNoReplace) {
+    return make_error(EEXIST);
+  }
+  if (target.entry && mode == RenameMode::kReplace &&
+      source.is_directory() != target.is_directory()) {
+    return make_error(source.is_directory() ? ENOTDIR : EISDIR);
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentAndName target) {
+  LockedName name{target.parent, target.name, /*is_removed=*/true};
+  NameLockSet locks(services);
+  CO_TRY(co_await locks.lock({&name, 1}));
+  if (!name.is_directory()) {
+    co_return make_error(name.entry ? ENOTDIR : ENOENT);
+  }
+  CO_TRY(co_await check_is_empty(services, *name.removed_directory));
+  const Reservation reservation =
+      CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
+  assign_name(services, name, nullptr);
+  drop_old_link(services, name);
+  co_return {};
+}
+
+Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName source,
+                            ParentAndName target, RenameMode mode) {
+  std::array names = {LockedName{source.parent, source.name},
+                      LockedName{target.parent, target.name, mode != RenameMode::kExchange}};
+  const auto& [from, to] = names;
+  NameLockSet locks(services);
+  while (true) {
+    CO_TRY(co_await locks.lock(names));
+    CO_TRY(check_rename(from, to, mode));
+    if (to.entry || (*to.bucket)->has_capacity_for(to.name)) {
+      break;
+    }
+    locks.unlock();
+    CO_TRY(co_await services.ensure_bucket_capacity(to.parent, to.name, to.hash));
+  }
+  if (from.inode == to.inode) {
+    co_return {};  // POSIX: two links of one file stay as they are.
+  }
+  if (to.removed_directory != nullptr) {
+    CO_TRY(co_await check_is_empty(services, *to.removed_directory));
+  }
+
+  const bool reuses_bucket = (*to.bucket)->has_local_change();
+  {
+    const Reservation reservation = CO_TRY(co_await services.space.reserve(
+        0, to.entry ? SpacePriority::kRemoval : SpacePriority::kGrowth));
+    assign_name(services, from, mode == RenameMode::kExchange ? to.inode->inode.get() : nullptr);
+    assign_name(services, to, from.inode->inode.get());
+    if (to.entry && mode == RenameMode::kReplace) {
+      drop_old_link(services, to);
+    }
+  }
+  if (!to.entry) {
+    (*to.directory)->creation_credit = Directory::kCreationCredit;
+    // Where nodes publish files, the next name in this bucket is probably that of another node.
+    if (!reuses_bucket && !services.volume.is_writeback) {
+      services.buckets.release(std::move(*to.bucket));
+    }
+  }
+  locks.unlock();
+  if (services.volume.is_writeback) {
+    co_return {};
+  }
+  co_return co_await services.volume.log.commit();
+}
+
+}  // namespace rollfs

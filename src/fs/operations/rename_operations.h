@@ -1,0 +1,17 @@
+// The operations that remove or move the name of a directory, or change two names at once.
+#pragma once
+
+#include "fs/operations/entry_operations.h"
+
+namespace rollfs {
+
+struct ParentAndName {
+  InodeId parent;
+  std::string_view name;
+};
+
+Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentAndName target);
+Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName source,
+                            ParentAndName target, RenameMode mode);
+
+}  // namespace rollfs

@@ -1,0 +1,69 @@
+#include "fs/policy/read_ahead.h"
+
+namespace rollfs {
+namespace {
+
+constexpr uint64_t kMaxWindowSize = 8 * kMiB;
+constexpr uint64_t kMaxLoadBlockCount = kMiB / kBlockSize;
+constexpr size_t kMaxLoadCount = 32;
+
+}  // namespace
+
+ReadAhead::ReadAhead(Volume& volume, uint64_t cache_capacity, BlockLoader load_blocks)
+    : volume_(volume),
+      max_window_(std::min(kMaxWindowSize, cache_capacity / 16) / kBlockSize),
+      load_blocks_(std::move(load_blocks)),
+      tasks_(volume.get_loop()) {}
+
+Task<> ReadAhead::prepare_read(const std::shared_ptr<Inode>& inode, uint64_t begin, uint64_t end) {
+  const uint64_t first_block = begin / kBlockSize;
+  const uint64_t end_block = divide_rounding_up(end, kBlockSize);
+  SequentialRead& state = inode->sequential_read;
+  if (begin != 0 && begin == state.next_offset) {
+    state.next_offset = end;
+    start_loads(inode, end_block);
+  } else {
+    state = {.first_block = first_block, .next_offset = end};
+  }
+
+  const RecordNumber number = inode->get_id().number;
+  while (true) {
+    auto load = loads_.lower_bound({number, end_block});
+    if (load == loads_.begin() || (--load)->first.first != number || load->second <= first_block) {
+      co_return;
+    }
+    co_await load_finished_.wait();
+  }
+}
+
+// The window is four times what was read in sequence, so a short sequence wastes little.
+void ReadAhead::start_loads(const std::shared_ptr<Inode>& inode, uint64_t end_block) {
+  SequentialRead& state = inode->sequential_read;
+  const uint64_t window = std::min(4 * (end_block - state.first_block), max_window_);
+  const uint64_t file_end = divide_rounding_up(inode->get_fields().size, kBlockSize);
+  const uint64_t load_size = std::clamp<uint64_t>(window / 2, 1, kMaxLoadBlockCount);
+  const RecordNumber number = inode->get_id().number;
+  state.requested_end = std::max(state.requested_end, end_block);
+  while (state.requested_end < file_end && state.requested_end + load_size <= end_block + window &&
+         loads_.size() < kMaxLoadCount) {
+    // The guard keeps the blocks from being freed. There is none if a writer is waiting.
+    LockGuard guard = volume_.locks.acquire_if_cached(make_lock_name(LockType::kInode, number),
+                                                      LockMode::kProtectedRead);
+    const uint64_t begin = state.requested_end;
+    const uint64_t end = std::min(begin + load_size, file_end);
+    if (!guard || !loads_.try_emplace({number, begin}, end).second) {
+      return;
+    }
+    state.requested_end = end;
+    tasks_.spawn_inline(load({std::move(guard), inode}, begin, end));
+  }
+}
+
+Task<> ReadAhead::load(LockedInode inode, uint64_t begin, uint64_t end) {
+  // After a failure, the read that needs the blocks repeats the load and reports the error.
+  std::ignore = co_await load_blocks_(*inode, begin, end);
+  loads_.erase({inode->get_id().number, begin});
+  load_finished_.notify_all();
+}
+
+}  // namespace rollfs

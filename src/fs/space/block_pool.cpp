@@ -1,0 +1,163 @@
+#include "fs/space/block_pool.h"
+
+#include "base/log.h"
+#include "fs/space/group_allocator.h"
+
+namespace rollfs {
+namespace {
+constexpr size_t kMaxWithdrawnRanges = 256;
+}  // namespace
+
+void Reservation::shrink_to(uint64_t count) {
+  if (count < count_) {
+    pool_->reserved_count_ -= count_ - count;
+    count_ = count;
+  }
+}
+
+void Reservation::merge(Reservation other) {
+  if (other.count_ > 0) {
+    pool_ = other.pool_;
+    count_ += std::exchange(other.count_, 0);
+  }
+}
+
+SlotEntry BlockPool::make_entry(BlockNumber first, uint64_t count) {
+  return {SlotEntryKind::kFreeBlocks, first, static_cast<uint32_t>(count)};
+}
+
+bool BlockPool::has_settled_ranges() const {
+  return !quarantine_.empty() && quarantine_.front().sequence <= log_.get_settled_sequence();
+}
+
+uint64_t BlockPool::get_available_count() {
+  // Merging ranges changes the slot table, which can be larger than a transaction may be.
+  while (has_settled_ranges() && log_.has_capacity()) {
+    quarantined_count_ -= quarantine_.front().range.count;
+    add(quarantine_.front().range);
+    quarantine_.pop_front();
+  }
+  CHECK(reserved_count_ <= free_count_);
+  return free_count_ - reserved_count_;
+}
+
+Reservation BlockPool::reserve(uint64_t count) {
+  reserved_count_ += count;
+  Reservation reservation;
+  reservation.pool_ = this;
+  reservation.count_ = count;
+  return reservation;
+}
+
+void BlockPool::index_range(const OwnedRange& range) {
+  ranges_.emplace(range.first, range);
+  ranges_by_count_.emplace(range.count, range.first);
+  free_count_ += range.count;
+}
+
+OwnedRange BlockPool::unindex_range(BlockNumber first) {
+  const OwnedRange range = ranges_.extract(first).mapped();
+  ranges_by_count_.erase({range.count, range.first});
+  free_count_ -= range.count;
+  return range;
+}
+
+// Prefers the goal, then the smallest range that suffices, then the largest range.
+BlockNumber BlockPool::choose_range(uint64_t count, BlockNumber goal) const {
+  CHECK(!ranges_.empty());
+  if (ranges_.contains(goal)) {
+    return goal;
+  }
+  const auto best_fit = ranges_by_count_.lower_bound({count, 0});
+  return best_fit != ranges_by_count_.end() ? best_fit->second : ranges_by_count_.rbegin()->second;
+}
+
+BlockRanges BlockPool::allocate(Reservation& reservation, uint64_t count, BlockNumber goal) {
+  CHECK(count <= reservation.count_);
+  reservation.shrink_to(reservation.count_ - count);
+  table_.modify_header().used_block_count += static_cast<int64_t>(count);
+  BlockRanges allocated;
+  while (count > 0) {
+    const OwnedRange range = unindex_range(choose_range(count, goal));
+    const uint64_t taken_count = std::min(count, range.count);
+    allocated.push_back({range.first, taken_count});
+    count -= taken_count;
+    if (taken_count == range.count) {
+      table_.erase(range.position);
+    } else {
+      const OwnedRange rest{range.first + taken_count, range.count - taken_count, range.position};
+      table_.replace(rest.position, make_entry(rest.first, rest.count));
+      index_range(rest);
+    }
+  }
+  return allocated;
+}
+
+BlockNumber BlockPool::write_metadata_block(Reservation& reservation, const MetadataDevice& device,
+                                            const Metadata& metadata) {
+  const BlockNumber block = allocate(reservation, 1).front().first;
+  log_.stage_blocks(block, device.encode_block(block, metadata));
+  return block;
+}
+
+void BlockPool::free(BlockRange range) {
+  table_.modify_header().used_block_count -= static_cast<int64_t>(range.count);
+  const TablePosition position = table_.insert(make_entry(range.first, range.count));
+  quarantine_.push_back({{range.first, range.count, position}, log_.get_running_sequence()});
+  quarantined_count_ += range.count;
+}
+
+// Metadata separates the groups, so adjacent ranges always belong to one group.
+void BlockPool::add(OwnedRange range) {
+  if (const auto next = ranges_.lower_bound(range.first + range.count);
+      next != ranges_.begin() &&
+      std::prev(next)->first + std::prev(next)->second.count > range.first) {
+    log_error("{} blocks from block {} were freed twice; run fsck", range.count, range.first);
+    table_.erase(range.position);
+    return;
+  }
+  const auto absorb = [&](BlockNumber first) {
+    const OwnedRange neighbor = unindex_range(first);
+    table_.erase(std::max(range.position, neighbor.position));
+    range = {std::min(range.first, neighbor.first), range.count + neighbor.count,
+             std::min(range.position, neighbor.position)};
+    table_.replace(range.position, make_entry(range.first, range.count));
+  };
+  if (ranges_.contains(range.first + range.count)) {
+    absorb(range.first + range.count);
+  }
+  if (const auto next = ranges_.lower_bound(range.first); next != ranges_.begin()) {
+    const OwnedRange& previous = std::prev(next)->second;
+    if (previous.first + previous.count == range.first) {
+      absorb(previous.first);
+    }
+  }
+  index_range(range);
+}
+
+std::vector<OwnedRange> BlockPool::withdraw(uint64_t keep_count, size_t max_fragment_count) {
+  std::vector<OwnedRange> withdrawn;
+  uint64_t available_count = get_available_count();
+  while (available_count > 0 && withdrawn.size() < kMaxWithdrawnRanges) {
+    const bool is_fragmented = ranges_.size() > max_fragment_count;
+    if (!is_fragmented && available_count <= keep_count) {
+      break;
+    }
+    const OwnedRange range =
+        unindex_range(is_fragmented ? ranges_by_count_.begin()->second : ranges_.rbegin()->first);
+    const uint64_t count =
+        std::min({range.count, is_fragmented ? available_count : available_count - keep_count,
+                  GroupAllocator::kMaxReleaseCount});
+    OwnedRange tail{range.first + range.count - count, count, range.position};
+    if (count < range.count) {
+      table_.replace(range.position, make_entry(range.first, range.count - count));
+      index_range({range.first, range.count - count, range.position});
+      tail.position = table_.insert(make_entry(tail.first, tail.count));
+    }
+    withdrawn.push_back(tail);
+    available_count -= count;
+  }
+  return withdrawn;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,100 @@
+// The unused blocks in this node's slot table. Allocating and freeing need no lock and no I/O.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <deque>
+#include <map>
+#include <set>
+
+#include "fs/space/slot_table.h"
+
+namespace rollfs {
+
+class BlockPool;
+
+// The right to allocate a number of blocks from a BlockPool. Destruction returns the rest.
+class Reservation {
+ public:
+  Reservation() = default;
+  Reservation(Reservation&& other) noexcept
+      : pool_(other.pool_), count_(std::exchange(other.count_, 0)) {}
+  Reservation& operator=(Reservation&& other) noexcept {
+    std::swap(pool_, other.pool_);
+    std::swap(count_, other.count_);
+    return *this;
+  }
+  ~Reservation() { shrink_to(0); }
+
+  [[nodiscard]] uint64_t get_count() const { return count_; }
+  void shrink_to(uint64_t count);
+  // Takes over all blocks of `other`.
+  void merge(Reservation other);
+
+ private:
+  friend class BlockPool;
+
+  BlockPool* pool_ = nullptr;
+  uint64_t count_ = 0;
+};
+
+struct BlockRange {
+  BlockNumber first = 0;
+  uint64_t count = 0;
+};
+
+using BlockRanges = boost::container::small_vector<BlockRange, 2>;
+
+class BlockPool {
+ public:
+  BlockPool(WriteAheadLog& log, SlotTable& table) : log_(log), table_(table) {}
+
+  // Returns the number of blocks that are reusable now and not reserved.
+  uint64_t get_available_count();
+  // True if get_available_count() will add freed blocks once the log has capacity.
+  [[nodiscard]] bool has_settled_ranges() const;
+  // Returns the number of freed blocks that become available at the next checkpoint, or earlier.
+  [[nodiscard]] uint64_t get_quarantined_count() const { return quarantined_count_; }
+  [[nodiscard]] size_t get_fragment_count() const { return ranges_.size(); }
+
+  // The caller has either checked get_available_count(), or holds a larger reservation that it
+  // destroys before it next suspends.
+  Reservation reserve(uint64_t count);
+  // Consumes `count` blocks of `reservation`. Starts at `goal` if a range does.
+  BlockRanges allocate(Reservation& reservation, uint64_t count, BlockNumber goal = 0);
+  // Allocates one block, and stages `metadata` for it in the running transaction.
+  BlockNumber write_metadata_block(Reservation& reservation, const MetadataDevice& device,
+                                   const Metadata& metadata);
+  void free(BlockRange range);
+
+  // Adds blocks that the slot table already lists.
+  void add(OwnedRange range);
+  // Removes a batch of ranges, to leave `keep_count` available blocks in at most
+  // `max_fragment_count` ranges. They stay listed in the slot table.
+  std::vector<OwnedRange> withdraw(uint64_t keep_count, size_t max_fragment_count);
+
+ private:
+  friend class Reservation;
+
+  struct QuarantinedRange {
+    OwnedRange range;
+    uint64_t sequence = 0;  // Of the transaction that freed it.
+  };
+
+  static SlotEntry make_entry(BlockNumber first, uint64_t count);
+  void index_range(const OwnedRange& range);
+  OwnedRange unindex_range(BlockNumber first);
+  [[nodiscard]] BlockNumber choose_range(uint64_t count, BlockNumber goal) const;
+
+  WriteAheadLog& log_;
+  SlotTable& table_;
+  std::map<BlockNumber, OwnedRange> ranges_;
+  std::set<std::pair<uint64_t, BlockNumber>> ranges_by_count_;
+  // Freed blocks keep their content until no replay can need it, either as the old state of an
+  // uncommitted transaction or to verify a committed one.
+  std::deque<QuarantinedRange> quarantine_;
+  uint64_t free_count_ = 0;
+  uint64_t reserved_count_ = 0;
+  uint64_t quarantined_count_ = 0;
+};
+
+}  // namespace rollfs

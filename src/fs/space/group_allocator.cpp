@@ -1,0 +1,263 @@
+#include "fs/space/group_allocator.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+namespace {
+
+constexpr GroupIndex kProbeBatchSize = 128;
+
+// A damaged group is skipped, so that the rest of the volume stays usable.
+bool skip_if_damaged(const Error& error, GroupIndex index) {
+  if (error.code == kErrorCorrupt) {
+    log_error("allocation group {} is unusable: {}", index, error.to_string());
+  }
+  return error.code == kErrorCorrupt;
+}
+
+Task<Result<>> run_unless_damaged(GroupIndex index, Task<Result<>> task) {
+  const Result<> result = co_await task;
+  co_return result || skip_if_damaged(result.error(), index) ? Result<>() : result;
+}
+
+}  // namespace
+
+uint64_t get_group_reserve(const Superblock& superblock) {
+  return std::min<uint64_t>(superblock.blocks_per_group / 32, 256);
+}
+
+GroupAllocator::GroupAllocator(Volume& volume, SlotTable& table)
+    : volume_(volume),
+      superblock_(volume.superblock),
+      table_(table),
+      home_group_(volume.slot * std::max(superblock_.group_count / superblock_.slot_count, 1U) %
+                  superblock_.group_count),
+      last_group_{home_group_, home_group_} {
+  volume.set_hooks(LockType::kGroup, *this);
+}
+
+Task<Result<>> GroupAllocator::prepare_downconversion(LockName name, LockMode /*granted_mode*/,
+                                                      LockMode /*target_mode*/,
+                                                      LockValue& /*value*/) {
+  std::vector<Task<Result<>>> flushes;
+  if (const auto offsets = updated_offsets_.extract(static_cast<GroupIndex>(name.number))) {
+    for (const uint64_t offset : offsets.mapped()) {
+      flushes.push_back(volume_.log.flush_sector(offset));
+    }
+  }
+  return run_all(volume_.get_loop(), std::move(flushes));
+}
+
+Task<Result<GroupAllocator::LockedGroup>> GroupAllocator::lock_group(GroupIndex index) {
+  LockedGroup group{.index = index};
+  group.guard = CO_TRY(co_await volume_.lock(LockType::kGroup, index, LockMode::kExclusive));
+  group.header_sector =
+      CO_TRY(co_await volume_.log.load_sector(superblock_.get_group_offset(index)));
+  group.header = CO_TRY(decode_group_header(group.header_sector->get_content(), superblock_));
+  co_return group;
+}
+
+Task<Result<>> GroupAllocator::load_bitmap(const LockedGroup& group, UnitKind kind,
+                                           uint64_t sector_index, SectorPtr& sector) {
+  sector = CO_TRY(co_await volume_.log.load_sector(
+      superblock_.get_bitmap_offset(group.index, kind, sector_index)));
+  co_return check_bitmap(sector->get_content(), superblock_);
+}
+
+// Also stores the header, which changes with every bitmap sector.
+void GroupAllocator::update_bitmap(LockedGroup& group, const SectorPtr& sector, Bytes bitmap) {
+  volume_.log.update_sector(sector, MetadataType::kBitmap, std::move(bitmap));
+  volume_.log.update_sector(group.header_sector, MetadataType::kGroupHeader,
+                            encode_group_header(group.header));
+  updated_offsets_[group.index].insert({sector->get_offset(), group.header_sector->get_offset()});
+}
+
+uint64_t GroupAllocator::get_claimable_count(GroupHeader& header, const Request& request) const {
+  const uint64_t free_count = header.get_summary(request.kind).free_count;
+  const bool has_reserve = request.kind == UnitKind::kBlock && !request.may_use_reserve;
+  return free_count - std::min(free_count, has_reserve ? get_group_reserve(superblock_) : 0);
+}
+
+// Reads the header without its lock, so the answer is a hint.
+Task<Result<>> GroupAllocator::probe_group(GroupIndex index, const Request& request,
+                                           std::set<GroupIndex>& candidates) {
+  Result<GroupHeader> header = GroupHeader{};
+  if (const auto sector = co_await volume_.log.load_sector(superblock_.get_group_offset(index))) {
+    header = decode_group_header((*sector)->get_content(), superblock_);
+  } else {
+    header = Failure(sector.error());
+  }
+  if (!header && !skip_if_damaged(header.error(), index)) {
+    co_return Failure(header.error());
+  }
+  if (header && get_claimable_count(*header, request) > 0) {
+    candidates.insert(index);
+  }
+  co_return {};
+}
+
+Task<Result<uint64_t>> GroupAllocator::claim(Request request) {
+  GroupIndex& last_group = last_group_.at(static_cast<size_t>(request.kind));
+  // The first batch is the home group and the last one; the others cover the whole volume.
+  std::set<GroupIndex> batch = {home_group_, last_group};
+  for (GroupIndex probed_count = 0; !batch.empty();) {
+    std::set<GroupIndex> candidates;
+    std::vector<Task<Result<>>> probes;
+    probes.reserve(batch.size());
+    for (const GroupIndex index : batch) {
+      probes.push_back(probe_group(index, request, candidates));
+    }
+    CO_TRY(co_await run_all(volume_.get_loop(), std::move(probes)));
+    while (!candidates.empty()) {
+      const auto next = candidates.lower_bound(home_group_);
+      const GroupIndex index =
+          candidates.extract(next == candidates.end() ? candidates.begin() : next).value();
+      Result<uint64_t> count = co_await claim_from_group(index, request);
+      if (count ? *count > 0 : !skip_if_damaged(count.error(), index)) {
+        last_group = index;
+        co_return count;
+      }
+    }
+    batch.clear();
+    while (probed_count < superblock_.group_count && batch.size() < kProbeBatchSize) {
+      batch.insert((last_group + ++probed_count) % superblock_.group_count);
+    }
+  }
+  co_return 0;
+}
+
+Task<Result<uint64_t>> GroupAllocator::claim_from_group(GroupIndex index, const Request& request) {
+  LockedGroup group = CO_TRY(co_await lock_group(index));
+  BitmapSummary& summary = group.header.get_summary(request.kind);
+  const uint64_t count = std::min(request.count, get_claimable_count(group.header, request));
+  for (uint64_t claimed_count = 0; claimed_count < count;) {
+    if (summary.first_free_sector >= superblock_.get_bitmap_sector_count(request.kind)) {
+      co_return make_error(kErrorCorrupt, "the header counts {} free units that the bitmap lacks",
+                           summary.free_count);
+    }
+    SectorPtr sector;
+    if (summary.first_free_sector < summary.initialized_sector_count) {
+      CO_TRY(co_await load_bitmap(group, request.kind, summary.first_free_sector, sector));
+    } else {
+      sector = std::make_shared<Sector>(
+          superblock_.get_bitmap_offset(index, request.kind, summary.first_free_sector),
+          Metadata{});
+      ++summary.initialized_sector_count;
+    }
+    CO_TRY(co_await volume_.log.wait_for_capacity());
+    claimed_count += claim_from_sector(group, sector, request, count - claimed_count);
+    if (table_.get_header().entry_count > table_.get_capacity() / 4 && claimed_count > 0) {
+      co_return claimed_count;  // Fragments must not fill the slot table.
+    }
+  }
+  co_return count;
+}
+
+// `sector` is the first free sector of the bitmap.
+uint64_t GroupAllocator::claim_from_sector(LockedGroup& group, const SectorPtr& sector,
+                                           const Request& request, uint64_t max_count) {
+  BitmapSummary& summary = group.header.get_summary(request.kind);
+  const uint64_t first_bit = summary.first_free_sector * superblock_.get_bits_per_bitmap_sector();
+  const uint64_t first_unit = superblock_.get_first_unit(group.index, request.kind) + first_bit;
+  const uint64_t bit_count = std::min(superblock_.get_bits_per_bitmap_sector(),
+                                      superblock_.get_units_per_group(request.kind) - first_bit);
+  const bool is_block = request.kind == UnitKind::kBlock;
+  Bytes bitmap = sector->get_content().payload;
+  bitmap.resize(superblock_.get_payload_capacity());
+
+  uint64_t claimed_count = 0;
+  uint64_t bit = 0;
+  while (bit < bit_count && claimed_count < max_count && volume_.log.has_capacity()) {
+    const uint64_t max_length = is_block ? max_count - claimed_count : 1;
+    OwnedRange range{.first = first_unit + bit};
+    for (; bit < bit_count && range.count < max_length && !test_bit(bitmap, bit); ++bit) {
+      flip_bit(bitmap, bit);
+      ++range.count;
+    }
+    if (range.count == 0) {
+      ++bit;
+      continue;
+    }
+    range.position = table_.insert(is_block ? SlotEntry{SlotEntryKind::kFreeBlocks, range.first,
+                                                        static_cast<uint32_t>(range.count)}
+                                            : SlotEntry{SlotEntryKind::kFreeRecord, range.first});
+    claimed_count += range.count;
+    request.accept_range(range);
+  }
+  summary.free_count -= claimed_count;
+  summary.first_free_sector += bit == bit_count ? 1 : 0;
+  update_bitmap(group, sector, std::move(bitmap));
+  return claimed_count;
+}
+
+Task<Result<>> GroupAllocator::release(UnitKind kind, const std::vector<OwnedRange>& ranges) {
+  std::map<GroupIndex, std::vector<OwnedRange>> ranges_by_group;
+  for (const OwnedRange& range : ranges) {
+    ranges_by_group[superblock_.get_group_of(kind, range.first)].push_back(range);
+  }
+  std::vector<Task<Result<>>> releases;
+  releases.reserve(ranges_by_group.size());
+  for (auto& [index, group_ranges] : ranges_by_group) {
+    releases.push_back(
+        run_unless_damaged(index, release_to_group(index, kind, std::move(group_ranges))));
+  }
+  return run_all(volume_.get_loop(), std::move(releases), /*max_concurrency=*/16);
+}
+
+Task<Result<>> GroupAllocator::release_to_group(GroupIndex index, UnitKind kind,
+                                                std::vector<OwnedRange> ranges) {
+  LockedGroup group = CO_TRY(co_await lock_group(index));
+  const uint64_t first_unit = superblock_.get_first_unit(index, kind);
+  const uint64_t bits_per_sector = superblock_.get_bits_per_bitmap_sector();
+  BitmapSectors sectors;
+  std::vector<Task<Result<>>> loads;
+  for (const OwnedRange& range : ranges) {
+    const uint64_t first_bit = range.first - first_unit;
+    for (uint64_t sector_index = first_bit / bits_per_sector;
+         sector_index * bits_per_sector < first_bit + range.count; ++sector_index) {
+      if (const auto [entry, is_new] = sectors.try_emplace(sector_index); is_new) {
+        loads.push_back(load_bitmap(group, kind, sector_index, entry->second));
+      }
+    }
+  }
+  CO_TRY(co_await run_all(volume_.get_loop(), std::move(loads)));
+  for (const OwnedRange& range : ranges) {
+    CO_TRY(co_await volume_.log.wait_for_capacity());
+    CO_TRY(release_range(group, kind, sectors, range));
+  }
+  if (index != home_group_) {
+    volume_.locks.release_when_idle(make_lock_name(LockType::kGroup, index));
+  }
+  co_return {};
+}
+
+Result<> GroupAllocator::release_range(LockedGroup& group, UnitKind kind,
+                                       const BitmapSectors& sectors, const OwnedRange& range) {
+  const uint64_t bits_per_sector = superblock_.get_bits_per_bitmap_sector();
+  const uint64_t first_bit = range.first - superblock_.get_first_unit(group.index, kind);
+  const uint64_t first_sector = first_bit / bits_per_sector;
+  std::vector<Bytes> bitmaps;
+  for (uint64_t bit = first_bit, end = first_bit + range.count; bit < end;) {
+    Bytes& bitmap = bitmaps.emplace_back(sectors.at(bit / bits_per_sector)->get_content().payload);
+    for (uint64_t index = bit % bits_per_sector; index < bits_per_sector && bit < end;
+         ++index, ++bit) {
+      if (!test_bit(bitmap, index)) {
+        return make_error(kErrorCorrupt, "bit {} of group {} is already clear", bit, group.index);
+      }
+      flip_bit(bitmap, index);
+    }
+  }
+  BitmapSummary& summary = group.header.get_summary(kind);
+  summary.free_count += range.count;
+  summary.first_free_sector = std::min<uint64_t>(summary.first_free_sector, first_sector);
+  for (size_t index = 0; index < bitmaps.size(); ++index) {
+    update_bitmap(group, sectors.at(first_sector + index), std::move(bitmaps[index]));
+  }
+  table_.erase(range.position);
+  return {};
+}
+
+}  // namespace rollfs

@@ -1,0 +1,74 @@
+// Moves unused records and blocks between the allocation groups and this node's slot table.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "format/group.h"
+#include "fs/space/slot_table.h"
+
+namespace rollfs {
+
+// Returns how many blocks of each group only removals may claim, so that a full volume can be
+// emptied.
+uint64_t get_group_reserve(const Superblock& superblock);
+
+class GroupAllocator : private LockHooks {
+ public:
+  struct Request {
+    UnitKind kind = UnitKind::kBlock;
+    uint64_t count = 0;
+    bool may_use_reserve = false;
+    // Receives each range in the step that enters it in the slot table. Records come one by one.
+    std::function<void(OwnedRange)> accept_range;
+  };
+
+  GroupAllocator(Volume& volume, SlotTable& table);
+
+  // Claims up to `request.count` units from one group, lowest address first. Returns their number,
+  // which is 0 if no group header on the disk shows a free unit.
+  Task<Result<uint64_t>> claim(Request request);
+  // Clears the bits of `ranges` and erases their entries. Each range has at most kMaxReleaseCount
+  // units. The ranges of a damaged group stay in the slot table.
+  Task<Result<>> release(UnitKind kind, const std::vector<OwnedRange>& ranges);
+
+  static constexpr uint64_t kMaxReleaseCount = uint64_t{1} << 18;
+
+ private:
+  struct LockedGroup {
+    LockGuard guard;
+    GroupIndex index = 0;
+    SectorPtr header_sector;
+    GroupHeader header;
+  };
+  // Bitmap sectors by their index in the bitmap.
+  using BitmapSectors = std::map<uint64_t, SectorPtr>;
+
+  Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
+                                        LockValue& value) override;
+
+  Task<Result<LockedGroup>> lock_group(GroupIndex index);
+  Task<Result<>> load_bitmap(const LockedGroup& group, UnitKind kind, uint64_t sector_index,
+                             SectorPtr& sector);
+  void update_bitmap(LockedGroup& group, const SectorPtr& sector, Bytes bitmap);
+
+  [[nodiscard]] uint64_t get_claimable_count(GroupHeader& header, const Request& request) const;
+  Task<Result<>> probe_group(GroupIndex index, const Request& request,
+                             std::set<GroupIndex>& candidates);
+  Task<Result<uint64_t>> claim_from_group(GroupIndex index, const Request& request);
+  uint64_t claim_from_sector(LockedGroup& group, const SectorPtr& sector, const Request& request,
+                             uint64_t max_count);
+  Task<Result<>> release_to_group(GroupIndex index, UnitKind kind, std::vector<OwnedRange> ranges);
+  Result<> release_range(LockedGroup& group, UnitKind kind, const BitmapSectors& sectors,
+                         const OwnedRange& range);
+
+  Volume& volume_;
+  const Superblock& superblock_;
+  SlotTable& table_;
+  GroupIndex home_group_;                 // Tried first, so that freed space is reused.
+  std::array<GroupIndex, 2> last_group_;  // By UnitKind: the group of the last claim.
+  std::map<GroupIndex, std::set<uint64_t>> updated_offsets_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,213 @@
+#include "fs/space/orphan_reclaimer.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "base/scope_exit.h"
+
+namespace rollfs {
+namespace {
+
+constexpr uint64_t kMaxActiveCount = 128;
+constexpr uint64_t kMaxUnreferencedCount = 1024;
+constexpr Duration kIdleReferenceDelay = 200ms;
+constexpr Duration kRetryInterval = 1s;
+
+}  // namespace
+
+OrphanReclaimer::OrphanReclaimer(Volume& volume, SlotTable& table, SpaceManager& space,
+                                 InodeCache& inodes, ReferenceTable& references, FileData& files,
+                                 DirectoryCache& directories)
+    : volume_(volume),
+      table_(table),
+      space_(space),
+      inodes_(inodes),
+      references_(references),
+      files_(files),
+      directories_(directories),
+      tasks_(volume.get_loop()),
+      scan_task_(volume.get_loop()) {
+  scan_task_.spawn(run_idle_reference_scan());
+}
+
+void OrphanReclaimer::drop_link(Inode& inode, Timestamp time) {
+  InodeFields& fields = inode.modify_fields();
+  fields.change_time = time;
+  if (--fields.link_count == 0) {
+    const InodeId id = inode.get_id();
+    start_reclaim(id, table_.insert({SlotEntryKind::kOrphan, id.number, id.generation}));
+  }
+}
+
+void OrphanReclaimer::adopt(TablePosition position) {
+  const SlotEntry& entry = table_.get_entry(position);
+  const InodeId id{entry.number, entry.detail};
+  if (entry.kind == SlotEntryKind::kOrphan && restored_temporary_files_.erase(id) > 0) {
+    start_temporary_file(id, position);
+  } else if (entry.kind == SlotEntryKind::kOrphan) {
+    count_probe("fs.orphan_adopted");
+    start_reclaim(id, position);
+  } else {
+    count_probe("fs.truncation_resumed");
+    tasks_.spawn(resume_truncation(id, position));
+  }
+}
+
+void OrphanReclaimer::add_temporary_file(InodeId id) {
+  start_temporary_file(id, table_.insert({SlotEntryKind::kOrphan, id.number, id.generation}));
+}
+
+void OrphanReclaimer::start_temporary_file(InodeId id, TablePosition position) {
+  ++orphan_count_;
+  tasks_.spawn_inline(reclaim_unless_linked(id, position));
+}
+
+Task<> OrphanReclaimer::reclaim_unless_linked(InodeId id, TablePosition position) {
+  TaskScope reclaim_task(volume_.get_loop());
+  temporary_files_[id] = {position, &reclaim_task};
+  const ScopeExit unregister([&] { temporary_files_.erase(id); });
+  reclaim_task.spawn(reclaim_with_retries(id, position));
+  co_await reclaim_task.join();
+}
+
+// The reference of the caller keeps the task from getting the open lock, so it has changed nothing.
+void OrphanReclaimer::cancel_reclaim(InodeId id) {
+  const auto entry = temporary_files_.extract(id);
+  CHECK(!entry.empty());
+  entry.mapped().reclaim_task->cancel_all();
+  table_.erase(entry.mapped().position);
+  --orphan_count_;
+}
+
+void OrphanReclaimer::start_reclaim(InodeId id, TablePosition position) {
+  ++orphan_count_;
+  recent_orphans_.push_back(id);
+  orphan_added_.notify_all();
+  tasks_.spawn(reclaim_with_retries(id, position));
+}
+
+// Other nodes drop their idle references on the callback of the open lock. This node gets none, and
+// its kernel may know the inode under a name that another node has changed.
+Task<> OrphanReclaimer::run_idle_reference_scan() {
+  while (true) {
+    while (recent_orphans_.empty()) {
+      co_await orphan_added_.wait();
+    }
+    const std::vector<InodeId> orphans = std::exchange(recent_orphans_, {});
+    co_await sleep_for(volume_.get_loop(), kIdleReferenceDelay);
+    for (const InodeId id : orphans) {
+      if (references_.find(id.number) == id) {
+        volume_.kernel_cache.drop_idle_references(id);
+      }
+    }
+  }
+}
+
+Task<> OrphanReclaimer::reclaim_with_retries(InodeId id, TablePosition position) {
+  ListedOrphan orphan{{id, volume_.get_loop().get_time()}};
+  pending_orphans_.push_back(orphan);
+  Result<> result = co_await reclaim(id, position);
+  while (!result && result.error().code != kErrorCorrupt && result.error().code != ESTALE) {
+    co_await sleep_for(volume_.get_loop(), kRetryInterval);
+    result = co_await reclaim(id, position);
+  }
+  if (result) {
+    --orphan_count_;
+  } else {
+    log_error("cannot free orphan {}; run fsck: {}", id.number, result.error().to_string());
+  }
+}
+
+Task<Result<>> OrphanReclaimer::reclaim(InodeId id, TablePosition position) {
+  // The grant proves that no node references the inode, and none can while the guard exists.
+  const LockGuard open_guard = CO_TRY(co_await volume_.lock(
+      LockType::kOpen, id.number, LockMode::kExclusive, LockQueueing::kYielding));
+  ++unreferenced_count_;
+  const ScopeExit finish([this] {
+    --unreferenced_count_;
+    progress_.notify_all();
+  });
+  while (active_count_ >= kMaxActiveCount) {
+    co_await progress_.wait();
+  }
+  ++active_count_;
+  const ScopeExit deactivate([this] { --active_count_; });
+  co_return co_await free_inode(id, position);
+}
+
+Task<Result<>> OrphanReclaimer::free_inode(InodeId id, TablePosition position) {
+  LockedDirectory directory;
+  LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  if (inode->get_fields().link_count != 0) {
+    co_return make_error(kErrorCorrupt, "it has {} links", inode->get_fields().link_count);
+  }
+  // Freeing can take several transactions. If this node dies between them, a fenced holder that
+  // rejoins must not mistake the rest for its file.
+  inode->modify_fields().is_being_freed = true;
+  if (inode->is_directory()) {
+    inode = {};  // The index lock comes first.
+    directory = CO_TRY(co_await directories_.lock(id, LockMode::kExclusive));
+    CO_TRY(co_await directories_.free_buckets(*directory));
+    inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  }
+  CO_TRY(co_await files_.remove_all_data(*inode));
+  CO_TRY(co_await space_.wait_for_admission(SpacePriority::kReclaim));
+  table_.erase(position);
+  if (inode->is_directory()) {
+    directories_.destroy(*directory);
+  }
+  inodes_.destroy(*inode);
+  co_return {};
+}
+
+Task<> OrphanReclaimer::resume_truncation(InodeId id, TablePosition position) {
+  Result<LockedInode> inode = co_await inodes_.lock(id, LockMode::kExclusive);
+  Result<> result;
+  if (inode) {
+    result = co_await files_.finish_truncation(**inode);
+  } else if (inode.error().code != ESTALE) {
+    result = Failure(inode.error());
+  }
+  if (result) {
+    table_.erase(position);
+  } else {
+    log_error("cannot finish the truncation of inode {}: {}", id.number,
+              result.error().to_string());
+  }
+}
+
+std::vector<PendingOrphan> OrphanReclaimer::list_orphans(size_t max_count) const {
+  std::vector<PendingOrphan> orphans;
+  for (auto orphan = pending_orphans_.begin();
+       orphan != pending_orphans_.end() && orphans.size() < max_count; ++orphan) {
+    orphans.push_back(*orphan);
+  }
+  return orphans;
+}
+
+Task<> OrphanReclaimer::throttle_creation() {
+  while (unreferenced_count_ > kMaxUnreferencedCount) {
+    count_probe("fs.creation_throttled");
+    co_await progress_.wait();
+  }
+}
+
+Task<> OrphanReclaimer::stop(Duration timeout) {
+  constexpr Duration kPollInterval = 5ms;
+  size_t task_count = tasks_.get_task_count();
+  for (Duration idle_time{}; task_count > 0 && (idle_time < timeout || active_count_ > 0);) {
+    co_await sleep_for(volume_.get_loop(), kPollInterval);
+    const size_t previous_count = std::exchange(task_count, tasks_.get_task_count());
+    idle_time = task_count < previous_count ? Duration() : idle_time + kPollInterval;
+  }
+  tasks_.cancel_all();
+}
+
+void OrphanReclaimer::save_state(SnapshotWriter& writer) const {
+  std::set<InodeId> ids = restored_temporary_files_;
+  for (const auto& [id, file] : temporary_files_) {
+    ids.insert(id);
+  }
+  writer.write(ids);
+}
+
+}  // namespace rollfs

@@ -1,0 +1,78 @@
+// Frees the orphans in this node's slot table, each as soon as no node references it.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "fs/directory/directory_cache.h"
+#include "fs/filesystem_inspection.h"
+#include "fs/inode/file_data.h"
+
+namespace rollfs {
+
+class OrphanReclaimer {
+ public:
+  OrphanReclaimer(Volume& volume, SlotTable& table, SpaceManager& space, InodeCache& inodes,
+                  ReferenceTable& references, FileData& files, DirectoryCache& directories);
+
+  // Removes one link of `inode`, and makes it an orphan in the same step if that was the last.
+  void drop_link(Inode& inode, Timestamp time);
+  // Takes over the kOrphan or kTruncation entry at `position`.
+  void adopt(TablePosition position);
+
+  // Makes the new, referenced inode `id` an orphan that can get a link.
+  void add_temporary_file(InodeId id);
+  [[nodiscard]] bool is_temporary_file(InodeId id) const { return temporary_files_.contains(id); }
+  // Ends the orphan state of a referenced temporary file, in the step that adds its first link.
+  void cancel_reclaim(InodeId id);
+
+  // Delays the creation of a file while unreferenced orphans queue up.
+  Task<> throttle_creation();
+  // Returns when every orphan is freed, or none was freed for `timeout`. Then cancels the rest.
+  Task<> stop(Duration timeout);
+
+  [[nodiscard]] uint64_t get_orphan_count() const { return orphan_count_; }
+  [[nodiscard]] std::vector<PendingOrphan> list_orphans(size_t max_count) const;
+
+  // The slot table does not tell the temporary files from the other orphans.
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader) { reader.read_into(restored_temporary_files_); }
+
+ private:
+  struct ListedOrphan : PendingOrphan, ListHook {};
+
+  struct TemporaryFile {
+    TablePosition position = 0;
+    TaskScope* reclaim_task = nullptr;
+  };
+
+  void start_temporary_file(InodeId id, TablePosition position);
+  Task<> reclaim_unless_linked(InodeId id, TablePosition position);
+  void start_reclaim(InodeId id, TablePosition position);
+  Task<> reclaim_with_retries(InodeId id, TablePosition position);
+  Task<Result<>> reclaim(InodeId id, TablePosition position);
+  Task<Result<>> free_inode(InodeId id, TablePosition position);
+  Task<> resume_truncation(InodeId id, TablePosition position);
+  Task<> run_idle_reference_scan();
+
+  Volume& volume_;
+  SlotTable& table_;
+  SpaceManager& space_;
+  InodeCache& inodes_;
+  ReferenceTable& references_;
+  FileData& files_;
+  DirectoryCache& directories_;
+  uint64_t orphan_count_ = 0;
+  uint64_t unreferenced_count_ = 0;  // Orphans whose open lock is granted.
+  uint64_t active_count_ = 0;        // Those of them that are being freed.
+  WaitQueue progress_;
+  std::vector<InodeId> recent_orphans_;
+  WaitQueue orphan_added_;
+  std::map<InodeId, TemporaryFile> temporary_files_;
+  std::set<InodeId> restored_temporary_files_;   // Until adopt() finds their entries.
+  IntrusiveList<ListedOrphan> pending_orphans_;  // Oldest first.
+  TaskScope tasks_;
+  TaskScope scan_task_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,121 @@
+#include "fs/space/record_pool.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace rollfs {
+namespace {
+// In records. The locks of the difference are requested together, and share one mirror update.
+constexpr size_t kMinPrefetchCount = 16;
+constexpr size_t kMaxPrefetchCount = 32;
+}  // namespace
+
+RecordClaim::~RecordClaim() {
+  if (pool_ != nullptr) {
+    pool_->records_.push_back(std::move(record_));
+  }
+}
+
+SectorPtr RecordClaim::consume() {
+  SlotTable& table = std::exchange(pool_, nullptr)->table_;
+  table.erase(record_.position);
+  ++table.modify_header().used_record_count;
+  return std::move(record_.sector);
+}
+
+Task<Result<RecordClaim>> RecordPool::claim() {
+  RecordClaim claim(*this, std::move(records_.back()));
+  records_.pop_back();
+  if (!claim.record_.sector) {
+    CO_TRY(co_await load_sector(claim));
+  }
+  co_return claim;
+}
+
+std::vector<RecordClaim> RecordPool::claim_last(size_t count) {
+  std::vector<RecordClaim> claims;
+  claims.reserve(count);
+  for (; count > 0; --count) {
+    claims.emplace_back(*this, std::move(records_.front()));
+    records_.pop_front();
+  }
+  return claims;
+}
+
+Task<Result<>> RecordPool::load_sector(RecordClaim& claim) {
+  Result<SectorPtr> sector = co_await volume_.load_record(claim.get_number());
+  if (!sector && sector.error().code == kErrorCorrupt) {
+    // Only its version matters. The time in nanoseconds exceeds any version counted from 0.
+    log_warning("overwriting the unused record {}: {}", claim.get_number(),
+                sector.error().to_string());
+    const auto version =
+        static_cast<uint64_t>(volume_.get_loop().get_wall_time().time_since_epoch().count());
+    const uint64_t offset = volume_.superblock.get_record_offset(claim.get_number());
+    const Metadata free_record{MetadataType::kFreeRecord, version};
+    // Replay would not write the record while its home is damaged.
+    CO_TRY(co_await volume_.get_device().write_sector(offset, free_record));
+    sector = std::make_shared<Sector>(offset, free_record);
+  }
+  claim.record_.sector = CO_TRY(std::move(sector));
+  co_return {};
+}
+
+void RecordPool::free(RecordNumber number, SectorPtr sector) {
+  --table_.modify_header().used_record_count;
+  const bool has_locks = sector != nullptr;
+  records_.push_back(
+      {number, table_.insert({SlotEntryKind::kFreeRecord, number}), std::move(sector), has_locks});
+}
+
+void RecordPool::prefetch_inode_locks() {
+  const auto find_next = [&](size_t count) {
+    return records_.end() - static_cast<ptrdiff_t>(std::min(records_.size(), count));
+  };
+  if (std::ranges::all_of(find_next(kMinPrefetchCount), records_.end(), &FreeRecord::has_locks)) {
+    return;
+  }
+  for (auto record = find_next(kMaxPrefetchCount); record != records_.end(); ++record) {
+    if (!std::exchange(record->has_locks, true)) {
+      for (const LockType type : {LockType::kOpen, LockType::kInode}) {
+        volume_.locks.prefetch(make_lock_name(type, record->number), LockMode::kExclusive);
+      }
+    }
+  }
+}
+
+void RecordPool::add(OwnedRange record) { records_.push_front({record.first, record.position}); }
+
+Task<> RecordPool::load_and_add(std::vector<OwnedRange> records) {
+  constexpr uint64_t kMaxSpan = 256;
+  const Superblock& superblock = volume_.superblock;
+  for (size_t begin = 0; begin < records.size();) {
+    const RecordNumber first = records[begin].first;
+    size_t end = begin + 1;
+    while (end < records.size() && records[end].first - first < kMaxSpan &&
+           records[end].first / superblock.records_per_group ==
+               first / superblock.records_per_group) {
+      ++end;
+    }
+    // After a failure, claim() reads each sector by itself and reports the cause.
+    const Result<std::vector<SectorPtr>> sectors = co_await volume_.log.load_sectors(
+        superblock.get_record_offset(first), records[end - 1].first - first + 1);
+    for (; begin < end; ++begin) {
+      add(records[begin]);
+      if (sectors) {
+        records_.front().sector = (*sectors)[records[begin].first - first];
+      }
+    }
+  }
+}
+
+std::vector<OwnedRange> RecordPool::withdraw(size_t keep_count) {
+  std::vector<OwnedRange> withdrawn;
+  while (records_.size() > keep_count) {
+    withdrawn.push_back({records_.front().number, 1, records_.front().position});
+    records_.pop_front();
+  }
+  return withdrawn;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,351 @@
+#include "fs/space/space_manager.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+namespace {
+
+// A pool is refilled by one batch, and trimmed when it exceeds this many batches.
+constexpr uint64_t kMaxBatchesPerPool = 4;
+constexpr size_t kMaxFragmentCount = 1024;
+
+// How full the slot table may be, in eighths, and how long an operation waits for that. Creation
+// stops first, so that files can still be unlinked, and unlinking before the reclaim that makes
+// room.
+struct TableLimit {
+  size_t eighths = 0;
+  Duration timeout;
+};
+
+TableLimit get_table_limit(SpacePriority priority) {
+  if (priority == SpacePriority::kGrowth) {
+    return {4, 5s};
+  }
+  // Orphans that nobody holds are freed within this time, also during a recovery.
+  return {priority == SpacePriority::kReclaim ? 6U : 5U, 60s};
+}
+
+size_t to_index(UnitKind kind) { return static_cast<size_t>(kind); }
+
+// Small enough that the pools of all slots together hold a small part of the volume.
+uint64_t choose_batch_size(const Superblock& superblock, UnitKind kind, uint64_t minimum,
+                           uint64_t maximum) {
+  const uint64_t unit_count = superblock.get_units_per_group(kind) * superblock.group_count;
+  return std::clamp(unit_count / superblock.slot_count / 32, minimum, maximum);
+}
+
+}  // namespace
+
+SpaceManager::SpaceManager(Volume& volume, SlotTable& table)
+    : volume_(volume),
+      table_(table),
+      groups_(volume, table),
+      blocks_(volume.log, table),
+      records_(volume, table),
+      block_batch_size_(
+          choose_batch_size(volume.superblock, UnitKind::kBlock, 128, 32 * kMiB / kBlockSize)),
+      record_batch_size_(choose_batch_size(volume.superblock, UnitKind::kRecord, 16, 128)),
+      tasks_(volume.get_loop()) {
+  volume.set_hooks(LockType::kSpace, *this);
+}
+
+void SpaceManager::start() {
+  tasks_.spawn(run_maintenance());
+  tasks_.spawn(run_publisher());
+}
+
+Task<Result<>> SpaceManager::stop() {
+  // Maintenance holds the mutex while ranges are in transit between a pool and a group.
+  const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
+  tasks_.cancel_all();
+  co_return co_await return_all();
+}
+
+// A node that finds no free unit takes the space lock in EX, which empties every other pool.
+Task<Result<>> SpaceManager::prepare_downconversion(LockName /*name*/, LockMode /*granted_mode*/,
+                                                    LockMode target_mode, LockValue& /*value*/) {
+  if (target_mode == LockMode::kProtectedRead) {
+    co_return {};
+  }
+  holds_space_lock_ = false;
+  co_return co_await return_all();
+}
+
+Task<Result<LockGuard>> SpaceManager::lock_space(LockMode mode) {
+  LockGuard guard = CO_TRY(co_await volume_.lock(LockType::kSpace, 0, mode));
+  holds_space_lock_ = true;
+  co_return guard;
+}
+
+Task<Result<Reservation>> SpaceManager::reserve(uint64_t data_block_count, SpacePriority priority) {
+  const uint64_t headroom = priority == SpacePriority::kPartialRemoval ? kMetadataBlockCount : 0;
+  const uint64_t count = data_block_count + kMetadataBlockCount + headroom;
+  if (!has_units(UnitKind::kBlock, count) || must_return_reserve(priority)) {
+    CO_TRY(co_await refill(UnitKind::kBlock, count, priority));
+  }
+  Reservation reservation = blocks_.reserve(count);
+  CO_TRY(co_await wait_for_admission(priority));
+  is_in_demand_[to_index(UnitKind::kBlock)] |= priority == SpacePriority::kGrowth;
+  if (is_low(UnitKind::kBlock)) {
+    request_maintenance();
+  }
+  co_return reservation;
+}
+
+Task<Result<>> SpaceManager::wait_for_admission(SpacePriority priority) {
+  while (true) {
+    if (!volume_.log.has_capacity()) {
+      CO_TRY(co_await volume_.log.wait_for_capacity());
+    } else if (!holds_space_lock_) {
+      const LockGuard guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
+    } else if (is_table_congested(priority)) {
+      CO_TRY(co_await wait_for_table_capacity(priority));
+    } else {
+      co_return {};
+    }
+  }
+}
+
+Task<Result<RecordClaim>> SpaceManager::claim_record() {
+  if (!has_units(UnitKind::kRecord, 1)) {
+    CO_TRY(co_await refill(UnitKind::kRecord, 1, SpacePriority::kGrowth));
+  }
+  is_in_demand_[to_index(UnitKind::kRecord)] = true;
+  if (is_low(UnitKind::kRecord)) {
+    request_maintenance();
+  }
+  co_return co_await records_.claim();
+}
+
+Task<Result<std::vector<RecordClaim>>> SpaceManager::claim_records(size_t count) {
+  if (!has_units(UnitKind::kRecord, count)) {
+    CO_TRY(co_await refill(UnitKind::kRecord, count + record_batch_size_, SpacePriority::kGrowth));
+  }
+  std::vector<RecordClaim> claims = records_.claim_last(count);
+  std::vector<Task<Result<>>> loads;
+  for (RecordClaim& claim : claims) {
+    if (!claim.get_sector()) {
+      loads.push_back(records_.load_sector(claim));
+    }
+  }
+  CO_TRY(co_await run_all(volume_.get_loop(), std::move(loads)));
+  co_return claims;
+}
+
+bool SpaceManager::has_units(UnitKind kind, uint64_t count) {
+  return (kind == UnitKind::kBlock ? blocks_.get_available_count() : records_.get_count()) >= count;
+}
+
+// Otherwise writes would consume what each removal leaves in the pool, until no removal succeeds.
+bool SpaceManager::must_return_reserve(SpacePriority priority) const {
+  return holds_group_reserve_ && priority == SpacePriority::kGrowth;
+}
+
+// On success, `count` units are available until the caller next suspends.
+Task<Result<>> SpaceManager::refill(UnitKind kind, uint64_t count, SpacePriority priority) {
+  const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
+  if (must_return_reserve(priority)) {
+    const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
+    CO_TRY(co_await return_all());
+    holds_group_reserve_ = false;
+  }
+  for (const LockMode mode : {LockMode::kProtectedRead, LockMode::kExclusive}) {
+    if (has_units(kind, count)) {
+      co_return {};
+    }
+    const LockGuard space_guard = CO_TRY(co_await lock_space(mode));
+    if (mode == LockMode::kExclusive) {
+      count_probe("fs.space_recalled");
+    }
+    bool is_available = CO_TRY(co_await claim_until_available(kind, count, false));
+    if (!is_available && blocks_.get_quarantined_count() > 0) {
+      CO_TRY(co_await volume_.log.checkpoint());
+      while (kind == UnitKind::kBlock && !has_units(kind, count) && blocks_.has_settled_ranges()) {
+        CO_TRY(co_await volume_.log.wait_for_capacity());
+      }
+      is_available = has_units(kind, count);
+    }
+    if (!is_available && priority != SpacePriority::kGrowth) {
+      count_probe("fs.group_reserve_used");
+      holds_group_reserve_ = true;
+      is_available = CO_TRY(co_await claim_until_available(kind, count, true));
+    }
+    if (is_available) {
+      co_return {};
+    }
+  }
+  co_return make_error(ENOSPC);
+}
+
+Task<Result<bool>> SpaceManager::claim_until_available(UnitKind kind, uint64_t count,
+                                                       bool may_use_reserve) {
+  while (!has_units(kind, count)) {
+    std::vector<OwnedRange> records;
+    GroupAllocator::Request request{.kind = kind, .may_use_reserve = may_use_reserve};
+    if (kind == UnitKind::kBlock) {
+      request.count = may_use_reserve ? count : std::max(count, block_batch_size_);
+      request.accept_range = [this](OwnedRange range) { blocks_.add(range); };
+    } else {
+      request.count = std::max(count - records_.get_count(), record_batch_size_);
+      request.accept_range = [&records](OwnedRange range) { records.push_back(range); };
+    }
+    Result<uint64_t> result = co_await groups_.claim(std::move(request));
+    co_await records_.load_and_add(std::move(records));
+    const uint64_t claimed_count = CO_TRY(std::move(result));
+    if (claimed_count == 0) {
+      co_return has_units(kind, count);
+    }
+  }
+  co_return true;
+}
+
+Task<Result<>> SpaceManager::return_surplus(uint64_t keep_block_count, size_t keep_record_count,
+                                            size_t max_fragment_count) {
+  while (true) {
+    CO_TRY(co_await volume_.log.wait_for_capacity());
+    std::vector<OwnedRange> ranges = blocks_.withdraw(keep_block_count, max_fragment_count);
+    if (ranges.empty()) {
+      break;
+    }
+    CO_TRY(co_await groups_.release(UnitKind::kBlock, ranges));
+  }
+  // The next owner of a record continues from the version at home.
+  std::vector<OwnedRange> records = records_.withdraw(keep_record_count);
+  std::vector<Task<Result<>>> flushes;
+  flushes.reserve(records.size());
+  for (const OwnedRange& record : records) {
+    flushes.push_back(volume_.flush_record(record.first));
+  }
+  CO_TRY(co_await run_all(volume_.get_loop(), std::move(flushes)));
+  // Otherwise a large removal would fill the lock cache with the locks of free records.
+  for (const OwnedRange& record : records) {
+    for (const LockType type : {LockType::kOpen, LockType::kInode}) {
+      volume_.locks.release_when_idle(make_lock_name(type, record.first));
+    }
+  }
+  co_return co_await groups_.release(UnitKind::kRecord, records);
+}
+
+Task<Result<>> SpaceManager::return_all() {
+  if (blocks_.get_quarantined_count() > 0) {
+    CO_TRY(co_await volume_.log.checkpoint());
+  }
+  CO_TRY(co_await return_surplus(0, 0, 0));
+  // Other nodes find free units through the group headers at home.
+  co_return co_await volume_.log.checkpoint();
+}
+
+bool SpaceManager::is_table_congested(SpacePriority priority) const {
+  return table_.get_header().entry_count >
+         table_.get_capacity() * get_table_limit(priority).eighths / 8;
+}
+
+Task<Result<>> SpaceManager::wait_for_table_capacity(SpacePriority priority) {
+  count_probe("fs.slot_table_congested");
+  const TimePoint deadline = volume_.get_loop().get_time() + get_table_limit(priority).timeout;
+  while (is_table_congested(priority)) {
+    if (volume_.get_loop().get_time() > deadline) {
+      co_return make_error(ENOSPC, "the table of slot {} is full: {} unlinked files are still open",
+                           volume_.slot, table_.get_header().entry_count);
+    }
+    CO_TRY(co_await return_all());
+    co_await sleep_for(volume_.get_loop(), 10ms);
+  }
+  co_return {};
+}
+
+bool SpaceManager::is_low(UnitKind kind) {
+  const uint64_t batch_size = kind == UnitKind::kBlock ? block_batch_size_ : record_batch_size_;
+  return is_in_demand_[to_index(kind)] && !has_units(kind, batch_size / 2);
+}
+
+bool SpaceManager::has_surplus() {
+  return blocks_.get_available_count() > block_batch_size_ * kMaxBatchesPerPool ||
+         (blocks_.get_fragment_count() > kMaxFragmentCount && blocks_.get_available_count() > 0) ||
+         records_.get_count() > record_batch_size_ * kMaxBatchesPerPool;
+}
+
+// A node that runs out of space recalls only the pools of the holders of the space lock.
+bool SpaceManager::has_unlocked_units() {
+  return !holds_space_lock_ && (has_units(UnitKind::kBlock, 1) || has_units(UnitKind::kRecord, 1));
+}
+
+Task<Result<>> SpaceManager::balance_pools() {
+  const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
+  const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
+  if (has_surplus()) {
+    CO_TRY(co_await return_surplus(block_batch_size_ * kMaxBatchesPerPool / 2,
+                                   record_batch_size_ * kMaxBatchesPerPool / 2,
+                                   kMaxFragmentCount / 2));
+  }
+  for (const UnitKind kind : {UnitKind::kBlock, UnitKind::kRecord}) {
+    if (is_low(kind)) {
+      is_in_demand_[to_index(kind)] = false;
+      const uint64_t batch_size = kind == UnitKind::kBlock ? block_batch_size_ : record_batch_size_;
+      const bool is_available = CO_TRY(co_await claim_until_available(kind, batch_size / 2, false));
+      if (!is_available) {
+        co_return make_error(ENOSPC);
+      }
+    }
+  }
+  co_return {};
+}
+
+Task<> SpaceManager::run_maintenance() {
+  while (true) {
+    if (is_low(UnitKind::kBlock) || is_low(UnitKind::kRecord) || has_surplus() ||
+        has_unlocked_units()) {
+      if (const Result<> result = co_await balance_pools(); !result) {
+        if (result.error().code != ENOSPC && result.error().code != kErrorFenced) {
+          log_error("cannot balance the space pools: {}", result.error().to_string());
+        }
+        co_await sleep_for(volume_.get_loop(), 1s);
+      }
+    } else if (blocks_.get_quarantined_count() > 0) {
+      co_await maintenance_wakeup_.wait_until(volume_.get_loop().get_time() + 500ms);
+    } else {
+      co_await maintenance_wakeup_.wait();
+    }
+  }
+}
+
+Task<> SpaceManager::run_publisher() {
+  for (Result<> result; result; result = co_await table_.flush_header()) {
+    co_await table_.wait_for_header_change();
+    co_await sleep_for(volume_.get_loop(), kPublishInterval);
+    request_maintenance();  // Whatever frees space also changes the header.
+  }
+}
+
+Task<Result<SpaceUsage>> SpaceManager::get_usage() {
+  const Superblock& superblock = volume_.superblock;
+  const std::vector<Metadata> sectors = CO_TRY(co_await volume_.get_device().read_sectors(
+      superblock.get_slot_header_offset(0), volume_.view->used_slot_count));
+  int64_t used_blocks = 0;
+  int64_t used_records = 0;
+  for (size_t slot = 0; slot < sectors.size(); ++slot) {
+    SlotHeader header = table_.get_header();
+    if (slot != volume_.slot) {
+      header = CO_TRY(decode_slot_header(sectors[slot], superblock));
+    }
+    used_blocks += header.used_block_count + static_cast<int64_t>(header.cached_block_count);
+    used_records += header.used_record_count;
+  }
+  const auto subtract_clamped = [](uint64_t total, int64_t used) {
+    return total - std::min(total, static_cast<uint64_t>(std::max<int64_t>(used, 0)));
+  };
+  const uint64_t total_blocks =
+      (superblock.blocks_per_group - get_group_reserve(superblock)) * superblock.group_count;
+  const uint64_t total_records = superblock.records_per_group * superblock.group_count - 1;
+  co_return SpaceUsage{.block_size = kBlockSize,
+                       .total_blocks = total_blocks,
+                       .free_blocks = subtract_clamped(total_blocks, used_blocks),
+                       .total_inodes = total_records,
+                       .free_inodes = subtract_clamped(total_records, used_records)};
+}
+
+}  // namespace rollfs

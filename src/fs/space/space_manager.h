@@ -1,0 +1,85 @@
+// Keeps this node's pools of blocks and records filled and bounded, and admits operations.
+#pragma once
+
+#include "fs/space/block_pool.h"
+#include "fs/space/group_allocator.h"
+#include "fs/space/record_pool.h"
+
+namespace rollfs {
+
+enum class SpacePriority : uint8_t {
+  kGrowth,  // Fails with ENOSPC on a full volume.
+  // A removal of data that can add extents. As kRemoval, but leaves enough for one more removal.
+  kPartialRemoval,
+  kRemoval,  // May use the reserve of the groups.
+  kReclaim,  // As kRemoval, and proceeds while orphans congest the slot table.
+};
+
+class SpaceManager : private LockHooks {
+ public:
+  // Covers the extent nodes and buckets that one operation can make dirty.
+  static constexpr uint64_t kMetadataBlockCount = 24;
+
+  SpaceManager(Volume& volume, SlotTable& table);
+
+  void start();
+  // Ends the background work and returns all unused space to the groups.
+  Task<Result<>> stop();
+
+  // The last suspension before an operation changes anything: it reserves `data_block_count` blocks
+  // plus kMetadataBlockCount, and waits for room in the log and in the slot table.
+  Task<Result<Reservation>> reserve(uint64_t data_block_count, SpacePriority priority);
+  // As reserve(), for an operation that allocates no block.
+  Task<Result<>> wait_for_admission(SpacePriority priority);
+  Task<Result<RecordClaim>> claim_record();
+  // Refills the pool once for all `count` records.
+  Task<Result<std::vector<RecordClaim>>> claim_records(size_t count);
+
+  BlockPool& get_blocks() { return blocks_; }
+  RecordPool& get_records() { return records_; }
+
+  // Takes no lock. The usage of other nodes lags by about kPublishInterval.
+  Task<Result<SpaceUsage>> get_usage();
+
+ private:
+  static constexpr Duration kPublishInterval = 100ms;
+
+  Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
+                                        LockValue& value) override;
+  Task<Result<LockGuard>> lock_space(LockMode mode);
+
+  bool has_units(UnitKind kind, uint64_t count);
+  [[nodiscard]] bool must_return_reserve(SpacePriority priority) const;
+  Task<Result<>> refill(UnitKind kind, uint64_t count, SpacePriority priority);
+  Task<Result<bool>> claim_until_available(UnitKind kind, uint64_t count, bool may_use_reserve);
+
+  Task<Result<>> return_surplus(uint64_t keep_block_count, size_t keep_record_count,
+                                size_t max_fragment_count);
+  Task<Result<>> return_all();
+  [[nodiscard]] bool is_table_congested(SpacePriority priority) const;
+  Task<Result<>> wait_for_table_capacity(SpacePriority priority);
+
+  void request_maintenance() { maintenance_wakeup_.notify_all(); }
+  bool is_low(UnitKind kind);
+  bool has_surplus();
+  bool has_unlocked_units();
+  Task<Result<>> balance_pools();
+  Task<> run_maintenance();
+  Task<> run_publisher();
+
+  Volume& volume_;
+  SlotTable& table_;
+  GroupAllocator groups_;
+  BlockPool blocks_;
+  RecordPool records_;
+  uint64_t block_batch_size_;
+  uint64_t record_batch_size_;
+  std::array<bool, 2> is_in_demand_{};  // By UnitKind: the pool was used since its last refill.
+  bool holds_space_lock_ = false;
+  bool holds_group_reserve_ = false;  // The pool may contain blocks that only removals may use.
+  Mutex refill_mutex_;
+  WaitQueue maintenance_wakeup_;
+  TaskScope tasks_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,162 @@
+#include "fuse/cache/inode_table.h"
+
+#include <boost/container_hash/hash.hpp>
+
+#include "fuse/cache/shared_state.h"
+
+namespace rollfs {
+
+size_t InodeTable::Hash::operator()(NameView name) const {
+  size_t hash = std::hash<std::string_view>()(name.text);
+  boost::hash_combine(hash, name.parent);
+  return hash;
+}
+
+InodeTable::InodeTable() : inodes_(FUSE_ROOT_ID) {
+  CHECK(add_lookup(kRootInode, /*is_directory=*/true).value() == FUSE_ROOT_ID);
+}
+
+KernelInodeId InodeTable::find_inode(InodeId id) const {
+  const auto found = inodes_by_id_.find(id);
+  return found == inodes_by_id_.end() ? 0 : found->second;
+}
+
+Result<KernelInodeId> InodeTable::add_lookup(InodeId id, bool is_directory) {
+  KernelInodeId inode = find_inode(id);
+  if (inode == 0) {
+    if (!unused_ids_.empty()) {
+      inode = unused_ids_.back();
+      unused_ids_.pop_back();
+    } else if (inodes_.size() < kKernelInodeIdLimit) {
+      inode = inodes_.size();
+      inodes_.emplace_back();
+    } else {
+      return make_error(ENFILE, "the kernel references {} inodes, the maximum", inodes_.size());
+    }
+    inodes_[inode] = {.id = id, .is_directory = is_directory};
+    inodes_by_id_.emplace(id, inode);
+    non_directory_count_ += is_directory ? 0 : 1;
+  }
+  ++inodes_[inode].lookup_count;
+  inodes_[inode].is_recently_used = true;
+  return inode;
+}
+
+void InodeTable::erase_inode(KernelInodeId inode) {
+  mark_freed(inode);
+  remove_names(inode);
+  non_directory_count_ -= get_inode(inode).is_directory ? 0 : 1;
+  get_inode(inode) = {};
+  unused_ids_.push_back(inode);
+}
+
+void InodeTable::mark_freed(KernelInodeId inode) {
+  // A file whose creation was lost can have a successor with the same InodeId.
+  if (const InodeId id = get_inode(inode).id; find_inode(id) == inode) {
+    inodes_by_id_.erase(id);
+  }
+}
+
+void InodeTable::set_name(NameView name, KernelInodeId inode) {
+  if (const auto found = inodes_by_name_.find(name); found != inodes_by_name_.end()) {
+    if ((*found)->inode == inode) {
+      return;
+    }
+    remove_name(name);
+  }
+  if (get_inode(inode).is_directory) {
+    remove_names(inode);
+  }
+  insert_name({name.parent, std::string(name.text)}, inode);
+}
+
+bool InodeTable::insert_name(Name name, KernelInodeId inode) {
+  const auto [entry, is_inserted] =
+      inodes_by_name_.insert(std::make_unique<NameEntry>(NameEntry{std::move(name), inode}));
+  if (is_inserted) {
+    get_inode(inode).names.push_back(entry->get());
+  }
+  return is_inserted;
+}
+
+KernelInodeId InodeTable::remove_name(NameView name) {
+  const auto found = inodes_by_name_.find(name);
+  if (found == inodes_by_name_.end()) {
+    return 0;
+  }
+  const KernelInodeId inode = (*found)->inode;
+  auto& names = get_inode(inode).names;
+  names.erase(std::find(names.begin(), names.end(), found->get()));
+  inodes_by_name_.erase(found);
+  return inode;
+}
+
+void InodeTable::remove_names(KernelInodeId inode) {
+  auto& names = get_inode(inode).names;
+  for (const Name* name : names) {
+    inodes_by_name_.erase(inodes_by_name_.find(*name));
+  }
+  names.clear();
+}
+
+std::vector<Name> InodeTable::list_names(KernelInodeId inode) const {
+  std::vector<Name> names;
+  for (const Name* name : inodes_.at(inode).names) {
+    names.push_back(*name);
+  }
+  return names;
+}
+
+void InodeTable::save_state(SnapshotWriter& writer) const {
+  writer.write_count(inodes_.size() - FUSE_ROOT_ID);
+  for (KernelInodeId inode = FUSE_ROOT_ID; inode < inodes_.size(); ++inode) {
+    const KernelInode& state = inodes_[inode];
+    writer.write(state.lookup_count);
+    if (state.lookup_count == 0 && inode != FUSE_ROOT_ID) {
+      continue;
+    }
+    const bool is_freed = find_inode(state.id) != inode;
+    writer.write(state.id.number, state.id.generation, is_freed, state);
+    writer.write_count(state.names.size());
+    for (const Name* name : state.names) {
+      writer.write(*name);
+    }
+  }
+}
+
+void InodeTable::restore_state(SnapshotReader& reader) {
+  const size_t count = reader.read_count();
+  if (!reader.require(count > 0 && count < kKernelInodeIdLimit,
+                      "the inode count is out of range")) {
+    return;
+  }
+  inodes_.assign(FUSE_ROOT_ID, {});
+  unused_ids_.clear();
+  inodes_by_id_.clear();
+  inodes_by_name_.clear();
+  non_directory_count_ = 0;
+  inodes_by_id_.reserve(count);
+  inodes_by_name_.reserve(count);
+  for (size_t index = 0; index < count; ++index) {
+    restore_inode(reader);
+  }
+}
+
+void InodeTable::restore_inode(SnapshotReader& reader) {
+  const KernelInodeId inode = inodes_.size();
+  KernelInode& state = inodes_.emplace_back();
+  reader.read_into(state.lookup_count);
+  if (state.lookup_count == 0 && inode != FUSE_ROOT_ID) {
+    unused_ids_.push_back(inode);
+    return;
+  }
+  bool is_freed = false;
+  reader.read_into(state.id.number, state.id.generation, is_freed, state);
+  reader.require(is_freed || inodes_by_id_.emplace(state.id, inode).second, "an inode is repeated");
+  non_directory_count_ += state.is_directory ? 0 : 1;
+  for (size_t count = reader.read_count(); count > 0; --count) {
+    reader.require(insert_name(reader.read<Name>(), inode), "a name is repeated");
+  }
+}
+
+}  // namespace rollfs

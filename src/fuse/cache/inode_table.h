@@ -1,0 +1,135 @@
+// The inodes and names that the kernel knows. Plain data, which outlives the filesystem.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/snapshot.h"
+#include "base/units.h"
+#include "format/file_types.h"
+#include "fuse/protocol/channel.h"
+
+namespace rollfs {
+
+struct NameView {
+  KernelInodeId parent = 0;
+  std::string_view text;
+
+  bool operator==(const NameView&) const = default;
+};
+
+// A directory entry that the kernel may have cached.
+struct Name {
+  KernelInodeId parent = 0;
+  std::string text;
+
+  static constexpr auto get_snapshot_fields() { return std::tuple(&Name::parent, &Name::text); }
+  bool operator==(const Name&) const = default;
+  // NOLINTNEXTLINE(*-explicit-*): converts like std::string, for lookups without an allocation.
+  operator NameView() const { return {parent, text}; }
+};
+
+struct KernelInode {
+  InodeId id;
+  uint64_t lookup_count = 0;  // 0 marks an unused element of the table.
+  // The kernel has stopped using the name of this directory or new file by this time.
+  TimePoint name_expiry;
+  uint32_t open_count = 0;
+  uint32_t read_write_count = 0;  // The part of `open_count` that has O_RDWR.
+  // How often acknowledged writes or file locks were lost. The file handle of a descriptor has the
+  // value at its open(), so a loss fails exactly the descriptors that were open.
+  uint32_t loss_count = 0;
+  uint32_t next_handle_number = 0;
+  bool needs_flush = false;  // An fcntl lock was requested, so later descriptors report each close.
+  bool is_directory = false;
+  bool has_reference = false;  // The table holds one reference in the attached filesystem.
+  bool has_cached_attributes = false;
+  bool is_recently_used = false;
+  boost::container::small_vector<const Name*, 1> names;  // Maintained by the table.
+
+  // InodeTable encodes `lookup_count`, `id` and `names`.
+  static constexpr auto get_snapshot_fields() {
+    return std::tuple(&KernelInode::name_expiry, &KernelInode::open_count,
+                      &KernelInode::read_write_count, &KernelInode::loss_count,
+                      &KernelInode::next_handle_number, &KernelInode::needs_flush,
+                      &KernelInode::is_directory, &KernelInode::has_reference,
+                      &KernelInode::has_cached_attributes, &KernelInode::is_recently_used);
+  }
+};
+
+// Identifiers are small and are reused. A reference to an element is valid until it is erased.
+class InodeTable {
+ public:
+  // Contains the root directory, as FUSE_ROOT_ID.
+  InodeTable();
+
+  // Returns 0, an element that is always unused, if the kernel does not know `id`.
+  [[nodiscard]] KernelInodeId find_inode(InodeId id) const;
+  // `inode` must be below get_id_limit().
+  KernelInode& get_inode(KernelInodeId inode) { return inodes_.at(inode); }
+  [[nodiscard]] const KernelInode& get_inode(KernelInodeId inode) const {
+    return inodes_.at(inode);
+  }
+
+  // Raises the lookup count of `id`, which is inserted if necessary.
+  Result<KernelInodeId> add_lookup(InodeId id, bool is_directory);
+  void erase_inode(KernelInodeId inode);
+  // Makes find_inode() ignore `inode`, whose file no longer exists.
+  void mark_freed(KernelInodeId inode);
+
+  // Records that `name` resolves to `inode`, and no longer to any other. A directory has one
+  // dentry, so it loses its previous name.
+  void set_name(NameView name, KernelInodeId inode);
+  // Returns the inode that `name` resolved to, or 0.
+  KernelInodeId remove_name(NameView name);
+  void remove_names(KernelInodeId inode);
+  [[nodiscard]] std::vector<Name> list_names(KernelInodeId inode) const;
+
+  void save_state(SnapshotWriter& writer) const;
+  // Replaces the content. After an error of `reader` the table must not be used.
+  void restore_state(SnapshotReader& reader);
+
+  [[nodiscard]] KernelInodeId get_id_limit() const { return inodes_.size(); }
+  [[nodiscard]] size_t get_inode_count() const { return inodes_by_id_.size(); }
+  [[nodiscard]] size_t get_non_directory_count() const { return non_directory_count_; }
+
+ private:
+  struct NameEntry : Name {
+    KernelInodeId inode = 0;
+  };
+
+  static NameView get_key(NameView name) { return name; }
+  static NameView get_key(const std::unique_ptr<NameEntry>& entry) { return *entry; }
+
+  struct Hash {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    size_t operator()(InodeId id) const { return id.number; }
+    size_t operator()(NameView name) const;
+    size_t operator()(const std::unique_ptr<NameEntry>& entry) const { return (*this)(*entry); }
+  };
+
+  struct NameEqual {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    bool operator()(const auto& left, const auto& right) const {
+      return get_key(left) == get_key(right);
+    }
+  };
+
+  // Returns false if `name` is already recorded.
+  bool insert_name(Name name, KernelInodeId inode);
+  void restore_inode(SnapshotReader& reader);
+
+  std::deque<KernelInode> inodes_;  // Indexed by KernelInodeId.
+  std::vector<KernelInodeId> unused_ids_;
+  boost::unordered_flat_map<InodeId, KernelInodeId, Hash> inodes_by_id_;
+  // KernelInode::names points to the entries.
+  boost::unordered_flat_set<std::unique_ptr<NameEntry>, Hash, NameEqual> inodes_by_name_;
+  size_t non_directory_count_ = 0;
+};
+
+}  // namespace rollfs

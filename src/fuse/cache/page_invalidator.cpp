@@ -1,0 +1,191 @@
+#include "fuse/cache/page_invalidator.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "base/scope_exit.h"
+
+namespace rollfs {
+namespace {
+
+// How long a pass runs before it is suspected of waiting for a new READ.
+constexpr Duration kStallTimeout = 1ms;
+constexpr size_t kMaxBackgroundTaskCount = 8;
+// How long a pass runs before it is suspected of waiting for a truncation.
+constexpr Duration kTruncationTimeout = 50ms;
+
+// Both arguments are sorted.
+std::vector<FileRange> intersect_ranges(const std::vector<FileRange>& first_ranges,
+                                        const std::vector<FileRange>& second_ranges) {
+  std::vector<FileRange> ranges;
+  auto first = first_ranges.begin();
+  auto second = second_ranges.begin();
+  while (first != first_ranges.end() && second != second_ranges.end()) {
+    const FileRange range{std::max(first->begin, second->begin), std::min(first->end, second->end)};
+    if (range.begin < range.end) {
+      ranges.push_back(range);
+    }
+    ++(first->end < second->end ? first : second);
+  }
+  return ranges;
+}
+
+}  // namespace
+
+void PageInvalidator::begin_request(const Request& request) {
+  if (request.is_page_read()) {
+    const auto read = request.get_argument<fuse_read_in>();
+    pending_reads_[{request.header.nodeid, request.header.unique}] = {
+        read.offset, round_up(read.offset + read.size, ::getpagesize())};
+  } else if (request.is_truncation()) {
+    truncating_inodes_.insert(request.header.nodeid);
+  }
+}
+
+void PageInvalidator::end_request(const Request& request) {
+  if (request.is_page_read()) {
+    pending_reads_.erase({request.header.nodeid, request.header.unique});
+  } else if (request.is_truncation()) {
+    truncating_inodes_.erase(request.header.nodeid);
+  }
+}
+
+Task<> PageInvalidator::wait_for_invalidation(KernelInodeId inode) {
+  while (is_invalidating(inode)) {
+    co_await invalidation_finished_.wait();
+  }
+}
+
+Task<> PageInvalidator::invalidate_pages(KernelInodeId inode) {
+  if (!has_pages(inode)) {
+    co_return;
+  }
+  const auto is_finished = std::make_shared<bool>(false);
+  inode_tasks_.spawn_inline(invalidate_inode(inode, is_finished));
+  TimePoint deadline = loop_.get_time() + kTruncationTimeout;
+  while (!*is_finished) {
+    if (co_await invalidation_finished_.wait_until(deadline)) {
+      continue;
+    }
+    if (!*is_finished && may_wait_for_truncation(inode)) {
+      count_probe("fuse.page_pass_deferred_by_truncation");
+      co_return;
+    }
+    deadline = loop_.get_time() + kTruncationTimeout;
+  }
+}
+
+Task<> PageInvalidator::invalidate_inode(KernelInodeId inode, std::shared_ptr<bool> is_finished) {
+  co_await invalidate_ranges(inode, std::vector<FileRange>(1));
+  inodes_with_pages_.erase(inode);
+  *is_finished = true;
+}
+
+Task<> PageInvalidator::invalidate_ranges(KernelInodeId inode, std::vector<FileRange> ranges) {
+  ++invalidation_counts_[inode];
+  const ScopeExit finish_invalidation([&] {
+    if (--invalidation_counts_[inode] == 0) {
+      invalidation_counts_.erase(inode);
+    }
+    invalidation_finished_.notify_all();
+  });
+  co_await wait_until_resumed();
+  handle_start_(inode);
+  std::vector<FileRange> previous_ranges;
+  std::shared_ptr<WorkerThreads::Job> pass;
+  while (!pass || !co_await pass->wait_until(loop_.get_time() + kStallTimeout)) {
+    std::vector<FileRange> unlocked_ranges = list_unlocked_ranges(inode);
+    if (unlocked_ranges == previous_ranges) {
+      continue;
+    }
+    if (pass) {
+      count_probe("fuse.page_pass_superseded");
+    }
+    previous_ranges = std::move(unlocked_ranges);
+    pass = workers_.start_job(
+        [channel = channel_, inode, pass_ranges = intersect_ranges(ranges, previous_ranges)] {
+          for (const FileRange& range : pass_ranges) {
+            channel.invalidate_pages(inode, range);
+          }
+        });
+  }
+  co_await wait_until_resumed();
+  for (const FileRange& range : ranges) {
+    twins_.erase(inode, range);
+  }
+}
+
+// Only a file with an O_RDWR descriptor can have dirty pages.
+bool PageInvalidator::may_wait_for_truncation(KernelInodeId inode) {
+  return truncating_inodes_.contains(inode) && table_.get_inode(inode).read_write_count > 0;
+}
+
+Task<> PageInvalidator::join() {
+  co_await background_tasks_.join();
+  co_await inode_tasks_.join();
+}
+
+void PageInvalidator::start_invalidating_all() {
+  queued_inodes_ = inodes_with_pages_.list_inodes();
+  while (!queued_inodes_.empty() && background_tasks_.get_task_count() < kMaxBackgroundTaskCount) {
+    background_tasks_.spawn_inline(invalidate_queued_inodes());
+  }
+}
+
+std::vector<FileRange> PageInvalidator::list_unlocked_ranges(KernelInodeId inode) const {
+  std::vector<FileRange> locked_ranges;
+  const auto end = pending_reads_.lower_bound({inode + 1, 0});
+  for (auto read = pending_reads_.lower_bound({inode, 0}); read != end; ++read) {
+    locked_ranges.push_back(read->second);
+  }
+  std::ranges::sort(locked_ranges);
+  std::vector<FileRange> ranges;
+  uint64_t offset = 0;
+  for (const FileRange& locked : locked_ranges) {
+    if (offset < locked.begin) {
+      ranges.push_back({offset, locked.begin});
+    }
+    offset = std::max(offset, locked.end);
+  }
+  ranges.push_back({.begin = offset});
+  return ranges;
+}
+
+Task<> PageInvalidator::invalidate_queued_inodes() {
+  while (!queued_inodes_.empty()) {
+    const KernelInodeId inode = queued_inodes_.back();
+    queued_inodes_.pop_back();
+    co_await invalidate_pages(inode);
+  }
+}
+
+void PageInvalidator::set_suspended(bool is_suspended) {
+  is_suspended_ = is_suspended;
+  resumed_.notify_all();
+}
+
+Task<> PageInvalidator::wait_until_resumed() {
+  while (is_suspended_) {
+    co_await resumed_.wait();
+  }
+}
+
+void PageInvalidator::save_state(SnapshotWriter& writer) const {
+  std::vector<KernelInodeId> inodes = queued_inodes_;
+  for (const auto& [inode, count] : invalidation_counts_) {
+    inodes.push_back(inode);
+  }
+  writer.write(inodes);
+}
+
+void PageInvalidator::restore_state(SnapshotReader& reader) {
+  reader.read_into(queued_inodes_);
+  while (background_tasks_.get_task_count() <
+         std::min(queued_inodes_.size(), kMaxBackgroundTaskCount)) {
+    background_tasks_.spawn(invalidate_queued_inodes());
+  }
+}
+
+}  // namespace rollfs

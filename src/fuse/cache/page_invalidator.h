@@ -1,0 +1,95 @@
+// Removes file data from the page cache, which mappings, exec and sendfile use.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "fuse/cache/inode_table.h"
+#include "fuse/cache/shared_state.h"
+#include "fuse/mapping/page_twins.h"
+#include "fuse/protocol/request.h"
+#include "fuse/worker_threads.h"
+
+namespace rollfs {
+
+// The kernel locks a page until its READ is answered, and an invalidation waits for that lock. The
+// READ may in turn wait for the cluster lock whose release needs the invalidation. So a pass skips
+// the ranges of unanswered READs, whose pages are empty, and no READ of the inode is answered until
+// a pass has finished. A pass that blocks on a later READ is superseded by one that skips it too.
+// That ends, because each reader blocks on its READ.
+//
+// A pass also waits for the write-back of each dirty page, which the kernel withholds until a
+// truncation of the inode is answered. So neither a truncation nor the release of a lock that it
+// may need waits for such a pass, which then finishes in the background.
+class PageInvalidator {
+ public:
+  // `handle_start` is called when an invalidation of an inode starts.
+  PageInvalidator(EventLoop& loop, FuseChannel channel, WorkerThreads& workers,
+                  InodeBitmap& inodes_with_pages, InodeTable& table, PageTwins& twins,
+                  std::function<void(KernelInodeId)> handle_start)
+      : loop_(loop),
+        channel_(channel),
+        workers_(workers),
+        inodes_with_pages_(inodes_with_pages),
+        table_(table),
+        twins_(twins),
+        handle_start_(std::move(handle_start)),
+        inode_tasks_(loop),
+        background_tasks_(loop) {}
+
+  // Call these when a request arrives and when it is answered.
+  void begin_request(const Request& request);
+  void end_request(const Request& request);
+
+  // While this is true, the data of `inode` must not be sent in reply to a page READ.
+  [[nodiscard]] bool is_invalidating(KernelInodeId inode) const {
+    return invalidation_counts_.contains(inode);
+  }
+  Task<> wait_for_invalidation(KernelInodeId inode);
+
+  // Returns when the kernel has no page of `inode`; without suspending if it had none.
+  Task<> invalidate_pages(KernelInodeId inode);
+  // Drops the pages in the sorted `ranges`, and their twins. Waits for a truncation if necessary.
+  Task<> invalidate_ranges(KernelInodeId inode, std::vector<FileRange> ranges);
+  void start_invalidating_all();
+  // Returns when no invalidation runs in the background.
+  Task<> join();
+
+  [[nodiscard]] bool has_pages(KernelInodeId inode) const {
+    return inodes_with_pages_.contains(inode);
+  }
+
+  // No invalidation starts or finishes while the session reads no requests: an unread write-back
+  // needs the twin of its page.
+  void set_suspended(bool is_suspended);
+  void save_state(SnapshotWriter& writer) const;
+  // Repeats the unfinished invalidations once the event loop runs.
+  void restore_state(SnapshotReader& reader);
+
+ private:
+  [[nodiscard]] std::vector<FileRange> list_unlocked_ranges(KernelInodeId inode) const;
+  bool may_wait_for_truncation(KernelInodeId inode);
+  Task<> invalidate_inode(KernelInodeId inode, std::shared_ptr<bool> is_finished);
+  Task<> invalidate_queued_inodes();
+  Task<> wait_until_resumed();
+
+  EventLoop& loop_;
+  FuseChannel channel_;
+  WorkerThreads& workers_;
+  InodeBitmap& inodes_with_pages_;
+  InodeTable& table_;
+  PageTwins& twins_;
+  std::function<void(KernelInodeId)> handle_start_;
+  std::set<KernelInodeId> truncating_inodes_;  // The kernel sends one truncation at a time.
+  // The page-aligned range of each unanswered page READ, by inode and request identifier.
+  std::map<std::pair<KernelInodeId, uint64_t>, FileRange> pending_reads_;
+  std::map<KernelInodeId, size_t> invalidation_counts_;
+  WaitQueue invalidation_finished_;
+  std::vector<KernelInodeId> queued_inodes_;
+  bool is_suspended_ = false;
+  WaitQueue resumed_;
+  TaskScope inode_tasks_;
+  TaskScope background_tasks_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,351 @@
+#include "fuse/locks/file_lock_handler.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "fuse/protocol/file_handle.h"
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kTimeoutCheckInterval = 1s;
+constexpr size_t kMaxWaitCycleLength = 10;  // As in Linux.
+
+FileLockKind get_lock_kind(const fuse_lk_in& input) {
+  return (input.lk_flags & FUSE_LK_FLOCK) != 0 ? FileLockKind::kFlock : FileLockKind::kFcntl;
+}
+
+FileLock decode_lock(const fuse_lk_in& input) {
+  const FileLockMode mode = input.lk.type == F_WRLCK   ? FileLockMode::kExclusive
+                            : input.lk.type == F_RDLCK ? FileLockMode::kShared
+                                                       : FileLockMode::kUnlocked;
+  return {.range = {input.lk.start, input.lk.end},
+          .mode = mode,
+          .owner = get_lock_kind(input) == FileLockKind::kFlock ? input.fh : input.owner,
+          .process_id = input.lk.pid};
+}
+
+fuse_lk_out encode_conflict(const std::optional<FileLock>& lock) {
+  if (!lock) {
+    return {.lk = {.type = F_UNLCK}};
+  }
+  const uint32_t type = lock->mode == FileLockMode::kExclusive ? F_WRLCK : F_RDLCK;
+  return {.lk = {lock->range.first, lock->range.last, type, lock->process_id}};
+}
+
+}  // namespace
+
+FileLockHandler::FileLockHandler(EventLoop& loop, FuseChannel channel, InodeTable& table,
+                                 ProcessWatcher processes, std::optional<Duration> request_timeout)
+    : loop_(loop),
+      channel_(channel),
+      table_(table),
+      processes_(std::move(processes)),
+      request_timeout_(request_timeout),
+      tasks_(loop) {
+  tasks_.spawn(monitor_processes());
+}
+
+void FileLockHandler::attach_manager(FileLockManager& manager) {
+  manager_ = &manager;
+  release_exited_processes();
+  for (LockCall& call : calls_) {
+    call.execution.spawn(execute_call(call));
+  }
+}
+
+void FileLockHandler::detach_manager() {
+  for (LockCall& call : calls_) {
+    call.execution.cancel_all();
+    call.has_changed_locks = false;
+  }
+  for (const auto& [key, file_handle] : std::exchange(owners_, {})) {
+    if (manager_ == nullptr || !manager_->get_locks(get_target(key)).empty()) {
+      count_probe("fuse.file_lock_lost");
+      ++table_.get_inode(key.inode).loss_count;
+    }
+  }
+  manager_ = nullptr;
+}
+
+void FileLockHandler::stop() {
+  is_stopped_ = true;
+  while (!calls_.empty()) {
+    fail_call(calls_.front(), ENOTCONN);
+  }
+}
+
+void FileLockHandler::suspend() {
+  for (LockCall& call : calls_) {
+    call.execution.cancel_all();
+  }
+  // Without a manager, detach_manager() takes each owner for a lost lock.
+  std::erase_if(owners_, [&](const auto& entry) {
+    return manager_->get_locks(get_target(entry.first)).empty();
+  });
+  manager_ = nullptr;
+}
+
+void FileLockHandler::save_state(SnapshotWriter& writer) const {
+  writer.write_count(owners_.size());
+  for (const auto& [key, file_handle] : owners_) {
+    writer.write(key.inode, key.kind == FileLockKind::kFlock, key.owner, file_handle);
+  }
+  writer.write(watched_owners_);
+  writer.write_count(calls_.size());
+  for (const LockCall& call : calls_) {
+    writer.write(as_message(call.header), as_message(call.input), call.has_changed_locks);
+  }
+  processes_.save_state(writer);
+}
+
+Result<> FileLockHandler::restore_state(SnapshotReader& reader) {
+  for (size_t count = reader.read_count(); count > 0; --count) {
+    const OwnerKey key{reader.read<KernelInodeId>(),
+                       reader.read<bool>() ? FileLockKind::kFlock : FileLockKind::kFcntl,
+                       reader.read<uint64_t>()};
+    reader.require(key.inode < table_.get_id_limit(), "a locked inode is unknown");
+    reader.read_into(owners_[key]);
+  }
+  reader.read_into(watched_owners_);
+  for (size_t count = reader.read_count(); count > 0; --count) {
+    const auto header = ArgumentReader(reader.read<Bytes>()).read<fuse_in_header>();
+    const auto input = ArgumentReader(reader.read<Bytes>()).read<fuse_lk_in>();
+    reader.require(header.nodeid < table_.get_id_limit(), "the inode of a lock call is unknown");
+    tasks_.spawn_inline(supervise_call(header, input));
+    reader.read_into(calls_.back().has_changed_locks);
+  }
+  return processes_.restore_state(reader);
+}
+
+void FileLockHandler::start_request(const Request& request) {
+  if (is_stopped_) {
+    channel_.send_error(request.header.unique, ENOTCONN);
+    return;
+  }
+  // The caller may already have seen an exit that monitor_processes() has not.
+  release_exited_processes();
+  tasks_.spawn_inline(supervise_call(request.header, request.get_argument<fuse_lk_in>()));
+}
+
+void FileLockHandler::interrupt_request(uint64_t request_id) {
+  for (LockCall& call : calls_) {
+    if (call.header.unique == request_id && call.header.opcode == FUSE_SETLKW) {
+      // EINTR would promise that nothing has changed.
+      fail_call(call, call.has_changed_locks ? EIO : EINTR);
+      return;
+    }
+  }
+}
+
+void FileLockHandler::release_process_locks(KernelInodeId inode, uint64_t owner) {
+  if (const auto entry = owners_.find({inode, FileLockKind::kFcntl, owner});
+      entry != owners_.end()) {
+    release_owner(entry);
+  }
+}
+
+void FileLockHandler::release_description_locks(KernelInodeId inode, uint64_t file_handle) {
+  for (auto next = owners_.lower_bound({.inode = inode});
+       next != owners_.end() && next->first.inode == inode;) {
+    if (const auto entry = next++; entry->second == file_handle) {
+      release_owner(entry);
+    }
+  }
+}
+
+// Owns the call until it is answered, and enforces its timeout.
+Task<> FileLockHandler::supervise_call(fuse_in_header header, fuse_lk_in input) {
+  LockCall call{.header = header, .input = input, .execution = TaskScope(loop_)};
+  calls_.push_back(call);
+  TimePoint deadline = request_timeout_ && header.opcode != FUSE_SETLKW
+                           ? loop_.get_time() + *request_timeout_
+                           : TimePoint::max();
+  if (manager_ != nullptr) {
+    call.execution.spawn_inline(execute_call(call));
+  }
+  while (!call.is_answered) {
+    co_await call.answered.wait_until(deadline);
+    if (!call.is_answered && (manager_ == nullptr || !has_lease())) {
+      count_probe("fuse.request_expired");
+      fail_call(call, EIO);
+    }
+    deadline = loop_.get_time() + kTimeoutCheckInterval;
+  }
+}
+
+Task<> FileLockHandler::execute_call(LockCall& call) {
+  const Result<std::optional<FileLock>> result = co_await perform_operation(call);
+  while (!has_lease()) {
+    co_await backend_->wait_for_lease_renewal();
+  }
+  if (!result) {
+    channel_.send_error(call.header.unique, result.error().code);
+  } else if (call.header.opcode == FUSE_GETLK) {
+    const fuse_lk_out output = encode_conflict(*result);
+    channel_.send_reply(call.header.unique, as_message(output));
+  } else {
+    channel_.send_reply(call.header.unique, {});
+  }
+  finish_call(call);
+}
+
+// Returns the conflicting lock for FUSE_GETLK.
+Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCall& call) {
+  KernelInode& inode = table_.get_inode(call.header.nodeid);
+  if (decode_file_handle(call.input.fh).loss_count != inode.loss_count) {
+    co_return make_error(EIO);
+  }
+  if (!inode.has_reference) {
+    co_return make_error(ESTALE);
+  }
+  const FileLock lock = decode_lock(call.input);
+  const OwnerKey key{call.header.nodeid, get_lock_kind(call.input), lock.owner};
+  const bool is_unlock = lock.mode == FileLockMode::kUnlocked;
+  const bool is_test = call.header.opcode == FUSE_GETLK;
+  if (!lock.range.is_valid() || (is_test && is_unlock)) {
+    co_return make_error(EINVAL);
+  }
+  if (is_test) {
+    co_return co_await manager_->find_conflict(get_target(key), lock);
+  }
+  if (!is_unlock && key.kind == FileLockKind::kFcntl) {
+    inode.needs_flush = true;
+    co_await watch_owner(call, key);
+    if (co_await is_deadlocked(call)) {
+      co_return make_error(EDEADLK);
+    }
+  }
+  const FileLockWait wait =
+      call.header.opcode == FUSE_SETLKW ? FileLockWait::kBlocking : FileLockWait::kNonBlocking;
+  CO_TRY(co_await manager_->set_lock(get_target(key), lock, wait));
+  call.has_changed_locks = true;
+  if (!is_unlock) {
+    owners_[key] = call.input.fh;
+  }
+  co_return std::nullopt;
+}
+
+void FileLockHandler::fail_call(LockCall& call, int error_code) {
+  call.execution.cancel_all();
+  channel_.send_error(call.header.unique, error_code);
+  finish_call(call);
+}
+
+void FileLockHandler::finish_call(LockCall& call) {
+  call.unlink();
+  call.is_answered = true;
+  call.answered.notify_all();
+}
+
+// As in Linux, OFD locks are exempt, because another thread of their owner may release them.
+Task<bool> FileLockHandler::is_deadlocked(const LockCall& call) {
+  const std::vector<pid_t> thread_ids = find_wait_cycle(call);
+  for (const pid_t thread_id : thread_ids) {
+    if (!co_await is_setting_process_lock(loop_, thread_id)) {
+      co_return false;
+    }
+  }
+  co_return !thread_ids.empty() && find_wait_cycle(call) == thread_ids;
+}
+
+// Returns the threads of a cycle of fcntl waits on this node that contains `first`, or none.
+std::vector<pid_t> FileLockHandler::find_wait_cycle(const LockCall& first) const {
+  std::vector<pid_t> thread_ids;
+  for (const LockCall* call = &first; call != nullptr && thread_ids.size() < kMaxWaitCycleLength;) {
+    const std::optional<FileLock> blocker = find_local_blocker(*call);
+    if (!blocker) {
+      break;
+    }
+    thread_ids.push_back(static_cast<pid_t>(call->header.pid));
+    if (blocker->owner == first.input.owner) {
+      return thread_ids;
+    }
+    const auto next = std::ranges::find_if(calls_, [&](const LockCall& other) {
+      return other.input.owner == blocker->owner && find_local_blocker(other);
+    });
+    call = next == calls_.end() ? nullptr : &*next;
+  }
+  return {};
+}
+
+// Returns a lock of this node for which `call` waits, if it is a blocking fcntl request.
+std::optional<FileLock> FileLockHandler::find_local_blocker(const LockCall& call) const {
+  if (call.header.opcode != FUSE_SETLKW || call.input.lk.type == F_UNLCK ||
+      get_lock_kind(call.input) != FileLockKind::kFcntl) {
+    return std::nullopt;
+  }
+  return manager_->find_local_conflict(get_target({.inode = call.header.nodeid}),
+                                       decode_lock(call.input));
+}
+
+// Without FLUSH, the exit of a process is invisible while another one shares its description.
+Task<> FileLockHandler::watch_owner(const LockCall& call, OwnerKey key) {
+  const auto process_id = static_cast<pid_t>(call.input.lk.pid);
+  if (const auto watched = watched_owners_.find(key.owner); watched != watched_owners_.end()) {
+    if (watched->second == process_id) {
+      co_return;
+    }
+    // The kernel reuses the owner of a process as soon as that has closed its descriptors.
+    count_probe("fuse.lock_owner_reused");
+    release_watched_owner(key.owner);
+  }
+  if (decode_file_handle(call.input.fh).reports_closes != 0 || owners_.contains(key) ||
+      !co_await is_setting_process_lock(loop_, static_cast<pid_t>(call.header.pid))) {
+    co_return;
+  }
+  if (const Result<> result = processes_.watch_process(process_id)) {
+    watched_owners_[key.owner] = process_id;
+  } else {
+    log_warning("file locks may outlive their process: {}", result.error().to_string());
+  }
+}
+
+Task<> FileLockHandler::monitor_processes() {
+  while (true) {
+    release_exited_processes();
+    co_await processes_.wait_for_exit();
+  }
+}
+
+void FileLockHandler::release_exited_processes() {
+  if (manager_ == nullptr) {
+    return;
+  }
+  while (const std::optional<pid_t> process_id = processes_.take_exited_process()) {
+    for (auto next = watched_owners_.begin(); next != watched_owners_.end();) {
+      if (const auto [owner, owner_process_id] = *next++; owner_process_id == *process_id) {
+        release_watched_owner(owner);
+      }
+    }
+  }
+}
+
+void FileLockHandler::release_watched_owner(uint64_t owner) {
+  for (auto next = owners_.begin(); next != owners_.end();) {
+    if (const auto entry = next++;
+        entry->first.kind == FileLockKind::kFcntl && entry->first.owner == owner) {
+      release_owner(entry);
+    }
+  }
+  watched_owners_.erase(owner);
+}
+
+void FileLockHandler::release_owner(OwnerTable::iterator entry) {
+  manager_->release_owner(get_target(entry->first), entry->first.owner);
+  owners_.erase(entry);
+}
+
+FileLockTarget FileLockHandler::get_target(OwnerKey key) const {
+  return {table_.get_inode(key.inode).id.number, key.kind};
+}
+
+bool FileLockHandler::has_lease() const {
+  const TimePoint expiry = backend_->get_lease_expiry();
+  return loop_.get_time() < expiry;
+}
+
+}  // namespace rollfs

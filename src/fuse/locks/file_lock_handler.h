@@ -1,0 +1,104 @@
+// Serves the kernel's flock and fcntl lock requests.
+#pragma once
+
+#include <map>
+
+#include "file_locks/file_lock_manager.h"
+#include "fuse/cache/inode_table.h"
+#include "fuse/process/process_watcher.h"
+#include "fuse/protocol/request.h"
+#include "node/mount_backend.h"
+#include "runtime/task_scope.h"
+
+namespace rollfs {
+
+// Lock requests can wait without limit and can be interrupted, so they bypass the request queue of
+// the session, and this class replies to them itself.
+class FileLockHandler {
+ public:
+  // `request_timeout` is that of SessionOptions. It does not apply to blocking requests.
+  FileLockHandler(EventLoop& loop, FuseChannel channel, InodeTable& table, ProcessWatcher processes,
+                  std::optional<Duration> request_timeout);
+
+  // Call it before the first request.
+  void set_backend(MountBackend& backend) { backend_ = &backend; }
+  // Starts the pending requests.
+  void attach_manager(FileLockManager& manager);
+  // The pending requests wait for the next manager. The descriptors of each file on which this node
+  // holds a lock fail from now on.
+  void detach_manager();
+  // Fails pending and later requests with ENOTCONN.
+  void stop();
+
+  // Withdraws the pending requests from the manager, and makes no call to it until the next
+  // attach_manager(). The locks stay held, so no owner may be released meanwhile.
+  void suspend();
+  // The handler is suspended before save_state() and after restore_state().
+  void save_state(SnapshotWriter& writer) const;
+  Result<> restore_state(SnapshotReader& reader);
+
+  // Handles FUSE_GETLK, FUSE_SETLK and FUSE_SETLKW.
+  void start_request(const Request& request);
+  // Does nothing unless `request_id` is that of a pending FUSE_SETLKW.
+  void interrupt_request(uint64_t request_id);
+  // The process `owner` has closed a descriptor of `inode`.
+  void release_process_locks(KernelInodeId inode, uint64_t owner);
+  // The last descriptor of the open file description `file_handle` was closed.
+  void release_description_locks(KernelInodeId inode, uint64_t file_handle);
+
+ private:
+  struct OwnerKey {
+    KernelInodeId inode = 0;
+    FileLockKind kind = FileLockKind::kFcntl;
+    uint64_t owner = 0;
+
+    auto operator<=>(const OwnerKey&) const = default;
+  };
+  // The file handle through which each owner last set a lock. Its release proves that the owner has
+  // since closed a descriptor of the file, which ends all of its locks.
+  using OwnerTable = std::map<OwnerKey, uint64_t>;
+
+  struct LockCall : ListHook {
+    fuse_in_header header{};
+    fuse_lk_in input{};
+    TaskScope execution;  // Empty while no manager is attached.
+    bool has_changed_locks = false;
+    bool is_answered = false;
+    WaitQueue answered;
+  };
+
+  Task<> supervise_call(fuse_in_header header, fuse_lk_in input);
+  Task<> execute_call(LockCall& call);
+  Task<Result<std::optional<FileLock>>> perform_operation(LockCall& call);
+  void fail_call(LockCall& call, int error_code);
+  static void finish_call(LockCall& call);
+
+  Task<bool> is_deadlocked(const LockCall& call);
+  [[nodiscard]] std::vector<pid_t> find_wait_cycle(const LockCall& first) const;
+  [[nodiscard]] std::optional<FileLock> find_local_blocker(const LockCall& call) const;
+
+  Task<> watch_owner(const LockCall& call, OwnerKey key);
+  Task<> monitor_processes();
+  void release_exited_processes();
+  void release_watched_owner(uint64_t owner);
+  void release_owner(OwnerTable::iterator entry);
+
+  [[nodiscard]] FileLockTarget get_target(OwnerKey key) const;
+  [[nodiscard]] bool has_lease() const;
+
+  EventLoop& loop_;
+  FuseChannel channel_;
+  InodeTable& table_;
+  ProcessWatcher processes_;
+  std::optional<Duration> request_timeout_;
+  MountBackend* backend_ = nullptr;
+  FileLockManager* manager_ = nullptr;
+  bool is_stopped_ = false;
+
+  OwnerTable owners_;
+  std::map<uint64_t, pid_t> watched_owners_;  // The owners that are watched processes.
+  IntrusiveList<LockCall> calls_;             // Those that are not answered.
+  TaskScope tasks_;
+};
+
+}  // namespace rollfs

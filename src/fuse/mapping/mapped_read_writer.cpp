@@ -1,0 +1,115 @@
+#include "fuse/mapping/mapped_read_writer.h"
+
+#include "base/probe.h"
+#include "base/scope_exit.h"
+
+namespace rollfs {
+namespace {
+
+constexpr size_t kMaxSafeThreadCount = 65536;
+
+}  // namespace
+
+void MappedReadWriter::record_write_back(KernelInodeId inode) {
+  if (const KernelInode& state = table_.get_inode(inode); state.read_write_count > 0) {
+    mapped_files_[state.id.number] = inode;
+    safe_threads_.clear();
+  }
+}
+
+void MappedReadWriter::record_release(KernelInodeId inode) {
+  if (const KernelInode& state = table_.get_inode(inode); state.read_write_count == 0) {
+    mapped_files_.erase(state.id.number);
+  }
+}
+
+void MappedReadWriter::record_reply(const Request& request) {
+  if (may_lose_data(request)) {
+    if (safe_threads_.size() == kMaxSafeThreadCount) {
+      safe_threads_.clear();
+    }
+    safe_threads_.insert(request.header.pid);
+  }
+}
+
+void MappedReadWriter::export_files(InodeBitmap& inodes_with_pages) const {
+  for (const auto& [number, inode] : mapped_files_) {
+    inodes_with_pages.insert(inode);
+  }
+}
+
+void MappedReadWriter::import_files(const InodeBitmap& inodes_with_pages) {
+  for (const KernelInodeId inode : inodes_with_pages.list_inodes()) {
+    if (inode < table_.get_id_limit()) {
+      record_write_back(inode);
+    }
+  }
+}
+
+bool MappedReadWriter::may_lose_data(const Request& request) const {
+  return !mapped_files_.empty() && request.header.opcode == FUSE_READ && !request.is_page_read() &&
+         !safe_threads_.contains(request.header.pid);
+}
+
+Task<Result<>> MappedReadWriter::write_data(Filesystem& filesystem, const PendingRequest& request,
+                                            const BufferList& data) {
+  std::vector<ReadDestination> destinations =
+      co_await find_destinations(request, get_total_size(data));
+  // The thread of an abandoned request has left its read().
+  while (request.state == RequestState::kRunning) {
+    const auto destination = std::ranges::find_if(destinations, [&](const ReadDestination& part) {
+      return mapped_files_.contains(part.inode_number);
+    });
+    if (destination == destinations.end()) {
+      break;
+    }
+    count_probe("fuse.mapped_read_written");
+    const Buffer part =
+        concatenate_buffers(data).slice(destination->data_offset, destination->size);
+    CO_TRY(co_await write_to_file(filesystem, mapped_files_.at(destination->inode_number),
+                                  destination->file_offset, part.get_span()));
+    destinations.erase(destination);
+  }
+  co_return {};
+}
+
+Task<std::vector<ReadDestination>> MappedReadWriter::find_destinations(const Request& request,
+                                                                       size_t size) {
+  const BlockedRead read{.thread_id = static_cast<pid_t>(request.header.pid),
+                         .device_number = device_number_,
+                         .inode_number = table_.get_inode(request.header.nodeid).id.number,
+                         .offset = request.get_argument<fuse_read_in>().offset,
+                         .size = size};
+  const auto destinations = std::make_shared<std::vector<ReadDestination>>();
+  std::function<void()> find = [read, destinations] {
+    *destinations = find_read_destinations(read);
+  };
+  const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job(std::move(find));
+  co_await job->wait();
+  co_return std::move(*destinations);
+}
+
+Task<Result<>> MappedReadWriter::write_to_file(Filesystem& filesystem, KernelInodeId inode,
+                                               uint64_t offset, ByteSpan data) {
+  KernelInode& state = table_.get_inode(inode);
+  if (!state.has_reference) {
+    co_return make_error(EFAULT);  // The mapped file did not survive a rejoin.
+  }
+  const InodeId id = state.id;
+  ++state.lookup_count;
+  const ScopeExit release_inode([&] { forget_inode_(inode); });
+  // Earlier stores to the buffer must not be merged after `data`.
+  co_await pages_.invalidate_pages(inode);
+  co_await page_writer_.wait_for_inode(inode);
+  // A merge, like that of a store, never extends the file.
+  const BufferList buffers = CO_TRY(co_await filesystem.read(id, offset, data.size()));
+  const Buffer original = concatenate_buffers(buffers);
+  if (!original.empty()) {
+    CO_TRY(co_await filesystem.write(id, offset, data.first(original.size()),
+                                     {.original_data = original.get_span()}));
+    co_await pages_.invalidate_pages(inode);
+  }
+  co_return {};
+}
+
+}  // namespace rollfs

@@ -1,0 +1,63 @@
+// Saves the data of a read() whose buffer is a shared mapping of a file on this mount.
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
+
+#include "fuse/mapping/page_writer.h"
+#include "fuse/mapping/read_destination.h"
+#include "fuse/protocol/request_queue.h"
+
+namespace rollfs {
+
+// The kernel pins the pages of the buffer before it sends the READ, and an invalidation drops them
+// even so. The reply would then fill pages that no longer belong to the file. Pinning dirties a
+// page, so a write-back precedes such a loss. After a write-back, the next READ of each thread
+// therefore locates its buffer, and writes the parts that lie in a mapping to the mapped file.
+class MappedReadWriter {
+ public:
+  // `forget_inode` lowers a lookup count by one.
+  MappedReadWriter(dev_t device_number, WorkerThreads& workers, InodeTable& table,
+                   PageInvalidator& pages, PageWriter& page_writer,
+                   std::function<void(KernelInodeId)> forget_inode)
+      : device_number_(device_number),
+        workers_(workers),
+        table_(table),
+        pages_(pages),
+        page_writer_(page_writer),
+        forget_inode_(std::move(forget_inode)) {}
+
+  void record_write_back(KernelInodeId inode);
+  // Call after a descriptor of `inode` has been released.
+  void record_release(KernelInodeId inode);
+  // Call when `request` is answered.
+  void record_reply(const Request& request);
+
+  // Handover format 1 has no field for the files that had a write-back, so they are passed in
+  // `inodes_with_pages`. That includes those whose pages were dropped under a waiting READ.
+  void export_files(InodeBitmap& inodes_with_pages) const;
+  void import_files(const InodeBitmap& inodes_with_pages);
+
+  // True if write_data() must precede the reply to `request`.
+  [[nodiscard]] bool may_lose_data(const Request& request) const;
+  Task<Result<>> write_data(Filesystem& filesystem, const PendingRequest& request,
+                            const BufferList& data);
+
+ private:
+  Task<std::vector<ReadDestination>> find_destinations(const Request& request, size_t size);
+  Task<Result<>> write_to_file(Filesystem& filesystem, KernelInodeId inode, uint64_t offset,
+                               ByteSpan data);
+
+  dev_t device_number_;
+  WorkerThreads& workers_;
+  InodeTable& table_;
+  PageInvalidator& pages_;
+  PageWriter& page_writer_;
+  std::function<void(KernelInodeId)> forget_inode_;
+  // The files that had a write-back and may still be mapped, by inode number.
+  std::map<RecordNumber, KernelInodeId> mapped_files_;
+  // The threads that got the reply to a READ after the last write-back.
+  boost::unordered_flat_set<uint32_t> safe_threads_;
+};
+
+}  // namespace rollfs

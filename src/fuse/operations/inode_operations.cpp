@@ -1,0 +1,162 @@
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "fuse/operations/operations.h"
+
+namespace rollfs {
+namespace {
+
+// copy_file_range() returns a short count beyond this size, so that its caller can take signals.
+constexpr uint64_t kMaxCopySize = 64 * kMiB;
+
+AttributeChanges decode_attribute_changes(const fuse_setattr_in& input, WallTime now) {
+  const auto has_flag = [&](uint32_t flag) { return (input.valid & flag) != 0; };
+  const Timestamp current_time{now.time_since_epoch() / 1s,
+                               static_cast<uint32_t>((now.time_since_epoch() % 1s).count())};
+  AttributeChanges changes{.clears_privileges = has_flag(FATTR_KILL_SUIDGID)};
+  if (has_flag(FATTR_MODE)) {
+    changes.permissions = input.mode & ALLPERMS;
+  }
+  if (has_flag(FATTR_UID)) {
+    changes.user_id = input.uid;
+  }
+  if (has_flag(FATTR_GID)) {
+    changes.group_id = input.gid;
+  }
+  if (has_flag(FATTR_SIZE)) {
+    changes.size = input.size;
+  }
+  if (has_flag(FATTR_ATIME)) {
+    changes.access_time = has_flag(FATTR_ATIME_NOW)
+                              ? current_time
+                              : Timestamp{static_cast<int64_t>(input.atime), input.atimensec};
+  }
+  if (has_flag(FATTR_MTIME)) {
+    changes.modification_time = has_flag(FATTR_MTIME_NOW)
+                                    ? current_time
+                                    : Timestamp{static_cast<int64_t>(input.mtime), input.mtimensec};
+  }
+  return changes;
+}
+
+// Returns the number of bytes copied, which is below `size` only at the end of `source`.
+Task<Result<size_t>> copy_chunk(Filesystem& filesystem, InodeId source, uint64_t source_offset,
+                                InodeId target, uint64_t target_offset, size_t size) {
+  const BufferList buffers = CO_TRY(co_await filesystem.read(source, source_offset, size));
+  const Buffer data = concatenate_buffers(buffers);
+  if (!data.empty()) {
+    // The request does not say whether the caller has CAP_FSETID.
+    CO_TRY(co_await filesystem.write(target, target_offset, data.get_span(),
+                                     {.clears_privileges = true}));
+  }
+  co_return data.size();
+}
+
+}  // namespace
+
+Task<Result<Reply>> Operations::get_attributes(Request& request) {
+  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
+  const Attributes attributes = CO_TRY(co_await filesystem_.get_attributes(id));
+  co_return Reply{.body = fuse_attr_out{.attr = encode_attributes(attributes)},
+                  .max_attribute_duration = get_attribute_duration(attributes)};
+}
+
+// Also serves O_TRUNC, which the kernel sends after the OPEN and all of its own checks.
+Task<Result<Reply>> Operations::set_attributes(Request& request) {
+  const auto input = request.get_argument<fuse_setattr_in>();
+  const KernelInodeId inode = request.header.nodeid;
+  const InodeId id = CO_TRY((input.valid & FATTR_FH) != 0 ? resolve_open_file(inode, input.fh)
+                                                          : resolve_inode(inode));
+  const AttributeChanges changes = decode_attribute_changes(input, loop_.get_wall_time());
+  const Attributes attributes = CO_TRY(co_await filesystem_.set_attributes(id, changes));
+  // The kernel drops pages only if the size differs from its cached size, which may be stale.
+  if (changes.size) {
+    co_await pages_.invalidate_pages(inode);
+  }
+  co_return Reply{.body = fuse_attr_out{.attr = encode_attributes(attributes)}};
+}
+
+Task<Result<Reply>> Operations::read_symlink(Request& request) {
+  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
+  BufferList target = CO_TRY(co_await filesystem_.read(id, 0, kMaxSymlinkLength));
+  co_return Reply{.data = std::move(target)};
+}
+
+Task<Result<Reply>> Operations::open(Request& request) {
+  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
+  filesystem_.record_open(id);
+  co_return Reply{.body = make_open_reply(request.header.nodeid)};
+}
+
+Task<Result<Reply>> Operations::read(Request& request) {
+  const auto input = request.get_argument<fuse_read_in>();
+  const InodeId id = CO_TRY(resolve_open_file(request.header.nodeid, input.fh));
+  BufferList data = CO_TRY(co_await filesystem_.read(id, input.offset, input.size));
+  co_return Reply{.data = std::move(data)};
+}
+
+Task<Result<Reply>> Operations::write(Request& request) {
+  ArgumentReader arguments(request.arguments);
+  const auto input = arguments.read<fuse_write_in>();
+  const KernelInodeId inode = request.header.nodeid;
+  const InodeId id = CO_TRY(resolve_open_file(inode, input.fh));
+  // The kernel derives the offset of an append from its cached size, which may be stale.
+  const WriteOptions options{
+      .is_append = (input.flags & O_APPEND) != 0,
+      .clears_privileges = (input.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0,
+      .shared_data = request.share_arguments(arguments.get_remaining())};
+  CO_TRY(co_await filesystem_.write(id, input.offset, arguments.get_remaining(), options));
+  // A direct write bypasses the page cache, and not every kernel invalidates it.
+  if (pages_.has_pages(inode)) {
+    co_await pages_.invalidate_pages(inode);
+  }
+  if ((input.flags & O_DSYNC) != 0) {  // O_SYNC includes this bit.
+    CO_TRY(co_await filesystem_.synchronize(id));
+  }
+  co_return Reply{.body = fuse_write_out{.size = input.size}};
+}
+
+Task<Result<Reply>> Operations::copy_range(Request& request) {
+  const auto input = request.get_argument<fuse_copy_file_range_in>();
+  const InodeId source = CO_TRY(resolve_open_file(request.header.nodeid, input.fh_in));
+  const InodeId target = CO_TRY(resolve_open_file(input.nodeid_out, input.fh_out));
+  const uint64_t total_size = std::min(input.len, kMaxCopySize);
+  uint64_t copied_size = 0;
+  while (copied_size < total_size) {
+    const size_t size = std::min(total_size - copied_size, Filesystem::kMaxTransferSize);
+    const Result<size_t> chunk_size = co_await copy_chunk(
+        filesystem_, source, input.off_in + copied_size, target, input.off_out + copied_size, size);
+    if (!chunk_size && copied_size == 0) {
+      co_return Failure(chunk_size.error());
+    }
+    copied_size += chunk_size.value_or(0);
+    if (chunk_size.value_or(0) < size) {
+      break;
+    }
+    co_await sleep_for(loop_, 0s);  // Lets the reactor poll its sockets.
+  }
+  co_await pages_.invalidate_pages(input.nodeid_out);
+  co_return Reply{.body = fuse_write_out{.size = static_cast<uint32_t>(copied_size)}};
+}
+
+Task<Result<Reply>> Operations::synchronize(Request& request) {
+  const auto input = request.get_argument<fuse_fsync_in>();
+  const InodeId id = CO_TRY(resolve_open_file(request.header.nodeid, input.fh));
+  CO_TRY(co_await filesystem_.synchronize(id));
+  co_return Reply{};
+}
+
+Task<Result<Reply>> Operations::get_space_usage(Request& /*request*/) {
+  const SpaceUsage usage = CO_TRY(co_await filesystem_.get_space_usage());
+  const auto block_size = static_cast<uint32_t>(usage.block_size);
+  co_return Reply{.body = fuse_statfs_out{.st = {.blocks = usage.total_blocks,
+                                                 .bfree = usage.free_blocks,
+                                                 .bavail = usage.free_blocks,
+                                                 .files = usage.total_inodes,
+                                                 .ffree = usage.free_inodes,
+                                                 .bsize = block_size,
+                                                 .namelen = kMaxNameLength,
+                                                 .frsize = block_size}}};
+}
+
+}  // namespace rollfs

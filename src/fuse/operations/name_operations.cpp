@@ -1,0 +1,248 @@
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cstdio>
+
+#include "base/probe.h"
+#include "base/scope_exit.h"
+#include "fuse/operations/operations.h"
+
+namespace rollfs {
+namespace {
+
+NewFile make_new_file(const Request& request, uint32_t mode, uint32_t umask) {
+  return {
+      .mode = mode, .user_id = request.header.uid, .group_id = request.header.gid, .umask = umask};
+}
+
+// True if `user_id` owns the regular file and its mode permits an open() with `flags`. That is the
+// only case that does not depend on the caller's supplementary groups and capabilities.
+bool may_open_as_owner(const Attributes& file, uint32_t user_id, uint32_t flags) {
+  const uint32_t access_mode = flags & O_ACCMODE;
+  const bool is_writing = access_mode != O_RDONLY || (flags & O_TRUNC) != 0;
+  const uint32_t required = (access_mode != O_WRONLY ? S_IRUSR : 0) | (is_writing ? S_IWUSR : 0);
+  return S_ISREG(file.mode) && file.user_id == user_id && (file.mode & required) == required;
+}
+
+Result<RenameMode> decode_rename_flags(uint32_t flags) {
+  switch (flags) {
+    case 0:
+      return RenameMode::kReplace;
+    case RENAME_NOREPLACE:
+      return RenameMode::kNoReplace;
+    case RENAME_EXCHANGE:
+      return RenameMode::kExchange;
+    default:
+      return make_error(EINVAL);
+  }
+}
+
+// Encodes the longest prefix of `entries` that fits in `max_size` bytes.
+Buffer encode_directory_entries(const std::vector<DirectoryEntry>& entries, size_t max_size) {
+  Buffer buffer = Buffer::copy_from({}, max_size);
+  size_t size = 0;
+  for (const DirectoryEntry& entry : entries) {
+    const size_t entry_size = FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + entry.name.size());
+    if (entry_size > max_size - size) {
+      break;
+    }
+    const fuse_dirent header{.ino = entry.inode_number,
+                             .off = entry.next_cookie,
+                             .namelen = static_cast<uint32_t>(entry.name.size()),
+                             .type = IFTODT(entry.file_type)};
+    const MutableByteSpan output = buffer.get_mutable_span().subspan(size, entry_size);
+    std::memcpy(output.data(), &header, FUSE_NAME_OFFSET);
+    std::ranges::copy(as_bytes(entry.name), output.subspan(FUSE_NAME_OFFSET).begin());
+    size += entry_size;
+  }
+  return buffer.slice(0, size);
+}
+
+}  // namespace
+
+Task<Result<Reply>> Operations::lookup(Request& request) {
+  const std::string_view name = ArgumentReader(request.arguments).read_string();
+  const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
+  const TimePoint start_time = loop_.get_time();
+  Result<Entry> entry = co_await filesystem_.lookup(parent, name);
+  const Duration name_duration = cache_policy_.choose_lookup_duration(
+      request.header.nodeid, start_time, filesystem_.get_entries_stable_time(parent));
+  if (!entry) {
+    table_.remove_name({request.header.nodeid, name});  // The kernel drops it on any error.
+    if (entry.error().code == ENOENT && name_duration > 0s) {
+      co_return Reply{.body = fuse_entry_out{.nodeid = 0}, .max_name_duration = name_duration};
+    }
+    co_return Failure(std::move(entry.error()));
+  }
+  Reply reply = CO_TRY(add_entry(request, name, *entry));
+  if (!S_ISDIR(entry->attributes.mode)) {
+    reply.max_name_duration = name_duration;
+  }
+  if (caches_lookup_attributes_) {
+    reply.max_attribute_duration = get_attribute_duration(entry->attributes);
+  }
+  co_return reply;
+}
+
+Task<Result<Reply>> Operations::create_and_open(Request& request) {
+  ArgumentReader arguments(request.arguments);
+  const auto input = arguments.read<fuse_create_in>();
+  const std::string_view name = arguments.read_string();
+  const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
+  NewFile file = make_new_file(request, input.mode, input.umask);
+  file.is_exclusive = (input.flags & O_EXCL) != 0;
+  const Entry entry = CO_TRY(co_await filesystem_.create(parent, name, std::move(file)));
+
+  // Another node created the name after the kernel's LOOKUP. The kernel checks no permission after
+  // a CREATE, but on ESTALE it repeats the path walk once, and then checks.
+  if (!entry.was_created && !may_open_as_owner(entry.attributes, request.header.uid, input.flags)) {
+    count_probe("fuse.create_retried_by_kernel");
+    filesystem_.drop_references(entry.attributes.id, 1);
+    co_return make_error(ESTALE);
+  }
+  const Reply reply = CO_TRY(add_entry(request, name, entry));
+  CreateReply body{std::get<fuse_entry_out>(reply.body), make_open_reply(request.entry_inode)};
+  if (!entry.was_created && (input.flags & O_TRUNC) != 0) {
+    const AttributeChanges changes{
+        .size = 0, .clears_privileges = (input.open_flags & FUSE_OPEN_KILL_SUIDGID) != 0};
+    const Attributes attributes =
+        CO_TRY(co_await filesystem_.set_attributes(entry.attributes.id, changes));
+    body.entry.attr = encode_attributes(attributes);
+    co_await pages_.invalidate_pages(request.entry_inode);
+  }
+  // The kernel applies these attributes even after an invalidation, so they must not outlast the
+  // name, whose revocation proves that it has processed the reply.
+  const Duration duration = entry.was_created ? cache_policy_.choose_new_file_duration(
+                                                    request.header.nodeid, loop_.get_time())
+                                              : 0s;
+  co_return Reply{
+      .body = body,
+      .max_name_duration = duration,
+      .max_attribute_duration = std::min(duration, get_attribute_duration(entry.attributes))};
+}
+
+Task<Result<Reply>> Operations::create_temporary_file(Request& request) {
+  const auto input = request.get_argument<fuse_create_in>();
+  const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
+  const Entry entry = CO_TRY(co_await filesystem_.create_temporary_file(
+      parent, make_new_file(request, input.mode, input.umask)));
+  const Reply reply = CO_TRY(add_entry(request, {}, entry));
+  co_return Reply{.body = CreateReply{std::get<fuse_entry_out>(reply.body),
+                                      make_open_reply(request.entry_inode)}};
+}
+
+Task<Result<Reply>> Operations::create_special_file(Request& request) {
+  ArgumentReader arguments(request.arguments);
+  const auto input = arguments.read<fuse_mknod_in>();
+  NewFile file = make_new_file(request, input.mode, input.umask);
+  file.device_number = input.rdev;
+  return create_entry(request, arguments.read_string(), std::move(file));
+}
+
+Task<Result<Reply>> Operations::create_directory(Request& request) {
+  ArgumentReader arguments(request.arguments);
+  const auto input = arguments.read<fuse_mkdir_in>();
+  return create_entry(request, arguments.read_string(),
+                      make_new_file(request, S_IFDIR | input.mode, input.umask));
+}
+
+Task<Result<Reply>> Operations::create_symlink(Request& request) {
+  ArgumentReader arguments(request.arguments);
+  const std::string_view name = arguments.read_string();
+  NewFile file = make_new_file(request, S_IFLNK | ACCESSPERMS, /*umask=*/0);
+  file.symlink_target = arguments.read_string();
+  return create_entry(request, name, std::move(file));
+}
+
+Task<Result<Reply>> Operations::link(Request& request) {
+  ArgumentReader arguments(request.arguments);
+  const InodeId id = CO_TRY(resolve_inode(arguments.read<fuse_link_in>().oldnodeid));
+  const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
+  const std::string_view name = arguments.read_string();
+  const Entry entry = CO_TRY(co_await filesystem_.link(id, parent, name));
+  co_return add_entry(request, name, entry);
+}
+
+Task<Result<Reply>> Operations::remove_name(Request& request) {
+  const std::string_view name = ArgumentReader(request.arguments).read_string();
+  const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
+  if (request.header.opcode == FUSE_RMDIR) {
+    CO_TRY(co_await filesystem_.remove_directory(parent, name));
+  } else {
+    CO_TRY(co_await filesystem_.unlink(parent, name));
+  }
+  const KernelInode& removed = table_.get_inode(table_.remove_name({request.header.nodeid, name}));
+  if (removed.open_count > 0) {
+    cache_policy_.record_scratch_file(request.header.nodeid);
+  }
+  co_return Reply{};
+}
+
+Task<Result<Reply>> Operations::rename(Request& request) {
+  ArgumentReader arguments(request.arguments);
+  const fuse_rename2_in input =
+      request.header.opcode == FUSE_RENAME2
+          ? arguments.read<fuse_rename2_in>()
+          : fuse_rename2_in{.newdir = arguments.read<fuse_rename_in>().newdir};
+  const NameView source{request.header.nodeid, arguments.read_string()};
+  const NameView target{input.newdir, arguments.read_string()};
+  const RenameMode mode = CO_TRY(decode_rename_flags(input.flags));
+  const InodeId source_parent = CO_TRY(resolve_inode(source.parent));
+  const InodeId target_parent = CO_TRY(resolve_inode(target.parent));
+  // A dentry must not take its timeout out of the directory whose lock backs it.
+  cache_policy_.suspend_lookups();
+  const ScopeExit resume_lookups([this] { cache_policy_.resume_lookups(); });
+  if (source.parent != target.parent) {
+    co_await cache_policy_.revoke_lookups(source.parent, loop_.get_time());
+    if (mode == RenameMode::kExchange) {
+      co_await cache_policy_.revoke_lookups(target.parent, loop_.get_time());
+    }
+  }
+  CO_TRY(co_await filesystem_.rename(source_parent, source.text, target_parent, target.text, mode));
+
+  // The kernel moves its dentries, with their timeouts.
+  const KernelInodeId source_inode = table_.remove_name(source);
+  const KernelInodeId target_inode = table_.remove_name(target);
+  if (source_inode != 0) {
+    table_.set_name(target, source_inode);
+  }
+  if (target_inode != 0 && mode == RenameMode::kExchange) {
+    table_.set_name(source, target_inode);
+  }
+  co_return Reply{};
+}
+
+Task<Result<Reply>> Operations::read_directory(Request& request) {
+  constexpr size_t kMinEntrySize = FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + 1);
+  const auto input = request.get_argument<fuse_read_in>();
+  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
+  const std::vector<DirectoryEntry> entries =
+      CO_TRY(co_await filesystem_.read_directory(id, input.offset, input.size / kMinEntrySize));
+  co_return Reply{.data = {encode_directory_entries(entries, input.size)}};
+}
+
+Task<Result<Reply>> Operations::create_entry(Request& request, std::string_view name,
+                                             NewFile file) {
+  const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
+  const Entry entry = CO_TRY(co_await filesystem_.create(parent, name, std::move(file)));
+  co_return add_entry(request, name, entry);
+}
+
+Result<Reply> Operations::add_entry(Request& request, std::string_view name, const Entry& entry) {
+  const Attributes& attributes = entry.attributes;
+  const Result<KernelInodeId> inode = table_.add_lookup(attributes.id, S_ISDIR(attributes.mode));
+  if (!inode || std::exchange(table_.get_inode(*inode).has_reference, true)) {
+    filesystem_.drop_references(attributes.id, 1);
+  }
+  request.entry_inode = TRY(inode);
+  if (!name.empty()) {
+    table_.set_name({request.header.nodeid, name}, *inode);
+  }
+  return Reply{.body = fuse_entry_out{.nodeid = *inode,
+                                      .generation = attributes.id.generation,
+                                      .attr = encode_attributes(attributes)},
+               .max_name_duration = entry.is_name_cacheable ? Duration::max() : 0s};
+}
+
+}  // namespace rollfs

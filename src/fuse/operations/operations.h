@@ -1,0 +1,90 @@
+// Translates FUSE requests into calls of the filesystem.
+#pragma once
+
+#include "fs/filesystem.h"
+#include "fuse/cache/entry_cache_policy.h"
+#include "fuse/cache/inode_table.h"
+#include "fuse/cache/page_invalidator.h"
+#include "fuse/protocol/request.h"
+
+namespace rollfs {
+
+// Knows nothing about the lease. The kernel keeps the inodes that a request names until the reply.
+class Operations {
+ public:
+  struct Handler {
+    Task<Result<Reply>> (Operations::*execute)(Request& request) = nullptr;
+    // The request may be executed again if its outcome is unknown.
+    bool is_repeatable = false;
+  };
+
+  Operations(EventLoop& loop, Filesystem& filesystem, InodeTable& table, PageInvalidator& pages,
+             EntryCachePolicy& cache_policy, bool is_close_strict)
+      : loop_(loop),
+        filesystem_(filesystem),
+        table_(table),
+        pages_(pages),
+        cache_policy_(cache_policy),
+        is_close_strict_(is_close_strict) {}
+
+  // `execute` is null if `opcode` is not an operation of the filesystem.
+  static Handler find_handler(uint32_t opcode);
+
+ private:
+  // name_operations.cpp
+  Task<Result<Reply>> lookup(Request& request);
+  Task<Result<Reply>> create_and_open(Request& request);
+  Task<Result<Reply>> create_temporary_file(Request& request);
+  Task<Result<Reply>> create_special_file(Request& request);
+  Task<Result<Reply>> create_directory(Request& request);
+  Task<Result<Reply>> create_symlink(Request& request);
+  Task<Result<Reply>> link(Request& request);
+  Task<Result<Reply>> remove_name(Request& request);
+  Task<Result<Reply>> rename(Request& request);
+  Task<Result<Reply>> read_directory(Request& request);
+  Task<Result<Reply>> create_entry(Request& request, std::string_view name, NewFile file);
+  // Moves the reference that `entry` carries into the table. `name` is empty if it has none.
+  Result<Reply> add_entry(Request& request, std::string_view name, const Entry& entry);
+
+  // inode_operations.cpp
+  Task<Result<Reply>> get_attributes(Request& request);
+  Task<Result<Reply>> set_attributes(Request& request);
+  Task<Result<Reply>> read_symlink(Request& request);
+  Task<Result<Reply>> open(Request& request);
+  Task<Result<Reply>> read(Request& request);
+  Task<Result<Reply>> write(Request& request);
+  Task<Result<Reply>> copy_range(Request& request);
+  Task<Result<Reply>> synchronize(Request& request);
+  Task<Result<Reply>> get_space_usage(Request& request);
+
+  // range_operations.cpp
+  Task<Result<Reply>> seek(Request& request);
+  Task<Result<Reply>> change_range(Request& request);
+
+  // xattr_operations.cpp
+  Task<Result<Reply>> get_xattr(Request& request);
+  Task<Result<Reply>> list_xattrs(Request& request);
+  Task<Result<Reply>> set_xattr(Request& request);
+  Task<Result<Reply>> remove_xattr(Request& request);
+
+  // operations.cpp
+  // Fails with ESTALE if the file did not survive a rejoin.
+  Result<InodeId> resolve_inode(KernelInodeId inode);
+  // Also fails with EIO if writes were lost since `file_handle` was opened.
+  Result<InodeId> resolve_open_file(KernelInodeId inode, uint64_t file_handle);
+  fuse_open_out make_open_reply(KernelInodeId inode);
+  static fuse_attr encode_attributes(const Attributes& attributes);
+  static Duration get_attribute_duration(const Attributes& attributes);
+
+  EventLoop& loop_;
+  Filesystem& filesystem_;
+  InodeTable& table_;
+  PageInvalidator& pages_;
+  EntryCachePolicy& cache_policy_;
+  bool is_close_strict_;  // As in SessionOptions.
+  // A LOOKUP reply does not always make the kernel drop the ACLs that it has cached.
+  bool caches_lookup_attributes_ =
+      EntryCachePolicy::supports_lookup_attributes() && !filesystem_.has_acls();
+};
+
+}  // namespace rollfs

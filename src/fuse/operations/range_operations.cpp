@@ -1,0 +1,36 @@
+#include <linux/falloc.h>
+#include <unistd.h>
+
+#include "fuse/operations/operations.h"
+
+namespace rollfs {
+
+// The kernel sends only SEEK_DATA and SEEK_HOLE.
+Task<Result<Reply>> Operations::seek(Request& request) {
+  const auto input = request.get_argument<fuse_lseek_in>();
+  const InodeId id = CO_TRY(resolve_open_file(request.header.nodeid, input.fh));
+  const uint64_t offset = CO_TRY(co_await filesystem_.seek(
+      id, input.offset, input.whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole));
+  co_return Reply{.body = fuse_lseek_out{.offset = offset}};
+}
+
+Task<Result<Reply>> Operations::change_range(Request& request) {
+  constexpr uint32_t kZeroingFlags = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  const auto input = request.get_argument<fuse_fallocate_in>();
+  if ((input.mode & ~(kZeroingFlags | FALLOC_FL_KEEP_SIZE)) != 0) {
+    co_return make_error(EOPNOTSUPP);
+  }
+  const InodeId id = CO_TRY(resolve_open_file(request.header.nodeid, input.fh));
+  const RangeChange change{.offset = input.offset,
+                           .size = input.length,
+                           .checks_space = (input.mode & FALLOC_FL_PUNCH_HOLE) == 0,
+                           .zeroes_data = (input.mode & kZeroingFlags) != 0,
+                           .extends_file = (input.mode & FALLOC_FL_KEEP_SIZE) == 0};
+  const Result<> result = co_await filesystem_.change_range(id, change);
+  // Also after an error, which can follow the step that zeroes the range.
+  co_await pages_.invalidate_pages(request.header.nodeid);
+  CO_TRY(result);
+  co_return Reply{};
+}
+
+}  // namespace rollfs

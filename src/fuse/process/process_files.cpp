@@ -1,0 +1,44 @@
+#include "fuse/process/process_files.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <fstream>
+#include <sstream>
+
+namespace rollfs {
+
+CachedStatus get_cached_status(const std::filesystem::path& path) {
+  struct statx status{};
+  ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_SIZE, &status);
+  return {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino, status.stx_size};
+}
+
+std::vector<FileMapping> list_file_mappings(const std::filesystem::path& process_directory,
+                                            dev_t device) {
+  // Each line is: addresses, permissions, offset, device, inode, path.
+  const std::string device_field = fmt::format(" {:02x}:{:02x} ", major(device), minor(device));
+  std::vector<FileMapping> mappings;
+  std::ifstream lines(process_directory / "maps");
+  for (std::string line; std::getline(lines, line);) {
+    const size_t index = line.find(device_field);
+    if (index == std::string::npos || index > line.find('/')) {
+      continue;
+    }
+    std::istringstream fields(line.replace(index, device_field.size(), " "));
+    FileMapping mapping;
+    char separator = 0;
+    std::string permissions;
+    fields >> std::hex >> mapping.begin_address >> separator >> mapping.end_address >>
+        permissions >> mapping.file_offset >> std::dec >> mapping.inode_number >> std::ws;
+    if (std::getline(fields, mapping.path)) {
+      mapping.is_shared_and_writable = permissions.at(1) == 'w' && permissions.ends_with('s');
+      mappings.push_back(std::move(mapping));
+    }
+  }
+  return mappings;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,142 @@
+#include "fuse/protocol/channel.h"
+
+#include <poll.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+
+#include "base/log.h"
+
+namespace rollfs {
+namespace {
+
+// Protocol 7.45, which is newer than <linux/fuse.h>.
+constexpr int32_t kNotifyPrune = 9;
+struct PruneNotification {
+  uint32_t inode_count = 0;
+  std::array<uint32_t, 3> reserved{};
+};
+
+iovec make_iovec(ByteSpan bytes) {
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): writev() only reads the bytes.
+  return {const_cast<std::byte*>(bytes.data()), bytes.size()};
+}
+
+}  // namespace
+
+Buffer concatenate_buffers(const BufferList& buffers) {
+  if (buffers.size() == 1) {
+    return buffers.front();
+  }
+  Buffer result = Buffer::allocate(get_total_size(buffers));
+  auto output = result.get_mutable_span().begin();
+  for (const Buffer& buffer : buffers) {
+    output = std::ranges::copy(buffer.get_span(), output).out;
+  }
+  return result;
+}
+
+Result<size_t> FuseChannel::read_request(MutableByteSpan buffer) const {
+  const ssize_t size = ::read(descriptor_, buffer.data(), buffer.size());
+  if (size >= 0) {
+    return static_cast<size_t>(size);
+  }
+  if (errno == EAGAIN) {
+    return 0;
+  }
+  // The connection ended after this read had dequeued a request. The kernel then returns
+  // ECONNABORTED instead of ENODEV, also for an unmount and without FUSE_ABORT_ERROR.
+  if (errno == ECONNABORTED) {
+    errno = ENODEV;
+  }
+  return make_system_error("cannot read a request from /dev/fuse");
+}
+
+void FuseChannel::send_reply(uint64_t request_id, ByteSpan body, const BufferList& data) const {
+  if (data.size() + 2 > IOV_MAX) {
+    send_message({.unique = request_id}, body, {concatenate_buffers(data)});
+  } else {
+    send_message({.unique = request_id}, body, data);
+  }
+}
+
+void FuseChannel::send_error(uint64_t request_id, int error_code) const {
+  send_message({.error = -error_code, .unique = request_id}, {});
+}
+
+bool FuseChannel::invalidate_attributes(KernelInodeId inode) const {
+  const fuse_notify_inval_inode_out body{.ino = inode, .off = -1};
+  return send_message({.error = FUSE_NOTIFY_INVAL_INODE}, as_message(body));
+}
+
+void FuseChannel::invalidate_pages(KernelInodeId inode, FileRange range) const {
+  const uint64_t size = range.end == FileRange::kEndOfFile ? 0 : range.end - range.begin;
+  const fuse_notify_inval_inode_out body{
+      .ino = inode, .off = static_cast<int64_t>(range.begin), .len = static_cast<int64_t>(size)};
+  send_message({.error = FUSE_NOTIFY_INVAL_INODE}, as_message(body));
+}
+
+bool FuseChannel::invalidate_name(KernelInodeId parent, std::string_view name) const {
+  const fuse_notify_inval_entry_out body{.parent = parent,
+                                         .namelen = static_cast<uint32_t>(name.size())};
+  const Buffer terminated_name = Buffer::copy_from(as_bytes(name), name.size() + 1);
+  return send_message({.error = FUSE_NOTIFY_INVAL_ENTRY}, as_message(body), {terminated_name});
+}
+
+// The kernel extends the file before it copies the data of a FUSE_NOTIFY_STORE. The null address
+// makes that copy fail with EFAULT, so that it cannot overwrite a newer byte in a cached page.
+void FuseChannel::raise_size(KernelInodeId inode, uint64_t size) const {
+  const fuse_notify_store_out body{.nodeid = inode, .offset = size - 1, .size = 1};
+  const fuse_out_header header{.len = sizeof(header) + sizeof(body) + 1,
+                               .error = FUSE_NOTIFY_STORE};
+  const std::array parts{make_iovec(as_message(header)), make_iovec(as_message(body)),
+                         iovec{.iov_base = nullptr, .iov_len = 1}};
+  std::ignore = ::writev(descriptor_, parts.data(), parts.size());
+}
+
+// The kernel locks the parent of a name before it finds that it is not a directory.
+void FuseChannel::wait_for_inode_lock(KernelInodeId inode) const { invalidate_name(inode, "."); }
+
+Result<> FuseChannel::prune_inodes(std::span<const KernelInodeId> inodes) const {
+  const PruneNotification body{.inode_count = static_cast<uint32_t>(inodes.size())};
+  return write_message({.error = kNotifyPrune}, as_message(body),
+                       {Buffer::copy_from(std::as_bytes(inodes))});
+}
+
+Result<> FuseChannel::write_message(fuse_out_header header, ByteSpan body,
+                                    const BufferList& data) const {
+  header.len = static_cast<uint32_t>(sizeof(header) + body.size() + get_total_size(data));
+  boost::container::small_vector<iovec, 32> parts = {make_iovec(as_message(header)),
+                                                     make_iovec(body)};
+  for (const Buffer& buffer : data) {
+    parts.push_back(make_iovec(buffer.get_span()));
+  }
+  if (::writev(descriptor_, parts.data(), static_cast<int>(parts.size())) < 0) {
+    return make_error(errno);
+  }
+  return {};
+}
+
+bool FuseChannel::send_message(fuse_out_header header, ByteSpan body,
+                               const BufferList& data) const {
+  const Result<> result = write_message(header, body, data);
+  if (result) {
+    return true;
+  }
+  if (const Error& error = result.error();
+      error.code != ENOENT && error.code != ENOTDIR && is_connected()) {
+    log_warning("the kernel rejected a FUSE message (request {}, code {}): {}", header.unique,
+                header.error, error.to_string());
+  }
+  return false;
+}
+
+bool FuseChannel::is_connected() const {
+  pollfd connection{.fd = descriptor_};
+  ::poll(&connection, 1, 0);
+  return (connection.revents & POLLERR) == 0;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,48 @@
+// Creation and removal of a FUSE mount.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/snapshot.h"
+#include "fuse/protocol/channel.h"
+#include "node/mount_table.h"
+
+namespace rollfs {
+
+struct KernelMountOptions {
+  std::string source;  // The first column of /proc/mounts.
+  std::filesystem::path mountpoint;
+  uint64_t mount_flags = 0;         // MS_* flags of mount(2).
+  bool allows_other_users = false;  // Implied for root.
+};
+
+// A mount of type fuse.rollfs. Destruction only closes this process's descriptors.
+class KernelMount {
+ public:
+  // Uses mount(2) as root and fusermount3 otherwise. Calls on the mount wait until INIT is served.
+  static Result<KernelMount> create(KernelMountOptions options);
+  static Result<KernelMount> restore_state(SnapshotReader& reader);
+  void save_state(SnapshotWriter& writer) const;
+
+  // Detaches the mount, like `umount --lazy`, if it is still at its mountpoint.
+  [[nodiscard]] Result<> unmount() const;
+  // Fails every pending and future call on the mount. Without access to fusectl this does nothing,
+  // and the connection ends when the last descriptor of it is closed.
+  void abort_connection() const;
+
+  [[nodiscard]] FuseChannel get_channel() const { return FuseChannel(device_.get()); }
+  // Absolute and without symbolic links.
+  [[nodiscard]] const std::filesystem::path& get_mountpoint() const { return mountpoint_; }
+
+ private:
+  KernelMount() = default;
+  KernelMount(std::filesystem::path mountpoint, FileDescriptor device);
+
+  std::filesystem::path mountpoint_;
+  FileDescriptor device_;
+  dev_t device_number_ = 0;
+  FileDescriptor abort_file_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,106 @@
+// A request of the kernel, and the reply to it.
+#pragma once
+
+#include <cstring>
+#include <variant>
+
+#include "base/units.h"
+#include "fuse/protocol/channel.h"
+
+namespace rollfs {
+
+// Decodes the arguments that follow the header of a request. Missing bytes read as zeros, which is
+// how the protocol extends its structs.
+class ArgumentReader {
+ public:
+  explicit ArgumentReader(ByteSpan arguments) : remaining_(arguments) {}
+
+  template <typename T>
+  T read() {
+    T value{};
+    const size_t size = std::min(sizeof(T), remaining_.size());
+    std::copy_n(remaining_.begin(), size, reinterpret_cast<std::byte*>(&value));
+    remaining_ = remaining_.subspan(size);
+    return value;
+  }
+
+  // Reads a null-terminated string.
+  std::string_view read_string() {
+    const std::string_view text = as_text(remaining_).substr(0, as_text(remaining_).find('\0'));
+    remaining_ = remaining_.subspan(std::min(text.size() + 1, remaining_.size()));
+    return text;
+  }
+
+  [[nodiscard]] ByteSpan get_remaining() const { return remaining_; }
+
+ private:
+  ByteSpan remaining_;
+};
+
+struct Request {
+  fuse_in_header header{};
+  ByteSpan arguments;
+  Buffer large_storage;            // Holds `arguments` if they are large.
+  bool is_storage_shared = false;  // `large_storage` must not be reused for another request.
+  // The inode whose lookup count was raised for the reply, or 0. The increment must be undone if
+  // the kernel does not get that reply.
+  KernelInodeId entry_inode = 0;
+
+  // Returns the struct with which the arguments begin.
+  template <typename T>
+  [[nodiscard]] T get_argument() const {
+    return ArgumentReader(arguments).read<T>();
+  }
+
+  // Returns `bytes`, which are part of `arguments`, without a copy. The result keeps all of
+  // `large_storage` allocated, so it is empty unless they fill nearly all of it.
+  [[nodiscard]] Buffer share_arguments(ByteSpan bytes) {
+    if (bytes.size() <= large_storage.size() / 16 * 15 || large_storage.empty()) {
+      return {};
+    }
+    is_storage_shared = true;
+    return large_storage.slice(bytes.data() - large_storage.get_span().data(), bytes.size());
+  }
+
+  // True for a READ that fills the page cache, as opposed to the buffer of a read() call.
+  [[nodiscard]] bool is_page_read() const {
+    return header.opcode == FUSE_READ &&
+           (get_argument<fuse_read_in>().read_flags & FUSE_READ_LOCKOWNER) == 0;
+  }
+
+  // True for a WRITE of dirty pages, whose file handle and open flags are arbitrary.
+  [[nodiscard]] bool is_write_back() const {
+    return header.opcode == FUSE_WRITE &&
+           (get_argument<fuse_write_in>().write_flags & FUSE_WRITE_CACHE) != 0;
+  }
+
+  [[nodiscard]] bool is_truncation() const {
+    return header.opcode == FUSE_SETATTR &&
+           (get_argument<fuse_setattr_in>().valid & FATTR_SIZE) != 0;
+  }
+
+  // True for the GETATTR of an lseek(), as opposed to that of a stat() or a permission check.
+  [[nodiscard]] bool is_size_query() const {
+    return header.opcode == FUSE_GETATTR &&
+           (get_argument<fuse_getattr_in>().getattr_flags & FUSE_GETATTR_FH) != 0;
+  }
+};
+
+struct CreateReply {
+  fuse_entry_out entry;
+  fuse_open_out open;
+};
+
+// The timeouts in `body` are 0 until the reply is sent.
+struct Reply {
+  std::variant<std::monostate, fuse_entry_out, fuse_attr_out, fuse_open_out, fuse_write_out,
+               fuse_statfs_out, fuse_lseek_out, fuse_getxattr_out, CreateReply>
+      body;
+  BufferList data;
+  // How long the kernel may cache the name and the attributes in `body`, apart from the limit that
+  // the lease sets.
+  Duration max_name_duration{0};
+  Duration max_attribute_duration{0};
+};
+
+}  // namespace rollfs

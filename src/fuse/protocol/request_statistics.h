@@ -1,0 +1,44 @@
+// Counters of the requests that a session has executed, since its process started.
+#pragma once
+
+#include <array>
+#include <nlohmann/json_fwd.hpp>
+
+#include "fuse/protocol/request.h"
+
+namespace rollfs {
+
+class RequestStatistics {
+ public:
+  // `latency` is the time from the arrival of the request to its reply.
+  void record_result(uint32_t opcode, const Result<Reply>& result, Duration latency);
+  void record_error(int error_code) { io_error_count_ += error_code == EIO ? 1 : 0; }
+
+  // Returns request_count, request_seconds, read_bytes, written_bytes, io_error_count,
+  // operations {NAME: {count, seconds}} and latency_buckets [{max_seconds, count}], which are
+  // cumulative.
+  [[nodiscard]] nlohmann::json encode_counters() const;
+
+ private:
+  static constexpr auto kLatencyBounds =
+      std::to_array<Duration>({100us, 1ms, 10ms, 100ms, 1s, 10s});
+
+  struct OperationTotal {
+    uint64_t count = 0;
+    Duration latency{};
+  };
+
+  std::array<OperationTotal, FUSE_TMPFILE + 1> operations_{};  // Indexed by opcode.
+  std::array<uint64_t, kLatencyBounds.size() + 1> latency_counts_{};
+  uint64_t read_size_ = 0;
+  uint64_t written_size_ = 0;
+  uint64_t io_error_count_ = 0;
+};
+
+// The requests that have arrived and are not finished, apart from file lock requests.
+struct RequestBacklog {
+  size_t count = 0;
+  Duration max_age{};
+};
+
+}  // namespace rollfs
