@@ -36,8 +36,10 @@ inline constexpr ProtocolFeature kOnlineGrowthFeature{kProtocol11};
 // An inode lock carries the inode in its value: fs/inode/inode_value.h.
 inline constexpr ProtocolFeature kInodeValueFeature{kProtocol11};
 
+inline constexpr ProtocolVersion kProtocol12{.major = 1, .minor = 2};
+
 // In ascending order.
-inline constexpr std::array kSupportedVersions{kProtocol10, kProtocol11};
+inline constexpr std::array kSupportedVersions{kProtocol10, kProtocol11, kProtocol12};
 
 // Returns the versions of kSupportedVersions that are at most `limit`.
 std::vector<ProtocolVersion> get_supported_versions(std::optional<ProtocolVersion> limit = {});

@@ -13,7 +13,8 @@ struct GoldenVersion {
 };
 
 inline constexpr std::array kGoldenVersions{GoldenVersion{{1, 0}, "01000000"},
-                                            GoldenVersion{{1, 1}, "01000100"}};
+                                            GoldenVersion{{1, 1}, "01000100"},
+                                            GoldenVersion{{1, 2}, "01000200"}};
 static_assert(kGoldenVersions.size() == kSupportedVersions.size(),
               "every supported version needs golden bytes");
 
