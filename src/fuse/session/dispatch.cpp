@@ -1,0 +1,126 @@
+// Reads requests, and handles those that need no filesystem.
+#include "fuse/session/kernel_session.h"
+
+namespace rollfs {
+namespace {
+
+// How long requests are served before the reactor polls its sockets.
+constexpr Duration kTimeSlice = 200us;
+
+}  // namespace
+
+Task<Result<>> KernelSession::receive_requests() {
+  std::optional<TimePoint> slice_end;
+  while (true) {
+    if (mode_ == Mode::kSuspended) {
+      co_await wait_until_resumed();
+    }
+    const RequestIterator request = CO_TRY(requests_.read_request(channel_));
+    if (request == requests_.end()) {
+      slice_end.reset();
+      co_await watch_->readable.wait();
+      continue;
+    }
+    const TimePoint now = loop_.get_time();
+    request->arrival_time = now;
+    CO_TRY(dispatch_request(request));
+    slice_end = slice_end.value_or(now + kTimeSlice);
+    if (now >= *slice_end) {
+      slice_end.reset();
+      co_await sleep_until(now);  // Unlike a yield, a timer resumes only after a poll.
+    }
+  }
+}
+
+Result<> KernelSession::dispatch_request(RequestIterator request) {
+  const uint32_t opcode = request->header.opcode;
+  if (opcode < request_counts_.size()) {
+    ++request_counts_[opcode];
+  }
+  if (request->is_write_back()) {
+    mapped_reads_.record_write_back(request->header.nodeid);
+  }
+  if (mode_ == Mode::kDraining && request->is_write_back() &&
+      !pages_.is_invalidating(request->header.nodeid)) {
+    request->state = RequestState::kDeferred;
+    return {};
+  }
+  metadata_cache_.observe_request(*request);
+  if (Operations::find_handler(opcode).execute == nullptr || request->is_write_back()) {
+    Result<> result = handle_session_request(*request);
+    requests_.erase(request);
+    return result;
+  }
+  pages_.begin_request(*request);
+  try_start_request(request);
+  return {};
+}
+
+Result<> KernelSession::handle_session_request(const Request& request) {
+  const fuse_in_header& header = request.header;
+  ArgumentReader arguments(request.arguments);
+  switch (header.opcode) {
+    case FUSE_INIT:
+      TRY(init_responder_.accept_request(request));
+      if (filesystem_ != nullptr) {
+        init_responder_.send_reply(filesystem_->has_acls());
+      }
+      break;
+    case FUSE_FORGET:
+      references_.forget_inode(header.nodeid, arguments.read<fuse_forget_in>().nlookup);
+      break;
+    case FUSE_BATCH_FORGET:
+      for (uint32_t count = arguments.read<fuse_batch_forget_in>().count; count > 0; --count) {
+        const auto forget = arguments.read<fuse_forget_one>();
+        references_.forget_inode(forget.nodeid, forget.nlookup);
+      }
+      break;
+    case FUSE_WRITE:
+      page_writer_.queue_write_back(request);
+      break;
+    case FUSE_GETLK:
+    case FUSE_SETLK:
+    case FUSE_SETLKW:
+      file_locks_.start_request(request);
+      break;
+    case FUSE_INTERRUPT:
+      file_locks_.interrupt_request(arguments.read<fuse_interrupt_in>().unique);
+      break;
+    case FUSE_FLUSH:
+      file_locks_.release_process_locks(header.nodeid, arguments.read<fuse_flush_in>().lock_owner);
+      channel_.send_reply(header.unique, {});
+      break;
+    case FUSE_RELEASE:
+      file_locks_.release_description_locks(header.nodeid, arguments.read<fuse_release_in>().fh);
+      --table_.get_inode(header.nodeid).open_count;
+      page_writer_.remove_descriptor(header.nodeid, request.get_argument<fuse_release_in>().flags);
+      mapped_reads_.record_release(header.nodeid);
+      [[fallthrough]];
+    case FUSE_RELEASEDIR:
+    case FUSE_DESTROY:
+      channel_.send_reply(header.unique, {});
+      break;
+    default:
+      channel_.send_error(header.unique, ENOSYS);
+  }
+  return {};
+}
+
+void KernelSession::release_write_backs(KernelInodeId inode) {
+  if (mode_ == Mode::kDraining) {
+    queue_deferred_write_backs(inode);
+  }
+  page_writer_.send_early_replies(inode);
+}
+
+void KernelSession::queue_deferred_write_backs(std::optional<KernelInodeId> inode) {
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    if (const RequestIterator request = next++;
+        request->state == RequestState::kDeferred && (!inode || request->header.nodeid == *inode)) {
+      page_writer_.queue_write_back(*request);
+      requests_.erase(request);
+    }
+  }
+}
+
+}  // namespace rollfs

@@ -1,0 +1,109 @@
+// Executes a request and sends its reply.
+#include "base/log.h"
+#include "base/probe.h"
+#include "fuse/protocol/reply_body.h"
+#include "fuse/session/kernel_session.h"
+
+namespace rollfs {
+
+Task<> KernelSession::run_request(RequestIterator request) {
+  const auto execute = Operations::find_handler(request->header.opcode).execute;
+  while (request->state == RequestState::kRunning) {
+    if (!page_writer_.is_idle()) {
+      co_await page_writer_.wait_for_merges(*request);
+    }
+    Result<Reply> reply = co_await (*operations_.*execute)(*request);
+    if (reply && metadata_cache_.needs_size_update(*request, *reply, requests_) &&
+        !co_await metadata_cache_.update_size(*request, *reply)) {
+      continue;
+    }
+    if (reply && mapped_reads_.may_lose_data(*request)) {
+      const Result<> result =
+          co_await mapped_reads_.write_data(*filesystem_, *request, reply->data);
+      if (!result) {
+        reply = Failure(result.error());
+      }
+    }
+    if (const std::optional<TimePoint> time = metadata_cache_.get_earliest_reply_time(*request)) {
+      count_probe("fuse.write_waited_for_permissions");
+      co_await sleep_until(*time);
+    }
+    // The result may be returned once the lease is valid, because it was computed after the
+    // request arrived. It may be cached only if this task has not been suspended since.
+    bool is_current = has_lease();
+    if (!is_current) {
+      count_probe("fuse.reply_waited_for_lease");
+      co_await wait_for_lease();
+    }
+    if (request->is_page_read() &&
+        (!is_current || pages_.is_invalidating(request->header.nodeid))) {
+      count_probe("fuse.page_read_repeated");
+      co_await pages_.wait_for_invalidation(request->header.nodeid);
+    } else if (request->state == RequestState::kRunning &&
+               (is_current || !mapped_reads_.may_lose_data(*request))) {
+      send_result(*request, reply, is_current);
+      statistics_.record_result(request->header.opcode, reply,
+                                loop_.get_time() - request->arrival_time);
+      break;
+    }
+  }
+  erase_request(request);
+}
+
+void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, bool is_current) {
+  metadata_cache_.invalidate_changed_attributes(request);
+  if (result && (request.header.opcode == FUSE_FSYNC || request.header.opcode == FUSE_FSYNCDIR)) {
+    const uint64_t file_handle = request.get_argument<fuse_fsync_in>().fh;
+    if (const Result<> stores = page_writer_.take_error(request.header.nodeid, file_handle);
+        !stores) {
+      result = Failure(stores.error());
+    }
+  }
+  if (!result) {
+    if (!result.error().message.empty()) {
+      log_warning("FUSE opcode {} on inode {} failed: {}", request.header.opcode,
+                  table_.get_inode(request.header.nodeid).id.number, result.error().message);
+    }
+    send_error(request, result.error().code);
+    return;
+  }
+  const KernelInodeId entry_inode = std::exchange(request.entry_inode, 0);
+  const KernelInodeId inode = entry_inode != 0 ? entry_inode : request.header.nodeid;
+  if (request.header.opcode == FUSE_OPEN || std::holds_alternative<CreateReply>(result->body)) {
+    ++table_.get_inode(inode).open_count;
+    // The arguments of OPEN, CREATE and TMPFILE all begin with the flags.
+    page_writer_.add_descriptor(inode, request.get_argument<fuse_open_in>().flags);
+  } else if (request.is_page_read()) {
+    shared_state_.inodes_with_pages.insert(inode);
+    page_writer_.record_page_read(request, result->data);
+  }
+  pages_.end_request(request);
+  mapped_reads_.record_reply(request);
+  metadata_cache_.record_reply(request, *result, inode);
+  if (is_current && (result->max_name_duration > 0s || result->max_attribute_duration > 0s)) {
+    metadata_cache_.send_cacheable_reply(request, *result, inode, backend_->get_lease_expiry());
+  } else {
+    channel_.send_reply(request.header.unique, encode_body(*result), result->data);
+  }
+  if (entry_inode != 0) {
+    names_.enforce_inode_limit();
+  }
+}
+
+void KernelSession::send_error(const Request& request, int error_code) {
+  pages_.end_request(request);
+  // The kernel takes ENOSYS to mean that the operation, even FSYNC, never needs to be sent.
+  // Applications know no errno for damage other than EIO.
+  const bool is_io_error = error_code == ENOSYS || error_code == kErrorCorrupt;
+  const int reported_code = is_io_error ? EIO : error_code;
+  statistics_.record_error(reported_code);
+  channel_.send_error(request.header.unique, reported_code);
+}
+
+void KernelSession::undo_lookup(Request& request) {
+  if (const KernelInodeId inode = std::exchange(request.entry_inode, 0)) {
+    references_.forget_inode(inode, 1);
+  }
+}
+
+}  // namespace rollfs

@@ -1,0 +1,39 @@
+// Forwards the KernelCache calls of the filesystem.
+#include "fuse/session/kernel_session.h"
+
+namespace rollfs {
+
+void KernelSession::invalidate_attributes(InodeId id) {
+  metadata_cache_.invalidate_attributes(table_.find_inode(id));
+}
+
+Task<> KernelSession::invalidate_pages(InodeId id) {
+  return pages_.invalidate_pages(table_.find_inode(id));
+}
+
+Task<> KernelSession::revoke_attributes(InodeId id) {
+  return metadata_cache_.revoke_attributes(id);
+}
+
+Task<> KernelSession::revoke_name(InodeId id) { return metadata_cache_.revoke_name(id); }
+
+Task<> KernelSession::revoke_entries(InodeId directory) {
+  // detach_filesystem() has invalidated the attributes that a path walk needs to use an entry.
+  if (filesystem_ != nullptr) {
+    co_await metadata_cache_.revoke_entries(directory);
+  }
+}
+
+void KernelSession::drop_idle_references(InodeId id) {
+  names_.release_inode(table_.find_inode(id));
+}
+
+void KernelSession::set_inode_limit(size_t count) { names_.set_inode_limit(count); }
+
+void KernelSession::erase_inode_state(KernelInodeId inode) {
+  shared_state_.inodes_with_pages.erase(inode);
+  page_writer_.erase_inode(inode);
+  metadata_cache_.erase_inode(inode);
+}
+
+}  // namespace rollfs

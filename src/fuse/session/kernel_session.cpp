@@ -1,0 +1,66 @@
+#include "fuse/session/kernel_session.h"
+
+namespace rollfs {
+
+KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState& shared_state,
+                             SessionOptions options, std::unique_ptr<DescriptorWatch> watch,
+                             std::unique_ptr<PauseGuard> pause_guard, ProcessWatcher processes)
+    : loop_(reactor.get_environment().loop),
+      channel_(channel),
+      shared_state_(shared_state),
+      options_(options),
+      watch_(std::move(watch)),
+      init_responder_(channel),
+      workers_(reactor),
+      pages_(loop_, channel, workers_, shared_state.inodes_with_pages, table_, twins_,
+             [this](KernelInodeId inode) { release_write_backs(inode); }),
+      page_writer_(loop_, channel, table_, twins_, pages_, options.max_twin_memory_size,
+                   [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
+      mapped_reads_(options.device_number, workers_, table_, pages_, page_writer_,
+                    [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
+      names_(loop_, channel, workers_, table_, options.max_inode_count),
+      sizes_(loop_, channel, workers_, pages_),
+      metadata_cache_(loop_, channel, table_, names_, sizes_, std::move(pause_guard)),
+      references_(loop_, table_, names_, [this](KernelInodeId inode) { erase_inode_state(inode); }),
+      file_locks_(loop_, channel, table_, std::move(processes), options.request_timeout),
+      running_requests_(loop_) {}
+
+Task<Result<>> KernelSession::serve_requests(MountBackend& backend) {
+  backend_ = &backend;
+  file_locks_.set_backend(backend);
+  TaskScope monitors(loop_);
+  monitors.spawn(monitor_lease());
+  if (options_.request_timeout) {
+    monitors.spawn(expire_requests(*options_.request_timeout));
+  }
+  const Result<> result = co_await receive_requests();
+  co_return result.error().code == ENODEV ? Result<>() : result;
+}
+
+Duration KernelSession::get_oldest_request_age() {
+  const auto oldest = std::ranges::find_if(requests_, [](const PendingRequest& request) {
+    return request.state == RequestState::kRunning || request.state == RequestState::kAbandoned;
+  });
+  return oldest == requests_.end() ? 0s : loop_.get_time() - oldest->arrival_time;
+}
+
+uint64_t KernelSession::get_request_count(fuse_opcode opcode) const {
+  return opcode < request_counts_.size() ? request_counts_[opcode] : 0;
+}
+
+RequestBacklog KernelSession::get_backlog() {
+  const auto count = static_cast<size_t>(std::distance(requests_.begin(), requests_.end()));
+  return {count, count == 0 ? 0s : loop_.get_time() - requests_.begin()->arrival_time};
+}
+
+Result<std::unique_ptr<FuseSession>> FuseSession::create(Reactor& reactor, FuseChannel channel,
+                                                         SharedState& shared_state,
+                                                         SessionOptions options) {
+  std::unique_ptr<DescriptorWatch> watch = TRY(reactor.watch_descriptor(channel.get_descriptor()));
+  std::unique_ptr<PauseGuard> pause_guard = TRY(PauseGuard::create());
+  ProcessWatcher processes = TRY(ProcessWatcher::create(reactor));
+  return std::make_unique<KernelSession>(reactor, channel, shared_state, options, std::move(watch),
+                                         std::move(pause_guard), std::move(processes));
+}
+
+}  // namespace rollfs

@@ -1,0 +1,142 @@
+// The implementation of FuseSession. Each file of this directory defines one job of the class.
+#pragma once
+
+#include "fuse/cache/inode_references.h"
+#include "fuse/cache/metadata_cache.h"
+#include "fuse/cache/name_invalidator.h"
+#include "fuse/locks/file_lock_handler.h"
+#include "fuse/mapping/mapped_read_writer.h"
+#include "fuse/mapping/page_writer.h"
+#include "fuse/operations/operations.h"
+#include "fuse/protocol/init_responder.h"
+#include "fuse/protocol/request_queue.h"
+#include "fuse/session.h"
+
+namespace rollfs {
+
+class KernelSession final : public FuseSession {
+ public:
+  KernelSession(Reactor& reactor, FuseChannel channel, SharedState& shared_state,
+                SessionOptions options, std::unique_ptr<DescriptorWatch> watch,
+                std::unique_ptr<PauseGuard> pause_guard, ProcessWatcher processes);
+
+  [[nodiscard]] TimePoint get_cache_expiry() const override {
+    return metadata_cache_.get_cache_expiry();
+  }
+  Task<> restrict_caching() override { return metadata_cache_.restrict_caching(); }
+  void lift_caching_restriction() override { metadata_cache_.lift_caching_restriction(); }
+  [[nodiscard]] const InodeTable& get_inode_table() const override { return table_; }
+  InodeTable& get_inode_table() override { return table_; }
+  [[nodiscard]] std::optional<KernelProtocol> get_protocol() const override {
+    return init_responder_.get_protocol();
+  }
+  [[nodiscard]] const RequestStatistics& get_statistics() const override { return statistics_; }
+
+  // kernel_session.cpp
+  Task<Result<>> serve_requests(MountBackend& backend) override;
+  [[nodiscard]] Duration get_oldest_request_age() override;
+  [[nodiscard]] uint64_t get_request_count(fuse_opcode opcode) const override;
+  RequestBacklog get_backlog() override;
+
+  // lifecycle.cpp
+  Task<> attach_filesystem(Filesystem& filesystem) override;
+  void resume_filesystem(Filesystem& filesystem) override;
+  void attach_file_locks(FileLockManager& file_locks) override;
+  void detach_filesystem(const std::vector<InodeId>& lost_files) override;
+  void record_lost_changes(const std::vector<InodeId>& inodes) override;
+  Task<> stop() override;
+
+  // handover.cpp
+  Task<Result<>> suspend() override;
+  void resume() override;
+  Result<> save_state(SnapshotWriter& writer) const override;
+  Result<> restore_state(InodeTable table, SnapshotReader& reader) override;
+
+  // invalidation.cpp
+  void invalidate_attributes(InodeId id) override;
+  Task<> invalidate_pages(InodeId id) override;
+  Task<> revoke_attributes(InodeId id) override;
+  Task<> revoke_name(InodeId id) override;
+  Task<> revoke_entries(InodeId directory) override;
+  void drop_idle_references(InodeId id) override;
+  void set_inode_limit(size_t count) override;
+
+ private:
+  using RequestIterator = RequestQueue::Iterator;
+
+  enum class Mode : uint8_t { kServing, kDraining, kSuspended };
+
+  // dispatch.cpp
+  // Returns only with an error.
+  Task<Result<>> receive_requests();
+  Result<> dispatch_request(RequestIterator request);
+  // Handles a request that needs neither the filesystem nor the lease.
+  Result<> handle_session_request(const Request& request);
+  // An invalidation of `inode` starts, and will wait for the replies to its write-backs.
+  void release_write_backs(KernelInodeId inode);
+  // Without a value, `inode` selects all.
+  void queue_deferred_write_backs(std::optional<KernelInodeId> inode);
+
+  // execution.cpp
+  Task<> run_request(RequestIterator request);
+  void send_result(PendingRequest& request, Result<Reply>& result, bool is_current);
+  void send_error(const Request& request, int error_code);
+  void undo_lookup(Request& request);
+
+  // scheduling.cpp
+  void try_start_request(RequestIterator request);
+  void start_waiting_requests();
+  // The task of `request` no longer exists.
+  void reset_cancelled_request(RequestIterator request);
+  void erase_request(RequestIterator request);
+  // Publishes the lease to the supervisor, and handles its lapse and its renewal.
+  Task<> monitor_lease();
+  Task<> expire_requests(Duration timeout);
+  void expire_request(RequestIterator request);
+  [[nodiscard]] bool has_lease() const;
+  [[nodiscard]] bool can_serve() const;
+  Task<> wait_for_lease();
+
+  // lifecycle.cpp
+  void set_filesystem(Filesystem& filesystem);
+  void create_operations();
+
+  // handover.cpp
+  Task<> wait_until_resumed();
+
+  // invalidation.cpp
+  void erase_inode_state(KernelInodeId inode);
+
+  EventLoop& loop_;
+  FuseChannel channel_;
+  SharedState& shared_state_;
+  SessionOptions options_;
+  std::unique_ptr<DescriptorWatch> watch_;
+  MountBackend* backend_ = nullptr;
+
+  InitResponder init_responder_;
+  InodeTable table_;
+  RequestQueue requests_;
+  std::array<uint64_t, FUSE_TMPFILE + 1> request_counts_{};
+  RequestStatistics statistics_;
+  bool is_stopping_ = false;
+  Mode mode_ = Mode::kServing;
+  WaitQueue resumed_;
+
+  WorkerThreads workers_;
+  PageTwins twins_;
+  PageInvalidator pages_;
+  PageWriter page_writer_;
+  MappedReadWriter mapped_reads_;
+  NameInvalidator names_;
+  SizeUpdater sizes_;
+  KernelMetadataCache metadata_cache_;
+  InodeReferences references_;
+  FileLockHandler file_locks_;
+  Filesystem* filesystem_ = nullptr;
+  FileLockManager* file_lock_manager_ = nullptr;
+  std::optional<Operations> operations_;  // Exists once `filesystem_` holds the references.
+  TaskScope running_requests_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,84 @@
+// Attaches and detaches the filesystems of successive incarnations.
+#include "base/probe.h"
+#include "fuse/session/kernel_session.h"
+
+namespace rollfs {
+
+Task<> KernelSession::attach_filesystem(Filesystem& filesystem) {
+  set_filesystem(filesystem);
+  init_responder_.send_reply(filesystem.has_acls());
+  co_await references_.restore_references();
+  create_operations();
+  start_waiting_requests();
+}
+
+void KernelSession::resume_filesystem(Filesystem& filesystem) {
+  CHECK(mode_ == Mode::kSuspended);
+  set_filesystem(filesystem);
+  create_operations();
+}
+
+void KernelSession::attach_file_locks(FileLockManager& file_locks) {
+  file_lock_manager_ = &file_locks;
+  if (mode_ == Mode::kSuspended) {
+    resume();
+  } else {
+    file_locks_.attach_manager(file_locks);
+  }
+}
+
+void KernelSession::detach_filesystem(const std::vector<InodeId>& lost_files) {
+  file_locks_.detach_manager();
+  file_lock_manager_ = nullptr;
+  running_requests_.cancel_all();
+  operations_.reset();
+  filesystem_ = nullptr;
+  references_.detach_filesystem(lost_files);
+  for (KernelInodeId inode = FUSE_ROOT_ID; inode < table_.get_id_limit(); ++inode) {
+    metadata_cache_.invalidate_attributes(inode);
+  }
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    reset_cancelled_request(next++);
+  }
+  page_writer_.detach_filesystem();
+  resume();
+  pages_.start_invalidating_all();
+}
+
+void KernelSession::record_lost_changes(const std::vector<InodeId>& inodes) {
+  for (const InodeId id : inodes) {
+    if (const KernelInodeId inode = table_.find_inode(id)) {
+      count_probe("fuse.metadata_change_lost");
+      page_writer_.set_error(inode, EIO);
+    }
+  }
+}
+
+Task<> KernelSession::stop() {
+  co_await wait_until_resumed();
+  is_stopping_ = true;
+  file_locks_.stop();
+  start_waiting_requests();
+  co_await running_requests_.join();
+  pages_.start_invalidating_all();  // Collects the stores in dirty pages.
+  co_await pages_.join();
+  co_await page_writer_.join();
+  detach_filesystem({});
+  names_.stop();
+  co_await pages_.join();
+  co_await workers_.join();
+}
+
+void KernelSession::set_filesystem(Filesystem& filesystem) {
+  CHECK(filesystem_ == nullptr);
+  filesystem_ = &filesystem;
+  references_.attach_filesystem(filesystem);
+  page_writer_.attach_filesystem(filesystem);
+}
+
+void KernelSession::create_operations() {
+  operations_.emplace(loop_, *filesystem_, table_, pages_, metadata_cache_.get_policy(),
+                      options_.is_close_strict);
+}
+
+}  // namespace rollfs
