@@ -146,6 +146,35 @@ TEST_F(HistoryCheckerTest, RejectsLossOfObservedChange) {
   EXPECT_FALSE(accepts_calls({make_lookup(kName, kNoFile)}));
 }
 
+TEST_F(HistoryCheckerTest, AcceptsLossOfChangesThatCancelAfterAnObservedOne) {
+  add_call(kReader, make_create(kName, kOtherFile));
+  add_call(kReader, {.kind = kSynchronize});
+  add_call(kWriter, {.kind = kUnlink, .key = kName});
+  add_call(kWriter, make_create(kName, kFile));
+  add_interrupted_call(kWriter, {.kind = kRename, .key = kName, .target_key = kOtherName});
+  add_call(kReader, make_lookup(kName, kNoFile));
+  add_call(kWriter, make_lookup({kRoot, 2}, kNoFile));  // The crash follows the observation.
+  EXPECT_TRUE(accepts_calls({make_lookup(kOtherName, kFile)}));
+  EXPECT_TRUE(accepts_calls({make_lookup(kOtherName, kNoFile)}));
+  EXPECT_FALSE(accepts_calls({make_lookup(kName, kFile)}));
+  EXPECT_FALSE(accepts_calls({make_lookup(kName, kOtherFile)}));
+}
+
+TEST_F(HistoryCheckerTest, RejectsLossThatStartsBetweenObservedChangesThatCancel) {
+  constexpr EntryKey kThirdName{kRoot, 2};
+  add_call(kWriter, make_create(kName, kFile));
+  add_call(kWriter, make_create(kOtherName, kOtherFile));
+  add_call(kWriter, make_create(kThirdName, kDirectory));
+  add_call(kWriter, {.kind = kUnlink, .key = kName});
+  add_call(kReader, make_lookup(kName, kNoFile));
+  add_call(kWriter, make_lookup(kName, kNoFile));  // The crash follows the observation.
+  EXPECT_TRUE(accepts_calls({make_lookup(kOtherName, kNoFile), make_lookup(kThirdName, kNoFile)}));
+  EXPECT_TRUE(
+      accepts_calls({make_lookup(kOtherName, kOtherFile), make_lookup(kThirdName, kDirectory)}));
+  EXPECT_FALSE(
+      accepts_calls({make_lookup(kOtherName, kOtherFile), make_lookup(kThirdName, kNoFile)}));
+}
+
 TEST_F(HistoryCheckerTest, RejectsLossAfterSynchronization) {
   add_call(kWriter, make_create(kName, kFile));
   add_call(kWriter, {.kind = kSynchronize});

@@ -166,41 +166,45 @@ void NamespaceModel::apply_rename(const Operation& operation) {
   if (source != target) {
     const bool is_exchanging = operation.rename_mode == RenameMode::kExchange;
     change_entry(operation, operation.key, is_exchanging ? target : kNoFile);
-    change_entry(operation, operation.target_key, source);
+    change_entry(operation, operation.target_key, source, /*may_start_loss=*/false);
   }
 }
 
-// The observed value is final. Changes that cancel out need no commit for that; otherwise they are
-// committed, and so is everything before them.
+// The observed value is final, so a loss can start only at a point at which the entry had it. The
+// changes before the first such point are durable.
 void NamespaceModel::observe_entry(EntryKey key, IncarnationIndex observer) {
   const auto first = std::ranges::find(undoable_changes_, key, &UndoableChange::key);
   if (first == undoable_changes_.end() || first->incarnation == observer) {
     return;
   }
-  if (first->previous_token == get_entry(key)) {
-    std::erase_if(undoable_changes_, [&](const auto& change) { return change.key == key; });
-    return;
-  }
   const IncarnationIndex writer = first->incarnation;
-  const auto end =
-      std::find_if(undoable_changes_.rbegin(), undoable_changes_.rend(), [&](const auto& change) {
-        return change.key == key;
-      }).base();
-  const uint64_t last_operation_index = std::prev(end)->operation_index;
-  undoable_changes_.erase(
-      std::remove_if(undoable_changes_.begin(), end,
-                     [&](const auto& change) { return change.incarnation == writer; }),
-      end);
-  std::erase_if(undoable_changes_,
-                [&](const auto& change) { return change.operation_index == last_operation_index; });
+  FileToken token = first->previous_token;
+  bool may_start_loss = false;
+  bool is_undoable = false;
+  for (UndoableChange change : std::exchange(undoable_changes_, {})) {
+    if (change.incarnation != writer) {
+      undoable_changes_.push_back(change);
+      continue;
+    }
+    may_start_loss |= change.may_start_loss && token == get_entry(key);
+    is_undoable |= may_start_loss;
+    if (change.key == key) {
+      token = change.token;
+    } else if (is_undoable) {
+      change.may_start_loss = std::exchange(may_start_loss, false);
+      undoable_changes_.push_back(change);
+    }
+  }
 }
 
-void NamespaceModel::change_entry(const Operation& operation, EntryKey key, FileToken token) {
+void NamespaceModel::change_entry(const Operation& operation, EntryKey key, FileToken token,
+                                  bool may_start_loss) {
   if (operation.may_be_lost) {
     undoable_changes_.push_back({.incarnation = operation.incarnation,
-                                 .operation_index = operation.invocation_index,
                                  .key = key,
-                                 .previous_token = get_entry(key)});
+                                 .previous_token = get_entry(key),
+                                 .token = token,
+                                 .may_start_loss = may_start_loss});
   } else {
     commit_changes(operation.incarnation);
   }
@@ -230,7 +234,7 @@ std::vector<NamespaceModel> NamespaceModel::list_crash_states(IncarnationIndex i
       continue;
     }
     state.set_entry(change.key, change.previous_token);
-    if (index == 0 || undoable_changes_[index - 1].operation_index != change.operation_index) {
+    if (change.may_start_loss) {
       states.push_back(state);
     }
   }

@@ -9,7 +9,7 @@
 namespace rollfs {
 
 // A change that is not known to be durable stays undoable. A crash undoes any suffix of the changes
-// of its incarnation, except those that another incarnation has observed.
+// of its incarnation that leaves each entry as another incarnation has observed it.
 class NamespaceModel {
  public:
   // Returns false if `operation` cannot have its recorded result in this state.
@@ -23,9 +23,10 @@ class NamespaceModel {
  private:
   struct UndoableChange {
     IncarnationIndex incarnation = 0;
-    uint64_t operation_index = 0;  // The changes of one operation are undone together.
     EntryKey key;
     FileToken previous_token = kNoFile;
+    FileToken token = kNoFile;
+    bool may_start_loss = true;  // A crash may undo this change and keep the preceding one.
 
     auto operator<=>(const UndoableChange&) const = default;
   };
@@ -42,7 +43,8 @@ class NamespaceModel {
   bool apply_success(const Operation& operation);
   void apply_rename(const Operation& operation);
   void observe_entry(EntryKey key, IncarnationIndex observer);
-  void change_entry(const Operation& operation, EntryKey key, FileToken token);
+  void change_entry(const Operation& operation, EntryKey key, FileToken token,
+                    bool may_start_loss = true);
   void set_entry(EntryKey key, FileToken token);
   void commit_changes(IncarnationIndex incarnation);
 
