@@ -16,27 +16,123 @@ void SnapshotWriter::write_descriptor(int descriptor) {
   }
 }
 
+void SnapshotWriter::omit_section(const SnapshotSection& section) {
+  if (section.kind != SectionKind::kOptional && status_) {
+    status_ = make_error(EPROTONOSUPPORT, "handover format {} cannot hold the section '{}'",
+                         format_, section.tag);
+  }
+}
+
+SnapshotSection SnapshotWriter::switch_section(const SnapshotSection& section) {
+  const size_t descriptor_count = snapshot_.descriptors.size();
+  detail::SnapshotFragment fragment{
+      .tag = std::string(section_.tag),
+      .is_critical = section_.kind != SectionKind::kOptional,
+      .size = written_size_ - std::exchange(fragment_offset_, written_size_),
+      .descriptor_count = static_cast<uint32_t>(
+          descriptor_count - std::exchange(fragment_descriptor_index_, descriptor_count))};
+  if (!fragment.tag.empty() || fragment.size > 0 || fragment.descriptor_count > 0) {
+    fragments_.push_back(std::move(fragment));
+  }
+  return std::exchange(section_, section);
+}
+
 Result<Snapshot> SnapshotWriter::take_snapshot() {
   TRY(status_);
-  snapshot_.bytes.resize(std::exchange(written_size_, 0));
-  return std::move(snapshot_);
+  if (format_ >= kFirstSectionedFormat) {
+    switch_section(section_);
+    write(fragments_);
+    write_count(written_size_ - fragment_offset_);
+  }
+  snapshot_.bytes.resize(written_size_);
+  return std::exchange(*this, SnapshotWriter(format_)).snapshot_;
+}
+
+SnapshotReader::SnapshotReader(uint32_t format, Snapshot snapshot)
+    : format_(format), snapshot_(std::move(snapshot)) {
+  input_->must_be_read = true;
+  if (format_ >= kFirstSectionedFormat) {
+    split_sections();
+  } else {
+    input_->bytes = snapshot_.bytes;
+    input_->descriptors = std::move(snapshot_.descriptors);
+    std::ranges::reverse(input_->descriptors);
+  }
+}
+
+// Consumes the snapshot from its end.
+void SnapshotReader::split_sections() {
+  ByteSpan bytes = snapshot_.bytes;
+  const auto remove_suffix = [&](size_t size) {
+    return require(size <= bytes.size(), "the list of fragments exceeds the input")
+               ? std::exchange(bytes, bytes.first(bytes.size() - size)).last(size)
+               : ByteSpan();
+  };
+  input_->bytes = remove_suffix(sizeof(uint32_t));
+  input_->bytes = remove_suffix(read<uint32_t>());
+  const auto fragments = read<std::vector<detail::SnapshotFragment>>();
+  require(input_->bytes.empty(), "bytes follow the list of fragments");
+
+  std::vector<FileDescriptor>& descriptors = snapshot_.descriptors;
+  for (const detail::SnapshotFragment& fragment : fragments | std::views::reverse) {
+    const ByteSpan content = remove_suffix(fragment.size);
+    if (!require(fragment.descriptor_count <= descriptors.size(), "a descriptor is missing")) {
+      return;
+    }
+    SectionInput& section = sections_[fragment.tag];
+    section.must_be_read |= fragment.is_critical;
+    section.later_fragments.push_back(content);
+    section.later_size += content.size();
+    for (uint32_t index = 0; index < fragment.descriptor_count; ++index) {
+      section.descriptors.push_back(std::move(descriptors.back()));
+      descriptors.pop_back();
+    }
+  }
+  require(bytes.empty() && descriptors.empty(), "bytes or descriptors belong to no fragment");
+}
+
+bool SnapshotReader::has_section(const SnapshotSection& section) const {
+  return format_ < kFirstSectionedFormat ? format_ >= section.first_format
+                                         : sections_.contains(section.tag);
+}
+
+void SnapshotReader::enter_section(const SnapshotSection& section) {
+  if (!has_section(section)) {
+    record_violation(fmt::format("the section '{}' is missing", section.tag));
+  } else if (format_ >= kFirstSectionedFormat) {
+    input_ = &sections_.find(section.tag)->second;
+    input_->must_be_read = true;
+  }
+}
+
+void SnapshotReader::enter_next_fragment() {
+  while (input_->bytes.empty() && !input_->later_fragments.empty()) {
+    input_->bytes = input_->later_fragments.back();
+    input_->later_fragments.pop_back();
+    input_->later_size -= input_->bytes.size();
+  }
 }
 
 size_t SnapshotReader::read_count() {
   const auto count = read<uint32_t>();
-  return require(count <= input_.size(), "a count exceeds the size of the input") ? count : 0;
+  const size_t unread_size = input_->bytes.size() + input_->later_size;
+  return require(count <= unread_size, "a count exceeds the size of the input") ? count : 0;
 }
 
 FileDescriptor SnapshotReader::read_descriptor() {
-  if (!require(read_descriptor_count_ < snapshot_.descriptors.size(), "a descriptor is missing")) {
+  if (!require(!input_->descriptors.empty(), "a descriptor is missing")) {
     return {};
   }
-  return std::move(snapshot_.descriptors[read_descriptor_count_++]);
+  FileDescriptor descriptor = std::move(input_->descriptors.back());
+  input_->descriptors.pop_back();
+  return descriptor;
 }
 
 void SnapshotReader::record_violation(std::string_view violation) {
   if (violation_.empty()) {
-    violation_ = fmt::format("at offset {}: {}", snapshot_.bytes.size() - input_.size(), violation);
+    const std::byte* position = input_->bytes.data();
+    violation_ = fmt::format(
+        "at offset {}: {}", position != nullptr ? position - snapshot_.bytes.data() : 0, violation);
   }
 }
 
@@ -49,8 +145,14 @@ Result<> SnapshotReader::get_status() const {
 }
 
 Result<> SnapshotReader::check_complete() {
-  require(input_.empty(), "bytes follow its end");
-  require(read_descriptor_count_ == snapshot_.descriptors.size(), "a descriptor is unused");
+  for (const auto& [tag, section] : sections_) {
+    const size_t unread_size = section.bytes.size() + section.later_size;
+    if (section.must_be_read && (unread_size > 0 || !section.descriptors.empty())) {
+      record_violation(fmt::format("{} bytes and {} descriptors {} are unread", unread_size,
+                                   section.descriptors.size(),
+                                   tag.empty() ? "at its end" : "of the section '" + tag + "'"));
+    }
+  }
   return get_status();
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <optional>
 #include <ranges>
 #include <tuple>
@@ -10,6 +11,7 @@
 #include "base/file_descriptor.h"
 #include "base/node_id.h"
 #include "base/result.h"
+#include "base/scope_exit.h"
 
 namespace rollfs {
 
@@ -17,6 +19,29 @@ struct Snapshot {
   Bytes bytes;
   std::vector<FileDescriptor> descriptors;
 };
+
+// Earlier formats are one sequence of values.
+inline constexpr uint32_t kFirstSectionedFormat = 2;
+
+enum class SectionKind : uint8_t {
+  kOptional,   // A reader may skip it, and keeps its defaults if it is missing.
+  kCritical,   // It may be missing, but the handover fails if the successor would not read it.
+  kMandatory,  // Like kCritical, and the handover also fails if it is missing.
+};
+
+// A part of the state that a reader finds by its tag, so that releases can differ in their parts.
+// The layout under a released tag never changes. See docs/handover-state.md.
+struct SnapshotSection {
+  std::string_view tag;
+  SectionKind kind = SectionKind::kOptional;
+  // 1 if format 1 has the same values, untagged, at the position of the call.
+  uint32_t first_format = kFirstSectionedFormat;
+};
+
+// Returns a mandatory section whose values format 1 has too.
+constexpr SnapshotSection make_base_section(std::string_view tag) {
+  return {.tag = tag, .kind = SectionKind::kMandatory, .first_format = 1};
+}
 
 // The encoded members of a struct, as a tuple of member pointers. Either specialize this, or give
 // the struct a static get_snapshot_fields(). The lists are part of the handover format.
@@ -54,11 +79,25 @@ template <typename T>
 concept PackedSequence =
     std::ranges::contiguous_range<T> && kIsPacked<std::ranges::range_value_t<T>>;
 
+// Consecutive bytes and descriptors of one section. The values outside any section have no tag.
+struct SnapshotFragment {
+  std::string tag;
+  bool is_critical = false;
+  uint64_t size = 0;
+  uint32_t descriptor_count = 0;
+
+  static constexpr auto get_snapshot_fields() {
+    return std::tuple(&SnapshotFragment::tag, &SnapshotFragment::is_critical,
+                      &SnapshotFragment::size, &SnapshotFragment::descriptor_count);
+  }
+};
+
 }  // namespace detail
 
 // Integers are little-endian in their own size, a bool is one byte, and a time is 8 bytes of
 // nanoseconds. An optional value follows a bool, and the elements of a container follow their count
-// (4 bytes). Arrays, tuples and structs are their elements in order.
+// (4 bytes). Arrays, tuples and structs are their elements in order. From kFirstSectionedFormat on,
+// the values are followed by the list of their fragments and by its size in bytes (4 bytes).
 class SnapshotWriter {
  public:
   explicit SnapshotWriter(uint32_t format) : format_(format) {}
@@ -75,10 +114,32 @@ class SnapshotWriter {
   // Adds a duplicate of `descriptor`.
   void write_descriptor(int descriptor);
 
-  // Fails if a descriptor could not be duplicated.
+  // Puts what `write_content` writes into `section`, or skips the call if the format lacks the
+  // section. Calls may be nested; the inner section is independent of the outer one.
+  template <std::invocable Function>
+  void write_section(const SnapshotSection& section, Function write_content) {
+    if (format_ < section.first_format) {
+      omit_section(section);
+      return;
+    }
+    const SnapshotSection outer_section = switch_section(section);
+    write_content();
+    switch_section(outer_section);
+  }
+  template <typename Component>
+  void save_component(const SnapshotSection& section, const Component& component) {
+    write_section(section, [&] { component.save_state(*this); });
+  }
+
+  // Fails if a descriptor could not be duplicated, or the format lacks a section that is not
+  // optional.
   Result<Snapshot> take_snapshot();
 
  private:
+  void omit_section(const SnapshotSection& section);
+  // Ends the current fragment, and returns the previous section.
+  SnapshotSection switch_section(const SnapshotSection& section);
+
   void write_bytes(ByteSpan bytes) {
     if (bytes.size() > snapshot_.bytes.size() - written_size_) [[unlikely]] {
       reserve(std::max(bytes.size(), written_size_));
@@ -127,14 +188,18 @@ class SnapshotWriter {
   Snapshot snapshot_;
   size_t written_size_ = 0;  // The bytes of `snapshot_` beyond it are reserved.
   Result<> status_;
+  SnapshotSection section_{.kind = SectionKind::kCritical};
+  std::vector<detail::SnapshotFragment> fragments_;
+  // Where the current fragment begins.
+  size_t fragment_offset_ = 0;
+  size_t fragment_descriptor_index_ = 0;
 };
 
 // Decodes untrusted input. After the first error every read yields zeros, so a decoder checks
 // get_status() once, before it uses the values.
 class SnapshotReader {
  public:
-  SnapshotReader(uint32_t format, Snapshot snapshot)
-      : format_(format), snapshot_(std::move(snapshot)), input_(snapshot_.bytes) {}
+  SnapshotReader(uint32_t format, Snapshot snapshot);
   SnapshotReader(const SnapshotReader&) = delete;
   SnapshotReader& operator=(const SnapshotReader&) = delete;
 
@@ -155,6 +220,24 @@ class SnapshotReader {
   size_t read_count();
   FileDescriptor read_descriptor();
 
+  [[nodiscard]] bool has_section(const SnapshotSection& section) const;
+  // Calls `read_content`, which must read all of `section`, and returns its result: void or
+  // Result<>. Skips the call if the section is missing, unless it is mandatory, which is an error.
+  template <std::invocable Function>
+  std::invoke_result_t<Function> read_section(const SnapshotSection& section,
+                                              Function read_content) {
+    if (!has_section(section) && section.kind != SectionKind::kMandatory) {
+      return std::invoke_result_t<Function>();
+    }
+    const ScopeExit leave_section([this, outer = input_] { input_ = outer; });
+    enter_section(section);
+    return read_content();
+  }
+  template <typename Component>
+  auto restore_component(const SnapshotSection& section, Component& component) {
+    return read_section(section, [&] { return component.restore_state(*this); });
+  }
+
   // Records an error unless `condition` holds, and returns true if there has been none.
   bool require(bool condition, std::string_view violation) {
     if (!condition) [[unlikely]] {
@@ -164,17 +247,34 @@ class SnapshotReader {
   }
   // The error is EBADMSG.
   [[nodiscard]] Result<> get_status() const;
-  // Also fails if bytes or descriptors are unread.
+  // Also fails if bytes or descriptors are unread, other than those of skipped optional sections.
   Result<> check_complete();
 
  private:
+  // The unread part of one section.
+  struct SectionInput {
+    ByteSpan bytes;  // The rest of the current fragment.
+    // In reverse order.
+    std::vector<ByteSpan> later_fragments;
+    std::vector<FileDescriptor> descriptors;
+    size_t later_size = 0;
+    bool must_be_read = false;
+  };
+
+  void split_sections();
+  void enter_section(const SnapshotSection& section);
+  void enter_next_fragment();
   void record_violation(std::string_view violation);
 
   ByteSpan read_bytes(size_t size) {
-    if (!require(size <= input_.size(), "the input is truncated")) {
+    ByteSpan& bytes = input_->bytes;
+    if (bytes.empty()) [[unlikely]] {
+      enter_next_fragment();
+    }
+    if (!require(size <= bytes.size(), "the input is truncated")) {
       return {};
     }
-    return std::exchange(input_, input_.subspan(size)).first(size);
+    return std::exchange(bytes, bytes.subspan(size)).first(size);
   }
 
   template <typename T>
@@ -223,8 +323,8 @@ class SnapshotReader {
 
   uint32_t format_;
   Snapshot snapshot_;
-  ByteSpan input_;  // The unread bytes.
-  size_t read_descriptor_count_ = 0;
+  std::map<std::string, SectionInput, std::less<>> sections_;  // By tag.
+  SectionInput* input_ = &sections_[""];
   std::string violation_;  // The first error, with its offset.
 };
 

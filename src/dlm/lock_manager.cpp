@@ -19,6 +19,12 @@ constexpr size_t kSmallStateLockCount = 1024;
 constexpr size_t kShrinkStepLockCount = 512;
 constexpr Duration kShrinkStepDelay = 1ms;
 
+constexpr SnapshotSection kMasterSection = make_base_section("dlm.master");
+constexpr SnapshotSection kBackupSection = make_base_section("dlm.backup");
+constexpr SnapshotSection kClientSection = make_base_section("dlm.client");
+constexpr SnapshotSection kMirrorSection = make_base_section("dlm.mirror");
+constexpr SnapshotSection kMessageSection = make_base_section("dlm.messages");
+
 // Combines the roles, and passes each message to one of them in the right view.
 class ShardedLockManager final : public LockManager {
  public:
@@ -124,21 +130,21 @@ class ShardedLockManager final : public LockManager {
   }
 
   void save_state(SnapshotWriter& writer) const override {
-    master_.save_state(writer);
-    backup_.save_state(writer);
-    client_.save_state(writer);
-    mirror_.save_state(writer);
-    writer.write(deferred_messages_);
+    writer.save_component(kMasterSection, master_);
+    writer.save_component(kBackupSection, backup_);
+    writer.save_component(kClientSection, client_);
+    writer.save_component(kMirrorSection, mirror_);
+    writer.write_section(kMessageSection, [&] { writer.write(deferred_messages_); });
   }
 
   void restore_state(std::shared_ptr<const View> view, SnapshotReader& reader) override {
     CHECK(!router_.has_view());
     router_.replace_view(std::move(view));
-    master_.restore_state(reader);
-    backup_.restore_state(reader);
-    client_.restore_state(reader);
-    mirror_.restore_state(reader);
-    reader.read_into(deferred_messages_);
+    reader.restore_component(kMasterSection, master_);
+    reader.restore_component(kBackupSection, backup_);
+    reader.restore_component(kClientSection, client_);
+    reader.restore_component(kMirrorSection, mirror_);
+    reader.read_section(kMessageSection, [&] { reader.read_into(deferred_messages_); });
     for (const auto& [sender, encoded_message] : deferred_messages_) {
       deferred_size_ += sizeof(DeferredMessage) + encoded_message.size();
     }

@@ -19,6 +19,9 @@ constexpr Duration kHandoverPause = 10s;
 // So a flush finishes them beforehand, unless the calls keep scheduling new ones.
 constexpr uint32_t kFlushPublicationRoundCount = 4;
 
+constexpr SnapshotSection kReferenceSection = make_base_section("fs.references");
+constexpr SnapshotSection kOrphanSection = make_base_section("fs.orphans");
+
 // Owns the parts of the filesystem, each of which uses only those declared before it.
 class AssembledFilesystem final : public ClusterFilesystem {
  public:
@@ -120,13 +123,13 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   void save_state(SnapshotWriter& writer) const override {
-    references_.save_state(writer);
-    orphans_.save_state(writer);
+    writer.save_component(kReferenceSection, references_);
+    writer.save_component(kOrphanSection, orphans_);
   }
 
   void restore_state(SnapshotReader& reader) override {
-    references_.restore_state(reader);
-    orphans_.restore_state(reader);
+    reader.restore_component(kReferenceSection, references_);
+    reader.restore_component(kOrphanSection, orphans_);
     restored_space_guard_ =
         volume_.locks.restore_guard(make_lock_name(LockType::kSpace), LockMode::kProtectedRead);
   }

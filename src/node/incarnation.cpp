@@ -11,6 +11,15 @@
 #include "wal/replay.h"
 
 namespace rollfs {
+namespace {
+
+constexpr SnapshotSection kInitiatorSection = make_base_section("disk.initiator");
+constexpr SnapshotSection kListenerSection = make_base_section("rpc.listener");
+constexpr SnapshotSection kMembershipSection = make_base_section("membership");
+constexpr SnapshotSection kSessionSection = make_base_section("rpc.sessions");
+constexpr SnapshotSection kFileLockSection = make_base_section("file_locks");
+
+}  // namespace
 
 Incarnation::Incarnation(Dependencies dependencies)
     : dependencies_(std::move(dependencies)), disk_(std::move(dependencies_.disk.device)) {}
@@ -154,29 +163,33 @@ Result<> Incarnation::save_state(SnapshotWriter& writer) const {
   if (filesystem_->is_serving_writes()) {
     return make_error(EBUSY, "the node has accepted forwarded writes since the suspension");
   }
-  disk_.save_initiator(writer);
-  messenger_->save_listener(writer);
-  membership_->save_state(writer);
-  messenger_->save_sessions(writer);
+  writer.write_section(kInitiatorSection, [&] { disk_.save_initiator(writer); });
+  writer.write_section(kListenerSection, [&] { messenger_->save_listener(writer); });
+  writer.save_component(kMembershipSection, *membership_);
+  writer.write_section(kSessionSection, [&] { messenger_->save_sessions(writer); });
   locks_->save_state(writer);
-  file_locks_->save_state(writer);
+  writer.save_component(kFileLockSection, *file_locks_);
   filesystem_->save_state(writer);
   return {};
 }
 
 Result<> Incarnation::restore_state(SnapshotReader& reader, ConnectionsByAddress connections) {
-  disk_.restore_initiator(reader);
-  messenger_ = TRY(Messenger::restore_listener(dependencies_.environment,
-                                               dependencies_.superblock.secret, reader));
+  reader.read_section(kInitiatorSection, [&] { disk_.restore_initiator(reader); });
+  TRY(reader.read_section(kListenerSection, [&]() -> Result<> {
+    messenger_ = TRY(Messenger::restore_listener(dependencies_.environment,
+                                                 dependencies_.superblock.secret, reader));
+    return {};
+  }));
   create_membership();
-  TRY(membership_->restore_state(reader));
-  messenger_->restore_sessions(reader, std::move(connections));
+  TRY(reader.restore_component(kMembershipSection, *membership_));
+  reader.read_section(kSessionSection,
+                      [&] { messenger_->restore_sessions(reader, std::move(connections)); });
   create_upper_layers();
   const std::shared_ptr<const View> view = membership_->get_view();
   logged_view_ = view;
   locks_->restore_state(view, reader);
   file_locks_->apply_view(view);
-  file_locks_->restore_state(reader);
+  reader.restore_component(kFileLockSection, *file_locks_);
   growth_->apply_view(*view);
   filesystem_->apply_view(view);
   filesystem_->restore_state(reader);

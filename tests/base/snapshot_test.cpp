@@ -6,9 +6,13 @@
 #include <map>
 
 #include "base/units.h"
+#include "support/hex.h"
+#include "support/result_matchers.h"
 
 namespace rollfs {
 namespace {
+
+using testing::HasSubstr;
 
 enum class Shape : uint8_t { kCircle, kSquare };
 
@@ -94,6 +98,104 @@ TEST(SnapshotTest, PassesDuplicatesOfDescriptors) {
 
   writer.write_descriptor(-1);
   EXPECT_FALSE(writer.take_snapshot());
+}
+
+constexpr SnapshotSection kOldSection{"o", SectionKind::kMandatory, /*first_format=*/1};
+constexpr SnapshotSection kOptionalSection{"p"};
+constexpr SnapshotSection kCriticalSection{"c", SectionKind::kCritical};
+
+// The values 1 and 5 are untagged, and the optional section is nested between 2 and 4.
+Snapshot encode_sections(uint32_t format) {
+  SnapshotWriter writer(format);
+  writer.write(uint8_t{1});
+  writer.write_section(kOldSection, [&] {
+    writer.write(uint8_t{2});
+    writer.write_section(kOptionalSection, [&] {
+      writer.write(uint8_t{3});
+      writer.write_descriptor(STDERR_FILENO);
+    });
+    writer.write(uint8_t{4});
+    writer.write_descriptor(STDERR_FILENO);
+  });
+  writer.write(uint8_t{5});
+  return writer.take_snapshot().value();
+}
+
+// Reads all of encode_sections() but the optional section.
+std::vector<int> read_known_values(SnapshotReader& reader) {
+  std::vector<int> values{reader.read<uint8_t>()};
+  reader.read_section(kOldSection, [&] {
+    values.push_back(reader.read<uint8_t>());
+    values.push_back(reader.read<uint8_t>());
+    values.push_back(static_cast<int>(reader.read_descriptor().is_valid()));
+  });
+  values.push_back(reader.read<uint8_t>());
+  return values;
+}
+
+TEST(SnapshotSectionTest, MatchesGoldenBytes) {
+  EXPECT_EQ(encode_sections(1).bytes, parse_hex("01 02 04 05"));
+  EXPECT_EQ(encode_sections(2).bytes, parse_hex("01 02 03 04 05 05000000"
+                                                "00000000    01 0100000000000000 00000000"
+                                                "01000000 6f 01 0100000000000000 00000000"
+                                                "01000000 70 00 0100000000000000 01000000"
+                                                "01000000 6f 01 0100000000000000 01000000"
+                                                "00000000    01 0100000000000000 00000000"
+                                                "5c000000"));
+}
+
+TEST(SnapshotSectionTest, SkipsUnknownOptionalSectionAndKeepsDefaultsOfMissingOne) {
+  for (const uint32_t format : {1, 2}) {
+    SnapshotReader reader(format, encode_sections(format));
+    reader.read_section(kCriticalSection, [] { ADD_FAILURE() << "the section is missing"; });
+    EXPECT_EQ(read_known_values(reader), (std::vector{1, 2, 4, 1, 5}));
+    EXPECT_OK(reader.check_complete());
+  }
+}
+
+TEST(SnapshotSectionTest, FindsSectionAndItsDescriptorsInAnyOrder) {
+  Snapshot snapshot = encode_sections(2);
+  const int descriptor = snapshot.descriptors.front().get();
+  SnapshotReader reader(2, std::move(snapshot));
+  ASSERT_TRUE(reader.has_section(kOptionalSection));
+  reader.read_section(kOptionalSection, [&] {
+    EXPECT_EQ(reader.read<uint8_t>(), 3);
+    EXPECT_EQ(reader.read_descriptor().get(), descriptor);
+  });
+  EXPECT_EQ(read_known_values(reader), (std::vector{1, 2, 4, 1, 5}));
+  EXPECT_OK(reader.check_complete());
+}
+
+TEST(SnapshotSectionTest, RejectsPartlyReadSection) {
+  SnapshotReader reader(2, encode_sections(2));
+  read_known_values(reader);
+  reader.read_section(kOptionalSection, [&] { reader.read<uint8_t>(); });
+  EXPECT_THAT(reader.check_complete().error().message, HasSubstr("section 'p'"));
+}
+
+TEST(SnapshotSectionTest, NeverDropsCriticalSection) {
+  const auto encode_critical_section = [](uint32_t format) {
+    SnapshotWriter writer(format);
+    writer.write_section(kCriticalSection, [&] { writer.write(true); });
+    return writer.take_snapshot();
+  };
+  EXPECT_THAT(encode_critical_section(1).error().message, HasSubstr("section 'c'"));
+  SnapshotReader reader(2, encode_critical_section(2).value());
+  EXPECT_THAT(reader.check_complete().error().message, HasSubstr("section 'c'"));
+}
+
+TEST(SnapshotSectionTest, RejectsMissingMandatorySection) {
+  SnapshotReader reader(2, SnapshotWriter(2).take_snapshot().value());
+  reader.read_section(kOldSection, [] {});
+  EXPECT_THAT(reader.check_complete().error().message, HasSubstr("'o' is missing"));
+}
+
+TEST(SnapshotSectionTest, RejectsEveryTruncation) {
+  for (size_t size = 0; size < encode_sections(2).bytes.size(); ++size) {
+    Snapshot snapshot = encode_sections(2);
+    snapshot.bytes.resize(size);
+    EXPECT_FALSE(SnapshotReader(2, std::move(snapshot)).get_status()) << size;
+  }
 }
 
 }  // namespace

@@ -18,7 +18,8 @@ Bytes read_golden_node_state(uint32_t format) {
   return bytes;
 }
 
-Result<Bytes> reencode_node_state(SimulatedNode& node, uint32_t format, Bytes state) {
+Result<Bytes> reencode_node_state(SimulatedNode& node, uint32_t format, Bytes state,
+                                  std::optional<uint32_t> output_format) {
   SnapshotReader reader(format, {std::move(state)});
   const auto encoded_superblock = reader.read<Bytes>();
   const auto counters = reader.read<std::array<uint64_t, 2>>();
@@ -35,10 +36,10 @@ Result<Bytes> reencode_node_state(SimulatedNode& node, uint32_t format, Bytes st
                            .superblock = superblock});
   TRY(incarnation.restore_state(reader, /*connections=*/{}));
   TRY(reader.check_complete());
-  SnapshotWriter writer(format);
+  SnapshotWriter writer(output_format.value_or(format));
   writer.write(encoded_superblock, counters, peer_filter);
   TRY(incarnation.save_state(writer));
-  return writer.take_snapshot()->bytes;
+  return TRY(writer.take_snapshot()).bytes;
 }
 
 }  // namespace rollfs

@@ -9,7 +9,9 @@ namespace rollfs {
 std::string get_golden_node_state_path(uint32_t format);
 Bytes read_golden_node_state(uint32_t format);
 
-// Restores `state` into an incarnation that never runs, on the stopped `node`, and saves it again.
-Result<Bytes> reencode_node_state(SimulatedNode& node, uint32_t format, Bytes state);
+// Restores `state` into an incarnation that never runs, on the stopped `node`, and saves it again,
+// by default in the same format.
+Result<Bytes> reencode_node_state(SimulatedNode& node, uint32_t format, Bytes state,
+                                  std::optional<uint32_t> output_format = {});
 
 }  // namespace rollfs

@@ -5,6 +5,11 @@
 #include "fuse/cache/shared_state.h"
 
 namespace rollfs {
+namespace {
+
+constexpr SnapshotSection kInodeSection = make_base_section("fuse.inodes");
+
+}  // namespace
 
 size_t InodeTable::Hash::operator()(NameView name) const {
   size_t hash = std::hash<std::string_view>()(name.text);
@@ -108,38 +113,42 @@ std::vector<Name> InodeTable::list_names(KernelInodeId inode) const {
 }
 
 void InodeTable::save_state(SnapshotWriter& writer) const {
-  writer.write_count(inodes_.size() - FUSE_ROOT_ID);
-  for (KernelInodeId inode = FUSE_ROOT_ID; inode < inodes_.size(); ++inode) {
-    const KernelInode& state = inodes_[inode];
-    writer.write(state.lookup_count);
-    if (state.lookup_count == 0 && inode != FUSE_ROOT_ID) {
-      continue;
+  writer.write_section(kInodeSection, [&] {
+    writer.write_count(inodes_.size() - FUSE_ROOT_ID);
+    for (KernelInodeId inode = FUSE_ROOT_ID; inode < inodes_.size(); ++inode) {
+      const KernelInode& state = inodes_[inode];
+      writer.write(state.lookup_count);
+      if (state.lookup_count == 0 && inode != FUSE_ROOT_ID) {
+        continue;
+      }
+      const bool is_freed = find_inode(state.id) != inode;
+      writer.write(state.id.number, state.id.generation, is_freed, state);
+      writer.write_count(state.names.size());
+      for (const Name* name : state.names) {
+        writer.write(*name);
+      }
     }
-    const bool is_freed = find_inode(state.id) != inode;
-    writer.write(state.id.number, state.id.generation, is_freed, state);
-    writer.write_count(state.names.size());
-    for (const Name* name : state.names) {
-      writer.write(*name);
-    }
-  }
+  });
 }
 
 void InodeTable::restore_state(SnapshotReader& reader) {
-  const size_t count = reader.read_count();
-  if (!reader.require(count > 0 && count < kKernelInodeIdLimit,
-                      "the inode count is out of range")) {
-    return;
-  }
-  inodes_.assign(FUSE_ROOT_ID, {});
-  unused_ids_.clear();
-  inodes_by_id_.clear();
-  inodes_by_name_.clear();
-  non_directory_count_ = 0;
-  inodes_by_id_.reserve(count);
-  inodes_by_name_.reserve(count);
-  for (size_t index = 0; index < count; ++index) {
-    restore_inode(reader);
-  }
+  reader.read_section(kInodeSection, [&] {
+    const size_t count = reader.read_count();
+    if (!reader.require(count > 0 && count < kKernelInodeIdLimit,
+                        "the inode count is out of range")) {
+      return;
+    }
+    inodes_.assign(FUSE_ROOT_ID, {});
+    unused_ids_.clear();
+    inodes_by_id_.clear();
+    inodes_by_name_.clear();
+    non_directory_count_ = 0;
+    inodes_by_id_.reserve(count);
+    inodes_by_name_.reserve(count);
+    for (size_t index = 0; index < count; ++index) {
+      restore_inode(reader);
+    }
+  });
 }
 
 void InodeTable::restore_inode(SnapshotReader& reader) {

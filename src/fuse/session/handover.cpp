@@ -2,6 +2,17 @@
 #include "fuse/session/kernel_session.h"
 
 namespace rollfs {
+namespace {
+
+constexpr SnapshotSection kProtocolSection = make_base_section("fuse.protocol");
+constexpr SnapshotSection kRequestSection = make_base_section("fuse.requests");
+constexpr SnapshotSection kTwinSection = make_base_section("fuse.twins");
+constexpr SnapshotSection kLostStoreSection = make_base_section("fuse.lost_stores");
+constexpr SnapshotSection kPageSection = make_base_section("fuse.page_invalidations");
+constexpr SnapshotSection kNameSection = make_base_section("fuse.name_invalidations");
+constexpr SnapshotSection kFileLockSection = make_base_section("fuse.file_locks");
+
+}  // namespace
 
 Task<Result<>> KernelSession::suspend() {
   if (file_lock_manager_ != nullptr && !is_stopping_) {
@@ -38,13 +49,13 @@ Result<> KernelSession::save_state(SnapshotWriter& writer) const {
     return make_error(EBUSY, "the node has stopped serving");
   }
   table_.save_state(writer);
-  init_responder_.save_state(writer);
-  requests_.save_state(writer);
-  twins_.save_state(writer);
-  page_writer_.save_state(writer);
-  pages_.save_state(writer);
-  names_.save_state(writer);
-  file_locks_.save_state(writer);
+  writer.save_component(kProtocolSection, init_responder_);
+  writer.save_component(kRequestSection, requests_);
+  writer.save_component(kTwinSection, twins_);
+  writer.save_component(kLostStoreSection, page_writer_);
+  writer.save_component(kPageSection, pages_);
+  writer.save_component(kNameSection, names_);
+  writer.save_component(kFileLockSection, file_locks_);
   return {};
 }
 
@@ -53,20 +64,20 @@ Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) 
   pages_.set_suspended(true);
   table_ = std::move(table);
   metadata_cache_.inherit_replies();
-  init_responder_.restore_state(reader);
-  requests_.restore_state(reader);
+  reader.restore_component(kProtocolSection, init_responder_);
+  reader.restore_component(kRequestSection, requests_);
   for (const Request& request : requests_) {
     reader.require(Operations::find_handler(request.header.opcode).execute != nullptr &&
                        request.header.nodeid < table_.get_id_limit(),
                    "a waiting request has an unknown opcode or inode");
     pages_.begin_request(request);
   }
-  twins_.restore_state(reader);
-  page_writer_.restore_state(reader);
-  pages_.restore_state(reader);
+  reader.restore_component(kTwinSection, twins_);
+  reader.restore_component(kLostStoreSection, page_writer_);
+  reader.restore_component(kPageSection, pages_);
   mapped_reads_.import_files(shared_state_.inodes_with_pages);
-  names_.restore_state(reader);
-  TRY(file_locks_.restore_state(reader));
+  reader.restore_component(kNameSection, names_);
+  TRY(reader.restore_component(kFileLockSection, file_locks_));
   return reader.get_status();
 }
 
