@@ -64,7 +64,7 @@ void add_mount_command(CLI::App& app, CommandAction& action) {
       ->add_option(
           "-o,--options", arguments->option_lists,
           "Comma-separated: listen=HOST:PORT, cache_size=SIZE, writeback, hard, "
-          "strict_close, max_protocol=MAJOR.MINOR, master=prefer|never, "
+          "max_protocol=MAJOR.MINOR, master=prefer|never, "
           "mirror=mastered|recent|all, name=LABEL, allow_other, ro, suid, dev, noexec, sync")
       ->allow_extra_args(false);
   CLI::Option* foreground = command->add_flag(

@@ -19,8 +19,6 @@ struct SessionOptions {
   std::optional<Duration> request_timeout = 30s;
   // The kernel is asked to forget idle non-directories above this number.
   size_t max_inode_count = size_t{1} << 18;
-  // Every descriptor sends FLUSH, not only those opened after an fcntl lock request on their file.
-  bool is_close_strict = false;
   // The memory for the twins of mapped pages, and for stores that are not merged yet.
   size_t max_twin_memory_size = 256 * kMiB;
   // Of the mount. Identifies its files among the descriptors and mappings of a caller.

@@ -68,7 +68,7 @@ Result<> apply_flag(MountOptions& options, std::string_view name) {
   } else if (name == "hard") {
     options.is_hard = true;
   } else if (name == "strict_close") {
-    options.is_close_strict = true;
+    // Accepted for existing fstab entries. Every close is strict.
   } else if (name == "allow_other") {
     options.allows_other_users = true;
   } else {

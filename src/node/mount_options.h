@@ -25,7 +25,6 @@ struct MountOptions {
   std::string name;
   Duration network_delay{};         // network_delay=DURATION, half of the added round trip
   bool is_hard = false;             // hard: calls wait for a rejoin instead of failing with EIO
-  bool is_close_strict = false;     // strict_close: every close() releases fcntl locks
   bool allows_other_users = false;  // allow_other
   // MS_* flags of mount(2), from ro, nosuid, nodev, noexec, sync, noatime and their opposites.
   uint64_t mount_flags = 0;

@@ -45,7 +45,7 @@ struct KernelInode {
   // value at its open(), so a loss fails exactly the descriptors that were open.
   uint32_t loss_count = 0;
   uint32_t next_handle_number = 0;
-  bool needs_flush = false;  // An fcntl lock was requested, so later descriptors report each close.
+  bool needs_flush = false;  // An fcntl lock was requested. Only release 1.1.1 reads it.
   bool is_directory = false;
   bool has_reference = false;  // The table holds one reference in the attached filesystem.
   bool has_cached_attributes = false;

@@ -39,10 +39,12 @@ fuse_lk_out encode_conflict(const std::optional<FileLock>& lock) {
 }  // namespace
 
 FileLockHandler::FileLockHandler(EventLoop& loop, FuseChannel channel, InodeTable& table,
-                                 ProcessWatcher processes, std::optional<Duration> request_timeout)
+                                 LostLockBarrier& lost_locks, ProcessWatcher processes,
+                                 std::optional<Duration> request_timeout)
     : loop_(loop),
       channel_(channel),
       table_(table),
+      lost_locks_(lost_locks),
       processes_(std::move(processes)),
       request_timeout_(request_timeout),
       tasks_(loop) {
@@ -63,8 +65,9 @@ void FileLockHandler::detach_manager() {
     call.has_changed_locks = false;
   }
   for (const auto& [key, file_handle] : std::exchange(owners_, {})) {
-    if (manager_ == nullptr || !manager_->get_locks(get_target(key)).empty()) {
+    if (manager_ == nullptr || holds_lock(key)) {
       count_probe("fuse.file_lock_lost");
+      lost_locks_.record_loss(key.inode, file_handle);
       ++table_.get_inode(key.inode).loss_count;
     }
   }
@@ -83,9 +86,7 @@ void FileLockHandler::suspend() {
     call.execution.cancel_all();
   }
   // Without a manager, detach_manager() takes each owner for a lost lock.
-  std::erase_if(owners_, [&](const auto& entry) {
-    return manager_->get_locks(get_target(entry.first)).empty();
-  });
+  std::erase_if(owners_, [&](const auto& entry) { return !holds_lock(entry.first); });
   manager_ = nullptr;
 }
 
@@ -149,6 +150,7 @@ void FileLockHandler::release_process_locks(KernelInodeId inode, uint64_t owner)
 }
 
 void FileLockHandler::release_description_locks(KernelInodeId inode, uint64_t file_handle) {
+  lost_locks_.record_release(inode, file_handle);
   for (auto next = owners_.lower_bound({.inode = inode});
        next != owners_.end() && next->first.inode == inode;) {
     if (const auto entry = next++; entry->second == file_handle) {
@@ -282,7 +284,8 @@ std::optional<FileLock> FileLockHandler::find_local_blocker(const LockCall& call
                                        decode_lock(call.input));
 }
 
-// Without FLUSH, the exit of a process is invisible while another one shares its description.
+// A descriptor that release 1.1.1 opened may send no FLUSH. The exit of its process is then
+// invisible while another one shares its description.
 Task<> FileLockHandler::watch_owner(const LockCall& call, OwnerKey key) {
   const auto process_id = static_cast<pid_t>(call.input.lk.pid);
   if (const auto watched = watched_owners_.find(key.owner); watched != watched_owners_.end()) {
@@ -337,6 +340,10 @@ void FileLockHandler::release_watched_owner(uint64_t owner) {
 void FileLockHandler::release_owner(OwnerTable::iterator entry) {
   manager_->release_owner(get_target(entry->first), entry->first.owner);
   owners_.erase(entry);
+}
+
+bool FileLockHandler::holds_lock(OwnerKey key) const {
+  return std::ranges::count(manager_->get_locks(get_target(key)), key.owner, &FileLock::owner) > 0;
 }
 
 FileLockTarget FileLockHandler::get_target(OwnerKey key) const {

@@ -5,6 +5,7 @@
 
 #include "file_locks/file_lock_manager.h"
 #include "fuse/cache/inode_table.h"
+#include "fuse/locks/lost_lock_barrier.h"
 #include "fuse/process/process_watcher.h"
 #include "fuse/protocol/request.h"
 #include "node/mount_backend.h"
@@ -17,7 +18,8 @@ namespace rollfs {
 class FileLockHandler {
  public:
   // `request_timeout` is that of SessionOptions. It does not apply to blocking requests.
-  FileLockHandler(EventLoop& loop, FuseChannel channel, InodeTable& table, ProcessWatcher processes,
+  FileLockHandler(EventLoop& loop, FuseChannel channel, InodeTable& table,
+                  LostLockBarrier& lost_locks, ProcessWatcher processes,
                   std::optional<Duration> request_timeout);
 
   // Call it before the first request.
@@ -25,7 +27,7 @@ class FileLockHandler {
   // Starts the pending requests.
   void attach_manager(FileLockManager& manager);
   // The pending requests wait for the next manager. The descriptors of each file on which this node
-  // holds a lock fail from now on.
+  // holds a lock fail from now on, as do all changes by their processes.
   void detach_manager();
   // Fails pending and later requests with ENOTCONN.
   void stop();
@@ -83,12 +85,14 @@ class FileLockHandler {
   void release_watched_owner(uint64_t owner);
   void release_owner(OwnerTable::iterator entry);
 
+  [[nodiscard]] bool holds_lock(OwnerKey key) const;
   [[nodiscard]] FileLockTarget get_target(OwnerKey key) const;
   [[nodiscard]] bool has_lease() const;
 
   EventLoop& loop_;
   FuseChannel channel_;
   InodeTable& table_;
+  LostLockBarrier& lost_locks_;
   ProcessWatcher processes_;
   std::optional<Duration> request_timeout_;
   MountBackend* backend_ = nullptr;

@@ -92,12 +92,11 @@ Result<InodeId> Operations::resolve_open_file(KernelInodeId inode, uint64_t file
 
 fuse_open_out Operations::make_open_reply(KernelInodeId inode) {
   // FOPEN_KEEP_CACHE is safe because PageInvalidator drops the pages on every change.
+  // FOPEN_NOFLUSH is not: only FLUSH reports a close(), which ends the POSIX locks of its process.
   constexpr uint32_t kFileFlags = FOPEN_DIRECT_IO | FOPEN_KEEP_CACHE | FOPEN_PARALLEL_DIRECT_WRITES;
   KernelInode& state = table_.get_inode(inode);
-  const bool needs_flush = state.needs_flush || is_close_strict_;
-  const FileHandle handle{state.loss_count, state.next_handle_number++, needs_flush};
-  const uint32_t flags = kFileFlags | (needs_flush ? 0 : FOPEN_NOFLUSH);
-  return {.fh = encode_file_handle(handle), .open_flags = state.is_directory ? 0 : flags};
+  const FileHandle handle{state.loss_count, state.next_handle_number++, /*reports_closes=*/1};
+  return {.fh = encode_file_handle(handle), .open_flags = state.is_directory ? 0 : kFileFlags};
 }
 
 Duration Operations::get_attribute_duration(const Attributes& attributes) {

@@ -19,13 +19,12 @@ class Operations {
   };
 
   Operations(EventLoop& loop, Filesystem& filesystem, InodeTable& table, PageInvalidator& pages,
-             EntryCachePolicy& cache_policy, bool is_close_strict)
+             EntryCachePolicy& cache_policy)
       : loop_(loop),
         filesystem_(filesystem),
         table_(table),
         pages_(pages),
-        cache_policy_(cache_policy),
-        is_close_strict_(is_close_strict) {}
+        cache_policy_(cache_policy) {}
 
   // `execute` is null if `opcode` is not an operation of the filesystem.
   static Handler find_handler(uint32_t opcode);
@@ -81,7 +80,6 @@ class Operations {
   InodeTable& table_;
   PageInvalidator& pages_;
   EntryCachePolicy& cache_policy_;
-  bool is_close_strict_;  // As in SessionOptions.
   // A LOOKUP reply does not always make the kernel drop the ACLs that it has cached.
   bool caches_lookup_attributes_ =
       EntryCachePolicy::supports_lookup_attributes() && !filesystem_.has_acls();

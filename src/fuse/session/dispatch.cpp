@@ -87,8 +87,7 @@ Result<> KernelSession::handle_session_request(const Request& request) {
       file_locks_.interrupt_request(arguments.read<fuse_interrupt_in>().unique);
       break;
     case FUSE_FLUSH:
-      file_locks_.release_process_locks(header.nodeid, arguments.read<fuse_flush_in>().lock_owner);
-      channel_.send_reply(header.unique, {});
+      close_descriptor(request);
       break;
     case FUSE_RELEASE:
       file_locks_.release_description_locks(header.nodeid, arguments.read<fuse_release_in>().fh);
@@ -104,6 +103,16 @@ Result<> KernelSession::handle_session_request(const Request& request) {
       channel_.send_error(header.unique, ENOSYS);
   }
   return {};
+}
+
+void KernelSession::close_descriptor(const Request& request) {
+  const auto input = request.get_argument<fuse_flush_in>();
+  file_locks_.release_process_locks(request.header.nodeid, input.lock_owner);
+  if (const Result<> result = lost_locks_.record_close(request); !result) {
+    channel_.send_error(request.header.unique, result.error().code);
+  } else {
+    channel_.send_reply(request.header.unique, {});
+  }
 }
 
 void KernelSession::release_write_backs(KernelInodeId inode) {

@@ -8,6 +8,14 @@ namespace rollfs {
 
 Task<> KernelSession::run_request(RequestIterator request) {
   const auto execute = Operations::find_handler(request->header.opcode).execute;
+  if (lost_locks_.is_active()) {
+    const Result<> permission = co_await lost_locks_.check_request(*request);
+    if (!permission && request->state == RequestState::kRunning) {
+      send_error(*request, permission.error().code);
+      erase_request(request);
+      co_return;
+    }
+  }
   while (request->state == RequestState::kRunning) {
     if (!page_writer_.is_idle()) {
       co_await page_writer_.wait_for_merges(*request);

@@ -4,7 +4,8 @@ namespace rollfs {
 
 KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState& shared_state,
                              SessionOptions options, std::unique_ptr<DescriptorWatch> watch,
-                             std::unique_ptr<PauseGuard> pause_guard, ProcessWatcher processes)
+                             std::unique_ptr<PauseGuard> pause_guard, ProcessWatcher lock_owners,
+                             ProcessWatcher lost_lock_holders)
     : loop_(reactor.get_environment().loop),
       channel_(channel),
       shared_state_(shared_state),
@@ -22,7 +23,9 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
       sizes_(loop_, channel, workers_, pages_),
       metadata_cache_(loop_, channel, table_, names_, sizes_, std::move(pause_guard)),
       references_(loop_, table_, names_, [this](KernelInodeId inode) { erase_inode_state(inode); }),
-      file_locks_(loop_, channel, table_, std::move(processes), options.request_timeout),
+      lost_locks_(options.device_number, table_, workers_, std::move(lost_lock_holders)),
+      file_locks_(loop_, channel, table_, lost_locks_, std::move(lock_owners),
+                  options.request_timeout),
       running_requests_(loop_) {}
 
 Task<Result<>> KernelSession::serve_requests(MountBackend& backend) {
@@ -58,9 +61,11 @@ Result<std::unique_ptr<FuseSession>> FuseSession::create(Reactor& reactor, FuseC
                                                          SessionOptions options) {
   std::unique_ptr<DescriptorWatch> watch = TRY(reactor.watch_descriptor(channel.get_descriptor()));
   std::unique_ptr<PauseGuard> pause_guard = TRY(PauseGuard::create());
-  ProcessWatcher processes = TRY(ProcessWatcher::create(reactor));
+  ProcessWatcher lock_owners = TRY(ProcessWatcher::create(reactor));
+  ProcessWatcher lost_lock_holders = TRY(ProcessWatcher::create(reactor));
   return std::make_unique<KernelSession>(reactor, channel, shared_state, options, std::move(watch),
-                                         std::move(pause_guard), std::move(processes));
+                                         std::move(pause_guard), std::move(lock_owners),
+                                         std::move(lost_lock_holders));
 }
 
 }  // namespace rollfs

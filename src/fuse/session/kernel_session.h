@@ -18,7 +18,8 @@ class KernelSession final : public FuseSession {
  public:
   KernelSession(Reactor& reactor, FuseChannel channel, SharedState& shared_state,
                 SessionOptions options, std::unique_ptr<DescriptorWatch> watch,
-                std::unique_ptr<PauseGuard> pause_guard, ProcessWatcher processes);
+                std::unique_ptr<PauseGuard> pause_guard, ProcessWatcher lock_owners,
+                ProcessWatcher lost_lock_holders);
 
   [[nodiscard]] TimePoint get_cache_expiry() const override {
     return metadata_cache_.get_cache_expiry();
@@ -72,6 +73,7 @@ class KernelSession final : public FuseSession {
   Result<> dispatch_request(RequestIterator request);
   // Handles a request that needs neither the filesystem nor the lease.
   Result<> handle_session_request(const Request& request);
+  void close_descriptor(const Request& request);
   // An invalidation of `inode` starts, and will wait for the replies to its write-backs.
   void release_write_backs(KernelInodeId inode);
   // Without a value, `inode` selects all.
@@ -132,6 +134,7 @@ class KernelSession final : public FuseSession {
   SizeUpdater sizes_;
   KernelMetadataCache metadata_cache_;
   InodeReferences references_;
+  LostLockBarrier lost_locks_;
   FileLockHandler file_locks_;
   Filesystem* filesystem_ = nullptr;
   FileLockManager* file_lock_manager_ = nullptr;

@@ -77,8 +77,7 @@ void KernelSession::set_filesystem(Filesystem& filesystem) {
 }
 
 void KernelSession::create_operations() {
-  operations_.emplace(loop_, *filesystem_, table_, pages_, metadata_cache_.get_policy(),
-                      options_.is_close_strict);
+  operations_.emplace(loop_, *filesystem_, table_, pages_, metadata_cache_.get_policy());
 }
 
 }  // namespace rollfs

@@ -1,0 +1,161 @@
+#include "fuse/locks/lost_lock_barrier.h"
+
+#include <fcntl.h>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "fuse/process/process_status.h"
+
+namespace rollfs {
+namespace {
+
+bool can_change_volume(const Request& request) {
+  switch (request.header.opcode) {
+    case FUSE_READ:  // A page fault precedes each first store to a shared mapping.
+      return request.is_page_read() &&
+             (request.get_argument<fuse_read_in>().flags & O_ACCMODE) == O_RDWR;
+    case FUSE_LOOKUP:
+    case FUSE_GETATTR:
+    case FUSE_GETXATTR:
+    case FUSE_LISTXATTR:
+    case FUSE_READLINK:
+    case FUSE_OPEN:
+    case FUSE_OPENDIR:
+    case FUSE_LSEEK:
+    case FUSE_READDIR:
+    case FUSE_READDIRPLUS:
+    case FUSE_STATFS:
+      return false;
+    default:
+      return true;
+  }
+}
+
+}  // namespace
+
+void LostLockBarrier::record_loss(KernelInodeId inode, uint64_t file_handle) {
+  descriptions_.emplace(inode, file_handle);
+  remove_admitted_processes();
+}
+
+Result<> LostLockBarrier::record_close(const Request& request) {
+  if (!descriptions_.contains({request.header.nodeid, request.get_argument<fuse_flush_in>().fh})) {
+    return {};
+  }
+  remove_exited_processes();
+  if (const auto ids = read_process_ids(static_cast<pid_t>(request.header.pid))) {
+    set_verdict(ids->process_id, Verdict::kBarred);
+  }
+  return make_error(EIO);
+}
+
+void LostLockBarrier::record_release(KernelInodeId inode, uint64_t file_handle) {
+  if (descriptions_.erase({inode, file_handle}) > 0 && descriptions_.empty()) {
+    remove_admitted_processes();
+  }
+}
+
+Task<Result<>> LostLockBarrier::check_request(const Request& request) {
+  const auto thread_id = static_cast<pid_t>(request.header.pid);
+  if (request.header.opcode == FUSE_OPEN && has_lost_lock(request.header.nodeid)) {
+    // Afterwards, the new descriptor could not be told from an inherited one.
+    co_await classify_caller(thread_id, /*is_reopening=*/true);
+  } else if (can_change_volume(request) &&
+             co_await classify_caller(thread_id, /*is_reopening=*/false) == Verdict::kBarred) {
+    count_probe("fuse.change_after_lost_lock_refused");
+    co_return make_error(EIO);
+  }
+  co_return {};
+}
+
+// A caller that /proc does not show is barred for as long as a lost description is open.
+Task<LostLockBarrier::Verdict> LostLockBarrier::classify_caller(pid_t thread_id,
+                                                                bool is_reopening) {
+  remove_exited_processes();
+  const std::optional<ProcessIds> ids = read_process_ids(thread_id);
+  if (!ids) {
+    co_return descriptions_.empty() ? Verdict::kAdmitted : Verdict::kBarred;
+  }
+  if (!verdicts_.contains(ids->process_id)) {
+    if (descriptions_.empty()) {
+      co_return Verdict::kAdmitted;
+    }
+    std::set<RecordNumber> numbers;
+    for (const auto& [inode, file_handle] : descriptions_) {
+      numbers.insert(table_.get_inode(inode).id.number);
+    }
+    const auto has_file = std::make_shared<std::optional<bool>>();
+    const auto job = workers_.start_job(
+        [=, device = device_number_] { *has_file = has_open_file(thread_id, device, numbers); });
+    co_await job->wait();
+    if (!*has_file) {
+      co_return Verdict::kBarred;
+    }
+    const bool is_barred = **has_file && !has_inherited_new_descriptor(ids->parent_id);
+    if (!verdicts_.contains(ids->process_id)) {  // Else another of its threads came first.
+      set_verdict(ids->process_id, is_barred ? Verdict::kBarred : Verdict::kAdmitted);
+    }
+  }
+  const auto found = verdicts_.find(ids->process_id);
+  if (found == verdicts_.end()) {
+    co_return Verdict::kAdmitted;
+  }
+  if (is_reopening && found->second == Verdict::kAdmitted) {
+    found->second = Verdict::kReopened;
+  }
+  co_return found->second;
+}
+
+// The nearest ancestor with a verdict decides.
+bool LostLockBarrier::has_inherited_new_descriptor(pid_t parent_id) const {
+  for (std::optional<ProcessIds> ids = read_process_ids(parent_id); ids;
+       ids = read_process_ids(ids->parent_id)) {
+    if (const auto found = verdicts_.find(ids->process_id); found != verdicts_.end()) {
+      return found->second == Verdict::kReopened;
+    }
+  }
+  return false;
+}
+
+// A process that cannot be watched may pass its identifier on, so it is never recorded as admitted.
+void LostLockBarrier::set_verdict(pid_t process_id, Verdict verdict) {
+  const bool is_watched = processes_.watch_process(process_id).has_value();
+  if (verdict != Verdict::kBarred && !is_watched) {
+    return;
+  }
+  const auto [entry, is_new] = verdicts_.try_emplace(process_id, verdict);
+  if (verdict == Verdict::kBarred && (std::exchange(entry->second, verdict) != verdict || is_new)) {
+    log_warning("process {} may no longer change the volume: its node lost a file lock",
+                process_id);
+  }
+}
+
+void LostLockBarrier::remove_exited_processes() {
+  while (const std::optional<pid_t> process_id = processes_.take_exited_process()) {
+    verdicts_.erase(*process_id);
+  }
+}
+
+void LostLockBarrier::remove_admitted_processes() {
+  std::erase_if(verdicts_, [](const auto& entry) { return entry.second != Verdict::kBarred; });
+}
+
+bool LostLockBarrier::has_lost_lock(KernelInodeId inode) const {
+  const auto first = descriptions_.lower_bound({inode, 0});
+  return first != descriptions_.end() && first->first == inode;
+}
+
+void LostLockBarrier::save_state(SnapshotWriter& writer) const {
+  writer.write(descriptions_, verdicts_);
+  processes_.save_state(writer);
+}
+
+Result<> LostLockBarrier::restore_state(SnapshotReader& reader) {
+  reader.read_into(descriptions_, verdicts_);
+  for (const auto& [inode, file_handle] : descriptions_) {
+    reader.require(inode < table_.get_id_limit(), "the inode of a lost file lock is unknown");
+  }
+  return processes_.restore_state(reader);
+}
+
+}  // namespace rollfs

@@ -1,0 +1,67 @@
+// Keeps the processes that lost a file lock in a rejoin from changing the volume.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "fuse/cache/inode_table.h"
+#include "fuse/process/process_watcher.h"
+#include "fuse/protocol/request.h"
+#include "fuse/worker_threads.h"
+
+namespace rollfs {
+
+enum class LostLockVerdict : uint8_t {
+  kBarred,
+  kAdmitted,
+  // Admitted, and has since opened the file, so the descriptors that it passes on are new.
+  kReopened,
+};
+template <>
+inline constexpr auto kLastEnumerator<LostLockVerdict> = LostLockVerdict::kReopened;
+
+// Such a process believes that it excludes others, whatever file it writes. A process is barred for
+// the rest of its life if it has closed a description whose lock was lost, or if it had that file
+// open at its first change or open() after the loss.
+class LostLockBarrier {
+ public:
+  LostLockBarrier(dev_t device_number, const InodeTable& table, WorkerThreads& workers,
+                  ProcessWatcher processes)
+      : device_number_(device_number),
+        table_(table),
+        workers_(workers),
+        processes_(std::move(processes)) {}
+
+  void record_loss(KernelInodeId inode, uint64_t file_handle);
+  // Fails with EIO if the lock of the descriptor that the FLUSH `request` closes was lost.
+  Result<> record_close(const Request& request);
+  void record_release(KernelInodeId inode, uint64_t file_handle);
+
+  // While this is false, check_request() succeeds.
+  [[nodiscard]] bool is_active() const { return !descriptions_.empty() || !verdicts_.empty(); }
+  // Fails with EIO if `request` lets a barred process change the volume.
+  Task<Result<>> check_request(const Request& request);
+
+  void save_state(SnapshotWriter& writer) const;
+  Result<> restore_state(SnapshotReader& reader);
+
+ private:
+  using Verdict = LostLockVerdict;
+
+  Task<Verdict> classify_caller(pid_t thread_id, bool is_reopening);
+  [[nodiscard]] bool has_inherited_new_descriptor(pid_t parent_id) const;
+  void set_verdict(pid_t process_id, Verdict verdict);
+  void remove_exited_processes();
+  void remove_admitted_processes();
+  [[nodiscard]] bool has_lost_lock(KernelInodeId inode) const;
+
+  dev_t device_number_;
+  const InodeTable& table_;
+  WorkerThreads& workers_;
+  ProcessWatcher processes_;  // Those in `verdicts_`, whose identifiers can be reused.
+  // The inode and file handle of each open description whose lock was lost.
+  std::set<std::pair<KernelInodeId, uint64_t>> descriptions_;
+  std::map<pid_t, Verdict> verdicts_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,27 @@
+// The relatives and the open files of a process, read from /proc.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <set>
+
+#include "format/file_types.h"
+
+namespace rollfs {
+
+struct ProcessIds {
+  pid_t process_id = 0;
+  pid_t parent_id = 0;
+};
+
+// Returns nothing if the thread is not visible. Takes no lock that a blocked caller can hold.
+std::optional<ProcessIds> read_process_ids(pid_t thread_id);
+
+// True if the thread has a descriptor of one of `inode_numbers` on `device`. Returns nothing if the
+// caller may not trace it. Can release the last reference to a file of this mount, so the event
+// loop must not call it.
+std::optional<bool> has_open_file(pid_t thread_id, dev_t device,
+                                  const std::set<RecordNumber>& inode_numbers);
+
+}  // namespace rollfs
