@@ -184,6 +184,12 @@ class AssembledFilesystem final : public ClusterFilesystem {
     co_return {};
   }
 
+  Task<Result<ReclaimBlocker>> block_reclaim(InodeId id) override {
+    LockGuard guard =
+        CO_TRY(co_await volume_.lock(LockType::kOpen, id.number, LockMode::kProtectedRead));
+    co_return std::make_shared<LockGuard>(std::move(guard));
+  }
+
   void drop_references(InodeId id, uint64_t count) override { references_.drop(id, count); }
 
   void record_open(InodeId id) override { predictor_.handle_open(id.number); }

@@ -114,6 +114,9 @@ struct SpaceUsage {
   uint64_t free_inodes = 0;
 };
 
+// No node frees its inode while it exists. Destroy it before the filesystem.
+using ReclaimBlocker = std::shared_ptr<const void>;
+
 // The caches above the filesystem. The filesystem calls it before it gives up a lock, for inodes
 // that are referenced. Calls of the filesystem that need the lock wait meanwhile.
 class KernelCache {
@@ -141,8 +144,9 @@ class KernelCache {
 // usable after its last link is removed on any node.
 //
 // A result is current until the caller next suspends. The caller checks permissions and the lease.
-// A call may be cancelled only if the filesystem is destroyed next. Views of names and data must
-// stay valid until the call returns.
+// The task of a call may be destroyed only if the filesystem is destroyed next. With a cancellation
+// flag that is set, a change that does not hold its locks yet fails with EINTR. Views of names and
+// data must stay valid until the call returns.
 class Filesystem {
  public:
   static constexpr size_t kMaxTransferSize = kMiB;
@@ -157,6 +161,8 @@ class Filesystem {
   virtual std::optional<TimePoint> get_entries_stable_time(InodeId /*directory*/) { return {}; }
   // Adds a reference without a name, after a rejoin. Fails with ESTALE if the file was freed.
   virtual Task<Result<>> add_reference(InodeId id) = 0;
+  // Protects `id` between the attempts of add_reference(). Needs no reference and no disk.
+  virtual Task<Result<ReclaimBlocker>> block_reclaim(InodeId /*id*/) { co_return nullptr; }
   virtual void drop_references(InodeId id, uint64_t count) = 0;
   // A hint that the caller has finished the permission check of an open.
   virtual void record_open(InodeId /*id*/) {}

@@ -6,13 +6,45 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kLeasePollInterval = 100ms;
+constexpr Duration kProbeInterval = 4s;  // Messenger::probe_peer() lasts for 5 s.
+constexpr size_t kMaxWitnessCount = 8;
+
+// Returns other members from all parts of the view, since neighbors tend to share a disk path.
+std::vector<NodeId> list_witnesses(const Membership& membership) {
+  const std::shared_ptr<const View> view = membership.get_view();
+  const std::vector<Member>& members = view->members;
+  const size_t own_index =
+      std::ranges::find(members, membership.get_node_id(), &Member::id) - members.begin();
+  const size_t part_count = std::min(members.size(), kMaxWitnessCount + 1);
+  std::vector<NodeId> witnesses;
+  for (size_t part = 1; part < part_count; ++part) {
+    witnesses.push_back(
+        members[(own_index + (part * members.size() / part_count)) % members.size()].id);
+  }
+  return witnesses;
+}
+
+Task<> probe_witnesses(EventLoop& loop, Incarnation& incarnation) {
+  while (true) {
+    co_await sleep_for(loop, kProbeInterval);
+    for (const NodeId witness : list_witnesses(incarnation.get_membership())) {
+      incarnation.get_messenger().probe_peer(witness);
+    }
+  }
+}
+
+Task<Result<>> wait_for_lease(EventLoop& loop, Incarnation& incarnation) {
+  TaskScope scope(loop);
+  scope.spawn(probe_witnesses(loop, incarnation));
+  co_return co_await incarnation.get_membership().wait_for_lease_renewal();
+}
 
 }  // namespace
 
 Task<Result<>> monitor_lease(EventLoop& loop, Incarnation& incarnation, WaitQueue& lease_extended) {
   TimePoint announced_expiry;
   while (true) {
-    CO_TRY(co_await incarnation.get_membership().wait_for_lease_renewal());
+    CO_TRY(co_await wait_for_lease(loop, incarnation));
     const TimePoint expiry = incarnation.get_membership().get_lease_expiry();
     if (expiry > announced_expiry) {
       announced_expiry = expiry;
@@ -27,6 +59,23 @@ Task<Result<>> monitor_lease(EventLoop& loop, Incarnation& incarnation, WaitQueu
           lapse / 1ms);
     }
   }
+}
+
+bool is_acknowledged_by_peers(Incarnation& incarnation) {
+  const Membership& membership = incarnation.get_membership();
+  const std::vector<LinkFailure> failures = incarnation.get_messenger().get_link_failures();
+  size_t acknowledging_count = 1;  // This node.
+  size_t silent_count = 0;
+  for (const NodeId witness : list_witnesses(membership)) {
+    const auto failure = std::ranges::find(failures, witness, &LinkFailure::peer);
+    if (failure != failures.end() && failure->is_process_dead) {
+      continue;
+    }
+    const bool is_silent =
+        failure != failures.end() && failure->duration >= membership.get_view()->timeouts.silence;
+    ++(is_silent ? silent_count : acknowledging_count);
+  }
+  return acknowledging_count > silent_count;
 }
 
 }  // namespace rollfs

@@ -9,4 +9,9 @@ namespace rollfs {
 // a short delay. Logs each lapse. Returns only with an error.
 Task<Result<>> monitor_lease(EventLoop& loop, Incarnation& incarnation, WaitQueue& lease_extended);
 
+// A node without the disk cannot read the view, but the other members drop their links to it when
+// they evict it. True unless that has happened to half of a sample of the members. Meaningful once
+// monitor_lease() has seen a lapse for some seconds.
+bool is_acknowledged_by_peers(Incarnation& incarnation);
+
 }  // namespace rollfs

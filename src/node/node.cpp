@@ -214,6 +214,11 @@ class RejoiningNode final : public Node {
 
   Task<> wait_for_lease_renewal() override { co_await lease_extended_.wait(); }
 
+  [[nodiscard]] bool is_waiting_for_disk() override {
+    return state_ == NodeState::kServing && get_time() >= get_lease_expiry() &&
+           is_acknowledged_by_peers(*incarnation_);
+  }
+
  private:
   Result<> check_is_serving() const {
     if (state_ != NodeState::kServing) {

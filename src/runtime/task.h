@@ -27,7 +27,9 @@ struct TaskPromiseBase : PooledFrame {
   static void unhandled_exception() { std::terminate(); }
 
   std::coroutine_handle<> continuation;
-  EventLoop* loop = nullptr;  // Inherited from the awaiting coroutine.
+  // These are inherited from the awaiting coroutine.
+  EventLoop* loop = nullptr;
+  const bool* cancellation_flag = nullptr;  // See cancellation.h.
 };
 
 template <typename T>
@@ -74,6 +76,9 @@ class [[nodiscard]] Task {
   std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> caller) {
     coroutine_.promise().continuation = caller;
     coroutine_.promise().loop = caller.promise().loop;
+    if constexpr (std::is_base_of_v<detail::TaskPromiseBase, Promise>) {
+      coroutine_.promise().cancellation_flag = caller.promise().cancellation_flag;
+    }
     return coroutine_;
   }
   T await_resume() { return coroutine_.promise().take_value(); }

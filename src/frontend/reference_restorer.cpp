@@ -1,0 +1,88 @@
+#include "frontend/reference_restorer.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace rollfs {
+namespace {
+
+constexpr size_t kMaxConcurrentReferenceCount = 256;
+constexpr Duration kMinRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 2s;
+// How long the retries may delay the rejoin.
+constexpr Duration kRetryWaitTimeout = 10s;
+
+}  // namespace
+
+ReferenceRestorer::ReferenceRestorer(EventLoop& loop, Filesystem& filesystem, KnownInodes& inodes)
+    : loop_(loop),
+      filesystem_(filesystem),
+      inodes_(inodes),
+      queued_ids_(inodes.list_unreferenced_inodes()),
+      retries_(loop),
+      first_attempts_(loop) {
+  while (!queued_ids_.empty() && first_attempts_.get_task_count() < kMaxConcurrentReferenceCount) {
+    first_attempts_.spawn_inline(restore_queued_references());
+  }
+}
+
+Task<> ReferenceRestorer::wait_until_protected() {
+  co_await first_attempts_.join();
+  queued_ids_.shrink_to_fit();
+  const TimePoint deadline = loop_.get_time() + kRetryWaitTimeout;
+  while (retry_count_ > 0 && co_await retry_finished_.wait_until(deadline)) {
+  }
+  if (retry_count_ > 0) {
+    log_error("{} inodes in use cannot be read; calls on them fail until a retry succeeds",
+              retry_count_);
+  }
+}
+
+Task<> ReferenceRestorer::restore_queued_references() {
+  while (!queued_ids_.empty()) {
+    const InodeId id = queued_ids_.back();
+    queued_ids_.pop_back();
+    if (!co_await try_restore_reference(id)) {
+      // A lock request fails only if the incarnation ends.
+      Result<ReclaimBlocker> blocker = co_await filesystem_.block_reclaim(id);
+      ++retry_count_;
+      retries_.spawn(retry_reference(id, std::move(blocker).value_or(nullptr)));
+    }
+  }
+}
+
+Task<> ReferenceRestorer::retry_reference(InodeId id, [[maybe_unused]] ReclaimBlocker blocker) {
+  count_probe("frontend.reference_retried");
+  for (Duration delay = kMinRetryDelay; !co_await try_restore_reference(id);
+       delay = std::min(2 * delay, kMaxRetryDelay)) {
+    co_await sleep_for(loop_, delay);
+  }
+  --retry_count_;
+  retry_finished_.notify_all();
+}
+
+Task<bool> ReferenceRestorer::try_restore_reference(InodeId id) {
+  if (!inodes_.needs_reference(id)) {
+    co_return true;
+  }
+  const Result<> result = co_await filesystem_.add_reference(id);
+  if (!inodes_.needs_reference(id)) {
+    if (result) {
+      filesystem_.drop_references(id, 1);
+    }
+  } else if (result) {
+    count_probe("frontend.reference_restored");
+    inodes_.mark_referenced(id);
+  } else if (result.error().code == ESTALE) {
+    count_probe("frontend.inode_freed_during_rejoin");
+    inodes_.mark_freed(id);
+  } else if (result.error().code == kErrorCorrupt) {
+    // No node frees a damaged inode, and only an offline repair changes it.
+    log_error("inode {} is in use but damaged: {}", id.number, result.error().to_string());
+  } else {
+    co_return false;
+  }
+  co_return true;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,173 @@
+#include "frontend/request_scheduler.h"
+
+#include "base/probe.h"
+#include "runtime/cancellation.h"
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kTimeoutPollInterval = 100ms;
+
+}  // namespace
+
+Task<> RequestScheduler::supervise_requests() {
+  TaskScope scope(loop_);
+  if (options_.timeout) {
+    scope.spawn(expire_requests(*options_.timeout));
+  }
+  while (true) {
+    while (!needs_lease_) {
+      co_await lease_needed_.wait();
+    }
+    co_await wait_for_lease();
+    needs_lease_ = false;
+    start_waiting_requests();
+  }
+}
+
+void RequestScheduler::submit_request(ScheduledRequest& request) {
+  request.state = RequestState::kWaiting;
+  request.is_cancelled = false;
+  requests_.push_back(request);
+  try_start_request(request);
+}
+
+void RequestScheduler::try_start_request(ScheduledRequest& request) {
+  if (is_stopped_) {
+    fail_request(request, ENOTCONN);
+  } else if (is_paused_ || !is_attached_) {
+    return;
+  } else if (has_lease()) {
+    request.state = RequestState::kRunning;
+    tasks_.spawn_inline(run_request(request));
+  } else {
+    needs_lease_ = true;
+    lease_needed_.notify_all();
+  }
+}
+
+void RequestScheduler::start_waiting_requests() {
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    if (ScheduledRequest& request = *next++; request.state == RequestState::kWaiting) {
+      try_start_request(request);
+    }
+  }
+}
+
+Task<> RequestScheduler::run_request(ScheduledRequest& request) {
+  co_await UseCancellationFlag(request.is_cancelled);
+  co_await executor_.execute_request(request);
+  release_request(request);
+}
+
+// A cancelled change either holds its locks already, so that it precedes every later call on any
+// node, or has no effect. Only a write that was forwarded to another node can still be applied,
+// until the current lease ends. So can the kernel use the names that the change replaces.
+void RequestScheduler::try_abandon_request(ScheduledRequest& request, int error_code) {
+  if (request.state == RequestState::kWaiting) {
+    fail_request(request, error_code);
+  } else if (request.state == RequestState::kRunning) {
+    if (!std::exchange(request.is_cancelled, true)) {
+      request.abandon_time = request.is_repeatable ? TimePoint() : backend_->get_lease_expiry();
+    }
+    if (loop_.get_time() >= request.abandon_time || !has_lease()) {
+      count_probe("frontend.request_abandoned");
+      request.state = RequestState::kAbandoned;
+      executor_.fail_request(request, error_code);
+    }
+  }
+}
+
+void RequestScheduler::fail_request(ScheduledRequest& request, int error_code) {
+  executor_.fail_request(request, error_code);
+  release_request(request);
+}
+
+void RequestScheduler::release_request(ScheduledRequest& request) {
+  request.unlink();
+  executor_.discard_result(request);
+  executor_.release_request(request);
+}
+
+// The timeout restarts for as long as the whole disk is unavailable, so that a node which must
+// rejoin after the outage has the full time for it.
+Task<> RequestScheduler::expire_requests(Duration timeout) {
+  TimePoint outage_time = TimePoint::min();
+  while (true) {
+    const TimePoint now = loop_.get_time();
+    const auto get_deadline = [&] {
+      return (requests_.empty() ? now : requests_.front().arrival_time) + timeout;
+    };
+    if (get_deadline() <= now && !is_paused_ && !can_serve()) {
+      if (backend_->is_waiting_for_disk()) {
+        outage_time = now;
+      }
+      for (auto next = requests_.begin();
+           next != requests_.end() && std::max(next->arrival_time, outage_time) + timeout <= now;) {
+        if (ScheduledRequest& request = *next++; request.state != RequestState::kAbandoned) {
+          count_probe("frontend.request_expired");
+          try_abandon_request(request, EIO);
+        }
+      }
+    }
+    co_await sleep_until(std::max(get_deadline(), now + kTimeoutPollInterval));
+  }
+}
+
+Task<bool> RequestScheduler::confirm_lease() {
+  if (has_lease()) {
+    co_return true;
+  }
+  count_probe("frontend.reply_waited_for_lease");
+  co_await wait_for_lease();
+  co_return false;
+}
+
+bool RequestScheduler::has_lease() const {
+  const TimePoint expiry = backend_->get_lease_expiry();
+  return loop_.get_time() < expiry;
+}
+
+Task<> RequestScheduler::wait_for_lease() {
+  while (!has_lease()) {
+    co_await backend_->wait_for_lease_renewal();
+  }
+}
+
+void RequestScheduler::attach_filesystem() {
+  is_attached_ = true;
+  start_waiting_requests();
+}
+
+void RequestScheduler::detach_filesystem() {
+  is_attached_ = false;
+  tasks_.cancel_all();
+}
+
+void RequestScheduler::reset_requests() {
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    ScheduledRequest& request = *next++;
+    if (request.state == RequestState::kAbandoned) {
+      release_request(request);
+    } else if (request.state == RequestState::kRunning && request.is_repeatable && !is_stopped_) {
+      count_probe("frontend.request_repeated");
+      executor_.discard_result(request);
+      request.state = RequestState::kWaiting;
+    } else if (request.state == RequestState::kRunning) {
+      count_probe("frontend.request_outcome_unknown");
+      fail_request(request, options_.unknown_outcome_code);
+    }
+  }
+}
+
+void RequestScheduler::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  start_waiting_requests();
+}
+
+void RequestScheduler::stop() {
+  is_stopped_ = true;
+  start_waiting_requests();
+}
+
+}  // namespace rollfs

@@ -1,0 +1,108 @@
+// Decides when the requests of a mount start, are repeated or fail, across lapses of the lease and
+// the incarnations of the node.
+#pragma once
+
+#include <optional>
+
+#include "node/mount_backend.h"
+#include "runtime/task_scope.h"
+
+namespace rollfs {
+
+enum class RequestState : uint8_t {
+  kWaiting,    // Has not called the filesystem.
+  kRunning,    // Has a task.
+  kAbandoned,  // Has a task, but has already failed.
+  kDeferred,   // Is held by its owner, and was not submitted.
+};
+
+struct ScheduledRequest : ListHook {
+  RequestState state = RequestState::kWaiting;
+  TimePoint arrival_time;
+  bool is_repeatable = false;  // May be executed again if its outcome is unknown.
+  // The cancellation flag of the task. The filesystem starts no change for it any more.
+  bool is_cancelled = false;
+  TimePoint abandon_time;  // Set together with `is_cancelled`.
+};
+
+// The owner of the requests.
+class RequestExecutor {
+ public:
+  virtual ~RequestExecutor() = default;
+
+  // Calls the filesystem, then RequestScheduler::confirm_lease(), and replies unless `request` is
+  // abandoned. Cancelled only together with the filesystem.
+  virtual Task<> execute_request(ScheduledRequest& request) = 0;
+  // Replies with an error. If `request` is abandoned, its task goes on using its inodes.
+  virtual void fail_request(ScheduledRequest& request, int error_code) = 0;
+  // Drops the references of a result that was not returned, if there is one.
+  virtual void discard_result(ScheduledRequest& request) = 0;
+  // The scheduler no longer uses `request`.
+  virtual void release_request(ScheduledRequest& request) = 0;
+};
+
+class RequestScheduler {
+ public:
+  struct Options {
+    // How long a request waits for a node that cannot serve. Without a value, it waits forever.
+    std::optional<Duration> timeout;
+    int unknown_outcome_code = EIO;  // Of a change whose incarnation has ended.
+  };
+
+  RequestScheduler(EventLoop& loop, RequestExecutor& executor, Options options)
+      : loop_(loop), executor_(executor), options_(options), tasks_(loop) {}
+
+  void set_backend(MountBackend& backend) { backend_ = &backend; }
+  // Must run while requests are submitted. Cancel it before the backend is destroyed or replaced.
+  Task<> supervise_requests();
+
+  // Requests are submitted in the order of their `arrival_time`.
+  void submit_request(ScheduledRequest& request);
+  // Ends the wait of a caller that no longer needs the result, unless a change could still follow
+  // the reply. Call it again until `request` has failed or finished.
+  void try_abandon_request(ScheduledRequest& request, int error_code);
+
+  // A result may be returned once the lease is valid, because it was computed after its request
+  // arrived. Yields true without suspending if it is valid now. Only then may it be cached.
+  Task<bool> confirm_lease();
+  [[nodiscard]] bool has_lease() const;
+  Task<> wait_for_lease();
+  // True if the node has a filesystem with all references, and a lease.
+  [[nodiscard]] bool can_serve() const { return is_attached_ && has_lease(); }
+
+  void attach_filesystem();
+  // Cancels every task. The repeatable requests wait for the next filesystem, and the others fail.
+  // Call reset_requests() once the references are detached too.
+  void detach_filesystem();
+  void reset_requests();
+  // No request starts or times out while the scheduler is paused.
+  void set_paused(bool is_paused);
+  // Fails the waiting and all later requests with ENOTCONN.
+  void stop();
+  [[nodiscard]] bool is_stopped() const { return is_stopped_; }
+
+  [[nodiscard]] bool has_running_requests() const { return tasks_.get_task_count() > 0; }
+  Task<> join() { return tasks_.join(); }
+
+ private:
+  void try_start_request(ScheduledRequest& request);
+  void start_waiting_requests();
+  Task<> run_request(ScheduledRequest& request);
+  void fail_request(ScheduledRequest& request, int error_code);
+  void release_request(ScheduledRequest& request);
+  Task<> expire_requests(Duration timeout);
+
+  EventLoop& loop_;
+  RequestExecutor& executor_;
+  Options options_;
+  MountBackend* backend_ = nullptr;
+  bool is_attached_ = false;
+  bool is_paused_ = false;
+  bool is_stopped_ = false;
+  bool needs_lease_ = false;  // A request waits only for the lease.
+  WaitQueue lease_needed_;
+  IntrusiveList<ScheduledRequest> requests_;
+  TaskScope tasks_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,53 @@
+#include "fuse/process/fatal_signal.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <csignal>
+#include <cstdint>
+#include <fstream>
+#include <string>
+
+namespace rollfs {
+namespace {
+
+constexpr uint64_t to_mask(int signal) { return uint64_t{1} << static_cast<unsigned>(signal - 1); }
+
+// By default, these are ignored or stop the process. Every other signal ends it.
+constexpr uint64_t kHarmlessSignals = to_mask(SIGCHLD) | to_mask(SIGCONT) | to_mask(SIGURG) |
+                                      to_mask(SIGWINCH) | to_mask(SIGSTOP) | to_mask(SIGTSTP) |
+                                      to_mask(SIGTTIN) | to_mask(SIGTTOU);
+
+// Returns 0 if `status` has no field `name`.
+uint64_t parse_hex_field(std::string_view status, std::string_view name) {
+  const std::string prefix = fmt::format("\n{}:\t", name);
+  uint64_t value = 0;
+  if (const size_t position = status.find(prefix); position != std::string_view::npos) {
+    const std::string_view text = status.substr(position + prefix.size());
+    std::from_chars(text.begin(), text.end(), value, 16);
+  }
+  return value;
+}
+
+}  // namespace
+
+// Unlike `stat` and `maps`, `status` takes no lock that the process can hold while it waits.
+bool has_fatal_signal(pid_t thread_id) {
+  std::ifstream file(fmt::format("/proc/{}/status", thread_id));
+  std::string status;
+  std::getline(file, status, '\0');
+  return shows_fatal_signal(status);
+}
+
+// The kernel turns a fatal signal into a SIGKILL for each thread, but not if it dumps core or if
+// the thread already has a pending signal (complete_signal() in kernel/signal.c).
+bool shows_fatal_signal(std::string_view status) {
+  const auto get_field = [&](std::string_view name) { return parse_hex_field(status, name); };
+  const uint64_t pending = get_field("SigPnd") | get_field("ShdPnd");
+  const uint64_t survivable =
+      kHarmlessSignals | get_field("SigBlk") | get_field("SigIgn") | get_field("SigCgt");
+  // A debugger can suppress any signal but SIGKILL.
+  return (pending & (get_field("TracerPid") == 0 ? ~survivable : to_mask(SIGKILL))) != 0;
+}
+
+}  // namespace rollfs
