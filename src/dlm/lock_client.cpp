@@ -9,6 +9,9 @@
 namespace rollfs {
 namespace {
 
+// Only protocol 1.2 has watchers, and every binary that speaks it knows this section.
+constexpr SnapshotSection kWatcherSection{"dlm.watchers"};
+
 // Eviction pauses while this many hooks run. Downconversions for other nodes have no limit, since
 // a hook may wait for a lock that depends on one of them.
 constexpr size_t kMaxEvictionConcurrency = 256;
@@ -230,9 +233,19 @@ Result<> LockClient::handle_grant(const LockGrant& grant) {
   held_lock_count_ += held_mode == LockMode::kNull ? 1 : 0;
   // The lock is absent if the grant crossed the cancellation of its request.
   CachedLock& lock = open_lock(grant.name);
+  if (grant.watchers.empty()) {
+    watchers_.erase(grant.name);
+  } else {
+    watchers_[grant.name] = std::make_shared<std::vector<NodeId>>(grant.watchers);
+  }
   lock.apply_grant(grant);
   update_lock(lock);
   return {};
+}
+
+WatcherList LockClient::find_watchers(LockName name) const {
+  const auto found = watchers_.find(name);
+  return found == watchers_.end() || found->second->empty() ? nullptr : found->second;
 }
 
 void LockClient::handle_denial(const LockDenial& denial) {
@@ -308,6 +321,7 @@ void LockClient::erase_lock(LockName name) {
   auto& table = tables_[get_shard_index(name)];
   get_recent_lock(name) = nullptr;
   table->erase(name);
+  watchers_.erase(name);
   if (table->empty()) {
     table.reset();
   }
@@ -403,6 +417,14 @@ void LockClient::save_state(SnapshotWriter& writer) const {
     writer.write(lock.get_name());
     lock.save_state(writer);
   });
+  if (!watchers_.empty()) {
+    writer.write_section(kWatcherSection, [&] {
+      writer.write_count(watchers_.size());
+      for (const auto& [name, nodes] : watchers_) {
+        writer.write(name, *nodes);
+      }
+    });
+  }
 }
 
 void LockClient::restore_state(SnapshotReader& reader) {
@@ -415,6 +437,12 @@ void LockClient::restore_state(SnapshotReader& reader) {
     lock.restore_state(reader);
     held_lock_count_ += lock.get_held_mode() != LockMode::kNull ? 1 : 0;
   }
+  reader.read_section(kWatcherSection, [&] {
+    for (size_t count = reader.read_count(); count > 0; --count) {
+      const auto name = reader.read<LockName>();
+      watchers_[name] = std::make_shared<std::vector<NodeId>>(reader.read<std::vector<NodeId>>());
+    }
+  });
 }
 
 // Unlike an acquisition, this ignores the conflicts, which the saved guard preceded.

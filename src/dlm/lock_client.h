@@ -60,6 +60,7 @@ class LockClient {
   [[nodiscard]] size_t get_held_lock_count() const { return held_lock_count_; }
   [[nodiscard]] std::vector<LockWait> list_waits() const { return {waits_.begin(), waits_.end()}; }
   [[nodiscard]] LockMode get_held_mode(LockName name) const;
+  [[nodiscard]] WatcherList find_watchers(LockName name) const;
   [[nodiscard]] std::vector<ReportedLock> list_held_locks(ShardIndex shard_index) const;
 
  private:
@@ -99,6 +100,7 @@ class LockClient {
   std::array<std::unique_ptr<LockTable<CachedLock>>, kShardCount> tables_;
   // Indexed by the hash of the name. A hit saves the three CPU cache misses of a table lookup.
   mutable std::array<CachedLock*, 256> recent_locks_{};
+  LockMap<WatcherList> watchers_;  // Only of the locks whose last grant listed any.
   IntrusiveList<ListedWait> waits_;
   size_t cached_lock_limit_ = options_.max_cached_lock_count;
   size_t held_lock_count_ = 0;

@@ -44,6 +44,9 @@ void visit_fields(Codec& codec, Body& body) {
   } else if constexpr (std::is_same_v<Type, LockGrant>) {
     codec.process_fields(body.name, body.previous_mode, body.mode, body.conflicts.fair_mode,
                          body.conflicts.yielding_mode, body.value);
+    if (codec.has_trailing_list(body.watchers)) {
+      codec.process_fields(body.watchers);
+    }
   } else if constexpr (std::is_same_v<Type, LockDenial>) {
     codec.process_fields(body.name, body.mode);
   } else if constexpr (std::is_same_v<Type, LockCallback>) {
@@ -67,6 +70,8 @@ class Encoder {
   explicit Encoder(Bytes& output) : output_(output) {}
 
   void process_fields(const auto&... fields) { (write_field(fields), ...); }
+  // An empty list at the end of a message is omitted.
+  static bool has_trailing_list(const auto& list) { return !list.empty(); }
 
  private:
   void write_field(LockName name) { append_packed(output_, PackedName{name.type, name.number}); }
@@ -101,6 +106,7 @@ class Decoder {
   explicit Decoder(ByteReader& reader) : reader_(reader) {}
 
   void process_fields(auto&... fields) { (read_field(fields), ...); }
+  bool has_trailing_list(const auto& /*list*/) const { return !reader_.get_remaining().empty(); }
 
   template <typename Body>
   Result<LockMessageBody> read_body() {

@@ -32,6 +32,7 @@ struct LockGrant {
   LockMode mode = LockMode::kNull;
   LockConflicts conflicts;
   LockValue value{};  // Meaningless if `previous_mode` can write it: the client has the value.
+  std::vector<NodeId> watchers;  // The other holders of the watch lock of `name`.
 
   bool operator==(const LockGrant&) const = default;
 };

@@ -25,6 +25,10 @@ LockMode LockGuard::get_granted_mode() const { return lock_->get_usable_mode(); 
 
 LockMode LockGuard::get_conflicting_mode() const { return lock_->get_conflicting_mode(); }
 
+WatcherList LockGuard::get_watchers() const {
+  return lock_->get_client().find_watchers(lock_->get_name());
+}
+
 const LockValue& LockGuard::get_value() const { return lock_->get_value(); }
 
 void LockGuard::set_value(const LockValue& value) {

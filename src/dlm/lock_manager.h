@@ -18,6 +18,9 @@ class CachedLock;
 class SnapshotReader;
 class SnapshotWriter;
 
+// Shared by the users of one grant, which may remove the nodes that have stopped watching.
+using WatcherList = std::shared_ptr<std::vector<NodeId>>;
+
 // One local use of a lock that this node caches. Guards exclude each other within a node exactly
 // as between nodes. Releasing a guard sends nothing and runs no hook inline.
 class [[nodiscard]] LockGuard {
@@ -35,6 +38,10 @@ class [[nodiscard]] LockGuard {
   [[nodiscard]] LockMode get_granted_mode() const;
   // Returns the mode of the first kFair request of another node that this node blocks, or kNull.
   [[nodiscard]] LockMode get_conflicting_mode() const;
+
+  // Returns the other nodes that watched the lock (dlm/lock_watch.h) at its last grant, or null.
+  // That includes each node that began to watch before it gave up a conflicting mode.
+  [[nodiscard]] WatcherList get_watchers() const;
 
   // Current while the node holds the lock in kProtectedRead or above.
   [[nodiscard]] const LockValue& get_value() const;

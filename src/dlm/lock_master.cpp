@@ -232,7 +232,7 @@ void LockMaster::finish_rebuild(Shard& shard) {
   // holder or another request blocks.
   for (const auto& resource : shard.resources) {
     resource->tighten_proxy_modes();
-    resource->process_queue(router_);
+    resource->process_queue(router_, shard.resources);
   }
 }
 
@@ -248,7 +248,7 @@ LockResource& LockMaster::open_resource(Shard& shard, LockName name) {
 
 void LockMaster::process_resource(Shard& shard, LockResource& resource) {
   if (shard.unreported_nodes.empty()) {
-    resource.process_queue(router_);
+    resource.process_queue(router_, shard.resources);
   }
   retain_or_erase_if_unused(shard, resource);
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "dlm/lock_watch.h"
+#include "rpc/protocol_version.h"
 
 namespace rollfs {
 
@@ -110,9 +112,9 @@ bool LockResource::remove_departed_nodes(const LockRouter& router) {
   return holders_.size() + requests_.size() != previous_count;
 }
 
-void LockResource::process_queue(LockRouter& router) {
+void LockResource::process_queue(LockRouter& router, const LockTable<LockResource>& resources) {
   grant_requests(router);
-  notify_holders(router);
+  notify_holders(router, resources);
 }
 
 LockResource::Holder* LockResource::find_holder(NodeId node) {
@@ -194,7 +196,24 @@ LockMode LockResource::find_conflict(const Holder& holder, LockQueueing queueing
   return LockMode::kNull;
 }
 
-void LockResource::notify_holders(LockRouter& router) {
+std::vector<NodeId> LockResource::list_watchers(NodeId receiver, const LockRouter& router,
+                                                const LockTable<LockResource>& resources) const {
+  std::vector<NodeId> watchers;
+  if (name_.type >= kWatchTypeOffset ||
+      !has_feature(router.get_view().active_version, kOpenFileFeature)) {
+    return watchers;
+  }
+  if (const auto watch = resources.find(make_watch_name(name_)); watch != resources.end()) {
+    for (const Holder& holder : (*watch)->holders_) {
+      if (holder.node != receiver) {
+        watchers.push_back(holder.node);
+      }
+    }
+  }
+  return watchers;
+}
+
+void LockResource::notify_holders(LockRouter& router, const LockTable<LockResource>& resources) {
   const bool has_yielding_request =
       std::ranges::find(requests_, LockQueueing::kYielding, &Request::queueing) != requests_.end();
   for (Holder& holder : holders_) {
@@ -202,8 +221,9 @@ void LockResource::notify_holders(LockRouter& router) {
         find_conflict(holder, LockQueueing::kFair),
         has_yielding_request ? find_conflict(holder, LockQueueing::kYielding) : LockMode::kNull};
     if (holder.mode != holder.announced_mode) {
-      router.send_to_client(
-          holder.node, LockGrant{name_, holder.announced_mode, holder.mode, conflicts, value_});
+      router.send_to_client(holder.node,
+                            LockGrant{name_, holder.announced_mode, holder.mode, conflicts, value_,
+                                      list_watchers(holder.node, router, resources)});
       if (can_write_value(holder.mode)) {
         value_ = {};
       }

@@ -39,7 +39,8 @@ class LockResource : public ListHook {
   bool remove_departed_nodes(const LockRouter& router);
 
   // Grants and denies what it can, and tells each holder about changes of its conflicts.
-  void process_queue(LockRouter& router);
+  // `resources` has the locks of the shard.
+  void process_queue(LockRouter& router, const LockTable<LockResource>& resources);
 
   void save_state(SnapshotWriter& writer) const;
   void restore_state(SnapshotReader& reader);
@@ -74,7 +75,9 @@ class LockResource : public ListHook {
   [[nodiscard]] bool has_conflicting_holder(NodeId node, LockMode mode) const;
   [[nodiscard]] LockMode find_conflict(const Holder& holder, LockQueueing queueing) const;
   void grant_requests(LockRouter& router);
-  void notify_holders(LockRouter& router);
+  void notify_holders(LockRouter& router, const LockTable<LockResource>& resources);
+  [[nodiscard]] std::vector<NodeId> list_watchers(NodeId receiver, const LockRouter& router,
+                                                  const LockTable<LockResource>& resources) const;
 
   LockName name_;
   boost::container::small_vector<Holder, 1> holders_;

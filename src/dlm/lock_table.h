@@ -13,9 +13,11 @@ namespace rollfs {
 
 using ShardIndex = uint16_t;
 
+inline constexpr uint64_t kLockTypeHashFactor = 0x9e3779b97f4a7c15;
+
 // Part of the protocol: every member must compute the same value. This is SplitMix64.
 constexpr uint64_t hash_lock_name(LockName name) {
-  return mix_bits(name.number + ((uint64_t{name.type} + 1) * 0x9e3779b97f4a7c15));
+  return mix_bits(name.number + ((uint64_t{name.type} + 1) * kLockTypeHashFactor));
 }
 
 // Uses middle bits of the hash, since a LockTable uses the lowest and the highest ones.

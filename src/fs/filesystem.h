@@ -48,8 +48,9 @@ struct NewFile {
   uint32_t group_id = 0;  // A set-group-ID parent overrides it.
   uint32_t device_number = 0;
   std::string symlink_target;
-  bool is_exclusive = true;  // If false, an existing entry is returned instead of EEXIST.
-  uint32_t umask = 0;        // A default ACL of the parent overrides it.
+  bool is_exclusive = true;           // If false, an existing entry is returned instead of EEXIST.
+  uint32_t umask = 0;                 // A default ACL of the parent overrides it.
+  bool is_opened_for_update = false;  // With O_RDWR, as a scratch file is. Only a hint.
 };
 
 struct AttributeChanges {
@@ -117,6 +118,17 @@ struct SpaceUsage {
 // No node frees its inode while it exists. Destroy it before the filesystem.
 using ReclaimBlocker = std::shared_ptr<const void>;
 
+// The open file descriptions of one regular file on this node.
+struct OpenCounts {
+  uint32_t total = 0;
+  uint32_t write_only = 0;  // These can observe the size only by writing.
+  uint32_t writable = 0;
+  uint32_t executing = 0;
+};
+
+// The two uses of a file that exclude each other.
+enum class FileUse : uint8_t { kWrite, kExecute };
+
 // The caches above the filesystem. The filesystem calls it before it gives up a lock, for inodes
 // that are referenced. Calls of the filesystem that need the lock wait meanwhile.
 class KernelCache {
@@ -138,6 +150,14 @@ class KernelCache {
   virtual void drop_idle_references(InodeId id) = 0;
   // Starts to drop such references of the least recently used files, above a total of `count`.
   virtual void set_inode_limit(size_t /*count*/) {}
+
+  [[nodiscard]] virtual OpenCounts get_open_counts(InodeId /*id*/) const { return {}; }
+  [[nodiscard]] virtual std::vector<InodeId> list_open_files() const { return {}; }
+  // Returns when the cached size of the open file is at least `size`, and with `may_have_shrunk`
+  // at most the real one. Calls of the filesystem must be able to run meanwhile.
+  virtual Task<> update_size(InodeId /*id*/, uint64_t /*size*/, bool /*may_have_shrunk*/) {
+    co_return;
+  }
 };
 
 // Every InodeId argument is kRootInode or is referenced by the caller. A referenced inode stays
@@ -166,6 +186,22 @@ class Filesystem {
   virtual void drop_references(InodeId id, uint64_t count) = 0;
   // A hint that the caller has finished the permission check of an open.
   virtual void record_open(InodeId /*id*/) {}
+  // Fails with ETXTBSY if another node has the file open for the other use. After a success, the
+  // caller counts its use in KernelCache::get_open_counts() before it suspends.
+  virtual Task<Result<>> check_use(InodeId /*id*/, FileUse /*use*/) { co_return {}; }
+  // Returns the size of a file that KernelCache::get_open_counts() counts as open. Each later
+  // change by another node calls KernelCache::update_size() before it returns.
+  virtual Task<Result<std::optional<uint64_t>>> watch_size(InodeId /*id*/) {
+    co_return std::nullopt;
+  }
+  // Returns the newest known size of an open file, or nothing if no other node has changed it.
+  [[nodiscard]] virtual std::optional<uint64_t> find_latest_size(InodeId /*id*/) const {
+    return std::nullopt;
+  }
+  // Follows each reduction of KernelCache::get_open_counts().
+  virtual void record_close(InodeId /*id*/) {}
+  // Starts to watch the files that were opened in an earlier incarnation.
+  virtual void restore_open_files() {}
 
   virtual Task<Result<Attributes>> get_attributes(InodeId id) = 0;
   virtual Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) = 0;

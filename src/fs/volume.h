@@ -24,6 +24,7 @@ enum class LockType : uint8_t {
   kSpace = 10,          // PR: the node may keep unused space in its slot table. There is one.
   kGroup = 11,          // The header and the bitmaps of an allocation group.
   kGrowth = 12,         // The addition of groups to the volume. There is one.
+  kExecution = 13,      // PR: the node may start to execute this file. CW: to open it for writing.
 };
 
 inline LockName make_lock_name(LockType type, uint64_t number = 0) {

@@ -37,6 +37,12 @@ inline constexpr ProtocolFeature kOnlineGrowthFeature{kProtocol11};
 inline constexpr ProtocolFeature kInodeValueFeature{kProtocol11};
 
 inline constexpr ProtocolVersion kProtocol12{.major = 1, .minor = 2};
+// Watchers in lock grants, and Channel::kOpenFile, which carries sizes and ETXTBSY queries.
+inline constexpr ProtocolFeature kOpenFileFeature{kProtocol12};
+// Channel::kScratchTimes, and the value of a kDirectoryTimes lock.
+inline constexpr ProtocolFeature kDirectoryTimesFeature{kProtocol12};
+// A slot table can continue in records: SlotEntryKind::kExtension.
+inline constexpr ProtocolFeature kTableExtensionFeature{kProtocol12};
 
 // In ascending order.
 inline constexpr std::array kSupportedVersions{kProtocol10, kProtocol11, kProtocol12};

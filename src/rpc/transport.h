@@ -10,7 +10,15 @@
 
 namespace rollfs {
 
-enum class Channel : uint8_t { kMembership = 0, kLock = 1, kFileLock = 2, kWrite = 3, kGrowth = 4 };
+enum class Channel : uint8_t {
+  kMembership = 0,
+  kLock = 1,
+  kFileLock = 2,
+  kWrite = 3,
+  kGrowth = 4,
+  kOpenFile = 5,
+  kScratchTimes = 6
+};
 
 // Between two members, each message is delivered once and in order, across reconnections, for as
 // long as both remain members. Messages to a NodeId that is not a member are discarded.

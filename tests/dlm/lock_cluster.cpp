@@ -77,11 +77,11 @@ void LockNode::apply_view(std::shared_ptr<const View> view) {
 }
 
 void LockNode::restore_manager() {
-  SnapshotWriter writer(1);
+  SnapshotWriter writer(2);
   manager_->save_state(writer);
   manager_.reset();
   manager_ = LockManager::create(process_.get_environment(), *this, id_);
-  SnapshotReader reader(1, writer.take_snapshot().value());
+  SnapshotReader reader(2, writer.take_snapshot().value());
   manager_->restore_state(view_, reader);
   EXPECT_TRUE(reader.check_complete());
 }

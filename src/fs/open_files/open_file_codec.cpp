@@ -1,0 +1,87 @@
+#include "fs/open_files/open_file_codec.h"
+
+namespace rollfs {
+namespace {
+
+enum class OpenFileMessageType : uint8_t { kSizeUpdate = 1, kUseQuery, kReply };
+
+struct OpenFileHeader {
+  Le16 major_version;
+  Le16 minor_version;
+  OpenFileMessageType type;
+  Le64 request_id;
+};
+static_assert(sizeof(OpenFileHeader) == 13);
+
+struct EncodedSizeUpdate {
+  Le64 inode_number;
+  Le32 generation;
+  Le64 size;
+  Le64 version;
+  uint8_t has_shrunk;
+};
+static_assert(sizeof(EncodedSizeUpdate) == 29);
+
+struct EncodedUseQuery {
+  Le64 inode_number;
+  Le32 generation;
+  FileUse use;
+};
+static_assert(sizeof(EncodedUseQuery) == 13);
+
+EncodedSizeUpdate pack_body(const SizeUpdate& update) {
+  return {update.file.number, update.file.generation, update.size.size, update.size.version,
+          static_cast<uint8_t>(update.has_shrunk)};
+}
+
+EncodedUseQuery pack_body(const UseQuery& query) {
+  return {query.file.number, query.file.generation, query.use};
+}
+
+WatcherReply pack_body(WatcherReply reply) { return reply; }
+
+// Returns nothing if `type` or a field is invalid.
+std::optional<OpenFileMessageBody> read_body(OpenFileMessageType type, ByteReader& reader) {
+  if (type == OpenFileMessageType::kSizeUpdate) {
+    const auto update = reader.read<EncodedSizeUpdate>();
+    if (update.has_shrunk <= 1 && update.size <= kMaxFileSize) {
+      return SizeUpdate{{update.inode_number, update.generation},
+                        {update.size, update.version},
+                        update.has_shrunk != 0};
+    }
+  } else if (type == OpenFileMessageType::kUseQuery) {
+    if (const auto query = reader.read<EncodedUseQuery>(); query.use <= FileUse::kExecute) {
+      return UseQuery{{query.inode_number, query.generation}, query.use};
+    }
+  } else if (type == OpenFileMessageType::kReply) {
+    if (const auto reply = reader.read<WatcherReply>(); reply <= WatcherReply::kInUse) {
+      return reply;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Bytes encode_open_file_message(const OpenFileMessage& message) {
+  // The alternatives of OpenFileMessageBody are in the order of OpenFileMessageType.
+  const auto type = static_cast<OpenFileMessageType>(message.body.index() + 1);
+  Bytes output;
+  append_packed(output, OpenFileHeader{message.version.major, message.version.minor, type,
+                                       message.request_id});
+  std::visit([&](const auto& body) { append_packed(output, pack_body(body)); }, message.body);
+  return output;
+}
+
+Result<OpenFileMessage> decode_open_file_message(ByteSpan input) {
+  ByteReader reader(input);
+  const auto header = reader.read<OpenFileHeader>();
+  const std::optional<OpenFileMessageBody> body = read_body(header.type, reader);
+  if (!body || !reader.is_complete()) {
+    return make_error(EPROTO, "open-file message of type {} and {} bytes is invalid",
+                      static_cast<int>(header.type), input.size());
+  }
+  return OpenFileMessage{{header.major_version, header.minor_version}, header.request_id, *body};
+}
+
+}  // namespace rollfs

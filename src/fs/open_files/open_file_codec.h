@@ -1,0 +1,57 @@
+// The messages of the open-file channel. See docs/open-files.md.
+#pragma once
+
+#include <variant>
+
+#include "base/bytes.h"
+#include "base/node_id.h"
+#include "fs/filesystem.h"
+
+namespace rollfs {
+
+// The size of a file as of one version of its inode record.
+struct VersionedSize {
+  uint64_t size = 0;
+  uint64_t version = 0;
+
+  bool operator==(const VersionedSize&) const = default;
+};
+
+// Answered once the kernel of the receiver has the committed size.
+struct SizeUpdate {
+  InodeId file;
+  VersionedSize size;
+  bool has_shrunk = false;
+
+  bool operator==(const SizeUpdate&) const = default;
+};
+
+// Asks whether the receiver has `file` open for `use`.
+struct UseQuery {
+  InodeId file;
+  FileUse use = FileUse::kWrite;
+
+  bool operator==(const UseQuery&) const = default;
+};
+
+enum class WatcherReply : uint8_t {
+  kNotOpen,  // The sender has no descriptor of the file.
+  kOpen,     // The size is updated, or no descriptor has the queried use.
+  kInUse,    // A descriptor has the queried use.
+};
+
+using OpenFileMessageBody = std::variant<SizeUpdate, UseQuery, WatcherReply>;
+
+struct OpenFileMessage {
+  ProtocolVersion version;
+  uint64_t request_id = 0;
+  OpenFileMessageBody body;
+
+  bool operator==(const OpenFileMessage&) const = default;
+};
+
+Bytes encode_open_file_message(const OpenFileMessage& message);
+// Fails with EPROTO if `input` is malformed.
+Result<OpenFileMessage> decode_open_file_message(ByteSpan input);
+
+}  // namespace rollfs
