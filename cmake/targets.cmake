@@ -42,21 +42,14 @@ function(add_test_program directory)
 endfunction()
 
 # Builds release `version` from its commit before `target`, which gets the path of the executable as
-# ROLLFS_PREVIOUS_EXECUTABLE. The path is empty in a checkout without that commit.
+# ROLLFS_PREVIOUS_EXECUTABLE. In a checkout without that commit, building `target` fails.
 function(add_previous_release target version)
-  file(STRINGS ${PROJECT_SOURCE_DIR}/releases.txt release REGEX "^${version} ")
-  string(REGEX MATCH "[0-9a-f]+$" commit "${release}")
-  execute_process(COMMAND git -C ${PROJECT_SOURCE_DIR} cat-file -e ${commit}
-                  RESULT_VARIABLE is_missing ERROR_QUIET)
-  if(is_missing)
-    message(WARNING "The mixed-version tests will be skipped: git does not have commit ${commit}.")
-  else()
-    set(executable ${CMAKE_BINARY_DIR}/rollfs-${version})
-    add_custom_command(OUTPUT ${executable}
-                       COMMAND ${PROJECT_SOURCE_DIR}/scripts/build-release.sh ${version} ${executable}
-                       COMMENT "Building release ${version}")
-    add_custom_target(previous_release DEPENDS ${executable})
-    add_dependencies(${target} previous_release)
-  endif()
-  target_compile_definitions(${target} PRIVATE ROLLFS_PREVIOUS_EXECUTABLE="${executable}")
+  set(executable ${CMAKE_BINARY_DIR}/rollfs-${version})
+  add_custom_command(OUTPUT ${executable}
+                     COMMAND ${PROJECT_SOURCE_DIR}/scripts/build-release.sh ${version} ${executable}
+                     COMMENT "Building release ${version}")
+  add_custom_target(previous_release DEPENDS ${executable})
+  add_dependencies(${target} previous_release)
+  target_compile_definitions(${target} PRIVATE ROLLFS_PREVIOUS_EXECUTABLE="${executable}"
+                                               ROLLFS_PREVIOUS_VERSION="${version}")
 endfunction()

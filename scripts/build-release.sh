@@ -13,6 +13,12 @@ if [[ -n ${ROLLFS_RELEASE_DIRECTORY:-} ]]; then
   exec install -D "$ROLLFS_RELEASE_DIRECTORY/rollfs-$1" "$2"
 fi
 
+if ! git -C "$repository" cat-file -e "$commit" 2>/dev/null; then
+  echo "error: git lacks commit $commit of release $1; fetch the full history," \
+    "or set ROLLFS_RELEASE_DIRECTORY to a directory that has rollfs-$1" >&2
+  exit 1
+fi
+
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 git -C "$repository" archive "$commit" | tar -x -C "$work_directory"

@@ -88,12 +88,8 @@ wait_for_workload() {
 }
 
 # Usage: start_history OPTIONS...
-# Records until it is stopped. Releases before 1.1.1 can return an outdated size to a stat that
-# overlaps a truncate, so the workload avoids that if `old_rollfs` is one of them.
+# Records until it is stopped.
 start_history() {
-  if [[ -v old_rollfs && $("$old_rollfs" --version) =~ \ (0\.|1\.0\.|1\.1\.0$) ]]; then
-    set -- "$@" --avoid-stat-overlap
-  fi
   start_workload history recording --duration 86400s "$@"
 }
 

@@ -16,16 +16,6 @@ rate=${RATE:-5000}
 source "$(dirname "$0")/cluster-run-common.sh"
 [[ $method == live || $method == remount ]] || fail "METHOD is $method, not live or remount"
 
-# Usage: terminate_daemon NODE_INDEX
-# `cluster node stop` forces the unmount of a busy mount. Before release 1.1.1, the descriptors that
-# remain after that can return stale attributes, so docs/upgrades.md prescribes SIGTERM.
-terminate_daemon() {
-  local pid
-  pid=$("$rollfs" status "$cluster_directory/mnt/$1" --json | jq .pid)
-  kill -TERM "$pid"
-  tail --pid "$pid" --sleep-interval 0.05 -f /dev/null
-}
-
 # Usage: replace_binaries EXECUTABLE NAME PROBE_WARM_UP_SECONDS
 replace_binaries() {
   print_progress "$2: replacing $node_count binaries"
@@ -37,7 +27,6 @@ replace_binaries() {
   local index start_time
   for ((index = 0; index < node_count; ++index)); do
     start_time=$(date +%s.%N)
-    [[ $2 == downgrade ]] || terminate_daemon "$index"
     "$rollfs" cluster node "$cluster_directory" "$index" stop
     "$rollfs" cluster node "$cluster_directory" "$index" start --binary "$1"
     printf '{"node": %d, "start_time": %s, "end_time": %s}\n' "$index" "$start_time" \
@@ -80,10 +69,6 @@ list_unexplained_errors() {
 }
 
 start_cluster "$node_count" --binary "$old_rollfs"
-# An old binary that has the newest protocol creates the volume with it.
-if has_protocol_change rollback; then
-  "$rollfs" upgrade rollback "$cluster_directory/mnt/0"
-fi
 farm_options=(--scale "${SCALE:-1}" --rate "$rate")
 history_options=(--interval "${HISTORY_INTERVAL:-100ms}")
 if [[ $method == live ]]; then

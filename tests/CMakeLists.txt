@@ -51,5 +51,5 @@ add_dependencies(mount_test rollfs fake_successor)
 
 add_library(wire_recorder MODULE mount/wire_recorder/main.cpp)
 target_compile_definitions(mount_test PRIVATE ROLLFS_WIRE_RECORDER="$<TARGET_FILE:wire_recorder>")
-add_previous_release(mount_test 1.0.1)
+add_previous_release(mount_test 1.1.1)
 add_dependencies(mount_test wire_recorder)

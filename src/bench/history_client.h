@@ -39,7 +39,6 @@ struct HistoryClientContext {
   uint64_t salt = 0;  // The same in every process of a run.
   uint64_t seed = 0;
   uint64_t large_orphan_size = 0;
-  bool avoids_stat_overlap = false;
   Duration name_change_interval{};  // Before the first change of a directory of kName.
   MutableByteSpan buffer;           // kClientBufferSize bytes.
 };

@@ -285,14 +285,10 @@ class SizeClient : public HistoryClient {
   }
 
   Result<> run_step() override {
-    const uint64_t polled_object = get_context().node % get_shared_file_count();
     if (get_context().is_polling) {
-      return read_size(polled_object);
+      return read_size(get_context().node % get_shared_file_count());
     }
     const uint64_t object = get_random().generate_below(get_shared_file_count());
-    if (object == polled_object && get_context().avoids_stat_overlap) {
-      return {};
-    }
     return get_random().generate_bool(kWriteProbability)
                ? write_size(object, generate_value(), O_RDWR)
                : read_size(object);

@@ -182,7 +182,6 @@ class HistoryRun {
                                 .salt = compute_checksum(as_bytes(history_.tree_name)),
                                 .seed = options_.seed,
                                 .large_orphan_size = options_.large_orphan_size,
-                                .avoids_stat_overlap = options_.avoids_stat_overlap,
                                 .name_change_interval = options_.name_change_interval,
                                 .buffer = buffer});
   }

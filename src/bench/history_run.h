@@ -16,9 +16,6 @@ struct HistoryOptions {
   std::filesystem::path record_path;  // Written during the run, unless empty.
   uint64_t space_tolerance = 16 * kMiB;
   uint64_t large_orphan_size = 32 * kMiB;
-  // No stat of kSize overlaps another call on the same file and node. Releases before 1.1.1 need
-  // it.
-  bool avoids_stat_overlap = false;
   // Exceeds the 10 s after which rollfs lets the kernel cache the entries of a directory.
   Duration name_change_interval = 12s;
 

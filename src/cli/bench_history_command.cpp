@@ -50,9 +50,6 @@ void add_history_recording_options(CLI::App& group, HistoryOptions& options) {
                     "Size of the unlinked file that each node keeps open (default: 32M)");
   add_parsed_option(group, "--space-tolerance", options.space_tolerance, parse_size,
                     "Space that may stay in use after the run (default: 16M)");
-  group.add_flag(
-      "--avoid-stat-overlap", options.avoids_stat_overlap,
-      "Avoid the outdated sizes that releases before 1.1.1 return to an overlapping stat");
   add_seed_option(group, options.seed);
   group.add_option("--record", options.record_path, "Write every call to this file");
   group.add_option("--name", options.tree_name, "The name of a run that spans processes");

@@ -27,7 +27,7 @@ static_assert(sizeof(PackedRecordHeader) == 48);
 struct PackedViewFields {
   Le64 epoch;
   PackedVersion active_version;
-  Le32 flags;  // Zero in protocol 1.0.
+  Le32 flags;  // Zero.
   PackedNodeId coordinator;
   Le64 writer_key;
   Le16 used_slot_count;

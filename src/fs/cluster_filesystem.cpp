@@ -15,9 +15,6 @@ namespace {
 constexpr Duration kOrphanStopTimeout = 1s;
 // How long forwarded writes are refused after a flush, which precedes a live upgrade.
 constexpr Duration kHandoverPause = 10s;
-// Among nodes before release 1.1.1, a publication can queue for longer than an upgrade may pause.
-// So a flush finishes them beforehand, unless the calls keep scheduling new ones.
-constexpr uint32_t kFlushPublicationRoundCount = 4;
 
 constexpr SnapshotSection kReferenceSection = make_base_section("fs.references");
 constexpr SnapshotSection kOrphanSection = make_base_section("fs.orphans");
@@ -62,7 +59,6 @@ class AssembledFilesystem final : public ClusterFilesystem {
       co_return make_error(EBUSY, "its filesystem is starting or stopping");
     }
     set_usable_version(std::min(volume_.view->active_version, target));
-    co_await forwarder_.drain_requests();
     co_return co_await log_.checkpoint();
   }
 
@@ -93,8 +89,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
       flushes.push_back(synchronize_unless_freed(id));
     }
     CO_TRY(co_await run_all(volume_.get_loop(), std::move(flushes)));
-    CO_TRY(co_await log_.checkpoint());
-    co_return co_await sharing_.publish_all_times(kFlushPublicationRoundCount);
+    co_return co_await log_.checkpoint();
   }
 
   [[nodiscard]] bool is_lock_disposable(LockName name) const override {

@@ -28,7 +28,7 @@ Task<Result<>> ExclusiveAccess::acquire(RepairReport& report) {
 Task<Result<>> ExclusiveAccess::load_view(RepairReport& report) {
   const std::vector<ProtocolVersion> versions = get_supported_versions();
   const Result<ViewRecordHeader> header = co_await store_.read_newest_header();
-  if (header && !contains_version(versions, header->active_version)) {
+  if (header && !choose_cold_start_version(header->active_version, versions)) {
     co_return make_error(EPROTONOSUPPORT,
                          "the volume uses protocol version {}; this binary supports {}",
                          format_version(header->active_version), format_versions(versions));

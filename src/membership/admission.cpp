@@ -58,7 +58,7 @@ class Joiner {
     // The header comes first: the body of a view for an unknown version may be undecodable.
     const ViewRecordHeader header = CO_TRY(co_await retry_operation(
         context_.loop, [&] { return context_.store.read_newest_header(); }, deadline_));
-    CO_TRY(check_version_support(header.active_version, candidate_.supported_versions));
+    CO_TRY(choose_cold_start_version(header.active_version, candidate_.supported_versions));
     view_ = CO_TRY(co_await retry_operation(
         context_.loop, [&] { return context_.store.read_newest_view(); }, deadline_));
     co_return {};
@@ -76,7 +76,8 @@ class Joiner {
       const TimePoint now = context_.loop.get_time();
       // After EPROTONOSUPPORT, the next view decides: the active version has just changed.
       if (code == ENOSPC || code == kErrorFenced || code == kErrorCorrupt ||
-          (code == EUSERS && now >= slot_deadline)) {
+          (code == EUSERS && now >= slot_deadline) ||
+          (code == EPROTONOSUPPORT && needs_migration())) {
         co_return id;
       }
       if (now >= deadline_) {
@@ -91,7 +92,8 @@ class Joiner {
 
   Task<Result<NodeId>> attempt_admission() {
     Error error{EAGAIN, "another node is starting the cluster"};
-    if (const Member* coordinator = view_->find_member(view_->coordinator)) {
+    if (const Member* coordinator = view_->find_member(view_->coordinator);
+        coordinator != nullptr && !needs_migration()) {
       const Address address{coordinator->host, coordinator->port};
       Result<NodeId> id = co_await call_coordinator(address);
       if (id || is_coordinator_error(id.error().code)) {
@@ -107,6 +109,9 @@ class Joiner {
       const bool is_inactive = CO_TRY(co_await verify_inactivity(
           context_.loop, context_.disk, context_.store, context_.monitor, *view_, holder));
       if (!is_inactive) {
+        if (needs_migration()) {
+          CO_TRY(co_await refuse_running_cluster(holder));
+        }
         co_return Failure(error);
       }
     }
@@ -122,6 +127,22 @@ class Joiner {
       co_return make_error(kErrorFenced, "reservation key {:#x} was preempted", context_.key);
     }
     co_return Failure(error);
+  }
+
+  // True if this node can open the volume only through a cold start.
+  [[nodiscard]] bool needs_migration() const {
+    return !contains_version(candidate_.supported_versions, view_->active_version);
+  }
+
+  // Succeeds if the activity on the volume can be the cold start of another node, which replaces
+  // `previous_holder` and then raises the version.
+  Task<Result<>> refuse_running_cluster(std::optional<ReservationKey> previous_holder) {
+    const ViewRecordHeader header = CO_TRY(co_await context_.store.read_newest_header());
+    const std::optional<ReservationKey> holder = CO_TRY(co_await context_.disk.read_reservation());
+    if (holder != previous_holder) {
+      co_return {};
+    }
+    co_return check_version_support(header.active_version, candidate_.supported_versions);
   }
 
   Task<Result<NodeId>> call_coordinator(Address address) {

@@ -72,7 +72,12 @@ Task<Result<NodeId>> run_cold_start(MembershipContext& context, Member candidate
   const ViewPointer stored_view = CO_TRY(co_await retry_operation(
       context.loop, [&] { return context.store.read_view_as_holder(); }, deadline));
   View view = *stored_view;
-  CO_TRY(check_version_support(view.active_version, candidate.supported_versions));
+  view.active_version =
+      CO_TRY(choose_cold_start_version(view.active_version, candidate.supported_versions));
+  if (view.active_version != stored_view->active_version) {
+    log_warning("cold start: migrating the volume from protocol {} to {}",
+                format_version(stored_view->active_version), format_version(view.active_version));
+  }
   if (!view.is_clean_shutdown()) {
     view = CO_TRY(co_await recover_volume(context, std::move(view), deadline));
   }

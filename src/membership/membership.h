@@ -20,7 +20,7 @@ struct MembershipOptions {
   std::string node_name;
   Address address;  // Where peers reach the Messenger.
   std::string software_version = ROLLFS_VERSION;
-  std::vector<ProtocolVersion> supported_versions = {{1, 0}};
+  std::vector<ProtocolVersion> supported_versions;
   MasterPreference master_preference = MasterPreference::kDefault;
   // The key of the previous incarnation of this node, which has stopped, or 0. The coordinator
   // evicts it without waiting for a timeout.

@@ -88,8 +88,7 @@ struct DrainNotice {
   bool operator==(const DrainNotice&) const = default;
 };
 
-// The index of an alternative is its type code. Release 0.1.0 rejects the types from ClusterRequest
-// on: it fails such a call with EBADMSG, and is sent none of the others.
+// The index of an alternative is its type code.
 using MembershipMessage =
     std::variant<JoinRequest, JoinResponse, ViewUpdate, LeaveNotice, ReplayReport, ClusterRequest,
                  ClusterResponse, VersionPrepare, VersionVote, DrainQuery, DrainReport,

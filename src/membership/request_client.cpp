@@ -14,8 +14,7 @@ Duration get_next_delay(Duration delay, const LocalMember& member) {
 
 // Any other error comes from the network, a change of coordinator or a temporary state.
 bool is_final_error(const Error& error) {
-  return error.code == EPERM || error.code == EOPNOTSUPP || error.code == EINVAL ||
-         error.code == ENOSPC;
+  return error.code == EPERM || error.code == EINVAL || error.code == ENOSPC;
 }
 
 Task<Result<>> call_coordinator(MembershipContext& context, ViewPointer view,
@@ -26,12 +25,6 @@ Task<Result<>> call_coordinator(MembershipContext& context, ViewPointer view,
       encode_membership_message(std::move(request), view->active_version), view->timeouts.silence);
   if (response) {
     co_return {};
-  }
-  if (response.error().code == EBADMSG) {
-    co_return make_error(EOPNOTSUPP,
-                         "the coordinator, node '{}', runs rollfs {}, which does not implement "
-                         "this request; upgrade that node first",
-                         coordinator.node_name, coordinator.software_version);
   }
   if (response.error().message.empty()) {
     co_return add_context(response.error(),

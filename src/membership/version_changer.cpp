@@ -133,7 +133,7 @@ Task<> VersionChanger::run_drainer() {
 
 Task<> VersionChanger::collect_drain_reports() {
   const uint64_t epoch = switch_epoch_;
-  // A member that joined later has never used the previous version, and may run release 0.1.0.
+  // A member that joined later has never used the previous version.
   std::vector<NodeId> participants = get_view().get_member_ids();
   std::erase_if(participants, [&](NodeId id) { return id.incarnation >= epoch; });
   undrained_members_ = {participants.begin(), participants.end()};

@@ -1,7 +1,5 @@
 #include "monitor/cluster_query.h"
 
-#include <cstring>
-
 #include "base/parallel.h"
 #include "node/control_client.h"
 #include "node/inspection_protocol.h"
@@ -13,15 +11,6 @@ using Json = nlohmann::json;
 
 // Half of the connections that the control socket serves at a time.
 constexpr size_t kMaxThreadCount = 32;
-constexpr const char* kFirstInspectableRelease = "1.1.0";
-
-std::string describe_failure(const Json& member, const Error& error) {
-  const bool is_refusal = error.code == EAGAIN || error.code == EPROTONOSUPPORT;
-  const std::string version = member.at("software_version");
-  return is_refusal && ::strverscmp(version.c_str(), kFirstInspectableRelease) < 0
-             ? fmt::format("release {} answers no queries", version)
-             : error.to_string();
-}
 
 }  // namespace
 
@@ -75,7 +64,7 @@ ClusterQuery::Answers ClusterQuery::query_members(const Json& query) {
     if (result) {
       answers[slot] = std::move(*result);
     } else {
-      errors_[slot] = describe_failure(members_.at(slot), result.error());
+      errors_[slot] = result.error().to_string();
     }
   }
   return answers;

@@ -57,8 +57,7 @@ std::string format_label(std::string_view name, std::string value) {
   return fmt::format("{}=\"{}\"", name, value);
 }
 
-// Returns the status and the activity in one object. Before release 1.1.0, a daemon reports only
-// the status.
+// Returns the status and the activity in one object.
 Json sample_mount(const std::filesystem::path& mountpoint) {
   const Result<Json> status = request_status(mountpoint);
   if (!status) {

@@ -15,7 +15,7 @@ namespace rollfs {
 
 inline constexpr size_t kMaxControlMessageSize = 4 * kMiB;
 inline constexpr std::string_view kStatusCommand = "status";
-// A flag of the status request. Releases before 1.1.0 ignore it.
+// A flag of the status request.
 inline constexpr std::string_view kOmitViewArgument = "omit_view";
 inline constexpr std::string_view kFilterPeersCommand = "filter_peers";
 // How the error for a command that the daemon lacks starts, in every release.

@@ -58,10 +58,7 @@ Task<Result<>> Incarnation::recover_slot(SlotIndex slot) {
 }
 
 Task<Result<>> Incarnation::prepare_version_change(ProtocolVersion target) {
-  if (growth_) {
-    CO_TRY(growth_->prepare_version_change(target));
-  }
-  co_return co_await filesystem_->prepare_version_change(target);
+  return filesystem_->prepare_version_change(target);
 }
 
 Task<Result<>> Incarnation::join() {
@@ -124,9 +121,6 @@ void Incarnation::apply_view(const std::shared_ptr<const View>& view) {
   }
   locks_->apply_view(view);
   file_locks_->apply_view(view);
-  if (growth_) {
-    growth_->apply_view(*view);
-  }
   if (!is_filesystem_stopped_) {
     filesystem_->apply_view(view);
   }
@@ -190,7 +184,6 @@ Result<> Incarnation::restore_state(SnapshotReader& reader, ConnectionsByAddress
   locks_->restore_state(view, reader);
   file_locks_->apply_view(view);
   reader.restore_component(kFileLockSection, *file_locks_);
-  growth_->apply_view(*view);
   filesystem_->apply_view(view);
   filesystem_->restore_state(reader);
   return reader.get_status();

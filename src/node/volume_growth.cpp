@@ -48,22 +48,7 @@ VolumeGrowth::~VolumeGrowth() {
   }
 }
 
-Result<> VolumeGrowth::prepare_version_change(ProtocolVersion target) {
-  if (pending_result_) {
-    return make_error(EBUSY, "it is growing the volume");
-  }
-  usable_version_ = std::min(usable_version_, target);
-  return {};
-}
-
 Task<Result<GrowthResult>> VolumeGrowth::grow_volume() {
-  if (!has_feature(usable_version_, kOnlineGrowthFeature)) {
-    co_return make_error(EOPNOTSUPP,
-                         "growing needs protocol {}, but the cluster uses {}; upgrade every node "
-                         "and run `rollfs upgrade finalize`",
-                         format_version(kOnlineGrowthFeature.first_version),
-                         format_version(usable_version_));
-  }
   if (pending_result_) {
     co_return make_error(EBUSY, "this node is already growing the volume");
   }
@@ -198,12 +183,9 @@ Task<> VolumeGrowth::answer_query(NodeId sender) {
                         .group_count = dependencies_.superblock.group_count});
 }
 
-// After a rollback nobody waits for an answer, and the receiver may no longer know the channel.
 void VolumeGrowth::send_message(NodeId receiver, GrowthMessage message) {
   message.version = dependencies_.membership.get_view()->active_version;
-  if (has_feature(message.version, kOnlineGrowthFeature)) {
-    dependencies_.transport.send(receiver, Channel::kGrowth, encode_growth_message(message));
-  }
+  dependencies_.transport.send(receiver, Channel::kGrowth, encode_growth_message(message));
 }
 
 }  // namespace rollfs

@@ -33,10 +33,6 @@ class VolumeGrowth {
   // destroying this object makes the call fail with EAGAIN.
   Task<Result<GrowthResult>> grow_volume();
 
-  // As in ClusterFilesystem. The second fails with EBUSY during grow_volume().
-  void apply_view(const View& view) { usable_version_ = view.active_version; }
-  Result<> prepare_version_change(ProtocolVersion target);
-
  private:
   using ResultPointer = std::shared_ptr<Completion<Result<GrowthResult>>>;
 
@@ -52,7 +48,6 @@ class VolumeGrowth {
   void send_message(NodeId receiver, GrowthMessage message);
 
   Dependencies dependencies_;
-  ProtocolVersion usable_version_;
   ResultPointer pending_result_;  // Set during a growth.
   std::map<NodeId, GrowthMessage> answers_;
   std::set<NodeId> unanswered_senders_;

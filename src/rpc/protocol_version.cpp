@@ -39,13 +39,27 @@ Result<ProtocolVersion> parse_version(std::string_view text) {
 }
 
 Result<> check_version_support(ProtocolVersion active, std::span<const ProtocolVersion> supported) {
-  if (!contains_version(supported, active)) {
-    return make_error(EPROTONOSUPPORT,
-                      "join refused: the cluster uses protocol version {}, the joining node "
-                      "supports {}",
-                      format_version(active), format_versions(supported));
+  if (contains_version(supported, active)) {
+    return {};
   }
-  return {};
+  return make_error(
+      EPROTONOSUPPORT,
+      "join refused: the cluster uses protocol version {}, the joining node supports {}{}",
+      format_version(active), format_versions(supported),
+      active == kRetiredProtocol
+          ? "; run `rollfs upgrade finalize` with release 1.1.1 first, or unmount every node"
+          : "");
+}
+
+// Protocol 1.1 has the view records and log entries of 1.0, and nothing else outlives a cluster.
+Result<ProtocolVersion> choose_cold_start_version(ProtocolVersion stored,
+                                                  std::span<const ProtocolVersion> supported) {
+  if (stored == kRetiredProtocol && !contains_version(supported, stored) &&
+      contains_version(supported, kProtocol11)) {
+    return kProtocol11;
+  }
+  TRY(check_version_support(stored, supported));
+  return stored;
 }
 
 Result<> check_message_version(ProtocolVersion version, ProtocolVersion active,

@@ -150,8 +150,8 @@ TEST_F(FileLockManagerTest, ReleasesTheLocksOfANodeThatLeaves) {
 }
 
 TEST_F(FileLockManagerTest, KeepsLocksAndDeliversAnUnlockAcrossAVersionChange) {
-  constexpr ProtocolVersion kOld{1, 0};
-  constexpr ProtocolVersion kNew{1, 1};
+  constexpr ProtocolVersion kOld = kProtocol11;
+  constexpr ProtocolVersion kNew = kProtocol12;
   cluster_.emplace(SimulatedClusterOptions{.initial_protocol = kOld});
   for (size_t index = 0; index < 3; ++index) {
     get_node(index).get_options().supported_versions = {kOld, kNew};

@@ -12,9 +12,8 @@ constexpr size_t kLargeFileSize = 56 * kMiB;  // Exceeds the initial groups.
 
 class GrowthTest : public SeededFilesystemTest {
  protected:
-  void start_small_cluster(std::optional<ProtocolVersion> protocol = {}) {
-    start_cluster(
-        {.seed = GetParam(), .disk = {.size = kInitialSize}, .initial_protocol = protocol});
+  void start_small_cluster() {
+    start_cluster({.seed = GetParam(), .disk = {.size = kInitialSize}});
     initial_space_ = get_free_space(0);
   }
 
@@ -97,13 +96,15 @@ TEST_P(GrowthTest, SuccessorOfLiveUpgradeKeepsNewGroupsAndAnswers) {
   expect_new_space_usable(0);
 }
 
-TEST_P(GrowthTest, NeedsProtocol11AndSurvivesRollback) {
-  start_small_cluster(kProtocol10);
+TEST_P(GrowthTest, ContinuesAcrossARollback) {
+  start_small_cluster();
   cluster_->get_disk().grow_disk(kGrownSize);
-  EXPECT_EQ(get_error_code(grow_volume(0)), EOPNOTSUPP);
-  require_value(get_node(0).change_version(kProtocol11));
-  require_value(grow_volume(0));
-  require_value(get_node(0).change_version(kProtocol10));
+  get_node(2).set_device_size_limit(kInitialSize);
+  PendingCall<GrowthResult> call(get_node(0), get_node(0).get_daemon().grow_volume());
+  require_value(get_node(1).change_version(kProtocol11));
+  ASSERT_FALSE(call.is_finished());
+  get_node(2).set_device_size_limit(UINT64_MAX);
+  require_value(call.wait_for_result());
   expect_new_space_usable(2);
 }
 

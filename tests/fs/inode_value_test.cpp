@@ -73,8 +73,8 @@ TEST(InodeValueFormatTest, IsUnsetIfAStatFieldDoesNotFit) {
 class InodeValueTest : public FilesystemTest {
  protected:
   // Creates the file on node 0, and opens it on node 1.
-  void open_shared_file(ProtocolVersion version) {
-    start_cluster({.initial_protocol = version});
+  void open_shared_file() {
+    start_cluster();
     file_ = require_value(get_node(0).create_file("/file"));
     ASSERT_EQ(require_value(get_node(1).open_file("/file")), file_);
   }
@@ -112,17 +112,17 @@ class InodeValueTest : public FilesystemTest {
   InodeId file_;
 };
 
-TEST_F(InodeValueTest, StatReadsTheDiskOnlyUnderProtocol10) {
-  open_shared_file(kProtocol10);
-  for (const ProtocolVersion version : {kProtocol10, kProtocol11, kProtocol10}) {
+TEST_F(InodeValueTest, StatNeedsNoDiskUnderEveryProtocol) {
+  open_shared_file();
+  for (const ProtocolVersion version : kSupportedVersions) {
     ASSERT_OK(get_node(0).change_version(version));
     ASSERT_OK(get_node(0).append_data(file_, "data"));
-    EXPECT_EQ(is_stat_without_disk(), version == kProtocol11);
+    EXPECT_TRUE(is_stat_without_disk());
   }
 }
 
 TEST_F(InodeValueTest, StatOfASparseFileNeedsNoDiskButItsReadDoes) {
-  open_shared_file(kProtocol11);
+  open_shared_file();
   ASSERT_OK(get_node(0).write_data(file_, kMiB, "data"));
   EXPECT_TRUE(is_stat_without_disk());
   EXPECT_FALSE(succeeds_without_disk([&] { return get_node(1).read_data(file_, 0, 10); }));
@@ -130,7 +130,7 @@ TEST_F(InodeValueTest, StatOfASparseFileNeedsNoDiskButItsReadDoes) {
 }
 
 TEST_F(InodeValueTest, ChangeOfARestoredInodeSurvivesACrash) {
-  open_shared_file(kProtocol11);
+  open_shared_file();
   ASSERT_OK(get_node(0).write_data(file_, 0, "first"));
   ASSERT_TRUE(is_stat_without_disk());
   ASSERT_OK(get_node(1).append_data(file_, " second"));

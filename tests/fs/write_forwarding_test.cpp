@@ -11,8 +11,8 @@ constexpr size_t kRecordSize = 100;
 class WriteForwardingTest : public SeededFilesystemTest {
  protected:
   // Opens an empty file on every node.
-  void open_shared_file(size_t node_count = 4, std::optional<ProtocolVersion> version = {}) {
-    start_cluster({.node_count = node_count, .seed = GetParam(), .initial_protocol = version});
+  void open_shared_file(size_t node_count = 4) {
+    start_cluster({.node_count = node_count, .seed = GetParam()});
     ASSERT_OK(get_node(0).write_file("/log", ""));
     for (size_t index = 0; index < node_count; ++index) {
       id_ = require_value(get_node(index).open_file("/log"));
@@ -212,14 +212,6 @@ TEST_P(WriteForwardingTest, SenderGetsTheErrorOfARefusedWrite) {
   EXPECT_EQ(probes_.get_count("fs.forwarded_write_refused"), 1);
 }
 
-TEST_P(WriteForwardingTest, Protocol10ForwardsNothing) {
-  open_shared_file(4, kProtocol10);
-  start_appends(50);
-  finish_appends();
-  EXPECT_EQ(count_forwarded_writes(), 0);
-  expect_each_record_once();
-}
-
 // The server never learns of the death, so only the deadline protects the later write.
 TEST_P(WriteForwardingTest, DelayedWriteOfADeadSenderIsNotAppliedAfterItsLease) {
   open_shared_file();
@@ -297,15 +289,13 @@ TEST_P(WriteForwardingFaultTest, AppendsApplyOnceIfTheServerAndASenderAreUpgrade
   expect_each_record_once();
 }
 
-TEST_P(WriteForwardingFaultTest, RollbackEndsForwardingSoTheServerCanReturnToAnOlderBinary) {
+TEST_P(WriteForwardingFaultTest, AppendsApplyOnceAcrossARollbackAndAReturnOfTheServer) {
   open_shared_file();
   start_appends(200);
-  ASSERT_OK(get_node(0).change_version(kProtocol10));
-  const uint64_t forwarded_count = count_forwarded_writes();
-  get_node(server_).get_options().supported_versions = {kProtocol10};
+  ASSERT_OK(get_node(0).change_version(kProtocol11));
+  get_node(server_).get_options().supported_versions = {kProtocol11};
   ASSERT_TRUE(cluster_->wait_until([&] { return get_node(server_).upgrade().has_value(); }, 10s));
   finish_appends();
-  EXPECT_EQ(count_forwarded_writes(), forwarded_count);
   expect_each_record_once();
 }
 

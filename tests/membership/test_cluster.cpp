@@ -21,8 +21,10 @@ TestCluster::TestCluster(const TestClusterOptions& options)
   EXPECT_OK(run_tool(write_initial_view(*tool_disk_, superblock_, {1, 0}, options.timeouts)));
   for (size_t index = 0; index < options.node_count; ++index) {
     const std::string host = fmt::format("node{}", index);
-    nodes_.emplace_back(host, simulator_->add_process(host),
-                        MembershipOptions{.node_name = host, .address = {host, 7000}});
+    nodes_.emplace_back(
+        host, simulator_->add_process(host),
+        MembershipOptions{
+            .node_name = host, .address = {host, 7000}, .supported_versions = {{1, 0}}});
   }
 }
 

@@ -169,20 +169,6 @@ TEST(VersionChangeTest, MemberRefusesVersionThatOnlyTheViewListsForIt) {
   EXPECT_FALSE(cluster.is_changing_version());
 }
 
-TEST(VersionChangeTest, ReportsCoordinatorThatLacksClusterRequests) {
-  VersionCluster cluster;
-  ASSERT_OK(cluster.join_all());
-  // Release 0.1.0 answers a call of an unknown type with this error.
-  cluster.get_node(0).incarnation->messenger->set_call_handler([](Bytes) -> Task<Result<Bytes>> {
-    co_return make_error(EBADMSG, "malformed membership message of type 5");
-  });
-  const View view = cluster.read_view();
-  const Result<> result = cluster.submit_request(1, EvictionRequest{cluster.get_node(2).get_id()});
-  ASSERT_EQ(get_error_code(result), EOPNOTSUPP);
-  EXPECT_THAT(result.error().message, AllOf(HasSubstr("'node0'"), HasSubstr("upgrade that node")));
-  EXPECT_EQ(cluster.read_view(), view);
-}
-
 TEST(VersionChangeTest, ColdStartKeepsVersionInEveryBootOrder) {
   for (const ProtocolVersion version : {kOld, kNew}) {
     std::vector<size_t> order = {0, 1, 2};

@@ -1,4 +1,5 @@
-// Clusters of this binary and release 1.0.1, which the build compiles from its recorded commit.
+// Clusters of this binary and the previous release, which the build compiles from its recorded
+// commit.
 #include <sys/file.h>
 
 #include <list>
@@ -16,6 +17,7 @@ namespace {
 using testing::Contains;
 using testing::ElementsAre;
 using testing::IsSubsetOf;
+using testing::UnorderedElementsAre;
 
 constexpr size_t kNodeCount = 3;
 
@@ -28,9 +30,6 @@ class MixedVersionTest : public ClusterFixture {
  protected:
   void SetUp() override {
     ClusterFixture::SetUp();
-    if (old_.executable.empty()) {
-      GTEST_SKIP() << "the checkout lacks the commit of release " << old_.version;
-    }
     ASSERT_TRUE(
         start_cluster(kNodeCount, fmt::format("--size 64G --binary '{}'", old_.executable)));
     ASSERT_EQ(get_status(0).at("software_version"), old_.version);
@@ -95,7 +94,7 @@ class MixedVersionTest : public ClusterFixture {
                              std::regex("replayed the log of slot [0-9]+: [1-9]"));
   }
 
-  const Release old_{"1.0.1", ROLLFS_PREVIOUS_EXECUTABLE};
+  const Release old_{ROLLFS_PREVIOUS_VERSION, ROLLFS_PREVIOUS_EXECUTABLE};
   const Release new_{ROLLFS_VERSION, ROLLFS_EXECUTABLE};
 };
 
@@ -124,10 +123,10 @@ TEST_F(MixedVersionTest, UpgradesAndReturnsWithoutUnmounting) {
     upgrade_node(index, new_);
     check_applications();
   }
-  change_version("finalize", "1.1");
-  EXPECT_TRUE(has_failed_with(run_live_upgrade(1, old_), R"(version 1\.1.* supports 1\.0)"));
+  change_version("finalize", "1.2");
+  EXPECT_TRUE(has_failed_with(run_live_upgrade(1, old_), R"(version 1\.2.* supports 1\.0, 1\.1)"));
   check_applications();
-  change_version("rollback", "1.0");
+  change_version("rollback", "1.1");
   for (size_t index = 0; index < kNodeCount; ++index) {
     upgrade_node(index, old_);
     check_applications();
@@ -154,9 +153,9 @@ TEST_F(MixedVersionTest, UpgradesAndReturnsByRemounting) {
     }
   };
   remount_all(new_);
-  change_version("finalize", "1.1");
+  change_version("finalize", "1.2");
   exchange_files(2);
-  change_version("rollback", "1.0");
+  change_version("rollback", "1.1");
   remount_all(old_);
 }
 
@@ -178,22 +177,20 @@ TEST_F(MixedVersionTest, RejoinsAmongOldNodesWithTheOldFormats) {
   share_directory("before");
   const WireSummary among_old_nodes = summarize_wire_records(records);
   EXPECT_GT(among_old_nodes.inode_release_count, 0);
-  EXPECT_THAT(among_old_nodes.versions, ElementsAre(kProtocol10));
-  EXPECT_THAT(among_old_nodes.channels, IsSubsetOf({0, 1, 2}));
+  EXPECT_THAT(among_old_nodes.versions, ElementsAre(kProtocol11));
+  EXPECT_THAT(among_old_nodes.channels, IsSubsetOf({0, 1, 2, 3, 4}));
   EXPECT_THAT(among_old_nodes.lock_types_with_values,
-              ElementsAre(static_cast<uint8_t>(LockType::kBucket)));
-  EXPECT_THAT(among_old_nodes.bucket_value_layouts, ElementsAre(1));
+              UnorderedElementsAre(static_cast<uint8_t>(LockType::kBucket),
+                                   static_cast<uint8_t>(LockType::kInode)));
+  EXPECT_THAT(among_old_nodes.bucket_value_layouts, ElementsAre(1, 2));
 
-  // The same observation reveals the new formats once they are allowed.
+  // The same observation reveals the new version once it is allowed.
   upgrade_node(0, new_);
   upgrade_node(1, new_);
-  change_version("finalize", "1.1");
+  change_version("finalize", "1.2");
   exchange_files(20);
   share_directory("after");
-  const WireSummary finalized = summarize_wire_records(records);
-  EXPECT_THAT(finalized.versions, Contains(kProtocol11));
-  EXPECT_THAT(finalized.bucket_value_layouts, Contains(2));
-  EXPECT_THAT(finalized.lock_types_with_values, Contains(static_cast<uint8_t>(LockType::kInode)));
+  EXPECT_THAT(summarize_wire_records(records).versions, Contains(kProtocol12));
 }
 
 TEST_F(MixedVersionTest, RefusesAForgottenOldNodeAfterFinalize) {
@@ -204,15 +201,32 @@ TEST_F(MixedVersionTest, RefusesAForgottenOldNodeAfterFinalize) {
   EXPECT_TRUE(has_failed_with(run_upgrade_command("finalize", 0), name));
   ASSERT_TRUE(
       has_succeeded(run_rollfs(fmt::format("node forget '{}' '{}'", get_path(0).string(), name))));
-  change_version("finalize", "1.1");
+  change_version("finalize", "1.2");
 
   const nlohmann::json before = get_status(0);
   EXPECT_TRUE(has_failed_with(
       run_cluster_command("node", fmt::format("2 start --binary '{}'", old_.executable)),
-      R"(uses protocol version 1\.1, the joining node supports 1\.0)"));
+      R"(uses protocol version 1\.2, the joining node supports 1\.0, 1\.1)"));
   const nlohmann::json after = get_status(0);
   EXPECT_EQ(after.at("view_epoch"), before.at("view_epoch"));
   EXPECT_EQ(after.at("members"), before.at("members"));
+}
+
+TEST_F(MixedVersionTest, IsRefusedByAClusterAtTheRetiredProtocol) {
+  const std::string refusal = R"(uses protocol version 1\.0.* supports 1\.1, 1\.2; run .*finalize)";
+  change_version("rollback", "1.0");
+  ASSERT_TRUE(apply_node_action(2, "stop"));
+  ASSERT_TRUE(wait_for_members(0, kNodeCount - 1));
+  const nlohmann::json before = get_status(0);
+  EXPECT_TRUE(has_failed_with(run_live_upgrade(1, new_), refusal));
+  EXPECT_TRUE(has_failed_with(
+      run_cluster_command("node", fmt::format("2 start --binary '{}'", new_.executable)), refusal));
+  EXPECT_EQ(get_status(0).at("view_epoch"), before.at("view_epoch"));
+
+  change_version("finalize", "1.1");
+  upgrade_node(1, new_);
+  ASSERT_TRUE(start_node(2, new_));
+  exchange_files(2);
 }
 
 TEST_F(MixedVersionTest, ReplaysTheLogOfTheOtherRelease) {

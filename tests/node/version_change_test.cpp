@@ -11,8 +11,8 @@
 namespace rollfs {
 namespace {
 
-constexpr ProtocolVersion kOld{1, 0};
-constexpr ProtocolVersion kNew{1, 1};
+constexpr ProtocolVersion kOld = kProtocol11;
+constexpr ProtocolVersion kNew = kProtocol12;
 
 // Runs `task` on the process of `node` after `delay`.
 class DelayedCall {
@@ -76,7 +76,7 @@ TEST_P(NodeVersionTest, RollbackLeavesNoLogEntryOfTheNewerVersion) {
 TEST_P(NodeVersionTest, OldAndNewNodesReplayEachOthersLogs) {
   ASSERT_OK(first_.start());
   ASSERT_OK(first_.change_version(kNew));
-  ASSERT_OK(first_.write_file("/before", "1.1"));
+  ASSERT_OK(first_.write_file("/before", "new"));
   ASSERT_OK(first_.change_version(kOld));
   second_.get_options().supported_versions = {kOld};
   for (const auto& [writer, replayer] : {std::pair{&first_, &second_}, {&second_, &first_}}) {
@@ -85,7 +85,7 @@ TEST_P(NodeVersionTest, OldAndNewNodesReplayEachOthersLogs) {
     ASSERT_GT(count_unapplied_updates(*writer), 0);
     writer->kill();
     EXPECT_EQ(replayer->read_file("/after"), writer->get_host());
-    EXPECT_EQ(replayer->read_file("/before"), "1.1");
+    EXPECT_EQ(replayer->read_file("/before"), "new");
   }
   EXPECT_OK(cluster_.run_fsck());
 }

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "node/incarnation.h"
+#include "rpc/protocol_version.h"
 
 namespace rollfs {
 
@@ -25,11 +26,14 @@ Result<Bytes> reencode_node_state(SimulatedNode& node, uint32_t format, Bytes st
   const auto counters = reader.read<std::array<uint64_t, 2>>();
   const auto peer_filter = reader.read<TrafficFilter>();
   const Superblock superblock = TRY(decode_superblock(encoded_superblock));
+  NodeOptions options = node.get_options();
+  options.supported_versions = get_supported_versions();
+  options.supported_versions.push_back(kRetiredProtocol);  // That of the sample of format 1.
   SimulatedMount mount(node.get_loop());
   DiskSession disk = TRY(node.run_task(node.get_options().open_disk()));
   const Messenger::CallHandler inspection_handler;
   Incarnation incarnation({.environment = node.get_process().get_environment(),
-                           .options = node.get_options(),
+                           .options = options,
                            .kernel_cache = mount,
                            .inspection_handler = inspection_handler,
                            .disk = std::move(disk),

@@ -36,8 +36,6 @@ constexpr int kRetryDelayFactor = 3;
 // Estimates, with a margin for growth.
 constexpr size_t kEncodedSizePerInode = 128;
 constexpr size_t kEncodedSizePerLock = 64;
-// Makes the successor prepare 16 MiB more. Releases before 1.1.1 need that to read their log.
-constexpr uint64_t kLockCountMargin = 60'000;
 
 bool is_termination_pending() {
   sigset_t pending;
@@ -147,7 +145,7 @@ class Predecessor {
                                   .supervisor_id = context_.supervisor_id,
                                   .is_logging_to_syslog = is_logging_to_syslog(),
                                   .inode_count = count_inodes(),
-                                  .lock_count = count_locks() + kLockCountMargin});
+                                  .lock_count = count_locks()});
     writer.write_descriptor(context_.channel.get_descriptor());
     writer.write_descriptor(context_.shared_state_descriptor);
     CO_TRY(send_content(HandoverMessageType::kMountDescription, writer));

@@ -116,8 +116,7 @@ std::shared_ptr<Bucket> BucketCache::restore_from_value(Access access, RecordNum
 
 LockValue BucketCache::make_value(const Bucket& bucket) const {
   BucketValue value{bucket.epoch_, bucket.sector_->get_content().version};
-  if (bucket.encoded_size_ <=
-      (volume_.has_feature(kBucketEntriesFeature) ? BucketValue::kMaxEntriesSize : 0)) {
+  if (bucket.encoded_size_ <= BucketValue::kMaxEntriesSize) {
     value.entries = encode_bucket_entries(bucket.entries_);
   }
   return encode_bucket_value(value);

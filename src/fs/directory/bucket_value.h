@@ -15,7 +15,7 @@ struct BucketValue {
 
   uint64_t bucket_epoch = 0;  // The value is current only if the directory index has this epoch.
   uint64_t version = 0;       // Of the bucket record at home.
-  // The encoded entries, if the value has them. Any but none require kBucketEntriesFeature.
+  // The encoded entries, if the value has them.
   std::optional<Bytes> entries;
 
   bool operator==(const BucketValue&) const = default;

@@ -38,7 +38,7 @@ std::optional<NodeId> WriteForwarder::find_server(InodeId id) const {
   const View& view = *volume_.view;
   const SlotIndex slot =
       view.shards[get_shard_index(make_lock_name(LockType::kInode, id.number))].master;
-  if (slot == volume_.slot || !volume_.has_feature(kWriteForwardingFeature)) {
+  if (slot == volume_.slot) {
     return std::nullopt;
   }
   return view.find_member_in_slot(slot)->id;
@@ -118,10 +118,7 @@ Task<std::optional<WriteReply>> WriteForwarder::exchange_messages(NodeId server,
                                                                   const WriteRequest& request) {
   PendingRequest& pending = pending_requests_[request.id];
   pending.server = server;
-  const ScopeExit finish([&] {
-    pending_requests_.erase(request.id);
-    request_finished_.notify_all();
-  });
+  const ScopeExit finish([&] { pending_requests_.erase(request.id); });
   transport_.send(server, Channel::kWrite,
                   encode_forwarding_message(volume_.view->active_version, request));
   // An evicted server can still commit until it is fenced, so its receipts are final only later.
@@ -138,12 +135,6 @@ void WriteForwarder::handle_view_change() {
   });
   for (auto& [id, pending] : pending_requests_) {
     pending.changed.notify_all();
-  }
-}
-
-Task<> WriteForwarder::drain_requests() {
-  while (!pending_requests_.empty()) {
-    co_await request_finished_.wait();
   }
 }
 

@@ -21,8 +21,6 @@ class WriteForwarder {
   // Implements Filesystem::write().
   Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, const WriteOptions& options);
   void handle_view_change();
-  // Returns when no request awaits its reply.
-  Task<> drain_requests();
 
  private:
   // What the last reply of a server has told this node.
@@ -57,7 +55,6 @@ class WriteForwarder {
   std::function<TimePoint()> get_lease_expiry_;
   std::map<NodeId, ServerState> servers_;
   std::map<WriteRequestId, PendingRequest> pending_requests_;
-  WaitQueue request_finished_;
 };
 
 }  // namespace rollfs

@@ -39,10 +39,7 @@ bool WriteServer::is_idle() const {
   return active_count_ == 0 && queues_.empty() && awaiting_receipt_file_.empty() && !receipts_;
 }
 
-bool WriteServer::is_accepting() const {
-  return volume_.get_loop().get_time() >= resume_time_ &&
-         volume_.has_feature(kWriteForwardingFeature);
-}
+bool WriteServer::is_accepting() const { return volume_.get_loop().get_time() >= resume_time_; }
 
 // The deadline keeps the write of a failed sender from following the release of its locks.
 bool WriteServer::is_current(const PendingWrite& write) const {

@@ -71,7 +71,8 @@ Task<Result<LockedInode>> InodeCache::lock(InodeId id, LockMode mode) {
 Task<Result<std::shared_ptr<Inode>>> InodeCache::find_or_load(InodeId id, const LockGuard& guard) {
   std::shared_ptr<Inode> inode = find(id.number);
   if (!inode) {
-    Result<std::shared_ptr<Inode>> loaded = co_await load(id.number, decode_value(guard));
+    Result<std::shared_ptr<Inode>> loaded =
+        co_await load(id.number, decode_inode_value(guard.get_value()));
     if (!loaded) {
       co_return add_context(loaded.error(), fmt::format("inode {}", id.number));
     }
@@ -83,15 +84,9 @@ Task<Result<std::shared_ptr<Inode>>> InodeCache::find_or_load(InodeId id, const 
   co_return inode;
 }
 
-std::optional<InodeValue> InodeCache::decode_value(const LockGuard& guard) const {
-  return volume_.has_feature(kInodeValueFeature) ? decode_inode_value(guard.get_value())
-                                                 : std::nullopt;
-}
-
 LockValue InodeCache::make_lock_value(RecordNumber number) const {
   const std::shared_ptr<Inode> inode = find(number);
-  if (!inode || !volume_.has_feature(kInodeValueFeature) || inode->is_dirty() ||
-      !volume_.log.is_checkpointed(inode->sector_->get_offset())) {
+  if (!inode || inode->is_dirty() || !volume_.log.is_checkpointed(inode->sector_->get_offset())) {
     return {};
   }
   const Metadata& home = inode->sector_->get_content();
@@ -134,7 +129,7 @@ Task<Result<InodeFields>> InodeCache::read_stat_fields(InodeId id) {
   CO_TRY(reject_placeholder(id));
   const LockGuard guard = CO_TRY(co_await acquire_lock(id.number, LockMode::kProtectedRead));
   if (!contains(id.number)) {
-    const std::optional<InodeValue> value = decode_value(guard);
+    const std::optional<InodeValue> value = decode_inode_value(guard.get_value());
     if (value && !value->is_complete && value->record.fields.generation == id.generation) {
       co_return value->record.fields;
     }

@@ -118,7 +118,6 @@ class InodeCache {
   Task<Result<LockGuard>> acquire_lock(RecordNumber number, LockMode mode);
   // `guard` is on the kInode lock. Fails with ESTALE if the record does not hold that inode.
   Task<Result<std::shared_ptr<Inode>>> find_or_load(InodeId id, const LockGuard& guard);
-  [[nodiscard]] std::optional<InodeValue> decode_value(const LockGuard& guard) const;
   Task<Result<std::shared_ptr<Inode>>> load(RecordNumber number, std::optional<InodeValue> value);
 
   Volume& volume_;

@@ -311,18 +311,16 @@ Task<Result<>> DirectorySharing::run_publisher(InodeId id, std::shared_ptr<Share
     }
     const Timestamp time = *std::exchange(times->scheduled_time, std::nullopt);
     CO_TRY(co_await publish_time(id, time));
-    ++publication_count_;
     publication_finished_.notify_all();
   }
   co_return {};
 }
 
-Task<Result<>> DirectorySharing::publish_all_times(uint32_t max_round_count) {
+Task<Result<>> DirectorySharing::publish_all_times() {
   ++flush_count_;
   const ScopeExit finish([this] { --flush_count_; });
   flush_requested_.notify_all();
-  const uint64_t end_count = publication_count_ + (publisher_count_ * max_round_count);
-  while (publisher_count_ > 0 && publication_count_ < end_count) {
+  while (publisher_count_ > 0) {
     co_await publication_finished_.wait();
   }
   co_return {};

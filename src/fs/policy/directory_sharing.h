@@ -34,9 +34,8 @@ class DirectorySharing {
   // Moves the timestamps back into the index. Requires the index lock in EX.
   Task<Result<>> end_sharing(const LockedDirectory& directory);
 
-  // Publishes the scheduled times without their delay. Returns when none is left, or after
-  // `max_round_count` publications for each directory that had one.
-  Task<Result<>> publish_all_times(uint32_t max_round_count = UINT32_MAX);
+  // Publishes the scheduled times without their delay. Returns when none is left.
+  Task<Result<>> publish_all_times();
   // Returns when the background work has finished.
   Task<> drain() { return tasks_.join(); }
 
@@ -64,7 +63,6 @@ class DirectorySharing {
   DirectoryCache& directories_;
   BucketSplitter splitter_{volume_, space_, directories_};
   size_t publisher_count_ = 0;
-  uint64_t publication_count_ = 0;
   size_t flush_count_ = 0;  // Running calls of publish_all_times().
   WaitQueue flush_requested_;
   WaitQueue publication_finished_;
