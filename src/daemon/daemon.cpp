@@ -200,8 +200,7 @@ Task<Result<>> Daemon::stop_session() {
 // After `umount -f` or another abort, the kernel accepts no invalidation, but still answers the
 // remaining users of the mount from its cache. The node must keep its locks for that long.
 Task<> Daemon::wait_for_kernel_cache_expiry() {
-  const TimePoint expiry = session_->get_cache_expiry();
-  while (may_superblock_exist(device_number_) && loop_.get_time() < expiry) {
+  while (may_superblock_exist(device_number_) && loop_.get_time() < session_->get_cache_expiry()) {
     co_await sleep_for(loop_, kSuperblockPollInterval);
   }
 }

@@ -1,5 +1,7 @@
 #include "fuse/worker_threads.h"
 
+#include "base/probe.h"
+
 namespace rollfs {
 
 Task<> WorkerThreads::Job::wait() {
@@ -15,30 +17,95 @@ Task<bool> WorkerThreads::Job::wait_until(TimePoint deadline) {
   co_return is_finished_;
 }
 
+WorkerThreads::~WorkerThreads() {
+  {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+    while (lacks_thread()) {
+      add_thread();
+    }
+  }
+  job_queued_.notify_all();
+  threads_.clear();
+  exited_threads_.clear();
+}
+
 std::shared_ptr<WorkerThreads::Job> WorkerThreads::start_job(std::function<void()> function) {
-  join_finished_workers();
-  auto job = std::make_shared<Job>();
-  std::jthread thread([&reactor = reactor_, job, function = std::move(function)] {
-    function();
-    reactor.post([job] {
-      job->is_finished_ = true;
-      job->finished_.notify_all();
-    });
-  });
-  workers_.push_back({job, std::move(thread)});
+  std::erase_if(unfinished_jobs_, [](const auto& other) { return other->is_finished_; });
+  std::shared_ptr<Job> job = unfinished_jobs_.emplace_back(std::make_shared<Job>());
+  std::unique_lock lock(mutex_);
+  exited_threads_.clear();
+  queue_.push_back({job, std::move(function)});
+  if (lacks_thread() && threads_.size() < kBaseThreadCount) {
+    add_thread();
+  } else if (lacks_thread() && stall_monitor_.get_task_count() == 0) {
+    stall_monitor_.spawn(monitor_stalls());
+  }
+  lock.unlock();
+  job_queued_.notify_one();
   return job;
 }
 
 Task<> WorkerThreads::join() {
-  while (!workers_.empty()) {
-    const std::shared_ptr<Job> job = workers_.front().job;
+  while (!unfinished_jobs_.empty()) {
+    const std::shared_ptr<Job> job = unfinished_jobs_.front();
     co_await job->wait();
-    join_finished_workers();
+    std::erase(unfinished_jobs_, job);
   }
 }
 
-void WorkerThreads::join_finished_workers() {
-  workers_.remove_if([](const Worker& worker) { return worker.job->is_finished_; });
+size_t WorkerThreads::get_thread_count() {
+  const std::scoped_lock lock(mutex_);
+  return threads_.size();
+}
+
+void WorkerThreads::add_thread() {
+  count_probe("fuse.worker_thread_created");
+  ++idle_thread_count_;
+  const auto thread = threads_.emplace(threads_.end());
+  *thread = std::jthread([this, thread] { run_jobs(thread); });
+}
+
+void WorkerThreads::run_jobs(ThreadList::iterator thread) {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    job_queued_.wait(lock, [&] { return !queue_.empty() || is_stopping_; });
+    --idle_thread_count_;
+    if (queue_.empty()) {
+      return;
+    }
+    auto [job, function] = std::move(queue_.front());
+    queue_.pop_front();
+    ++started_job_count_;
+    lock.unlock();
+    std::exchange(function, nullptr)();
+    lock.lock();
+    reactor_.post([finished = std::move(job)] {
+      finished->is_finished_ = true;
+      finished->finished_.notify_all();
+    });
+    if (!is_stopping_ && !lacks_thread() && threads_.size() > kBaseThreadCount) {
+      exited_threads_.splice(exited_threads_.end(), threads_, thread);
+      return;
+    }
+    ++idle_thread_count_;
+  }
+}
+
+Task<> WorkerThreads::monitor_stalls() {
+  for (std::optional<uint64_t> previous_count;;) {
+    {
+      const std::scoped_lock lock(mutex_);
+      if (!lacks_thread()) {
+        co_return;
+      }
+      if (previous_count == started_job_count_) {
+        add_thread();
+      }
+      previous_count = started_job_count_;
+    }
+    co_await sleep_for(reactor_.get_environment().loop, kStallTimeout);
+  }
 }
 
 }  // namespace rollfs

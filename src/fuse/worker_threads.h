@@ -1,24 +1,32 @@
-// Runs the kernel invalidations that block, so that the event loop never does.
+// Runs the calls that block, such as kernel invalidations, so that the event loop never does.
 #pragma once
 
+#include <condition_variable>
+#include <deque>
 #include <functional>
 #include <list>
 #include <memory>
+#include <mutex>
 #include <thread>
 
 #include "runtime/reactor.h"
 
 namespace rollfs {
 
-// Each job gets its own thread: a job may stay blocked until a later one has finished, so a pool of
-// fixed size could deadlock. Callers bound the number of jobs.
+// A pool of at most kBaseThreadCount threads. A job may stay blocked until a later one has
+// finished, so the pool grows by one thread whenever a job has waited kStallTimeout without any
+// job starting. It shrinks again as the blocked jobs finish.
 class WorkerThreads {
  public:
+  static constexpr size_t kBaseThreadCount = 16;
+  static constexpr Duration kStallTimeout = 2ms;
+
   class Job {
    public:
     Task<> wait();
     // Returns false if `deadline` expired before the job finished.
     Task<bool> wait_until(TimePoint deadline);
+    [[nodiscard]] bool is_finished() const { return is_finished_; }
 
    private:
     friend class WorkerThreads;
@@ -27,23 +35,48 @@ class WorkerThreads {
     WaitQueue finished_;
   };
 
-  explicit WorkerThreads(Reactor& reactor) : reactor_(reactor) {}
+  explicit WorkerThreads(Reactor& reactor)
+      : reactor_(reactor), stall_monitor_(reactor.get_environment().loop) {}
+  WorkerThreads(const WorkerThreads&) = delete;
+  WorkerThreads& operator=(const WorkerThreads&) = delete;
+  // Blocks until every job has run.
+  ~WorkerThreads();
 
   // `function` runs to its end even if nobody waits for the job.
   std::shared_ptr<Job> start_job(std::function<void()> function);
-  // Returns when no job is running. The destructor blocks until then.
+  // Returns when no job is queued or running.
   Task<> join();
 
+  [[nodiscard]] size_t get_thread_count();
+
  private:
-  struct Worker {
+  using ThreadList = std::list<std::jthread>;
+
+  struct QueuedJob {
     std::shared_ptr<Job> job;
-    std::jthread thread;
+    std::function<void()> function;
   };
 
-  void join_finished_workers();
+  // These require `mutex_`.
+  [[nodiscard]] bool lacks_thread() const { return queue_.size() > idle_thread_count_; }
+  void add_thread();
+
+  void run_jobs(ThreadList::iterator thread);
+  Task<> monitor_stalls();
 
   Reactor& reactor_;
-  std::list<Worker> workers_;
+  std::deque<std::shared_ptr<Job>> unfinished_jobs_;  // May include finished ones.
+
+  std::mutex mutex_;  // Guards the members up to `is_stopping_`.
+  std::condition_variable job_queued_;
+  std::deque<QueuedJob> queue_;
+  ThreadList threads_;
+  ThreadList exited_threads_;
+  size_t idle_thread_count_ = 0;
+  uint64_t started_job_count_ = 0;
+  bool is_stopping_ = false;
+
+  TaskScope stall_monitor_;
 };
 
 }  // namespace rollfs

@@ -6,54 +6,54 @@
 namespace rollfs {
 namespace {
 
-constexpr TimePoint kStart(1h);
 constexpr KernelInodeId kInode = 7;
 
-// Returns true if a reply at `time` may have a timeout.
-bool record_reply(AttributeTracker& tracker, const fuse_attr& attributes, Duration time) {
-  tracker.record_reply(kInode, attributes, kStart + time, kStart + time);
-  return tracker.has_stored_attributes(kInode);
-}
-
-TEST(AttributeTrackerTest, ChangedAttributesNeedAnAcceptedAndProcessedReply) {
-  AttributeTracker tracker;
+TEST(AttributeTrackerTest, ChangedAttributesNeedAProcessedReplyToALaterRequest) {
   fuse_attr attributes{.mode = S_IFREG | 0644};
-  tracker.add_inode(kInode, attributes);
-  EXPECT_TRUE(record_reply(tracker, attributes, 0s));
+  AttributeTracker tracker(attributes);
+  tracker.record_reply(attributes, /*reply=*/1);
+  EXPECT_TRUE(tracker.has_stored_attributes());
   attributes.mtimensec = 1;
-  EXPECT_FALSE(record_reply(tracker, attributes, 0s));
-  EXPECT_TRUE(tracker.has_stored_permissions(kInode, attributes));
-  EXPECT_FALSE(record_reply(tracker, attributes, kMaxCallerDelay - 1ns));
-  EXPECT_FALSE(record_reply(tracker, attributes, 10s));
-  EXPECT_FALSE(record_reply(tracker, attributes, 10s + kMaxCallerDelay - 1ns));
-  EXPECT_TRUE(record_reply(tracker, attributes, 10s + kMaxCallerDelay));
-  tracker.record_invalidation(kInode);
-  EXPECT_FALSE(record_reply(tracker, attributes, 20s));
+  tracker.record_reply(attributes, 10);
+  EXPECT_TRUE(tracker.has_stored_permissions());
+  tracker.record_reply(attributes, 20);
+  tracker.record_processed_reply(/*event=*/9);
+  EXPECT_FALSE(tracker.has_stored_attributes());
+  tracker.record_processed_reply(10);
+  EXPECT_TRUE(tracker.has_stored_attributes());
+  tracker.record_discarded_reply();
+  tracker.record_reply(attributes, 30);
+  EXPECT_FALSE(tracker.has_stored_attributes());
 }
 
 TEST(AttributeTrackerTest, PermissionsCountAsStoredAlthoughTheSizeKeepsChanging) {
   AttributeTracker tracker;
   fuse_attr attributes{.mode = S_IFREG | 0644};
-  EXPECT_FALSE(record_reply(tracker, attributes, 0s));
-  EXPECT_TRUE(tracker.has_stored_permissions(kInode, attributes));
+  tracker.record_reply(attributes, 1);
+  EXPECT_FALSE(tracker.has_stored_attributes());
+  EXPECT_TRUE(tracker.has_stored_permissions());
   attributes.uid = 1;
-  for (const Duration time : {1s, 2s, 3s}) {
-    EXPECT_FALSE(tracker.has_stored_permissions(kInode, attributes));
+  for (const EventNumber reply : {10, 20}) {
     ++attributes.size;
-    EXPECT_FALSE(record_reply(tracker, attributes, time));
+    tracker.record_reply(attributes, reply);
+    EXPECT_FALSE(tracker.has_stored_permissions());
   }
-  EXPECT_TRUE(tracker.has_stored_permissions(kInode, attributes));
+  tracker.record_processed_reply(10);
+  EXPECT_TRUE(tracker.has_stored_permissions());
+  EXPECT_FALSE(tracker.has_stored_attributes());
 }
 
 TEST(AttributeTrackerTest, DirectoryLosesItsTimeoutOnlyForNewPermissions) {
   AttributeTracker tracker;
   fuse_attr attributes{.mode = S_IFDIR | 0755};
-  EXPECT_TRUE(record_reply(tracker, attributes, 0s));
+  tracker.record_reply(attributes, 1);
   attributes.mtime = 1;
-  EXPECT_TRUE(record_reply(tracker, attributes, 0s));
+  tracker.record_reply(attributes, 2);
+  EXPECT_TRUE(tracker.has_stored_attributes());
   attributes.uid = 1;
-  EXPECT_FALSE(record_reply(tracker, attributes, 0s));
-  EXPECT_FALSE(tracker.has_stored_permissions(kInode, attributes));
+  tracker.record_reply(attributes, 3);
+  EXPECT_FALSE(tracker.has_stored_attributes());
+  EXPECT_FALSE(tracker.has_stored_permissions());
 }
 
 Task<Result<bool>> raise_size(SizeUpdater& sizes, const Request& request) {

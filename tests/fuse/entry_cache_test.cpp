@@ -5,7 +5,6 @@
 #include <mutex>
 
 #include "fuse/cache/entry_cache_policy.h"
-#include "fuse/cache/reply_tracker.h"
 #include "fuse/mounted_session.h"
 #include "runtime/system_clock.h"
 
@@ -14,59 +13,34 @@ namespace {
 
 constexpr TimePoint kStart(1h);
 
-TEST(ReplyTrackerTest, ReplyIsProcessedAtTheNextRequestOfItsThreadOrAtItsDeadline) {
-  ReplyTracker tracker(kStart);
-  EXPECT_TRUE(tracker.take_replies(7, kStart - 1ns));
-  tracker.add_reply(/*thread_id=*/1, /*inode=*/7, kStart + 1s);
-  tracker.add_reply(2, 8, kStart + 1s);
-  tracker.add_reply(0, 9, kStart + 1s);
-  tracker.add_reply(3, 10, kStart + 1s);
-  tracker.observe_request(1);
-  tracker.observe_request(0);
-  EXPECT_FALSE(tracker.take_replies(7, kStart));
-  EXPECT_TRUE(tracker.take_replies(8, kStart));
-  EXPECT_FALSE(tracker.take_replies(8, kStart));
-  EXPECT_TRUE(tracker.take_replies(9, kStart));
-  EXPECT_FALSE(tracker.take_replies(10, kStart + 1s));
-}
-
-TEST(ReplyTrackerTest, RepliesBeyondItsCapacityStayUnprocessed) {
-  ReplyTracker tracker(kStart);
-  for (uint32_t index = 1; index <= 1000; ++index) {
-    tracker.add_reply(index, index, kStart + 1s);
-  }
-  EXPECT_TRUE(tracker.take_replies(1, kStart));
-  EXPECT_FALSE(tracker.take_replies(1, kStart + 1s));
-}
-
 TEST(EntryCachePolicyTest, CachesNewFilesOnlyAfterAScratchFileAndNotAfterARevocation) {
   EntryCachePolicy policy;
-  EXPECT_EQ(policy.choose_new_file_duration(7, kStart), 0s);
-  policy.record_scratch_file(7);
-  EXPECT_EQ(policy.choose_new_file_duration(8, kStart), 0s);
-  EXPECT_GT(policy.choose_new_file_duration(7, kStart), 0s);
+  DirectoryUsage parent;
+  EXPECT_EQ(policy.choose_new_file_duration(parent, kStart), 0s);
+  EntryCachePolicy::record_scratch_file(parent);
+  EXPECT_GT(policy.choose_new_file_duration(parent, kStart), 0s);
   policy.record_new_file_revocation(kStart);
-  EXPECT_EQ(policy.choose_new_file_duration(7, kStart + 59s), 0s);
-  EXPECT_GT(policy.choose_new_file_duration(7, kStart + 60s), 0s);
+  EXPECT_EQ(policy.choose_new_file_duration(parent, kStart + 59s), 0s);
+  EXPECT_GT(policy.choose_new_file_duration(parent, kStart + 60s), 0s);
   for (size_t index = 0; index < 16; ++index) {
-    policy.choose_new_file_duration(7, kStart + 60s);
+    policy.choose_new_file_duration(parent, kStart + 60s);
   }
-  EXPECT_EQ(policy.choose_new_file_duration(7, kStart + 60s), 0s);
+  EXPECT_EQ(policy.choose_new_file_duration(parent, kStart + 60s), 0s);
 }
 
 TEST(EntryCachePolicyTest, CachesOnlyFrequentLookupsInAStableDirectory) {
-  const auto is_cached = [](Duration interval, std::optional<TimePoint> stable_since) {
-    EntryCachePolicy policy;
+  const auto is_cached = [](Duration interval, TimePoint stable_since, DirectoryUsage parent = {}) {
     bool result = false;
     for (int index = 0; index < 500; ++index) {
-      result |= policy.choose_lookup_duration(7, kStart + index * interval, stable_since) > 0s;
+      const TimePoint time = kStart + index * interval;
+      result |= EntryCachePolicy::choose_lookup_duration(parent, time, stable_since) > 0s;
     }
     return result;
   };
   EXPECT_TRUE(is_cached(1ms, kStart - 10s));
   EXPECT_FALSE(is_cached(10ms, kStart - 10s));
   EXPECT_FALSE(is_cached(1ms, kStart - 9s));
-  EXPECT_FALSE(is_cached(1ms, std::nullopt));
+  EXPECT_FALSE(is_cached(1ms, kStart - 19s, {.revocation_count = 1}));
 }
 
 class EntryCacheTest : public MountedSession {

@@ -8,64 +8,46 @@
 namespace rollfs {
 namespace {
 
-size_t hash_permissions(const fuse_attr& attributes) {
-  return boost::hash_value(std::tuple(attributes.mode, attributes.uid, attributes.gid));
+Permissions extract_permissions(const fuse_attr& attributes) {
+  return {attributes.mode, attributes.uid, attributes.gid};
 }
 
 size_t hash_attributes(const fuse_attr& attributes) {
-  return S_ISDIR(attributes.mode) ? hash_permissions(attributes)
-                                  : std::hash<std::string_view>()(as_text(as_message(attributes)));
+  return S_ISDIR(attributes.mode)
+             ? boost::hash_value(std::tuple(attributes.mode, attributes.uid, attributes.gid))
+             : std::hash<std::string_view>()(as_text(as_message(attributes)));
 }
 
 }  // namespace
 
-void AttributeTracker::Progress::record_reply(size_t new_hash, TimePoint arrival_time,
-                                              TimePoint now) {
-  if (new_hash != hash) {
-    *this = {new_hash, now, Stage::kSent};
-  } else if (stage != Stage::kStored && arrival_time >= stage_start + kMaxCallerDelay) {
-    *this = {hash, now, stage == Stage::kSent ? Stage::kAccepted : Stage::kStored};
+AttributeTracker::AttributeTracker(const fuse_attr& attributes)
+    : attribute_hash_(hash_attributes(attributes)),
+      permissions_(extract_permissions(attributes)),
+      has_original_permissions_(true) {}
+
+void AttributeTracker::record_reply(const fuse_attr& attributes, EventNumber reply) {
+  const bool is_inherited_directory = permissions_.mode == 0 && S_ISDIR(attributes.mode);
+  const size_t hash = hash_attributes(attributes);
+  if (std::exchange(attribute_hash_, hash) != hash && !is_inherited_directory) {
+    attribute_change_ = reply;
+  }
+  if (has_new_permissions(attributes)) {
+    permission_change_ = reply;
+    has_original_permissions_ = false;
+  }
+  permissions_ = extract_permissions(attributes);
+}
+
+void AttributeTracker::record_processed_reply(EventNumber event) {
+  for (std::optional<EventNumber>* change : {&attribute_change_, &permission_change_}) {
+    if (*change <= event) {
+      change->reset();
+    }
   }
 }
 
-void AttributeTracker::add_inode(KernelInodeId inode, const fuse_attr& attributes) {
-  inodes_[inode] = {.attributes = {.hash = hash_attributes(attributes)},
-                    .permissions = {.hash = hash_permissions(attributes)}};
-}
-
-void AttributeTracker::record_reply(KernelInodeId inode, const fuse_attr& attributes,
-                                    TimePoint arrival_time, TimePoint now) {
-  const size_t permission_hash = hash_permissions(attributes);
-  const auto [found, is_inherited] = inodes_.try_emplace(inode);
-  InodeState& state = found->second;
-  if (is_inherited) {
-    // The permissions count as stored, and with them all tracked attributes of a directory.
-    state.attributes.hash = state.permissions.hash = permission_hash;
-  }
-  state.attributes.record_reply(hash_attributes(attributes), arrival_time, now);
-  state.permissions.record_reply(permission_hash, arrival_time, now);
-}
-
-void AttributeTracker::record_invalidation(KernelInodeId inode) {
-  if (const auto found = inodes_.find(inode); found != inodes_.end()) {
-    found->second.attributes.hash = 0;
-  }
-}
-
-bool AttributeTracker::has_new_permissions(KernelInodeId inode, const fuse_attr& attributes) const {
-  const auto found = inodes_.find(inode);
-  return found != inodes_.end() && found->second.permissions.hash != hash_permissions(attributes);
-}
-
-bool AttributeTracker::has_stored_attributes(KernelInodeId inode) const {
-  return inodes_.at(inode).attributes.stage == Stage::kStored;
-}
-
-bool AttributeTracker::has_stored_permissions(KernelInodeId inode,
-                                              const fuse_attr& attributes) const {
-  const auto found = inodes_.find(inode);
-  return found == inodes_.end() || (found->second.permissions.stage == Stage::kStored &&
-                                    !has_new_permissions(inode, attributes));
+bool AttributeTracker::has_new_permissions(const fuse_attr& attributes) const {
+  return permissions_.mode != 0 && permissions_ != extract_permissions(attributes);
 }
 
 }  // namespace rollfs

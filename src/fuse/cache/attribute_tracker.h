@@ -1,12 +1,23 @@
-// Decides whether a reply may give a timeout to the attributes that it carries.
+// What the kernel has stored of the attributes of one inode.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
 
 #include "base/units.h"
 #include "fuse/protocol/channel.h"
 
 namespace rollfs {
+
+// Orders the requests and replies of a session. See ReplyTracker.
+using EventNumber = uint64_t;
+
+struct Permissions {
+  uint32_t mode = 0;  // 0 if unknown.
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+
+  bool operator==(const Permissions&) const = default;
+};
 
 // The kernel starts the timeout of a reply before it stores the attributes, and stat() reads both
 // without a lock. So attributes get a timeout only once the kernel has stored the same values from
@@ -16,50 +27,36 @@ namespace rollfs {
 // can change with every request.
 class AttributeTracker {
  public:
-  // Call for the reply from which the kernel creates `inode`.
-  void add_inode(KernelInodeId inode, const fuse_attr& attributes);
-  // Call for each later reply with attributes, whose request arrived at `arrival_time`.
-  void record_reply(KernelInodeId inode, const fuse_attr& attributes, TimePoint arrival_time,
-                    TimePoint now);
-  // Call if the kernel may discard the next reply.
-  void record_invalidation(KernelInodeId inode);
-  // The timeout that the kernel has for the attributes ends by `expiry`.
-  void set_expiry(KernelInodeId inode, TimePoint expiry) { inodes_[inode].expiry = expiry; }
-  [[nodiscard]] TimePoint get_expiry(KernelInodeId inode) const { return inodes_.at(inode).expiry; }
-  void erase_inode(KernelInodeId inode) { inodes_.erase(inode); }
+  // For an inode that only a previous daemon has described, whose permissions count as stored.
+  AttributeTracker() = default;
+  // For the reply from which the kernel creates the inode.
+  explicit AttributeTracker(const fuse_attr& attributes);
 
+  // Call for each later reply with attributes.
+  void record_reply(const fuse_attr& attributes, EventNumber reply);
+  // Call when the kernel has processed such a reply, whose request it created after `event`. It
+  // discards the reply to a request that is older than the invalidation before a change.
+  void record_processed_reply(EventNumber event);
+  // Call if the kernel may discard the next reply.
+  void record_discarded_reply() { attribute_hash_ = 0; }
+
+  // Returns those of the last recorded reply.
+  [[nodiscard]] const Permissions& get_permissions() const { return permissions_; }
+  // True if the kernel has never been given other permissions than get_permissions().
+  [[nodiscard]] bool has_original_permissions() const { return has_original_permissions_; }
   // True if the last recorded reply had another mode, owner or group than `attributes`.
-  [[nodiscard]] bool has_new_permissions(KernelInodeId inode, const fuse_attr& attributes) const;
+  [[nodiscard]] bool has_new_permissions(const fuse_attr& attributes) const;
   // True if the kernel has stored the attributes of the last recorded reply.
-  [[nodiscard]] bool has_stored_attributes(KernelInodeId inode) const;
-  // True if the kernel has stored the mode, the owner and the group in `attributes`. That is
-  // assumed of an inode that only a previous daemon has described.
-  [[nodiscard]] bool has_stored_permissions(KernelInodeId inode, const fuse_attr& attributes) const;
+  [[nodiscard]] bool has_stored_attributes() const { return !attribute_change_; }
+  [[nodiscard]] bool has_stored_permissions() const { return !permission_change_; }
 
  private:
-  enum class Stage : uint8_t {
-    kSent,      // The kernel discards the reply if it created the request before the change.
-    kAccepted,  // A request that was created after the change has been answered.
-    kStored,    // The kernel has processed that reply.
-  };
-
-  // How far the values of the last reply have got.
-  struct Progress {
-    void record_reply(size_t new_hash, TimePoint arrival_time, TimePoint now);
-
-    size_t hash = 0;
-    TimePoint stage_start;
-    Stage stage = Stage::kStored;
-  };
-
-  struct InodeState {
-    Progress attributes;
-    Progress permissions;  // Advances even if the other attributes keep changing.
-    TimePoint expiry;
-  };
-
-  // Lacks the inodes that only a previous daemon has described to the kernel.
-  boost::unordered_flat_map<KernelInodeId, InodeState> inodes_;
+  size_t attribute_hash_ = 0;
+  Permissions permissions_;
+  bool has_original_permissions_ = false;
+  // The first replies with the current values, until the kernel has stored them.
+  std::optional<EventNumber> attribute_change_;
+  std::optional<EventNumber> permission_change_;
 };
 
 }  // namespace rollfs

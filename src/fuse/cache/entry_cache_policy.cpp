@@ -1,11 +1,6 @@
 #include "fuse/cache/entry_cache_policy.h"
 
-#include <sys/utsname.h>
-
-#include <cstring>
-
-#include "base/probe.h"
-#include "runtime/event_loop.h"
+#include "fuse/protocol/kernel_release.h"
 
 namespace rollfs {
 namespace {
@@ -17,26 +12,23 @@ constexpr Duration kNewFileSuspension = 60s;
 // Lookups are cached only in a directory that has this many within the window.
 constexpr uint32_t kMinLookupCount = 128;
 constexpr Duration kLookupWindow = 1s;
-constexpr Duration kMaxStableDuration = 1h;
+// The directory must also be unchanged for this long, which each revocation doubles.
+constexpr Duration kMinStableDuration = 10s;
+constexpr uint32_t kMaxDoublingCount = 8;
 
 }  // namespace
 
-bool EntryCachePolicy::supports_lookup_attributes() {
-  utsname system{};
-  return ::uname(&system) == 0 && ::strverscmp(&system.release[0], "6.13") >= 0;
+bool EntryCachePolicy::supports_lookup_attributes() { return is_kernel_at_least("6.13"); }
+
+void EntryCachePolicy::record_scratch_file(DirectoryUsage& parent) {
+  parent.scratch_credit = kScratchCredit;
 }
 
-void EntryCachePolicy::record_scratch_file(KernelInodeId parent) {
-  directories_[parent].scratch_credit = kScratchCredit;
-}
-
-Duration EntryCachePolicy::choose_new_file_duration(KernelInodeId parent, TimePoint now) {
-  const auto found = directories_.find(parent);
-  if (found == directories_.end() || found->second.scratch_credit == 0 ||
-      now < new_file_suspension_end_) {
+Duration EntryCachePolicy::choose_new_file_duration(DirectoryUsage& parent, TimePoint now) const {
+  if (parent.scratch_credit == 0 || now < new_file_suspension_end_) {
     return 0s;
   }
-  --found->second.scratch_credit;
+  --parent.scratch_credit;
   return kNewFileDuration;
 }
 
@@ -44,37 +36,20 @@ void EntryCachePolicy::record_new_file_revocation(TimePoint now) {
   new_file_suspension_end_ = now + kNewFileSuspension;
 }
 
-Duration EntryCachePolicy::choose_lookup_duration(KernelInodeId parent, TimePoint start_time,
-                                                  std::optional<TimePoint> stable_since) {
-  if (!stable_since || start_time - *stable_since < kMinStableDuration ||
-      lookup_suspension_count_ > 0) {
+Duration EntryCachePolicy::choose_lookup_duration(DirectoryUsage& parent, TimePoint start_time,
+                                                  TimePoint stable_since) {
+  if (start_time - stable_since < kMinStableDuration * (1U << parent.revocation_count)) {
     return 0s;
   }
-  DirectoryState& directory = directories_[parent];
-  if (start_time - directory.window_start > kLookupWindow) {
-    directory.window_start = start_time;
-    directory.lookup_count = 0;
+  if (start_time - parent.window_start > kLookupWindow) {
+    parent.window_start = start_time;
+    parent.lookup_count = 0;
   }
-  const bool is_cached = ++directory.lookup_count >= kMinLookupCount &&
-                         start_time - *stable_since >= directory.required_stable_duration;
-  return is_cached ? Duration::max() : 0s;
+  return ++parent.lookup_count >= kMinLookupCount ? Duration::max() : 0s;
 }
 
-void EntryCachePolicy::record_cached_lookup(KernelInodeId parent, TimePoint expiry) {
-  TimePoint& lookup_expiry = directories_[parent].lookup_expiry;
-  lookup_expiry = std::max(lookup_expiry, expiry);
-}
-
-Task<> EntryCachePolicy::revoke_lookups(KernelInodeId parent, TimePoint now) {
-  const auto found = directories_.find(parent);
-  if (found == directories_.end() || found->second.lookup_expiry <= now) {
-    co_return;
-  }
-  count_probe("fuse.lookups_revoked");
-  DirectoryState& directory = found->second;
-  directory.required_stable_duration =
-      std::min(2 * directory.required_stable_duration, kMaxStableDuration);
-  co_await sleep_until(directory.lookup_expiry);
+void EntryCachePolicy::record_lookup_revocation(DirectoryUsage& parent) {
+  parent.revocation_count = std::min(parent.revocation_count + 1, kMaxDoublingCount);
 }
 
 }  // namespace rollfs

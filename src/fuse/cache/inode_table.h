@@ -12,6 +12,7 @@
 #include "base/snapshot.h"
 #include "base/units.h"
 #include "format/file_types.h"
+#include "fuse/cache/metadata_state.h"
 #include "fuse/protocol/channel.h"
 
 namespace rollfs {
@@ -37,7 +38,7 @@ struct Name {
 struct KernelInode {
   InodeId id;
   uint64_t lookup_count = 0;  // 0 marks an unused element of the table.
-  // The kernel has stopped using the name of this directory or new file by this time.
+  // The timeouts that processed replies gave to the name of this directory or new file end by then.
   TimePoint name_expiry;
   uint32_t open_count = 0;
   uint32_t read_write_count = 0;  // The part of `open_count` that has O_RDWR.
@@ -51,6 +52,7 @@ struct KernelInode {
   bool has_cached_attributes = false;
   bool is_recently_used = false;
   boost::container::small_vector<const Name*, 1> names;  // Maintained by the table.
+  MetadataState metadata;
 
   // InodeTable encodes `lookup_count`, `id` and `names`.
   static constexpr auto get_snapshot_fields() {

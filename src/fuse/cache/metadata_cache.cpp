@@ -8,26 +8,70 @@
 namespace rollfs {
 namespace {
 
-// Below 1 s, so that a timeout is the one nanosecond field that PauseGuard can zero.
-constexpr Duration kMaxCacheTimeout = 1s - 1ns;
-// The kernel starts a timeout when the calling thread wakes, and rounds it up to clock ticks.
-constexpr Duration kCacheTimeoutMargin = kMaxCallerDelay;
-// The kernel has processed a reply this long after its timeouts were computed.
-constexpr Duration kMaxReplyDelay = PauseGuard::kSendInterval + kCacheTimeoutMargin;
-constexpr Duration kInvalidationRetryDelay = 100us;
+// A timeout ends this long before the lease if its caller runs at once. For a later caller, the
+// supervisor invalidates the attributes when the lease lapses.
+constexpr Duration kLeaseMargin = 250ms;
+constexpr Duration kInvalidationRetryDelay = 500us;
+// How long writes pause, beyond the delays of the callers, for a permission check that needs a
+// GETATTR after its LOOKUP.
+constexpr Duration kPermissionCheckDuration = 250ms;
+constexpr Duration kPermissionPollInterval = 2ms;
+
+// For a LOOKUP or a CREATE.
+std::string_view get_entry_name(const Request& request) {
+  ArgumentReader arguments(request.arguments);
+  if (request.header.opcode == FUSE_CREATE) {
+    arguments.read<fuse_create_in>();
+  }
+  return arguments.read_string();
+}
+
+bool has_timeout(const TrackedReply& reply) {
+  return reply.name_timeout > 0s || reply.attribute_timeout > 0s;
+}
 
 }  // namespace
 
-KernelMetadataCache::KernelMetadataCache(EventLoop& loop, FuseChannel channel, InodeTable& table,
-                                         NameInvalidator& names, SizeUpdater& sizes,
+KernelMetadataCache::KernelMetadataCache(EventLoop& loop, FuseChannel channel,
+                                         WorkerThreads& workers, InodeTable& table,
+                                         SizeUpdater& sizes,
                                          std::unique_ptr<PauseGuard> pause_guard)
     : loop_(loop),
       channel_(channel),
       table_(table),
-      names_(names),
       sizes_(sizes),
       pause_guard_(std::move(pause_guard)),
-      replies_(loop.get_time() + kMaxReplyDelay) {}
+      replies_(loop, workers,
+               [this](TrackedReply reply) { record_processed_reply(std::move(reply)); }),
+      names_(loop, channel, workers, table, replies_,
+             [this](KernelInodeId inode) { invalidate_attributes(inode); }),
+      late_revocations_(loop) {}
+
+DirectoryUsage& KernelMetadataCache::get_usage(KernelInodeId directory) {
+  return get_directory_state(table_.get_inode(directory)).usage;
+}
+
+void KernelMetadataCache::record_scratch_file(KernelInodeId parent) {
+  EntryCachePolicy::record_scratch_file(get_usage(parent));
+}
+
+Duration KernelMetadataCache::choose_new_file_duration(KernelInodeId parent) {
+  return get_state(parent).directory
+             ? policy_.choose_new_file_duration(get_usage(parent), loop_.get_time())
+             : 0s;
+}
+
+Duration KernelMetadataCache::choose_lookup_duration(KernelInodeId parent, TimePoint start_time,
+                                                     std::optional<TimePoint> stable_since) {
+  return stable_since ? EntryCachePolicy::choose_lookup_duration(get_usage(parent), start_time,
+                                                                 *stable_since)
+                      : 0s;
+}
+
+bool KernelMetadataCache::has_stored_permissions(KernelInodeId inode, const fuse_attr& attributes) {
+  const AttributeTracker& tracker = get_state(inode).attributes;
+  return tracker.has_stored_permissions() && !tracker.has_new_permissions(attributes);
+}
 
 bool KernelMetadataCache::needs_size_update(const Request& request, const Reply& reply,
                                             RequestQueue& requests) {
@@ -48,7 +92,7 @@ bool KernelMetadataCache::needs_size_update(const Request& request, const Reply&
   };
   // The update makes the kernel discard the reply, which must not hide new permissions from a
   // permission check. During a change of the size, the kernel discards it anyway.
-  return request.is_size_query() || attributes_.has_stored_permissions(inode, body->attr) ||
+  return request.is_size_query() || has_stored_permissions(inode, body->attr) ||
          std::ranges::any_of(requests, changes_size);
 }
 
@@ -58,39 +102,78 @@ Task<bool> KernelMetadataCache::update_size(const Request& request, Reply& reply
     co_await sizes_.wait_for_update(inode);
     co_return request.header.opcode != FUSE_GETATTR;
   }
-  attributes_.record_invalidation(inode);
+  get_state(inode).attributes.record_discarded_reply();
   reply.max_attribute_duration = 0s;  // The lock of the file can be revoked meanwhile.
   co_return co_await sizes_.try_raise_size(request, std::get<fuse_attr_out>(reply.body).attr.size);
 }
 
-std::optional<TimePoint> KernelMetadataCache::get_earliest_reply_time(const Request& request) {
-  if (request.header.opcode != FUSE_WRITE) {
-    return std::nullopt;
-  }
-  const auto found = write_resume_times_.find(request.header.nodeid);
-  if (found == write_resume_times_.end() || found->second <= loop_.get_time()) {
-    return std::nullopt;
-  }
-  return found->second;
+bool KernelMetadataCache::may_hide_permissions(const Request& request) const {
+  return request.header.opcode == FUSE_WRITE &&
+         table_.get_inode(request.header.nodeid).metadata.write_resume_time;
 }
 
-void KernelMetadataCache::record_reply(const PendingRequest& request, Reply& reply,
-                                       KernelInodeId inode) {
+Task<> KernelMetadataCache::wait_for_stored_permissions(KernelInodeId inode) {
+  count_probe("fuse.write_waited_for_permissions");
+  MetadataState& state = get_state(inode);
+  for (size_t request_count = 0; request_count < 2 && state.write_resume_time; ++request_count) {
+    if (std::vector<TrackedReply> replies = replies_.list_replies(inode); !replies.empty()) {
+      co_await replies_.wait_until_processed(std::move(replies));
+      if (request_count == 0 && state.write_resume_time) {
+        state.write_resume_time = loop_.get_time() + kPermissionCheckDuration;
+      }
+    }
+    while (state.write_resume_time > loop_.get_time()) {
+      co_await sleep_for(loop_, kPermissionPollInterval);
+    }
+  }
+  state.write_resume_time.reset();
+}
+
+void KernelMetadataCache::send_reply(const Request& request, Reply& reply, KernelInodeId inode,
+                                     TimePoint lease_expiry) {
+  record_attributes(request, reply, inode);
+  fuse_entry_out* entry = find_entry(reply);
+  TrackedReply tracked{.thread_id = request.header.pid,
+                       .inode = entry != nullptr ? entry->nodeid : inode,
+                       .opcode = request.header.opcode};
+  tracked.has_attributes = tracked.inode != 0 && find_attributes(reply) != nullptr;
+  if (reply.max_name_duration > 0s || reply.max_attribute_duration > 0s) {
+    choose_timeouts(request, reply, lease_expiry, tracked);
+  }
+  channel_.send_reply(request.header.unique, encode_body(reply), reply.data);
+  pause_guard_->end_send();
+
+  const AttributeTracker& attributes = get_state(inode).attributes;
+  if (tracked.thread_id != 0 &&
+      (has_timeout(tracked) || (tracked.has_attributes && !attributes.has_stored_attributes()))) {
+    replies_.add_reply(std::move(tracked));
+  }
+}
+
+void KernelMetadataCache::record_attributes(const Request& request, Reply& reply,
+                                            KernelInodeId inode) {
   const fuse_attr* attributes = find_attributes(reply);
-  if (attributes != nullptr && find_entry(reply) != nullptr &&
-      table_.get_inode(inode).lookup_count == 1) {
-    attributes_.add_inode(inode, *attributes);
-    sizes_.add_inode(inode, attributes->size);
+  KernelInode& known_inode = table_.get_inode(inode);
+  MetadataState& state = known_inode.metadata;
+  if (const fuse_entry_out* entry = find_entry(reply);
+      entry != nullptr && entry->nodeid != 0 && known_inode.lookup_count == 1) {
+    state.attributes = AttributeTracker(entry->attr);
+    state.pending_timeout_count = 0;
+    sizes_.add_inode(inode, entry->attr.size);
     return;
   }
   if (attributes != nullptr) {
     // The kernel never discards a SETATTR reply.
-    if (request.header.opcode != FUSE_SETATTR && table_.get_inode(inode).open_count > 0 &&
-        attributes_.has_new_permissions(inode, *attributes)) {
-      write_resume_times_[inode] = loop_.get_time() + kMaxCallerDelay;
+    if (request.header.opcode != FUSE_SETATTR && known_inode.open_count > 0 &&
+        state.attributes.has_new_permissions(*attributes)) {
+      state.write_resume_time = loop_.get_time() + kPermissionCheckDuration;
     }
-    attributes_.record_reply(inode, *attributes, request.arrival_time, loop_.get_time());
-    if (!attributes_.has_stored_attributes(inode)) {
+    state.attributes.record_reply(*attributes, replies_.get_next_event());
+    if (names_.is_blocked(inode)) {
+      // The kernel must not store the reply, which would let a path walk omit its GETATTR.
+      reply.max_attribute_duration = 0s;
+      channel_.invalidate_attributes(inode);
+    } else if (!state.attributes.has_stored_attributes()) {
       reply.max_attribute_duration = 0s;
       defer_storing(request, *attributes, inode);
     }
@@ -103,71 +186,94 @@ void KernelMetadataCache::record_reply(const PendingRequest& request, Reply& rep
 // the kernel discard the replies that only a stat() needs.
 void KernelMetadataCache::defer_storing(const Request& request, const fuse_attr& attributes,
                                         KernelInodeId inode) {
-  if (sizes_.has_shrunk(inode, attributes.size) ||
-      !attributes_.has_stored_permissions(inode, attributes)) {
-    attributes_.set_expiry(inode, {});  // The kernel needs these for appends and permission checks.
+  MetadataState& state = get_state(inode);
+  if (sizes_.has_shrunk(inode, attributes.size) || !state.attributes.has_stored_permissions()) {
+    state.attribute_expiry = {};  // The kernel needs these for appends and permission checks.
   } else if (request.header.opcode == FUSE_GETATTR && !request.is_size_query() &&
-             loop_.get_time() < attributes_.get_expiry(inode)) {
+             (state.pending_timeout_count > 0 || loop_.get_time() < state.attribute_expiry)) {
     count_probe("fuse.attribute_reply_discarded");
     channel_.invalidate_attributes(inode);
-    attributes_.record_invalidation(inode);
+    record_invalidation(state);
+    state.attributes.record_discarded_reply();
+  }
+}
+
+// Sets the timeouts in `reply` and `tracked`, and starts the PauseGuard.
+void KernelMetadataCache::choose_timeouts(const Request& request, Reply& reply,
+                                          TimePoint lease_expiry, TrackedReply& tracked) {
+  fuse_entry_out* entry = find_entry(reply);
+  // Only ReplyTracker can tell when the timeouts of an entry start, and it needs the thread.
+  if (entry != nullptr && (is_restricted_ || tracked.thread_id == 0 ||
+                           (tracked.opcode != FUSE_LOOKUP && tracked.opcode != FUSE_CREATE))) {
+    return;
+  }
+  const TimePoint latest_start = pause_guard_->get_send_deadline() + kLeaseMargin;
+  const Duration max_timeout =
+      std::clamp(lease_expiry - latest_start, Duration(0), kMaxCacheTimeout);
+  tracked.attribute_timeout = std::min(reply.max_attribute_duration, max_timeout);
+  KernelInode& inode = table_.get_inode(tracked.inode);
+  if (tracked.attribute_timeout > 0s) {
+    cache_expiry_ = std::max(cache_expiry_, latest_start + tracked.attribute_timeout);
+    inode.has_cached_attributes = true;
+    ++inode.metadata.pending_timeout_count;
+    tracked.invalidation_count = inode.metadata.invalidation_count;
+  }
+  const auto attribute_timeout = static_cast<uint32_t>(tracked.attribute_timeout.count());
+  if (entry == nullptr) {
+    uint32_t& field = std::get<fuse_attr_out>(reply.body).attr_valid_nsec;
+    field = attribute_timeout;
+    pause_guard_->begin_send(field);
+    return;
+  }
+  // A new size makes the caller wait for pages, and so look idle, before it starts the timeout.
+  if (tracked.inode == 0 || inode.is_directory ||
+      inode.metadata.attributes.has_stored_attributes()) {
+    tracked.name_timeout = std::min(reply.max_name_duration, max_timeout);
+  }
+  if (tracked.name_timeout > 0s) {
+    tracked.name = {request.header.nodeid, std::string(get_entry_name(request))};
+    if (tracked.opcode == FUSE_LOOKUP && !inode.is_directory) {
+      tracked.name_backing = NameBacking::kParent;
+    }
+  }
+  entry->entry_valid_nsec = static_cast<uint32_t>(tracked.name_timeout.count());
+  entry->attr_valid_nsec = attribute_timeout;
+  pause_guard_->begin_send(entry->entry_valid_nsec, &entry->attr_valid_nsec);
+}
+
+void KernelMetadataCache::record_processed_reply(TrackedReply reply) {
+  const TimePoint now = loop_.get_time();
+  MetadataState& state = get_state(reply.inode);
+  if (reply.has_attributes) {
+    state.attributes.record_processed_reply(reply.preceding_event);
+    if (state.attributes.has_stored_permissions()) {
+      state.write_resume_time.reset();
+    }
+  }
+  if (reply.attribute_timeout > 0s && reply.invalidation_count == state.invalidation_count) {
+    state.pending_timeout_count -= std::min(state.pending_timeout_count, 1U);
+    state.attribute_expiry = get_kernel_expiry(now, reply.attribute_timeout);
+  }
+  if (has_timeout(reply)) {
+    const Duration timeout = std::max(reply.name_timeout, reply.attribute_timeout);
+    cache_expiry_ = std::max(cache_expiry_, get_kernel_expiry(now, timeout));
+  }
+  if (reply.name_timeout > 0s) {
+    names_.record_cached_name(std::move(reply));
+  }
+}
+
+// The kernel discards the pending replies, unless it has already started their timeouts.
+void KernelMetadataCache::record_invalidation(MetadataState& state) {
+  ++state.invalidation_count;
+  if (std::exchange(state.pending_timeout_count, 0) > 0) {
+    state.attribute_expiry = get_kernel_expiry(loop_.get_time(), kMaxCacheTimeout);
   }
 }
 
 void KernelMetadataCache::erase_inode(KernelInodeId inode) {
-  policy_.erase_inode(inode);
-  attributes_.erase_inode(inode);
+  replies_.erase_inode(inode);
   sizes_.erase_inode(inode);
-  write_resume_times_.erase(inode);
-}
-
-void KernelMetadataCache::send_cacheable_reply(const Request& request, Reply& reply,
-                                               KernelInodeId inode, TimePoint lease_expiry) {
-  const TimePoint latest_start = pause_guard_->get_send_deadline() + kCacheTimeoutMargin;
-  cache_expiry_ = std::max(cache_expiry_, latest_start + kMaxCacheTimeout);
-  const Duration max_timeout =
-      std::clamp(lease_expiry - latest_start, Duration(0), kMaxCacheTimeout);
-  KernelInode& state = table_.get_inode(inode);
-  fuse_entry_out* entry = find_entry(reply);
-  const bool is_restricted = is_restricted_ && entry != nullptr;
-  const bool names_directory = entry != nullptr && entry->nodeid != 0 && state.is_directory;
-  const Duration attribute_timeout =
-      is_restricted ? 0s : std::min(reply.max_attribute_duration, max_timeout);
-  const Duration name_timeout =
-      is_restricted && !names_directory ? 0s : std::min(reply.max_name_duration, max_timeout);
-  if (attribute_timeout > 0s) {
-    state.has_cached_attributes = true;
-    attributes_.set_expiry(inode, latest_start + attribute_timeout);
-    if (state.is_directory) {
-      replies_.add_reply(request.header.pid, inode, latest_start);
-    }
-  }
-  if (entry != nullptr) {
-    unsaved_cache_expiry_ =
-        std::max(unsaved_cache_expiry_, latest_start + (names_directory ? 0s : name_timeout));
-    if (name_timeout > 0s) {
-      record_cached_name(request, *entry, latest_start + name_timeout);
-    }
-    entry->entry_valid_nsec = static_cast<uint32_t>(name_timeout.count());
-    entry->attr_valid_nsec = static_cast<uint32_t>(attribute_timeout.count());
-    pause_guard_->begin_send(entry->entry_valid_nsec, &entry->attr_valid_nsec);
-  } else {
-    uint32_t& field = std::get<fuse_attr_out>(reply.body).attr_valid_nsec;
-    field = static_cast<uint32_t>(attribute_timeout.count());
-    pause_guard_->begin_send(field);
-  }
-  channel_.send_reply(request.header.unique, encode_body(reply));
-  pause_guard_->end_send();
-}
-
-void KernelMetadataCache::record_cached_name(const Request& request, const fuse_entry_out& entry,
-                                             TimePoint expiry) {
-  KernelInode& inode = table_.get_inode(entry.nodeid);
-  if (inode.is_directory || request.header.opcode != FUSE_LOOKUP) {
-    inode.name_expiry = std::max(inode.name_expiry, expiry);
-  } else {
-    policy_.record_cached_lookup(request.header.nodeid, expiry);
-  }
 }
 
 // After these requests the kernel expires its cached attributes, but still accepts the reply to
@@ -178,7 +284,7 @@ void KernelMetadataCache::invalidate_changed_attributes(const Request& request) 
     // next permission check.
     case FUSE_CREATE:
     case FUSE_UNLINK:
-      if (replies_.take_replies(request.header.nodeid, loop_.get_time())) {
+      if (get_state(request.header.nodeid).pending_timeout_count > 0) {
         invalidate_attributes(request.header.nodeid);
       }
       break;
@@ -202,41 +308,91 @@ void KernelMetadataCache::invalidate_changed_attributes(const Request& request) 
 }
 
 bool KernelMetadataCache::invalidate_attributes(KernelInodeId inode) {
-  bool& is_cached = table_.get_inode(inode).has_cached_attributes;
-  is_cached = is_cached && !channel_.invalidate_attributes(inode);
-  return !is_cached;
+  KernelInode& state = table_.get_inode(inode);
+  if (state.has_cached_attributes && channel_.invalidate_attributes(inode)) {
+    state.has_cached_attributes = false;
+    record_invalidation(state.metadata);
+  }
+  return !state.has_cached_attributes;
 }
 
-// An invalidation cannot reach an inode whose LOOKUP reply the kernel has yet to process.
+std::vector<TrackedReply> KernelMetadataCache::list_entry_replies(KernelInodeId inode) const {
+  std::vector<TrackedReply> replies = replies_.list_replies(inode);
+  std::erase_if(replies, [&](const TrackedReply& reply) {
+    return reply.inode != inode || reply.attribute_timeout == 0s || reply.opcode == FUSE_GETATTR;
+  });
+  return replies;
+}
+
+// An invalidation cannot reach an inode whose LOOKUP reply the kernel has yet to process, and the
+// kernel applies the attributes of a CREATE reply even after one.
 Task<> KernelMetadataCache::revoke_attributes(InodeId id) {
-  const TimePoint expiry = cache_expiry_;
-  while (!invalidate_attributes(table_.find_inode(id)) && loop_.get_time() < expiry) {
+  while (true) {
+    const KernelInodeId inode = table_.find_inode(id);
+    std::vector<TrackedReply> replies = list_entry_replies(inode);
+    if (std::ranges::count(replies, FUSE_CREATE, &TrackedReply::opcode) > 0) {
+      table_.get_inode(inode).has_cached_attributes = true;
+    } else if (invalidate_attributes(inode) || replies.empty()) {
+      co_return;
+    }
     count_probe("fuse.attribute_invalidation_repeated");
-    co_await sleep_for(loop_, kInvalidationRetryDelay);
+    co_await replies_.wait_until_processed(std::move(replies),
+                                           loop_.get_time() + kInvalidationRetryDelay);
   }
 }
 
 Task<> KernelMetadataCache::revoke_name(InodeId id) {
-  if (const KernelInode& inode = table_.get_inode(table_.find_inode(id));
-      !inode.is_directory && inode.name_expiry > loop_.get_time()) {
+  const KernelInodeId inode = table_.find_inode(id);
+  if (!names_.has_cached_names(inode, NameBacking::kInode)) {
+    co_return;
+  }
+  if (!table_.get_inode(inode).is_directory) {
     count_probe("fuse.new_file_name_revoked");
     policy_.record_new_file_revocation(loop_.get_time());
   }
-  return names_.revoke_name(id);
+  co_await names_.revoke_names(inode, NameBacking::kInode);
 }
 
 Task<> KernelMetadataCache::revoke_entries(InodeId directory) {
-  return policy_.revoke_lookups(table_.find_inode(directory), loop_.get_time());
+  const KernelInodeId inode = table_.find_inode(directory);
+  if (names_.has_cached_names(inode, NameBacking::kParent)) {
+    count_probe("fuse.lookups_revoked");
+    EntryCachePolicy::record_lookup_revocation(get_usage(inode));
+    co_await names_.revoke_names(inode, NameBacking::kParent);
+  }
+}
+
+void KernelMetadataCache::revoke_all() {
+  names_.revoke_all_names();
+  for (KernelInodeId inode = FUSE_ROOT_ID; inode < table_.get_id_limit(); ++inode) {
+    invalidate_attributes(inode);
+    if (!list_entry_replies(inode).empty()) {
+      late_revocations_.spawn(revoke_attributes(table_.get_inode(inode).id));
+    }
+  }
+}
+
+void KernelMetadataCache::stop() {
+  names_.cancel_revocations();
+  late_revocations_.cancel_all();
+}
+
+TimePoint KernelMetadataCache::get_cache_expiry() const {
+  return std::ranges::any_of(replies_.list_replies(), has_timeout)
+             ? get_kernel_expiry(loop_.get_time(), kMaxCacheTimeout)
+             : cache_expiry_;
 }
 
 Task<> KernelMetadataCache::restrict_caching() {
   is_restricted_ = true;
-  co_await sleep_until(unsaved_cache_expiry_);
+  std::vector<TrackedReply> replies = replies_.list_replies();
+  std::erase_if(replies, [](const TrackedReply& reply) { return reply.opcode == FUSE_GETATTR; });
+  co_await replies_.wait_until_processed(std::move(replies));
+  co_await sleep_until(names_.get_latest_expiry());
 }
 
 void KernelMetadataCache::inherit_replies() {
-  cache_expiry_ = loop_.get_time() + kMaxReplyDelay + kMaxCacheTimeout;
-  replies_ = ReplyTracker(loop_.get_time() + kMaxReplyDelay);
+  cache_expiry_ = loop_.get_time() + PauseGuard::kSendInterval + kLeaseMargin + kMaxCacheTimeout;
 }
 
 }  // namespace rollfs

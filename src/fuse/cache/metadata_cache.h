@@ -3,40 +3,53 @@
 
 #include <memory>
 
-#include "fuse/cache/attribute_tracker.h"
-#include "fuse/cache/entry_cache_policy.h"
-#include "fuse/cache/inode_table.h"
-#include "fuse/cache/name_invalidator.h"
+#include "fuse/cache/name_revoker.h"
 #include "fuse/cache/pause_guard.h"
-#include "fuse/cache/reply_tracker.h"
 #include "fuse/cache/size_updater.h"
 #include "fuse/protocol/request_queue.h"
 
 namespace rollfs {
 
+// Keeps its state per inode in KernelInode::metadata.
 class KernelMetadataCache {
  public:
-  KernelMetadataCache(EventLoop& loop, FuseChannel channel, InodeTable& table,
-                      NameInvalidator& names, SizeUpdater& sizes,
+  KernelMetadataCache(EventLoop& loop, FuseChannel channel, WorkerThreads& workers,
+                      InodeTable& table, SizeUpdater& sizes,
                       std::unique_ptr<PauseGuard> pause_guard);
 
-  EntryCachePolicy& get_policy() { return policy_; }
+  NameRevoker& get_name_revoker() { return names_; }
+  void enable_name_expiry() { names_.enable_expiry(); }
+
+  // See EntryCachePolicy.
+  void record_scratch_file(KernelInodeId parent);
+  Duration choose_new_file_duration(KernelInodeId parent);
+  Duration choose_lookup_duration(KernelInodeId parent, TimePoint start_time,
+                                  std::optional<TimePoint> stable_since);
 
   // Call for each request that arrives.
-  void observe_request(const Request& request) { replies_.observe_request(request.header.pid); }
-  // Call before the reply to `request` is sent, whatever its result.
-  void invalidate_changed_attributes(const Request& request);
+  void observe_request(const Request& request) { replies_.observe_request(request); }
+  // True if `request` may let a path walk use a revoked name, and must wait before its execution.
+  [[nodiscard]] bool is_blocked(const Request& request) const {
+    return request.header.opcode == FUSE_GETATTR && names_.is_blocked(request.header.nodeid);
+  }
+  Task<> wait_until_unblocked(const Request& request) {
+    return names_.wait_until_unblocked(request.header.nodeid);
+  }
   // True if update_size() must precede `reply`. `requests` includes `request`.
   bool needs_size_update(const Request& request, const Reply& reply, RequestQueue& requests);
   // Returns false if `request`, then a GETATTR, must be executed again.
   Task<bool> update_size(const Request& request, Reply& reply);
-  // Returns the time until which the reply to `request` must be delayed, if any.
-  std::optional<TimePoint> get_earliest_reply_time(const Request& request);
-  // Call before each successful `reply`, which describes `inode`, is sent.
-  void record_reply(const PendingRequest& request, Reply& reply, KernelInodeId inode);
-  // Sends `reply`, which describes `inode`, with timeouts that end before `lease_expiry`.
-  void send_cacheable_reply(const Request& request, Reply& reply, KernelInodeId inode,
-                            TimePoint lease_expiry);
+  // True if wait_for_stored_permissions() must precede the reply to `request`. The completion of a
+  // write makes the kernel discard the attributes of each concurrent request, so a stream of
+  // writes would hide new permissions.
+  [[nodiscard]] bool may_hide_permissions(const Request& request) const;
+  Task<> wait_for_stored_permissions(KernelInodeId inode);
+  // Call before the reply to `request` is sent, whatever its result.
+  void invalidate_changed_attributes(const Request& request);
+  // Sends the successful `reply`, which describes `inode`, with timeouts that end before
+  // `lease_expiry`.
+  void send_reply(const Request& request, Reply& reply, KernelInodeId inode,
+                  TimePoint lease_expiry);
 
   // Call when the kernel has forgotten `inode`.
   void erase_inode(KernelInodeId inode);
@@ -47,34 +60,43 @@ class KernelMetadataCache {
   Task<> revoke_attributes(InodeId id);
   Task<> revoke_name(InodeId id);
   Task<> revoke_entries(InodeId directory);
+  // Call when the node has lost its locks.
+  void revoke_all();
+  // Ends the revocations. The kernel must get no further successful reply.
+  void stop();
 
   // See FuseSession.
-  [[nodiscard]] TimePoint get_cache_expiry() const { return cache_expiry_; }
+  [[nodiscard]] TimePoint get_cache_expiry() const;
   Task<> restrict_caching();
   void lift_caching_restriction() { is_restricted_ = false; }
-  // Call when this daemon takes over, since the kernel may not have processed the last replies of
-  // the previous one.
+  // Call when this daemon takes over, since the last replies of the previous one have timeouts.
   void inherit_replies();
 
  private:
+  MetadataState& get_state(KernelInodeId inode) { return table_.get_inode(inode).metadata; }
+  DirectoryUsage& get_usage(KernelInodeId directory);
+  [[nodiscard]] bool has_stored_permissions(KernelInodeId inode, const fuse_attr& attributes);
+
+  void record_attributes(const Request& request, Reply& reply, KernelInodeId inode);
   void defer_storing(const Request& request, const fuse_attr& attributes, KernelInodeId inode);
-  void record_cached_name(const Request& request, const fuse_entry_out& entry, TimePoint expiry);
+  void choose_timeouts(const Request& request, Reply& reply, TimePoint lease_expiry,
+                       TrackedReply& tracked);
+  void record_processed_reply(TrackedReply reply);
+  void record_invalidation(MetadataState& state);
+  // Returns the replies with an attribute timeout from which the kernel may yet create `inode`.
+  [[nodiscard]] std::vector<TrackedReply> list_entry_replies(KernelInodeId inode) const;
 
   EventLoop& loop_;
   FuseChannel channel_;
   InodeTable& table_;
-  NameInvalidator& names_;
   SizeUpdater& sizes_;
   std::unique_ptr<PauseGuard> pause_guard_;
-  AttributeTracker attributes_;
   EntryCachePolicy policy_;
   ReplyTracker replies_;
-  // The completion of a write makes the kernel discard the attributes of each concurrent request,
-  // so a stream of writes would hide new permissions. Their replies wait until this time.
-  boost::unordered_flat_map<KernelInodeId, TimePoint> write_resume_times_;
+  NameRevoker names_;
   bool is_restricted_ = false;
-  TimePoint cache_expiry_;
-  TimePoint unsaved_cache_expiry_;  // Of the timeouts that the saved state does not describe.
+  TimePoint cache_expiry_;  // Does not cover the replies in `replies_`.
+  TaskScope late_revocations_;
 };
 
 }  // namespace rollfs

@@ -1,7 +1,5 @@
 #include "fuse/cache/name_invalidator.h"
 
-#include "base/probe.h"
-
 namespace rollfs {
 namespace {
 
@@ -14,23 +12,6 @@ constexpr size_t kLookupScanLength = 8;
 constexpr size_t kLimitChangeScanLength = 1024;
 
 }  // namespace
-
-Task<> NameInvalidator::revoke_name(InodeId id) {
-  while (const KernelInodeId inode = table_.find_inode(id)) {
-    const TimePoint expiry = table_.get_inode(inode).name_expiry;
-    if (expiry <= loop_.get_time()) {
-      co_return;
-    }
-    const std::vector<Name> names = table_.list_names(inode);
-    if (names.size() != 1 || !co_await try_invalidate_name(names.front(), expiry)) {
-      count_probe("fuse.name_revoked_by_expiry");
-      co_await sleep_until(expiry);
-    } else if (table_.find_inode(id) == inode && table_.get_inode(inode).name_expiry == expiry &&
-               table_.list_names(inode) == names) {
-      table_.get_inode(inode).name_expiry = {};
-    }
-  }
-}
 
 void NameInvalidator::release_inode(KernelInodeId inode) {
   queue_inode(inode, /*is_kept_if_open=*/false);
@@ -77,17 +58,6 @@ void NameInvalidator::release_excess_inodes(size_t max_scan_length) {
 void NameInvalidator::stop() {
   is_stopped_ = true;
   background_tasks_.cancel_all();
-}
-
-// A missing dentry proves nothing: some kernels search for it before they lock the parent, and so
-// miss one that an answered LOOKUP is about to insert.
-Task<bool> NameInvalidator::try_invalidate_name(Name name, TimePoint deadline) {
-  const auto was_found = std::make_shared<bool>(false);
-  const std::shared_ptr<WorkerThreads::Job> job =
-      workers_.start_job([channel = channel_, name = std::move(name), was_found] {
-        *was_found = channel.invalidate_name(name.parent, name.text);
-      });
-  co_return (co_await job->wait_until(deadline)) && *was_found;
 }
 
 Task<> NameInvalidator::release_queued_inodes() {

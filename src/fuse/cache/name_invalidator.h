@@ -1,4 +1,4 @@
-// Removes names from the kernel's dentry cache, for coherence and to make it release inodes.
+// Removes names from the kernel's dentry cache, to make it release inodes.
 #pragma once
 
 #include "fuse/cache/inode_table.h"
@@ -7,7 +7,7 @@
 namespace rollfs {
 
 // An invalidation waits for the pending requests in the parent directory, which may wait for a
-// cluster lock. So no lock release depends on an invalidation alone.
+// cluster lock. So no lock release depends on it; see NameRevoker.
 class NameInvalidator {
  public:
   NameInvalidator(EventLoop& loop, FuseChannel channel, WorkerThreads& workers, InodeTable& table,
@@ -19,8 +19,6 @@ class NameInvalidator {
         max_inode_count_(max_inode_count),
         background_tasks_(loop) {}
 
-  // Returns when the cached name of `id` is invalidated or has expired.
-  Task<> revoke_name(InodeId id);
   // Starts to invalidate the names of `inode`, so that the kernel forgets it once it is unused.
   void release_inode(KernelInodeId inode);
   // Call after each lookup. Releases a few idle non-directories if there are too many.
@@ -43,8 +41,6 @@ class NameInvalidator {
     bool is_kept_if_open = false;
   };
 
-  // Returns true if the kernel has dropped the dentry of `name` before `deadline`.
-  Task<bool> try_invalidate_name(Name name, TimePoint deadline);
   [[nodiscard]] bool is_over_inode_limit() const;
   void release_excess_inodes(size_t max_scan_length);
   void queue_inode(KernelInodeId inode, bool is_kept_if_open);

@@ -5,7 +5,6 @@
 #include <cstdio>
 
 #include "base/probe.h"
-#include "base/scope_exit.h"
 #include "fuse/operations/operations.h"
 
 namespace rollfs {
@@ -66,7 +65,7 @@ Task<Result<Reply>> Operations::lookup(Request& request) {
   const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
   const TimePoint start_time = loop_.get_time();
   Result<Entry> entry = co_await filesystem_.lookup(parent, name);
-  const Duration name_duration = cache_policy_.choose_lookup_duration(
+  const Duration name_duration = metadata_cache_.choose_lookup_duration(
       request.header.nodeid, start_time, filesystem_.get_entries_stable_time(parent));
   if (!entry) {
     table_.remove_name({request.header.nodeid, name});  // The kernel drops it on any error.
@@ -111,11 +110,8 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
     body.entry.attr = encode_attributes(attributes);
     co_await pages_.invalidate_pages(request.entry_inode);
   }
-  // The kernel applies these attributes even after an invalidation, so they must not outlast the
-  // name, whose revocation proves that it has processed the reply.
-  const Duration duration = entry.was_created ? cache_policy_.choose_new_file_duration(
-                                                    request.header.nodeid, loop_.get_time())
-                                              : 0s;
+  const Duration duration =
+      entry.was_created ? metadata_cache_.choose_new_file_duration(request.header.nodeid) : 0s;
   co_return Reply{
       .body = body,
       .max_name_duration = duration,
@@ -174,7 +170,7 @@ Task<Result<Reply>> Operations::remove_name(Request& request) {
   }
   const KernelInode& removed = table_.get_inode(table_.remove_name({request.header.nodeid, name}));
   if (removed.open_count > 0) {
-    cache_policy_.record_scratch_file(request.header.nodeid);
+    metadata_cache_.record_scratch_file(request.header.nodeid);
   }
   co_return Reply{};
 }
@@ -190,15 +186,6 @@ Task<Result<Reply>> Operations::rename(Request& request) {
   const RenameMode mode = CO_TRY(decode_rename_flags(input.flags));
   const InodeId source_parent = CO_TRY(resolve_inode(source.parent));
   const InodeId target_parent = CO_TRY(resolve_inode(target.parent));
-  // A dentry must not take its timeout out of the directory whose lock backs it.
-  cache_policy_.suspend_lookups();
-  const ScopeExit resume_lookups([this] { cache_policy_.resume_lookups(); });
-  if (source.parent != target.parent) {
-    co_await cache_policy_.revoke_lookups(source.parent, loop_.get_time());
-    if (mode == RenameMode::kExchange) {
-      co_await cache_policy_.revoke_lookups(target.parent, loop_.get_time());
-    }
-  }
   CO_TRY(co_await filesystem_.rename(source_parent, source.text, target_parent, target.text, mode));
 
   // The kernel moves its dentries, with their timeouts.
@@ -209,6 +196,11 @@ Task<Result<Reply>> Operations::rename(Request& request) {
   }
   if (target_inode != 0 && mode == RenameMode::kExchange) {
     table_.set_name(source, target_inode);
+  }
+  NameRevoker& revoker = metadata_cache_.get_name_revoker();
+  revoker.record_rename(request.header.pid, source_inode, source.parent, target);
+  if (mode == RenameMode::kExchange) {
+    revoker.record_rename(request.header.pid, target_inode, target.parent, source);
   }
   co_return Reply{};
 }

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "fs/filesystem.h"
-#include "fuse/cache/entry_cache_policy.h"
 #include "fuse/cache/inode_table.h"
+#include "fuse/cache/metadata_cache.h"
 #include "fuse/cache/page_invalidator.h"
 #include "fuse/protocol/request.h"
 
@@ -19,12 +19,12 @@ class Operations {
   };
 
   Operations(EventLoop& loop, Filesystem& filesystem, InodeTable& table, PageInvalidator& pages,
-             EntryCachePolicy& cache_policy)
+             KernelMetadataCache& metadata_cache)
       : loop_(loop),
         filesystem_(filesystem),
         table_(table),
         pages_(pages),
-        cache_policy_(cache_policy) {}
+        metadata_cache_(metadata_cache) {}
 
   // `execute` is null if `opcode` is not an operation of the filesystem.
   static Handler find_handler(uint32_t opcode);
@@ -79,7 +79,7 @@ class Operations {
   Filesystem& filesystem_;
   InodeTable& table_;
   PageInvalidator& pages_;
-  EntryCachePolicy& cache_policy_;
+  KernelMetadataCache& metadata_cache_;
   // A LOOKUP reply does not always make the kernel drop the ACLs that it has cached.
   bool caches_lookup_attributes_ =
       EntryCachePolicy::supports_lookup_attributes() && !filesystem_.has_acls();

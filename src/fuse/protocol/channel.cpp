@@ -79,8 +79,17 @@ void FuseChannel::invalidate_pages(KernelInodeId inode, FileRange range) const {
 }
 
 bool FuseChannel::invalidate_name(KernelInodeId parent, std::string_view name) const {
-  const fuse_notify_inval_entry_out body{.parent = parent,
-                                         .namelen = static_cast<uint32_t>(name.size())};
+  return send_name_invalidation(parent, name, /*flags=*/0);
+}
+
+void FuseChannel::expire_name(KernelInodeId parent, std::string_view name) const {
+  send_name_invalidation(parent, name, FUSE_EXPIRE_ONLY);
+}
+
+bool FuseChannel::send_name_invalidation(KernelInodeId parent, std::string_view name,
+                                         uint32_t flags) const {
+  const fuse_notify_inval_entry_out body{
+      .parent = parent, .namelen = static_cast<uint32_t>(name.size()), .flags = flags};
   const Buffer terminated_name = Buffer::copy_from(as_bytes(name), name.size() + 1);
   return send_message({.error = FUSE_NOTIFY_INVAL_ENTRY}, as_message(body), {terminated_name});
 }

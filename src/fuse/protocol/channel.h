@@ -61,6 +61,9 @@ class FuseChannel {
   // Blocks until every request that holds the kernel's lock on `parent` has been answered.
   // Returns false if the kernel has no dentry for `name`.
   bool invalidate_name(KernelInodeId parent, std::string_view name) const;
+  // Ends the timeout of `name`, but keeps its dentry. Blocks like invalidate_name(), which it
+  // equals unless supports_name_expiry().
+  void expire_name(KernelInodeId parent, std::string_view name) const;
   // Raises the cached size of the regular file `inode` to `size`, which is positive, and expires
   // its attributes if it was lower. Then blocks until a READ of the last page has been answered.
   void raise_size(KernelInodeId inode, uint64_t size) const;
@@ -76,6 +79,7 @@ class FuseChannel {
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
 
  private:
+  bool send_name_invalidation(KernelInodeId parent, std::string_view name, uint32_t flags) const;
   Result<> write_message(fuse_out_header header, ByteSpan body, const BufferList& data) const;
   // Returns true if the kernel accepted the message.
   bool send_message(fuse_out_header header, ByteSpan body, const BufferList& data = {}) const;

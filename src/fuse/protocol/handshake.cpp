@@ -25,6 +25,10 @@ bool supports_shared_mappings(const fuse_init_in& offer) {
   return (offer.flags & FUSE_INIT_EXT) != 0 && (offer.flags2 & kAllowMmapFlag) != 0;
 }
 
+bool supports_name_expiry(const fuse_init_in& offer) {
+  return (offer.flags & FUSE_INIT_EXT) != 0 && (offer.flags2 & (FUSE_HAS_EXPIRE_ONLY >> 32U)) != 0;
+}
+
 Result<fuse_init_out> negotiate_protocol(const fuse_init_in& offer, bool has_acls) {
   const uint32_t flags = kRequiredFlags | (has_acls ? kAclFlags : 0);
   const uint32_t missing_flags = flags & ~offer.flags;

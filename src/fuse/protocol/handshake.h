@@ -23,6 +23,9 @@ struct KernelProtocol {
 // True if the kernel can map a file that is open for direct I/O with MAP_SHARED (Linux 6.6).
 bool supports_shared_mappings(const fuse_init_in& offer);
 
+// True if the kernel knows FUSE_EXPIRE_ONLY, as Linux 6.2 and some older distribution kernels do.
+bool supports_name_expiry(const fuse_init_in& offer);
+
 // Returns the reply to INIT. Fails if the kernel lacks a feature that correctness depends on.
 Result<fuse_init_out> negotiate_protocol(const fuse_init_in& offer, bool has_acls);
 

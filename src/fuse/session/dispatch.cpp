@@ -62,6 +62,9 @@ Result<> KernelSession::handle_session_request(const Request& request) {
   switch (header.opcode) {
     case FUSE_INIT:
       TRY(init_responder_.accept_request(request));
+      if (supports_name_expiry(request.get_argument<fuse_init_in>())) {
+        metadata_cache_.enable_name_expiry();
+      }
       if (filesystem_ != nullptr) {
         init_responder_.send_reply(filesystem_->has_acls());
       }

@@ -1,7 +1,6 @@
 // Executes a request and sends its reply.
 #include "base/log.h"
 #include "base/probe.h"
-#include "fuse/protocol/reply_body.h"
 #include "fuse/session/kernel_session.h"
 
 namespace rollfs {
@@ -20,6 +19,9 @@ Task<> KernelSession::run_request(RequestIterator request) {
     if (!page_writer_.is_idle()) {
       co_await page_writer_.wait_for_merges(*request);
     }
+    if (metadata_cache_.is_blocked(*request)) {
+      co_await metadata_cache_.wait_until_unblocked(*request);
+    }
     Result<Reply> reply = co_await (*operations_.*execute)(*request);
     if (reply && metadata_cache_.needs_size_update(*request, *reply, requests_) &&
         !co_await metadata_cache_.update_size(*request, *reply)) {
@@ -32,9 +34,8 @@ Task<> KernelSession::run_request(RequestIterator request) {
         reply = Failure(result.error());
       }
     }
-    if (const std::optional<TimePoint> time = metadata_cache_.get_earliest_reply_time(*request)) {
-      count_probe("fuse.write_waited_for_permissions");
-      co_await sleep_until(*time);
+    if (metadata_cache_.may_hide_permissions(*request)) {
+      co_await metadata_cache_.wait_for_stored_permissions(request->header.nodeid);
     }
     // The result may be returned once the lease is valid, because it was computed after the
     // request arrived. It may be cached only if this task has not been suspended since.
@@ -87,12 +88,8 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
   }
   pages_.end_request(request);
   mapped_reads_.record_reply(request);
-  metadata_cache_.record_reply(request, *result, inode);
-  if (is_current && (result->max_name_duration > 0s || result->max_attribute_duration > 0s)) {
-    metadata_cache_.send_cacheable_reply(request, *result, inode, backend_->get_lease_expiry());
-  } else {
-    channel_.send_reply(request.header.unique, encode_body(*result), result->data);
-  }
+  metadata_cache_.send_reply(request, *result, inode,
+                             is_current ? backend_->get_lease_expiry() : TimePoint());
   if (entry_inode != 0) {
     names_.enforce_inode_limit();
   }

@@ -18,10 +18,7 @@ Task<> KernelSession::revoke_attributes(InodeId id) {
 Task<> KernelSession::revoke_name(InodeId id) { return metadata_cache_.revoke_name(id); }
 
 Task<> KernelSession::revoke_entries(InodeId directory) {
-  // detach_filesystem() has invalidated the attributes that a path walk needs to use an entry.
-  if (filesystem_ != nullptr) {
-    co_await metadata_cache_.revoke_entries(directory);
-  }
+  return metadata_cache_.revoke_entries(directory);
 }
 
 void KernelSession::drop_idle_references(InodeId id) {

@@ -34,9 +34,7 @@ void KernelSession::detach_filesystem(const std::vector<InodeId>& lost_files) {
   operations_.reset();
   filesystem_ = nullptr;
   references_.detach_filesystem(lost_files);
-  for (KernelInodeId inode = FUSE_ROOT_ID; inode < table_.get_id_limit(); ++inode) {
-    metadata_cache_.invalidate_attributes(inode);
-  }
+  metadata_cache_.revoke_all();
   for (auto next = requests_.begin(); next != requests_.end();) {
     reset_cancelled_request(next++);
   }
@@ -65,6 +63,7 @@ Task<> KernelSession::stop() {
   co_await page_writer_.join();
   detach_filesystem({});
   names_.stop();
+  metadata_cache_.stop();
   co_await pages_.join();
   co_await workers_.join();
 }
@@ -77,7 +76,7 @@ void KernelSession::set_filesystem(Filesystem& filesystem) {
 }
 
 void KernelSession::create_operations() {
-  operations_.emplace(loop_, *filesystem_, table_, pages_, metadata_cache_.get_policy());
+  operations_.emplace(loop_, *filesystem_, table_, pages_, metadata_cache_);
 }
 
 }  // namespace rollfs

@@ -1,0 +1,86 @@
+#include "fuse/process/thread_status.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+#include <iterator>
+#include <sstream>
+
+namespace rollfs {
+namespace {
+
+constexpr uint64_t kMemoryReclaimFlag = 0x800;  // PF_MEMALLOC
+
+// Requests name threads in the PID namespace of the daemon, which need not be that of /proc.
+bool is_own_pid_namespace_mounted() {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self", error) == std::to_string(::getpid());
+}
+
+// Returns an empty string on failure.
+std::string read_thread_file(uint32_t thread_id, std::string_view name) {
+  std::ostringstream content;
+  if (thread_id != 0 && is_own_pid_namespace_mounted()) {
+    content << std::ifstream(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name)).rdbuf();
+  }
+  return std::move(content).str();
+}
+
+// Returns the rest of the line of `status` that begins with `key`.
+std::istringstream find_status_field(const std::string& status, std::string_view key) {
+  const size_t line = status.find(fmt::format("\n{}:", key));
+  if (line == std::string::npos) {
+    return {};
+  }
+  const size_t begin = line + key.size() + 2;
+  return std::istringstream(status.substr(begin, status.find('\n', begin) - begin));
+}
+
+}  // namespace
+
+std::optional<ThreadActivity> read_thread_activity(uint32_t thread_id) {
+  if (::sched_getscheduler(static_cast<pid_t>(thread_id)) < 0 && errno == ESRCH) {
+    return ThreadActivity{.has_exited = true};
+  }
+  const std::string line = read_thread_file(thread_id, "stat");
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  const auto skip_fields = [&](size_t count) {
+    for (std::string field; count > 0; --count) {
+      fields >> field;
+    }
+  };
+  char state = 0;
+  uint64_t flags = 0;
+  int64_t user_ticks = 0;
+  int64_t system_ticks = 0;
+  fields >> state;
+  skip_fields(5);
+  fields >> flags;
+  skip_fields(4);
+  if (!(fields >> user_ticks >> system_ticks)) {
+    return std::nullopt;
+  }
+  return ThreadActivity{
+      .is_runnable = state == 'R',
+      .is_reclaiming_memory = (flags & kMemoryReclaimFlag) != 0,
+      .cpu_time = Duration(1s) / ::sysconf(_SC_CLK_TCK) * (user_ticks + system_ticks)};
+}
+
+std::optional<ThreadCredentials> read_thread_credentials(uint32_t thread_id) {
+  const std::string status = read_thread_file(thread_id, "status");
+  ThreadCredentials credentials;
+  uint32_t other_id = 0;  // The real, the effective and the saved one come first.
+  if (!(find_status_field(status, "Uid") >> other_id >> other_id >> other_id >>
+        credentials.user_id) ||
+      !(find_status_field(status, "CapEff") >> std::hex >> credentials.capabilities)) {
+    return std::nullopt;
+  }
+  std::istringstream groups = find_status_field(status, "Groups");
+  credentials.supplementary_groups.assign(std::istream_iterator<uint32_t>(groups), {});
+  return credentials;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,31 @@
+// What /proc reveals about the thread that has sent a request.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/units.h"
+
+namespace rollfs {
+
+struct ThreadActivity {
+  bool has_exited = false;
+  bool is_runnable = true;
+  bool is_reclaiming_memory = false;
+  Duration cpu_time{0};  // Rounded down to 20 ms at worst.
+};
+
+struct ThreadCredentials {
+  uint32_t user_id = 0;  // The filesystem user ID.
+  std::vector<uint32_t> supplementary_groups;
+  uint64_t capabilities = 0;  // The effective set.
+};
+
+// Both return nothing if the thread is not visible, as for a `thread_id` of 0.
+
+// Waits while the thread executes a program, so the event loop must not call it.
+std::optional<ThreadActivity> read_thread_activity(uint32_t thread_id);
+std::optional<ThreadCredentials> read_thread_credentials(uint32_t thread_id);
+
+}  // namespace rollfs

@@ -1,0 +1,113 @@
+// Revocations while the thread that has to process a reply does not get a CPU.
+#include <sched.h>
+
+#include "fuse/mounted_session.h"
+#include "runtime/system_clock.h"
+
+namespace rollfs {
+namespace {
+
+// Restricts the calling thread to the last of its CPUs. Returns false if it has no other.
+bool pin_to_last_cpu() {
+  cpu_set_t cpus;
+  if (::sched_getaffinity(0, sizeof(cpus), &cpus) != 0 || CPU_COUNT(&cpus) < 2) {
+    return false;
+  }
+  for (size_t cpu = 0; CPU_COUNT(&cpus) > 1; ++cpu) {
+    CPU_CLR(cpu, &cpus);
+  }
+  return ::sched_setaffinity(0, sizeof(cpus), &cpus) == 0;
+}
+
+bool monopolize_last_cpu() {
+  const sched_param priority{.sched_priority = 1};
+  return pin_to_last_cpu() && ::sched_setscheduler(0, SCHED_FIFO, &priority) == 0;
+}
+
+class LateCallerTest : public MountedSession {
+ protected:
+  void SetUp() override {
+    if (!std::async(std::launch::async, monopolize_last_cpu).get()) {
+      GTEST_SKIP() << "requires two CPUs and real-time scheduling";
+    }
+    MountedSession::SetUp();
+  }
+
+  bool exists(const std::string& name) { return open_file(name, O_PATH).is_valid(); }
+
+  void wait_until_lookups_are_cached() {
+    call_on_loop([&] { filesystem_.get_root().stable_since = SystemClock().get_time() - 1h; });
+    size_t index = 0;
+    ASSERT_TRUE(wait_until([&] {
+      for (const size_t end = index + 200; index < end; ++index) {
+        exists(std::to_string(index));
+      }
+      const uint64_t count = get_request_count(FUSE_LOOKUP);
+      return !exists(std::to_string(index - 1)) && get_request_count(FUSE_LOOKUP) == count;
+    }));
+  }
+
+  // Answers a LOOKUP of `name`, and runs `change` before the caller can process that reply.
+  void overtake_lookup(const std::string& name, const std::function<Task<>()>& change) {
+    auto caller = start_blocked_call("lookup", [&] {
+      EXPECT_TRUE(pin_to_last_cpu());
+      return open_file(name, O_PATH);
+    });
+    std::atomic<bool> is_spinning = false;
+    std::jthread spinner([&](const std::stop_token& stop_token) {
+      EXPECT_TRUE(monopolize_last_cpu());
+      while (!stop_token.stop_requested()) {
+        is_spinning = true;
+      }
+    });
+    EXPECT_TRUE(wait_until([&] { return is_spinning.load(); }));
+    unblock_calls();
+    await_on_loop(change);
+    spinner = {};
+    caller.wait();
+  }
+
+  Task<> revoke_entries_and_run(std::function<void()> change) {
+    co_await yield_to_loop();
+    filesystem_.get_root().stable_since.reset();
+    co_await session_->revoke_entries(kRootInode);
+    change();
+  }
+
+  Task<> revoke_name_and_remove(InodeId id, std::string name) {
+    co_await yield_to_loop();
+    co_await session_->revoke_name(id);
+    filesystem_.remove_file(kRootInode, name);
+  }
+};
+
+TEST_F(LateCallerTest, AbsentNameIsFoundAfterItsCreation) {
+  wait_until_lookups_are_cached();
+  overtake_lookup("frame", [&] {
+    return revoke_entries_and_run(
+        [&] { filesystem_.add_file(kRootInode, "frame", {.mode = S_IFREG}); });
+  });
+  EXPECT_TRUE(exists("frame"));
+}
+
+// The kernel revalidates a dentry without the lock of its directory.
+TEST_F(LateCallerTest, RevalidatedNameOfAFileIsGoneAfterItsRemoval) {
+  create_remotely("file");
+  const FileDescriptor file = open_file("file");
+  wait_until_lookups_are_cached();
+  overtake_lookup("file", [&] {
+    return revoke_entries_and_run([&] { filesystem_.remove_file(kRootInode, "file"); });
+  });
+  EXPECT_FALSE(exists("file"));
+}
+
+TEST_F(LateCallerTest, RevalidatedNameOfADirectoryIsGoneAfterItsRemoval) {
+  const InodeId id = create_remotely("directory", "", S_IFDIR | 0777);
+  const FileDescriptor directory = open_file("directory", O_PATH);
+  await_on_loop([&] { return session_->revoke_name(id); });
+  overtake_lookup("directory", [&] { return revoke_name_and_remove(id, "directory"); });
+  EXPECT_FALSE(exists("directory"));
+}
+
+}  // namespace
+}  // namespace rollfs
