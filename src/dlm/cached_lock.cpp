@@ -12,7 +12,7 @@ constexpr size_t to_index(auto enumerator) { return static_cast<size_t>(enumerat
 }  // namespace
 
 bool CachedLock::can_issue_guard(LockMode mode) const {
-  LockMode excluding_mode = join_modes(guard_mode_, conflicts_.fair_mode);
+  LockMode excluding_mode = join_modes(guard_mode_, get_preferred_remote_mode());
   for (const LockWaiter& waiter : waiters_) {
     if (waiter.queueing == LockQueueing::kFair) {
       excluding_mode = join_modes(excluding_mode, waiter.mode);
@@ -37,6 +37,15 @@ void CachedLock::remove_guard(LockMode mode) {
     --index;
   }
   guard_mode_ = static_cast<LockMode>(index);
+}
+
+void CachedLock::add_pin() {
+  ++pin_count_;
+  undelivered_conflicts_ = conflicts_;
+}
+
+LockMode CachedLock::get_preferred_remote_mode() const {
+  return pin_count_ > 0 ? LockMode::kNull : conflicts_.fair_mode;
 }
 
 void CachedLock::remove_waiter(LockWaiter& waiter) {
@@ -138,8 +147,9 @@ void CachedLock::serve_waiters(bool is_new_grant) {
     LockWaiter& waiter = *position++;
     const bool is_fair = waiter.queueing == LockQueueing::kFair;
     const bool has_priority = is_fair ? waiter.has_priority : is_new_grant;
-    const bool is_excluded = !are_compatible(waiter.mode, join_modes(guard_mode_, awaited_mode)) ||
-                             (!has_priority && !are_compatible(waiter.mode, conflicts_.fair_mode));
+    const bool is_excluded =
+        !are_compatible(waiter.mode, join_modes(guard_mode_, awaited_mode)) ||
+        (!has_priority && !are_compatible(waiter.mode, get_preferred_remote_mode()));
     if (phase_ == Phase::kFailed) {
       complete_waiter(waiter, error_code_);
     } else if (!is_excluded && is_covering(usable_mode_, waiter.mode)) {
@@ -165,6 +175,9 @@ void CachedLock::complete_waiter(LockWaiter& waiter, int error_code) {
 }
 
 LockMode CachedLock::choose_target_mode() const {
+  if (pin_count_ > 0) {
+    return held_mode_;
+  }
   if (is_release_requested_ && guard_mode_ == LockMode::kNull && waiters_.empty()) {
     return LockMode::kNull;
   }
@@ -182,7 +195,7 @@ LockMode CachedLock::choose_target_mode() const {
 }
 
 bool CachedLock::can_downconvert(LockMode target_mode) const {
-  return phase_ == Phase::kStable && held_mode_ != target_mode &&
+  return phase_ == Phase::kStable && held_mode_ != target_mode && pin_count_ == 0 &&
          is_covering(held_mode_, target_mode) && is_covering(target_mode, guard_mode_) &&
          waiters_.empty() && prefetch_mode_ == LockMode::kNull;
 }
@@ -209,7 +222,7 @@ std::optional<LockRelease> CachedLock::finish_downconversion() {
 
 bool CachedLock::is_idle() const {
   return phase_ == Phase::kStable && held_mode_ != LockMode::kNull &&
-         guard_mode_ == LockMode::kNull &&
+         guard_mode_ == LockMode::kNull && pin_count_ == 0 &&
          std::ranges::all_of(waiters_, [](const LockWaiter& waiter) {
            return waiter.queueing == LockQueueing::kYielding;
          });

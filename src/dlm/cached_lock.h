@@ -50,6 +50,8 @@ class CachedLock : public IdleListHook, public WorkListHook {
   [[nodiscard]] bool can_issue_guard(LockMode mode) const;
   void add_guard(LockMode mode);
   void remove_guard(LockMode mode);
+  void add_pin();
+  void remove_pin() { --pin_count_; }
   void add_waiter(LockWaiter& waiter) { waiters_.push_back(waiter); }
   // Called when the coroutine of `waiter` resumes or is cancelled.
   void remove_waiter(LockWaiter& waiter);
@@ -92,6 +94,8 @@ class CachedLock : public IdleListHook, public WorkListHook {
  private:
   enum class Phase : uint8_t { kStable, kHookPending, kHookRunning, kFailed };
 
+  // Returns the mode that other nodes await and that new guards must not delay.
+  [[nodiscard]] LockMode get_preferred_remote_mode() const;
   void serve_waiters(bool is_new_grant);
   void complete_waiter(LockWaiter& waiter, int error_code);
   void activate_grant();
@@ -106,7 +110,8 @@ class CachedLock : public IdleListHook, public WorkListHook {
   IntrusiveList<LockWaiter> waiters_;  // In order of arrival.
   std::array<uint32_t, kLockModeCount> guard_counts_{};
   uint32_t woken_waiter_count_ = 0;  // Completed waiters whose coroutines have not resumed yet.
-  int error_code_ = 0;               // Nonzero in Phase::kFailed.
+  uint32_t pin_count_ = 0;
+  int error_code_ = 0;  // Nonzero in Phase::kFailed.
   Phase phase_ = Phase::kStable;
   LockMode held_mode_ = LockMode::kNull;    // As of the last grant received or release sent.
   LockMode usable_mode_ = LockMode::kNull;  // The target during a downconversion, else held_mode_.

@@ -52,6 +52,8 @@ class [[nodiscard]] LockGuard {
   void downgrade(LockMode mode);
 
  private:
+  friend class LockPin;
+
   CachedLock* lock_ = nullptr;
   LockMode mode_ = LockMode::kNull;
 };

@@ -76,6 +76,8 @@ struct XattrChange {
 struct WriteOptions {
   bool is_append = false;  // Writes at the end of the file instead of at the offset.
   bool clears_privileges = false;
+  // The data comes from a mapping. It is cut off at the end of the file, and never forwarded.
+  bool is_store = false;
   // If not empty, what the data was before it was modified, in the same size. Only the modified
   // bytes are then written, as by merge_changes(), and none past the end of the file.
   ByteSpan original_data;
@@ -141,6 +143,8 @@ class KernelCache {
   virtual Task<> revoke_attributes(InodeId id) = 0;
   // Returns when no page of the file is cached.
   virtual Task<> invalidate_pages(InodeId id) = 0;
+  // Another node waits for a pinned file. Starts to make Filesystem::unpin_file() possible.
+  virtual void recall_file(InodeId /*id*/) {}
   // Returns when no cached name resolves to `id`, which another node may then rename or remove.
   // Does not cover the names that revoke_entries() does.
   virtual Task<> revoke_name(InodeId id) = 0;
@@ -237,6 +241,16 @@ class Filesystem {
   virtual Task<Result<uint64_t>> seek(InodeId id, uint64_t offset, SeekTarget target) = 0;
   // Atomic. Sets the modification time and clears privileges.
   virtual Task<Result<>> change_range(InodeId id, RangeChange change) = 0;
+  // Keeps other nodes from using the file until unpin_file(), while local calls continue. Both are
+  // idempotent.
+  virtual Task<Result<>> pin_file(InodeId /*id*/) { co_return {}; }
+  virtual void unpin_file(InodeId /*id*/) {}
+  // Ensures that no write to that range of a pinned file fails with ENOSPC, until release_range()
+  // or unpin_file().
+  virtual Task<Result<>> reserve_range(InodeId /*id*/, uint64_t /*offset*/, uint64_t /*size*/) {
+    co_return {};
+  }
+  virtual void release_range(InodeId /*id*/, uint64_t /*offset*/, uint64_t /*size*/) {}
   // Makes the file or directory durable, with every earlier namespace change of this node.
   virtual Task<Result<>> synchronize(InodeId id) = 0;
 

@@ -108,6 +108,11 @@ void FuseChannel::raise_size(KernelInodeId inode, uint64_t size) const {
 // The kernel locks the parent of a name before it finds that it is not a directory.
 void FuseChannel::wait_for_inode_lock(KernelInodeId inode) const { invalidate_name(inode, "."); }
 
+bool FuseChannel::request_marker(KernelInodeId inode, uint64_t marker) const {
+  const fuse_notify_retrieve_out body{.notify_unique = marker, .nodeid = inode};
+  return send_message({.error = FUSE_NOTIFY_RETRIEVE}, as_message(body));
+}
+
 Result<> FuseChannel::prune_inodes(std::span<const KernelInodeId> inodes) const {
   const PruneNotification body{.inode_count = static_cast<uint32_t>(inodes.size())};
   return write_message({.error = kNotifyPrune}, as_message(body),

@@ -70,6 +70,9 @@ class FuseChannel {
   // Blocks until the calls that hold the kernel's lock on the regular file `inode` have released
   // it.
   void wait_for_inode_lock(KernelInodeId inode) const;
+  // Makes the kernel queue a FUSE_NOTIFY_REPLY whose identifier is `marker`, behind its other
+  // requests. Never blocks. Returns false if it does not have the regular file `inode`.
+  [[nodiscard]] bool request_marker(KernelInodeId inode, uint64_t marker) const;
   // Makes the kernel drop those of `inodes` that nothing uses, as memory pressure would. Blocks on
   // their locked pages. Fails with EINVAL before Linux 6.18.
   Result<> prune_inodes(std::span<const KernelInodeId> inodes) const;
