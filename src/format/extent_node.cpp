@@ -4,6 +4,8 @@ namespace rollfs {
 namespace {
 
 constexpr uint16_t kMaxLevel = 8;
+// Of the length in a leaf of a file. A group has at most 2^28 blocks.
+constexpr uint32_t kUnwrittenBit = uint32_t{1} << 31;
 
 struct DiskNodeHeader {
   Le16 level;
@@ -38,7 +40,8 @@ void append_extent_node(Bytes& output, const ExtentNode& node) {
                  (node.extents.size() * sizeof(DiskExtent)));
   append_packed(output, DiskNodeHeader{node.level, static_cast<uint16_t>(node.extents.size())});
   for (const Extent& extent : node.extents) {
-    append_packed(output, DiskExtent{extent.key, extent.length, extent.value});
+    const uint32_t length = extent.length | (extent.is_unwritten ? kUnwrittenBit : 0);
+    append_packed(output, DiskExtent{extent.key, length, extent.value});
   }
 }
 
@@ -56,7 +59,9 @@ Result<ExtentNode> decode_extent_node(ByteSpan bytes, TreeKind kind, const Super
   uint64_t previous_end = 0;
   while (!reader.is_complete()) {
     const auto encoded = reader.read<DiskExtent>();
-    const Extent extent{encoded.key, encoded.length, encoded.value};
+    const uint32_t flag =
+        kind == TreeKind::kFile && node.level == 0 ? encoded.length & kUnwrittenBit : 0;
+    const Extent extent{encoded.key, encoded.length & ~flag, encoded.value, flag != 0};
     if (extent.key < previous_end || extent.key > kMaxFileSize / kBlockSize ||
         !has_valid_value(extent, node.level, kind, superblock)) {
       return make_error(kErrorCorrupt, "invalid extent: key {}, length {}, value {}", extent.key,

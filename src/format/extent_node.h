@@ -2,6 +2,7 @@
 // directory buckets.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "format/sector.h"
@@ -15,8 +16,16 @@ struct Extent {
   uint64_t key = 0;
   uint32_t length = 0;
   uint64_t value = 0;
+  // In a leaf of a file only: the blocks are preallocated, have any content, and read as zeros.
+  bool is_unwritten = false;
 
   [[nodiscard]] uint64_t get_end() const { return key + length; }
+  // Returns the part of a file extent within the blocks [begin, end), which it must overlap.
+  [[nodiscard]] Extent clip_to(uint64_t begin, uint64_t end) const {
+    const uint64_t first = std::max(key, begin);
+    return {first, static_cast<uint32_t>(std::min(get_end(), end) - first), value + (first - key),
+            is_unwritten};
+  }
   bool operator==(const Extent&) const = default;
 };
 

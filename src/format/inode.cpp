@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint32_t kFlagExtentsPastEnd = 1;
 constexpr uint32_t kFlagBeingFreed = 2;
+constexpr uint32_t kFlagHoleKeepsBlocks = 4;
 
 struct DiskInode {
   Le32 generation;
@@ -70,7 +71,8 @@ Bytes encode_inode(const InodeFields& fields, const ExtentNode& root) {
           .group_id = fields.group_id,
           .device_number = fields.device_number,
           .flags = (fields.has_extents_past_end ? kFlagExtentsPastEnd : 0) |
-                   (fields.is_being_freed ? kFlagBeingFreed : 0),
+                   (fields.is_being_freed ? kFlagBeingFreed : 0) |
+                   (fields.hole_keeps_blocks ? kFlagHoleKeepsBlocks : 0),
           .size = fields.size,
           .block_count = fields.block_count,
           .access_time = encode_timestamp(fields.access_time),
@@ -108,6 +110,7 @@ Result<InodeRecord> decode_inode(const Metadata& metadata, const Superblock& sup
   if (S_ISREG(fields.mode)) {
     fields.hole_begin = encoded.index_record_or_hole_begin;
     fields.hole_end = encoded.parent_number_or_hole_end;
+    fields.hole_keeps_blocks = (encoded.flags & kFlagHoleKeepsBlocks) != 0;
   } else {
     fields.index_record = encoded.index_record_or_hole_begin;
     fields.parent = {encoded.parent_number_or_hole_end, encoded.parent_generation};

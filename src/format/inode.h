@@ -14,6 +14,7 @@ struct InodeFields {
   uint32_t group_id = 0;
   uint32_t device_number = 0;
   // A truncation is unfinished: extents past `size` may exist, and are not part of the file.
+  // Otherwise only unwritten ones may.
   bool has_extents_past_end = false;
   // An orphan whose reclaim has begun. Parts of it may be gone, so no node may reference it again.
   bool is_being_freed = false;
@@ -28,7 +29,8 @@ struct InodeFields {
   // [hole_begin, hole_end), and are not part of the file. Otherwise both are 0.
   uint64_t hole_begin = 0;
   uint64_t hole_end = 0;
-  BlockNumber xattr_block = 0;  // 0 if there is no extended attribute.
+  bool hole_keeps_blocks = false;  // The extents in the hole become unwritten instead of free.
+  BlockNumber xattr_block = 0;     // 0 if there is no extended attribute.
 
   [[nodiscard]] bool has_unfinished_hole() const { return hole_end != 0; }
   bool operator==(const InodeFields&) const = default;

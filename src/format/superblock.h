@@ -42,6 +42,8 @@ struct Superblock {
   uint64_t blocks_per_group = 0;  // Data blocks only.
   bool has_acls = false;          // Every node enforces POSIX ACLs.
   bool is_under_repair = false;   // A repair has begun and not finished, so no node may mount.
+  // A file may have an unwritten extent, which releases before 1.2.0 cannot read.
+  bool has_unwritten_extents = false;
 
   bool operator==(const Superblock&) const = default;
 

@@ -41,6 +41,7 @@ class ClusterFilesystem : public Filesystem {
     // Called once if the log cannot be written. The incarnation must then end, from another task.
     std::function<void(const Error&)> handle_failure;
     std::function<TimePoint()> get_lease_expiry;
+    std::function<Task<Result<bool>>()> enable_unwritten_extents;  // See Volume.
   };
 
   static std::unique_ptr<ClusterFilesystem> create_instance(Dependencies dependencies,

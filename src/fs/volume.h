@@ -23,7 +23,7 @@ enum class LockType : uint8_t {
   kDirectoryTimes = 9,  // Updates of the times record of a shared directory.
   kSpace = 10,          // PR: the node may keep unused space in its slot table. There is one.
   kGroup = 11,          // The header and the bitmaps of an allocation group.
-  kGrowth = 12,         // The addition of groups to the volume. There is one.
+  kGrowth = 12,         // Changes of the superblock: new groups and features. There is one.
   kExecution = 13,      // PR: the node may start to execute this file. CW: to open it for writing.
 };
 
@@ -45,6 +45,8 @@ struct Volume {
   WriteAheadLog& log;
   SlotIndex slot = 0;
   bool is_writeback = false;
+  // Precedes the first unwritten extent. Returns false while the protocol lacks that feature.
+  std::function<Task<Result<bool>>()> enable_unwritten_extents;
   std::shared_ptr<const View> view;
   // The active version, or the target of a rollback for which this node has prepared.
   ProtocolVersion usable_version;

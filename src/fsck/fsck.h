@@ -32,6 +32,7 @@ struct FsckReport {
   uint64_t file_count = 0;       // Linked inodes other than directories.
   uint64_t directory_count = 0;  // Including the root.
   uint64_t orphan_count = 0;
+  uint64_t preallocated_file_count = 0;  // Inodes with an unwritten extent.
   uint64_t used_block_count = 0;
   uint64_t used_record_count = 0;
   // Allocated in a bitmap, and owned by nothing.

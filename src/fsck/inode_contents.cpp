@@ -11,17 +11,18 @@ namespace {
 
 constexpr uint64_t kMaxFileBlockCount = kMaxFileSize / kBlockSize;
 
-// Unmaps the file blocks [begin, end).
-void remove_range(std::vector<Extent>& extents, uint64_t begin, uint64_t end) {
+// Unmaps the file blocks [begin, end), or with `keeps_blocks` makes them unwritten.
+void clear_range(std::vector<Extent>& extents, uint64_t begin, uint64_t end,
+                 bool keeps_blocks = false) {
   for (const Extent& extent : std::exchange(extents, {})) {
     if (extent.key < begin) {
-      extents.push_back({extent.key,
-                         static_cast<uint32_t>(std::min(extent.get_end(), begin) - extent.key),
-                         extent.value});
+      extents.push_back(extent.clip_to(0, begin));
     }
-    if (const uint64_t key = std::max(extent.key, end); key < extent.get_end()) {
-      extents.push_back(
-          {key, static_cast<uint32_t>(extent.get_end() - key), extent.value + (key - extent.key)});
+    if (keeps_blocks && extent.key < end && extent.get_end() > begin) {
+      extents.emplace_back(extent.clip_to(begin, end)).is_unwritten = true;
+    }
+    if (extent.get_end() > end) {
+      extents.push_back(extent.clip_to(end, UINT64_MAX));
     }
   }
 }
@@ -29,12 +30,12 @@ void remove_range(std::vector<Extent>& extents, uint64_t begin, uint64_t end) {
 void finish_interrupted_operations(InodeContents& contents) {
   InodeFields& fields = contents.fields;
   if (std::exchange(fields.has_extents_past_end, false)) {
-    remove_range(contents.extents, divide_rounding_up(fields.size, kBlockSize), UINT64_MAX);
+    clear_range(contents.extents, divide_rounding_up(fields.size, kBlockSize), UINT64_MAX);
     contents.corrections.emplace_back("finished its truncation");
   }
   if (fields.has_unfinished_hole()) {
-    remove_range(contents.extents, std::exchange(fields.hole_begin, 0),
-                 std::exchange(fields.hole_end, 0));
+    clear_range(contents.extents, std::exchange(fields.hole_begin, 0),
+                std::exchange(fields.hole_end, 0), std::exchange(fields.hole_keeps_blocks, false));
     contents.corrections.emplace_back("finished its hole");
   }
   if (std::exchange(fields.is_being_freed, false)) {
@@ -49,11 +50,12 @@ void match_fields_to_extents(InodeContents& contents) {
   const uint64_t block_limit =
       S_ISREG(fields.mode) || S_ISLNK(fields.mode) ? kMaxFileBlockCount : 0;
   if (!extents.empty() && extents.back().get_end() > block_limit) {
-    remove_range(extents, block_limit, UINT64_MAX);
+    clear_range(extents, block_limit, UINT64_MAX);
     contents.corrections.emplace_back("removed extents that it cannot have");
   }
-  if (!extents.empty() && extents.back().get_end() > divide_rounding_up(fields.size, kBlockSize)) {
-    fields.size = extents.back().get_end() * kBlockSize;
+  if (const uint64_t end = find_data_end(extents);
+      end > divide_rounding_up(fields.size, kBlockSize)) {
+    fields.size = end * kBlockSize;
     contents.corrections.push_back(fmt::format("extended the size to {} bytes", fields.size));
   }
   uint64_t block_count = 0;
@@ -86,7 +88,14 @@ Task<Result<>> salvage_xattrs(const CheckContext& context, InodeContents& conten
 }  // namespace
 
 bool has_symlink_target(const InodeFields& fields, const std::vector<Extent>& extents) {
-  return fields.size > 0 && extents.size() == 1 && extents.front().get_end() == 1;
+  return fields.size > 0 && extents.size() == 1 && extents.front().get_end() == 1 &&
+         !extents.front().is_unwritten;
+}
+
+uint64_t find_data_end(const std::vector<Extent>& extents) {
+  const auto last =
+      std::ranges::find(extents.rbegin(), extents.rend(), false, &Extent::is_unwritten);
+  return last == extents.rend() ? 0 : last->get_end();
 }
 
 Task<Result<InodeContents>> salvage_inode_contents(const CheckContext& context, InodeRecord inode) {

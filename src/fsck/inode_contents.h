@@ -15,6 +15,8 @@ struct InodeContents {
 };
 
 bool has_symlink_target(const InodeFields& fields, const std::vector<Extent>& extents);
+// Returns the file block after the last written extent, or 0.
+uint64_t find_data_end(const std::vector<Extent>& extents);
 
 // Fails only on an I/O error.
 Task<Result<InodeContents>> salvage_inode_contents(const CheckContext& context, InodeRecord inode);

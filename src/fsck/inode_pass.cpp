@@ -24,6 +24,13 @@ void check_file_extents(CheckContext& context, RecordNumber number, const InodeF
     context.claim_units(UnitKind::kBlock, extent.value, extent.length, Owner::from_inode(number));
     block_count += extent.length;
   }
+  if (fields.hole_keeps_blocks || std::ranges::any_of(extents, &Extent::is_unwritten)) {
+    ++context.report.preallocated_file_count;
+    if (!context.superblock.has_unwritten_extents) {
+      context.add_problem(
+          "inode {}: it has unwritten extents, but the superblock lacks that feature", number);
+    }
+  }
   if (block_count != fields.block_count) {
     context.add_problem("inode {}: the extents have {} blocks, but the block count is {}", number,
                         block_count, fields.block_count);
@@ -45,10 +52,9 @@ void check_file_extents(CheckContext& context, RecordNumber number, const InodeF
     if (!context.slots.truncations.contains({number, fields.generation})) {
       context.add_problem("inode {}: no slot table lists its unfinished truncation", number);
     }
-  } else if (!extents.empty() &&
-             extents.back().get_end() > divide_rounding_up(fields.size, kBlockSize)) {
+  } else if (find_data_end(extents) > divide_rounding_up(fields.size, kBlockSize)) {
     context.add_problem("inode {}: an extent ends at block {}, past the size of {} bytes", number,
-                        extents.back().get_end(), fields.size);
+                        find_data_end(extents), fields.size);
   }
   if (S_ISLNK(fields.mode) && !has_symlink_target(fields, extents)) {
     context.add_problem("inode {}: the symbolic link has no target", number);

@@ -82,8 +82,8 @@ Task<Result<std::vector<Extent>>> InodeWriter::unshare_extents(
       }
       const auto count = static_cast<uint32_t>(blocks.count);
       units_.emplace_back(UnitKind::kBlock, blocks);
-      unshared.push_back({extent.key, count, blocks.first});
-      extent = {extent.key + count, extent.length - count, extent.value + count};
+      unshared.push_back({extent.key, count, blocks.first, extent.is_unwritten});
+      extent = extent.clip_to(extent.key + count, UINT64_MAX);
     }
   }
   co_return unshared;

@@ -54,6 +54,7 @@ Task<Result<RepairReport>> repair_volume(Environment environment, BlockDevice& d
       co_await run_check_passes(environment.loop, disk, superblock, empty_view, handle_progress));
   if (!report.before.is_clean() || superblock.is_under_repair) {
     superblock.is_under_repair = true;
+    superblock.has_unwritten_extents = true;  // Until the second check has counted them.
     CO_TRY(co_await write_superblock(disk, superblock));
     {
       RepairContext context(environment, disk, superblock, handle_progress, report);
@@ -63,6 +64,9 @@ Task<Result<RepairReport>> repair_volume(Environment environment, BlockDevice& d
         co_await run_check_passes(environment.loop, disk, superblock, empty_view, handle_progress));
   }
   superblock.is_under_repair = false;
+  if (report.after.is_clean()) {
+    superblock.has_unwritten_extents = report.after.preallocated_file_count > 0;
+  }
   CO_TRY(co_await write_superblock(disk, superblock));
   CO_TRY(co_await access.release());
   co_return report;

@@ -58,7 +58,10 @@ Task<Result<>> Incarnation::recover_slot(SlotIndex slot) {
 }
 
 Task<Result<>> Incarnation::prepare_version_change(ProtocolVersion target) {
-  return filesystem_->prepare_version_change(target);
+  std::vector<Task<Result<>>> preparations;
+  preparations.push_back(filesystem_->prepare_version_change(target));
+  preparations.push_back(disk_features_->prepare_version_change(target));
+  return run_all(dependencies_.environment.loop, std::move(preparations));
 }
 
 Task<Result<>> Incarnation::join() {
@@ -93,6 +96,7 @@ void Incarnation::create_upper_layers() {
   messenger_->set_inspection_handler(dependencies_.inspection_handler);
   locks_ = LockManager::create(dependencies_.environment, *messenger_, id, lock_options);
   file_locks_ = FileLockManager::create(dependencies_.environment.loop, *messenger_, *locks_, id);
+  disk_features_.emplace(disk_, dependencies_.superblock, *locks_);
   filesystem_ = ClusterFilesystem::create_instance(
       {.environment = dependencies_.environment,
        .disk = disk_,
@@ -102,7 +106,8 @@ void Incarnation::create_upper_layers() {
        .kernel_cache = dependencies_.kernel_cache,
        .slot = id.slot,
        .handle_failure = handle_failure,
-       .get_lease_expiry = [this] { return get_lease_expiry(); }},
+       .get_lease_expiry = [this] { return get_lease_expiry(); },
+       .enable_unwritten_extents = [this] { return disk_features_->enable_unwritten_extents(); }},
       dependencies_.options.mount.filesystem);
   growth_.emplace(VolumeGrowth::Dependencies{dependencies_.environment.loop, disk_,
                                              dependencies_.superblock, *messenger_, *membership_,
@@ -121,6 +126,7 @@ void Incarnation::apply_view(const std::shared_ptr<const View>& view) {
   }
   locks_->apply_view(view);
   file_locks_->apply_view(view);
+  disk_features_->apply_view(*view);
   if (!is_filesystem_stopped_) {
     filesystem_->apply_view(view);
   }

@@ -7,6 +7,7 @@
 #include "disk/suspendable_device.h"
 #include "file_locks/file_lock_manager.h"
 #include "membership/membership.h"
+#include "node/disk_features.h"
 #include "node/node_options.h"
 #include "node/node_status.h"
 #include "node/volume_growth.h"
@@ -84,6 +85,7 @@ class Incarnation {
   std::optional<Membership> membership_;
   std::unique_ptr<LockManager> locks_;
   std::unique_ptr<FileLockManager> file_locks_;
+  std::optional<DiskFeatures> disk_features_;
   std::unique_ptr<ClusterFilesystem> filesystem_;
   std::optional<VolumeGrowth> growth_;
 };

@@ -17,6 +17,7 @@ Task<Result<>> refresh_superblock(BlockDevice& disk, Superblock& superblock) {
   CO_TRY(check_volume_id(stored, superblock.volume_id));
   superblock.group_count = std::max(superblock.group_count, stored.group_count);
   superblock.volume_size = std::max(superblock.volume_size, stored.volume_size);
+  superblock.has_unwritten_extents |= stored.has_unwritten_extents;
   co_return {};
 }
 

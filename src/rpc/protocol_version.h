@@ -27,6 +27,8 @@ constexpr bool has_feature(ProtocolVersion version, ProtocolFeature feature) {
 inline constexpr ProtocolVersion kProtocol11{.major = 1, .minor = 1};
 
 inline constexpr ProtocolVersion kProtocol12{.major = 1, .minor = 2};
+// fallocate() may set the disk feature of unwritten extents, which then forbids a rollback.
+inline constexpr ProtocolFeature kUnwrittenExtentsFeature{kProtocol12};
 // Watchers in lock grants, and Channel::kOpenFile, which carries sizes and ETXTBSY queries.
 inline constexpr ProtocolFeature kOpenFileFeature{kProtocol12};
 // Channel::kScratchTimes, and the value of a kDirectoryTimes lock.

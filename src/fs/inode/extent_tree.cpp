@@ -169,9 +169,11 @@ void ExtentTree::replace_in(Node& node, uint64_t begin, uint64_t end, const Exte
 }
 
 Extent ExtentTree::clip(const Extent& extent, uint64_t begin, uint64_t end) const {
-  const uint64_t key = std::max(extent.key, begin);
-  return {key, static_cast<uint32_t>(std::min(extent.get_end(), end) - key),
-          kind_ == TreeKind::kFile ? extent.value + (key - extent.key) : extent.value};
+  Extent clipped = extent.clip_to(begin, end);
+  if (kind_ == TreeKind::kDirectory) {
+    clipped.value = extent.value;
+  }
+  return clipped;
 }
 
 void ExtentTree::replace_in_leaf(ExtentNode& leaf, uint64_t begin, uint64_t end,
@@ -180,7 +182,7 @@ void ExtentTree::replace_in_leaf(ExtentNode& leaf, uint64_t begin, uint64_t end,
   const auto append = [&](const Extent& extent) {
     Extent* last = leaf.extents.empty() ? nullptr : &leaf.extents.back();
     if (kind_ == TreeKind::kFile && last != nullptr && last->get_end() == extent.key &&
-        last->value + last->length == extent.value) {
+        last->value + last->length == extent.value && last->is_unwritten == extent.is_unwritten) {
       last->length += extent.length;
     } else {
       leaf.extents.push_back(extent);

@@ -148,6 +148,9 @@ Task<Result<BufferList>> FileData::read_blocks(Inode& inode, uint64_t begin, uin
     FileCache::Run run = inode.data.find_first(block, end);
     if (block < run.first_block) {
       for (const Extent& extent : inode.extents.find(block, run.first_block)) {
+        if (extent.is_unwritten) {
+          continue;
+        }
         add_zeros_until(extent.key);
         const uint64_t count = std::min(extent.get_end(), run.first_block) - block;
         missing.emplace_back(buffers.size(), Extent{block, static_cast<uint32_t>(count),
@@ -226,7 +229,11 @@ Task<Result<Buffer>> FileData::merge_with_file(Inode& inode, uint64_t offset, By
 
 Task<Result<>> FileData::write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options) {
   LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
-  const bool has_changed = CO_TRY(co_await stage_write(*inode, offset, data, options));
+  std::optional<InPlaceOverwrite> overwrite;
+  const bool has_changed = CO_TRY(co_await stage_write(*inode, offset, data, options, &overwrite));
+  if (overwrite) {
+    CO_TRY(co_await finish_overwrite(*inode, std::move(*overwrite)));
+  }
   if (!has_changed || (!requires_commit(*inode) && !cache_.is_over_capacity())) {
     co_return {};
   }
@@ -239,7 +246,8 @@ Task<Result<>> FileData::write(InodeId id, uint64_t offset, ByteSpan data, Write
 }
 
 Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan data,
-                                         WriteOptions options) {
+                                         WriteOptions options,
+                                         std::optional<InPlaceOverwrite>* overwrite) {
   CO_TRY(check_has_data(inode));
   if (options.is_append) {
     offset = inode.get_fields().size;
@@ -270,8 +278,8 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
   if (blocks.empty() || offset % kBlockSize != 0 || data.size() % kBlockSize != 0) {
     blocks = CO_TRY(co_await extend_to_blocks(inode, offset, data));
   }
-  CO_TRY(
-      co_await put_blocks(inode, offset / kBlockSize, std::move(blocks), SpacePriority::kGrowth));
+  CO_TRY(co_await put_blocks(inode, offset / kBlockSize, std::move(blocks), SpacePriority::kGrowth,
+                             overwrite));
 
   InodeFields& fields = inode.modify_fields();
   fields.size = std::max(fields.size, offset + data.size());
@@ -295,67 +303,6 @@ Task<Result<>> FileData::commit_write(Inode& inode) {
   CO_TRY(co_await volume_.log.commit());
   cache_.evict_excess();
   co_return {};
-}
-
-// Replaces whole blocks in its last step. The data stays in the cache if no crash can expose the
-// file, and joins the running transaction otherwise.
-Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer data,
-                                    SpacePriority priority) {
-  const uint64_t block_count = data.size() / kBlockSize;
-  const bool stays_in_cache = is_private(inode) && inode.data.can_add_dirty(data.size());
-  if (is_private(inode) && inode.has_durable_link) {
-    count_probe("fs.unlink_committed_for_write");
-    CO_TRY(co_await volume_.log.commit());
-    inode.has_durable_link = false;
-  }
-  if (!stays_in_cache) {
-    CO_TRY(co_await inode.extents.load(first_block - std::min<uint64_t>(first_block, 1),
-                                       first_block + block_count));
-  }
-  Reservation reservation = CO_TRY(co_await space_.reserve(block_count, priority));
-  if (stays_in_cache) {
-    inode.data.insert_dirty(first_block, std::move(data));
-    inode.dirty_reservation.merge(std::move(reservation));
-    update_dirty_reservation(inode);
-  } else {
-    stage_blocks(inode, first_block, std::move(data), reservation);
-  }
-  co_return {};
-}
-
-// Requires the extents of the blocks, and of the one before them, to be loaded.
-void FileData::stage_blocks(Inode& inode, uint64_t first_block, Buffer data,
-                            Reservation& reservation) {
-  BlockNumber goal = 0;
-  if (first_block > 0) {
-    for (const Extent& previous : inode.extents.find(first_block - 1, first_block)) {
-      goal = previous.value + (first_block - previous.key);
-    }
-  }
-  Extents extents;
-  uint64_t block = first_block;
-  for (const BlockRange& range :
-       space_.get_blocks().allocate(reservation, data.size() / kBlockSize, goal)) {
-    extents.push_back({block, static_cast<uint32_t>(range.count), range.first});
-    volume_.log.stage_blocks(
-        range.first, data.slice((block - first_block) * kBlockSize, range.count * kBlockSize));
-    block += range.count;
-  }
-  replace_extents(inode, first_block, block, extents);
-  inode.data.insert_clean(first_block, std::move(data), volume_.log.get_running_sequence());
-  update_dirty_reservation(inode);
-}
-
-void FileData::replace_extents(Inode& inode, uint64_t begin, uint64_t end,
-                               const Extents& inserted) {
-  InodeFields& fields = inode.modify_fields();
-  for (const Extent& extent : inserted) {
-    fields.block_count += extent.length;
-  }
-  for (const Extent& extent : inode.extents.replace(begin, end, inserted)) {
-    fields.block_count -= extent.length;
-    space_.get_blocks().free({extent.value, extent.length});
-  }
 }
 
 void FileData::update_dirty_reservation(Inode& inode) {
@@ -420,8 +367,13 @@ Task<Result<>> FileData::resize(Inode& inode, uint64_t size) {
   }
   CO_TRY(co_await finish_truncation(inode));
   const bool is_shrinking = size < inode.get_fields().size;
+  bool has_blocks_past_end = is_shrinking;
   Buffer last_block;
-  if (is_shrinking) {
+  if (size == inode.get_fields().size) {
+    // As on ext4 and XFS, this frees what was preallocated past the end.
+    has_blocks_past_end =
+        !CO_TRY(co_await inode.extents.load_next_extents(to_block_count(size))).empty();
+  } else if (is_shrinking) {
     last_block = CO_TRY(co_await copy_with_zeros(inode, size, round_up(size, kBlockSize) - size));
   }
   if (!last_block.empty()) {
@@ -434,7 +386,7 @@ Task<Result<>> FileData::resize(Inode& inode, uint64_t size) {
   InodeFields& fields = inode.modify_fields();
   fields.size = size;
   discard_cached_data(inode, to_block_count(size));
-  if (is_shrinking && fields.block_count > 0) {
+  if (has_blocks_past_end && fields.block_count > 0) {
     fields.has_extents_past_end = true;
     list_truncation(inode.get_id());
   }
@@ -452,7 +404,7 @@ Task<Result<>> FileData::finish_truncation(Inode& inode) {
     CO_TRY(co_await free_extents_past_end(inode));
   }
   if (inode.get_fields().has_unfinished_hole()) {
-    CO_TRY(co_await free_extents_in_hole(inode));
+    CO_TRY(co_await finish_hole(inode));
   }
   if (const auto found = truncations_.find(inode.get_id().number); found != truncations_.end()) {
     table_.erase(found->second);
@@ -477,7 +429,7 @@ Task<Result<>> FileData::free_extents_past_end(Inode& inode) {
     const uint64_t leaf_begin = CO_TRY(co_await inode.extents.load_last_leaf());
     begin = std::max(leaf_begin, end_block);
     const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
-    replace_extents(inode, begin, ExtentTree::kEndKey, {});
+    free_blocks(replace_extents(inode, begin, ExtentTree::kEndKey, {}));
   }
   inode.modify_fields().has_extents_past_end = false;
   co_return {};

@@ -13,6 +13,18 @@ namespace rollfs {
 // Clears set-user-ID, and set-group-ID if the group may execute.
 void clear_privileges(InodeFields& fields);
 
+// An overwrite on a full volume whose data is in borrowed blocks, and has yet to move back.
+struct InPlaceOverwrite {
+  struct Part {
+    uint64_t first_block = 0;  // In the file.
+    Buffer data;
+    OwnedRange original_blocks;
+  };
+
+  BorrowedBlocks borrowed;
+  std::vector<Part> parts;
+};
+
 class FileData : private LockHooks {
  public:
   FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCache& cache,
@@ -35,9 +47,15 @@ class FileData : private LockHooks {
   // The following methods require the kInode lock in EX.
 
   // Changes the file in its last step, so the caller can change other objects atomically with it.
-  // Returns false if the write has no effect.
-  Task<Result<bool>> stage_write(Inode& inode, uint64_t offset, ByteSpan data,
-                                 WriteOptions options);
+  // Returns false if the write has no effect. On a full volume it fails with ENOSPC, unless it can
+  // set `overwrite`, which the caller then passes to finish_overwrite().
+  Task<Result<bool>> stage_write(Inode& inode, uint64_t offset, ByteSpan data, WriteOptions options,
+                                 std::optional<InPlaceOverwrite>* overwrite = nullptr);
+  Task<Result<>> finish_overwrite(Inode& inode, InPlaceOverwrite overwrite);
+  // Sets blocks aside, in memory, for the holes among the file blocks [begin, end). Until
+  // release_blocks(), which must precede the loss of the lock, write() to them has no ENOSPC.
+  Task<Result<>> reserve_blocks(Inode& inode, uint64_t begin, uint64_t end);
+  static void release_blocks(Inode& inode, uint64_t begin, uint64_t end);  // Needs no guard.
   // Sets the size in its last step, so the caller can change other fields atomically with it. The
   // caller then calls finish_truncation().
   Task<Result<>> resize(Inode& inode, uint64_t size);
@@ -68,21 +86,31 @@ class FileData : private LockHooks {
   Task<Result<Buffer>> extend_to_blocks(Inode& inode, uint64_t offset, ByteSpan data);
   Task<Result<Buffer>> merge_with_file(Inode& inode, uint64_t offset, ByteSpan original,
                                        ByteSpan modified);
-  Task<Result<>> put_blocks(Inode& inode, uint64_t first_block, Buffer data,
-                            SpacePriority priority);
-  void stage_blocks(Inode& inode, uint64_t first_block, Buffer data, Reservation& reservation);
-  void replace_extents(Inode& inode, uint64_t begin, uint64_t end, const Extents& inserted);
   void discard_cached_data(Inode& inode, uint64_t first_block);
   void update_dirty_reservation(Inode& inode);
   Task<Result<>> write_back(Inode& inode);
   Task<Result<>> free_extents_past_end(Inode& inode);
   void list_truncation(InodeId id);
 
+  // file_blocks.cpp
+  Task<Result<>> put_blocks(Inode& inode, uint64_t first_block, Buffer data, SpacePriority priority,
+                            std::optional<InPlaceOverwrite>* overwrite = nullptr);
+  Task<Result<InPlaceOverwrite>> overwrite_on_full_volume(Inode& inode, uint64_t first_block,
+                                                          Buffer data);
+  void stage_blocks(Inode& inode, uint64_t first_block, Buffer data, Reservation& reservation);
+  Extents stage_and_map_blocks(Inode& inode, uint64_t first_block, Buffer data,
+                               Reservation& reservation);
+  static BlockNumber choose_goal(const Inode& inode, uint64_t block);
+  static Extents replace_extents(Inode& inode, uint64_t begin, uint64_t end,
+                                 const Extents& inserted);
+  void free_blocks(const Extents& extents);
+
   // file_ranges.cpp
-  Task<Result<>> check_free_space(Inode& inode, uint64_t begin, uint64_t end);
-  Task<Result<>> start_hole(Inode& inode, uint64_t begin, uint64_t end);
+  Task<Result<bool>> preallocate(Inode& inode, const RangeChange& change);
+  Task<Result<>> allocate_unwritten(Inode& inode, uint64_t begin, uint64_t end);
+  Task<Result<>> start_hole(Inode& inode, uint64_t begin, uint64_t end, bool keeps_blocks);
   Task<Result<Buffer>> copy_with_zeros(Inode& inode, uint64_t offset, size_t size);
-  Task<Result<>> free_extents_in_hole(Inode& inode);
+  Task<Result<>> finish_hole(Inode& inode);
 
   Volume& volume_;
   SlotTable& table_;

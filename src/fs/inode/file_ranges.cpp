@@ -1,28 +1,42 @@
-// The part of FileData that finds and makes holes.
+// The part of FileData that finds, makes and preallocates holes.
 #include <algorithm>
 
 #include "base/probe.h"
+#include "fs/inode/block_layout.h"
 #include "fs/inode/file_data.h"
 #include "fs/operations/xattr_operations.h"
 
 namespace rollfs {
 namespace {
 
-// Returns the first block from `block` on that has an extent, or ExtentTree::kEndKey.
-Task<Result<uint64_t>> find_mapped_block(ExtentTree& tree, uint64_t block) {
-  const Extents extents = CO_TRY(co_await tree.load_next_extents(block));
-  co_return extents.empty() ? ExtentTree::kEndKey : std::max(block, extents.front().key);
+// What one step of a preallocation allocates at most, which bounds its transaction.
+constexpr uint64_t kMaxAllocationBlockCount = kGiB / kBlockSize;
+constexpr size_t kMaxAllocationExtentCount = 64;
+
+// Returns the first block from `block` on that has a written extent, or ExtentTree::kEndKey.
+Task<Result<uint64_t>> find_data_block(ExtentTree& tree, uint64_t block) {
+  while (true) {
+    const Extents extents = CO_TRY(co_await tree.load_next_extents(block));
+    if (extents.empty()) {
+      co_return ExtentTree::kEndKey;
+    }
+    const auto written = std::ranges::find(extents, false, &Extent::is_unwritten);
+    if (written != extents.end()) {
+      co_return std::max(block, written->key);
+    }
+    block = extents.back().get_end();
+  }
 }
 
-// Returns the first block from `block` on that has no extent.
-Task<Result<uint64_t>> find_unmapped_block(ExtentTree& tree, uint64_t block) {
+// Returns the first block from `block` on that has no written extent.
+Task<Result<uint64_t>> find_hole_block(ExtentTree& tree, uint64_t block) {
   while (true) {
     const Extents extents = CO_TRY(co_await tree.load_next_extents(block));
     if (extents.empty()) {
       co_return block;
     }
     for (const Extent& extent : extents) {
-      if (extent.key > block) {
+      if (extent.key > block || extent.is_unwritten) {
         co_return block;
       }
       block = extent.get_end();
@@ -58,7 +72,7 @@ Task<Result<uint64_t>> FileData::seek(InodeId id, uint64_t offset, SeekTarget ta
   if (offset >= size) {
     co_return make_error(ENXIO);
   }
-  const auto find_block = target == SeekTarget::kData ? find_mapped_block : find_unmapped_block;
+  const auto find_block = target == SeekTarget::kData ? find_data_block : find_hole_block;
   const uint64_t block = CO_TRY(co_await find_block(inode->extents, offset / kBlockSize));
   if (block < divide_rounding_up(size, kBlockSize)) {
     co_return std::max(offset, block * kBlockSize);
@@ -79,15 +93,16 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   }
   const uint64_t end = change.offset + change.size;
   CO_TRY(co_await finish_truncation(*inode));
+  bool is_allocated = false;
   if (change.checks_space) {
-    CO_TRY(co_await check_free_space(*inode, change.offset / kBlockSize,
-                                     divide_rounding_up(end, kBlockSize)));
+    is_allocated = CO_TRY(co_await preallocate(*inode, change));
   }
   CO_TRY(co_await remove_capabilities(*inode, space_));
   const uint64_t old_size = inode->get_fields().size;
-  if (change.zeroes_data && change.offset < old_size) {
+  if (change.zeroes_data && (change.offset < old_size || inode->get_fields().block_count > 0)) {
     CO_TRY(co_await start_hole(*inode, change.offset,
-                               end < old_size ? end : round_up(old_size, kBlockSize)));
+                               end < old_size ? end : std::max(end, round_up(old_size, kBlockSize)),
+                               is_allocated));
   } else {
     CO_TRY(co_await volume_.log.wait_for_capacity());
   }
@@ -106,29 +121,51 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   co_return {};
 }
 
-// Fails with ENOSPC if the holes among the blocks [begin, end) exceed the free space.
-Task<Result<>> FileData::check_free_space(Inode& inode, uint64_t begin, uint64_t end) {
-  const SpaceUsage usage = CO_TRY(co_await space_.get_usage());
-  uint64_t missing_count = end - begin;
-  if (missing_count > usage.free_blocks) {
-    CO_TRY(co_await write_back(inode));
+// Gives the holes of the range unwritten extents. Returns false, after only a check of the free
+// space, while some member may be unable to read those. Like ext4 and XFS, it keeps what it has
+// allocated if other calls exhaust the space meanwhile.
+Task<Result<bool>> FileData::preallocate(Inode& inode, const RangeChange& change) {
+  CO_TRY(co_await write_back(inode));
+  const uint64_t begin = change.offset / kBlockSize;
+  const uint64_t end = divide_rounding_up(change.offset + change.size, kBlockSize);
+  CO_TRY(co_await inode.extents.load(begin, end));
+  const BlockLayout layout = inspect_blocks(inode.extents, begin, end);
+  if (!layout.holes.empty()) {
+    CO_TRY(co_await space_.check_free_space(layout.hole_count));
+  } else if (!change.zeroes_data) {
+    co_return true;
   }
-  while (missing_count > usage.free_blocks) {
-    const Extents extents = CO_TRY(co_await load_overlapping_extents(inode.extents, begin, end));
-    if (extents.empty()) {
-      co_return make_error(ENOSPC);
+  const bool is_enabled = CO_TRY(co_await volume_.enable_unwritten_extents());
+  if (!is_enabled) {
+    co_return false;
+  }
+  for (const BlockInterval& hole : layout.holes) {
+    CO_TRY(co_await allocate_unwritten(inode, hole.begin, hole.end));
+  }
+  co_return true;
+}
+
+// No block of [begin, end) has an extent.
+Task<Result<>> FileData::allocate_unwritten(Inode& inode, uint64_t begin, uint64_t end) {
+  CO_TRY(co_await inode.extents.load(begin - std::min<uint64_t>(begin, 1), end));
+  while (begin < end) {
+    Reservation reservation =
+        CO_TRY(co_await space_.reserve_up_to(std::min(end - begin, kMaxAllocationBlockCount)));
+    Extents extents;
+    for (const BlockRange& range : space_.get_blocks().allocate(
+             reservation, reservation.get_count() - SpaceManager::kMetadataBlockCount,
+             choose_goal(inode, begin), kMaxAllocationExtentCount)) {
+      extents.push_back({begin, static_cast<uint32_t>(range.count), range.first, true});
+      begin += range.count;
     }
-    for (const Extent& extent : extents) {
-      missing_count -= std::min(extent.get_end(), end) - std::max(extent.key, begin);
-    }
-    begin = extents.back().get_end();
+    replace_extents(inode, extents.front().key, begin, extents);
   }
   co_return {};
 }
 
 // Makes the bytes [begin, end) read as zeros, in its last step: it rewrites the partly covered
 // blocks, and records the others as the unfinished hole of the inode.
-Task<Result<>> FileData::start_hole(Inode& inode, uint64_t begin, uint64_t end) {
+Task<Result<>> FileData::start_hole(Inode& inode, uint64_t begin, uint64_t end, bool keeps_blocks) {
   CO_TRY(co_await write_back(inode));
   const uint64_t inner_begin = std::min(round_up(begin, kBlockSize), end);
   const uint64_t inner_end = std::max(end / kBlockSize * kBlockSize, inner_begin);
@@ -151,6 +188,7 @@ Task<Result<>> FileData::start_hole(Inode& inode, uint64_t begin, uint64_t end) 
     InodeFields& fields = inode.modify_fields();
     fields.hole_begin = inner_begin / kBlockSize;
     fields.hole_end = inner_end / kBlockSize;
+    fields.hole_keeps_blocks = keeps_blocks;
     inode.data.erase(fields.hole_begin, fields.hole_end);
     list_truncation(inode.get_id());
   }
@@ -173,22 +211,31 @@ Task<Result<Buffer>> FileData::copy_with_zeros(Inode& inode, uint64_t offset, si
   co_return block;
 }
 
-// Each step empties at most one leaf, which bounds its transaction.
-Task<Result<>> FileData::free_extents_in_hole(Inode& inode) {
-  const uint64_t begin = inode.get_fields().hole_begin;
+// Each step changes at most one leaf, which bounds its transaction.
+Task<Result<>> FileData::finish_hole(Inode& inode) {
   const uint64_t end = inode.get_fields().hole_end;
-  while (true) {
-    const Extents extents = CO_TRY(co_await load_overlapping_extents(inode.extents, begin, end));
+  for (uint64_t begin = inode.get_fields().hole_begin; begin < end;) {
+    Extents extents = CO_TRY(co_await load_overlapping_extents(inode.extents, begin, end));
     if (extents.empty()) {
       break;
     }
     const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
-    count_probe("fs.hole_leaf_freed");
-    replace_extents(inode, std::max(begin, extents.front().key),
-                    std::min(end, extents.back().get_end()), {});
+    for (Extent& extent : extents) {
+      extent = extent.clip_to(begin, end);
+      extent.is_unwritten = true;
+    }
+    begin = extents.back().get_end();
+    if (inode.get_fields().hole_keeps_blocks) {
+      replace_extents(inode, extents.front().key, begin, extents);
+      inode.zeroing_sequence = volume_.log.get_running_sequence();
+    } else {
+      count_probe("fs.hole_leaf_freed");
+      free_blocks(replace_extents(inode, extents.front().key, begin, {}));
+    }
   }
   InodeFields& fields = inode.modify_fields();
   fields.hole_begin = fields.hole_end = 0;
+  fields.hole_keeps_blocks = false;
   co_return {};
 }
 

@@ -36,6 +36,8 @@ enum class HandoffState : uint8_t {
   kUpdated,        // This node has read it, and has then written it once.
 };
 
+class HoleReservation;
+
 class Inode : public Serializable {
  public:
   Inode(Volume& volume, BlockPool& blocks, DataCache& cache, RecordNumber number, SectorPtr sector,
@@ -51,7 +53,11 @@ class Inode : public Serializable {
   XattrStore xattrs;
   FileCache data;
   SequentialRead sequential_read;
-  Reservation dirty_reservation;  // One block for each dirty block of `data`.
+  Reservation dirty_reservation;                      // One block for each dirty block of `data`.
+  std::shared_ptr<HoleReservation> hole_reservation;  // Null until the first reserve_blocks().
+  // The last transaction that made written blocks unwritten. Until it has settled, a replay can
+  // need their content.
+  uint64_t zeroing_sequence = 0;
   // A crash could leave the file with a link, because the log or the disk shows one.
   bool has_durable_link = false;
   // The last transaction with a write or a truncation that returned before it was durable.

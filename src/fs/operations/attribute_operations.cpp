@@ -127,7 +127,7 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
     index.change_time = std::max(index.change_time, now);
   }
 
-  if (fields.size != old_size) {
+  if (fields.size != old_size || (changes.size && fields.has_extents_past_end)) {
     CO_TRY(co_await files_.finish_truncation(inode));
     if (files_.requires_commit(inode)) {
       CO_TRY(co_await volume_.log.commit());

@@ -22,6 +22,15 @@ void Reservation::merge(Reservation other) {
   }
 }
 
+Reservation Reservation::split_off(uint64_t count) {
+  CHECK(count <= count_);
+  count_ -= count;
+  Reservation part;
+  part.pool_ = pool_;
+  part.count_ = count;
+  return part;
+}
+
 SlotEntry BlockPool::make_entry(BlockNumber first, uint64_t count) {
   return {SlotEntryKind::kFreeBlocks, first, static_cast<uint32_t>(count)};
 }
@@ -72,16 +81,17 @@ BlockNumber BlockPool::choose_range(uint64_t count, BlockNumber goal) const {
   return best_fit != ranges_by_count_.end() ? best_fit->second : ranges_by_count_.rbegin()->second;
 }
 
-BlockRanges BlockPool::allocate(Reservation& reservation, uint64_t count, BlockNumber goal) {
+BlockRanges BlockPool::allocate(Reservation& reservation, uint64_t count, BlockNumber goal,
+                                size_t max_range_count) {
   CHECK(count <= reservation.count_);
-  reservation.shrink_to(reservation.count_ - count);
-  table_.modify_header().used_block_count += static_cast<int64_t>(count);
   BlockRanges allocated;
-  while (count > 0) {
+  while (count > 0 && allocated.size() < max_range_count) {
     const OwnedRange range = unindex_range(choose_range(count, goal));
     const uint64_t taken_count = std::min(count, range.count);
     allocated.push_back({range.first, taken_count});
     count -= taken_count;
+    reservation.shrink_to(reservation.count_ - taken_count);
+    table_.modify_header().used_block_count += static_cast<int64_t>(taken_count);
     if (taken_count == range.count) {
       table_.erase(range.position);
     } else {
@@ -101,10 +111,18 @@ BlockNumber BlockPool::write_metadata_block(Reservation& reservation, const Meta
 }
 
 void BlockPool::free(BlockRange range) {
-  table_.modify_header().used_block_count -= static_cast<int64_t>(range.count);
-  const TablePosition position = table_.insert(make_entry(range.first, range.count));
-  quarantine_.push_back({{range.first, range.count, position}, log_.get_running_sequence()});
+  quarantine_.push_back({free_and_withhold(range), log_.get_running_sequence()});
   quarantined_count_ += range.count;
+}
+
+OwnedRange BlockPool::free_and_withhold(BlockRange range) {
+  table_.modify_header().used_block_count -= static_cast<int64_t>(range.count);
+  return {range.first, range.count, table_.insert(make_entry(range.first, range.count))};
+}
+
+void BlockPool::reallocate(const OwnedRange& range) {
+  table_.modify_header().used_block_count += static_cast<int64_t>(range.count);
+  table_.erase(range.position);
 }
 
 // Metadata separates the groups, so adjacent ranges always belong to one group.

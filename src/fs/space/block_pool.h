@@ -29,6 +29,8 @@ class Reservation {
   void shrink_to(uint64_t count);
   // Takes over all blocks of `other`.
   void merge(Reservation other);
+  // Moves `count` of the blocks to a new reservation.
+  Reservation split_off(uint64_t count);
 
  private:
   friend class BlockPool;
@@ -59,12 +61,18 @@ class BlockPool {
   // The caller has either checked get_available_count(), or holds a larger reservation that it
   // destroys before it next suspends.
   Reservation reserve(uint64_t count);
-  // Consumes `count` blocks of `reservation`. Starts at `goal` if a range does.
-  BlockRanges allocate(Reservation& reservation, uint64_t count, BlockNumber goal = 0);
+  // Consumes `count` blocks of `reservation`, or fewer if they would exceed `max_range_count`
+  // ranges. Starts at `goal` if a range does.
+  BlockRanges allocate(Reservation& reservation, uint64_t count, BlockNumber goal = 0,
+                       size_t max_range_count = SIZE_MAX);
   // Allocates one block, and stages `metadata` for it in the running transaction.
   BlockNumber write_metadata_block(Reservation& reservation, const MetadataDevice& device,
                                    const Metadata& metadata);
   void free(BlockRange range);
+  // As free(), but withholds the blocks from the pool. After a crash they are free. Otherwise the
+  // caller passes them to reallocate(), once the running transaction has settled.
+  OwnedRange free_and_withhold(BlockRange range);
+  void reallocate(const OwnedRange& range);
 
   // Adds blocks that the slot table already lists.
   void add(OwnedRange range);

@@ -9,6 +9,7 @@ namespace rollfs {
 namespace {
 
 constexpr GroupIndex kProbeBatchSize = 128;
+constexpr uint64_t kMaxBitmapReadCount = 128;
 
 // A damaged group is skipped, so that the rest of the volume stays usable.
 bool skip_if_damaged(const Error& error, GroupIndex index) {
@@ -25,8 +26,12 @@ Task<Result<>> run_unless_damaged(GroupIndex index, Task<Result<>> task) {
 
 }  // namespace
 
+// The first term of four groups exceeds the largest overwrite. The second is for the extent nodes
+// that writes to preallocated blocks add: see FileData::overwrite_on_full_volume().
 uint64_t get_group_reserve(const Superblock& superblock) {
-  return std::min<uint64_t>(superblock.blocks_per_group / 32, 256);
+  const uint64_t block_count = superblock.blocks_per_group;
+  return std::min(std::clamp<uint64_t>(block_count / 32, 160, 256) + (block_count / 2048),
+                  block_count / 2);
 }
 
 GroupAllocator::GroupAllocator(Volume& volume, SlotTable& table)
@@ -65,6 +70,33 @@ Task<Result<>> GroupAllocator::load_bitmap(const LockedGroup& group, UnitKind ki
   sector = CO_TRY(co_await volume_.log.load_sector(
       superblock_.get_bitmap_offset(group.index, kind, sector_index)));
   co_return check_bitmap(sector->get_content(), superblock_);
+}
+
+// Loads the first free sector of the bitmap, and in the same read as many further ones as
+// `unit_count` units need at least.
+Task<Result<>> GroupAllocator::load_next_bitmaps(LockedGroup& group, UnitKind kind,
+                                                 uint64_t unit_count, BitmapSectors& sectors) {
+  BitmapSummary& summary = group.header.get_summary(kind);
+  uint64_t sector_index = summary.first_free_sector;
+  const uint64_t offset = superblock_.get_bitmap_offset(group.index, kind, sector_index);
+  sectors.clear();
+  if (sector_index >= summary.initialized_sector_count) {
+    sectors[sector_index] = std::make_shared<Sector>(offset, Metadata{});
+    ++summary.initialized_sector_count;
+    co_return {};
+  }
+  const uint64_t sector_count =
+      std::min({divide_rounding_up(unit_count, superblock_.get_bits_per_bitmap_sector()),
+                summary.initialized_sector_count - sector_index, kMaxBitmapReadCount});
+  if (sector_count == 1) {
+    co_return co_await load_bitmap(group, kind, sector_index, sectors[sector_index]);
+  }
+  std::vector<SectorPtr> loaded = CO_TRY(co_await volume_.log.load_sectors(offset, sector_count));
+  for (SectorPtr& sector : loaded) {
+    CO_TRY(check_bitmap(sector->get_content(), superblock_));
+    sectors[sector_index++] = std::move(sector);
+  }
+  co_return {};
 }
 
 // Also stores the header, which changes with every bitmap sector.
@@ -133,22 +165,18 @@ Task<Result<uint64_t>> GroupAllocator::claim_from_group(GroupIndex index, const 
   LockedGroup group = CO_TRY(co_await lock_group(index));
   BitmapSummary& summary = group.header.get_summary(request.kind);
   const uint64_t count = std::min(request.count, get_claimable_count(group.header, request));
+  BitmapSectors sectors;
   for (uint64_t claimed_count = 0; claimed_count < count;) {
     if (summary.first_free_sector >= superblock_.get_bitmap_sector_count(request.kind)) {
       co_return make_error(kErrorCorrupt, "the header counts {} free units that the bitmap lacks",
                            summary.free_count);
     }
-    SectorPtr sector;
-    if (summary.first_free_sector < summary.initialized_sector_count) {
-      CO_TRY(co_await load_bitmap(group, request.kind, summary.first_free_sector, sector));
-    } else {
-      sector = std::make_shared<Sector>(
-          superblock_.get_bitmap_offset(index, request.kind, summary.first_free_sector),
-          Metadata{});
-      ++summary.initialized_sector_count;
+    if (!sectors.contains(summary.first_free_sector)) {
+      CO_TRY(co_await load_next_bitmaps(group, request.kind, count - claimed_count, sectors));
     }
     CO_TRY(co_await volume_.log.wait_for_capacity());
-    claimed_count += claim_from_sector(group, sector, request, count - claimed_count);
+    claimed_count += claim_from_sector(group, sectors.at(summary.first_free_sector), request,
+                                       count - claimed_count);
     if (table_.get_header().entry_count > table_.get_capacity() / 4 && claimed_count > 0) {
       co_return claimed_count;  // Fragments must not fill the slot table.
     }

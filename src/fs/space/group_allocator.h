@@ -10,8 +10,8 @@
 
 namespace rollfs {
 
-// Returns how many blocks of each group only removals may claim, so that a full volume can be
-// emptied.
+// Returns how many blocks of each group only removals and overwrites may claim, so that both
+// succeed on a full volume.
 uint64_t get_group_reserve(const Superblock& superblock);
 
 class GroupAllocator : private LockHooks {
@@ -51,6 +51,8 @@ class GroupAllocator : private LockHooks {
   Task<Result<LockedGroup>> lock_group(GroupIndex index);
   Task<Result<>> load_bitmap(const LockedGroup& group, UnitKind kind, uint64_t sector_index,
                              SectorPtr& sector);
+  Task<Result<>> load_next_bitmaps(LockedGroup& group, UnitKind kind, uint64_t unit_count,
+                                   BitmapSectors& sectors);
   void update_bitmap(LockedGroup& group, const SectorPtr& sector, Bytes bitmap);
 
   [[nodiscard]] uint64_t get_claimable_count(GroupHeader& header, const Request& request) const;

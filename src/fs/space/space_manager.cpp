@@ -13,6 +13,16 @@ namespace {
 constexpr uint64_t kMaxBatchesPerPool = 4;
 constexpr size_t kMaxFragmentCount = 1024;
 
+// What an overwrite needs besides its data: the extent nodes of two steps, and room for a removal.
+constexpr uint64_t kOverwriteMetadataCount = 3 * SpaceManager::kMetadataBlockCount;
+constexpr uint64_t kMaxOverwriteCount =
+    (Filesystem::kMaxTransferSize / kBlockSize) + 1 + kOverwriteMetadataCount;
+// Blocks of the reserve can be in the table of a failed node until a survivor has adopted it.
+constexpr Duration kBorrowTimeout = 30s;
+constexpr Duration kBorrowRetryInterval = 50ms;
+constexpr Duration kFullHintDuration = 1s;
+constexpr Duration kUsageCheckInterval = 10s;
+
 // How full the slot table may be, in eighths, and how long an operation waits for that. Creation
 // stops first, so that files can still be unlinked, and unlinking before the reclaim that makes
 // room.
@@ -30,6 +40,34 @@ TableLimit get_table_limit(SpacePriority priority) {
 }
 
 size_t to_index(UnitKind kind) { return static_cast<size_t>(kind); }
+
+struct UsedUnits {
+  int64_t block_count = 0;
+  int64_t record_count = 0;
+};
+
+Task<Result<UsedUnits>> read_used_units(const Volume& volume, const SlotTable& table) {
+  const std::vector<Metadata> sectors = CO_TRY(co_await volume.get_device().read_sectors(
+      volume.superblock.get_slot_header_offset(0), volume.view->used_slot_count));
+  UsedUnits used;
+  for (size_t slot = 0; slot < sectors.size(); ++slot) {
+    SlotHeader header = table.get_header();
+    if (slot != volume.slot) {
+      header = CO_TRY(decode_slot_header(sectors[slot], volume.superblock));
+    }
+    used.block_count += header.used_block_count + static_cast<int64_t>(header.cached_block_count);
+    used.record_count += header.used_record_count;
+  }
+  co_return used;
+}
+
+uint64_t get_total_reserve(const Superblock& superblock) {
+  return get_group_reserve(superblock) * superblock.group_count;
+}
+
+uint64_t get_unreserved_block_count(const Superblock& superblock) {
+  return (superblock.blocks_per_group * superblock.group_count) - get_total_reserve(superblock);
+}
 
 // Small enough that the pools of all slots together hold a small part of the volume.
 uint64_t choose_batch_size(const Superblock& superblock, UnitKind kind, uint64_t minimum,
@@ -82,10 +120,11 @@ Task<Result<LockGuard>> SpaceManager::lock_space(LockMode mode) {
 }
 
 Task<Result<Reservation>> SpaceManager::reserve(uint64_t data_block_count, SpacePriority priority) {
-  const uint64_t headroom = priority == SpacePriority::kPartialRemoval ? kMetadataBlockCount : 0;
-  const uint64_t count = data_block_count + kMetadataBlockCount + headroom;
-  if (!has_units(UnitKind::kBlock, count) || must_return_reserve(priority)) {
-    CO_TRY(co_await refill(UnitKind::kBlock, count, priority));
+  const uint64_t headroom = priority == SpacePriority::kPartialRemoval ? kMaxOverwriteCount : 0;
+  const uint64_t count = data_block_count + kMetadataBlockCount;
+  if (!has_units(UnitKind::kBlock, count + headroom) || must_return_reserve(priority)) {
+    const LockGuard space_guard =
+        CO_TRY(co_await refill(UnitKind::kBlock, count + headroom, priority));
   }
   Reservation reservation = blocks_.reserve(count);
   CO_TRY(co_await wait_for_admission(priority));
@@ -94,6 +133,46 @@ Task<Result<Reservation>> SpaceManager::reserve(uint64_t data_block_count, Space
     request_maintenance();
   }
   co_return reservation;
+}
+
+// One claim at a time, because many small free ranges would overflow the slot table.
+Task<Result<Reservation>> SpaceManager::reserve_up_to(uint64_t max_data_block_count) {
+  CO_TRY(co_await reserve(1, SpacePriority::kGrowth));
+  if (!has_units(UnitKind::kBlock,
+                 std::min(max_data_block_count, block_batch_size_) + kMetadataBlockCount)) {
+    const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
+    const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
+    CO_TRY(co_await claim_blocks(std::max(max_data_block_count, block_batch_size_), false));
+  }
+  const uint64_t available_count = std::max(blocks_.get_available_count(), kMetadataBlockCount + 1);
+  co_return co_await reserve(std::min(max_data_block_count, available_count - kMetadataBlockCount),
+                             SpacePriority::kGrowth);
+}
+
+Task<Result<BorrowedBlocks>> SpaceManager::borrow_blocks(uint64_t data_block_count) {
+  const uint64_t count = data_block_count + kOverwriteMetadataCount;
+  const TimePoint deadline = volume_.get_loop().get_time() + kBorrowTimeout;
+  Result<LockGuard> guard = co_await refill(UnitKind::kBlock, count, SpacePriority::kRemoval);
+  while (!guard && guard.error().code == ENOSPC && volume_.get_loop().get_time() < deadline) {
+    const int64_t free_count = CO_TRY(co_await read_free_block_count());
+    if (std::cmp_less(free_count + static_cast<int64_t>(get_total_reserve(volume_.superblock)),
+                      count)) {
+      break;
+    }
+    count_probe("fs.reserve_awaited");
+    co_await sleep_for(volume_.get_loop(), kBorrowRetryInterval);
+    guard = co_await refill(UnitKind::kBlock, count, SpacePriority::kRemoval);
+  }
+  BorrowedBlocks borrowed;
+  borrowed.space_guard = CO_TRY(std::move(guard));
+  borrowed.reservation = blocks_.reserve(count - kMetadataBlockCount);
+  CO_TRY(co_await wait_for_admission(SpacePriority::kRemoval));
+  co_return borrowed;
+}
+
+void SpaceManager::adopt_blocks(OwnedRange range) {
+  blocks_.add(range);
+  holds_group_reserve_ = true;
 }
 
 Task<Result<>> SpaceManager::wait_for_admission(SpacePriority priority) {
@@ -112,7 +191,8 @@ Task<Result<>> SpaceManager::wait_for_admission(SpacePriority priority) {
 
 Task<Result<RecordClaim>> SpaceManager::claim_record() {
   if (!has_units(UnitKind::kRecord, 1)) {
-    CO_TRY(co_await refill(UnitKind::kRecord, 1, SpacePriority::kGrowth));
+    const LockGuard space_guard =
+        CO_TRY(co_await refill(UnitKind::kRecord, 1, SpacePriority::kGrowth));
   }
   is_in_demand_[to_index(UnitKind::kRecord)] = true;
   if (is_low(UnitKind::kRecord)) {
@@ -123,7 +203,8 @@ Task<Result<RecordClaim>> SpaceManager::claim_record() {
 
 Task<Result<std::vector<RecordClaim>>> SpaceManager::claim_records(size_t count) {
   if (!has_units(UnitKind::kRecord, count)) {
-    CO_TRY(co_await refill(UnitKind::kRecord, count + record_batch_size_, SpacePriority::kGrowth));
+    const LockGuard space_guard = CO_TRY(
+        co_await refill(UnitKind::kRecord, count + record_batch_size_, SpacePriority::kGrowth));
   }
   std::vector<RecordClaim> claims = records_.claim_last(count);
   std::vector<Task<Result<>>> loads;
@@ -145,23 +226,36 @@ bool SpaceManager::must_return_reserve(SpacePriority priority) const {
   return holds_group_reserve_ && priority == SpacePriority::kGrowth;
 }
 
-// On success, `count` units are available until the caller next suspends.
-Task<Result<>> SpaceManager::refill(UnitKind kind, uint64_t count, SpacePriority priority) {
+// The pool stays if the volume has more free blocks than all pools can hold. The lock is in EX so
+// that no overwrite frees borrowed blocks afterward.
+Task<Result<>> SpaceManager::return_reserve() {
+  const int64_t free_count = CO_TRY(co_await read_free_block_count());
+  if (std::cmp_less(free_count,
+                    blocks_.get_available_count() + blocks_.get_quarantined_count() +
+                        (volume_.view->members.size() * kMaxBatchesPerPool * block_batch_size_))) {
+    const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kExclusive));
+    CO_TRY(co_await return_all());
+  }
+  holds_group_reserve_ = false;
+  co_return {};
+}
+
+// On success, `count` units are available until the caller next suspends. Returns a guard of the
+// space lock.
+Task<Result<LockGuard>> SpaceManager::refill(UnitKind kind, uint64_t count,
+                                             SpacePriority priority) {
   const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
   if (must_return_reserve(priority)) {
-    const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
-    CO_TRY(co_await return_all());
-    holds_group_reserve_ = false;
+    CO_TRY(co_await return_reserve());
   }
+  const bool may_use_reserve = priority != SpacePriority::kGrowth;
   for (const LockMode mode : {LockMode::kProtectedRead, LockMode::kExclusive}) {
-    if (has_units(kind, count)) {
-      co_return {};
-    }
-    const LockGuard space_guard = CO_TRY(co_await lock_space(mode));
+    LockGuard space_guard = CO_TRY(co_await lock_space(mode));
     if (mode == LockMode::kExclusive) {
       count_probe("fs.space_recalled");
     }
-    bool is_available = CO_TRY(co_await claim_until_available(kind, count, false));
+    bool is_available = CO_TRY(
+        co_await claim_until_available(kind, count, may_use_reserve && holds_group_reserve_));
     if (!is_available && blocks_.get_quarantined_count() > 0) {
       CO_TRY(co_await volume_.log.checkpoint());
       while (kind == UnitKind::kBlock && !has_units(kind, count) && blocks_.has_settled_ranges()) {
@@ -169,14 +263,17 @@ Task<Result<>> SpaceManager::refill(UnitKind kind, uint64_t count, SpacePriority
       }
       is_available = has_units(kind, count);
     }
-    if (!is_available && priority != SpacePriority::kGrowth) {
+    if (!is_available && may_use_reserve) {
       count_probe("fs.group_reserve_used");
       holds_group_reserve_ = true;
       is_available = CO_TRY(co_await claim_until_available(kind, count, true));
     }
     if (is_available) {
-      co_return {};
+      co_return space_guard;
     }
+  }
+  if (kind == UnitKind::kBlock) {
+    full_hint_expiry_ = volume_.get_loop().get_time() + kFullHintDuration;
   }
   co_return make_error(ENOSPC);
 }
@@ -184,23 +281,60 @@ Task<Result<>> SpaceManager::refill(UnitKind kind, uint64_t count, SpacePriority
 Task<Result<bool>> SpaceManager::claim_until_available(UnitKind kind, uint64_t count,
                                                        bool may_use_reserve) {
   while (!has_units(kind, count)) {
-    std::vector<OwnedRange> records;
-    GroupAllocator::Request request{.kind = kind, .may_use_reserve = may_use_reserve};
+    Result<uint64_t> result;
     if (kind == UnitKind::kBlock) {
-      request.count = may_use_reserve ? count : std::max(count, block_batch_size_);
-      request.accept_range = [this](OwnedRange range) { blocks_.add(range); };
+      result = co_await claim_blocks(may_use_reserve ? count : std::max(count, block_batch_size_),
+                                     may_use_reserve);
     } else {
-      request.count = std::max(count - records_.get_count(), record_batch_size_);
-      request.accept_range = [&records](OwnedRange range) { records.push_back(range); };
+      std::vector<OwnedRange> records;
+      result = co_await groups_.claim(
+          {.kind = kind,
+           .count = std::max(count - records_.get_count(), record_batch_size_),
+           .accept_range = [&records](OwnedRange range) { records.push_back(range); }});
+      co_await records_.load_and_add(std::move(records));
     }
-    Result<uint64_t> result = co_await groups_.claim(std::move(request));
-    co_await records_.load_and_add(std::move(records));
     const uint64_t claimed_count = CO_TRY(std::move(result));
     if (claimed_count == 0) {
       co_return has_units(kind, count);
     }
   }
   co_return true;
+}
+
+// Copy-on-write takes a block from the reserve of one group and frees one in another. Growth would
+// drain the reserve through such blocks, unless it also respected the total of the volume.
+Task<Result<uint64_t>> SpaceManager::claim_blocks(uint64_t count, bool may_use_reserve) {
+  if (!may_use_reserve && volume_.get_loop().get_time() >= next_usage_check_) {
+    const int64_t free_count = CO_TRY(co_await read_free_block_count());
+    const auto pool_count =
+        static_cast<int64_t>(blocks_.get_available_count() + blocks_.get_quarantined_count());
+    count = std::min<uint64_t>(count, std::max<int64_t>(free_count - pool_count, 0));
+    if (std::cmp_greater(free_count, count + get_unreserved_block_count(volume_.superblock) / 16)) {
+      next_usage_check_ = volume_.get_loop().get_time() + kUsageCheckInterval;
+    }
+  }
+  if (count == 0) {
+    co_return 0;
+  }
+  Result<uint64_t> claimed_count =
+      co_await groups_.claim({.count = count,
+                              .may_use_reserve = may_use_reserve,
+                              .accept_range = [this](OwnedRange range) { blocks_.add(range); }});
+  if (claimed_count.value_or(0) < count) {
+    next_usage_check_ = TimePoint::min();
+  }
+  co_return claimed_count;
+}
+
+// The result is negative while the reserve is in use. With a damaged slot header the usage is
+// unknown, and only the groups limit growth.
+Task<Result<int64_t>> SpaceManager::read_free_block_count() {
+  const Result<UsedUnits> used = co_await read_used_units(volume_, table_);
+  if (!used && used.error().code != kErrorCorrupt) {
+    co_return Failure(used.error());
+  }
+  co_return static_cast<int64_t>(get_unreserved_block_count(volume_.superblock)) -
+      used.value_or(UsedUnits()).block_count;
 }
 
 Task<Result<>> SpaceManager::return_surplus(uint64_t keep_block_count, size_t keep_record_count,
@@ -323,29 +457,32 @@ Task<> SpaceManager::run_publisher() {
 
 Task<Result<SpaceUsage>> SpaceManager::get_usage() {
   const Superblock& superblock = volume_.superblock;
-  const std::vector<Metadata> sectors = CO_TRY(co_await volume_.get_device().read_sectors(
-      superblock.get_slot_header_offset(0), volume_.view->used_slot_count));
-  int64_t used_blocks = 0;
-  int64_t used_records = 0;
-  for (size_t slot = 0; slot < sectors.size(); ++slot) {
-    SlotHeader header = table_.get_header();
-    if (slot != volume_.slot) {
-      header = CO_TRY(decode_slot_header(sectors[slot], superblock));
-    }
-    used_blocks += header.used_block_count + static_cast<int64_t>(header.cached_block_count);
-    used_records += header.used_record_count;
-  }
+  const UsedUnits used_units = CO_TRY(co_await read_used_units(volume_, table_));
   const auto subtract_clamped = [](uint64_t total, int64_t used) {
     return total - std::min(total, static_cast<uint64_t>(std::max<int64_t>(used, 0)));
   };
-  const uint64_t total_blocks =
-      (superblock.blocks_per_group - get_group_reserve(superblock)) * superblock.group_count;
+  // Every reservation includes the metadata blocks, so data cannot use them.
+  const uint64_t total_blocks = get_unreserved_block_count(superblock) - kMetadataBlockCount;
   const uint64_t total_records = superblock.records_per_group * superblock.group_count - 1;
   co_return SpaceUsage{.block_size = kBlockSize,
                        .total_blocks = total_blocks,
-                       .free_blocks = subtract_clamped(total_blocks, used_blocks),
+                       .free_blocks = subtract_clamped(total_blocks, used_units.block_count),
                        .total_inodes = total_records,
-                       .free_inodes = subtract_clamped(total_records, used_records)};
+                       .free_inodes = subtract_clamped(total_records, used_units.record_count)};
+}
+
+Task<Result<>> SpaceManager::check_free_space(uint64_t block_count) {
+  SpaceUsage usage = CO_TRY(co_await get_usage());
+  if (usage.free_blocks / 2 < block_count) {
+    // The usage lags in both directions, until the recall makes every node publish it.
+    const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
+    const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kExclusive));
+    usage = CO_TRY(co_await get_usage());
+  }
+  if (usage.free_blocks < block_count) {
+    co_return make_error(ENOSPC);
+  }
+  co_return {};
 }
 
 }  // namespace rollfs

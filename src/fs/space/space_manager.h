@@ -9,10 +9,18 @@ namespace rollfs {
 
 enum class SpacePriority : uint8_t {
   kGrowth,  // Fails with ENOSPC on a full volume.
-  // A removal of data that can add extents. As kRemoval, but leaves enough for one more removal.
+  // A removal of data that can add extents. As kRemoval, but leaves enough for the largest
+  // overwrite.
   kPartialRemoval,
   kRemoval,  // May use the reserve of the groups.
   kReclaim,  // As kRemoval, and proceeds while orphans congest the slot table.
+};
+
+// Blocks that an overwrite borrows from the reserve of the groups. A node that runs out of space
+// waits for the guard, and then finds as many freed blocks.
+struct BorrowedBlocks {
+  LockGuard space_guard;
+  Reservation reservation;
 };
 
 class SpaceManager : private LockHooks {
@@ -29,17 +37,31 @@ class SpaceManager : private LockHooks {
   // The last suspension before an operation changes anything: it reserves `data_block_count` blocks
   // plus kMetadataBlockCount, and waits for room in the log and in the slot table.
   Task<Result<Reservation>> reserve(uint64_t data_block_count, SpacePriority priority);
+  // As reserve() with kGrowth, for between 1 and `max_data_block_count` blocks.
+  Task<Result<Reservation>> reserve_up_to(uint64_t max_data_block_count);
+  // As reserve(), for two steps that together free as many data blocks as they allocate. Succeeds
+  // on a full volume. Until it destroys the result, the caller must not reserve again.
+  Task<Result<BorrowedBlocks>> borrow_blocks(uint64_t data_block_count);
   // As reserve(), for an operation that allocates no block.
   Task<Result<>> wait_for_admission(SpacePriority priority);
   Task<Result<RecordClaim>> claim_record();
   // Refills the pool once for all `count` records.
   Task<Result<std::vector<RecordClaim>>> claim_records(size_t count);
 
+  // Adds blocks that the slot table lists, and that another incarnation has claimed.
+  void adopt_blocks(OwnedRange range);
+
   BlockPool& get_blocks() { return blocks_; }
   RecordPool& get_records() { return records_; }
 
   // Takes no lock. The usage of other nodes lags by about kPublishInterval.
   Task<Result<SpaceUsage>> get_usage();
+  // Fails with ENOSPC if the volume has fewer than `block_count` free blocks.
+  Task<Result<>> check_free_space(uint64_t block_count);
+  // A hint that a reservation with kGrowth would fail, after a recall of all pools.
+  [[nodiscard]] bool is_probably_full() const {
+    return volume_.get_loop().get_time() < full_hint_expiry_;
+  }
 
  private:
   static constexpr Duration kPublishInterval = 100ms;
@@ -50,8 +72,11 @@ class SpaceManager : private LockHooks {
 
   bool has_units(UnitKind kind, uint64_t count);
   [[nodiscard]] bool must_return_reserve(SpacePriority priority) const;
-  Task<Result<>> refill(UnitKind kind, uint64_t count, SpacePriority priority);
+  Task<Result<>> return_reserve();
+  Task<Result<LockGuard>> refill(UnitKind kind, uint64_t count, SpacePriority priority);
   Task<Result<bool>> claim_until_available(UnitKind kind, uint64_t count, bool may_use_reserve);
+  Task<Result<uint64_t>> claim_blocks(uint64_t count, bool may_use_reserve);
+  Task<Result<int64_t>> read_free_block_count();
 
   Task<Result<>> return_surplus(uint64_t keep_block_count, size_t keep_record_count,
                                 size_t max_fragment_count);
@@ -76,7 +101,9 @@ class SpaceManager : private LockHooks {
   uint64_t record_batch_size_;
   std::array<bool, 2> is_in_demand_{};  // By UnitKind: the pool was used since its last refill.
   bool holds_space_lock_ = false;
-  bool holds_group_reserve_ = false;  // The pool may contain blocks that only removals may use.
+  bool holds_group_reserve_ = false;  // The pool may contain blocks that kGrowth must not use.
+  TimePoint full_hint_expiry_ = TimePoint::min();
+  TimePoint next_usage_check_ = TimePoint::min();  // Until then the volume is far from full.
   Mutex refill_mutex_;
   WaitQueue maintenance_wakeup_;
   TaskScope tasks_;

@@ -1,0 +1,238 @@
+// The part of FileData that finds disk blocks for new data, also on a full volume.
+#include <algorithm>
+
+#include "base/probe.h"
+#include "fs/inode/file_data.h"
+#include "fs/inode/hole_reservation.h"
+
+namespace rollfs {
+namespace {
+
+// On a full volume, the written blocks of each aligned chunk of a preallocated range are a prefix.
+constexpr uint64_t kChunkBlockCount = kMiB / kBlockSize;
+
+Buffer slice_blocks(const Buffer& data, uint64_t first_index, uint64_t count) {
+  return data.slice(first_index * kBlockSize, count * kBlockSize);
+}
+
+// Includes the extent before the range, which gives the allocation its goal.
+Task<Result<>> load_for_write(Inode& inode, uint64_t begin, uint64_t end) {
+  return inode.extents.load(begin - std::min<uint64_t>(begin, 1), end);
+}
+
+uint64_t count_unreserved_holes(const Inode& inode, const BlockLayout& layout) {
+  return layout.hole_count -
+         (inode.hole_reservation ? inode.hole_reservation->count_reserved(layout) : 0);
+}
+
+Reservation take_reserved_holes(Inode& inode, const BlockLayout& layout) {
+  return inode.hole_reservation ? inode.hole_reservation->take_holes(layout) : Reservation();
+}
+
+}  // namespace
+
+Task<Result<>> FileData::reserve_blocks(Inode& inode, uint64_t begin, uint64_t end) {
+  CO_TRY(co_await finish_truncation(inode));
+  CO_TRY(co_await inode.extents.load(begin, end));
+  const BlockLayout layout = inspect_blocks(inode.extents, begin, end);
+  if (!inode.hole_reservation) {
+    inode.hole_reservation = std::make_shared<HoleReservation>();
+  }
+  HoleReservation& reserved = *inode.hole_reservation;
+  // release_blocks() can run during the wait.
+  Reservation reservation;
+  while (reservation.get_count() < reserved.count_missing(layout)) {
+    reservation.merge(CO_TRY(co_await space_.reserve(
+        reserved.count_missing(layout) - reservation.get_count(), SpacePriority::kGrowth)));
+  }
+  reserved.add_holes(layout, std::move(reservation));
+  co_return {};
+}
+
+void FileData::release_blocks(Inode& inode, uint64_t begin, uint64_t end) {
+  take_reserved_holes(inode, {.holes = {{begin, end}}});
+}
+
+// Replaces whole blocks in its last step. The data stays in the cache if no crash can expose the
+// file, and joins the running transaction otherwise.
+Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer data,
+                                    SpacePriority priority,
+                                    std::optional<InPlaceOverwrite>* overwrite) {
+  const uint64_t end_block = first_block + (data.size() / kBlockSize);
+  bool stays_in_cache = is_private(inode) && inode.data.can_add_dirty(data.size());
+  if (is_private(inode) && inode.has_durable_link) {
+    count_probe("fs.unlink_committed_for_write");
+    CO_TRY(co_await volume_.log.commit());
+    inode.has_durable_link = false;
+  }
+  if (inode.get_fields().block_count > 0) {
+    CO_TRY(co_await load_for_write(inode, first_block, end_block));
+  }
+  const BlockLayout layout = inspect_blocks(inode.extents, first_block, end_block);
+  if (layout.unwritten_count > 0) {
+    stays_in_cache = false;
+    if (inode.zeroing_sequence > volume_.log.get_settled_sequence()) {
+      count_probe("fs.zeroed_range_settled");
+      CO_TRY(co_await volume_.log.checkpoint());
+    }
+  }
+  const uint64_t growth_count = count_unreserved_holes(inode, layout);
+
+  Result<Reservation> result = make_error(ENOSPC);
+  if (overwrite == nullptr || growth_count > 0 || !space_.is_probably_full()) {
+    result = co_await space_.reserve(growth_count + layout.written_count, priority);
+  }
+  if (overwrite != nullptr && !result && result.error().code == ENOSPC) {
+    *overwrite = CO_TRY(co_await overwrite_on_full_volume(inode, first_block, std::move(data)));
+    co_return {};
+  }
+  if (result && count_unreserved_holes(inode, layout) > growth_count) {
+    result = Reservation();  // release_blocks() has run during the wait.
+    co_return co_await put_blocks(inode, first_block, std::move(data), priority, overwrite);
+  }
+  Reservation reservation = CO_TRY(std::move(result));
+  reservation.merge(take_reserved_holes(inode, layout));
+  if (stays_in_cache) {
+    inode.data.insert_dirty(first_block, std::move(data));
+    inode.dirty_reservation.merge(std::move(reservation));
+    update_dirty_reservation(inode);
+  } else {
+    stage_blocks(inode, first_block, std::move(data), reservation);
+  }
+  co_return {};
+}
+
+// A plain copy-on-write would split extents, and so need ever more extent nodes. This moves the
+// data to borrowed blocks in its last step, and finish_overwrite() moves it back.
+//
+// A write to unwritten blocks must split their extent. It also writes zeros from the start of its
+// chunk, which leaves two extents per chunk, and their nodes within the reserve of the groups.
+Task<Result<InPlaceOverwrite>> FileData::overwrite_on_full_volume(Inode& inode,
+                                                                  uint64_t first_block,
+                                                                  Buffer data) {
+  const uint64_t end_block = first_block + (data.size() / kBlockSize);
+  if (const FileCache::Run run = inode.data.find_first_dirty(first_block);
+      !run.data.empty() && run.first_block < end_block) {
+    CO_TRY(co_await write_back(inode));
+  }
+  const uint64_t chunk_begin = first_block / kChunkBlockCount * kChunkBlockCount;
+  CO_TRY(co_await load_for_write(inode, chunk_begin, end_block));
+  const BlockLayout layout = inspect_blocks(inode.extents, first_block, end_block);
+  InPlaceOverwrite overwrite;
+  if (count_unreserved_holes(inode, layout) == 0) {
+    overwrite.borrowed = CO_TRY(co_await space_.borrow_blocks(layout.written_count));
+  }
+  if (count_unreserved_holes(inode, layout) > 0) {
+    co_return make_error(ENOSPC);
+  }
+
+  count_probe("fs.write_on_full_volume");
+  Reservation& reservation = overwrite.borrowed.reservation;
+  reservation.merge(take_reserved_holes(inode, layout));
+  // Extent by extent, so that none moves to another leaf.
+  for (const Extent& extent : inode.extents.find(first_block, end_block)) {
+    if (const uint64_t begin = std::max(extent.key, chunk_begin);
+        extent.is_unwritten && begin < first_block) {
+      stage_blocks(inode, begin, Buffer::copy_from({}, (first_block - begin) * kBlockSize),
+                   reservation);
+    }
+    const Extent part = extent.clip_to(first_block, end_block);
+    const Buffer part_data = slice_blocks(data, part.key - first_block, part.length);
+    for (const Extent& original : stage_and_map_blocks(inode, part.key, part_data, reservation)) {
+      overwrite.parts.push_back(
+          {original.key, slice_blocks(data, original.key - first_block, original.length),
+           space_.get_blocks().free_and_withhold({original.value, original.length})});
+    }
+  }
+  for (const BlockInterval& hole : layout.holes) {
+    stage_blocks(inode, hole.begin,
+                 slice_blocks(data, hole.begin - first_block, hole.end - hole.begin), reservation);
+  }
+  reservation.shrink_to(SpaceManager::kMetadataBlockCount);
+  co_return overwrite;
+}
+
+Task<Result<>> FileData::finish_overwrite(Inode& inode, InPlaceOverwrite overwrite) {
+  if (overwrite.parts.empty()) {
+    co_return {};
+  }
+  CO_TRY(co_await volume_.log.checkpoint());  // No replay needs the original blocks afterward.
+  CO_TRY(co_await volume_.log.wait_for_capacity());
+  count_probe("fs.overwrite_moved_back");
+  for (InPlaceOverwrite::Part& part : overwrite.parts) {
+    const OwnedRange& blocks = part.original_blocks;
+    const Extent extent{part.first_block, static_cast<uint32_t>(blocks.count), blocks.first};
+    space_.get_blocks().reallocate(blocks);
+    volume_.log.stage_blocks(blocks.first, part.data);
+    free_blocks(replace_extents(inode, extent.key, extent.get_end(), {extent}));
+    inode.data.insert_clean(extent.key, std::move(part.data), volume_.log.get_running_sequence());
+  }
+  overwrite.borrowed = {};
+  co_return {};
+}
+
+// Requires the extents of the blocks, and of the one before them, to be loaded.
+void FileData::stage_blocks(Inode& inode, uint64_t first_block, Buffer data,
+                            Reservation& reservation) {
+  free_blocks(stage_and_map_blocks(inode, first_block, std::move(data), reservation));
+}
+
+// Writes unwritten blocks in place, which is atomic because they read as zeros until the commit.
+// The other blocks come from `reservation`. Returns the written extents that it has replaced.
+Extents FileData::stage_and_map_blocks(Inode& inode, uint64_t first_block, Buffer data,
+                                       Reservation& reservation) {
+  const uint64_t end_block = first_block + (data.size() / kBlockSize);
+  const BlockNumber goal = choose_goal(inode, first_block);
+  Extents extents;
+  uint64_t block = first_block;
+  const auto add_blocks = [&](BlockRange range) {
+    extents.push_back({block, static_cast<uint32_t>(range.count), range.first});
+    volume_.log.stage_blocks(range.first, slice_blocks(data, block - first_block, range.count));
+    block += range.count;
+  };
+  const auto allocate_until = [&](uint64_t end) {
+    std::ranges::for_each(space_.get_blocks().allocate(reservation, end - block, goal), add_blocks);
+  };
+  for (const Extent& extent : inode.extents.find(first_block, end_block)) {
+    if (extent.is_unwritten) {
+      const Extent part = extent.clip_to(first_block, end_block);
+      allocate_until(part.key);
+      add_blocks({part.value, part.length});
+    }
+  }
+  allocate_until(end_block);
+
+  Extents replaced = replace_extents(inode, first_block, end_block, extents);
+  replaced.erase(std::ranges::remove_if(replaced, &Extent::is_unwritten).begin(), replaced.end());
+  inode.data.insert_clean(first_block, std::move(data), volume_.log.get_running_sequence());
+  update_dirty_reservation(inode);
+  return replaced;
+}
+
+// Returns the disk block that would continue the extent before `block`, or 0.
+BlockNumber FileData::choose_goal(const Inode& inode, uint64_t block) {
+  const Extents previous = block > 0 ? inode.extents.find(block - 1, block) : Extents();
+  return previous.empty() ? 0 : previous.front().value + (block - previous.front().key);
+}
+
+// Returns the previous extents of the range, whose blocks the caller frees or has reused.
+Extents FileData::replace_extents(Inode& inode, uint64_t begin, uint64_t end,
+                                  const Extents& inserted) {
+  InodeFields& fields = inode.modify_fields();
+  Extents replaced = inode.extents.replace(begin, end, inserted);
+  for (const Extent& extent : inserted) {
+    fields.block_count += extent.length;
+  }
+  for (const Extent& extent : replaced) {
+    fields.block_count -= extent.length;
+  }
+  return replaced;
+}
+
+void FileData::free_blocks(const Extents& extents) {
+  for (const Extent& extent : extents) {
+    space_.get_blocks().free({extent.value, extent.length});
+  }
+}
+
+}  // namespace rollfs

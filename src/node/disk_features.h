@@ -1,0 +1,35 @@
+// Sets a feature flag of the superblock at its first use, and refuses a rollback to a protocol
+// whose releases cannot read such a volume.
+#pragma once
+
+#include "disk/block_device.h"
+#include "dlm/lock_manager.h"
+#include "format/superblock.h"
+#include "runtime/sync.h"
+
+namespace rollfs {
+
+class DiskFeatures {
+ public:
+  // `superblock` is shared with all layers of the incarnation.
+  DiskFeatures(BlockDevice& disk, Superblock& superblock, LockManager& locks)
+      : disk_(disk), superblock_(superblock), locks_(locks) {}
+
+  // Returns true once the flag is durable, and false while the protocol lacks the feature.
+  Task<Result<bool>> enable_unwritten_extents();
+
+  // As in ClusterFilesystem. The second fails with EPERM if the volume has a flag that `target`
+  // lacks.
+  void apply_view(const View& view) { usable_version_ = view.active_version; }
+  Task<Result<>> prepare_version_change(ProtocolVersion target);
+
+ private:
+  BlockDevice& disk_;
+  Superblock& superblock_;
+  LockManager& locks_;
+  ProtocolVersion usable_version_;
+  bool is_flag_durable_ = false;
+  Mutex mutex_;  // Held from the test of the version until the flag is on the disk.
+};
+
+}  // namespace rollfs

@@ -1,0 +1,116 @@
+// An overwrite needs no free space, although data is copy-on-write.
+#include "fs/space_fixture.h"
+
+namespace rollfs {
+namespace {
+
+class FullVolumeOverwriteTest : public SmallVolumeTest {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FullVolumeOverwriteTest, testing::Values(1, 2, 3));
+
+TEST_P(FullVolumeOverwriteTest, LeavesTheExtentsUnchanged) {
+  create_file({.disk = {.size = 64 * kMiB, .sector_size = GetParam() == 3 ? 4096U : 512U}});
+  ASSERT_OK(write_range(0, 0, 8 * kMiB));
+  fill_volume(1);
+  const ExtentNode extents = read_inode_record(file_).root;
+  for (int step = 0; step < 300; ++step) {
+    const size_t size = step % 30 == 0 ? kMiB : 1 + generate_below(3 * kBlockSize);
+    ASSERT_OK(write_range(generate_below(3), generate_below(7 * kMiB), size)) << "step " << step;
+    if (step % 10 == 0) {
+      fill_volume(generate_below(3));
+    }
+  }
+  EXPECT_TRUE(matches_model(2));
+  EXPECT_EQ(read_inode_record(file_).root, extents);
+}
+
+// Together the writes are many times the reserve.
+TEST_P(FullVolumeOverwriteTest, SucceedsOnAllNodesAtOnceBesideAppends) {
+  constexpr size_t kNodeCount = 8;
+  create_file({.node_count = kNodeCount, .disk = {.size = 64 * kMiB}});
+  std::vector<InodeId> files;
+  for (size_t index = 0; index < 2 * kNodeCount; ++index) {
+    SimulatedNode& node = get_node(index % kNodeCount);
+    files.push_back(require_value(node.create_file(fmt::format("/{}", index))));
+    ASSERT_OK(node.write_data(files.back(), 0, std::string(kMiB + kBlockSize, 'a')));
+  }
+  fill_volume(0);
+  std::string data;
+  for (int round = 0; round < 3; ++round) {
+    data = generate_data(kMiB, round);
+    const ByteSpan bytes = as_bytes(std::string_view(data));
+    std::deque<PendingCall<void>> overwrites;
+    std::deque<PendingCall<void>> appends;
+    for (size_t index = 0; index < files.size(); ++index) {
+      SimulatedNode& node = get_node(index % kNodeCount);
+      overwrites.emplace_back(node, node.get_mount().write(files[index], 100, bytes, {}),
+                              generate_delay(5ms));
+      appends.emplace_back(
+          node, node.get_mount().write(filler_, 0, bytes.first(kBlockSize), {.is_append = true}),
+          generate_delay(50ms));
+    }
+    for (size_t index = 0; index < files.size(); ++index) {
+      EXPECT_OK(overwrites[index].wait_for_result());
+      EXPECT_EQ(get_error_code(appends[index].wait_for_result()), ENOSPC);
+    }
+  }
+  EXPECT_TRUE(has_content(get_node(0).read_data(files.front(), 100, kMiB), data));
+}
+
+TEST_P(FullVolumeOverwriteTest, CrashLeavesAWholeWriteAndReturnsTheBorrowedBlocks) {
+  create_file();
+  ASSERT_OK(write_range(0, 0, kMiB));
+  fill_volume(1);
+  for (int round = 0; round < 12; ++round) {
+    const std::string data = generate_data(kMiB, 1000 + round);
+    {
+      const PendingCall<void> call(
+          get_node(0),
+          get_node(0).get_mount().write(file_, 0, as_bytes(std::string_view(data)), {}));
+      cluster_->advance_clock(generate_delay(12ms));
+    }
+    get_node(0).kill();
+    const std::string content = require_value(get_node(1).read_file("/file"));
+    ASSERT_TRUE(content == model_ || content == data) << "round " << round;
+    ASSERT_OK(write_range(2, 0, kMiB)) << "round " << round;
+    ASSERT_OK(cluster_->wait_until_stable());
+    fill_volume(1);
+    fill_volume(2);
+    ASSERT_OK(get_node(0).start());
+    open_files(0);
+    fill_volume(0);
+  }
+}
+
+// Each overwrite moves a leaf into the reserve of one group, and frees a block of another.
+TEST_P(FullVolumeOverwriteTest, GrowthDoesNotTakeTheBlocksThatOverwritesFree) {
+  create_file({.node_count = 2, .disk = {.size = 64 * kMiB}});
+  std::vector<InodeId> files;
+  for (size_t index = 0; index < 200; ++index) {
+    files.push_back(require_value(get_node(0).create_file(fmt::format("/{}", index))));
+    for (uint64_t block = 0; block < 40; block += 2) {
+      ASSERT_OK(get_node(0).write_data(files.back(), block * kBlockSize, "a"));
+    }
+  }
+  fill_volume(1);
+  const uint64_t filler_size = require_value(get_node(1).get_attributes(filler_)).size;
+  for (const InodeId file : files) {
+    ASSERT_OK(get_node(0).write_data(file, 0, "b"));
+  }
+  fill_volume(1);
+  EXPECT_EQ(require_value(get_node(1).get_attributes(filler_)).size, filler_size);
+}
+
+TEST_P(FullVolumeOverwriteTest, SucceedsForTheCachedDataOfAnUnlinkedFile) {
+  create_file();
+  const InodeId scratch = require_value(get_node(0).create_file("/scratch"));
+  ASSERT_OK(get_node(0).unlink_file("/scratch"));
+  ASSERT_OK(get_node(0).write_data(scratch, 0, generate_data(kMiB, 1)));
+  fill_volume(1);
+  const std::string data = generate_data(kMiB, 2);
+  ASSERT_OK(get_node(0).write_data(scratch, 0, data));
+  EXPECT_TRUE(has_content(get_node(0).read_data(scratch, 0, kMiB), data));
+}
+
+}  // namespace
+}  // namespace rollfs

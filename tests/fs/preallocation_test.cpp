@@ -1,0 +1,179 @@
+// fallocate() reserves: its blocks count as used, survive a crash, and take writes from any node.
+#include "fs/space_fixture.h"
+#include "fsck/repair.h"
+#include "rpc/protocol_version.h"
+
+namespace rollfs {
+namespace {
+
+class PreallocationTest : public SmallVolumeTest {
+ protected:
+  Result<uint64_t> seek(uint64_t offset, SeekTarget target) {
+    return get_node(2).run_task(get_node(2).get_mount().seek(file_, offset, target));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PreallocationTest, testing::Values(1, 2));
+
+TEST_P(PreallocationTest, ReservationSurvivesACrashAndServesAnotherNode) {
+  create_file();
+  ASSERT_OK(preallocate(0, 8 * kMiB));
+  crash_and_restart_cluster();
+  for (size_t index = 0; index < 3; ++index) {
+    open_files(index);
+  }
+  EXPECT_EQ(get_allocated_size(1), 8 * kMiB);
+  EXPECT_EQ(get_free_space(1).block_count, empty_space_.block_count - (8 * kMiB / kBlockSize));
+
+  fill_volume(1);
+  ASSERT_OK(write_range(2, 0, 8 * kMiB));
+  EXPECT_TRUE(matches_model(0));
+  EXPECT_EQ(get_allocated_size(1), 8 * kMiB);
+}
+
+TEST_P(PreallocationTest, BlocksOfARemovedFileReadAsZeros) {
+  create_file();
+  fill_volume(0);
+  ASSERT_OK(get_node(0).truncate_file(filler_, 0));
+  ASSERT_OK(preallocate(1, 4 * kMiB));
+  ASSERT_OK(write_range(2, kMiB + 100, 10));
+  EXPECT_TRUE(matches_model(0));
+  EXPECT_EQ(seek(0, SeekTarget::kData), kMiB);
+  EXPECT_EQ(seek(kMiB, SeekTarget::kHole), kMiB + kBlockSize);
+  EXPECT_EQ(get_error_code(seek(2 * kMiB, SeekTarget::kData)), ENXIO);
+}
+
+TEST_P(PreallocationTest, AllFreeSpaceCanBePreallocatedButNoMore) {
+  create_file();
+  ASSERT_OK(get_node(1).write_data(filler_, 0, "x"));  // Fills the pool of another node.
+  const uint64_t size = (empty_space_.block_count - 1) * kBlockSize;
+  EXPECT_EQ(get_error_code(preallocate(0, size + 1)), ENOSPC);
+  EXPECT_EQ(get_allocated_size(0), 0);
+  EXPECT_OK(preallocate(0, size));
+  EXPECT_EQ(get_free_space(0).block_count, 0);
+}
+
+TEST_P(PreallocationTest, AppendsUseTheBlocksPastTheEnd) {
+  create_file();
+  ASSERT_OK(preallocate(0, 2 * kMiB, /*extends_file=*/false));
+  EXPECT_TRUE(matches_model(1));
+  fill_volume(1);
+  while (model_.size() + 50'000 <= 2 * kMiB) {
+    ASSERT_OK(write_range(generate_below(3), model_.size(), 50'000));
+  }
+  EXPECT_EQ(get_error_code(write_range(0, model_.size(), 100'000)), ENOSPC);
+  EXPECT_TRUE(matches_model(2));
+}
+
+TEST_P(PreallocationTest, PunchAndTruncationFreeTheBlocksPastTheEnd) {
+  create_file();
+  ASSERT_OK(preallocate(0, 4 * kMiB, /*extends_file=*/false));
+  ASSERT_OK(change_range(1, {.offset = kMiB, .size = kMiB, .zeroes_data = true}));
+  EXPECT_EQ(get_allocated_size(2), 3 * kMiB);
+  ASSERT_OK(get_node(1).truncate_file(file_, kBlockSize));
+  EXPECT_EQ(get_allocated_size(2), 3 * kMiB);
+  ASSERT_OK(get_node(1).truncate_file(file_, kBlockSize));
+  EXPECT_EQ(get_allocated_size(2), kBlockSize);
+}
+
+TEST_P(PreallocationTest, ZeroedRangeKeepsItsBlocksOnAFullVolume) {
+  create_file();
+  ASSERT_OK(write_range(0, 0, 4 * kMiB));
+  fill_volume(1);
+  ASSERT_OK(change_range(
+      2, {.offset = 100, .size = 3 * kMiB, .checks_space = true, .zeroes_data = true}));
+  EXPECT_EQ(get_allocated_size(0), 4 * kMiB);
+  EXPECT_TRUE(matches_model(0));
+  fill_volume(1);
+  ASSERT_OK(write_range(2, 0, 4 * kMiB));
+  EXPECT_TRUE(matches_model(1));
+}
+
+// A write in place must not destroy blocks whose zeroing a crash can still undo.
+TEST_P(PreallocationTest, WriteToAZeroedRangeWaitsForTheZeroing) {
+  create_file({.disk = {.size = 64 * kMiB}, .mount = {.filesystem = {.is_writeback = true}}});
+  ASSERT_OK(write_range(0, 0, kMiB));
+  ASSERT_OK(change_range(0, {.size = kMiB, .checks_space = true, .zeroes_data = true}));
+  const std::string zeros = model_;
+  ASSERT_OK(write_range(0, 0, kMiB));
+  crash_and_restart_cluster();
+  const std::string content = require_value(get_node(1).read_file("/file"));
+  EXPECT_TRUE(content == zeros || content == model_);
+}
+
+// With an extent per block, the nodes of a large file would exceed the reserve of the groups.
+TEST_P(PreallocationTest, ScatteredWritesOnAFullVolumeAddFewExtents) {
+  create_file();
+  ASSERT_OK(preallocate(0, 16 * kMiB));
+  fill_volume(1);
+  for (uint64_t offset = 16 * kMiB; offset > 0; offset -= 8 * kBlockSize) {
+    ASSERT_OK(write_range(2, offset - (2 * kBlockSize), kBlockSize));
+  }
+  const ExtentNode root = read_inode_record(file_).root;
+  EXPECT_LE(root.level == 0 ? 0 : root.extents.size(), 1);
+  EXPECT_TRUE(matches_model(0));
+}
+
+TEST_P(PreallocationTest, HugeRangeWritesOnlyItsBitmaps) {
+  create_file({.node_count = 2, .disk = {.size = 2 * kTiB}});
+  constexpr uint64_t kSize = 64 * kGiB;
+  const uint64_t written_size = get_written_size();
+  ASSERT_OK(preallocate(0, kSize, /*extends_file=*/false));
+  EXPECT_EQ(get_allocated_size(1), kSize);
+  EXPECT_LT(get_written_size() - written_size, kSize / 8192);
+  ASSERT_OK(get_node(1).truncate_file(file_, 0));
+  EXPECT_EQ(get_allocated_size(0), 0);
+}
+
+TEST_P(PreallocationTest, OlderProtocolOnlyChecksTheSpaceAndAllowsARollback) {
+  create_file({.disk = {.size = 64 * kMiB}, .initial_protocol = kProtocol11});
+  EXPECT_EQ(get_error_code(preallocate(0, 64 * kMiB)), ENOSPC);
+  ASSERT_OK(preallocate(0, kMiB));
+  EXPECT_EQ(get_allocated_size(1), 0);
+  ASSERT_OK(get_node(1).change_version(kProtocol12));
+  ASSERT_OK(cluster_->wait_until_stable());
+  EXPECT_OK(get_node(1).change_version(kProtocol11));
+}
+
+TEST_P(PreallocationTest, RollbackIsRefusedUntilARepairFindsNoUnwrittenExtent) {
+  create_file();
+  ASSERT_OK(preallocate(0, kMiB));
+  const auto repair_and_roll_back = [&] {
+    require_value(cluster_->stop_all_nodes());
+    SimulatedProcess& process = cluster_->get_tool_process();
+    const auto device = cluster_->get_disk().open_device(process);
+    require_value(cluster_->get_simulator().run_task(
+        process, repair_volume(process.get_environment(), *device)));
+    require_value(cluster_->start_all_nodes());
+    return get_node(1).change_version(kProtocol11);
+  };
+  const Result<> refusal = get_node(2).change_version(kProtocol11);
+  ASSERT_EQ(get_error_code(refusal), EPERM);
+  EXPECT_THAT(refusal.error().to_string(), testing::HasSubstr("unwritten extents"));
+  ASSERT_OK(cluster_->wait_until_stable());
+  ASSERT_OK(preallocate(1, 2 * kMiB));
+  EXPECT_EQ(get_allocated_size(0), 2 * kMiB);
+
+  EXPECT_EQ(get_error_code(repair_and_roll_back()), EPERM);
+  ASSERT_OK(get_node(0).write_file("/file", "rewritten"));
+  EXPECT_OK(repair_and_roll_back());
+}
+
+TEST_P(PreallocationTest, RollbackAndFirstPreallocationExcludeEachOther) {
+  for (Duration delay{}; delay < 4ms; delay += 250us) {
+    create_file();
+    {
+      PendingCall<void> rollback(get_node(1), get_node(1).run_version_change(kProtocol11), delay);
+      PendingCall<void> call(
+          get_node(2),
+          get_node(2).get_mount().change_range(file_, {.size = kMiB, .checks_space = true}), 2ms);
+      ASSERT_OK(call.wait_for_result());
+      const bool is_rolled_back = rollback.wait_for_result().has_value();
+      EXPECT_EQ(get_allocated_size(0), is_rolled_back ? 0 : kMiB);
+    }
+    ASSERT_OK(cluster_->run_fsck());
+  }
+}
+
+}  // namespace
+}  // namespace rollfs
