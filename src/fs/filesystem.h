@@ -129,7 +129,7 @@ struct OpenCounts {
 };
 
 // The two uses of a file that exclude each other.
-enum class FileUse : uint8_t { kWrite, kExecute };
+enum class ExclusiveUse : uint8_t { kWrite, kExecute };
 
 // The caches above the filesystem. The filesystem calls it before it gives up a lock, for inodes
 // that are referenced. Calls of the filesystem that need the lock wait meanwhile.
@@ -192,7 +192,7 @@ class Filesystem {
   virtual void record_open(InodeId /*id*/) {}
   // Fails with ETXTBSY if another node has the file open for the other use. After a success, the
   // caller counts its use in KernelCache::get_open_counts() before it suspends.
-  virtual Task<Result<>> check_use(InodeId /*id*/, FileUse /*use*/) { co_return {}; }
+  virtual Task<Result<>> check_use(InodeId /*id*/, ExclusiveUse /*use*/) { co_return {}; }
   // Returns the size of a file that KernelCache::get_open_counts() counts as open. Each later
   // change by another node calls KernelCache::update_size() before it returns.
   virtual Task<Result<std::optional<uint64_t>>> watch_size(InodeId /*id*/) {

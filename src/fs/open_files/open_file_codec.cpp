@@ -25,7 +25,7 @@ static_assert(sizeof(EncodedSizeUpdate) == 29);
 struct EncodedUseQuery {
   Le64 inode_number;
   Le32 generation;
-  FileUse use;
+  ExclusiveUse use;
 };
 static_assert(sizeof(EncodedUseQuery) == 13);
 
@@ -50,7 +50,7 @@ std::optional<OpenFileMessageBody> read_body(OpenFileMessageType type, ByteReade
                         update.has_shrunk != 0};
     }
   } else if (type == OpenFileMessageType::kUseQuery) {
-    if (const auto query = reader.read<EncodedUseQuery>(); query.use <= FileUse::kExecute) {
+    if (const auto query = reader.read<EncodedUseQuery>(); query.use <= ExclusiveUse::kExecute) {
       return UseQuery{{query.inode_number, query.generation}, query.use};
     }
   } else if (type == OpenFileMessageType::kReply) {

@@ -29,7 +29,7 @@ struct SizeUpdate {
 // Asks whether the receiver has `file` open for `use`.
 struct UseQuery {
   InodeId file;
-  FileUse use = FileUse::kWrite;
+  ExclusiveUse use = ExclusiveUse::kWrite;
 
   bool operator==(const UseQuery&) const = default;
 };
