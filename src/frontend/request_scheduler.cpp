@@ -91,26 +91,29 @@ void RequestScheduler::release_request(ScheduledRequest& request) {
 
 // The timeout restarts for as long as the whole disk is unavailable, so that a node which must
 // rejoin after the outage has the full time for it.
+bool RequestScheduler::has_timed_out(TimePoint arrival_time) {
+  const TimePoint now = loop_.get_time();
+  if (!options_.timeout || now < arrival_time + *options_.timeout || is_paused_ || can_serve()) {
+    return false;
+  }
+  if (backend_->is_waiting_for_disk()) {
+    disk_outage_time_ = now;
+  }
+  return now >= disk_outage_time_ + *options_.timeout;
+}
+
 Task<> RequestScheduler::expire_requests(Duration timeout) {
-  TimePoint outage_time = TimePoint::min();
   while (true) {
-    const TimePoint now = loop_.get_time();
-    const auto get_deadline = [&] {
-      return (requests_.empty() ? now : requests_.front().arrival_time) + timeout;
-    };
-    if (get_deadline() <= now && !is_paused_ && !can_serve()) {
-      if (backend_->is_waiting_for_disk()) {
-        outage_time = now;
-      }
-      for (auto next = requests_.begin();
-           next != requests_.end() && std::max(next->arrival_time, outage_time) + timeout <= now;) {
-        if (ScheduledRequest& request = *next++; request.state != RequestState::kAbandoned) {
-          count_probe("frontend.request_expired");
-          try_abandon_request(request, EIO);
-        }
+    for (auto next = requests_.begin();
+         next != requests_.end() && has_timed_out(next->arrival_time);) {
+      if (ScheduledRequest& request = *next++; request.state != RequestState::kAbandoned) {
+        count_probe("frontend.request_expired");
+        try_abandon_request(request, EIO);
       }
     }
-    co_await sleep_until(std::max(get_deadline(), now + kTimeoutPollInterval));
+    const TimePoint now = loop_.get_time();
+    const TimePoint oldest_arrival = requests_.empty() ? now : requests_.front().arrival_time;
+    co_await sleep_until(std::max(oldest_arrival + timeout, now + kTimeoutPollInterval));
   }
 }
 

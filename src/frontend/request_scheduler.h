@@ -69,6 +69,8 @@ class RequestScheduler {
   Task<> wait_for_lease();
   // True if the node has a filesystem with all references, and a lease.
   [[nodiscard]] bool can_serve() const { return is_attached_ && has_lease(); }
+  // True if a request must fail with EIO. Call it periodically once the timeout has passed.
+  [[nodiscard]] bool has_timed_out(TimePoint arrival_time);
 
   void attach_filesystem();
   // Cancels every task. The repeatable requests wait for the next filesystem, and the others fail.
@@ -101,6 +103,7 @@ class RequestScheduler {
   bool is_stopped_ = false;
   bool needs_lease_ = false;  // A request waits only for the lease.
   WaitQueue lease_needed_;
+  TimePoint disk_outage_time_ = TimePoint::min();  // When one was last seen.
   IntrusiveList<ScheduledRequest> requests_;
   TaskScope tasks_;
 };

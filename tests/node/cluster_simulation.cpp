@@ -31,6 +31,7 @@ constexpr IncarnationIndex kFinalIncarnation = 1;
 
 struct Configuration {
   SimulatedClusterOptions cluster;
+  SimulatedMountOptions mount;
   size_t clients_per_node = 0;
   bool is_nearly_full = false;
   bool has_faults = false;
@@ -43,11 +44,11 @@ struct Configuration {
     return fmt::format(
         "{} nodes with {} clients each, sectors of {} bytes, {} MiB of cache, {} cached locks, "
         "nearly full: {}, writeback: {}, mirror scope: {}, orphans per batch: {}, "
-        "live upgrades: {}",
+        "live upgrades: {}, kernel cache: {}",
         cluster.node_count, clients_per_node, cluster.disk.sector_size,
         cluster.mount.filesystem.cache_size / kMiB, cluster.locks.max_cached_lock_count,
         is_nearly_full, cluster.mount.filesystem.is_writeback,
-        static_cast<int>(cluster.mount.mirror), orphan_batch_size, has_upgrades);
+        static_cast<int>(cluster.mount.mirror), orphan_batch_size, has_upgrades, mount.has_kernel_cache);
   }
 };
 
@@ -78,6 +79,7 @@ Configuration choose_configuration(uint64_t seed) {
     cluster.locks.bound_period = 1s;
   }
   configuration.has_upgrades = seed >= kFirstUpgradeSeed;
+  configuration.mount.has_kernel_cache = choose_one_in(2);
   // The special variants take turns, so that the default seeds have each.
   if (seed % 32 == 1) {
     configuration.kills_replayer = configuration.has_faults = true;
@@ -115,6 +117,7 @@ class ClusterSimulation {
         faults_(cluster_, nodes_, workload_),
         evictions_(cluster_) {
     for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
+      cluster_.get_node(index).get_mount_options() = configuration.mount;
       nodes_.emplace_back(workload_, cluster_.get_node(index), index,
                           configuration.clients_per_node);
     }
@@ -408,7 +411,7 @@ class ClusterSimulation {
         return operation.invocation_time <= interval.second &&
                operation.response_time >= interval.first;
       };
-      if (operation.is_outcome_known &&
+      if (operation.is_outcome_known && !operation.spans_rejoin &&
           operation.response_time - operation.invocation_time > kMaxStall &&
           std::ranges::none_of(compound_fault_intervals_, overlaps)) {
         return make_error(ETIMEDOUT, "stall of {}", operation.to_string());
@@ -458,6 +461,13 @@ class ClusterSimulation {
 
 Result<uint64_t> run_cluster_simulation(uint64_t seed) {
   return ClusterSimulation(choose_configuration(seed)).run();
+}
+
+Result<uint64_t> run_kernel_cache_simulation(uint64_t seed,
+                                             std::optional<CacheCallback> ignored_callback) {
+  Configuration configuration = choose_configuration(seed);
+  configuration.mount = {.has_kernel_cache = true, .ignored_callback = ignored_callback};
+  return ClusterSimulation(configuration).run();
 }
 
 }  // namespace rollfs

@@ -93,6 +93,7 @@ struct Operation {
   uint64_t response_index = kPending;
   Duration invocation_time{};
   Duration response_time{};
+  bool spans_rejoin = false;  // Its own node was evicted during the call.
   // Set by the checker: a crash of the incarnation may undo the operation.
   bool may_be_lost = false;
 

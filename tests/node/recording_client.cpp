@@ -33,10 +33,22 @@ Task<Result<T>> RecordingClient::record_call(Operation& operation, Task<Result<T
   if (incarnation_of_handles_ != get_incarnation()) {
     co_return make_error(kErrorInterrupted);
   }
+  // The mount executes a call in a later incarnation if it has not started or is repeatable.
+  bool has_returned = false;
+  const ScopeExit record_incarnation([&] {
+    operation.incarnation =
+        has_returned
+            ? first_incarnation_ + static_cast<IncarnationIndex>(mount_.get_reply_detach_count())
+            : get_incarnation();
+  });
   Result<T> result = co_await call;
+  has_returned = true;
+  operation.spans_rejoin = incarnation_of_handles_ != get_incarnation();
   if (result) {
     operation.is_outcome_known = true;
-  } else {
+  } else if (!operation.spans_rejoin ||
+             (result.error().code != ESTALE && result.error().code != EIO)) {
+    // Otherwise the rejoin has invalidated a reference, which check_handle() verifies.
     record_error(operation, result.error());
   }
   co_return result;

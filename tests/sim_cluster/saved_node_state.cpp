@@ -29,7 +29,7 @@ Result<Bytes> reencode_node_state(SimulatedNode& node, uint32_t format, Bytes st
   NodeOptions options = node.get_options();
   options.supported_versions = get_supported_versions();
   options.supported_versions.push_back(kRetiredProtocol);  // That of the sample of format 1.
-  SimulatedMount mount(node.get_loop());
+  SimulatedMount mount(node.get_loop(), node.get_process().get_environment().random, {});
   DiskSession disk = TRY(node.run_task(node.get_options().open_disk()));
   const Messenger::CallHandler inspection_handler;
   Incarnation incarnation({.environment = node.get_process().get_environment(),

@@ -1,13 +1,15 @@
 #include "sim_cluster/simulated_mount.h"
 
+#include <sys/stat.h>
+
 #include "base/probe.h"
-#include "base/scope_exit.h"
 
 namespace rollfs {
 namespace {
 
 // Keeps the memory of a long simulation bounded.
 constexpr size_t kMaxRecordedCallCount = 10'000;
+constexpr Duration kKillPollInterval = 100ms;
 
 void record_call(std::vector<InodeId>& calls, InodeId id) {
   if (calls.size() < kMaxRecordedCallCount) {
@@ -15,7 +17,95 @@ void record_call(std::vector<InodeId>& calls, InodeId id) {
   }
 }
 
+Task<Result<Entry>> reference_inode(InodeId id, Filesystem& filesystem) {
+  CO_TRY(co_await filesystem.add_reference(id));
+  co_return Entry{.attributes = {.id = id}};
+}
+
 }  // namespace
+
+class SimulatedMount::Call : public ScheduledRequest {
+ public:
+  virtual ~Call() = default;
+
+  virtual Task<> execute(SimulatedMount& mount) = 0;
+  virtual void fail(int error_code) = 0;
+
+  uint64_t number = 0;
+  CallDescription description;
+  TimePoint start_time;
+  TimePoint wake_time;
+  uint64_t detach_count = 0;
+  std::optional<InodeId> entry_inode;  // Referenced for a result that the caller does not have.
+};
+
+template <typename T>
+class SimulatedMount::TypedCall final : public Call {
+ public:
+  explicit TypedCall(Operation<T> operation) : operation_(std::move(operation)) {}
+
+  Task<> execute(SimulatedMount& mount) override {
+    Result<T> result = co_await operation_(*mount.filesystem_);
+    if constexpr (std::is_same_v<T, Entry>) {
+      if (result) {
+        entry_inode = result->attributes.id;
+        mount.record_reference(*entry_inode);
+      }
+    }
+    const bool is_current = co_await mount.scheduler_.confirm_lease();
+    if (state == RequestState::kAbandoned) {
+      co_return;
+    }
+    entry_inode.reset();
+    if (is_current && mount.kernel_cache_ && !mount.is_paused_) {
+      store_result(mount, result);
+    }
+    completion.set_value(std::move(result));
+  }
+
+  void fail(int error_code) override { completion.set_value(make_error(error_code)); }
+
+  Completion<Result<T>> completion;
+
+ private:
+  void store_result(SimulatedMount& mount, const Result<T>& result) {
+    if constexpr (std::is_same_v<T, Entry> || std::is_same_v<T, Attributes>) {
+      wake_time = mount.loop_.get_time() + (is_repeatable ? mount.choose_caller_delay() : 0s);
+      const KernelCacheModel::Lifetime lifetime{wake_time, mount.backend_->get_lease_expiry()};
+      if constexpr (std::is_same_v<T, Entry>) {
+        mount.store_entry(*this, result, lifetime);
+      } else if (result) {
+        mount.kernel_cache_->store_attributes(*result, lifetime);
+      }
+    }
+  }
+
+  Operation<T> operation_;
+};
+
+SimulatedMount::SimulatedMount(EventLoop& loop, Random& random, SimulatedMountOptions options)
+    : loop_(loop),
+      random_(random),
+      scheduler_(loop, *this,
+                 {.timeout = options.request_timeout, .unknown_outcome_code = kErrorInterrupted}),
+      supervision_(loop),
+      background_tasks_(loop),
+      file_lock_tasks_(loop) {
+  if (options.has_kernel_cache) {
+    kernel_cache_.emplace(
+        loop,
+        KernelCacheModel::Options{.add_reference = [this](InodeId id) { ++references_.at(id).count; },
+                                  .drop_reference = [this](InodeId id) { drop_references(id, 1); },
+                                  .ignored_callback = options.ignored_callback});
+  }
+}
+
+void SimulatedMount::set_backend(MountBackend& backend) {
+  backend_ = &backend;
+  scheduler_.set_backend(backend);
+  supervision_.cancel_all();
+  supervision_.spawn_inline(scheduler_.supervise_requests());
+}
 
 uint64_t SimulatedMount::get_reference_count(InodeId id) const {
   const auto reference = references_.find(id);
@@ -24,7 +114,11 @@ uint64_t SimulatedMount::get_reference_count(InodeId id) const {
 
 int SimulatedMount::get_reference_error(InodeId id) const {
   const auto reference = references_.find(id);
-  return reference == references_.end() ? 0 : reference->second.error_code;
+  if (reference == references_.end()) {
+    return 0;
+  }
+  const int error_code = reference->second.error_code;
+  return error_code == 0 && is_serving_ && needs_reference(id) ? EIO : error_code;
 }
 
 Task<> SimulatedMount::wait_until_attached() {
@@ -35,22 +129,46 @@ Task<> SimulatedMount::wait_until_attached() {
 
 Task<> SimulatedMount::drain_calls() {
   is_serving_ = false;
-  co_await calls_.join();
+  scheduler_.set_paused(true);
+  co_await scheduler_.join();
 }
 
 Task<Result<>> SimulatedMount::pause_calls() {
+  if (restorer_ && !restorer_->is_finished()) {
+    co_return make_error(EBUSY, "the references are not restored");
+  }
   is_paused_ = true;
-  co_await calls_.join();
+  scheduler_.set_paused(true);
+  if (kernel_cache_) {
+    kernel_cache_->restrict_caching();
+  }
+  co_await scheduler_.join();
   co_return {};
 }
 
 void SimulatedMount::resume_calls() {
   is_paused_ = false;
+  scheduler_.set_paused(false);
   attached_.notify_all();
 }
 
+Task<> SimulatedMount::kill_callers() {
+  const auto killed_calls = calls_;
+  for (bool has_waiting_caller = true; has_waiting_caller;) {
+    has_waiting_caller = false;
+    for (const auto& [number, call] : killed_calls) {
+      if (calls_.contains(number) && call->state != RequestState::kAbandoned) {
+        has_waiting_caller = true;
+        scheduler_.try_abandon_request(*call, EINTR);
+      }
+    }
+    co_await sleep_for(loop_, kKillPollInterval);
+  }
+}
+
 void SimulatedMount::replace_daemon(const std::function<void()>& destroy_predecessor) {
-  CHECK(calls_.get_task_count() == 0 && file_lock_tasks_.get_task_count() == 0);
+  CHECK(!scheduler_.has_running_requests() && file_lock_tasks_.get_task_count() == 0);
+  restorer_.reset();
   is_replacing_daemon_ = true;
   destroy_predecessor();
   is_replacing_daemon_ = false;
@@ -60,35 +178,17 @@ void SimulatedMount::replace_daemon(const std::function<void()>& destroy_predece
 
 void SimulatedMount::resume_filesystem(Filesystem& filesystem) {
   filesystem_ = &filesystem;
-  for (const auto& [id, count] : std::exchange(deferred_drops_, {})) {
-    filesystem.drop_references(id, count);
+  for (const InodeId id : std::exchange(deferred_drops_, {})) {
+    filesystem.drop_references(id, 1);
   }
 }
 
 Task<> SimulatedMount::attach_filesystem(Filesystem& filesystem) {
   filesystem_ = &filesystem;
-  std::vector<InodeId> inodes;
-  for (const auto& [id, reference] : references_) {
-    if (reference.error_code == 0) {
-      inodes.push_back(id);
-    }
-  }
-  for (const InodeId id : inodes) {
-    const Result<> result = co_await filesystem.add_reference(id);
-    const auto reference = references_.find(id);
-    if (reference == references_.end()) {
-      if (result) {
-        filesystem.drop_references(id, 1);
-      }
-    } else if (result) {
-      count_probe("mount.reference_retaken");
-      reference->second.held_count = 1;
-    } else {
-      count_probe("mount.reference_stale");
-      reference->second.error_code = result.error().code;
-    }
-  }
+  co_await restorer_.emplace(loop_, filesystem, static_cast<KnownInodes&>(*this))
+      .wait_until_protected();
   is_serving_ = true;
+  scheduler_.attach_filesystem();
   attached_.notify_all();
 }
 
@@ -99,12 +199,17 @@ void SimulatedMount::detach_filesystem(const std::vector<InodeId>& lost_files) {
   is_serving_ = false;
   deferred_drops_.clear();
   ++detach_count_;
-  calls_.cancel_all();
+  scheduler_.detach_filesystem();
+  restorer_.reset();
   file_lock_tasks_.cancel_all();
   file_locks_ = nullptr;
   filesystem_ = nullptr;
   for (auto& [id, reference] : references_) {
-    reference.held_count = 0;
+    reference.is_held = false;
+  }
+  scheduler_.reset_requests();
+  if (kernel_cache_) {
+    kernel_cache_->clear();
   }
   for (const InodeId id : lost_files) {
     if (const auto reference = references_.find(id); reference != references_.end()) {
@@ -114,8 +219,34 @@ void SimulatedMount::detach_filesystem(const std::vector<InodeId>& lost_files) {
   }
 }
 
+bool SimulatedMount::needs_reference(InodeId id) const {
+  const auto found = references_.find(id);
+  return found != references_.end() && !found->second.is_held && !found->second.is_freed;
+}
+
+std::vector<InodeId> SimulatedMount::list_unreferenced_inodes() const {
+  std::vector<InodeId> ids;
+  for (const auto& [id, reference] : references_) {
+    if (needs_reference(id)) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
+void SimulatedMount::mark_freed(InodeId id) {
+  Reference& reference = references_.at(id);
+  reference.is_freed = true;
+  if (reference.error_code == 0) {
+    reference.error_code = ESTALE;
+  }
+}
+
 void SimulatedMount::invalidate_attributes(InodeId id) {
   record_call(kernel_cache_calls_.invalidated_attributes, id);
+  if (kernel_cache_) {
+    kernel_cache_->invalidate_attributes(id);
+  }
 }
 
 Task<> SimulatedMount::invalidate_pages(InodeId id) {
@@ -125,27 +256,48 @@ Task<> SimulatedMount::invalidate_pages(InodeId id) {
 
 Task<> SimulatedMount::revoke_name(InodeId id) {
   record_call(kernel_cache_calls_.revoked_names, id);
+  if (kernel_cache_) {
+    co_await kernel_cache_->revoke_name(id);
+  }
   co_await yield_to_loop();
 }
 
 Task<> SimulatedMount::revoke_attributes(InodeId id) {
-  invalidate_attributes(id);
+  record_call(kernel_cache_calls_.invalidated_attributes, id);
+  if (kernel_cache_) {
+    co_await kernel_cache_->revoke_attributes(id);
+  }
   co_await yield_to_loop();
 }
 
 Task<> SimulatedMount::revoke_entries(InodeId directory) {
   record_call(kernel_cache_calls_.revoked_entries, directory);
+  if (kernel_cache_) {
+    co_await kernel_cache_->revoke_entries(directory);
+  }
   co_await yield_to_loop();
 }
 
 void SimulatedMount::drop_idle_references(InodeId id) {
   record_call(kernel_cache_calls_.dropped_idle_references, id);
+  if (kernel_cache_) {
+    background_tasks_.spawn(drop_cached_names(id));
+  }
+}
+
+Task<> SimulatedMount::drop_cached_names(InodeId id) {
+  if (kernel_cache_) {
+    kernel_cache_->drop_idle_references(id);
+  }
+  co_return;
 }
 
 void SimulatedMount::record_reference(InodeId id) {
   Reference& reference = references_[id];
   ++reference.count;
-  ++reference.held_count;
+  if (std::exchange(reference.is_held, true)) {
+    filesystem_->drop_references(id, 1);
+  }
 }
 
 void SimulatedMount::drop_references(InodeId id, uint64_t count) {
@@ -154,127 +306,199 @@ void SimulatedMount::drop_references(InodeId id, uint64_t count) {
   }
   const auto entry = references_.find(id);
   CHECK(entry != references_.end() && entry->second.count >= count);
-  Reference& reference = entry->second;
-  reference.count -= count;
-  const uint64_t excess_count =
-      reference.held_count - std::min(reference.held_count, reference.count);
-  reference.held_count -= excess_count;
-  if (reference.count == 0) {
-    references_.erase(entry);
+  entry->second.count -= count;
+  if (entry->second.count > 0) {
+    return;
   }
-  if (excess_count > 0 && filesystem_ == nullptr) {
-    deferred_drops_.emplace_back(id, excess_count);
-  } else if (excess_count > 0) {
-    filesystem_->drop_references(id, excess_count);
+  const bool is_held = entry->second.is_held;
+  references_.erase(entry);
+  if (kernel_cache_) {
+    kernel_cache_->erase_inode(id);
+  }
+  if (is_held && filesystem_ == nullptr) {
+    deferred_drops_.push_back(id);
+  } else if (is_held) {
+    filesystem_->drop_references(id, 1);
   }
 }
 
 template <typename T>
-Task<Result<T>> SimulatedMount::forward_call(std::vector<InodeId> inodes, Operation<T> operation) {
-  const bool is_held_back = is_paused_;
-  const uint64_t detach_count = detach_count_;
-  co_await wait_until_attached();
-  if (is_held_back && detach_count_ != detach_count) {
-    count_probe("mount.held_call_interrupted");
-    co_return make_error(kErrorInterrupted, "the incarnation ended while the call was held back");
+Task<Result<T>> SimulatedMount::forward_call(CallDescription description, Operation<T> operation) {
+  const auto call = std::make_shared<TypedCall<T>>(std::move(operation));
+  call->number = call_count_++;
+  call->arrival_time = loop_.get_time();
+  call->detach_count = detach_count_;
+  call->is_repeatable = !description.change;
+  call->description = std::move(description);
+  for (const InodeId id : call->description.inodes) {
+    if (id != kRootInode) {
+      ++references_.at(id).count;
+    }
   }
-  for (const InodeId id : inodes) {
-    CHECK(id == kRootInode || references_.contains(id));
+  if (kernel_cache_ && call->description.change) {
+    kernel_cache_->begin_change(*call->description.change);
+  }
+  calls_.emplace(call->number, call);
+  scheduler_.submit_request(*call);
+  Result<T> result = co_await call->completion.take_value();
+  if (call->wake_time > loop_.get_time()) {
+    co_await sleep_until(call->wake_time);
+  }
+  reply_detach_count_ = call->detach_count;
+  co_return result;
+}
+
+template <typename T>
+Task<Result<T>> SimulatedMount::forward_change(KernelCacheModel::Change change,
+                                               Operation<T> operation) {
+  CallDescription description{.inodes = change.inodes, .change = change};
+  for (const KernelCacheModel::Name& name : change.names) {
+    description.inodes.push_back(name.first);
+    description.name = name;
+  }
+  return forward_call<T>(std::move(description), std::move(operation));
+}
+
+Task<> SimulatedMount::execute_request(ScheduledRequest& request) {
+  Call& call = static_cast<Call&>(request);  // NOLINT(*-static-cast-downcast)
+  call.start_time = loop_.get_time();
+  call.detach_count = detach_count_;
+  for (const InodeId id : call.description.inodes) {
     if (const int error_code = get_reference_error(id); error_code != 0) {
-      co_return make_error(error_code);
+      call.fail(error_code);
+      co_return;
     }
   }
-  const auto completion = std::make_shared<Completion<Result<T>>>();
-  calls_.spawn_inline(run_call<T>(std::move(operation), completion));
-  co_return co_await completion->take_value();
+  co_await call.execute(*this);
 }
 
-template <typename T>
-Task<> SimulatedMount::run_call(Operation<T> operation,
-                                std::shared_ptr<Completion<Result<T>>> completion) {
-  const ScopeExit report_interruption([&] {
-    if (!completion->has_value()) {
-      count_probe("mount.call_interrupted");
-      completion->set_value(make_error(kErrorInterrupted, "the incarnation ended during the call"));
-    }
-  });
-  Result<T> result = co_await operation(*filesystem_);
-  while (loop_.get_time() >= backend_->get_lease_expiry()) {
-    count_probe("mount.lease_lapsed");
-    co_await backend_->wait_for_lease_renewal();
+void SimulatedMount::fail_request(ScheduledRequest& request, int error_code) {
+  static_cast<Call&>(request).fail(error_code);  // NOLINT(*-static-cast-downcast)
+}
+
+void SimulatedMount::discard_result(ScheduledRequest& request) {
+  // NOLINTNEXTLINE(*-static-cast-downcast)
+  if (const auto id = std::exchange(static_cast<Call&>(request).entry_inode, std::nullopt)) {
+    drop_references(*id, 1);
   }
-  if constexpr (std::is_same_v<T, Entry>) {
-    if (result) {
-      record_reference(result->attributes.id);
-    }
+}
+
+void SimulatedMount::release_request(ScheduledRequest& request) {
+  const Call& call = static_cast<Call&>(request);  // NOLINT(*-static-cast-downcast)
+  if (kernel_cache_ && call.description.change) {
+    kernel_cache_->end_change(*call.description.change);
   }
-  completion->set_value(std::move(result));
+  for (const InodeId id : call.description.inodes) {
+    drop_references(id, 1);
+  }
+  calls_.erase(uint64_t{call.number});
+}
+
+void SimulatedMount::store_entry(const Call& call, const Result<Entry>& entry,
+                                 KernelCacheModel::Lifetime lifetime) {
+  const std::optional<KernelCacheModel::Name>& name = call.description.name;
+  if (!kernel_cache_ || !name || (!entry && (entry.error().code != ENOENT || !call.is_repeatable))) {
+    return;
+  }
+  const bool is_directory = entry && S_ISDIR(entry->attributes.mode);
+  const std::optional<TimePoint> stable_time = filesystem_->get_entries_stable_time(name->first);
+  std::optional<CacheCallback> backing_callback;
+  if (entry && (is_directory ? entry->is_name_cacheable : entry->was_created)) {
+    backing_callback = CacheCallback::kRevokeName;
+  } else if (!is_directory && call.is_repeatable && stable_time && *stable_time < call.start_time) {
+    backing_callback = CacheCallback::kRevokeEntries;
+  }
+  kernel_cache_->store_name(*name, entry, lifetime, backing_callback,
+                            /*is_result_of_change=*/!call.is_repeatable);
+  if (entry && call.is_repeatable) {
+    kernel_cache_->store_attributes(entry->attributes, lifetime);
+  }
+}
+
+Duration SimulatedMount::choose_caller_delay() {
+  const uint64_t choice = random_.generate_below(256);
+  if (choice >= 16) {
+    return 0s;
+  }
+  count_probe("kernel_model.caller_woke_late");
+  return Duration(random_.generate_below(Duration(choice == 0 ? 600ms : 2ms).count()));
 }
 
 Task<Result<Entry>> SimulatedMount::lookup(InodeId parent, std::string_view name) {
-  return forward_call<Entry>({parent}, [parent, name = std::string(name)](Filesystem& filesystem) {
-    return filesystem.lookup(parent, name);
-  });
+  return lookup_name({parent, std::string(name)});
+}
+
+Task<Result<Entry>> SimulatedMount::lookup_name(KernelCacheModel::Name name) {
+  if (auto entry = kernel_cache_ ? kernel_cache_->find_name(name) : std::nullopt) {
+    if (*entry) {
+      ++references_.at((*entry)->attributes.id).count;
+    }
+    reply_detach_count_ = detach_count_;
+    co_return std::move(*entry);
+  }
+  co_return co_await forward_call<Entry>(
+      {.inodes = {name.first}, .name = name},
+      [name](Filesystem& filesystem) { return filesystem.lookup(name.first, name.second); });
 }
 
 Task<Result<>> SimulatedMount::add_reference(InodeId id) {
-  CO_TRY(co_await forward_call<void>(
-      {}, [id](Filesystem& filesystem) { return filesystem.add_reference(id); }));
-  CHECK(is_serving_);
-  record_reference(id);
+  CO_TRY(co_await forward_call<Entry>({}, std::bind_front(&reference_inode, id)));
   co_return {};
 }
 
 Task<Result<Attributes>> SimulatedMount::get_attributes(InodeId id) {
-  return forward_call<Attributes>(
-      {id}, [id](Filesystem& filesystem) { return filesystem.get_attributes(id); });
+  if (const auto attributes = kernel_cache_ ? kernel_cache_->find_attributes(id) : std::nullopt) {
+    reply_detach_count_ = detach_count_;
+    co_return *attributes;
+  }
+  co_return co_await forward_call<Attributes>(
+      {.inodes = {id}}, [id](Filesystem& filesystem) { return filesystem.get_attributes(id); });
 }
 
 Task<Result<Attributes>> SimulatedMount::set_attributes(InodeId id, AttributeChanges changes) {
-  return forward_call<Attributes>({id}, [id, changes](Filesystem& filesystem) {
+  return forward_change<Attributes>({.inodes = {id}}, [id, changes](Filesystem& filesystem) {
     return filesystem.set_attributes(id, changes);
   });
 }
 
 Task<Result<Xattrs>> SimulatedMount::read_xattrs(InodeId id) {
-  return forward_call<Xattrs>({id},
+  return forward_call<Xattrs>({.inodes = {id}},
                               [id](Filesystem& filesystem) { return filesystem.read_xattrs(id); });
 }
 
 Task<Result<>> SimulatedMount::change_xattr(InodeId id, XattrChange change) {
-  return forward_call<void>({id}, [id, change = std::move(change)](Filesystem& filesystem) {
+  return forward_change<void>({.inodes = {id}}, [id, change = std::move(change)](Filesystem& filesystem) {
     return filesystem.change_xattr(id, change);
   });
 }
 
 Task<Result<Entry>> SimulatedMount::create(InodeId parent, std::string_view name, NewFile file) {
-  return forward_call<Entry>(
-      {parent}, [parent, name = std::string(name), file = std::move(file)](Filesystem& filesystem) {
+  return forward_change<Entry>({.names = {{parent, std::string(name)}}}, [parent, name = std::string(name), file = std::move(file)](Filesystem& filesystem) {
         return filesystem.create(parent, name, file);
       });
 }
 
 Task<Result<Entry>> SimulatedMount::create_temporary_file(InodeId parent, NewFile file) {
-  return forward_call<Entry>({parent}, [parent, file = std::move(file)](Filesystem& filesystem) {
+  return forward_change<Entry>({.inodes = {parent}}, [parent, file = std::move(file)](Filesystem& filesystem) {
     return filesystem.create_temporary_file(parent, file);
   });
 }
 
 Task<Result<Entry>> SimulatedMount::link(InodeId id, InodeId parent, std::string_view name) {
-  return forward_call<Entry>({id, parent},
+  return forward_change<Entry>({.inodes = {id}, .names = {{parent, std::string(name)}}},
                              [id, parent, name = std::string(name)](Filesystem& filesystem) {
                                return filesystem.link(id, parent, name);
                              });
 }
 
 Task<Result<>> SimulatedMount::unlink(InodeId parent, std::string_view name) {
-  return forward_call<void>({parent}, [parent, name = std::string(name)](Filesystem& filesystem) {
+  return forward_change<void>({.names = {{parent, std::string(name)}}}, [parent, name = std::string(name)](Filesystem& filesystem) {
     return filesystem.unlink(parent, name);
   });
 }
 
 Task<Result<>> SimulatedMount::remove_directory(InodeId parent, std::string_view name) {
-  return forward_call<void>({parent}, [parent, name = std::string(name)](Filesystem& filesystem) {
+  return forward_change<void>({.names = {{parent, std::string(name)}}}, [parent, name = std::string(name)](Filesystem& filesystem) {
     return filesystem.remove_directory(parent, name);
   });
 }
@@ -282,7 +506,7 @@ Task<Result<>> SimulatedMount::remove_directory(InodeId parent, std::string_view
 Task<Result<>> SimulatedMount::rename(InodeId source_parent, std::string_view source_name,
                                       InodeId target_parent, std::string_view target_name,
                                       RenameMode mode) {
-  return forward_call<void>({source_parent, target_parent},
+  return forward_change<void>({.names = {{source_parent, std::string(source_name)}, {target_parent, std::string(target_name)}}},
                             [source_parent, source_name = std::string(source_name), target_parent,
                              target_name = std::string(target_name), mode](Filesystem& filesystem) {
                               return filesystem.rename(source_parent, source_name, target_parent,
@@ -293,39 +517,36 @@ Task<Result<>> SimulatedMount::rename(InodeId source_parent, std::string_view so
 Task<Result<std::vector<DirectoryEntry>>> SimulatedMount::read_directory(InodeId id,
                                                                          uint64_t cookie,
                                                                          size_t max_count) {
-  return forward_call<std::vector<DirectoryEntry>>(
-      {id}, [id, cookie, max_count](Filesystem& filesystem) {
+  return forward_call<std::vector<DirectoryEntry>>({.inodes = {id}}, [id, cookie, max_count](Filesystem& filesystem) {
         return filesystem.read_directory(id, cookie, max_count);
       });
 }
 
 Task<Result<BufferList>> SimulatedMount::read(InodeId id, uint64_t offset, size_t size) {
-  return forward_call<BufferList>({id}, [id, offset, size](Filesystem& filesystem) {
+  return forward_call<BufferList>({.inodes = {id}}, [id, offset, size](Filesystem& filesystem) {
     return filesystem.read(id, offset, size);
   });
 }
 
 Task<Result<>> SimulatedMount::write(InodeId id, uint64_t offset, ByteSpan data,
                                      WriteOptions options) {
-  return forward_call<void>(
-      {id}, [id, offset, data = Buffer::copy_from(data), options](Filesystem& filesystem) {
+  return forward_change<void>({.inodes = {id}}, [id, offset, data = Buffer::copy_from(data), options](Filesystem& filesystem) {
         return filesystem.write(id, offset, data.get_span(), options);
       });
 }
 
 Task<Result<uint64_t>> SimulatedMount::seek(InodeId id, uint64_t offset, SeekTarget target) {
-  return forward_call<uint64_t>({id}, [id, offset, target](Filesystem& filesystem) {
+  return forward_call<uint64_t>({.inodes = {id}}, [id, offset, target](Filesystem& filesystem) {
     return filesystem.seek(id, offset, target);
   });
 }
 
 Task<Result<>> SimulatedMount::change_range(InodeId id, RangeChange change) {
-  return forward_call<void>(
-      {id}, [id, change](Filesystem& filesystem) { return filesystem.change_range(id, change); });
+  return forward_change<void>({.inodes = {id}}, [id, change](Filesystem& filesystem) { return filesystem.change_range(id, change); });
 }
 
 Task<Result<>> SimulatedMount::synchronize(InodeId id) {
-  return forward_call<void>({id},
+  return forward_change<void>({.inodes = {id}},
                             [id](Filesystem& filesystem) { return filesystem.synchronize(id); });
 }
 

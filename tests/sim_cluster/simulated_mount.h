@@ -4,8 +4,10 @@
 #include <functional>
 #include <map>
 
-#include "node/mount_backend.h"
-#include "runtime/task_scope.h"
+#include "frontend/reference_restorer.h"
+#include "frontend/request_scheduler.h"
+#include "runtime/random.h"
+#include "sim_cluster/kernel_cache_model.h"
 
 namespace rollfs {
 
@@ -20,18 +22,29 @@ struct KernelCacheCalls {
   std::vector<InodeId> dropped_idle_references;
 };
 
-// Forwards each call to the current incarnation, and waits while there is none. As the FUSE layer
-// does, it returns a result only under a valid lease, and retakes its references after a rejoin.
-// Calls on a file that was freed meanwhile fail with ESTALE, and on a lost file with EIO, until its
-// last reference is dropped. It caches nothing. Unlike those of a Filesystem, its calls may be
-// cancelled at any time; the operation then continues.
-class SimulatedMount : public MountFrontend, public Filesystem {
- public:
-  explicit SimulatedMount(EventLoop& loop) : loop_(loop), calls_(loop), file_lock_tasks_(loop) {}
+struct SimulatedMountOptions {
+  std::optional<Duration> request_timeout;
+  // Answers lookups and stats from a KernelCacheModel, and wakes some of their callers late.
+  bool has_kernel_cache = false;
+  std::optional<CacheCallback> ignored_callback;
+};
 
-  void set_backend(MountBackend& backend) { backend_ = &backend; }
+// Forwards each call to the current incarnation, with the RequestScheduler and the
+// ReferenceRestorer of a real mount. Calls on a file that was freed during a rejoin fail with
+// ESTALE, and on a lost file with EIO, until its last reference is dropped. Unlike those of a
+// Filesystem, its calls may be cancelled at any time; the operation then continues.
+class SimulatedMount : public MountFrontend,
+                       public Filesystem,
+                       private RequestExecutor,
+                       private KnownInodes {
+ public:
+  SimulatedMount(EventLoop& loop, Random& random, SimulatedMountOptions options);
+
+  void set_backend(MountBackend& backend);
   [[nodiscard]] bool is_attached() const { return is_serving_; }
   [[nodiscard]] uint64_t get_detach_count() const { return detach_count_; }
+  // The detach count at which the call that has just returned was executed last.
+  [[nodiscard]] uint64_t get_reply_detach_count() const { return reply_detach_count_; }
   [[nodiscard]] uint64_t get_reference_count(InodeId id) const;
   // Returns the error that every call on the file fails with since a rejoin, or 0.
   [[nodiscard]] int get_reference_error(InodeId id) const;
@@ -39,9 +52,10 @@ class SimulatedMount : public MountFrontend, public Filesystem {
   // Holds back new calls, and returns when none is pending. Precedes a clean stop.
   Task<> drain_calls();
   // Holds back new calls until resume_calls(), also if cancelled, and returns when none is pending.
-  // An eviction interrupts them, as it does the running calls.
   Task<Result<>> pause_calls();
   void resume_calls();
+  // Kills the callers of all pending calls, which fail with EINTR.
+  Task<> kill_callers();
   // Keeps the references for a successor, and ignores the detachment by `destroy_predecessor`.
   void replace_daemon(const std::function<void()>& destroy_predecessor);
   // Runs `task`, which may use get_file_locks(), until it ends or the mount is detached.
@@ -97,33 +111,68 @@ class SimulatedMount : public MountFrontend, public Filesystem {
  private:
   struct Reference {
     uint64_t count = 0;
-    int error_code = 0;       // Fails every call on the file.
-    uint64_t held_count = 0;  // References that the current filesystem counts.
+    int error_code = 0;  // Fails every call on the file.
+    bool is_freed = false;
+    bool is_held = false;  // The current filesystem counts one reference.
   };
 
   // Owns the arguments of the call.
   template <typename T>
   using Operation = std::function<Task<Result<T>>(Filesystem&)>;
 
+  struct CallDescription {
+    std::vector<InodeId> inodes;
+    std::optional<KernelCacheModel::Change> change;  // Without one, the call is repeatable.
+    std::optional<KernelCacheModel::Name> name;      // Of the resulting entry.
+  };
+
+  class Call;
   template <typename T>
-  Task<Result<T>> forward_call(std::vector<InodeId> inodes, Operation<T> operation);
+  class TypedCall;
+
   template <typename T>
-  Task<> run_call(Operation<T> operation, std::shared_ptr<Completion<Result<T>>> completion);
+  Task<Result<T>> forward_call(CallDescription description, Operation<T> operation);
+  template <typename T>
+  Task<Result<T>> forward_change(KernelCacheModel::Change change, Operation<T> operation);
+  Task<Result<Entry>> lookup_name(KernelCacheModel::Name name);
+  void store_entry(const Call& call, const Result<Entry>& entry,
+                   KernelCacheModel::Lifetime lifetime);
+  Duration choose_caller_delay();
+  Task<> drop_cached_names(InodeId id);
+  // Takes over one reference in the filesystem.
   void record_reference(InodeId id);
 
+  Task<> execute_request(ScheduledRequest& request) override;
+  void fail_request(ScheduledRequest& request, int error_code) override;
+  void discard_result(ScheduledRequest& request) override;
+  void release_request(ScheduledRequest& request) override;
+
+  [[nodiscard]] bool needs_reference(InodeId id) const override;
+  [[nodiscard]] std::vector<InodeId> list_unreferenced_inodes() const override;
+  void mark_referenced(InodeId id) override { references_.at(id).is_held = true; }
+  void mark_freed(InodeId id) override;
+
   EventLoop& loop_;
+  Random& random_;
   MountBackend* backend_ = nullptr;
   Filesystem* filesystem_ = nullptr;
   FileLockManager* file_locks_ = nullptr;
   bool is_serving_ = false;
   bool is_paused_ = false;
   bool is_replacing_daemon_ = false;
-  std::vector<std::pair<InodeId, uint64_t>> deferred_drops_;  // Until resume_filesystem().
+  std::vector<InodeId> deferred_drops_;  // Until resume_filesystem().
   uint64_t detach_count_ = 0;
+  uint64_t reply_detach_count_ = 0;
   std::map<InodeId, Reference> references_;
   KernelCacheCalls kernel_cache_calls_;
+  std::optional<KernelCacheModel> kernel_cache_;
   WaitQueue attached_;
-  TaskScope calls_;
+  uint64_t call_count_ = 0;
+  std::map<uint64_t, std::shared_ptr<Call>> calls_;  // By number, until they are released.
+  std::optional<ReferenceRestorer> restorer_;
+  RequestScheduler scheduler_;
+  TaskScope supervision_;
+  TaskScope background_tasks_;
   TaskScope file_lock_tasks_;
 };
 

@@ -54,6 +54,7 @@ class SimulatedNode {
   [[nodiscard]] NodeStatus get_status() const;
   // Changes take effect at the next start.
   NodeOptions& get_options() { return options_; }
+  SimulatedMountOptions& get_mount_options() { return mount_options_; }
   SimulatedProcess& get_process() { return process_; }
   EventLoop& get_loop() { return process_.get_environment().loop; }
   Node& get_daemon() { return *node_; }
@@ -104,6 +105,7 @@ class SimulatedNode {
   std::string host_;
   SimulatedProcess& process_;
   NodeOptions options_;
+  SimulatedMountOptions mount_options_;
   WriteDelay write_delay_;
   uint64_t device_size_limit_ = UINT64_MAX;
   HandoverStep handover_step_ = HandoverStep::kNone;
