@@ -24,6 +24,8 @@ void retain_freed_memory() {
   ::mallopt(M_TOP_PAD, kTopPadding);
 }
 
+void trim_heap() { ::malloc_trim(0); }
+
 void prefault_heap(size_t size) {
   std::vector<Buffer> chunks;
   // Stays below the size at which the allocator would return the memory.

@@ -9,6 +9,9 @@ namespace rollfs {
 // next one faults in page by page.
 void retain_freed_memory();
 
+// Returns the free pages of the heap to the kernel.
+void trim_heap();
+
 // Faults in up to `size` bytes of free memory in the heap of the calling thread, in huge pages
 // where possible, so that the next allocations take no page fault. Call retain_freed_memory()
 // first.

@@ -15,8 +15,10 @@ namespace rollfs {
 
 struct SessionOptions {
   // While the node has no filesystem or no lease, a request fails with EIO this long after its
-  // arrival. Without a value it waits.
+  // arrival, unless the whole disk is unavailable. Without a value it waits.
   std::optional<Duration> request_timeout = 30s;
+  // For the data of pending reads and writes. Further requests wait in the kernel.
+  size_t max_request_memory_size = 128 * kMiB;
   // The kernel is asked to forget idle non-directories above this number.
   size_t max_inode_count = size_t{1} << 18;
   // The memory for the twins of mapped pages, and for stores that are not merged yet.

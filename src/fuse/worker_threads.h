@@ -1,6 +1,7 @@
 // Runs the calls that block, such as kernel invalidations, so that the event loop never does.
 #pragma once
 
+#include <algorithm>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -47,6 +48,9 @@ class WorkerThreads {
   // Returns when no job is queued or running.
   Task<> join();
 
+  [[nodiscard]] bool has_unfinished_job() const {
+    return !std::ranges::all_of(unfinished_jobs_, &Job::is_finished);
+  }
   [[nodiscard]] size_t get_thread_count();
 
  private:

@@ -63,7 +63,7 @@ TEST_F(LeaseTest, WithholdsAResultComputedAfterTheLapseAndDoesNotCacheIt) {
   auto size = start_blocked_call("get_attributes", [&] { return get_status(file).st_size; });
   lapse_lease();
   unblock_calls();
-  EXPECT_TRUE(wait_until([&] { return get_probe_count("fuse.reply_waited_for_lease") == 1; }));
+  EXPECT_TRUE(wait_until([&] { return get_probe_count("frontend.reply_waited_for_lease") == 1; }));
   EXPECT_TRUE(is_pending(size));
   call_on_loop([&] { filesystem_.get_file("file").data = "longer"; });
   renew_lease();
@@ -77,7 +77,7 @@ TEST_F(LeaseTest, RereadsAPageAfterWaitingForTheLease) {
   auto fault = start_blocked_call("read", [&] { return mapping.read_byte(0); });
   lapse_lease();
   unblock_calls();
-  EXPECT_TRUE(wait_until([&] { return get_probe_count("fuse.reply_waited_for_lease") == 1; }));
+  EXPECT_TRUE(wait_until([&] { return get_probe_count("frontend.reply_waited_for_lease") == 1; }));
   call_on_loop([&] { filesystem_.get_file("file").data = "new"; });
   renew_lease();
   EXPECT_EQ(fault.get(), 'n');
@@ -154,7 +154,7 @@ TEST_F(LeaseTest, UndoesALookupWhoseReplyWasNeverSent) {
   auto lookup = start_blocked_call("lookup", [&] { return open_file("file").is_valid(); });
   lapse_lease();
   unblock_calls();
-  EXPECT_TRUE(wait_until([&] { return get_probe_count("fuse.reply_waited_for_lease") == 1; }));
+  EXPECT_TRUE(wait_until([&] { return get_probe_count("frontend.reply_waited_for_lease") == 1; }));
   detach_filesystem();
   renew_lease();
   attach_filesystem();

@@ -3,13 +3,13 @@
 
 #include <functional>
 
-#include "fs/filesystem.h"
+#include "frontend/reference_restorer.h"
 #include "fuse/cache/inode_table.h"
 #include "fuse/cache/name_invalidator.h"
 
 namespace rollfs {
 
-class InodeReferences {
+class InodeReferences : private KnownInodes {
  public:
   // `handle_erasure` is called after an inode has been erased from `table`.
   InodeReferences(EventLoop& loop, InodeTable& table, NameInvalidator& names,
@@ -17,27 +17,28 @@ class InodeReferences {
       : loop_(loop), table_(table), names_(names), handle_erasure_(std::move(handle_erasure)) {}
 
   void attach_filesystem(Filesystem& filesystem) { filesystem_ = &filesystem; }
-  // Takes the references in a filesystem that has none. No inode may be added meanwhile.
+  // Takes the references in a filesystem that has none. See ReferenceRestorer.
   Task<> restore_references();
+  // True while the filesystem is called in the background for inodes that could not be read.
+  [[nodiscard]] bool is_restoring() const { return restorer_ && !restorer_->is_finished(); }
   // The references end with the filesystem. The descriptors of `lost_files` fail from now on.
   void detach_filesystem(const std::vector<InodeId>& lost_files);
 
   // Subtracts `count` lookups. After the last one, erases `inode` and drops its reference.
   void forget_inode(KernelInodeId inode, uint64_t count);
-  // Between these calls, forget_inode() only queues its arguments. They nest.
-  void defer_forgets() { ++deferral_count_; }
-  void resume_forgets();
 
  private:
-  Task<> restore_next_references(Filesystem& filesystem, KernelInodeId& next_inode);
+  [[nodiscard]] bool needs_reference(InodeId id) const override;
+  [[nodiscard]] std::vector<InodeId> list_unreferenced_inodes() const override;
+  void mark_referenced(InodeId id) override;
+  void mark_freed(InodeId id) override;
 
   EventLoop& loop_;
   InodeTable& table_;
   NameInvalidator& names_;
   std::function<void(KernelInodeId)> handle_erasure_;
   Filesystem* filesystem_ = nullptr;
-  size_t deferral_count_ = 0;
-  std::vector<fuse_forget_one> deferred_forgets_;
+  std::optional<ReferenceRestorer> restorer_;
 };
 
 }  // namespace rollfs

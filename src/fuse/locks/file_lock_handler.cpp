@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "fuse/process/fatal_signal.h"
 #include "fuse/protocol/file_handle.h"
 
 namespace rollfs {
@@ -40,13 +41,13 @@ fuse_lk_out encode_conflict(const std::optional<FileLock>& lock) {
 
 FileLockHandler::FileLockHandler(EventLoop& loop, FuseChannel channel, InodeTable& table,
                                  LostLockBarrier& lost_locks, ProcessWatcher processes,
-                                 std::optional<Duration> request_timeout)
+                                 RequestScheduler& scheduler)
     : loop_(loop),
       channel_(channel),
       table_(table),
       lost_locks_(lost_locks),
       processes_(std::move(processes)),
-      request_timeout_(request_timeout),
+      scheduler_(scheduler),
       tasks_(loop) {
   tasks_.spawn(monitor_processes());
 }
@@ -159,31 +160,29 @@ void FileLockHandler::release_description_locks(KernelInodeId inode, uint64_t fi
   }
 }
 
-// Owns the call until it is answered, and enforces its timeout.
+// Owns the call until it is answered, and ends it after its timeout or a fatal signal.
 Task<> FileLockHandler::supervise_call(fuse_in_header header, fuse_lk_in input) {
   LockCall call{.header = header, .input = input, .execution = TaskScope(loop_)};
   calls_.push_back(call);
-  TimePoint deadline = request_timeout_ && header.opcode != FUSE_SETLKW
-                           ? loop_.get_time() + *request_timeout_
-                           : TimePoint::max();
+  const TimePoint arrival_time = loop_.get_time();
   if (manager_ != nullptr) {
     call.execution.spawn_inline(execute_call(call));
   }
   while (!call.is_answered) {
-    co_await call.answered.wait_until(deadline);
-    if (!call.is_answered && (manager_ == nullptr || !has_lease())) {
-      count_probe("fuse.request_expired");
+    co_await call.answered.wait_until(
+        header.opcode == FUSE_SETLKW ? TimePoint::max() : loop_.get_time() + kTimeoutCheckInterval);
+    if (!call.is_answered && scheduler_.has_timed_out(arrival_time)) {
+      count_probe("fuse.lock_request_expired");
       fail_call(call, EIO);
+    } else if (!call.is_answered && has_fatal_signal(static_cast<pid_t>(header.pid))) {
+      fail_call(call, EINTR);
     }
-    deadline = loop_.get_time() + kTimeoutCheckInterval;
   }
 }
 
 Task<> FileLockHandler::execute_call(LockCall& call) {
   const Result<std::optional<FileLock>> result = co_await perform_operation(call);
-  while (!has_lease()) {
-    co_await backend_->wait_for_lease_renewal();
-  }
+  co_await scheduler_.wait_for_lease();
   if (!result) {
     channel_.send_error(call.header.unique, result.error().code);
   } else if (call.header.opcode == FUSE_GETLK) {
@@ -348,11 +347,6 @@ bool FileLockHandler::holds_lock(OwnerKey key) const {
 
 FileLockTarget FileLockHandler::get_target(OwnerKey key) const {
   return {table_.get_inode(key.inode).id.number, key.kind};
-}
-
-bool FileLockHandler::has_lease() const {
-  const TimePoint expiry = backend_->get_lease_expiry();
-  return loop_.get_time() < expiry;
 }
 
 }  // namespace rollfs

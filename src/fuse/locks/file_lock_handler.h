@@ -4,11 +4,11 @@
 #include <map>
 
 #include "file_locks/file_lock_manager.h"
+#include "frontend/request_scheduler.h"
 #include "fuse/cache/inode_table.h"
 #include "fuse/locks/lost_lock_barrier.h"
 #include "fuse/process/process_watcher.h"
 #include "fuse/protocol/request.h"
-#include "node/mount_backend.h"
 #include "runtime/task_scope.h"
 
 namespace rollfs {
@@ -17,13 +17,11 @@ namespace rollfs {
 // the session, and this class replies to them itself.
 class FileLockHandler {
  public:
-  // `request_timeout` is that of SessionOptions. It does not apply to blocking requests.
+  // The timeout of `scheduler` does not apply to blocking requests.
   FileLockHandler(EventLoop& loop, FuseChannel channel, InodeTable& table,
                   LostLockBarrier& lost_locks, ProcessWatcher processes,
-                  std::optional<Duration> request_timeout);
+                  RequestScheduler& scheduler);
 
-  // Call it before the first request.
-  void set_backend(MountBackend& backend) { backend_ = &backend; }
   // Starts the pending requests.
   void attach_manager(FileLockManager& manager);
   // The pending requests wait for the next manager. The descriptors of each file on which this node
@@ -87,15 +85,13 @@ class FileLockHandler {
 
   [[nodiscard]] bool holds_lock(OwnerKey key) const;
   [[nodiscard]] FileLockTarget get_target(OwnerKey key) const;
-  [[nodiscard]] bool has_lease() const;
 
   EventLoop& loop_;
   FuseChannel channel_;
   InodeTable& table_;
   LostLockBarrier& lost_locks_;
   ProcessWatcher processes_;
-  std::optional<Duration> request_timeout_;
-  MountBackend* backend_ = nullptr;
+  RequestScheduler& scheduler_;
   FileLockManager* manager_ = nullptr;
   bool is_stopped_ = false;
 

@@ -78,7 +78,8 @@ Operations::Handler Operations::find_handler(uint32_t opcode) {
 Result<InodeId> Operations::resolve_inode(KernelInodeId inode) {
   const KernelInode& state = table_.get_inode(inode);
   if (!state.has_reference && inode != FUSE_ROOT_ID) {
-    return make_error(ESTALE);
+    // Unless it was freed, its inode has been unreadable since the rejoin.
+    return make_error(table_.find_inode(state.id) == inode ? EIO : ESTALE);
   }
   return state.id;
 }

@@ -10,6 +10,18 @@ constexpr size_t kBufferSize = Filesystem::kMaxTransferSize + (4 * kKiB);
 constexpr size_t kMaxSpareBufferCount = 8;
 constexpr size_t kMaxSpareRequestCount = 64;
 
+size_t get_read_size(const Request& request) {
+  switch (request.header.opcode) {
+    case FUSE_READ:
+      return request.get_argument<fuse_read_in>().size;
+    case FUSE_COPY_FILE_RANGE:
+      return std::min<uint64_t>(request.get_argument<fuse_copy_file_range_in>().len,
+                                Filesystem::kMaxTransferSize);
+    default:
+      return 0;
+  }
+}
+
 }  // namespace
 
 Result<RequestQueue::Iterator> RequestQueue::read_request(FuseChannel channel) {
@@ -31,18 +43,35 @@ Result<RequestQueue::Iterator> RequestQueue::read_request(FuseChannel channel) {
   request->header = message.read<fuse_in_header>();
   request->arguments = message.get_remaining();
   request->entry_inode = 0;
+  request->is_interrupted = false;
+  request->position = request;
   request->state = RequestState::kWaiting;
   if (request->arguments.size() <= request->inline_storage.size()) {
     std::ranges::copy(request->arguments, request->inline_storage.begin());
     request->arguments = std::span(request->inline_storage).first(request->arguments.size());
+  } else if (size < kBufferSize / 2 && memory_size_ >= kMaxSpareBufferCount * kBufferSize) {
+    // Otherwise many small writes would each occupy a whole buffer.
+    request->large_storage = Buffer::copy_from(request->arguments);
+    request->arguments = request->large_storage.get_span();
   } else {
     request->large_storage = std::move(spare_buffers_.back());
     spare_buffers_.pop_back();
   }
+  add_memory(*request);
   return request;
 }
 
+void RequestQueue::add_memory(PendingRequest& request) {
+  request.memory_size = request.large_storage.size() + get_read_size(request);
+  memory_size_ += request.memory_size;
+  peak_memory_size_ = std::max(peak_memory_size_, memory_size_);
+}
+
 void RequestQueue::erase(Iterator request) {
+  if (request->memory_size > 0) {
+    memory_size_ -= request->memory_size;
+    memory_released_.notify_all();
+  }
   Buffer buffer = std::exchange(request->large_storage, {});
   if (!std::exchange(request->is_storage_shared, false) && buffer.size() == kBufferSize &&
       spare_buffers_.size() < kMaxSpareBufferCount) {
@@ -71,6 +100,9 @@ void RequestQueue::restore_state(SnapshotReader& reader) {
     reader.read_into(request.large_storage);
     request.arguments = request.large_storage.get_span();
     request.state = request.is_write_back() ? RequestState::kDeferred : RequestState::kWaiting;
+    request.is_interrupted = true;  // The predecessor may have read the INTERRUPT.
+    request.position = std::prev(end());
+    add_memory(request);
   }
 }
 

@@ -6,20 +6,15 @@
 #include <vector>
 
 #include "base/snapshot.h"
+#include "frontend/request_scheduler.h"
 #include "fuse/protocol/request.h"
 
 namespace rollfs {
 
-enum class RequestState : uint8_t {
-  kWaiting,    // Has not called the filesystem.
-  kRunning,    // Has a task.
-  kAbandoned,  // Has a task, but has already failed with a timeout.
-  kDeferred,   // A write-back that arrived while the session was draining.
-};
-
-struct PendingRequest : Request {
-  RequestState state = RequestState::kWaiting;
-  TimePoint arrival_time;
+struct PendingRequest : Request, ScheduledRequest {
+  bool is_interrupted = false;  // Its thread has received a signal.
+  size_t memory_size = 0;       // Of `large_storage`, and of the data that the request will read.
+  std::list<PendingRequest>::iterator position;
   std::array<std::byte, 576> inline_storage;  // Holds the arguments unless `large_storage` does.
 };
 
@@ -32,6 +27,11 @@ class RequestQueue {
   Result<Iterator> read_request(FuseChannel channel);
   void erase(Iterator request);
 
+  [[nodiscard]] size_t get_memory_size() const { return memory_size_; }
+  // Returns the highest memory size since the previous call.
+  size_t take_peak_memory_size() { return std::exchange(peak_memory_size_, memory_size_); }
+  Suspension wait_for_release(TimePoint deadline) { return memory_released_.wait_until(deadline); }
+
   // Each request is waiting or deferred, and is passed as the kernel sent it.
   void save_state(SnapshotWriter& writer) const;
   void restore_state(SnapshotReader& reader);
@@ -40,9 +40,14 @@ class RequestQueue {
   Iterator end() { return requests_.end(); }
 
  private:
+  void add_memory(PendingRequest& request);
+
   std::list<PendingRequest> requests_;
   std::list<PendingRequest> spare_requests_;
   std::vector<Buffer> spare_buffers_;  // The last one receives the next request.
+  size_t memory_size_ = 0;
+  size_t peak_memory_size_ = 0;
+  WaitQueue memory_released_;
 };
 
 }  // namespace rollfs

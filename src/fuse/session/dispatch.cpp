@@ -12,6 +12,9 @@ constexpr Duration kTimeSlice = 200us;
 Task<Result<>> KernelSession::receive_requests() {
   std::optional<TimePoint> slice_end;
   while (true) {
+    if (memory_limiter_.check_full()) {
+      co_await memory_limiter_.wait_for_memory();
+    }
     if (mode_ == Mode::kSuspended) {
       co_await wait_until_resumed();
     }
@@ -51,8 +54,7 @@ Result<> KernelSession::dispatch_request(RequestIterator request) {
     requests_.erase(request);
     return result;
   }
-  pages_.begin_request(*request);
-  try_start_request(request);
+  submit_request(*request);
   return {};
 }
 
@@ -87,7 +89,7 @@ Result<> KernelSession::handle_session_request(const Request& request) {
       file_locks_.start_request(request);
       break;
     case FUSE_INTERRUPT:
-      file_locks_.interrupt_request(arguments.read<fuse_interrupt_in>().unique);
+      record_interrupt(arguments.read<fuse_interrupt_in>().unique);
       break;
     case FUSE_FLUSH:
       close_descriptor(request);

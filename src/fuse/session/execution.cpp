@@ -11,7 +11,6 @@ Task<> KernelSession::run_request(RequestIterator request) {
     const Result<> permission = co_await lost_locks_.check_request(*request);
     if (!permission && request->state == RequestState::kRunning) {
       send_error(*request, permission.error().code);
-      erase_request(request);
       co_return;
     }
   }
@@ -37,13 +36,8 @@ Task<> KernelSession::run_request(RequestIterator request) {
     if (metadata_cache_.may_hide_permissions(*request)) {
       co_await metadata_cache_.wait_for_stored_permissions(request->header.nodeid);
     }
-    // The result may be returned once the lease is valid, because it was computed after the
-    // request arrived. It may be cached only if this task has not been suspended since.
-    bool is_current = has_lease();
-    if (!is_current) {
-      count_probe("fuse.reply_waited_for_lease");
-      co_await wait_for_lease();
-    }
+    // The result may be cached only if this task is not suspended again.
+    const bool is_current = co_await scheduler_.confirm_lease();
     if (request->is_page_read() &&
         (!is_current || pages_.is_invalidating(request->header.nodeid))) {
       count_probe("fuse.page_read_repeated");
@@ -56,7 +50,6 @@ Task<> KernelSession::run_request(RequestIterator request) {
       break;
     }
   }
-  erase_request(request);
 }
 
 void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, bool is_current) {

@@ -16,12 +16,16 @@ constexpr SnapshotSection kLostLockSection{"fuse.lost_file_locks"};
 }  // namespace
 
 Task<Result<>> KernelSession::suspend() {
-  if (file_lock_manager_ != nullptr && !is_stopping_) {
+  if (references_.is_restoring()) {
+    co_return make_error(EBUSY, "some inodes in use have been unreadable since the rejoin");
+  }
+  if (file_lock_manager_ != nullptr && !scheduler_.is_stopped()) {
     mode_ = Mode::kDraining;
+    scheduler_.set_paused(true);
   }
   while (mode_ == Mode::kDraining &&
-         (running_requests_.get_task_count() > 0 || page_writer_.has_queued_stores())) {
-    co_await running_requests_.join();
+         (scheduler_.has_running_requests() || page_writer_.has_queued_stores())) {
+    co_await scheduler_.join();
     co_await page_writer_.join();
   }
   if (mode_ != Mode::kDraining) {
@@ -42,7 +46,7 @@ void KernelSession::resume() {
   resumed_.notify_all();
   pages_.set_suspended(false);
   queue_deferred_write_backs(std::nullopt);
-  start_waiting_requests();
+  scheduler_.set_paused(false);
 }
 
 Result<> KernelSession::save_state(SnapshotWriter& writer) const {
@@ -63,16 +67,19 @@ Result<> KernelSession::save_state(SnapshotWriter& writer) const {
 
 Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) {
   mode_ = Mode::kSuspended;
+  scheduler_.set_paused(true);
   pages_.set_suspended(true);
   table_ = std::move(table);
   metadata_cache_.inherit_replies();
   reader.restore_component(kProtocolSection, init_responder_);
   reader.restore_component(kRequestSection, requests_);
-  for (const Request& request : requests_) {
+  for (PendingRequest& request : requests_) {
     reader.require(Operations::find_handler(request.header.opcode).execute != nullptr &&
                        request.header.nodeid < table_.get_id_limit(),
                    "a waiting request has an unknown opcode or inode");
-    pages_.begin_request(request);
+    if (request.state == RequestState::kWaiting) {
+      submit_request(request);
+    }
   }
   reader.restore_component(kTwinSection, twins_);
   reader.restore_component(kLostStoreSection, page_writer_);

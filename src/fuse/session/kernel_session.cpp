@@ -24,18 +24,23 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
       metadata_cache_(loop_, channel, workers_, table_, sizes_, std::move(pause_guard)),
       references_(loop_, table_, names_, [this](KernelInodeId inode) { erase_inode_state(inode); }),
       lost_locks_(options.device_number, table_, workers_, std::move(lost_lock_holders)),
-      file_locks_(loop_, channel, table_, lost_locks_, std::move(lock_owners),
-                  options.request_timeout),
-      running_requests_(loop_) {}
+      file_locks_(loop_, channel, table_, lost_locks_, std::move(lock_owners), scheduler_),
+      scheduler_(loop_, *this, {.timeout = options.request_timeout}),
+      memory_limiter_({.loop = loop_,
+                       .requests = requests_,
+                       .scheduler = scheduler_,
+                       .is_invalidating_pages = [this] { return workers_.has_unfinished_job(); },
+                       .has_blocking_job = [this] { return workers_.has_unfinished_job(); }},
+                      options.max_request_memory_size) {}
 
 Task<Result<>> KernelSession::serve_requests(MountBackend& backend) {
   backend_ = &backend;
-  file_locks_.set_backend(backend);
+  scheduler_.set_backend(backend);
   TaskScope monitors(loop_);
   monitors.spawn(monitor_lease());
-  if (options_.request_timeout) {
-    monitors.spawn(expire_requests(*options_.request_timeout));
-  }
+  monitors.spawn(scheduler_.supervise_requests());
+  monitors.spawn(end_waits_of_killed_callers());
+  monitors.spawn(memory_limiter_.trim_after_bursts());
   const Result<> result = co_await receive_requests();
   co_return result.error().code == ENODEV ? Result<>() : result;
 }

@@ -11,10 +11,11 @@
 #include "fuse/protocol/init_responder.h"
 #include "fuse/protocol/request_queue.h"
 #include "fuse/session.h"
+#include "fuse/session/request_memory_limiter.h"
 
 namespace rollfs {
 
-class KernelSession final : public FuseSession {
+class KernelSession final : public FuseSession, private RequestExecutor {
  public:
   KernelSession(Reactor& reactor, FuseChannel channel, SharedState& shared_state,
                 SessionOptions options, std::unique_ptr<DescriptorWatch> watch,
@@ -86,18 +87,17 @@ class KernelSession final : public FuseSession {
   void undo_lookup(Request& request);
 
   // scheduling.cpp
-  void try_start_request(RequestIterator request);
-  void start_waiting_requests();
-  // The task of `request` no longer exists.
-  void reset_cancelled_request(RequestIterator request);
-  void erase_request(RequestIterator request);
-  // Publishes the lease to the supervisor, and handles its lapse and its renewal.
+  void submit_request(PendingRequest& request);
+  Task<> execute_request(ScheduledRequest& request) override;
+  void fail_request(ScheduledRequest& request, int error_code) override;
+  void discard_result(ScheduledRequest& request) override;
+  void release_request(ScheduledRequest& request) override;
+  void record_interrupt(uint64_t request_id);
+  Task<> end_waits_of_killed_callers();
+  // Publishes the lease to the supervisor, and drops the cached pages when it lapses.
   Task<> monitor_lease();
-  Task<> expire_requests(Duration timeout);
-  void expire_request(RequestIterator request);
-  [[nodiscard]] bool has_lease() const;
-  [[nodiscard]] bool can_serve() const;
-  Task<> wait_for_lease();
+  [[nodiscard]] bool has_lease() const { return scheduler_.has_lease(); }
+  Task<> wait_for_lease() { return scheduler_.wait_for_lease(); }
 
   // lifecycle.cpp
   void set_filesystem(Filesystem& filesystem);
@@ -121,7 +121,6 @@ class KernelSession final : public FuseSession {
   RequestQueue requests_;
   std::array<uint64_t, FUSE_TMPFILE + 1> request_counts_{};
   RequestStatistics statistics_;
-  bool is_stopping_ = false;
   Mode mode_ = Mode::kServing;
   WaitQueue resumed_;
 
@@ -139,7 +138,8 @@ class KernelSession final : public FuseSession {
   Filesystem* filesystem_ = nullptr;
   FileLockManager* file_lock_manager_ = nullptr;
   std::optional<Operations> operations_;  // Exists once `filesystem_` holds the references.
-  TaskScope running_requests_;
+  RequestScheduler scheduler_;
+  RequestMemoryLimiter memory_limiter_;
 };
 
 }  // namespace rollfs

@@ -9,7 +9,6 @@ Task<> KernelSession::attach_filesystem(Filesystem& filesystem) {
   init_responder_.send_reply(filesystem.has_acls());
   co_await references_.restore_references();
   create_operations();
-  start_waiting_requests();
 }
 
 void KernelSession::resume_filesystem(Filesystem& filesystem) {
@@ -30,14 +29,12 @@ void KernelSession::attach_file_locks(FileLockManager& file_locks) {
 void KernelSession::detach_filesystem(const std::vector<InodeId>& lost_files) {
   file_locks_.detach_manager();
   file_lock_manager_ = nullptr;
-  running_requests_.cancel_all();
+  scheduler_.detach_filesystem();
   operations_.reset();
   filesystem_ = nullptr;
   references_.detach_filesystem(lost_files);
   metadata_cache_.revoke_all();
-  for (auto next = requests_.begin(); next != requests_.end();) {
-    reset_cancelled_request(next++);
-  }
+  scheduler_.reset_requests();
   page_writer_.detach_filesystem();
   resume();
   pages_.start_invalidating_all();
@@ -54,10 +51,9 @@ void KernelSession::record_lost_changes(const std::vector<InodeId>& inodes) {
 
 Task<> KernelSession::stop() {
   co_await wait_until_resumed();
-  is_stopping_ = true;
   file_locks_.stop();
-  start_waiting_requests();
-  co_await running_requests_.join();
+  scheduler_.stop();
+  co_await scheduler_.join();
   pages_.start_invalidating_all();  // Collects the stores in dirty pages.
   co_await pages_.join();
   co_await page_writer_.join();
@@ -77,6 +73,7 @@ void KernelSession::set_filesystem(Filesystem& filesystem) {
 
 void KernelSession::create_operations() {
   operations_.emplace(loop_, *filesystem_, table_, pages_, metadata_cache_);
+  scheduler_.attach_filesystem();
 }
 
 }  // namespace rollfs

@@ -1,55 +1,96 @@
-// Decides when a request starts, is repeated or fails.
+// Connects the requests of the kernel to the RequestScheduler, and watches the lease and signals.
 #include "base/probe.h"
+#include "fuse/process/fatal_signal.h"
 #include "fuse/session/kernel_session.h"
 
 namespace rollfs {
 namespace {
 
 constexpr Duration kLeasePollInterval = 500ms;
-constexpr Duration kTimeoutPollInterval = 100ms;
+constexpr Duration kSignalPollInterval = 500ms;
+
+PendingRequest& to_pending(ScheduledRequest& request) {
+  return static_cast<PendingRequest&>(request);  // NOLINT(*-static-cast-downcast)
+}
+
+// Returns the inodes that the kernel keeps until the reply to `request`. They may be equal.
+std::array<KernelInodeId, 2> list_named_inodes(const Request& request) {
+  const KernelInodeId inode = request.header.nodeid;
+  switch (request.header.opcode) {
+    case FUSE_LINK:
+      return {inode, request.get_argument<fuse_link_in>().oldnodeid};
+    case FUSE_RENAME:
+    case FUSE_RENAME2:
+      return {inode, request.get_argument<fuse_rename_in>().newdir};
+    case FUSE_COPY_FILE_RANGE:
+      return {inode, request.get_argument<fuse_copy_file_range_in>().nodeid_out};
+    default:
+      return {inode, inode};
+  }
+}
 
 }  // namespace
 
-void KernelSession::try_start_request(RequestIterator request) {
-  if (is_stopping_) {
-    send_error(*request, ENOTCONN);
-    requests_.erase(request);
-  } else if (mode_ == Mode::kServing && can_serve()) {
-    request->state = RequestState::kRunning;
-    running_requests_.spawn_inline(run_request(request));
-  }
+void KernelSession::submit_request(PendingRequest& request) {
+  request.is_repeatable = Operations::find_handler(request.header.opcode).is_repeatable;
+  pages_.begin_request(request);
+  scheduler_.submit_request(request);
 }
 
-void KernelSession::start_waiting_requests() {
-  for (auto next = requests_.begin(); next != requests_.end();) {
-    if (const RequestIterator request = next++; request->state == RequestState::kWaiting) {
-      try_start_request(request);
+Task<> KernelSession::execute_request(ScheduledRequest& request) {
+  return run_request(to_pending(request).position);
+}
+
+void KernelSession::fail_request(ScheduledRequest& request, int error_code) {
+  if (request.state == RequestState::kAbandoned) {
+    for (const KernelInodeId inode : list_named_inodes(to_pending(request))) {
+      ++table_.get_inode(inode).lookup_count;
     }
   }
+  send_error(to_pending(request), error_code);
 }
 
-void KernelSession::reset_cancelled_request(RequestIterator request) {
-  if (request->state == RequestState::kAbandoned) {
-    erase_request(request);
-  } else if (request->state == RequestState::kRunning) {
-    if (Operations::find_handler(request->header.opcode).is_repeatable && !is_stopping_) {
-      count_probe("fuse.request_repeated");
-      undo_lookup(*request);
-      request->state = RequestState::kWaiting;
-    } else {
-      count_probe("fuse.request_outcome_unknown");
-      send_error(*request, EIO);
-      erase_request(request);
+void KernelSession::discard_result(ScheduledRequest& request) { undo_lookup(to_pending(request)); }
+
+void KernelSession::release_request(ScheduledRequest& request) {
+  if (request.state == RequestState::kAbandoned) {
+    for (const KernelInodeId inode : list_named_inodes(to_pending(request))) {
+      references_.forget_inode(inode, 1);
     }
   }
+  requests_.erase(to_pending(request).position);
 }
 
-void KernelSession::erase_request(RequestIterator request) {
-  undo_lookup(*request);
-  if (request->state == RequestState::kAbandoned) {
-    references_.resume_forgets();
+void KernelSession::record_interrupt(uint64_t request_id) {
+  const auto request = std::ranges::find_if(
+      requests_, [&](const Request& pending) { return pending.header.unique == request_id; });
+  if (request != requests_.end()) {
+    request->is_interrupted = true;
+  } else {
+    file_locks_.interrupt_request(request_id);
   }
-  requests_.erase(request);
+}
+
+// The kernel sends INTERRUPT for the first signal of any kind and for no later one, and then waits
+// for the reply (request_wait_answer() in fs/fuse/dev.c). A call on a local disk never fails with
+// EINTR, so only a thread that will not see the result gets it.
+Task<> KernelSession::end_waits_of_killed_callers() {
+  while (true) {
+    co_await sleep_for(loop_, kSignalPollInterval);
+    co_await wait_until_resumed();
+    const TimePoint latest_arrival = loop_.get_time() - kSignalPollInterval;
+    const bool may_miss_interrupts = memory_limiter_.is_over_limit();
+    for (auto next = requests_.begin(); next != requests_.end();) {
+      if (PendingRequest& request = *next++;
+          request.state != RequestState::kAbandoned &&
+          (request.is_interrupted ||
+           (may_miss_interrupts && request.arrival_time < latest_arrival)) &&
+          has_fatal_signal(static_cast<pid_t>(request.header.pid))) {
+        count_probe("fuse.caller_killed");
+        scheduler_.try_abandon_request(request, EINTR);
+      }
+    }
+  }
 }
 
 Task<> KernelSession::monitor_lease() {
@@ -58,54 +99,11 @@ Task<> KernelSession::monitor_lease() {
     const TimePoint expiry = backend_->get_lease_expiry();
     shared_state_.lease_expiry = expiry;
     if (const TimePoint now = loop_.get_time(); now < expiry) {
-      start_waiting_requests();
       co_await sleep_until(std::min(expiry, now + kLeasePollInterval));
     } else {
       pages_.start_invalidating_all();
       co_await wait_for_lease();
     }
-  }
-}
-
-Task<> KernelSession::expire_requests(Duration timeout) {
-  while (true) {
-    const TimePoint now = loop_.get_time();
-    for (auto next = requests_.begin();
-         next != requests_.end() && next->arrival_time + timeout <= now && !can_serve();) {
-      expire_request(next++);
-    }
-    const TimePoint oldest_arrival =
-        requests_.begin() == requests_.end() ? now : requests_.begin()->arrival_time;
-    co_await sleep_until(std::max(oldest_arrival + timeout, now + kTimeoutPollInterval));
-  }
-}
-
-void KernelSession::expire_request(RequestIterator request) {
-  if (request->state == RequestState::kAbandoned || request->state == RequestState::kDeferred) {
-    return;
-  }
-  count_probe("fuse.request_expired");
-  send_error(*request, EIO);
-  if (request->state == RequestState::kWaiting) {
-    requests_.erase(request);
-  } else {
-    // A call may be cancelled only together with its filesystem.
-    request->state = RequestState::kAbandoned;
-    // The kernel no longer keeps the inodes of the request, whose task still uses them.
-    references_.defer_forgets();
-  }
-}
-
-bool KernelSession::has_lease() const {
-  const TimePoint expiry = backend_->get_lease_expiry();
-  return loop_.get_time() < expiry;
-}
-
-bool KernelSession::can_serve() const { return operations_ && has_lease(); }
-
-Task<> KernelSession::wait_for_lease() {
-  while (!has_lease()) {
-    co_await backend_->wait_for_lease_renewal();
   }
 }
 

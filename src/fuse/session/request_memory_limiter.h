@@ -1,0 +1,48 @@
+// Bounds the memory of pending requests, by leaving further ones in the kernel's queue.
+#pragma once
+
+#include <functional>
+
+#include "frontend/request_scheduler.h"
+#include "fuse/protocol/request_queue.h"
+
+namespace rollfs {
+
+// The kernel's queue is first in, first out, and a pending request can depend on an unread one: it
+// waits for an invalidation, which waits for a page READ or a write-back. So the limit yields
+// whenever that may be the case. See journal/request-scheduling.md.
+class RequestMemoryLimiter {
+ public:
+  struct Dependencies {
+    EventLoop& loop;
+    RequestQueue& requests;
+    const RequestScheduler& scheduler;
+    std::function<bool()> is_invalidating_pages;
+    std::function<bool()> has_blocking_job;  // A worker thread waits in the kernel.
+  };
+
+  RequestMemoryLimiter(Dependencies dependencies, size_t max_memory_size)
+      : dependencies_(std::move(dependencies)), max_memory_size_(max_memory_size) {}
+
+  // Call it before each read of a request, and then wait_for_memory() if it returns true.
+  [[nodiscard]] bool check_full() {
+    is_full_ = is_full_ && is_over_limit();
+    return is_over_limit();
+  }
+  // True while the kernel may have requests that are left unread.
+  [[nodiscard]] bool is_over_limit() const {
+    return dependencies_.requests.get_memory_size() >= max_memory_size_;
+  }
+  Task<> wait_for_memory();
+  // Returns the memory of each burst to the system. Never finishes.
+  Task<> trim_after_bursts();
+
+ private:
+  Dependencies dependencies_;
+  size_t max_memory_size_;
+  bool is_full_ = false;  // At each read since the stall started.
+  TimePoint stall_start_;
+  size_t stall_peak_size_ = 0;
+};
+
+}  // namespace rollfs
