@@ -166,8 +166,8 @@ Task<Result<Json>> InspectionService::report_open_files(Json query) {
     }
   }
   if (!referenced_numbers.empty()) {
-    const std::vector<FileUse> uses = CO_TRY(co_await scan_processes(referenced_numbers));
-    for (const FileUse& use : uses) {
+    const std::vector<ProcessFileUse> uses = CO_TRY(co_await scan_processes(referenced_numbers));
+    for (const ProcessFileUse& use : uses) {
       Json& file = files[use.inode_number];
       file["processes"].push_back({{"pid", use.process_id}, {"command", use.command}});
       file["path"] = use.path;
@@ -180,7 +180,7 @@ Task<Result<Json>> InspectionService::report_open_files(Json query) {
 }
 
 // At most one thread exists, however long it is blocked.
-Task<Result<std::vector<FileUse>>> InspectionService::scan_processes(
+Task<Result<std::vector<ProcessFileUse>>> InspectionService::scan_processes(
     std::set<RecordNumber> inode_numbers) {
   const TimePoint deadline = loop_.get_time() + kProcessScanTimeout;
   std::shared_ptr<ProcessScan> scan;

@@ -29,7 +29,7 @@ class InspectionService {
   using Json = nlohmann::json;
 
   struct ProcessScan {
-    std::vector<FileUse> uses;
+    std::vector<ProcessFileUse> uses;
     bool is_finished = false;
     WaitQueue finished;
   };
@@ -42,7 +42,7 @@ class InspectionService {
   Result<Json> report_lock_states(const Json& query);
   Result<Json> report_orphans();
   Task<Result<Json>> report_open_files(Json query);
-  Task<Result<std::vector<FileUse>>> scan_processes(std::set<RecordNumber> inode_numbers);
+  Task<Result<std::vector<ProcessFileUse>>> scan_processes(std::set<RecordNumber> inode_numbers);
   // The result is valid until the caller next suspends.
   Result<Incarnation*> get_incarnation();
 

@@ -48,7 +48,8 @@ struct Configuration {
         cluster.node_count, clients_per_node, cluster.disk.sector_size,
         cluster.mount.filesystem.cache_size / kMiB, cluster.locks.max_cached_lock_count,
         is_nearly_full, cluster.mount.filesystem.is_writeback,
-        static_cast<int>(cluster.mount.mirror), orphan_batch_size, has_upgrades, mount.has_kernel_cache);
+        static_cast<int>(cluster.mount.mirror), orphan_batch_size, has_upgrades,
+        mount.has_kernel_cache);
   }
 };
 

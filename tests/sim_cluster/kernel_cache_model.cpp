@@ -34,7 +34,8 @@ void KernelCacheModel::store_attributes(const Attributes& attributes, Lifetime l
 }
 
 void KernelCacheModel::store_name(const Name& name, const Result<Entry>& entry, Lifetime lifetime,
-                                  std::optional<CacheCallback> backing_callback, bool is_result_of_change) {
+                                  std::optional<CacheCallback> backing_callback,
+                                  bool is_result_of_change) {
   erase_name(name);
   if (changing_names_.count(name) > (is_result_of_change ? 1 : 0)) {
     return;

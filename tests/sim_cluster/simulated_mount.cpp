@@ -92,11 +92,11 @@ SimulatedMount::SimulatedMount(EventLoop& loop, Random& random, SimulatedMountOp
       background_tasks_(loop),
       file_lock_tasks_(loop) {
   if (options.has_kernel_cache) {
-    kernel_cache_.emplace(
-        loop,
-        KernelCacheModel::Options{.add_reference = [this](InodeId id) { ++references_.at(id).count; },
-                                  .drop_reference = [this](InodeId id) { drop_references(id, 1); },
-                                  .ignored_callback = options.ignored_callback});
+    kernel_cache_.emplace(loop,
+                          KernelCacheModel::Options{
+                              .add_reference = [this](InodeId id) { ++references_.at(id).count; },
+                              .drop_reference = [this](InodeId id) { drop_references(id, 1); },
+                              .ignored_callback = options.ignored_callback});
   }
 }
 
@@ -397,7 +397,8 @@ void SimulatedMount::release_request(ScheduledRequest& request) {
 void SimulatedMount::store_entry(const Call& call, const Result<Entry>& entry,
                                  KernelCacheModel::Lifetime lifetime) {
   const std::optional<KernelCacheModel::Name>& name = call.description.name;
-  if (!kernel_cache_ || !name || (!entry && (entry.error().code != ENOENT || !call.is_repeatable))) {
+  if (!kernel_cache_ || !name ||
+      (!entry && (entry.error().code != ENOENT || !call.is_repeatable))) {
     return;
   }
   const bool is_directory = entry && S_ISDIR(entry->attributes.mode);
@@ -467,57 +468,65 @@ Task<Result<Xattrs>> SimulatedMount::read_xattrs(InodeId id) {
 }
 
 Task<Result<>> SimulatedMount::change_xattr(InodeId id, XattrChange change) {
-  return forward_change<void>({.inodes = {id}}, [id, change = std::move(change)](Filesystem& filesystem) {
-    return filesystem.change_xattr(id, change);
-  });
+  return forward_change<void>({.inodes = {id}},
+                              [id, change = std::move(change)](Filesystem& filesystem) {
+                                return filesystem.change_xattr(id, change);
+                              });
 }
 
 Task<Result<Entry>> SimulatedMount::create(InodeId parent, std::string_view name, NewFile file) {
-  return forward_change<Entry>({.names = {{parent, std::string(name)}}}, [parent, name = std::string(name), file = std::move(file)](Filesystem& filesystem) {
+  return forward_change<Entry>(
+      {.names = {{parent, std::string(name)}}},
+      [parent, name = std::string(name), file = std::move(file)](Filesystem& filesystem) {
         return filesystem.create(parent, name, file);
       });
 }
 
 Task<Result<Entry>> SimulatedMount::create_temporary_file(InodeId parent, NewFile file) {
-  return forward_change<Entry>({.inodes = {parent}}, [parent, file = std::move(file)](Filesystem& filesystem) {
-    return filesystem.create_temporary_file(parent, file);
-  });
+  return forward_change<Entry>({.inodes = {parent}},
+                               [parent, file = std::move(file)](Filesystem& filesystem) {
+                                 return filesystem.create_temporary_file(parent, file);
+                               });
 }
 
 Task<Result<Entry>> SimulatedMount::link(InodeId id, InodeId parent, std::string_view name) {
   return forward_change<Entry>({.inodes = {id}, .names = {{parent, std::string(name)}}},
-                             [id, parent, name = std::string(name)](Filesystem& filesystem) {
-                               return filesystem.link(id, parent, name);
-                             });
+                               [id, parent, name = std::string(name)](Filesystem& filesystem) {
+                                 return filesystem.link(id, parent, name);
+                               });
 }
 
 Task<Result<>> SimulatedMount::unlink(InodeId parent, std::string_view name) {
-  return forward_change<void>({.names = {{parent, std::string(name)}}}, [parent, name = std::string(name)](Filesystem& filesystem) {
-    return filesystem.unlink(parent, name);
-  });
+  return forward_change<void>({.names = {{parent, std::string(name)}}},
+                              [parent, name = std::string(name)](Filesystem& filesystem) {
+                                return filesystem.unlink(parent, name);
+                              });
 }
 
 Task<Result<>> SimulatedMount::remove_directory(InodeId parent, std::string_view name) {
-  return forward_change<void>({.names = {{parent, std::string(name)}}}, [parent, name = std::string(name)](Filesystem& filesystem) {
-    return filesystem.remove_directory(parent, name);
-  });
+  return forward_change<void>({.names = {{parent, std::string(name)}}},
+                              [parent, name = std::string(name)](Filesystem& filesystem) {
+                                return filesystem.remove_directory(parent, name);
+                              });
 }
 
 Task<Result<>> SimulatedMount::rename(InodeId source_parent, std::string_view source_name,
                                       InodeId target_parent, std::string_view target_name,
                                       RenameMode mode) {
-  return forward_change<void>({.names = {{source_parent, std::string(source_name)}, {target_parent, std::string(target_name)}}},
-                            [source_parent, source_name = std::string(source_name), target_parent,
-                             target_name = std::string(target_name), mode](Filesystem& filesystem) {
-                              return filesystem.rename(source_parent, source_name, target_parent,
-                                                       target_name, mode);
-                            });
+  return forward_change<void>(
+      {.names = {{source_parent, std::string(source_name)},
+                 {target_parent, std::string(target_name)}}},
+      [source_parent, source_name = std::string(source_name), target_parent,
+       target_name = std::string(target_name), mode](Filesystem& filesystem) {
+        return filesystem.rename(source_parent, source_name, target_parent, target_name, mode);
+      });
 }
 
 Task<Result<std::vector<DirectoryEntry>>> SimulatedMount::read_directory(InodeId id,
                                                                          uint64_t cookie,
                                                                          size_t max_count) {
-  return forward_call<std::vector<DirectoryEntry>>({.inodes = {id}}, [id, cookie, max_count](Filesystem& filesystem) {
+  return forward_call<std::vector<DirectoryEntry>>(
+      {.inodes = {id}}, [id, cookie, max_count](Filesystem& filesystem) {
         return filesystem.read_directory(id, cookie, max_count);
       });
 }
@@ -530,9 +539,10 @@ Task<Result<BufferList>> SimulatedMount::read(InodeId id, uint64_t offset, size_
 
 Task<Result<>> SimulatedMount::write(InodeId id, uint64_t offset, ByteSpan data,
                                      WriteOptions options) {
-  return forward_change<void>({.inodes = {id}}, [id, offset, data = Buffer::copy_from(data), options](Filesystem& filesystem) {
-        return filesystem.write(id, offset, data.get_span(), options);
-      });
+  return forward_change<void>({.inodes = {id}}, [id, offset, data = Buffer::copy_from(data),
+                                                 options](Filesystem& filesystem) {
+    return filesystem.write(id, offset, data.get_span(), options);
+  });
 }
 
 Task<Result<uint64_t>> SimulatedMount::seek(InodeId id, uint64_t offset, SeekTarget target) {
@@ -542,12 +552,14 @@ Task<Result<uint64_t>> SimulatedMount::seek(InodeId id, uint64_t offset, SeekTar
 }
 
 Task<Result<>> SimulatedMount::change_range(InodeId id, RangeChange change) {
-  return forward_change<void>({.inodes = {id}}, [id, change](Filesystem& filesystem) { return filesystem.change_range(id, change); });
+  return forward_change<void>({.inodes = {id}}, [id, change](Filesystem& filesystem) {
+    return filesystem.change_range(id, change);
+  });
 }
 
 Task<Result<>> SimulatedMount::synchronize(InodeId id) {
   return forward_change<void>({.inodes = {id}},
-                            [id](Filesystem& filesystem) { return filesystem.synchronize(id); });
+                              [id](Filesystem& filesystem) { return filesystem.synchronize(id); });
 }
 
 Task<Result<SpaceUsage>> SimulatedMount::get_space_usage() {

@@ -75,7 +75,8 @@ Result<> SimulatedNode::stop() {
 
 Task<Result<>> SimulatedNode::run_start() {
   CHECK(!is_running());
-  mount_ = std::make_unique<SimulatedMount>(get_loop(), process_.get_environment().random, mount_options_);
+  mount_ = std::make_unique<SimulatedMount>(get_loop(), process_.get_environment().random,
+                                            mount_options_);
   node_ = Node::create(process_.get_environment(), options_, *mount_);
   mount_->set_backend(*node_);
   Result<> result = co_await node_->start();

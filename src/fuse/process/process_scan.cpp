@@ -41,9 +41,10 @@ std::vector<Path> list_file_links(const Path& directory, pid_t process_id) {
   return links;
 }
 
-std::map<RecordNumber, FileUse> scan_process(const Path& directory, pid_t process_id, dev_t device,
-                                             const std::set<RecordNumber>& inode_numbers) {
-  std::map<RecordNumber, FileUse> uses;
+std::map<RecordNumber, ProcessFileUse> scan_process(const Path& directory, pid_t process_id,
+                                                    dev_t device,
+                                                    const std::set<RecordNumber>& inode_numbers) {
+  std::map<RecordNumber, ProcessFileUse> uses;
   for (const Path& link : list_file_links(directory, process_id)) {
     const CachedStatus status = get_cached_status(link);
     if (status.device == device && inode_numbers.contains(status.inode_number)) {
@@ -54,7 +55,7 @@ std::map<RecordNumber, FileUse> scan_process(const Path& directory, pid_t proces
   }
   for (FileMapping& mapping : list_file_mappings(directory, device)) {
     if (inode_numbers.contains(mapping.inode_number)) {
-      uses.try_emplace(mapping.inode_number, FileUse{.path = std::move(mapping.path)});
+      uses.try_emplace(mapping.inode_number, ProcessFileUse{.path = std::move(mapping.path)});
     }
   }
   return uses;
@@ -62,9 +63,10 @@ std::map<RecordNumber, FileUse> scan_process(const Path& directory, pid_t proces
 
 }  // namespace
 
-std::vector<FileUse> find_file_uses(dev_t device, const std::set<RecordNumber>& inode_numbers) {
+std::vector<ProcessFileUse> find_file_uses(dev_t device,
+                                           const std::set<RecordNumber>& inode_numbers) {
   constexpr std::string_view kDeletedSuffix = " (deleted)";
-  std::vector<FileUse> uses;
+  std::vector<ProcessFileUse> uses;
   for (const Path& directory : list_directory("/proc")) {
     const std::optional<pid_t> process_id = parse_integer<pid_t>(directory.filename().native());
     if (!process_id) {

@@ -12,7 +12,7 @@
 
 namespace rollfs {
 
-struct FileUse {
+struct ProcessFileUse {
   RecordNumber inode_number = 0;
   pid_t process_id = 0;
   std::string command;
@@ -25,6 +25,7 @@ struct FileUse {
 //
 // Sends no request to any filesystem, but waits while a process changes its mappings, which can in
 // turn wait for a page fault on this mount. So the event loop must not call it.
-std::vector<FileUse> find_file_uses(dev_t device, const std::set<RecordNumber>& inode_numbers);
+std::vector<ProcessFileUse> find_file_uses(dev_t device,
+                                           const std::set<RecordNumber>& inode_numbers);
 
 }  // namespace rollfs
