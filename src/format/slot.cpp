@@ -28,6 +28,7 @@ bool is_valid_entry(const SlotEntry& entry, const Superblock& superblock) {
     case SlotEntryKind::kFreeRecord:
     case SlotEntryKind::kOrphan:
     case SlotEntryKind::kTruncation:
+    case SlotEntryKind::kExtension:
       return superblock.is_valid_record(entry.number);
   }
   return false;

@@ -30,6 +30,7 @@ enum class SlotEntryKind : uint8_t {
   kOrphan = 3,      // Inode `number` of generation `detail`, which has no link.
   kTruncation = 4,  // Inode `number` of generation `detail`, if it still exists, may have extents
                     // past its end. The entry does not own it.
+  kExtension = 5,   // Record `number` is a further sector of the table.
 };
 
 struct SlotEntry {

@@ -65,6 +65,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
       co_return make_error(EBUSY, "its filesystem is starting or stopping");
     }
     set_usable_version(std::min(volume_.view->active_version, target));
+    if (!has_feature(target, kTableExtensionFeature)) {
+      CO_TRY(co_await adopter_.check_no_extensions());
+    }
     co_return co_await log_.checkpoint();
   }
 
@@ -303,8 +306,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
   SlotAdopter adopter_{volume_, table_, space_, orphans_};
   AttributeOperations attributes_{volume_, space_, inodes_, files_, directories_, sharing_};
   XattrOperations xattrs_{volume_, space_, inodes_};
-  NameResolver resolver_{volume_,      inodes_,  references_, buckets_,
-                         directories_, sharing_, attributes_, predictor_};
+  NameResolver resolver_{volume_,  inodes_,     references_, buckets_,  directories_,
+                         sharing_, attributes_, orphans_,    predictor_};
   NamespaceServices services_{volume_,  space_,       inodes_,  references_, files_,
                               buckets_, directories_, sharing_, orphans_,    resolver_};
   CacheBudget budget_;

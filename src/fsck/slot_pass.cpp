@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <set>
 
 #include "format/slot.h"
 #include "fsck/passes.h"
@@ -54,6 +55,9 @@ void add_slot_entry(CheckContext& context, SlotIndex slot, const SlotEntry& entr
     case SlotEntryKind::kTruncation:
       context.slots.truncations.emplace(entry.number, entry.detail);
       break;
+    case SlotEntryKind::kExtension:
+      context.claim_units(UnitKind::kRecord, entry.number, 1, Owner::from_slot(slot));
+      break;
   }
 }
 
@@ -69,12 +73,16 @@ Task<Result<>> check_slot(CheckContext& context, SlotIndex slot) {
   auto sectors = CO_TRY(co_await context.reader.read_sectors(superblock.get_slot_table_offset(slot),
                                                              header.initialized_sector_count));
   uint64_t entry_count = 0;
-  for (Result<Metadata>& result : sectors) {
-    const Metadata sector = CO_TRY(std::move(result));
+  std::set<RecordNumber> extensions;
+  for (size_t index = 0; index < sectors.size(); ++index) {
+    const Metadata sector = CO_TRY(std::move(sectors[index]));
     const std::vector<SlotEntry> entries = CO_TRY(decode_slot_sector(sector, superblock));
     for (const SlotEntry& entry : entries) {
       add_slot_entry(context, slot, entry);
       entry_count += entry.kind == SlotEntryKind::kEmpty ? 0 : 1;
+      if (entry.kind == SlotEntryKind::kExtension && extensions.insert(entry.number).second) {
+        sectors.push_back(co_await context.reader.read_record(entry.number));
+      }
     }
   }
   if (entry_count != header.entry_count) {

@@ -164,6 +164,12 @@ void WriteAheadLog::request_commit() {
   committer_wakeup_.notify_all();
 }
 
+void WriteAheadLog::start_commit() {
+  if (commit_deadline_ && !std::exchange(is_commit_started_, true)) {
+    committer_wakeup_.notify_all();
+  }
+}
+
 void WriteAheadLog::fail(const Error& error) {
   if (!failure_) {
     failure_ = error;
@@ -222,10 +228,11 @@ Task<> WriteAheadLog::run_committer() {
   while (!failure_) {
     if (!commit_deadline_ || !can_seal()) {
       co_await committer_wakeup_.wait();
-    } else if (environment_.loop.get_time() < *commit_deadline_) {
-      co_await committer_wakeup_.wait_until(*commit_deadline_);
-    } else {
+    } else if ((is_commit_started_ && durable_sequence_ == next_sequence_ - 1) ||
+               environment_.loop.get_time() >= *commit_deadline_) {
       seal_transaction();
+    } else {
+      co_await committer_wakeup_.wait_until(*commit_deadline_);
     }
   }
 }
@@ -256,6 +263,7 @@ void WriteAheadLog::seal_transaction() {
   change_count_ = 0;
   staged_size_ = 0;
   commit_deadline_.reset();
+  is_commit_started_ = false;
   ++seal_count_;
   commit_progress_.notify_all();
   if (entry.updates.empty() && entry.blocks.empty()) {

@@ -101,6 +101,8 @@ class WriteAheadLog {
   [[nodiscard]] CommitMark get_commit_mark() const;
   [[nodiscard]] bool is_durable(CommitMark mark) const;
 
+  // Has the changes made so far committed as soon as no earlier entry is in flight.
+  void start_commit();
   // Returns when every change made so far is durable.
   Task<Result<>> commit();
   // Returns when the serialized content of the sector at `offset` is durable at home. Performs no
@@ -165,6 +167,7 @@ class WriteAheadLog {
   size_t change_count_ = 0;  // An upper bound of the number of updated sectors.
   uint64_t staged_size_ = 0;
   std::optional<TimePoint> commit_deadline_;  // Set while it has changes.
+  bool is_commit_started_ = false;
   uint64_t seal_count_ = 0;
 
   // The sectors that are newer than their home, by offset.

@@ -1,5 +1,6 @@
 // Files that are unlinked while open: when their data stays in the cache, and what they cost.
 #include "fs/filesystem_fixture.h"
+#include "rpc/protocol_version.h"
 
 namespace rollfs {
 namespace {
@@ -181,8 +182,8 @@ TEST_F(ScratchFileTest, CreationIsThrottledWhileTheReclaimLags) {
   EXPECT_LE(get_node(0).get_status().filesystem.orphan_count, 1024);
 }
 
-TEST_F(ScratchFileTest, CreateFailsButUnlinkSucceedsWhileOpenOrphansFillTheSlotTable) {
-  start_cluster({.node_count = 1, .disk = {.size = 2 * kGiB}});
+TEST_F(ScratchFileTest, CreateFailsButUnlinkSucceedsWhileOpenOrphansFillATableOfProtocol11) {
+  start_cluster({.node_count = 1, .disk = {.size = 2 * kGiB}, .initial_protocol = kProtocol11});
   SimulatedNode& node = get_node(0);
   const FreeSpace empty_space = get_free_space(0);
   ASSERT_OK(node.write_file("/existing", "data"));

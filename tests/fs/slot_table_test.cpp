@@ -2,6 +2,7 @@
 #include <numeric>
 
 #include "fs/filesystem_fixture.h"
+#include "rpc/protocol_version.h"
 
 namespace rollfs {
 namespace {
@@ -16,11 +17,23 @@ class SlotTableTest : public FilesystemTest {
     }
     return files;
   }
+
+  // Node 0 unlinks more files than its table has entries, while node 1 keeps them open.
+  std::vector<InodeId> overflow_table() {
+    std::vector<InodeId> files = create_open_orphans(0, kOverflowCount);
+    for (const InodeId file : files) {
+      require_value(get_node(1).run_task(get_node(1).get_mount().add_reference(file)));
+      get_node(0).close_file(file);
+    }
+    return files;
+  }
+
+  static constexpr size_t kOverflowCount = 64'000;
 };
 
 TEST_F(SlotTableTest, OrphansAreFreedAfterAnAdoptionThatExceedsTheTable) {
   constexpr size_t kOrphanCount = 26'000;
-  start_cluster({.node_count = 2, .disk = {.size = 2 * kGiB}});
+  start_cluster({.node_count = 2, .disk = {.size = 2 * kGiB}, .initial_protocol = kProtocol11});
   const FreeSpace empty_space = get_free_space(0);
   std::vector<InodeId> files = create_open_orphans(1, kOrphanCount);
   for (const InodeId file : files) {
@@ -37,6 +50,86 @@ TEST_F(SlotTableTest, OrphansAreFreedAfterAnAdoptionThatExceedsTheTable) {
     get_node(0).close_file(file);
   }
   EXPECT_TRUE(wait_for_free_space(0, empty_space));
+}
+
+TEST_F(SlotTableTest, GrowsWithItsOrphansAndPreventsARollbackMeanwhile) {
+  start_cluster({.node_count = 2, .disk = {.size = 2 * kGiB}});
+  const FreeSpace empty_space = get_free_space(0);
+  const std::vector<InodeId> files = overflow_table();
+  ASSERT_OK(get_node(0).write_file("/file", "data"));
+  ASSERT_OK(get_node(0).unlink_file("/file"));
+  EXPECT_EQ(get_error_code(get_node(1).change_version(kProtocol11)), EPERM);
+
+  for (const InodeId file : files) {
+    get_node(1).close_file(file);
+  }
+  EXPECT_TRUE(wait_for_free_space(0, empty_space));
+  cluster_->advance_clock(3s);
+  EXPECT_OK(get_node(1).change_version(kProtocol11));
+}
+
+TEST_F(SlotTableTest, ExtendedTableIsAdopted) {
+  start_cluster({.node_count = 2, .disk = {.size = 2 * kGiB}});
+  const FreeSpace empty_space = get_free_space(0);
+  const std::vector<InodeId> files = overflow_table();
+  kill_node(0);
+  ASSERT_TRUE(cluster_->wait_until(
+      [&] { return get_node(1).get_status().filesystem.orphan_count == kOverflowCount; }, 30s));
+  ASSERT_OK(get_node(1).write_data(files.back(), 0, "data"));
+
+  for (const InodeId file : files) {
+    get_node(1).close_file(file);
+  }
+  EXPECT_TRUE(wait_for_free_space(1, empty_space));
+}
+
+TEST_F(SlotTableTest, ExtendedTableSurvivesAPowerLoss) {
+  start_cluster({.node_count = 1, .disk = {.size = 2 * kGiB}});
+  const FreeSpace empty_space = get_free_space(0);
+  create_open_orphans(0, kOverflowCount);
+  ASSERT_OK(get_node(0).synchronize_file(kRootInode));
+  cluster_->kill_all_nodes();
+  cluster_->get_disk().inject_power_loss();
+  EXPECT_OK(cluster_->run_fsck());
+  ASSERT_OK(cluster_->start_all_nodes());
+  EXPECT_TRUE(wait_for_free_space(0, empty_space));
+}
+
+TEST_F(SlotTableTest, OrphansOfADeadNodeDoNotThrottleCreation) {
+  start_cluster({.node_count = 2});
+  ASSERT_OK(get_node(1).create_directory("/private"));
+  create_open_orphans(0, 5000);
+  ASSERT_OK(get_node(0).write_file("/committed", "data"));
+  cluster_->get_disk().set_latency(20ms, 1ms);
+  get_node(0).kill();
+  ASSERT_TRUE(cluster_->wait_until(
+      [&] { return get_node(1).get_status().filesystem.orphan_count > 3000; }, 30s));
+  cluster_->advance_clock(50ms);
+  ASSERT_OK(get_node(1).create_file("/private/file"));
+  EXPECT_EQ(probes_.get_count("fs.creation_throttled"), 0);
+}
+
+Task<Result<>> fill_table(Filesystem& filesystem, std::string name) {
+  while (true) {
+    CO_TRY(co_await filesystem.create(kRootInode, name,
+                                      {.mode = S_IFREG, .is_opened_for_update = true}));
+    CO_TRY(co_await filesystem.unlink(kRootInode, name));
+  }
+}
+
+// A refill of the block pool takes several steps on a large volume, and the callers at the limit
+// have the pool returned.
+TEST_F(SlotTableTest, ConcurrentCreatorsFailAtTheLimitOfProtocol11) {
+  start_cluster({.node_count = 1, .disk = {.size = 4096 * kGiB}, .initial_protocol = kProtocol11});
+  std::deque<PendingCall<void>> creators;
+  for (size_t index = 0; index < 9; ++index) {
+    creators.emplace_back(get_node(0), fill_table(get_node(0).get_mount(), std::to_string(index)));
+  }
+  ASSERT_TRUE(cluster_->wait_until(
+      [&] { return std::ranges::all_of(creators, &PendingCall<void>::is_finished); }, 60s));
+  for (PendingCall<void>& creator : creators) {
+    EXPECT_EQ(get_error_code(creator.wait_for_result()), ENOSPC);
+  }
 }
 
 // The freed blocks merge with ranges all over the table, which is as large as the log.

@@ -153,7 +153,8 @@ Task<Result<>> NameLockSet::lock_directories(std::span<LockedName> names, bool m
   co_return {};
 }
 
-// Returns false if an entry has changed since it was read, or if the set must yield an index lock.
+// Returns false if a directory has come or gone under a name since it was read, or if the set must
+// yield an index lock. No lock so far depends on the other entries.
 Task<Result<bool>> NameLockSet::lock_buckets(std::span<LockedName> names) {
   std::map<RecordNumber, const LockedName*> names_by_bucket;
   for (LockedName& name : names) {
@@ -170,8 +171,15 @@ Task<Result<bool>> NameLockSet::lock_buckets(std::span<LockedName> names) {
     }
     guards_.buckets[number] = std::move(bucket);
   }
-  co_return std::ranges::all_of(
-      names, [](const LockedName& name) { return copy_entry(**name.bucket, name) == name.entry; });
+  for (LockedName& name : names) {
+    const bool was_directory = name.is_directory();
+    const std::optional<BucketEntry> previous =
+        std::exchange(name.entry, copy_entry(**name.bucket, name));
+    if (name.entry != previous && (was_directory || name.is_directory())) {
+      co_return false;
+    }
+  }
+  co_return true;
 }
 
 Task<Result<>> NameLockSet::lock_inodes(std::span<LockedName> names) {

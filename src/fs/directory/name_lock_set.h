@@ -28,7 +28,7 @@ struct LockedName {
 };
 
 // Which locks are needed depends on the entries, which are stable only under those locks. So the
-// set reads the entries, takes the locks, and starts again if an entry has changed meanwhile.
+// set reads the entries, takes the locks, and starts again if the entry of a directory has changed.
 class NameLockSet {
  public:
   explicit NameLockSet(const NamespaceServices& services) : services_(services) {}

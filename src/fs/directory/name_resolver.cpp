@@ -20,12 +20,13 @@ uint64_t to_first_key(uint64_t cookie) {
   return get_hash_key((std::min(cookie, to_cookie(UINT64_MAX)) - to_cookie(0)) << kCookieShift);
 }
 
-// A directory has no placeholder: it cannot be removed without knowing that it is empty.
-Result<Entry> make_placeholder_entry(InodeId id, uint32_t file_type, const Error& damage) {
-  if (S_ISDIR(file_type)) {
-    return Failure(damage);
+// Returns a placeholder if `error` is damage. A directory has none: it cannot be removed without
+// knowing that it is empty.
+Result<Entry> make_placeholder_if_damaged(InodeId id, uint32_t file_type, const Error& error) {
+  if (error.code != kErrorCorrupt || S_ISDIR(file_type)) {
+    return Failure(error);
   }
-  log_error("{}; the file can only be unlinked", damage.to_string());
+  log_error("{}; the file can only be unlinked", error.to_string());
   return Entry{{.id = make_placeholder_id(id.number),
                 .mode = S_IFREG,
                 .link_count = 1,
@@ -47,7 +48,7 @@ Result<uint64_t> check_and_hash_name(std::string_view name, const Superblock& su
 NameResolver::NameResolver(Volume& volume, InodeCache& inodes, ReferenceTable& references,
                            BucketCache& buckets, DirectoryCache& directories,
                            DirectorySharing& sharing, AttributeOperations& attributes,
-                           LockPredictor& predictor)
+                           OrphanReclaimer& orphans, LockPredictor& predictor)
     : volume_(volume),
       inodes_(inodes),
       references_(references),
@@ -55,6 +56,7 @@ NameResolver::NameResolver(Volume& volume, InodeCache& inodes, ReferenceTable& r
       directories_(directories),
       sharing_(sharing),
       attributes_(attributes),
+      orphans_(orphans),
       predictor_(predictor) {
   volume.set_hooks(LockType::kDirectoryName, *this);
 }
@@ -68,42 +70,80 @@ Task<Result<>> NameResolver::prepare_downconversion(LockName name, LockMode /*gr
   co_return {};
 }
 
+// The first attempt does not keep the bucket from its writers while it waits for the inode, so the
+// name can be removed in between. The second attempt does.
 Task<Result<Entry>> NameResolver::lookup(InodeId parent, std::string_view name) {
   const uint64_t hash = CO_TRY(check_and_hash_name(name, volume_.superblock));
-  // The bucket is not locked while the inode is, so the name can be removed in between.
-  for (std::optional<InodeId> stale_id;;) {
-    const FoundEntry found = CO_TRY(co_await find_entry(parent, name, hash));
-    if (found.id == stale_id) {
-      const Failure damage = make_error(kErrorCorrupt, "directory {} lists inode {}, which is lost",
-                                        parent.number, found.id.number);
-      co_return make_placeholder_entry(found.id, found.file_type, damage.value());
-    }
-    stat_ahead_.record_lookup(parent.number, found.id);
-    if (S_ISDIR(found.file_type) && !directories_.find(found.id.number)) {
-      co_await directories_.preload(found.id);
-    }
-    const bool is_first_lookup = !references_.find(found.id.number);
-    const Result<Attributes> attributes = co_await reference_linked_inode(found.id);
-    if (attributes) {
-      if (is_first_lookup) {
-        predictor_.handle_first_lookup(found.id.number, found.bucket);
-      }
-      co_return Entry{*attributes, static_cast<bool>(found.name_guard)};
-    }
-    if (attributes.error().code == kErrorCorrupt) {
-      co_return make_placeholder_entry(found.id, found.file_type, attributes.error());
-    }
-    if (attributes.error().code != ESTALE) {
-      co_return Failure(attributes.error());
-    }
-    count_probe("fs.lookup_raced_with_unlink");
-    stale_id = found.id;
+  LockedEntry locked = CO_TRY(co_await lock_entry(parent, name, hash));
+  FoundEntry found = copy_entry(locked);
+  unlock_entry(std::move(locked));
+  Result<Entry> entry = co_await resolve_unlocked_entry(parent, std::move(found));
+  if (entry || entry.error().code != ESTALE) {
+    co_return entry;
   }
+  count_probe("fs.lookup_raced_with_unlink");
+  locked = CO_TRY(co_await lock_entry(parent, name, hash));
+  co_return co_await resolve_locked_entry(std::move(locked));
 }
 
-Task<Result<NameResolver::FoundEntry>> NameResolver::find_entry(InodeId parent,
-                                                                std::string_view name,
-                                                                uint64_t hash) {
+// Fails with ESTALE if the inode has lost its last link.
+Task<Result<Entry>> NameResolver::resolve_unlocked_entry(InodeId parent, FoundEntry found) {
+  stat_ahead_.record_lookup(parent.number, found.id);
+  if (S_ISDIR(found.file_type) && !directories_.find(found.id.number)) {
+    co_await directories_.preload(found.id);
+  }
+  const bool is_first_lookup = !references_.find(found.id.number);
+  Result<InodeReference> reference = co_await references_.acquire(found.id);
+  if (!reference) {
+    co_return make_placeholder_if_damaged(found.id, found.file_type, reference.error());
+  }
+  const Result<Attributes> attributes = co_await attributes_.get_attributes(found.id);
+  if (!attributes) {
+    co_return make_placeholder_if_damaged(found.id, found.file_type, attributes.error());
+  }
+  if (attributes->link_count == 0) {
+    co_return make_error(ESTALE);
+  }
+  if (is_first_lookup) {
+    predictor_.handle_first_lookup(found.id.number, found.bucket);
+  }
+  reference->pass_to_caller();
+  co_return Entry{*attributes, static_cast<bool>(found.name_guard)};
+}
+
+Task<Result<Entry>> NameResolver::resolve_locked_entry(LockedEntry locked) {
+  const FoundEntry found = copy_entry(locked);
+  const bool is_directory = S_ISDIR(found.file_type);
+  const Failure loss = make_error(kErrorCorrupt, "directory {} lists inode {}, which is lost",
+                                  locked.directory->get_id().number, found.id.number);
+  Result<InodeReference> reference = co_await references_.acquire(found.id);
+  if (!reference) {
+    co_return make_placeholder_if_damaged(
+        found.id, found.file_type,
+        reference.error().code == ESTALE ? loss.value() : reference.error());
+  }
+  // The index lock of a subdirectory precedes the bucket in the lock order.
+  if (is_directory) {
+    unlock_entry(std::exchange(locked, {}));
+  }
+  const Result<Attributes> attributes = co_await attributes_.get_attributes(found.id);
+  if (!attributes || (attributes->link_count == 0 && !is_directory)) {
+    co_return make_placeholder_if_damaged(found.id, found.file_type,
+                                          attributes ? loss.value() : attributes.error());
+  }
+  if (attributes->link_count == 0) {
+    // The lookup precedes the removal, which has overlapped it.
+    count_probe("fs.lookup_found_removed_directory");
+    orphans_.schedule_reference_drop(found.id);
+  }
+  unlock_entry(std::move(locked));
+  reference->pass_to_caller();
+  co_return Entry{*attributes, static_cast<bool>(found.name_guard)};
+}
+
+// Fails with ENOENT if the name does not exist.
+Task<Result<LockedEntry>> NameResolver::lock_entry(InodeId parent, std::string_view name,
+                                                   uint64_t hash) {
   LockedDirectory directory;
   LockedBucket bucket;
   for (uint32_t retry_count = 0; !bucket.bucket; ++retry_count) {
@@ -126,9 +166,14 @@ Task<Result<NameResolver::FoundEntry>> NameResolver::find_entry(InodeId parent,
     buckets_.pin(std::move(bucket));
     co_return make_error(ENOENT);
   }
-  FoundEntry found{
-      .id = entry->inode, .file_type = entry->file_type, .bucket = bucket->get_number()};
-  if (S_ISDIR(entry->file_type)) {
+  co_return LockedEntry{std::move(directory), std::move(bucket), entry};
+}
+
+NameResolver::FoundEntry NameResolver::copy_entry(const LockedEntry& locked) {
+  FoundEntry found{.id = locked.entry->inode,
+                   .file_type = locked.entry->file_type,
+                   .bucket = locked.bucket->get_number()};
+  if (S_ISDIR(found.file_type)) {
     // A renamer holds this lock while it waits for the bucket, so a lookup must not wait for it.
     const LockName lock_name = make_lock_name(LockType::kDirectoryName, found.id.number);
     found.name_guard = volume_.locks.acquire_if_cached(lock_name, LockMode::kProtectedRead);
@@ -136,20 +181,13 @@ Task<Result<NameResolver::FoundEntry>> NameResolver::find_entry(InodeId parent,
       volume_.locks.prefetch(lock_name, LockMode::kProtectedRead);
     }
   }
-  if (bucket.pin_expiry) {
-    buckets_.pin(std::move(bucket));  // The kernel repeats the lookup before an unlink.
-  }
-  co_return found;
+  return found;
 }
 
-Task<Result<Attributes>> NameResolver::reference_linked_inode(InodeId id) {
-  InodeReference reference = CO_TRY(co_await references_.acquire(id));
-  const Attributes attributes = CO_TRY(co_await attributes_.get_attributes(id));
-  if (attributes.link_count == 0) {
-    co_return make_error(ESTALE);
+void NameResolver::unlock_entry(LockedEntry locked) {
+  if (locked.bucket.pin_expiry) {
+    buckets_.pin(std::move(locked.bucket));  // The kernel repeats the lookup before an unlink.
   }
-  reference.pass_to_caller();
-  co_return attributes;
 }
 
 Task<Result<std::vector<DirectoryEntry>>> NameResolver::read_directory(InodeId id, uint64_t cookie,

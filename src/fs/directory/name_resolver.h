@@ -3,19 +3,29 @@
 
 #include "fs/operations/attribute_operations.h"
 #include "fs/policy/stat_ahead.h"
+#include "fs/space/orphan_reclaimer.h"
 
 namespace rollfs {
 
 // Returns the hash of `name`, or the reason why it cannot name an entry.
 Result<uint64_t> check_and_hash_name(std::string_view name, const Superblock& superblock);
 
+// The bucket of a name, and the directory whose lock it requires.
+struct LockedEntry {
+  LockedDirectory directory;
+  LockedBucket bucket;
+  const BucketEntry* entry = nullptr;  // Null if the name does not exist.
+};
+
 class NameResolver : private LockHooks {
  public:
   NameResolver(Volume& volume, InodeCache& inodes, ReferenceTable& references, BucketCache& buckets,
                DirectoryCache& directories, DirectorySharing& sharing,
-               AttributeOperations& attributes, LockPredictor& predictor);
+               AttributeOperations& attributes, OrphanReclaimer& orphans, LockPredictor& predictor);
 
   Task<Result<Entry>> lookup(InodeId parent, std::string_view name);
+  // Completes a lookup of the existing name `locked`, however often other calls replace that name.
+  Task<Result<Entry>> resolve_locked_entry(LockedEntry locked);
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
                                                            size_t max_count);
   // Ends the background work.
@@ -32,8 +42,10 @@ class NameResolver : private LockHooks {
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
 
-  Task<Result<FoundEntry>> find_entry(InodeId parent, std::string_view name, uint64_t hash);
-  Task<Result<Attributes>> reference_linked_inode(InodeId id);
+  Task<Result<LockedEntry>> lock_entry(InodeId parent, std::string_view name, uint64_t hash);
+  FoundEntry copy_entry(const LockedEntry& locked);
+  void unlock_entry(LockedEntry locked);
+  Task<Result<Entry>> resolve_unlocked_entry(InodeId parent, FoundEntry found);
 
   Volume& volume_;
   InodeCache& inodes_;
@@ -42,6 +54,7 @@ class NameResolver : private LockHooks {
   DirectoryCache& directories_;
   DirectorySharing& sharing_;
   AttributeOperations& attributes_;
+  OrphanReclaimer& orphans_;
   LockPredictor& predictor_;
   StatAhead stat_ahead_{volume_, inodes_};
 };

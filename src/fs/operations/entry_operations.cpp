@@ -9,10 +9,8 @@ namespace {
 
 constexpr uint32_t kMaxLinkCount = (uint32_t{1} << 31) - 3;
 
-// A name that does not exist, in a locked bucket with room for it.
-struct VacantName {
-  LockedDirectory directory;
-  LockedBucket bucket;
+// The locked bucket of a name that is to be added. It has room for the name, unless that exists.
+struct NewName : LockedEntry {
   std::string_view name;
   uint64_t hash = 0;
 };
@@ -28,34 +26,32 @@ struct NewInode {
 };
 
 // A subdirectory changes the link count in the index, which needs `is_exclusive`.
-Task<Result<VacantName>> lock_vacant_name(const NamespaceServices& services, InodeId parent,
-                                          std::string_view name, bool is_exclusive) {
+Task<Result<NewName>> lock_new_name(const NamespaceServices& services, InodeId parent,
+                                    std::string_view name, bool is_exclusive) {
   const uint64_t hash = CO_TRY(check_and_hash_name(name, services.volume.superblock));
   for (uint32_t retry_count = 0;; ++retry_count) {
-    VacantName vacant{.name = name, .hash = hash};
-    vacant.directory =
+    NewName locked{{}, name, hash};
+    locked.directory =
         CO_TRY(co_await (is_exclusive ? services.directories.lock(parent, LockMode::kExclusive)
                                       : services.sharing.lock_for_update(parent)));
-    if (vacant.directory->get_fields().is_removed) {
+    if (locked.directory->get_fields().is_removed) {
       co_return make_error(ENOENT);
     }
-    vacant.bucket = CO_TRY(co_await services.sharing.lock_bucket_or_yield(
-        vacant.directory, hash, LockMode::kExclusive, retry_count));
-    if (!vacant.bucket.bucket) {
+    locked.bucket = CO_TRY(co_await services.sharing.lock_bucket_or_yield(
+        locked.directory, hash, LockMode::kExclusive, retry_count));
+    if (!locked.bucket.bucket) {
       continue;
     }
-    if (vacant.bucket->find(hash, name) != nullptr) {
-      co_return make_error(EEXIST);
+    locked.entry = locked.bucket->find(hash, name);
+    if (locked.entry != nullptr || locked.bucket->has_capacity_for(name)) {
+      co_return locked;
     }
-    if (vacant.bucket->has_capacity_for(name)) {
-      co_return vacant;
-    }
-    vacant = {};
+    locked = {};
     CO_TRY(co_await services.ensure_bucket_capacity(parent, name, hash));
   }
 }
 
-void insert_name(const NamespaceServices& services, VacantName& vacant, const Inode& inode) {
+void insert_name(const NamespaceServices& services, NewName& vacant, const Inode& inode) {
   vacant.bucket->put(
       {vacant.hash, std::string(vacant.name), inode.get_id(), inode.get_fields().mode & S_IFMT});
   services.sharing.record_change(vacant.directory, *vacant.bucket, vacant.hash);
@@ -129,11 +125,10 @@ void pass_first_reference(const NamespaceServices& services, InodeId id, LockGua
   services.references.insert(id, std::move(open_guard)).pass_to_caller();
 }
 
-Task<Result<Entry>> create_exclusively(const NamespaceServices& services, InodeId parent,
-                                       std::string_view name, NewFile file) {
+Task<Result<Entry>> create_at_name(const NamespaceServices& services, NewName& vacant,
+                                   const NewFile& file, Xattrs acls) {
+  const InodeId parent = vacant.directory->get_id();
   const bool is_directory = S_ISDIR(file.mode);
-  Xattrs acls = CO_TRY(co_await inherit_from_parent(services, parent, file));
-  VacantName vacant = CO_TRY(co_await lock_vacant_name(services, parent, name, is_directory));
   if (is_directory && vacant.directory->get_fields().subdirectory_count >= kMaxLinkCount) {
     co_return make_error(EMLINK);
   }
@@ -189,17 +184,17 @@ Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId paren
                                 std::string_view name, NewFile file) {
   CO_TRY(check_new_file(file));
   co_await services.orphans.throttle_creation();
-  while (true) {
-    Result<Entry> entry = co_await create_exclusively(services, parent, name, file);
-    if (entry || file.is_exclusive || entry.error().code != EEXIST) {
-      co_return entry;
-    }
-    count_probe("fs.create_found_existing_name");
-    entry = co_await services.resolver.lookup(parent, name);
-    if (entry || entry.error().code != ENOENT) {
-      co_return entry;
-    }
+  Xattrs acls = CO_TRY(co_await inherit_from_parent(services, parent, file));
+  NewName locked = CO_TRY(co_await lock_new_name(services, parent, name, S_ISDIR(file.mode)));
+  if (locked.entry == nullptr) {
+    co_return co_await create_at_name(services, locked, file, std::move(acls));
   }
+  if (file.is_exclusive) {
+    co_return make_error(EEXIST);
+  }
+  count_probe("fs.create_found_existing_name");
+  co_return co_await services.resolver.resolve_locked_entry(
+      {std::move(locked.directory), std::move(locked.bucket), locked.entry});
 }
 
 Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, InodeId parent,
@@ -230,8 +225,10 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
     // Writes the cached data now, so that the bucket is not locked meanwhile.
     CO_TRY(co_await services.files.lock_with_exact_extents(id));
   }
-  VacantName vacant =
-      CO_TRY(co_await lock_vacant_name(services, parent, name, /*is_exclusive=*/false));
+  NewName vacant = CO_TRY(co_await lock_new_name(services, parent, name, /*is_exclusive=*/false));
+  if (vacant.entry != nullptr) {
+    co_return make_error(EEXIST);
+  }
   // The log has the data of a temporary file before its name.
   const LockedInode inode = CO_TRY(co_await services.files.lock_with_exact_extents(id));
   if (inode->is_directory()) {

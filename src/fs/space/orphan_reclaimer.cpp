@@ -7,8 +7,7 @@
 namespace rollfs {
 namespace {
 
-constexpr uint64_t kMaxActiveCount = 128;
-constexpr uint64_t kMaxUnreferencedCount = 1024;
+constexpr uint64_t kMaxBacklogCount = 1024;
 constexpr Duration kIdleReferenceDelay = 200ms;
 constexpr Duration kRetryInterval = 1s;
 
@@ -34,7 +33,8 @@ void OrphanReclaimer::drop_link(Inode& inode, Timestamp time) {
   fields.change_time = time;
   if (--fields.link_count == 0) {
     const InodeId id = inode.get_id();
-    start_reclaim(id, table_.insert({SlotEntryKind::kOrphan, id.number, id.generation}));
+    start_reclaim(id, table_.insert({SlotEntryKind::kOrphan, id.number, id.generation}),
+                  own_backlog_);
   }
 }
 
@@ -45,7 +45,7 @@ void OrphanReclaimer::adopt(TablePosition position) {
     start_temporary_file(id, position);
   } else if (entry.kind == SlotEntryKind::kOrphan) {
     count_probe("fs.orphan_adopted");
-    start_reclaim(id, position);
+    start_reclaim(id, position, adopted_backlog_);
   } else {
     count_probe("fs.truncation_resumed");
     tasks_.spawn(resume_truncation(id, position));
@@ -65,7 +65,7 @@ Task<> OrphanReclaimer::reclaim_unless_linked(InodeId id, TablePosition position
   TaskScope reclaim_task(volume_.get_loop());
   temporary_files_[id] = {position, &reclaim_task};
   const ScopeExit unregister([&] { temporary_files_.erase(id); });
-  reclaim_task.spawn(reclaim_with_retries(id, position));
+  reclaim_task.spawn(reclaim_with_retries(id, position, own_backlog_));
   co_await reclaim_task.join();
 }
 
@@ -78,11 +78,15 @@ void OrphanReclaimer::cancel_reclaim(InodeId id) {
   --orphan_count_;
 }
 
-void OrphanReclaimer::start_reclaim(InodeId id, TablePosition position) {
+void OrphanReclaimer::start_reclaim(InodeId id, TablePosition position, Backlog& backlog) {
   ++orphan_count_;
+  schedule_reference_drop(id);
+  tasks_.spawn(reclaim_with_retries(id, position, backlog));
+}
+
+void OrphanReclaimer::schedule_reference_drop(InodeId id) {
   recent_orphans_.push_back(id);
   orphan_added_.notify_all();
-  tasks_.spawn(reclaim_with_retries(id, position));
 }
 
 // Other nodes drop their idle references on the callback of the open lock. This node gets none, and
@@ -102,13 +106,13 @@ Task<> OrphanReclaimer::run_idle_reference_scan() {
   }
 }
 
-Task<> OrphanReclaimer::reclaim_with_retries(InodeId id, TablePosition position) {
+Task<> OrphanReclaimer::reclaim_with_retries(InodeId id, TablePosition position, Backlog& backlog) {
   ListedOrphan orphan{{id, volume_.get_loop().get_time()}};
   pending_orphans_.push_back(orphan);
-  Result<> result = co_await reclaim(id, position);
+  Result<> result = co_await reclaim(id, position, backlog);
   while (!result && result.error().code != kErrorCorrupt && result.error().code != ESTALE) {
     co_await sleep_for(volume_.get_loop(), kRetryInterval);
-    result = co_await reclaim(id, position);
+    result = co_await reclaim(id, position, backlog);
   }
   if (result) {
     --orphan_count_;
@@ -117,20 +121,18 @@ Task<> OrphanReclaimer::reclaim_with_retries(InodeId id, TablePosition position)
   }
 }
 
-Task<Result<>> OrphanReclaimer::reclaim(InodeId id, TablePosition position) {
+Task<Result<>> OrphanReclaimer::reclaim(InodeId id, TablePosition position, Backlog& backlog) {
   // The grant proves that no node references the inode, and none can while the guard exists.
   const LockGuard open_guard = CO_TRY(co_await volume_.lock(
       LockType::kOpen, id.number, LockMode::kExclusive, LockQueueing::kYielding));
-  ++unreferenced_count_;
-  const ScopeExit finish([this] {
-    --unreferenced_count_;
-    progress_.notify_all();
+  ++backlog.count;
+  const ScopeExit finish([&] {
+    --backlog.count;
+    if (own_backlog_.count <= kMaxBacklogCount) {
+      backlog_shrunk_.notify_all();
+    }
   });
-  while (active_count_ >= kMaxActiveCount) {
-    co_await progress_.wait();
-  }
-  ++active_count_;
-  const ScopeExit deactivate([this] { --active_count_; });
+  const Semaphore::Permit permit = co_await backlog.permits.acquire_permit();
   co_return co_await free_inode(id, position);
 }
 
@@ -185,16 +187,17 @@ std::vector<PendingOrphan> OrphanReclaimer::list_orphans(size_t max_count) const
 }
 
 Task<> OrphanReclaimer::throttle_creation() {
-  while (unreferenced_count_ > kMaxUnreferencedCount) {
+  while (own_backlog_.count > kMaxBacklogCount) {
     count_probe("fs.creation_throttled");
-    co_await progress_.wait();
+    co_await backlog_shrunk_.wait();
   }
 }
 
 Task<> OrphanReclaimer::stop(Duration timeout) {
   constexpr Duration kPollInterval = 5ms;
   size_t task_count = tasks_.get_task_count();
-  for (Duration idle_time{}; task_count > 0 && (idle_time < timeout || active_count_ > 0);) {
+  for (Duration idle_time{}; task_count > 0 && (idle_time < timeout ||
+                                                own_backlog_.count + adopted_backlog_.count > 0);) {
     co_await sleep_for(volume_.get_loop(), kPollInterval);
     const size_t previous_count = std::exchange(task_count, tasks_.get_task_count());
     idle_time = task_count < previous_count ? Duration() : idle_time + kPollInterval;

@@ -7,6 +7,7 @@
 #include "fs/directory/directory_cache.h"
 #include "fs/filesystem_inspection.h"
 #include "fs/inode/file_data.h"
+#include "runtime/semaphore.h"
 
 namespace rollfs {
 
@@ -26,7 +27,10 @@ class OrphanReclaimer {
   // Ends the orphan state of a referenced temporary file, in the step that adds its first link.
   void cancel_reclaim(InodeId id);
 
-  // Delays the creation of a file while unreferenced orphans queue up.
+  // Has the kernel drop its idle references to the orphan `id`, after any reply that is on its way.
+  void schedule_reference_drop(InodeId id);
+
+  // Delays the creation of a file while the unreferenced orphans of this node's calls queue up.
   Task<> throttle_creation();
   // Returns when every orphan is freed, or none was freed for `timeout`. Then cancels the rest.
   Task<> stop(Duration timeout);
@@ -39,7 +43,15 @@ class OrphanReclaimer {
   void restore_state(SnapshotReader& reader) { reader.read_into(restored_temporary_files_); }
 
  private:
+  static constexpr size_t kMaxActiveCount = 128;
+
   struct ListedOrphan : PendingOrphan, ListHook {};
+
+  // The orphans whose open lock is granted.
+  struct Backlog {
+    uint64_t count = 0;
+    Semaphore permits{kMaxActiveCount};  // Each one allows one orphan to be freed.
+  };
 
   struct TemporaryFile {
     TablePosition position = 0;
@@ -48,9 +60,9 @@ class OrphanReclaimer {
 
   void start_temporary_file(InodeId id, TablePosition position);
   Task<> reclaim_unless_linked(InodeId id, TablePosition position);
-  void start_reclaim(InodeId id, TablePosition position);
-  Task<> reclaim_with_retries(InodeId id, TablePosition position);
-  Task<Result<>> reclaim(InodeId id, TablePosition position);
+  void start_reclaim(InodeId id, TablePosition position, Backlog& backlog);
+  Task<> reclaim_with_retries(InodeId id, TablePosition position, Backlog& backlog);
+  Task<Result<>> reclaim(InodeId id, TablePosition position, Backlog& backlog);
   Task<Result<>> free_inode(InodeId id, TablePosition position);
   Task<> resume_truncation(InodeId id, TablePosition position);
   Task<> run_idle_reference_scan();
@@ -63,9 +75,9 @@ class OrphanReclaimer {
   FileData& files_;
   DirectoryCache& directories_;
   uint64_t orphan_count_ = 0;
-  uint64_t unreferenced_count_ = 0;  // Orphans whose open lock is granted.
-  uint64_t active_count_ = 0;        // Those of them that are being freed.
-  WaitQueue progress_;
+  Backlog own_backlog_;
+  Backlog adopted_backlog_;  // Separate, so that the orphans of a dead node delay no creation.
+  WaitQueue backlog_shrunk_;
   std::vector<InodeId> recent_orphans_;
   WaitQueue orphan_added_;
   std::map<InodeId, TemporaryFile> temporary_files_;

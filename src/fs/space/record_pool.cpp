@@ -24,6 +24,10 @@ SectorPtr RecordClaim::consume() {
   return std::move(record_.sector);
 }
 
+void RecordClaim::extend_table() {
+  std::exchange(pool_, nullptr)->table_.add_extension(record_.position, std::move(record_.sector));
+}
+
 Task<Result<RecordClaim>> RecordPool::claim() {
   RecordClaim claim(*this, std::move(records_.back()));
   records_.pop_back();

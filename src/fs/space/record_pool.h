@@ -35,6 +35,8 @@ class RecordClaim {
   [[nodiscard]] const SectorPtr& get_sector() const { return record_.sector; }
   // Removes the record from the slot table, in the step that gives it to a file or a directory.
   SectorPtr consume();
+  // Makes the record a further sector of the slot table.
+  void extend_table();
 
  private:
   friend class RecordPool;

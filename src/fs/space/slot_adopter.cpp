@@ -30,6 +30,7 @@ Task<Result<>> SlotAdopter::start() {
     CO_TRY(co_await volume_.log.wait_for_capacity());
     take_entry(position);
   }
+  extender_.start();
   tasks_.spawn(run());
   co_return {};
 }
@@ -40,7 +41,7 @@ void SlotAdopter::take_entry(TablePosition position) {
     space_.get_blocks().add({entry.number, entry.detail, position});
   } else if (entry.kind == SlotEntryKind::kFreeRecord) {
     space_.get_records().add({entry.number, 1, position});
-  } else {
+  } else if (entry.kind != SlotEntryKind::kExtension) {
     orphans_.adopt(position);
   }
 }
@@ -84,7 +85,9 @@ Task<Result<>> SlotAdopter::adopt_slot(SlotIndex slot) {
   SlotTable source(volume_, slot);
   CO_TRY(co_await source.load());
   source.serialize_all();
-  const std::vector<TablePosition> positions = source.list_positions();
+  // In descending order, an extension is empty when its own entry moves, so its record is free.
+  std::vector<TablePosition> positions = source.list_positions();
+  std::ranges::reverse(positions);
   for (size_t begin = 0; begin < positions.size(); begin += kEntriesPerTransaction) {
     CO_TRY(co_await space_.wait_for_admission(SpacePriority::kReclaim));
     // Adopted orphans must stay below the half of the table at which this node's own calls fail.
@@ -95,7 +98,11 @@ Task<Result<>> SlotAdopter::adopt_slot(SlotIndex slot) {
     }
     const size_t end = std::min(begin + kEntriesPerTransaction, positions.size());
     for (size_t index = begin; index < end; ++index) {
-      take_entry(table_.insert(source.get_entry(positions[index])));
+      SlotEntry entry = source.get_entry(positions[index]);
+      if (entry.kind == SlotEntryKind::kExtension) {
+        entry.kind = SlotEntryKind::kFreeRecord;
+      }
+      take_entry(table_.insert(entry));
       source.erase(positions[index]);
     }
     source.serialize_all();
@@ -131,7 +138,23 @@ Task<> SlotAdopter::run() {
   }
 }
 
+Task<Result<>> SlotAdopter::check_no_extensions() {
+  const Mutex::Guard guard = co_await scan_mutex_.lock();
+  const Result<> adoption = co_await adopt_assigned_slots();
+  if (table_.has_extensions() || (!adoption && adoption.error().code == ENOSPC)) {
+    co_return make_error(EPERM,
+                         "its slot table has been extended for {} unlinked files that are still "
+                         "open; close them first",
+                         orphans_.get_orphan_count());
+  }
+  if (!adoption || !volume_.view->recoveries.empty()) {
+    co_return make_error(EBUSY, "the slot table of a departed member is not adopted yet");
+  }
+  co_return {};
+}
+
 Task<> SlotAdopter::stop() {
+  co_await extender_.stop();
   const Mutex::Guard guard = co_await scan_mutex_.lock();
   tasks_.cancel_all();
   if (const Result<> result = co_await adopt_assigned_slots(); !result) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fs/space/orphan_reclaimer.h"
+#include "fs/space/table_extender.h"
 
 namespace rollfs {
 
@@ -12,6 +13,8 @@ class SlotAdopter : private LockHooks {
   // Locks and loads this node's own table, then starts to watch the other slots.
   Task<Result<>> start();
   void handle_view_change();
+  // Fails if this node's table has extensions, or one that is not adopted yet may have them.
+  Task<Result<>> check_no_extensions();
   // Makes a last attempt at the adoptions that are due.
   Task<> stop();
   // Call when the table no longer changes.
@@ -31,6 +34,7 @@ class SlotAdopter : private LockHooks {
   SlotTable& table_;
   SpaceManager& space_;
   OrphanReclaimer& orphans_;
+  TableExtender extender_{volume_, table_, space_};
   LockGuard own_slot_guard_;
   bool is_scan_due_ = true;
   Mutex scan_mutex_;  // Keeps stop() from cancelling a scan.

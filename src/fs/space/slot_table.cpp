@@ -1,8 +1,23 @@
 #include "fs/space/slot_table.h"
 
+#include <algorithm>
+
 #include "base/log.h"
+#include "runtime/combinators.h"
 
 namespace rollfs {
+namespace {
+
+// The orphans and the kExtension entries stay between these parts of an extended table, in eighths.
+constexpr size_t kMinExtendedLoad = 2;
+constexpr size_t kMaxExtendedLoad = 3;
+
+Task<Result<>> load_record_into(const Volume& volume, RecordNumber number, SectorPtr& sector) {
+  sector = CO_TRY(co_await volume.load_record(number));
+  co_return {};
+}
+
+}  // namespace
 
 Task<Result<>> SlotTable::load() {
   const Superblock& superblock = volume_.superblock;
@@ -15,7 +30,12 @@ Task<Result<>> SlotTable::load() {
     std::vector<SlotEntry> entries = CO_TRY(decode_slot_sector(sector->get_content(), superblock));
     add_sector(sector, std::move(entries));
   }
-  if (const size_t count = list_positions().size(); count != header_.entry_count) {
+  CO_TRY(co_await load_extensions());
+  const std::vector<TablePosition> positions = list_positions();
+  orphan_count_ =
+      std::ranges::count(positions, SlotEntryKind::kOrphan,
+                         [this](TablePosition position) { return get_entry(position).kind; });
+  if (const size_t count = positions.size(); count != header_.entry_count) {
     log_error("the table of slot {} has {} entries, but its header counts {}; run fsck", slot_,
               count, header_.entry_count);
     modify_header().entry_count = count;
@@ -24,6 +44,83 @@ Task<Result<>> SlotTable::load() {
     modify_header().cached_block_count = 0;  // That cache ended with the previous member.
   }
   co_return {};
+}
+
+// Each round reads the records that the sectors of the previous one list.
+Task<Result<>> SlotTable::load_extensions() {
+  std::set<RecordNumber> records;
+  for (TablePosition first_position = 0;;) {
+    std::vector<TablePosition> links = list_positions();
+    std::erase_if(links, [&](TablePosition position) {
+      return position < first_position || get_entry(position).kind != SlotEntryKind::kExtension;
+    });
+    if (links.empty()) {
+      co_return {};
+    }
+    first_position = get_capacity();
+    std::vector<SectorPtr> sectors(links.size());
+    std::vector<Task<Result<>>> loads;
+    for (size_t index = 0; index < links.size(); ++index) {
+      const RecordNumber record = get_entry(links[index]).number;
+      if (!records.insert(record).second) {
+        co_return make_error(kErrorCorrupt, "the table of slot {} lists the extension {} twice",
+                             slot_, record);
+      }
+      loads.push_back(load_record_into(volume_, record, sectors[index]));
+    }
+    CO_TRY(co_await run_all(volume_.get_loop(), std::move(loads)));
+    for (size_t index = 0; index < links.size(); ++index) {
+      std::vector<SlotEntry> entries =
+          CO_TRY(decode_slot_sector(sectors[index]->get_content(), volume_.superblock));
+      insert_extension(links[index], std::move(sectors[index]), std::move(entries));
+    }
+  }
+}
+
+void SlotTable::insert_extension(TablePosition link_position, SectorPtr sector,
+                                 std::vector<SlotEntry> entries) {
+  const size_t sector_index =
+      extensions_.empty() ? get_max_sector_count() : extensions_.rbegin()->first + 1;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (entries[index].kind == SlotEntryKind::kEmpty) {
+      empty_extension_positions_.insert(sector_index * entries_per_sector_ + index);
+    }
+  }
+  extensions_.try_emplace(sector_index, volume_.log, std::move(sector), std::move(entries))
+      .first->second.link_position = link_position;
+}
+
+bool SlotTable::needs_extension() const {
+  return orphan_count_ + extensions_.size() > get_capacity() * kMaxExtendedLoad / 8;
+}
+
+void SlotTable::add_extension(TablePosition position, SectorPtr sector) {
+  insert_extension(position, std::move(sector), std::vector<SlotEntry>(entries_per_sector_));
+  volume_.log.mark_dirty(extensions_.rbegin()->second);
+  replace(position, {SlotEntryKind::kExtension, get_entry(position).number});
+}
+
+std::optional<OwnedRange> SlotTable::remove_unneeded_extension() {
+  if (orphan_count_ + extensions_.size() > get_capacity() * kMinExtendedLoad / 8) {
+    return std::nullopt;
+  }
+  const auto found = std::find_if(extensions_.rbegin(), extensions_.rend(), [](const auto& item) {
+    return std::ranges::all_of(item.second.entries,
+                               [](const SlotEntry& entry) { return entry == SlotEntry{}; });
+  });
+  if (found == extensions_.rend()) {
+    return std::nullopt;
+  }
+  const size_t sector_index = found->first;
+  const TablePosition position = found->second.link_position;
+  extensions_.erase(sector_index);
+  for (size_t index = 0; index < entries_per_sector_; ++index) {
+    empty_extension_positions_.erase(sector_index * entries_per_sector_ + index);
+  }
+  const RecordNumber record = get_entry(position).number;
+  replace(position, {SlotEntryKind::kFreeRecord, record});
+  modify_header();  // Has the pools balanced.
+  return OwnedRange{record, 1, position};
 }
 
 void SlotTable::add_sector(SectorPtr sector, std::vector<SlotEntry> entries) {
@@ -35,10 +132,13 @@ void SlotTable::add_sector(SectorPtr sector, std::vector<SlotEntry> entries) {
   sectors_.emplace_back(volume_.log, std::move(sector), std::move(entries));
 }
 
-TablePosition SlotTable::insert(const SlotEntry& entry) {
-  if (empty_positions_.empty()) {
+TablePosition SlotTable::take_empty_position() {
+  if (empty_positions_.empty() && sectors_.size() == get_max_sector_count()) {
     // SpaceManager::reserve() throttles operations long before the table is full.
-    CHECK(sectors_.size() * entries_per_sector_ < get_capacity());
+    CHECK(!empty_extension_positions_.empty());
+    return empty_extension_positions_.extract(empty_extension_positions_.begin()).value();
+  }
+  if (empty_positions_.empty()) {
     const uint64_t offset = volume_.superblock.get_slot_table_offset(slot_) +
                             sectors_.size() * volume_.superblock.sector_size;
     add_sector(std::make_shared<Sector>(offset, Metadata{}),
@@ -47,40 +147,69 @@ TablePosition SlotTable::insert(const SlotEntry& entry) {
   }
   const TablePosition position = empty_positions_.top();
   empty_positions_.pop();
+  return position;
+}
+
+TablePosition SlotTable::insert(const SlotEntry& entry) {
+  const TablePosition position = take_empty_position();
   ++modify_header().entry_count;
   replace(position, entry);
+  if (entry.kind == SlotEntryKind::kOrphan && needs_extension()) {
+    extension_demand_.notify_all();
+  }
   return position;
 }
 
 void SlotTable::replace(TablePosition position, const SlotEntry& entry) {
-  TableSector& sector = sectors_[position / entries_per_sector_];
-  sector.entries[position % entries_per_sector_] = entry;
+  const size_t index = position / entries_per_sector_;
+  TableSector& sector = index < sectors_.size() ? sectors_[index] : extensions_.at(index);
+  const SlotEntry previous = std::exchange(sector.entries[position % entries_per_sector_], entry);
+  orphan_count_ += entry.kind == SlotEntryKind::kOrphan ? 1 : 0;
+  orphan_count_ -= previous.kind == SlotEntryKind::kOrphan ? 1 : 0;
   volume_.log.mark_dirty(sector);
 }
 
 void SlotTable::erase(TablePosition position) {
   CHECK(get_entry(position).kind != SlotEntryKind::kEmpty);
   replace(position, {});
-  empty_positions_.push(position);
+  if (position < sectors_.size() * entries_per_sector_) {
+    empty_positions_.push(position);
+  } else {
+    empty_extension_positions_.insert(position);
+  }
   --modify_header().entry_count;
 }
 
 const SlotEntry& SlotTable::get_entry(TablePosition position) const {
-  return sectors_[position / entries_per_sector_].entries[position % entries_per_sector_];
+  const size_t index = position / entries_per_sector_;
+  const TableSector& sector = index < sectors_.size() ? sectors_[index] : extensions_.at(index);
+  return sector.entries[position % entries_per_sector_];
 }
 
 std::vector<TablePosition> SlotTable::list_positions() const {
   std::vector<TablePosition> positions;
-  for (TablePosition position = 0; position < sectors_.size() * entries_per_sector_; ++position) {
-    if (get_entry(position).kind != SlotEntryKind::kEmpty) {
-      positions.push_back(position);
+  const auto append_positions = [&](size_t sector_index, const TableSector& sector) {
+    for (size_t index = 0; index < sector.entries.size(); ++index) {
+      if (sector.entries[index].kind != SlotEntryKind::kEmpty) {
+        positions.push_back(sector_index * entries_per_sector_ + index);
+      }
     }
+  };
+  for (size_t index = 0; index < sectors_.size(); ++index) {
+    append_positions(index, sectors_[index]);
+  }
+  for (const auto& [index, extension] : extensions_) {
+    append_positions(index, extension);
   }
   return positions;
 }
 
+size_t SlotTable::get_max_sector_count() const {
+  return volume_.superblock.slot_table_size / volume_.superblock.sector_size;
+}
+
 size_t SlotTable::get_capacity() const {
-  return volume_.superblock.slot_table_size / volume_.superblock.sector_size * entries_per_sector_;
+  return (get_max_sector_count() + extensions_.size()) * entries_per_sector_;
 }
 
 SlotHeader& SlotTable::modify_header() {
@@ -105,6 +234,9 @@ void SlotTable::serialize_all() {
   serialize_if_dirty();
   for (TableSector& sector : sectors_) {
     sector.serialize_if_dirty();
+  }
+  for (auto& [index, extension] : extensions_) {
+    extension.serialize_if_dirty();
   }
 }
 

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <queue>
+#include <set>
 
 #include "format/slot.h"
 #include "fs/volume.h"
@@ -29,9 +31,21 @@ class SlotTable : private Serializable {
   void replace(TablePosition position, const SlotEntry& entry);
   void erase(TablePosition position);
   [[nodiscard]] const SlotEntry& get_entry(TablePosition position) const;
-  // Returns the positions of the entries that are not empty.
+  // Returns the positions of the entries that are not empty, in ascending order. After load(), a
+  // kExtension entry precedes the entries in its record.
   [[nodiscard]] std::vector<TablePosition> list_positions() const;
+  // Includes the extensions.
   [[nodiscard]] size_t get_capacity() const;
+
+  // True if the orphans approach the part of the capacity at which operations have to wait.
+  [[nodiscard]] bool needs_extension() const;
+  // Notified while needs_extension() is true.
+  WaitQueue& get_extension_demand() { return extension_demand_; }
+  [[nodiscard]] bool has_extensions() const { return !extensions_.empty(); }
+  // Turns the kFreeRecord entry at `position`, whose record is `sector`, into a kExtension entry.
+  void add_extension(TablePosition position, SectorPtr sector);
+  // The reverse, for an empty extension that the orphans do not need. Returns the record, if any.
+  std::optional<OwnedRange> remove_unneeded_extension();
 
   [[nodiscard]] const SlotHeader& get_header() const { return header_; }
   SlotHeader& modify_header();
@@ -53,8 +67,19 @@ class SlotTable : private Serializable {
     std::vector<SlotEntry> entries;
   };
 
+  struct Extension : TableSector {
+    using TableSector::TableSector;
+
+    TablePosition link_position = 0;  // Of its kExtension entry.
+  };
+
   void serialize() override;
+  [[nodiscard]] size_t get_max_sector_count() const;
   void add_sector(SectorPtr sector, std::vector<SlotEntry> entries);
+  void insert_extension(TablePosition link_position, SectorPtr sector,
+                        std::vector<SlotEntry> entries);
+  Task<Result<>> load_extensions();
+  TablePosition take_empty_position();
 
   Volume& volume_;
   SlotIndex slot_;
@@ -64,6 +89,12 @@ class SlotTable : private Serializable {
   bool has_header_changed_ = false;
   WaitQueue header_changed_;
   std::deque<TableSector> sectors_;
+  // By sector index, from get_max_sector_count() on. They hold entries only once `sectors_` is
+  // full.
+  std::map<size_t, Extension> extensions_;
+  std::set<TablePosition> empty_extension_positions_;
+  size_t orphan_count_ = 0;
+  WaitQueue extension_demand_;
   // Lowest first, which keeps the changes of one transaction in few sectors.
   std::priority_queue<TablePosition, std::vector<TablePosition>, std::greater<>> empty_positions_;
 };

@@ -386,7 +386,9 @@ Task<Result<>> SpaceManager::wait_for_table_capacity(SpacePriority priority) {
       co_return make_error(ENOSPC, "the table of slot {} is full: {} unlinked files are still open",
                            volume_.slot, table_.get_header().entry_count);
     }
-    CO_TRY(co_await return_all());
+    // A return that ran beside a refill would undo each step of it, and neither would ever end.
+    is_return_requested_ = true;
+    request_maintenance();
     co_await sleep_for(volume_.get_loop(), 10ms);
   }
   co_return {};
@@ -411,6 +413,10 @@ bool SpaceManager::has_unlocked_units() {
 Task<Result<>> SpaceManager::balance_pools() {
   const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
   const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
+  if (std::exchange(is_return_requested_, false)) {
+    is_in_demand_ = {};
+    co_return co_await return_all();
+  }
   if (has_surplus()) {
     CO_TRY(co_await return_surplus(block_batch_size_ * kMaxBatchesPerPool / 2,
                                    record_batch_size_ * kMaxBatchesPerPool / 2,
@@ -432,7 +438,7 @@ Task<Result<>> SpaceManager::balance_pools() {
 Task<> SpaceManager::run_maintenance() {
   while (true) {
     if (is_low(UnitKind::kBlock) || is_low(UnitKind::kRecord) || has_surplus() ||
-        has_unlocked_units()) {
+        has_unlocked_units() || is_return_requested_) {
       if (const Result<> result = co_await balance_pools(); !result) {
         if (result.error().code != ENOSPC && result.error().code != kErrorFenced) {
           log_error("cannot balance the space pools: {}", result.error().to_string());

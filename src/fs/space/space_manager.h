@@ -100,6 +100,7 @@ class SpaceManager : private LockHooks {
   uint64_t block_batch_size_;
   uint64_t record_batch_size_;
   std::array<bool, 2> is_in_demand_{};  // By UnitKind: the pool was used since its last refill.
+  bool is_return_requested_ = false;    // The pools are to make room in the slot table.
   bool holds_space_lock_ = false;
   bool holds_group_reserve_ = false;  // The pool may contain blocks that kGrowth must not use.
   TimePoint full_hint_expiry_ = TimePoint::min();
