@@ -3,6 +3,7 @@
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
 
+#include <algorithm>
 #include <bit>
 
 namespace rollfs {
@@ -50,6 +51,26 @@ uint32_t Acl::get_permissions() const {
   const uint32_t group = entries_[entries_.size() - 2].permissions;
   const uint32_t others = entries_.back().permissions;
   return (owner << 6U) | (group << 3U) | others;
+}
+
+bool Acl::permits_non_owner(uint32_t user_id, std::span<const uint32_t> groups, uint32_t file_group,
+                            uint32_t permissions) const {
+  const uint32_t mask = entries_[entries_.size() - 2].permissions;
+  bool is_group_member = false;
+  for (const Entry& entry : entries_) {
+    const bool permits = (entry.permissions & mask & permissions) == permissions;
+    const uint32_t id = entry.tag == ACL_GROUP_OBJ ? file_group : uint32_t{entry.id};
+    if (entry.tag == ACL_USER && id == user_id) {
+      return permits;
+    }
+    if ((entry.tag & (ACL_GROUP_OBJ | ACL_GROUP)) != 0 && std::ranges::count(groups, id) > 0) {
+      if (permits) {
+        return true;
+      }
+      is_group_member = true;
+    }
+  }
+  return !is_group_member && (entries_.back().permissions & permissions) == permissions;
 }
 
 void Acl::set_permissions(uint32_t mode) {

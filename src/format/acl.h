@@ -30,6 +30,9 @@ class Acl {
   // the group) and of the others.
   [[nodiscard]] uint32_t get_permissions() const;
   void set_permissions(uint32_t mode);
+  // True if a user who does not own the file has all of `permissions`, which are three mode bits.
+  [[nodiscard]] bool permits_non_owner(uint32_t user_id, std::span<const uint32_t> groups,
+                                       uint32_t file_group, uint32_t permissions) const;
 
  private:
   struct Entry {

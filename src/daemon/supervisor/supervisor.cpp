@@ -153,21 +153,37 @@ class Supervisor {
       return std::min(expiry - now, kPollInterval);
     }
     if (std::exchange(handled_expiry_, expiry) != expiry) {
+      invalidate_attributes();
       invalidate_pages();
     }
     return kPollInterval;
   }
 
+  // A caller that runs late starts a timeout that outlasts the lease. Without the attributes of a
+  // directory, the kernel uses no name in it either.
+  void invalidate_attributes() {
+    const KernelInodeId id_limit = state_.inodes_with_pages.get_id_limit();
+    start_invalidation([channel = mount_.get_channel(), id_limit] {
+      for (KernelInodeId inode = FUSE_ROOT_ID; inode == FUSE_ROOT_ID || inode < id_limit; ++inode) {
+        channel.invalidate_attributes(inode);
+      }
+    });
+  }
+
   // One thread per inode, so that a blocked invalidation does not hold up the others.
   void invalidate_pages() {
     for (const KernelInodeId inode : state_.inodes_with_pages.list_inodes()) {
-      std::packaged_task<void()> task(
+      start_invalidation(
           [channel = mount_.get_channel(), inode] { channel.invalidate_pages(inode, {}); });
-      invalidations_.push_back(task.get_future());
-      std::thread(std::move(task)).detach();
-      invalidations_.back().wait_for(kInvalidationTimeout);
-      erase_finished_invalidations();
     }
+  }
+
+  void start_invalidation(std::function<void()> function) {
+    std::packaged_task<void()> task(std::move(function));
+    invalidations_.push_back(task.get_future());
+    std::thread(std::move(task)).detach();
+    invalidations_.back().wait_for(kInvalidationTimeout);
+    erase_finished_invalidations();
   }
 
   void erase_finished_invalidations() {

@@ -84,6 +84,11 @@ bool InodeTable::insert_name(Name name, KernelInodeId inode) {
   return is_inserted;
 }
 
+KernelInodeId InodeTable::find_name(NameView name) const {
+  const auto found = inodes_by_name_.find(name);
+  return found == inodes_by_name_.end() ? 0 : (*found)->inode;
+}
+
 KernelInodeId InodeTable::remove_name(NameView name) {
   const auto found = inodes_by_name_.find(name);
   if (found == inodes_by_name_.end()) {

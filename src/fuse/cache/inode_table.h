@@ -87,7 +87,8 @@ class InodeTable {
   // Records that `name` resolves to `inode`, and no longer to any other. A directory has one
   // dentry, so it loses its previous name.
   void set_name(NameView name, KernelInodeId inode);
-  // Returns the inode that `name` resolved to, or 0.
+  // Both return the inode that `name` resolved to, or 0.
+  [[nodiscard]] KernelInodeId find_name(NameView name) const;
   KernelInodeId remove_name(NameView name);
   void remove_names(KernelInodeId inode);
   [[nodiscard]] std::vector<Name> list_names(KernelInodeId inode) const;

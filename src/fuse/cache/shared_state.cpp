@@ -18,12 +18,15 @@ static_assert(offsetof(SharedState, exit_message) == 154);
 static_assert(offsetof(SharedState, inodes_with_pages) == 2208);
 static_assert(sizeof(InodeBitmap) == (8 * kMiB) + 8);
 
-void InodeBitmap::insert(KernelInodeId inode) {
-  const size_t index = inode / kWordBitCount;
-  if (index >= used_word_count_) {
-    used_word_count_ = index + 1;
+void InodeBitmap::extend(KernelInodeId inode) {
+  if (inode >= get_id_limit()) {
+    used_word_count_ = (inode / kWordBitCount) + 1;
   }
-  std::atomic_ref(words_.at(index)) |= uint64_t{1} << (inode % kWordBitCount);
+}
+
+void InodeBitmap::insert(KernelInodeId inode) {
+  extend(inode);
+  std::atomic_ref(words_.at(inode / kWordBitCount)) |= uint64_t{1} << (inode % kWordBitCount);
 }
 
 void InodeBitmap::erase(KernelInodeId inode) {

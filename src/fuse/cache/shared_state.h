@@ -21,6 +21,10 @@ inline constexpr KernelInodeId kKernelInodeIdLimit = KernelInodeId{1} << 26;
 // The inodes of which the kernel may cache pages. One writer; only touched pages take memory.
 class InodeBitmap {
  public:
+  // Raises get_id_limit() above `inode`. Call it for each inode that the kernel is given.
+  void extend(KernelInodeId inode);
+  [[nodiscard]] KernelInodeId get_id_limit() const { return used_word_count_ * kWordBitCount; }
+
   void insert(KernelInodeId inode);
   void erase(KernelInodeId inode);
   [[nodiscard]] bool contains(KernelInodeId inode) const;

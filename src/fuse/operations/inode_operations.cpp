@@ -63,6 +63,9 @@ Task<Result<Reply>> Operations::get_attributes(Request& request) {
 
 // Also serves O_TRUNC, which the kernel sends after the OPEN and all of its own checks.
 Task<Result<Reply>> Operations::set_attributes(Request& request) {
+  if (needs_permission_check(request)) {
+    CO_TRY(co_await check_permissions(request));
+  }
   const auto input = request.get_argument<fuse_setattr_in>();
   const KernelInodeId inode = request.header.nodeid;
   const InodeId id = CO_TRY((input.valid & FATTR_FH) != 0 ? resolve_open_file(inode, input.fh)
@@ -83,6 +86,9 @@ Task<Result<Reply>> Operations::read_symlink(Request& request) {
 }
 
 Task<Result<Reply>> Operations::open(Request& request) {
+  if (needs_permission_check(request)) {
+    CO_TRY(co_await check_permissions(request));
+  }
   const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
   filesystem_.record_open(id);
   co_return Reply{.body = make_open_reply(request.header.nodeid)};

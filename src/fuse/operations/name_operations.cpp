@@ -4,7 +4,6 @@
 
 #include <cstdio>
 
-#include "base/probe.h"
 #include "fuse/operations/operations.h"
 
 namespace rollfs {
@@ -13,15 +12,6 @@ namespace {
 NewFile make_new_file(const Request& request, uint32_t mode, uint32_t umask) {
   return {
       .mode = mode, .user_id = request.header.uid, .group_id = request.header.gid, .umask = umask};
-}
-
-// True if `user_id` owns the regular file and its mode permits an open() with `flags`. That is the
-// only case that does not depend on the caller's supplementary groups and capabilities.
-bool may_open_as_owner(const Attributes& file, uint32_t user_id, uint32_t flags) {
-  const uint32_t access_mode = flags & O_ACCMODE;
-  const bool is_writing = access_mode != O_RDONLY || (flags & O_TRUNC) != 0;
-  const uint32_t required = (access_mode != O_WRONLY ? S_IRUSR : 0) | (is_writing ? S_IWUSR : 0);
-  return S_ISREG(file.mode) && file.user_id == user_id && (file.mode & required) == required;
 }
 
 Result<RenameMode> decode_rename_flags(uint32_t flags) {
@@ -93,12 +83,11 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
   file.is_exclusive = (input.flags & O_EXCL) != 0;
   const Entry entry = CO_TRY(co_await filesystem_.create(parent, name, std::move(file)));
 
-  // Another node created the name after the kernel's LOOKUP. The kernel checks no permission after
-  // a CREATE, but on ESTALE it repeats the path walk once, and then checks.
-  if (!entry.was_created && !may_open_as_owner(entry.attributes, request.header.uid, input.flags)) {
-    count_probe("fuse.create_retried_by_kernel");
-    filesystem_.drop_references(entry.attributes.id, 1);
-    co_return make_error(ESTALE);
+  if (!entry.was_created) {
+    if (Result<> result = co_await check_existing_file(request, entry.attributes); !result) {
+      filesystem_.drop_references(entry.attributes.id, 1);
+      co_return Failure(std::move(result.error()));
+    }
   }
   const Reply reply = CO_TRY(add_entry(request, name, entry));
   CreateReply body{std::get<fuse_entry_out>(reply.body), make_open_reply(request.entry_inode)};

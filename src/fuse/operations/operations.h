@@ -56,6 +56,20 @@ class Operations {
   Task<Result<Reply>> synchronize(Request& request);
   Task<Result<Reply>> get_space_usage(Request& request);
 
+  // permission_checks.cpp
+  // True if check_permissions() must precede `request`, an OPEN, OPENDIR or SETATTR.
+  [[nodiscard]] bool needs_permission_check(const Request& request) const;
+  Task<Result<>> check_permissions(const Request& request);
+  // For a CREATE that has found `file`.
+  Task<Result<>> check_existing_file(const Request& request, const Attributes& file);
+  // See CallerPermissions.
+  Task<Result<std::optional<bool>>> may_access(const Request& request, InodeId id, Permissions file,
+                                               uint32_t access_mask);
+  // The sticky bit of `parent` limits the caller to the files of this owner.
+  [[nodiscard]] std::optional<uint32_t> get_required_owner(const Request& request,
+                                                           KernelInodeId parent) const;
+  [[nodiscard]] bool may_ignore_sticky_bit(const Request& request, NameView name) const;
+
   // range_operations.cpp
   Task<Result<Reply>> seek(Request& request);
   Task<Result<Reply>> change_range(Request& request);

@@ -1,0 +1,80 @@
+#include "fuse/operations/caller_permissions.h"
+
+#include <fcntl.h>
+#include <linux/capability.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace rollfs {
+namespace {
+
+constexpr uint32_t kOwnerShift = 6;
+constexpr uint32_t kGroupShift = 3;
+constexpr uint32_t kExecutionFlag = 0x20;  // __FMODE_EXEC
+
+bool includes_bits(uint32_t bits, uint32_t required_bits) {
+  return (bits & required_bits) == required_bits;
+}
+
+}  // namespace
+
+std::optional<bool> CallerPermissions::may_access(const Permissions& file, const Acl* acl,
+                                                  uint32_t access_mask) {
+  const bool depends_on_groups =
+      header_.uid != file.user_id &&
+      (acl != nullptr || (((file.mode >> kGroupShift) ^ file.mode) & access_mask) != 0);
+  if (!depends_on_groups && is_permitted_by_mode(file, acl, access_mask)) {
+    return true;
+  }
+  if (!load_credentials()) {
+    return std::nullopt;
+  }
+  const bool is_executable = S_ISDIR(file.mode) || (file.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+  const bool is_reading = S_ISDIR(file.mode) ? (access_mask & W_OK) == 0 : access_mask == R_OK;
+  return is_permitted_by_mode(file, acl, access_mask) ||
+         (is_reading && has_capability(CAP_DAC_READ_SEARCH) == true) ||
+         ((is_executable || (access_mask & X_OK) == 0) && has_capability(CAP_DAC_OVERRIDE) == true);
+}
+
+std::optional<bool> CallerPermissions::has_capability(uint32_t capability) {
+  if (!load_credentials() || !credentials_) {
+    return std::nullopt;
+  }
+  return ((credentials_->capabilities >> capability) & 1U) != 0;
+}
+
+bool CallerPermissions::is_permitted_by_mode(const Permissions& file, const Acl* acl,
+                                             uint32_t access_mask) const {
+  if (header_.uid == file.user_id) {
+    return includes_bits(file.mode >> kOwnerShift, access_mask);
+  }
+  std::vector<uint32_t> groups =
+      credentials_ ? credentials_->supplementary_groups : std::vector<uint32_t>();
+  groups.push_back(header_.gid);
+  // As in the kernel, an ACL with an empty mask is ignored.
+  if (acl != nullptr && (file.mode & S_IRWXG) != 0) {
+    return acl->permits_non_owner(header_.uid, groups, file.group_id, access_mask);
+  }
+  const bool is_member = std::ranges::count(groups, file.group_id) > 0;
+  return includes_bits(is_member ? file.mode >> kGroupShift : file.mode, access_mask);
+}
+
+bool CallerPermissions::load_credentials() {
+  if (!credentials_) {
+    credentials_ = read_thread_credentials(header_.pid);
+  }
+  return credentials_ && credentials_->user_id == header_.uid;
+}
+
+uint32_t get_open_access_mask(uint32_t flags) {
+  if ((flags & kExecutionFlag) != 0) {
+    return X_OK;
+  }
+  const uint32_t access_mode = flags & O_ACCMODE;
+  const bool is_writing = access_mode != O_RDONLY || (flags & O_TRUNC) != 0;
+  return (access_mode != O_WRONLY ? R_OK : 0) | (is_writing ? W_OK : 0);
+}
+
+}  // namespace rollfs

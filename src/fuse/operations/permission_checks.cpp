@@ -1,0 +1,115 @@
+// The kernel checks permissions against the attributes that it has stored, and it discards those of
+// a reply that a local change of the file overlaps. See journal/permission-checks.md.
+#include <linux/capability.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/probe.h"
+#include "fuse/operations/caller_permissions.h"
+#include "fuse/operations/operations.h"
+
+namespace rollfs {
+namespace {
+
+// True if `input` needs the owner of the file, or a capability.
+bool is_owner_change(const fuse_setattr_in& input) {
+  const auto sets_time = [&](uint32_t time_flag, uint32_t now_flag) {
+    return (input.valid & (time_flag | now_flag)) == time_flag;
+  };
+  return (input.valid & (FATTR_MODE | FATTR_UID | FATTR_GID)) != 0 ||
+         ((input.valid & FATTR_SIZE) == 0 &&
+          (sets_time(FATTR_ATIME, FATTR_ATIME_NOW) || sets_time(FATTR_MTIME, FATTR_MTIME_NOW)));
+}
+
+}  // namespace
+
+bool Operations::needs_permission_check(const Request& request) const {
+  const KernelInode& inode = table_.get_inode(request.header.nodeid);
+  // The kernel does not refresh the owner before a SETATTR, so that may have changed unseen.
+  return !inode.metadata.attributes.has_original_permissions() ||
+         (request.header.opcode == FUSE_SETATTR && request.header.uid != 0 &&
+          !inode.has_cached_attributes && is_owner_change(request.get_argument<fuse_setattr_in>()));
+}
+
+Task<Result<>> Operations::check_permissions(const Request& request) {
+  const KernelInodeId inode = request.header.nodeid;
+  const InodeId id = CO_TRY(resolve_inode(inode));
+  // The check of the kernel has fetched the permissions, unless it had current ones.
+  const Permissions file = table_.get_inode(inode).metadata.attributes.get_permissions();
+  uint32_t access_mask = W_OK;
+  if (request.header.opcode != FUSE_SETATTR) {
+    access_mask = get_open_access_mask(request.get_argument<fuse_open_in>().flags);
+  } else if (const auto input = request.get_argument<fuse_setattr_in>(); is_owner_change(input)) {
+    const Attributes attributes = CO_TRY(co_await filesystem_.get_attributes(id));
+    const int capability = (input.valid & (FATTR_UID | FATTR_GID)) != 0 ? CAP_CHOWN : CAP_FOWNER;
+    if (attributes.user_id != request.header.uid &&
+        CallerPermissions(request.header).has_capability(capability) == false) {
+      count_probe("fuse.outdated_permission_refused");
+      co_return make_error(EPERM);
+    }
+    co_return {};
+  } else if ((input.valid & (FATTR_SIZE | FATTR_FH)) != FATTR_SIZE) {
+    co_return {};
+  }
+  if (file.mode == 0) {
+    co_return {};  // The kernel has current permissions from a previous daemon.
+  }
+  const std::optional<bool> is_permitted =
+      CO_TRY(co_await may_access(request, id, file, access_mask));
+  if (is_permitted == false) {
+    count_probe("fuse.outdated_permission_refused");
+    co_return make_error(EACCES);
+  }
+  co_return {};
+}
+
+// Another node created the name after the kernel's LOOKUP. The kernel checks no permission after a
+// CREATE, but on ESTALE it repeats the path walk once, and then checks.
+Task<Result<>> Operations::check_existing_file(const Request& request, const Attributes& file) {
+  std::optional<bool> is_permitted;
+  if (S_ISREG(file.mode)) {
+    const uint32_t flags = request.get_argument<fuse_create_in>().flags;
+    is_permitted = CO_TRY(co_await may_access(
+        request, file.id, {file.mode, file.user_id, file.group_id}, get_open_access_mask(flags)));
+  }
+  if (!is_permitted) {
+    count_probe("fuse.create_retried_by_kernel");
+    co_return make_error(ESTALE);
+  }
+  co_return *is_permitted ? Result<>() : make_error(EACCES);
+}
+
+Task<Result<std::optional<bool>>> Operations::may_access(const Request& request, InodeId id,
+                                                         Permissions file, uint32_t access_mask) {
+  std::optional<Acl> acl;
+  if (filesystem_.has_acls() && request.header.uid != file.user_id) {
+    const Xattrs xattrs = CO_TRY(co_await filesystem_.read_xattrs(id));
+    if (const auto found = xattrs.find(kAccessAclXattr); found != xattrs.end()) {
+      acl = CO_TRY(Acl::decode(found->second));
+    }
+  }
+  co_return CallerPermissions(request.header).may_access(file, acl ? &*acl : nullptr, access_mask);
+}
+
+std::optional<uint32_t> Operations::get_required_owner(const Request& request,
+                                                       KernelInodeId parent) const {
+  const Permissions& directory = table_.get_inode(parent).metadata.attributes.get_permissions();
+  const uint32_t user_id = request.header.uid;
+  if ((directory.mode & S_ISVTX) == 0 || directory.user_id == user_id) {
+    return std::nullopt;
+  }
+  return user_id;
+}
+
+bool Operations::may_ignore_sticky_bit(const Request& request, NameView name) const {
+  if (const std::optional<bool> has_capability =
+          CallerPermissions(request.header).has_capability(CAP_FOWNER)) {
+    return *has_capability;
+  }
+  // The kernel has permitted the call, which proves the capability if it saw another owner.
+  const KernelInodeId inode = table_.find_name(name);
+  const Permissions& file = table_.get_inode(inode).metadata.attributes.get_permissions();
+  return request.header.uid == 0 || (inode != 0 && file.user_id != request.header.uid);
+}
+
+}  // namespace rollfs
