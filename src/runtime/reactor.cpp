@@ -9,6 +9,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/work_counters.h"
 #include "base/file_descriptor.h"
 #include "runtime/combinators.h"
 #include "runtime/poll_policy.h"
@@ -66,6 +67,8 @@ class EpollReactor final : public Reactor {
     return network_.adopt_socket(std::move(socket));
   }
 
+  void shut_down_connections() override { network_.shut_down_connections(); }
+
   void post(std::function<void()> function) override {
     const std::scoped_lock lock(post_mutex_);
     if (posted_functions_.empty()) {
@@ -85,6 +88,7 @@ class EpollReactor final : public Reactor {
     scope.spawn(store_result(std::move(task), result, completed));
     while (!result) {
       TRY(wait_for_events());
+      ++get_work_counters().loop_iterations;
       loop_.run_ready();
       network_.flush_connections();
     }

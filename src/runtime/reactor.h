@@ -38,6 +38,8 @@ class Reactor {
   virtual Result<std::unique_ptr<DescriptorWatch>> watch_descriptor(int descriptor) = 0;
   // Takes over the result of TcpConnection::release_socket() from another reactor.
   virtual Result<std::unique_ptr<Connection>> adopt_socket(FileDescriptor socket) = 0;
+  // Ends every TCP connection at once, without its queued frames. All descriptors stay valid.
+  virtual void shut_down_connections() = 0;
   // Runs `function` on the thread of the reactor. The only method that other threads may call.
   virtual void post(std::function<void()> function) = 0;
   // Drives the event loop until `task` returns.

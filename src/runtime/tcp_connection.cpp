@@ -27,9 +27,19 @@ TcpConnection::TcpConnection(EventLoop& loop, TcpContext& context, WatchedSocket
       context_(context),
       socket_(std::move(socket)),
       unfilled_prefix_(as_mutable_bytes(incoming_size_)),
-      writer_(loop) {}
+      writer_(loop) {
+  context_.sockets.insert(socket_.descriptor.get());
+}
 
-TcpConnection::~TcpConnection() { write_frames(); }
+TcpConnection::~TcpConnection() {
+  write_frames();
+  context_.sockets.erase(socket_.descriptor.get());
+}
+
+FileDescriptor TcpConnection::release_socket() {
+  context_.sockets.erase(socket_.descriptor.get());
+  return std::exchange(socket_, {}).descriptor;
+}
 
 Address TcpConnection::get_local_address() const {
   return get_socket_address(socket_.descriptor.get());

@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 
 #include <boost/container/deque.hpp>
+#include <set>
 
 #include "base/file_descriptor.h"
 #include "runtime/reactor.h"
@@ -15,6 +16,7 @@ class TcpConnection;
 // The state that the connections of one reactor share.
 struct TcpContext {
   IntrusiveList<TcpConnection> unflushed_connections;
+  std::set<int> sockets;  // Of all connections.
   Buffer spare_read_buffer;  // Borrowed for each read, so that an idle connection holds none.
 };
 
@@ -38,7 +40,7 @@ class TcpConnection final : public Connection, public ListHook {
   // Writes the queued frames, and leaves the list of unflushed connections.
   void flush_frames();
   // Gives up the socket of a connection that has no queued frame and no unread input.
-  FileDescriptor release_socket() { return std::exchange(socket_, {}).descriptor; }
+  FileDescriptor release_socket();
 
  private:
   struct OutgoingFrame {

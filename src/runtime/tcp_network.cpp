@@ -126,6 +126,12 @@ Result<std::unique_ptr<Connection>> TcpNetwork::adopt_socket(FileDescriptor desc
                                          std::move(socket));
 }
 
+void TcpNetwork::shut_down_connections() {
+  for (const int socket : context_.sockets) {
+    ::shutdown(socket, SHUT_RDWR);
+  }
+}
+
 void TcpNetwork::flush_connections() {
   while (!context_.unflushed_connections.empty()) {
     context_.unflushed_connections.front().flush_frames();

@@ -17,6 +17,7 @@ class TcpNetwork final : public Network {
 
   // Writes the queued frames of every connection. Called once per iteration of the event loop.
   void flush_connections();
+  void shut_down_connections();
 
  private:
   Reactor& reactor_;

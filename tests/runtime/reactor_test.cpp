@@ -1,6 +1,7 @@
 #include "runtime/reactor.h"
 
 #include <fcntl.h>
+#include <sys/socket.h>
 
 #include <numeric>
 #include <set>
@@ -35,6 +36,26 @@ TEST_F(ReactorTest, TimerNeverExpiresEarly) {
     EXPECT_EQ(get_error_code(run_until_notified(silent, timeout)), ETIMEDOUT);
     EXPECT_GE(loop_.get_time() - start, timeout);
   }
+}
+
+TEST_F(ReactorTest, ShutsDownOnlyTheConnectionsThatItStillOwns) {
+  const auto create_pair = [] {
+    std::array<int, 2> sockets{};
+    CHECK(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()) == 0);
+    return std::pair(FileDescriptor(sockets[0]), FileDescriptor(sockets[1]));
+  };
+  const auto has_ended = [](const FileDescriptor& socket) {
+    char byte = 0;
+    return ::read(socket.get(), &byte, 1) == 0;
+  };
+  auto [local, remote] = create_pair();
+  const auto connection = reactor_->adopt_socket(std::move(local)).value();
+  ASSERT_OK(reactor_->adopt_socket(create_pair().first));
+  const auto unrelated = create_pair();  // Reuses the number of the descriptor just closed.
+  ASSERT_FALSE(has_ended(remote));
+  reactor_->shut_down_connections();
+  EXPECT_TRUE(has_ended(remote));
+  EXPECT_FALSE(has_ended(unrelated.first) || has_ended(unrelated.second));
 }
 
 TEST_F(ReactorTest, UsesNoProcessorWhileIdle) {

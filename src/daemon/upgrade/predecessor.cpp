@@ -216,8 +216,9 @@ class Predecessor {
     const DaemonIdentity self = state.daemon;
     TRY(get_channel().send_message(HandoverMessageType::kCommit, {}, 0s));
     state.record_handover(self, successor_->get_process_id(), format_);
-    // An exit closes the connections to the peers only after it has freed the memory.
-    ::close_range(STDERR_FILENO + 1, UINT32_MAX, 0);
+    // An exit closes the connections to the peers only after it has freed the memory. No
+    // descriptor may be closed before, because the worker threads run until then.
+    daemon_.get_reactor().shut_down_connections();
     ::_exit(EXIT_SUCCESS);
   }
 
