@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <latch>
 
 #include "bench/capacity_search.h"
@@ -50,6 +51,11 @@ Result<> validate_options(const FarmOptions& options) {
     return make_error(EINVAL, "warm-up duration is {} s, expected at most {} s",
                       to_fractional_seconds(options.warm_up_duration), kMaximumDuration / 1s);
   }
+  if (options.counter_start && *options.counter_start >= options.duration) {
+    return make_error(EINVAL, "counter start is {} s, expected less than the duration of {} s",
+                      to_fractional_seconds(*options.counter_start),
+                      to_fractional_seconds(options.duration));
+  }
   if (options.group.size > 1 && options.finds_capacity) {
     return make_error(EINVAL, "a capacity search cannot span processes");
   }
@@ -60,6 +66,16 @@ Result<> validate_options(const FarmOptions& options) {
 std::string choose_tree_name(const FarmOptions& options) {
   return options.group.name.empty() ? generate_tree_name("farm")
                                     : fmt::format("{}-{}", options.group.name, options.seed);
+}
+
+using PartCounts = std::array<uint64_t, kFarmPartNames.size()>;
+
+PartCounts count_completions(const OpenLoop& loop) {
+  PartCounts counts{};
+  for (size_t part = 0; part < counts.size(); ++part) {
+    counts.at(part) = loop.summarize_latency(static_cast<FarmPart>(part)).count;
+  }
+  return counts;
 }
 
 class Farm {
@@ -236,10 +252,16 @@ class Farm {
              .run_operation = std::bind_front(&FarmFrames::publish_frame, &frames_)}};
   }
 
-  // Samples the backlog and reports progress until the end of the schedule. Rates are those since
+  // Samples the nodes and reports progress until the end of the schedule. Rates are those since
   // the previous line; percentiles are cumulative.
-  void monitor_trial(OpenLoop& loop, std::optional<NodeSampler>& sampler) {
-    std::array<uint64_t, kFarmPartNames.size()> previous_counts{};
+  std::optional<CounterWindow> monitor_trial(OpenLoop& loop, std::optional<NodeSampler>& sampler) {
+    PartCounts previous_counts{};
+    PartCounts window_start_counts{};
+    CounterWindow window{.start_time = std::chrono::floor<std::chrono::seconds>(
+                             options_.counter_start.value_or(loop.get_duration() / 2))};
+    if (sampler) {
+      sampler->start_window();
+    }
     for (Duration time = 1s;
          time <= loop.get_duration() && run_.sleep_until(loop.get_start_time() + time);
          time += 1s) {
@@ -248,6 +270,11 @@ class Farm {
       }
       if (sampler) {
         sampler->record_samples();
+        window.end_time = time;
+        if (time == window.start_time) {
+          sampler->start_window();
+          window_start_counts = count_completions(loop);
+        }
       }
       if (time % kProgressInterval != 0ns) {
         continue;
@@ -266,6 +293,16 @@ class Farm {
       }
       report_progress(fmt::format("{}  errors {}", line, mounts_.get_error_count()));
     }
+    if (!sampler || window.end_time <= window.start_time) {
+      return std::nullopt;
+    }
+    window.counter_rates = sampler->get_window_rates();
+    std::ranges::transform(count_completions(loop), window_start_counts,
+                           window.completion_rates.begin(), [&](uint64_t end, uint64_t start) {
+                             return static_cast<double>(end - start) /
+                                    to_fractional_seconds(window.end_time - window.start_time);
+                           });
+    return window;
   }
 
   // Returns whether the trial met the criteria.
@@ -279,9 +316,11 @@ class Farm {
     const uint64_t seed = derive_key(get_process_seed(kTrialSeed), report_.trials.size());
     OpenLoop loop(mounts_, run_, make_loads(rate),
                   {.seed = seed, .duration = duration, .drain_timeout = options_.drain_timeout});
-    monitor_trial(loop, sampler);
-    FarmTrial& trial = report_.trials.emplace_back(
-        FarmTrial{.rate = rate, .duration = loop.get_duration(), .measurement = loop.finish()});
+    std::optional<CounterWindow> window = monitor_trial(loop, sampler);
+    FarmTrial& trial = report_.trials.emplace_back(FarmTrial{.rate = rate,
+                                                             .duration = loop.get_duration(),
+                                                             .measurement = loop.finish(),
+                                                             .window = std::move(window)});
     if (sampler) {
       trial.nodes = sampler->finish();
     }

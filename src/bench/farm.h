@@ -17,6 +17,8 @@ struct FarmOptions {
   bool finds_capacity = false;
   Duration warm_up_duration{};  // Of a first trial at `rate`, unless it is 0.
   Duration short_trial_duration = 15s;
+  // When the window of the counters starts in each trial, in whole seconds. Default: at its half.
+  std::optional<Duration> counter_start;
   Duration drain_timeout = 5s;
   bool keeps_files = false;
   bool tolerates_node_failures = false;
@@ -28,12 +30,21 @@ struct FarmOptions {
   const std::atomic<bool>* is_end_requested = nullptr;
 };
 
+// The work of the daemons in the last part of a trial.
+struct CounterWindow {
+  Duration start_time{};  // Both count from the start of the trial.
+  Duration end_time{};
+  CounterRates counter_rates;
+  std::array<double, kFarmPartNames.size()> completion_rates{};  // Indexed by FarmPart.
+};
+
 // One measurement at a constant rate.
 struct FarmTrial {
   double rate = 0;
   Duration duration{};
   OpenLoopMeasurement measurement;
   std::optional<NodeMeasurement> nodes;  // Absent on other filesystems.
+  std::optional<CounterWindow> window;   // Also absent if the trial ended before it.
 
   // Absent on other filesystems and for very short trials.
   [[nodiscard]] std::optional<bool> has_flat_backlog() const;

@@ -65,11 +65,37 @@ std::string format_latency_table(const OpenLoopMeasurement& measurement) {
   return text;
 }
 
+std::optional<double> divide_by_part(double counter_rate, const CounterWindow& window,
+                                     FarmPart part) {
+  const double part_rate = window.completion_rates.at(static_cast<size_t>(part));
+  return part_rate > 0 ? std::optional(counter_rate / part_rate) : std::nullopt;
+}
+
+std::string format_counter_table(const CounterWindow& window) {
+  constexpr std::string_view kRowFormat = "{:<36}{:>12}{:>18}{:>21}\n";
+  std::string text = fmt::format(
+      kRowFormat,
+      fmt::format("daemons, seconds {} to {}", window.start_time / 1s, window.end_time / 1s),
+      "per second", "per scratch file", "per background call");
+  for (const auto& [name, rate] : window.counter_rates) {
+    const auto format_ratio = [&](FarmPart part) {
+      const std::optional<double> ratio = divide_by_part(rate, window, part);
+      return ratio ? fmt::format("{:.3f}", *ratio) : "-";
+    };
+    text += fmt::format(kRowFormat, name, fmt::format("{:.1f}", rate),
+                        format_ratio(FarmPart::kScratch), format_ratio(FarmPart::kBackground));
+  }
+  return text + '\n';
+}
+
 std::string format_trial_text(const FarmOptions& options, const FarmTrial& trial) {
   const OpenLoopMeasurement& measurement = trial.measurement;
   std::string text =
       fmt::format("{} scratch files/s for {} s\n\n{}\n", trial.rate,
                   to_fractional_seconds(trial.duration), format_latency_table(measurement));
+  if (trial.window) {
+    text += format_counter_table(*trial.window);
+  }
   const size_t mount_index = find_longest_stall(measurement);
   text += fmt::format(
       "scratch start delay: p99 {:.2f} ms\nlongest stall: {:.1f} ms on {}\n",
@@ -96,6 +122,19 @@ std::string format_trial_text(const FarmOptions& options, const FarmTrial& trial
 template <typename T>
 BenchJson make_optional_json(const std::optional<T>& value) {
   return value ? BenchJson(*value) : BenchJson();
+}
+
+BenchJson make_window_json(const CounterWindow& window) {
+  BenchJson counters = BenchJson::object();
+  for (const auto& [name, rate] : window.counter_rates) {
+    counters[name] = {
+        {"per_second", rate},
+        {"per_scratch_file", make_optional_json(divide_by_part(rate, window, FarmPart::kScratch))},
+        {"per_background_call",
+         make_optional_json(divide_by_part(rate, window, FarmPart::kBackground))}};
+  }
+  return {
+      {"start_s", window.start_time / 1s}, {"end_s", window.end_time / 1s}, {"counters", counters}};
 }
 
 BenchJson make_trial_json(const FarmTrial& trial) {
@@ -130,6 +169,9 @@ BenchJson make_trial_json(const FarmTrial& trial) {
     json["orphan_backlog"] = {{"is_flat", make_optional_json(trial.has_flat_backlog())},
                               {"per_second", trial.nodes->orphan_counts}};
     json["lock_messages_per_scratch_file"] = make_optional_json(get_lock_messages_per_file(trial));
+  }
+  if (trial.window) {
+    json["window"] = make_window_json(*trial.window);
   }
   return json;
 }

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMinimumSampleCount = 6;
 constexpr size_t kThreadCount = 64;
+constexpr const char* kLockMessageCounter = "lock_messages";
 
 double get_median(std::span<const uint64_t> samples) {
   std::vector<uint64_t> sorted(samples.begin(), samples.end());
@@ -25,18 +26,45 @@ NodeSampler::NodeSampler(BenchMounts& mounts, const NodeCounterReader& reader)
 }
 
 void NodeSampler::sample_node(size_t index) {
-  const Result<NodeCounterSample> sample = reader_(mounts_.get_mount(index).get_mountpoint());
+  Result<NodeCounterSample> sample = reader_(mounts_.get_mount(index).get_mountpoint());
   if (!sample) {
     return;
   }
   Node& node = nodes_[index];
   node.orphan_count = sample->orphan_count;
   node.resident_size = sample->resident_size;
-  const uint64_t previous = node.lock_messages_sent.value_or(sample->lock_messages_sent);
-  // The counter of a restarted node begins at zero.
-  node.lock_message_count +=
-      sample->lock_messages_sent - (sample->lock_messages_sent >= previous ? previous : 0);
-  node.lock_messages_sent = sample->lock_messages_sent;
+  sample->counters[kLockMessageCounter] = sample->lock_messages_sent;
+  const std::scoped_lock lock(node.mutex);
+  node.totals.time = read_bench_clock();
+  for (const auto& [name, value] : sample->counters) {
+    const uint64_t previous = node.previous_counters ? (*node.previous_counters)[name] : value;
+    // The counter of a restarted node begins at zero.
+    node.totals.counters[name] += value - (value >= previous ? previous : 0);
+  }
+  node.previous_counters = std::move(sample->counters);
+}
+
+void NodeSampler::start_window() {
+  for (Node& node : nodes_) {
+    const std::scoped_lock lock(node.mutex);
+    node.window_start = node.totals;
+  }
+}
+
+CounterRates NodeSampler::get_window_rates() const {
+  CounterRates rates;
+  for (const Node& node : nodes_) {
+    const std::scoped_lock lock(node.mutex);
+    Totals start = node.window_start;
+    if (start.counters.empty() || start.time == node.totals.time) {
+      continue;
+    }
+    for (const auto& [name, total] : node.totals.counters) {
+      rates[name] += static_cast<double>(total - start.counters[name]) /
+                     to_fractional_seconds(node.totals.time - start.time);
+    }
+  }
+  return rates;
 }
 
 void NodeSampler::sample_all_nodes() {
@@ -67,8 +95,8 @@ NodeMeasurement NodeSampler::finish() {
   threads_.clear();
   sample_all_nodes();
   NodeMeasurement measurement = measurement_;
-  for (const Node& node : nodes_) {
-    measurement.lock_message_count += node.lock_message_count;
+  for (Node& node : nodes_) {
+    measurement.lock_message_count += node.totals.counters[kLockMessageCounter];
   }
   return measurement;
 }

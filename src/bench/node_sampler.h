@@ -1,15 +1,22 @@
 // Samples the counters of the rollfs nodes behind the mounts, and judges the orphan backlog.
 #pragma once
 
+#include <map>
+#include <mutex>
+
 #include "bench/bench_mount.h"
 
 namespace rollfs {
+
+using CounterValues = std::map<std::string, uint64_t>;
+using CounterRates = std::map<std::string, double>;  // Per second.
 
 struct NodeCounterSample {
   uint64_t orphan_count = 0;
   uint64_t lock_messages_sent = 0;
   uint64_t lock_resource_count = 0;
   uint64_t resident_size = 0;  // Of the daemon.
+  CounterValues counters;      // Those of `rollfs status --json`.
 };
 
 // Reads the counters of the node at a mountpoint. Fails for other filesystems. Thread-safe.
@@ -32,12 +39,25 @@ class NodeSampler {
   void record_samples();
   NodeMeasurement finish();
 
+  void start_window();
+  // Returns the sum over the nodes of each counter's rate, and that of "lock_messages". Each node
+  // contributes the time from its latest sample before start_window() to its latest one.
+  [[nodiscard]] CounterRates get_window_rates() const;
+
  private:
+  // The increase of the counters since the first sample, across restarts of the node.
+  struct Totals {
+    TimePoint time;
+    CounterValues counters;
+  };
+
   struct Node {
     std::atomic<uint64_t> orphan_count = 0;
     std::atomic<uint64_t> resident_size = 0;
-    std::optional<uint64_t> lock_messages_sent;
-    uint64_t lock_message_count = 0;  // Since the first sample, across restarts of the node.
+    mutable std::mutex mutex;  // Protects the following members.
+    std::optional<CounterValues> previous_counters;
+    Totals totals;
+    Totals window_start;
   };
 
   void sample_node(size_t index);

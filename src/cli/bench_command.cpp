@@ -44,6 +44,8 @@ void add_farm_command(CLI::App& bench, CommandAction& action) {
                     "Length of the measurement (default: 300s)");
   add_parsed_option(command, "--warm-up", options.warm_up_duration, parse_duration,
                     "Length of an unreported trial before the measurement (default: 0)");
+  add_parsed_option(command, "--counter-start", options.counter_start, parse_duration,
+                    "Report the daemons' counters from this time on (default: half the duration)");
   command.add_flag("--keep-files", options.keeps_files, "Do not remove the tree at the end");
   command
       .add_option("--scale", options.scale,

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <fstream>
 #include <random>
+#include <sstream>
 
 #include "base/parse.h"
 #include "node/control_client.h"
@@ -25,6 +26,25 @@ uint64_t read_resident_size(pid_t process_id) {
   std::ifstream(fmt::format("/proc/{}/statm", process_id)) >> total_page_count >>
       resident_page_count;
   return resident_page_count * ::getpagesize();
+}
+
+// A daemon of release 1.1.1 reports no counters, but its processor times are in /proc.
+CounterValues read_processor_times(pid_t process_id) {
+  constexpr int kUserTimeField = 14;
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process_id)), line);
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  std::string skipped;
+  for (int field = 3; field < kUserTimeField; ++field) {
+    fields >> skipped;
+  }
+  uint64_t user_ticks = 0;
+  uint64_t system_ticks = 0;
+  if (!(fields >> user_ticks >> system_ticks)) {
+    return {};
+  }
+  const uint64_t tick_us = 1s / 1us / ::sysconf(_SC_CLK_TCK);
+  return {{"user_time_us", user_ticks * tick_us}, {"system_time_us", system_ticks * tick_us}};
 }
 
 }  // namespace
@@ -66,13 +86,17 @@ Result<NodeCounterSample> read_node_counters(const std::string& mountpoint) {
   return NodeCounterSample{.orphan_count = status.at("orphan_count"),
                            .lock_messages_sent = status.at("lock_messages_sent"),
                            .lock_resource_count = status.at("lock_resource_count"),
-                           .resident_size = read_resident_size(status.at("pid"))};
+                           .resident_size = read_resident_size(status.at("pid")),
+                           .counters = status.contains("counters")
+                                           ? status.at("counters").get<CounterValues>()
+                                           : read_processor_times(status.at("pid"))};
 }
 
 CLI::Option* add_mounts_option(CLI::App& command, std::vector<std::string>& mountpoints) {
   return command
       .add_option("--mounts", mountpoints, "The same directory as seen by each node: A,B,...")
-      ->delimiter(',');
+      ->delimiter(',')
+      ->check([](const std::string& path) { return path.empty() ? "a path is empty" : ""; });
 }
 
 void add_seed_option(CLI::App& command, uint64_t& seed) {

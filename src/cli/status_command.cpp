@@ -14,10 +14,10 @@ std::string format_value(const nlohmann::json& value) {
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
-// Prints one line per value, and then one line per element of each list.
+// Prints one line per value, and then one line per element of each list. Omits the counters.
 void print_text(const nlohmann::json& status) {
   for (const auto& [key, value] : status.items()) {
-    if (!value.is_array()) {
+    if (!value.is_structured()) {
       fmt::print("{:<24}{}\n", key + ":", format_value(value));
     }
   }

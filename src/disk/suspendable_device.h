@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "base/work_counters.h"
 #include "disk/block_device.h"
 #include "runtime/sync.h"
 
@@ -38,7 +39,7 @@ class SuspendableDevice final : public BlockDevice {
  private:
   // `command` has not started, since a Task starts when it is awaited.
   template <typename T>
-  Task<T> execute_command(Task<T> command);
+  Task<T> execute_command(Task<T> command, uint64_t WorkCounters::* counter);
 
   std::unique_ptr<BlockDevice> device_;
   bool is_suspended_ = false;

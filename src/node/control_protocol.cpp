@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "node/work_report.h"
 #include "rpc/protocol_version.h"
 
 namespace rollfs {
@@ -105,6 +106,7 @@ Json encode_status(const NodeStatus& status) {
                  {"cached_metadata_size", status.filesystem.cached_metadata_size},
                  {"cached_inode_count", status.filesystem.cached_inode_count},
                  {"commit_count", status.filesystem.commit_count}};
+  output["counters"] = encode_work_counters();
   if (status.id && status.view) {
     add_view(output, *status.view, *status.id);
   }

@@ -102,6 +102,11 @@ Json encode_file_lock(const FileLock& lock, SlotIndex slot) {
 
 }  // namespace
 
+std::string get_lock_type_name(uint8_t type) {
+  const auto* description = std::ranges::find(kLockTypes, type, &LockTypeDescription::type);
+  return description != kLockTypes.end() ? std::string(description->name) : std::to_string(type);
+}
+
 std::vector<LockKey> list_lock_keys(Incarnation& incarnation, bool includes_held) {
   constexpr size_t kMaxCount = kMaxInspectionItemCount + 1;
   std::multimap<TimePoint, LockKey> candidates;

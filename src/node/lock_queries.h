@@ -8,6 +8,9 @@
 
 namespace rollfs {
 
+// Returns the name of a LockName::type, or its number if it has none.
+std::string get_lock_type_name(uint8_t type);
+
 // Returns at most kMaxInspectionItemCount + 1 keys: those that this node waits for, longest wait
 // first, and then, if `includes_held`, those that it holds.
 std::vector<LockKey> list_lock_keys(Incarnation& incarnation, bool includes_held);

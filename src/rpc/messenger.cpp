@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "base/work_counters.h"
 #include "rpc/call.h"
 #include "rpc/handshake.h"
 #include "rpc/session.h"
@@ -83,6 +84,7 @@ class NetworkMessenger final : public Messenger {
     if (receiver == context_.local_id) {
       inbox_.add_message({receiver, channel, Buffer::copy_from(message)});
     } else if (MemberEntry* member = find_member(receiver)) {
+      ++get_work_counters().peer_messages;
       get_session(*member).send_message(channel, message);
     }
   }

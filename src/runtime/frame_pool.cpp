@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/units.h"
+#include "base/work_counters.h"
 
 namespace rollfs {
 namespace {
@@ -62,6 +63,7 @@ FreeList& get_free_list(size_t frame_size) {
 
 // NOLINTNEXTLINE(misc-new-delete-overloads)
 void* PooledFrame::operator new(size_t size) {
+  ++get_work_counters().coroutine_frames;
   if (size > kMaxPooledSize) {
     return ::operator new(size);
   }

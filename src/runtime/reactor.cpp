@@ -9,8 +9,8 @@
 #include <mutex>
 #include <vector>
 
-#include "base/work_counters.h"
 #include "base/file_descriptor.h"
+#include "base/work_counters.h"
 #include "runtime/combinators.h"
 #include "runtime/poll_policy.h"
 #include "runtime/secure_random.h"

@@ -16,7 +16,7 @@ class TcpConnection;
 // The state that the connections of one reactor share.
 struct TcpContext {
   IntrusiveList<TcpConnection> unflushed_connections;
-  std::set<int> sockets;  // Of all connections.
+  std::set<int> sockets;     // Of all connections.
   Buffer spare_read_buffer;  // Borrowed for each read, so that an idle connection holds none.
 };
 

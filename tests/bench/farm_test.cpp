@@ -110,6 +110,26 @@ TEST_F(FarmTest, SumsNodeCountersOverMounts) {
               testing::AllOf(testing::Gt(0), testing::Lt(1000)));
 }
 
+TEST_F(FarmTest, ReportsCounterRatesOfTheWindow) {
+  const TimePoint start_time = read_bench_clock();
+  options_.duration = 4s;
+  options_.counter_start = 1s;
+  options_.read_node_counters = [&](const std::string&) -> Result<NodeCounterSample> {
+    const uint64_t elapsed_us = (read_bench_clock() - start_time) / 1us;
+    return NodeCounterSample{.counters = {{"constant", 7}, {"time_us", elapsed_us}}};
+  };
+  const nlohmann::json window = run_with_action().at("window");
+  EXPECT_EQ(window.at("start_s"), 1);
+  EXPECT_EQ(window.at("end_s"), 4);
+  EXPECT_EQ(window.at("counters").at("constant").at("per_second"), 0);
+  const nlohmann::json& time = window.at("counters").at("time_us");
+  const double rate = time.at("per_second");
+  EXPECT_NEAR(rate, kMountCount * 1e6, kMountCount * 0.3e6);
+  EXPECT_DOUBLE_EQ(
+      time.at("per_scratch_file"),
+      rate / report_.trials.at(0).window.value_or(CounterWindow{}).completion_rates[0]);
+}
+
 TEST_F(FarmTest, VanishedMountFailsRun) {
   const nlohmann::json json = run_with_action([&] { redirect_mount(0, bare_mountpoint_); });
   EXPECT_EQ(get_error_code(report_.outcome), ENOENT);

@@ -9,8 +9,8 @@ using PredecessorExitTest = ClusterFixture;
 TEST_F(PredecessorExitTest, WorkerThreadCanFinishAfterTheCommit) {
   ASSERT_TRUE(start_cluster(1));
   const Path script = get_directory() / "preloaded.sh";
-  write_file(script, fmt::format("#!/bin/sh\nLD_PRELOAD='{}' exec '{}' \"$@\"\n", ROLLFS_LATE_WORKER,
-                                 ROLLFS_EXECUTABLE));
+  write_file(script, fmt::format("#!/bin/sh\nLD_PRELOAD='{}' exec '{}' \"$@\"\n",
+                                 ROLLFS_LATE_WORKER, ROLLFS_EXECUTABLE));
   ASSERT_SYSCALL(::chmod(script.c_str(), 0755));
   for (const Path& binary : {script, Path(ROLLFS_EXECUTABLE)}) {
     ASSERT_TRUE(has_succeeded(run_rollfs(

@@ -8,6 +8,7 @@
 #include <climits>
 
 #include "base/log.h"
+#include "base/work_counters.h"
 
 namespace rollfs {
 namespace {
@@ -41,6 +42,7 @@ Buffer concatenate_buffers(const BufferList& buffers) {
 Result<size_t> FuseChannel::read_request(MutableByteSpan buffer) const {
   const ssize_t size = ::read(descriptor_, buffer.data(), buffer.size());
   if (size >= 0) {
+    ++get_work_counters().fuse_requests;
     return static_cast<size_t>(size);
   }
   if (errno == EAGAIN) {
