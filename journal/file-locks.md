@@ -42,3 +42,37 @@ therefore have their own list, in which each can be cancelled.
 The kernel does not detect deadlocks among locks that it forwards. Without detection,
 `stress-ng --lockf 1` made 118 operations in 4 s. With a search for cycles in that list, `--lockf 2`
 made 28,386, in a sanitizer build. Cycles between nodes remain undetected.
+
+## Every close sends FLUSH (1.2)
+
+The choice above left 80 of 100 POSIX locks in place after a `close` of a duplicated, mapped, inherited or
+second descriptor.
+
+| Option | Result |
+|---|---|
+| Compare the process's descriptors in `/proc` with those at the lock | Misses `close(dup(fd))`, and needs polling |
+| Make the kernel send an unlock | `locks_remove_posix` returns early unless the inode has a local lock, and FUSE never adds one |
+| FLUSH except for files that are predicted to be scratch files | The flag is fixed at the create, so a wrong prediction is a wrong answer |
+| FLUSH for every descriptor | Chosen. Exact. A scratch file takes 8 requests instead of 7, and an open of an asset one more. FLUSH needs neither the lease nor the filesystem |
+
+It has one more cost. `close` now waits while the daemon is stopped, and so does the start of a child process
+that closes what it inherits. Tests that pause a node and run `rollfs cluster node resume` from a process with a
+descriptor on it deadlock. The mount tests now start their commands from a thread with its own descriptor table.
+The reproducer `mapping_on_fenced_node.py` has the same deadlock with any daemon that reports a lost store at
+`close`; it has to resume the node with a signal, or from a process that was started earlier.
+
+## Processes that lose a lock (1.2)
+
+`flock job.lock COMMAND` writes other files than the lock file, so failing the lock's descriptors excluded nobody:
+after a rejoin, two jobs ran inside one lock in 3 of 3 trials.
+
+| Option | Result |
+|---|---|
+| Kill the processes, as `SIGLOST` did on NFS | Simple, and covers mappings. But it kills bystanders, and the design promises an error |
+| Scan `/proc` once at the loss | Misses the children that are forked later |
+| Ask through a duplicate of each descriptor (`pidfd_getfd`) | Exact, but the daemon would hold files of its own mount, and could not exit while it does |
+| Classify each process at its first change, open or close | Chosen. It costs nothing until a lock is lost |
+
+The classification errs to the safe side: a process that merely had the lock file open is barred too. A descendant
+that never had the descriptor is not. A barred process can still store to a mapped page that another process of
+its node has faulted in since the rejoin, because the kernel sends no request for that.

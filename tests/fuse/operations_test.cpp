@@ -74,8 +74,8 @@ TEST_F(OperationsTest, ScratchCycleSendsFewRequestsAndLeavesNoReference) {
   // At most one per cycle, and on Linux 6.1 two more for the parent.
   EXPECT_LE(get_request_count(FUSE_GETATTR), 3 * kCycleCount + 1);
   EXPECT_EQ(get_request_count(FUSE_READ), kCycleCount);
-  for (const fuse_opcode opcode :
-       {FUSE_OPEN, FUSE_FLUSH, FUSE_SETATTR, FUSE_ACCESS, FUSE_GETXATTR}) {
+  EXPECT_EQ(get_request_count(FUSE_FLUSH), kCycleCount);
+  for (const fuse_opcode opcode : {FUSE_OPEN, FUSE_SETATTR, FUSE_ACCESS, FUSE_GETXATTR}) {
     EXPECT_EQ(get_request_count(opcode), 0) << "opcode " << opcode;
   }
 }

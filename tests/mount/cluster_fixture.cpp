@@ -10,6 +10,7 @@
 #include "cluster/fuse_mounts.h"
 #include "cluster/process.h"
 #include "cluster/text_file.h"
+#include "mount/clean_thread.h"
 
 namespace rollfs {
 namespace {
@@ -22,12 +23,10 @@ testing::AssertionResult describe_failure(const CommandResult& result) {
                                      << result.output << result.error_output;
 }
 
-}  // namespace
-
-CommandResult run_rollfs(const std::string& arguments) {
+CommandResult run_from_this_thread(const std::string& arguments) {
   const FileDescriptor error_file(::memfd_create("stderr", MFD_CLOEXEC));
   const std::string command =
-      fmt::format("2>/proc/{}/fd/{} timeout {} '{}' {}", ::getpid(), error_file.get(),
+      fmt::format("2>/proc/{}/fd/{} timeout {} '{}' {}", ::gettid(), error_file.get(),
                   kCommandTimeout / 1s, ROLLFS_EXECUTABLE, arguments);
   FILE* pipe = ::popen(command.c_str(), "re");
   CommandResult result;
@@ -38,6 +37,14 @@ CommandResult run_rollfs(const std::string& arguments) {
   const int status = ::pclose(pipe);
   result.exit_status = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
   result.error_output = read_all(error_file);
+  return result;
+}
+
+}  // namespace
+
+CommandResult run_rollfs(const std::string& arguments) {
+  CommandResult result;
+  run_without_descriptors([&] { result = run_from_this_thread(arguments); });
   return result;
 }
 

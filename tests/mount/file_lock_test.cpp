@@ -78,12 +78,18 @@ TEST_F(FileLockTest, ClosingALaterDescriptorReleasesTheLocksOfTheProcess) {
   EXPECT_EQ(get_conflict(open_on_node(1)).l_type, F_UNLCK);
 }
 
-TEST_F(FileLockTest, WithStrictCloseEveryCloseReleasesTheLocksOfTheProcess) {
-  ASSERT_TRUE(apply_node_action(0, "stop"));
-  ASSERT_TRUE(apply_node_action(0, "start -o strict_close"));
+TEST_F(FileLockTest, ClosingADuplicateReleasesTheLocksOfTheProcess) {
   const FileDescriptor holder = open_on_node(0);
   ASSERT_EQ(set_lock(holder, F_SETLK, F_WRLCK), 0);
   ASSERT_SYSCALL(::close(::dup(holder.get())));
+  EXPECT_EQ(get_conflict(open_on_node(1)).l_type, F_UNLCK);
+}
+
+TEST_F(FileLockTest, ClosingAnEarlierDescriptorReleasesTheLocksOfTheProcess) {
+  FileDescriptor earlier = open_file(get_path(0, "file"), O_RDONLY);
+  const FileDescriptor holder = open_on_node(0);
+  ASSERT_EQ(set_lock(holder, F_SETLK, F_WRLCK), 0);
+  earlier = {};
   EXPECT_EQ(get_conflict(open_on_node(1)).l_type, F_UNLCK);
 }
 

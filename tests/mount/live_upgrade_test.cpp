@@ -321,18 +321,12 @@ TEST_F(LiveUpgradeTest, BackgroundMountKeepsLogFileOptionsAndTerminationSignal) 
   const Path log = get_directory() / "background.log";
   create_directory(mountpoint);
   ASSERT_TRUE(
-      has_succeeded(run_rollfs(fmt::format("mount {} '{}' --log-file '{}' -o strict_close",
+      has_succeeded(run_rollfs(fmt::format("mount {} '{}' --log-file '{}' -o name=kept-label",
                                            get_disk_url(), mountpoint.string(), log.string()))));
   const CommandResult result = run_upgrade(mountpoint, ROLLFS_EXECUTABLE);
   EXPECT_TRUE(has_succeeded(result));
-  {
-    // Only with strict_close does the close of an earlier descriptor release the lock.
-    FileDescriptor first = open_file(mountpoint / "file", O_RDWR | O_CREAT);
-    const FileDescriptor second = open_file(mountpoint / "file", O_RDWR);
-    EXPECT_EQ(set_lock(second, F_SETLK, F_WRLCK), 0);
-    first = {};
-    EXPECT_EQ(set_lock(open_file(get_path(0, "file"), O_RDWR), F_OFD_SETLK, F_WRLCK), 0);
-  }
+  EXPECT_THAT(run_rollfs(fmt::format("status '{}'", mountpoint.string())).output,
+              testing::HasSubstr("kept-label"));
   const pid_t daemon = nlohmann::json::parse(result.output).at("pid");
   ASSERT_SYSCALL(::kill(::getpgid(daemon), SIGTERM));
   EXPECT_TRUE(wait_until([&] { return count_mounts() == 1; }, kRecoveryTimeout));
