@@ -35,6 +35,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
                 options.is_writeback,
                 std::move(dependencies.enable_unwritten_extents)},
         cache_(log_, options.cache_size - options.cache_size / 8),
+        open_files_(volume_, dependencies.transport, inodes_, references_),
         buckets_(volume_, space_.get_blocks(), predictor_, options.cache_size / 8),
         budget_(volume_, options.cache_size,
                 {cache_, inodes_, references_, buckets_, directories_}),
@@ -50,6 +51,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     restored_space_guard_ = {};
     is_running_ = true;
     write_server_.start();
+    open_files_.start();
     co_return {};
   }
 
@@ -58,6 +60,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     volume_.view = std::move(view);
     adopter_.handle_view_change();
     forwarder_.handle_view_change();
+    open_files_.handle_view_change();
   }
 
   Task<Result<>> prepare_version_change(ProtocolVersion target) override {
@@ -65,6 +68,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
       co_return make_error(EBUSY, "its filesystem is starting or stopping");
     }
     set_usable_version(std::min(volume_.view->active_version, target));
+    open_files_.handle_view_change();
+    co_await open_files_.drain_requests();
     if (!has_feature(target, kTableExtensionFeature)) {
       CO_TRY(co_await adopter_.check_no_extensions());
     }
@@ -76,6 +81,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     co_await write_server_.pause_until(TimePoint::max());
     resolver_.stop();
     references_.clear();
+    open_files_.stop();
     buckets_.release_pins();
     CO_TRY(co_await log_.commit());
     for (const std::shared_ptr<Inode>& inode : inodes_.list_inodes_with_unwritten_data()) {
@@ -198,6 +204,21 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   void record_open(InodeId id) override { predictor_.handle_open(id.number); }
 
+  Task<Result<>> check_use(InodeId id, ExclusiveUse use) override {
+    return open_files_.get_uses().check_use(id, use);
+  }
+
+  Task<Result<std::optional<uint64_t>>> watch_size(InodeId id) override {
+    return open_files_.get_sizes().read_size(id);
+  }
+
+  [[nodiscard]] std::optional<uint64_t> find_latest_size(InodeId id) const override {
+    return open_files_.get_sizes().find_latest_size(id);
+  }
+
+  void record_close(InodeId id) override { open_files_.record_close(id); }
+  void restore_open_files() override { open_files_.restore_files(); }
+
   Task<Result<Attributes>> get_attributes(InodeId id) override {
     budget_.record_operation();
     return attributes_.get_attributes(id);
@@ -298,7 +319,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
   InodeCache inodes_{volume_, space_.get_blocks(), space_.get_records(), cache_};
   ReferenceTable references_{volume_, inodes_};
   LockPredictor predictor_{volume_, inodes_};
-  FileData files_{volume_, table_, space_, cache_, inodes_, references_, predictor_};
+  OpenFiles open_files_;
+  FileData files_{volume_, table_, space_, cache_, inodes_, references_, predictor_, open_files_};
   BucketCache buckets_;
   DirectoryCache directories_{volume_, space_, inodes_, references_, buckets_};
   DirectorySharing sharing_{volume_, space_, directories_};

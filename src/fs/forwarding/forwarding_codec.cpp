@@ -1,5 +1,7 @@
 #include "fs/forwarding/forwarding_codec.h"
 
+#include "rpc/protocol_version.h"
+
 namespace rollfs {
 namespace {
 
@@ -7,6 +9,7 @@ enum class ForwardingMessageType : uint8_t { kRequest = 1, kReply = 2 };
 
 constexpr uint8_t kAppendFlag = 1;
 constexpr uint8_t kClearPrivilegesFlag = 2;
+constexpr uint8_t kDeferSizeFlag = 4;
 
 struct EncodedInodeId {
   Le64 number;  // 0 for none.
@@ -35,6 +38,17 @@ struct EncodedWriteReply {
   WriteOutcome outcome;
   uint8_t is_contended;
 };
+
+struct EncodedVersionedSize {
+  Le64 size;
+  Le64 version;
+};
+
+bool has_sizes(ProtocolVersion version) { return has_feature(version, kOpenFileFeature); }
+
+ProtocolVersion get_version(const ForwardingHeader& header) {
+  return {header.major_version, header.minor_version};
+}
 
 Bytes encode_header(ProtocolVersion version, ForwardingMessageType type, WriteRequestId id,
                     std::optional<InodeId> receipt_file, TimePoint time) {
@@ -68,13 +82,15 @@ Result<WriteRequest> read_request(const ForwardingHeader& header, ByteReader& re
                        .deadline = get_time(header),
                        .offset = encoded.offset,
                        .is_append = (encoded.flags & kAppendFlag) != 0,
-                       .clears_privileges = (encoded.flags & kClearPrivilegesFlag) != 0};
+                       .clears_privileges = (encoded.flags & kClearPrivilegesFlag) != 0,
+                       .defers_size = (encoded.flags & kDeferSizeFlag) != 0};
+  const int known_flags =
+      kAppendFlag | kClearPrivilegesFlag | (has_sizes(get_version(header)) ? kDeferSizeFlag : 0);
   for (uint32_t count = encoded.acknowledged_count; count > 0 && !reader.has_failed(); --count) {
     request.acknowledged_ids.push_back(reader.read<Le64>());
   }
   const ByteSpan data = reader.get_remaining();
-  if (data.empty() || data.size() > kMaxForwardedSize ||
-      (encoded.flags & ~(kAppendFlag | kClearPrivilegesFlag)) != 0) {
+  if (data.empty() || data.size() > kMaxForwardedSize || (encoded.flags & ~known_flags) != 0) {
     return make_error(EPROTO, "invalid write request with flags {:#x} and {} bytes of data",
                       encoded.flags, data.size());
   }
@@ -84,8 +100,13 @@ Result<WriteRequest> read_request(const ForwardingHeader& header, ByteReader& re
 
 Result<WriteReply> read_reply(const ForwardingHeader& header, ByteReader& reader) {
   const auto encoded = reader.read<EncodedWriteReply>();
-  if (!reader.is_complete() || encoded.outcome > WriteOutcome::kRefused ||
-      encoded.is_contended > 1) {
+  std::optional<VersionedSize> size;
+  if (has_sizes(get_version(header)) && !reader.get_remaining().empty()) {
+    const auto encoded_size = reader.read<EncodedVersionedSize>();
+    size = {encoded_size.size, encoded_size.version};
+  }
+  if (!reader.is_complete() || (size && size->size > kMaxFileSize) ||
+      encoded.outcome > WriteOutcome::kRefused || encoded.is_contended > 1) {
     return make_error(EPROTO, "write reply with outcome {} has a wrong size or an invalid field",
                       static_cast<int>(encoded.outcome));
   }
@@ -93,7 +114,8 @@ Result<WriteReply> read_reply(const ForwardingHeader& header, ByteReader& reader
                     .outcome = encoded.outcome,
                     .is_contended = encoded.is_contended != 0,
                     .receipt_file = get_receipt_file(header),
-                    .server_time = get_time(header)};
+                    .server_time = get_time(header),
+                    .size = size};
 }
 
 }  // namespace
@@ -101,8 +123,10 @@ Result<WriteReply> read_reply(const ForwardingHeader& header, ByteReader& reader
 Bytes encode_forwarding_message(ProtocolVersion version, const WriteRequest& request) {
   Bytes output = encode_header(version, ForwardingMessageType::kRequest, request.id,
                                request.receipt_file, request.deadline);
-  const auto flags = static_cast<uint8_t>((request.is_append ? kAppendFlag : 0) |
-                                          (request.clears_privileges ? kClearPrivilegesFlag : 0));
+  const auto flags =
+      static_cast<uint8_t>((request.is_append ? kAppendFlag : 0) |
+                           (request.clears_privileges ? kClearPrivilegesFlag : 0) |
+                           (request.defers_size && has_sizes(version) ? kDeferSizeFlag : 0));
   append_packed(output,
                 EncodedWriteRequest{{request.file.number, request.file.generation},
                                     request.offset,
@@ -119,13 +143,16 @@ Bytes encode_forwarding_message(ProtocolVersion version, const WriteReply& reply
   Bytes output = encode_header(version, ForwardingMessageType::kReply, reply.id, reply.receipt_file,
                                reply.server_time);
   append_packed(output, EncodedWriteReply{reply.outcome, static_cast<uint8_t>(reply.is_contended)});
+  if (reply.size && has_sizes(version)) {
+    append_packed(output, EncodedVersionedSize{reply.size->size, reply.size->version});
+  }
   return output;
 }
 
 Result<ForwardingMessage> decode_forwarding_message(ByteSpan input) {
   ByteReader reader(input);
   const auto header = reader.read<ForwardingHeader>();
-  const ProtocolVersion version{header.major_version, header.minor_version};
+  const ProtocolVersion version = get_version(header);
   switch (header.type) {
     case ForwardingMessageType::kRequest: {
       WriteRequest request = TRY(read_request(header, reader));

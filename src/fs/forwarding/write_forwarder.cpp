@@ -53,6 +53,9 @@ Task<Result<>> WriteForwarder::forward_write(InodeId id, uint64_t offset, ByteSp
                        .is_append = options.is_append,
                        .clears_privileges = options.clears_privileges,
                        .data = Bytes(data.begin(), data.end())};
+  // The kernel starts no other write during an append, and a new descriptor reads the size.
+  const OpenCounts counts = volume_.kernel_cache.get_open_counts(id);
+  request.defers_size = options.is_append && counts.total > 0 && counts.write_only == counts.total;
   WriteOutcome outcome = WriteOutcome::kStale;
   for (int attempt = 0; attempt < kMaxAttemptCount && outcome == WriteOutcome::kStale; ++attempt) {
     const std::optional<NodeId> server = find_server(id);
@@ -68,7 +71,11 @@ Task<Result<>> WriteForwarder::forward_write(InodeId id, uint64_t offset, ByteSp
     count_probe("fs.write_forwarded");
     co_return {};
   }
-  co_return co_await files_.write(id, offset, data, options);
+  Result<> result = co_await files_.write(id, offset, data, options);
+  if (!result && request.defers_size) {
+    files_.get_open_files().start_restoring({id});
+  }
+  co_return result;
 }
 
 Task<Result<WriteOutcome>> WriteForwarder::attempt_request(NodeId server, WriteRequest& request,
@@ -111,6 +118,9 @@ Task<Result<WriteOutcome>> WriteForwarder::attempt_request(NodeId server, WriteR
   const bool is_applied =
       CO_TRY(co_await ReceiptFile::has_receipt(inodes_, *request.receipt_file, request.id));
   count_probe(is_applied ? "fs.receipt_found" : "fs.receipt_missing");
+  if (is_applied) {
+    CO_TRY(co_await files_.get_sizes().republish_size(request.file));
+  }
   co_return is_applied ? WriteOutcome::kApplied : WriteOutcome::kStale;
 }
 
@@ -118,6 +128,7 @@ Task<std::optional<WriteReply>> WriteForwarder::exchange_messages(NodeId server,
                                                                   const WriteRequest& request) {
   PendingRequest& pending = pending_requests_[request.id];
   pending.server = server;
+  pending.file = request.file;
   const ScopeExit finish([&] { pending_requests_.erase(request.id); });
   transport_.send(server, Channel::kWrite,
                   encode_forwarding_message(volume_.view->active_version, request));
@@ -167,6 +178,9 @@ Result<> WriteForwarder::accept_reply(NodeId sender, const WriteReply& reply) {
   state.reply_time = volume_.get_loop().get_time();
   if (reply.outcome == WriteOutcome::kApplied) {
     state.acknowledged_ids.push_back(reply.id);
+  }
+  if (reply.size) {
+    files_.get_sizes().record_size(pending->second.file, *reply.size);
   }
   pending->second.reply = reply;
   pending->second.changed.notify_all();

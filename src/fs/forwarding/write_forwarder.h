@@ -33,6 +33,7 @@ class WriteForwarder {
 
   struct PendingRequest {
     NodeId server;
+    InodeId file;
     std::optional<WriteReply> reply;
     WaitQueue changed;  // Also notified for each view.
   };

@@ -19,6 +19,19 @@ WriteServer::WriteServer(const NamespaceServices& services, Transport& transport
       file_tasks_(volume_.get_loop()),
       receipt_task_(volume_.get_loop()) {
   receipt_task_.spawn(run_receipt_files());
+  services.files.get_sizes().set_appender_lister([this](InodeId id, std::vector<NodeId>& nodes) {
+    if (const auto queue = queues_.find(id); queue != queues_.end()) {
+      list_deferring_senders(queue->second, nodes);
+    }
+  });
+}
+
+void WriteServer::list_deferring_senders(const Batch& writes, std::vector<NodeId>& nodes) {
+  for (const PendingWrite& write : writes) {
+    if (write.request.defers_size) {
+      nodes.push_back(write.sender);
+    }
+  }
 }
 
 Task<> WriteServer::pause_until(TimePoint resume_time) {
@@ -76,13 +89,15 @@ void WriteServer::handle_request(NodeId sender, WriteRequest request) {
   }
 }
 
-void WriteServer::send_reply(const PendingWrite& write, WriteOutcome outcome) {
+void WriteServer::send_reply(const PendingWrite& write, WriteOutcome outcome,
+                             std::optional<VersionedSize> size) {
   const WriteReply reply{
       .id = write.request.id,
       .outcome = outcome,
       .is_contended = write.is_contended,
       .receipt_file = receipts_ ? std::optional(receipts_->get_id()) : std::nullopt,
-      .server_time = volume_.get_loop().get_time()};
+      .server_time = volume_.get_loop().get_time(),
+      .size = size};
   transport_.send(write.sender, Channel::kWrite,
                   encode_forwarding_message(volume_.view->active_version, reply));
 }
@@ -162,6 +177,7 @@ Task<> WriteServer::apply_batch(LockedInode inode, Batch batch) {
       request_repetition(std::move(write));
     }
   }
+  const uint64_t old_size = inode->get_fields().size;
   const size_t staged_count = batch.empty() ? 0 : co_await stage_batch(*inode, batch);
   refuse_writes(std::span(batch).subspan(staged_count));
   batch.resize(staged_count);
@@ -174,14 +190,38 @@ Task<> WriteServer::apply_batch(LockedInode inode, Batch batch) {
     co_return;
   }
   count_probe("fs.forwarded_batch");
+  const VersionedSize size = SizeExchange::get_size(*inode);
+  co_await announce_batch(std::move(inode), batch, old_size);
+  for (const PendingWrite& write : batch) {
+    send_reply(write, WriteOutcome::kApplied, size);
+  }
+}
+
+// Updates the kernel of this node and those of the watchers. The next batch grows meanwhile.
+Task<> WriteServer::announce_batch(LockedInode inode, const Batch& batch, uint64_t old_size) {
+  SizeExchange& sizes = services_.files.get_sizes();
   const InodeId id = inode->get_id();
-  if (services_.references.find(id.number) == id) {
+  const VersionedSize size = SizeExchange::get_size(*inode);
+  std::optional<SizeChange> change = sizes.record_change(inode, old_size);
+  const bool is_referenced = services_.references.find(id.number) == id;
+  if (is_referenced) {
     co_await services_.files.revoke_kernel_metadata(id);
-    inode = {};  // The write-back of a dirty page may need the lock.
+  }
+  const uint64_t latest_size = sizes.record_size(id, size);
+  inode = {};  // The write-back of a dirty page may need the lock.
+  if (is_referenced) {
     co_await volume_.kernel_cache.invalidate_pages(id);
   }
-  for (const PendingWrite& write : batch) {
-    send_reply(write, WriteOutcome::kApplied);
+  if (is_referenced && size.size != old_size && volume_.has_feature(kOpenFileFeature)) {
+    co_await volume_.kernel_cache.update_size(id, sizes.find_latest_size(id).value_or(latest_size),
+                                              /*may_have_shrunk=*/false);
+  }
+  if (change) {
+    list_deferring_senders(batch, change->skipped_nodes);
+    if (batch.size() == 1) {
+      change->skipped_nodes.push_back(batch.front().sender);  // Only its own call returns now.
+    }
+    co_await sizes.publish_change(std::move(*change));
   }
 }
 

@@ -32,7 +32,10 @@ class WriteServer {
 
   [[nodiscard]] bool is_accepting() const;
   [[nodiscard]] bool is_current(const PendingWrite& write) const;
-  void send_reply(const PendingWrite& write, WriteOutcome outcome);
+  void send_reply(const PendingWrite& write, WriteOutcome outcome,
+                  std::optional<VersionedSize> size = {});
+  // Appends the senders of `writes` that need no update of the size before their reply.
+  static void list_deferring_senders(const Batch& writes, std::vector<NodeId>& nodes);
   void refuse_writes(std::span<const PendingWrite> writes);
   // Answers with kStale, as soon as there is a receipt file to name.
   void request_repetition(PendingWrite write);
@@ -42,6 +45,7 @@ class WriteServer {
 
   Task<> serve_file(InodeId id);
   Task<> apply_batch(LockedInode inode, Batch batch);
+  Task<> announce_batch(LockedInode inode, const Batch& batch, uint64_t old_size);
   Task<size_t> stage_batch(Inode& inode, Batch& batch);
   Task<Result<>> stage_run(Inode& inode, std::span<PendingWrite> run, ReceiptFile& receipts,
                            Inode& receipt_inode);

@@ -39,7 +39,8 @@ void clear_privileges(InodeFields& fields) {
 }
 
 FileData::FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCache& cache,
-                   InodeCache& inodes, ReferenceTable& references, LockPredictor& predictor)
+                   InodeCache& inodes, ReferenceTable& references, LockPredictor& predictor,
+                   OpenFiles& open_files)
     : volume_(volume),
       table_(table),
       space_(space),
@@ -47,6 +48,7 @@ FileData::FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCa
       inodes_(inodes),
       references_(references),
       predictor_(predictor),
+      open_files_(open_files),
       read_ahead_(volume, cache.get_max_capacity(), std::bind_front(&FileData::read_blocks, this)) {
   volume.set_hooks(LockType::kInode, *this);
 }
@@ -67,6 +69,7 @@ Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode granted_
   if (granted_mode == LockMode::kExclusive) {
     value = inodes_.make_lock_value(name.number);
   }
+  CO_TRY(co_await open_files_.prepare_downconversion(name.number, target_mode));
   if (target_mode != LockMode::kProtectedRead) {
     if (const std::optional<InodeId> id = references_.find(name.number)) {
       co_await revoke_kernel_metadata(*id);
@@ -229,12 +232,14 @@ Task<Result<Buffer>> FileData::merge_with_file(Inode& inode, uint64_t offset, By
 
 Task<Result<>> FileData::write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options) {
   LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  const uint64_t old_size = inode->get_fields().size;
   std::optional<InPlaceOverwrite> overwrite;
   const bool has_changed = CO_TRY(co_await stage_write(*inode, offset, data, options, &overwrite));
   if (overwrite) {
     CO_TRY(co_await finish_overwrite(*inode, std::move(*overwrite)));
   }
-  if (!has_changed || (!requires_commit(*inode) && !cache_.is_over_capacity())) {
+  std::optional<SizeChange> size_change = get_sizes().record_change(inode, old_size);
+  if (!has_changed || (!size_change && !requires_commit(*inode) && !cache_.is_over_capacity())) {
     co_return {};
   }
   inode.guard = {};  // Other writes of the file can join the commit.
@@ -242,7 +247,11 @@ Task<Result<>> FileData::write(InodeId id, uint64_t offset, ByteSpan data, Write
       !references_.is_only_holder(id)) {
     predictor_.handle_update(*inode);
   }
-  co_return co_await commit_write(*inode);
+  CO_TRY(co_await commit_write(*inode));
+  if (size_change) {
+    co_await get_sizes().publish_change(std::move(*size_change));
+  }
+  co_return {};
 }
 
 Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan data,

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "fs/inode/reference_table.h"
+#include "fs/open_files/open_files.h"
 #include "fs/policy/lock_predictor.h"
 #include "fs/policy/read_ahead.h"
 #include "fs/policy/write_contention.h"
@@ -28,7 +29,8 @@ struct InPlaceOverwrite {
 class FileData : private LockHooks {
  public:
   FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCache& cache,
-           InodeCache& inodes, ReferenceTable& references, LockPredictor& predictor);
+           InodeCache& inodes, ReferenceTable& references, LockPredictor& predictor,
+           OpenFiles& open_files);
 
   Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size);
   Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options);
@@ -43,6 +45,8 @@ class FileData : private LockHooks {
   // Makes the results of stage_write() durable.
   Task<Result<>> commit_write(Inode& inode);
   WriteContention& get_contention() { return contention_; }
+  OpenFiles& get_open_files() { return open_files_; }
+  SizeExchange& get_sizes() { return open_files_.get_sizes(); }
 
   // The following methods require the kInode lock in EX.
 
@@ -119,6 +123,7 @@ class FileData : private LockHooks {
   InodeCache& inodes_;
   ReferenceTable& references_;
   LockPredictor& predictor_;
+  OpenFiles& open_files_;
   // The kTruncation entries of the truncations that are in progress here, by inode number.
   boost::unordered_flat_map<RecordNumber, TablePosition> truncations_;
   ReadAhead read_ahead_;

@@ -113,10 +113,14 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   clear_privileges(fields);
 
   CO_TRY(co_await finish_truncation(*inode));
-  if (requires_commit(*inode) || cache_.is_over_capacity()) {
+  std::optional<SizeChange> size_change = get_sizes().record_change(inode, old_size);
+  if (size_change || requires_commit(*inode) || cache_.is_over_capacity()) {
     inode = {};
     CO_TRY(co_await volume_.log.commit());
     cache_.evict_excess();
+  }
+  if (size_change) {
+    co_await get_sizes().publish_change(std::move(*size_change));
   }
   co_return {};
 }

@@ -128,6 +128,14 @@ Task<Result<InodeFields>> InodeCache::read_fields(InodeId id) {
 Task<Result<InodeFields>> InodeCache::read_stat_fields(InodeId id) {
   CO_TRY(reject_placeholder(id));
   const LockGuard guard = CO_TRY(co_await acquire_lock(id.number, LockMode::kProtectedRead));
+  if (const std::shared_ptr<Inode> inode = find(id.number); inode && inode->get_id() == id) {
+    co_return inode->get_fields();
+  }
+  co_return co_await read_stat_fields(id, guard);
+}
+
+Task<Result<InodeFields>> InodeCache::read_stat_fields(InodeId id, const LockGuard& guard) {
+  CO_TRY(reject_placeholder(id));
   if (!contains(id.number)) {
     const std::optional<InodeValue> value = decode_inode_value(guard.get_value());
     if (value && !value->is_complete && value->record.fields.generation == id.generation) {

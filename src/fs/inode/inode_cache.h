@@ -46,6 +46,10 @@ class Inode : public Serializable {
   [[nodiscard]] InodeId get_id() const { return {number_, fields_.generation}; }
   [[nodiscard]] bool is_directory() const { return S_ISDIR(fields_.mode); }
   [[nodiscard]] const InodeFields& get_fields() const { return fields_; }
+  // Returns the version of the record, as of the transaction that has its last change.
+  [[nodiscard]] uint64_t get_version() const {
+    return sector_->get_content().version + (is_dirty() ? 1 : 0);
+  }
   // Marks the inode dirty, which also covers a change of `extents` or `xattrs`.
   InodeFields& modify_fields();
 
@@ -101,6 +105,8 @@ class InodeCache {
   // The same, but may return only the generation, `is_being_freed` and the fields that stat
   // reports. The inode is then not cached.
   Task<Result<InodeFields>> read_stat_fields(InodeId id);
+  // The same, under `guard` of the kInode lock.
+  Task<Result<InodeFields>> read_stat_fields(InodeId id, const LockGuard& guard);
   // Returns the value with which to give up the kInode lock in EX, once the record is at home.
   [[nodiscard]] LockValue make_lock_value(RecordNumber number) const;
 

@@ -89,7 +89,7 @@ Task<Result<Reservation>> AttributeOperations::prepare_xattrs(Inode& inode,
 }
 
 Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, AttributeChanges changes) {
-  const LockedFile file = CO_TRY(co_await lock_file(
+  LockedFile file = CO_TRY(co_await lock_file(
       id, changes.modification_time ? LockMode::kExclusive : LockMode::kProtectedRead,
       LockMode::kExclusive));
   Inode& inode = *file.inode;
@@ -133,7 +133,11 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
       CO_TRY(co_await volume_.log.commit());
     }
   }
-  co_return make_attributes(inode, file.directory.directory.get());
+  const Attributes attributes = make_attributes(inode, file.directory.directory.get());
+  if (std::optional<SizeChange> change = files_.get_sizes().record_change(file.inode, old_size)) {
+    CO_TRY(co_await files_.get_sizes().commit_change(std::move(file.inode), std::move(change)));
+  }
+  co_return attributes;
 }
 
 }  // namespace rollfs

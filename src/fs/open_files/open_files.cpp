@@ -1,0 +1,167 @@
+#include "fs/open_files/open_files.h"
+
+#include "base/log.h"
+
+namespace rollfs {
+namespace {
+
+constexpr size_t kMaxRestoreTaskCount = 64;
+constexpr Duration kRestoreRetryDelay = 1s;
+
+bool has_finished_recovery(const View& previous_view, const View& view) {
+  const auto is_gone = [&](const auto& node) {
+    return view.find_member(node.id) == nullptr && view.find_recovery(node.id) == nullptr;
+  };
+  // A node can skip the views that list a recovery, and cannot tell that from a clean leave.
+  return std::ranges::any_of(previous_view.recoveries, is_gone) ||
+         (view.epoch > previous_view.epoch + 1 &&
+          std::ranges::any_of(previous_view.members, is_gone));
+}
+
+}  // namespace
+
+OpenFiles::OpenFiles(Volume& volume, Transport& transport, InodeCache& inodes,
+                     ReferenceTable& references)
+    : volume_(volume),
+      transport_(transport),
+      references_(references),
+      client_(volume, transport),
+      sizes_(volume, inodes, client_),
+      uses_(volume, inodes, references, watches_, client_),
+      restore_tasks_(volume.get_loop()),
+      request_tasks_(volume.get_loop()) {}
+
+void OpenFiles::start() {
+  is_running_ = true;
+  transport_.set_handler(Channel::kOpenFile, std::bind_front(&OpenFiles::receive_message, this));
+}
+
+void OpenFiles::stop() {
+  is_running_ = false;
+  restore_tasks_.cancel_all();
+  request_tasks_.cancel_all();
+  forget_files();
+}
+
+void OpenFiles::forget_files() {
+  queued_files_.clear();
+  watches_.release_all();
+  sizes_.stop_tracking_all();
+}
+
+void OpenFiles::handle_view_change() {
+  client_.handle_view_change();
+  const bool has_feature = volume_.has_feature(kOpenFileFeature);
+  const bool had_feature = std::exchange(had_feature_, has_feature);
+  const std::shared_ptr<const View> previous_view = std::exchange(previous_view_, volume_.view);
+  if (!has_feature) {
+    forget_files();
+  } else if (is_running_ && !had_feature) {
+    restore_files();
+  } else if (is_running_ && has_finished_recovery(*previous_view, *volume_.view)) {
+    // The failed node may have committed a size without publishing it.
+    std::vector<InodeId> files = volume_.kernel_cache.list_open_files();
+    std::erase_if(files, [this](InodeId id) {
+      return !watches_.is_watching(id.number) &&
+             volume_.locks.acquire_if_cached(make_lock_name(LockType::kInode, id.number),
+                                             LockMode::kProtectedRead);
+    });
+    start_restoring(files);
+  }
+}
+
+void OpenFiles::restore_files() {
+  if (volume_.has_feature(kOpenFileFeature)) {
+    start_restoring(volume_.kernel_cache.list_open_files());
+  }
+}
+
+void OpenFiles::start_restoring(const std::vector<InodeId>& files) {
+  queued_files_.insert(files.begin(), files.end());
+  while (restore_tasks_.get_task_count() < std::min(queued_files_.size(), kMaxRestoreTaskCount)) {
+    restore_tasks_.spawn(restore_queued_files());
+  }
+}
+
+Task<> OpenFiles::restore_queued_files() {
+  while (!queued_files_.empty()) {
+    const InodeId id = queued_files_.extract(queued_files_.begin()).value();
+    if (!is_open(id)) {
+      continue;
+    }
+    Result<> result = co_await sizes_.refresh_size(id);
+    if (result) {
+      result = co_await uses_.restore_uses(id);
+    }
+    // Calls on a freed or damaged file fail, so its size does not matter.
+    if (!result && result.error().code != ESTALE && result.error().code != kErrorCorrupt) {
+      log_warning("cannot read the size of the open inode {}, retrying: {}", id.number,
+                  result.error().to_string());
+      co_await sleep_for(volume_.get_loop(), kRestoreRetryDelay);
+      queued_files_.insert(id);
+    }
+  }
+}
+
+bool OpenFiles::is_open(InodeId id) const {
+  return references_.find(id.number) == id && volume_.kernel_cache.get_open_counts(id).total > 0;
+}
+
+Task<Result<>> OpenFiles::prepare_downconversion(RecordNumber number, LockMode target_mode) {
+  const std::optional<InodeId> id = references_.find(number);
+  if (!id || !is_open(*id) ||
+      (target_mode == LockMode::kProtectedRead && !uses_.has_use_against_mode(*id))) {
+    co_return {};
+  }
+  sizes_.start_tracking(*id);
+  co_return co_await watches_.watch_lock(LockType::kInode, *id);
+}
+
+void OpenFiles::record_close(InodeId id) {
+  if (volume_.kernel_cache.get_open_counts(id).total > 0) {
+    return;
+  }
+  sizes_.stop_tracking(id);
+  if (watches_.is_watching(id.number)) {
+    watches_.release_locks(id.number);
+  }
+}
+
+Result<> OpenFiles::receive_message(NodeId sender, ByteSpan encoded_message) {
+  const OpenFileMessage message = TRY(decode_open_file_message(encoded_message));
+  TRY(check_message_version(message.version, volume_.view->active_version,
+                            transport_.get_previous_version()));
+  if (const auto* reply = std::get_if<WatcherReply>(&message.body)) {
+    client_.accept_reply(sender, message.request_id, *reply);
+    return {};
+  }
+  const auto* update = std::get_if<SizeUpdate>(&message.body);
+  const InodeId file = update != nullptr ? update->file : std::get<UseQuery>(message.body).file;
+  request_tasks_.spawn_inline(answer_request(sender, message, file));
+  return {};
+}
+
+Task<> OpenFiles::answer_request(NodeId sender, OpenFileMessage request, InodeId file) {
+  WatcherReply reply = WatcherReply::kOpen;
+  if (!is_open(file)) {
+    reply = WatcherReply::kNotOpen;
+    if (!watches_.is_watching(file.number)) {
+      watches_.release_locks(file.number);
+    }
+  } else if (const auto* update = std::get_if<SizeUpdate>(&request.body)) {
+    // The sender must not depend on the reads of this node.
+    if (!co_await sizes_.accept_update(*update)) {
+      start_restoring({file});
+    }
+  } else if (co_await uses_.answer_query(std::get<UseQuery>(request.body))) {
+    reply = WatcherReply::kInUse;
+  }
+  // Each sender has its replies before it votes for a rollback.
+  if (const ProtocolVersion version = volume_.view->active_version;
+      has_feature(version, kOpenFileFeature)) {
+    transport_.send(sender, Channel::kOpenFile,
+                    encode_open_file_message({version, request.request_id, reply}));
+  }
+}
+
+}  // namespace rollfs

@@ -1,0 +1,61 @@
+// What nodes must know of each other's open files: their sizes, and their uses.
+#pragma once
+
+#include <set>
+
+#include "fs/open_files/size_exchange.h"
+#include "fs/open_files/use_exclusion.h"
+
+namespace rollfs {
+
+// A node that has a file open either holds its kInode lock, so that no other node changes the file,
+// or watches that lock. Owns the open-file channel. See docs/open-files.md.
+class OpenFiles {
+ public:
+  OpenFiles(Volume& volume, Transport& transport, InodeCache& inodes, ReferenceTable& references);
+  OpenFiles(const OpenFiles&) = delete;
+  OpenFiles& operator=(const OpenFiles&) = delete;
+  ~OpenFiles() { transport_.set_handler(Channel::kOpenFile, nullptr); }
+
+  SizeExchange& get_sizes() { return sizes_; }
+  [[nodiscard]] const SizeExchange& get_sizes() const { return sizes_; }
+  UseExclusion& get_uses() { return uses_; }
+
+  // Requests of other nodes wait for this call.
+  void start();
+  // Follows the end of all references.
+  void stop();
+  // Follows each change of the view or of the usable protocol version.
+  void handle_view_change();
+  Task<> drain_requests() { return client_.drain_requests(); }
+
+  // The part of the downconversion of a kInode lock that follows the commit.
+  Task<Result<>> prepare_downconversion(RecordNumber number, LockMode target_mode);
+  void record_close(InodeId id);
+  // Starts to read the sizes and to take the locks of all open files.
+  void restore_files();
+  void start_restoring(const std::vector<InodeId>& files);
+
+ private:
+  Result<> receive_message(NodeId sender, ByteSpan encoded_message);
+  Task<> answer_request(NodeId sender, OpenFileMessage request, InodeId file);
+  Task<> restore_queued_files();
+  void forget_files();
+  [[nodiscard]] bool is_open(InodeId id) const;
+
+  Volume& volume_;
+  Transport& transport_;
+  ReferenceTable& references_;
+  WatcherClient client_;
+  WatchSet watches_{volume_};
+  SizeExchange sizes_;
+  UseExclusion uses_;
+  bool is_running_ = false;
+  bool had_feature_ = false;  // As of the last handle_view_change(), like `previous_view_`.
+  std::shared_ptr<const View> previous_view_;
+  std::set<InodeId> queued_files_;
+  TaskScope restore_tasks_;
+  TaskScope request_tasks_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,117 @@
+#include "fs/open_files/size_exchange.h"
+
+#include "base/probe.h"
+
+namespace rollfs {
+
+std::optional<SizeChange> SizeExchange::record_change(const LockedInode& inode,
+                                                      std::optional<uint64_t> old_size) {
+  const InodeId id = inode->get_id();
+  const VersionedSize size = get_size(*inode);
+  if (latest_sizes_.contains(id.number)) {
+    record_size(id, size);
+  }
+  WatcherList watchers = size.size != old_size ? inode.guard.get_watchers() : nullptr;
+  if (!watchers) {
+    return std::nullopt;
+  }
+  SizeChange change{{id, size, size.size < old_size}, std::move(watchers)};
+  if (!change.update.has_shrunk) {
+    list_appenders_(id, change.skipped_nodes);
+  }
+  return change;
+}
+
+Task<> SizeExchange::publish_change(SizeChange change) {
+  if (!change.update.has_shrunk) {
+    list_appenders_(change.update.file, change.skipped_nodes);
+  }
+  co_await client_.send_request(change.update, std::move(change.watchers),
+                                std::move(change.skipped_nodes));
+}
+
+// A crash must not undo a size that another kernel has, so `writeback` does not defer this commit.
+Task<Result<>> SizeExchange::commit_change(LockedInode inode, std::optional<SizeChange> change) {
+  if (change) {
+    CO_TRY(co_await volume_.log.commit());
+    inode = {};
+    co_await publish_change(std::move(*change));
+  }
+  co_return {};
+}
+
+Task<Result<>> SizeExchange::republish_size(InodeId id) {
+  if (!volume_.has_feature(kOpenFileFeature)) {
+    co_return {};
+  }
+  count_probe("fs.size_republished");
+  LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  std::optional<SizeChange> change = record_change(inode, std::nullopt);
+  co_return co_await commit_change(std::move(inode), std::move(change));
+}
+
+void SizeExchange::start_tracking(InodeId id) {
+  if (!volume_.has_feature(kOpenFileFeature)) {
+    return;
+  }
+  latest_sizes_.try_emplace(id.number);
+  if (const std::shared_ptr<Inode> inode = inodes_.find(id.number)) {
+    record_size(id, get_size(*inode));
+  }
+}
+
+uint64_t SizeExchange::record_size(InodeId id, VersionedSize size) {
+  if (!volume_.has_feature(kOpenFileFeature) ||
+      volume_.kernel_cache.get_open_counts(id).total == 0) {
+    return size.size;
+  }
+  std::optional<VersionedSize>& latest = latest_sizes_[id.number];
+  if (!latest || size.version >= latest->version) {
+    latest = size;
+  }
+  return latest->size;
+}
+
+Task<Result<>> SizeExchange::accept_update(SizeUpdate update) {
+  // Without a version to compare, as after a live upgrade, the update may be outdated.
+  if (!latest_sizes_.contains(update.file.number)) {
+    co_return co_await refresh_size(update.file);
+  }
+  co_await volume_.kernel_cache.update_size(update.file, record_size(update.file, update.size),
+                                            update.has_shrunk);
+  co_return {};
+}
+
+Task<Result<>> SizeExchange::refresh_size(InodeId id) {
+  count_probe("fs.size_refreshed");
+  const uint64_t size = CO_TRY(co_await read_and_record_size(id));
+  co_await volume_.kernel_cache.update_size(id, size, /*may_have_shrunk=*/true);
+  co_return {};
+}
+
+Task<Result<uint64_t>> SizeExchange::read_and_record_size(InodeId id) {
+  const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
+  record_size(id, get_size(*inode));
+  co_return inode->get_fields().size;
+}
+
+Task<Result<std::optional<uint64_t>>> SizeExchange::read_size(InodeId id) {
+  if (!volume_.has_feature(kOpenFileFeature)) {
+    co_return std::nullopt;
+  }
+  if (latest_sizes_.contains(id.number)) {
+    co_return CO_TRY(co_await read_and_record_size(id));
+  }
+  co_return CO_TRY(co_await inodes_.read_stat_fields(id)).size;
+}
+
+std::optional<uint64_t> SizeExchange::find_latest_size(InodeId id) const {
+  const auto found = latest_sizes_.find(id.number);
+  if (found == latest_sizes_.end()) {
+    return std::nullopt;
+  }
+  const std::optional<VersionedSize>& latest = found->second;
+  return latest ? std::optional(latest->size) : std::nullopt;
+}
+
+}  // namespace rollfs

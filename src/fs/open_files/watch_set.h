@@ -1,0 +1,26 @@
+// The locks of open files that this node has given up, and therefore watches.
+#pragma once
+
+#include "dlm/lock_table.h"
+#include "fs/volume.h"
+
+namespace rollfs {
+
+class WatchSet {
+ public:
+  explicit WatchSet(Volume& volume) : volume_(volume) {}
+
+  // Watches the lock of `type` until the last close of the open file `id`. Call it before that
+  // lock is given up.
+  Task<Result<>> watch_lock(LockType type, InodeId id);
+  // Also releases the watch locks that the predecessor in a live upgrade has acquired.
+  void release_locks(RecordNumber number);
+  [[nodiscard]] bool is_watching(RecordNumber number) const;
+  void release_all();
+
+ private:
+  Volume& volume_;
+  LockMap<LockGuard> guards_;  // By the name of the watch lock.
+};
+
+}  // namespace rollfs
