@@ -1,7 +1,8 @@
 #include "mount/clean_thread.h"
 
-#include <sched.h>
+#include <unistd.h>
 
+#include <climits>
 #include <condition_variable>
 #include <future>
 #include <mutex>
@@ -24,7 +25,7 @@ void run_without_descriptors(const std::function<void()>& function) {
   static std::once_flag start_flag;
   std::call_once(start_flag, [] {
     std::thread([] {
-      CHECK(::unshare(CLONE_FILES) == 0);
+      CHECK(::close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_UNSHARE) == 0);
       for (std::unique_lock lock(queue.mutex);; queue.changed.wait(lock)) {
         for (std::packaged_task<void()>& task : std::exchange(queue.tasks, {})) {
           std::thread(std::move(task)).detach();
