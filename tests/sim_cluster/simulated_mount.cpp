@@ -545,6 +545,12 @@ Task<Result<>> SimulatedMount::write(InodeId id, uint64_t offset, ByteSpan data,
   });
 }
 
+Task<Result<>> SimulatedMount::open_descriptor(InodeId id, DescriptorMode mode) {
+  return forward_call<void>({.inodes = {id}}, [this, id, mode](Filesystem& filesystem) {
+    return open_files_.open_descriptor(filesystem, id, mode);
+  });
+}
+
 Task<Result<uint64_t>> SimulatedMount::seek(InodeId id, uint64_t offset, SeekTarget target) {
   return forward_call<uint64_t>({.inodes = {id}}, [id, offset, target](Filesystem& filesystem) {
     return filesystem.seek(id, offset, target);

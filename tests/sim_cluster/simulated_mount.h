@@ -8,6 +8,7 @@
 #include "frontend/request_scheduler.h"
 #include "runtime/random.h"
 #include "sim_cluster/kernel_cache_model.h"
+#include "sim_cluster/open_file_model.h"
 
 namespace rollfs {
 
@@ -64,6 +65,17 @@ class SimulatedMount : public MountFrontend,
   FileLockManager& get_file_locks() { return *file_locks_; }
   KernelCacheCalls& get_kernel_cache_calls() { return kernel_cache_calls_; }
 
+  // The caller references the file for as long as it has a descriptor.
+  Task<Result<>> open_descriptor(InodeId id, DescriptorMode mode);
+  void close_descriptors(InodeId id) { open_files_.close_descriptors(filesystem_, id); }
+  // See OpenFileModel. Requires is_attached().
+  void record_own_change(InodeId id, uint64_t size) {
+    open_files_.record_own_change(*filesystem_, id, size);
+  }
+  [[nodiscard]] uint64_t get_cached_size(InodeId id) const {
+    return open_files_.get_cached_size(id);
+  }
+
   Task<> attach_filesystem(Filesystem& filesystem) override;
   void resume_filesystem(Filesystem& filesystem) override;
   void attach_file_locks(FileLockManager& file_locks) override { file_locks_ = &file_locks; }
@@ -75,6 +87,15 @@ class SimulatedMount : public MountFrontend,
   Task<> revoke_name(InodeId id) override;
   Task<> revoke_entries(InodeId directory) override;
   void drop_idle_references(InodeId id) override;
+  [[nodiscard]] OpenCounts get_open_counts(InodeId id) const override {
+    return open_files_.get_open_counts(id);
+  }
+  [[nodiscard]] std::vector<InodeId> list_open_files() const override {
+    return open_files_.list_open_files();
+  }
+  Task<> update_size(InodeId id, uint64_t size, bool may_have_shrunk) override {
+    return open_files_.update_size(id, size, may_have_shrunk);
+  }
 
   Task<Result<Entry>> lookup(InodeId parent, std::string_view name) override;
   std::optional<TimePoint> get_entries_stable_time(InodeId directory) override {
@@ -166,6 +187,7 @@ class SimulatedMount : public MountFrontend,
   std::map<InodeId, Reference> references_;
   KernelCacheCalls kernel_cache_calls_;
   std::optional<KernelCacheModel> kernel_cache_;
+  OpenFileModel open_files_{loop_};
   WaitQueue attached_;
   uint64_t call_count_ = 0;
   std::map<uint64_t, std::shared_ptr<Call>> calls_;  // By number, until they are released.

@@ -3,10 +3,9 @@
 #include <climits>
 
 namespace rollfs {
-namespace {
 
 // Outdated names can form a cycle, which the limit on the length ends.
-std::string build_path(InodeTable& table, KernelInodeId inode) {
+std::string build_inode_path(InodeTable& table, KernelInodeId inode) {
   std::string path;
   while (inode != FUSE_ROOT_ID) {
     const auto& names = table.get_inode(inode).names;
@@ -19,15 +18,13 @@ std::string build_path(InodeTable& table, KernelInodeId inode) {
   return path.empty() ? "/" : path;
 }
 
-}  // namespace
-
 std::map<RecordNumber, std::string> find_inode_paths(InodeTable& table,
                                                      const std::set<RecordNumber>& numbers) {
   std::map<RecordNumber, std::string> paths;
   for (KernelInodeId inode = FUSE_ROOT_ID; inode < table.get_id_limit(); ++inode) {
     const KernelInode& state = table.get_inode(inode);
     if ((inode == FUSE_ROOT_ID || !state.names.empty()) && numbers.contains(state.id.number)) {
-      paths[state.id.number] = build_path(table, inode);
+      paths[state.id.number] = build_inode_path(table, inode);
     }
   }
   return paths;

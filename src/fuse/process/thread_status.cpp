@@ -8,11 +8,15 @@
 #include <fstream>
 #include <iterator>
 #include <sstream>
+#include <thread>
 
 namespace rollfs {
 namespace {
 
 constexpr uint64_t kMemoryReclaimFlag = 0x800;  // PF_MEMALLOC
+constexpr Duration kBlockingPollInterval = 50us;
+// Only the thread of a request that has been answered meanwhile does not block.
+constexpr Duration kBlockingTimeout = 10s;
 
 // Requests name threads in the PID namespace of the daemon, which need not be that of /proc.
 bool is_own_pid_namespace_mounted() {
@@ -81,6 +85,23 @@ std::optional<ThreadCredentials> read_thread_credentials(uint32_t thread_id) {
   std::istringstream groups = find_status_field(status, "Groups");
   credentials.supplementary_groups.assign(std::istream_iterator<uint32_t>(groups), {});
   return credentials;
+}
+
+// A thread queues its request before it blocks, and /proc shows the call only from then on.
+std::optional<BlockedSystemCall> read_blocked_system_call(uint32_t thread_id) {
+  std::string line = read_thread_file(thread_id, "syscall");
+  for (Duration time{0}; line.starts_with("running") && time < kBlockingTimeout;
+       time += kBlockingPollInterval) {
+    std::this_thread::sleep_for(kBlockingPollInterval);
+    line = read_thread_file(thread_id, "syscall");
+  }
+  std::istringstream fields(line);
+  BlockedSystemCall call;
+  fields >> call.number >> std::hex;
+  for (uint64_t& argument : call.arguments) {
+    fields >> argument;
+  }
+  return fields ? std::optional(call) : std::nullopt;
 }
 
 }  // namespace rollfs

@@ -1,6 +1,7 @@
 // What /proc reveals about the thread that has sent a request.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -22,10 +23,18 @@ struct ThreadCredentials {
   uint64_t capabilities = 0;  // The effective set.
 };
 
-// Both return nothing if the thread is not visible, as for a `thread_id` of 0.
+struct BlockedSystemCall {
+  int64_t number = 0;
+  std::array<uint64_t, 6> arguments{};
+};
+
+// All return nothing if the thread is not visible, as for a `thread_id` of 0.
 
 // Waits while the thread executes a program, so the event loop must not call it.
 std::optional<ThreadActivity> read_thread_activity(uint32_t thread_id);
 std::optional<ThreadCredentials> read_thread_credentials(uint32_t thread_id);
+// Also returns nothing if this process may not trace the thread. Waits until the thread blocks, so
+// the event loop must not call it.
+std::optional<BlockedSystemCall> read_blocked_system_call(uint32_t thread_id);
 
 }  // namespace rollfs

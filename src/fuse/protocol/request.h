@@ -45,6 +45,8 @@ struct Request {
   // The inode whose lookup count was raised for the reply, or 0. The increment must be undone if
   // the kernel does not get that reply.
   KernelInodeId entry_inode = 0;
+  KernelInodeId opened_inode = 0;  // The same for a descriptor that OpenFileTracker counts.
+  bool is_hidden_append = false;   // A WRITE of a call with RWF_APPEND, which has no flag for it.
 
   // Returns the struct with which the arguments begin.
   template <typename T>
