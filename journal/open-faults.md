@@ -11,3 +11,7 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 ## Missed targets
 
 ## Not built or not tested
+
+- Handover format 2 has golden bytes only for its framing. At the release, write a sample of the node
+  state (`DISABLED_WritesTheGoldenBytes`) and one of the mount state, and test that both stay readable.
+- `malloc_calls` omits the worker threads, and includes the requests of the sampler ([counters](release-compatibility.md#counters)).

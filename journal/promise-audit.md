@@ -112,7 +112,7 @@ building it: each thread's first read after an upgrade would search `/proc`. Und
 three alternating runs of 20 s lost 58, 97 and 75 of 6,875 reads before, and 0 of 10,555 after.
 `LiveUpgradeTest.KeepsDataOfReadsIntoAMapping` failed 6 of 6 times without the fix.
 
-**6. The old daemon can abort after the commit of an upgrade (open).** It closes its descriptors before
+**6. The old daemon can abort after the commit of an upgrade ([fixed in 1.2.0](release-compatibility.md#the-exit-of-the-old-daemon)).** It closes its descriptors before
 `_exit`. A worker thread that finishes in between fails the check of `eventfd_write` in `Reactor::post`;
 this cause is from reading the code. It happened once in the 778 upgrades of the tables below. The new
 daemon served normally and no client saw an error, but the logged error would fail a chaos run.

@@ -20,5 +20,10 @@ TEST_F(FarmTest, RunsWithoutErrorAndLeavesNoOrphan) {
   EXPECT_EQ(report.at("orphan_count"), 0);
 }
 
+// The other options are invalid too, so that nothing runs if the path is accepted.
+TEST_F(FarmTest, RejectsEmptyMountPath) {
+  EXPECT_TRUE(has_failed_with(run_rollfs("bench farm --mounts '' --scale 2"), "a path is empty"));
+}
+
 }  // namespace
 }  // namespace rollfs
