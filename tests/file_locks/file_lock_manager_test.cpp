@@ -1,5 +1,6 @@
 #include <deque>
 
+#include "rpc/protocol_version.h"
 #include "sim_cluster/simulated_cluster.h"
 #include "support/probe_counter.h"
 #include "support/result_matchers.h"
