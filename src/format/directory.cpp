@@ -48,7 +48,7 @@ struct DiskTimes {
   Le16 last_writer;
   DiskTimestamp writer_change_time;
 };
-static_assert(sizeof(DiskTimes) == 34);
+static_assert(sizeof(DiskTimes) == kDirectoryTimesSize);
 
 }  // namespace
 

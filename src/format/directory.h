@@ -84,6 +84,8 @@ struct DirectoryTimesRecord {
   bool operator==(const DirectoryTimesRecord&) const = default;
 };
 
+inline constexpr size_t kDirectoryTimesSize = 34;
+
 Bytes encode_directory_times(const DirectoryTimesRecord& times);
 Result<DirectoryTimesRecord> decode_directory_times(const Metadata& metadata);
 

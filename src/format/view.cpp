@@ -36,6 +36,10 @@ std::span<const BackupAssignment> View::get_backups(SlotIndex owner) const {
   return {range.begin(), range.end()};
 }
 
+bool View::has_unreachable_node() const {
+  return !recoveries.empty() || std::ranges::any_of(members, &Member::is_suspect);
+}
+
 bool View::is_unreachable(NodeId id) const {
   const Member* member = find_member(id);
   return member != nullptr ? member->is_suspect : find_recovery(id) != nullptr;

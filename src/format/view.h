@@ -106,6 +106,7 @@ struct View {
   [[nodiscard]] std::span<const BackupAssignment> get_backups(SlotIndex owner) const;
   // True for a suspect and for a pending recovery: both hold locks, and may never report them.
   [[nodiscard]] bool is_unreachable(NodeId id) const;
+  [[nodiscard]] bool has_unreachable_node() const;
   // True if every log is empty and no node uses the volume.
   [[nodiscard]] bool is_clean_shutdown() const { return members.empty() && recoveries.empty(); }
 };

@@ -37,6 +37,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
         cache_(log_, options.cache_size - options.cache_size / 8),
         open_files_(volume_, dependencies.transport, inodes_, references_),
         buckets_(volume_, space_.get_blocks(), predictor_, options.cache_size / 8),
+        times_(volume_, dependencies.transport, inodes_, references_, directories_),
         budget_(volume_, options.cache_size,
                 {cache_, inodes_, references_, buckets_, directories_}),
         write_server_(services_, dependencies.transport),
@@ -80,6 +81,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
     is_running_ = false;
     co_await write_server_.pause_until(TimePoint::max());
     resolver_.stop();
+    CO_TRY(co_await scratch_.confirm_all_names());
+    scratch_.stop();
+    CO_TRY(co_await times_.publish_own_changes());
+    co_await times_.stop();
     references_.clear();
     open_files_.stop();
     buckets_.release_pins();
@@ -89,7 +94,6 @@ class AssembledFilesystem final : public ClusterFilesystem {
     }
     co_await adopter_.stop();
     co_await orphans_.stop(kOrphanStopTimeout);
-    CO_TRY(co_await log_.commit());  // May schedule the publication of directory times.
     co_await sharing_.drain();
     CO_TRY(co_await space_.stop());
     adopter_.release_own_slot();
@@ -103,6 +107,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     for (const InodeId id : list_files_with_unwritten_data()) {
       flushes.push_back(synchronize_unless_freed(id));
     }
+    flushes.push_back(times_.publish_own_changes());
     CO_TRY(co_await run_all(volume_.get_loop(), std::move(flushes)));
     co_return co_await log_.checkpoint();
   }
@@ -114,6 +119,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
       case LockType::kBucket:
       case LockType::kOpen:
       case LockType::kInode:
+      case LockType::kDirectoryTimes:
         return !references_.find(name.number);
       default:
         return false;
@@ -123,13 +129,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
   [[nodiscard]] bool is_serving_writes() const override { return !write_server_.is_idle(); }
 
   Task<Result<>> flush_all() override {
-    co_await write_server_.pause_until(volume_.get_loop().get_time() + kHandoverPause);
-    // The commit can schedule the publication of directory times.
-    CO_TRY(co_await log_.commit());
-    std::vector<Task<Result<>>> flushes;
-    flushes.push_back(sharing_.publish_all_times());
-    flushes.push_back(flush_data());
-    co_return co_await run_all(volume_.get_loop(), std::move(flushes));
+    CO_TRY(co_await scratch_.confirm_all_names());
+    times_.hand_over_scratch_changes();
+    co_return co_await flush_data();
   }
 
   void save_state(SnapshotWriter& writer) const override {
@@ -216,7 +218,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return open_files_.get_sizes().find_latest_size(id);
   }
 
-  void record_close(InodeId id) override { open_files_.record_close(id); }
+  void record_close(InodeId id) override {
+    open_files_.record_close(id);
+    scratch_.start_confirmation(id);
+  }
+
   void restore_open_files() override { open_files_.restore_files(); }
 
   Task<Result<Attributes>> get_attributes(InodeId id) override {
@@ -225,7 +231,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) override {
-    Task<Result<Attributes>> change = attributes_.set_attributes(id, changes);
+    Task<Result<Attributes>> change =
+        scratch_.confirm_name_before(id, attributes_.set_attributes(id, changes));
     const bool is_durable_on_return = changes.size && !volume_.is_writeback;
     return is_durable_on_return ? std::move(change) : changes_.track_change(std::move(change), id);
   }
@@ -281,7 +288,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options) override {
     budget_.record_operation();
-    return forwarder_.write(id, offset, data, options);
+    return scratch_.confirm_name_before(id, forwarder_.write(id, offset, data, options));
   }
 
   Task<Result<uint64_t>> seek(InodeId id, uint64_t offset, SeekTarget target) override {
@@ -289,10 +296,12 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<>> change_range(InodeId id, RangeChange change) override {
-    return files_.change_range(id, change);
+    return scratch_.confirm_name_before(id, files_.change_range(id, change));
   }
 
-  Task<Result<>> synchronize(InodeId id) override { return files_.synchronize(id); }
+  Task<Result<>> synchronize(InodeId id) override {
+    return scratch_.confirm_name_before(id, files_.synchronize(id));
+  }
 
   Task<Result<SpaceUsage>> get_space_usage() override { return space_.get_usage(); }
 
@@ -323,15 +332,17 @@ class AssembledFilesystem final : public ClusterFilesystem {
   FileData files_{volume_, table_, space_, cache_, inodes_, references_, predictor_, open_files_};
   BucketCache buckets_;
   DirectoryCache directories_{volume_, space_, inodes_, references_, buckets_};
-  DirectorySharing sharing_{volume_, space_, directories_};
+  DirectoryTimes times_;
+  DirectorySharing sharing_{volume_, space_, directories_, times_};
+  ScratchPredictor scratch_{volume_, directories_, times_};
   OrphanReclaimer orphans_{volume_, table_, space_, inodes_, references_, files_, directories_};
   SlotAdopter adopter_{volume_, table_, space_, orphans_};
-  AttributeOperations attributes_{volume_, space_, inodes_, files_, directories_, sharing_};
+  AttributeOperations attributes_{volume_, space_, inodes_, files_, directories_, times_, sharing_};
   XattrOperations xattrs_{volume_, space_, inodes_};
   NameResolver resolver_{volume_,  inodes_,     references_, buckets_,  directories_,
                          sharing_, attributes_, orphans_,    predictor_};
-  NamespaceServices services_{volume_,  space_,       inodes_,  references_, files_,
-                              buckets_, directories_, sharing_, orphans_,    resolver_};
+  NamespaceServices services_{volume_,      space_, inodes_,  references_, files_,   buckets_,
+                              directories_, times_, sharing_, scratch_,    orphans_, resolver_};
   CacheBudget budget_;
   WriteServer write_server_;
   WriteForwarder forwarder_;

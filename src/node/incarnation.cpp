@@ -90,8 +90,7 @@ void Incarnation::create_upper_layers() {
   lock_options.max_retained_value_count =
       std::min<size_t>(lock_options.max_retained_value_count,
                        dependencies_.options.mount.filesystem.cache_size / (2 * kKiB));
-  lock_options.transient_types = {static_cast<uint8_t>(LockType::kBucket),
-                                  static_cast<uint8_t>(LockType::kDirectoryTimes)};
+  lock_options.transient_types = {static_cast<uint8_t>(LockType::kBucket)};
   lock_options.handle_failure = handle_failure;
   messenger_->set_inspection_handler(dependencies_.inspection_handler);
   locks_ = LockManager::create(dependencies_.environment, *messenger_, id, lock_options);

@@ -72,6 +72,11 @@ class DirectoryContentionTest : public FilesystemTest {
     share_directory("/target");
     constexpr size_t kLostIndex = 7;
     EXPECT_OK(get_node(kLostIndex).get_attributes(source_));
+    // Leaves it the index locks only. A change must wait for a node that can report the old times.
+    for (const std::string_view path : {"/source/file", "/target/file"}) {
+      EXPECT_OK(get_node(0).write_file(path, ""));
+      EXPECT_OK(get_node(0).unlink_file(path));
+    }
     cluster_->advance_clock(1s);
     get_node(kLostIndex).set_paused(true);
     cluster_->advance_clock(delay);
@@ -90,27 +95,27 @@ TEST_F(DirectoryContentionTest, WritersOfANewDirectoryDoNotTakeItsIndexInTurn) {
   start_large_cluster();
   EXPECT_LT(wait_for_calls(start_publishers()) / 1ms, kQueueDuration / 1ms);
   EXPECT_GT(probes_.get_count("fs.index_request_withdrawn"), 0);
-  EXPECT_EQ(probes_.get_count("fs.buckets_spread"), 2);
+  EXPECT_EQ(probes_.get_count("fs.buckets_split_early"), 2);
   expect_published_names();
 }
 
-TEST_F(DirectoryContentionTest, QueueForABucketStartsASpreadAndYieldsToIt) {
+TEST_F(DirectoryContentionTest, QueueForABucketStartsASplitAndYieldsToIt) {
   start_large_cluster();
   share_directory("/source");
   share_directory("/target");
-  ASSERT_EQ(probes_.get_count("fs.buckets_spread"), 0);
+  ASSERT_EQ(probes_.get_count("fs.buckets_split_early"), 0);
   EXPECT_LT(wait_for_calls(start_publishers()) / 1ms, kQueueDuration / 1ms);
   EXPECT_GT(probes_.get_count("fs.index_yielded"), 0);
-  EXPECT_EQ(probes_.get_count("fs.buckets_spread"), 2);
+  EXPECT_EQ(probes_.get_count("fs.buckets_split_early"), 2);
   expect_published_names();
 }
 
 // The node is a suspect within 1 s, and is evicted after 5 s.
-TEST_F(DirectoryContentionTest, NoSpreadWaitsForTheIndexLockOfALostNode) {
+TEST_F(DirectoryContentionTest, NoSplitWaitsForTheIndexLockOfALostNode) {
   EXPECT_LT(publish_after_node_loss(/*delay=*/0s) / 1ms, 2500);
 }
 
-TEST_F(DirectoryContentionTest, NoSpreadStartsWhileANodeIsASuspect) {
+TEST_F(DirectoryContentionTest, NoSplitStartsWhileANodeIsASuspect) {
   EXPECT_LT(publish_after_node_loss(/*delay=*/1s) / 1ms, 1000);
 }
 
@@ -130,7 +135,7 @@ TEST_F(DirectoryContentionTest, FullBucketsOfASharedDirectorySplitTogether) {
   expect_published_names();
 }
 
-TEST_F(DirectoryContentionTest, LatestTimeIsPublishedAlthoughRequestsAreWithdrawn) {
+TEST_F(DirectoryContentionTest, OneUpdateOfTheTimeServesSeveralWriters) {
   start_large_cluster();
   wait_for_calls(start_publishers());
   const auto collect_times = [&] {
@@ -141,9 +146,10 @@ TEST_F(DirectoryContentionTest, LatestTimeIsPublishedAlthoughRequestsAreWithdraw
     return times;
   };
   const Timestamp latest_time = *collect_times().rbegin();
+  EXPECT_THAT(collect_times(), testing::ElementsAre(latest_time));
   cluster_->advance_clock(1s);
   EXPECT_THAT(collect_times(), testing::ElementsAre(latest_time));
-  EXPECT_GT(probes_.get_count("fs.times_request_withdrawn"), 0);
+  EXPECT_GT(probes_.get_count("fs.directory_time_reached"), 0);
 }
 
 TEST_F(DirectoryContentionTest, LookupOfAnExistingNameRevokesNoReader) {
@@ -166,8 +172,9 @@ TEST_F(DirectoryContentionTest, LookupOfAnExistingNameRevokesNoReader) {
   }
 }
 
-TEST_F(DirectoryContentionTest, PowerLossAtAnyStepOfASpreadLosesNoNameAndNoRecord) {
-  for (Duration delay = 0ms; probes_.get_count("fs.buckets_spread") < 8; delay += kDiskLatency) {
+TEST_F(DirectoryContentionTest, PowerLossAtAnyStepOfASplitLosesNoNameAndNoRecord) {
+  for (Duration delay = 0ms; probes_.get_count("fs.buckets_split_early") < 8;
+       delay += kDiskLatency) {
     ASSERT_LT(delay, 200ms);
     create_directories({.node_count = 3});
     std::vector<std::string> old_names;

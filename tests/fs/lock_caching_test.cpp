@@ -23,19 +23,29 @@ TEST_F(LockCachingTest, ReopeningAFileSendsNoMessageAndWritesNoAccessTime) {
 }
 
 // In a directory that is not shared, the lookup takes the index lock from the only writer.
-TEST_F(LockCachingTest, LookupOfABusySharedDirectoryRevokesNothing) {
+TEST_F(LockCachingTest, LookupOfABusySharedDirectoryRevokesOnlyItsTimes) {
   start_cluster();
   ASSERT_OK(get_node(0).create_directory("/busy"));
   share_directory("/busy");
   cluster_->advance_clock(1s);
   const InodeId directory = require_value(get_node(1).open_file("/busy"));
 
-  for (int count = 0; count < 10; ++count) {
-    ASSERT_OK(get_node(0).write_file(fmt::format("/busy/file-{}", count), ""));
+  const auto count_lookup_messages = [&] {
     cluster_->advance_clock(500ms);
     const uint64_t message_count = count_lock_messages();
     get_node(1).close_file(require_value(get_node(1).open_file("/busy")));
-    EXPECT_EQ(count_lock_messages(), message_count);
+    return count_lock_messages() - message_count;
+  };
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_OK(get_node(0).write_file(fmt::format("/busy/file-{}", count), ""));
+    EXPECT_LE(count_lookup_messages(), 4);  // Only the times lock moves.
+  }
+  for (int count = 0; count < 10; ++count) {
+    const InodeId file = require_value(get_node(0).create_file("/busy/scratch"));
+    ASSERT_OK(get_node(0).unlink_file("/busy/scratch"));
+    get_node(0).close_file(file);
+    // The first scratch file of a directory is not predicted.
+    EXPECT_LE(count_lookup_messages(), count == 0 ? 4 : 0);
   }
   get_node(1).close_file(directory);
 }

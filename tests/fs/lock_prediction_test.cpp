@@ -129,8 +129,8 @@ TEST_F(LockPredictionTest, LastRemainingWriterKeepsTheLock) {
 TEST_F(LockPredictionTest, RenameReleasesItsTargetBucketUnlessThisNodeChangedItLast) {
   SimulatedNode& node = get_node(1);
   ASSERT_OK(node.write_file("/file", "data"));
-  ASSERT_OK(node.get_attributes("/shared"));
   ASSERT_OK(get_node(0).write_file("/shared/other", "data"));
+  ASSERT_OK(node.get_attributes("/shared"));
   cluster_->advance_clock(2s);
   const uint64_t lock_count = node.get_status().locks.cached_lock_count;
 

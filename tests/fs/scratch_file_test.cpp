@@ -20,7 +20,8 @@ class ScratchFileTest : public FilesystemTest {
     const std::string name = fmt::format("scratch-{}", scratch_count_++);
     ASSERT_EQ(get_error_code(node.run_task(mount.lookup(directory, name))), ENOENT);
     const InodeId file =
-        require_value(node.run_task(mount.create(directory, name, {.mode = S_IFREG | 0600})))
+        require_value(node.run_task(mount.create(
+                          directory, name, {.mode = S_IFREG | 0600, .is_opened_for_update = true})))
             .attributes.id;
     require_value(node.run_task(mount.lookup(directory, name)));
     require_value(node.run_task(mount.unlink(directory, name)));

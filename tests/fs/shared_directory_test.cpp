@@ -1,4 +1,4 @@
-// Directories that several nodes write: bucket locks, their values, and lazily merged timestamps.
+// Directories that several nodes write: bucket locks, their values, and the end of sharing.
 #include "fs/filesystem_fixture.h"
 
 namespace rollfs {
@@ -53,7 +53,7 @@ TEST_P(SharedDirectoryTest, NamesNeverLag) {
   EXPECT_TRUE(read_directory_index(directory_).fields.is_shared);
 }
 
-TEST_P(SharedDirectoryTest, ContentionSpreadsTheBucketsAndLosesNoName) {
+TEST_P(SharedDirectoryTest, ContentionSplitsTheBucketsAndLosesNoName) {
   std::vector<std::string> all_names;
   std::deque<PendingCall<void>> writers;
   for (size_t index = 0; index < 12; ++index) {
@@ -68,7 +68,7 @@ TEST_P(SharedDirectoryTest, ContentionSpreadsTheBucketsAndLosesNoName) {
   for (PendingCall<void>& writer : writers) {
     ASSERT_OK(writer.wait_for_result());
   }
-  EXPECT_GT(probes_.get_count("fs.buckets_spread"), 0);
+  EXPECT_GT(probes_.get_count("fs.buckets_split_early"), 0);
   std::ranges::sort(all_names);
   EXPECT_EQ(require_value(get_node(1).list_directory("/shared")), all_names);
 
@@ -106,49 +106,6 @@ TEST_P(SharedDirectoryTest, BusyWriterKeepsItsBucketUntilTheUnlinkButNotIndefini
   };
   EXPECT_FALSE(is_name_visible(4ms));
   EXPECT_TRUE(is_name_visible(50ms));
-}
-
-TEST_P(SharedDirectoryTest, ChangeShowsInTheTimestampAtOnceLocallyAndWithinASecondRemotely) {
-  cluster_->advance_clock(1s);
-  for (size_t round = 0; round < 8; ++round) {
-    const size_t writer = round % 4;
-    const Timestamp old_time = get_modification_time(writer);
-    ASSERT_OK(get_node(writer).write_file(fmt::format("/shared/{}", round), ""));
-    const Timestamp new_time = get_modification_time(writer);
-    ASSERT_GT(new_time, old_time);
-
-    // No reply lets the kernel cache an older time beyond the second.
-    const size_t reader = (writer + 1) % 4;
-    const Simulator& simulator = cluster_->get_simulator();
-    const Duration deadline = simulator.get_elapsed_time() + 1s;
-    for (; simulator.get_elapsed_time() < deadline; cluster_->advance_clock(10ms)) {
-      const Attributes attributes = require_value(get_node(reader).get_attributes(directory_));
-      // The next change can make a current reply stale at once.
-      ASSERT_LT(attributes.max_cache_duration, 1s);
-      if (attributes.modification_time != new_time) {
-        ASSERT_LE(attributes.max_cache_duration, deadline - simulator.get_elapsed_time());
-      }
-    }
-    ASSERT_EQ(get_modification_time(reader), new_time);
-  }
-}
-
-TEST_P(SharedDirectoryTest, BusyWriterDoesNotPublishAChangeThatAnotherNodeHasCovered) {
-  const auto [slow_clock_index, fast_clock_index] = std::ranges::minmax(
-      {0, 1}, {}, [&](int index) { return get_node(index).get_loop().get_wall_time(); });
-  SimulatedNode& busy_writer = get_node(slow_clock_index);
-  cluster_->advance_clock(5s);
-  const uint64_t previous_count = probes_.get_count("fs.directory_time_published");
-  for (const int index : {fast_clock_index, slow_clock_index}) {
-    SimulatedNode& node = get_node(index);
-    ASSERT_OK(node.run_task(create_files(node.get_mount(), directory_, {std::to_string(index)})));
-    ASSERT_OK(node.run_task(node.get_mount().synchronize(directory_)));
-    cluster_->advance_clock(60ms);
-  }
-  ASSERT_EQ(get_modification_time(slow_clock_index), get_modification_time(fast_clock_index));
-  ASSERT_OK(busy_writer.run_task(use_scratch_file(busy_writer, directory_, "scratch", 0s)));
-  cluster_->advance_clock(1s);
-  EXPECT_EQ(probes_.get_count("fs.directory_time_published") - previous_count, 1);
 }
 
 // On this disk, the nodes change the directory faster than they can publish its times in turn.
@@ -220,6 +177,12 @@ TEST_P(SharedDirectoryTest, BucketValueOfAnUncommittedEpochNeverBecomesCurrent) 
   ASSERT_OK(get_node(0).create_directory("/shared/lost"));
   ASSERT_OK(get_node(0).remove_directory("/shared/lost"));
   cluster_->advance_clock(2s);
+  // The next commit waits for this slow one.
+  cluster_->get_disk().set_latency(50ms, 0ms);
+  ASSERT_OK(get_node(0).run_task(
+      get_node(0).get_mount().set_attributes(directory_, {.permissions = 0700})));
+  cluster_->advance_clock(1ms);
+  cluster_->get_disk().set_latency(100us, 0ms);
   const uint64_t commit_count = get_node(0).get_status().filesystem.commit_count;
   ASSERT_OK(get_node(0).create_directory("/shared/lost"));
   ASSERT_OK(get_node(0).remove_directory("/shared/lost"));

@@ -127,7 +127,8 @@ Result<SimulatedNode::ScopedReference> SimulatedNode::create_entry(std::string_v
 }
 
 Result<InodeId> SimulatedNode::create_file(std::string_view path) {
-  ScopedReference file = TRY(create_entry(path, {.mode = S_IFREG | 0644}));
+  ScopedReference file =
+      TRY(create_entry(path, {.mode = S_IFREG | 0644, .is_opened_for_update = true}));
   return file.release();
 }
 

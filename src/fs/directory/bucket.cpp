@@ -90,7 +90,6 @@ void Bucket::move_upper_entries(uint64_t first_key, Bucket& target) {
 
 void Bucket::serialize() {
   Reservation reservation = std::move(reservation_);
-  const std::function<void()> handler = std::exchange(handle_net_change, nullptr);
   Bytes encoding = encode_bucket_entries(entries_);
   if (encoding == std::exchange(old_encoding_, std::nullopt)) {
     return;
@@ -105,9 +104,6 @@ void Bucket::serialize() {
   }
   volume_.log.update_sector(sector_, MetadataType::kDirectoryBucket,
                             encode_bucket({directory_, block_, std::move(encoding)}));
-  if (handler) {
-    handler();
-  }
 }
 
 }  // namespace rollfs

@@ -1,8 +1,6 @@
 // The cached entries of one directory bucket.
 #pragma once
 
-#include <functional>
-
 #include "format/directory.h"
 #include "fs/space/block_pool.h"
 
@@ -30,9 +28,6 @@ class Bucket : public Serializable {
   void erase(uint64_t hash, std::string_view name);
   // Moves the entries whose hash key is at least `first_key` to the empty bucket `target`.
   void move_upper_entries(uint64_t first_key, Bucket& target);
-
-  // Called once, when a commit or a flush next finds a net change.
-  std::function<void()> handle_net_change;
 
  private:
   friend class BucketCache;

@@ -7,15 +7,6 @@
 
 namespace rollfs {
 
-// What this node knows of the changes that were made to a shared directory under bucket locks.
-struct SharedTimes {
-  Timestamp local_time;  // Of the last change by this node.
-  DirectoryTimesRecord published;
-  std::optional<TimePoint> read_time;       // When `published` was last read.
-  std::optional<Timestamp> scheduled_time;  // `published` must reach this, through any node.
-  bool has_publisher = false;
-};
-
 class Directory : public Serializable {
  public:
   // After a new name, this many lookups in a shared directory take their bucket in EX.
@@ -32,8 +23,12 @@ class Directory : public Serializable {
   void invalidate_bucket_values();
 
   ExtentTree buckets;
-  // Shared with a scheduled publication, which may outlive this object.
-  std::shared_ptr<SharedTimes> times = std::make_shared<SharedTimes>();
+  // The times record of a shared directory, and its sector while the kDirectoryTimes lock keeps
+  // both current.
+  DirectoryTimesRecord times;
+  SectorPtr times_sector;
+  TimePoint next_writer_check = TimePoint::min();  // For the end of sharing.
+  bool has_lasting_candidate = false;              // The last one of ScratchPredictor.
   // While positive, a lookup expects a create to follow it.
   uint8_t creation_credit = 0;
   uint16_t contention_score = 0;
@@ -58,6 +53,7 @@ class Directory : public Serializable {
 struct LockedDirectory {
   LockGuard guard;
   std::shared_ptr<Directory> directory;
+  LockGuard times_guard;  // Set by DirectoryTimes.
 
   Directory* operator->() const { return directory.get(); }
   Directory& operator*() const { return *directory; }

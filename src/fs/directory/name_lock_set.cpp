@@ -30,6 +30,13 @@ Task<Result<>> NameLockSet::lock(std::span<LockedName> names) {
   }
 }
 
+Task<Result<>> NameLockSet::lock_times() {
+  for (auto& [number, directory] : guards_.directories) {
+    CO_TRY(co_await services_.times.lock_for_lasting_change(directory));
+  }
+  co_return {};
+}
+
 Task<Result<bool>> NameLockSet::try_lock(std::span<LockedName> names) {
   std::set<RecordNumber> named_directories;
   for (LockedName& name : names) {

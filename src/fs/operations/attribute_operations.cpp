@@ -31,12 +31,24 @@ Attributes AttributeOperations::make_attributes(const Inode& inode, const Direct
     return attributes;
   }
   const DirectoryIndexFields& index = directory->get_fields();
-  const Timestamp shared_time = DirectorySharing::get_shared_time(*directory);
   attributes.link_count = fields.link_count == 0 ? 0 : 2 + index.subdirectory_count;
   attributes.size = kBlockSize;
-  attributes.modification_time =
-      shared_time > index.change_time ? shared_time : index.modification_time;
-  attributes.change_time = std::max({fields.change_time, index.change_time, shared_time});
+  attributes.modification_time = index.modification_time;
+  attributes.change_time = std::max(fields.change_time, index.change_time);
+  return attributes;
+}
+
+Attributes AttributeOperations::report_attributes(const LockedFile& file) {
+  const Directory* directory = file.directory.directory.get();
+  Attributes attributes = make_attributes(*file.inode, directory);
+  if (directory != nullptr && directory->get_fields().is_shared) {
+    if (const Timestamp time = times_.report_shared_time(*directory);
+        time > directory->get_fields().change_time) {
+      attributes.modification_time = time;
+      attributes.change_time = std::max(attributes.change_time, time);
+    }
+    attributes.max_cache_duration = DirectoryTimes::kMaxCacheDuration;
+  }
   return attributes;
 }
 
@@ -64,16 +76,13 @@ Task<Result<Attributes>> AttributeOperations::get_attributes(InodeId id) {
       co_return make_file_attributes(id, fields, inode ? inode->data.get_dirty_block_count() : 0);
     }
   }
-  const LockedFile file =
+  LockedFile file =
       CO_TRY(co_await lock_file(id, LockMode::kProtectedRead, LockMode::kProtectedRead));
-  if (!file.inode->is_directory()) {
-    co_return make_attributes(*file.inode, nullptr);
+  if (file.inode->is_directory() && file.directory->get_fields().is_shared) {
+    CO_TRY(co_await times_.lock_for_reading(file.directory));
+    sharing_.check_writers(*file.directory);
   }
-  CO_TRY(co_await sharing_.refresh_times(file.directory));
-  Attributes attributes = make_attributes(*file.inode, &*file.directory);
-  attributes.max_cache_duration =
-      DirectorySharing::get_cache_duration(*file.directory, volume_.get_loop().get_time());
-  co_return attributes;
+  co_return report_attributes(file);
 }
 
 Task<Result<Reservation>> AttributeOperations::prepare_xattrs(Inode& inode,
@@ -96,6 +105,8 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
   const bool sets_directory_time = inode.is_directory() && changes.modification_time;
   if (sets_directory_time) {
     CO_TRY(co_await sharing_.end_sharing(file.directory));
+  } else if (inode.is_directory()) {
+    CO_TRY(co_await times_.lock_for_reading(file.directory));
   }
   Reservation acl_reservation = CO_TRY(co_await prepare_xattrs(inode, changes));
   const uint64_t old_size = inode.get_fields().size;
@@ -126,6 +137,9 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
     index.modification_time = fields.modification_time;
     index.change_time = std::max(index.change_time, now);
   }
+  if (fields.link_count > 0) {
+    volume_.log.start_commit();
+  }
 
   if (fields.size != old_size || (changes.size && fields.has_extents_past_end)) {
     CO_TRY(co_await files_.finish_truncation(inode));
@@ -133,7 +147,7 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
       CO_TRY(co_await volume_.log.commit());
     }
   }
-  const Attributes attributes = make_attributes(inode, file.directory.directory.get());
+  const Attributes attributes = report_attributes(file);
   if (std::optional<SizeChange> change = files_.get_sizes().record_change(file.inode, old_size)) {
     CO_TRY(co_await files_.get_sizes().commit_change(std::move(file.inode), std::move(change)));
   }

@@ -9,18 +9,19 @@ namespace rollfs {
 class AttributeOperations {
  public:
   AttributeOperations(Volume& volume, SpaceManager& space, InodeCache& inodes, FileData& files,
-                      DirectoryCache& directories, DirectorySharing& sharing)
+                      DirectoryCache& directories, DirectoryTimes& times, DirectorySharing& sharing)
       : volume_(volume),
         space_(space),
         inodes_(inodes),
         files_(files),
         directories_(directories),
+        times_(times),
         sharing_(sharing) {}
 
   Task<Result<Attributes>> get_attributes(InodeId id);
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes);
 
-  // `directory` is the index of `inode`, or null if that is not a directory.
+  // `directory` is the index of `inode`, or null if that is not a directory. It is not shared.
   static Attributes make_attributes(const Inode& inode, const Directory* directory);
 
  private:
@@ -30,6 +31,8 @@ class AttributeOperations {
   };
 
   Task<Result<LockedFile>> lock_file(InodeId id, LockMode index_mode, LockMode inode_mode);
+  // Requires DirectoryTimes::lock_for_reading() for a directory.
+  Attributes report_attributes(const LockedFile& file);
   // Returns the reservation for an update of the access ACL, if `changes` can need one.
   Task<Result<Reservation>> prepare_xattrs(Inode& inode, const AttributeChanges& changes);
 
@@ -38,6 +41,7 @@ class AttributeOperations {
   InodeCache& inodes_;
   FileData& files_;
   DirectoryCache& directories_;
+  DirectoryTimes& times_;
   DirectorySharing& sharing_;
 };
 

@@ -51,12 +51,21 @@ Task<Result<NewName>> lock_new_name(const NamespaceServices& services, InodeId p
   }
 }
 
-void insert_name(const NamespaceServices& services, NewName& vacant, const Inode& inode) {
+// Returns the time of the change if other nodes may see it late.
+std::optional<Timestamp> insert_name(const NamespaceServices& services, NewName& vacant,
+                                     const Inode& inode, bool is_scratch_file) {
   vacant.bucket->put(
       {vacant.hash, std::string(vacant.name), inode.get_id(), inode.get_fields().mode & S_IFMT});
-  services.sharing.record_change(vacant.directory, *vacant.bucket, vacant.hash);
+  std::optional<Timestamp> late_time;
+  if (is_scratch_file) {
+    late_time =
+        services.sharing.record_scratch_change(vacant.directory, *vacant.bucket, vacant.hash);
+  } else {
+    services.sharing.record_change(vacant.directory, *vacant.bucket, vacant.hash);
+  }
   vacant.directory->creation_credit = Directory::kCreationCredit;
   services.buckets.pin(std::move(vacant.bucket));
+  return late_time;
 }
 
 // Other nodes hold the locks of an unused record only briefly, when they follow a stale name.
@@ -133,6 +142,10 @@ Task<Result<Entry>> create_at_name(const NamespaceServices& services, NewName& v
     co_return make_error(EMLINK);
   }
   NewInode prepared = CO_TRY(co_await prepare_inode(services, is_directory));
+  const bool is_scratch_file = services.scratch.predict_scratch_file(vacant.directory, file);
+  if (!is_scratch_file) {
+    CO_TRY(co_await services.times.lock_for_lasting_change(vacant.directory));
+  }
   Reservation reservation =
       CO_TRY(co_await services.space.reserve(S_ISLNK(file.mode) ? 1 : 0, SpacePriority::kGrowth));
 
@@ -150,7 +163,8 @@ Task<Result<Entry>> create_at_name(const NamespaceServices& services, NewName& v
   if (S_ISLNK(file.mode)) {
     services.files.write_initial_data(*inode, as_bytes(file.symlink_target), reservation);
   }
-  insert_name(services, vacant, *inode);
+  services.scratch.record_creation(id, file, parent, vacant.hash,
+                                   insert_name(services, vacant, *inode, is_scratch_file));
   pass_first_reference(services, id, std::move(prepared.open_guard));
   co_return Entry{.attributes = AttributeOperations::make_attributes(
                       *inode, is_directory ? services.directories.find(id.number).get() : nullptr),
@@ -238,6 +252,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
       (link_count == 0 && !services.orphans.is_temporary_file(id)) || link_count >= kMaxLinkCount) {
     co_return make_error(link_count == 0 ? ENOENT : EMLINK);
   }
+  CO_TRY(co_await services.times.lock_for_lasting_change(vacant.directory));
   const Reservation reservation =
       CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
 
@@ -246,7 +261,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
     services.orphans.cancel_reclaim(id);
   }
   fields.change_time = services.volume.get_timestamp();
-  insert_name(services, vacant, *inode);
+  insert_name(services, vacant, *inode, /*is_scratch_file=*/false);
   reference.pass_to_caller();
   co_return Entry{.attributes = AttributeOperations::make_attributes(*inode, nullptr)};
 }
@@ -278,11 +293,19 @@ Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent,
   if (!inode && inode.error().code != kErrorCorrupt) {
     co_return Failure(inode.error());
   }
+  const bool is_scratch_file = services.scratch.take_scratch_file(entry->inode, *directory, hash);
+  if (!is_scratch_file) {
+    CO_TRY(co_await services.times.lock_for_lasting_change(directory));
+  }
   const Reservation reservation =
       CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
 
   bucket->erase(hash, name);
-  services.sharing.record_change(directory, *bucket, hash);
+  if (is_scratch_file) {
+    services.sharing.record_scratch_change(directory, *bucket, hash);
+  } else {
+    services.sharing.record_change(directory, *bucket, hash);
+  }
   if (inode) {
     services.orphans.drop_link(**inode, services.volume.get_timestamp());
   } else {

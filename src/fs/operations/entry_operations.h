@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fs/directory/name_resolver.h"
+#include "fs/policy/scratch_predictor.h"
 #include "fs/space/orphan_reclaimer.h"
 
 namespace rollfs {
@@ -15,7 +16,9 @@ struct NamespaceServices {
   FileData& files;
   BucketCache& buckets;
   DirectoryCache& directories;
+  DirectoryTimes& times;
   DirectorySharing& sharing;
+  ScratchPredictor& scratch;
   OrphanReclaimer& orphans;
   NameResolver& resolver;
 

@@ -72,6 +72,7 @@ Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentA
     co_return make_error(name.entry ? ENOTDIR : ENOENT);
   }
   CO_TRY(co_await check_is_empty(services, *name.removed_directory));
+  CO_TRY(co_await locks.lock_times());
   const Reservation reservation =
       CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
   assign_name(services, name, nullptr);
@@ -100,6 +101,7 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
   if (to.removed_directory != nullptr) {
     CO_TRY(co_await check_is_empty(services, *to.removed_directory));
   }
+  CO_TRY(co_await locks.lock_times());
 
   const bool reuses_bucket = (*to.bucket)->has_local_change();
   {

@@ -63,6 +63,9 @@ Task<Result<>> XattrOperations::change_xattr(InodeId id, XattrChange change) {
   fields.mode = mode;
   fields.change_time = volume_.get_timestamp();
   inode->xattrs.replace(std::move(xattrs));
+  if (fields.link_count > 0) {
+    volume_.log.start_commit();
+  }
   co_return {};
 }
 

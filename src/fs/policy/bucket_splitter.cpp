@@ -13,10 +13,10 @@ constexpr uint16_t kContentionLimit = 4 * kContentionPenalty;
 // Longer than one holder keeps a bucket, so such a wait shows a queue.
 constexpr Duration kQueueWaitDuration = 10ms;
 
-constexpr uint32_t kSpreadFactor = 16;
+constexpr uint32_t kSplitFactor = 16;
 // Each thread that is between a create and its unlink occupies one bucket.
 constexpr size_t kMaxBucketsPerMember = 64;
-// A spread reads every bucket while it stops the directory.
+// An early split reads every bucket while it stops the directory.
 constexpr size_t kMaxBucketCount = 4096;
 // A queue for one of this many buckets has a cause that a split does not remove, such as overload.
 constexpr size_t kQueueBucketsPerMember = 4;
@@ -45,11 +45,7 @@ uint32_t get_bucket_width(const Directory& directory, uint64_t name_hash) {
   return directory.buckets.find(key, key + 1).front().length;
 }
 
-bool has_unreachable_node(const View& view) {
-  return !view.recoveries.empty() || std::ranges::any_of(view.members, &Member::is_suspect);
-}
-
-// The operation that starts a spread needs neither its records nor the other buckets.
+// The operation that starts a split needs neither its records nor the other buckets.
 Result<> ignore_lack_of_space_and_damage(Result<> result) {
   const int code = result ? 0 : result.error().code;
   return code == ENOSPC || code == kErrorCorrupt ? Result<>() : std::move(result);
@@ -67,7 +63,7 @@ std::optional<uint32_t> BucketSplitter::score_change(Directory& directory, const
   score = 0;
   const uint32_t width = get_bucket_width(directory, name_hash);
   const uint32_t max_width = std::max(
-      width / kSpreadFactor, compute_width(*volume_.view, kMaxBucketsPerMember, kMaxBucketCount));
+      width / kSplitFactor, compute_width(*volume_.view, kMaxBucketsPerMember, kMaxBucketCount));
   return max_width < width ? std::optional(max_width) : std::nullopt;
 }
 
@@ -83,20 +79,20 @@ std::optional<uint32_t> BucketSplitter::score_wait(const Directory& directory, u
 }
 
 // The index lock in EX stops all users of the directory, so the new buckets are written before.
-Task<Result<>> BucketSplitter::spread_buckets(InodeId id, uint32_t max_width) {
-  const Mutex::Guard spread_guard = co_await spread_mutex_.lock();
+Task<Result<>> BucketSplitter::split_wide_buckets(InodeId id, uint32_t max_width) {
+  const Mutex::Guard split_guard = co_await split_mutex_.lock();
   size_t missing_count = 0;
   {
     const LockedDirectory directory =
         CO_TRY(co_await directories_.lock(id, LockMode::kProtectedRead));
     missing_count = CO_TRY(co_await count_missing_buckets(directory, {max_width}));
   }
-  if (missing_count == 0 || has_unreachable_node(*volume_.view)) {
+  if (missing_count == 0 || volume_.view->has_unreachable_node()) {
     co_return {};
   }
   std::vector<RecordClaim> claims = CO_TRY(co_await write_empty_buckets(id, missing_count));
   // A lost node keeps the index lock until its recovery, and all users would queue behind the EX.
-  for (Duration timeout = kMinIndexTimeout; !has_unreachable_node(*volume_.view); timeout *= 2) {
+  for (Duration timeout = kMinIndexTimeout; !volume_.view->has_unreachable_node(); timeout *= 2) {
     Result<LockedDirectory> locked = co_await directories_.lock(id, LockMode::kExclusive, timeout);
     if (locked || locked.error().code != ETIMEDOUT) {
       const LockedDirectory directory = CO_TRY(std::move(locked));
@@ -106,7 +102,7 @@ Task<Result<>> BucketSplitter::spread_buckets(InodeId id, uint32_t max_width) {
   co_return {};
 }
 
-Task<Result<>> BucketSplitter::spread_for_queued_writers(const LockedDirectory& directory) {
+Task<Result<>> BucketSplitter::split_for_queued_writers(const LockedDirectory& directory) {
   const uint32_t max_width = compute_queue_width(*volume_.view);
   const size_t missing_count = CO_TRY(co_await count_missing_buckets(directory, {max_width}));
   std::vector<RecordClaim> claims =
@@ -186,7 +182,7 @@ Task<Result<>> BucketSplitter::split_buckets(const LockedDirectory& directory, T
     claims = claims.subspan(part_count - 1);
   }
   if (claims.size() < claim_count) {
-    count_probe("fs.buckets_spread");
+    count_probe("fs.buckets_split_early");
   }
   co_return {};
 }

@@ -12,7 +12,7 @@ class BucketSplitter {
   BucketSplitter(Volume& volume, SpaceManager& space, DirectoryCache& directories)
       : volume_(volume), space_(space), directories_(directories) {}
 
-  // Both return the `max_width` for spread_buckets() if the directory needs more buckets.
+  // Both return the `max_width` for split_wide_buckets() if the directory needs more buckets.
   std::optional<uint32_t> score_change(Directory& directory, const Bucket& bucket,
                                        uint64_t name_hash) const;
   // For a grant of a bucket for which another node already waits.
@@ -20,9 +20,9 @@ class BucketSplitter {
                                                    Duration wait_duration) const;
 
   // Splits every bucket that is wider than `max_width`. Takes the index lock.
-  Task<Result<>> spread_buckets(InodeId id, uint32_t max_width);
-  // The first spread of a directory for which writers are queued. Requires the index lock in EX.
-  Task<Result<>> spread_for_queued_writers(const LockedDirectory& directory);
+  Task<Result<>> split_wide_buckets(InodeId id, uint32_t max_width);
+  // The first split of a directory for which writers are queued. Requires the index lock in EX.
+  Task<Result<>> split_for_queued_writers(const LockedDirectory& directory);
   // Halves the bucket that contains `key`. Requires the index lock in EX.
   Task<Result<>> split_full_bucket(const LockedDirectory& directory, uint64_t key);
 
@@ -44,7 +44,7 @@ class BucketSplitter {
   Volume& volume_;
   SpaceManager& space_;
   DirectoryCache& directories_;
-  Mutex spread_mutex_;  // Bounds the claimed records in the slot table.
+  Mutex split_mutex_;  // Bounds the claimed records in the slot table.
 };
 
 }  // namespace rollfs

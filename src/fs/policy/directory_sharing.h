@@ -1,14 +1,15 @@
-// The policy for directories that several nodes write: when one becomes shared, how it is locked,
-// and how its timestamps travel without the index lock in EX.
+// The policy for directories that several nodes write: when one is shared, and how it is locked.
 #pragma once
 
+#include "fs/directory/directory_times.h"
 #include "fs/policy/bucket_splitter.h"
 
 namespace rollfs {
 
 class DirectorySharing {
  public:
-  DirectorySharing(Volume& volume, SpaceManager& space, DirectoryCache& directories);
+  DirectorySharing(Volume& volume, SpaceManager& space, DirectoryCache& directories,
+                   DirectoryTimes& times);
 
   // Locks a directory to add or remove names of files: in PR if it is shared, otherwise in EX.
   Task<Result<LockedDirectory>> lock_for_update(InodeId id);
@@ -21,21 +22,18 @@ class DirectorySharing {
   Task<Result<>> split_full_bucket(const LockedDirectory& directory, uint64_t name_hash) {
     return splitter_.split_full_bucket(directory, get_hash_key(name_hash));
   }
-  // Updates the timestamps, in the step that changes the entry `name_hash` of `bucket`.
+  // Updates the times and starts a commit, in the step that changes the entry `name_hash` of
+  // `bucket`. Requires DirectoryTimes::lock_for_lasting_change().
   void record_change(const LockedDirectory& directory, Bucket& bucket, uint64_t name_hash);
+  // The same for the name of a scratch file, as in DirectoryTimes.
+  std::optional<Timestamp> record_scratch_change(const LockedDirectory& directory, Bucket& bucket,
+                                                 uint64_t name_hash);
 
-  // Reads the changes that other nodes have published, unless it did so recently.
-  Task<Result<>> refresh_times(const LockedDirectory& directory);
-  // Returns the time of the last change under a bucket lock, or zero if the directory is not
-  // shared.
-  static Timestamp get_shared_time(const Directory& directory);
-  // Returns how long the kernel may cache the timestamps of `directory`.
-  static Duration get_cache_duration(const Directory& directory, TimePoint now);
+  // Starts to end sharing if it has become pointless. Requires DirectoryTimes::lock_for_reading().
+  void check_writers(Directory& directory);
   // Moves the timestamps back into the index. Requires the index lock in EX.
-  Task<Result<>> end_sharing(const LockedDirectory& directory);
+  Task<Result<>> end_sharing(LockedDirectory& directory);
 
-  // Publishes the scheduled times without their delay. Returns when none is left.
-  Task<Result<>> publish_all_times();
   // Returns when the background work has finished.
   Task<> drain() { return tasks_.join(); }
 
@@ -46,26 +44,19 @@ class DirectorySharing {
                                                 uint32_t retry_count);
   Task<Result<>> record_writer(const LockedDirectory& directory);
   Task<Result<>> start_sharing(const LockedDirectory& directory);
-  Task<Result<>> read_times(const LockedDirectory& directory, SharedTimes& times);
   [[nodiscard]] bool has_single_writer(const Directory& directory) const;
   Task<Result<>> end_sharing_if_single_writer(InodeId id);
 
-  void schedule_publication(InodeId id, std::shared_ptr<SharedTimes> times);
-  Task<Result<>> run_publisher(InodeId id, std::shared_ptr<SharedTimes> times);
-  Task<Result<>> publish_time(InodeId id, Timestamp time);
-  Task<Result<>> try_publish_time(InodeId id, Timestamp time, Duration lock_timeout);
-  void start_spread(const Directory& directory, std::optional<uint32_t> max_width);
-  Task<Result<>> spread_buckets(InodeId id, uint32_t max_width);
+  void score_change(const LockedDirectory& directory, const Bucket& bucket, uint64_t name_hash);
+  void start_early_split(const Directory& directory, std::optional<uint32_t> max_width);
+  Task<Result<>> split_wide_buckets(InodeId id, uint32_t max_width);
   void start_task(InodeId id, Task<Result<>> task);
 
   Volume& volume_;
   SpaceManager& space_;
   DirectoryCache& directories_;
+  DirectoryTimes& times_;
   BucketSplitter splitter_{volume_, space_, directories_};
-  size_t publisher_count_ = 0;
-  size_t flush_count_ = 0;  // Running calls of publish_all_times().
-  WaitQueue flush_requested_;
-  WaitQueue publication_finished_;
   TaskScope tasks_;
 };
 

@@ -81,6 +81,7 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
   const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
   NewFile file = make_new_file(request, input.mode, input.umask);
   file.is_exclusive = (input.flags & O_EXCL) != 0;
+  file.is_opened_for_update = (input.flags & O_ACCMODE) == O_RDWR;
   const Entry entry = CO_TRY(co_await filesystem_.create(parent, name, std::move(file)));
 
   if (!entry.was_created) {

@@ -1,0 +1,166 @@
+#include "fs/directory/scratch_time_exchange.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace rollfs {
+namespace {
+
+constexpr size_t kMaxTimesPerMessage = 4096;
+
+struct ScratchTimesHeader {
+  Le16 major_version;
+  Le16 minor_version;
+};
+
+}  // namespace
+
+DirectoryTimesRecord merge_times(const DirectoryTimesRecord& first,
+                                 const DirectoryTimesRecord& second) {
+  const auto [earlier, later] =
+      std::ranges::minmax(first, second, {}, &DirectoryTimesRecord::modification_time);
+  DirectoryTimesRecord merged = later;
+  merged.writer_change_time = std::max(
+      {later.writer_change_time, earlier.writer_change_time,
+       earlier.last_writer != later.last_writer ? earlier.modification_time : Timestamp()});
+  return merged;
+}
+
+Bytes encode_scratch_times(ProtocolVersion version, std::span<const DirectoryTimesRecord> times) {
+  Bytes message;
+  append_packed(message, ScratchTimesHeader{version.major, version.minor});
+  for (const DirectoryTimesRecord& record : times) {
+    append_bytes(message, encode_directory_times(record));
+  }
+  return message;
+}
+
+Result<ScratchTimesMessage> decode_scratch_times(ByteSpan message) {
+  ByteReader reader(message);
+  const auto header = reader.read<ScratchTimesHeader>();
+  if (reader.has_failed() || reader.get_remaining().size() % kDirectoryTimesSize != 0) {
+    return make_error(EPROTO, "a message of scratch times has {} bytes", message.size());
+  }
+  ScratchTimesMessage decoded{{header.major_version, header.minor_version}};
+  while (!reader.is_complete()) {
+    const ByteSpan payload = reader.read_bytes(kDirectoryTimesSize);
+    decoded.times.push_back(TRY(decode_directory_times(
+        {MetadataType::kDirectoryTimes, 0, Bytes(payload.begin(), payload.end())})));
+  }
+  return decoded;
+}
+
+ScratchTimeExchange::ScratchTimeExchange(Volume& volume, Transport& transport)
+    : volume_(volume), transport_(transport), tasks_(volume.get_loop()) {
+  transport_.set_handler(Channel::kScratchTimes,
+                         std::bind_front(&ScratchTimeExchange::receive_message, this));
+  tasks_.spawn(run_sender());
+}
+
+void ScratchTimeExchange::record_change(InodeId directory, Timestamp time) {
+  merge_change({directory.number, time, volume_.slot}, /*should_send=*/true).own_directory =
+      directory;
+}
+
+ScratchTimeExchange::ScratchTimes& ScratchTimeExchange::merge_change(
+    const DirectoryTimesRecord& change, bool should_send) {
+  ScratchTimes& known = directories_[change.directory];
+  if (change.modification_time > known.times.modification_time) {
+    known.update_time = volume_.get_loop().get_time();
+    known.own_directory.reset();
+  }
+  known.times = merge_times(known.times, change);
+  directory_added_.notify_all();
+  if (should_send && (batch_.empty() || batch_.back() != change.directory)) {
+    if (batch_.empty()) {
+      batch_started_.notify_all();
+    }
+    batch_.push_back(change.directory);
+  }
+  return known;
+}
+
+ScratchTimeExchange::ScratchTimes* ScratchTimeExchange::find(RecordNumber directory) {
+  const auto found = directories_.find(directory);
+  return found == directories_.end() ? nullptr : &found->second;
+}
+
+std::vector<ScratchTimeExchange::OwnChange> ScratchTimeExchange::take_own_changes(
+    Duration min_age) {
+  std::vector<OwnChange> changes;
+  const TimePoint now = volume_.get_loop().get_time();
+  for (auto& [number, known] : directories_) {
+    if (known.own_directory && now - known.update_time >= min_age) {
+      changes.push_back({*known.own_directory, known.times.modification_time});
+      known.own_directory.reset();
+    }
+  }
+  return changes;
+}
+
+void ScratchTimeExchange::erase_older_than(Duration max_age) {
+  const TimePoint now = volume_.get_loop().get_time();
+  erase_if(directories_,
+           [&](const auto& entry) { return now - entry.second.update_time > max_age; });
+}
+
+Task<> ScratchTimeExchange::wait_for_times() {
+  while (directories_.empty()) {
+    co_await directory_added_.wait();
+  }
+}
+
+bool ScratchTimeExchange::is_coordinator() const {
+  return volume_.view->coordinator.slot == volume_.slot;
+}
+
+void ScratchTimeExchange::send_batch() {
+  std::ranges::sort(batch_);
+  batch_.erase(std::ranges::unique(batch_).begin(), batch_.end());
+  std::vector<DirectoryTimesRecord> times;
+  for (const RecordNumber directory : std::exchange(batch_, {})) {
+    if (const ScratchTimes* known = find(directory);
+        known != nullptr && volume_.has_feature(kDirectoryTimesFeature)) {
+      times.push_back(known->times);
+    }
+  }
+  const View& view = *volume_.view;
+  for (size_t begin = 0; begin < times.size(); begin += kMaxTimesPerMessage) {
+    const Bytes message = encode_scratch_times(
+        view.active_version,
+        std::span(times).subspan(begin, std::min(kMaxTimesPerMessage, times.size() - begin)));
+    for (const Member& member : view.members) {
+      if (member.id.slot != volume_.slot && !member.is_suspect &&
+          (is_coordinator() || member.id == view.coordinator)) {
+        count_probe("fs.scratch_times_sent");
+        transport_.send(member.id, Channel::kScratchTimes, message);
+      }
+    }
+  }
+}
+
+Result<> ScratchTimeExchange::receive_message(NodeId /*sender*/, ByteSpan message) {
+  const ScratchTimesMessage decoded = TRY(decode_scratch_times(message));
+  if (!volume_.view) {
+    return {};
+  }
+  TRY(check_message_version(decoded.version, volume_.view->active_version,
+                            transport_.get_previous_version()));
+  for (const DirectoryTimesRecord& change : decoded.times) {
+    merge_change(change, /*should_send=*/is_coordinator());
+  }
+  return {};
+}
+
+Task<> ScratchTimeExchange::run_sender() {
+  while (true) {
+    while (batch_.empty()) {
+      co_await batch_started_.wait();
+    }
+    co_await sleep_for(volume_.get_loop(), kBatchDelay);
+    send_batch();
+  }
+}
+
+}  // namespace rollfs

@@ -1,0 +1,77 @@
+// Tells all members when scratch files last changed each shared directory, without a lock or the
+// disk. Each node sends its times to the coordinator in batches, and that sends the merged batches
+// to all, so the message rate does not depend on the rate of files.
+#pragma once
+
+#include "format/directory.h"
+#include "fs/volume.h"
+#include "runtime/task_scope.h"
+
+namespace rollfs {
+
+// The later change of the two, and the last time at which another node than its writer made one.
+DirectoryTimesRecord merge_times(const DirectoryTimesRecord& first,
+                                 const DirectoryTimesRecord& second);
+
+Bytes encode_scratch_times(ProtocolVersion version, std::span<const DirectoryTimesRecord> times);
+
+struct ScratchTimesMessage {
+  ProtocolVersion version;
+  std::vector<DirectoryTimesRecord> times;
+};
+Result<ScratchTimesMessage> decode_scratch_times(ByteSpan message);
+
+class ScratchTimeExchange {
+ public:
+  // The delay of a time at its writer, and again at the coordinator.
+  static constexpr Duration kBatchDelay = 200ms;
+
+  struct ScratchTimes {
+    DirectoryTimesRecord times;
+    TimePoint update_time;
+    // Set if the last change is by this node, and take_own_changes() has not returned it.
+    std::optional<InodeId> own_directory;
+    // What this node last reported for the directory, and the time in its record then.
+    Timestamp reported_time;
+    Timestamp reported_record_time;
+  };
+
+  struct OwnChange {
+    InodeId directory;
+    Timestamp time;
+  };
+
+  ScratchTimeExchange(Volume& volume, Transport& transport);
+  ScratchTimeExchange(const ScratchTimeExchange&) = delete;
+  ScratchTimeExchange& operator=(const ScratchTimeExchange&) = delete;
+  ~ScratchTimeExchange() { transport_.set_handler(Channel::kScratchTimes, nullptr); }
+
+  // `time` exceeds that of find().
+  void record_change(InodeId directory, Timestamp time);
+  // Returns null if no scratch file has changed the directory recently. Any other call or a
+  // suspension invalidates the pointer.
+  ScratchTimes* find(RecordNumber directory);
+  // Returns the changes of this node that have been the last in their directory for `min_age`.
+  std::vector<OwnChange> take_own_changes(Duration min_age);
+  void erase_older_than(Duration max_age);
+  // Returns when find() has a result for some directory.
+  Task<> wait_for_times();
+  // Sends the batch without its delay.
+  void send_batch();
+
+ private:
+  Result<> receive_message(NodeId sender, ByteSpan message);
+  ScratchTimes& merge_change(const DirectoryTimesRecord& change, bool should_send);
+  [[nodiscard]] bool is_coordinator() const;
+  Task<> run_sender();
+
+  Volume& volume_;
+  Transport& transport_;
+  boost::unordered_flat_map<RecordNumber, ScratchTimes> directories_;
+  std::vector<RecordNumber> batch_;  // May have duplicates.
+  WaitQueue batch_started_;
+  WaitQueue directory_added_;
+  TaskScope tasks_;
+};
+
+}  // namespace rollfs

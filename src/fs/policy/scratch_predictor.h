@@ -1,0 +1,64 @@
+// Predicts whether the name of a new file is removed again at once, as that of a scratch file is.
+// Such a change waits for the periodic commit, and its time reaches other nodes late.
+#pragma once
+
+#include "fs/directory/directory_times.h"
+
+namespace rollfs {
+
+// A candidate is a regular file that this node has just created for reading and writing. Its name
+// proves lasting if the file is written, synchronized or closed, or stays for kMaxNameDuration.
+class ScratchPredictor {
+ public:
+  static constexpr Duration kMaxNameDuration = 200ms;
+
+  ScratchPredictor(Volume& volume, DirectoryCache& directories, DirectoryTimes& times);
+
+  bool predict_scratch_file(const LockedDirectory& directory, const NewFile& file);
+  // `late_time` is the result of DirectoryTimes::record_scratch_change(), if that was called.
+  void record_creation(InodeId id, const NewFile& file, InodeId parent, uint64_t name_hash,
+                       std::optional<Timestamp> late_time);
+  // Call it for a name of `id` that is about to be removed. True if that makes it a scratch file.
+  bool take_scratch_file(InodeId id, Directory& parent, uint64_t name_hash);
+
+  [[nodiscard]] bool is_candidate(InodeId id) const;
+  // Takes the name of a candidate for lasting, and returns when all nodes see its time.
+  Task<Result<>> confirm_name(InodeId id);
+  void start_confirmation(InodeId id);
+  Task<Result<>> confirm_all_names();
+  // Returns `call`, which uses the file `id`, preceded by confirm_name().
+  template <typename T>
+  Task<Result<T>> confirm_name_before(InodeId id, Task<Result<T>> call) {
+    return is_candidate(id) ? confirm_and_call(id, std::move(call)) : std::move(call);
+  }
+  // Ends the background work.
+  void stop() { tasks_.cancel_all(); }
+
+ private:
+  struct Candidate {
+    InodeId id;
+    InodeId parent;
+    uint64_t name_hash = 0;
+    TimePoint creation_time;
+    std::optional<Timestamp> late_time;
+    bool is_lasting = false;  // It remains only until `late_time` is published.
+  };
+
+  template <typename T>
+  Task<Result<T>> confirm_and_call(InodeId id, Task<Result<T>> call) {
+    CO_TRY(co_await confirm_name(id));
+    co_return co_await call;
+  }
+
+  Task<Result<>> confirm_names_older_than(Duration min_age);
+  Task<> run_expiry();
+
+  Volume& volume_;
+  DirectoryCache& directories_;
+  DirectoryTimes& times_;
+  boost::unordered_flat_map<RecordNumber, Candidate> candidates_;
+  WaitQueue candidate_added_;
+  TaskScope tasks_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,203 @@
+// The times of a shared directory: exact for lasting changes, and late by at most 1 s for those of
+// scratch files.
+#include <fmt/ranges.h>
+
+#include "fs/directory/directory_times_value.h"
+#include "fs/directory/scratch_time_exchange.h"
+#include "fs/filesystem_fixture.h"
+
+namespace rollfs {
+namespace {
+
+constexpr size_t kNodeCount = 4;
+
+class DirectoryTimesTest : public SeededFilesystemTest {
+ protected:
+  void start_shared_directory(ProtocolVersion version = kProtocol12) {
+    start_cluster({.node_count = kNodeCount, .seed = GetParam(), .initial_protocol = version});
+    require_value(get_node(0).create_directory("/shared"));
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      directory_ = require_value(get_node(index).open_file("/shared"));
+    }
+    share_directory("/shared");
+  }
+
+  Timestamp get_time(size_t node_index) {
+    const Attributes attributes = require_value(get_node(node_index).get_attributes(directory_));
+    EXPECT_GE(attributes.change_time, attributes.modification_time);
+    return attributes.modification_time;
+  }
+
+  std::set<Timestamp> collect_times() {
+    std::set<Timestamp> times;
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      times.insert(get_time(index));
+    }
+    return times;
+  }
+
+  // Expects that all nodes report one time after `change`, which exceeds all earlier ones.
+  void expect_exact_change(const std::function<Result<>()>& change) {
+    const Timestamp old_time = *collect_times().rbegin();
+    ASSERT_OK(change());
+    const std::set<Timestamp> times = collect_times();
+    ASSERT_THAT(times, testing::ElementsAre(testing::Gt(old_time)));
+    EXPECT_EQ(require_value(get_node(0).get_attributes(directory_)).change_time, *times.begin());
+    cluster_->advance_clock(1500ms);
+    EXPECT_EQ(collect_times(), times);
+  }
+
+  void expect_exact_changes_of_each_kind() {
+    const auto pick_node = [&]() -> SimulatedNode& { return get_node(generate_below(kNodeCount)); };
+    expect_exact_change([&] { return pick_node().write_file("/shared/a", ""); });
+    expect_exact_change([&] { return pick_node().link_file("/shared/a", "/shared/b"); });
+    expect_exact_change([&] { return pick_node().rename_file("/shared/b", "/shared/c"); });
+    expect_exact_change([&] { return pick_node().create_directory("/shared/d"); });
+    expect_exact_change([&] { return pick_node().create_symlink("/shared/e", "a"); });
+    expect_exact_change([&] { return pick_node().rename_file("/shared/e", "/e"); });
+    expect_exact_change([&] { return pick_node().remove_directory("/shared/d"); });
+    expect_exact_change([&] { return pick_node().unlink_file("/shared/a"); });
+    EXPECT_TRUE(read_directory_index(directory_).fields.is_shared);
+  }
+
+  InodeId create_for_update(size_t node_index, std::string_view name) {
+    SimulatedNode& node = get_node(node_index);
+    const NewFile file{.mode = S_IFREG, .is_opened_for_update = true};
+    return require_value(node.run_task(node.get_mount().create(directory_, name, file)))
+        .attributes.id;
+  }
+
+  void use_scratch_file(size_t node_index) {
+    SimulatedNode& node = get_node(node_index);
+    get_time(node_index);  // As the permission check of the kernel does.
+    const InodeId file = create_for_update(node_index, "scratch");
+    require_value(node.run_task(node.get_mount().unlink(directory_, "scratch")));
+    node.close_file(file);
+  }
+
+  InodeId directory_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DirectoryTimesTest, testing::Range<uint64_t>(1, 6));
+
+TEST_P(DirectoryTimesTest, LastingChangeShowsOnEveryNodeAtOnce) {
+  start_shared_directory();
+  expect_exact_changes_of_each_kind();
+}
+
+TEST_P(DirectoryTimesTest, LastingChangeShowsOnEveryNodeAtOnceUnderProtocol11) {
+  start_shared_directory(kProtocol11);
+  expect_exact_changes_of_each_kind();
+}
+
+TEST_P(DirectoryTimesTest, LastingChangeShowsAlthoughAScratchChangeHasALaterClock) {
+  start_shared_directory();
+  for (size_t round = 0; round < 2 * kNodeCount; ++round) {
+    use_scratch_file(round % kNodeCount);
+    std::vector<Timestamp> old_times;
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      old_times.push_back(get_time(index));
+    }
+    ASSERT_OK(get_node((round + 1) % kNodeCount).write_file(fmt::format("/shared/{}", round), ""));
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      ASSERT_GT(get_time(index), old_times[index]);
+    }
+  }
+}
+
+TEST_P(DirectoryTimesTest, TimeOfALastingChangeSurvivesAPowerLoss) {
+  start_shared_directory();
+  ASSERT_OK(get_node(1).write_file("/shared/file", "data"));
+  const Timestamp time = get_time(1);
+  crash_and_restart_cluster();
+  EXPECT_EQ(require_value(get_node(2).get_attributes("/shared")).modification_time, time);
+}
+
+TEST_P(DirectoryTimesTest, ScratchChangeShowsWithinASecondAndThenStays) {
+  start_shared_directory();
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    const Timestamp old_time = get_time(index);
+    use_scratch_file(index);
+    const Timestamp time = get_time(index);
+    ASSERT_GT(time, old_time);
+    const Duration cache_duration =
+        require_value(get_node(0).get_attributes(directory_)).max_cache_duration;
+    ASSERT_LT(cache_duration, 1s);
+    cluster_->advance_clock(1s - cache_duration);
+    ASSERT_THAT(collect_times(), testing::ElementsAre(time));
+  }
+  const Timestamp time = get_time(0);
+  cluster_->advance_clock(15s);
+  EXPECT_THAT(collect_times(), testing::ElementsAre(time));
+  crash_and_restart_cluster();
+  EXPECT_EQ(require_value(get_node(2).get_attributes("/shared")).modification_time, time);
+}
+
+TEST_P(DirectoryTimesTest, ScratchFilesKeepTheDirectorySharedWithoutItsTimesRecord) {
+  start_shared_directory();
+  use_scratch_file(0);
+  cluster_->advance_clock(1s);
+  collect_times();
+  const ProbeCounter probes;
+  for (size_t round = 0; round < 400; ++round) {
+    use_scratch_file(round % kNodeCount);
+    cluster_->advance_clock(250ms);
+  }
+  EXPECT_EQ(probes.get_count("fs.directory_time_published"), 0);
+  EXPECT_EQ(probes.get_count("fs.directory_times_read"), 0);
+  EXPECT_EQ(probes.get_count("fs.directory_unshared"), 0);
+}
+
+TEST_P(DirectoryTimesTest, FileForUpdateIsLastingInADirectoryWithoutScratchFiles) {
+  start_shared_directory();
+  expect_exact_change([&] {
+    create_for_update(1, "file");
+    return Result<>();
+  });
+}
+
+TEST_P(DirectoryTimesTest, WrongPredictionIsCorrectedByTheFirstWriteAndNotRepeated) {
+  start_shared_directory();
+  use_scratch_file(1);
+  cluster_->advance_clock(1s);
+  expect_exact_change(
+      [&] { return get_node(1).write_data(create_for_update(1, "first"), 0, "x"); });
+  expect_exact_change([&] {
+    create_for_update(1, "second");
+    return Result<>();
+  });
+  EXPECT_EQ(probes_.get_count("fs.scratch_file_mispredicted"), 1);
+}
+
+TEST_P(DirectoryTimesTest, WrongPredictionIsCorrectedWithoutAFurtherCall) {
+  start_shared_directory(kProtocol11);
+  expect_exact_change([&] {
+    create_for_update(1, "file");
+    cluster_->advance_clock(250ms);
+    return Result<>();
+  });
+  EXPECT_EQ(probes_.get_count("fs.scratch_file_mispredicted"), 1);
+}
+
+TEST(DirectoryTimesCodecTest, MatchesGoldenBytes) {
+  const DirectoryTimesRecord times{0x11, {0x22, 0x33}, 0x44, {0x55, 0x66}};
+  const std::string payload =
+      "1100000000000000"
+      "220000000000000033000000"
+      "4400"
+      "550000000000000066000000";
+  Bytes message = encode_scratch_times(kProtocol12, {&times, 1});
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(message, "")), "01000200" + payload);
+  EXPECT_THAT(require_value(decode_scratch_times(message)).times, testing::ElementsAre(times));
+  message.pop_back();
+  EXPECT_EQ(get_error_code(decode_scratch_times(message)), EPROTO);
+
+  const LockValue value = encode_directory_times_value(
+      {0x77, {MetadataType::kDirectoryTimes, 0x88, encode_directory_times(times)}});
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(value, "")),
+            "0177000000000000008800000000000000" + payload + std::string(26, '0'));
+  EXPECT_FALSE(decode_directory_times_value({}).has_value());
+}
+
+}  // namespace
+}  // namespace rollfs
