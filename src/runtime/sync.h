@@ -50,12 +50,12 @@ class Completion {
   WaitQueue completed_;
 };
 
-// Mutual exclusion across suspension points. Meant for few contenders: an unlock wakes them all.
+// Mutual exclusion across suspension points, in the order of arrival. An unlock wakes one waiter.
 class Mutex {
   struct Unlocker {
     void operator()(Mutex* mutex) const {
       mutex->is_locked_ = false;
-      mutex->unlocked_.notify_all();
+      mutex->wake_first_waiter();
     }
   };
 
@@ -63,16 +63,37 @@ class Mutex {
   using Guard = std::unique_ptr<Mutex, Unlocker>;
 
   Task<Guard> lock() {
-    while (is_locked_) {
-      co_await unlocked_.wait();
+    Ticket ticket(*this);
+    while (is_locked_ || &tickets_.front() != &ticket) {
+      co_await ticket.turn.wait();
     }
     is_locked_ = true;
     co_return Guard(this);
   }
 
  private:
+  struct Ticket : ListHook {
+    explicit Ticket(Mutex& owner) : mutex(owner) { mutex.tickets_.push_back(*this); }
+    // A waiter that is cancelled after its wakeup passes the wakeup on.
+    ~Ticket() {
+      if (is_linked()) {
+        unlink();
+        mutex.wake_first_waiter();
+      }
+    }
+
+    Mutex& mutex;
+    WaitQueue turn;
+  };
+
+  void wake_first_waiter() {
+    if (!is_locked_ && !tickets_.empty()) {
+      tickets_.front().turn.notify_all();
+    }
+  }
+
   bool is_locked_ = false;
-  WaitQueue unlocked_;
+  IntrusiveList<Ticket> tickets_;
 };
 
 }  // namespace rollfs
