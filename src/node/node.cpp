@@ -13,6 +13,7 @@
 #include "node/superblock_refresh.h"
 #include "rpc/protocol_version.h"
 #include "runtime/combinators.h"
+#include "runtime/host_resolver.h"
 
 namespace rollfs {
 namespace {
@@ -252,11 +253,28 @@ class RejoiningNode final : public Node {
   // Returns only with an error.
   Task<Result<>> run_incarnation() {
     if (!is_restored_) {
+      CO_TRY(co_await resolve_listen_host());
       DiskSession disk = CO_TRY(co_await options_.open_disk());
       const Superblock superblock = CO_TRY(co_await read_own_superblock(*disk.device));
       create_incarnation(std::move(disk), superblock);
     }
     co_return co_await incarnation_->run_until_failure(serve_frontend());
+  }
+
+  // Makes the host numeric, since listening on a name would block the event loop.
+  Task<Result<>> resolve_listen_host() {
+    if (!configured_listen_address_ || environment_.reactor == nullptr) {
+      co_return {};
+    }
+    HostResolver resolver(*environment_.reactor);
+    const auto hosts = co_await resolver.resolve_host(configured_listen_address_->host);
+    std::string& host = options_.mount.listen_address->host;
+    if (hosts) {
+      host = hosts->front();
+    } else if (!is_numeric_host(host)) {  // Otherwise the previous address serves.
+      co_return Failure(hosts.error());
+    }
+    co_return {};
   }
 
   Task<Result<Superblock>> read_own_superblock(BlockDevice& disk) {
@@ -374,6 +392,7 @@ class RejoiningNode final : public Node {
 
   Environment environment_;
   NodeOptions options_;
+  std::optional<Address> configured_listen_address_ = options_.mount.listen_address;
   MountFrontend& frontend_;
   Messenger::CallHandler inspection_handler_;
   std::unique_ptr<ImpairedNetwork> peer_network_;

@@ -107,9 +107,10 @@ Result<std::unique_ptr<Listener>> TcpNetwork::restore_listener(SnapshotReader& r
 }
 
 Task<Result<std::unique_ptr<Connection>>> TcpNetwork::connect(Address address) {
-  const AddressInfoList resolved = CO_TRY(resolve_address(address));
+  const HostResolver::Hosts hosts = CO_TRY(co_await resolver_.resolve_host(address.host));
   Error error;
-  for (const addrinfo* entry = resolved.get(); entry != nullptr; entry = entry->ai_next) {
+  for (const std::string& host : hosts) {
+    const AddressInfoList entry = CO_TRY(resolve_address({host, address.port}));
     Result<WatchedSocket> socket = co_await connect_socket(reactor_, *entry);
     if (socket) {
       co_return std::make_unique<TcpConnection>(reactor_.get_environment().loop, context_,

@@ -1,14 +1,16 @@
 // The production Network.
 #pragma once
 
+#include "runtime/host_resolver.h"
 #include "runtime/tcp_connection.h"
 
 namespace rollfs {
 
 class TcpNetwork final : public Network {
  public:
-  explicit TcpNetwork(Reactor& reactor) : reactor_(reactor) {}
+  explicit TcpNetwork(Reactor& reactor) : reactor_(reactor), resolver_(reactor) {}
 
+  // Blocks if the host is a name.
   Result<std::unique_ptr<Listener>> listen(const Address& address) override;
   Result<std::unique_ptr<Listener>> restore_listener(SnapshotReader& reader) override;
   // Tries each address of the host in turn.
@@ -21,6 +23,7 @@ class TcpNetwork final : public Network {
 
  private:
   Reactor& reactor_;
+  HostResolver resolver_;
   TcpContext context_;
 };
 
