@@ -264,6 +264,19 @@ Result<> BenchFile::verify_data(uint64_t key, uint64_t offset, uint64_t expected
   return result ? result : add_context(result.error(), full_path_);
 }
 
+Result<> check_mountpoints(const std::vector<std::string>& mountpoints) {
+  if (mountpoints.empty()) {
+    return make_error(EINVAL, "the list of mounts is empty");
+  }
+  for (const std::string& mountpoint : mountpoints) {
+    const FileDescriptor directory(::open(mountpoint.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+    if (!directory.is_valid()) {
+      return make_system_error("the mount \"{}\" is not a directory", mountpoint);
+    }
+  }
+  return {};
+}
+
 BenchMounts::BenchMounts(const std::vector<std::string>& mountpoints, std::string_view tree_name) {
   for (const std::string& mountpoint : mountpoints) {
     mounts_.emplace_back(mounts_.size(), mountpoint, tree_name);

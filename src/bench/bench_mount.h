@@ -15,6 +15,9 @@ namespace rollfs {
 
 class BenchFile;
 
+// Fails unless there is a mountpoint and each one is a directory. An empty one would mean "/".
+Result<> check_mountpoints(const std::vector<std::string>& mountpoints);
+
 // Paths are relative to the root of the run's tree. Only the root is ever created without a parent
 // inside the tree, so no call can write to the directory that a vanished mount leaves. Thread-safe.
 class alignas(64) BenchMount {

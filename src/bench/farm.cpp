@@ -32,9 +32,7 @@ constexpr Duration kProcessTimeout = 120s;
 enum SeedIndex : uint8_t { kAssetSeed, kLogSeed, kLongLivedSeed, kTrialSeed };
 
 Result<> validate_options(const FarmOptions& options) {
-  if (options.mountpoints.empty()) {
-    return make_error(EINVAL, "the list of mounts is empty");
-  }
+  TRY(check_mountpoints(options.mountpoints));
   if (!(options.rate >= 0 && options.rate <= kMaximumRate)) {
     return make_error(EINVAL, "rate is {}, expected 0 to {}", options.rate, kMaximumRate);
   }

@@ -20,6 +20,7 @@ constexpr uint64_t kRecordSize = 512;
 constexpr Duration kMaximumDuration = 24h;
 
 Result<> validate_options(const NodeLossOptions& options) {
+  TRY(check_mountpoints(options.mountpoints));
   const size_t mount_count = options.mountpoints.size();
   if (!options.faulty_nodes.empty() && *options.faulty_nodes.rbegin() >= mount_count) {
     return make_error(EINVAL, "faulty node {} is not among the {} mounts",

@@ -11,9 +11,7 @@ constexpr Duration kMaximumDuration = 24h;
 constexpr Duration kProgressInterval = 10s;
 
 Result<> validate_options(const WorkloadOptions& options) {
-  if (options.mountpoints.empty()) {
-    return make_error(EINVAL, "the list of mounts is empty");
-  }
+  TRY(check_mountpoints(options.mountpoints));
   const Duration duration = options.parameters.duration.value_or(kMaximumDuration);
   if (duration <= 0s || duration > kMaximumDuration) {
     return make_error(EINVAL, "the duration must be positive and at most {} s",
