@@ -1,5 +1,5 @@
 #!/bin/busybox sh
-# shellcheck shell=dash disable=SC2317
+# shellcheck shell=dash disable=SC2317,SC2120
 # Process 1 of a guest of san-test.sh, which calls the functions below through a serial port. The
 # kernel command line sets GUEST_INDEX. Guests 0 to 2 are the nodes, and guest 3 is the target.
 
@@ -52,6 +52,7 @@ start_lio() {
   ln -s /exchange/target /var/target
   echo "udev_path=${1:-/dev/vda}" >"$device/control"
   echo farm >"$device/wwn/vpd_unit_serial"
+  echo EXAMPLE >"$device/wwn/vendor_id" # As on a NAS product.
   echo 1 >"$device/enable"
   restore_lio_registrations "$device"
   add_lio_portal "$device" 1 "$first_portal"
@@ -126,9 +127,9 @@ connect_iscsi() {
   ln -s sda /dev/farm
 }
 
-# Builds the map that multipathd would build.
+# Usage: connect_multipath [PING_TIMEOUT_SECONDS]. Builds the map that multipathd would build.
 connect_multipath() {
-  start_iscsid 2 3
+  start_iscsid 2 "${1:-3}"
   log_in "$first_portal" /dev/sda
   log_in "$second_portal" /dev/sdb
   dmsetup create farm --noudevsync --uuid mpath-farm --table "0 $(cat /sys/block/sda/size) \
@@ -143,6 +144,9 @@ connect_nvme() {
   wait_until dd if=/dev/nvme0n1 of=/dev/null count=1
   ln -s nvme0n1 /dev/farm
 }
+
+# Usage: set_device_state DEVICE offline|running
+set_device_state() { echo "$2" >"/sys/block/$1/device/state"; }
 
 block_first_portal() { ip route add blackhole "$first_portal"; }
 unblock_first_portal() { ip route del blackhole "$first_portal"; }

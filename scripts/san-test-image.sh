@@ -36,9 +36,9 @@ unpack_packages() {
   rm -r packages
 }
 
-# Copies an executable and its shared libraries.
+# Usage: add_program EXECUTABLE [NAME]. Also copies its shared libraries.
 add_program() {
-  cp "$1" root/bin/
+  cp "$1" "root/bin/${2:-}"
   { LD_LIBRARY_PATH=unpacked/lib/x86_64-linux-gnu:unpacked/lib ldd "$1" 2>/dev/null || true; } |
     awk '$2 == "=>" {print $3}' | xargs -r cp -L -t root/lib
 }
@@ -64,7 +64,7 @@ cp -L /lib64/ld-linux-x86-64.so.2 root/lib64/
 for tool in "${tools[@]}"; do
   add_program "$(PATH=unpacked/bin:unpacked/sbin command -v "$tool")"
 done
-add_program "$rollfs"
+add_program "$rollfs" rollfs
 add_modules
 install -m 755 "$script_directory/san-test-guest.sh" root/init
 (cd root && find . | ../root/bin/busybox cpio -o -H newc 2>/dev/null) >initramfs.cpio

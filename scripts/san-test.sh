@@ -2,7 +2,7 @@
 # Tests the block device backend against real targets, in four QEMU guests on a private network.
 # docs/san.md describes the scenarios. Requires Debian 12 on x86-64 with qemu-system-x86,
 # vde-switch, kmod, xz-utils and jq, and 6 GiB of memory.
-# Usage: san-test.sh OUTPUT_DIRECTORY [iscsi|iscsi-4k|multipath|slow-write|tgt|nvmet]...
+# Usage: san-test.sh OUTPUT_DIRECTORY [SCENARIO]...
 # Environment:
 #   ROLLFS           the executable (default: build/release/rollfs)
 #   KERNEL_PACKAGES  .deb files of another guest kernel, separated by spaces
@@ -355,6 +355,50 @@ run_slow_write() {
   wait_until 60 is_cluster_complete
 }
 
+# A path that was down during the join accepts writes under a key that no member has.
+run_stale_key() {
+  start_guests start_lio connect_multipath 512
+  run_on 0 'rollfs mkfs /dev/farm; mount_volume' >/dev/null
+  run_on 2 mount_volume >/dev/null
+  run_on 1 'sg_persist --out --register-ignore --param-aptpl --param-sark=0x1234 /dev/sda;
+    set_device_state sda offline; mount_volume; set_device_state sda running;
+    reinstate_path sda' >/dev/null
+  wait_until 60 is_cluster_complete
+  has_key_count 0 4 || fail "the first path of guest 1 has lost its earlier key"
+  kill -STOP "${pids[1]}"
+  wait_until 30 has_replayed_log
+  has_key_count 0 2 || fail "the log was replayed while a path of the evicted node had a key"
+  kill -CONT "${pids[1]}"
+  wait_until 60 is_cluster_complete
+}
+
+# The map has failed the first path of the coordinator, whose session has yet to time out.
+run_failed_path() {
+  local incarnation
+  start_guests start_lio 'connect_multipath 60' 512
+  create_cluster
+  incarnation=$(get_status 2 .incarnation)
+  run_on 2 'dmsetup message farm 0 fail_path /dev/sda; sleep 1; block_first_portal' >/dev/null
+  kill -STOP "${pids[1]}"
+  wait_until 11 has_replayed_log
+  has_status 2 ".is_coordinator and .incarnation == $incarnation" ||
+    fail "the failed path evicted the coordinator"
+}
+
+# An offline device fails every command at once. Calls must wait for it.
+run_offline() {
+  local job
+  start_guests start_lio connect_iscsi 512
+  create_cluster
+  run_on 0 'echo old >/mnt/file; set_device_state sda offline' >/dev/null
+  job=$(start_job 0 'echo new >/mnt/file')
+  sleep 6
+  run_on 0 'set_device_state sda running' >/dev/null
+  wait_for_job "$job" || fail "a write failed while the device was offline"
+  [[ $(run_on 1 'cat /mnt/file') == new ]] || fail "the write is lost"
+  has_status 0 '.rejoin_count == 0' || fail "the offline device made guest 0 rejoin"
+}
+
 # Usage: run_refusal_test TARGET_FUNCTION CONNECT_FUNCTION
 # The volume comes from LIO, since mkfs refuses the target too.
 run_refusal_test() {
@@ -375,7 +419,7 @@ run_nvmet() { run_refusal_test start_nvmet connect_nvme; }
 (($# > 0)) || fail "usage: san-test.sh OUTPUT_DIRECTORY [SCENARIO...]"
 output_directory=$(realpath -m "$1")
 shift
-(($# > 0)) || set -- iscsi iscsi-4k multipath slow-write tgt nvmet
+(($# > 0)) || set -- iscsi iscsi-4k multipath slow-write stale-key failed-path offline tgt nvmet
 for scenario; do
   declare -F "run_${scenario//-/_}" >/dev/null || fail "unknown scenario $scenario"
 done

@@ -1,6 +1,8 @@
 #include "disk/device_topology.h"
 
 #include <fcntl.h>
+#include <linux/dm-ioctl.h>
+#include <sys/ioctl.h>
 #include <sys/sysmacros.h>
 
 #include <fstream>
@@ -18,6 +20,10 @@ std::string read_attribute(const std::filesystem::path& path) {
   std::string value;
   std::ifstream(path) >> value;
   return value;
+}
+
+bool is_multipath_map(const std::filesystem::path& directory) {
+  return read_attribute(directory / "dm/uuid").starts_with("mpath-");
 }
 
 // Appends the device of `directory` to `paths`, unless it is down.
@@ -40,6 +46,25 @@ Result<> append_path(const std::filesystem::path& directory, std::vector<DeviceP
     paths.push_back({name, StorageProtocol::kScsi});
   }
   return {};
+}
+
+// Returns "" if the status is not available.
+std::string read_map_status(dev_t device_number) {
+  struct Request {
+    dm_ioctl header;
+    dm_target_spec target;
+    std::array<char, 16 * kKiB> status;
+  };
+  const auto request = std::make_unique<Request>();
+  request->header = {.version = {DM_VERSION_MAJOR, 0, 0},
+                     .data_size = sizeof(Request) - 1,  // Keeps the terminator.
+                     .data_start = sizeof(dm_ioctl),
+                     .dev = device_number};
+  const FileDescriptor control(::open("/dev/mapper/control", O_RDWR | O_CLOEXEC));
+  if (::ioctl(control.get(), DM_TABLE_STATUS, request.get()) != 0) {
+    return {};
+  }
+  return request->status.data();
 }
 
 // Read-only, because udev scans a device again when a writer closes it.
@@ -69,9 +94,9 @@ std::unique_ptr<ReservationPort> create_path_port(const DevicePath& path) {
 
 }  // namespace
 
-Result<std::vector<DevicePath>> list_device_paths(const std::filesystem::path& directory) {
+Result<std::vector<DevicePath>> list_device_paths(const std::filesystem::path& directory, std::string_view map_status) {
   std::vector<DevicePath> paths;
-  if (!read_attribute(directory / "dm/uuid").starts_with("mpath-")) {
+  if (!is_multipath_map(directory)) {
     TRY(append_path(directory, paths));
     return paths;
   }
@@ -84,6 +109,11 @@ Result<std::vector<DevicePath>> list_device_paths(const std::filesystem::path& d
       return Failure(result.error());
     }
   }
+  // The status has "MAJOR:MINOR A" or "MAJOR:MINOR F" for each path (multipath_status in Linux).
+  for (DevicePath& path : paths) {
+    const std::string number = read_attribute(directory / "slaves" / path.name / "dev");
+    path.is_failed = map_status.find(fmt::format(" {} F ", number)) != std::string_view::npos;
+  }
   std::ranges::sort(paths, {}, &DevicePath::name);
   return paths;
 }
@@ -91,12 +121,13 @@ Result<std::vector<DevicePath>> list_device_paths(const std::filesystem::path& d
 std::unique_ptr<ReservationPort> create_device_port(dev_t device_number) {
   const std::string directory =
       fmt::format("/sys/dev/block/{}:{}", major(device_number), minor(device_number));
-  return create_multipath_port([directory]() -> Result<std::vector<ReservationPath>> {
-    const std::vector<DevicePath> device_paths = TRY(list_device_paths(directory));
+  return create_multipath_port([directory, device_number]() -> Result<std::vector<ReservationPath>> {
+    const bool is_map = is_multipath_map(directory);
+    const std::vector<DevicePath> device_paths = TRY(list_device_paths(directory, is_map ? read_map_status(device_number) : ""));
     std::vector<ReservationPath> paths;
     paths.reserve(device_paths.size());
     for (const DevicePath& path : device_paths) {
-      paths.push_back({path.name, create_path_port(path)});
+      paths.push_back({path.name, create_path_port(path), path.is_failed});
     }
     return paths;
   });

@@ -13,14 +13,17 @@ enum class StorageProtocol : uint8_t { kScsi, kNvme };
 struct DevicePath {
   std::string name;  // Such as sdb or nvme0n1.
   StorageProtocol protocol = StorageProtocol::kScsi;
+  bool is_failed = false;  // As its multipath map reports.
 
   bool operator==(const DevicePath&) const = default;
 };
 
 // `directory` is the sysfs directory of a device. Returns the device itself or, for dm-multipath,
 // its paths, without those that the kernel knows to be down. Fails with EOPNOTSUPP for a device
-// that is not a whole SCSI logical unit or NVMe namespace.
-Result<std::vector<DevicePath>> list_device_paths(const std::filesystem::path& directory);
+// that is not a whole SCSI logical unit or NVMe namespace. `map_status` is what `dmsetup status`
+// prints for a map.
+Result<std::vector<DevicePath>> list_device_paths(const std::filesystem::path& directory,
+ std::string_view map_status = {});
 
 // Performs no I/O: the port looks up and opens the paths for each command.
 std::unique_ptr<ReservationPort> create_device_port(dev_t device_number);

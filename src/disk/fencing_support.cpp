@@ -35,8 +35,7 @@ Result<> register_if_able_to_fence(ReservationPort& port, ReservationKey key) {
   return result;
 }
 
-Result<> preempt_and_abort_on_lio(ReservationPort& port, ReservationKey key,
-                                  ReservationKey victim) {
+Result<> preempt_and_abort_all(ReservationPort& port, ReservationKey key, ReservationKey victim) {
   const std::optional<ReservationKey> holder = TRY(port.read_reservation());
   // A conflict may answer the repetition of a command that has removed the victim.
   Result<> result = port.preempt_and_abort(key, victim);

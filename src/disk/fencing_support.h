@@ -10,10 +10,10 @@ namespace rollfs {
 // Blocks.
 Result<> register_if_able_to_fence(ReservationPort& port, ReservationKey key);
 
-// LIO labels every running command with the key of the reservation holder, so preempting another
-// key aborts nothing. A holder therefore also preempts itself, which waits for the commands of all
-// hosts and unregisters its own other paths. No other command of this host may be running: LIO
-// deadlocks the session if a preemption aborts one. Blocks.
-Result<> preempt_and_abort_on_lio(ReservationPort& port, ReservationKey key, ReservationKey victim);
+// For SCSI. The LIO target aborts commands only when the preempted key holds the reservation, and
+// then those of all hosts. No inquiry data identifies it reliably, so on every target the holder
+// also preempts itself, which SPC-4 allows. That removes the registrations of its other paths. This
+// host must have no running command, since LIO deadlocks a session that aborts one of its own.
+Result<> preempt_and_abort_all(ReservationPort& port, ReservationKey key, ReservationKey victim);
 
 }  // namespace rollfs

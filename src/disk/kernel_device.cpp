@@ -60,9 +60,8 @@ class KernelDevice final : public BlockDevice {
 
   Task<Result<Buffer>> read(uint64_t offset, size_t size) override {
     CO_TRY(check_range(offset, size, kMaxTransferSize));
-    Result<Buffer> result = co_await retry_command(loop_, [&] {
-      return gate_.run_read(parts_.ring->read(parts_.read_descriptor, offset, size));
-    });
+    Result<Buffer> result = co_await retry_command(
+        loop_, [&] { return detect_outage(read_once(offset, size), offset); });
     if (!result) {
       co_return describe_failure(result.error(), "read", offset, size);
     }
@@ -110,12 +109,12 @@ class KernelDevice final : public BlockDevice {
   Task<Result<>> reserve() override { return change_reservation(&ReservationPort::reserve); }
 
   Task<Result<>> preempt_and_abort(ReservationKey victim) override {
-    const bool is_lio = CO_TRY(co_await read_state(&ReservationPort::is_lio_target));
-    const KeyCommand command = [is_lio, victim](ReservationPort& port, ReservationKey key) {
-      return is_lio ? preempt_and_abort_on_lio(port, key, victim)
-                    : port.preempt_and_abort(key, victim);
+    const bool is_scsi = CO_TRY(co_await read_state(&ReservationPort::is_scsi_device));
+    const KeyCommand command = [is_scsi, victim](ReservationPort& port, ReservationKey key) {
+      return is_scsi ? preempt_and_abort_all(port, key, victim)
+                     : port.preempt_and_abort(key, victim);
     };
-    if (!is_lio) {
+    if (!is_scsi) {
       co_return co_await change_reservation(command);
     }
     const auto operation = [this, command] { return call_after_drain(command); };
@@ -180,6 +179,31 @@ class KernelDevice final : public BlockDevice {
                       is_conflict ? "reservation conflict" : error.to_string());
   }
 
+  Task<Result<Buffer>> read_once(uint64_t offset, size_t size) {
+    return gate_.run_read(parts_.ring->read(parts_.read_descriptor, offset, size));
+  }
+
+  // Linux fails every command with EIO while a device is offline, or a map has no path and does not
+  // queue. A read at the other end of the device tells that from an error of `command` alone.
+  template <typename T>
+  Task<Result<T>> detect_outage(Task<Result<T>> command, uint64_t offset) {
+    Result<T> result = co_await command;
+    if (result || result.error().code != EIO) {
+      co_return result;
+    }
+    const uint64_t size = get_size();
+    if (size == 0) {
+      co_return result;  // It has been deleted, and can return only as another device.
+    }
+    const uint64_t last_offset = (size / parts_.sector_size - 1) * parts_.sector_size;
+    const Result<Buffer> probe =
+        co_await read_once(offset < size / 2 ? last_offset : 0, parts_.sector_size);
+    if (!probe && (probe.error().code == EIO || probe.error().code == kErrorUnreachable)) {
+      co_return make_error(kErrorUnreachable, "the device fails every command");
+    }
+    co_return result;
+  }
+
   Task<Result<>> lock_host() {
     const Mutex::Guard guard = co_await claim_mutex_.lock();
     const TimePoint deadline = loop_.get_time() + lock_timeout_;
@@ -207,13 +231,24 @@ class KernelDevice final : public BlockDevice {
       CO_TRY(co_await lock_host());
     }
     const Result<> result =
-        co_await retry_command(loop_, [&] { return gate_.run_write(start_write); });
+        co_await retry_command(loop_, [&] { return detect_outage(gate_.run_write(start_write), offset); });
     co_return result ? result : describe_failure(result.error(), operation, offset, size);
   }
 
   Task<Result<>> call_after_drain(KeyCommand command) {
     co_await parts_.ring->drain_cancelled_commands();
     co_return co_await call_with_key(std::move(command));
+  }
+
+  // Only a confirmation that has reached no path can be repeated.
+  Task<Result<>> confirm_registration() {
+    while (true) {
+      Result<> result = co_await call_after_drain(&ReservationPort::confirm_registration);
+      if (result || result.error().code != kErrorUnreachable) {
+        co_return result;
+      }
+      co_await sleep_for(loop_, kMaxRetryDelay);
+    }
   }
 
   // The kernel omits a flush or a discard that the device has no use for, and LIO accepts a flush
@@ -269,8 +304,7 @@ class KernelDevice final : public BlockDevice {
   Mutex claim_mutex_;
   SharedDescriptor claim_;  // The host lock, and the descriptor of all writes.
   ReservationKey key_ = 0;  // The argument of the latest register_key().
-  RegistrationGate gate_{
-      loop_, [this] { return call_after_drain(&ReservationPort::confirm_registration); }};
+  RegistrationGate gate_{loop_, [this] { return confirm_registration(); }};
 };
 
 }  // namespace

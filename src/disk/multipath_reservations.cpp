@@ -1,5 +1,8 @@
 #include "disk/multipath_reservations.h"
 
+#include <algorithm>
+#include <set>
+
 #include "base/log.h"
 
 namespace rollfs {
@@ -31,7 +34,7 @@ class MultipathPort final : public ReservationPort {
     return call_any_path(&ReservationPort::read_capabilities);
   }
 
-  Result<bool> is_lio_target() override { return call_any_path(&ReservationPort::is_lio_target); }
+  Result<bool> is_scsi_device() override { return call_any_path(&ReservationPort::is_scsi_device); }
 
   Result<bool> is_persistence_active() override {
     return call_any_path(&ReservationPort::is_persistence_active);
@@ -42,21 +45,30 @@ class MultipathPort final : public ReservationPort {
   }
 
   Result<> confirm_registration(ReservationKey key) override {
-    const std::vector<ReservationPath> paths = TRY(list_paths_());
+    const std::vector<ReservationPath> paths = TRY(list_paths_in_order());
     ReservationPort* witness = nullptr;
     std::vector<const ReservationPath*> new_paths;
     for (const ReservationPath& path : paths) {
+      if (path.is_failed && witness != nullptr) {
+        break;
+      }
       if (const Result<> result = path.port->confirm_registration(key); result) {
         witness = path.port.get();
       } else if (result.error().code == kErrorFenced) {
         new_paths.push_back(&path);
       }
     }
+    if (witness == nullptr && new_paths.empty()) {
+      return make_no_path_error();
+    }
     if (witness == nullptr) {
       return make_error(kErrorFenced, "no reachable path is registered with key {:#x}", key);
     }
     for (const ReservationPath* path : new_paths) {
-      TRY(extend_registration(*witness, *path->port, key));
+      if (const Result<> result = extend_registration(*witness, *path->port, key); !result) {
+        return make_error(kErrorFenced, "cannot register the path {}: {}", path->name,
+                          result.error().to_string());
+      }
       log_info("registered the path {}", path->name);
     }
     return {};
@@ -83,14 +95,31 @@ class MultipathPort final : public ReservationPort {
   }
 
  private:
+  // Working paths come first, then those that did not answer their last command, then failed ones.
+  Result<std::vector<ReservationPath>> list_paths_in_order() {
+    std::vector<ReservationPath> paths = TRY(list_paths_());
+    std::ranges::sort(paths, {}, [&](const ReservationPath& path) {
+      return std::tuple(path.is_failed, unreachable_names_.contains(path.name), path.name);
+    });
+    return paths;
+  }
+
   // A conflict says nothing about the other paths: this one may be unregistered, or may not be the
   // one that holds the reservation. It is the result only if no path succeeds.
   template <typename T, typename... Keys>
   Result<T> call_any_path(Result<T> (ReservationPort::*method)(Keys...), Keys... keys) {
     Failure failure = make_no_path_error();
-    const std::vector<ReservationPath> paths = TRY(list_paths_());
+    const std::vector<ReservationPath> paths = TRY(list_paths_in_order());
     for (const ReservationPath& path : paths) {
+      if (path.is_failed && failure.value().code == kErrorFenced) {
+        break;
+      }
       Result<T> result = std::invoke(method, *path.port, keys...);
+      if (!result && result.error().code == kErrorUnreachable) {
+        unreachable_names_.insert(path.name);
+      } else {
+        unreachable_names_.erase(path.name);
+      }
       if (result) {
         return result;
       }
@@ -105,8 +134,11 @@ class MultipathPort final : public ReservationPort {
   Result<> call_every_path(Result<> (ReservationPort::*method)(ReservationKey),
                            ReservationKey key) {
     Result<> outcome = make_no_path_error();
-    const std::vector<ReservationPath> paths = TRY(list_paths_());
+    const std::vector<ReservationPath> paths = TRY(list_paths_in_order());
     for (const ReservationPath& path : paths) {
+      if (path.is_failed && outcome) {
+        break;
+      }
       const Result<> result = std::invoke(method, *path.port, key);
       if (result) {
         outcome = {};
@@ -125,6 +157,7 @@ class MultipathPort final : public ReservationPort {
   }
 
   PathLister list_paths_;
+  std::set<std::string> unreachable_names_;
 };
 
 }  // namespace

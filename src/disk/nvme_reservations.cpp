@@ -112,7 +112,7 @@ class NvmePort final : public ReservationPort {
         .supports_persistence = (capabilities & kCanPersist) != 0};
   }
 
-  Result<bool> is_lio_target() override { return false; }
+  Result<bool> is_scsi_device() override { return false; }
 
   Result<bool> is_persistence_active() override {
     const Report report = TRY(read_report());

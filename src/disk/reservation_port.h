@@ -21,8 +21,7 @@ class ReservationPort {
   virtual ~ReservationPort() = default;
 
   virtual Result<ReservationCapabilities> read_capabilities() = 0;
-  // True for LIO, the SCSI target of Linux, unless it has been given another vendor name.
-  virtual Result<bool> is_lio_target() = 0;
+  virtual Result<bool> is_scsi_device() = 0;
   // True if the current registrations survive a power loss.
   virtual Result<bool> is_persistence_active() = 0;
 

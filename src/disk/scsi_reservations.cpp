@@ -10,14 +10,20 @@ using Be16 = boost::endian::big_uint16_t;
 using Be32 = boost::endian::big_uint32_t;
 using Be64 = boost::endian::big_uint64_t;
 
-constexpr unsigned kCommandTimeoutMilliseconds = 30'000;  // As the sd driver.
+// A change can wait for aborted commands and for stable storage, and has the timeout of the sd
+// driver. A query precedes each preemption and finds a dead path: it has the minimum of SG_IO.
+constexpr unsigned kChangeTimeoutMilliseconds = 30'000;
+constexpr unsigned kQueryTimeoutMilliseconds = 7'000;
 constexpr size_t kMaxSenseSize = 96;
 // A device queues a unit attention per event, and reports one per command instead of executing it.
 constexpr int kMaxUnitAttentionCount = 16;
 
 constexpr uint8_t kStatusGood = 0x00;
 constexpr uint8_t kStatusCheckCondition = 0x02;
+constexpr uint8_t kStatusBusy = 0x08;
 constexpr uint8_t kStatusReservationConflict = 0x18;
+constexpr uint8_t kStatusTaskSetFull = 0x28;
+constexpr uint8_t kStatusTaskAborted = 0x40;
 
 constexpr uint8_t kSenseRecoveredError = 0x1;
 constexpr uint8_t kSenseNotReady = 0x2;
@@ -28,10 +34,6 @@ constexpr uint8_t kCodeInsufficientResources = 0x55;
 constexpr uint8_t kTypeRegistrantsOnly = 5;
 constexpr size_t kInitialKeyListSize = 4 * kKiB;
 constexpr size_t kMaxAllocationLength = 0xfff8;
-
-constexpr uint8_t kInquirySize = 36;
-constexpr std::array<uint8_t, 6> kInquiryCommand{0x12, 0, 0, 0, kInquirySize, 0};
-constexpr size_t kVendorOffset = 8;
 
 enum class InAction : uint8_t { kReadKeys = 0, kReadReservation = 1, kReportCapabilities = 2 };
 enum class OutAction : uint8_t {
@@ -136,12 +138,7 @@ class ScsiPort final : public ReservationPort {
         .supports_persistence = (data.capabilities & CapabilityData::kCanPersist) != 0};
   }
 
-  Result<bool> is_lio_target() override {
-    Bytes data(kInquirySize);
-    TRY(execute_command("INQUIRY", std::as_bytes(std::span(kInquiryCommand)), data,
-                        /*is_write=*/false));
-    return as_text(data).substr(kVendorOffset).starts_with("LIO-ORG");
-  }
+  Result<bool> is_scsi_device() override { return true; }
 
   Result<bool> is_persistence_active() override {
     const CapabilityData data = TRY(read_capability_data());
@@ -240,7 +237,11 @@ class ScsiPort final : public ReservationPort {
         return make_error(kErrorFenced, "{}: reservation conflict", name);
       }
       if (reply->status != kStatusCheckCondition) {
-        return make_error(EIO, "{}: SCSI status {:#04x}", name, reply->status);
+        const bool is_transient = reply->status == kStatusBusy ||
+                                  reply->status == kStatusTaskSetFull ||
+                                  reply->status == kStatusTaskAborted;
+        return make_error(is_transient ? kErrorUnreachable : EIO, "{}: SCSI status {:#04x}", name,
+                          reply->status);
       }
       const Sense sense = decode_sense(reply->sense);
       if (sense.key == kSenseRecoveredError) {
@@ -269,7 +270,7 @@ Result<ScsiReply> execute_scsi_command(int descriptor, ByteSpan command, Mutable
                      .dxferp = data.data(),
                      .cmdp = reinterpret_cast<uint8_t*>(const_cast<std::byte*>(command.data())),
                      .sbp = reinterpret_cast<uint8_t*>(sense.data()),
-                     .timeout = kCommandTimeoutMilliseconds};
+                     .timeout = is_write ? kChangeTimeoutMilliseconds : kQueryTimeoutMilliseconds};
   if (::ioctl(descriptor, SG_IO, &header) != 0) {
     // ENODEV: the path is offline or in error recovery.
     return errno == ENODEV ? make_error(kErrorUnreachable, "the path is offline")

@@ -167,9 +167,9 @@ TEST_P(KernelDeviceTest, SuccessorInheritsTheKeyAndTheHostLock) {
   EXPECT_EQ(get_error_code(run_task(open_device(0s)->register_key(9))), EBUSY);
 }
 
-TEST_P(KernelDeviceTest, HolderOnLioAlsoPreemptsItselfAndRestoresItsPaths) {
+TEST_P(KernelDeviceTest, HolderOnScsiAlsoPreemptsItselfAndRestoresItsPaths) {
   ASSERT_OK(run_task(device_->register_key(1)));
-  ON_CALL(*port_, is_lio_target).WillByDefault(Return(true));
+  ON_CALL(*port_, is_scsi_device).WillByDefault(Return(true));
   {
     const testing::InSequence sequence;
     EXPECT_CALL(*port_, read_reservation).WillOnce(Return(2));
@@ -182,6 +182,16 @@ TEST_P(KernelDeviceTest, HolderOnLioAlsoPreemptsItselfAndRestoresItsPaths) {
   }
   EXPECT_OK(run_task(device_->preempt_and_abort(2)));
   EXPECT_OK(run_task(device_->preempt_and_abort(3)));
+}
+
+TEST_P(KernelDeviceTest, KeepsItsRegistrationThroughAnOutageAfterAPreemption) {
+  ASSERT_OK(run_task(device_->register_key(1)));
+  ON_CALL(*port_, is_scsi_device).WillByDefault(Return(true));
+  EXPECT_CALL(*port_, confirm_registration(1))
+      .WillOnce(Return(make_error(kErrorUnreachable)))
+      .WillOnce(Return(Result<>()));
+  EXPECT_OK(run_task(device_->preempt_and_abort(2)));
+  EXPECT_OK(run_task(write_filled(*device_, 0, sector_size_, 1)));
 }
 
 TEST_P(KernelDeviceTest, RefusesEachMissingFencingCapability) {

@@ -15,7 +15,7 @@ class MockReservationPort : public ReservationPort {
   }
 
   MOCK_METHOD(Result<ReservationCapabilities>, read_capabilities, (), (override));
-  MOCK_METHOD(Result<bool>, is_lio_target, (), (override));
+  MOCK_METHOD(Result<bool>, is_scsi_device, (), (override));
   MOCK_METHOD(Result<bool>, is_persistence_active, (), (override));
   MOCK_METHOD(Result<>, register_key, (ReservationKey), (override));
   MOCK_METHOD(Result<>, confirm_registration, (ReservationKey), (override));

@@ -13,9 +13,9 @@ using testing::ElementsAre;
 // Path i answers each change with `codes[i]`.
 class MultipathPortTest : public testing::Test {
  protected:
-  ReservationPort& make_port(const std::vector<int>& codes) {
+  ReservationPort& make_port(const std::vector<int>& codes, size_t failed_index = SIZE_MAX) {
     used_paths_.clear();
-    port_ = create_multipath_port([this, codes] {
+    port_ = create_multipath_port([this, codes, failed_index] {
       std::vector<ReservationPath> paths;
       for (size_t index = 0; index < codes.size(); ++index) {
         const auto answer = testing::InvokeWithoutArgs([this, index, code = codes[index]] {
@@ -26,7 +26,8 @@ class MultipathPortTest : public testing::Test {
         ON_CALL(*path, register_key).WillByDefault(answer);
         ON_CALL(*path, unregister_key).WillByDefault(answer);
         ON_CALL(*path, preempt_and_abort).WillByDefault(answer);
-        paths.push_back({std::to_string(index), std::move(path)});
+        ON_CALL(*path, confirm_registration).WillByDefault(answer);
+        paths.push_back({std::to_string(index), std::move(path), index == failed_index});
       }
       return paths;
     });
@@ -56,6 +57,32 @@ TEST_F(MultipathPortTest, PreemptsOnTheFirstPathThatWorks) {
   EXPECT_OK(make_port({kErrorUnreachable, kErrorFenced, 0, 0}).preempt_and_abort(1, 2));
   EXPECT_THAT(used_paths_, ElementsAre(0, 1, 2));
   EXPECT_EQ(get_error_code(make_port({kErrorFenced, kErrorUnreachable}).preempt_and_abort(1, 2)),
+            kErrorFenced);
+}
+
+TEST_F(MultipathPortTest, UsesAFailedPathOnlyIfNoOtherAnswers) {
+  ReservationPort& port = make_port({kErrorUnreachable, 0}, /*failed_index=*/0);
+  EXPECT_OK(port.register_key(1));
+  EXPECT_OK(port.preempt_and_abort(1, 2));
+  EXPECT_OK(port.confirm_registration(1));
+  EXPECT_THAT(used_paths_, ElementsAre(1, 1, 1));
+  EXPECT_FALSE(make_port({kErrorUnreachable, kErrorFenced}, 0).preempt_and_abort(1, 2));
+  EXPECT_THAT(used_paths_, ElementsAre(1));
+  EXPECT_OK(make_port({0, kErrorUnreachable}, 0).preempt_and_abort(1, 2));
+  EXPECT_THAT(used_paths_, ElementsAre(1, 0));
+}
+
+TEST_F(MultipathPortTest, TriesAPathLastOnceItHasBeenUnreachable) {
+  ReservationPort& port = make_port({kErrorUnreachable, 0});
+  EXPECT_OK(port.preempt_and_abort(1, 2));
+  EXPECT_OK(port.preempt_and_abort(1, 3));
+  EXPECT_THAT(used_paths_, ElementsAre(0, 1, 1));
+}
+
+TEST_F(MultipathPortTest, ConfirmationWithoutAnyAnswerIsNoFence) {
+  EXPECT_EQ(get_error_code(make_port({kErrorUnreachable}).confirm_registration(1)),
+            kErrorUnreachable);
+  EXPECT_EQ(get_error_code(make_port({kErrorUnreachable, kErrorFenced}).confirm_registration(1)),
             kErrorFenced);
 }
 
@@ -159,6 +186,16 @@ TEST_F(DeviceTopologyTest, ListsTheRunningPathsOfAMultipathMap) {
   add_map("mpath-3600", {"sdc", "sdb", "sda", "deleted"});
   EXPECT_THAT(list_device_paths(root_ / "dm-0").value(),
               ElementsAre(DevicePath{"sda"}, DevicePath{"sdc"}));
+}
+
+TEST_F(DeviceTopologyTest, MarksThePathsThatTheMapHasFailed) {
+  for (const auto& [name, number] : {std::pair("sda", "8:0"), {"sdb", "68:0"}}) {
+    add_scsi_disk(name, "running");
+    write_attribute(std::string(name) + "/dev", number);
+  }
+  add_map("mpath-3600", {"sda", "sdb"});
+  EXPECT_THAT(list_device_paths(root_ / "dm-0", "2 0 0 0 1 1 A 0 2 0 8:0 A 0 68:0 F 1 ").value(),
+              ElementsAre(DevicePath{"sda"}, DevicePath{.name = "sdb", .is_failed = true}));
 }
 
 TEST_F(DeviceTopologyTest, RejectsPartitionsLogicalVolumesAndVirtualDisks) {

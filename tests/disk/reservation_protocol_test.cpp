@@ -72,7 +72,11 @@ TEST_F(ScsiPortTest, ReissuesACommandAfterUnitAttentionsInBothSenseFormats) {
 TEST_F(ScsiPortTest, ClassifiesFailures) {
   replies_.push_back({.status = 0x18});
   EXPECT_EQ(get_error_code(port_->reserve(1)), kErrorFenced);
-  replies_.push_back({.status = 0x08});  // BUSY
+  for (const uint8_t status : {0x08, 0x28, 0x40}) {  // BUSY, TASK SET FULL, TASK ABORTED
+    replies_.push_back({.status = status});
+    EXPECT_EQ(get_error_code(port_->reserve(1)), kErrorUnreachable);
+  }
+  replies_.push_back({.status = 0x30});  // ACA ACTIVE
   EXPECT_EQ(get_error_code(port_->reserve(1)), EIO);
   for (const auto& [sense, code] : {std::pair("72 05 24 00", EOPNOTSUPP),
                                     {"72 05 55 04", EIO},
@@ -117,11 +121,9 @@ TEST_F(ScsiPortTest, DecodesCapabilities) {
   EXPECT_FALSE(port_->is_persistence_active().value());
 }
 
-TEST_F(ScsiPortTest, RecognizesLioByItsVendorName) {
-  EXPECT_FALSE(port_->is_lio_target().value());
-  EXPECT_THAT(commands_, ElementsAre("120000002400"));
-  append_bytes(data_, as_bytes("........LIO-ORG IBLOCK"));
-  EXPECT_TRUE(port_->is_lio_target().value());
+TEST_F(ScsiPortTest, IsTreatedAsLioWhateverItsVendorName) {
+  EXPECT_TRUE(port_->is_scsi_device().value());
+  EXPECT_THAT(commands_, ElementsAre());
 }
 
 class NvmePortTest : public testing::Test {
