@@ -4,11 +4,20 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 
 ## Wrong answers, losses and hangs
 
+- A damaged log of a crashed node is never replayed, and calls that need its locks wait until the volume is unmounted
+  and repaired. They should fail with `EIO`.
+- After an interrupted `rollfs grow`, `statfs` counts groups that cannot be allocated until the command is repeated.
+- Two documented requirements of a SAN are not checked: force unit access with a volatile cache, and distinct initiator
+  names. A replay waits for a node that shares a registration only while that node writes heartbeats.
+- On LIO, a preemption that is interrupted while it waits for a slow write has taken that write off the target's list,
+  so a repetition on another path or by another node does not wait for it. From reading only ([fencing](san-fencing.md)).
 - The last close of a `flock` or OFD lock reaches the daemon asynchronously. With a backlog, a non-blocking call of
   another node right afterwards can still see the lock. Reading `/dev/fuse` before each answer to a query would close it.
 - A process that lost a file lock can still store to a mapped page that another local process has faulted in, and a
   return to 1.1.1 lifts its barrier ([file locks](file-locks.md)).
 ## Missed targets
+
+- A node stalls while one of its heartbeat commands is lost, 27 s with the default SCSI timeout ([fencing](san-fencing.md)).
 
 ## Not built or not tested
 

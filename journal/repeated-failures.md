@@ -48,4 +48,4 @@ in the last 2.5 s. A link that fails for longer than that after the others count
 which can evict either end.
 
 **Left open.** Failures of under 2.5 s never add up, because a saturated machine produces them too.
-The coordinator's own losses of the disk do not add up either, since the members judge those.
+[Two failures](two-failures.md) extends these rules to the coordinator.

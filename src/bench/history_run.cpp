@@ -23,8 +23,7 @@ Result<> validate_options(const HistoryOptions& options) {
   const size_t node_count =
       options.node_count != 0 ? options.node_count : options.mountpoints.size();
   TRY(check_mountpoints(options.mountpoints));
-  if (end_node > node_count ||
-      node_count > kMaximumHistoryNodeCount) {
+  if (end_node > node_count || node_count > kMaximumHistoryNodeCount) {
     return make_error(EINVAL, "{} mounts from node {} do not fit a node count of {} (at most {})",
                       options.mountpoints.size(), options.first_node, node_count,
                       kMaximumHistoryNodeCount);

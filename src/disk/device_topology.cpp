@@ -94,7 +94,8 @@ std::unique_ptr<ReservationPort> create_path_port(const DevicePath& path) {
 
 }  // namespace
 
-Result<std::vector<DevicePath>> list_device_paths(const std::filesystem::path& directory, std::string_view map_status) {
+Result<std::vector<DevicePath>> list_device_paths(const std::filesystem::path& directory,
+                                                  std::string_view map_status) {
   std::vector<DevicePath> paths;
   if (!is_multipath_map(directory)) {
     TRY(append_path(directory, paths));
@@ -121,16 +122,18 @@ Result<std::vector<DevicePath>> list_device_paths(const std::filesystem::path& d
 std::unique_ptr<ReservationPort> create_device_port(dev_t device_number) {
   const std::string directory =
       fmt::format("/sys/dev/block/{}:{}", major(device_number), minor(device_number));
-  return create_multipath_port([directory, device_number]() -> Result<std::vector<ReservationPath>> {
-    const bool is_map = is_multipath_map(directory);
-    const std::vector<DevicePath> device_paths = TRY(list_device_paths(directory, is_map ? read_map_status(device_number) : ""));
-    std::vector<ReservationPath> paths;
-    paths.reserve(device_paths.size());
-    for (const DevicePath& path : device_paths) {
-      paths.push_back({path.name, create_path_port(path), path.is_failed});
-    }
-    return paths;
-  });
+  return create_multipath_port(
+      [directory, device_number]() -> Result<std::vector<ReservationPath>> {
+        const bool is_map = is_multipath_map(directory);
+        const std::vector<DevicePath> device_paths =
+            TRY(list_device_paths(directory, is_map ? read_map_status(device_number) : ""));
+        std::vector<ReservationPath> paths;
+        paths.reserve(device_paths.size());
+        for (const DevicePath& path : device_paths) {
+          paths.push_back({path.name, create_path_port(path), path.is_failed});
+        }
+        return paths;
+      });
 }
 
 }  // namespace rollfs

@@ -23,7 +23,7 @@ struct DevicePath {
 // that is not a whole SCSI logical unit or NVMe namespace. `map_status` is what `dmsetup status`
 // prints for a map.
 Result<std::vector<DevicePath>> list_device_paths(const std::filesystem::path& directory,
- std::string_view map_status = {});
+                                                  std::string_view map_status = {});
 
 // Performs no I/O: the port looks up and opens the paths for each command.
 std::unique_ptr<ReservationPort> create_device_port(dev_t device_number);

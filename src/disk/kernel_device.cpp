@@ -230,8 +230,8 @@ class KernelDevice final : public BlockDevice {
     if (!claim_) {
       CO_TRY(co_await lock_host());
     }
-    const Result<> result =
-        co_await retry_command(loop_, [&] { return detect_outage(gate_.run_write(start_write), offset); });
+    const Result<> result = co_await retry_command(
+        loop_, [&] { return detect_outage(gate_.run_write(start_write), offset); });
     co_return result ? result : describe_failure(result.error(), operation, offset, size);
   }
 

@@ -25,6 +25,60 @@ struct PackedUnreachablePeer {
 };
 static_assert(sizeof(PackedUnreachablePeer) == 4);
 
+struct PackedObservations {
+  static constexpr uint8_t kHasOutage = 1;
+  static constexpr uint8_t kHasRecovery = 2;
+
+  uint8_t flags;
+  uint8_t silent_member_count;
+  Le16 outage_start_age;
+  Le16 outage_end_age;
+};
+static_assert(sizeof(PackedObservations) == 6);
+
+struct PackedSilentMember {
+  Le16 slot;
+  Le16 sequence;
+  Le16 duration;
+};
+static_assert(sizeof(PackedSilentMember) == 6);
+
+uint16_t encode_duration(Duration duration) {
+  return std::min<int64_t>(duration / kDurationUnit, UINT16_MAX);
+}
+
+Duration decode_duration(Le16 duration) { return duration.value() * kDurationUnit; }
+
+void encode_observations(const Heartbeat& heartbeat, Bytes& output) {
+  CHECK(heartbeat.silent_members.size() <= Heartbeat::kMaxSilentMemberCount);
+  const OutageReport outage = heartbeat.outage.value_or(OutageReport{});
+  const int flags = (heartbeat.outage ? PackedObservations::kHasOutage : 0) |
+                    (outage.has_recovery ? PackedObservations::kHasRecovery : 0);
+  append_packed(output, PackedObservations{.flags = static_cast<uint8_t>(flags),
+                                           .silent_member_count = static_cast<uint8_t>(
+                                               heartbeat.silent_members.size()),
+                                           .outage_start_age = encode_duration(outage.start_age),
+                                           .outage_end_age = encode_duration(outage.end_age)});
+  for (const SilentMember& member : heartbeat.silent_members) {
+    append_packed(
+        output, PackedSilentMember{member.slot, member.sequence, encode_duration(member.duration)});
+  }
+}
+
+void decode_observations(ByteReader& reader, Heartbeat& heartbeat) {
+  const auto packed = reader.read<PackedObservations>();
+  if ((packed.flags & PackedObservations::kHasOutage) != 0) {
+    heartbeat.outage = {.start_age = decode_duration(packed.outage_start_age),
+                        .end_age = decode_duration(packed.outage_end_age),
+                        .has_recovery = (packed.flags & PackedObservations::kHasRecovery) != 0};
+  }
+  for (size_t count = packed.silent_member_count; count > 0 && !reader.has_failed(); --count) {
+    const auto member = reader.read<PackedSilentMember>();
+    heartbeat.silent_members.push_back(
+        {member.slot, member.sequence, decode_duration(member.duration)});
+  }
+}
+
 }  // namespace
 
 Bytes encode_heartbeat(const Heartbeat& heartbeat, const Superblock& superblock) {
@@ -36,8 +90,11 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat, const Superblock& superblock)
                                 .flags = heartbeat.is_leaving ? kLeavingFlag : 0,
                                 .unreachable_peer_count = heartbeat.unreachable_peers.size()});
   for (const UnreachablePeer& peer : heartbeat.unreachable_peers) {
-    const auto duration = std::min<int64_t>(peer.duration / kDurationUnit, UINT16_MAX);
-    append_packed(metadata.payload, PackedUnreachablePeer{peer.slot, duration});
+    append_packed(metadata.payload,
+                  PackedUnreachablePeer{peer.slot, encode_duration(peer.duration)});
+  }
+  if (heartbeat.outage || !heartbeat.silent_members.empty()) {
+    encode_observations(heartbeat, metadata.payload);
   }
   Bytes sector(superblock.sector_size);
   encode_metadata(metadata, superblock.volume_id,
@@ -56,7 +113,10 @@ Result<Heartbeat> decode_heartbeat(ByteSpan sector, const Superblock& superblock
                       .is_leaving = (packed.flags & kLeavingFlag) != 0};
   for (size_t count = packed.unreachable_peer_count; count > 0 && !reader.has_failed(); --count) {
     const auto peer = reader.read<PackedUnreachablePeer>();
-    heartbeat.unreachable_peers.push_back({peer.slot, peer.duration.value() * kDurationUnit});
+    heartbeat.unreachable_peers.push_back({peer.slot, decode_duration(peer.duration)});
+  }
+  if (!reader.has_failed() && !reader.get_remaining().empty()) {
+    decode_observations(reader, heartbeat);
   }
   if (metadata.type != MetadataType::kHeartbeat || reader.has_failed()) {
     return make_error(kErrorCorrupt, "the heartbeat sector of slot {} is malformed", slot);

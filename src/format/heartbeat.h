@@ -1,6 +1,7 @@
 // The sector that each member rewrites to renew its lease.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "format/superblock.h"
@@ -14,15 +15,37 @@ struct UnreachablePeer {
   bool operator==(const UnreachablePeer&) const = default;
 };
 
+// A member whose heartbeat the writer has seen unchanged.
+struct SilentMember {
+  SlotIndex slot = 0;
+  uint16_t sequence = 0;  // The low bits of that heartbeat's sequence, or 0 if there is none.
+  Duration duration{};
+
+  bool operator==(const SilentMember&) const = default;
+};
+
+// A sequence of failures and recoveries, with its times counted back from the heartbeat.
+struct OutageReport {
+  Duration start_age{};
+  Duration end_age{};
+  bool has_recovery = false;
+
+  bool operator==(const OutageReport&) const = default;
+};
+
 struct Heartbeat {
   // Fits the smallest sector, and exceeds the number of masters.
   static constexpr size_t kMaxUnreachablePeerCount = 100;
+  static constexpr size_t kMaxSilentMemberCount = 8;
 
   NodeId id;
   uint64_t sequence = 0;    // Differs in every write of one incarnation.
   uint64_t view_epoch = 0;  // The newest view that the member knows to be committed.
   bool is_leaving = false;  // The member has an empty log and holds no lock.
   std::vector<UnreachablePeer> unreachable_peers;
+  // What the writer has observed, for whoever continues its timeouts. Release 1.1.1 ignores both.
+  std::optional<OutageReport> outage;
+  std::vector<SilentMember> silent_members;
 
   bool operator==(const Heartbeat&) const = default;
 };

@@ -7,6 +7,7 @@
 #include "membership/inactivity.h"
 #include "membership/messages.h"
 #include "membership/retry.h"
+#include "membership/stale_keys.h"
 #include "rpc/protocol_version.h"
 
 namespace rollfs {
@@ -32,8 +33,7 @@ Result<Member> describe_candidate(const MembershipContext& context) {
 
 // True for the errors with which a live coordinator answers.
 bool is_coordinator_error(int code) {
-  return code == EBUSY || code == EUSERS || code == ENOSPC || code == EPROTONOSUPPORT ||
-         code == kErrorFenced;
+  return code == EBUSY || code == EUSERS || code == ENOSPC || code == EPROTONOSUPPORT;
 }
 
 class Joiner {
@@ -43,8 +43,7 @@ class Joiner {
 
   Task<Result<Admission>> run() {
     CO_TRY(co_await read_compatible_view());
-    CO_TRY(co_await retry_operation(
-        context_.loop, [&] { return context_.disk.register_key(context_.key); }, deadline_));
+    CO_TRY(co_await register_key());
     const Result<NodeId> id = co_await repeat_attempts();
     if (!id) {
       co_await withdraw_key();
@@ -54,6 +53,21 @@ class Joiner {
   }
 
  private:
+  Task<Result<>> register_key() {
+    return retry_operation(
+        context_.loop, [this] { return context_.disk.register_key(context_.key); }, deadline_);
+  }
+
+  // Every eviction preempts the keys of the nodes that wait. The coordinator evicts the lost key
+  // if it has admitted it, so that one is never registered again.
+  Task<Result<NodeId>> replace_lost_key() {
+    count_probe("membership.join_key_replaced");
+    candidate_.reservation_key = context_.key =
+        generate_reservation_key(context_.environment.random);
+    CO_TRY(co_await register_key());
+    co_return make_error(EAGAIN, "another node has preempted the reservation key");
+  }
+
   Task<Result<>> read_compatible_view() {
     // The header comes first: the body of a view for an unknown version may be undecodable.
     const ViewRecordHeader header = CO_TRY(co_await retry_operation(
@@ -96,6 +110,9 @@ class Joiner {
         coordinator != nullptr && !needs_migration()) {
       const Address address{coordinator->host, coordinator->port};
       Result<NodeId> id = co_await call_coordinator(address);
+      if (!id && id.error().code == kErrorFenced) {
+        co_return co_await replace_lost_key();
+      }
       if (id || is_coordinator_error(id.error().code)) {
         co_return id;
       }
@@ -119,12 +136,18 @@ class Joiner {
         context_.loop, [&] { return acquire_reservation(context_.disk, context_.key, holder); },
         deadline_));
     if (is_holder) {
+      // The previous holder had begun a cold start, and no recovery will fence its stale keys.
+      if (view_->is_clean_shutdown() && holder && holder != view_->writer_key &&
+          holder != context_.key) {
+        CO_TRY(co_await retry_operation(
+            context_.loop, [&] { return preempt_unlisted_keys(context_, {}); }, deadline_));
+      }
       co_return co_await run_cold_start(context_, candidate_, deadline_);
     }
     count_probe("membership.cold_start_lost");
     const std::vector<ReservationKey> keys = CO_TRY(co_await context_.disk.read_keys());
     if (std::ranges::find(keys, context_.key) == keys.end()) {
-      co_return make_error(kErrorFenced, "reservation key {:#x} was preempted", context_.key);
+      co_return co_await replace_lost_key();
     }
     co_return Failure(error);
   }

@@ -3,6 +3,7 @@
 #include "membership/fencing.h"
 #include "membership/retry.h"
 #include "membership/shard_assignment.h"
+#include "membership/stale_keys.h"
 #include "membership/view_transition.h"
 #include "rpc/protocol_version.h"
 #include "runtime/combinators.h"
@@ -20,11 +21,12 @@ Task<Result<>> commit_view(MembershipContext& context, const View& previous, Vie
 Task<Result<>> recover_slots(MembershipContext& context, std::vector<PendingRecovery> recoveries,
                              Duration lease, TimePoint deadline) {
   // Fencing all before replaying any also stops the earlier replayers.
-  const auto fence_all = [&] {
-    return fence_until_lease_expiry(context.loop, context.disk, context.monitor, context.key,
-                                    recoveries, lease);
-  };
-  CO_TRY(co_await retry_operation(context.loop, fence_all, deadline));
+  CO_TRY(co_await retry_operation(
+      context.loop, [&] { return preempt_unlisted_keys(context, {}, recoveries); }, deadline));
+  CO_TRY(co_await retry_operation(
+      context.loop,
+      [&] { return wait_for_lease_expiry(context.loop, context.monitor, recoveries, lease); },
+      deadline));
   std::vector<Task<Result<>>> replays;
   replays.reserve(recoveries.size());
   for (const PendingRecovery& recovery : recoveries) {
@@ -45,7 +47,9 @@ Task<Result<View>> recover_volume(MembershipContext& context, View view, TimePoi
   WaitQueue finished;
   TaskScope scope(context.loop);
   // A non-member has no heartbeat sector, so it shows that it is alive by committing views.
-  while (!result) {
+  // The last one and the admitting view replace any that the previous holder wrote on a stale key.
+  for (bool is_last = false; !is_last;) {
+    is_last = result.has_value();
     View next = begin_next_view(view, context.key);
     for (const Member& member : view.members) {
       evict_member(next, member.id);

@@ -5,6 +5,7 @@
 #include "membership/fencing.h"
 #include "membership/retry.h"
 #include "membership/shard_assignment.h"
+#include "membership/stale_keys.h"
 #include "membership/view_transition.h"
 
 namespace rollfs {
@@ -90,12 +91,15 @@ Task<Result<NodeId>> Coordinator::handle_join(JoinRequest request) {
 Task<Result<>> Coordinator::process_changes() {
   // The keys of these candidates were registered before audit_keys() reads them.
   const JoinBatch joins = pending_joins_;
+  Mutex::Guard guard;
+  if (!joins.empty()) {
+    guard = co_await admission_mutex_.lock();
+  }
   std::vector<ReservationKey> keys;
   if (!joins.empty() || context_.loop.get_time() >= next_audit_time_) {
     keys = CO_TRY(co_await audit_keys());
   }
-  const ClusterHealth cluster =
-      CO_TRY(co_await assess_cluster(context_, member_, failure_history_));
+  const ClusterHealth cluster = CO_TRY(co_await assess_cluster(context_, member_));
   CO_TRY(co_await preempt_leaving_members(cluster));
 
   observe_links();
@@ -311,15 +315,41 @@ void Coordinator::start_fencing() {
     }
   }
   if (!victims.empty()) {
-    fencing_tasks_.spawn(fence_members(std::move(victims)));
+    fencing_tasks_.spawn(run_fencing(std::move(victims)));
   }
 }
 
-Task<> Coordinator::fence_members(std::vector<PendingRecovery> victims) {
-  const Result<> fenced = co_await retry_operation(context_.loop, [&] {
-    return fence_until_lease_expiry(context_.loop, context_.disk, context_.monitor, context_.key,
-                                    victims, member_.get_timeouts().lease);
-  });
+Task<Result<>> Coordinator::preempt_former_members(std::vector<PendingRecovery> victims) {
+  const Mutex::Guard guard = co_await admission_mutex_.lock();
+  co_return co_await preempt_unlisted_keys(context_, member_.get_view()->members,
+                                           std::move(victims));
+}
+
+Task<Result<>> Coordinator::fence_members(std::vector<PendingRecovery> victims) {
+  uint64_t epoch = 0;
+  for (const PendingRecovery& victim : victims) {
+    epoch = std::max(epoch, victim.id.incarnation);
+  }
+  const auto list_predecessors = [&] {
+    return list_possible_predecessors(*member_.get_view(), context_.monitor, member_.get_id(),
+                                      epoch);
+  };
+  const std::vector<NodeId> predecessors = list_predecessors();
+  CO_TRY(co_await preempt_former_members(victims));
+  if (!predecessors.empty()) {
+    count_probe("membership.possible_predecessor");
+    while (!list_predecessors().empty()) {
+      co_await member_.wait_for_change();
+    }
+    CO_TRY(co_await preempt_former_members({}));
+  }
+  co_return co_await wait_for_lease_expiry(context_.loop, context_.monitor, std::move(victims),
+                                           member_.get_timeouts().lease);
+}
+
+Task<> Coordinator::run_fencing(std::vector<PendingRecovery> victims) {
+  const Result<> fenced =
+      co_await retry_operation(context_.loop, [&] { return fence_members(victims); });
   if (!fenced) {
     member_.end_membership(fenced);
     co_return;

@@ -56,14 +56,16 @@ class Coordinator {
   bool observe_links();
 
   void start_fencing();
-  Task<> fence_members(std::vector<PendingRecovery> victims);
+  Task<> run_fencing(std::vector<PendingRecovery> victims);
+  Task<Result<>> fence_members(std::vector<PendingRecovery> victims);
+  Task<Result<>> preempt_former_members(std::vector<PendingRecovery> victims);
 
   MembershipContext& context_;
   LocalMember& member_;
   Trigger trigger_;
   RequestExecutor requests_;
   JoinBatch pending_joins_;
-  FailureHistory failure_history_;
+  Mutex admission_mutex_;  // Held from the check of a candidate's key to its admission.
   RejoinBackoff backoff_;
   SuspicionTracker suspicion_;
   std::map<NodeId, EvictionCause> required_evictions_;  // Known by other means than timeouts.

@@ -2,6 +2,7 @@
 
 #include "membership/fencing.h"
 #include "membership/retry.h"
+#include "membership/stale_keys.h"
 
 namespace rollfs {
 namespace {
@@ -57,6 +58,10 @@ class CoordinatorWatcher {
     CO_TRY(co_await member_.observe_members({watched_}));
     if (const Heartbeat* heartbeat = context_.monitor.find_heartbeat(watched_)) {
       member_.announce_epoch(heartbeat->view_epoch);
+      const std::pair version(heartbeat->id, heartbeat->sequence);
+      if (std::exchange(inherited_version_, version) != version) {
+        member_.inherit_observations(*heartbeat);
+      }
     }
     const Timeouts& timeouts = member_.get_timeouts();
     const MemberHealth health =
@@ -65,7 +70,7 @@ class CoordinatorWatcher {
       co_return false;
     }
     CO_TRY(co_await refresh_holder());
-    const std::optional<EvictionCause> cause = find_eviction_cause(health, timeouts);
+    const std::optional<EvictionCause> cause = judge_silence(health);
     if (!cause || is_holder_new()) {
       co_return false;
     }
@@ -79,6 +84,17 @@ class CoordinatorWatcher {
     log_warning("taking over from coordinator {}: {}", watched_.slot,
                 explain_eviction_cause(*cause, member_.get_timeouts()));
     co_return co_await acquire_reservation(context_.disk, context_.key, holder_);
+  }
+
+  // Applies the rules that the coordinator applies to the heartbeats of the other members.
+  std::optional<EvictionCause> judge_silence(const MemberHealth& health) {
+    const Timeouts& timeouts = member_.get_timeouts();
+    const TimePoint now = context_.loop.get_time();
+    const FailedLink failure{watched_, watched_, health.disk_silence};
+    FailureHistory& history = member_.get_failure_history();
+    history.record_failures({failure}, timeouts, now);
+    const std::optional<EvictionCause> cause = find_eviction_cause(health, timeouts);
+    return !cause && history.is_overdue(failure, timeouts, now) ? EvictionCause::kDiskLost : cause;
   }
 
   // Follows a holder that has not committed a view yet, or whose views have not arrived.
@@ -102,6 +118,7 @@ class CoordinatorWatcher {
   NodeId view_coordinator_;
   ReservationKey view_writer_key_ = 0;
   NodeId watched_;
+  std::pair<NodeId, uint64_t> inherited_version_;  // Of the last heartbeat that was read.
   std::optional<ReservationKey> holder_;
   TimePoint holder_change_time_;
 };
@@ -111,6 +128,10 @@ class CoordinatorWatcher {
 Task<Result<>> wait_for_election(MembershipContext& context, LocalMember& member) {
   CoordinatorWatcher watcher(context, member);
   co_await watcher.wait_for_reservation();
+  if (member.get_view()->writer_key != context.key) {
+    CO_TRY(co_await retry_operation(context.loop,
+                                    [&] { return fence_deposed_holders(context, member); }));
+  }
   ViewPointer view = CO_TRY(
       co_await retry_operation(context.loop, [&] { return context.store.read_view_as_holder(); }));
   member.install_view(std::move(view));

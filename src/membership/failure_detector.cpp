@@ -8,9 +8,7 @@ namespace {
 void append_reported_links(std::vector<FailedLink>& links, const View& view,
                            const Heartbeat& heartbeat) {
   for (const UnreachablePeer& peer : heartbeat.unreachable_peers) {
-    const Member* member = view.find_member_in_slot(peer.slot);
-    // A member that the reporter does not know has inherited the slot.
-    if (member != nullptr && member->id.incarnation <= heartbeat.view_epoch) {
+    if (const Member* member = find_reported_member(view, heartbeat, peer.slot)) {
       links.push_back({heartbeat.id, member->id, peer.duration});
     }
   }
@@ -60,8 +58,7 @@ void evict_for_failed_links(ClusterHealth& cluster, std::vector<FailedLink> link
 
 }  // namespace
 
-Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMember& member,
-                                           FailureHistory& history) {
+Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMember& member) {
   const NodeId own_id = member.get_id();
   std::vector<NodeId> ids = member.get_view()->get_member_ids();
   std::erase(ids, own_id);
@@ -85,7 +82,7 @@ Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMemb
       cluster.leaving.insert(id);
     } else if (const auto cause = find_eviction_cause(health, view.timeouts)) {
       cluster.evictions.emplace(id, *cause);
-    } else if (heartbeat != nullptr && has_missed_heartbeat(health, view.timeouts)) {
+    } else if (has_missed_heartbeat(health, view.timeouts)) {
       disk_silences.emplace(id, health.disk_silence);
     } else if (heartbeat != nullptr) {
       const bool is_reachable = health.network_silence == Duration{} && !health.refuses_connections;
@@ -97,6 +94,7 @@ Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMemb
     }
   }
   const TimePoint now = context.loop.get_time();
+  FailureHistory& history = member.get_failure_history();
   apply_history(cluster, links, disk_silences, history, view.timeouts, now);
   evict_for_failed_links(cluster, std::move(links), history.get_recent_failures(view.timeouts, now),
                          view, own_id);

@@ -4,7 +4,6 @@
 #include <map>
 #include <set>
 
-#include "membership/failure_history.h"
 #include "membership/local_member.h"
 
 namespace rollfs {
@@ -18,7 +17,6 @@ struct ClusterHealth {
 };
 
 // Probes every link, reads every heartbeat and applies the eviction policy.
-Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMember& member,
-                                           FailureHistory& history);
+Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMember& member);
 
 }  // namespace rollfs

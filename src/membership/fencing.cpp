@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -61,24 +62,29 @@ Task<Result<>> preempt_keys(EventLoop& loop, BlockDevice& disk, ReservationKey o
   co_return {};
 }
 
-Task<Result<>> fence_until_lease_expiry(EventLoop& loop, BlockDevice& disk,
-                                        HeartbeatMonitor& monitor, ReservationKey own_key,
-                                        std::vector<PendingRecovery> victims, Duration lease) {
-  std::vector<ReservationKey> keys;
+Task<Result<>> wait_for_lease_expiry(EventLoop& loop, HeartbeatMonitor& monitor,
+                                     std::vector<PendingRecovery> victims, Duration lease) {
   std::vector<NodeId> ids;
+  ids.reserve(victims.size());
   for (const PendingRecovery& victim : victims) {
-    keys.push_back(victim.reservation_key);
     ids.push_back(victim.id);
   }
-  CO_TRY(co_await preempt_keys(loop, disk, own_key, std::move(keys)));
   // A victim can have renewed its lease between the last observation and the preemption.
   CO_TRY(co_await monitor.read_heartbeats(ids));
-  TimePoint expiry = loop.get_time();
-  for (const NodeId id : ids) {
-    expiry = std::max(expiry, monitor.get_last_renewal_bound(id) + lease + lease / 8);
+  while (true) {
+    TimePoint expiry = loop.get_time();
+    for (const NodeId id : ids) {
+      expiry = std::max(expiry, monitor.get_last_renewal_bound(id) + lease + lease / 8);
+    }
+    co_await sleep_until(expiry);
+    const bool has_changed = CO_TRY(co_await monitor.read_heartbeats(ids));
+    if (!has_changed) {
+      co_return {};
+    }
+    log_error(
+        "the disk accepts heartbeats of a fenced node, so its replay waits; check that no two "
+        "hosts have the same initiator name");
   }
-  co_await sleep_until(expiry);
-  co_return {};
 }
 
 }  // namespace rollfs

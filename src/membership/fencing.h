@@ -17,9 +17,9 @@ Task<Result<bool>> acquire_reservation(BlockDevice& disk, ReservationKey own_key
 Task<Result<>> preempt_keys(EventLoop& loop, BlockDevice& disk, ReservationKey own_key,
                             std::vector<ReservationKey> victims);
 
-// Fences `victims`, then waits until their leases have expired even if clock rates differ by 12%.
-Task<Result<>> fence_until_lease_expiry(EventLoop& loop, BlockDevice& disk,
-                                        HeartbeatMonitor& monitor, ReservationKey own_key,
-                                        std::vector<PendingRecovery> victims, Duration lease);
+// Waits until the leases of the fenced `victims` have expired, even if clock rates differ by 12%.
+// Keeps waiting if the disk still accepts their heartbeats.
+Task<Result<>> wait_for_lease_expiry(EventLoop& loop, HeartbeatMonitor& monitor,
+                                     std::vector<PendingRecovery> victims, Duration lease);
 
 }  // namespace rollfs

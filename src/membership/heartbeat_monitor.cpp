@@ -4,6 +4,11 @@
 
 namespace rollfs {
 
+const Member* find_reported_member(const View& view, const Heartbeat& heartbeat, SlotIndex slot) {
+  const Member* member = view.find_member_in_slot(slot);
+  return member != nullptr && member->id.incarnation <= heartbeat.view_epoch ? member : nullptr;
+}
+
 Task<Result<bool>> HeartbeatMonitor::read_heartbeats(std::vector<NodeId> ids) {
   const size_t sector_size = superblock_.sector_size;
   const size_t max_sector_count = BlockDevice::kMaxTransferSize / sector_size;
@@ -33,6 +38,7 @@ bool HeartbeatMonitor::record_sector(NodeId id, ByteSpan sector) {
     return false;
   }
   entry->second = std::move(current);
+  inherited_silences_.erase(id);
   return true;
 }
 
@@ -42,7 +48,17 @@ void HeartbeatMonitor::advance_silence_clock(const Timeouts& timeouts) {
   clock_update_time_ = now;
 }
 
+void HeartbeatMonitor::inherit_silences(const Heartbeat& heartbeat, const View& view) {
+  for (const SilentMember& silent : heartbeat.silent_members) {
+    if (const Member* member = find_reported_member(view, heartbeat, silent.slot)) {
+      inherited_silences_[member->id] = {silent.sequence, silence_clock_ - silent.duration};
+    }
+  }
+}
+
 void HeartbeatMonitor::drop_departed_nodes(const View& view) {
+  std::erase_if(inherited_silences_,
+                [&](const auto& entry) { return view.find_member(entry.first) == nullptr; });
   std::erase_if(observations_, [&](const auto& entry) {
     return view.find_member(entry.first) == nullptr && view.find_recovery(entry.first) == nullptr;
   });
@@ -62,8 +78,23 @@ Duration HeartbeatMonitor::get_silence(NodeId id) const {
   if (entry == observations_.end()) {
     return {};
   }
-  return std::min(silence_clock_ - entry->second.change_clock_value,
-                  loop_.get_time() - entry->second.change_time);
+  const Duration silence = std::min(silence_clock_ - entry->second.change_clock_value,
+                                    loop_.get_time() - entry->second.change_time);
+  const auto inherited = inherited_silences_.find(id);
+  if (inherited == inherited_silences_.end() ||
+      inherited->second.sequence != get_short_sequence(id)) {
+    return silence;
+  }
+  return std::max(silence, silence_clock_ - inherited->second.change_clock_value);
+}
+
+SilentMember HeartbeatMonitor::report_silence(NodeId id) const {
+  return {id.slot, get_short_sequence(id), get_silence(id)};
+}
+
+uint16_t HeartbeatMonitor::get_short_sequence(NodeId id) const {
+  const Heartbeat* heartbeat = find_heartbeat(id);
+  return heartbeat != nullptr ? static_cast<uint16_t>(heartbeat->sequence) : 0;
 }
 
 TimePoint HeartbeatMonitor::get_last_renewal_bound(NodeId id) const {

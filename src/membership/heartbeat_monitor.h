@@ -10,6 +10,9 @@
 
 namespace rollfs {
 
+// Returns the member that `heartbeat` means by `slot`, or null if a later one has that slot now.
+const Member* find_reported_member(const View& view, const Heartbeat& heartbeat, SlotIndex slot);
+
 // Silence is measured on a clock that advances only while the observer's own disk commands succeed
 // promptly, so a pause of the whole disk, or of the observer, does not count against anyone.
 class HeartbeatMonitor {
@@ -23,13 +26,16 @@ class HeartbeatMonitor {
   // Call it after evidence that the disk works. Advances the silence clock by the time since the
   // last call, but by at most three heartbeat intervals.
   void advance_silence_clock(const Timeouts& timeouts);
+  // Counts the silences that `heartbeat`, which has just been read, reports of members of `view`.
+  void inherit_silences(const Heartbeat& heartbeat, const View& view);
   // Drops the observations of nodes that are neither members of `view` nor await recovery.
   void drop_departed_nodes(const View& view);
 
   // Returns null unless the last read found a heartbeat of `id`.
   [[nodiscard]] const Heartbeat* find_heartbeat(NodeId id) const;
-  // Returns for how long the sector of `id` has been seen unchanged.
+  // Returns for how long the sector of `id` has been seen unchanged, here or by a reporter.
   [[nodiscard]] Duration get_silence(NodeId id) const;
+  [[nodiscard]] SilentMember report_silence(NodeId id) const;
   // Returns a time after the issue of every heartbeat of `id` that succeeded before the last read.
   [[nodiscard]] TimePoint get_last_renewal_bound(NodeId id) const;
 
@@ -40,6 +46,12 @@ class HeartbeatMonitor {
     Duration change_clock_value;  // `silence_clock_` at `change_time`.
   };
 
+  struct InheritedSilence {
+    uint16_t sequence = 0;
+    Duration change_clock_value;
+  };
+
+  [[nodiscard]] uint16_t get_short_sequence(NodeId id) const;
   // Returns true if `sector` differs from an earlier observation.
   bool record_sector(NodeId id, ByteSpan sector);
 
@@ -47,6 +59,7 @@ class HeartbeatMonitor {
   BlockDevice& disk_;
   const Superblock& superblock_;
   std::map<NodeId, Observation> observations_;
+  std::map<NodeId, InheritedSilence> inherited_silences_;  // Never used for a lease.
   Duration silence_clock_{};
   TimePoint clock_update_time_;
 };

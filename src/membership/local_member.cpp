@@ -7,49 +7,42 @@
 #include "membership/shard_assignment.h"
 
 namespace rollfs {
+namespace {
+
+constexpr SnapshotSection kObservationSection{"membership.observations"};
+
+}  // namespace
 
 LocalMember::LocalMember(MembershipContext& context, Admission admission)
     : context_(context),
       id_(admission.id),
       timeouts_(admission.timeouts),
-      committed_epoch_(admission.id.incarnation) {}
-
-Task<> LocalMember::run_heartbeats() {
-  while (!outcome_) {
-    const TimePoint issue_time = context_.loop.get_time();
-    const Result<> written = co_await write_heartbeat();
-    if (!written && written.error().code == kErrorFenced) {
-      // The coordinator preempts a leaving member before it commits the view without it.
-      if (!is_leaving_) {
-        end_membership(add_context(written.error(), "the disk rejected a heartbeat"));
-      }
-      break;
-    }
-    if (!written) {
-      count_probe("membership.heartbeat_failed");
-      log_warning("cannot write the heartbeat: {}", written.error().to_string());
-    } else if (!outcome_) {
-      lease_expiry_ = issue_time + timeouts_.lease;
-    }
-    completed_sequence_ = issued_sequence_;
-    changed_.notify_all();
-    co_await heartbeat_trigger_.wait_until(issue_time +
-                                           timeouts_.heartbeat_interval / (written ? 1 : 4));
-  }
-  completed_sequence_ = UINT64_MAX;
-  changed_.notify_all();
+      committed_epoch_(admission.id.incarnation),
+      heartbeats_(context, timeouts_,
+                  {.describe_member = [this] { return describe_member(); },
+                   .on_completion = std::bind_front(&LocalMember::handle_heartbeat_result, this)}) {
 }
 
-Task<Result<>> LocalMember::write_heartbeat() {
-  const Heartbeat heartbeat{.id = id_,
-                            .sequence = ++issued_sequence_,
-                            .view_epoch = committed_epoch_,
-                            .is_leaving = is_leaving_,
-                            .unreachable_peers = probe_links()};
-  // Durable, because an observer must never see the sector revert to an earlier heartbeat.
-  return context_.disk.write(context_.superblock.get_heartbeat_offset(id_.slot),
-                             {Buffer::copy_from(encode_heartbeat(heartbeat, context_.superblock))},
-                             Durability::kDurable);
+Heartbeat LocalMember::describe_member() {
+  Heartbeat heartbeat = describe_observations();
+  heartbeat.unreachable_peers = probe_links();
+  return heartbeat;
+}
+
+Heartbeat LocalMember::describe_observations() const {
+  return {.id = id_,
+          .view_epoch = committed_epoch_,
+          .is_leaving = is_leaving_,
+          .outage = failure_history_.report_outage(timeouts_, context_.loop.get_time()),
+          .silent_members = silent_members_};
+}
+
+void LocalMember::handle_heartbeat_result(const Result<>& written) {
+  // The coordinator preempts a leaving member before it commits the view without it.
+  if (!written && written.error().code == kErrorFenced && !is_leaving_) {
+    end_membership(add_context(written.error(), "the disk rejected a heartbeat"));
+  }
+  changed_.notify_all();
 }
 
 // Tests the links that this member needs, and returns the longest failures.
@@ -69,7 +62,10 @@ std::vector<UnreachablePeer> LocalMember::probe_links() {
     probe_peers_lost_by_coordinator();
   }
   // A dead peer would have been evicted by now, so the network is at fault. Find out where.
-  if (!peers.empty() && peers.front().duration >= timeouts_.silence) {
+  const TimePoint now = context_.loop.get_time();
+  if (!peers.empty() &&
+      (peers.front().duration >= timeouts_.silence ||
+       failure_history_.is_urgent(now - peers.front().duration, timeouts_, now))) {
     const std::vector<size_t> shard_counts = count_shards_by_slot(*view_);
     for (const Member& member : view_->members) {
       if (member.id != id_ &&
@@ -97,17 +93,9 @@ void LocalMember::probe_peers_lost_by_coordinator() {
   }
 }
 
-Task<> LocalMember::flush_heartbeat() {
-  const uint64_t sequence = issued_sequence_ + 1;
-  heartbeat_trigger_.signal();
-  while (completed_sequence_ < sequence) {
-    co_await changed_.wait();
-  }
-}
-
 void LocalMember::publish_epoch(uint64_t epoch) {
   committed_epoch_ = std::max(committed_epoch_, epoch);
-  heartbeat_trigger_.signal();
+  heartbeats_.request_heartbeat();
 }
 
 void LocalMember::start_leaving() { is_leaving_ = true; }
@@ -188,17 +176,35 @@ void LocalMember::accept_removal(const View& view) {
 void LocalMember::end_membership(Result<> outcome) {
   if (!outcome_) {
     outcome_ = std::move(outcome);
-    lease_expiry_ = {};
     changed_.notify_all();
   }
 }
 
 Task<Result<>> LocalMember::observe_members(std::vector<NodeId> ids) {
-  CO_TRY(co_await context_.monitor.read_heartbeats(std::move(ids)));
-  if (std::exchange(last_observed_lease_expiry_, lease_expiry_) != lease_expiry_) {
+  CO_TRY(co_await context_.monitor.read_heartbeats(ids));
+  const uint64_t success_count = heartbeats_.get_success_count();
+  if (std::exchange(observed_success_count_, success_count) != success_count) {
     context_.monitor.advance_silence_clock(timeouts_);
   }
+  silent_members_.clear();
+  for (const NodeId id : ids) {
+    if (has_missed_heartbeat({.disk_silence = context_.monitor.get_silence(id)}, timeouts_)) {
+      silent_members_.push_back(context_.monitor.report_silence(id));
+    }
+  }
+  std::ranges::sort(silent_members_, std::greater(), &SilentMember::duration);
+  silent_members_.resize(std::min(silent_members_.size(), Heartbeat::kMaxSilentMemberCount));
+  if (!view_->recoveries.empty()) {
+    failure_history_.record_recovery(timeouts_, context_.loop.get_time());
+  }
   co_return {};
+}
+
+void LocalMember::inherit_observations(const Heartbeat& heartbeat) {
+  context_.monitor.inherit_silences(heartbeat, *view_);
+  if (heartbeat.outage) {
+    failure_history_.inherit_outage(*heartbeat.outage, timeouts_, context_.loop.get_time());
+  }
 }
 
 MemberHealth LocalMember::get_health(NodeId id,
@@ -218,14 +224,26 @@ void LocalMember::send_message(NodeId receiver, const MembershipMessage& message
                           encode_membership_message(message, view_->active_version));
 }
 
-// The lease stays valid because all processes of a host share the clock.
 void LocalMember::save_state(SnapshotWriter& writer) const {
-  writer.write(committed_epoch_, issued_sequence_, lease_expiry_);
+  writer.write(committed_epoch_);
+  heartbeats_.save_state(writer);
+  writer.write_section(kObservationSection, [&] {
+    writer.write(encode_heartbeat(describe_observations(), context_.superblock));
+  });
 }
 
 void LocalMember::restore_state(ViewPointer view, SnapshotReader& reader) {
-  reader.read_into(committed_epoch_, issued_sequence_, lease_expiry_);
+  reader.read_into(committed_epoch_);
+  heartbeats_.restore_state(reader);
   set_view(std::move(view));
+  reader.read_section(kObservationSection, [&] {
+    const Result<Heartbeat> heartbeat =
+        decode_heartbeat(reader.read<Bytes>(), context_.superblock, id_.slot);
+    if (reader.require(heartbeat.has_value(), "the observations of the member are malformed")) {
+      inherit_observations(*heartbeat);
+      silent_members_ = heartbeat->silent_members;
+    }
+  });
 }
 
 }  // namespace rollfs

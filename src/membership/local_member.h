@@ -3,10 +3,10 @@
 
 #include "base/snapshot.h"
 #include "membership/admission.h"
-#include "membership/eviction_policy.h"
+#include "membership/failure_history.h"
+#include "membership/heartbeat_writer.h"
 #include "membership/membership_context.h"
 #include "membership/messages.h"
-#include "membership/trigger.h"
 
 namespace rollfs {
 
@@ -15,7 +15,7 @@ class LocalMember {
   LocalMember(MembershipContext& context, Admission admission);
 
   // Writes heartbeats until the key is preempted.
-  Task<> run_heartbeats();
+  Task<> run_heartbeats() { return heartbeats_.run(); }
   // Reads the view from the disk whenever a newer one than the installed one is announced.
   Task<> run_view_catch_up();
 
@@ -25,7 +25,7 @@ class LocalMember {
   void install_view(ViewPointer view);
   Result<> apply_view_update(const ViewUpdate& update);
   // Returns once a heartbeat issued after this call has completed, or heartbeats have stopped.
-  Task<> flush_heartbeat();
+  Task<> flush_heartbeat() { return heartbeats_.flush_heartbeat(); }
   // Makes the next heartbeat, which is issued at once, announce `epoch`.
   void publish_epoch(uint64_t epoch);
   // Sets the flag in the heartbeats that asks the coordinator to remove this member.
@@ -35,8 +35,10 @@ class LocalMember {
   // Ends the membership because `view` omits this node.
   void accept_removal(const View& view);
 
-  // Reads heartbeats. Their silence grows only if this node has renewed its own lease meanwhile.
+  // Reads heartbeats. Their silence grows only if one of this node has succeeded meanwhile.
   Task<Result<>> observe_members(std::vector<NodeId> ids);
+  // Continues the timeouts that `heartbeat` reports, which has just changed.
+  void inherit_observations(const Heartbeat& heartbeat);
   // `link_failures` is the result of Messenger::get_link_failures().
   [[nodiscard]] MemberHealth get_health(NodeId id,
                                         const std::vector<LinkFailure>& link_failures) const;
@@ -56,14 +58,20 @@ class LocalMember {
   [[nodiscard]] const Timeouts& get_timeouts() const { return timeouts_; }
   // Null until the first view is installed.
   [[nodiscard]] const ViewPointer& get_view() const { return view_; }
-  [[nodiscard]] TimePoint get_lease_expiry() const { return lease_expiry_; }
+  [[nodiscard]] TimePoint get_lease_expiry() const {
+    return outcome_ ? TimePoint{} : heartbeats_.get_lease_expiry();
+  }
+  FailureHistory& get_failure_history() { return failure_history_; }
   [[nodiscard]] bool is_leaving() const { return is_leaving_; }
   // Has a value once the membership has ended.
   [[nodiscard]] const std::optional<Result<>>& get_outcome() const { return outcome_; }
 
  private:
   void set_view(ViewPointer view);
-  Task<Result<>> write_heartbeat();
+  Heartbeat describe_member();
+  // Omits the links, which the Messenger observes.
+  [[nodiscard]] Heartbeat describe_observations() const;
+  void handle_heartbeat_result(const Result<>& written);
   std::vector<UnreachablePeer> probe_links();
   void probe_peers_lost_by_coordinator();
 
@@ -77,11 +85,10 @@ class LocalMember {
   WaitQueue changed_;
   WaitQueue epoch_announced_;
 
-  TimePoint lease_expiry_{};
-  TimePoint last_observed_lease_expiry_{};
-  uint64_t issued_sequence_ = 0;
-  uint64_t completed_sequence_ = 0;
-  Trigger heartbeat_trigger_;
+  HeartbeatWriter heartbeats_;
+  uint64_t observed_success_count_ = 0;  // Of `heartbeats_`, at the last observe_members().
+  FailureHistory failure_history_;
+  std::vector<SilentMember> silent_members_;  // As of the last observe_members().
 };
 
 }  // namespace rollfs

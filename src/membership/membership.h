@@ -87,7 +87,7 @@ class Membership {
   Result<> restore_state(SnapshotReader& reader);
   void resume();
 
-  // Valid from construction: the `previous_key` of the next incarnation.
+  // The `previous_key` of the next incarnation. It can change until the admission.
   [[nodiscard]] ReservationKey get_reservation_key() const;
   // These two are valid from the first call of `on_view`.
   [[nodiscard]] NodeId get_node_id() const;

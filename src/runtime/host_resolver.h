@@ -13,7 +13,8 @@
 namespace rollfs {
 
 // Runs at most one lookup per name, on a thread. A name that has been resolved before yields that
-// answer at once, and is refreshed for the next call, so a slow or failed name server delays nothing.
+// answer at once, and is refreshed for the next call, so a slow or failed name server delays
+// nothing.
 class HostResolver {
  public:
   using Hosts = std::vector<std::string>;

@@ -152,6 +152,19 @@ TEST(HeartbeatFormatTest, MatchesGoldenBytesAndHoldsLongestPeerList) {
             heartbeat);
 }
 
+TEST(HeartbeatFormatTest, AppendsObservationsThatFitBesideTheLongestPeerList) {
+  const Superblock superblock = make_superblock();
+  Heartbeat heartbeat{.id = {1, 5},
+                      .outage = OutageReport{16s, 300ms, /*has_recovery=*/true},
+                      .silent_members = {{3, 0x1234, 14s}}};
+  const Bytes sector = encode_heartbeat(heartbeat, superblock);
+  EXPECT_EQ(format_hex(ByteSpan(sector).subspan(52, 12)), "0301a0000300030034128c00");
+  heartbeat.unreachable_peers.resize(Heartbeat::kMaxUnreachablePeerCount);
+  heartbeat.silent_members.resize(Heartbeat::kMaxSilentMemberCount);
+  EXPECT_EQ(decode_heartbeat(encode_heartbeat(heartbeat, superblock), superblock, 1).value(),
+            heartbeat);
+}
+
 TEST(MessageFormatTest, MatchesGoldenBytesAndRejectsOtherVersions) {
   const std::vector<std::pair<MembershipMessage, std::string>> cases = {
       {JoinRequest{make_member(0), 0xcc}, fmt::format("00{}cc00000000000000", kMemberHex)},

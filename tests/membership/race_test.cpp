@@ -41,8 +41,9 @@ TEST(RaceTest, FencingCoversRenewalAfterLastObservationOnSlowClock) {
       [&] { return membership.get_lease_expiry() != expiry; }, 1s));
   victim.process.set_paused(true);
   const ReservationKey key = membership.get_reservation_key();
-  ASSERT_OK(cluster.run_tool(fence_until_lease_expiry(
-      loop, disk, monitor, kToolKey, {{.id = victim.get_id(), .reservation_key = key}}, 3s)));
+  ASSERT_OK(cluster.run_tool(preempt_keys(loop, disk, kToolKey, {key})));
+  ASSERT_OK(cluster.run_tool(
+      wait_for_lease_expiry(loop, monitor, {{.id = victim.get_id(), .reservation_key = key}}, 3s)));
   EXPECT_FALSE(cluster.is_registered(key));
   EXPECT_GE(victim.process.get_environment().loop.get_time(), membership.get_lease_expiry());
 }

@@ -1,0 +1,81 @@
+#include "membership/heartbeat_writer.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "base/snapshot.h"
+
+namespace rollfs {
+namespace {
+
+constexpr size_t kMaxPendingCount = 4;
+
+}  // namespace
+
+Task<> HeartbeatWriter::run() {
+  TaskScope writes(context_.loop);
+  while (!is_fenced_) {
+    const TimePoint issue_time = context_.loop.get_time();
+    const TimePoint overtaking_time = issue_time + timeouts_.lease;
+    writes.spawn_inline(write_heartbeat());
+    while (!has_latest_succeeded_ && context_.loop.get_time() < overtaking_time) {
+      co_await completed_.wait_until(overtaking_time);
+    }
+    while (pending_count_ == kMaxPendingCount) {
+      co_await completed_.wait();
+    }
+    const int64_t divisor = has_latest_succeeded_.value_or(true) ? 1 : 4;
+    co_await trigger_.wait_until(issue_time + timeouts_.heartbeat_interval / divisor);
+  }
+}
+
+Task<> HeartbeatWriter::write_heartbeat() {
+  const TimePoint issue_time = context_.loop.get_time();
+  const bool is_overtaking = pending_count_++ > 0;
+  if (is_overtaking) {
+    count_probe("membership.heartbeat_overtaken");
+  }
+  Heartbeat heartbeat = callbacks_.describe_member();
+  heartbeat.sequence = ++issued_sequence_;
+  has_latest_succeeded_.reset();
+  // Durable, because an observer must never see a renewal revert to an earlier heartbeat.
+  const Result<> written = co_await context_.disk.write(
+      context_.superblock.get_heartbeat_offset(heartbeat.id.slot),
+      {Buffer::copy_from(encode_heartbeat(heartbeat, context_.superblock))}, Durability::kDurable);
+  --pending_count_;
+  if (heartbeat.sequence == issued_sequence_) {
+    has_latest_succeeded_ = written.has_value();
+  }
+  if (!is_overtaking) {
+    flushed_sequence_ = heartbeat.sequence;
+  }
+  if (written) {
+    ++success_count_;
+    lease_expiry_ = is_overtaking ? lease_expiry_ : issue_time + timeouts_.lease;
+  } else if (written.error().code == kErrorFenced) {
+    is_fenced_ = true;
+  } else {
+    count_probe("membership.heartbeat_failed");
+    log_warning("cannot write the heartbeat: {}", written.error().to_string());
+  }
+  completed_.notify_all();
+  callbacks_.on_completion(written);
+}
+
+Task<> HeartbeatWriter::flush_heartbeat() {
+  const uint64_t sequence = issued_sequence_ + 1;
+  request_heartbeat();
+  while (flushed_sequence_ < sequence && !is_fenced_) {
+    co_await completed_.wait();
+  }
+}
+
+// The lease stays valid because all processes of a host share the clock.
+void HeartbeatWriter::save_state(SnapshotWriter& writer) const {
+  writer.write(issued_sequence_, lease_expiry_);
+}
+
+void HeartbeatWriter::restore_state(SnapshotReader& reader) {
+  reader.read_into(issued_sequence_, lease_expiry_);
+}
+
+}  // namespace rollfs

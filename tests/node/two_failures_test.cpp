@@ -1,0 +1,173 @@
+// Promise P5 for two failures that overlap, also with live upgrades in between.
+#include <gtest/gtest.h>
+
+#include "runtime/combinators.h"
+#include "sim_cluster/simulated_cluster.h"
+#include "support/result_matchers.h"
+
+namespace rollfs {
+namespace {
+
+enum class NodeFailure : uint8_t { kDisk, kNetwork, kPause, kKill, kStop };
+// The successor is whichever node has taken over from the first coordinator by then, if any.
+enum class Role : uint8_t { kCoordinator, kMember, kOtherMember, kSuccessor };
+
+struct Step {
+  Duration time{};
+  Role role = Role::kMember;
+  std::optional<NodeFailure> failure;  // Empty for a live upgrade.
+};
+
+// The stall is that of a call that begins with the first failure and needs a lock of each failed
+// node.
+class FailureScenario {
+ public:
+  explicit FailureScenario(uint64_t seed) : cluster_({.node_count = 6, .seed = seed}) {
+    EXPECT_OK(cluster_.start_all_nodes());
+    for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
+      files_.push_back(cluster_.get_node(index).create_file(get_path(index)).value());
+    }
+    cluster_.advance_clock(1s + 1ms * cluster_.get_simulator().get_random().generate_below(500));
+  }
+
+  // Returns the time from the first step until a healthy node has read the files of the failed
+  // ones.
+  Duration measure_stall(const std::vector<Step>& steps) {
+    const Duration start_time = get_time();
+    std::vector<size_t> failed_indexes;
+    for (const Step& step : steps) {
+      cluster_.advance_clock(std::max(start_time + step.time - get_time(), Duration{}));
+      const size_t index = find_node(step.role);
+      if (!step.failure) {
+        EXPECT_OK(cluster_.get_node(index).upgrade());
+      } else {
+        inject_failure(index, *step.failure);
+        failed_indexes.push_back(index);
+      }
+    }
+    size_t reader_index = cluster_.get_node_count() - 1;
+    while (std::ranges::count(failed_indexes, reader_index) > 0) {
+      --reader_index;
+    }
+    SimulatedNode& reader = cluster_.get_node(reader_index);
+    for (const size_t index : failed_indexes) {
+      EXPECT_EQ(reader.read_file(get_path(index)).value_or("an error"), "data");
+    }
+    const Duration stall = get_time() - start_time;
+    for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
+      if (std::ranges::count(failed_indexes, index) == 0) {
+        EXPECT_EQ(cluster_.get_node(index).get_status().last_error, "") << "node " << index;
+      }
+    }
+    return stall;
+  }
+
+ private:
+  static std::string get_path(size_t index) { return fmt::format("/file{}", index); }
+  Duration get_time() { return cluster_.get_simulator().get_elapsed_time(); }
+
+  size_t find_node(Role role) {
+    if (role != Role::kSuccessor) {
+      return static_cast<size_t>(role);
+    }
+    for (size_t index = 1; index < cluster_.get_node_count(); ++index) {
+      if (cluster_.get_node(index).get_status().is_coordinator) {
+        return index;
+      }
+    }
+    return 1;
+  }
+
+  void inject_failure(size_t index, NodeFailure failure) {
+    SimulatedNode& node = cluster_.get_node(index);
+    // The change is only in the log, so the node needs the disk to give up the lock.
+    EXPECT_OK(node.write_data(files_[index], 0, "data"));
+    switch (failure) {
+      case NodeFailure::kDisk:
+        cluster_.get_disk().set_disk_lost(true, node.get_host());
+        break;
+      case NodeFailure::kNetwork:
+        cluster_.set_node_isolated(index, true);
+        break;
+      case NodeFailure::kPause:
+        node.set_paused(true);
+        break;
+      case NodeFailure::kKill:
+        node.kill();
+        break;
+      case NodeFailure::kStop:
+        EXPECT_OK(node.stop());
+        break;
+    }
+  }
+
+  SimulatedCluster cluster_;
+  std::vector<InodeId> files_;
+};
+
+void expect_bounded_stall(const std::vector<Step>& steps) {
+  // Leaves 1 s of the 30 s for the replay of full logs.
+  constexpr Duration kMaxStall = 29s;
+  const Duration offset = steps.back().time;
+  SCOPED_TRACE(fmt::format("last step at {} ms", offset / 1ms));
+  const Duration stall = FailureScenario(/*seed=*/1 + offset / 1ms).measure_stall(steps);
+  EXPECT_LE(stall / 1ms, kMaxStall / 1ms);
+}
+
+// The recovery of the first failure ends after about 16 s for the disk, and 19 s for the network.
+std::vector<Duration> list_offsets(NodeFailure first) {
+  std::vector<Duration> offsets{0s, 2s, 7s, 12s, 14s, 14900ms, 15400ms, 16s};
+  if (first == NodeFailure::kNetwork) {
+    offsets.insert(offsets.end(), {17s, 18s, 19s});
+  }
+  return offsets;
+}
+
+class TwoFailuresTest : public testing::TestWithParam<std::tuple<NodeFailure, NodeFailure>> {
+ protected:
+  void run_offsets(Role first_role, Role second_role, std::optional<Role> upgraded_role = {}) {
+    for (const Duration offset : list_offsets(first_)) {
+      std::vector<Step> steps{{0s, first_role, first_}, {offset, second_role, second_}};
+      if (upgraded_role) {
+        steps.insert(steps.begin() + 1, {offset * 9 / 10, *upgraded_role});
+      }
+      expect_bounded_stall(steps);
+    }
+  }
+
+  const NodeFailure first_ = std::get<0>(GetParam());
+  const NodeFailure second_ = std::get<1>(GetParam());
+};
+
+// The other first failures are recovered within 7 s.
+INSTANTIATE_TEST_SUITE_P(
+    Kinds, TwoFailuresTest,
+    testing::Combine(testing::Values(NodeFailure::kDisk, NodeFailure::kNetwork),
+                     testing::Values(NodeFailure::kDisk, NodeFailure::kNetwork, NodeFailure::kPause,
+                                     NodeFailure::kKill)));
+
+TEST_P(TwoFailuresTest, MemberThenCoordinator) { run_offsets(Role::kMember, Role::kCoordinator); }
+
+TEST_P(TwoFailuresTest, MemberThenOtherMember) { run_offsets(Role::kMember, Role::kOtherMember); }
+
+TEST_P(TwoFailuresTest, CoordinatorThenSuccessor) {
+  run_offsets(Role::kCoordinator, Role::kSuccessor);
+}
+
+TEST_P(TwoFailuresTest, MemberThenUpgradedCoordinator) {
+  run_offsets(Role::kMember, Role::kCoordinator, Role::kCoordinator);
+}
+
+TEST(CoordinatorChangeTest, DoesNotRestartTheTimeoutOfAMember) {
+  for (const NodeFailure first : {NodeFailure::kDisk, NodeFailure::kNetwork}) {
+    for (const std::optional<NodeFailure> change : {std::optional(NodeFailure::kStop), {}}) {
+      const Duration stall =
+          FailureScenario(/*seed=*/1)
+              .measure_stall({{0s, Role::kMember, first}, {14s, Role::kCoordinator, change}});
+      EXPECT_LE(stall / 1ms, 21'000);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace rollfs
