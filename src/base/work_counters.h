@@ -30,8 +30,11 @@ inline WorkCounters& get_work_counters() {
 }
 
 // The sanitizers replace the same functions of the C library that the counters wrap.
-inline constexpr bool kCountsLibraryCalls =
-    !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer);
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+inline constexpr bool kCountsLibraryCalls = false;
+#else
+inline constexpr bool kCountsLibraryCalls = true;
+#endif
 
 // Of the whole process. Zero unless kCountsLibraryCalls.
 uint64_t get_created_thread_count();
