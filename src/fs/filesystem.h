@@ -53,6 +53,16 @@ struct NewFile {
   bool is_opened_for_update = false;  // With O_RDWR, as a scratch file is. Only a hint.
 };
 
+// The process on whose behalf a file changes. It is asked only about a file with the set-user-ID or
+// set-group-ID bit, and must outlive the call.
+class Caller {
+ public:
+  virtual ~Caller() = default;
+
+  virtual bool may_keep_privileges() = 0;  // True if it has CAP_FSETID.
+  virtual bool is_in_group(uint32_t group_id) = 0;
+};
+
 struct AttributeChanges {
   std::optional<uint32_t> permissions;
   std::optional<uint32_t> user_id;
@@ -60,8 +70,10 @@ struct AttributeChanges {
   std::optional<uint64_t> size;  // Also sets the modification time, unless that is given.
   std::optional<Timestamp> access_time;
   std::optional<Timestamp> modification_time;
-  // Clears set-user-ID, and set-group-ID if the group may execute.
+  // Clears set-user-ID and set-group-ID as far as Linux does for `caller`, which is an
+  // unprivileged member of the group if it is null.
   bool clears_privileges = false;
+  Caller* caller = nullptr;
 };
 
 struct XattrChange {
@@ -75,7 +87,8 @@ struct XattrChange {
 
 struct WriteOptions {
   bool is_append = false;  // Writes at the end of the file instead of at the offset.
-  bool clears_privileges = false;
+  bool clears_privileges = false;  // This and the next: as in AttributeChanges.
+  Caller* caller = nullptr;
   // The data comes from a mapping. It is cut off at the end of the file, and never forwarded.
   bool is_store = false;
   // If not empty, what the data was before it was modified, in the same size. Only the modified
@@ -94,10 +107,12 @@ enum class SeekTarget : uint8_t { kData, kHole };
 struct RangeChange {
   uint64_t offset = 0;
   uint64_t size = 0;
-  // Fails with ENOSPC if the holes of the range exceed the free space. Reserves nothing.
-  bool checks_space = false;
-  bool zeroes_data = false;   // Also frees the blocks that lie within the range.
+  // Gives the holes of the range blocks, so that no write to it fails with ENOSPC. Before protocol
+  // 1.2 it only checks that they fit the free space.
+  bool allocates_space = false;
+  bool zeroes_data = false;  // Also frees the blocks within the range, unless it allocates space.
   bool extends_file = false;  // Raises the size to the end of the range.
+  Caller* caller = nullptr;  // As in AttributeChanges.
 };
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
@@ -239,7 +254,7 @@ class Filesystem {
   // Returns the first offset from `offset` on that is in `target`. The end of the file is a hole.
   // Fails with ENXIO if `offset` is not below the size, or if there is no further data.
   virtual Task<Result<uint64_t>> seek(InodeId id, uint64_t offset, SeekTarget target) = 0;
-  // Atomic. Sets the modification time and clears privileges.
+  // Changes the data and the size atomically. Sets the modification time and clears privileges.
   virtual Task<Result<>> change_range(InodeId id, RangeChange change) = 0;
   // Keeps other nodes from using the file until unpin_file(), while local calls continue. Both are
   // idempotent.

@@ -81,7 +81,7 @@ TEST_P(PreallocationTest, ZeroedRangeKeepsItsBlocksOnAFullVolume) {
   ASSERT_OK(write_range(0, 0, 4 * kMiB));
   fill_volume(1);
   ASSERT_OK(change_range(
-      2, {.offset = 100, .size = 3 * kMiB, .checks_space = true, .zeroes_data = true}));
+      2, {.offset = 100, .size = 3 * kMiB, .allocates_space = true, .zeroes_data = true}));
   EXPECT_EQ(get_allocated_size(0), 4 * kMiB);
   EXPECT_TRUE(matches_model(0));
   fill_volume(1);
@@ -93,7 +93,7 @@ TEST_P(PreallocationTest, ZeroedRangeKeepsItsBlocksOnAFullVolume) {
 TEST_P(PreallocationTest, WriteToAZeroedRangeWaitsForTheZeroing) {
   create_file({.disk = {.size = 64 * kMiB}, .mount = {.filesystem = {.is_writeback = true}}});
   ASSERT_OK(write_range(0, 0, kMiB));
-  ASSERT_OK(change_range(0, {.size = kMiB, .checks_space = true, .zeroes_data = true}));
+  ASSERT_OK(change_range(0, {.size = kMiB, .allocates_space = true, .zeroes_data = true}));
   const std::string zeros = model_;
   ASSERT_OK(write_range(0, 0, kMiB));
   crash_and_restart_cluster();
@@ -166,7 +166,7 @@ TEST_P(PreallocationTest, RollbackAndFirstPreallocationExcludeEachOther) {
       PendingCall<void> rollback(get_node(1), get_node(1).run_version_change(kProtocol11), delay);
       PendingCall<void> call(
           get_node(2),
-          get_node(2).get_mount().change_range(file_, {.size = kMiB, .checks_space = true}), 2ms);
+          get_node(2).get_mount().change_range(file_, {.size = kMiB, .allocates_space = true}), 2ms);
       ASSERT_OK(call.wait_for_result());
       const bool is_rolled_back = rollback.wait_for_result().has_value();
       EXPECT_EQ(get_allocated_size(0), is_rolled_back ? 0 : kMiB);

@@ -58,7 +58,7 @@ class SmallVolumeTest : public SeededFilesystemTest {
 
   Result<> preallocate(size_t node_index, uint64_t size, bool extends_file = true) {
     return change_range(node_index,
-                        {.size = size, .checks_space = true, .extends_file = extends_file});
+                        {.size = size, .allocates_space = true, .extends_file = extends_file});
   }
 
   uint64_t get_allocated_size(size_t node_index) {

@@ -51,7 +51,7 @@ Task<Result<>> WriteForwarder::forward_write(InodeId id, uint64_t offset, ByteSp
   WriteRequest request{.file = id,
                        .offset = offset,
                        .is_append = options.is_append,
-                       .clears_privileges = options.clears_privileges,
+                       .clears_privileges = options.clears_privileges && (options.caller == nullptr || !options.caller->may_keep_privileges()),
                        .data = Bytes(data.begin(), data.end())};
   // The kernel starts no other write during an append, and a new descriptor reads the size.
   const OpenCounts counts = volume_.kernel_cache.get_open_counts(id);

@@ -264,6 +264,10 @@ Task<size_t> WriteServer::stage_batch(Inode& inode, Batch& batch) {
 // `run` is one write or consecutive appends. Adds it and its receipts to the same transaction.
 Task<Result<>> WriteServer::stage_run(Inode& inode, std::span<PendingWrite> run,
                                       ReceiptFile& receipts, Inode& receipt_inode) {
+  if (run.front().request.clears_privileges &&
+      (inode.get_fields().mode & (S_ISGID | S_IXGRP)) == S_ISGID) {
+    co_return make_error(EPERM, "only the sender knows whether its caller may keep set-group-ID");
+  }
   Bytes data;
   std::vector<WriteRequestId> ids;
   std::optional<SlotIndex> previous_slot = inode.forwarding_slot;

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "fs/inode/data_merge.h"
+#include "fs/inode/privileges.h"
 #include "fs/operations/xattr_operations.h"
 #include "runtime/combinators.h"
 
@@ -33,10 +34,6 @@ Result<> check_has_data(const Inode& inode) {
 }
 
 }  // namespace
-
-void clear_privileges(InodeFields& fields) {
-  fields.mode &= ~(S_ISUID | ((fields.mode & S_IXGRP) != 0 ? S_ISGID : 0U));
-}
 
 FileData::FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCache& cache,
                    InodeCache& inodes, ReferenceTable& references, LockPredictor& predictor,
@@ -294,7 +291,7 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
   fields.size = std::max(fields.size, offset + data.size());
   fields.modification_time = fields.change_time = volume_.get_timestamp();
   if (options.clears_privileges) {
-    clear_privileges(fields);
+    clear_privileges_after_write(fields, options.caller);
   }
   inode.last_write_time = volume_.get_loop().get_time();
   inode.is_read_modify_write |=

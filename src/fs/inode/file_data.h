@@ -11,9 +11,6 @@
 
 namespace rollfs {
 
-// Clears set-user-ID, and set-group-ID if the group may execute.
-void clear_privileges(InodeFields& fields);
-
 // An overwrite on a full volume whose data is in borrowed blocks, and has yet to move back.
 struct InPlaceOverwrite {
   struct Part {

@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "fs/inode/block_layout.h"
 #include "fs/inode/file_data.h"
+#include "fs/inode/privileges.h"
 #include "fs/operations/xattr_operations.h"
 
 namespace rollfs {
@@ -94,7 +95,7 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   const uint64_t end = change.offset + change.size;
   CO_TRY(co_await finish_truncation(*inode));
   bool is_allocated = false;
-  if (change.checks_space) {
+  if (change.allocates_space) {
     is_allocated = CO_TRY(co_await preallocate(*inode, change));
   }
   CO_TRY(co_await remove_capabilities(*inode, space_));
@@ -110,7 +111,7 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   InodeFields& fields = inode->modify_fields();
   fields.size = change.extends_file ? std::max(old_size, end) : old_size;
   fields.modification_time = fields.change_time = volume_.get_timestamp();
-  clear_privileges(fields);
+  clear_privileges_after_write(fields, change.caller);
 
   CO_TRY(co_await finish_truncation(*inode));
   std::optional<SizeChange> size_change = get_sizes().record_change(inode, old_size);

@@ -1,5 +1,6 @@
 #include "fs/operations/attribute_operations.h"
 
+#include "fs/inode/privileges.h"
 #include "fs/operations/xattr_operations.h"
 
 namespace rollfs {
@@ -119,7 +120,7 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
   const Timestamp now = volume_.get_timestamp();
   InodeFields& fields = inode.modify_fields();
   if (changes.clears_privileges) {
-    clear_privileges(fields);
+    clear_privileges(fields, changes.caller);
   }
   if (changes.permissions) {
     fields.mode = (fields.mode & S_IFMT) | (*changes.permissions & ~uint32_t{S_IFMT});

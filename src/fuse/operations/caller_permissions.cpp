@@ -45,6 +45,16 @@ std::optional<bool> CallerPermissions::has_capability(uint32_t capability) {
   return ((credentials_->capabilities >> capability) & 1U) != 0;
 }
 
+std::optional<bool> CallerPermissions::is_in_group(uint32_t group_id) {
+  if (header_.gid == group_id) {
+    return true;
+  }
+  if (!load_credentials() || !credentials_) {
+    return std::nullopt;
+  }
+  return std::ranges::count(credentials_->supplementary_groups, group_id) > 0;
+}
+
 bool CallerPermissions::is_permitted_by_mode(const Permissions& file, const Acl* acl,
                                              uint32_t access_mask) const {
   if (header_.uid == file.user_id) {

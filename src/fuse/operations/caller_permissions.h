@@ -18,6 +18,7 @@ class CallerPermissions {
   // `access_mask` combines R_OK, W_OK and X_OK. `acl` is the access ACL of `file`, or null.
   std::optional<bool> may_access(const Permissions& file, const Acl* acl, uint32_t access_mask);
   std::optional<bool> has_capability(uint32_t capability);
+  std::optional<bool> is_in_group(uint32_t group_id);
 
  private:
   [[nodiscard]] bool is_permitted_by_mode(const Permissions& file, const Acl* acl,

@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 
 #include "fuse/operations/operations.h"
+#include "fuse/operations/request_caller.h"
 
 namespace rollfs {
 namespace {
@@ -41,13 +42,12 @@ AttributeChanges decode_attribute_changes(const fuse_setattr_in& input, WallTime
 
 // Returns the number of bytes copied, which is below `size` only at the end of `source`.
 Task<Result<size_t>> copy_chunk(Filesystem& filesystem, InodeId source, uint64_t source_offset,
-                                InodeId target, uint64_t target_offset, size_t size) {
+                                InodeId target, uint64_t target_offset, size_t size, Caller& caller) {
   const BufferList buffers = CO_TRY(co_await filesystem.read(source, source_offset, size));
   const Buffer data = concatenate_buffers(buffers);
   if (!data.empty()) {
-    // The request does not say whether the caller has CAP_FSETID.
     CO_TRY(co_await filesystem.write(target, target_offset, data.get_span(),
-                                     {.clears_privileges = true}));
+                                     {.clears_privileges = true, .caller = &caller}));
   }
   co_return data.size();
 }
@@ -70,7 +70,9 @@ Task<Result<Reply>> Operations::set_attributes(Request& request) {
   const KernelInodeId inode = request.header.nodeid;
   const InodeId id = CO_TRY((input.valid & FATTR_FH) != 0 ? resolve_open_file(inode, input.fh)
                                                           : resolve_inode(inode));
-  const AttributeChanges changes = decode_attribute_changes(input, loop_.get_wall_time());
+  AttributeChanges changes = decode_attribute_changes(input, loop_.get_wall_time());
+  RequestCaller caller(request.header, /*is_known_unprivileged=*/changes.size.has_value());
+  changes.caller = &caller;
   const Attributes attributes = CO_TRY(co_await filesystem_.set_attributes(id, changes));
   // The kernel drops pages only if the size differs from its cached size, which may be stale.
   if (changes.size) {
@@ -106,10 +108,12 @@ Task<Result<Reply>> Operations::write(Request& request) {
   const auto input = arguments.read<fuse_write_in>();
   const KernelInodeId inode = request.header.nodeid;
   const InodeId id = CO_TRY(resolve_open_file(inode, input.fh));
+  RequestCaller caller(request.header, /*is_known_unprivileged=*/true);
   // The kernel derives the offset of an append from its cached size, which may be stale.
   const WriteOptions options{
       .is_append = (input.flags & O_APPEND) != 0,
       .clears_privileges = (input.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0,
+      .caller = &caller,
       .shared_data = request.share_arguments(arguments.get_remaining())};
   CO_TRY(co_await filesystem_.write(id, input.offset, arguments.get_remaining(), options));
   // A direct write bypasses the page cache, and not every kernel invalidates it.
@@ -127,11 +131,12 @@ Task<Result<Reply>> Operations::copy_range(Request& request) {
   const InodeId source = CO_TRY(resolve_open_file(request.header.nodeid, input.fh_in));
   const InodeId target = CO_TRY(resolve_open_file(input.nodeid_out, input.fh_out));
   const uint64_t total_size = std::min(input.len, kMaxCopySize);
+  RequestCaller caller(request.header);
   uint64_t copied_size = 0;
   while (copied_size < total_size) {
     const size_t size = std::min(total_size - copied_size, Filesystem::kMaxTransferSize);
     const Result<size_t> chunk_size = co_await copy_chunk(
-        filesystem_, source, input.off_in + copied_size, target, input.off_out + copied_size, size);
+        filesystem_, source, input.off_in + copied_size, target, input.off_out + copied_size, size, caller);
     if (!chunk_size && copied_size == 0) {
       co_return Failure(chunk_size.error());
     }

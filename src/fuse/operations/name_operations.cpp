@@ -5,6 +5,7 @@
 #include <cstdio>
 
 #include "fuse/operations/operations.h"
+#include "fuse/operations/request_caller.h"
 
 namespace rollfs {
 namespace {
@@ -93,8 +94,9 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
   const Reply reply = CO_TRY(add_entry(request, name, entry));
   CreateReply body{std::get<fuse_entry_out>(reply.body), make_open_reply(request.entry_inode)};
   if (!entry.was_created && (input.flags & O_TRUNC) != 0) {
+    RequestCaller caller(request.header, /*is_known_unprivileged=*/true);
     const AttributeChanges changes{
-        .size = 0, .clears_privileges = (input.open_flags & FUSE_OPEN_KILL_SUIDGID) != 0};
+        .size = 0, .clears_privileges = (input.open_flags & FUSE_OPEN_KILL_SUIDGID) != 0, .caller = &caller};
     const Attributes attributes =
         CO_TRY(co_await filesystem_.set_attributes(entry.attributes.id, changes));
     body.entry.attr = encode_attributes(attributes);

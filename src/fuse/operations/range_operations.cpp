@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include "fuse/operations/operations.h"
+#include "fuse/operations/request_caller.h"
 
 namespace rollfs {
 
@@ -21,11 +22,13 @@ Task<Result<Reply>> Operations::change_range(Request& request) {
     co_return make_error(EOPNOTSUPP);
   }
   const InodeId id = CO_TRY(resolve_open_file(request.header.nodeid, input.fh));
+  RequestCaller caller(request.header);
   const RangeChange change{.offset = input.offset,
                            .size = input.length,
-                           .checks_space = (input.mode & FALLOC_FL_PUNCH_HOLE) == 0,
+                           .allocates_space = (input.mode & FALLOC_FL_PUNCH_HOLE) == 0,
                            .zeroes_data = (input.mode & kZeroingFlags) != 0,
-                           .extends_file = (input.mode & FALLOC_FL_KEEP_SIZE) == 0};
+                           .extends_file = (input.mode & FALLOC_FL_KEEP_SIZE) == 0,
+ .caller = &caller};
   const Result<> result = co_await filesystem_.change_range(id, change);
   // Also after an error, which can follow the step that zeroes the range.
   co_await pages_.invalidate_pages(request.header.nodeid);
