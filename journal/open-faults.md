@@ -4,6 +4,14 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 
 ## Wrong answers, losses and hangs
 
+- Under protocol 1.1, `fallocate` still reserves nothing.
+- On a full volume, hole punches, `FALLOC_FL_ZERO_RANGE`, and first writes to preallocated or mapped holes take extent
+  nodes from the reserve. Thousands of them, in files whose nodes are all nearly full, can exhaust it, and such calls and
+  large overwrites then fail with `ENOSPC`. A volume that 1.1.1 has filled has only that release's smaller reserve
+  ([preallocation](preallocation.md)).
+- Blocks that are reserved for mapped holes do not show in `statfs` until they are written.
+- A caller that `/proc` does not show keeps the set-ID bits in `fallocate` and `copy_file_range` if its user ID is 0,
+  whatever its capabilities, and only its primary group counts.
 - A damaged log of a crashed node is never replayed, and calls that need its locks wait until the volume is unmounted
   and repaired. They should fail with `EIO`.
 - After an interrupted `rollfs grow`, `statfs` counts groups that cannot be allocated until the command is repeated.

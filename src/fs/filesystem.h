@@ -86,7 +86,7 @@ struct XattrChange {
 };
 
 struct WriteOptions {
-  bool is_append = false;  // Writes at the end of the file instead of at the offset.
+  bool is_append = false;          // Writes at the end of the file instead of at the offset.
   bool clears_privileges = false;  // This and the next: as in AttributeChanges.
   Caller* caller = nullptr;
   // The data comes from a mapping. It is cut off at the end of the file, and never forwarded.
@@ -110,9 +110,9 @@ struct RangeChange {
   // Gives the holes of the range blocks, so that no write to it fails with ENOSPC. Before protocol
   // 1.2 it only checks that they fit the free space.
   bool allocates_space = false;
-  bool zeroes_data = false;  // Also frees the blocks within the range, unless it allocates space.
+  bool zeroes_data = false;   // Also frees the blocks within the range, unless it allocates space.
   bool extends_file = false;  // Raises the size to the end of the range.
-  Caller* caller = nullptr;  // As in AttributeChanges.
+  Caller* caller = nullptr;   // As in AttributeChanges.
 };
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };

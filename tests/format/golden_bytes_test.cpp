@@ -73,6 +73,15 @@ TEST_F(GoldenBytesTest, ExtentNode) {
   EXPECT_EQ(require_value(decode_extent_node(golden, TreeKind::kFile, superblock_)), node_);
 }
 
+TEST_F(GoldenBytesTest, UnwrittenExtentAndItsFlags) {
+  const Bytes golden = decode_hex("0000 0100 0200000000000000 03000080 0020000000000000");
+  const ExtentNode node{.extents = {{2, 3, 0x2000, true}}};
+  EXPECT_EQ(encode_node(node), golden);
+  EXPECT_EQ(require_value(decode_extent_node(golden, TreeKind::kFile, superblock_)), node);
+  EXPECT_EQ(encode_inode({.hole_keeps_blocks = true}, {}).at(24), std::byte{4});
+  EXPECT_EQ(encode_superblock({.has_unwritten_extents = true}).at(16), std::byte{4});
+}
+
 TEST_F(GoldenBytesTest, Inode) {
   const Bytes golden = decode_hex(
       "11000000 ed410000 01000000 12000000 13000000 14000000 01000000 1500000000000000 "

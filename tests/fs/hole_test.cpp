@@ -131,8 +131,8 @@ TEST_P(HoleTest, PreallocationCountsOnlyTheHoles) {
   create_file();
   write_range(0, 0, 100 * kBlockSize);
   const uint64_t limit = (get_free_space(1).block_count + 100) * kBlockSize;
-  EXPECT_EQ(get_error_code(
-                change_range(1, {.size = limit + 1, .allocates_space = true, .extends_file = true})),
+  EXPECT_EQ(get_error_code(change_range(
+                1, {.size = limit + 1, .allocates_space = true, .extends_file = true})),
             ENOSPC);
   EXPECT_EQ(get_error_code(change_range(1, {.offset = kMaxFileSize, .size = 1})), EFBIG);
   EXPECT_OK(change_range(1, {.size = limit, .allocates_space = true}));

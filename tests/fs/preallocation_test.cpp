@@ -166,7 +166,8 @@ TEST_P(PreallocationTest, RollbackAndFirstPreallocationExcludeEachOther) {
       PendingCall<void> rollback(get_node(1), get_node(1).run_version_change(kProtocol11), delay);
       PendingCall<void> call(
           get_node(2),
-          get_node(2).get_mount().change_range(file_, {.size = kMiB, .allocates_space = true}), 2ms);
+          get_node(2).get_mount().change_range(file_, {.size = kMiB, .allocates_space = true}),
+          2ms);
       ASSERT_OK(call.wait_for_result());
       const bool is_rolled_back = rollback.wait_for_result().has_value();
       EXPECT_EQ(get_allocated_size(0), is_rolled_back ? 0 : kMiB);

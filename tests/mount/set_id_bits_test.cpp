@@ -27,7 +27,8 @@ constexpr std::array kChanges{
            [](int file, int) -> ssize_t {
              return ::fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 2);
            }},
-    Change{"zero", [](int file, int) -> ssize_t { return ::fallocate(file, FALLOC_FL_ZERO_RANGE, 0, 2); }},
+    Change{"zero",
+           [](int file, int) -> ssize_t { return ::fallocate(file, FALLOC_FL_ZERO_RANGE, 0, 2); }},
     Change{"copy", [](int file, int source) {
              off_t offset = 0;
              return ::copy_file_range(source, &offset, file, nullptr, 2, 0);
@@ -56,7 +57,7 @@ int run_as(CallerKind kind, const Call& call) {
 
 // Asks for nothing else, so that the kernel may answer from its cache.
 uint32_t read_permissions(const FileDescriptor& file) {
-  struct statx status {};
+  struct statx status{};
   EXPECT_EQ(::statx(file.get(), "", AT_EMPTY_PATH, STATX_MODE, &status), 0);
   return status.stx_mode & ~uint32_t{S_IFMT};
 }

@@ -164,6 +164,7 @@ class ClusterSimulation {
     SimulatedNode& node = cluster_.get_node(0);
     TRY(node.start());
     TRY(Workload::create_shared_files(node));
+    TRY(workload_.enable_preallocation(node));
     if (configuration_.is_nearly_full) {
       const SpaceUsage usage = TRY(node.get_space_usage());
       const uint64_t free_size = (256 * kKiB) + generate_below(4 * kMiB);

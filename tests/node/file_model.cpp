@@ -76,6 +76,15 @@ bool FileModel::apply_operation(const Operation& operation) {
       contents_.clear_range(operation.size, UINT64_MAX);
       contents_.size = operation.size;
       return true;
+    case OperationKind::kChangeRange:
+      prepare_change(operation);
+      if (operation.zeroes_data) {
+        contents_.clear_range(operation.offset, operation.offset + operation.size);
+      }
+      if (operation.extends_file) {
+        contents_.size = std::max(contents_.size, operation.offset + operation.size);
+      }
+      return true;
     case OperationKind::kRead: {
       const uint64_t offset = std::min(operation.offset, contents_.size);
       const uint64_t end = std::min(offset + operation.size, contents_.size);

@@ -30,8 +30,8 @@ Duration Operation::get_effect_deadline() const {
 std::string Operation::to_string() const {
   constexpr auto kNames = std::to_array<std::string_view>(
       {"lookup", "list_entry", "create", "open_or_create", "link", "unlink", "remove_directory",
-       "rename", "observe_unlinked", "persist_file", "write", "append", "truncate", "read",
-       "get_size", "synchronize", "other", "crash"});
+       "rename", "observe_unlinked", "persist_file", "write", "append", "truncate", "change_range",
+       "read", "get_size", "synchronize", "other", "crash"});
   std::string text =
       fmt::format("[{} us, {} us] incarnation {}: {}", invocation_time / 1us, response_time / 1us,
                   incarnation, kNames.at(static_cast<size_t>(kind)));
@@ -47,6 +47,9 @@ std::string Operation::to_string() const {
   }
   if (is_data_operation()) {
     text += fmt::format(" offset {} size {}", offset, size);
+  }
+  if (kind == OperationKind::kChangeRange) {
+    text += fmt::format(" zeroes {} extends {}", zeroes_data, extends_file);
   }
   if (!is_outcome_known) {
     return text + " -> unknown";

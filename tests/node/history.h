@@ -55,11 +55,12 @@ enum class OperationKind : uint8_t {
   kObserveUnlinked,  // token: a result implied that the file had no link.
   kPersistFile,      // token: a write returned, so the file is durable if it has a link.
   // On the data of the file `token`.
-  kWrite,     // offset, size, pool_offset
-  kAppend,    // size, pool_offset
-  kTruncate,  // size
-  kRead,      // offset, size -> result_size, result_checksum
-  kGetSize,   // -> result_size
+  kWrite,        // offset, size, pool_offset
+  kAppend,       // size, pool_offset
+  kTruncate,     // size
+  kChangeRange,  // offset, size, zeroes_data, extends_file
+  kRead,         // offset, size -> result_size, result_checksum
+  kGetSize,      // -> result_size
   // On everything that the incarnation has changed.
   kSynchronize,
   kOther,  // Has no effect in the models.
@@ -79,6 +80,8 @@ struct Operation {
   uint64_t size = 0;
   uint64_t pool_offset = 0;
   bool may_be_forwarded = false;
+  bool zeroes_data = false;
+  bool extends_file = false;
 
   // If the outcome is unknown, the operation took effect completely or not at all.
   bool is_outcome_known = false;

@@ -119,8 +119,10 @@ size_t RandomClient::choose_size() {
 }
 
 uint64_t RandomClient::choose_offset(const Handle& file) {
-  const uint64_t offset =
-      generate_below(file.token == kSharedFiles.front() ? kScatteredRange : kDenseRange);
+  const uint64_t offset = generate_below(file.token == kSharedFiles.front() ? kScatteredRange
+                                         : file.token == kPreallocatedFile
+                                             ? kPreallocatedSize - Filesystem::kMaxTransferSize
+                                             : kDenseRange);
   return generate_below(3) == 0 ? offset / kBlockSize * kBlockSize : offset;
 }
 
@@ -178,9 +180,18 @@ Task<> RandomClient::run_data_operation(Handle file) {
   const size_t pool_offset = generate_below(get_data_pool().size() - size);
   // The scattered file is rarely truncated, so that its tree grows.
   const uint64_t truncation_percentage = file.token == kSharedFiles.front() ? 1 : 10;
-  if (choice < truncation_percentage) {
+  const bool is_preallocated = file.token == kPreallocatedFile;
+  if (choice >= 10 && choice < 16) {
+    const bool allocates_space =
+        workload_.may_preallocate && (is_preallocated || generate_below(3) > 0);
+    co_await calls_.change_range(file, {.offset = offset,
+                                        .size = size,
+                                        .allocates_space = allocates_space,
+                                        .zeroes_data = !allocates_space || generate_below(2) == 0,
+                                        .extends_file = generate_below(2) == 0});
+  } else if (choice < truncation_percentage && !is_preallocated) {
     co_await calls_.truncate_file(file, generate_below(4) == 0 ? 0 : offset);
-  } else if (choice < 55) {
+  } else if (choice < (is_preallocated ? 65 : 55)) {
     co_await calls_.write_data(file, offset, size, pool_offset);
   } else if (choice < 65) {
     co_await calls_.write_data(file, std::nullopt, size, pool_offset);

@@ -17,7 +17,7 @@ std::string get_symlink_target(FileToken token) {
 
 bool may_need_space(OperationKind kind) {
   return kind == kCreate || kind == kOpenOrCreate || kind == kLink || kind == kRename ||
-         kind == kWrite || kind == kAppend || kind == kTruncate;
+         kind == kWrite || kind == kAppend || kind == kTruncate || kind == kChangeRange;
 }
 
 }  // namespace
@@ -60,7 +60,11 @@ void RecordingClient::record_error(Operation& operation, const Error& error) {
   }
   operation.is_outcome_known = true;
   operation.error_code = error.code;
-  if (error.code == ENOSPC && workload_.may_run_out_of_space && may_need_space(operation.kind)) {
+  // Only a full slot table can refuse a write to preallocated blocks.
+  const bool is_reserved = operation.kind == kWrite && operation.token == kPreallocatedFile &&
+                           workload_.orphan_batch_size == 0;
+  if (error.code == ENOSPC && workload_.may_run_out_of_space && may_need_space(operation.kind) &&
+      !is_reserved) {
     count_probe("workload.out_of_space");
     return;
   }
@@ -210,6 +214,16 @@ Task<> RecordingClient::write_data(Handle file, std::optional<uint64_t> offset, 
 Task<> RecordingClient::truncate_file(Handle file, uint64_t size) {
   Operation& operation = record_invocation({.kind = kTruncate, .token = file.token, .size = size});
   std::ignore = co_await record_call(operation, mount_.set_attributes(file.id, {.size = size}));
+}
+
+Task<> RecordingClient::change_range(Handle file, RangeChange change) {
+  Operation& operation = record_invocation({.kind = kChangeRange,
+                                            .token = file.token,
+                                            .offset = change.offset,
+                                            .size = change.size,
+                                            .zeroes_data = change.zeroes_data,
+                                            .extends_file = change.extends_file});
+  std::ignore = co_await record_call(operation, mount_.change_range(file.id, change));
 }
 
 Task<size_t> RecordingClient::read_data(Handle file, uint64_t offset, size_t size) {

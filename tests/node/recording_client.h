@@ -46,6 +46,7 @@ class RecordingClient {
   // Appends if there is no `offset`.
   Task<> write_data(Handle file, std::optional<uint64_t> offset, size_t size, size_t pool_offset);
   Task<> truncate_file(Handle file, uint64_t size);
+  Task<> change_range(Handle file, RangeChange change);
   // Returns the number of bytes read.
   Task<size_t> read_data(Handle file, uint64_t offset, size_t size);
   Task<> read_symlink(Handle file);

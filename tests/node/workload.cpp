@@ -32,6 +32,15 @@ Result<> Workload::create_shared_files(SimulatedNode& node) {
   return node.synchronize_file(kRootInode);
 }
 
+Result<> Workload::enable_preallocation(SimulatedNode& node) {
+  may_preallocate = true;
+  const InodeId id = TRY(node.open_file("/" + get_shared_name(kPreallocatedFile)));
+  const Result<> result = node.run_task(
+      node.get_mount().change_range(id, {.size = kPreallocatedSize, .allocates_space = true}));
+  node.close_file(id);
+  return result;
+}
+
 std::string Workload::get_entry_name(uint32_t partition, uint32_t name_index) const {
   return fmt::format("{:_<{}}", fmt::format("p{}n{}", partition, name_index),
                      partitions.at(partition).name_length);

@@ -13,8 +13,12 @@ namespace rollfs {
 // Every partition has names in each of these directories. The first is the root.
 inline constexpr std::array kSharedDirectories = {make_token(1, S_IFDIR), make_token(2, S_IFDIR),
                                                   make_token(3, S_IFDIR)};
+// Its first kPreallocatedSize bytes keep their blocks, and it is written nowhere else.
+inline constexpr FileToken kPreallocatedFile = make_token(15, S_IFREG);
+inline constexpr uint64_t kPreallocatedSize = 2 * kMiB;
 // The first receives scattered writes, which grow its extent tree.
-inline constexpr std::array kSharedFiles = {make_token(4, S_IFREG), make_token(5, S_IFREG)};
+inline constexpr std::array kSharedFiles = {make_token(4, S_IFREG), make_token(5, S_IFREG),
+                                            kPreallocatedFile};
 inline constexpr FileToken kPolledFile = make_token(6, S_IFREG);
 
 // A set of names that no rename or link leaves, so that its history is checked by itself.
@@ -32,6 +36,8 @@ class Workload {
 
   // Creates the shared directories and files in the root.
   static Result<> create_shared_files(SimulatedNode& node);
+  // Follows create_shared_files(). Forbids a rollback of the protocol.
+  Result<> enable_preallocation(SimulatedNode& node);
   static std::string get_shared_name(FileToken token) { return fmt::format("shared-{:x}", token); }
 
   [[nodiscard]] std::string get_entry_name(uint32_t partition, uint32_t name_index) const;
@@ -66,6 +72,7 @@ class Workload {
   std::vector<Partition> partitions;  // The last has the most names.
   size_t orphan_batch_size = 0;
   bool may_run_out_of_space = false;
+  bool may_preallocate = false;
   bool has_upgrades = false;  // Every node is upgraded live, again and again.
   bool may_have_disk_errors = false;
   std::vector<std::string> violations;  // Those that need no model to be seen.

@@ -48,11 +48,13 @@ Task<Result<>> WriteForwarder::forward_write(InodeId id, uint64_t offset, ByteSp
                                              WriteOptions options) {
   // As a local write would, this makes the earlier changes of this node durable first.
   CO_TRY(co_await volume_.log.commit());
-  WriteRequest request{.file = id,
-                       .offset = offset,
-                       .is_append = options.is_append,
-                       .clears_privileges = options.clears_privileges && (options.caller == nullptr || !options.caller->may_keep_privileges()),
-                       .data = Bytes(data.begin(), data.end())};
+  WriteRequest request{
+      .file = id,
+      .offset = offset,
+      .is_append = options.is_append,
+      .clears_privileges = options.clears_privileges &&
+                           (options.caller == nullptr || !options.caller->may_keep_privileges()),
+      .data = Bytes(data.begin(), data.end())};
   // The kernel starts no other write during an append, and a new descriptor reads the size.
   const OpenCounts counts = volume_.kernel_cache.get_open_counts(id);
   request.defers_size = options.is_append && counts.total > 0 && counts.write_only == counts.total;

@@ -24,6 +24,22 @@ Task<Result<>> run_unless_damaged(GroupIndex index, Task<Result<>> task) {
   co_return result || skip_if_damaged(result.error(), index) ? Result<>() : result;
 }
 
+// Flips the bits from `begin` on for as long as they equal `value`, up to `end`. Returns their
+// count.
+uint64_t flip_run(MutableByteSpan bitmap, uint64_t begin, uint64_t end, bool value) {
+  const std::byte whole_byte = value ? std::byte{0xff} : std::byte{0};
+  uint64_t bit = begin;
+  while (bit < end && test_bit(bitmap, bit) == value) {
+    if (bit % 8 == 0 && bit + 8 <= end && bitmap[bit / 8] == whole_byte) {
+      bitmap[bit / 8] = ~whole_byte;
+      bit += 8;
+    } else {
+      flip_bit(bitmap, bit++);
+    }
+  }
+  return bit - begin;
+}
+
 }  // namespace
 
 // The first term of four groups exceeds the largest overwrite. The second is for the extent nodes
@@ -200,13 +216,10 @@ uint64_t GroupAllocator::claim_from_sector(LockedGroup& group, const SectorPtr& 
   uint64_t bit = 0;
   while (bit < bit_count && claimed_count < max_count && volume_.log.has_capacity()) {
     const uint64_t max_length = is_block ? max_count - claimed_count : 1;
-    OwnedRange range{.first = first_unit + bit};
-    for (; bit < bit_count && range.count < max_length && !test_bit(bitmap, bit); ++bit) {
-      flip_bit(bitmap, bit);
-      ++range.count;
-    }
+    OwnedRange range{.first = first_unit + bit,
+                     .count = flip_run(bitmap, bit, std::min(bit_count, bit + max_length), false)};
+    bit += std::max<uint64_t>(range.count, 1);
     if (range.count == 0) {
-      ++bit;
       continue;
     }
     range.position = table_.insert(is_block ? SlotEntry{SlotEntryKind::kFreeBlocks, range.first,
@@ -270,12 +283,12 @@ Result<> GroupAllocator::release_range(LockedGroup& group, UnitKind kind,
   std::vector<Bytes> bitmaps;
   for (uint64_t bit = first_bit, end = first_bit + range.count; bit < end;) {
     Bytes& bitmap = bitmaps.emplace_back(sectors.at(bit / bits_per_sector)->get_content().payload);
-    for (uint64_t index = bit % bits_per_sector; index < bits_per_sector && bit < end;
-         ++index, ++bit) {
-      if (!test_bit(bitmap, index)) {
-        return make_error(kErrorCorrupt, "bit {} of group {} is already clear", bit, group.index);
-      }
-      flip_bit(bitmap, index);
+    const uint64_t index = bit % bits_per_sector;
+    const uint64_t count = std::min(bits_per_sector - index, end - bit);
+    const uint64_t cleared_count = flip_run(bitmap, index, index + count, true);
+    bit += cleared_count;
+    if (cleared_count < count) {
+      return make_error(kErrorCorrupt, "bit {} of group {} is already clear", bit, group.index);
     }
   }
   BitmapSummary& summary = group.header.get_summary(kind);

@@ -42,7 +42,8 @@ AttributeChanges decode_attribute_changes(const fuse_setattr_in& input, WallTime
 
 // Returns the number of bytes copied, which is below `size` only at the end of `source`.
 Task<Result<size_t>> copy_chunk(Filesystem& filesystem, InodeId source, uint64_t source_offset,
-                                InodeId target, uint64_t target_offset, size_t size, Caller& caller) {
+                                InodeId target, uint64_t target_offset, size_t size,
+                                Caller& caller) {
   const BufferList buffers = CO_TRY(co_await filesystem.read(source, source_offset, size));
   const Buffer data = concatenate_buffers(buffers);
   if (!data.empty()) {
@@ -135,8 +136,9 @@ Task<Result<Reply>> Operations::copy_range(Request& request) {
   uint64_t copied_size = 0;
   while (copied_size < total_size) {
     const size_t size = std::min(total_size - copied_size, Filesystem::kMaxTransferSize);
-    const Result<size_t> chunk_size = co_await copy_chunk(
-        filesystem_, source, input.off_in + copied_size, target, input.off_out + copied_size, size, caller);
+    const Result<size_t> chunk_size =
+        co_await copy_chunk(filesystem_, source, input.off_in + copied_size, target,
+                            input.off_out + copied_size, size, caller);
     if (!chunk_size && copied_size == 0) {
       co_return Failure(chunk_size.error());
     }

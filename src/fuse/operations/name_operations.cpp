@@ -96,7 +96,9 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
   if (!entry.was_created && (input.flags & O_TRUNC) != 0) {
     RequestCaller caller(request.header, /*is_known_unprivileged=*/true);
     const AttributeChanges changes{
-        .size = 0, .clears_privileges = (input.open_flags & FUSE_OPEN_KILL_SUIDGID) != 0, .caller = &caller};
+        .size = 0,
+        .clears_privileges = (input.open_flags & FUSE_OPEN_KILL_SUIDGID) != 0,
+        .caller = &caller};
     const Attributes attributes =
         CO_TRY(co_await filesystem_.set_attributes(entry.attributes.id, changes));
     body.entry.attr = encode_attributes(attributes);
