@@ -17,6 +17,7 @@ namespace {
 // Longer than the eviction of a member that cannot answer.
 constexpr Duration kAnswerTimeout = 30s;
 constexpr Duration kQueryInterval = 250ms;
+constexpr Duration kCompletionInterval = 5s;
 // Leaves room in the command queue for the heartbeat and for file operations.
 constexpr size_t kMaxConcurrentCommandCount = 32;
 
@@ -38,6 +39,7 @@ VolumeGrowth::VolumeGrowth(Dependencies dependencies)
     : dependencies_(dependencies), tasks_(dependencies.loop) {
   dependencies_.transport.set_handler(Channel::kGrowth,
                                       std::bind_front(&VolumeGrowth::handle_message, this));
+  tasks_.spawn(run_completions());
 }
 
 VolumeGrowth::~VolumeGrowth() {
@@ -58,21 +60,49 @@ Task<Result<GrowthResult>> VolumeGrowth::grow_volume() {
 }
 
 Task<> VolumeGrowth::run_growth(ResultPointer result) {
-  result->set_value(co_await add_groups());
+  result->set_value(co_await add_groups(/*is_extending=*/true));
   pending_result_.reset();
-  answers_.clear();
+}
+
+// Every node checks once, which covers a live upgrade, and the coordinator after each view.
+Task<> VolumeGrowth::run_completions() {
+  for (uint64_t checked_epoch = 0;;) {
+    co_await sleep_for(dependencies_.loop, kCompletionInterval);
+    const ViewPointer view = dependencies_.membership.get_view();
+    const bool is_coordinator = view->coordinator == dependencies_.membership.get_node_id();
+    if (checked_epoch == 0 || (is_coordinator && checked_epoch != view->epoch)) {
+      const Result<> result = co_await complete_interrupted_growth();
+      checked_epoch = result ? view->epoch : 0;
+      if (!result) {
+        log_warning("cannot complete the growth of the volume yet: {}", result.error().to_string());
+      }
+    }
+  }
+}
+
+Task<Result<>> VolumeGrowth::complete_interrupted_growth() {
+  Superblock& superblock = dependencies_.superblock;
+  CO_TRY(co_await refresh_superblock(dependencies_.disk, superblock));
+  std::vector<GroupIndex> unopened;
+  CO_TRY(co_await list_if_unopened({dependencies_.disk, superblock}, superblock,
+                                   superblock.group_count - 1, unopened));
+  if (!unopened.empty()) {
+    CO_TRY(co_await add_groups(/*is_extending=*/false));
+  }
+  co_return {};
 }
 
 // A member rejects an address in a group that it does not know. So the new groups first have no
 // free space, and get it only when every member has read the new superblock.
-Task<Result<GrowthResult>> VolumeGrowth::add_groups() {
+Task<Result<GrowthResult>> VolumeGrowth::add_groups(bool is_extending) {
   BlockDevice& disk = dependencies_.disk;
   Superblock& superblock = dependencies_.superblock;
   const LockGuard guard = CO_TRY(co_await dependencies_.locks.acquire(
       make_lock_name(LockType::kGrowth), LockMode::kExclusive, LockQueueing::kFair));
+  answers_.clear();
   CO_TRY(co_await refresh_superblock(disk, superblock));
 
-  const Superblock grown = plan_growth(superblock, disk.get_size());
+  const Superblock grown = is_extending ? plan_growth(superblock, disk.get_size()) : superblock;
   if (grown.group_count > superblock.group_count) {
     // A member with a smaller device could not rejoin after the superblock has changed.
     CO_TRY(co_await wait_for_members(grown.volume_size, 0));
@@ -85,9 +115,13 @@ Task<Result<GrowthResult>> VolumeGrowth::add_groups() {
   CO_TRY(co_await write_superblock(disk, grown));
   CO_TRY(co_await wait_for_members(grown.volume_size, grown.group_count));
 
-  const std::vector<GroupIndex> unopened = CO_TRY(co_await list_unopened_groups());
-  CO_TRY(co_await write_group_headers(grown, unopened,
-                                      encode_group_header(make_empty_group_header(grown))));
+  std::vector<GroupIndex> unopened = CO_TRY(co_await list_unopened_groups());
+  // The last group comes last, so that it shows whether the growth is complete.
+  std::ranges::sort(unopened);
+  const auto last = unopened.end() - (unopened.empty() ? 0 : 1);
+  const Bytes header = encode_group_header(make_empty_group_header(grown));
+  CO_TRY(co_await write_group_headers(grown, std::vector(unopened.begin(), last), header));
+  CO_TRY(co_await write_group_headers(grown, std::vector(last, unopened.end()), header));
   const GrowthResult result{
       .previous_size = grown.get_group_offset(grown.group_count - unopened.size()),
       .size = grown.get_group_offset(grown.group_count),
@@ -165,7 +199,7 @@ Result<> VolumeGrowth::handle_message(NodeId sender, ByteSpan bytes) {
     if (unanswered_senders_.insert(sender).second) {
       tasks_.spawn(answer_query(sender));
     }
-  } else if (pending_result_) {
+  } else {
     answers_[sender] = message;
     answer_received_.notify_all();
   }

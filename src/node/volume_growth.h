@@ -37,7 +37,11 @@ class VolumeGrowth {
   using ResultPointer = std::shared_ptr<Completion<Result<GrowthResult>>>;
 
   Task<> run_growth(ResultPointer result);
-  Task<Result<GrowthResult>> add_groups();
+  // Completes the growth of a node that has failed, since `statfs` already counts its groups.
+  Task<> run_completions();
+  Task<Result<>> complete_interrupted_growth();
+  // Without `is_extending`, only opens the groups that the superblock already has.
+  Task<Result<GrowthResult>> add_groups(bool is_extending);
   Task<Result<>> wait_for_members(uint64_t device_size, GroupIndex group_count);
   Task<Result<std::vector<GroupIndex>>> list_unopened_groups();
   Task<Result<>> write_group_headers(const Superblock& layout, std::vector<GroupIndex> groups,
@@ -49,7 +53,7 @@ class VolumeGrowth {
 
   Dependencies dependencies_;
   ResultPointer pending_result_;  // Set during a growth.
-  std::map<NodeId, GrowthMessage> answers_;
+  std::map<NodeId, GrowthMessage> answers_;  // Since the growth lock was last taken.
   std::set<NodeId> unanswered_senders_;
   WaitQueue answer_received_;
   TaskScope tasks_;

@@ -161,6 +161,16 @@ TEST_P(GrowthFaultTest, CanBeRepeatedAfterLossOfItsNode) {
   expect_new_space_usable(0);
 }
 
+TEST_P(GrowthFaultTest, SpaceThatStatfsCountsBecomesUsableWithoutARepetition) {
+  start_small_cluster();
+  interrupt_growth([&] { kill_node(0); });
+  cluster_->advance_clock(15s);
+  const bool is_counted = get_free_space(1).block_count > initial_space_.block_count;
+  EXPECT_EQ(get_node(2).write_file("/large", std::string(kLargeFileSize, 'x')).has_value(),
+            is_counted);
+  EXPECT_TRUE(is_counted || GetParam() <= 42);
+}
+
 TEST_P(GrowthFaultTest, LeavesCleanVolumeAfterPowerLoss) {
   start_small_cluster();
   require_value(get_node(1).write_file("/file", "data"));
