@@ -11,6 +11,15 @@ constexpr uint64_t kMaxBacklogCount = 1024;
 constexpr Duration kIdleReferenceDelay = 200ms;
 constexpr Duration kRetryInterval = 1s;
 
+bool is_transient_failure(const Result<>& result) {
+  return !result && result.error().code != kErrorCorrupt && result.error().code != ESTALE;
+}
+
+Task<Result<>> finish_truncation(InodeCache& inodes, FileData& files, InodeId id) {
+  const LockedInode inode = CO_TRY(co_await inodes.lock(id, LockMode::kExclusive));
+  co_return co_await files.finish_truncation(*inode);
+}
+
 }  // namespace
 
 OrphanReclaimer::OrphanReclaimer(Volume& volume, SlotTable& table, SpaceManager& space,
@@ -110,7 +119,7 @@ Task<> OrphanReclaimer::reclaim_with_retries(InodeId id, TablePosition position,
   ListedOrphan orphan{{id, volume_.get_loop().get_time()}};
   pending_orphans_.push_back(orphan);
   Result<> result = co_await reclaim(id, position, backlog);
-  while (!result && result.error().code != kErrorCorrupt && result.error().code != ESTALE) {
+  while (is_transient_failure(result)) {
     co_await sleep_for(volume_.get_loop(), kRetryInterval);
     result = co_await reclaim(id, position, backlog);
   }
@@ -162,17 +171,15 @@ Task<Result<>> OrphanReclaimer::free_inode(InodeId id, TablePosition position) {
 }
 
 Task<> OrphanReclaimer::resume_truncation(InodeId id, TablePosition position) {
-  Result<LockedInode> inode = co_await inodes_.lock(id, LockMode::kExclusive);
-  Result<> result;
-  if (inode) {
-    result = co_await files_.finish_truncation(**inode);
-  } else if (inode.error().code != ESTALE) {
-    result = Failure(inode.error());
+  Result<> result = co_await finish_truncation(inodes_, files_, id);
+  while (is_transient_failure(result)) {
+    co_await sleep_for(volume_.get_loop(), kRetryInterval);
+    result = co_await finish_truncation(inodes_, files_, id);
   }
-  if (result) {
+  if (result || result.error().code == ESTALE) {
     table_.erase(position);
   } else {
-    log_error("cannot finish the truncation of inode {}: {}", id.number,
+    log_error("cannot finish the truncation of inode {}; run fsck: {}", id.number,
               result.error().to_string());
   }
 }
