@@ -52,7 +52,7 @@ class VolumeGrowth {
   void send_message(NodeId receiver, GrowthMessage message);
 
   Dependencies dependencies_;
-  ResultPointer pending_result_;  // Set during a growth.
+  ResultPointer pending_result_;             // Set during a growth.
   std::map<NodeId, GrowthMessage> answers_;  // Since the growth lock was last taken.
   std::set<NodeId> unanswered_senders_;
   WaitQueue answer_received_;

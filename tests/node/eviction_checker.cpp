@@ -15,6 +15,7 @@ constexpr Duration kMinCountedFailure = 2500ms;
 constexpr Duration kMaxOutageGap = 2500ms;
 constexpr Duration kMaxOutage = 20s;
 constexpr Duration kMinFailureInOutage = 7500ms;
+constexpr Duration kMinFailureAfterRecovery = 4s;
 constexpr Duration kMaxAccumulatedFailure = 30s;
 
 // Returns how long the coordinator must observe `fault` before it evicts.
@@ -52,12 +53,20 @@ bool can_fail_link(Fault fault, bool involves_faulty_node, bool is_heartbeat) {
 }  // namespace
 
 void EvictionChecker::record_members() {
+  const Duration now = cluster_.get_simulator().get_elapsed_time();
+  std::vector<std::optional<NodeId>> ids;
   expected_ids_.clear();
   for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
-    expected_ids_.push_back(is_eviction_allowed(index, cluster_.get_simulator().get_elapsed_time())
-                                ? std::nullopt
-                                : cluster_.get_node(index).get_status().id);
+    ids.push_back(cluster_.get_node(index).get_status().id);
+    expected_ids_.push_back(is_eviction_allowed(index, now) ? std::nullopt : ids.back());
   }
+  // A new incarnation shows a recovery, which has ended by now.
+  if (!recorded_ids_.empty() && ids != recorded_ids_) {
+    extend_outage(record_time_, now - record_time_);
+    has_recovery_in_outage_ = true;
+  }
+  recorded_ids_ = std::move(ids);
+  record_time_ = now;
 }
 
 void EvictionChecker::record_single_fault(Fault fault, size_t node_index, Duration duration) {
@@ -128,10 +137,10 @@ bool EvictionChecker::accumulate_failure(const std::vector<Link>& links, Duratio
     return false;
   }
   const Duration end_time = start_time + duration;
-  // Negative if this failure starts while the coordinator may still see the previous one.
-  const Duration gap = start_time - outage_.end_time;
-  outage_ = {end_time, duration + (gap <= kMaxOutageGap ? outage_.duration + gap : Duration{})};
-  bool is_overdue = outage_.duration >= kMaxOutage && duration >= kMinFailureInOutage;
+  extend_outage(start_time, duration);
+  bool is_overdue =
+      outage_.duration >= kMaxOutage &&
+      duration >= (has_recovery_in_outage_ ? kMinFailureAfterRecovery : kMinFailureInOutage);
   for (const Link& link : links) {
     FailureSum& sum = link_sums_[link];
     const Duration working_duration = std::max(start_time - sum.end_time, Duration{});
@@ -139,6 +148,18 @@ bool EvictionChecker::accumulate_failure(const std::vector<Link>& links, Duratio
     is_overdue |= sum.duration >= kMaxAccumulatedFailure;
   }
   return is_overdue;
+}
+
+void EvictionChecker::extend_outage(Duration start_time, Duration duration) {
+  // Negative if this starts while the coordinator may still see the previous failure.
+  const Duration gap = start_time - outage_.end_time;
+  if (gap > kMaxOutageGap) {
+    outage_ = {start_time + duration, duration};
+    has_recovery_in_outage_ = false;
+    return;
+  }
+  const Duration end_time = std::max(outage_.end_time, start_time + duration);
+  outage_ = {end_time, end_time - std::min(start_time, outage_.end_time - outage_.duration)};
 }
 
 void EvictionChecker::allow_eviction(size_t node_index) {

@@ -37,6 +37,7 @@ class EvictionChecker {
   };
 
   void allow_eviction(size_t node_index);
+  void extend_outage(Duration start_time, Duration duration);
   // Returns the links that `fault` can fail, or all links without a fault.
   [[nodiscard]] std::vector<Link> list_links(std::optional<Fault> fault, size_t node_index) const;
   // Records that the coordinator may have seen `links` fail for `duration` from `start_time` on.
@@ -46,7 +47,10 @@ class EvictionChecker {
   SimulatedCluster& cluster_;
   std::vector<std::optional<NodeId>> expected_ids_;  // Empty where any incarnation is valid.
   std::vector<Duration> deadlines_;
+  std::vector<std::optional<NodeId>> recorded_ids_;  // At `record_time_`.
+  Duration record_time_{};
   FailureSum outage_;
+  bool has_recovery_in_outage_ = false;
   std::map<Link, FailureSum> link_sums_;
 };
 
