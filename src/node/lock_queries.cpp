@@ -4,6 +4,7 @@
 #include <set>
 
 #include "dlm/lock_mode.h"
+#include "dlm/lock_watch.h"
 #include "fs/volume.h"
 
 namespace rollfs {
@@ -12,7 +13,7 @@ namespace {
 using Json = nlohmann::json;
 
 // What the number of a lock identifies.
-enum class LockSubject : uint8_t { kOther, kInode, kBucket, kFileLockTable };
+enum class LockSubject : uint8_t { kOther, kInode, kWatchedInode, kBucket, kFileLockTable };
 
 struct LockTypeDescription {
   uint16_t type = 0;
@@ -35,6 +36,10 @@ constexpr auto kLockTypes = std::to_array<LockTypeDescription>({
     {to_key_type(LockType::kSpace), "space"},
     {to_key_type(LockType::kGroup), "group"},
     {to_key_type(LockType::kGrowth), "growth"},
+    {to_key_type(LockType::kExecution), "execution", LockSubject::kInode},
+    {to_key_type(LockType::kInode) + kWatchTypeOffset, "inode_watch", LockSubject::kWatchedInode},
+    {to_key_type(LockType::kExecution) + kWatchTypeOffset, "execution_watch",
+     LockSubject::kWatchedInode},
     {kTokenLockType, "file_lock_token", LockSubject::kFileLockTable},
     {kPresenceLockType, "file_lock_presence", LockSubject::kFileLockTable},
     {kFcntlKeyType, "fcntl", LockSubject::kInode},
@@ -52,6 +57,8 @@ std::optional<RecordNumber> find_inode_number(const ClusterFilesystem& filesyste
   switch (subject) {
     case LockSubject::kInode:
       return number;
+    case LockSubject::kWatchedInode:
+      return get_watched_name({kWatchTypeOffset, number}).number;
     case LockSubject::kBucket:
       return filesystem.inspect_record(number).bucket_directory;
     case LockSubject::kFileLockTable:

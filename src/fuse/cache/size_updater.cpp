@@ -1,49 +1,103 @@
 #include "fuse/cache/size_updater.h"
 
+#include <linux/falloc.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <atomic>
+
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "fuse/process/thread_status.h"
 #include "fuse/protocol/reply_body.h"
 
 namespace rollfs {
+namespace {
+
+// A GETATTR waits this long for a lock of the kernel, whose holder can be waiting for that GETATTR.
+constexpr Duration kKernelLockTimeout = 250ms;
+constexpr Duration kJobPollInterval = 1ms;
+// Applies only if /proc does not show that a STORE is blocked.
+constexpr Duration kStoreTimeout = 5s;
+
+}  // namespace
+
+KernelInodeId find_resized_inode(const Request& request) {
+  switch (request.header.opcode) {
+    case FUSE_WRITE:
+      return request.is_write_back() ? 0 : request.header.nodeid;
+    case FUSE_SETATTR:
+    case FUSE_FALLOCATE:
+      return request.header.nodeid;
+    case FUSE_COPY_FILE_RANGE:
+      return request.get_argument<fuse_copy_file_range_in>().nodeid_out;
+    case FUSE_LINK:
+      return request.get_argument<fuse_link_in>().oldnodeid;
+    default:
+      return 0;
+  }
+}
+
+uint64_t get_extended_size(const Request& request, const Reply& reply) {
+  switch (request.header.opcode) {
+    case FUSE_WRITE:
+      return request.get_argument<fuse_write_in>().offset +
+             std::get<fuse_write_out>(reply.body).size;
+    case FUSE_FALLOCATE: {
+      const auto range = request.get_argument<fuse_fallocate_in>();
+      return (range.mode & FALLOC_FL_KEEP_SIZE) != 0 ? 0 : range.offset + range.length;
+    }
+    case FUSE_COPY_FILE_RANGE: {
+      const uint32_t size = std::get<fuse_write_out>(reply.body).size;
+      return size == 0 ? 0 : request.get_argument<fuse_copy_file_range_in>().off_out + size;
+    }
+    default:
+      return 0;
+  }
+}
+
+void SizeUpdater::begin_request(const Request& request) {
+  if (const KernelInodeId inode = find_resized_inode(request)) {
+    CachedSize& state = inodes_[inode];
+    state.forced_size.reset();
+    ++state.locked_request_count;
+    ++state.unanswered_locked_count;
+  }
+}
+
+void SizeUpdater::end_request(const Request& request) {
+  if (const KernelInodeId inode = find_resized_inode(request)) {
+    uint32_t& count = inodes_[inode].unanswered_locked_count;
+    count -= std::min(count, 1U);
+  }
+}
 
 void SizeUpdater::record_reply(const Request& request, const Reply& reply, KernelInodeId inode) {
-  const uint32_t opcode = request.header.opcode;
+  const KernelInodeId resized_inode = find_resized_inode(request);
   if (const fuse_attr* attributes = find_attributes(reply)) {
-    InodeState& state = inodes_[inode];
-    state.min_size = std::min(state.min_size, attributes->size);
+    CachedSize& state = inodes_[inode];
+    state.lower_min_size(attributes->size);
+    state.max_size = std::max(state.max_size, attributes->size);
     state.last_size = attributes->size;
-    if (opcode == FUSE_SETATTR) {
-      state.setattr_size = attributes->size;
-      state.setattr_deadline = loop_.get_time() + kMaxCallerDelay;
+    if (resized_inode != 0) {
+      state.forced_size = attributes->size;
+    }
+    // Unlike a SETATTR reply, a LINK reply can be discarded during a truncation.
+    if (request.header.opcode == FUSE_SETATTR) {
+      state.min_size = state.max_size = state.min_append_offset = attributes->size;
     }
   } else if (request.is_page_read()) {
     const auto read = request.get_argument<fuse_read_in>();
     if (const size_t size = get_total_size(reply.data); size < read.size) {
-      InodeState& state = inodes_[inode];
-      state.min_size = std::min(state.min_size, read.offset + size);
+      inodes_[inode].lower_min_size(read.offset + size);
     }
-  } else if (opcode == FUSE_WRITE) {
-    const auto write = request.get_argument<fuse_write_in>();
-    record_extension(inode, write.offset + write.size);
-    InodeState& state = inodes_[inode];
-    state.min_size = std::max(state.min_size, write.offset + write.size);
-  } else if (opcode == FUSE_FALLOCATE) {
-    const auto range = request.get_argument<fuse_fallocate_in>();
-    record_extension(inode, range.offset + range.length);
-  } else if (opcode == FUSE_COPY_FILE_RANGE) {
-    const auto copy = request.get_argument<fuse_copy_file_range_in>();
-    record_extension(copy.nodeid_out, copy.off_out + std::get<fuse_write_out>(reply.body).size);
+  } else if (resized_inode != 0) {
+    const uint64_t size = get_extended_size(request, reply);
+    CachedSize& state = inodes_[resized_inode];
+    state.raise_to(size);
+    state.last_size = std::max(state.last_size, size);
+    state.min_append_offset = state.min_size;
   }
-}
-
-void SizeUpdater::record_extension(KernelInodeId inode, uint64_t end) {
-  InodeState& state = inodes_[inode];
-  state.last_size = std::max(state.last_size, end);
-  state.setattr_deadline = {};
-}
-
-bool SizeUpdater::needs_update(KernelInodeId inode, uint64_t size) {
-  return size > inodes_[inode].min_size;
 }
 
 Task<> SizeUpdater::wait_for_update(KernelInodeId inode) {
@@ -56,25 +110,34 @@ Task<> SizeUpdater::wait_for_update(KernelInodeId inode) {
 Task<bool> SizeUpdater::try_raise_size(const Request& request, uint64_t size) {
   const KernelInodeId inode = request.header.nodeid;
   // An lseek() holds the lock of the inode, so an earlier SETATTR has finished.
-  if (const InodeState state = inodes_[inode]; size > state.setattr_size &&
-                                               loop_.get_time() < state.setattr_deadline &&
-                                               !request.is_size_query()) {
+  if (inodes_[inode].forced_size && !request.is_size_query()) {
     count_probe("fuse.size_update_waited_for_setattr");
-    co_await wait_for_setattr(inode, state.setattr_deadline);
-    co_return false;
+    co_return !co_await wait_for_locked_replies(inode, loop_.get_time() + kKernelLockTimeout);
   }
   count_probe("fuse.size_raised");
   co_await run_update(inode, request.header.unique, size);
   co_return true;
 }
 
-Task<> SizeUpdater::wait_for_setattr(KernelInodeId inode, TimePoint deadline) {
+// A later request can take the lock before the worker, and can then wait for the caller.
+Task<bool> SizeUpdater::wait_for_locked_replies(KernelInodeId inode, TimePoint deadline) {
+  if (inodes_[inode].unanswered_locked_count > 0) {
+    co_return true;
+  }
+  const uint64_t request_count = inodes_[inode].locked_request_count;
   const std::shared_ptr<WorkerThreads::Job> job =
       workers_.start_job([channel = channel_, inode] { channel.wait_for_inode_lock(inode); });
-  co_await job->wait_until(deadline);
-  if (InodeState& state = inodes_[inode]; state.setattr_deadline == deadline) {
-    state.setattr_deadline = {};
+  while (inodes_[inode].locked_request_count == request_count) {
+    if (job->is_finished()) {
+      inodes_[inode].forced_size.reset();
+      break;
+    }
+    if (loop_.get_time() >= deadline) {
+      co_return false;
+    }
+    co_await job->wait_until(loop_.get_time() + kJobPollInterval);
   }
+  co_return true;
 }
 
 Task<> SizeUpdater::run_update(KernelInodeId inode, uint64_t request_id, uint64_t size) {
@@ -83,11 +146,32 @@ Task<> SizeUpdater::run_update(KernelInodeId inode, uint64_t request_id, uint64_
     inodes_[inode].updating_request_id = 0;
     update_finished_.notify_all();
   });
-  inodes_[inode].min_size = size;
-  const std::shared_ptr<WorkerThreads::Job> job =
-      workers_.start_job([channel = channel_, inode, size] { channel.raise_size(inode, size); });
-  // A job that is still running at the deadline has raised the size, and waits for a page.
-  co_await job->wait_until(loop_.get_time() + kMaxCallerDelay);
+  co_await store_size(inode, size);
+}
+
+// The kernel raises the size and then locks the last page, whose READ can be waiting for the
+// caller. So a worker that sleeps in the notification has done its job (fuse_notify_store()).
+Task<> SizeUpdater::store_size(KernelInodeId inode, uint64_t size) {
+  struct Progress {
+    std::atomic<pid_t> thread_id = 0;
+    std::atomic<bool> is_blocked = false;
+  };
+  inodes_[inode].raise_to(size);
+  const auto progress = std::make_shared<Progress>();
+  const std::shared_ptr<WorkerThreads::Job> store =
+      workers_.start_job([channel = channel_, inode, size, progress] {
+        progress->thread_id = ::gettid();
+        channel.raise_size(inode, size);
+      });
+  const TimePoint deadline = loop_.get_time() + kStoreTimeout;
+  while (!progress->is_blocked && loop_.get_time() < deadline &&
+         !co_await store->wait_until(loop_.get_time() + kJobPollInterval)) {
+    const std::shared_ptr<WorkerThreads::Job> inspection = workers_.start_job([progress] {
+      const std::optional<BlockedSystemCall> call = read_blocked_system_call(progress->thread_id);
+      progress->is_blocked = call && call->number == SYS_writev;
+    });
+    co_await inspection->wait();
+  }
   // The kernel may have zeroed the last page beyond the old size. No reply may report the new size
   // while that page is cached, so this is part of the update.
   co_await pages_.invalidate_pages(inode);

@@ -1,4 +1,5 @@
-// Raises the size that the kernel has cached for a file, before a GETATTR reply needs it.
+// Tracks the size that the kernel has cached for each file, and raises it before a GETATTR reply
+// needs it.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -8,6 +9,37 @@
 #include "fuse/worker_threads.h"
 
 namespace rollfs {
+
+// What is known about the cached size of one file, as of the time when all replies are processed.
+struct CachedSize {
+  uint64_t min_size = 0;
+  uint64_t max_size = 0;
+  uint64_t last_size = 0;  // The cached size if the kernel has discarded no reply.
+  // The lowest `min_size` since the last reply to a request that holds the lock of the inode.
+  uint64_t min_append_offset = 0;
+  // The size in a SETATTR or LINK reply that may be unprocessed. The kernel stores it even after an
+  // invalidation.
+  std::optional<uint64_t> forced_size;
+  // The requests that have arrived with the lock of the inode, which the earlier ones had released.
+  uint64_t locked_request_count = 0;
+  uint32_t unanswered_locked_count = 0;  // Above 1 for writes that share the lock.
+  uint64_t updating_request_id = 0;      // Of the GETATTR whose update `min_size` includes, or 0.
+
+  void lower_min_size(uint64_t size) {
+    min_size = std::min(min_size, size);
+    min_append_offset = std::min(min_append_offset, size);
+  }
+  void raise_to(uint64_t size) {
+    min_size = std::max(min_size, size);
+    max_size = std::max(max_size, size);
+  }
+};
+
+// Returns the inode whose lock the kernel holds during `request`, if that can change its size, or
+// 0.
+KernelInodeId find_resized_inode(const Request& request);
+// Returns the size to which the kernel extends that inode after `reply`, or 0.
+uint64_t get_extended_size(const Request& request, const Reply& reply);
 
 // The kernel discards a GETATTR reply that an invalidation has overtaken, and lseek(SEEK_END) then
 // uses the cached size. During a truncate or fallocate it also limits the size that stat() returns
@@ -20,17 +52,25 @@ class SizeUpdater {
 
   // Call for the reply from which the kernel creates `inode`.
   void add_inode(KernelInodeId inode, uint64_t size) {
-    inodes_[inode] = {.min_size = size, .last_size = size};
+    inodes_[inode] = {
+        .min_size = size, .max_size = size, .last_size = size, .min_append_offset = size};
   }
-  // Call for each later successful reply about `inode`.
+  // Call these when a request arrives, and when it is answered with any result.
+  void begin_request(const Request& request);
+  void end_request(const Request& request);
+  // Call for each successful reply about `inode` after the first.
   void record_reply(const Request& request, const Reply& reply, KernelInodeId inode);
   void erase_inode(KernelInodeId inode) { inodes_.erase(inode); }
+  // The result is valid until the next suspension.
+  CachedSize& get_state(KernelInodeId inode) { return inodes_[inode]; }
 
   [[nodiscard]] bool has_shrunk(KernelInodeId inode, uint64_t size) {
     return size < inodes_[inode].last_size;
   }
   // True if the cached size of the regular file `inode` may be below `size`.
-  [[nodiscard]] bool needs_update(KernelInodeId inode, uint64_t size);
+  [[nodiscard]] bool needs_update(KernelInodeId inode, uint64_t size) {
+    return size > inodes_[inode].min_size;
+  }
   // Raises the cached size of the file of the GETATTR `request` to `size`. If that changes it, the
   // kernel returns the reply to a stat(), but does not store it. Returns false if it had to wait
   // for the kernel instead, so that `size` may be outdated. No update of the file may be running.
@@ -41,28 +81,21 @@ class SizeUpdater {
     return inodes_[inode].updating_request_id != 0;
   }
   Task<> wait_for_update(KernelInodeId inode);
+  // Returns true when the kernel has processed the replies to the requests that held the lock of
+  // `inode`, or false at `deadline`.
+  Task<bool> wait_for_locked_replies(KernelInodeId inode, TimePoint deadline = TimePoint::max());
+
+  // Returns when the cached size of `inode` is at least `size`. Waits for no request.
+  Task<> store_size(KernelInodeId inode, uint64_t size);
 
  private:
-  struct InodeState {
-    uint64_t min_size = 0;   // A lower bound of the cached size, once all replies are processed.
-    uint64_t last_size = 0;  // The cached size if the kernel has discarded no reply.
-    // The size in the last SETATTR reply. The kernel stores it even after an invalidation, at the
-    // latest by `setattr_deadline`.
-    uint64_t setattr_size = 0;
-    TimePoint setattr_deadline;
-    uint64_t updating_request_id = 0;  // Of the running update, which `min_size` includes, or 0.
-  };
-
-  // For a request that holds the lock of `inode`, and can extend the cached size to `end`.
-  void record_extension(KernelInodeId inode, uint64_t end);
-  Task<> wait_for_setattr(KernelInodeId inode, TimePoint deadline);
   Task<> run_update(KernelInodeId inode, uint64_t request_id, uint64_t size);
 
   EventLoop& loop_;
   FuseChannel channel_;
   WorkerThreads& workers_;
   PageInvalidator& pages_;
-  boost::unordered_flat_map<KernelInodeId, InodeState> inodes_;
+  boost::unordered_flat_map<KernelInodeId, CachedSize> inodes_;
   WaitQueue update_finished_;
 };
 

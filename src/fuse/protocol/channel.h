@@ -16,10 +16,6 @@ namespace rollfs {
 // The identifier by which the kernel names an inode in requests: the FUSE nodeid.
 using KernelInodeId = uint64_t;
 
-// The calling thread itself queues a request and processes the reply. It is assumed to be scheduled
-// within this time.
-inline constexpr Duration kMaxCallerDelay = 250ms;
-
 // The bytes [begin, end) of a file.
 struct FileRange {
   static constexpr uint64_t kEndOfFile = UINT64_MAX;

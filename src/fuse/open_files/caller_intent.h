@@ -1,0 +1,39 @@
+// Recognizes the two requests into which the kernel puts its cached size without saying so.
+#pragma once
+
+#include "fuse/cache/size_updater.h"
+#include "fuse/process/thread_status.h"
+
+namespace rollfs {
+
+// That size can be outdated while a change of another node is in progress, or after a rejoin.
+class CallerIntent {
+ public:
+  CallerIntent(WorkerThreads& workers, SizeUpdater& sizes) : workers_(workers), sizes_(sizes) {}
+
+  // Call for each WRITE that fails.
+  void record_failed_write(const Request& request);
+  void erase_inode(KernelInodeId inode) { failed_writes_.erase(inode); }
+
+  // True if the truncation `request` is not a call of the program, but the kernel's attempt to undo
+  // a failed asynchronous write that would have extended the file (fuse_do_truncate()).
+  Task<bool> is_write_rollback(const Request& request);
+  // True if the WRITE `request` is from a pwritev2() with RWF_APPEND.
+  Task<bool> is_hidden_append(const Request& request);
+
+ private:
+  struct FailedWrite {
+    uint32_t thread_id = 0;
+    uint64_t file_handle = 0;
+    uint64_t min_size = 0;  // Of the cached size since the write began.
+    uint64_t locked_request_count = 0;
+  };
+
+  Task<std::optional<BlockedSystemCall>> read_call(const Request& request);
+
+  WorkerThreads& workers_;
+  SizeUpdater& sizes_;
+  boost::unordered_flat_map<KernelInodeId, FailedWrite> failed_writes_;  // The last with O_DIRECT.
+};
+
+}  // namespace rollfs

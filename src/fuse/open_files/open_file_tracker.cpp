@@ -1,0 +1,219 @@
+#include "fuse/open_files/open_file_tracker.h"
+
+#include <fcntl.h>
+
+#include "base/probe.h"
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kDrainPollInterval = 5ms;
+
+// The arguments of OPEN, CREATE and TMPFILE all begin with the flags.
+uint32_t get_open_flags(const Request& request) {
+  return request.get_argument<fuse_open_in>().flags;
+}
+
+}  // namespace
+
+OpenFileTracker::OpenFileTracker(const SizeSynchronizer::Dependencies& dependencies,
+                                 std::function<bool()> is_draining)
+    : loop_(dependencies.loop),
+      channel_(dependencies.channel),
+      table_(dependencies.table),
+      sizes_(dependencies.sizes),
+      is_draining_(std::move(is_draining)),
+      descriptors_(table_),
+      synchronizer_(dependencies, descriptors_),
+      intent_(dependencies.workers, sizes_) {}
+
+void OpenFileTracker::set_filesystem(Filesystem* filesystem) {
+  filesystem_ = filesystem;
+  if (filesystem == nullptr) {
+    for (const InodeId id : list_open_files()) {
+      remotely_resized_inodes_.insert(table_.find_inode(id));
+    }
+  }
+}
+
+bool OpenFileTracker::needs_preparation(const Request& request) {
+  const bool is_relevant = request.header.opcode == FUSE_OPEN || request.is_truncation() ||
+                           may_be_hidden_append(request);
+  return is_relevant && table_.get_inode(request.header.nodeid).has_reference;
+}
+
+bool OpenFileTracker::may_be_hidden_append(const Request& request) {
+  const KernelInodeId inode = request.header.nodeid;
+  if (request.header.opcode != FUSE_WRITE || !remotely_resized_inodes_.contains(inode)) {
+    return false;
+  }
+  const auto write = request.get_argument<fuse_write_in>();
+  return (write.flags & O_APPEND) == 0 && write.offset >= sizes_.get_state(inode).min_append_offset;
+}
+
+Task<Result<>> OpenFileTracker::prepare_request(Request& request) {
+  if (request.header.opcode == FUSE_OPEN) {
+    co_return co_await prepare_open(request);
+  }
+  if (request.is_truncation()) {
+    co_return co_await prepare_truncation(request);
+  }
+  request.is_hidden_append = co_await intent_.is_hidden_append(request);
+  co_return {};
+}
+
+Task<Result<>> OpenFileTracker::prepare_open(Request& request) {
+  const KernelInodeId inode = request.header.nodeid;
+  const std::optional<ExclusiveUse> use = get_file_use(get_open_flags(request));
+  if (use) {
+    CO_TRY(co_await filesystem_->check_use(table_.get_inode(inode).id, *use));
+  }
+  begin_open(request, inode);
+  // Only an append can be misled by a size that is too large.
+  co_return co_await refresh_size(inode, use == ExclusiveUse::kWrite);
+}
+
+Task<Result<>> OpenFileTracker::prepare_truncation(const Request& request) {
+  if ((request.get_argument<fuse_setattr_in>().valid & FATTR_FH) == 0) {
+    co_return co_await filesystem_->check_use(table_.get_inode(request.header.nodeid).id,
+                                              ExclusiveUse::kWrite);
+  }
+  // A failed write has changed nothing, and the kernel ignores this result.
+  if (co_await intent_.is_write_rollback(request)) {
+    count_probe("fuse.write_rollback_refused");
+    co_return make_error(EAGAIN);
+  }
+  co_return {};
+}
+
+Task<Result<>> OpenFileTracker::refresh_size(KernelInodeId inode, bool may_have_shrunk) {
+  if (const std::optional<uint64_t> size =
+          CO_TRY(co_await filesystem_->watch_size(table_.get_inode(inode).id))) {
+    synchronizer_.start_update(inode, *size, may_have_shrunk);
+    co_await wait_in_request(inode);
+  }
+  co_return {};
+}
+
+Task<> OpenFileTracker::wait_in_request(KernelInodeId inode) {
+  const uint64_t update_number = synchronizer_.get_update_number(inode);
+  bool is_complete = update_number == 0;
+  while (!is_complete && !is_draining_()) {
+    is_complete = co_await synchronizer_.wait_for_update(inode, update_number,
+                                                         loop_.get_time() + kDrainPollInterval);
+  }
+}
+
+bool OpenFileTracker::needs_completion(Request& request, const Reply& reply, bool is_abandoned) {
+  if (std::holds_alternative<CreateReply>(reply.body)) {
+    begin_open(request, request.entry_inode);
+    // The truncation of a file that already existed can have given up its lock.
+    return (get_open_flags(request) & (O_TRUNC | O_EXCL)) == O_TRUNC &&
+           reply.max_name_duration == 0s && reply.max_attribute_duration == 0s;
+  }
+  const KernelInodeId inode = find_resized_inode(request);
+  if (inode == 0 || is_abandoned) {
+    return inode != 0 && descriptors_.get_counts(inode).total > 0;
+  }
+  // The write has followed that of another node, whose size this node may not have been sent.
+  const std::optional<uint64_t> size =
+      request.header.opcode == FUSE_WRITE ? find_latest_size(inode) : std::nullopt;
+  if (size > get_extended_size(request, reply) && sizes_.needs_update(inode, *size)) {
+    synchronizer_.start_update(inode, *size, /*may_have_shrunk=*/false);
+    return synchronizer_.get_update_number(inode) != 0;
+  }
+  return false;
+}
+
+// The change has taken effect, so a failure to read the size must not fail the request.
+Task<> OpenFileTracker::complete_request(Request& request, Reply& reply, bool is_abandoned) {
+  if (auto* created = std::get_if<CreateReply>(&reply.body)) {
+    const Result<std::optional<uint64_t>> size =
+        co_await filesystem_->watch_size(table_.get_inode(request.entry_inode).id);
+    created->entry.attr.size = size.value_or(std::nullopt).value_or(created->entry.attr.size);
+  } else if (is_abandoned) {
+    std::ignore = co_await refresh_size(find_resized_inode(request), /*may_have_shrunk=*/true);
+  } else {
+    co_await wait_in_request(request.header.nodeid);
+  }
+}
+
+void OpenFileTracker::correct_reply(Request& request, Reply& reply) {
+  if (const KernelInodeId inode = std::exchange(request.opened_inode, 0)) {
+    descriptors_.confirm_open(inode);
+  } else if (request.header.opcode == FUSE_SETATTR) {
+    // The kernel stores this size even if an update has overtaken the reply.
+    uint64_t& size = std::get<fuse_attr_out>(reply.body).attr.size;
+    size = find_latest_size(request.header.nodeid).value_or(size);
+  }
+}
+
+void OpenFileTracker::record_reply(const Request& request, const Reply* reply) {
+  const KernelInodeId inode = find_resized_inode(request);
+  if (inode == 0) {
+    return;
+  }
+  sizes_.end_request(request);
+  const auto* attributes = reply != nullptr ? std::get_if<fuse_attr_out>(&reply->body) : nullptr;
+  synchronizer_.record_locked_reply(
+      inode, attributes != nullptr ? std::optional(attributes->attr.size) : std::nullopt);
+  if (reply == nullptr) {
+    if (request.header.opcode == FUSE_WRITE) {
+      intent_.record_failed_write(request);
+    }
+  } else if (const std::optional<uint64_t> size = find_latest_size(inode);
+             size && *size < get_extended_size(request, *reply)) {
+    // Another node has shrunk the file during the request.
+    synchronizer_.start_update(inode, *size, /*may_have_shrunk=*/true);
+  }
+}
+
+void OpenFileTracker::begin_open(Request& request, KernelInodeId inode) {
+  CHECK(std::exchange(request.opened_inode, inode) == 0);
+  descriptors_.begin_open(inode, get_open_flags(request));
+}
+
+void OpenFileTracker::cancel_open(Request& request) {
+  if (const KernelInodeId inode = std::exchange(request.opened_inode, 0)) {
+    descriptors_.cancel_open(inode, get_open_flags(request));
+    record_close(inode);
+  }
+}
+
+void OpenFileTracker::record_release(KernelInodeId inode, uint32_t flags) {
+  descriptors_.record_release(inode, flags);
+  record_close(inode);
+}
+
+void OpenFileTracker::record_close(KernelInodeId inode) {
+  if (descriptors_.get_counts(inode).total > 0) {
+    return;
+  }
+  synchronizer_.record_close(inode);
+  intent_.erase_inode(inode);
+  remotely_resized_inodes_.erase(inode);
+  if (filesystem_ != nullptr) {
+    filesystem_->record_close(table_.get_inode(inode).id);
+  }
+}
+
+std::optional<uint64_t> OpenFileTracker::find_latest_size(KernelInodeId inode) const {
+  return filesystem_->find_latest_size(table_.get_inode(inode).id);
+}
+
+Task<> OpenFileTracker::update_size(InodeId id, uint64_t size, bool may_have_shrunk) {
+  const KernelInodeId inode = table_.find_inode(id);
+  if (descriptors_.get_counts(inode).total == 0) {
+    co_return;
+  }
+  remotely_resized_inodes_.insert(inode);
+  if (!sizes_.needs_update(inode, size)) {
+    channel_.invalidate_attributes(inode);  // Discards the replies that have an earlier size.
+  }
+  synchronizer_.start_update(inode, size, may_have_shrunk);
+  if (const uint64_t update_number = synchronizer_.get_update_number(inode)) {
+    co_await synchronizer_.wait_for_update(inode, update_number);
+  }
+}
+
+}  // namespace rollfs

@@ -1,0 +1,70 @@
+// Tells the filesystem which files are open, and applies what it learns about them to requests.
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "fuse/open_files/caller_intent.h"
+#include "fuse/open_files/size_synchronizer.h"
+
+namespace rollfs {
+
+class OpenFileTracker {
+ public:
+  // While `is_draining` returns true, no request starts, so none may wait for another.
+  OpenFileTracker(const SizeSynchronizer::Dependencies& dependencies,
+                  std::function<bool()> is_draining);
+
+  // Call it once `filesystem` holds the references, or with null when it ends.
+  void set_filesystem(Filesystem* filesystem);
+
+  // These follow one request. prepare_request() precedes its execution, and complete_request()
+  // follows it, if the predicates say so. An error of the former is the result of the request.
+  [[nodiscard]] bool needs_preparation(const Request& request);
+  Task<Result<>> prepare_request(Request& request);
+  [[nodiscard]] bool needs_completion(Request& request, const Reply& reply, bool is_abandoned);
+  Task<> complete_request(Request& request, Reply& reply, bool is_abandoned);
+  // Call it in the step that sends `reply`, after KernelInode::open_count includes its descriptor.
+  void correct_reply(Request& request, Reply& reply);
+  // Call it after the reply. `reply` is null for an error.
+  void record_reply(const Request& request, const Reply* reply);
+  // The kernel does not get the descriptor that `request` has opened, if any.
+  void cancel_open(Request& request);
+  // Call it once KernelInode::open_count no longer includes the descriptor.
+  void record_release(KernelInodeId inode, uint32_t flags);
+
+  // See KernelCache.
+  [[nodiscard]] OpenCounts get_open_counts(InodeId id) const {
+    return descriptors_.get_counts(table_.find_inode(id));
+  }
+  [[nodiscard]] std::vector<InodeId> list_open_files() const {
+    return descriptors_.list_open_files();
+  }
+  Task<> update_size(InodeId id, uint64_t size, bool may_have_shrunk);
+
+  void save_state(SnapshotWriter& writer) const { descriptors_.save_state(writer); }
+  void restore_state(SnapshotReader& reader) { descriptors_.restore_state(reader); }
+
+ private:
+  Task<Result<>> prepare_open(Request& request);
+  Task<Result<>> prepare_truncation(const Request& request);
+  [[nodiscard]] bool may_be_hidden_append(const Request& request);
+  void begin_open(Request& request, KernelInodeId inode);
+  void record_close(KernelInodeId inode);
+  [[nodiscard]] std::optional<uint64_t> find_latest_size(KernelInodeId inode) const;
+  Task<Result<>> refresh_size(KernelInodeId inode, bool may_have_shrunk);
+  Task<> wait_in_request(KernelInodeId inode);
+
+  EventLoop& loop_;
+  FuseChannel channel_;
+  InodeTable& table_;
+  SizeUpdater& sizes_;
+  std::function<bool()> is_draining_;
+  Filesystem* filesystem_ = nullptr;
+  DescriptorCounts descriptors_;
+  SizeSynchronizer synchronizer_;
+  CallerIntent intent_;
+  // The open files whose size another node has changed, or may have changed during a rejoin.
+  boost::unordered_flat_set<KernelInodeId> remotely_resized_inodes_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,76 @@
+#include "fuse/open_files/size_refetch.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <optional>
+
+#include "base/file_descriptor.h"
+#include "node/mount_table.h"
+
+namespace rollfs {
+namespace {
+
+// A `struct file_handle` as fuse_encode_fh() fills it.
+struct FuseFileHandle {
+  uint32_t size = 3 * sizeof(uint32_t);
+  int32_t type = 0x81;  // FILEID_INO64_GEN
+  uint32_t inode_high = 0;
+  uint32_t inode_low = 0;
+  uint32_t generation = 0;
+};
+
+std::optional<std::filesystem::path> find_mountpoint(dev_t device_number) {
+  for (const MountEntry& mount : list_rollfs_mounts().value_or(std::vector<MountEntry>())) {
+    if (get_device_number(mount.mountpoint) == device_number) {
+      return mount.mountpoint;
+    }
+  }
+  return std::nullopt;
+}
+
+// A handle also finds a file that has been renamed or unlinked.
+FileDescriptor open_path_descriptor(const std::filesystem::path& mountpoint,
+                                    const MountedFile& file) {
+  const FileDescriptor root(::open(mountpoint.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  FuseFileHandle handle{.inode_high = static_cast<uint32_t>(file.inode >> 32U),
+                        .inode_low = static_cast<uint32_t>(file.inode),
+                        .generation = file.id.generation};
+  const int descriptor =
+      ::open_by_handle_at(root.get(), reinterpret_cast<file_handle*>(&handle), O_PATH | O_CLOEXEC);
+  if (descriptor >= 0) {
+    return FileDescriptor(descriptor);
+  }
+  const std::string path = mountpoint.string() + file.path;
+  return FileDescriptor(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+}
+
+// Returns nothing unless `descriptor` refers to `file`.
+std::optional<uint64_t> read_size(const MountedFile& file, int descriptor, int sync_flag) {
+  struct statx status{};
+  if (::statx(descriptor, "", AT_EMPTY_PATH | sync_flag, STATX_INO | STATX_SIZE, &status) != 0 ||
+      makedev(status.stx_dev_major, status.stx_dev_minor) != file.device_number ||
+      status.stx_ino != file.id.number) {
+    return std::nullopt;
+  }
+  return status.stx_size;
+}
+
+}  // namespace
+
+RefetchOutcome refetch_size(const MountedFile& file) {
+  const std::optional<std::filesystem::path> mountpoint = find_mountpoint(file.device_number);
+  if (!mountpoint) {
+    return RefetchOutcome::kUnreachable;
+  }
+  const FileDescriptor descriptor = open_path_descriptor(*mountpoint, file);
+  const std::optional<uint64_t> size = read_size(file, descriptor.get(), AT_STATX_FORCE_SYNC);
+  if (!size) {
+    return RefetchOutcome::kUnreachable;
+  }
+  return read_size(file, descriptor.get(), AT_STATX_DONT_SYNC) <= size ? RefetchOutcome::kStored
+                                                                       : RefetchOutcome::kDiscarded;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,29 @@
+// Makes the kernel fetch the size of a file. No notification can lower the size that it has cached.
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+
+#include "format/file_types.h"
+#include "fuse/protocol/channel.h"
+
+namespace rollfs {
+
+struct MountedFile {
+  dev_t device_number = 0;
+  KernelInodeId inode = 0;
+  InodeId id;
+  std::string path;  // From the root of the volume. Used only without CAP_DAC_READ_SEARCH.
+};
+
+enum class RefetchOutcome : uint8_t {
+  kStored,       // The cached size is at most that of a GETATTR that began during the call.
+  kDiscarded,    // The kernel has discarded the reply.
+  kUnreachable,  // This process cannot open the file.
+};
+
+// Sends requests to the mount, so the event loop must not call it.
+RefetchOutcome refetch_size(const MountedFile& file);
+
+}  // namespace rollfs

@@ -1,0 +1,177 @@
+#include "fuse/open_files/size_synchronizer.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "fuse/cache/inode_paths.h"
+#include "fuse/open_files/size_refetch.h"
+
+namespace rollfs {
+namespace {
+
+// Only a concurrent change of the file makes the kernel discard a refetched size.
+constexpr int kMaxRefetchCount = 100;
+// A node with dirty pages keeps the lock of the file until its truncation returns, which waits for
+// this update. The refetch then ends just after it.
+constexpr Duration kRefetchTimeout = 1s;
+constexpr Duration kInodeCreationPollInterval = 200us;
+
+}  // namespace
+
+void SizeSynchronizer::start_update(KernelInodeId inode, uint64_t size, bool may_have_shrunk) {
+  const CachedSize& cached = dependencies_.sizes.get_state(inode);
+  const bool needs_refetch = may_have_shrunk && cached.max_size > size;
+  if (!needs_refetch && !updates_.contains(inode) && !dependencies_.sizes.is_updating(inode) &&
+      (size <= cached.min_size || try_raise_inline(inode, size))) {
+    return;
+  }
+  std::shared_ptr<Update>& update = updates_[inode];
+  if (!update) {
+    update = std::make_shared<Update>();
+  }
+  update->size = size;
+  update->needs_refetch |= needs_refetch;
+  start_task(inode, std::shared_ptr(update));
+}
+
+// A STORE waits for the lock of a page, which only a readable descriptor can hold for long.
+bool SizeSynchronizer::try_raise_inline(KernelInodeId inode, uint64_t size) {
+  const OpenCounts counts = descriptors_.get_counts(inode);
+  CachedSize& cached = dependencies_.sizes.get_state(inode);
+  if (counts.write_only < counts.total || cached.forced_size ||
+      dependencies_.pages.has_pages(inode) || !dependencies_.channel.invalidate_attributes(inode)) {
+    return false;
+  }
+  count_probe("fuse.open_size_raised_inline");
+  dependencies_.channel.raise_size(inode, size);
+  cached.raise_to(size);
+  return true;
+}
+
+void SizeSynchronizer::start_task(KernelInodeId inode, const std::shared_ptr<Update>& update) {
+  update->requested_number = ++last_update_number_;
+  if (!std::exchange(update->is_running, true)) {
+    tasks_.spawn(run_updates(inode, update));
+  }
+}
+
+uint64_t SizeSynchronizer::get_update_number(KernelInodeId inode) const {
+  const auto found = updates_.find(inode);
+  return found != updates_.end() && found->second->is_running ? found->second->requested_number : 0;
+}
+
+Task<bool> SizeSynchronizer::wait_for_update(KernelInodeId inode, uint64_t number,
+                                             TimePoint deadline) {
+  const auto found = updates_.find(inode);
+  if (found == updates_.end()) {
+    co_return true;
+  }
+  const std::shared_ptr<Update> update = found->second;
+  while (update->completed_number < number) {
+    if (deadline == TimePoint::max()) {
+      co_await update->completed.wait();
+    } else if (!co_await update->completed.wait_until(deadline)) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+void SizeSynchronizer::record_locked_reply(KernelInodeId inode,
+                                           std::optional<uint64_t> stored_size) {
+  const auto found = updates_.find(inode);
+  if (found == updates_.end()) {
+    return;
+  }
+  const std::shared_ptr<Update> update = found->second;
+  if (stored_size) {
+    update->needs_refetch |= update->is_running && *stored_size < update->size;  // A late STORE.
+    update->size = *stored_size;
+  }
+  update->needs_refetch |= std::exchange(update->is_refetch_deferred, false) && !stored_size;
+  start_task(inode, update);
+}
+
+void SizeSynchronizer::record_close(KernelInodeId inode) {
+  // A running STORE stays listed, so that the update of a later open follows it.
+  if (const auto found = updates_.find(inode);
+      found != updates_.end() && !found->second->is_running) {
+    updates_.erase(found);
+  }
+}
+
+Task<> SizeSynchronizer::run_updates(KernelInodeId inode, std::shared_ptr<Update> update) {
+  while (update->completed_number < update->requested_number) {
+    const uint64_t number = update->requested_number;
+    if (is_open(inode)) {
+      co_await dependencies_.sizes.wait_for_update(inode);
+    }
+    if (std::exchange(update->needs_refetch, false)) {
+      co_await lower_size(inode, *update);
+    }
+    co_await raise_size(inode, *update);
+    update->completed_number = number;
+    update->completed.notify_all();
+  }
+  update->is_running = false;
+  if (!update->is_refetch_deferred || !is_open(inode)) {
+    updates_.erase(inode);
+  }
+}
+
+Task<> SizeSynchronizer::lower_size(KernelInodeId inode, Update& update) {
+  SizeUpdater& sizes = dependencies_.sizes;
+  for (int count = 0; count < kMaxRefetchCount && is_open(inode); ++count) {
+    co_await sizes.wait_for_locked_replies(inode);
+    if (!is_open(inode)) {
+      co_return;
+    }
+    count_probe("fuse.open_size_refetched");
+    const MountedFile file{dependencies_.device_number, inode,
+                           dependencies_.table.get_inode(inode).id,
+                           build_inode_path(dependencies_.table, inode)};
+    // The replies from now on raise it again.
+    const uint64_t max_size = std::exchange(sizes.get_state(inode).max_size, update.size);
+    const auto outcome = std::make_shared<RefetchOutcome>();
+    const std::shared_ptr<WorkerThreads::Job> job =
+        dependencies_.workers.start_job([file, outcome] { *outcome = refetch_size(file); });
+    const bool is_finished =
+        co_await job->wait_until(dependencies_.loop.get_time() + kRefetchTimeout);
+    if (is_finished && *outcome == RefetchOutcome::kStored) {
+      co_return;
+    }
+    CachedSize& cached = sizes.get_state(inode);
+    cached.max_size = std::max(cached.max_size, max_size);
+    if (is_finished && *outcome == RefetchOutcome::kUnreachable) {
+      log_warning("cannot open inode {} through the mount to lower its cached size",
+                  file.id.number);
+      co_return;
+    }
+    // That request may be waiting for this node, and no append can start before its reply.
+    if (!is_finished || cached.unanswered_locked_count > 0) {
+      break;
+    }
+  }
+  update.is_refetch_deferred = true;
+}
+
+Task<> SizeSynchronizer::raise_size(KernelInodeId inode, Update& update) {
+  SizeUpdater& sizes = dependencies_.sizes;
+  const FuseChannel channel = dependencies_.channel;
+  const auto is_too_small = [&] {
+    return is_open(inode) && sizes.needs_update(inode, update.size);
+  };
+  while (is_too_small()) {
+    if (sizes.get_state(inode).forced_size) {
+      co_await sizes.wait_for_locked_replies(inode);
+    } else if (channel.invalidate_attributes(inode) || !channel.is_connected()) {
+      count_probe("fuse.open_size_raised");
+      co_await sizes.store_size(inode, update.size);
+      co_return;
+    } else {
+      // The caller of the CREATE has yet to make the inode.
+      co_await sleep_for(dependencies_.loop, kInodeCreationPollInterval);
+    }
+  }
+}
+
+}  // namespace rollfs

@@ -1,0 +1,285 @@
+// The sizes and the uses of files that several nodes have open.
+#include "dlm/lock_table.h"
+#include "filesystem_fixture.h"
+#include "fs/open_files/open_file_codec.h"
+#include "fs/volume.h"
+
+namespace rollfs {
+namespace {
+
+using enum DescriptorMode;
+
+constexpr std::string_view kRecord = "0123456789";
+
+class OpenFileTest : public SeededFilesystemTest {
+ protected:
+  // Creates an empty file that every node references.
+  void create_shared_file(SimulatedClusterOptions options = {.node_count = 4}) {
+    options.seed = GetParam();
+    start_cluster(options);
+    ASSERT_OK(get_node(0).write_file("/file", ""));
+    for (size_t index = 0; index < options.node_count; ++index) {
+      id_ = require_value(get_node(index).open_file("/file"));
+    }
+    const std::shared_ptr<const View> view = get_node(0).get_status().view;
+    const ShardIndex shard = get_shard_index(make_lock_name(LockType::kInode, id_.number));
+    for (size_t index = 0; index < options.node_count; ++index) {
+      if (get_node(index).get_status().id.value_or(NodeId{}).slot == view->shards[shard].master) {
+        master_ = index;
+      } else {
+        clients_.push_back(index);
+      }
+    }
+  }
+
+  SimulatedMount& get_mount(size_t index) { return get_node(index).get_mount(); }
+  uint64_t get_cached_size(size_t index) { return get_mount(index).get_cached_size(id_); }
+  uint64_t count_requests() { return probes_.get_count("fs.watcher_request_sent"); }
+
+  Result<> open_descriptor(size_t index, DescriptorMode mode) {
+    return get_node(index).run_task(get_mount(index).open_descriptor(id_, mode));
+  }
+
+  void set_permissions(size_t index, uint32_t permissions) {
+    ASSERT_OK(get_node(index).run_task(
+        get_mount(index).set_attributes(id_, {.permissions = permissions})));
+  }
+
+  // Checks that no append starts with a cached size below that after the appends that have
+  // returned.
+  Task<Result<>> append_records(size_t index, int count, std::vector<size_t> readers) {
+    for (; count > 0; --count) {
+      const uint64_t offset = get_cached_size(index);
+      EXPECT_GE(offset, returned_size_) << "node " << index;
+      CO_TRY(co_await get_mount(index).write(id_, offset, as_bytes(kRecord), {.is_append = true}));
+      get_mount(index).record_own_change(id_, offset + kRecord.size());
+      returned_size_ += kRecord.size();
+      for (const size_t reader : readers) {
+        EXPECT_GE(get_cached_size(reader), returned_size_) << "reader " << reader;
+      }
+    }
+    co_return {};
+  }
+
+  Task<Result<>> resize_randomly(size_t index, int count) {
+    for (; count > 0; --count) {
+      co_await sleep_for(get_node(index).get_loop(), generate_delay(2ms));
+      CO_TRY(co_await get_mount(index).set_attributes(id_, {.size = generate_below(1000)}));
+    }
+    co_return {};
+  }
+
+  void finish_calls() {
+    for (PendingCall<void>& call : calls_) {
+      EXPECT_OK(call.wait_for_result());
+    }
+    calls_.clear();
+  }
+
+  InodeId id_;
+  size_t master_ = 0;  // Of the kInode lock.
+  std::vector<size_t> clients_;
+  uint64_t returned_size_ = 0;
+  std::deque<PendingCall<void>> calls_;
+};
+
+class OpenFileFaultTest : public OpenFileTest {};
+
+INSTANTIATE_TEST_SUITE_P(Seed, OpenFileTest, testing::Values(1), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seed, OpenFileFaultTest, testing::Range<uint64_t>(1, 13),
+                         testing::PrintToStringParamName());
+
+TEST_P(OpenFileTest, EachChangeOfTheSizeReachesAnOpenFileBeforeItReturns) {
+  create_shared_file({.node_count = 3, .mount = {.filesystem = {.is_writeback = true}}});
+  ASSERT_OK(open_descriptor(1, kRead));
+  ASSERT_OK(get_node(0).append_data(id_, kRecord));
+  EXPECT_EQ(get_cached_size(1), 10);
+  ASSERT_OK(get_node(2).truncate_file(id_, 5000));
+  EXPECT_EQ(get_cached_size(1), 5000);
+  ASSERT_OK(get_node(0).run_task(
+      get_mount(0).change_range(id_, {.offset = 0, .size = 9000, .extends_file = true})));
+  EXPECT_EQ(get_cached_size(1), 9000);
+  ASSERT_OK(get_node(0).truncate_file(id_, 3));
+  EXPECT_EQ(get_cached_size(1), 3);
+  kill_node(0);
+  EXPECT_EQ(require_value(get_node(2).get_attributes(id_)).size, 3);
+}
+
+TEST_P(OpenFileTest, SendsNothingForAFileThatOtherNodesOnlyReferenceOrHaveClosed) {
+  create_shared_file();
+  ASSERT_OK(open_descriptor(0, kReadWrite));
+  ASSERT_OK(get_node(0).append_data(id_, kRecord));
+  EXPECT_EQ(count_requests() + probes_.get_count("fs.open_file_watched"), 0);
+
+  ASSERT_OK(open_descriptor(1, kRead));
+  ASSERT_OK(get_node(0).write_data(id_, 0, "overwrite"));
+  EXPECT_EQ(count_requests(), 0);
+  get_mount(1).close_descriptors(id_);
+  for (int count = 0; count < 5; ++count) {
+    ASSERT_OK(get_node(0).append_data(id_, kRecord));
+  }
+  EXPECT_EQ(count_requests(), 1);
+}
+
+TEST_P(OpenFileTest, NodesThatOnlyAppendLearnTheSizeFromTheirReplies) {
+  create_shared_file({.node_count = 8});
+  for (const size_t index : clients_) {
+    ASSERT_OK(open_descriptor(index, kWrite));
+  }
+  for (const size_t index : clients_) {
+    calls_.emplace_back(get_node(index), append_records(index, 200, {}));
+  }
+  finish_calls();
+  EXPECT_GT(probes_.get_count("fs.write_forwarded"), 1300);
+  EXPECT_LT(count_requests(), 700);
+}
+
+TEST_P(OpenFileTest, RejoinedNodeReadsTheSizeAndWatchesAgain) {
+  create_shared_file();
+  ASSERT_OK(open_descriptor(1, kRead));
+  ASSERT_OK(get_node(0).append_data(id_, kRecord));
+  get_node(1).set_paused(true);
+  const TimePoint start_time = get_node(0).get_loop().get_time();
+  ASSERT_OK(get_node(0).append_data(id_, kRecord));
+  EXPECT_LT(get_node(0).get_loop().get_time() - start_time, 30s);
+  get_node(1).set_paused(false);
+  ASSERT_OK(cluster_->wait_until_stable());
+  EXPECT_TRUE(cluster_->wait_until([&] { return get_cached_size(1) == 20; }, 1s));
+  ASSERT_OK(get_node(0).append_data(id_, kRecord));
+  EXPECT_EQ(get_cached_size(1), 30);
+}
+
+TEST_P(OpenFileTest, WatcherReadsTheSizeThatAFailedWriterHasCommitted) {
+  create_shared_file();
+  const size_t writer = clients_[0];
+  const size_t reader = clients_[1];
+  ASSERT_OK(open_descriptor(reader, kRead));
+  ASSERT_OK(get_node(writer).append_data(id_, kRecord));
+  cluster_->set_links_blocked({writer}, {reader}, true);
+  calls_.emplace_back(get_node(writer), get_mount(writer).write(id_, 10, as_bytes(kRecord), {}));
+  cluster_->advance_clock(100ms);
+  ASSERT_FALSE(calls_.front().is_finished());
+  calls_.clear();
+  kill_node(writer);
+  EXPECT_TRUE(cluster_->wait_until([&] { return get_cached_size(reader) == 20; }, 1s));
+}
+
+TEST_P(OpenFileTest, WatchesFilesThatWereOpenBeforeTheFinalization) {
+  create_shared_file({.node_count = 3, .initial_protocol = kProtocol11});
+  ASSERT_OK(open_descriptor(1, kRead));
+  for (const uint64_t size : {100, 200}) {
+    const uint64_t request_count = count_requests();
+    ASSERT_OK(get_node(0).truncate_file(id_, size - 50));
+    EXPECT_EQ(count_requests(), request_count);
+    ASSERT_OK(get_node(0).change_version(kProtocol12));
+    EXPECT_TRUE(cluster_->wait_until([&] { return get_cached_size(1) == size - 50; }, 1s));
+    ASSERT_OK(get_node(0).truncate_file(id_, size));
+    EXPECT_EQ(get_cached_size(1), size);
+    ASSERT_OK(get_node(0).change_version(kProtocol11));
+  }
+}
+
+TEST_P(OpenFileTest, ExecutionAndWritingExcludeEachOtherAcrossNodes) {
+  create_shared_file();
+  set_permissions(0, 0755);
+  ASSERT_OK(open_descriptor(1, kExecute));
+  ASSERT_OK(open_descriptor(2, kExecute));
+  EXPECT_EQ(get_error_code(open_descriptor(0, kWrite)), ETXTBSY);
+  get_mount(1).close_descriptors(id_);
+  ASSERT_OK(get_node(2).upgrade());
+  EXPECT_EQ(get_error_code(open_descriptor(0, kWrite)), ETXTBSY);
+  kill_node(2);
+  ASSERT_OK(open_descriptor(0, kWrite));
+  EXPECT_EQ(get_error_code(open_descriptor(1, kExecute)), ETXTBSY);
+  get_mount(0).close_descriptors(id_);
+  EXPECT_OK(open_descriptor(1, kExecute));
+}
+
+TEST_P(OpenFileTest, ChangeOfTheModeHidesNoUse) {
+  create_shared_file();
+  for (const size_t changing_node : {0, 1, 2}) {
+    ASSERT_OK(open_descriptor(0, kWrite));
+    set_permissions(changing_node, 0755);
+    EXPECT_EQ(get_error_code(open_descriptor(1, kExecute)), ETXTBSY) << changing_node;
+    get_mount(0).close_descriptors(id_);
+
+    ASSERT_OK(open_descriptor(0, kExecute));
+    set_permissions(changing_node, 0644);
+    EXPECT_EQ(get_error_code(open_descriptor(1, kWrite)), ETXTBSY) << changing_node;
+    get_mount(0).close_descriptors(id_);
+  }
+}
+
+TEST_P(OpenFileFaultTest, ExactlyOneOfTwoConcurrentUsesSucceeds) {
+  create_shared_file();
+  set_permissions(0, 0755);
+  PendingCall<void> execution(get_node(1), get_mount(1).open_descriptor(id_, kExecute),
+                              generate_delay(1ms));
+  PendingCall<void> writing(get_node(2), get_mount(2).open_descriptor(id_, kWrite),
+                            generate_delay(1ms));
+  EXPECT_NE(execution.wait_for_result().has_value(), writing.wait_for_result().has_value());
+}
+
+TEST_P(OpenFileFaultTest, ConcurrentTruncationsLeaveTheFinalSize) {
+  create_shared_file();
+  ASSERT_OK(open_descriptor(3, kRead));
+  for (int round = 0; round < 20; ++round) {
+    // The update of node 0 arrives after those of later truncations.
+    cluster_->set_links_blocked({0}, {3}, round % 2 == 1);
+    for (const size_t index : {0, 1, 2}) {
+      calls_.emplace_back(get_node(index), resize_randomly(index, index == 0 ? 1 : 3));
+    }
+    cluster_->advance_clock(50ms);
+    cluster_->set_links_blocked({0}, {3}, false);
+    finish_calls();
+    EXPECT_EQ(get_cached_size(3), require_value(get_node(0).get_attributes(id_)).size);
+  }
+}
+
+TEST_P(OpenFileFaultTest, AppendsReachAReaderAcrossUpgradesAndTheLossOfTheServer) {
+  create_shared_file({.node_count = 5});
+  const size_t reader = clients_.back();
+  clients_.pop_back();
+  ASSERT_OK(open_descriptor(reader, kRead));
+  for (const size_t index : clients_) {
+    ASSERT_OK(open_descriptor(index, kWrite));
+  }
+  for (const size_t index : clients_) {
+    calls_.emplace_back(get_node(index), append_records(index, 1000, {reader}));
+  }
+  for (const size_t index : {reader, clients_.front(), master_}) {
+    cluster_->advance_clock(10ms + generate_delay(3ms));
+    ASSERT_OK(get_node(index).upgrade());
+  }
+  cluster_->advance_clock(30ms + generate_delay(3ms));
+  ASSERT_FALSE(calls_.back().is_finished());
+  kill_node(master_);
+  finish_calls();
+  EXPECT_EQ(get_cached_size(reader), 3000 * kRecord.size());
+}
+
+TEST(OpenFileCodecTest, EncodesTheDocumentedBytesAndRejectsOthers) {
+  const OpenFileMessage message{kProtocol12, 7, SizeUpdate{{5, 6}, {300, 9}, true}};
+  Bytes bytes = encode_open_file_message(message);
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(bytes, "")),
+            "01000200010700000000000000"
+            "050000000000000006000000"
+            "2c01000000000000090000000000000001");
+  EXPECT_EQ(require_value(decode_open_file_message(bytes)), message);
+  bytes.back() = std::byte{2};
+  EXPECT_EQ(get_error_code(decode_open_file_message(bytes)), EPROTO);
+
+  for (const OpenFileMessageBody& body :
+       {OpenFileMessageBody(UseQuery{{5, 6}, ExclusiveUse::kExecute}),
+        OpenFileMessageBody(WatcherReply::kInUse)}) {
+    bytes = encode_open_file_message({kProtocol12, 7, body});
+    EXPECT_EQ(require_value(decode_open_file_message(bytes)).body, body);
+    bytes.back() = std::byte{3};
+    EXPECT_EQ(get_error_code(decode_open_file_message(bytes)), EPROTO);
+    bytes.pop_back();
+    EXPECT_EQ(get_error_code(decode_open_file_message(bytes)), EPROTO);
+  }
+}
+
+}  // namespace
+}  // namespace rollfs
