@@ -35,7 +35,7 @@ void RequestScheduler::submit_request(ScheduledRequest& request) {
 void RequestScheduler::try_start_request(ScheduledRequest& request) {
   if (is_stopped_) {
     fail_request(request, ENOTCONN);
-  } else if (is_paused_ || !is_attached_) {
+  } else if (!is_attached_ || (is_paused_ && !executor_.must_start_during_pause(request))) {
     return;
   } else if (has_lease()) {
     request.state = RequestState::kRunning;

@@ -37,6 +37,8 @@ class RequestExecutor {
   virtual void fail_request(ScheduledRequest& request, int error_code) = 0;
   // Drops the references of a result that was not returned, if there is one.
   virtual void discard_result(ScheduledRequest& request) = 0;
+  // True if the owner of a pause waits for something that needs `request` to be answered.
+  virtual bool must_start_during_pause(ScheduledRequest& /*request*/) { return false; }
   // The scheduler no longer uses `request`.
   virtual void release_request(ScheduledRequest& request) = 0;
 };

@@ -299,6 +299,17 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return scratch_.confirm_name_before(id, files_.change_range(id, change));
   }
 
+  Task<Result<>> pin_file(InodeId id) override { return files_.pin_file(id); }
+  void unpin_file(InodeId id) override { files_.unpin_file(id); }
+
+  Task<Result<>> reserve_range(InodeId id, uint64_t offset, uint64_t size) override {
+    return files_.reserve_range(id, offset, size);
+  }
+
+  void release_range(InodeId id, uint64_t offset, uint64_t size) override {
+    files_.release_range(id, offset, size);
+  }
+
   Task<Result<>> synchronize(InodeId id) override {
     return scratch_.confirm_name_before(id, files_.synchronize(id));
   }

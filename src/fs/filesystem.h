@@ -91,9 +91,6 @@ struct WriteOptions {
   Caller* caller = nullptr;
   // The data comes from a mapping. It is cut off at the end of the file, and never forwarded.
   bool is_store = false;
-  // If not empty, what the data was before it was modified, in the same size. Only the modified
-  // bytes are then written, as by merge_changes(), and none past the end of the file.
-  ByteSpan original_data;
   // If not empty, holds exactly the data. The filesystem may keep it instead of making a copy.
   Buffer shared_data;
   // If not null, set to true before the write is sent to another node. Such a write can take effect

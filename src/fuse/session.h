@@ -21,8 +21,10 @@ struct SessionOptions {
   size_t max_request_memory_size = 128 * kMiB;
   // The kernel is asked to forget idle non-directories above this number.
   size_t max_inode_count = size_t{1} << 18;
-  // The memory for the twins of mapped pages, and for stores that are not merged yet.
-  size_t max_twin_memory_size = 256 * kMiB;
+  // The total size of the cached pages that shared mappings could change.
+  uint64_t max_writable_page_size = 256 * kMiB;
+  // For tests: uses WriteBackBarrier also on a kernel that needs none.
+  bool forces_write_back_barrier = false;
   // Of the mount. Identifies its files among the descriptors and mappings of a caller.
   dev_t device_number = 0;
 };
@@ -50,6 +52,7 @@ class FuseSession : public MountFrontend {
   [[nodiscard]] virtual TimePoint get_cache_expiry() const = 0;
   // Stops giving timeouts to the names of non-directories and to attributes in entries, which the
   // saved state does not describe. Returns when the earlier ones need no revocation any more.
+  // Also writes the stores to mappings, which shortens suspend().
   virtual Task<> restrict_caching() = 0;
   virtual void lift_caching_restriction() = 0;
 

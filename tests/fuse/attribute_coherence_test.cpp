@@ -68,12 +68,11 @@ TEST(SizeUpdaterTest, UpdateIncludesTheInvalidationOfPages) {
   const SharedState::Pointer state = SharedState::create().value();
   state->inodes_with_pages.insert(kInode);
   WorkerThreads workers(*reactor);
-  InodeTable table;
-  PageTwins twins;
   std::optional<SizeUpdater> sizes;
   bool was_updating = false;
-  PageInvalidator pages(loop, channel, workers, state->inodes_with_pages, table, twins,
-                        [&](KernelInodeId inode) { was_updating = sizes->is_updating(inode); });
+  PageInvalidator pages(loop, channel, workers, state->inodes_with_pages,
+                        [&](KernelInodeId inode) { was_updating = sizes->is_updating(inode); },
+ [](KernelInodeId /*inode*/) { return false; });
   sizes.emplace(loop, channel, workers, pages);
   Request request;
   request.header = {.opcode = FUSE_GETATTR, .unique = 1, .nodeid = kInode};

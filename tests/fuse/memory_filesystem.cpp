@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 
 #include "base/scope_exit.h"
-#include "fs/inode/data_merge.h"
 
 namespace rollfs {
 namespace {
@@ -189,12 +188,9 @@ Task<Result<>> MemoryFilesystem::write(InodeId id, uint64_t offset, ByteSpan dat
   co_await begin_call("write");
   CHECK(data.size() <= kMaxTransferSize);
   File& file = get_referenced_file(id);
-  if (!options.original_data.empty()) {
-    const MutableByteSpan current =
-        std::as_writable_bytes(std::span(file.data)).subspan(std::min(offset, file.data.size()));
-    merge_changes(options.original_data, data,
-                  current.first(std::min(current.size(), data.size())));
-    co_return {};
+  if (options.is_store) {
+    offset = std::min(offset, file.data.size());
+    data = data.first(std::min(data.size(), file.data.size() - offset));
   }
   const uint64_t start = options.is_append ? file.data.size() : offset;
   file.data.resize(std::max(file.data.size(), start + data.size()));

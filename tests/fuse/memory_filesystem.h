@@ -17,6 +17,7 @@ class MemoryFilesystem final : public Filesystem {
     std::map<std::string, InodeId, std::less<>> entries;
     uint64_t reference_count = 0;
     std::optional<TimePoint> stable_since;
+    bool is_pinned = false;
   };
 
   MemoryFilesystem();
@@ -47,6 +48,15 @@ class MemoryFilesystem final : public Filesystem {
   Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options) override;
   Task<Result<uint64_t>> seek(InodeId id, uint64_t offset, SeekTarget target) override;
   Task<Result<>> change_range(InodeId id, RangeChange change) override;
+  Task<Result<>> pin_file(InodeId id) override {
+    get_referenced_file(id).is_pinned = true;
+    co_return {};
+  }
+  void unpin_file(InodeId id) override {
+    if (const auto file = files_.find(id); file != files_.end()) {
+      file->second.is_pinned = false;
+    }
+  }
   Task<Result<>> synchronize(InodeId id) override;
   Task<Result<SpaceUsage>> get_space_usage() override;
 

@@ -9,7 +9,7 @@
 namespace rollfs {
 namespace {
 
-constexpr size_t kTwinMemorySize = 8 * kMiB;
+constexpr size_t kWritablePageSize = 8 * kMiB;
 
 class PageWriterTest : public MountedSession {
  protected:
@@ -21,21 +21,57 @@ class PageWriterTest : public MountedSession {
   }
 
   [[nodiscard]] SessionOptions get_options() const override {
-    return {.max_twin_memory_size = kTwinMemorySize};
+    return {.max_writable_page_size = kWritablePageSize, .forces_write_back_barrier = true};
   }
 };
 
-TEST_F(PageWriterTest, RevocationDoesNotWaitForTheMerge) {
+TEST_F(PageWriterTest, RecalledFileStaysPinnedUntilItsStoresAreWritten) {
   const InodeId id = create_remotely("file", "....");
+  const auto is_pinned = [&] { return filesystem_.get_file("file").is_pinned; };
   const SharedMapping mapping(open_file("file"), 4);
   mapping.store_text(0, "a");
-  auto synchronization = start_blocked_call("write", [&] { return mapping.synchronize(); });
-  await_on_loop([&] { return session_->invalidate_pages(id); });
-  call_on_loop([&] { filesystem_.get_file("file").data = ".b.."; });
-  EXPECT_EQ(synchronization.wait_for(0s), std::future_status::timeout);
+  start_blocked_call("write", [&] { call_on_loop([&] { session_->recall_file(id); }); }).get();
+  EXPECT_TRUE(call_on_loop(is_pinned));
   unblock_calls();
-  EXPECT_EQ(synchronization.get(), 0);
+  EXPECT_TRUE(wait_on_loop([&] { return !is_pinned(); }));
+  EXPECT_EQ(read_remotely("file"), "a...");
+  EXPECT_GT(get_request_count(FUSE_NOTIFY_REPLY), 0);  // The marker of the barrier.
+  call_on_loop([&] { filesystem_.get_file("file").data[1] = 'b'; });
   EXPECT_EQ(mapping.load_text(0, 4), "ab..");
+}
+
+TEST_F(PageWriterTest, ReadOnlyMappingPinsNothing) {
+  create_remotely("file", "....");
+  void* address = ::mmap(nullptr, 4, PROT_READ, MAP_SHARED, open_file("file", O_RDONLY).get(), 0);
+  ASSERT_NE(address, MAP_FAILED);
+  EXPECT_EQ(*static_cast<const char*>(address), '.');
+  EXPECT_FALSE(call_on_loop([&] { return filesystem_.get_file("file").is_pinned; }));
+  ::munmap(address, 4);
+}
+
+TEST_F(PageWriterTest, LastWritableDescriptorUnpinsTheFile) {
+  create_remotely("file", "....");
+  SharedMapping(open_file("file"), 4).store_text(0, "a");
+  EXPECT_TRUE(wait_on_loop([&] { return !filesystem_.get_file("file").is_pinned; }));
+  EXPECT_EQ(read_remotely("file"), "a...");
+}
+
+// A lapse of the lease answers the write-back before its outcome is known.
+TEST_F(PageWriterTest, CloseWaitsForTheStoresAndReportsTheirLoss) {
+  create_remotely("file", "....");
+  const int descriptor = ::open(get_path("file").c_str(), O_RDWR | O_CLOEXEC);
+  const SharedMapping mapping(open_file("file"), 4);
+  mapping.store_text(0, "a");
+  start_blocked_call("write", [&] { set_lease_expiry({}); }).get();
+  const uint64_t flush_count = get_request_count(FUSE_FLUSH);
+  auto error = std::async(std::launch::async, [&] { return get_errno(::close(descriptor)); });
+  EXPECT_TRUE(wait_until([&] { return get_request_count(FUSE_FLUSH) > flush_count; }));
+  call_on_loop([&] { session_->detach_filesystem({}); });
+  EXPECT_EQ(error.get(), EIO);
+  unblock_calls();
+  call_on_loop([&] { filesystem_.reset_references(); });
+  set_lease_expiry(TimePoint::max());
+  await_on_loop([&] { return session_->attach_filesystem(filesystem_); });
 }
 
 TEST_F(PageWriterTest, RevocationDoesNotWaitForATruncation) {
@@ -150,8 +186,8 @@ TEST_F(PageWriterTest, ReadHasNoDestinationOnAnotherFilesystem) {
   EXPECT_EQ(size.get(), 6);
 }
 
-TEST_F(PageWriterTest, ReadsIntoAMappingLargerThanTheTwinMemory) {
-  constexpr size_t kSize = 4 * kTwinMemorySize;
+TEST_F(PageWriterTest, ReadsIntoAMappingLargerThanTheLimitOfWritablePages) {
+  constexpr size_t kSize = 4 * kWritablePageSize;
   const std::string expected(kSize, 'a');
   create_remotely("source", expected);
   create_remotely("target", std::string(kSize, '.'));
@@ -167,7 +203,7 @@ TEST_F(PageWriterTest, ReadsIntoAMappingLargerThanTheTwinMemory) {
   EXPECT_EQ(status, 0);
   EXPECT_EQ(mapping.synchronize(), 0);
   EXPECT_TRUE(read_remotely("target") == expected);
-  EXPECT_GT(get_probe_count("fuse.twins_evicted"), 0);
+  EXPECT_GT(get_probe_count("fuse.writable_pages_evicted"), 0);
 }
 
 }  // namespace

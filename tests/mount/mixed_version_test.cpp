@@ -10,6 +10,7 @@
 #include "mount/wire_summary.h"
 #include "mount/write_load.h"
 #include "rpc/protocol_version.h"
+#include "support/shared_mapping.h"
 
 namespace rollfs {
 namespace {
@@ -227,6 +228,37 @@ TEST_F(MixedVersionTest, IsRefusedByAClusterAtTheRetiredProtocol) {
   upgrade_node(1, new_);
   ASSERT_TRUE(start_node(2, new_));
   exchange_files(2);
+}
+
+// Release 1.1.1 lets all nodes dirty the same page.
+TEST_F(MixedVersionTest, KeepsUnwrittenStoresAcrossUpgradesAndReturns) {
+  if (!can_map_shared()) {
+    GTEST_SKIP() << "MAP_SHARED requires Linux 6.6";
+  }
+  std::string expected(3 * kNodeCount * kNodeCount, '.');
+  write_file(get_path(0, "file"), expected);
+  std::list<SharedMapping> mappings;
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    mappings.emplace_back(open_file(get_path(index, "file"), O_RDWR), expected.size());
+  }
+  size_t offset = 0;
+  const auto store_on_all_nodes = [&] {
+    for (const SharedMapping& mapping : mappings) {
+      mapping.store_text(offset, "a");
+      expected[offset++] = 'a';
+    }
+  };
+  for (const Release* release : {&new_, &old_}) {
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      store_on_all_nodes();
+      upgrade_node(index, *release);
+    }
+  }
+  store_on_all_nodes();
+  for (const SharedMapping& mapping : mappings) {
+    EXPECT_EQ(mapping.synchronize(), 0);
+  }
+  EXPECT_EQ(read_file(get_path(0, "file")), expected);
 }
 
 TEST_F(MixedVersionTest, ReplaysTheLogOfTheOtherRelease) {

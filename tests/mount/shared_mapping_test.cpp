@@ -160,7 +160,8 @@ TEST_F(SharedMappingTest, TerminationWritesDirtyPages) {
 }
 
 TEST_F(SharedMappingTest, FencedNodeReportsItsLostStores) {
-  const SharedMapping mapping(open_on_node(1), kFileSize);
+  const FileDescriptor file = open_on_node(1);  // Without one, this process would get SIGBUS.
+  const SharedMapping mapping(file, kFileSize);
   mapping.store_text(0, "stale");
   ASSERT_TRUE(apply_node_action(1, "pause"));
   write_at(open_on_node(0), 0, "new");
@@ -185,21 +186,6 @@ TEST_F(SharedMappingTest, UnlinkedFileStaysShared) {
   EXPECT_EQ(second.synchronize(), 0);
   EXPECT_EQ(first.load_text(0, 3), "ab.");
   EXPECT_EQ(second.load_text(0, 3), "ab.");
-}
-
-TEST_F(SharedMappingTest, SynchronizationReportsAFullVolume) {
-  constexpr size_t kMappingSize = 16 * kMiB;
-  const FileDescriptor file = open_on_node(0);
-  ASSERT_SYSCALL(::ftruncate(file.get(), kMappingSize));
-  const FileDescriptor filler = open_file(get_path(0, "filler"), O_WRONLY | O_CREAT);
-  const std::string data(kMiB, 'a');
-  while (::write(filler.get(), data.data(), data.size()) > 0) {
-  }
-  const SharedMapping mapping(file, kMappingSize);
-  mapping.store_text(0, std::string(kMappingSize, 'b'));
-  EXPECT_EQ(mapping.synchronize(), ENOSPC);
-  EXPECT_EQ(mapping.synchronize(), 0);
-  EXPECT_TRUE(is_same_data(mapping.load_text(0, kMappingSize), read_file(get_path(1, "file"))));
 }
 
 TEST_F(SharedMappingTest, ExecutesAProgramWrittenThroughAMapping) {

@@ -27,7 +27,7 @@ Task<Result<>> WriteForwarder::write(InodeId id, uint64_t offset, ByteSpan data,
                                      const WriteOptions& options) {
   const bool should_forward =
       files_.get_contention().is_contended(id.number) && !data.empty() &&
-      data.size() <= kMaxForwardedSize && options.original_data.empty() && find_server(id) &&
+      data.size() <= kMaxForwardedSize && !options.is_store && find_server(id) &&
       !volume_.locks.acquire_if_cached(make_lock_name(LockType::kInode, id.number),
                                        LockMode::kExclusive);
   return should_forward ? forward_write(id, offset, data, options)

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "fs/inode/data_merge.h"
 #include "fs/inode/privileges.h"
 #include "fs/operations/xattr_operations.h"
 #include "runtime/combinators.h"
@@ -209,24 +208,6 @@ Task<Result<Buffer>> FileData::extend_to_blocks(Inode& inode, uint64_t offset, B
   co_return blocks;
 }
 
-// Returns the data to write at `offset`, which is empty if the file would not change.
-Task<Result<Buffer>> FileData::merge_with_file(Inode& inode, uint64_t offset, ByteSpan original,
-                                               ByteSpan modified) {
-  const uint64_t end = std::min(offset + modified.size(), inode.get_fields().size);
-  if (offset >= end) {
-    co_return Buffer();
-  }
-  BufferList buffers =
-      CO_TRY(co_await read_blocks(inode, offset / kBlockSize, to_block_count(end)));
-  trim_buffers(buffers, offset % kBlockSize, end - offset);
-  Buffer merged = Buffer::allocate(end - offset);
-  auto output = merged.get_mutable_span().begin();
-  for (const Buffer& buffer : buffers) {
-    output = std::ranges::copy(buffer.get_span(), output).out;
-  }
-  co_return merge_changes(original, modified, merged.get_mutable_span()) ? merged : Buffer();
-}
-
 Task<Result<>> FileData::write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options) {
   LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   const uint64_t old_size = inode->get_fields().size;
@@ -261,20 +242,15 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
   if (data.size() > Filesystem::kMaxTransferSize || offset > kMaxFileSize - data.size()) {
     co_return make_error(EFBIG);
   }
+  if (const uint64_t size = inode.get_fields().size; options.is_store && offset + data.size() > size) {
+    data = data.first(size - std::min(offset, size));
+    options.shared_data = {};
+  }
   if (data.empty()) {
     co_return false;
   }
   if (inode.get_fields().has_extents_past_end || inode.get_fields().has_unfinished_hole()) {
     CO_TRY(co_await finish_truncation(inode));
-  }
-  Buffer merged;
-  if (!options.original_data.empty()) {
-    merged = CO_TRY(co_await merge_with_file(inode, offset, options.original_data, data));
-    if (merged.empty()) {
-      co_return false;
-    }
-    data = merged.get_span();
-    options.shared_data = merged;
   }
   if (!inode.xattrs.is_empty()) {
     CO_TRY(co_await remove_capabilities(inode, space_));

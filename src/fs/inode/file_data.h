@@ -2,6 +2,7 @@
 // lock moves to another node.
 #pragma once
 
+#include "dlm/lock_pin.h"
 #include "fs/inode/reference_table.h"
 #include "fs/open_files/open_files.h"
 #include "fs/policy/lock_predictor.h"
@@ -39,6 +40,12 @@ class FileData : private LockHooks {
   // Locks the inode in EX, and makes its extents map all of its data and nothing else.
   Task<Result<LockedInode>> lock_with_exact_extents(InodeId id);
 
+  // See Filesystem. Defined in file_pins.cpp.
+  Task<Result<>> pin_file(InodeId id);
+  void unpin_file(InodeId id);
+  Task<Result<>> reserve_range(InodeId id, uint64_t offset, uint64_t size);
+  void release_range(InodeId id, uint64_t offset, uint64_t size);
+
   // Makes the results of stage_write() durable.
   Task<Result<>> commit_write(Inode& inode);
   WriteContention& get_contention() { return contention_; }
@@ -75,6 +82,7 @@ class FileData : private LockHooks {
   Task<> revoke_kernel_metadata(InodeId id);
 
  private:
+  void handle_conflict(LockName name, LockMode requested_mode) override;
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
 
@@ -85,8 +93,6 @@ class FileData : private LockHooks {
   Task<Result<>> read_extent(Inode& inode, Extent extent, Buffer& output);
   Task<Result<>> copy_block(Inode& inode, uint64_t block, MutableByteSpan output);
   Task<Result<Buffer>> extend_to_blocks(Inode& inode, uint64_t offset, ByteSpan data);
-  Task<Result<Buffer>> merge_with_file(Inode& inode, uint64_t offset, ByteSpan original,
-                                       ByteSpan modified);
   void discard_cached_data(Inode& inode, uint64_t first_block);
   void update_dirty_reservation(Inode& inode);
   Task<Result<>> write_back(Inode& inode);
@@ -123,6 +129,7 @@ class FileData : private LockHooks {
   OpenFiles& open_files_;
   // The kTruncation entries of the truncations that are in progress here, by inode number.
   boost::unordered_flat_map<RecordNumber, TablePosition> truncations_;
+  std::map<InodeId, LockPin> pins_;
   ReadAhead read_ahead_;
   WriteContention contention_{volume_.get_loop()};
 };

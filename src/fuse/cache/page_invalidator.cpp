@@ -13,8 +13,6 @@ namespace {
 // How long a pass runs before it is suspected of waiting for a new READ.
 constexpr Duration kStallTimeout = 1ms;
 constexpr size_t kMaxBackgroundTaskCount = 8;
-// How long a pass runs before it is suspected of waiting for a truncation.
-constexpr Duration kTruncationTimeout = 50ms;
 
 // Both arguments are sorted.
 std::vector<FileRange> intersect_ranges(const std::vector<FileRange>& first_ranges,
@@ -41,6 +39,7 @@ void PageInvalidator::begin_request(const Request& request) {
         read.offset, round_up(read.offset + read.size, ::getpagesize())};
   } else if (request.is_truncation()) {
     truncating_inodes_.insert(request.header.nodeid);
+    invalidation_finished_.notify_all();  // For may_wait_for_truncation().
   }
 }
 
@@ -64,23 +63,23 @@ Task<> PageInvalidator::invalidate_pages(KernelInodeId inode) {
   }
   const auto is_finished = std::make_shared<bool>(false);
   inode_tasks_.spawn_inline(invalidate_inode(inode, is_finished));
-  TimePoint deadline = loop_.get_time() + kTruncationTimeout;
   while (!*is_finished) {
-    if (co_await invalidation_finished_.wait_until(deadline)) {
-      continue;
-    }
-    if (!*is_finished && may_wait_for_truncation(inode)) {
+    if (may_wait_for_truncation(inode)) {
       count_probe("fuse.page_pass_deferred_by_truncation");
       co_return;
     }
-    deadline = loop_.get_time() + kTruncationTimeout;
+    co_await invalidation_finished_.wait();
   }
 }
 
 Task<> PageInvalidator::invalidate_inode(KernelInodeId inode, std::shared_ptr<bool> is_finished) {
+  co_await drop_all_pages(inode);
+  *is_finished = true;
+}
+
+Task<> PageInvalidator::drop_all_pages(KernelInodeId inode) {
   co_await invalidate_ranges(inode, std::vector<FileRange>(1));
   inodes_with_pages_.erase(inode);
-  *is_finished = true;
 }
 
 Task<> PageInvalidator::invalidate_ranges(KernelInodeId inode, std::vector<FileRange> ranges) {
@@ -112,14 +111,10 @@ Task<> PageInvalidator::invalidate_ranges(KernelInodeId inode, std::vector<FileR
         });
   }
   co_await wait_until_resumed();
-  for (const FileRange& range : ranges) {
-    twins_.erase(inode, range);
-  }
 }
 
-// Only a file with an O_RDWR descriptor can have dirty pages.
 bool PageInvalidator::may_wait_for_truncation(KernelInodeId inode) {
-  return truncating_inodes_.contains(inode) && table_.get_inode(inode).read_write_count > 0;
+  return truncating_inodes_.contains(inode) && may_have_stores_(inode);
 }
 
 Task<> PageInvalidator::join() {

@@ -4,9 +4,8 @@
 #include <map>
 #include <set>
 
-#include "fuse/cache/inode_table.h"
+#include "base/snapshot.h"
 #include "fuse/cache/shared_state.h"
-#include "fuse/mapping/page_twins.h"
 #include "fuse/protocol/request.h"
 #include "fuse/worker_threads.h"
 
@@ -23,17 +22,17 @@ namespace rollfs {
 // may need waits for such a pass, which then finishes in the background.
 class PageInvalidator {
  public:
-  // `handle_start` is called when an invalidation of an inode starts.
+  // `handle_start` is called when an invalidation of an inode starts. `may_have_stores` returns
+  // false if no page of an inode is dirty.
   PageInvalidator(EventLoop& loop, FuseChannel channel, WorkerThreads& workers,
-                  InodeBitmap& inodes_with_pages, InodeTable& table, PageTwins& twins,
-                  std::function<void(KernelInodeId)> handle_start)
+                  InodeBitmap& inodes_with_pages, std::function<void(KernelInodeId)> handle_start,
+ std::function<bool(KernelInodeId)> may_have_stores)
       : loop_(loop),
         channel_(channel),
         workers_(workers),
         inodes_with_pages_(inodes_with_pages),
-        table_(table),
-        twins_(twins),
         handle_start_(std::move(handle_start)),
+        may_have_stores_(std::move(may_have_stores)),
         inode_tasks_(loop),
         background_tasks_(loop) {}
 
@@ -49,7 +48,8 @@ class PageInvalidator {
 
   // Returns when the kernel has no page of `inode`; without suspending if it had none.
   Task<> invalidate_pages(KernelInodeId inode);
-  // Drops the pages in the sorted `ranges`, and their twins. Waits for a truncation if necessary.
+  // The following two also wait for a truncation if necessary. `ranges` are sorted.
+  Task<> drop_all_pages(KernelInodeId inode);
   Task<> invalidate_ranges(KernelInodeId inode, std::vector<FileRange> ranges);
   void start_invalidating_all();
   // Returns when no invalidation runs in the background.
@@ -59,8 +59,8 @@ class PageInvalidator {
     return inodes_with_pages_.contains(inode);
   }
 
-  // No invalidation starts or finishes while the session reads no requests: an unread write-back
-  // needs the twin of its page.
+  // No invalidation starts or finishes while the session reads no requests: it could not wait
+  // for a write-back.
   void set_suspended(bool is_suspended);
   void save_state(SnapshotWriter& writer) const;
   // Repeats the unfinished invalidations once the event loop runs.
@@ -77,9 +77,8 @@ class PageInvalidator {
   FuseChannel channel_;
   WorkerThreads& workers_;
   InodeBitmap& inodes_with_pages_;
-  InodeTable& table_;
-  PageTwins& twins_;
   std::function<void(KernelInodeId)> handle_start_;
+  std::function<bool(KernelInodeId)> may_have_stores_;
   std::set<KernelInodeId> truncating_inodes_;  // The kernel sends one truncation at a time.
   // The page-aligned range of each unanswered page READ, by inode and request identifier.
   std::map<std::pair<KernelInodeId, uint64_t>, FileRange> pending_reads_;

@@ -98,17 +98,10 @@ Task<Result<>> MappedReadWriter::write_to_file(Filesystem& filesystem, KernelIno
   const InodeId id = state.id;
   ++state.lookup_count;
   const ScopeExit release_inode([&] { forget_inode_(inode); });
-  // Earlier stores to the buffer must not be merged after `data`.
+  std::optional<WritablePages::ChangeGuard> guard;
+  co_await writable_pages_.begin_change(inode, guard);
+  CO_TRY(co_await filesystem.write(id, offset, data, {.is_store = true}));
   co_await pages_.invalidate_pages(inode);
-  co_await page_writer_.wait_for_inode(inode);
-  // A merge, like that of a store, never extends the file.
-  const BufferList buffers = CO_TRY(co_await filesystem.read(id, offset, data.size()));
-  const Buffer original = concatenate_buffers(buffers);
-  if (!original.empty()) {
-    CO_TRY(co_await filesystem.write(id, offset, data.first(original.size()),
-                                     {.original_data = original.get_span()}));
-    co_await pages_.invalidate_pages(inode);
-  }
   co_return {};
 }
 

@@ -4,7 +4,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 
-#include "fuse/mapping/page_writer.h"
+#include "fuse/mapping/writable_pages.h"
 #include "fuse/mapping/read_destination.h"
 #include "fuse/protocol/request_queue.h"
 
@@ -18,13 +18,13 @@ class MappedReadWriter {
  public:
   // `forget_inode` lowers a lookup count by one.
   MappedReadWriter(dev_t device_number, WorkerThreads& workers, InodeTable& table,
-                   PageInvalidator& pages, PageWriter& page_writer,
+                   PageInvalidator& pages, WritablePages& writable_pages,
                    std::function<void(KernelInodeId)> forget_inode)
       : device_number_(device_number),
         workers_(workers),
         table_(table),
         pages_(pages),
-        page_writer_(page_writer),
+        writable_pages_(writable_pages),
         forget_inode_(std::move(forget_inode)) {}
 
   void record_write_back(KernelInodeId inode);
@@ -52,7 +52,7 @@ class MappedReadWriter {
   WorkerThreads& workers_;
   InodeTable& table_;
   PageInvalidator& pages_;
-  PageWriter& page_writer_;
+  WritablePages& writable_pages_;
   std::function<void(KernelInodeId)> forget_inode_;
   // The files that had a write-back and may still be mapped, by inode number.
   std::map<RecordNumber, KernelInodeId> mapped_files_;

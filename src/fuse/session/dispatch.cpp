@@ -43,11 +43,6 @@ Result<> KernelSession::dispatch_request(RequestIterator request) {
   if (request->is_write_back()) {
     mapped_reads_.record_write_back(request->header.nodeid);
   }
-  if (mode_ == Mode::kDraining && request->is_write_back() &&
-      !pages_.is_invalidating(request->header.nodeid)) {
-    request->state = RequestState::kDeferred;
-    return {};
-  }
   metadata_cache_.observe_request(*request);
   if (Operations::find_handler(opcode).execute == nullptr || request->is_write_back()) {
     Result<> result = handle_session_request(*request);
@@ -81,7 +76,10 @@ Result<> KernelSession::handle_session_request(const Request& request) {
       }
       break;
     case FUSE_WRITE:
-      page_writer_.queue_write_back(request);
+      writable_pages_.receive_write_back(request);
+      break;
+    case FUSE_NOTIFY_REPLY:
+      write_back_barrier_.receive_marker(request);
       break;
     case FUSE_GETLK:
     case FUSE_SETLK:
@@ -97,7 +95,7 @@ Result<> KernelSession::handle_session_request(const Request& request) {
     case FUSE_RELEASE:
       file_locks_.release_description_locks(header.nodeid, arguments.read<fuse_release_in>().fh);
       --table_.get_inode(header.nodeid).open_count;
-      page_writer_.remove_descriptor(header.nodeid, request.get_argument<fuse_release_in>().flags);
+      writable_pages_.remove_descriptor(header.nodeid, request.get_argument<fuse_release_in>().flags);
       mapped_reads_.record_release(header.nodeid);
       [[fallthrough]];
     case FUSE_RELEASEDIR:
@@ -116,22 +114,15 @@ void KernelSession::close_descriptor(const Request& request) {
   if (const Result<> result = lost_locks_.record_close(request); !result) {
     channel_.send_error(request.header.unique, result.error().code);
   } else {
-    channel_.send_reply(request.header.unique, {});
+    page_writer_.finish_close(request);
   }
 }
 
-void KernelSession::release_write_backs(KernelInodeId inode) {
-  if (mode_ == Mode::kDraining) {
-    queue_deferred_write_backs(inode);
-  }
-  page_writer_.send_early_replies(inode);
-}
-
-void KernelSession::queue_deferred_write_backs(std::optional<KernelInodeId> inode) {
+void KernelSession::queue_deferred_write_backs() {
   for (auto next = requests_.begin(); next != requests_.end();) {
     if (const RequestIterator request = next++;
-        request->state == RequestState::kDeferred && (!inode || request->header.nodeid == *inode)) {
-      page_writer_.queue_write_back(*request);
+        request->state == RequestState::kDeferred) {
+      writable_pages_.receive_write_back(*request);
       requests_.erase(request);
     }
   }

@@ -14,14 +14,18 @@ Task<> KernelSession::run_request(RequestIterator request) {
       co_return;
     }
   }
+  WritablePages::Access access;
   while (request->state == RequestState::kRunning) {
-    if (!page_writer_.is_idle()) {
-      co_await page_writer_.wait_for_merges(*request);
+    Result<> preparation;
+    if (!writable_pages_.try_begin_execution(*request, access)) {
+      preparation = co_await writable_pages_.prepare_execution(*request, access);
     }
     if (metadata_cache_.is_blocked(*request)) {
       co_await metadata_cache_.wait_until_unblocked(*request);
     }
-    Result<Reply> reply = co_await (*operations_.*execute)(*request);
+    Result<Reply> reply = preparation ? co_await (*operations_.*execute)(*request)
+                                      : Result<Reply>(Failure(preparation.error()));
+    writable_pages_.end_execution(*request, access, reply.has_value());
     if (reply && metadata_cache_.needs_size_update(*request, *reply, requests_) &&
         !co_await metadata_cache_.update_size(*request, *reply)) {
       continue;
@@ -39,7 +43,8 @@ Task<> KernelSession::run_request(RequestIterator request) {
     // The result may be cached only if this task is not suspended again.
     const bool is_current = co_await scheduler_.confirm_lease();
     if (request->is_page_read() &&
-        (!is_current || pages_.is_invalidating(request->header.nodeid))) {
+        (!is_current || pages_.is_invalidating(request->header.nodeid) ||
+ (reply && !writable_pages_.can_send_pages(*request, access)))) {
       count_probe("fuse.page_read_repeated");
       co_await pages_.wait_for_invalidation(request->header.nodeid);
     } else if (request->state == RequestState::kRunning &&
@@ -56,7 +61,7 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
   metadata_cache_.invalidate_changed_attributes(request);
   if (result && (request.header.opcode == FUSE_FSYNC || request.header.opcode == FUSE_FSYNCDIR)) {
     const uint64_t file_handle = request.get_argument<fuse_fsync_in>().fh;
-    if (const Result<> stores = page_writer_.take_error(request.header.nodeid, file_handle);
+    if (const Result<> stores = store_errors_.take_error(request.header.nodeid, file_handle);
         !stores) {
       result = Failure(stores.error());
     }
@@ -74,10 +79,15 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
   if (request.header.opcode == FUSE_OPEN || std::holds_alternative<CreateReply>(result->body)) {
     ++table_.get_inode(inode).open_count;
     // The arguments of OPEN, CREATE and TMPFILE all begin with the flags.
-    page_writer_.add_descriptor(inode, request.get_argument<fuse_open_in>().flags);
+    writable_pages_.add_descriptor(inode, request.get_argument<fuse_open_in>().flags);
   } else if (request.is_page_read()) {
     shared_state_.inodes_with_pages.insert(inode);
-    page_writer_.record_page_read(request, result->data);
+    writable_pages_.record_page_read(request, get_total_size(result->data));
+  }
+  // A store changes the times and the block count without a request.
+  if (writable_pages_.may_have_stores(inode)) {
+    metadata_cache_.invalidate_attributes(inode);
+    result->max_attribute_duration = 0s;
   }
   pages_.end_request(request);
   mapped_reads_.record_reply(request);

@@ -15,6 +15,12 @@ constexpr SnapshotSection kLostLockSection{"fuse.lost_file_locks"};
 
 }  // namespace
 
+Task<> KernelSession::restrict_caching() {
+  co_await metadata_cache_.restrict_caching();
+  co_await writable_pages_.flush_all();
+}
+
+// The successor inherits no writable page, so it needs neither their pins nor their reservations.
 Task<Result<>> KernelSession::suspend() {
   if (references_.is_restoring()) {
     co_return make_error(EBUSY, "some inodes in use have been unreadable since the rejoin");
@@ -24,9 +30,9 @@ Task<Result<>> KernelSession::suspend() {
     scheduler_.set_paused(true);
   }
   while (mode_ == Mode::kDraining &&
-         (scheduler_.has_running_requests() || page_writer_.has_queued_stores())) {
+         (scheduler_.has_running_requests() || !writable_pages_.is_idle())) {
     co_await scheduler_.join();
-    co_await page_writer_.join();
+    co_await writable_pages_.flush_all();
   }
   if (mode_ != Mode::kDraining) {
     co_return make_error(EBUSY, "the node is not serving");
@@ -45,7 +51,7 @@ void KernelSession::resume() {
   mode_ = Mode::kServing;
   resumed_.notify_all();
   pages_.set_suspended(false);
-  queue_deferred_write_backs(std::nullopt);
+  queue_deferred_write_backs();
   scheduler_.set_paused(false);
 }
 
@@ -57,7 +63,7 @@ Result<> KernelSession::save_state(SnapshotWriter& writer) const {
   writer.save_component(kProtocolSection, init_responder_);
   writer.save_component(kRequestSection, requests_);
   writer.save_component(kTwinSection, twins_);
-  writer.save_component(kLostStoreSection, page_writer_);
+  writer.save_component(kLostStoreSection, store_errors_);
   writer.save_component(kPageSection, pages_);
   writer.save_component(kNameSection, names_);
   writer.save_component(kFileLockSection, file_locks_);
@@ -82,8 +88,9 @@ Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) 
     }
   }
   reader.restore_component(kTwinSection, twins_);
-  reader.restore_component(kLostStoreSection, page_writer_);
+  reader.restore_component(kLostStoreSection, store_errors_);
   reader.restore_component(kPageSection, pages_);
+  writable_pages_.inherit_pages(shared_state_.inodes_with_pages.list_inodes());
   mapped_reads_.import_files(shared_state_.inodes_with_pages);
   reader.restore_component(kNameSection, names_);
   TRY(reader.restore_component(kFileLockSection, file_locks_));

@@ -11,6 +11,8 @@ Task<> KernelSession::invalidate_pages(InodeId id) {
   return pages_.invalidate_pages(table_.find_inode(id));
 }
 
+void KernelSession::recall_file(InodeId id) { writable_pages_.recall_file(table_.find_inode(id)); }
+
 Task<> KernelSession::revoke_attributes(InodeId id) {
   return metadata_cache_.revoke_attributes(id);
 }
@@ -29,7 +31,7 @@ void KernelSession::set_inode_limit(size_t count) { names_.set_inode_limit(count
 
 void KernelSession::erase_inode_state(KernelInodeId inode) {
   shared_state_.inodes_with_pages.erase(inode);
-  page_writer_.erase_inode(inode);
+  store_errors_.erase_inode(inode);
   metadata_cache_.erase_inode(inode);
 }
 

@@ -6,7 +6,6 @@
 #include "fuse/cache/name_invalidator.h"
 #include "fuse/locks/file_lock_handler.h"
 #include "fuse/mapping/mapped_read_writer.h"
-#include "fuse/mapping/page_writer.h"
 #include "fuse/operations/operations.h"
 #include "fuse/protocol/init_responder.h"
 #include "fuse/protocol/request_queue.h"
@@ -25,7 +24,6 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   [[nodiscard]] TimePoint get_cache_expiry() const override {
     return metadata_cache_.get_cache_expiry();
   }
-  Task<> restrict_caching() override { return metadata_cache_.restrict_caching(); }
   void lift_caching_restriction() override { metadata_cache_.lift_caching_restriction(); }
   [[nodiscard]] const InodeTable& get_inode_table() const override { return table_; }
   InodeTable& get_inode_table() override { return table_; }
@@ -49,6 +47,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   Task<> stop() override;
 
   // handover.cpp
+  Task<> restrict_caching() override;
   Task<Result<>> suspend() override;
   void resume() override;
   Result<> save_state(SnapshotWriter& writer) const override;
@@ -57,6 +56,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   // invalidation.cpp
   void invalidate_attributes(InodeId id) override;
   Task<> invalidate_pages(InodeId id) override;
+  void recall_file(InodeId id) override;
   Task<> revoke_attributes(InodeId id) override;
   Task<> revoke_name(InodeId id) override;
   Task<> revoke_entries(InodeId directory) override;
@@ -75,10 +75,8 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   // Handles a request that needs neither the filesystem nor the lease.
   Result<> handle_session_request(const Request& request);
   void close_descriptor(const Request& request);
-  // An invalidation of `inode` starts, and will wait for the replies to its write-backs.
-  void release_write_backs(KernelInodeId inode);
-  // Without a value, `inode` selects all.
-  void queue_deferred_write_backs(std::optional<KernelInodeId> inode);
+  // Handles the write-backs that release 1.1 has passed on at a live upgrade.
+  void queue_deferred_write_backs();
 
   // execution.cpp
   Task<> run_request(RequestIterator request);
@@ -91,6 +89,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   Task<> execute_request(ScheduledRequest& request) override;
   void fail_request(ScheduledRequest& request, int error_code) override;
   void discard_result(ScheduledRequest& request) override;
+  bool must_start_during_pause(ScheduledRequest& request) override;
   void release_request(ScheduledRequest& request) override;
   void record_interrupt(uint64_t request_id);
   Task<> end_waits_of_killed_callers();
@@ -125,9 +124,12 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   WaitQueue resumed_;
 
   WorkerThreads workers_;
-  PageTwins twins_;
   PageInvalidator pages_;
+  InheritedTwins twins_;
+  StoreErrors store_errors_;
   PageWriter page_writer_;
+  WriteBackBarrier write_back_barrier_;
+  WritablePages writable_pages_;
   MappedReadWriter mapped_reads_;
   NameInvalidator names_;
   SizeUpdater sizes_;

@@ -35,7 +35,7 @@ void KernelSession::detach_filesystem(const std::vector<InodeId>& lost_files) {
   references_.detach_filesystem(lost_files);
   metadata_cache_.revoke_all();
   scheduler_.reset_requests();
-  page_writer_.detach_filesystem();
+  writable_pages_.detach_filesystem();
   resume();
   pages_.start_invalidating_all();
 }
@@ -44,7 +44,7 @@ void KernelSession::record_lost_changes(const std::vector<InodeId>& inodes) {
   for (const InodeId id : inodes) {
     if (const KernelInodeId inode = table_.find_inode(id)) {
       count_probe("fuse.metadata_change_lost");
-      page_writer_.set_error(inode, EIO);
+      store_errors_.record_lost_change(inode, EIO);
     }
   }
 }
@@ -54,9 +54,7 @@ Task<> KernelSession::stop() {
   file_locks_.stop();
   scheduler_.stop();
   co_await scheduler_.join();
-  pages_.start_invalidating_all();  // Collects the stores in dirty pages.
-  co_await pages_.join();
-  co_await page_writer_.join();
+  co_await writable_pages_.flush_all();
   detach_filesystem({});
   names_.stop();
   metadata_cache_.stop();
@@ -68,7 +66,7 @@ void KernelSession::set_filesystem(Filesystem& filesystem) {
   CHECK(filesystem_ == nullptr);
   filesystem_ = &filesystem;
   references_.attach_filesystem(filesystem);
-  page_writer_.attach_filesystem(filesystem);
+  writable_pages_.attach_filesystem(filesystem);
 }
 
 void KernelSession::create_operations() {

@@ -52,6 +52,10 @@ void KernelSession::fail_request(ScheduledRequest& request, int error_code) {
 
 void KernelSession::discard_result(ScheduledRequest& request) { undo_lookup(to_pending(request)); }
 
+bool KernelSession::must_start_during_pause(ScheduledRequest& request) {
+  return mode_ == Mode::kDraining && writable_pages_.is_needed_for_flush(to_pending(request));
+}
+
 void KernelSession::release_request(ScheduledRequest& request) {
   if (request.state == RequestState::kAbandoned) {
     for (const KernelInodeId inode : list_named_inodes(to_pending(request))) {

@@ -1,0 +1,53 @@
+# Coherent shared mappings
+
+## Problem
+
+Release 1.1 let every node dirty the same page, and merged the write-backs by comparing them with
+twins ([shared-mappings.md](shared-mappings.md)). A store was invisible until then. SQLite in WAL mode lost
+66 of 400 committed rows on two nodes, a counter under `flock` lost 97 of 200 increments, and `cp` copied
+zeros because `SEEK_DATA` ignored dirty pages. On a full volume, 6 of 12 links exited 0 with a corrupt program.
+
+FUSE reports no store, but it reports the READ that must precede one.
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| Exclusion | Write back at `close` and at an unlock | Does nothing for SQLite's shared index, or for atomic instructions |
+| | A second lock type for pages | Every `stat` and `read` of any file would need it too |
+| | Write back inside the downconversion hook | The hook issues no guards, so a local truncation cannot finish, and the kernel withholds write-backs until it does |
+| | Pin the inode lock in EX, and flush before the downconversion starts | Chosen. It needs no new message, so it works under protocol 1.1 |
+| Local `stat` and `SEEK_DATA` | Report every writable page as data, and the current time | The time would move without a store, which fails `tar` |
+| | `sync_file_range` through the mount, which keeps the pages | Not built. It needs a path, and a daemon that waits for its own mount |
+| | Drop the pages, which writes them back | Chosen. The program faults them in again from the daemon's cache |
+| Kernels before 6.16 | Keep the twins | They lose no store, but another node can still read before the write-back arrives |
+| | `fsync` through the mount | As above, and it waits for the kernel's inode lock without a bound |
+| | Pass through that lock, then send a marker with `FUSE_NOTIFY_RETRIEVE` | Chosen |
+| Live upgrade | Hand over pins and reservations | 1.1.1 could not take them |
+| | Flush before the handover | Chosen. Only the twins that 1.1.1 passes on are still merged |
+
+## Decisions
+
+- **A flush waits for no other node.** It needs write-backs, which run under the pin, and at most a local
+  truncation, which does too. Stores are never forwarded, since the server would recall the file.
+- **Page READs are validated at the reply,** by a version per file, instead of excluding flushes. A flush that
+  queued behind a READ could wait for a `copy_file_range` whose source another node has pinned.
+- **Changes wait for READs that have already waited.** Otherwise parallel writers starve a fault.
+- **The hold time starts at the first reply,** not at the grant, so a slow disk cannot livelock two nodes. It
+  doubles from 1 to 16 ms while one thread faults on one page without storing. The daemon cannot tell a thread
+  that has not run from one that only loads, so the limit is low.
+- **Holes are reserved at the READ.** A load from a hole of a full volume therefore raises `SIGBUS`, as on tmpfs.
+  Serving it unreserved would make a later store vanish.
+- **A loss has four reports,** because programs differ in what they call after their last store: `fsync` and
+  `close`, the next fault, `rename` and `link`, and a signal for a process that has closed its descriptor. `close`
+  waits for queued pages, since a lapse of the lease answers write-backs before their outcome is known.
+- **`MappedReadWriter` stays.** The kernel pins the buffer of a `read` before the daemon hears of it, and a flush
+  drops pinned pages. Coherence makes flushes more frequent, not less.
+
+## Cost
+
+A scratch file and a read-only open gain no message, request or disk command. A `write` gains one insertion
+into a hash table. Read-only descriptors map as before, under the shared lock.
+
+Moving a dirty page to another node takes the three messages of a lock transfer, one invalidation, one WRITE
+per dirty page, one commit and one READ. Before Linux 6.16, a flush adds one request for each barrier.

@@ -1,0 +1,265 @@
+// The part of WritablePages that orders page READs and the other requests of a file.
+#include <unistd.h>
+
+#include "base/probe.h"
+#include "fuse/mapping/writable_pages.h"
+
+namespace rollfs {
+namespace {
+
+// How long after its first page a file ignores a recall, so that the faulting thread gets to run.
+// The time doubles whenever the same thread faults on the same page without having stored.
+constexpr Duration kMinHoldDuration = 1ms;
+constexpr Duration kMaxHoldDuration = 16ms;
+
+// Returns the file whose data `request` changes, or 0.
+KernelInodeId find_changed_inode(const Request& request) {
+  switch (request.header.opcode) {
+    case FUSE_WRITE:
+    case FUSE_FALLOCATE:
+      return request.header.nodeid;
+    case FUSE_COPY_FILE_RANGE:
+      return request.get_argument<fuse_copy_file_range_in>().nodeid_out;
+    default:
+      return request.is_truncation() ? request.header.nodeid : 0;
+  }
+}
+
+// True if `request` reports or sets what a write-back changes: the times or the allocated blocks.
+// The kernel itself writes the pages back before a READ, an FSYNC or a copy.
+bool depends_on_stores(const Request& request) {
+  const uint32_t opcode = request.header.opcode;
+  return opcode == FUSE_LSEEK || (opcode == FUSE_GETATTR && !request.is_size_query()) ||
+         (opcode == FUSE_SETATTR && !request.is_truncation());
+}
+
+FileRange get_page_range(const Request& request) {
+  const auto read = request.get_argument<fuse_read_in>();
+  return {read.offset, round_up(read.offset + read.size, ::getpagesize())};
+}
+
+// Returns sorted, disjoint ranges.
+std::vector<FileRange> coalesce_ranges(std::vector<FileRange> ranges) {
+  std::ranges::sort(ranges);
+  std::vector<FileRange> result;
+  for (const FileRange& range : ranges) {
+    if (result.empty() || result.back().end < range.begin) {
+      result.push_back(range);
+    }
+    result.back().end = std::max(result.back().end, range.end);
+  }
+  return result;
+}
+
+}  // namespace
+
+WritablePages::ChangeGuard::ChangeGuard(WritablePages& owner, KernelInodeId inode)
+    : owner_(owner), inode_(inode) {
+  ++owner_.change_counts_[inode];
+  if (File* file = owner_.find_file(inode)) {
+    ++file->version;
+  }
+}
+
+WritablePages::ChangeGuard::~ChangeGuard() {
+  if (const auto count = owner_.change_counts_.find(inode_); --count->second == 0) {
+    owner_.change_counts_.erase(count);
+    if (File* file = owner_.find_file(inode_)) {
+      file->changed.notify_all();
+    }
+  }
+}
+
+WritablePages::Access::~Access() {
+  if (file_) {
+    end_pinned_read(*this);
+    file_->priority_read_count -= has_priority_ ? 1 : 0;
+  }
+}
+
+void WritablePages::end_pinned_read(Access& access) {
+  access.file_->pinned_read_count -= std::exchange(access.pinned_version_, {}) ? 1 : 0;
+  access.file_->changed.notify_all();
+}
+
+bool WritablePages::try_begin_execution(const Request& request, Access& access) {
+  const KernelInodeId changed_inode = find_changed_inode(request);
+  if (request.is_page_read() || services_.errors.has_lost_stores() ||
+      files_.contains(request.header.nodeid) || files_.contains(changed_inode)) {
+    return false;
+  }
+  if (changed_inode != 0) {
+    access.change_.emplace(*this, changed_inode);
+  }
+  return true;
+}
+
+Task<Result<>> WritablePages::prepare_execution(const Request& request, Access& access) {
+  const KernelInodeId inode = request.header.nodeid;
+  if (request.is_page_read()) {
+    CO_TRY(co_await prepare_page_read(request, access));
+  } else if (request.is_truncation()) {
+    // A flush can wait for this request. The stores that are kept lie below the new size, so they
+    // may follow it.
+    access.change_.emplace(*this, inode);
+    if (File* file = find_file(inode)) {
+      start_flush(*file);
+    }
+  } else if (const KernelInodeId changed_inode = find_changed_inode(request)) {
+    co_await begin_change(changed_inode, access.change_);
+  } else if (depends_on_stores(request)) {
+    CO_TRY(co_await flush_file(inode));
+  }
+  co_await services_.writer.wait_for_inode(inode);
+  co_return services_.errors.check_request(request);
+}
+
+void WritablePages::end_execution(const Request& request, Access& access, bool has_succeeded) {
+  if (!access.change_) {
+    return;
+  }
+  if (File* file = find_file(request.header.nodeid);
+      file != nullptr && has_succeeded && request.is_truncation()) {
+    file->data_end = std::min(file->data_end, request.get_argument<fuse_setattr_in>().size);
+  }
+  access.change_.reset();
+}
+
+// A dirty page that was read before the change would undo it.
+Task<> WritablePages::begin_change(KernelInodeId inode, std::optional<ChangeGuard>& guard) {
+  if (files_.contains(inode)) {
+    const FileReference file = open_file(inode);
+    while (file->priority_read_count > 0) {
+      co_await file->changed.wait();
+    }
+  }
+  guard.emplace(*this, inode);
+  std::ignore = co_await flush_file(inode);
+}
+
+Task<Result<>> WritablePages::prepare_page_read(const Request& request, Access& access) {
+  const KernelInodeId inode = request.header.nodeid;
+  if (!access.file_) {
+    if (!has_writable_descriptor(inode) && !files_.contains(inode)) {
+      co_return {};
+    }
+    access.file_ = open_file(inode);
+  }
+  File& file = *access.file_;
+  const FileRange range = get_page_range(request);
+  const InodeId id = services_.table.get_inode(inode).id;
+  while (true) {
+    co_await wait_for_admission(access);
+    if (!has_writable_descriptor(inode)) {
+      co_return {};
+    }
+    if (!services_.table.get_inode(inode).has_reference) {
+      co_return make_error(ESTALE);
+    }
+    const uint64_t version = file.version;
+    CO_TRY(co_await filesystem_->pin_file(id));
+    access.pinned_version_ = version;
+    ++file.pinned_read_count;
+    const Result<> result =
+        co_await filesystem_->reserve_range(id, range.begin, range.end - range.begin);
+    if (result || result.error().code != ENOSPC || file.state == PageState::kNone) {
+      co_return result;
+    }
+    start_flush(file);  // Frees the reservations of the pages that are clean.
+  }
+}
+
+Task<> WritablePages::wait_for_admission(Access& access) {
+  File& file = *access.file_;
+  const auto claim_priority = [&] {
+    file.priority_read_count += std::exchange(access.has_priority_, true) ? 0 : 1;
+  };
+  if (access.pinned_version_) {
+    claim_priority();
+    end_pinned_read(access);
+  }
+  if (size_ >= max_size_) {
+    co_await evict_old_pages();
+  }
+  if (file.state == PageState::kInherited || file.state == PageState::kLost) {
+    start_flush(file);
+  }
+  while (file.is_flushing || change_counts_.contains(file.inode)) {
+    claim_priority();
+    co_await file.changed.wait();
+  }
+}
+
+bool WritablePages::can_send_pages(const Request& request, const Access& access) const {
+  if (!has_writable_descriptor(request.header.nodeid)) {
+    return !access.file_ || !access.file_->is_flushing;
+  }
+  return access.file_ && access.pinned_version_ == access.file_->version &&
+         !access.file_->is_flushing;
+}
+
+void WritablePages::record_page_read(const Request& request, size_t size) {
+  if (!has_writable_descriptor(request.header.nodeid)) {
+    return;
+  }
+  File& file = files_.at(request.header.nodeid);
+  const FileRange range = get_page_range(request);
+  if (std::exchange(file.state, PageState::kWritable) == PageState::kNone) {
+    const std::pair read(request.header.pid, range.begin);
+    file.hold_duration = std::exchange(file.fruitless_read, read) == read
+                             ? std::min(2 * file.hold_duration, kMaxHoldDuration)
+                             : kMinHoldDuration;
+    file.hold_end = services_.loop.get_time() + file.hold_duration;
+  }
+  if (size > 0) {
+    file.data_end = std::max(file.data_end, range.begin + size);
+  }
+  file.ranges.push_back({range, served_size_});
+  served_size_ += range.end - range.begin;
+  size_ += range.end - range.begin;
+}
+
+// Bounds the reservations, and the time that a flush takes. Spares the newest pages, which a read()
+// into the mapping may have pinned: the kernel would drop them all the same.
+Task<> WritablePages::evict_old_pages() {
+  const Mutex::Guard guard = co_await eviction_mutex_.lock();
+  if (size_ < max_size_) {
+    co_return;
+  }
+  count_probe("fuse.writable_pages_evicted");
+  const uint64_t end_position = served_size_ - (max_size_ / 2);
+  std::vector<FileReference> files;
+  for (const auto& [inode, file] : files_) {
+    if (!file.ranges.empty() && file.ranges.front().position < end_position) {
+      files.push_back(open_file(inode));
+    }
+  }
+  for (FileReference& file : files) {
+    co_await evict_ranges(std::move(file), end_position);
+  }
+}
+
+Task<> WritablePages::evict_ranges(FileReference file, uint64_t end_position) {
+  const ChangeGuard guard(*this, file->inode);
+  std::vector<FileRange> ranges;
+  for (const ServedRange& served : file->ranges) {
+    if (served.position < end_position) {
+      ranges.push_back(served.range);
+    }
+  }
+  const size_t count = ranges.size();
+  if (count == file->ranges.size() || file->is_flushing) {
+    std::ignore = co_await flush_file(file->inode);
+    co_return;
+  }
+  ranges = coalesce_ranges(std::move(ranges));
+  co_await services_.pages.invalidate_ranges(file->inode, ranges);
+  co_await collect_stores(*file);
+  forget_ranges(*file, std::min(count, file->ranges.size()));  // A flush can have overtaken this.
+  for (const FileRange& range : ranges) {
+    filesystem_->release_range(services_.table.get_inode(file->inode).id, range.begin,
+                                         range.end - range.begin);
+  }
+}
+
+}  // namespace rollfs

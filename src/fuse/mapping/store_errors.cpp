@@ -1,0 +1,117 @@
+#include "fuse/mapping/store_errors.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "fuse/protocol/file_handle.h"
+
+namespace rollfs {
+namespace {
+
+constexpr SnapshotSection kStoreInodeSection{.tag = "fuse.inodes_with_lost_stores"};
+// Stands for a call without a descriptor. Serial numbers have 31 bits.
+constexpr uint32_t kNoHandle = UINT32_MAX;
+
+}  // namespace
+
+void StoreErrors::record_lost_stores(KernelInodeId inode, const Error& error) {
+  count_probe("fuse.mapped_stores_lost");
+  if (inodes_with_lost_stores_.insert(inode).second || !losses_[inode].notified_handles.empty()) {
+    const RecordNumber number = table_.get_inode(inode).id.number;
+    log_warning("stores to a mapping of inode {} are lost: {}", number, error.to_string());
+    signaler_.add_file(number);
+  }
+  record_lost_change(inode, error.code == ENOSPC ? ENOSPC : EIO);
+}
+
+void StoreErrors::record_lost_change(KernelInodeId inode, int error_code) {
+  losses_[inode] = {.error_code = error_code,
+                    .handle_limit = table_.get_inode(inode).next_handle_number};
+}
+
+void StoreErrors::erase_inode(KernelInodeId inode) {
+  losses_.erase(inode);
+  inodes_with_lost_stores_.erase(inode);
+}
+
+Result<> StoreErrors::take_error(KernelInodeId inode, uint64_t file_handle) {
+  const auto found = losses_.find(inode);
+  if (found == losses_.end()) {
+    return {};
+  }
+  Loss& loss = found->second;
+  const uint32_t handle = decode_file_handle(file_handle).serial_number;
+  // As on a local filesystem, a later descriptor gets an error that no other has got.
+  if ((handle < loss.handle_limit || loss.notified_handles.empty()) &&
+      loss.notified_handles.insert(handle).second) {
+    return make_error(loss.error_code);
+  }
+  return {};
+}
+
+Result<> StoreErrors::take_store_error(KernelInodeId inode, uint64_t file_handle) {
+  return inodes_with_lost_stores_.contains(inode) ? take_error(inode, file_handle) : Result<>();
+}
+
+Result<> StoreErrors::check_request(const Request& request) {
+  ArgumentReader arguments(request.arguments);
+  switch (request.header.opcode) {
+    case FUSE_READ:
+      return request.is_page_read() ? check_page_read(request) : Result<>();
+    case FUSE_LINK:
+      return check_publication(arguments.read<fuse_link_in>().oldnodeid);
+    case FUSE_RENAME:
+      arguments.read<fuse_rename_in>();
+      return check_rename({request.header.nodeid, arguments.read_string()});
+    case FUSE_RENAME2:
+      arguments.read<fuse_rename2_in>();
+      return check_rename({request.header.nodeid, arguments.read_string()});
+    default:
+      return {};
+  }
+}
+
+Result<> StoreErrors::check_page_read(const Request& request) const {
+  if (!inodes_with_lost_stores_.contains(request.header.nodeid)) {
+    return {};
+  }
+  const Loss& loss = losses_.at(request.header.nodeid);
+  const uint32_t handle = decode_file_handle(request.get_argument<fuse_read_in>().fh).serial_number;
+  if (handle < loss.handle_limit && !loss.notified_handles.contains(handle)) {
+    return make_error(loss.error_code);
+  }
+  return {};
+}
+
+Result<> StoreErrors::check_publication(KernelInodeId inode) {
+  if (!inodes_with_lost_stores_.contains(inode) || !losses_.at(inode).notified_handles.empty()) {
+    return {};
+  }
+  losses_.at(inode).notified_handles.insert(kNoHandle);
+  return make_error(losses_.at(inode).error_code);
+}
+
+Result<> StoreErrors::check_rename(NameView source) {
+  for (const KernelInodeId inode : inodes_with_lost_stores_) {
+    if (std::ranges::any_of(table_.get_inode(inode).names,
+                            [&](const Name* name) { return NameView(*name) == source; })) {
+      return check_publication(inode);
+    }
+  }
+  return {};
+}
+
+void StoreErrors::save_state(SnapshotWriter& writer) const {
+  writer.write(losses_);
+  writer.write_section(kStoreInodeSection, [&] { writer.write(inodes_with_lost_stores_); });
+}
+
+void StoreErrors::restore_state(SnapshotReader& reader) {
+  reader.read_into(losses_);
+  reader.read_section(kStoreInodeSection, [&] { reader.read_into(inodes_with_lost_stores_); });
+  for (const KernelInodeId inode : inodes_with_lost_stores_) {
+    reader.require(losses_.contains(inode) && inode < table_.get_id_limit(),
+                   "an inode with lost stores is unknown or has no error");
+  }
+}
+
+}  // namespace rollfs

@@ -1,0 +1,60 @@
+// Reports lost stores, and other lost changes that fsync covers, to the programs that made them.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "fuse/cache/inode_table.h"
+#include "fuse/mapping/lost_store_signaler.h"
+#include "fuse/protocol/request.h"
+
+namespace rollfs {
+
+// A write-back never fails, because the kernel would pass its error to an unrelated read() or
+// write(), and to nobody if the program only unmaps the file. Later requests fail instead.
+class StoreErrors {
+ public:
+  StoreErrors(EventLoop& loop, WorkerThreads& workers, const InodeTable& table, dev_t device_number)
+      : table_(table), signaler_(loop, workers, device_number) {}
+
+  void record_lost_stores(KernelInodeId inode, const Error& error);
+  // Records the loss of a change that only fsync reports.
+  void record_lost_change(KernelInodeId inode, int error_code);
+  // Call it when the kernel has forgotten `inode`.
+  void erase_inode(KernelInodeId inode);
+
+  // While this is false, check_request() succeeds.
+  [[nodiscard]] bool has_lost_stores() const { return !inodes_with_lost_stores_.empty(); }
+  // For FSYNC. Returns the error of the last loss, once to each descriptor that was open then.
+  Result<> take_error(KernelInodeId inode, uint64_t file_handle);
+  // For FLUSH. The same, but only if stores were lost.
+  Result<> take_store_error(KernelInodeId inode, uint64_t file_handle);
+  // Fails a page READ, which raises SIGBUS, until its descriptor has got the error of lost stores.
+  // Fails the RENAME or LINK that would publish a file whose loss no call has reported.
+  Result<> check_request(const Request& request);
+
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader);
+
+ private:
+  struct Loss {
+    int error_code = 0;
+    uint32_t handle_limit = 0;  // The descriptors with a lower serial number were open.
+    std::set<uint32_t> notified_handles;
+
+    static constexpr auto get_snapshot_fields() {
+      return std::tuple(&Loss::error_code, &Loss::handle_limit, &Loss::notified_handles);
+    }
+  };
+
+  Result<> check_page_read(const Request& request) const;
+  Result<> check_publication(KernelInodeId inode);
+  Result<> check_rename(NameView source);
+
+  const InodeTable& table_;
+  std::map<KernelInodeId, Loss> losses_;
+  std::set<KernelInodeId> inodes_with_lost_stores_;  // A subset of the keys of `losses_`.
+  LostStoreSignaler signaler_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,217 @@
+// The life of a file with writable pages, and its flushes.
+#include "fuse/mapping/writable_pages.h"
+
+#include <fcntl.h>
+
+#include "base/probe.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+namespace {
+
+// Each takes a thread.
+constexpr size_t kMaxConcurrentFlushCount = 8;
+
+bool allows_stores(uint32_t open_flags) { return (open_flags & O_ACCMODE) == O_RDWR; }
+
+}  // namespace
+
+// The cancelled tasks must not call `forget_inode`, whose target may be destroyed already.
+WritablePages::~WritablePages() { is_destroyed_ = true; }
+
+void WritablePages::attach_filesystem(Filesystem& filesystem) {
+  filesystem_ = &filesystem;
+  services_.writer.attach_filesystem(filesystem);
+}
+
+void WritablePages::detach_filesystem() {
+  filesystem_ = nullptr;
+  services_.writer.detach_filesystem();
+  services_.twins.clear();
+  for (auto& [inode, file] : files_) {
+    if (file.state != PageState::kNone) {
+      file.state = PageState::kLost;
+    }
+  }
+}
+
+void WritablePages::inherit_pages(const std::vector<KernelInodeId>& inodes) {
+  for (const KernelInodeId inode : inodes) {
+    if (inode < services_.table.get_id_limit() && has_writable_descriptor(inode)) {
+      open_file(inode)->state =
+          services_.twins.contains(inode) ? PageState::kInherited : PageState::kLost;
+    }
+  }
+  tasks_.spawn(flush_all());
+}
+
+void WritablePages::add_descriptor(KernelInodeId inode, uint32_t flags) {
+  services_.table.get_inode(inode).read_write_count += allows_stores(flags) ? 1 : 0;
+}
+
+void WritablePages::remove_descriptor(KernelInodeId inode, uint32_t flags) {
+  if (!allows_stores(flags) || --services_.table.get_inode(inode).read_write_count > 0) {
+    return;
+  }
+  // A mapping holds its descriptor, so none is left.
+  if (File* file = find_file(inode)) {
+    start_flush(*file);
+  }
+}
+
+bool WritablePages::has_writable_descriptor(KernelInodeId inode) const {
+  return services_.table.get_inode(inode).read_write_count > 0;
+}
+
+WritablePages::File* WritablePages::find_file(KernelInodeId inode) {
+  const auto found = files_.find(inode);
+  return found == files_.end() ? nullptr : &found->second;
+}
+
+WritablePages::FileReference WritablePages::open_file(KernelInodeId inode) {
+  const auto [position, is_new] = files_.try_emplace(inode);
+  File& file = position->second;
+  if (is_new) {
+    file.inode = inode;
+    ++services_.table.get_inode(inode).lookup_count;
+  }
+  ++file.reference_count;
+  return {&file, {this}};
+}
+
+void WritablePages::FileReleaser::operator()(File* file) const {
+  if (--file->reference_count == 0 && file->state == PageState::kNone && !owner->is_destroyed_) {
+    owner->release_idle_file(*file);
+  }
+}
+
+void WritablePages::release_idle_file(File& file) {
+  unpin_file(file);  // A READ can have failed.
+  if (const KernelInodeId inode = file.inode; !has_writable_descriptor(inode)) {
+    files_.erase(inode);
+    services_.forget_inode(inode);
+  }
+}
+
+void WritablePages::unpin_file(File& file) {
+  ++file.version;
+  if (filesystem_ != nullptr) {
+    filesystem_->unpin_file(services_.table.get_inode(file.inode).id);
+  }
+}
+
+bool WritablePages::may_have_stores(KernelInodeId inode) const {
+  const auto found = files_.find(inode);
+  return found != files_.end() && found->second.state != PageState::kNone;
+}
+
+bool WritablePages::is_needed_for_flush(const Request& request) const {
+  return request.is_truncation() && files_.contains(request.header.nodeid);
+}
+
+bool WritablePages::is_idle() const {
+  return services_.writer.is_idle() &&
+         std::ranges::none_of(files_, [](const auto& entry) { return entry.second.needs_flush(); });
+}
+
+void WritablePages::receive_write_back(const Request& request) {
+  const KernelInodeId inode = request.header.nodeid;
+  File* file = find_file(inode);
+  const PageState state = file == nullptr ? PageState::kNone : file->state;
+  if (file != nullptr) {
+    ++file->write_back_count;
+  }
+  uint64_t end = 0;
+  if (state == PageState::kWritable) {
+    file->fruitless_read.reset();
+    end = file->data_end;
+  } else if (state == PageState::kInherited) {
+    end = FileRange::kEndOfFile;
+  } else {
+    services_.errors.record_lost_stores(
+        inode, {EIO, "the node has lost the lock under which the page was read"});
+  }
+  services_.writer.queue_write_back(request, end);
+}
+
+void WritablePages::recall_file(KernelInodeId inode) {
+  if (File* file = find_file(inode); file != nullptr && !std::exchange(file->is_recalled, true)) {
+    count_probe("fuse.writable_pages_recalled");
+    tasks_.spawn(run_recall(open_file(inode)));
+  }
+}
+
+Task<> WritablePages::run_recall(FileReference file) {
+  while (file->state == PageState::kNone && file->pinned_read_count > 0) {
+    co_await file->changed.wait();
+  }
+  if (file->state == PageState::kWritable) {
+    co_await sleep_until(file->hold_end);
+  }
+  file->is_recalled = false;
+  start_flush(*file);
+}
+
+void WritablePages::start_flush(File& file) {
+  if (!std::exchange(file.is_flushing, true)) {
+    tasks_.spawn(run_flush(open_file(file.inode)));
+  }
+}
+
+// A running flush suffices, because no page is served before it ends.
+Task<Result<>> WritablePages::flush_file(KernelInodeId inode) {
+  if (const File* found = find_file(inode); found != nullptr && found->needs_flush()) {
+    const FileReference file = open_file(inode);
+    start_flush(*file);
+    for (const uint64_t count = file->flush_count; file->flush_count == count;) {
+      co_await file->changed.wait();
+    }
+  }
+  co_return {};
+}
+
+Task<> WritablePages::flush_all() {
+  std::vector<Task<Result<>>> flushes;
+  flushes.reserve(files_.size());
+  for (const auto& [inode, file] : files_) {
+    flushes.push_back(flush_file(inode));
+  }
+  std::ignore = co_await run_all(services_.loop, std::move(flushes), kMaxConcurrentFlushCount);
+}
+
+Task<> WritablePages::run_flush(FileReference file) {
+  if (file->state != PageState::kNone) {
+    count_probe("fuse.writable_pages_flushed");
+    co_await services_.pages.drop_all_pages(file->inode);
+    co_await collect_stores(*file);
+  }
+  services_.twins.erase(file->inode);
+  forget_ranges(*file, file->ranges.size());
+  file->state = PageState::kNone;
+  file->data_end = 0;
+  file->is_flushing = false;
+  ++file->flush_count;
+  unpin_file(*file);
+  file->changed.notify_all();
+}
+
+// Returns when the stores in the pages that an invalidation has dropped are written or lost.
+Task<> WritablePages::collect_stores(File& file) {
+  // The reply to one write-back can make the kernel send another of the same page.
+  for (uint64_t count = UINT64_MAX; services_.barrier != nullptr && count != file.write_back_count;) {
+    co_await services_.writer.wait_for_inode(file.inode);
+    count = file.write_back_count;
+    co_await services_.barrier->wait_for_write_backs(file.inode);
+  }
+  co_await services_.writer.wait_for_inode(file.inode);
+}
+
+// Removes the `count` oldest ranges.
+void WritablePages::forget_ranges(File& file, size_t count) {
+  for (; count > 0; --count) {
+    size_ -= file.ranges.front().range.end - file.ranges.front().range.begin;
+    file.ranges.pop_front();
+  }
+}
+
+}  // namespace rollfs

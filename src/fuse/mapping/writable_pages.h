@@ -1,0 +1,184 @@
+// Keeps each page that a shared mapping could change in at most one kernel of the cluster.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+
+#include "fuse/mapping/page_writer.h"
+#include "fuse/mapping/write_back_barrier.h"
+
+namespace rollfs {
+
+// The kernel reports neither mmap() nor a store, but a store needs a cached page and a descriptor
+// with O_RDWR. A page that is read while the node has one is *writable*; mmap() drops the earlier
+// ones. While a file has writable pages it is pinned, so that no other node can use it, and its
+// holes under those pages are reserved.
+//
+// A *flush* drops the pages, writes their stores and unpins the file. It precedes every use of the
+// file by another node, and every local request whose result depends on the stores. It waits for
+// nothing but write-backs and a local truncation, during which the kernel withholds them. Neither
+// needs a lock of another node. See journal/coherent-mappings.md.
+class WritablePages {
+  struct File;
+
+ public:
+  struct Dependencies {
+    EventLoop& loop;
+    InodeTable& table;
+    PageInvalidator& pages;
+    PageWriter& writer;
+    InheritedTwins& twins;
+    StoreErrors& errors;
+    WriteBackBarrier* barrier;                        // Null if the kernel needs none.
+    std::function<void(KernelInodeId)> forget_inode;  // Lowers a lookup count by one.
+  };
+
+  // Keeps a file in `files_`.
+  struct FileReleaser {
+    void operator()(File* file) const;
+    WritablePages* owner;
+  };
+  using FileReference = std::unique_ptr<File, FileReleaser>;
+
+  // While it exists, the file gets no writable page.
+  class ChangeGuard {
+   public:
+    ChangeGuard(WritablePages& owner, KernelInodeId inode);
+    ChangeGuard(const ChangeGuard&) = delete;
+    ChangeGuard& operator=(const ChangeGuard&) = delete;
+    ~ChangeGuard();
+
+   private:
+    WritablePages& owner_;
+    KernelInodeId inode_;
+  };
+
+  // The state of one request, across its executions.
+  class Access {
+   public:
+    Access() = default;
+    Access(const Access&) = delete;
+    Access& operator=(const Access&) = delete;
+    ~Access();
+
+   private:
+    friend class WritablePages;
+
+    std::optional<ChangeGuard> change_;
+    // The rest is for a page READ.
+    FileReference file_;
+    std::optional<uint64_t> pinned_version_;  // File::version, if this execution has pinned it.
+    bool has_priority_ = false;
+  };
+
+  // The writable pages of all files may take `max_size` bytes.
+  WritablePages(Dependencies dependencies, uint64_t max_size)
+      : services_(std::move(dependencies)), max_size_(max_size), tasks_(services_.loop) {}
+  WritablePages(const WritablePages&) = delete;
+  WritablePages& operator=(const WritablePages&) = delete;
+  ~WritablePages();
+
+  void attach_filesystem(Filesystem& filesystem);
+  // Loses the stores in the pages that the kernel has now.
+  void detach_filesystem();
+  // Takes over those of `inodes` of which a previous daemon may have left writable pages.
+  void inherit_pages(const std::vector<KernelInodeId>& inodes);
+
+  // Call these when a descriptor with the open() flags `flags` is opened and released.
+  void add_descriptor(KernelInodeId inode, uint32_t flags);
+  void remove_descriptor(KernelInodeId inode, uint32_t flags);
+
+  // Precedes each execution of `request`. Returns false if prepare_execution() must follow.
+  bool try_begin_execution(const Request& request, Access& access);
+  Task<Result<>> prepare_execution(const Request& request, Access& access);
+  void end_execution(const Request& request, Access& access, bool has_succeeded);
+  // If this is false, the page READ `request` must be executed again.
+  [[nodiscard]] bool can_send_pages(const Request& request, const Access& access) const;
+  // Call it when `size` bytes are sent in reply to the page READ `request`.
+  void record_page_read(const Request& request, size_t size);
+  // Returns when the caller may change the data of `inode`, for as long as `guard` has a value.
+  Task<> begin_change(KernelInodeId inode, std::optional<ChangeGuard>& guard);
+
+  // Handles a WRITE with FUSE_WRITE_CACHE, and replies to it now or later. Needs no lease.
+  void receive_write_back(const Request& request);
+  // Starts a flush, once the threads that faulted have had time to use their pages.
+  void recall_file(KernelInodeId inode);
+  // Flushes each file once.
+  Task<> flush_all();
+
+  // While this is true, the attributes of `inode` can change without a request.
+  [[nodiscard]] bool may_have_stores(KernelInodeId inode) const;
+  // True if a flush could wait for `request`.
+  [[nodiscard]] bool is_needed_for_flush(const Request& request) const;
+  // True if no file needs a flush, and none is running.
+  [[nodiscard]] bool is_idle() const;
+
+ private:
+  enum class PageState : uint8_t {
+    kNone,
+    kWritable,
+    kInherited,  // Release 1.1 has served them.
+    kLost,       // They were served by an earlier incarnation.
+  };
+
+  struct ServedRange {
+    FileRange range;
+    uint64_t position = 0;  // `served_size_` before the reply.
+  };
+
+  // Holds one lookup count.
+  struct File {
+    [[nodiscard]] bool needs_flush() const { return state != PageState::kNone || is_flushing; }
+
+    KernelInodeId inode = 0;
+    size_t reference_count = 0;
+    PageState state = PageState::kNone;
+    std::deque<ServedRange> ranges;
+    uint64_t data_end = 0;  // Stores from here on were past the end of the file.
+    uint64_t version = 0;   // Raised by whatever makes the result of a running READ unusable.
+    size_t pinned_read_count = 0;
+    size_t priority_read_count = 0;  // READs that have waited, and that new changes wait for.
+    bool is_flushing = false;
+    bool is_recalled = false;
+    uint64_t write_back_count = 0;
+    uint64_t flush_count = 0;  // Finished flushes.
+    // The thread and the offset of the READ that got the first page, unless a write-back followed.
+    std::optional<std::pair<uint32_t, uint64_t>> fruitless_read;
+    Duration hold_duration{0};
+    TimePoint hold_end;
+    WaitQueue changed;
+  };
+
+  File* find_file(KernelInodeId inode);
+  FileReference open_file(KernelInodeId inode);
+  void release_idle_file(File& file);
+  [[nodiscard]] bool has_writable_descriptor(KernelInodeId inode) const;
+
+  // page_admission.cpp
+  Task<Result<>> prepare_page_read(const Request& request, Access& access);
+  Task<> wait_for_admission(Access& access);
+  static void end_pinned_read(Access& access);
+  Task<> evict_old_pages();
+  Task<> evict_ranges(FileReference file, uint64_t end_position);
+
+  void start_flush(File& file);
+  Task<Result<>> flush_file(KernelInodeId inode);
+  Task<> run_flush(FileReference file);
+  Task<> run_recall(FileReference file);
+  Task<> collect_stores(File& file);
+  void forget_ranges(File& file, size_t count);
+  void unpin_file(File& file);
+
+  Dependencies services_;
+  uint64_t max_size_;
+  Filesystem* filesystem_ = nullptr;
+  std::map<KernelInodeId, File> files_;
+  boost::unordered_flat_map<KernelInodeId, size_t> change_counts_;  // ChangeGuards by inode.
+  uint64_t served_size_ = 0;                                        // Of all writable pages ever.
+  uint64_t size_ = 0;                                               // Of all File::ranges.
+  bool is_destroyed_ = false;
+  Mutex eviction_mutex_;
+  TaskScope tasks_;
+};
+
+}  // namespace rollfs
