@@ -193,6 +193,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
       volume_.kernel_cache.drop_idle_references(id);
     }
     reference.pass_to_caller();
+    open_files_.start_restoring({id});
     co_return {};
   }
 

@@ -70,9 +70,10 @@ TEST(SizeUpdaterTest, UpdateIncludesTheInvalidationOfPages) {
   WorkerThreads workers(*reactor);
   std::optional<SizeUpdater> sizes;
   bool was_updating = false;
-  PageInvalidator pages(loop, channel, workers, state->inodes_with_pages,
-                        [&](KernelInodeId inode) { was_updating = sizes->is_updating(inode); },
- [](KernelInodeId /*inode*/) { return false; });
+  PageInvalidator pages(
+      loop, channel, workers, state->inodes_with_pages,
+      [&](KernelInodeId inode) { was_updating = sizes->is_updating(inode); },
+      [](KernelInodeId /*inode*/) { return false; });
   sizes.emplace(loop, channel, workers, pages);
   Request request;
   request.header = {.opcode = FUSE_GETATTR, .unique = 1, .nodeid = kInode};

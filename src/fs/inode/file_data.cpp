@@ -242,7 +242,8 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
   if (data.size() > Filesystem::kMaxTransferSize || offset > kMaxFileSize - data.size()) {
     co_return make_error(EFBIG);
   }
-  if (const uint64_t size = inode.get_fields().size; options.is_store && offset + data.size() > size) {
+  if (const uint64_t size = inode.get_fields().size;
+      options.is_store && offset + data.size() > size) {
     data = data.first(size - std::min(offset, size));
     options.shared_data = {};
   }

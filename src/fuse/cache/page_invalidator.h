@@ -26,7 +26,7 @@ class PageInvalidator {
   // false if no page of an inode is dirty.
   PageInvalidator(EventLoop& loop, FuseChannel channel, WorkerThreads& workers,
                   InodeBitmap& inodes_with_pages, std::function<void(KernelInodeId)> handle_start,
- std::function<bool(KernelInodeId)> may_have_stores)
+                  std::function<bool(KernelInodeId)> may_have_stores)
       : loop_(loop),
         channel_(channel),
         workers_(workers),

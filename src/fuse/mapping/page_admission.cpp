@@ -258,7 +258,7 @@ Task<> WritablePages::evict_ranges(FileReference file, uint64_t end_position) {
   forget_ranges(*file, std::min(count, file->ranges.size()));  // A flush can have overtaken this.
   for (const FileRange& range : ranges) {
     filesystem_->release_range(services_.table.get_inode(file->inode).id, range.begin,
-                                         range.end - range.begin);
+                               range.end - range.begin);
   }
 }
 

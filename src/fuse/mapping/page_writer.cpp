@@ -40,8 +40,8 @@ void PageWriter::queue_write_back(const Request& request, uint64_t end) {
   const auto input = arguments.read<fuse_write_in>();
   ByteSpan data = arguments.get_remaining();
   for (uint64_t offset = input.offset; offset < end && !data.empty();) {
-    const auto size = std::min<uint64_t>(
-        {static_cast<uint64_t>(::getpagesize()), data.size(), end - offset});
+    const auto size =
+        std::min<uint64_t>({static_cast<uint64_t>(::getpagesize()), data.size(), end - offset});
     queue_page(inode, offset, data.first(size));
     data = data.subspan(size);
     offset += size;
@@ -138,8 +138,8 @@ Task<Result<>> PageWriter::write_pages(KernelInodeId inode, const Pages& pages) 
   for (auto page = pages.begin(); page != pages.end();) {
     const uint64_t offset = page->first;
     BufferList run;
-    for (size_t size = 0; page != pages.end() && page->first == offset + size &&
-                          size < Filesystem::kMaxTransferSize;
+    for (size_t size = 0;
+         page != pages.end() && page->first == offset + size && size < Filesystem::kMaxTransferSize;
          ++page) {
       run.push_back(page->second);
       size += page->second.size();

@@ -198,7 +198,8 @@ Task<> WritablePages::run_flush(FileReference file) {
 // Returns when the stores in the pages that an invalidation has dropped are written or lost.
 Task<> WritablePages::collect_stores(File& file) {
   // The reply to one write-back can make the kernel send another of the same page.
-  for (uint64_t count = UINT64_MAX; services_.barrier != nullptr && count != file.write_back_count;) {
+  for (uint64_t count = UINT64_MAX;
+       services_.barrier != nullptr && count != file.write_back_count;) {
     co_await services_.writer.wait_for_inode(file.inode);
     count = file.write_back_count;
     co_await services_.barrier->wait_for_write_backs(file.inode);

@@ -7,8 +7,8 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kPollInterval = 1ms;
-// How long the barrier waits for a thread that may in turn be waiting for it. If the thread was only
-// slow, its write-backs arrive too late and are reported as lost.
+// How long the barrier waits for a thread that may in turn be waiting for it. If the thread was
+// only slow, its write-backs arrive too late and are reported as lost.
 constexpr Duration kDeadlockTimeout = 250ms;
 
 bool holds_inode_lock(const Request& request, KernelInodeId inode) {
@@ -38,9 +38,7 @@ bool may_delay_lock_holder(const Request& request, KernelInodeId inode) {
 
 }  // namespace
 
-bool has_copied_write_backs() {
-  return !is_kernel_at_least("6.16");
-}
+bool has_copied_write_backs() { return !is_kernel_at_least("6.16"); }
 
 Task<> WriteBackBarrier::wait_for_write_backs(KernelInodeId inode) {
   count_probe("fuse.write_back_barrier");

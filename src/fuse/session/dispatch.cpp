@@ -95,7 +95,8 @@ Result<> KernelSession::handle_session_request(const Request& request) {
     case FUSE_RELEASE:
       file_locks_.release_description_locks(header.nodeid, arguments.read<fuse_release_in>().fh);
       --table_.get_inode(header.nodeid).open_count;
-      writable_pages_.remove_descriptor(header.nodeid, request.get_argument<fuse_release_in>().flags);
+      writable_pages_.remove_descriptor(header.nodeid,
+                                        request.get_argument<fuse_release_in>().flags);
       mapped_reads_.record_release(header.nodeid);
       [[fallthrough]];
     case FUSE_RELEASEDIR:
@@ -120,8 +121,7 @@ void KernelSession::close_descriptor(const Request& request) {
 
 void KernelSession::queue_deferred_write_backs() {
   for (auto next = requests_.begin(); next != requests_.end();) {
-    if (const RequestIterator request = next++;
-        request->state == RequestState::kDeferred) {
+    if (const RequestIterator request = next++; request->state == RequestState::kDeferred) {
       writable_pages_.receive_write_back(*request);
       requests_.erase(request);
     }

@@ -42,9 +42,8 @@ Task<> KernelSession::run_request(RequestIterator request) {
     }
     // The result may be cached only if this task is not suspended again.
     const bool is_current = co_await scheduler_.confirm_lease();
-    if (request->is_page_read() &&
-        (!is_current || pages_.is_invalidating(request->header.nodeid) ||
- (reply && !writable_pages_.can_send_pages(*request, access)))) {
+    if (request->is_page_read() && (!is_current || pages_.is_invalidating(request->header.nodeid) ||
+                                    (reply && !writable_pages_.can_send_pages(*request, access)))) {
       count_probe("fuse.page_read_repeated");
       co_await pages_.wait_for_invalidation(request->header.nodeid);
     } else if (request->state == RequestState::kRunning &&
