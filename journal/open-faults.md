@@ -14,7 +14,6 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
   whatever its capabilities, and only its primary group counts.
 - A damaged log of a crashed node is never replayed, and calls that need its locks wait until the volume is unmounted
   and repaired. They should fail with `EIO`.
-- After an interrupted `rollfs grow`, `statfs` counts groups that cannot be allocated until the command is repeated.
 - Two documented requirements of a SAN are not checked: force unit access with a volatile cache, and distinct initiator
   names. A replay waits for a node that shares a registration only while that node writes heartbeats.
 - On LIO, a preemption that is interrupted while it waits for a slow write has taken that write off the target's list,
@@ -29,6 +28,9 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 
 ## Not built or not tested
 
+- `bench history` takes its file locks in the process that runs all other workloads. If a fenced node held one, that
+  process may no longer write and the run fails, as `san-test.sh multipath` did. The locks need a process of their own.
+- The retry of a resumed truncation after a transient error has no test.
 - Handover format 2 has golden bytes only for its framing. At the release, write a sample of the node
   state (`DISABLED_WritesTheGoldenBytes`) and one of the mount state, and test that both stay readable.
 - `malloc_calls` omits the worker threads, and includes the requests of the sampler ([counters](release-compatibility.md#counters)).

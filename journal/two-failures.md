@@ -32,6 +32,8 @@ do so at once.
 | Disk | 24.6 | 23.9 | 25.7 | 24.5 |
 | Network | 27.1 | 26.5 | 27.1 | 26.9 |
 
+On 5 real mounts, the longest of 14 combinations took 25.8 s.
+
 The first version of the test had a holder with clean data, which gives up its lock without the disk, and
 measured no stall at all for two losses of the disk. It now writes just before it fails.
 
