@@ -28,8 +28,8 @@ makes a node that finds the reserve empty wait for it instead of failing.
 
 Two leaks of the reserve had to be closed:
 
-- A changed leaf takes a block from the reserve of one group and frees one in another, which an append
-  then took. Growth now also respects the total that `statfs` reports.
+- A crash between the steps, or a changed leaf, takes blocks from the reserve of one group and frees
+  others in another, which an append then took. Growth now also respects the total that `statfs` reports.
 - The pool of a failed node can hold borrowed blocks. Its adopter treats them as reserve, and an
   overwrite waits up to 30 s for blocks that the slot headers show and the groups lack.
 

@@ -4,7 +4,10 @@
 namespace rollfs {
 namespace {
 
-class FullVolumeOverwriteTest : public SmallVolumeTest {};
+class FullVolumeOverwriteTest : public SmallVolumeTest {
+ protected:
+  uint64_t get_filler_size() { return require_value(get_node(1).get_attributes(filler_)).size; }
+};
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FullVolumeOverwriteTest, testing::Values(1, 2, 3));
 
@@ -61,7 +64,8 @@ TEST_P(FullVolumeOverwriteTest, CrashLeavesAWholeWriteAndReturnsTheBorrowedBlock
   create_file();
   ASSERT_OK(write_range(0, 0, kMiB));
   fill_volume(1);
-  for (int round = 0; round < 12; ++round) {
+  const uint64_t filler_size = get_filler_size();
+  for (int round = 0; round < 24; ++round) {
     const std::string data = generate_data(kMiB, 1000 + round);
     {
       const PendingCall<void> call(
@@ -70,35 +74,20 @@ TEST_P(FullVolumeOverwriteTest, CrashLeavesAWholeWriteAndReturnsTheBorrowedBlock
       cluster_->advance_clock(generate_delay(12ms));
     }
     get_node(0).kill();
+    if (round % 2 == 0) {
+      ASSERT_OK(get_node(2).write_data(filler_, 0, data)) << "round " << round;
+    }
+    ASSERT_OK(cluster_->wait_until_stable());
+    cluster_->advance_clock(1s);  // A survivor adopts the blocks.
+    fill_volume(1 + (round / 2 % 2));
     const std::string content = require_value(get_node(1).read_file("/file"));
     ASSERT_TRUE(content == model_ || content == data) << "round " << round;
     ASSERT_OK(write_range(2, 0, kMiB)) << "round " << round;
-    ASSERT_OK(cluster_->wait_until_stable());
-    fill_volume(1);
-    fill_volume(2);
     ASSERT_OK(get_node(0).start());
     open_files(0);
     fill_volume(0);
   }
-}
-
-// Each overwrite moves a leaf into the reserve of one group, and frees a block of another.
-TEST_P(FullVolumeOverwriteTest, GrowthDoesNotTakeTheBlocksThatOverwritesFree) {
-  create_file({.node_count = 2, .disk = {.size = 64 * kMiB}});
-  std::vector<InodeId> files;
-  for (size_t index = 0; index < 200; ++index) {
-    files.push_back(require_value(get_node(0).create_file(fmt::format("/{}", index))));
-    for (uint64_t block = 0; block < 40; block += 2) {
-      ASSERT_OK(get_node(0).write_data(files.back(), block * kBlockSize, "a"));
-    }
-  }
-  fill_volume(1);
-  const uint64_t filler_size = require_value(get_node(1).get_attributes(filler_)).size;
-  for (const InodeId file : files) {
-    ASSERT_OK(get_node(0).write_data(file, 0, "b"));
-  }
-  fill_volume(1);
-  EXPECT_EQ(require_value(get_node(1).get_attributes(filler_)).size, filler_size);
+  EXPECT_EQ(get_filler_size(), filler_size);
 }
 
 TEST_P(FullVolumeOverwriteTest, SucceedsForTheCachedDataOfAnUnlinkedFile) {
