@@ -70,14 +70,14 @@ void OpenFiles::handle_view_change() {
   }
 }
 
-void OpenFiles::restore_files() {
-  if (volume_.has_feature(kOpenFileFeature)) {
-    start_restoring(volume_.kernel_cache.list_open_files());
-  }
-}
+void OpenFiles::restore_files() { start_restoring(volume_.kernel_cache.list_open_files()); }
 
 void OpenFiles::start_restoring(const std::vector<InodeId>& files) {
-  queued_files_.insert(files.begin(), files.end());
+  if (!volume_.has_feature(kOpenFileFeature)) {
+    return;
+  }
+  std::ranges::copy_if(files, std::inserter(queued_files_, queued_files_.end()),
+                       [this](InodeId id) { return is_open(id); });
   while (restore_tasks_.get_task_count() < std::min(queued_files_.size(), kMaxRestoreTaskCount)) {
     restore_tasks_.spawn(restore_queued_files());
   }

@@ -107,9 +107,9 @@ Task<> OpenFileTracker::wait_in_request(KernelInodeId inode) {
 bool OpenFileTracker::needs_completion(Request& request, const Reply& reply, bool is_abandoned) {
   if (std::holds_alternative<CreateReply>(reply.body)) {
     begin_open(request, request.entry_inode);
-    // The truncation of a file that already existed can have given up its lock.
-    return (get_open_flags(request) & (O_TRUNC | O_EXCL)) == O_TRUNC &&
-           reply.max_name_duration == 0s && reply.max_attribute_duration == 0s;
+    // If the file already existed, its lock can have been given up since its size was read.
+    return (get_open_flags(request) & O_EXCL) == 0 && reply.max_name_duration == 0s &&
+           reply.max_attribute_duration == 0s;
   }
   const KernelInodeId inode = find_resized_inode(request);
   if (inode == 0 || is_abandoned) {

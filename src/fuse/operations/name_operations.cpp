@@ -86,7 +86,11 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
   const Entry entry = CO_TRY(co_await filesystem_.create(parent, name, std::move(file)));
 
   if (!entry.was_created) {
-    if (Result<> result = co_await check_existing_file(request, entry.attributes); !result) {
+    Result<> result = co_await check_existing_file(request, entry.attributes);
+    if (result && (input.flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY) {
+      result = co_await filesystem_.check_use(entry.attributes.id, ExclusiveUse::kWrite);
+    }
+    if (!result) {
       filesystem_.drop_references(entry.attributes.id, 1);
       co_return Failure(std::move(result.error()));
     }

@@ -95,6 +95,7 @@ Result<> KernelSession::handle_session_request(const Request& request) {
     case FUSE_RELEASE:
       file_locks_.release_description_locks(header.nodeid, arguments.read<fuse_release_in>().fh);
       --table_.get_inode(header.nodeid).open_count;
+      open_files_.record_release(header.nodeid, request.get_argument<fuse_release_in>().flags);
       writable_pages_.remove_descriptor(header.nodeid,
                                         request.get_argument<fuse_release_in>().flags);
       mapped_reads_.record_release(header.nodeid);

@@ -7,12 +7,19 @@ namespace rollfs {
 
 Task<> KernelSession::run_request(RequestIterator request) {
   const auto execute = Operations::find_handler(request->header.opcode).execute;
+  Result<> admission;
   if (lost_locks_.is_active()) {
-    const Result<> permission = co_await lost_locks_.check_request(*request);
-    if (!permission && request->state == RequestState::kRunning) {
-      send_error(*request, permission.error().code);
-      co_return;
+    admission = co_await lost_locks_.check_request(*request);
+  }
+  if (admission && open_files_.needs_preparation(*request)) {
+    admission = co_await open_files_.prepare_request(*request);
+  }
+  if (!admission) {
+    co_await scheduler_.confirm_lease();
+    if (request->state == RequestState::kRunning) {
+      send_error(*request, admission.error().code);
     }
+    co_return;
   }
   WritablePages::Access access;
   while (request->state == RequestState::kRunning) {
@@ -26,6 +33,10 @@ Task<> KernelSession::run_request(RequestIterator request) {
     Result<Reply> reply = preparation ? co_await (*operations_.*execute)(*request)
                                       : Result<Reply>(Failure(preparation.error()));
     writable_pages_.end_execution(*request, access, reply.has_value());
+    if (const bool is_abandoned = request->state == RequestState::kAbandoned;
+        reply && open_files_.needs_completion(*request, *reply, is_abandoned)) {
+      co_await open_files_.complete_request(*request, *reply, is_abandoned);
+    }
     if (reply && metadata_cache_.needs_size_update(*request, *reply, requests_) &&
         !co_await metadata_cache_.update_size(*request, *reply)) {
       continue;
@@ -88,10 +99,12 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
     metadata_cache_.invalidate_attributes(inode);
     result->max_attribute_duration = 0s;
   }
+  open_files_.correct_reply(request, *result);
   pages_.end_request(request);
   mapped_reads_.record_reply(request);
   metadata_cache_.send_reply(request, *result, inode,
                              is_current ? backend_->get_lease_expiry() : TimePoint());
+  open_files_.record_reply(request, &*result);
   if (entry_inode != 0) {
     names_.enforce_inode_limit();
   }
@@ -99,6 +112,7 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
 
 void KernelSession::send_error(const Request& request, int error_code) {
   pages_.end_request(request);
+  open_files_.record_reply(request, nullptr);
   // The kernel takes ENOSYS to mean that the operation, even FSYNC, never needs to be sent.
   // Applications know no errno for damage other than EIO.
   const bool is_io_error = error_code == ENOSYS || error_code == kErrorCorrupt;

@@ -11,6 +11,7 @@ constexpr SnapshotSection kLostStoreSection = make_base_section("fuse.lost_store
 constexpr SnapshotSection kPageSection = make_base_section("fuse.page_invalidations");
 constexpr SnapshotSection kNameSection = make_base_section("fuse.name_invalidations");
 constexpr SnapshotSection kFileLockSection = make_base_section("fuse.file_locks");
+constexpr SnapshotSection kDescriptorSection{"fuse.descriptor_counts"};
 constexpr SnapshotSection kLostLockSection{"fuse.lost_file_locks"};
 
 }  // namespace
@@ -67,6 +68,7 @@ Result<> KernelSession::save_state(SnapshotWriter& writer) const {
   writer.save_component(kPageSection, pages_);
   writer.save_component(kNameSection, names_);
   writer.save_component(kFileLockSection, file_locks_);
+  writer.save_component(kDescriptorSection, open_files_);
   writer.save_component(kLostLockSection, lost_locks_);
   return {};
 }
@@ -94,6 +96,7 @@ Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) 
   mapped_reads_.import_files(shared_state_.inodes_with_pages);
   reader.restore_component(kNameSection, names_);
   TRY(reader.restore_component(kFileLockSection, file_locks_));
+  reader.restore_component(kDescriptorSection, open_files_);
   TRY(reader.restore_component(kLostLockSection, lost_locks_));
   return reader.get_status();
 }

@@ -29,6 +29,18 @@ void KernelSession::drop_idle_references(InodeId id) {
 
 void KernelSession::set_inode_limit(size_t count) { names_.set_inode_limit(count); }
 
+OpenCounts KernelSession::get_open_counts(InodeId id) const {
+  return open_files_.get_open_counts(id);
+}
+
+std::vector<InodeId> KernelSession::list_open_files() const {
+  return open_files_.list_open_files();
+}
+
+Task<> KernelSession::update_size(InodeId id, uint64_t size, bool may_have_shrunk) {
+  return open_files_.update_size(id, size, may_have_shrunk);
+}
+
 void KernelSession::erase_inode_state(KernelInodeId inode) {
   shared_state_.inodes_with_pages.erase(inode);
   store_errors_.erase_inode(inode);

@@ -31,6 +31,8 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
                     [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
       names_(loop_, channel, workers_, table_, options.max_inode_count),
       sizes_(loop_, channel, workers_, pages_),
+      open_files_({loop_, channel, workers_, table_, pages_, sizes_, options.device_number},
+                  [this] { return mode_ != Mode::kServing; }),
       metadata_cache_(loop_, channel, workers_, table_, sizes_, std::move(pause_guard)),
       references_(loop_, table_, names_, [this](KernelInodeId inode) { erase_inode_state(inode); }),
       lost_locks_(options.device_number, table_, workers_, std::move(lost_lock_holders)),

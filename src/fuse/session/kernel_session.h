@@ -6,6 +6,7 @@
 #include "fuse/cache/name_invalidator.h"
 #include "fuse/locks/file_lock_handler.h"
 #include "fuse/mapping/mapped_read_writer.h"
+#include "fuse/open_files/open_file_tracker.h"
 #include "fuse/operations/operations.h"
 #include "fuse/protocol/init_responder.h"
 #include "fuse/protocol/request_queue.h"
@@ -62,6 +63,9 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   Task<> revoke_entries(InodeId directory) override;
   void drop_idle_references(InodeId id) override;
   void set_inode_limit(size_t count) override;
+  [[nodiscard]] OpenCounts get_open_counts(InodeId id) const override;
+  [[nodiscard]] std::vector<InodeId> list_open_files() const override;
+  Task<> update_size(InodeId id, uint64_t size, bool may_have_shrunk) override;
 
  private:
   using RequestIterator = RequestQueue::Iterator;
@@ -133,6 +137,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   MappedReadWriter mapped_reads_;
   NameInvalidator names_;
   SizeUpdater sizes_;
+  OpenFileTracker open_files_;
   KernelMetadataCache metadata_cache_;
   InodeReferences references_;
   LostLockBarrier lost_locks_;

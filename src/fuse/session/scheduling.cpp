@@ -34,6 +34,7 @@ std::array<KernelInodeId, 2> list_named_inodes(const Request& request) {
 void KernelSession::submit_request(PendingRequest& request) {
   request.is_repeatable = Operations::find_handler(request.header.opcode).is_repeatable;
   pages_.begin_request(request);
+  sizes_.begin_request(request);
   scheduler_.submit_request(request);
 }
 
@@ -50,7 +51,10 @@ void KernelSession::fail_request(ScheduledRequest& request, int error_code) {
   send_error(to_pending(request), error_code);
 }
 
-void KernelSession::discard_result(ScheduledRequest& request) { undo_lookup(to_pending(request)); }
+void KernelSession::discard_result(ScheduledRequest& request) {
+  open_files_.cancel_open(to_pending(request));
+  undo_lookup(to_pending(request));
+}
 
 bool KernelSession::must_start_during_pause(ScheduledRequest& request) {
   return mode_ == Mode::kDraining && writable_pages_.is_needed_for_flush(to_pending(request));
