@@ -27,6 +27,7 @@ class Directory : public Serializable {
   // both current.
   DirectoryTimesRecord times;
   SectorPtr times_sector;
+  WaitQueue times_lock_progress;  // Notified when that lock is lost, and when a conversion ends.
   TimePoint next_writer_check = TimePoint::min();  // For the end of sharing.
   bool has_lasting_candidate = false;              // The last one of ScratchPredictor.
   // While positive, a lookup expects a create to follow it.

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kIdlePeriod = 5s;
 // Longer than the time after which a directory with one writer stops being shared.
 constexpr Duration kScratchTimeRetention = 70s;
+// After this many conversions that other writers have overtaken, a request stays in the queue.
+constexpr int kMaxWithdrawalCount = 3;
 // Without the exchange, only the record shows that a directory still has several writers.
 constexpr int64_t kMaxRecordAgeSeconds = 10;
 
@@ -92,6 +94,7 @@ Task<Result<>> DirectoryTimes::prepare_downconversion(LockName name, LockMode gr
   }
   if (const std::shared_ptr<Directory> directory = directories_.find(name.number)) {
     directory->times_sector = nullptr;
+    directory->times_lock_progress.notify_all();
   }
   if (const std::optional<InodeId> id = references_.find(name.number)) {
     co_await volume_.kernel_cache.revoke_attributes(*id);
@@ -149,17 +152,39 @@ Task<Result<>> DirectoryTimes::lock_for_lasting_change(LockedDirectory& director
 }
 
 // Replaces the PR guard by an EX guard, or by none if the record reaches `time` first. One update
-// thus serves all the writers in the queue, which then pass the lock on without a disk command.
+// thus serves all the writers that wait for it.
 Task<Result<>> DirectoryTimes::lock_record_unless_reached(LockedDirectory& directory,
                                                           Timestamp time) {
-  if (directory->times.modification_time < time) {
-    CO_TRY(co_await lock_record(directory, LockMode::kExclusive));
+  for (int count = 0; directory->times.modification_time < time &&
+                      directory.times_guard.get_mode() != LockMode::kExclusive;
+       ++count) {
+    CO_TRY(co_await (count < kMaxWithdrawalCount ? convert_unless_overtaken(directory)
+                                                 : lock_record(directory, LockMode::kExclusive)));
   }
   if (directory->times.modification_time >= time) {
     count_probe("fs.directory_time_reached");
     directory.times_guard = {};
   }
   co_return {};
+}
+
+// Ends with an EX guard, unless this node loses its PR mode to a writer that is ahead in the queue.
+// It then reads that writer's time in PR, together with all the others, instead of in turn.
+Task<Result<>> DirectoryTimes::convert_unless_overtaken(LockedDirectory& directory) {
+  std::optional<Result<>> result;
+  {
+    TaskScope scope(volume_.get_loop());
+    scope.spawn_inline(store_result(lock_record(directory, LockMode::kExclusive), result,
+                                    directory->times_lock_progress));
+    while (!result && directory->times_sector) {
+      co_await directory->times_lock_progress.wait();
+    }
+  }
+  if (result) {
+    co_return *result;
+  }
+  count_probe("fs.times_request_withdrawn");
+  co_return co_await lock_for_reading(directory);
 }
 
 void DirectoryTimes::record_lasting_change(const LockedDirectory& directory) {

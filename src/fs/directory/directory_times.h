@@ -57,6 +57,7 @@ class DirectoryTimes : private LockHooks {
   Task<Result<>> lock_record(LockedDirectory& directory, LockMode mode);
   Task<Result<>> load_record(const LockedDirectory& directory);
   Task<Result<>> lock_record_unless_reached(LockedDirectory& directory, Timestamp time);
+  Task<Result<>> convert_unless_overtaken(LockedDirectory& directory);
   Timestamp choose_change_time(const Directory& directory);
   void update_index(const LockedDirectory& directory);
   void update_record(const LockedDirectory& directory, Timestamp time);
