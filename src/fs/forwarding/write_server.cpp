@@ -156,7 +156,8 @@ Task<> WriteServer::serve_file(InodeId id) {
     for (const PendingWrite& write : batch) {
       queued_size_ -= write.request.data.size();
     }
-    if (!inode || !is_accepting()) {
+    // A dirty page of a pinned file would undo the writes. The request of a sender recalls it.
+    if (!inode || !is_accepting() || services_.files.is_pinned(id)) {
       refuse_writes(batch);
       continue;
     }

@@ -43,6 +43,7 @@ class FileData : private LockHooks {
   // See Filesystem. Defined in file_pins.cpp.
   Task<Result<>> pin_file(InodeId id);
   void unpin_file(InodeId id);
+  [[nodiscard]] bool is_pinned(InodeId id) const { return pins_.contains(id); }
   Task<Result<>> reserve_range(InodeId id, uint64_t offset, uint64_t size);
   void release_range(InodeId id, uint64_t offset, uint64_t size);
 
