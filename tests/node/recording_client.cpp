@@ -190,7 +190,8 @@ Task<> RecordingClient::list_directory(Handle directory, uint32_t partition, siz
         {.kind = kListEntry,
          .partition = partition,
          .key = {directory.token, index},
-         .result_token = entry == file_types.end() ? kNoFile : make_token(0, entry->second)});
+         .result_token = entry == file_types.end() ? kNoFile : make_token(0, entry->second),
+         .spans_rejoin = incarnation_of_handles_ != get_incarnation()});
   }
 }
 
