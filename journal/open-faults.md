@@ -12,6 +12,9 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 - Blocks that are reserved for mapped holes do not show in `statfs` until they are written.
 - A caller that `/proc` does not show keeps the set-ID bits in `fallocate` and `copy_file_range` if its user ID is 0,
   whatever its capabilities, and only its primary group counts.
+- One stale `stat` in `san-test.sh multipath`, on Linux 6.1: about 50 ms after its whole guest resumed from a pause of
+  9 s, a fenced node returned an old size within 0.2 ms, so probably from the kernel's cache. Kernel timeouts count jiffies,
+  which one CPU advances, and the emulator may not have run that one yet. The cause is inferred, not observed.
 - A damaged log of a crashed node is never replayed, and calls that need its locks wait until the volume is unmounted
   and repaired. They should fail with `EIO`.
 - Two documented requirements of a SAN are not checked: force unit access with a volatile cache, and distinct initiator
@@ -29,7 +32,7 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 ## Not built or not tested
 
 - `bench history` takes its file locks in the process that runs all other workloads. If a fenced node held one, that
-  process may no longer write and the run fails, as `san-test.sh multipath` did. The locks need a process of their own.
+  process may no longer write and the run fails, as `san-test.sh multipath` and `iscsi-4k` did. The locks need a process of their own.
 - The retry of a resumed truncation after a transient error has no test.
 - Handover format 2 has golden bytes only for its framing. At the release, write a sample of the node
   state (`DISABLED_WritesTheGoldenBytes`) and one of the mount state, and test that both stay readable.
