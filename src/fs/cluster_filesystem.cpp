@@ -81,6 +81,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     is_running_ = false;
     co_await write_server_.pause_until(TimePoint::max());
     resolver_.stop();
+    watcher_.stop();
     CO_TRY(co_await scratch_.confirm_all_names());
     scratch_.stop();
     CO_TRY(co_await times_.publish_own_changes());
@@ -191,6 +192,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
     const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
     if (fields.link_count == 0) {
       volume_.kernel_cache.drop_idle_references(id);
+    } else if (S_ISDIR(fields.mode)) {
+      // DirectoryWatcher learns of a rename only through this lock.
+      volume_.locks.prefetch(make_lock_name(LockType::kDirectoryName, id.number),
+                             LockMode::kProtectedRead);
     }
     reference.pass_to_caller();
     open_files_.start_restoring({id});
@@ -259,18 +264,18 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return changes_.track_change(link_file(services_, id, parent, name), parent, id);
   }
 
-  Task<Result<>> unlink(InodeId parent, std::string_view name) override {
-    return changes_.track_change(unlink_file(services_, parent, name), parent);
+  Task<Result<>> unlink(InodeId parent, std::string_view name, RequiredOwner owner) override {
+    return changes_.track_change(unlink_file(services_, parent, name, owner), parent);
   }
 
-  Task<Result<>> remove_directory(InodeId parent, std::string_view name) override {
-    return changes_.track_change(remove_empty_directory(services_, {parent, name}), parent);
+  Task<Result<>> remove_directory(InodeId parent, std::string_view name, RequiredOwner owner) override {
+    return changes_.track_change(remove_empty_directory(services_, {parent, name, owner}), parent);
   }
 
   Task<Result<>> rename(InodeId source_parent, std::string_view source_name, InodeId target_parent,
-                        std::string_view target_name, RenameMode mode) override {
+                        std::string_view target_name, RenameMode mode, RenameOwners owners) override {
     Task<Result<>> change =
-        rename_entry(services_, {source_parent, source_name}, {target_parent, target_name}, mode);
+        rename_entry(services_, {source_parent, source_name, owners.source}, {target_parent, target_name, owners.target}, mode);
     return volume_.is_writeback
                ? changes_.track_change(std::move(change), source_parent, target_parent)
                : std::move(change);
@@ -353,8 +358,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
   XattrOperations xattrs_{volume_, space_, inodes_};
   NameResolver resolver_{volume_,  inodes_,     references_, buckets_,  directories_,
                          sharing_, attributes_, orphans_,    predictor_};
+  DirectoryWatcher watcher_{volume_, inodes_, references_, directories_};
   NamespaceServices services_{volume_,      space_, inodes_,  references_, files_,   buckets_,
-                              directories_, times_, sharing_, scratch_,    orphans_, resolver_};
+                              directories_, times_, sharing_, scratch_,    orphans_, resolver_, watcher_};
   CacheBudget budget_;
   WriteServer write_server_;
   WriteForwarder forwarder_;

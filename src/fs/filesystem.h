@@ -114,6 +114,14 @@ struct RangeChange {
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
 
+// For a sticky directory: the call fails with EPERM if the name has a file of another owner.
+using RequiredOwner = std::optional<uint32_t>;
+
+struct RenameOwners {
+  RequiredOwner source;
+  RequiredOwner target;
+};
+
 struct DirectoryEntry {
   std::string name;
   RecordNumber inode_number = 0;
@@ -143,6 +151,19 @@ struct OpenCounts {
 // The two uses of a file that exclude each other.
 enum class ExclusiveUse : uint8_t { kWrite, kExecute };
 
+struct DirectoryLocation {
+  InodeId parent;
+  std::string name;
+};
+
+class DirectoryLocator {
+ public:
+  virtual ~DirectoryLocator() = default;
+
+  // Searches the whole parent unless the name is `likely_name`. `id` need not be referenced.
+  virtual Task<Result<DirectoryLocation>> locate_directory(InodeId id, std::string likely_name) = 0;
+};
+
 // The caches above the filesystem. The filesystem calls it before it gives up a lock, for inodes
 // that are referenced. Calls of the filesystem that need the lock wait meanwhile.
 class KernelCache {
@@ -162,6 +183,8 @@ class KernelCache {
   virtual Task<> revoke_name(InodeId id) = 0;
   // Returns when nothing is cached on the strength of Filesystem::get_entries_stable_time().
   virtual Task<> revoke_entries(InodeId directory) = 0;
+  // Another node may have renamed the directory, and waits for the result before it returns.
+  virtual Task<> follow_directory(InodeId /*id*/, DirectoryLocator& /*locator*/) { co_return; }
   // The inode has no link left. Starts to drop the references that only a cached name keeps alive.
   virtual void drop_idle_references(InodeId id) = 0;
   // Starts to drop such references of the least recently used files, above a total of `count`.
@@ -233,11 +256,11 @@ class Filesystem {
   // Creates a regular file without a name, as an orphan that link() accepts in this incarnation.
   virtual Task<Result<Entry>> create_temporary_file(InodeId parent, NewFile file) = 0;
   virtual Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name) = 0;
-  virtual Task<Result<>> unlink(InodeId parent, std::string_view name) = 0;
-  virtual Task<Result<>> remove_directory(InodeId parent, std::string_view name) = 0;
+  virtual Task<Result<>> unlink(InodeId parent, std::string_view name, RequiredOwner owner = {}) = 0;
+  virtual Task<Result<>> remove_directory(InodeId parent, std::string_view name, RequiredOwner owner = {}) = 0;
   virtual Task<Result<>> rename(InodeId source_parent, std::string_view source_name,
                                 InodeId target_parent, std::string_view target_name,
-                                RenameMode mode) = 0;
+                                RenameMode mode, RenameOwners owners = {}) = 0;
   // Returns at most `max_count` entries after `cookie`, including "." and "..". Cookie 0 starts
   // the listing, and an empty result ends it.
   virtual Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,

@@ -1,6 +1,7 @@
 // One FUSE connection, served from the successive filesystems of a node.
 #pragma once
 
+#include <filesystem>
 #include <memory>
 
 #include "base/snapshot.h"
@@ -27,6 +28,8 @@ struct SessionOptions {
   bool forces_write_back_barrier = false;
   // Of the mount. Identifies its files among the descriptors and mappings of a caller.
   dev_t device_number = 0;
+  // Through which the session looks up the directories that other nodes rename.
+  std::filesystem::path mountpoint;
 };
 
 // Runs on the thread of the reactor. Destroy it only after stop() has returned or the connection
@@ -50,8 +53,8 @@ class FuseSession : public MountFrontend {
 
   // The kernel uses none of the replies so far after this time.
   [[nodiscard]] virtual TimePoint get_cache_expiry() const = 0;
-  // Stops giving timeouts to the names of non-directories and to attributes in entries, which the
-  // saved state does not describe. Returns when the earlier ones need no revocation any more.
+  // Stops giving timeouts to entries, whose callers the saved state does not describe. Returns when
+  // the earlier ones need no revocation any more.
   // Also writes the stores to mappings, which shortens suspend().
   virtual Task<> restrict_caching() = 0;
   virtual void lift_caching_restriction() = 0;

@@ -111,12 +111,15 @@ Task<Result<Entry>> MemoryFilesystem::link(InodeId id, InodeId parent, std::stri
   co_return make_entry(files_.at(id));
 }
 
-Task<Result<>> MemoryFilesystem::unlink(InodeId parent, std::string_view name) {
+Task<Result<>> MemoryFilesystem::unlink(InodeId parent, std::string_view name, RequiredOwner owner) {
   co_await begin_call("unlink");
   const auto& entries = get_referenced_file(parent).entries;
   const auto found = entries.find(name);
   if (found == entries.end()) {
     co_return make_error(ENOENT);
+  }
+  if (owner && files_.at(found->second).attributes.user_id != *owner) {
+    co_return make_error(EPERM);
   }
   if (!files_.at(found->second).entries.empty()) {
     co_return make_error(ENOTEMPTY);
@@ -125,13 +128,13 @@ Task<Result<>> MemoryFilesystem::unlink(InodeId parent, std::string_view name) {
   co_return {};
 }
 
-Task<Result<>> MemoryFilesystem::remove_directory(InodeId parent, std::string_view name) {
-  return unlink(parent, name);
+Task<Result<>> MemoryFilesystem::remove_directory(InodeId parent, std::string_view name, RequiredOwner owner) {
+  return unlink(parent, name, owner);
 }
 
 Task<Result<>> MemoryFilesystem::rename(InodeId source_parent, std::string_view source_name,
                                         InodeId target_parent, std::string_view target_name,
-                                        RenameMode mode) {
+                                        RenameMode mode, RenameOwners owners) {
   co_await begin_call("rename");
   auto& sources = get_referenced_file(source_parent).entries;
   auto& targets = get_referenced_file(target_parent).entries;
@@ -139,7 +142,13 @@ Task<Result<>> MemoryFilesystem::rename(InodeId source_parent, std::string_view 
   if (source == sources.end()) {
     co_return make_error(ENOENT);
   }
+  if (owners.source && files_.at(source->second).attributes.user_id != *owners.source) {
+    co_return make_error(EPERM);
+  }
   if (const auto target = targets.find(target_name); target != targets.end()) {
+    if (owners.target && files_.at(target->second).attributes.user_id != *owners.target) {
+      co_return make_error(EPERM);
+    }
     if (mode == RenameMode::kNoReplace) {
       co_return make_error(EEXIST);
     }

@@ -77,6 +77,36 @@ TEST_F(PermissionRaceTest, PreviousOwnerCannotChangeTheModeThroughADescriptor) {
   EXPECT_EQ(change_mode(), 0);
 }
 
+TEST_F(PermissionRaceTest, StickyBitProtectsAFileThatAppearsAfterTheLookup) {
+  call_on_loop([&] { filesystem_.get_root().attributes.mode = S_IFDIR | S_ISVTX | 0777; });
+  create_remotely("temporary", "", S_IFREG | 0600, kUser);
+  create_remotely("replaced", "", S_IFREG | 0600, kUser);
+  auto rename_error = start_blocked_call("rename", [&] {
+    return call_as_user(
+        [&] { return get_errno(::rename(get_path("temporary").c_str(), get_path("new").c_str())); });
+  });
+  create_remotely("new", "", S_IFREG | 0600, kOtherUser);
+  unblock_calls();
+  EXPECT_EQ(rename_error.get(), EPERM);
+
+  const auto unlink_file = [&] { return get_errno(::unlink(get_path("replaced").c_str())); };
+  auto unlink_error = start_blocked_call("unlink", [&] { return call_as_user(unlink_file); });
+  call_on_loop([&] { filesystem_.remove_file(kRootInode, "replaced"); });
+  create_remotely("replaced", "", S_IFREG | 0600, kOtherUser);
+  unblock_calls();
+  EXPECT_EQ(unlink_error.get(), EPERM);
+}
+
+TEST_F(PermissionRaceTest, CapabilityOverridesTheStickyBit) {
+  call_on_loop([&] {
+    filesystem_.get_root().attributes.mode = S_IFDIR | S_ISVTX | 0777;
+    filesystem_.get_root().attributes.user_id = kUser;
+  });
+  create_remotely("file", "", S_IFREG | 0600, kOtherUser);
+  EXPECT_EQ(get_errno(::rename(get_path("file").c_str(), get_path("new").c_str())), 0);
+  EXPECT_EQ(get_errno(::unlink(get_path("new").c_str())), 0);
+}
+
 // One ESTALE would be retried, but the kernel returns a second one to the caller.
 TEST_F(PermissionRaceTest, CreateOpensTheFileOfAnotherUserWithoutARetry) {
   const std::function<int()> create_file = [&] { return open_as_user(O_RDWR | O_CREAT); };

@@ -496,29 +496,29 @@ Task<Result<Entry>> SimulatedMount::link(InodeId id, InodeId parent, std::string
                                });
 }
 
-Task<Result<>> SimulatedMount::unlink(InodeId parent, std::string_view name) {
+Task<Result<>> SimulatedMount::unlink(InodeId parent, std::string_view name, RequiredOwner owner) {
   return forward_change<void>({.names = {{parent, std::string(name)}}},
-                              [parent, name = std::string(name)](Filesystem& filesystem) {
-                                return filesystem.unlink(parent, name);
+                              [parent, name = std::string(name), owner](Filesystem& filesystem) {
+                                return filesystem.unlink(parent, name, owner);
                               });
 }
 
-Task<Result<>> SimulatedMount::remove_directory(InodeId parent, std::string_view name) {
+Task<Result<>> SimulatedMount::remove_directory(InodeId parent, std::string_view name, RequiredOwner owner) {
   return forward_change<void>({.names = {{parent, std::string(name)}}},
-                              [parent, name = std::string(name)](Filesystem& filesystem) {
-                                return filesystem.remove_directory(parent, name);
+                              [parent, name = std::string(name), owner](Filesystem& filesystem) {
+                                return filesystem.remove_directory(parent, name, owner);
                               });
 }
 
 Task<Result<>> SimulatedMount::rename(InodeId source_parent, std::string_view source_name,
                                       InodeId target_parent, std::string_view target_name,
-                                      RenameMode mode) {
+                                      RenameMode mode, RenameOwners owners) {
   return forward_change<void>(
       {.names = {{source_parent, std::string(source_name)},
                  {target_parent, std::string(target_name)}}},
       [source_parent, source_name = std::string(source_name), target_parent,
-       target_name = std::string(target_name), mode](Filesystem& filesystem) {
-        return filesystem.rename(source_parent, source_name, target_parent, target_name, mode);
+       target_name = std::string(target_name), mode, owners](Filesystem& filesystem) {
+        return filesystem.rename(source_parent, source_name, target_parent, target_name, mode, owners);
       });
 }
 

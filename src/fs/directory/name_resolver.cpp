@@ -57,18 +57,7 @@ NameResolver::NameResolver(Volume& volume, InodeCache& inodes, ReferenceTable& r
       sharing_(sharing),
       attributes_(attributes),
       orphans_(orphans),
-      predictor_(predictor) {
-  volume.set_hooks(LockType::kDirectoryName, *this);
-}
-
-Task<Result<>> NameResolver::prepare_downconversion(LockName name, LockMode /*granted_mode*/,
-                                                    LockMode target_mode, LockValue& /*value*/) {
-  if (const std::optional<InodeId> id = references_.find(name.number);
-      id && target_mode != LockMode::kProtectedRead) {
-    co_await volume_.kernel_cache.revoke_name(*id);
-  }
-  co_return {};
-}
+      predictor_(predictor) {}
 
 // The first attempt does not keep the bucket from its writers while it waits for the inode, so the
 // name can be removed in between. The second attempt does.

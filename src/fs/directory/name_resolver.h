@@ -1,4 +1,4 @@
-// Lookups and listings, and the kernel's leases on the names of directories.
+// Lookups and listings.
 #pragma once
 
 #include "fs/operations/attribute_operations.h"
@@ -17,7 +17,7 @@ struct LockedEntry {
   const BucketEntry* entry = nullptr;  // Null if the name does not exist.
 };
 
-class NameResolver : private LockHooks {
+class NameResolver {
  public:
   NameResolver(Volume& volume, InodeCache& inodes, ReferenceTable& references, BucketCache& buckets,
                DirectoryCache& directories, DirectorySharing& sharing,
@@ -38,9 +38,6 @@ class NameResolver : private LockHooks {
     RecordNumber bucket = 0;
     LockGuard name_guard;  // Held if the kernel may cache the name.
   };
-
-  Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
-                                        LockValue& value) override;
 
   Task<Result<LockedEntry>> lock_entry(InodeId parent, std::string_view name, uint64_t hash);
   FoundEntry copy_entry(const LockedEntry& locked);

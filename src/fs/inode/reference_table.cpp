@@ -64,6 +64,12 @@ void ReferenceTable::drop(InodeId id, uint64_t count) {
   }
 }
 
+void ReferenceTable::set_name_guard(RecordNumber number, LockGuard guard) {
+  if (const auto found = references_.find(number); found != references_.end()) {
+    found->second.name_guard = std::move(guard);
+  }
+}
+
 std::optional<InodeId> ReferenceTable::find(RecordNumber number) const {
   if (number == kRootInode.number) {
     return kRootInode;

@@ -37,6 +37,8 @@ class ReferenceTable : private LockHooks {
   // Adds a reference to an inode that exists. `open_guard` is a PR guard of its kOpen lock.
   InodeReference insert(InodeId id, LockGuard open_guard);
   void drop(InodeId id, uint64_t count);
+  // Keeps `guard`, of the kDirectoryName lock, until it is replaced or the last reference ends.
+  void set_name_guard(RecordNumber number, LockGuard guard);
   void clear() { references_.clear(); }
 
   // Returns the referenced inode with this number, if any. The root is always referenced.
@@ -53,6 +55,7 @@ class ReferenceTable : private LockHooks {
     uint32_t generation = 0;
     uint64_t count = 0;
     LockGuard open_guard;
+    LockGuard name_guard;
   };
 
   void handle_conflict(LockName name, LockMode requested_mode) override;

@@ -194,6 +194,10 @@ Task<Result<>> NamespaceServices::ensure_bucket_capacity(InodeId parent, std::st
   }
 }
 
+Result<> check_owner(const Inode& inode, RequiredOwner owner) {
+  return owner && inode.get_fields().user_id != *owner ? make_error(EPERM) : Result<>();
+}
+
 Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId parent,
                                 std::string_view name, NewFile file) {
   CO_TRY(check_new_file(file));
@@ -267,7 +271,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
 }
 
 Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent,
-                           std::string_view name) {
+                           std::string_view name, RequiredOwner owner) {
   const uint64_t hash = CO_TRY(check_and_hash_name(name, services.volume.superblock));
   LockedDirectory directory;
   LockedBucket bucket;
@@ -292,6 +296,9 @@ Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent,
   const Result<LockedInode> inode = co_await services.lock_listed_inode(entry->inode);
   if (!inode && inode.error().code != kErrorCorrupt) {
     co_return Failure(inode.error());
+  }
+  if (inode) {
+    CO_TRY(check_owner(**inode, owner));
   }
   const bool is_scratch_file = services.scratch.take_scratch_file(entry->inode, *directory, hash);
   if (!is_scratch_file) {

@@ -1,6 +1,7 @@
 // The operations that add one name, or remove the name of a file.
 #pragma once
 
+#include "fs/directory/directory_watcher.h"
 #include "fs/directory/name_resolver.h"
 #include "fs/policy/scratch_predictor.h"
 #include "fs/space/orphan_reclaimer.h"
@@ -21,6 +22,7 @@ struct NamespaceServices {
   ScratchPredictor& scratch;
   OrphanReclaimer& orphans;
   NameResolver& resolver;
+  DirectoryWatcher& watcher;
 
   // Locks the inode that a locked bucket lists, so it must exist and have a link.
   [[nodiscard]] Task<Result<LockedInode>> lock_listed_inode(InodeId id) const;
@@ -29,6 +31,8 @@ struct NamespaceServices {
                                                       uint64_t hash) const;
 };
 
+Result<> check_owner(const Inode& inode, RequiredOwner owner);
+
 Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId parent,
                                 std::string_view name, NewFile file);
 Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, InodeId parent,
@@ -36,6 +40,6 @@ Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, Inode
 Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, InodeId parent,
                               std::string_view name);
 Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent,
-                           std::string_view name);
+                           std::string_view name, RequiredOwner owner);
 
 }  // namespace rollfs

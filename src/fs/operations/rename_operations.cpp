@@ -71,6 +71,7 @@ Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentA
   if (!name.is_directory()) {
     co_return make_error(name.entry ? ENOTDIR : ENOENT);
   }
+  CO_TRY(check_owner(**name.inode, target.owner));
   CO_TRY(co_await check_is_empty(services, *name.removed_directory));
   CO_TRY(co_await locks.lock_times());
   const Reservation reservation =
@@ -98,6 +99,10 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
   if (from.inode == to.inode) {
     co_return {};  // POSIX: two links of one file stay as they are.
   }
+  CO_TRY(check_owner(**from.inode, source.owner));
+  if (to.entry) {
+    CO_TRY(check_owner(**to.inode, target.owner));
+  }
   if (to.removed_directory != nullptr) {
     CO_TRY(co_await check_is_empty(services, *to.removed_directory));
   }
@@ -121,10 +126,15 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
     }
   }
   locks.unlock();
-  if (services.volume.is_writeback) {
-    co_return {};
+  if (!services.volume.is_writeback) {
+    CO_TRY(co_await services.volume.log.commit());
   }
-  co_return co_await services.volume.log.commit();
+  for (const LockedName& name : names) {
+    if (name.is_directory() && !name.is_removed) {
+      co_await services.watcher.wait_for_other_nodes(name.entry->inode.number);
+    }
+  }
+  co_return {};
 }
 
 }  // namespace rollfs

@@ -8,6 +8,7 @@ namespace rollfs {
 struct ParentAndName {
   InodeId parent;
   std::string_view name;
+  RequiredOwner owner;
 };
 
 Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentAndName target);

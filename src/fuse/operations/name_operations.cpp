@@ -15,6 +15,8 @@ NewFile make_new_file(const Request& request, uint32_t mode, uint32_t umask) {
       .mode = mode, .user_id = request.header.uid, .group_id = request.header.gid, .umask = umask};
 }
 
+bool is_refused(const Result<>& result) { return !result && result.error().code == EPERM; }
+
 Result<RenameMode> decode_rename_flags(uint32_t flags) {
   switch (flags) {
     case 0:
@@ -161,11 +163,15 @@ Task<Result<Reply>> Operations::link(Request& request) {
 Task<Result<Reply>> Operations::remove_name(Request& request) {
   const std::string_view name = ArgumentReader(request.arguments).read_string();
   const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
-  if (request.header.opcode == FUSE_RMDIR) {
-    CO_TRY(co_await filesystem_.remove_directory(parent, name));
-  } else {
-    CO_TRY(co_await filesystem_.unlink(parent, name));
+  const auto remove = [&](RequiredOwner owner) {
+    return request.header.opcode == FUSE_RMDIR ? filesystem_.remove_directory(parent, name, owner)
+                                               : filesystem_.unlink(parent, name, owner);
+  };
+  Result<> result = co_await remove(get_required_owner(request, request.header.nodeid));
+  if (is_refused(result) && may_ignore_sticky_bit(request, {request.header.nodeid, name})) {
+    result = co_await remove(std::nullopt);
   }
+  CO_TRY(std::move(result));
   const KernelInode& removed = table_.get_inode(table_.remove_name({request.header.nodeid, name}));
   if (removed.open_count > 0) {
     metadata_cache_.record_scratch_file(request.header.nodeid);
@@ -184,7 +190,16 @@ Task<Result<Reply>> Operations::rename(Request& request) {
   const RenameMode mode = CO_TRY(decode_rename_flags(input.flags));
   const InodeId source_parent = CO_TRY(resolve_inode(source.parent));
   const InodeId target_parent = CO_TRY(resolve_inode(target.parent));
-  CO_TRY(co_await filesystem_.rename(source_parent, source.text, target_parent, target.text, mode));
+  const auto move_name = [&](RenameOwners owners) {
+    return filesystem_.rename(source_parent, source.text, target_parent, target.text, mode, owners);
+  };
+  Result<> result = co_await move_name(
+      {get_required_owner(request, source.parent), get_required_owner(request, target.parent)});
+  if (is_refused(result) &&
+      (may_ignore_sticky_bit(request, source) || may_ignore_sticky_bit(request, target))) {
+    result = co_await move_name({});
+  }
+  CO_TRY(std::move(result));
 
   // The kernel moves its dentries, with their timeouts.
   const KernelInodeId source_inode = table_.remove_name(source);

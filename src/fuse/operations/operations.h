@@ -66,7 +66,7 @@ class Operations {
   Task<Result<std::optional<bool>>> may_access(const Request& request, InodeId id, Permissions file,
                                                uint32_t access_mask);
   // The sticky bit of `parent` limits the caller to the files of this owner.
-  [[nodiscard]] std::optional<uint32_t> get_required_owner(const Request& request,
+  [[nodiscard]] RequiredOwner get_required_owner(const Request& request,
                                                            KernelInodeId parent) const;
   [[nodiscard]] bool may_ignore_sticky_bit(const Request& request, NameView name) const;
 

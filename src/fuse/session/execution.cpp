@@ -106,6 +106,7 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
                              is_current ? backend_->get_lease_expiry() : TimePoint());
   open_files_.record_reply(request, &*result);
   if (entry_inode != 0) {
+    shared_state_.inodes_with_pages.extend(entry_inode);
     names_.enforce_inode_limit();
   }
 }

@@ -23,6 +23,12 @@ Task<> KernelSession::revoke_entries(InodeId directory) {
   return metadata_cache_.revoke_entries(directory);
 }
 
+Task<> KernelSession::follow_directory(InodeId id, DirectoryLocator& locator) {
+  if (filesystem_ != nullptr) {
+    co_await directory_mover_.move_directory(id, locator);
+  }
+}
+
 void KernelSession::drop_idle_references(InodeId id) {
   names_.release_inode(table_.find_inode(id));
 }

@@ -34,6 +34,7 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
       open_files_({loop_, channel, workers_, table_, pages_, sizes_, options.device_number},
                   [this] { return mode_ != Mode::kServing; }),
       metadata_cache_(loop_, channel, workers_, table_, sizes_, std::move(pause_guard)),
+      directory_mover_(loop_, workers_, table_, requests_, options.mountpoint, options.device_number),
       references_(loop_, table_, names_, [this](KernelInodeId inode) { erase_inode_state(inode); }),
       lost_locks_(options.device_number, table_, workers_, std::move(lost_lock_holders)),
       file_locks_(loop_, channel, table_, lost_locks_, std::move(lock_owners), scheduler_),

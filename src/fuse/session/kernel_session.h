@@ -1,6 +1,7 @@
 // The implementation of FuseSession. Each file of this directory defines one job of the class.
 #pragma once
 
+#include "fuse/cache/directory_mover.h"
 #include "fuse/cache/inode_references.h"
 #include "fuse/cache/metadata_cache.h"
 #include "fuse/cache/name_invalidator.h"
@@ -61,6 +62,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   Task<> revoke_attributes(InodeId id) override;
   Task<> revoke_name(InodeId id) override;
   Task<> revoke_entries(InodeId directory) override;
+  Task<> follow_directory(InodeId id, DirectoryLocator& locator) override;
   void drop_idle_references(InodeId id) override;
   void set_inode_limit(size_t count) override;
   [[nodiscard]] OpenCounts get_open_counts(InodeId id) const override;
@@ -139,6 +141,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   SizeUpdater sizes_;
   OpenFileTracker open_files_;
   KernelMetadataCache metadata_cache_;
+  DirectoryMover directory_mover_;
   InodeReferences references_;
   LostLockBarrier lost_locks_;
   FileLockHandler file_locks_;
