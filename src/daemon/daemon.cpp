@@ -53,7 +53,8 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
   std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
   reactor->enable_polling();
   std::unique_ptr<Daemon> daemon(new Daemon(context, std::move(configuration), std::move(reactor)));
-  SessionOptions session_options{.device_number = daemon->device_number_, .mountpoint = context.mountpoint};
+  SessionOptions session_options{.device_number = daemon->device_number_,
+                                 .mountpoint = context.mountpoint};
   if (options.is_hard) {
     session_options.request_timeout.reset();
   }

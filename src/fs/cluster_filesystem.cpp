@@ -268,14 +268,16 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return changes_.track_change(unlink_file(services_, parent, name, owner), parent);
   }
 
-  Task<Result<>> remove_directory(InodeId parent, std::string_view name, RequiredOwner owner) override {
+  Task<Result<>> remove_directory(InodeId parent, std::string_view name,
+                                  RequiredOwner owner) override {
     return changes_.track_change(remove_empty_directory(services_, {parent, name, owner}), parent);
   }
 
   Task<Result<>> rename(InodeId source_parent, std::string_view source_name, InodeId target_parent,
-                        std::string_view target_name, RenameMode mode, RenameOwners owners) override {
-    Task<Result<>> change =
-        rename_entry(services_, {source_parent, source_name, owners.source}, {target_parent, target_name, owners.target}, mode);
+                        std::string_view target_name, RenameMode mode,
+                        RenameOwners owners) override {
+    Task<Result<>> change = rename_entry(services_, {source_parent, source_name, owners.source},
+                                         {target_parent, target_name, owners.target}, mode);
     return volume_.is_writeback
                ? changes_.track_change(std::move(change), source_parent, target_parent)
                : std::move(change);
@@ -359,8 +361,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
   NameResolver resolver_{volume_,  inodes_,     references_, buckets_,  directories_,
                          sharing_, attributes_, orphans_,    predictor_};
   DirectoryWatcher watcher_{volume_, inodes_, references_, directories_};
-  NamespaceServices services_{volume_,      space_, inodes_,  references_, files_,   buckets_,
-                              directories_, times_, sharing_, scratch_,    orphans_, resolver_, watcher_};
+  NamespaceServices services_{volume_,  space_,       inodes_, references_, files_,
+                              buckets_, directories_, times_,  sharing_,    scratch_,
+                              orphans_, resolver_,    watcher_};
   CacheBudget budget_;
   WriteServer write_server_;
   WriteForwarder forwarder_;

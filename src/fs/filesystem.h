@@ -256,8 +256,10 @@ class Filesystem {
   // Creates a regular file without a name, as an orphan that link() accepts in this incarnation.
   virtual Task<Result<Entry>> create_temporary_file(InodeId parent, NewFile file) = 0;
   virtual Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name) = 0;
-  virtual Task<Result<>> unlink(InodeId parent, std::string_view name, RequiredOwner owner = {}) = 0;
-  virtual Task<Result<>> remove_directory(InodeId parent, std::string_view name, RequiredOwner owner = {}) = 0;
+  virtual Task<Result<>> unlink(InodeId parent, std::string_view name,
+                                RequiredOwner owner = {}) = 0;
+  virtual Task<Result<>> remove_directory(InodeId parent, std::string_view name,
+                                          RequiredOwner owner = {}) = 0;
   virtual Task<Result<>> rename(InodeId source_parent, std::string_view source_name,
                                 InodeId target_parent, std::string_view target_name,
                                 RenameMode mode, RenameOwners owners = {}) = 0;

@@ -111,7 +111,8 @@ Task<Result<Entry>> MemoryFilesystem::link(InodeId id, InodeId parent, std::stri
   co_return make_entry(files_.at(id));
 }
 
-Task<Result<>> MemoryFilesystem::unlink(InodeId parent, std::string_view name, RequiredOwner owner) {
+Task<Result<>> MemoryFilesystem::unlink(InodeId parent, std::string_view name,
+                                        RequiredOwner owner) {
   co_await begin_call("unlink");
   const auto& entries = get_referenced_file(parent).entries;
   const auto found = entries.find(name);
@@ -128,7 +129,8 @@ Task<Result<>> MemoryFilesystem::unlink(InodeId parent, std::string_view name, R
   co_return {};
 }
 
-Task<Result<>> MemoryFilesystem::remove_directory(InodeId parent, std::string_view name, RequiredOwner owner) {
+Task<Result<>> MemoryFilesystem::remove_directory(InodeId parent, std::string_view name,
+                                                  RequiredOwner owner) {
   return unlink(parent, name, owner);
 }
 

@@ -82,8 +82,9 @@ TEST_F(PermissionRaceTest, StickyBitProtectsAFileThatAppearsAfterTheLookup) {
   create_remotely("temporary", "", S_IFREG | 0600, kUser);
   create_remotely("replaced", "", S_IFREG | 0600, kUser);
   auto rename_error = start_blocked_call("rename", [&] {
-    return call_as_user(
-        [&] { return get_errno(::rename(get_path("temporary").c_str(), get_path("new").c_str())); });
+    return call_as_user([&] {
+      return get_errno(::rename(get_path("temporary").c_str(), get_path("new").c_str()));
+    });
   });
   create_remotely("new", "", S_IFREG | 0600, kOtherUser);
   unblock_calls();

@@ -68,10 +68,12 @@ TEST_F(RemoteRenameTest, PathsFollowSimultaneousRenamesInOneParent) {
   auto shot_result = std::async(std::launch::async, rename_repeatedly, 0, "shot");
   const std::string archive_name = rename_repeatedly(1, "archive");
   const std::string shot_name = shot_result.get();
-  EXPECT_TRUE(wait_until([&] {
-    return get_current_path(shot) == get_path(1, shot_name + "/render") &&
-           get_current_path(archive) == get_path(0, archive_name + "/old");
-  }, kRecoveryTimeout));
+  EXPECT_TRUE(wait_until(
+      [&] {
+        return get_current_path(shot) == get_path(1, shot_name + "/render") &&
+               get_current_path(archive) == get_path(0, archive_name + "/old");
+      },
+      kRecoveryTimeout));
 }
 
 TEST_F(RemoteRenameTest, MountSurvivesAFailedRemovalAndARename) {

@@ -503,7 +503,8 @@ Task<Result<>> SimulatedMount::unlink(InodeId parent, std::string_view name, Req
                               });
 }
 
-Task<Result<>> SimulatedMount::remove_directory(InodeId parent, std::string_view name, RequiredOwner owner) {
+Task<Result<>> SimulatedMount::remove_directory(InodeId parent, std::string_view name,
+                                                RequiredOwner owner) {
   return forward_change<void>({.names = {{parent, std::string(name)}}},
                               [parent, name = std::string(name), owner](Filesystem& filesystem) {
                                 return filesystem.remove_directory(parent, name, owner);
@@ -518,7 +519,8 @@ Task<Result<>> SimulatedMount::rename(InodeId source_parent, std::string_view so
                  {target_parent, std::string(target_name)}}},
       [source_parent, source_name = std::string(source_name), target_parent,
        target_name = std::string(target_name), mode, owners](Filesystem& filesystem) {
-        return filesystem.rename(source_parent, source_name, target_parent, target_name, mode, owners);
+        return filesystem.rename(source_parent, source_name, target_parent, target_name, mode,
+                                 owners);
       });
 }
 

@@ -56,8 +56,7 @@ Task<Result<bool>> NameLockSet::try_lock(std::span<LockedName> names) {
     ancestry = co_await check_ancestry(names);
   }
   for (const RecordNumber number : named_directories) {
-    LockGuard guard = CO_TRY(
-        co_await services_.watcher.lock_name(number));
+    LockGuard guard = CO_TRY(co_await services_.watcher.lock_name(number));
     guards_.name_guards.push_back(std::move(guard));
   }
   CO_TRY(co_await lock_directories(names, !named_directories.empty()));

@@ -270,8 +270,8 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
   co_return Entry{.attributes = AttributeOperations::make_attributes(*inode, nullptr)};
 }
 
-Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent,
-                           std::string_view name, RequiredOwner owner) {
+Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent, std::string_view name,
+                           RequiredOwner owner) {
   const uint64_t hash = CO_TRY(check_and_hash_name(name, services.volume.superblock));
   LockedDirectory directory;
   LockedBucket bucket;

@@ -39,7 +39,7 @@ Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, Inode
                                         NewFile file);
 Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, InodeId parent,
                               std::string_view name);
-Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent,
-                           std::string_view name, RequiredOwner owner);
+Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent, std::string_view name,
+                           RequiredOwner owner);
 
 }  // namespace rollfs

@@ -67,7 +67,7 @@ class Operations {
                                                uint32_t access_mask);
   // The sticky bit of `parent` limits the caller to the files of this owner.
   [[nodiscard]] RequiredOwner get_required_owner(const Request& request,
-                                                           KernelInodeId parent) const;
+                                                 KernelInodeId parent) const;
   [[nodiscard]] bool may_ignore_sticky_bit(const Request& request, NameView name) const;
 
   // range_operations.cpp

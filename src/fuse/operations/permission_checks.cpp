@@ -91,8 +91,7 @@ Task<Result<std::optional<bool>>> Operations::may_access(const Request& request,
   co_return CallerPermissions(request.header).may_access(file, acl ? &*acl : nullptr, access_mask);
 }
 
-RequiredOwner Operations::get_required_owner(const Request& request,
-                                                       KernelInodeId parent) const {
+RequiredOwner Operations::get_required_owner(const Request& request, KernelInodeId parent) const {
   const Permissions& directory = table_.get_inode(parent).metadata.attributes.get_permissions();
   const uint32_t user_id = request.header.uid;
   if ((directory.mode & S_ISVTX) == 0 || directory.user_id == user_id) {
