@@ -4,6 +4,14 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 
 ## Wrong answers, losses and hangs
 
+- A lasting file that is created with `O_RDWR` among scratch files shows in the times of its shared directory on other
+  nodes only at its first write, just after its close, or after 200 ms. FLUSH could wait for that. If its node dies in between,
+  the name can survive without the time ([directory times](directory-times.md)).
+- The time of a scratch file can go back on a node that has just joined or been upgraded, for up to 10 s, and on all nodes
+  after 70 s if its writer died before storing it.
+- `unlink` still fails after 60 s at the limit of the slot table under protocol 1.1, or if no inode is free to extend it.
+  The offline fsck of 1.1.1 takes an extended table for damage ([orphans](orphan-limits.md)).
+- `rename` and `rmdir` start again, without a bound, each time another node replaces the directory that they name.
 - Under protocol 1.1, `fallocate` still reserves nothing.
 - On a full volume, hole punches, `FALLOC_FL_ZERO_RANGE`, and first writes to preallocated or mapped holes take extent
   nodes from the reserve. Thousands of them, in files whose nodes are all nearly full, can exhaust it, and such calls and
@@ -27,6 +35,9 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
   return to 1.1.1 lifts its barrier ([file locks](file-locks.md)).
 ## Missed targets
 
+- Exact times cost about half the rate at which 8 nodes add lasting names to one directory, and a lost node that had the
+  times cached stalls such changes, and the path walks behind them, until its eviction. The publish comparison in
+  `docs/peers.md` has not been repeated ([directory times](directory-times.md)).
 - A node stalls while one of its heartbeat commands is lost, 27 s with the default SCSI timeout ([fencing](san-fencing.md)).
 
 ## Not built or not tested

@@ -10,6 +10,8 @@ flag says whether buckets need their own locks. The filesystem uses only PR and 
 
 ## Timestamps
 
+This is the design of release 1.1, which [exact times](directory-times.md) have replaced.
+
 The main job spreads 2,500 scratch files/s over 200 directories and 64 nodes, so nearly every operation
 is the only one of its node in that directory in that second. Estimates per second:
 
