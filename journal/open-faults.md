@@ -4,6 +4,20 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 
 ## Wrong answers, losses and hangs
 
+- A lookup of the old name of a directory, between a remote rename and the local move, makes the kernel detach the mounts
+  below it, and can leave `getcwd` failing until the new name is looked up. A node also misses a rename that happens while
+  it rejoins, or before it first gets the name lock; after 1 s, or with a daemon that may not search the path, `getcwd`
+  lags. The renaming node's wait relies on the other node's request arriving first ([renames](remote-renames.md)).
+- `access`, and the refusal of an `open`, can use old permissions during a local `truncate` or `fallocate`. So can a
+  permitted `open` of a caller whose groups `/proc` does not show, and `setxattr`, `link` and `utimes` with the current time,
+  which are not checked again. Neither is the first open through a descriptor after a live upgrade if the kernel holds
+  old permissions without asking ([permissions](permission-checks.md)).
+- `open` with `O_CREAT` can still fail with `ESTALE` after two races with a non-regular file, or for such a caller.
+- A thread that sleeps uninterruptibly, outside memory reclaim, or is preempted just as it starts to wait for its reply,
+  counts as having processed it. A LOOKUP reply that creates an inode after the lease has lapsed keeps its attributes for
+  up to 1 s, unless the daemon runs and has detached its filesystem ([late callers](late-callers.md)).
+- A starved thread delays another node's change of a file whose first LOOKUP or CREATE reply it has yet to process, and
+  the preparation of a live upgrade, without a bound. After 20 s its directory's dentry is removed, which breaks `getcwd`.
 - A lasting file that is created with `O_RDWR` among scratch files shows in the times of its shared directory on other
   nodes only at its first write, just after its close, or after 200 ms. FLUSH could wait for that. If its node dies in between,
   the name can survive without the time ([directory times](directory-times.md)).
@@ -42,6 +56,8 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 
 ## Not built or not tested
 
+- Name revocation has not run on a kernel without `FUSE_EXPIRE_ONLY`. After a live upgrade, a kernel before 6.2 that has
+  it (EL9) counts as lacking it. The supervisor's invalidation of attributes has no test.
 - `bench history` takes its file locks in the process that runs all other workloads. If a fenced node held one, that
   process may no longer write and the run fails, as `san-test.sh multipath` and `iscsi-4k` did. The locks need a process of their own.
 - The retry of a resumed truncation after a transient error has no test.
