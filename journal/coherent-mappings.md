@@ -29,7 +29,8 @@ FUSE reports no store, but it reports the READ that must precede one.
 ## Decisions
 
 - **A flush waits for no other node.** It needs write-backs, which run under the pin, and at most a local
-  truncation, which does too. Stores are never forwarded, since the server would recall the file.
+  truncation, which does too. Stores are never forwarded, since the server would recall the file. The first
+  version forgot the reverse case: a server with a dirty page applied forwarded writes, which the page then undid.
 - **Page READs are validated at the reply,** by a version per file, instead of excluding flushes. A flush that
   queued behind a READ could wait for a `copy_file_range` whose source another node has pinned.
 - **Changes wait for READs that have already waited.** Otherwise parallel writers starve a fault.
@@ -41,6 +42,7 @@ FUSE reports no store, but it reports the READ that must precede one.
 - **A loss has four reports,** because programs differ in what they call after their last store: `fsync` and
   `close`, the next fault, `rename` and `link`, and a signal for a process that has closed its descriptor. `close`
   waits for queued pages, since a lapse of the lease answers write-backs before their outcome is known.
+  At first `close` consumed the error, as `fsync` does. The `exec` of any child process then swallowed it.
 - **`MappedReadWriter` stays.** The kernel pins the buffer of a `read` before the daemon hears of it, and a flush
   drops pinned pages. Coherence makes flushes more frequent, not less.
 

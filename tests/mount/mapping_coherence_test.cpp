@@ -162,6 +162,28 @@ TEST_F(MappingCoherenceTest, StoresAndWritesShareAPageOnOneNode) {
   EXPECT_EQ(read_at(open_on_node(1), 0, kWriteCount), std::string(kWriteCount, 'w'));
 }
 
+// One of the nodes masters the lock, and gets the writes of the others forwarded.
+TEST_F(MappingCoherenceTest, StoresDoNotUndoForwardedWrites) {
+  constexpr size_t kWriteCount = 200;
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    const char letter = static_cast<char>('a' + node);
+    const SharedMapping mapping(open_on_node(node), kFileSize);
+    {
+      const std::jthread storer([&](const std::stop_token& stop_token) {
+        for (; !stop_token.stop_requested(); std::this_thread::sleep_for(100us)) {
+          mapping.store_text(kPageSize - 1, "s");
+        }
+      });
+      const std::array files{open_on_node((node + 1) % kNodeCount, O_WRONLY),
+                             open_on_node((node + 2) % kNodeCount, O_WRONLY)};
+      for (size_t offset = 0; offset < kWriteCount; ++offset) {
+        write_at(files.at(offset % files.size()), offset, std::string(1, letter));
+      }
+    }
+    EXPECT_EQ(mapping.load_text(0, kWriteCount), std::string(kWriteCount, letter));
+  }
+}
+
 TEST_F(MappingCoherenceTest, StoresToPagesThatWereReadSurviveAFullVolume) {
   const std::string expected(kFileSize, 'a');
   const SharedMapping mapping(open_on_node(0), kFileSize);
@@ -195,7 +217,10 @@ TEST_F(MappingCoherenceTest, LostStoresFailTheNextAccessAndTheClose) {
   // A system call reports a failed page fault as EFAULT.
   const FileDescriptor copy = open_file(get_path(2, "copy"), O_WRONLY | O_CREAT);
   EXPECT_ERRNO(EFAULT, ::write(copy.get(), mapping.get_address(), 1));
+  EXPECT_ERRNO(EIO, ::close(::dup(file.get())));  // As in a child process.
   EXPECT_ERRNO(EIO, ::close(::dup(file.get())));
+  EXPECT_EQ(mapping.synchronize(), EIO);
+  EXPECT_ERRNO(0, ::close(::dup(file.get())));
   EXPECT_EQ(mapping.load_text(0, 3), "new");
 }
 

@@ -91,7 +91,7 @@ void PageWriter::finish_close(const Request& request) {
 }
 
 void PageWriter::send_close_reply(KernelInodeId inode, const DeferredClose& close) {
-  if (const Result<> result = errors_.take_store_error(inode, close.file_handle); !result) {
+  if (const Result<> result = errors_.check_descriptor(inode, close.file_handle); !result) {
     channel_.send_error(close.request_id, result.error().code);
   } else {
     channel_.send_reply(close.request_id, {});

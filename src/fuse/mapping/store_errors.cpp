@@ -48,15 +48,13 @@ Result<> StoreErrors::take_error(KernelInodeId inode, uint64_t file_handle) {
   return {};
 }
 
-Result<> StoreErrors::take_store_error(KernelInodeId inode, uint64_t file_handle) {
-  return inodes_with_lost_stores_.contains(inode) ? take_error(inode, file_handle) : Result<>();
-}
-
 Result<> StoreErrors::check_request(const Request& request) {
   ArgumentReader arguments(request.arguments);
   switch (request.header.opcode) {
     case FUSE_READ:
-      return request.is_page_read() ? check_page_read(request) : Result<>();
+      return request.is_page_read()
+                 ? check_descriptor(request.header.nodeid, arguments.read<fuse_read_in>().fh)
+                 : Result<>();
     case FUSE_LINK:
       return check_publication(arguments.read<fuse_link_in>().oldnodeid);
     case FUSE_RENAME:
@@ -70,12 +68,12 @@ Result<> StoreErrors::check_request(const Request& request) {
   }
 }
 
-Result<> StoreErrors::check_page_read(const Request& request) const {
-  if (!inodes_with_lost_stores_.contains(request.header.nodeid)) {
+Result<> StoreErrors::check_descriptor(KernelInodeId inode, uint64_t file_handle) const {
+  if (!inodes_with_lost_stores_.contains(inode)) {
     return {};
   }
-  const Loss& loss = losses_.at(request.header.nodeid);
-  const uint32_t handle = decode_file_handle(request.get_argument<fuse_read_in>().fh).serial_number;
+  const Loss& loss = losses_.at(inode);
+  const uint32_t handle = decode_file_handle(file_handle).serial_number;
   if (handle < loss.handle_limit && !loss.notified_handles.contains(handle)) {
     return make_error(loss.error_code);
   }

@@ -27,10 +27,12 @@ class StoreErrors {
   [[nodiscard]] bool has_lost_stores() const { return !inodes_with_lost_stores_.empty(); }
   // For FSYNC. Returns the error of the last loss, once to each descriptor that was open then.
   Result<> take_error(KernelInodeId inode, uint64_t file_handle);
-  // For FLUSH. The same, but only if stores were lost.
-  Result<> take_store_error(KernelInodeId inode, uint64_t file_handle);
-  // Fails a page READ, which raises SIGBUS, until its descriptor has got the error of lost stores.
-  // Fails the RENAME or LINK that would publish a file whose loss no call has reported.
+  // For FLUSH and page READs. Fails until take_error() has reported the lost stores to a descriptor
+  // that was open then. A close() must not consume the error: each child process closes the
+  // descriptor too, at its exec(), and ignores the result.
+  [[nodiscard]] Result<> check_descriptor(KernelInodeId inode, uint64_t file_handle) const;
+  // Applies check_descriptor() to a page READ, whose failure raises SIGBUS.
+  // Fails the RENAME or LINK that would publish a file whose loss no FSYNC has reported.
   Result<> check_request(const Request& request);
 
   void save_state(SnapshotWriter& writer) const;
@@ -47,7 +49,6 @@ class StoreErrors {
     }
   };
 
-  Result<> check_page_read(const Request& request) const;
   Result<> check_publication(KernelInodeId inode);
   Result<> check_rename(NameView source);
 
