@@ -46,6 +46,22 @@ FUSE reports no store, but it reports the READ that must precede one.
 - **`MappedReadWriter` stays.** The kernel pins the buffer of a `read` before the daemon hears of it, and a flush
   drops pinned pages. Coherence makes flushes more frequent, not less.
 
+## Results
+
+Linux 7.3 on a machine shared with other builds, one run each, so the times only show the order of magnitude.
+
+| Check | Result |
+|---|---|
+| SQLite in WAL mode on two nodes | 0 of 400 committed rows lost |
+| A counter under `flock` on two nodes | 0 of 200 increments lost |
+| Links on a full volume, with `bfd`, `gold` and `lld` | 0 of 9 corrupt |
+| `ping_pong -rw -m` on 1, 2 and 3 nodes | Data increments of 1, 2 and 3, at 17,000, 200 and 100 locks/s per node |
+| Atomic increments beside `pwrite`, `pread`, `ftruncate`, hole punches and `stat` of the same pages | Nothing lost or stale: 3 nodes for 10 s, and 2 nodes for 40 s on Debian's 6.12 in QEMU |
+
+On the emulated 6.12, the slowest call of the last check took 5.3 s, and 0.8 s without the writes and truncations. The
+likely cause is the barrier's timeout: a `write` holds the kernel's inode lock while it waits for a page whose READ
+waits for the flush.
+
 ## Cost
 
 A scratch file and a read-only open gain no message, request or disk command. A `write` gains one insertion

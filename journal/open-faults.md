@@ -47,8 +47,19 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
   another node right afterwards can still see the lock. Reading `/dev/fuse` before each answer to a query would close it.
 - A process that lost a file lock can still store to a mapped page that another local process has faulted in, and a
   return to 1.1.1 lifts its barrier ([file locks](file-locks.md)).
+- A `read` into a shared mapping can lose its data where the daemon cannot find the buffer: with io_uring or AIO, from another
+  mount, and before Linux 6.16. A `stat` of the mapped file, on any node, now drops the pages too.
+- A process that keeps its descriptor, and exits without checking `close` or touching the mapping again, learns nothing of
+  stores that were lost in a fencing. The error is also dropped when the kernel forgets the inode.
+- Before Linux 6.16, the write-back barrier gives up after 250 ms if the holder of the kernel's inode lock may be waiting for
+  it. If that thread was only starved, its write-backs are lost, and reported ([mappings](coherent-mappings.md)).
+- A store to the first or last page of the target range of a running `copy_file_range` can be lost: the kernel discards
+  those pages after the reply. Failing the request with `EOPNOTSUPP` while the target is mapped would avoid it.
+
 ## Missed targets
 
+- Each `stat`, `open` or `write` of a file drops all of its writable pages, and its lock moves for the whole file. Three nodes
+  reach about 100 locks/s each in `ping_pong -rw -m` ([mappings](coherent-mappings.md)).
 - Exact times cost about half the rate at which 8 nodes add lasting names to one directory, and a lost node that had the
   times cached stalls such changes, and the path walks behind them, until its eviction. The publish comparison in
   `docs/peers.md` has not been repeated ([directory times](directory-times.md)).

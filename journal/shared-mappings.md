@@ -1,5 +1,7 @@
 # Shared mappings
 
+The design of release 1.1. [Coherent mappings](coherent-mappings.md) have replaced all but its last section.
+
 ## Problem
 
 A store sends no request, so the daemon cannot take the inode lock first, and several nodes can have
