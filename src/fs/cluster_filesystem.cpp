@@ -229,6 +229,13 @@ class AssembledFilesystem final : public ClusterFilesystem {
     scratch_.start_confirmation(id);
   }
 
+  // Release 1.1.1 cannot take over a close that waits.
+  [[nodiscard]] bool has_unconfirmed_name(InodeId id) const override {
+    return volume_.has_feature(kDirectoryTimesFeature) && scratch_.has_late_time(id);
+  }
+
+  Task<Result<>> confirm_name(InodeId id) override { return scratch_.confirm_name(id); }
+
   void restore_open_files() override { open_files_.restore_files(); }
 
   Task<Result<Attributes>> get_attributes(InodeId id) override {

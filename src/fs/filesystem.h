@@ -239,6 +239,10 @@ class Filesystem {
   }
   // Follows each reduction of KernelCache::get_open_counts().
   virtual void record_close(InodeId /*id*/) {}
+  // True if the new file was taken for a scratch file, so that other nodes may not see its creation
+  // in the times of its directory yet. The caller has confirm_name() precede the reply to a close.
+  [[nodiscard]] virtual bool has_unconfirmed_name(InodeId /*id*/) const { return false; }
+  virtual Task<Result<>> confirm_name(InodeId /*id*/) { co_return {}; }
   // Starts to watch the files that were opened in an earlier incarnation.
   virtual void restore_open_files() {}
 

@@ -94,13 +94,13 @@ TEST_P(DirectoryTimesTest, LastingChangeShowsAlthoughAScratchChangeHasALaterCloc
   start_shared_directory();
   for (size_t round = 0; round < 2 * kNodeCount; ++round) {
     use_scratch_file(round % kNodeCount);
-    std::vector<Timestamp> old_times;
+    std::array<Timestamp, kNodeCount> old_times;
     for (size_t index = 0; index < kNodeCount; ++index) {
-      old_times.push_back(get_time(index));
+      old_times.at(index) = get_time(index);
     }
     ASSERT_OK(get_node((round + 1) % kNodeCount).write_file(fmt::format("/shared/{}", round), ""));
     for (size_t index = 0; index < kNodeCount; ++index) {
-      ASSERT_GT(get_time(index), old_times[index]);
+      ASSERT_GT(get_time(index), old_times.at(index));
     }
   }
 }

@@ -22,6 +22,9 @@ class ScratchPredictor {
   bool take_scratch_file(InodeId id, Directory& parent, uint64_t name_hash);
 
   [[nodiscard]] bool is_candidate(InodeId id) const;
+  [[nodiscard]] bool has_late_time(InodeId id) const {
+    return is_candidate(id) && candidates_.at(id.number).late_time.has_value();
+  }
   // Takes the name of a candidate for lasting, and returns when all nodes see its time.
   Task<Result<>> confirm_name(InodeId id);
   void start_confirmation(InodeId id);

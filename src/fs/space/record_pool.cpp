@@ -25,7 +25,7 @@ SectorPtr RecordClaim::consume() {
 }
 
 void RecordClaim::extend_table() {
-  std::exchange(pool_, nullptr)->table_.add_extension(record_.position, std::move(record_.sector));
+  std::exchange(pool_, nullptr)->table_.add_extension(record_.position, record_.sector);
 }
 
 Task<Result<RecordClaim>> RecordPool::claim() {

@@ -72,12 +72,12 @@ Task<Result<>> SlotTable::load_extensions() {
     for (size_t index = 0; index < links.size(); ++index) {
       std::vector<SlotEntry> entries =
           CO_TRY(decode_slot_sector(sectors[index]->get_content(), volume_.superblock));
-      insert_extension(links[index], std::move(sectors[index]), std::move(entries));
+      insert_extension(links[index], sectors[index], std::move(entries));
     }
   }
 }
 
-void SlotTable::insert_extension(TablePosition link_position, SectorPtr sector,
+void SlotTable::insert_extension(TablePosition link_position, const SectorPtr& sector,
                                  std::vector<SlotEntry> entries) {
   const size_t sector_index =
       extensions_.empty() ? get_max_sector_count() : extensions_.rbegin()->first + 1;
@@ -86,7 +86,7 @@ void SlotTable::insert_extension(TablePosition link_position, SectorPtr sector,
       empty_extension_positions_.insert(sector_index * entries_per_sector_ + index);
     }
   }
-  extensions_.try_emplace(sector_index, volume_.log, std::move(sector), std::move(entries))
+  extensions_.try_emplace(sector_index, volume_.log, sector, std::move(entries))
       .first->second.link_position = link_position;
 }
 
@@ -94,8 +94,8 @@ bool SlotTable::needs_extension() const {
   return orphan_count_ + extensions_.size() > get_capacity() * kMaxExtendedLoad / 8;
 }
 
-void SlotTable::add_extension(TablePosition position, SectorPtr sector) {
-  insert_extension(position, std::move(sector), std::vector<SlotEntry>(entries_per_sector_));
+void SlotTable::add_extension(TablePosition position, const SectorPtr& sector) {
+  insert_extension(position, sector, std::vector<SlotEntry>(entries_per_sector_));
   volume_.log.mark_dirty(extensions_.rbegin()->second);
   replace(position, {SlotEntryKind::kExtension, get_entry(position).number});
 }

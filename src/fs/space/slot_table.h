@@ -43,7 +43,7 @@ class SlotTable : private Serializable {
   WaitQueue& get_extension_demand() { return extension_demand_; }
   [[nodiscard]] bool has_extensions() const { return !extensions_.empty(); }
   // Turns the kFreeRecord entry at `position`, whose record is `sector`, into a kExtension entry.
-  void add_extension(TablePosition position, SectorPtr sector);
+  void add_extension(TablePosition position, const SectorPtr& sector);
   // The reverse, for an empty extension that the orphans do not need. Returns the record, if any.
   std::optional<OwnedRange> remove_unneeded_extension();
 
@@ -76,7 +76,7 @@ class SlotTable : private Serializable {
   void serialize() override;
   [[nodiscard]] size_t get_max_sector_count() const;
   void add_sector(SectorPtr sector, std::vector<SlotEntry> entries);
-  void insert_extension(TablePosition link_position, SectorPtr sector,
+  void insert_extension(TablePosition link_position, const SectorPtr& sector,
                         std::vector<SlotEntry> entries);
   Task<Result<>> load_extensions();
   TablePosition take_empty_position();

@@ -151,6 +151,12 @@ Task<Result<Reply>> Operations::create_symlink(Request& request) {
   return create_entry(request, name, std::move(file));
 }
 
+Task<Result<Reply>> Operations::confirm_name(Request& request) {
+  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
+  CO_TRY(co_await filesystem_.confirm_name(id));
+  co_return Reply{};
+}
+
 Task<Result<Reply>> Operations::link(Request& request) {
   ArgumentReader arguments(request.arguments);
   const InodeId id = CO_TRY(resolve_inode(arguments.read<fuse_link_in>().oldnodeid));

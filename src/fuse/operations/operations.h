@@ -37,6 +37,8 @@ class Operations {
   Task<Result<Reply>> create_special_file(Request& request);
   Task<Result<Reply>> create_directory(Request& request);
   Task<Result<Reply>> create_symlink(Request& request);
+  // For the close of a file with Filesystem::has_unconfirmed_name().
+  Task<Result<Reply>> confirm_name(Request& request);
   Task<Result<Reply>> link(Request& request);
   Task<Result<Reply>> remove_name(Request& request);
   Task<Result<Reply>> rename(Request& request);

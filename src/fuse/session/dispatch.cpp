@@ -44,6 +44,10 @@ Result<> KernelSession::dispatch_request(RequestIterator request) {
     mapped_reads_.record_write_back(request->header.nodeid);
   }
   metadata_cache_.observe_request(*request);
+  if (opcode == FUSE_FLUSH) {
+    close_descriptor(request);
+    return {};
+  }
   if (Operations::find_handler(opcode).execute == nullptr || request->is_write_back()) {
     Result<> result = handle_session_request(*request);
     requests_.erase(request);
@@ -89,9 +93,6 @@ Result<> KernelSession::handle_session_request(const Request& request) {
     case FUSE_INTERRUPT:
       record_interrupt(arguments.read<fuse_interrupt_in>().unique);
       break;
-    case FUSE_FLUSH:
-      close_descriptor(request);
-      break;
     case FUSE_RELEASE:
       file_locks_.release_description_locks(header.nodeid, arguments.read<fuse_release_in>().fh);
       --table_.get_inode(header.nodeid).open_count;
@@ -110,14 +111,19 @@ Result<> KernelSession::handle_session_request(const Request& request) {
   return {};
 }
 
-void KernelSession::close_descriptor(const Request& request) {
-  const auto input = request.get_argument<fuse_flush_in>();
-  file_locks_.release_process_locks(request.header.nodeid, input.lock_owner);
-  if (const Result<> result = lost_locks_.record_close(request); !result) {
-    channel_.send_error(request.header.unique, result.error().code);
+void KernelSession::close_descriptor(RequestIterator request) {
+  const KernelInodeId inode = request->header.nodeid;
+  file_locks_.release_process_locks(inode, request->get_argument<fuse_flush_in>().lock_owner);
+  if (const Result<> result = lost_locks_.record_close(*request); !result) {
+    channel_.send_error(request->header.unique, result.error().code);
+  } else if (filesystem_ != nullptr &&
+             filesystem_->has_unconfirmed_name(table_.get_inode(inode).id)) {
+    submit_request(*request);  // Such a file is still empty, so it has no write-back to wait for.
+    return;
   } else {
-    page_writer_.finish_close(request);
+    page_writer_.finish_close(*request);
   }
+  requests_.erase(request);
 }
 
 void KernelSession::queue_deferred_write_backs() {

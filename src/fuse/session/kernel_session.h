@@ -80,7 +80,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   Result<> dispatch_request(RequestIterator request);
   // Handles a request that needs neither the filesystem nor the lease.
   Result<> handle_session_request(const Request& request);
-  void close_descriptor(const Request& request);
+  void close_descriptor(RequestIterator request);
   // Handles the write-backs that release 1.1 has passed on at a live upgrade.
   void queue_deferred_write_backs();
 
