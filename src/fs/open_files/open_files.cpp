@@ -149,7 +149,6 @@ Task<> OpenFiles::answer_request(NodeId sender, OpenFileMessage request, InodeId
       watches_.release_locks(file.number);
     }
   } else if (const auto* update = std::get_if<SizeUpdate>(&request.body)) {
-    // The sender must not depend on the reads of this node.
     if (!co_await sizes_.accept_update(*update)) {
       start_restoring({file});
     }

@@ -35,7 +35,11 @@ Task<Result<>> SizeExchange::commit_change(LockedInode inode, std::optional<Size
   if (change) {
     CO_TRY(co_await volume_.log.commit());
     inode = {};
-    co_await publish_change(std::move(*change));
+    if (change->is_awaited) {
+      co_await publish_change(std::move(*change));
+    } else {
+      publications_.spawn_inline(publish_change(std::move(*change)));
+    }
   }
   co_return {};
 }
@@ -72,14 +76,15 @@ uint64_t SizeExchange::record_size(InodeId id, VersionedSize size) {
   return latest->size;
 }
 
-Task<Result<>> SizeExchange::accept_update(SizeUpdate update) {
-  // Without a version to compare, as after a live upgrade, the update may be outdated.
-  if (!latest_sizes_.contains(update.file.number)) {
-    co_return co_await refresh_size(update.file);
+// Takes no lock: a sender with dirty pages keeps the lock until its truncation has returned.
+Task<bool> SizeExchange::accept_update(SizeUpdate update) {
+  const InodeId id = update.file;
+  const bool has_version = latest_sizes_.contains(id.number);
+  if (const std::shared_ptr<Inode> inode = inodes_.find(id.number); inode && !has_version) {
+    record_size(id, get_size(*inode));
   }
-  co_await volume_.kernel_cache.update_size(update.file, record_size(update.file, update.size),
-                                            update.has_shrunk);
-  co_return {};
+  co_await volume_.kernel_cache.update_size(id, record_size(id, update.size), update.has_shrunk);
+  co_return has_version;
 }
 
 Task<Result<>> SizeExchange::refresh_size(InodeId id) {

@@ -11,6 +11,8 @@ struct SizeChange {
   SizeUpdate update;
   WatcherList watchers;
   std::vector<NodeId> skipped_nodes;  // They learn a later size in time, from the write server.
+  // A watcher needs the lock to lower its size, and a pin lasts until the truncation has returned.
+  bool is_awaited = true;
 };
 
 // A sender holds no lock while it waits, because the kernel of a watcher can need a page of the
@@ -21,7 +23,7 @@ class SizeExchange {
   using AppenderLister = std::function<void(InodeId, std::vector<NodeId>&)>;
 
   SizeExchange(Volume& volume, InodeCache& inodes, WatcherClient& client)
-      : volume_(volume), inodes_(inodes), client_(client) {}
+      : volume_(volume), inodes_(inodes), client_(client), publications_(volume.get_loop()) {}
 
   void set_appender_lister(AppenderLister lister) { list_appenders_ = std::move(lister); }
 
@@ -40,9 +42,10 @@ class SizeExchange {
   void start_tracking(InodeId id);
   // Returns the newest known size, which can be newer than `size`. The file is open here.
   uint64_t record_size(InodeId id, VersionedSize size);
-  // Returns when the kernel has the size. The file is open here.
-  Task<Result<>> accept_update(SizeUpdate update);
-  // The same, with the size read under the lock.
+  // Returns when the kernel has the size. The file is open here. Returns false if there was no
+  // version to compare with, as after a live upgrade, so that refresh_size() must follow.
+  Task<bool> accept_update(SizeUpdate update);
+  // Returns when the kernel has the size that is read under the lock.
   Task<Result<>> refresh_size(InodeId id);
   Task<Result<std::optional<uint64_t>>> read_size(InodeId id);
   [[nodiscard]] std::optional<uint64_t> find_latest_size(InodeId id) const;
@@ -63,6 +66,7 @@ class SizeExchange {
   // Of the open files that another node may have changed. Lacks a value until the first update if
   // the inode was not cached.
   boost::unordered_flat_map<RecordNumber, std::optional<VersionedSize>> latest_sizes_;
+  TaskScope publications_;  // Those that are not awaited.
 };
 
 }  // namespace rollfs

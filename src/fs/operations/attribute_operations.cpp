@@ -150,6 +150,7 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
   }
   const Attributes attributes = report_attributes(file);
   if (std::optional<SizeChange> change = files_.get_sizes().record_change(file.inode, old_size)) {
+    change->is_awaited = !change->update.has_shrunk || !files_.is_pinned(id);
     CO_TRY(co_await files_.get_sizes().commit_change(std::move(file.inode), std::move(change)));
   }
   co_return attributes;

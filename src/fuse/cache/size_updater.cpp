@@ -14,8 +14,8 @@
 namespace rollfs {
 namespace {
 
-// A GETATTR waits this long for a lock of the kernel, whose holder can be waiting for that GETATTR.
-constexpr Duration kKernelLockTimeout = 250ms;
+// Applies only if the lock of an inode stays held while its previous holder stays runnable.
+constexpr Duration kKernelLockTimeout = 1s;
 constexpr Duration kJobPollInterval = 1ms;
 // Applies only if /proc does not show that a STORE is blocked.
 constexpr Duration kStoreTimeout = 5s;
@@ -62,13 +62,16 @@ void SizeUpdater::begin_request(const Request& request) {
     state.forced_size.reset();
     ++state.locked_request_count;
     ++state.unanswered_locked_count;
+    state.locking_thread_id = request.header.pid;
+    state.is_truncating = request.is_truncation();
   }
 }
 
 void SizeUpdater::end_request(const Request& request) {
   if (const KernelInodeId inode = find_resized_inode(request)) {
-    uint32_t& count = inodes_[inode].unanswered_locked_count;
-    count -= std::min(count, 1U);
+    CachedSize& state = inodes_[inode];
+    state.unanswered_locked_count -= std::min(state.unanswered_locked_count, 1U);
+    state.is_truncating = false;
   }
 }
 
@@ -95,7 +98,6 @@ void SizeUpdater::record_reply(const Request& request, const Reply& reply, Kerne
     const uint64_t size = get_extended_size(request, reply);
     CachedSize& state = inodes_[resized_inode];
     state.raise_to(size);
-    state.last_size = std::max(state.last_size, size);
     state.min_append_offset = state.min_size;
   }
 }
@@ -112,30 +114,45 @@ Task<bool> SizeUpdater::try_raise_size(const Request& request, uint64_t size) {
   // An lseek() holds the lock of the inode, so an earlier SETATTR has finished.
   if (inodes_[inode].forced_size && !request.is_size_query()) {
     count_probe("fuse.size_update_waited_for_setattr");
-    co_return !co_await wait_for_locked_replies(inode, loop_.get_time() + kKernelLockTimeout);
+    co_return !co_await wait_for_locked_replies(inode);
   }
   count_probe("fuse.size_raised");
   co_await run_update(inode, request.header.unique, size);
   co_return true;
 }
 
-// A later request can take the lock before the worker, and can then wait for the caller.
-Task<bool> SizeUpdater::wait_for_locked_replies(KernelInodeId inode, TimePoint deadline) {
+// Another thread can take the lock before the worker, and can then wait for a request or a page.
+// But the reply has woken the caller, so that has processed it if it sleeps again.
+Task<bool> SizeUpdater::wait_for_locked_replies(KernelInodeId inode) {
   if (inodes_[inode].unanswered_locked_count > 0) {
     co_return true;
   }
   const uint64_t request_count = inodes_[inode].locked_request_count;
-  const std::shared_ptr<WorkerThreads::Job> job =
-      workers_.start_job([channel = channel_, inode] { channel.wait_for_inode_lock(inode); });
-  while (inodes_[inode].locked_request_count == request_count) {
-    if (job->is_finished()) {
-      inodes_[inode].forced_size.reset();
-      break;
-    }
+  const uint32_t thread_id = inodes_[inode].locking_thread_id;
+  const TimePoint deadline = loop_.get_time() + kKernelLockTimeout;
+  const auto is_processed = std::make_shared<std::atomic<bool>>(false);
+  const std::shared_ptr<WorkerThreads::Job> barrier =
+      workers_.start_job([channel = channel_, inode, is_processed] {
+        channel.wait_for_inode_lock(inode);
+        *is_processed = true;
+      });
+  while (!*is_processed && inodes_[inode].locked_request_count == request_count) {
     if (loop_.get_time() >= deadline) {
       co_return false;
     }
-    co_await job->wait_until(loop_.get_time() + kJobPollInterval);
+    if (!co_await barrier->wait_until(loop_.get_time() + kJobPollInterval) && thread_id != 0) {
+      const std::shared_ptr<WorkerThreads::Job> inspection =
+          workers_.start_job([thread_id, is_processed] {
+            const std::optional<ThreadActivity> activity = read_thread_activity(thread_id);
+            if (activity && (activity->has_exited || !activity->is_runnable)) {
+              *is_processed = true;
+            }
+          });
+      co_await inspection->wait_until(deadline);
+    }
+  }
+  if (inodes_[inode].locked_request_count == request_count) {
+    inodes_[inode].forced_size.reset();
   }
   co_return true;
 }
@@ -174,7 +191,30 @@ Task<> SizeUpdater::store_size(KernelInodeId inode, uint64_t size) {
   }
   // The kernel may have zeroed the last page beyond the old size. No reply may report the new size
   // while that page is cached, so this is part of the update.
+  co_await drop_pages(inode);
+}
+
+// The kernel withholds the write-backs of dirty pages during a local truncation, which can be
+// waiting for the node that waits for this update. The invalidation then ends just after that
+// truncation.
+Task<> SizeUpdater::drop_pages(KernelInodeId inode) {
+  if (!pages_.has_pages(inode)) {
+    co_return;
+  }
+  const auto is_finished = std::make_shared<bool>(false);
+  invalidations_.spawn_inline(run_invalidation(inode, is_finished));
+  while (!*is_finished) {
+    co_await update_finished_.wait_until(loop_.get_time() + kJobPollInterval);
+    if (inodes_[inode].is_truncating) {
+      co_return;
+    }
+  }
+}
+
+Task<> SizeUpdater::run_invalidation(KernelInodeId inode, std::shared_ptr<bool> is_finished) {
   co_await pages_.invalidate_pages(inode);
+  *is_finished = true;
+  update_finished_.notify_all();
 }
 
 }  // namespace rollfs

@@ -23,7 +23,9 @@ struct CachedSize {
   // The requests that have arrived with the lock of the inode, which the earlier ones had released.
   uint64_t locked_request_count = 0;
   uint32_t unanswered_locked_count = 0;  // Above 1 for writes that share the lock.
-  uint64_t updating_request_id = 0;      // Of the GETATTR whose update `min_size` includes, or 0.
+  uint32_t locking_thread_id = 0;        // The sender of the last one.
+  bool is_truncating = false;
+  uint64_t updating_request_id = 0;  // Of the GETATTR whose update `min_size` includes, or 0.
 
   void lower_min_size(uint64_t size) {
     min_size = std::min(min_size, size);
@@ -32,6 +34,7 @@ struct CachedSize {
   void raise_to(uint64_t size) {
     min_size = std::max(min_size, size);
     max_size = std::max(max_size, size);
+    last_size = std::max(last_size, size);
   }
 };
 
@@ -48,7 +51,7 @@ uint64_t get_extended_size(const Request& request, const Reply& reply);
 class SizeUpdater {
  public:
   SizeUpdater(EventLoop& loop, FuseChannel channel, WorkerThreads& workers, PageInvalidator& pages)
-      : loop_(loop), channel_(channel), workers_(workers), pages_(pages) {}
+      : loop_(loop), channel_(channel), workers_(workers), pages_(pages), invalidations_(loop) {}
 
   // Call for the reply from which the kernel creates `inode`.
   void add_inode(KernelInodeId inode, uint64_t size) {
@@ -82,13 +85,15 @@ class SizeUpdater {
   }
   Task<> wait_for_update(KernelInodeId inode);
   // Returns true when the kernel has processed the replies to the requests that held the lock of
-  // `inode`, or false at `deadline`.
-  Task<bool> wait_for_locked_replies(KernelInodeId inode, TimePoint deadline = TimePoint::max());
+  // `inode`, or false after a timeout.
+  Task<bool> wait_for_locked_replies(KernelInodeId inode);
 
   // Returns when the cached size of `inode` is at least `size`. Waits for no request.
   Task<> store_size(KernelInodeId inode, uint64_t size);
 
  private:
+  Task<> drop_pages(KernelInodeId inode);
+  Task<> run_invalidation(KernelInodeId inode, std::shared_ptr<bool> is_finished);
   Task<> run_update(KernelInodeId inode, uint64_t request_id, uint64_t size);
 
   EventLoop& loop_;
@@ -97,6 +102,7 @@ class SizeUpdater {
   PageInvalidator& pages_;
   boost::unordered_flat_map<KernelInodeId, CachedSize> inodes_;
   WaitQueue update_finished_;
+  TaskScope invalidations_;
 };
 
 }  // namespace rollfs

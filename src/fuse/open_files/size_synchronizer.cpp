@@ -10,9 +10,8 @@ namespace {
 
 // Only a concurrent change of the file makes the kernel discard a refetched size.
 constexpr int kMaxRefetchCount = 100;
-// A node with dirty pages keeps the lock of the file until its truncation returns, which waits for
-// this update. The refetch then ends just after it.
-constexpr Duration kRefetchTimeout = 1s;
+// How long a refetch delays later updates. Their sender can be the node whose lock it needs.
+constexpr Duration kRefetchTimeSlice = 20ms;
 constexpr Duration kInodeCreationPollInterval = 200us;
 
 }  // namespace
@@ -101,12 +100,16 @@ void SizeSynchronizer::record_close(KernelInodeId inode) {
 
 Task<> SizeSynchronizer::run_updates(KernelInodeId inode, std::shared_ptr<Update> update) {
   while (update->completed_number < update->requested_number) {
-    const uint64_t number = update->requested_number;
+    uint64_t number = update->requested_number;
     if (is_open(inode)) {
       co_await dependencies_.sizes.wait_for_update(inode);
     }
-    if (std::exchange(update->needs_refetch, false)) {
-      co_await lower_size(inode, *update);
+    if (std::exchange(update->needs_refetch, false) && !co_await lower_size(inode, *update)) {
+      // The refetch is repeated after the updates that have overlapped it, which do not wait for
+      // it.
+      number = update->requested_number;
+      update->needs_refetch = true;
+      start_task(inode, update);
     }
     co_await raise_size(inode, *update);
     update->completed_number = number;
@@ -118,12 +121,15 @@ Task<> SizeSynchronizer::run_updates(KernelInodeId inode, std::shared_ptr<Update
   }
 }
 
-Task<> SizeSynchronizer::lower_size(KernelInodeId inode, Update& update) {
+// Returns false if it has yielded to a later update.
+Task<bool> SizeSynchronizer::lower_size(KernelInodeId inode, Update& update) {
   SizeUpdater& sizes = dependencies_.sizes;
-  for (int count = 0; count < kMaxRefetchCount && is_open(inode); ++count) {
+  const uint64_t number = update.requested_number;
+  const auto is_truncating = [&] { return sizes.get_state(inode).is_truncating; };
+  for (int count = 0; count < kMaxRefetchCount; ++count) {
     co_await sizes.wait_for_locked_replies(inode);
-    if (!is_open(inode)) {
-      co_return;
+    if (!is_open(inode) || is_truncating()) {
+      break;
     }
     count_probe("fuse.open_size_refetched");
     const MountedFile file{dependencies_.device_number, inode,
@@ -131,27 +137,34 @@ Task<> SizeSynchronizer::lower_size(KernelInodeId inode, Update& update) {
                            build_inode_path(dependencies_.table, inode)};
     // The replies from now on raise it again.
     const uint64_t max_size = std::exchange(sizes.get_state(inode).max_size, update.size);
+    sizes.get_state(inode).last_size = max_size;  // So that the daemon does not discard the reply.
     const auto outcome = std::make_shared<RefetchOutcome>();
     const std::shared_ptr<WorkerThreads::Job> job =
         dependencies_.workers.start_job([file, outcome] { *outcome = refetch_size(file); });
-    const bool is_finished =
-        co_await job->wait_until(dependencies_.loop.get_time() + kRefetchTimeout);
+    bool is_finished = false;
+    do {  // NOLINT(*-avoid-do-while)
+      is_finished = co_await job->wait_until(dependencies_.loop.get_time() + kRefetchTimeSlice);
+    } while (!is_finished && update.requested_number == number && !is_truncating());
     if (is_finished && *outcome == RefetchOutcome::kStored) {
-      co_return;
+      co_return true;
     }
     CachedSize& cached = sizes.get_state(inode);
     cached.max_size = std::max(cached.max_size, max_size);
-    if (is_finished && *outcome == RefetchOutcome::kUnreachable) {
+    if (!is_finished) {
+      co_return false;
+    }
+    if (*outcome == RefetchOutcome::kUnreachable) {
       log_warning("cannot open inode {} through the mount to lower its cached size",
                   file.id.number);
-      co_return;
+      co_return true;
     }
     // That request may be waiting for this node, and no append can start before its reply.
-    if (!is_finished || cached.unanswered_locked_count > 0) {
+    if (cached.unanswered_locked_count > 0) {
       break;
     }
   }
   update.is_refetch_deferred = true;
+  co_return true;
 }
 
 Task<> SizeSynchronizer::raise_size(KernelInodeId inode, Update& update) {
@@ -160,9 +173,10 @@ Task<> SizeSynchronizer::raise_size(KernelInodeId inode, Update& update) {
   const auto is_too_small = [&] {
     return is_open(inode) && sizes.needs_update(inode, update.size);
   };
+  bool has_timed_out = false;
   while (is_too_small()) {
-    if (sizes.get_state(inode).forced_size) {
-      co_await sizes.wait_for_locked_replies(inode);
+    if (sizes.get_state(inode).forced_size && !has_timed_out) {
+      has_timed_out = !co_await sizes.wait_for_locked_replies(inode);
     } else if (channel.invalidate_attributes(inode) || !channel.is_connected()) {
       count_probe("fuse.open_size_raised");
       co_await sizes.store_size(inode, update.size);

@@ -54,7 +54,7 @@ class SizeSynchronizer {
   bool try_raise_inline(KernelInodeId inode, uint64_t size);
   void start_task(KernelInodeId inode, const std::shared_ptr<Update>& update);
   Task<> run_updates(KernelInodeId inode, std::shared_ptr<Update> update);
-  Task<> lower_size(KernelInodeId inode, Update& update);
+  Task<bool> lower_size(KernelInodeId inode, Update& update);
   Task<> raise_size(KernelInodeId inode, Update& update);
   [[nodiscard]] bool is_open(KernelInodeId inode) const {
     return descriptors_.get_counts(inode).total > 0;
