@@ -35,6 +35,7 @@ SimulatedCluster::SimulatedCluster(const SimulatedClusterOptions& options)
     nodes_.push_back(std::make_unique<SimulatedNode>(
         *simulator_, fmt::format("node{}", index), disk_.get_url(),
         NodeOptions{.mount = options.mount, .locks = options.locks}));
+    nodes_.back()->get_mount_options() = options.frontend;
   }
 }
 

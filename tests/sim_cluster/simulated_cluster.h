@@ -17,6 +17,7 @@ struct SimulatedClusterOptions {
   SimulatedDiskOptions disk;
   MountOptions mount;
   LockManagerOptions locks;
+  SimulatedMountOptions frontend;
   bool has_acls = false;
   std::optional<ProtocolVersion> initial_protocol;  // The default is the newest.
 };

@@ -1,6 +1,7 @@
 #include "fs/inode/inode_cache.h"
 
 #include "base/probe.h"
+#include "runtime/cancellation.h"
 
 namespace rollfs {
 namespace {
@@ -57,6 +58,9 @@ Task<Result<LockedInode>> InodeCache::lock(InodeId id, LockMode mode) {
   CO_TRY(reject_placeholder(id));
   LockedInode locked;
   locked.guard = CO_TRY(co_await acquire_lock(id.number, mode));
+  if (mode == LockMode::kExclusive && co_await IsCancelled()) {
+    co_return make_error(EINTR);
+  }
   locked.inode = find(id.number);
   if (!locked.inode || locked->get_id() != id) {
     locked.inode = CO_TRY(co_await find_or_load(id, locked.guard));

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "runtime/combinators.h"
+#include "runtime/cancellation.h"
 
 namespace rollfs {
 namespace {
@@ -183,6 +184,8 @@ Task<Result<>> SpaceManager::wait_for_admission(SpacePriority priority) {
       const LockGuard guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
     } else if (is_table_congested(priority)) {
       CO_TRY(co_await wait_for_table_capacity(priority));
+    } else if (priority != SpacePriority::kReclaim && co_await IsCancelled()) {
+      co_return make_error(EINTR);
     } else {
       co_return {};
     }
