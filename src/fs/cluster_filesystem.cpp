@@ -33,7 +33,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
                 log_,
                 dependencies.slot,
                 options.is_writeback,
-                std::move(dependencies.enable_unwritten_extents)},
+                std::move(dependencies.enable_unwritten_extents), options.hint_inversion_percent},
         cache_(log_, options.cache_size - options.cache_size / 8),
         open_files_(volume_, dependencies.transport, inodes_, references_),
         buckets_(volume_, space_.get_blocks(), predictor_, options.cache_size / 8),

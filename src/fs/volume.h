@@ -47,6 +47,7 @@ struct Volume {
   bool is_writeback = false;
   // Precedes the first unwritten extent. Returns false while the protocol lacks that feature.
   std::function<Task<Result<bool>>()> enable_unwritten_extents;
+  uint32_t hint_inversion_percent = 0;  // See apply_hint().
   std::shared_ptr<const View> view;
   // The active version, or the target of a rollback for which this node has prepared.
   ProtocolVersion usable_version;

@@ -32,7 +32,6 @@ constexpr IncarnationIndex kFinalIncarnation = 1;
 
 struct Configuration {
   SimulatedClusterOptions cluster;
-  SimulatedMountOptions mount;
   size_t clients_per_node = 0;
   bool is_nearly_full = false;
   bool has_faults = false;
@@ -45,12 +44,12 @@ struct Configuration {
     return fmt::format(
         "{} nodes with {} clients each, sectors of {} bytes, {} MiB of cache, {} cached locks, "
         "nearly full: {}, writeback: {}, mirror scope: {}, orphans per batch: {}, "
-        "live upgrades: {}, kernel cache: {}",
+        "live upgrades: {}, kernel cache: {}, inverted hints: {}%",
         cluster.node_count, clients_per_node, cluster.disk.sector_size,
         cluster.mount.filesystem.cache_size / kMiB, cluster.locks.max_cached_lock_count,
         is_nearly_full, cluster.mount.filesystem.is_writeback,
         static_cast<int>(cluster.mount.mirror), orphan_batch_size, has_upgrades,
-        mount.has_kernel_cache);
+        cluster.frontend.has_kernel_cache, cluster.mount.filesystem.hint_inversion_percent);
   }
 };
 
@@ -81,7 +80,10 @@ Configuration choose_configuration(uint64_t seed) {
     cluster.locks.bound_period = 1s;
   }
   configuration.has_upgrades = seed >= kFirstUpgradeSeed;
-  configuration.mount.has_kernel_cache = choose_one_in(2);
+  cluster.frontend.has_kernel_cache = choose_one_in(2);
+  if (choose_one_in(3)) {
+    cluster.mount.filesystem.hint_inversion_percent = 1 + random.generate_below(50);
+  }
   // The special variants take turns, so that the default seeds have each.
   if (seed % 32 == 1) {
     configuration.kills_replayer = configuration.has_faults = true;
@@ -122,7 +124,6 @@ class ClusterSimulation {
         faults_(cluster_, nodes_, workload_),
         evictions_(cluster_) {
     for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
-      cluster_.get_node(index).get_mount_options() = configuration.mount;
       nodes_.emplace_back(workload_, cluster_.get_node(index), index,
                           configuration.clients_per_node);
     }
@@ -472,7 +473,7 @@ Result<uint64_t> run_cluster_simulation(uint64_t seed) {
 Result<uint64_t> run_kernel_cache_simulation(uint64_t seed,
                                              std::optional<CacheCallback> ignored_callback) {
   Configuration configuration = choose_configuration(seed);
-  configuration.mount = {.has_kernel_cache = true, .ignored_callback = ignored_callback};
+  configuration.cluster.frontend = {.has_kernel_cache = true, .ignored_callback = ignored_callback};
   return ClusterSimulation(configuration).run();
 }
 

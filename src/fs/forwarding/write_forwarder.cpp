@@ -3,6 +3,8 @@
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "dlm/lock_table.h"
+#include "fs/policy/hint.h"
+#include "runtime/cancellation.h"
 
 namespace rollfs {
 namespace {
@@ -26,7 +28,7 @@ WriteForwarder::WriteForwarder(const NamespaceServices& services, Transport& tra
 Task<Result<>> WriteForwarder::write(InodeId id, uint64_t offset, ByteSpan data,
                                      const WriteOptions& options) {
   const bool should_forward =
-      files_.get_contention().is_contended(id.number) && !data.empty() &&
+      apply_hint(volume_, files_.get_contention().is_contended(id.number)) && !data.empty() &&
       data.size() <= kMaxForwardedSize && !options.is_store && find_server(id) &&
       !volume_.locks.acquire_if_cached(make_lock_name(LockType::kInode, id.number),
                                        LockMode::kExclusive);
@@ -98,6 +100,9 @@ Task<Result<WriteOutcome>> WriteForwarder::attempt_request(NodeId server, WriteR
   }
   if (find_server(request.file) != server) {
     co_return WriteOutcome::kStale;
+  }
+  if (co_await IsCancelled()) {
+    co_return make_error(EINTR);
   }
 
   ServerState& state = servers_[server];

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/probe.h"
+#include "fs/policy/hint.h"
 
 namespace rollfs {
 namespace {
@@ -57,7 +58,7 @@ std::optional<uint32_t> BucketSplitter::score_change(Directory& directory, const
                                                      uint64_t name_hash) const {
   uint16_t& score = directory.contention_score;
   score = bucket.is_contended() ? score + kContentionPenalty : std::max<uint16_t>(score, 1) - 1;
-  if (score < kContentionLimit) {
+  if (apply_hint(volume_, score < kContentionLimit)) {
     return std::nullopt;
   }
   score = 0;
@@ -70,7 +71,7 @@ std::optional<uint32_t> BucketSplitter::score_change(Directory& directory, const
 // Among many nodes, each one changes the directory too rarely for its score to rise in time.
 std::optional<uint32_t> BucketSplitter::score_wait(const Directory& directory, uint64_t name_hash,
                                                    Duration wait_duration) const {
-  if (wait_duration < kQueueWaitDuration) {
+  if (apply_hint(volume_, wait_duration < kQueueWaitDuration)) {
     return std::nullopt;
   }
   const uint32_t max_width = compute_queue_width(*volume_.view);

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "runtime/combinators.h"
+#include "fs/policy/hint.h"
 
 namespace rollfs {
 namespace {
@@ -138,11 +139,11 @@ Task<Result<>> DirectorySharing::record_writer(const LockedDirectory& directory)
   const bool is_recent =
       volume_.get_timestamp().seconds - fields.change_time.seconds <= kWriterChangeWindowSeconds;
   const uint16_t change_count = is_recent ? fields.writer_change_count + 1 : 0;
-  if (is_recent && directory.guard.get_conflicting_mode() == LockMode::kExclusive) {
+  if (apply_hint(volume_, is_recent && directory.guard.get_conflicting_mode() == LockMode::kExclusive)) {
     CO_TRY(co_await start_sharing(directory));
     co_return co_await splitter_.split_for_queued_writers(directory);
   }
-  if (change_count >= kWriterChangesToShare) {
+  if (apply_hint(volume_, change_count >= kWriterChangesToShare)) {
     co_return co_await start_sharing(directory);
   }
   directory->modify_fields().last_writer = volume_.slot;
@@ -209,9 +210,9 @@ void DirectorySharing::check_writers(Directory& directory) {
 
 bool DirectorySharing::has_single_writer(const Directory& directory) const {
   return directory.get_fields().is_shared && times_.knows_scratch_writers() &&
-         volume_.get_timestamp().seconds -
+         apply_hint(volume_, volume_.get_timestamp().seconds -
                  times_.get_shared_times(directory).writer_change_time.seconds >
-             kSingleWriterSeconds;
+             kSingleWriterSeconds);
 }
 
 Task<Result<>> DirectorySharing::end_sharing_if_single_writer(InodeId id) {

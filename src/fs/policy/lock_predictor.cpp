@@ -1,6 +1,7 @@
 #include "fs/policy/lock_predictor.h"
 
 #include "base/probe.h"
+#include "fs/policy/hint.h"
 
 namespace rollfs {
 namespace {
@@ -21,7 +22,7 @@ void LockPredictor::handle_bucket_revocation(RecordNumber number, TimePoint link
       volume_.get_loop().get_time() > link_time + kMaxEventInterval) {
     return;
   }
-  if (!remote_open_credit_.try_consume()) {
+  if (!apply_hint(volume_, remote_open_credit_.try_consume())) {
     set_state(*inode, HandoffState::kNameExposed);
     return;
   }
@@ -36,7 +37,7 @@ void LockPredictor::handle_first_lookup(RecordNumber number, RecordNumber bucket
   if (!inode || !S_ISREG(inode->get_fields().mode) || inode->get_fields().size > 0) {
     return;
   }
-  if (!remote_change_credit_.try_consume()) {
+  if (!apply_hint(volume_, remote_change_credit_.try_consume())) {
     set_state(*inode, HandoffState::kLookedUp);
     return;
   }
@@ -56,7 +57,7 @@ void LockPredictor::handle_open(RecordNumber number) {
 }
 
 void LockPredictor::handle_update(Inode& inode) {
-  if (!remote_update_credit_.try_consume()) {
+  if (!apply_hint(volume_, remote_update_credit_.try_consume())) {
     set_state(inode, HandoffState::kUpdated);
     return;
   }

@@ -1,4 +1,5 @@
 #include "fs/policy/read_ahead.h"
+#include "fs/policy/hint.h"
 
 namespace rollfs {
 namespace {
@@ -19,7 +20,8 @@ Task<> ReadAhead::prepare_read(const std::shared_ptr<Inode>& inode, uint64_t beg
   const uint64_t first_block = begin / kBlockSize;
   const uint64_t end_block = divide_rounding_up(end, kBlockSize);
   SequentialRead& state = inode->sequential_read;
-  if (begin != 0 && begin == state.next_offset) {
+  if (apply_hint(volume_, begin != 0 && begin == state.next_offset)) {
+    state.first_block = std::min(state.first_block, first_block);
     state.next_offset = end;
     start_loads(inode, end_block);
   } else {

@@ -1,6 +1,7 @@
 #include "fs/policy/stat_ahead.h"
 
 #include <algorithm>
+#include "fs/policy/hint.h"
 
 namespace rollfs {
 namespace {
@@ -44,7 +45,7 @@ void StatAhead::record_lookup(RecordNumber directory, InodeId id) {
   if (!ids.empty() && ids.front() == id) {
     ids.pop_front();
   }
-  if (listing->miss_count < kMissesToStart) {
+  if (apply_hint(volume_, listing->miss_count < kMissesToStart)) {
     if (!inodes_.contains(id.number)) {
       const TimePoint now = volume_.get_loop().get_time();
       const bool is_quick = now - std::exchange(listing->last_activity, now) < kMaxMissInterval;

@@ -44,6 +44,7 @@ class PageInvalidator {
   [[nodiscard]] bool is_invalidating(KernelInodeId inode) const {
     return invalidation_counts_.contains(inode);
   }
+  [[nodiscard]] bool is_invalidating_any() const { return !invalidation_counts_.empty(); }
   Task<> wait_for_invalidation(KernelInodeId inode);
 
   // Returns when the kernel has no page of `inode`; without suspending if it had none.

@@ -43,7 +43,7 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
       memory_limiter_({.loop = loop_,
                        .requests = requests_,
                        .scheduler = scheduler_,
-                       .is_invalidating_pages = [this] { return workers_.has_unfinished_job(); },
+                       .is_invalidating_pages = [this] { return pages_.is_invalidating_any(); },
                        .has_blocking_job = [this] { return workers_.has_unfinished_job(); }},
                       options.max_request_memory_size) {}
 
