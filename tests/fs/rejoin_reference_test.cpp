@@ -32,8 +32,7 @@ class RejoinReferenceTest : public FilesystemTest {
     ASSERT_OK(get_node(0).start());
     ASSERT_OK(cluster_->fence_node(1));
     for (const InodeId file : files_) {
-      unreadable_offsets_.insert(
-          cluster_->get_superblock().get_record_offset(file.number));
+      unreadable_offsets_.insert(cluster_->get_superblock().get_record_offset(file.number));
     }
     get_node(1).set_paused(false);
     ASSERT_TRUE(cluster_->wait_until(

@@ -10,7 +10,9 @@ constexpr Duration kRequestTimeout = 30s;
 class DiskOutageTest : public FilesystemTest, public testing::WithParamInterface<size_t> {
  protected:
   void SetUp() override {
-    start_cluster({.node_count = GetParam(), .disk = {.size = 2 * kGiB}, .frontend = {.request_timeout = kRequestTimeout}});
+    start_cluster({.node_count = GetParam(),
+                   .disk = {.size = 2 * kGiB},
+                   .frontend = {.request_timeout = kRequestTimeout}});
     file_ = get_node(0).create_file("/file").value();
   }
 

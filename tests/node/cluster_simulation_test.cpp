@@ -41,7 +41,7 @@ TEST(ClusterSimulationTest, KeepsItsPromisesUnderRandomFaults) {
                                          "fs.slot_table_extended",
                                          "fs.creation_throttled",
                                          "fs.orphan_adopted",
-"fs.hint_inverted",
+                                         "fs.hint_inverted",
                                          "fs.forwarded_write_expired",
                                          "fs.receipt_missing",
                                          "membership.replayer_replaced",

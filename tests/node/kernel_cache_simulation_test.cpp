@@ -9,7 +9,7 @@ class MissingCallbackTest : public testing::TestWithParam<CacheCallback> {};
 
 TEST_P(MissingCallbackTest, FailsASeedThatPassesWithTheCallback) {
   // Even seeds have none of the slow variants.
-  for (uint64_t seed = 2; seed <= 128; seed += 2) {
+  for (uint64_t seed = 2; seed <= 1024; seed += 2) {
     if (const Result<uint64_t> result = run_kernel_cache_simulation(seed, GetParam()); !result) {
       const std::string& message = result.error().message;
       fmt::print(stderr, "seed {}: {}\n", seed, message.substr(0, message.find('\n')));

@@ -142,8 +142,8 @@ Task<Result<LockedEntry>> NameResolver::lock_entry(InodeId parent, std::string_v
     const Extent range =
         CO_TRY(co_await DirectoryCache::find_bucket(directory, get_hash_key(hash)));
     // All nodes may read an existing name, such as that of a subdirectory.
-    const bool expects_create =
-        apply_hint(volume_, directory->creation_credit > 0 && !buckets_.guess_inode(range.value, hash, name));
+    const bool expects_create = apply_hint(
+        volume_, directory->creation_credit > 0 && !buckets_.guess_inode(range.value, hash, name));
     bucket = CO_TRY(co_await sharing_.lock_bucket_or_yield(
         directory, hash, expects_create ? LockMode::kExclusive : LockMode::kProtectedRead,
         retry_count));

@@ -1,4 +1,5 @@
 #include "fs/policy/cache_budget.h"
+
 #include "fs/policy/hint.h"
 
 namespace rollfs {
@@ -58,8 +59,10 @@ void CacheBudget::update_limits() {
   const uint64_t lock_count = volume_.locks.get_statistics().cached_lock_count;
   const uint64_t target_lock_count = subtract_saturating(
       lock_count + ((cache_size_ - data_share) / kSizePerLock), metadata_size / kSizePerLock);
-  const uint64_t lock_limit = apply_hint(volume_, /*decision=*/true) ?
-      std::max({target_lock_count, cache_size_ / 8 / kSizePerLock, kMinLockLimit}) : kMinLockLimit;
+  const uint64_t lock_limit =
+      apply_hint(volume_, /*decision=*/true)
+          ? std::max({target_lock_count, cache_size_ / 8 / kSizePerLock, kMinLockLimit})
+          : kMinLockLimit;
   volume_.locks.set_cached_lock_limit(lock_limit);
   volume_.kernel_cache.set_inode_limit(lock_limit / kLocksPerFile);
 }

@@ -2,8 +2,8 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "runtime/combinators.h"
 #include "fs/policy/hint.h"
+#include "runtime/combinators.h"
 
 namespace rollfs {
 namespace {
@@ -139,7 +139,8 @@ Task<Result<>> DirectorySharing::record_writer(const LockedDirectory& directory)
   const bool is_recent =
       volume_.get_timestamp().seconds - fields.change_time.seconds <= kWriterChangeWindowSeconds;
   const uint16_t change_count = is_recent ? fields.writer_change_count + 1 : 0;
-  if (apply_hint(volume_, is_recent && directory.guard.get_conflicting_mode() == LockMode::kExclusive)) {
+  if (apply_hint(volume_,
+                 is_recent && directory.guard.get_conflicting_mode() == LockMode::kExclusive)) {
     CO_TRY(co_await start_sharing(directory));
     co_return co_await splitter_.split_for_queued_writers(directory);
   }
@@ -211,8 +212,8 @@ void DirectorySharing::check_writers(Directory& directory) {
 bool DirectorySharing::has_single_writer(const Directory& directory) const {
   return directory.get_fields().is_shared && times_.knows_scratch_writers() &&
          apply_hint(volume_, volume_.get_timestamp().seconds -
-                 times_.get_shared_times(directory).writer_change_time.seconds >
-             kSingleWriterSeconds);
+                                     times_.get_shared_times(directory).writer_change_time.seconds >
+                                 kSingleWriterSeconds);
 }
 
 Task<Result<>> DirectorySharing::end_sharing_if_single_writer(InodeId id) {

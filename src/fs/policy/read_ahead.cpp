@@ -1,4 +1,5 @@
 #include "fs/policy/read_ahead.h"
+
 #include "fs/policy/hint.h"
 
 namespace rollfs {

@@ -1,6 +1,7 @@
 #include "fs/policy/stat_ahead.h"
 
 #include <algorithm>
+
 #include "fs/policy/hint.h"
 
 namespace rollfs {

@@ -4,8 +4,8 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "runtime/combinators.h"
 #include "runtime/cancellation.h"
+#include "runtime/combinators.h"
 
 namespace rollfs {
 namespace {

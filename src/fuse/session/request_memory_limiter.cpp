@@ -11,6 +11,7 @@ constexpr Duration kPollInterval = 10ms;
 constexpr Duration kInvalidationStallTimeout = 250ms;
 // The same for any other cause. Longer than the eviction of a node.
 constexpr Duration kStallTimeout = 20s;
+constexpr Duration kExitDuration = 2s;
 constexpr Duration kTrimInterval = 2s;
 constexpr size_t kMinBurstSize = 32 * kMiB;
 
@@ -33,12 +34,18 @@ Task<> RequestMemoryLimiter::wait_for_memory() {
         can_serve
             ? now >= stall_start_ + kInvalidationStallTimeout && dependencies_.has_blocking_job()
             : dependencies_.is_invalidating_pages();
-    if (may_block_invalidation || now >= stall_start_ + kStallTimeout) {
+    if (may_block_invalidation || now < exit_deadline_ || now >= stall_start_ + kStallTimeout) {
       count_probe("fuse.request_memory_limit_exceeded");
       co_return;
     }
     count_probe("fuse.request_memory_awaited");
     co_await requests.wait_for_release(now + kPollInterval);
+  }
+}
+
+void RequestMemoryLimiter::admit_exiting_process() {
+  if (is_over_limit()) {
+    exit_deadline_ = dependencies_.loop.get_time() + kExitDuration;
   }
 }
 

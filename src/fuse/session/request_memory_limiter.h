@@ -34,6 +34,8 @@ class RequestMemoryLimiter {
     return dependencies_.requests.get_memory_size() >= max_memory_size_;
   }
   Task<> wait_for_memory();
+  // A killed process exits only when the FLUSH of each of its descriptors is answered.
+  void admit_exiting_process();
   // Returns the memory of each burst to the system. Never finishes.
   Task<> trim_after_bursts();
 
@@ -43,6 +45,7 @@ class RequestMemoryLimiter {
   bool is_full_ = false;  // At each read since the stall started.
   TimePoint stall_start_;
   size_t stall_peak_size_ = 0;
+  TimePoint exit_deadline_;  // The limit does not apply before this time.
 };
 
 }  // namespace rollfs

@@ -95,6 +95,7 @@ Task<> KernelSession::end_waits_of_killed_callers() {
            (may_miss_interrupts && request.arrival_time < latest_arrival)) &&
           has_fatal_signal(static_cast<pid_t>(request.header.pid))) {
         count_probe("fuse.caller_killed");
+        memory_limiter_.admit_exiting_process();
         scheduler_.try_abandon_request(request, EINTR);
       }
     }
