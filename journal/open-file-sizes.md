@@ -38,6 +38,22 @@ Updating 63 nodes per commit would cost several messages per append. A node whos
 can observe the size only in its next append, and the kernel holds the inode's lock during the present one.
 The server therefore omits the nodes that wait for it, and puts the size into their replies.
 
+`bench append` on 16 nodes, 3 s per run, on a shared machine at a load of 20 to 50:
+
+| Variant | Appends/s | Messages per append |
+|---|---|---|
+| Release 1.1.1 | 4,785; 4,588, and later 9,404 | About 2, by design |
+| Omit the waiting nodes | 2,998; 2,816, and later 5,816 | 3.8-4.3 |
+| Also wait 2 ms for the previous senders, who otherwise form two alternating groups | Later: 8,140; 6,870 | 3.2-3.3 |
+
+## Cycles with mappings
+
+A node with dirty pages keeps the inode lock until its truncation returns. Three waits of a watcher closed a cycle
+with it, and `NodesWithDirtyPagesTruncateConcurrently` hung: the invalidation after a STORE, which waits for the
+watcher's own truncation; the wait for the kernel's inode lock, whose holder can wait for a page; and the refetch
+after a shrink, which needs the cluster lock. The first now ends at a local truncation, the second when the previous
+caller sleeps again, and the third yields to later updates.
+
 ## Cost
 
 | Case | Added |

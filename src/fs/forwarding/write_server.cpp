@@ -1,11 +1,13 @@
 #include "fs/forwarding/write_server.h"
 
 #include "base/probe.h"
+#include "base/scope_exit.h"
 
 namespace rollfs {
 namespace {
 
 constexpr Duration kReceiptFileIdleTimeout = 3s;
+constexpr Duration kAppenderTimeout = 2ms;
 constexpr size_t kMaxQueuedSize = 64 * kMiB;
 // Consecutive appends are merged into one write of at most Filesystem::kMaxTransferSize.
 constexpr size_t kMaxRunSize = Filesystem::kMaxTransferSize - kMaxForwardedSize;
@@ -22,6 +24,9 @@ WriteServer::WriteServer(const NamespaceServices& services, Transport& transport
   services.files.get_sizes().set_appender_lister([this](InodeId id, std::vector<NodeId>& nodes) {
     if (const auto queue = queues_.find(id); queue != queues_.end()) {
       list_deferring_senders(queue->second, nodes);
+    }
+    if (const auto batch = locking_batches_.find(id); batch != locking_batches_.end()) {
+      list_deferring_senders(*batch->second, nodes);
     }
   });
 }
@@ -84,6 +89,7 @@ void WriteServer::handle_request(NodeId sender, WriteRequest request) {
   const auto [queue, is_new] = queues_.try_emplace(write.request.file);
   queued_size_ += write.request.data.size();
   queue->second.push_back(std::move(write));
+  write_queued_.notify_all();
   if (is_new) {
     file_tasks_.spawn(serve_file(queue->first));
   }
@@ -161,15 +167,29 @@ Task<> WriteServer::serve_file(InodeId id) {
       refuse_writes(batch);
       continue;
     }
+    const size_t appender_count = std::ranges::count_if(
+ batch, [](const PendingWrite& write) { return write.request.defers_size; });
     ++active_count_;
     co_await apply_batch(std::move(*inode), std::move(batch));
     --active_count_;
     step_finished_.notify_all();
+    co_await wait_for_appenders(queue, appender_count);
   }
   queues_.erase(id);
 }
 
+// A node that misses the next batch needs an update of the size, which all senders then wait for.
+Task<> WriteServer::wait_for_appenders(const Batch& queue, size_t count) {
+  const TimePoint deadline = volume_.get_loop().get_time() + kAppenderTimeout;
+  for (count += queue.size(); queue.size() < count && volume_.get_loop().get_time() < deadline;) {
+    co_await write_queued_.wait_until(deadline);
+  }
+}
+
 Task<> WriteServer::apply_batch(LockedInode inode, Batch batch) {
+  const InodeId id = inode->get_id();
+  locking_batches_[id] = &batch;
+  const ScopeExit end_batch([&] { locking_batches_.erase(id); });
   for (PendingWrite& write : std::exchange(batch, {})) {
     if (is_current(write)) {
       batch.push_back(std::move(write));
@@ -209,6 +229,7 @@ Task<> WriteServer::announce_batch(LockedInode inode, const Batch& batch, uint64
     co_await services_.files.revoke_kernel_metadata(id);
   }
   const uint64_t latest_size = sizes.record_size(id, size);
+  locking_batches_.erase(id);
   inode = {};  // The write-back of a dirty page may need the lock.
   if (is_referenced) {
     co_await volume_.kernel_cache.invalidate_pages(id);

@@ -44,6 +44,7 @@ class WriteServer {
   void close_receipt_file();
 
   Task<> serve_file(InodeId id);
+  Task<> wait_for_appenders(const Batch& queue, size_t count);
   Task<> apply_batch(LockedInode inode, Batch batch);
   Task<> announce_batch(LockedInode inode, const Batch& batch, uint64_t old_size);
   Task<size_t> stage_batch(Inode& inode, Batch& batch);
@@ -58,10 +59,13 @@ class WriteServer {
   std::shared_ptr<ReceiptFile> receipts_;
   Batch awaiting_receipt_file_;
   std::map<InodeId, Batch> queues_;  // Each has a task in `file_tasks_`.
+  // The batches that hold the lock of their file, and so follow every other change of it.
+  std::map<InodeId, const Batch*> locking_batches_;
   size_t queued_size_ = 0;
   size_t active_count_ = 0;  // The steps in progress that must not be cancelled.
   WaitQueue receipts_changed_;
   WaitQueue step_finished_;
+  WaitQueue write_queued_;
   TaskScope file_tasks_;
   TaskScope receipt_task_;
 };
