@@ -45,6 +45,7 @@ The server therefore omits the nodes that wait for it, and puts the size into th
 | Release 1.1.1 | 4,785; 4,588, and later 9,404 | About 2, by design |
 | Omit the waiting nodes | 2,998; 2,816, and later 5,816 | 3.8-4.3 |
 | Also wait 2 ms for the previous senders, who otherwise form two alternating groups | Later: 8,140; 6,870 | 3.2-3.3 |
+| Also omit the running batch from the updates of the server's own appends | Still later: 4,411; 3,856 (1.1.1: 5,913) | 3.0-3.1 |
 
 ## Cycles with mappings
 

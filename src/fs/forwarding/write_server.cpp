@@ -168,7 +168,7 @@ Task<> WriteServer::serve_file(InodeId id) {
       continue;
     }
     const size_t appender_count = std::ranges::count_if(
- batch, [](const PendingWrite& write) { return write.request.defers_size; });
+        batch, [](const PendingWrite& write) { return write.request.defers_size; });
     ++active_count_;
     co_await apply_batch(std::move(*inode), std::move(batch));
     --active_count_;
