@@ -138,12 +138,15 @@ Task<Result<Reservation>> SpaceManager::reserve(uint64_t data_block_count, Space
 
 // One claim at a time, because many small free ranges would overflow the slot table.
 Task<Result<Reservation>> SpaceManager::reserve_up_to(uint64_t max_data_block_count) {
-  CO_TRY(co_await reserve(1, SpacePriority::kGrowth));
-  if (!has_units(UnitKind::kBlock,
-                 std::min(max_data_block_count, block_batch_size_) + kMetadataBlockCount)) {
+  const uint64_t count = max_data_block_count + kMetadataBlockCount;
+  if (!has_units(UnitKind::kBlock, count) && blocks_.get_fragment_count() < kMaxFragmentCount / 4) {
     const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
     const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
-    CO_TRY(co_await claim_blocks(std::max(max_data_block_count, block_batch_size_), false));
+    CO_TRY(co_await claim_blocks(std::max(count, block_batch_size_), false));
+  }
+  if (must_return_reserve(SpacePriority::kGrowth)) {
+    const LockGuard space_guard =
+        CO_TRY(co_await refill(UnitKind::kBlock, 0, SpacePriority::kGrowth));
   }
   const uint64_t available_count = std::max(blocks_.get_available_count(), kMetadataBlockCount + 1);
   co_return co_await reserve(std::min(max_data_block_count, available_count - kMetadataBlockCount),
@@ -259,7 +262,8 @@ Task<Result<LockGuard>> SpaceManager::refill(UnitKind kind, uint64_t count,
     }
     bool is_available = CO_TRY(
         co_await claim_until_available(kind, count, may_use_reserve && holds_group_reserve_));
-    if (!is_available && blocks_.get_quarantined_count() > 0) {
+    // The commit also ends the reservations of changed buckets and extent nodes.
+    if (!is_available && (blocks_.get_quarantined_count() > 0 || mode == LockMode::kExclusive)) {
       CO_TRY(co_await volume_.log.checkpoint());
       while (kind == UnitKind::kBlock && !has_units(kind, count) && blocks_.has_settled_ranges()) {
         CO_TRY(co_await volume_.log.wait_for_capacity());
