@@ -162,6 +162,67 @@ TEST_F(MappingCoherenceTest, StoresAndWritesShareAPageOnOneNode) {
   EXPECT_EQ(read_at(open_on_node(1), 0, kWriteCount), std::string(kWriteCount, 'w'));
 }
 
+TEST_F(MappingCoherenceTest, CopyKeepsStoresBesideItsTargetRange) {
+  constexpr off_t kCopyCount = 500;
+  write_file(get_path(0, "source"), "c");
+  const FileDescriptor source = open_file(get_path(0, "source"), O_RDONLY);
+  const FileDescriptor file = open_on_node(0);
+  const SharedMapping mapping(file, kFileSize);
+  const std::atomic_ref counter(
+      *reinterpret_cast<uint64_t*>(mapping.get_address() + kPageSize - 8));
+  uint64_t increment_count = ++counter;
+  {
+    const std::jthread storer([&](const std::stop_token& stop_token) {
+      for (; !stop_token.stop_requested(); ++increment_count) {
+        ++counter;
+      }
+    });
+    for (off_t offset = 0; offset < kCopyCount;) {
+      off_t source_offset = 0;
+      ASSERT_EQ(::copy_file_range(source.get(), &source_offset, file.get(), &offset, 1, 0), 1);
+    }
+  }
+  EXPECT_EQ(counter.load(), increment_count);
+  EXPECT_EQ(mapping.load_text(0, kCopyCount), std::string(kCopyCount, 'c'));
+}
+
+// A flush must not wait for a truncation that waits for a node whose write waits for the flush.
+TEST_F(MappingCoherenceTest, MixedCallsOnAllNodesKeepEveryStore) {
+  constexpr uint64_t kRoundCount = 60;
+  {
+    std::vector<std::jthread> threads;
+    for (size_t node = 0; node < kNodeCount; ++node) {
+      threads.emplace_back([this, node] {
+        const SharedMapping mapping(open_on_node(node), kPageSize);
+        const std::atomic_ref counter(*reinterpret_cast<uint64_t*>(mapping.get_address()));
+        for (uint64_t round = 0; round < 4 * kRoundCount; ++round) {
+          ++counter;
+          std::this_thread::sleep_for(500us);
+        }
+      });
+      threads.emplace_back([this, node] {
+        const FileDescriptor file = open_on_node(node);
+        for (uint64_t round = 0; round < kRoundCount; ++round) {
+          write_at(file, 8 + (round * kNodeCount) + node, "w");
+        }
+      });
+      threads.emplace_back([this, node] {
+        const FileDescriptor file = open_on_node(node);
+        for (uint64_t round = 0; round < kRoundCount; ++round) {
+          EXPECT_ERRNO(0, ::ftruncate(file.get(),
+                                      static_cast<off_t>(kPageSize + (round % 7 * 1000) + node)));
+          EXPECT_GE(get_attributes(get_path(node, "file")).st_size, kPageSize);
+        }
+      });
+    }
+  }
+  const FileDescriptor file = open_on_node(0);
+  uint64_t counter = 0;
+  ASSERT_EQ(::pread(file.get(), &counter, sizeof(counter), 0), sizeof(counter));
+  EXPECT_EQ(counter, 4 * kRoundCount * kNodeCount);
+  EXPECT_EQ(read_at(file, 8, kRoundCount * kNodeCount), std::string(kRoundCount * kNodeCount, 'w'));
+}
+
 // One of the nodes masters the lock, and gets the writes of the others forwarded.
 TEST_F(MappingCoherenceTest, StoresDoNotUndoForwardedWrites) {
   constexpr size_t kWriteCount = 200;

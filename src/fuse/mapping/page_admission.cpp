@@ -105,6 +105,11 @@ Task<Result<>> WritablePages::prepare_execution(const Request& request, Access& 
     if (File* file = find_file(inode)) {
       start_flush(*file);
     }
+  } else if (request.header.opcode == FUSE_COPY_FILE_RANGE &&
+             files_.contains(find_changed_inode(request))) {
+    // After a copy the kernel discards whole pages of the target, with the stores beside the range.
+    // This error makes it use READ and WRITE instead.
+    co_return make_error(EOPNOTSUPP);
   } else if (const KernelInodeId changed_inode = find_changed_inode(request)) {
     co_await begin_change(changed_inode, access.change_);
   } else if (depends_on_stores(request)) {
