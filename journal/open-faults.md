@@ -67,7 +67,7 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 
 ## Not built or not tested
 
-- Name revocation has not run on a kernel without `FUSE_EXPIRE_ONLY`. After a live upgrade, a kernel before 6.2 that has
+- Name revocation has not run on a kernel without `FUSE_EXPIRE_ONLY`. After a live upgrade from 1.1.1, a kernel before 6.2 that has
   it (EL9) counts as lacking it. The supervisor's invalidation of attributes has no test.
 - `bench history` takes its file locks in the process that runs all other workloads. If a fenced node held one, that
   process may no longer write and the run fails, as `san-test.sh multipath` and `iscsi-4k` did. The locks need a process of their own.

@@ -18,6 +18,7 @@ class KernelMetadataCache {
                       std::unique_ptr<PauseGuard> pause_guard);
 
   NameRevoker& get_name_revoker() { return names_; }
+  [[nodiscard]] const NameRevoker& get_name_revoker() const { return names_; }
   void enable_name_expiry() { names_.enable_expiry(); }
 
   // See EntryCachePolicy.

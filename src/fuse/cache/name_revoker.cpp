@@ -25,7 +25,7 @@ void erase_expired_lookups(DirectoryState& directory, TimePoint now) {
 
 }  // namespace
 
-// A daemon that takes over a mount does not see the INIT flags of the kernel.
+// A daemon that takes over from release 1.1.1 does not see the INIT flags of the kernel.
 NameRevoker::NameRevoker(EventLoop& loop, FuseChannel channel, WorkerThreads& workers,
                          InodeTable& table, ReplyTracker& replies,
                          AttributeInvalidator invalidate_attributes)

@@ -22,6 +22,8 @@ class NameRevoker {
 
   // Without FUSE_EXPIRE_ONLY, each name keeps its timeout to the end.
   void enable_expiry() { can_expire_ = true; }
+  void save_state(SnapshotWriter& writer) const { writer.write(can_expire_); }
+  void restore_state(SnapshotReader& reader) { reader.read_into(can_expire_); }
 
   // Call when the kernel has processed `reply`, which has a name timeout.
   void record_cached_name(TrackedReply reply);

@@ -1,12 +1,9 @@
 #include "fuse/process/fatal_signal.h"
 
-#include <fmt/format.h>
-
-#include <charconv>
 #include <csignal>
 #include <cstdint>
-#include <fstream>
-#include <string>
+
+#include "fuse/process/thread_status.h"
 
 namespace rollfs {
 namespace {
@@ -20,24 +17,14 @@ constexpr uint64_t kHarmlessSignals = to_mask(SIGCHLD) | to_mask(SIGCONT) | to_m
 
 // Returns 0 if `status` has no field `name`.
 uint64_t parse_hex_field(std::string_view status, std::string_view name) {
-  const std::string prefix = fmt::format("\n{}:\t", name);
   uint64_t value = 0;
-  if (const size_t position = status.find(prefix); position != std::string_view::npos) {
-    const std::string_view text = status.substr(position + prefix.size());
-    std::from_chars(text.begin(), text.end(), value, 16);
-  }
+  find_status_field(status, name) >> std::hex >> value;
   return value;
 }
 
 }  // namespace
 
-// Unlike `stat` and `maps`, `status` takes no lock that the process can hold while it waits.
-bool has_fatal_signal(pid_t thread_id) {
-  std::ifstream file(fmt::format("/proc/{}/status", thread_id));
-  std::string status;
-  std::getline(file, status, '\0');
-  return shows_fatal_signal(status);
-}
+bool has_fatal_signal(pid_t thread_id) { return shows_fatal_signal(read_thread_status(thread_id)); }
 
 // The kernel turns a fatal signal into a SIGKILL for each thread, but not if it dumps core or if
 // the thread already has a pending signal (complete_signal() in kernel/signal.c).

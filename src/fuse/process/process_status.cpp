@@ -2,23 +2,17 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
-
 #include "fuse/process/process_files.h"
+#include "fuse/process/thread_status.h"
 
 namespace rollfs {
 
 std::optional<ProcessIds> read_process_ids(pid_t thread_id) {
-  // Unlike `stat`, `status` does not wait for an execve(), whose close of a descriptor sends FLUSH.
-  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
+  const std::string status = read_thread_status(thread_id);
   ProcessIds ids;
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("Tgid:")) {
-      ids.process_id = std::stoi(line.substr(line.find(':') + 1));
-    } else if (line.starts_with("PPid:")) {
-      ids.parent_id = std::stoi(line.substr(line.find(':') + 1));
-      return ids;
-    }
+  if (find_status_field(status, "Tgid") >> ids.process_id &&
+      find_status_field(status, "PPid") >> ids.parent_id) {
+    return ids;
   }
   return std::nullopt;
 }

@@ -33,17 +33,18 @@ std::string read_thread_file(uint32_t thread_id, std::string_view name) {
   return std::move(content).str();
 }
 
-// Returns the rest of the line of `status` that begins with `key`.
-std::istringstream find_status_field(const std::string& status, std::string_view key) {
+}  // namespace
+
+std::string read_thread_status(uint32_t thread_id) { return read_thread_file(thread_id, "status"); }
+
+std::istringstream find_status_field(std::string_view status, std::string_view key) {
   const size_t line = status.find(fmt::format("\n{}:", key));
-  if (line == std::string::npos) {
+  if (line == std::string_view::npos) {
     return {};
   }
   const size_t begin = line + key.size() + 2;
-  return std::istringstream(status.substr(begin, status.find('\n', begin) - begin));
+  return std::istringstream(std::string(status.substr(begin, status.find('\n', begin) - begin)));
 }
-
-}  // namespace
 
 std::optional<ThreadActivity> read_thread_activity(uint32_t thread_id) {
   if (::sched_getscheduler(static_cast<pid_t>(thread_id)) < 0 && errno == ESRCH) {
@@ -74,7 +75,7 @@ std::optional<ThreadActivity> read_thread_activity(uint32_t thread_id) {
 }
 
 std::optional<ThreadCredentials> read_thread_credentials(uint32_t thread_id) {
-  const std::string status = read_thread_file(thread_id, "status");
+  const std::string status = read_thread_status(thread_id);
   ThreadCredentials credentials;
   uint32_t other_id = 0;  // The real, the effective and the saved one come first.
   if (!(find_status_field(status, "Uid") >> other_id >> other_id >> other_id >>

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <sstream>
 #include <vector>
 
 #include "base/units.h"
@@ -28,7 +29,13 @@ struct BlockedSystemCall {
   std::array<uint64_t, 6> arguments{};
 };
 
-// All return nothing if the thread is not visible, as for a `thread_id` of 0.
+// Returns /proc/TID/status, or an empty string if the thread is not visible. Unlike `stat` and
+// `maps`, it takes no lock that the thread can hold while it waits for a reply.
+std::string read_thread_status(uint32_t thread_id);
+// Returns the rest of the line of `status` that begins with `key`, or an empty stream.
+std::istringstream find_status_field(std::string_view status, std::string_view key);
+
+// These return nothing if the thread is not visible, as for a `thread_id` of 0.
 
 // Waits while the thread executes a program, so the event loop must not call it.
 std::optional<ThreadActivity> read_thread_activity(uint32_t thread_id);

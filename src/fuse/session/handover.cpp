@@ -12,6 +12,7 @@ constexpr SnapshotSection kPageSection = make_base_section("fuse.page_invalidati
 constexpr SnapshotSection kNameSection = make_base_section("fuse.name_invalidations");
 constexpr SnapshotSection kFileLockSection = make_base_section("fuse.file_locks");
 constexpr SnapshotSection kDescriptorSection{"fuse.descriptor_counts"};
+constexpr SnapshotSection kNameExpirySection{"fuse.name_expiry"};
 constexpr SnapshotSection kLostLockSection{"fuse.lost_file_locks"};
 
 }  // namespace
@@ -69,6 +70,7 @@ Result<> KernelSession::save_state(SnapshotWriter& writer) const {
   writer.save_component(kNameSection, names_);
   writer.save_component(kFileLockSection, file_locks_);
   writer.save_component(kDescriptorSection, open_files_);
+  writer.save_component(kNameExpirySection, metadata_cache_.get_name_revoker());
   writer.save_component(kLostLockSection, lost_locks_);
   return {};
 }
@@ -97,6 +99,7 @@ Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) 
   reader.restore_component(kNameSection, names_);
   TRY(reader.restore_component(kFileLockSection, file_locks_));
   reader.restore_component(kDescriptorSection, open_files_);
+  reader.restore_component(kNameExpirySection, metadata_cache_.get_name_revoker());
   TRY(reader.restore_component(kLostLockSection, lost_locks_));
   return reader.get_status();
 }
