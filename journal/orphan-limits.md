@@ -5,7 +5,7 @@
 | Fault | Cause | Fix |
 |---|---|---|
 | Freeing 117,000 orphans took minutes | Each finished orphan woke all the waiting ones | A semaphore that wakes one. Adopted orphans have their own, and do not throttle creation |
-| At the limit, calls never returned | A refill of the block pool takes one bitmap sector per step when the table is crowded. The callers at the limit returned the pool between the steps | They ask the task that refills to return it |
+| At the limit, calls never returned | From reading, since two runs of 1.1.1's code did not hang: a refill of the block pool takes one bitmap sector per step when the table is crowded. The callers at the limit returned the pool between the steps | They ask the task that refills to return it |
 | `unlink` failed after 60 s | Other nodes can keep more files open than the unlinker's table has entries | The table grows |
 
 120,000 orphans of a killed node were free 12.0 s after the kill, at a load average of 100 on 32 cores. About 4 s

@@ -93,7 +93,17 @@ TEST_P(NameReplacementTest, CreateOpensTheExistingFileWithoutARetry) {
 
 TEST_P(NameReplacementTest, RenameDoesNotStartAgainForAReplacedFile) {
   start_replacers(S_IFREG);
-  cluster_->advance_clock(500ms);
+  cluster_->get_disk().set_latency(2ms, 0ms);
+  for (size_t index = 0; index < kCallCount; ++index) {
+    // The rename reads its source first, and then waits for node 0 to give up this directory.
+    const std::string path = fmt::format("/target-{}", index);
+    ASSERT_OK(get_node(0).create_directory(path));
+    const InodeId target = require_value(get_node(2).open_file(path));
+    ASSERT_OK(get_node(0).write_file(path + "/file", ""));
+    const Result<> result = get_node(2).run_task(
+        get_node(2).get_mount().rename(directory_, "name", target, "name", RenameMode::kReplace));
+    ASSERT_THAT(get_error_code(result), testing::AnyOf(0, ENOENT));
+  }
   // Only a rename that yields the index lock starts again.
   EXPECT_LE(probes_.get_count("fs.name_changed_while_locking"),
             probes_.get_count("fs.index_yielded"));

@@ -109,11 +109,14 @@ TEST_F(SlotTableTest, OrphansOfADeadNodeDoNotThrottleCreation) {
   EXPECT_EQ(probes_.get_count("fs.creation_throttled"), 0);
 }
 
-Task<Result<>> fill_table(Filesystem& filesystem, std::string name) {
+Task<Result<>> fill_table(EventLoop& loop, Filesystem& filesystem, InodeId directory,
+                          std::vector<InodeId>& files) {
   while (true) {
-    CO_TRY(co_await filesystem.create(kRootInode, name,
-                                      {.mode = S_IFREG, .is_opened_for_update = true}));
-    CO_TRY(co_await filesystem.unlink(kRootInode, name));
+    const Entry entry = CO_TRY(co_await filesystem.create(
+        directory, "scratch", {.mode = S_IFREG, .is_opened_for_update = true}));
+    files.push_back(entry.attributes.id);
+    co_await sleep_for(loop, 30us);
+    CO_TRY(co_await filesystem.unlink(directory, "scratch"));
   }
 }
 
@@ -121,14 +124,30 @@ Task<Result<>> fill_table(Filesystem& filesystem, std::string name) {
 // have the pool returned.
 TEST_F(SlotTableTest, ConcurrentCreatorsFailAtTheLimitOfProtocol11) {
   start_cluster({.node_count = 1, .disk = {.size = 4096 * kGiB}, .initial_protocol = kProtocol11});
-  std::deque<PendingCall<void>> creators;
-  for (size_t index = 0; index < 9; ++index) {
-    creators.emplace_back(get_node(0), fill_table(get_node(0).get_mount(), std::to_string(index)));
+  SimulatedNode& node = get_node(0);
+  std::vector<InodeId> directories;
+  while (directories.size() < 9) {
+    const std::string path = fmt::format("/{}", directories.size());
+    ASSERT_OK(node.create_directory(path));
+    directories.push_back(require_value(node.open_file(path)));
   }
-  ASSERT_TRUE(cluster_->wait_until(
-      [&] { return std::ranges::all_of(creators, &PendingCall<void>::is_finished); }, 60s));
-  for (PendingCall<void>& creator : creators) {
-    EXPECT_EQ(get_error_code(creator.wait_for_result()), ENOSPC);
+  std::vector<InodeId> files;
+  for (size_t round = 0; round < 24; ++round) {
+    cluster_->get_disk().set_latency(100us, round * 200us);
+    std::deque<PendingCall<void>> creators;
+    for (const InodeId directory : directories) {
+      creators.emplace_back(node, fill_table(node.get_loop(), node.get_mount(), directory, files),
+                            creators.size() * (round % 4) * 3ms);
+    }
+    ASSERT_TRUE(cluster_->wait_until(
+        [&] { return std::ranges::all_of(creators, &PendingCall<void>::is_finished); }, 60s));
+    for (PendingCall<void>& creator : creators) {
+      EXPECT_EQ(get_error_code(creator.wait_for_result()), ENOSPC);
+    }
+    for (size_t count = 0; count < 200; ++count) {
+      node.close_file(files.back());
+      files.pop_back();
+    }
   }
 }
 
