@@ -19,7 +19,7 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 - A starved thread delays another node's change of a file whose first LOOKUP or CREATE reply it has yet to process, and
   the preparation of a live upgrade, without a bound. After 20 s its directory's dentry is removed, which breaks `getcwd`.
 - A lasting file that is created with `O_RDWR` among scratch files shows in the times of its shared directory on other
-  nodes only at its first write, just after its close, or after 200 ms. FLUSH could wait for that. If its node dies in between,
+  nodes only when its first write or its close returns, or after 200 ms. If its node dies in between,
   the name can survive without the time ([directory times](directory-times.md)).
 - The time of a scratch file can go back on a node that has just joined or been upgraded, for up to 10 s, and on all nodes
   after 70 s if its writer died before storing it.
@@ -67,6 +67,8 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 
 ## Not built or not tested
 
+- `SlotTableTest.ConcurrentCreatorsFailAtTheLimitOfProtocol11` also passes without the fix of the livelock at that limit,
+  and no test counts the wakeups of a large reclaim ([orphans](orphan-limits.md)). The message of scratch times has no fuzz target.
 - Name revocation has not run on a kernel without `FUSE_EXPIRE_ONLY`. After a live upgrade from 1.1.1, a kernel before 6.2 that has
   it (EL9) counts as lacking it. The supervisor's invalidation of attributes has no test.
 - `bench history` takes its file locks in the process that runs all other workloads. If a fenced node held one, that
