@@ -55,6 +55,13 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
   it. If that thread was only starved, its write-backs are lost, and reported ([mappings](coherent-mappings.md)).
 - A store to the first or last page of the target range of a running `copy_file_range` can be lost: the kernel discards
   those pages after the reply. Failing the request with `EOPNOTSUPP` while the target is mapped would avoid it.
+- A fatal signal does not end the wait of a caller that the daemon's `/proc` does not show, or of one that waits for a
+  kernel lock behind another call. While the request memory is full, a killed process whose request is unread waits in
+  its FLUSH, and the 30 s of a request start only when it is read ([scheduling](request-scheduling.md)).
+- The limit on request memory yields for a blocked invalidation, a killed caller, and a stall of 20 s with a lease. The
+  daemon can then hold as much as the callers' own buffers.
+- Calls wait instead of failing if most of the sampled members have lost the disk and were evicted together. They fail
+  during an outage of the whole disk if half of those members are also unreachable.
 
 ## Missed targets
 
@@ -77,3 +84,5 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 - Handover format 2 has golden bytes only for its framing. At the release, write a sample of the node
   state (`DISABLED_WritesTheGoldenBytes`) and one of the mount state, and test that both stay readable.
 - `malloc_calls` omits the worker threads, and includes the requests of the sampler ([counters](release-compatibility.md#counters)).
+- The simulator does not invert `ScratchPredictor` or the read-modify-write detection, and its history has no times or
+  permissions, so it cannot notice a missing `invalidate_attributes()`. Its cache hits are few: about 9 per seed.

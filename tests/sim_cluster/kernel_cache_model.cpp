@@ -87,6 +87,14 @@ void KernelCacheModel::end_change(const Change& change) {
   }
 }
 
+void KernelCacheModel::erase_inode(InodeId id) {
+  attributes_.erase(id);
+  for (auto child = names_.lower_bound({id, ""}); child != names_.end() && child->first.first == id;
+       child = names_.lower_bound({id, ""})) {
+    erase_name(child->first);
+  }
+}
+
 void KernelCacheModel::restrict_caching() {
   for (auto& [name, cached] : names_) {
     if (cached.backing_callback != CacheCallback::kRevokeName ||

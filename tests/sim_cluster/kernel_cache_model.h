@@ -57,7 +57,8 @@ class KernelCacheModel final : public KernelCache {
   void begin_change(const Change& change);
   void end_change(const Change& change);
 
-  void erase_inode(InodeId id) { attributes_.erase(id); }
+  // The kernel forgets a directory only after the names in it.
+  void erase_inode(InodeId id);
   // Expires the names that a live upgrade does not describe to the successor.
   void restrict_caching();
   void clear();

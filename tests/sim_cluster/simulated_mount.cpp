@@ -168,6 +168,7 @@ Task<> SimulatedMount::kill_callers() {
 
 void SimulatedMount::replace_daemon(const std::function<void()>& destroy_predecessor) {
   CHECK(!scheduler_.has_running_requests() && file_lock_tasks_.get_task_count() == 0);
+  scheduler_.detach_filesystem();
   restorer_.reset();
   is_replacing_daemon_ = true;
   destroy_predecessor();
@@ -181,6 +182,7 @@ void SimulatedMount::resume_filesystem(Filesystem& filesystem) {
   for (const InodeId id : std::exchange(deferred_drops_, {})) {
     filesystem.drop_references(id, 1);
   }
+  scheduler_.attach_filesystem();
 }
 
 Task<> SimulatedMount::attach_filesystem(Filesystem& filesystem) {
