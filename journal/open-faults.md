@@ -53,8 +53,8 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
   stores that were lost in a fencing. The error is also dropped when the kernel forgets the inode.
 - Before Linux 6.16, the write-back barrier gives up after 250 ms if the holder of the kernel's inode lock may be waiting for
   it. If that thread was only starved, its write-backs are lost, and reported ([mappings](coherent-mappings.md)).
-- A store to the first or last page of the target range of a running `copy_file_range` can be lost: the kernel discards
-  those pages after the reply. Failing the request with `EOPNOTSUPP` while the target is mapped would avoid it.
+- A store beside the target range of a running `copy_file_range` can be lost if the first page fault of that file on the
+  node happens during the call: the kernel discards the partial pages after the reply.
 - A fatal signal does not end the wait of a caller that the daemon's `/proc` does not show, or of one that waits for a
   kernel lock behind another call. While the request memory is full, a killed process whose request is unread waits in
   its FLUSH, and the 30 s of a request start only when it is read ([scheduling](request-scheduling.md)).
