@@ -8,7 +8,7 @@ def reporting_delay: 1;
 def contains_time($time): .start_time <= $time and $time <= .end_time + reporting_delay;
 
 def is_lost_descriptor:
-  test("^(read|write|sync|fsync|fstat|log_status|close|other_io) (ESTALE|EIO|ENOTCONN|ECONNABORTED)$");
+  test("^(read|write|sync|fsync|fstat|log_status|log_size|time_status|close|other_io) (ESTALE|EIO|ENOTCONN|ECONNABORTED)$");
 
 def format_time: floor | strftime("%T");
 

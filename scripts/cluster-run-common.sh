@@ -88,9 +88,10 @@ wait_for_workload() {
 }
 
 # Usage: start_history OPTIONS...
-# Records until it is stopped.
+# Records until it is stopped. With `old_rollfs`, skips the workloads that release 1.1.1 fails.
 start_history() {
-  start_workload history recording --duration 86400s "$@"
+  start_workload history recording --duration 86400s \
+    ${old_rollfs:+--skip barrier,mapping,growth,time,permission} "$@"
 }
 
 # Usage: stop_workload NAME

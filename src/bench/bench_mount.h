@@ -120,6 +120,7 @@ class BenchFile {
   Result<> verify_mapped_range(uint64_t key, uint64_t offset, MutableByteSpan buffer);
 
   [[nodiscard]] const std::string& get_full_path() const { return full_path_; }
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
 
  private:
   Result<> verify_data(uint64_t key, uint64_t offset, uint64_t expected_size, ByteSpan data) const;

@@ -17,9 +17,10 @@ constexpr Duration kFaultEvidenceDelay = 5s;
 using EventSpan = std::span<const HistoryEvent>;
 
 bool is_call(const HistoryEvent& event) {
-  constexpr std::array kMarkers = {HistoryAction::kLogEntry,      HistoryAction::kSharedLock,
-                                   HistoryAction::kExclusiveLock, HistoryAction::kStart,
-                                   HistoryAction::kFinish,        HistoryAction::kRelease};
+  constexpr std::array kMarkers = {HistoryAction::kLogEntry,        HistoryAction::kSharedLock,
+                                   HistoryAction::kExclusiveLock,   HistoryAction::kStart,
+                                   HistoryAction::kFinish,          HistoryAction::kRelease,
+                                   HistoryAction::kUnconfirmedWrite};
   return std::ranges::find(kMarkers, event.action) == kMarkers.end();
 }
 
@@ -30,7 +31,8 @@ Duration get_duration(const HistoryEvent& event) {
 void count_access(HistoryAction action, HistoryWorkloadSummary& workload) {
   using enum HistoryAction;
   workload.write_count += action == kWrite || action == kExclusiveLock ? 1 : 0;
-  workload.read_count += action == kRead || action == kLogStatus || action == kSharedLock ? 1 : 0;
+  constexpr std::array kReads = {kRead, kLogStatus, kLogSize, kTimeStatus, kAccess, kSharedLock};
+  workload.read_count += std::ranges::count(kReads, action);
 }
 
 // Requires events in the order of their end times.
@@ -175,13 +177,26 @@ void check_objects(std::vector<HistoryEvent>& events, const ObjectCheckContext& 
   for (auto begin = events.begin(); begin != events.end();) {
     const auto end =
         std::ranges::upper_bound(begin, events.end(), get_object(*begin), {}, get_object);
-    if (begin->workload == HistoryWorkload::kLock) {
-      check_file_locks({begin, end}, context, violations);
-    } else if (begin->workload != HistoryWorkload::kLog &&
-               begin->workload != HistoryWorkload::kAppend) {
-      check_register({begin, end}, context, violations);
-    } else if (has_final_logs) {
-      check_log({begin, end}, context, violations);
+    switch (begin->workload) {
+      case HistoryWorkload::kLock:
+      case HistoryWorkload::kBarrier:
+        check_file_locks({begin, end}, context, violations);
+        break;
+      case HistoryWorkload::kLog:
+      case HistoryWorkload::kAppend:
+      case HistoryWorkload::kGrowth:
+        if (has_final_logs) {
+          check_log({begin, end}, context, violations);
+        }
+        break;
+      case HistoryWorkload::kTime:
+        check_times({begin, end}, context, violations);
+        break;
+      case HistoryWorkload::kPermission:
+        check_permissions({begin, end}, context, violations);
+        break;
+      default:
+        check_register({begin, end}, context, violations);
     }
     begin = end;
   }

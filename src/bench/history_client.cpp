@@ -37,6 +37,18 @@ void HistoryClient::close_files() {
   files_.clear();
 }
 
+void HistoryClient::record_revocable_event(HistoryEvent event, bool is_confirmed) {
+  if (!is_confirmed) {
+    event.action = HistoryAction::kUnconfirmedWrite;
+    event.end_time = context_.recorder.read_clock();
+  }
+  context_.recorder.add_event(event);
+}
+
+uint64_t HistoryClient::get_modification_ns(const struct stat& attributes) {
+  return ((attributes.st_mtim.tv_sec * 1s) + (attributes.st_mtim.tv_nsec * 1ns)) / 1ns;
+}
+
 void HistoryClient::apply_observation(HistoryEvent& event, const HistoryObservation& observation) {
   event.action = observation.action;
   event.value = observation.value;

@@ -1,6 +1,8 @@
 // The base of the history workloads: calls on one mount that record themselves.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <map>
 
 #include "bench/bench_mount.h"
@@ -72,15 +74,9 @@ class HistoryClient {
   // successful call returned. It runs after the end time is taken.
   template <typename Function, typename Completion>
   auto record_call(HistoryEvent event, Function function, Completion complete_event) {
-    event.node = context_.node;
-    event.workload = context_.workload;
-    event.start_time = context_.recorder.read_clock();
-    auto result = function();
-    event.end_time = context_.recorder.read_clock();
+    auto result = run_call(event, function);
     if (result) {
       complete_event(event, result);
-    } else {
-      event.error_code = static_cast<uint16_t>(result.error().code);
     }
     context_.recorder.add_event(event);
     return result;
@@ -91,6 +87,21 @@ class HistoryClient {
     return record_call(event, function, [](HistoryEvent&, const auto&) {});
   }
 
+  // As record_call(), but returns the event of a successful call instead of recording it.
+  template <typename Function>
+  Result<HistoryEvent> measure_call(HistoryEvent event, Function function) {
+    const auto result = run_call(event, function);
+    if (!result) {
+      context_.recorder.add_event(event);
+    }
+    TRY(result);
+    return event;
+  }
+
+  // Records a call that a fault may undo until an fsync or msync has confirmed it.
+  void record_revocable_event(HistoryEvent event, bool is_confirmed);
+
+  static uint64_t get_modification_ns(const struct stat& attributes);
   static void apply_observation(HistoryEvent& event, const HistoryObservation& observation);
 
   [[nodiscard]] const HistoryClientContext& get_context() const { return context_; }
@@ -114,6 +125,17 @@ class HistoryClient {
   Result<> sync_value_randomly(BenchFile& file, uint64_t object, uint64_t value);
 
  private:
+  template <typename Function>
+  auto run_call(HistoryEvent& event, Function& function) {
+    event.node = context_.node;
+    event.workload = context_.workload;
+    event.start_time = context_.recorder.read_clock();
+    auto result = function();
+    event.end_time = context_.recorder.read_clock();
+    event.error_code = static_cast<uint16_t>(result ? 0 : result.error().code);
+    return result;
+  }
+
   HistoryClientContext context_;
   HistoryCodec codec_;
   BenchRandom random_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <ranges>
 
 #include "base/parse.h"
 #include "bench/bench_random.h"
@@ -95,6 +96,19 @@ Result<> read_history_file(const std::filesystem::path& path, History& history) 
 }  // namespace
 
 uint64_t extend_log_digest(uint64_t digest, uint64_t value) { return derive_key(digest, value); }
+
+Result<std::set<HistoryWorkload>> parse_history_workloads(std::string_view text) {
+  std::set<HistoryWorkload> workloads;
+  for (const auto part : std::views::split(text, ',')) {
+    const std::string_view name(part.begin(), part.end());
+    const auto* const match = std::ranges::find(kHistoryWorkloadNames, name);
+    if (match == kHistoryWorkloadNames.end()) {
+      return make_error(EINVAL, "unknown workload \"{}\"", name);
+    }
+    workloads.insert(static_cast<HistoryWorkload>(match - kHistoryWorkloadNames.begin()));
+  }
+  return workloads;
+}
 
 std::string format_history_header(std::string_view tree_name) {
   return fmt::format("{}{}", kHeaderPrefix, tree_name);

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <filesystem>
+#include <set>
 #include <vector>
 
 #include "base/result.h"
@@ -22,16 +23,23 @@ enum class HistoryWorkload : uint8_t {
   kName,
   kSize,
   kLock,
+  kBarrier,
+  kMapping,
+  kGrowth,
+  kTime,
+  kPermission,
   kControl,
 };
 
-inline constexpr std::array<std::string_view, 10> kHistoryWorkloadNames = {
-    "register", "truncate", "publish", "orphan", "log",
-    "append",   "name",     "size",    "lock",   "control"};
+inline constexpr std::array<std::string_view, 15> kHistoryWorkloadNames = {
+    "register", "truncate", "publish", "orphan", "log",  "append",     "name",   "size",
+    "lock",     "barrier",  "mapping", "growth", "time", "permission", "control"};
 
 enum class HistoryAction : uint8_t {
   // Gave the object the unique `value`, by write, truncate or rename; or appended it to a log.
   kWrite,
+  // A write that returned, but that a fault may have undone. Ends when that fault was reported.
+  kUnconfirmedWrite,
   // An fsync after the write of `value`.
   kSync,
   // Returned `value`. A read of a log reached its end: `argument` is the number of records and
@@ -47,6 +55,14 @@ enum class HistoryAction : uint8_t {
   kLogEntry,
   // fstat found `argument` records in a log, and the modification time `value` in Unix ns.
   kLogStatus,
+  // SEEK_END found `argument` records in a log.
+  kLogSize,
+  // The append of `value` left its descriptor after `argument` records.
+  kAppendPosition,
+  // stat found the modification time `value` in Unix ns.
+  kTimeStatus,
+  // An open was permitted if `value` is 1, and refused if it is 0. The writes have the same values.
+  kAccess,
   // The node held a file lock from the start time to the end time.
   kSharedLock,
   kExclusiveLock,
@@ -65,10 +81,29 @@ enum class HistoryAction : uint8_t {
   kSpace,
 };
 
-inline constexpr std::array<std::string_view, 18> kHistoryActionNames = {
-    "write",     "sync",       "read",        "torn_read",      "corrupt_read", "missing_name",
-    "log_entry", "log_status", "shared_lock", "exclusive_lock", "open",         "close",
-    "other_io",  "unlink",     "start",       "finish",         "release",      "space"};
+inline constexpr std::array<std::string_view, 23> kHistoryActionNames = {"write",
+                                                                         "unconfirmed_write",
+                                                                         "sync",
+                                                                         "read",
+                                                                         "torn_read",
+                                                                         "corrupt_read",
+                                                                         "missing_name",
+                                                                         "log_entry",
+                                                                         "log_status",
+                                                                         "log_size",
+                                                                         "append_position",
+                                                                         "time_status",
+                                                                         "access",
+                                                                         "shared_lock",
+                                                                         "exclusive_lock",
+                                                                         "open",
+                                                                         "close",
+                                                                         "other_io",
+                                                                         "unlink",
+                                                                         "start",
+                                                                         "finish",
+                                                                         "release",
+                                                                         "space"};
 
 struct HistoryEvent {
   uint32_t node = 0;
@@ -100,6 +135,10 @@ constexpr uint64_t get_writer_node(uint64_t value) { return (value >> 40U) - 1; 
 // Folds the record `value` into the digest of the records before it. The empty digest is 0.
 uint64_t extend_log_digest(uint64_t digest, uint64_t value);
 
+inline bool is_success(const HistoryEvent& event, HistoryAction action) {
+  return event.action == action && event.error_code == 0;
+}
+
 inline std::string_view get_name(HistoryWorkload workload) {
   return kHistoryWorkloadNames.at(static_cast<size_t>(workload));
 }
@@ -107,6 +146,9 @@ inline std::string_view get_name(HistoryWorkload workload) {
 inline std::string_view get_name(HistoryAction action) {
   return kHistoryActionNames.at(static_cast<size_t>(action));
 }
+
+// Parses names that are separated by commas.
+Result<std::set<HistoryWorkload>> parse_history_workloads(std::string_view text);
 
 // The lines of a record file, without their newline. docs/bench.md describes the format.
 std::string format_history_header(std::string_view tree_name);

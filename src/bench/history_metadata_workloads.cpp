@@ -1,15 +1,12 @@
-#include "bench/history_metadata_workloads.h"
-
+// The workloads that observe names and sizes instead of data.
 #include <dirent.h>
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
+
+#include "bench/history_workload_factories.h"
 
 namespace rollfs {
 namespace {
-
-constexpr double kWriteProbability = 0.3;
-constexpr int kCreateFlags = O_RDWR | O_CREAT | O_EXCL;
 
 // Each directory is a counter that its owner raises by adding or removing one name. The changes are
 // rare and the polling clients make many lookups before each, so that a filesystem which caches
@@ -29,7 +26,7 @@ class NameClient : public HistoryClient {
         if (get_change(object) == Change::kRenameDirectory) {
           TRY(mount.create_directory(path));
         } else if (removes_names(object)) {
-          TRY(open_file(path, kCreateFlags));
+          TRY(open_file(path, kHistoryCreateFlags));
         }
       }
       TRY(record_call(make_write(object, 0), [&] { return sync_directory(object); }));
@@ -279,7 +276,7 @@ class SizeClient : public HistoryClient {
 
   Result<> create_files() override {
     for (uint64_t object = 0; object < get_shared_file_count(); ++object) {
-      TRY(write_size(object, kInitialValue, kCreateFlags));
+      TRY(write_size(object, kInitialValue, kHistoryCreateFlags));
     }
     return {};
   }
@@ -289,7 +286,7 @@ class SizeClient : public HistoryClient {
       return read_size(get_context().node % get_shared_file_count());
     }
     const uint64_t object = get_random().generate_below(get_shared_file_count());
-    return get_random().generate_bool(kWriteProbability)
+    return get_random().generate_bool(kHistoryWriteProbability)
                ? write_size(object, generate_value(), O_RDWR)
                : read_size(object);
   }
@@ -336,103 +333,6 @@ class SizeClient : public HistoryClient {
   }
 };
 
-// Nodes take shared and exclusive locks without blocking, by flock on some files and by fcntl on
-// the others. A read through the descriptor shows that the node has not lost the lock.
-class FileLockClient : public HistoryClient {
- public:
-  using HistoryClient::HistoryClient;
-
-  Result<> create_files() override {
-    for (uint64_t object = 0; object < kFileCount; ++object) {
-      BenchFile& file = *TRY(get_file(object, kCreateFlags));
-      TRY(write_value(file, object, kInitialValue, 0, kFileSize));
-    }
-    return {};
-  }
-
-  Result<> run_step() override {
-    if (!held_) {
-      TRY(acquire_lock(get_random().generate_below(kFileCount), get_random().generate_bool(0.5)));
-      return {};
-    }
-    TRY(record_call(
-        {.action = HistoryAction::kOtherIo},
-        [&] { return file_->read_at(0, get_context().buffer.first(kFileSize)); },
-        [&](const HistoryEvent& read, const auto&) { held_->end_time = read.start_time; }));
-    if (get_random().generate_bool(kReleaseProbability)) {
-      const uint64_t object = held_->object;
-      record_held_lock();
-      TRY(record_call({.action = HistoryAction::kOtherIo},
-                      [&] { return set_lock(object, F_UNLCK); }));
-    }
-    return {};
-  }
-
-  void close_files() override {
-    record_held_lock();
-    HistoryClient::close_files();
-  }
-
-  // Fails while the lock of a closed descriptor or of a dead node remains.
-  Result<> read_final_state() override {
-    for (uint64_t object = 0; object < kFileCount; ++object) {
-      if (!TRY(acquire_lock(object, /*is_exclusive=*/true))) {
-        return make_error(EWOULDBLOCK, "{} is locked after every client has closed it",
-                          get_path(object));
-      }
-      close_files();
-    }
-    return {};
-  }
-
- private:
-  static constexpr uint64_t kFileCount = 4;
-  static constexpr size_t kFileSize = 100;
-  static constexpr double kReleaseProbability = 0.2;
-
-  // Returns false after a conflict. `type` is F_RDLCK, F_WRLCK or F_UNLCK.
-  Result<bool> set_lock(uint64_t object, int16_t type) {
-    return TRY(file_->invoke_call("lock", [&](int descriptor) {
-             const struct flock range{.l_type = type, .l_whence = SEEK_SET};
-             const int operation = type == F_WRLCK ? LOCK_EX : LOCK_SH;
-             const int status =
-                 object % 2 == 0
-                     ? ::fcntl(descriptor, F_OFD_SETLK, &range)
-                     : ::flock(descriptor, (type == F_UNLCK ? LOCK_UN : operation) | LOCK_NB);
-             if (status == 0) {
-               return 1;
-             }
-             return errno == EWOULDBLOCK ? 0 : -1;
-           })) == 1;
-  }
-
-  Result<bool> acquire_lock(uint64_t object, bool is_exclusive) {
-    file_ = TRY(get_file(object, O_RDWR));
-    return record_call(
-        {.action = HistoryAction::kOtherIo, .object = object},
-        [&] { return set_lock(object, is_exclusive ? F_WRLCK : F_RDLCK); },
-        [&](const HistoryEvent& call, const Result<bool>& is_acquired) {
-          if (*is_acquired) {
-            held_ = call;
-            held_->action =
-                is_exclusive ? HistoryAction::kExclusiveLock : HistoryAction::kSharedLock;
-            held_->start_time = call.end_time;
-          }
-        });
-  }
-
-  // A lock that no read has confirmed may have been lost before its call returned.
-  void record_held_lock() {
-    const std::optional<HistoryEvent> held = std::exchange(held_, std::nullopt);
-    if (held && held->end_time > held->start_time) {
-      get_context().recorder.add_event(*held);
-    }
-  }
-
-  BenchFile* file_ = nullptr;  // Valid while `held_` is set.
-  std::optional<HistoryEvent> held_;
-};
-
 }  // namespace
 
 std::unique_ptr<HistoryClient> make_name_client(const HistoryClientContext& context) {
@@ -441,10 +341,6 @@ std::unique_ptr<HistoryClient> make_name_client(const HistoryClientContext& cont
 
 std::unique_ptr<HistoryClient> make_size_client(const HistoryClientContext& context) {
   return std::make_unique<SizeClient>(context);
-}
-
-std::unique_ptr<HistoryClient> make_file_lock_client(const HistoryClientContext& context) {
-  return std::make_unique<FileLockClient>(context);
 }
 
 }  // namespace rollfs

@@ -9,12 +9,6 @@ namespace rollfs {
 namespace {
 
 constexpr uint64_t kExamplesPerRule = 10;
-// A file may get its times from a coarse clock.
-constexpr Duration kFileTimeResolution = 20ms;
-
-bool is_success(const HistoryEvent& event, HistoryAction action) {
-  return event.action == action && event.error_code == 0;
-}
 
 bool is_preceding(const HistoryEvent& first, const HistoryEvent& second,
                   const ObjectCheckContext& context) {
@@ -27,7 +21,8 @@ class WriteIndex {
   WriteIndex(std::span<const HistoryEvent> events, const ObjectCheckContext& context)
       : context_(context) {
     for (const HistoryEvent& event : events) {
-      if (event.action == HistoryAction::kWrite) {
+      if (event.action == HistoryAction::kWrite ||
+          event.action == HistoryAction::kUnconfirmedWrite) {
         writes_[event.value] = &event;
       } else if (is_success(event, HistoryAction::kSync)) {
         syncs_[event.value] = &event;
@@ -187,13 +182,14 @@ void check_log_order(std::vector<LengthWitness> by_start, const FinalLog& log,
   }
 }
 
-// Checks that `status` shows a modification time from after the start of its last append.
-void check_log_time(const HistoryEvent& status, const HistoryEvent& last_append,
-                    const ObjectCheckContext& context, HistoryViolations& violations) {
-  const WallTime earliest_time = last_append.start_time - context.clock_skew - kFileTimeResolution;
-  if (std::cmp_less(status.value, earliest_time.time_since_epoch().count())) {
-    violations.add(HistoryRule::kStaleTime, "the modification time is older than the last append",
-                   {status, last_append});
+void check_append_position(const HistoryEvent& position, const FinalLog& log,
+                           HistoryViolations& violations) {
+  const auto entry = log.index_by_value.find(position.value);
+  if (entry != log.index_by_value.end() && entry->second + 1 != position.argument) {
+    violations.add(HistoryRule::kWrongPosition,
+                   fmt::format("the append is record {}, but left the position after {} records",
+                               entry->second, position.argument),
+                   {position});
   }
 }
 
@@ -287,11 +283,15 @@ void check_log(std::span<const HistoryEvent> events, const ObjectCheckContext& c
                        "the records that the read found are not a prefix of the final log",
                        {event});
       }
-    } else if (is_success(event, HistoryAction::kLogStatus)) {
+    } else if (is_success(event, HistoryAction::kAppendPosition)) {
+      check_append_position(event, log, violations);
+    } else if (is_success(event, HistoryAction::kLogStatus) ||
+               is_success(event, HistoryAction::kLogSize)) {
       if (event.argument > log.entries.size()) {
         violations.add(HistoryRule::kChangedLog, "the size exceeds that of the final log", {event});
-      } else if (const HistoryEvent* last_append = appends_by_length[event.argument]) {
-        check_log_time(event, *last_append, context, violations);
+      } else if (const HistoryEvent* last_append = appends_by_length[event.argument];
+                 last_append != nullptr && event.action == HistoryAction::kLogStatus) {
+        check_modification_time(event, *last_append, context, violations);
       }
       witnesses.push_back(
           {.event = &event, .length = std::min(event.argument, log.entries.size())});

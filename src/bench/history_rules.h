@@ -19,7 +19,10 @@ enum class HistoryRule : uint8_t {
   kDuplicateAppend,
   kReorderedAppend,
   kChangedLog,
+  kWrongPosition,
   kStaleTime,
+  kUnstableTime,
+  kStalePermission,
   kConflictingLocks,
   kUnusableOrphan,
   kLeakedSpace,
@@ -36,7 +39,7 @@ struct HistoryRuleInfo {
 };
 
 // Indexed by HistoryRule.
-inline constexpr std::array<HistoryRuleInfo, 18> kHistoryRules = {{
+inline constexpr std::array<HistoryRuleInfo, 21> kHistoryRules = {{
     {.name = "lost_synced_write", .promise = "P1"},
     {.name = "stale_read", .promise = "P2"},
     {.name = "resurrected_value", .promise = "P2"},
@@ -46,7 +49,10 @@ inline constexpr std::array<HistoryRuleInfo, 18> kHistoryRules = {{
     {.name = "duplicate_append", .promise = "P2"},
     {.name = "reordered_append", .promise = "P2"},
     {.name = "changed_log", .promise = "P2"},
+    {.name = "wrong_position", .promise = "P2"},
     {.name = "stale_time", .promise = "P2"},
+    {.name = "unstable_time", .promise = "P2"},
+    {.name = "stale_permission", .promise = "P2"},
     {.name = "conflicting_locks", .promise = "P2"},
     {.name = "unusable_orphan", .promise = "P3"},
     {.name = "leaked_space", .promise = "P3"},
@@ -96,5 +102,15 @@ void check_log(std::span<const HistoryEvent> events, const ObjectCheckContext& c
 // Checks that no exclusive lock overlaps another lock.
 void check_file_locks(std::span<const HistoryEvent> events, const ObjectCheckContext& context,
                       HistoryViolations& violations);
+// Checks that the modification time reflects each change that has returned, and then stays.
+void check_times(std::span<const HistoryEvent> events, const ObjectCheckContext& context,
+                 HistoryViolations& violations);
+// Checks that each open is permitted or refused by a mode that can be current.
+void check_permissions(std::span<const HistoryEvent> events, const ObjectCheckContext& context,
+                       HistoryViolations& violations);
+
+// Checks that `status` shows a modification time from after the start of `change`.
+void check_modification_time(const HistoryEvent& status, const HistoryEvent& change,
+                             const ObjectCheckContext& context, HistoryViolations& violations);
 
 }  // namespace rollfs

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <fstream>
 #include <latch>
 
@@ -66,6 +67,15 @@ class HistoryRun {
  private:
   using MountFunction = std::function<Result<>(BenchMount&)>;
 
+  [[nodiscard]] std::vector<HistoryWorkload> select_workloads(
+      std::span<const HistoryWorkload> workloads) const {
+    std::vector<HistoryWorkload> selected;
+    std::ranges::copy_if(workloads, std::back_inserter(selected), [&](HistoryWorkload workload) {
+      return !options_.skipped_workloads.contains(workload);
+    });
+    return selected;
+  }
+
   Result<> run_as_leader() {
     TRY(mounts_.create_tree());
     const Result<> result = run_in_new_tree();
@@ -79,7 +89,7 @@ class HistoryRun {
     TRY(run_clients());
     wait_for_followers();
     report_progress("reading the final state");
-    for (const HistoryWorkload workload : kHistoryClientWorkloads) {
+    for (const HistoryWorkload workload : workloads_) {
       TRY(retry_on_any_mount([&](BenchMount& mount) {
         return run_client(workload, mount, &HistoryClient::read_final_state);
       }));
@@ -196,7 +206,7 @@ class HistoryRun {
 
   Result<> create_files(BenchMount& mount) {
     TRY(mount.create_directory("data"));
-    for (const HistoryWorkload workload : kHistoryClientWorkloads) {
+    for (const HistoryWorkload workload : workloads_) {
       TRY(mount.create_directory(fmt::format("data/{}", get_name(workload))));
       TRY(run_client(workload, mount, &HistoryClient::create_files));
     }
@@ -223,8 +233,8 @@ class HistoryRun {
     const TimePoint start_time = read_bench_clock();
     // Thousands of exiting threads queue for the mmap_lock of this process, for tens of seconds
     // under load. A recorded call that has a page fault would wait behind them.
-    std::latch finished_clients(std::ssize(mounts_) * (std::ssize(kHistoryClientWorkloads) +
-                                                       std::ssize(kHistoryPollingWorkloads)));
+    std::latch finished_clients(std::ssize(mounts_) *
+                                (std::ssize(workloads_) + std::ssize(polling_workloads_)));
     std::vector<std::jthread> threads;
     const auto start_client = [&](HistoryWorkload workload, BenchMount& mount, bool is_polling) {
       threads.push_back(start_client_thread([&, workload, is_polling](MutableByteSpan buffer) {
@@ -233,10 +243,10 @@ class HistoryRun {
       }));
     };
     for (BenchMount& mount : mounts_) {
-      for (const HistoryWorkload workload : kHistoryClientWorkloads) {
+      for (const HistoryWorkload workload : workloads_) {
         start_client(workload, mount, /*is_polling=*/false);
       }
-      for (const HistoryWorkload workload : kHistoryPollingWorkloads) {
+      for (const HistoryWorkload workload : polling_workloads_) {
         start_client(workload, mount, /*is_polling=*/true);
       }
     }
@@ -277,6 +287,8 @@ class HistoryRun {
   }
 
   const HistoryOptions& options_;
+  std::vector<HistoryWorkload> workloads_ = select_workloads(kHistoryClientWorkloads);
+  std::vector<HistoryWorkload> polling_workloads_ = select_workloads(kHistoryPollingWorkloads);
   uint32_t node_count_;
   History history_;
   BenchMounts mounts_;

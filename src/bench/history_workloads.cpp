@@ -1,20 +1,16 @@
 #include "bench/history_workloads.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <bit>
 
 #include "base/check.h"
 #include "bench/data_pattern.h"
-#include "bench/history_metadata_workloads.h"
+#include "bench/history_workload_factories.h"
 
 namespace rollfs {
 namespace {
-
-constexpr double kWriteProbability = 0.3;
-constexpr int kCreateFlags = O_RDWR | O_CREAT | O_EXCL;
 
 // Turns ENOENT into an absent value.
 Result<std::optional<BenchFile>> accept_missing_name(Result<BenchFile> file) {
@@ -31,14 +27,14 @@ class RegisterClient : public HistoryClient {
 
   Result<> create_files() override {
     for (uint64_t object = 0; object < get_shared_file_count(); ++object) {
-      TRY(write_register(object, kInitialValue, kCreateFlags));
+      TRY(write_register(object, kInitialValue, kHistoryCreateFlags));
     }
     return {};
   }
 
   Result<> run_step() override {
     const uint64_t object = get_random().generate_below(get_shared_file_count());
-    return get_random().generate_bool(kWriteProbability)
+    return get_random().generate_bool(kHistoryWriteProbability)
                ? write_register(object, generate_value(), O_RDWR)
                : read_register(object);
   }
@@ -104,7 +100,7 @@ class TruncateClient : public HistoryClient {
 
   Result<> create_files() override {
     for (uint64_t object = 0; object < get_context().node_count; ++object) {
-      BenchFile& file = *TRY(get_file(object, kCreateFlags));
+      BenchFile& file = *TRY(get_file(object, kHistoryCreateFlags));
       TRY(write_value(file, object, kInitialValue, 0, kFullSize));
       TRY(sync_value_randomly(file, object, kInitialValue));
     }
@@ -112,7 +108,7 @@ class TruncateClient : public HistoryClient {
   }
 
   Result<> run_step() override {
-    return get_random().generate_bool(kWriteProbability)
+    return get_random().generate_bool(kHistoryWriteProbability)
                ? advance_state()
                : read_state(get_random().generate_below(get_context().node_count));
   }
@@ -195,8 +191,9 @@ class PublishClient : public HistoryClient {
 
   Result<> run_step() override {
     const uint64_t object = get_random().generate_below(get_shared_file_count());
-    return get_random().generate_bool(kWriteProbability) ? publish_value(object, generate_value())
-                                                         : read_name(object);
+    return get_random().generate_bool(kHistoryWriteProbability)
+               ? publish_value(object, generate_value())
+               : read_name(object);
   }
 
   void close_files() override { root_.reset(); }
@@ -216,7 +213,7 @@ class PublishClient : public HistoryClient {
     const std::string path = get_random().generate_bool(0.5)
                                  ? fmt::format("{}.{}", get_path(object), value)
                                  : fmt::format("data/{}.{}", object, value);
-    BenchFile file = TRY(open_file(path, kCreateFlags));
+    BenchFile file = TRY(open_file(path, kHistoryCreateFlags));
     const ByteSpan data = encode_value(object, value, kFileSize);
     TRY(record_call({.action = HistoryAction::kOtherIo}, [&] { return file.write_at(0, data); }));
     TRY(close_file(file));
@@ -301,8 +298,9 @@ class OrphanClient : public HistoryClient {
     if (!held) {
       return {};
     }
-    return get_random().generate_bool(kWriteProbability) ? write_held_file(*held, generate_value())
-                                                         : read_held_file(*held);
+    return get_random().generate_bool(kHistoryWriteProbability)
+               ? write_held_file(*held, generate_value())
+               : read_held_file(*held);
   }
 
   void close_files() override {
@@ -340,7 +338,7 @@ class OrphanClient : public HistoryClient {
   Result<HeldFile> create_file() {
     const uint64_t object = generate_value();
     const WallTime open_time = get_context().recorder.read_clock();
-    BenchFile file = TRY(open_file(get_path(object), kCreateFlags));
+    BenchFile file = TRY(open_file(get_path(object), kHistoryCreateFlags));
     return HeldFile{.file = std::move(file), .object = object, .open_time = open_time};
   }
 
@@ -442,142 +440,6 @@ class OrphanClient : public HistoryClient {
   TimePoint next_large_read_time_ = read_bench_clock() + kLargeReadInterval;
 };
 
-// All nodes append records to a few logs with O_APPEND, and follow their ends.
-class LogClient : public HistoryClient {
- public:
-  using HistoryClient::HistoryClient;
-
-  Result<> create_files() override {
-    for (uint64_t object = 0; object < kLogCount; ++object) {
-      TRY(append_record(object, kInitialValue, kCreateFlags | O_APPEND));
-    }
-    return {};
-  }
-
-  Result<> run_step() override {
-    const uint64_t object = get_random().generate_below(kLogCount);
-    return get_random().generate_bool(kWriteProbability)
-               ? append_record(object, generate_value(), kOpenFlags)
-               : follow_log(object, /*entries=*/nullptr);
-  }
-
-  // Records the entries only once all logs are read, so that a retry does not repeat them.
-  Result<> read_final_state() override {
-    std::vector<HistoryEvent> entries;
-    for (uint64_t object = 0; object < kLogCount; ++object) {
-      TRY(follow_log(object, &entries));
-    }
-    for (const HistoryEvent& entry : entries) {
-      get_context().recorder.add_event(entry);
-    }
-    return {};
-  }
-
- protected:
-  static constexpr uint64_t kLogCount = 4;
-  static constexpr size_t kRecordSize = 200;  // Records cross sector and page boundaries.
-  static constexpr size_t kReadSize = 1000 * kRecordSize;
-  static constexpr int kOpenFlags = O_RDWR | O_APPEND;
-
-  Result<> append_record(uint64_t object, uint64_t value, int flags) {
-    BenchFile& file = *TRY(get_file(object, flags));
-    TRY(write_value(file, object, value, 0, kRecordSize));
-    return sync_value_randomly(file, object, value);
-  }
-
- private:
-  // The part of a log that this client has read.
-  struct Cursor {
-    uint64_t record_count = 0;
-    uint64_t digest = 0;
-  };
-
-  // Advances the cursor over `data` and completes `event`, the read that returned it. A full buffer
-  // says nothing about the end of the log, so that read is not checked further.
-  void consume_records(HistoryEvent& event, ByteSpan data, std::vector<HistoryEvent>* entries) {
-    Cursor& cursor = cursors_.at(event.object);
-    for (size_t offset = 0; offset < data.size(); offset += kRecordSize) {
-      HistoryObservation record =
-          get_codec().decode(event.object, kRecordSize,
-                             data.subspan(offset, std::min(kRecordSize, data.size() - offset)));
-      if (record.action != HistoryAction::kRead) {
-        record.argument += cursor.record_count * kRecordSize;
-        apply_observation(event, record);
-        return;
-      }
-      if (entries != nullptr) {
-        apply_observation(entries->emplace_back(event), {.action = HistoryAction::kLogEntry,
-                                                         .value = record.value,
-                                                         .argument = cursor.record_count});
-      }
-      cursor.digest = extend_log_digest(cursor.digest, record.value);
-      ++cursor.record_count;
-    }
-    apply_observation(
-        event, {.action = data.size() == kReadSize ? HistoryAction::kOtherIo : HistoryAction::kRead,
-                .value = cursor.digest,
-                .argument = cursor.record_count});
-  }
-
-  Result<> follow_log(uint64_t object, std::vector<HistoryEvent>* entries) {
-    BenchFile& file = *TRY(get_file(object, kOpenFlags));
-    for (bool has_more = true; has_more;) {
-      const uint64_t offset = cursors_.at(object).record_count * kRecordSize;
-      TRY(record_call(
-          {.action = HistoryAction::kRead, .object = object},
-          [&] { return file.read_at(offset, get_context().buffer.first(kReadSize)); },
-          [&](HistoryEvent& event, const Result<ByteSpan>& data) {
-            consume_records(event, *data, entries);
-            has_more = event.action == HistoryAction::kOtherIo;
-          }));
-    }
-    return {};
-  }
-
-  std::array<Cursor, kLogCount> cursors_;
-};
-
-// Never reads the data of its logs, since a node that does so stops forwarding its writes. It
-// checks their sizes and times instead.
-class AppendClient : public LogClient {
- public:
-  using LogClient::LogClient;
-
-  Result<> run_step() override {
-    const uint64_t object = get_random().generate_below(kLogCount);
-    for (uint64_t count = get_random().generate_below(kMaxBurstLength + 1); count > 0; --count) {
-      TRY(append_record(object, generate_value(), kOpenFlags));
-    }
-    return get_random().generate_bool(kStatusProbability) ? read_status(object) : Result<>();
-  }
-
- private:
-  static constexpr uint64_t kMaxBurstLength = 2;
-  static constexpr double kStatusProbability = 0.3;
-
-  Result<> read_status(uint64_t object) {
-    BenchFile& file = *TRY(get_file(object, kOpenFlags));
-    struct stat attributes{};
-    TRY(record_call(
-        {.action = HistoryAction::kLogStatus, .object = object},
-        [&] {
-          return file.invoke_call("fstat",
-                                  [&](int descriptor) { return ::fstat(descriptor, &attributes); });
-        },
-        [&](HistoryEvent& event, const auto&) {
-          const auto size = static_cast<uint64_t>(attributes.st_size);
-          const Duration time =
-              (attributes.st_mtim.tv_sec * 1s) + (attributes.st_mtim.tv_nsec * 1ns);
-          apply_observation(event, size % kRecordSize == 0
-                                       ? HistoryObservation{HistoryAction::kLogStatus,
-                                                            static_cast<uint64_t>(time.count()),
-                                                            size / kRecordSize}
-                                       : HistoryObservation{HistoryAction::kCorruptRead, 0, size});
-        }));
-    return {};
-  }
-};
-
 }  // namespace
 
 std::unique_ptr<HistoryClient> make_history_client(const HistoryClientContext& context) {
@@ -592,16 +454,25 @@ std::unique_ptr<HistoryClient> make_history_client(const HistoryClientContext& c
     case HistoryWorkload::kOrphan:
       return std::make_unique<OrphanClient>(context);
     case HistoryWorkload::kAppend:
-      return std::make_unique<AppendClient>(context);
+      return make_append_client(context);
+    case HistoryWorkload::kGrowth:
+      return make_growth_client(context);
+    case HistoryWorkload::kMapping:
+      return make_mapping_client(context);
+    case HistoryWorkload::kTime:
+      return make_time_client(context);
+    case HistoryWorkload::kPermission:
+      return make_permission_client(context);
     case HistoryWorkload::kName:
       return make_name_client(context);
     case HistoryWorkload::kSize:
       return make_size_client(context);
     case HistoryWorkload::kLock:
+    case HistoryWorkload::kBarrier:
       return make_file_lock_client(context);
     default:
       CHECK(context.workload == HistoryWorkload::kLog);
-      return std::make_unique<LogClient>(context);
+      return make_log_client(context);
   }
 }
 

@@ -8,9 +8,11 @@
 namespace rollfs {
 
 inline constexpr std::array kHistoryClientWorkloads = {
-    HistoryWorkload::kRegister, HistoryWorkload::kTruncate, HistoryWorkload::kPublish,
-    HistoryWorkload::kOrphan,   HistoryWorkload::kLog,      HistoryWorkload::kAppend,
-    HistoryWorkload::kName,     HistoryWorkload::kSize,     HistoryWorkload::kLock};
+    HistoryWorkload::kRegister, HistoryWorkload::kTruncate,  HistoryWorkload::kPublish,
+    HistoryWorkload::kOrphan,   HistoryWorkload::kLog,       HistoryWorkload::kAppend,
+    HistoryWorkload::kName,     HistoryWorkload::kSize,      HistoryWorkload::kLock,
+    HistoryWorkload::kBarrier,  HistoryWorkload::kMapping,   HistoryWorkload::kGrowth,
+    HistoryWorkload::kTime,     HistoryWorkload::kPermission};
 // These have a second client on each node, which only reads.
 inline constexpr std::array kHistoryPollingWorkloads = {
     HistoryWorkload::kRegister, HistoryWorkload::kName, HistoryWorkload::kSize};

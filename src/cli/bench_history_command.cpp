@@ -50,6 +50,8 @@ void add_history_recording_options(CLI::App& group, HistoryOptions& options) {
                     "Size of the unlinked file that each node keeps open (default: 32M)");
   add_parsed_option(group, "--space-tolerance", options.space_tolerance, parse_size,
                     "Space that may stay in use after the run (default: 16M)");
+  add_parsed_option(group, "--skip", options.skipped_workloads, parse_history_workloads,
+                    "Workloads to omit, such as mapping,time");
   add_seed_option(group, options.seed);
   group.add_option("--record", options.record_path, "Write every call to this file");
   group.add_option("--name", options.tree_name, "The name of a run that spans processes");

@@ -100,6 +100,68 @@ TEST_F(HistoryCheckerTest, ClockSkewMakesNearbyCallsConcurrent) {
   EXPECT_EQ(get_violations(), Names{"stale_read"});
 }
 
+TEST_F(HistoryCheckerTest, UnconfirmedStoreMayBeLostUntilAnotherNodeReadsIt) {
+  workload_ = HistoryWorkload::kMapping;
+  add_event(kWrite, kA, 1, 2);
+  add_event(kUnconfirmedWrite, kB, 3, 40'000);
+  add_event(kRead, kA, 50'000, 50'001);
+  EXPECT_EQ(get_violations(), Names{});
+  add_event(kRead, kB, 5, 6);
+  EXPECT_EQ(get_violations(), Names{"stale_read"});
+}
+
+TEST_F(HistoryCheckerTest, SeekAndAppendPositionFollowTheLog) {
+  workload_ = HistoryWorkload::kGrowth;
+  add_event(kWrite, kA, 1, 2);
+  add_event(kWrite, kB, 3, 6);
+  add_event(kLogEntry, kA, 90, 90, /*argument=*/0);
+  add_event(kLogEntry, kB, 90, 90, /*argument=*/1);
+  HistoryEvent& position = add_event(kAppendPosition, kB, 7, 8, /*argument=*/2);
+  add_event(kLogSize, 0, 4, 5, /*argument=*/1);
+  EXPECT_EQ(get_violations(), Names{});
+  position.argument = 1;
+  add_event(kLogSize, 0, 7, 8, /*argument=*/1);
+  EXPECT_EQ(get_violations(), (Names{"wrong_position", "stale_read"}));
+}
+
+uint64_t make_file_time(int milliseconds) {
+  return make_time(milliseconds).time_since_epoch().count();
+}
+
+TEST_F(HistoryCheckerTest, TimeReflectsEachChangeThatHasReturned) {
+  workload_ = HistoryWorkload::kTime;
+  add_event(kWrite, kA, 100, 101);
+  add_event(kWrite, kB, 200, 210);
+  add_event(kTimeStatus, make_file_time(100), 205, 220);
+  EXPECT_EQ(get_violations(), Names{});
+  add_event(kTimeStatus, make_file_time(100), 211, 212);
+  EXPECT_EQ(get_violations(), Names{"stale_time"});
+}
+
+TEST_F(HistoryCheckerTest, TimeStaysUntilTheNextChange) {
+  workload_ = HistoryWorkload::kTime;
+  add_event(kWrite, kA, 100, 110);
+  add_event(kTimeStatus, make_file_time(105), 111, 112);
+  add_event(kTimeStatus, make_file_time(106), 300, 301);
+  EXPECT_EQ(get_violations(), Names{"unstable_time"});
+  add_event(kUnconfirmedWrite, kB, 200, 201);
+  EXPECT_EQ(get_violations(), Names{});
+}
+
+TEST_F(HistoryCheckerTest, OpenFollowsTheLastChangeOfPermissions) {
+  workload_ = HistoryWorkload::kPermission;
+  add_event(kWrite, 1, 1, 2);
+  add_event(kWrite, 0, 10, 20);
+  add_event(kAccess, 1, 19, 25);
+  add_event(kAccess, 0, 5, 11);
+  EXPECT_EQ(get_violations(), Names{});
+  add_event(kAccess, 0, 3, 4);
+  add_event(kAccess, 1, 21, 22);
+  EXPECT_EQ(get_violations(), (Names{"stale_permission", "stale_permission"}));
+  add_event(kWrite, 1, 9, 11);  // May be the later one of the two concurrent changes.
+  EXPECT_EQ(get_violations(), Names{"stale_permission"});
+}
+
 TEST_F(HistoryCheckerTest, FailedWriteMayTakeEffectLateButNotBeUndone) {
   add_event(kWrite, kA, 1, 2);
   add_event(kWrite, kB, 3, 4).error_code = ENOTCONN;

@@ -164,6 +164,14 @@ class HistoryWorkloadTest : public BenchFixture,
     }
   }
 
+  // Neither node sees the further changes of the other.
+  void run_steps_on_separate_trees() {
+    clients_[1]->close_files();
+    fs::copy(volume_ / "tree", bare_mountpoint_ / "tree", fs::copy_options::recursive);
+    redirect_mount(1, bare_mountpoint_);
+    run_steps();
+  }
+
   // Reads everything once more and checks the history.
   HistoryVerdict finish_run() {
     for (const std::unique_ptr<HistoryClient>& client : clients_) {
@@ -173,6 +181,7 @@ class HistoryWorkloadTest : public BenchFixture,
     const WallTime now = recorder_.read_clock();
     for (const auto& [node, action] :
          {std::pair(0U, HistoryAction::kStart), std::pair(1U, HistoryAction::kStart),
+          std::pair(0U, HistoryAction::kFinish), std::pair(1U, HistoryAction::kFinish),
           std::pair(0U, HistoryAction::kRelease), std::pair(0U, HistoryAction::kSpace)}) {
       recorder_.add_event({.node = node, .action = action, .start_time = now, .end_time = now});
     }
@@ -284,15 +293,62 @@ TEST_P(NameWorkloadTest, DetectsEachKindOfUndoneChange) {
 }
 
 class FileLockWorkloadTest : public HistoryWorkloadTest {};
-INSTANTIATE_TEST_SUITE_P(All, FileLockWorkloadTest, testing::Values(HistoryWorkload::kLock),
+INSTANTIATE_TEST_SUITE_P(All, FileLockWorkloadTest,
+                         testing::Values(HistoryWorkload::kLock, HistoryWorkload::kBarrier),
                          get_test_name);
 
 TEST_P(FileLockWorkloadTest, DetectsLocksThatDoNotExcludeOtherNodes) {
-  fs::copy(volume_ / "tree", bare_mountpoint_ / "tree", fs::copy_options::recursive);
-  redirect_mount(1, bare_mountpoint_);
-  clients_[1]->close_files();
-  run_steps();
+  run_steps_on_separate_trees();
   EXPECT_GT(finish_run().violations.get_count(HistoryRule::kConflictingLocks), 0);
+}
+
+class IncoherentWorkloadTest : public HistoryWorkloadTest {};
+INSTANTIATE_TEST_SUITE_P(All, IncoherentWorkloadTest,
+                         testing::Values(HistoryWorkload::kMapping, HistoryWorkload::kGrowth,
+                                         HistoryWorkload::kTime, HistoryWorkload::kPermission),
+                         get_test_name);
+
+TEST_P(IncoherentWorkloadTest, DetectsChangesThatAnotherNodeMisses) {
+  const std::map<HistoryWorkload, HistoryRule> expected_rules = {
+      {HistoryWorkload::kMapping, HistoryRule::kStaleRead},
+      {HistoryWorkload::kGrowth, HistoryRule::kLostAppend},
+      {HistoryWorkload::kTime, HistoryRule::kUnstableTime},
+      {HistoryWorkload::kPermission, HistoryRule::kStalePermission}};
+  run_steps_on_separate_trees();
+  EXPECT_GT(finish_run().violations.get_count(expected_rules.at(GetParam())), 0);
+}
+
+class MappingWorkloadTest : public HistoryWorkloadTest {};
+INSTANTIATE_TEST_SUITE_P(All, MappingWorkloadTest, testing::Values(HistoryWorkload::kMapping),
+                         get_test_name);
+
+TEST_P(MappingWorkloadTest, SurvivesSigbusAndContinuesInANewChild) {
+  for (const fs::path& path : list_files()) {
+    fs::resize_file(path, 0);
+  }
+  Result<> result;
+  for (int step = 0; step < 100 && result; ++step) {
+    result = clients_[0]->run_step();
+  }
+  EXPECT_EQ(get_error_code(result), EIO);
+  clients_[0]->close_files();
+  for (const fs::path& path : list_files()) {
+    fs::resize_file(path, 8 * kKiB);
+  }
+  EXPECT_OK(clients_[0]->run_step());
+}
+
+TEST_F(HistoryRunTest, SkipsTheNamedWorkloads) {
+  EXPECT_THAT(parse_history_workloads("time,tiem").error().message, HasSubstr("\"tiem\""));
+  options_.skipped_workloads = parse_history_workloads("register,time").value();
+  const History history = record_history(options_).value();
+  std::set<HistoryWorkload> recorded;
+  for (const HistoryEvent& event : history.events) {
+    recorded.insert(event.workload);
+  }
+  EXPECT_FALSE(recorded.contains(HistoryWorkload::kRegister));
+  EXPECT_FALSE(recorded.contains(HistoryWorkload::kTime));
+  EXPECT_TRUE(recorded.contains(HistoryWorkload::kMapping));
 }
 
 TEST_F(HistoryRunTest, DetectsMissingPublishedName) {
