@@ -40,9 +40,9 @@ Result<RequestQueue::Iterator> RequestQueue::read_request(FuseChannel channel) {
   requests_.splice(end(), spare_requests_, request);
 
   ArgumentReader message(buffer.first(size));
-  request->header = message.read<fuse_in_header>();
-  request->arguments = message.get_remaining();
-  request->entry_inode = 0;
+  // Resets every field that the previous request in this element has set.
+  static_cast<Request&>(*request) = {.header = message.read<fuse_in_header>(),
+                                     .arguments = message.get_remaining()};
   request->is_interrupted = false;
   request->position = request;
   request->state = RequestState::kWaiting;
