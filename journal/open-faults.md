@@ -62,9 +62,20 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
   daemon can then hold as much as the callers' own buffers.
 - Calls wait instead of failing if most of the sampled members have lost the disk and were evicted together. They fail
   during an outage of the whole disk if half of those members are also unreachable.
+- [Open files](open-file-sizes.md): an evicted node's `sendfile`, `splice`, `copy_file_range` and AIO reads stop at its last
+  size until just after its rejoin, and nothing keeps others from overwriting a program that it runs.
+- The cached size stays too large for a moment after a shrink by a node with writable pages, or one that overlaps another change;
+  and for good if an unprivileged daemon cannot reach the file by its last path. `O_APPEND` positions are then wrong.
+- A size update still has timeouts: 1 s for the kernel's inode lock, and 5 s for a STORE if `/proc` shows no thread. It also
+  takes a worker that sleeps in the STORE as done, which is wrong if it sleeps before the kernel raises the size.
+- An open file's size can lag if a `CREATE` that found the file overlaps an update, or if an overwrite returns before
+  another node's extension of that range does. Under protocol 1.1 no size is sent and `ETXTBSY` is local. Descriptors that
+  1.1.1 opened do not count for `ETXTBSY`.
 
 ## Missed targets
 
+- Appends to one file from 16 nodes run at 65-87% of 1.1.1, with 3.1 messages each instead of about 2, since each size must
+  reach the nodes that have it open. 64 nodes were not measured ([numbers](open-file-sizes.md#shared-logs)).
 - Each `stat`, `open` or `write` of a file drops all of its writable pages, and its lock moves for the whole file. Three nodes
   reach about 100 locks/s each in `ping_pong -rw -m` ([mappings](coherent-mappings.md)).
 - Exact times cost about half the rate at which 8 nodes add lasting names to one directory, and a lost node that had the

@@ -55,6 +55,11 @@ watcher's own truncation; the wait for the kernel's inode lock, whose holder can
 after a shrink, which needs the cluster lock. The first now ends at a local truncation, the second when the previous
 caller sleeps again, and the third yields to later updates.
 
+## The writer's own cache
+
+`bench history` then found 6 stale sizes in 20 s. While a writer waited for its watchers, other nodes read the new
+size, and the writer's kernel still answered `stat` from its cache. The writer now drops those attributes first.
+
 ## Cost
 
 | Case | Added |

@@ -237,8 +237,6 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   Task<Result<>> confirm_name(InodeId id) override { return scratch_.confirm_name(id); }
 
-  void restore_open_files() override { open_files_.restore_files(); }
-
   Task<Result<Attributes>> get_attributes(InodeId id) override {
     budget_.record_operation();
     return attributes_.get_attributes(id);

@@ -243,8 +243,6 @@ class Filesystem {
   // in the times of its directory yet. The caller has confirm_name() precede the reply to a close.
   [[nodiscard]] virtual bool has_unconfirmed_name(InodeId /*id*/) const { return false; }
   virtual Task<Result<>> confirm_name(InodeId /*id*/) { co_return {}; }
-  // Starts to watch the files that were opened in an earlier incarnation.
-  virtual void restore_open_files() {}
 
   virtual Task<Result<Attributes>> get_attributes(InodeId id) = 0;
   virtual Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) = 0;

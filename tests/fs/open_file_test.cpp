@@ -164,6 +164,23 @@ TEST_P(OpenFileTest, WatcherReadsTheSizeThatAFailedWriterHasCommitted) {
   EXPECT_TRUE(cluster_->wait_until([&] { return get_cached_size(reader) == 20; }, 1s));
 }
 
+TEST_P(OpenFileTest, WriterDropsItsCachedAttributesBeforeItWaitsForAWatcher) {
+  create_shared_file();
+  const size_t writer = clients_[0];
+  ASSERT_OK(open_descriptor(clients_[1], kRead));
+  ASSERT_OK(get_node(writer).append_data(id_, kRecord));
+  cluster_->set_links_blocked({writer}, {clients_[1]}, true);
+  std::vector<InodeId>& invalidations =
+      get_mount(writer).get_kernel_cache_calls().invalidated_attributes;
+  invalidations.clear();
+  calls_.emplace_back(get_node(writer), get_mount(writer).write(id_, 10, as_bytes(kRecord), {}));
+  cluster_->advance_clock(100ms);
+  ASSERT_FALSE(calls_.front().is_finished());
+  EXPECT_THAT(invalidations, testing::Contains(id_));
+  cluster_->set_links_blocked({writer}, {clients_[1]}, false);
+  finish_calls();
+}
+
 TEST_P(OpenFileTest, WatchesFilesThatWereOpenBeforeTheFinalization) {
   create_shared_file({.node_count = 3, .initial_protocol = kProtocol11});
   ASSERT_OK(open_descriptor(1, kRead));

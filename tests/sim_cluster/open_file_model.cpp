@@ -46,6 +46,7 @@ OpenCounts OpenFileModel::get_open_counts(InodeId id) const {
 
 std::vector<InodeId> OpenFileModel::list_open_files() const {
   std::vector<InodeId> ids;
+  ids.reserve(files_.size());
   for (const auto& [id, file] : files_) {
     ids.push_back(id);
   }

@@ -15,6 +15,8 @@ std::optional<SizeChange> SizeExchange::record_change(const LockedInode& inode,
   if (!watchers) {
     return std::nullopt;
   }
+  // Other nodes can read the new size while the call waits, so this kernel must not report the old.
+  volume_.kernel_cache.invalidate_attributes(id);
   SizeChange change{{id, size, size.size < old_size}, std::move(watchers)};
   if (!change.update.has_shrunk) {
     list_appenders_(id, change.skipped_nodes);

@@ -21,10 +21,8 @@ class SizeSynchronizer {
     dev_t device_number = 0;
   };
 
-  SizeSynchronizer(Dependencies dependencies, const DescriptorCounts& descriptors)
-      : dependencies_(std::move(dependencies)),
-        descriptors_(descriptors),
-        tasks_(dependencies_.loop) {}
+  SizeSynchronizer(const Dependencies& dependencies, const DescriptorCounts& descriptors)
+      : dependencies_(dependencies), descriptors_(descriptors), tasks_(dependencies_.loop) {}
 
   // Starts to bring the cached size of the open file `inode` to `size`.
   void start_update(KernelInodeId inode, uint64_t size, bool may_have_shrunk);
