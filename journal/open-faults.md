@@ -7,7 +7,10 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 - A lookup of the old name of a directory, between a remote rename and the local move, makes the kernel detach the mounts
   below it, and can leave `getcwd` failing until the new name is looked up. A node also misses a rename that happens while
   it rejoins, or before it first gets the name lock; after 1 s, or with a daemon that may not search the path, `getcwd`
-  lags. The renaming node's wait relies on the other node's request arriving first ([renames](remote-renames.md)).
+  lags. The first is not rare: while another program on the machine was visiting the mount points, the mount was
+  detached in 79 of 80 renames, against 0 of 16 in a private mount namespace, where its test now runs. A fix must block the
+  old parent from the revocation until the move, and answer the lookups in flight with the old entry.
+  The renaming node's wait relies on the other node's request arriving first ([renames](remote-renames.md)).
 - `access`, and the refusal of an `open`, can use old permissions during a local `truncate` or `fallocate`. So can a
   permitted `open` of a caller whose groups `/proc` does not show, and `setxattr`, `link` and `utimes` with the current time,
   which are not checked again. Neither is the first open through a descriptor after a live upgrade if the kernel holds

@@ -1,7 +1,9 @@
 // The working directories and the mounts of one node while another changes their ancestors.
+#include <sched.h>
 #include <sys/mount.h>
 
 #include <future>
+#include <thread>
 
 #include "base/scope_exit.h"
 #include "mount/cluster_fixture.h"
@@ -76,19 +78,25 @@ TEST_F(RemoteRenameTest, PathsFollowSimultaneousRenamesInOneParent) {
       kRecoveryTimeout));
 }
 
+// The thread has its own mount namespace. Otherwise any program that visits all mount points can
+// look up the old name during the rename, which still detaches the mount (journal/open-faults.md).
 TEST_F(RemoteRenameTest, MountSurvivesAFailedRemovalAndARename) {
-  const FileDescriptor directory = open_directory(1, "shot/render");
-  if (::mount("tmpfs", get_path(1, "shot/render").c_str(), "tmpfs", 0, nullptr) != 0) {
-    GTEST_SKIP() << "mounting requires root";
-  }
-  const ScopeExit unmount([&] { ::umount2(get_current_path(directory).c_str(), MNT_DETACH); });
-  write_file(get_path(1, "shot/render/marker"), "local");
-  EXPECT_ERRNO(ENOTEMPTY, ::rmdir(get_path(0, "shot").c_str()));
-  EXPECT_EQ(get_current_path(directory), get_path(1, "shot/render"));
-  EXPECT_EQ(read_file(get_path(1, "shot/render/marker")), "local");
-  ASSERT_EQ(rename_on_node(0, "shot", "archive/shot"), 0);
-  EXPECT_EQ(get_open_error(get_path(1, "shot"), O_PATH), ENOENT);
-  EXPECT_EQ(read_file(get_path(1, "archive/shot/render/marker")), "local");
+  const std::jthread thread([&] {
+    if (::unshare(CLONE_NEWNS) != 0) {
+      GTEST_SKIP() << "mounting requires root";
+    }
+    ASSERT_SYSCALL(::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr));
+    const FileDescriptor directory = open_directory(1, "shot/render");
+    ASSERT_SYSCALL(::mount("tmpfs", get_path(1, "shot/render").c_str(), "tmpfs", 0, nullptr));
+    const ScopeExit unmount([&] { ::umount2(get_current_path(directory).c_str(), MNT_DETACH); });
+    write_file(get_path(1, "shot/render/marker"), "local");
+    EXPECT_ERRNO(ENOTEMPTY, ::rmdir(get_path(0, "shot").c_str()));
+    EXPECT_EQ(get_current_path(directory), get_path(1, "shot/render"));
+    EXPECT_EQ(read_file(get_path(1, "shot/render/marker")), "local");
+    ASSERT_EQ(rename_on_node(0, "shot", "archive/shot"), 0);
+    EXPECT_EQ(get_open_error(get_path(1, "shot"), O_PATH), ENOENT);
+    EXPECT_EQ(read_file(get_path(1, "archive/shot/render/marker")), "local");
+  });
 }
 
 }  // namespace
