@@ -174,6 +174,11 @@ Task<> SizeUpdater::store_size(KernelInodeId inode, uint64_t size) {
     std::atomic<bool> is_blocked = false;
   };
   inodes_[inode].raise_to(size);
+  ++inodes_[inode].running_store_count;
+  const ScopeExit finish_store([&] {
+    uint32_t& count = inodes_[inode].running_store_count;
+    count -= std::min(count, 1U);
+  });
   const auto progress = std::make_shared<Progress>();
   const std::shared_ptr<WorkerThreads::Job> store =
       workers_.start_job([channel = channel_, inode, size, progress] {

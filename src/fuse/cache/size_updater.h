@@ -24,6 +24,7 @@ struct CachedSize {
   uint64_t locked_request_count = 0;
   uint32_t unanswered_locked_count = 0;  // Above 1 for writes that share the lock.
   uint32_t locking_thread_id = 0;        // The sender of the last one.
+  uint32_t running_store_count = 0;      // `min_size` already includes their sizes.
   bool is_truncating = false;
   uint64_t updating_request_id = 0;  // Of the GETATTR whose update `min_size` includes, or 0.
 
@@ -72,7 +73,8 @@ class SizeUpdater {
   }
   // True if the cached size of the regular file `inode` may be below `size`.
   [[nodiscard]] bool needs_update(KernelInodeId inode, uint64_t size) {
-    return size > inodes_[inode].min_size;
+    const CachedSize& state = inodes_[inode];
+    return size > (state.running_store_count > 0 ? 0 : state.min_size);
   }
   // Raises the cached size of the file of the GETATTR `request` to `size`. If that changes it, the
   // kernel returns the reply to a stat(), but does not store it. Returns false if it had to wait
