@@ -72,6 +72,9 @@ Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode granted_
       co_await volume_.kernel_cache.invalidate_pages(*id);
     }
     inodes_.evict(name.number);
+  } else if (const std::optional<InodeId> id = references_.find(name.number)) {
+    // The reader can see a local change whose reply the kernel has yet to process.
+    volume_.kernel_cache.invalidate_attributes(*id);
   }
   co_return {};
 }

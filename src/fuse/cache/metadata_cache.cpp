@@ -83,6 +83,9 @@ bool KernelMetadataCache::needs_size_update(const Request& request, const Reply&
   if (sizes_.is_updating(inode)) {
     return true;
   }
+  if (request.header.opcode == FUSE_GETATTR && sizes_.may_precede_extension(request)) {
+    return true;
+  }
   if (request.header.opcode != FUSE_GETATTR || !sizes_.needs_update(inode, body->attr.size)) {
     return false;
   }

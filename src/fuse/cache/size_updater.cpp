@@ -84,6 +84,7 @@ void SizeUpdater::record_reply(const Request& request, const Reply& reply, Kerne
     state.last_size = attributes->size;
     if (resized_inode != 0) {
       state.forced_size = attributes->size;
+      state.is_forced_size_larger = attributes->size > state.min_size;
     }
     // Unlike a SETATTR reply, a LINK reply can be discarded during a truncation.
     if (request.header.opcode == FUSE_SETATTR) {

@@ -20,6 +20,7 @@ struct CachedSize {
   // The size in a SETATTR or LINK reply that may be unprocessed. The kernel stores it even after an
   // invalidation.
   std::optional<uint64_t> forced_size;
+  bool is_forced_size_larger = false;  // Than `min_size` was before that reply.
   // The requests that have arrived with the lock of the inode, which the earlier ones had released.
   uint64_t locked_request_count = 0;
   uint32_t unanswered_locked_count = 0;  // Above 1 for writes that share the lock.
@@ -75,6 +76,13 @@ class SizeUpdater {
   [[nodiscard]] bool needs_update(KernelInodeId inode, uint64_t size) {
     const CachedSize& state = inodes_[inode];
     return size > (state.running_store_count > 0 ? 0 : state.min_size);
+  }
+  // True if the kernel may limit the reply to the GETATTR `request` to the size before an extending
+  // truncation, which another node can have seen although its caller has yet to run.
+  [[nodiscard]] bool may_precede_extension(const Request& request) {
+    const CachedSize& state = inodes_[request.header.nodeid];
+    return state.forced_size && state.is_forced_size_larger && !request.is_size_query() &&
+           request.header.pid != state.locking_thread_id;
   }
   // Raises the cached size of the file of the GETATTR `request` to `size`. If that changes it, the
   // kernel returns the reply to a stat(), but does not store it. Returns false if it had to wait
