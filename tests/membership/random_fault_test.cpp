@@ -97,7 +97,7 @@ void run_schedule(uint64_t seed) {
 }
 
 TEST(RandomFaultTest, KeepsInvariantsAndConverges) {
-  const SeedSelection selection(1, 100);
+  const SeedSelection selection(1, 300);
   for (const uint64_t seed : selection.get_seeds()) {
     run_schedule(seed);
     ASSERT_FALSE(HasFailure()) << "reproduce with ROLLFS_SIMULATION_SEEDS=" << seed;

@@ -335,7 +335,13 @@ Task<> KernelMetadataCache::revoke_attributes(InodeId id) {
     std::vector<TrackedReply> replies = list_entry_replies(inode);
     if (std::ranges::count(replies, FUSE_CREATE, &TrackedReply::opcode) > 0) {
       table_.get_inode(inode).has_cached_attributes = true;
-    } else if (invalidate_attributes(inode) || replies.empty()) {
+    } else if (invalidate_attributes(inode)) {
+      co_return;
+    } else if (replies.empty()) {
+      if (!channel_.is_connected()) {
+        // An aborted connection accepts no invalidation, but the kernel still uses its cache.
+        co_await sleep_until(get_cache_expiry());
+      }
       co_return;
     }
     count_probe("fuse.attribute_invalidation_repeated");
