@@ -60,6 +60,12 @@ caller sleeps again, and the third yields to later updates.
 `bench history` then found 6 stale sizes in 20 s. While a writer waited for its watchers, other nodes read the new
 size, and the writer's kernel still answered `stat` from its cache. The writer now drops those attributes first.
 
+## `RWF_NOAPPEND`
+
+The WRITE carries the descriptor's `O_APPEND`, so `pwritev2` with this flag appended, even on one node. The kernel gives a
+real append its cached size as the offset. So only a write at another offset needs a look at `/proc`. The lowest possible
+cached size would be the cheaper bound, but it lags after a remote append, and would miss the offsets above it.
+
 ## Cost
 
 | Case | Added |
@@ -68,3 +74,4 @@ size, and the writer's kernel still answered `stat` from its cache. The writer n
 | File that a second node has open while it grows | 3 lock messages once, and the mirror update of a bound; 2 messages and one round trip per change |
 | First `execve` of a file on a node; first `open` of an executable for writing | 2 lock messages |
 | `ftruncate`; an extending `pwrite` after another node's change | One read of `/proc` on a worker |
+| An `O_APPEND` write that a size update overtakes | The same |

@@ -134,6 +134,24 @@ TEST_F(OpenFileTest, AlternatingAppendsHaveExactPositionsAcrossUpgrades) {
   EXPECT_TRUE(is_same_data(read_file(get_path(0, "file")), expected));
 }
 
+TEST_F(OpenFileTest, WriteWithNoAppendFlagKeepsItsOffset) {
+  constexpr int kNoAppend = 0x20;  // RWF_NOAPPEND
+  ASSERT_TRUE(start_cluster(2));
+  const FileDescriptor local = open_on_node(0, O_RDWR | O_APPEND);
+  const FileDescriptor remote = open_on_node(1, O_WRONLY | O_APPEND);
+  std::string data = "X";
+  const iovec buffer{data.data(), data.size()};
+  append_data(local, "aaa");
+  if (::pwritev2(local.get(), &buffer, 1, 1, kNoAppend) < 0 && errno == EOPNOTSUPP) {
+    GTEST_SKIP() << "RWF_NOAPPEND needs Linux 6.9";
+  }
+  append_data(remote, "bbb");
+  EXPECT_EQ(::pwritev2(local.get(), &buffer, 1, 4, kNoAppend), 1);
+  EXPECT_EQ(::pwritev2(local.get(), &buffer, 1, 7, kNoAppend), 1);
+  EXPECT_EQ(append_data(local, "c"), 9);
+  EXPECT_EQ(read_all(local), std::string("aXabXb\0Xc", 9));
+}
+
 TEST_F(OpenFileTest, AppendsFollowARemoteTruncationOfAnUnlinkedFile) {
   ASSERT_TRUE(start_cluster(2));
   const FileDescriptor appender = open_on_node(0, O_WRONLY | O_APPEND);

@@ -5,6 +5,11 @@
 #include <sys/uio.h>
 
 namespace rollfs {
+namespace {
+
+constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND, which older headers lack.
+
+}  // namespace
 
 void CallerIntent::record_failed_write(const Request& request) {
   if (const auto write = request.get_argument<fuse_write_in>(); (write.flags & O_DIRECT) != 0) {
@@ -31,9 +36,11 @@ Task<bool> CallerIntent::is_write_rollback(const Request& request) {
   co_return follows_failed_write;
 }
 
-Task<bool> CallerIntent::is_hidden_append(const Request& request) {
+Task<bool> CallerIntent::overrides_append_mode(const Request& request) {
+  const bool has_append_mode = (request.get_argument<fuse_write_in>().flags & O_APPEND) != 0;
+  const uint64_t flag = has_append_mode ? kNoAppendFlag : RWF_APPEND;
   const std::optional<BlockedSystemCall> call = co_await read_call(request);
-  co_return call && call->number == SYS_pwritev2 && (call->arguments.back() & RWF_APPEND) != 0;
+  co_return call && call->number == SYS_pwritev2 && (call->arguments.back() & flag) != 0;
 }
 
 Task<std::optional<BlockedSystemCall>> CallerIntent::read_call(const Request& request) {

@@ -18,8 +18,9 @@ class CallerIntent {
   // True if the truncation `request` is not a call of the program, but the kernel's attempt to undo
   // a failed asynchronous write that would have extended the file (fuse_do_truncate()).
   Task<bool> is_write_rollback(const Request& request);
-  // True if the WRITE `request` is from a pwritev2() with RWF_APPEND.
-  Task<bool> is_hidden_append(const Request& request);
+  // True if the WRITE `request` is from a pwritev2() whose flags reverse O_APPEND. The kernel
+  // sends only the flags of the descriptor (fuse_write_flags()).
+  Task<bool> overrides_append_mode(const Request& request);
 
  private:
   struct FailedWrite {

@@ -38,17 +38,21 @@ void OpenFileTracker::set_filesystem(Filesystem* filesystem) {
 
 bool OpenFileTracker::needs_preparation(const Request& request) {
   const bool is_relevant = request.header.opcode == FUSE_OPEN || request.is_truncation() ||
-                           may_be_hidden_append(request);
+                           may_override_append_mode(request);
   return is_relevant && table_.get_inode(request.header.nodeid).has_reference;
 }
 
-bool OpenFileTracker::may_be_hidden_append(const Request& request) {
+bool OpenFileTracker::may_override_append_mode(const Request& request) {
   const KernelInodeId inode = request.header.nodeid;
-  if (request.header.opcode != FUSE_WRITE || !remotely_resized_inodes_.contains(inode)) {
+  if (request.header.opcode != FUSE_WRITE) {
     return false;
   }
   const auto write = request.get_argument<fuse_write_in>();
-  return (write.flags & O_APPEND) == 0 && write.offset >= sizes_.get_state(inode).min_append_offset;
+  if ((write.flags & O_APPEND) != 0) {
+    return write.offset != sizes_.get_state(inode).max_size;  // An append has the cached size.
+  }
+  return remotely_resized_inodes_.contains(inode) &&
+         write.offset >= sizes_.get_state(inode).min_append_offset;
 }
 
 Task<Result<>> OpenFileTracker::prepare_request(Request& request) {
@@ -58,7 +62,7 @@ Task<Result<>> OpenFileTracker::prepare_request(Request& request) {
   if (request.is_truncation()) {
     co_return co_await prepare_truncation(request);
   }
-  request.is_hidden_append = co_await intent_.is_hidden_append(request);
+  request.overrides_append_mode = co_await intent_.overrides_append_mode(request);
   co_return {};
 }
 

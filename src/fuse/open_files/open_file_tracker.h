@@ -47,7 +47,7 @@ class OpenFileTracker {
  private:
   Task<Result<>> prepare_open(Request& request);
   Task<Result<>> prepare_truncation(const Request& request);
-  [[nodiscard]] bool may_be_hidden_append(const Request& request);
+  [[nodiscard]] bool may_override_append_mode(const Request& request);
   void begin_open(Request& request, KernelInodeId inode);
   void record_close(KernelInodeId inode);
   [[nodiscard]] std::optional<uint64_t> find_latest_size(KernelInodeId inode) const;

@@ -46,7 +46,9 @@ struct Request {
   // the kernel does not get that reply.
   KernelInodeId entry_inode = 0;
   KernelInodeId opened_inode = 0;  // The same for a descriptor that OpenFileTracker counts.
-  bool is_hidden_append = false;   // A WRITE of a call with RWF_APPEND, which has no flag for it.
+  // The call of this WRITE has RWF_APPEND or RWF_NOAPPEND, which reverses the descriptor's
+  // O_APPEND.
+  bool overrides_append_mode = false;
 
   // Returns the struct with which the arguments begin.
   template <typename T>
