@@ -74,9 +74,21 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 - An open file's size can lag if a `CREATE` that found the file overlaps an update, or if an overwrite returns before
   another node's extension of that range does. Under protocol 1.1 no size is sent and `ETXTBSY` is local. Descriptors that
   1.1.1 opened do not count for `ETXTBSY`.
+- With AIO or io_uring, or for a caller that the daemon cannot trace, `RWF_NOAPPEND` still appends.
+- A `stat` can return the previous attributes while another thread of its node stores new ones, or the previous size of a
+  file that is not open, after a `chmod` and during a local `truncate` ([attributes](kernel-attributes.md)). Caching no
+  attributes would avoid the first, at the cost of a request per `stat`.
+- `statfs` lags by about 0.1 s, and the times of a directory lag behind its scratch files by up to 1 s; under protocol 1.1
+  those may never show.
+- A deadlock of POSIX locks between nodes lasts until a signal, where a local one gives `EDEADLK`.
+- If the daemon is stopped while a page is being read, the supervisor cannot drop the pages of that file after it. It could
+  invalidate them in separate ranges.
+- A pause of a whole machine that stops `CLOCK_BOOTTIME` extends its lease, and it then answers from its caches for up to 1 s.
 
 ## Missed targets
 
+- P5's 30 s are exceeded on saturated CPUs: by 1,000 nodes that read and append to the same files, and, with up to 40 s, by 64
+  nodes that append to 16 logs without forwarding after a failure. Neither was measured again for 1.2.
 - Appends to one file from 16 nodes run at 65-87% of 1.1.1, with 3.1 messages each instead of about 2, since each size must
   reach the nodes that have it open. 64 nodes were not measured ([numbers](open-file-sizes.md#shared-logs)).
 - Each `stat`, `open` or `write` of a file drops all of its writable pages, and its lock moves for the whole file. Three nodes
