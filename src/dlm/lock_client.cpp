@@ -100,9 +100,9 @@ void LockClient::stop() {
 
 Task<Result<LockGuard>> LockClient::acquire(LockName name, LockMode mode, LockQueueing queueing) {
   if (LockGuard guard = acquire_if_cached(name, mode)) {
-    co_return guard;
+    return guard;
   }
-  co_return co_await wait_for_guard(name, mode, queueing);
+  return wait_for_guard(name, mode, queueing);
 }
 
 LockGuard LockClient::acquire_if_cached(LockName name, LockMode mode) {

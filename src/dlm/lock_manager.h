@@ -147,7 +147,7 @@ class LockManager {
   // pending and later acquisitions fail with ESHUTDOWN. A hook must not call this.
   virtual void stop() = 0;
 
-  // Does not suspend if the lock is cached. May be cancelled.
+  // Returns a ready task if the lock is cached. May be cancelled.
   virtual Task<Result<LockGuard>> acquire(LockName name, LockMode mode,
                                           LockQueueing queueing = LockQueueing::kFair) = 0;
   // Returns an empty guard in exactly the cases in which acquire() would suspend.

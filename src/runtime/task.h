@@ -3,7 +3,9 @@
 
 #include <coroutine>
 #include <exception>
+#include <memory>
 #include <optional>
+#include <type_traits>
 #include <utility>
 
 #include "runtime/frame_pool.h"
@@ -34,18 +36,17 @@ struct TaskPromiseBase : PooledFrame {
 
 template <typename T>
 struct TaskPromise : TaskPromiseBase {
-  void return_value(T result) { value.emplace(std::move(result)); }
-  // NOLINTNEXTLINE(bugprone-unchecked-optional-access): set by co_return.
-  T take_value() { return std::move(*value); }
+  void return_value(T result) { output->emplace(std::move(result)); }
 
-  std::optional<T> value;
+  std::optional<T>* output = nullptr;  // In the Task that is being awaited.
 };
 
 template <>
 struct TaskPromise<void> : TaskPromiseBase {
   void return_void() {}
-  void take_value() {}
 };
+
+struct NoValue {};
 
 }  // namespace detail
 
@@ -53,6 +54,10 @@ struct TaskPromise<void> : TaskPromiseBase {
 //
 // Destroying a suspended Task cancels it: its local variables are destroyed, and so is the task it
 // awaits. Any state that a coroutine must restore therefore belongs in a destructor.
+//
+// A task can also be ready from the start, with a value and no coroutine. A plain function returns
+// one if it need not wait, and otherwise the task of a coroutine (see continuation.h). Such a
+// function takes effect when it is called, not when its task is awaited.
 template <typename T = void>
 class [[nodiscard]] Task {
  public:
@@ -60,9 +65,22 @@ class [[nodiscard]] Task {
     Task get_return_object() { return Task(Handle::from_promise(*this)); }
   };
 
-  Task(Task&& other) noexcept : coroutine_(std::exchange(other.coroutine_, nullptr)) {}
+  // Makes a ready task.
+  Task()
+    requires std::is_void_v<T>
+  = default;
+  template <typename Value>
+    requires(!std::is_same_v<std::remove_cvref_t<Value>, Task> && std::is_convertible_v<Value, T>)
+  Task(Value&& value)  // NOLINT(*-explicit-*, bugprone-forwarding-reference-overload)
+      : value_(std::in_place, std::forward<Value>(value)) {}
+
+  Task(Task&& other) noexcept
+      : coroutine_(std::exchange(other.coroutine_, nullptr)), value_(std::move(other.value_)) {}
   Task& operator=(Task&& other) noexcept {
-    std::swap(coroutine_, other.coroutine_);
+    if (this != &other) {
+      std::destroy_at(this);
+      std::construct_at(this, std::move(other));
+    }
     return *this;
   }
   ~Task() {
@@ -71,7 +89,11 @@ class [[nodiscard]] Task {
     }
   }
 
-  static bool await_ready() { return false; }
+  [[nodiscard]] bool is_ready() const { return !coroutine_; }
+  // Requires a task that is ready or has finished.
+  auto& get_value() { return *value_; }  // NOLINT(bugprone-unchecked-optional-access)
+
+  [[nodiscard]] bool await_ready() const { return is_ready(); }
   template <typename Promise>
   std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> caller) {
     coroutine_.promise().continuation = caller;
@@ -79,9 +101,16 @@ class [[nodiscard]] Task {
     if constexpr (std::is_base_of_v<detail::TaskPromiseBase, Promise>) {
       coroutine_.promise().cancellation_flag = caller.promise().cancellation_flag;
     }
+    if constexpr (!std::is_void_v<T>) {
+      coroutine_.promise().output = &value_;
+    }
     return coroutine_;
   }
-  T await_resume() { return coroutine_.promise().take_value(); }
+  T await_resume() {
+    if constexpr (!std::is_void_v<T>) {
+      return std::move(get_value());
+    }
+  }
 
  private:
   using Handle = std::coroutine_handle<promise_type>;
@@ -89,6 +118,8 @@ class [[nodiscard]] Task {
   explicit Task(Handle coroutine) : coroutine_(coroutine) {}
 
   Handle coroutine_;
+  [[no_unique_address]] std::conditional_t<std::is_void_v<T>, detail::NoValue, std::optional<T>>
+      value_;
 };
 
 }  // namespace rollfs

@@ -1,0 +1,73 @@
+// Ready tasks, and functions that are chained to tasks.
+#include "runtime/continuation.h"
+
+#include "base/work_counters.h"
+#include "sim/simulator.h"
+#include "support/result_matchers.h"
+
+namespace rollfs {
+namespace {
+
+class ContinuationTest : public testing::Test {
+ protected:
+  Task<Result<int>> return_later(Result<int> result) {
+    co_await sleep_for(process_.get_environment().loop, 1ms);
+    co_return result;
+  }
+
+  template <typename T>
+  T run_task(Task<T> task) {
+    return simulator_->run_task(process_, std::move(task));
+  }
+
+  std::unique_ptr<Simulator> simulator_ = Simulator::create(1);
+  SimulatedProcess& process_ = simulator_->add_process("host");
+};
+
+TEST_F(ContinuationTest, ChainOnReadyTaskNeedsNoCoroutine) {
+  const uint64_t frame_count = get_work_counters().coroutine_frames;
+  Task<int> first = then(Task<>(), [] { return 2; });
+  Task<Result<int>> second = then(std::move(first), [](int value) { return Result<int>(value); });
+  Task<Result<int>> third = and_then(std::move(second), [](int value) { return value * 3; });
+
+  ASSERT_TRUE(third.is_ready());
+  EXPECT_EQ(get_work_counters().coroutine_frames, frame_count);
+  EXPECT_EQ(run_task(std::move(third)), 6);
+}
+
+TEST_F(ContinuationTest, CallsFunctionAfterTaskHasFinished) {
+  int seen_value = 0;
+  Task<Result<int>> task = and_then(return_later(2), [&](int value) {
+    seen_value = value;
+    return return_later(value + 1);
+  });
+
+  EXPECT_FALSE(task.is_ready());
+  EXPECT_EQ(seen_value, 0);
+  EXPECT_EQ(run_task(std::move(task)), 3);
+  EXPECT_EQ(seen_value, 2);
+}
+
+TEST_F(ContinuationTest, ErrorSkipsFunction) {
+  int call_count = 0;
+  const auto count_call = [&](int) { return ++call_count; };
+
+  EXPECT_EQ(run_task(and_then(Task<Result<int>>(make_error(ENOENT)), count_call)).error().code,
+            ENOENT);
+  EXPECT_EQ(run_task(and_then(return_later(make_error(EIO)), count_call)).error().code, EIO);
+  EXPECT_EQ(call_count, 0);
+}
+
+TEST_F(ContinuationTest, CancellationDestroysCaptures) {
+  const auto resource = std::make_shared<int>(1);
+  TaskScope scope(process_.get_environment().loop);
+  scope.spawn_inline(then(return_later(2), [resource](const Result<int>&) { ++*resource; }));
+  EXPECT_EQ(resource.use_count(), 2);
+
+  scope.cancel_all();
+  EXPECT_EQ(resource.use_count(), 1);
+  EXPECT_EQ(*resource, 1);
+}
+
+}  // namespace
+}  // namespace rollfs
