@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t to_index(auto enumerator) { return static_cast<size_t>(enumerator); }
 
+constexpr bool is_write_mode(LockMode mode) { return !is_covering(LockMode::kProtectedRead, mode); }
+
 }  // namespace
 
 bool CachedLock::can_issue_guard(LockMode mode) const {
@@ -18,13 +20,14 @@ bool CachedLock::can_issue_guard(LockMode mode) const {
       excluding_mode = join_modes(excluding_mode, waiter.mode);
     }
   }
-  return phase_ != Phase::kFailed && is_covering(usable_mode_, mode) &&
+  return phase_ != Phase::kFailed && is_covering(get_usable_mode(), mode) &&
          are_compatible(mode, excluding_mode);
 }
 
 void CachedLock::add_guard(LockMode mode) {
   ++guard_counts_[to_index(mode)];
   guard_mode_ = join_modes(guard_mode_, mode);
+  range_membership_.was_written |= is_write_mode(mode);
 }
 
 void CachedLock::remove_guard(LockMode mode) {
@@ -69,7 +72,44 @@ void CachedLock::set_failed(int error_code) {
   serve_waiters(false);
 }
 
+LockMode CachedLock::get_awaited_mode() const {
+  LockMode mode = prefetch_mode_;
+  for (const LockWaiter& waiter : waiters_) {
+    mode = join_modes(mode, waiter.mode);
+  }
+  return mode;
+}
+
+bool CachedLock::awaits_only_read_mode() const {
+  return held_mode_ == LockMode::kNull && get_awaited_mode() == LockMode::kProtectedRead;
+}
+
+bool CachedLock::holds_or_awaits_write_mode() const {
+  return is_write_mode(held_mode_) || is_write_mode(get_awaited_mode());
+}
+
+bool CachedLock::can_imply() const {
+  return phase_ == Phase::kStable && held_mode_ == LockMode::kNull &&
+         requested_modes_ == decltype(requested_modes_){};
+}
+
+void CachedLock::imply() {
+  is_implied_ = true;
+  held_mode_ = LockMode::kProtectedRead;
+  value_ = {};
+  activate_grant();
+}
+
+void CachedLock::set_write_blocked(bool is_blocked) {
+  const bool was_blocked = is_write_blocked_;
+  is_write_blocked_ = is_blocked;
+  if (was_blocked && !is_blocked && phase_ == Phase::kStable && is_write_mode(held_mode_)) {
+    activate_grant();
+  }
+}
+
 void CachedLock::apply_grant(const LockGrant& grant) {
+  is_implied_ = needs_registration_ = false;
   held_mode_ = grant.mode;
   if (!can_write_value(grant.previous_mode)) {
     value_ = grant.value;
@@ -94,7 +134,7 @@ void CachedLock::activate_grant() {
     if (waiter.queueing != LockQueueing::kFair) {
       continue;
     }
-    if (!is_covering(usable_mode_, waiter.mode)) {
+    if (!is_covering(get_usable_mode(), waiter.mode)) {
       break;  // Later waiters depend on another grant, which may require a downconversion first.
     }
     waiter.has_priority = true;
@@ -113,7 +153,7 @@ void CachedLock::apply_denial(LockMode mode) {
 }
 
 void CachedLock::apply_conflicts(LockConflicts conflicts) {
-  conflicts.remove_compatible(held_mode_);  // The message may have crossed a release.
+  conflicts.remove_compatible(get_registered_mode());  // The message may have crossed a release.
   for (const auto field : {&LockConflicts::fair_mode, &LockConflicts::yielding_mode}) {
     if (conflicts.*field != conflicts_.*field) {
       undelivered_conflicts_.*field = conflicts.*field;
@@ -134,7 +174,8 @@ void CachedLock::advance_state() {
   if (phase_ != Phase::kStable || (conflicts_ == LockConflicts{} && !is_release_requested_)) {
     return;
   }
-  if (const LockMode target_mode = choose_target_mode(); target_mode != held_mode_) {
+  if (const LockMode target_mode = join_modes(choose_target_mode(), get_minimum_mode());
+      target_mode != held_mode_) {
     begin_downconversion(target_mode);
   }
 }
@@ -152,7 +193,7 @@ void CachedLock::serve_waiters(bool is_new_grant) {
         (!has_priority && !are_compatible(waiter.mode, get_preferred_remote_mode()));
     if (phase_ == Phase::kFailed) {
       complete_waiter(waiter, error_code_);
-    } else if (!is_excluded && is_covering(usable_mode_, waiter.mode)) {
+    } else if (!is_excluded && is_covering(get_usable_mode(), waiter.mode)) {
       complete_waiter(waiter, 0);
     } else if (is_fair) {
       awaited_mode = join_modes(awaited_mode, waiter.mode);
@@ -196,7 +237,8 @@ LockMode CachedLock::choose_target_mode() const {
 
 bool CachedLock::can_downconvert(LockMode target_mode) const {
   return phase_ == Phase::kStable && held_mode_ != target_mode && pin_count_ == 0 &&
-         is_covering(held_mode_, target_mode) && is_covering(target_mode, guard_mode_) &&
+         is_covering(held_mode_, target_mode) &&
+         is_covering(target_mode, join_modes(guard_mode_, get_minimum_mode())) &&
          waiters_.empty() && prefetch_mode_ == LockMode::kNull;
 }
 
@@ -216,13 +258,17 @@ std::optional<LockRelease> CachedLock::finish_downconversion() {
   held_mode_ = usable_mode_;
   is_release_requested_ = is_release_requested_ && held_mode_ != LockMode::kNull;
   apply_conflicts(conflicts_);
+  if (is_implied_) {
+    is_implied_ = needs_registration_ = false;
+    return std::nullopt;
+  }
   const bool is_value_returned = can_write_value(source_mode_) && !can_write_value(held_mode_);
   return LockRelease{name_, source_mode_, held_mode_, is_value_returned ? value_ : LockValue{}};
 }
 
 bool CachedLock::is_idle() const {
   return phase_ == Phase::kStable && held_mode_ != LockMode::kNull &&
-         guard_mode_ == LockMode::kNull && pin_count_ == 0 &&
+         guard_mode_ == LockMode::kNull && pin_count_ == 0 && retained_mode_ == LockMode::kNull &&
          std::ranges::all_of(waiters_, [](const LockWaiter& waiter) {
            return waiter.queueing == LockQueueing::kYielding;
          });
@@ -230,8 +276,9 @@ bool CachedLock::is_idle() const {
 
 bool CachedLock::is_unused() const {
   return held_mode_ == LockMode::kNull && prefetch_mode_ == LockMode::kNull &&
-         guard_counts_[to_index(LockMode::kNull)] == 0 && waiters_.empty() &&
-         woken_waiter_count_ == 0 && requested_modes_ == decltype(requested_modes_){};
+         retained_mode_ == LockMode::kNull && guard_counts_[to_index(LockMode::kNull)] == 0 &&
+         waiters_.empty() && woken_waiter_count_ == 0 &&
+         requested_modes_ == decltype(requested_modes_){};
 }
 
 bool CachedLock::has_actions() const {
@@ -291,10 +338,19 @@ LockMode CachedLock::get_required_mode(LockQueueing queueing) const {
       mode = mode == requested_mode || are_compatible(mode, guard_mode_) ? mode : LockMode::kNull;
       break;
   }
-  return is_covering(held_mode_, mode) ? LockMode::kNull : mode;
+  if (is_covering(held_mode_, mode)) {
+    return LockMode::kNull;
+  }
+  return is_write_blocked_ && is_write_mode(mode) ? requested_mode : mode;
 }
 
 std::optional<LockRequest> CachedLock::find_request() const {
+  // A writer of the range waits for this, so it must wait for neither a hook nor a write mode.
+  if (needs_registration_) {
+    return requested_modes_[to_index(LockQueueing::kFair)] == LockMode::kProtectedRead
+               ? std::nullopt
+               : std::optional(LockRequest{name_, LockMode::kProtectedRead, LockQueueing::kFair});
+  }
   // A request follows the release of a running downconversion, or the master could take it for
   // covered by the old mode.
   if (phase_ == Phase::kHookPending || phase_ == Phase::kHookRunning) {

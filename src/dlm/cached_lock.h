@@ -23,6 +23,13 @@ struct LockWaiter : ListHook {
   WaitQueue completed;
 };
 
+// What LockRanges records in a member of a range.
+struct RangeMembership {
+  bool is_listed_as_implied : 1 = false;
+  bool is_write_lock : 1 = false;
+  bool was_written : 1 = false;  // A guard in a write mode was issued since the last update.
+};
+
 template <typename Tag>
 using TaggedListHook = boost::intrusive::list_base_hook<AutoUnlinkMode, boost::intrusive::tag<Tag>>;
 using IdleListHook = TaggedListHook<struct IdleListTag>;
@@ -43,7 +50,14 @@ class CachedLock : public IdleListHook, public WorkListHook {
   [[nodiscard]] LockName get_name() const { return name_; }
   [[nodiscard]] LockValue& get_value() { return value_; }
   [[nodiscard]] LockMode get_held_mode() const { return held_mode_; }
-  [[nodiscard]] LockMode get_usable_mode() const { return usable_mode_; }
+  // Returns the held mode as far as the master knows.
+  [[nodiscard]] LockMode get_registered_mode() const {
+    return is_implied_ ? LockMode::kNull : held_mode_;
+  }
+  [[nodiscard]] LockMode get_usable_mode() const {
+    return is_write_blocked_ ? meet_modes(usable_mode_, LockMode::kProtectedRead) : usable_mode_;
+  }
+  [[nodiscard]] LockMode get_yielding_conflict() const { return conflicts_.yielding_mode; }
   [[nodiscard]] LockMode get_conflicting_mode() const { return conflicts_.fair_mode; }
 
   // Local users.
@@ -60,6 +74,22 @@ class CachedLock : public IdleListHook, public WorkListHook {
   // Fails all current and future acquisitions. The held mode never drops again.
   void set_failed(int error_code);
 
+  // For LockRanges.
+  [[nodiscard]] RangeMembership& get_range_membership() { return range_membership_; }
+  [[nodiscard]] bool awaits_only_read_mode() const;
+  [[nodiscard]] bool holds_or_awaits_write_mode() const;
+  [[nodiscard]] bool is_implied() const { return is_implied_; }
+  [[nodiscard]] bool can_imply() const;
+  // Raises the mode to PR without the master.
+  void imply();
+  void restore_implied() { is_implied_ = true; }
+  void request_registration() { needs_registration_ = is_implied_; }
+  [[nodiscard]] bool is_write_blocked() const { return is_write_blocked_; }
+  // A blocked lock neither requests nor issues a guard in a mode that PR does not cover.
+  void set_write_blocked(bool is_blocked);
+  // No downconversion gives up the part of the held mode that `mode` covers.
+  void set_retained_mode(LockMode mode) { retained_mode_ = mode; }
+
   // Messages from the master.
   void apply_grant(const LockGrant& grant);
   void apply_denial(LockMode mode);
@@ -72,7 +102,8 @@ class CachedLock : public IdleListHook, public WorkListHook {
   // True if no local user needs more than `target_mode`, which is below the held mode.
   [[nodiscard]] bool can_downconvert(LockMode target_mode) const;
   void begin_downconversion(LockMode target_mode);
-  // Returns the message for the master, or nothing if a grant arrived during the downconversion.
+  // Returns the message for the master, or nothing if the lock was implied or a grant arrived
+  // during the downconversion.
   std::optional<LockRelease> finish_downconversion();
 
   // True if the lock is held and could be released at once.
@@ -99,6 +130,8 @@ class CachedLock : public IdleListHook, public WorkListHook {
   void serve_waiters(bool is_new_grant);
   void complete_waiter(LockWaiter& waiter, int error_code);
   void activate_grant();
+  [[nodiscard]] LockMode get_minimum_mode() const { return meet_modes(held_mode_, retained_mode_); }
+  [[nodiscard]] LockMode get_awaited_mode() const;
   [[nodiscard]] LockMode choose_target_mode() const;
   [[nodiscard]] const LockWaiter* find_first_waiter(LockQueueing queueing) const;
   [[nodiscard]] LockMode get_required_mode(LockQueueing queueing) const;
@@ -118,6 +151,11 @@ class CachedLock : public IdleListHook, public WorkListHook {
   LockMode source_mode_ = LockMode::kNull;  // held_mode_ when the downconversion began.
   LockMode guard_mode_ = LockMode::kNull;   // The join of all guards.
   LockMode prefetch_mode_ = LockMode::kNull;
+  LockMode retained_mode_ = LockMode::kNull;
+  RangeMembership range_membership_;
+  bool is_implied_ : 1 = false;  // `held_mode_` is PR because of the range lock.
+  bool needs_registration_ : 1 = false;
+  bool is_write_blocked_ : 1 = false;
   // The unanswered request of each LockQueueing, or kNull.
   std::array<LockMode, kLockQueueingCount> requested_modes_{};
   LockConflicts conflicts_;

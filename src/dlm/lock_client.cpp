@@ -70,7 +70,7 @@ void LockClient::apply_view(const View* previous_view) {
 
 LockMode LockClient::get_held_mode(LockName name) const {
   const CachedLock* lock = find_lock(name);
-  return lock != nullptr ? lock->get_held_mode() : LockMode::kNull;
+  return lock != nullptr ? lock->get_registered_mode() : LockMode::kNull;
 }
 
 std::vector<ReportedLock> LockClient::list_held_locks(ShardIndex shard_index) const {
@@ -80,7 +80,7 @@ std::vector<ReportedLock> LockClient::list_held_locks(ShardIndex shard_index) co
   }
   prefetch_entries(*tables_[shard_index]);
   for (const auto& lock : *tables_[shard_index]) {
-    if (const LockMode mode = lock->get_held_mode(); mode != LockMode::kNull) {
+    if (const LockMode mode = lock->get_registered_mode(); mode != LockMode::kNull) {
       locks.push_back({lock->get_name(), mode,
                        mode == LockMode::kProtectedRead ? lock->get_value() : LockValue{}});
     }
@@ -94,6 +94,7 @@ void LockClient::stop() {
   }
   worker_.cancel_all();
   downconversions_.cancel_all();
+  ranges_.stop();
   visit_locks([](CachedLock& lock) { lock.set_failed(ESHUTDOWN); });
   downconversion_finished_.notify_all();
 }
@@ -230,9 +231,9 @@ Result<> LockClient::handle_grant(const LockGrant& grant) {
                       grant.name.type, grant.name.number, static_cast<int>(grant.mode),
                       static_cast<int>(held_mode));
   }
-  held_lock_count_ += held_mode == LockMode::kNull ? 1 : 0;
   // The lock is absent if the grant crossed the cancellation of its request.
   CachedLock& lock = open_lock(grant.name);
+  held_lock_count_ += lock.get_held_mode() == LockMode::kNull ? 1 : 0;
   if (grant.watchers.empty()) {
     watchers_.erase(grant.name);
   } else {
@@ -266,6 +267,7 @@ void LockClient::update_lock(CachedLock& lock) {
   if (is_stopped_) {
     return;
   }
+  ranges_.update_lock(lock);
   lock.advance_state();
   set_idle(lock, lock.is_idle());
   if (!lock.WorkListHook::is_linked() && (lock.has_actions() || lock.is_unused())) {
@@ -322,6 +324,7 @@ void LockClient::erase_lock(LockName name) {
   get_recent_lock(name) = nullptr;
   table->erase(name);
   watchers_.erase(name);
+  ranges_.handle_erasure(name);
   if (table->empty()) {
     table.reset();
   }
@@ -400,8 +403,8 @@ Task<> LockClient::run_downconversion(CachedLock& lock, CachedLock::Downconversi
   } else if (const auto release = lock.finish_downconversion()) {
     router_.send_to_master(*release);
     callbacks_.on_release(name, release->previous_mode);
-    held_lock_count_ -= release->mode == LockMode::kNull ? 1 : 0;
   }
+  held_lock_count_ -= lock.get_held_mode() == LockMode::kNull ? 1 : 0;
   update_lock(lock);
   work_added_.notify_all();  // The end of this task can make an eviction due.
   downconversion_finished_.notify_all();
@@ -417,6 +420,7 @@ void LockClient::save_state(SnapshotWriter& writer) const {
     writer.write(lock.get_name());
     lock.save_state(writer);
   });
+  ranges_.save_state(writer);
   if (!watchers_.empty()) {
     writer.write_section(kWatcherSection, [&] {
       writer.write_count(watchers_.size());
@@ -437,6 +441,9 @@ void LockClient::restore_state(SnapshotReader& reader) {
     lock.restore_state(reader);
     held_lock_count_ += lock.get_held_mode() != LockMode::kNull ? 1 : 0;
   }
+  std::vector<CachedLock*> locks;
+  visit_locks([&](CachedLock& lock) { locks.push_back(&lock); });
+  ranges_.restore_state(reader, locks);
   reader.read_section(kWatcherSection, [&] {
     for (size_t count = reader.read_count(); count > 0; --count) {
       const auto name = reader.read<LockName>();

@@ -6,6 +6,7 @@
 
 #include "dlm/cached_lock.h"
 #include "dlm/lock_inspection.h"
+#include "dlm/lock_ranges.h"
 #include "dlm/lock_router.h"
 #include "runtime/task_scope.h"
 
@@ -57,13 +58,17 @@ class LockClient {
   // all three to the worker task, so it is safe in any context.
   void update_lock(CachedLock& lock);
 
+  [[nodiscard]] LockRanges& get_ranges() { return ranges_; }
   [[nodiscard]] size_t get_held_lock_count() const { return held_lock_count_; }
   [[nodiscard]] std::vector<LockWait> list_waits() const { return {waits_.begin(), waits_.end()}; }
+  // This and list_held_locks() omit implied locks.
   [[nodiscard]] LockMode get_held_mode(LockName name) const;
   [[nodiscard]] WatcherList find_watchers(LockName name) const;
   [[nodiscard]] std::vector<ReportedLock> list_held_locks(ShardIndex shard_index) const;
 
  private:
+  friend class LockRanges;
+
   struct ListedWait : LockWait, ListHook {};
 
   template <typename Hook>
@@ -111,6 +116,7 @@ class LockClient {
   bool is_stopped_ = false;
   WaitQueue work_added_;
   WaitQueue downconversion_finished_;
+  LockRanges ranges_{loop_, *this, options_};
   TaskScope downconversions_;
   TaskScope worker_;
 };

@@ -85,6 +85,8 @@ class ShardedLockManager final : public LockManager {
   void set_cached_lock_limit(size_t count) override { client_.set_cached_lock_limit(count); }
   Task<Result<>> release_all() override { return client_.release_all(); }
 
+  [[nodiscard]] LockRanges& get_ranges() override { return client_.get_ranges(); }
+
   [[nodiscard]] std::vector<LockWait> list_waits() const override { return client_.list_waits(); }
 
   [[nodiscard]] std::vector<LockName> list_held_names(size_t max_count) const override {

@@ -15,6 +15,7 @@
 namespace rollfs {
 
 class CachedLock;
+class LockRanges;
 class SnapshotReader;
 class SnapshotWriter;
 
@@ -122,6 +123,9 @@ struct LockManagerOptions {
   // With kRecentLocks: the types of which a node acquires many adjacent locks, each briefly. One
   // bound covers a range of them in any mode.
   std::vector<uint8_t> transient_types;
+  // The type of range locks, and the types that they cover. See LockRanges.
+  uint8_t range_type = 0;
+  std::vector<uint8_t> range_member_types;
   // Called for the first failed downconversion. Other nodes wait for that lock until this one is
   // evicted, so the owner must end the incarnation, from another task.
   std::function<void(const Error&)> handle_failure;
@@ -150,7 +154,7 @@ class LockManager {
   // Returns a ready task if the lock is cached. May be cancelled.
   virtual Task<Result<LockGuard>> acquire(LockName name, LockMode mode,
                                           LockQueueing queueing = LockQueueing::kFair) = 0;
-  // Returns an empty guard in exactly the cases in which acquire() would suspend.
+  // Returns an empty guard unless the lock is cached and acquire() would not suspend.
   virtual LockGuard acquire_if_cached(LockName name, LockMode mode) = 0;
   // Starts to acquire the lock into the cache unless it is there, without creating a guard.
   virtual void prefetch(LockName name, LockMode mode) = 0;
@@ -165,6 +169,7 @@ class LockManager {
   // a prefetch or a cancelled acquisition can still add an unused lock, which the leave frees.
   virtual Task<Result<>> release_all() = 0;
 
+  [[nodiscard]] virtual LockRanges& get_ranges() = 0;
   [[nodiscard]] virtual LockStatistics get_statistics() const = 0;
   // Returns the suspended acquisitions that are not kYielding, oldest first.
   [[nodiscard]] virtual std::vector<LockWait> list_waits() const = 0;
