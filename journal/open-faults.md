@@ -100,12 +100,19 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 
 ## Not built or not tested
 
+- `bench history` forks three children per mount from its large process, which is not measured with 1,000 mounts. It checks
+  no atomic instruction, change time or scratch file's directory time, and no load on a node whose lease has lapsed.
+  With 1.1.1 in the cluster, the scripts skip its five newest workloads for the whole run ([history](history-checker.md)).
+- Exact directory times weakened three tests. `DirectoryContentionTest.NoSplit*` first take the times from the node that
+  they pause, so they no longer bound the stall after the loss of a node that has read the directory's attributes.
+  `LockCachingTest.LookupOfABusySharedDirectoryRevokesOnlyItsTimes` allows 4 messages after a lasting change, instead of 0.
+- The simulator's eviction checker counts the whole episode in which any node got a new incarnation as one outage with a
+  recovery, including its time without a fault. After it, it accepts an eviction at 4 s that the real, shorter outage would
+  not justify. It should use the times of the eviction and of the replay.
 - `SlotTableTest.ConcurrentCreatorsFailAtTheLimitOfProtocol11` also passes without the fix of the livelock at that limit,
   and no test counts the wakeups of a large reclaim ([orphans](orphan-limits.md)). The message of scratch times has no fuzz target.
 - Name revocation has not run on a kernel without `FUSE_EXPIRE_ONLY`. After a live upgrade from 1.1.1, a kernel before 6.2 that has
   it (EL9) counts as lacking it. The supervisor's invalidation of attributes has no test.
-- `bench history` takes its file locks in the process that runs all other workloads. If a fenced node held one, that
-  process may no longer write and the run fails, as `san-test.sh multipath` and `iscsi-4k` did. The locks need a process of their own.
 - The retry of a resumed truncation after a transient error has no test.
 - Handover format 2 has golden bytes only for its framing. At the release, write a sample of the node
   state (`DISABLED_WritesTheGoldenBytes`) and one of the mount state, and test that both stay readable.

@@ -8,7 +8,7 @@ of 10 s between two nodes, 29 files were replaced despite the sticky bit, and 13
 
 | Cause, in `fs/fuse` | Fix |
 |---|---|
-| `fuse_change_attributes` discards a reply during a local `truncate` or `fallocate`, or after a write | OPEN and `truncate` are checked again, against the last permissions that the daemon sent |
+| `fuse_change_attributes` discards a reply during a local `truncate` or `fallocate`, or after a write | OPEN and `truncate` are checked again, against the current permissions |
 | `fuse_do_setattr` checks the owner without a refresh | The daemon checks it too |
 | The sticky bit is checked against the result of the lookup | The filesystem checks the owner under its locks |
 | No check follows a CREATE that finds a file, and the kernel retries `ESTALE` only once | The daemon checks a regular file itself |

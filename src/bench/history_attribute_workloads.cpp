@@ -199,8 +199,18 @@ class PermissionClient : public AttributeClient {
             return file.is_valid() || errno == EACCES ? 0 : -1;
           });
         },
-        [&](HistoryEvent& event, const auto&) { event.value = file.is_valid() ? 1 : 0; }));
+        [&](HistoryEvent& event, const auto&) {
+          event.value = file.is_valid() ? 1 : 0;
+          // A refusal never reaches the daemon, which so cannot correct one during a truncation.
+          if (!file.is_valid() && object == get_truncated_object()) {
+            event.action = HistoryAction::kOtherIo;
+          }
+        }));
     return {};
+  }
+
+  [[nodiscard]] uint64_t get_truncated_object() const {
+    return get_context().node % get_shared_file_count();
   }
 
  private:
@@ -211,6 +221,26 @@ class PermissionClient : public AttributeClient {
   std::optional<BenchFile> directory_;
 };
 
+// Keeps truncating one file of kPermission. The kernel discards the attributes, and so the
+// permissions, that arrive during a truncation.
+class TruncatingClient : public PermissionClient {
+ public:
+  using PermissionClient::PermissionClient;
+
+  Result<> run_step() override {
+    if (::geteuid() != 0) {
+      return {};  // Only root can open the file whatever its mode.
+    }
+    BenchFile& file = *TRY(get_file(get_truncated_object(), O_WRONLY));
+    const auto size = static_cast<off_t>(get_random().generate_below(kMiB));
+    TRY(record_call({.action = HistoryAction::kOtherIo}, [&] {
+      return file.invoke_call("ftruncate",
+                              [&](int descriptor) { return ::ftruncate(descriptor, size); });
+    }));
+    return {};
+  }
+};
+
 }  // namespace
 
 std::unique_ptr<HistoryClient> make_time_client(const HistoryClientContext& context) {
@@ -218,7 +248,7 @@ std::unique_ptr<HistoryClient> make_time_client(const HistoryClientContext& cont
 }
 
 std::unique_ptr<HistoryClient> make_permission_client(const HistoryClientContext& context) {
-  return std::make_unique<PermissionClient>(context);
+  return context.is_polling ? std::make_unique<TruncatingClient>(context) : std::make_unique<PermissionClient>(context);
 }
 
 }  // namespace rollfs

@@ -35,7 +35,7 @@ struct HistoryClientContext {
   HistoryRecorder& recorder;
   BenchMount& mount;
   HistoryWorkload workload = HistoryWorkload::kControl;
-  bool is_polling = false;  // Selects the client of the workload that never writes.
+  bool is_polling = false;  // Selects the second client of the workload.
   uint32_t node = 0;
   uint32_t node_count = 0;
   uint64_t salt = 0;  // The same in every process of a run.

@@ -13,9 +13,9 @@ inline constexpr std::array kHistoryClientWorkloads = {
     HistoryWorkload::kName,     HistoryWorkload::kSize,      HistoryWorkload::kLock,
     HistoryWorkload::kBarrier,  HistoryWorkload::kMapping,   HistoryWorkload::kGrowth,
     HistoryWorkload::kTime,     HistoryWorkload::kPermission};
-// These have a second client on each node, which only reads.
+// These have a second client on each node, which changes nothing that is checked.
 inline constexpr std::array kHistoryPollingWorkloads = {
-    HistoryWorkload::kRegister, HistoryWorkload::kName, HistoryWorkload::kSize};
+    HistoryWorkload::kRegister, HistoryWorkload::kName, HistoryWorkload::kSize, HistoryWorkload::kPermission};
 
 // `context.workload` is one of kHistoryClientWorkloads.
 std::unique_ptr<HistoryClient> make_history_client(const HistoryClientContext& context);

@@ -32,10 +32,7 @@ bool Operations::needs_permission_check(const Request& request) const {
 }
 
 Task<Result<>> Operations::check_permissions(const Request& request) {
-  const KernelInodeId inode = request.header.nodeid;
-  const InodeId id = CO_TRY(resolve_inode(inode));
-  // The check of the kernel has fetched the permissions, unless it had current ones.
-  const Permissions file = table_.get_inode(inode).metadata.attributes.get_permissions();
+  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
   uint32_t access_mask = W_OK;
   if (request.header.opcode != FUSE_SETATTR) {
     access_mask = get_open_access_mask(request.get_argument<fuse_open_in>().flags);
@@ -51,11 +48,10 @@ Task<Result<>> Operations::check_permissions(const Request& request) {
   } else if ((input.valid & (FATTR_SIZE | FATTR_FH)) != FATTR_SIZE) {
     co_return {};
   }
-  if (file.mode == 0) {
-    co_return {};  // The kernel has current permissions from a previous daemon.
-  }
+  // The last reply can be outdated: that of a truncation waits for other nodes without a lock.
+  const Attributes file = CO_TRY(co_await filesystem_.get_attributes(id));
   const std::optional<bool> is_permitted =
-      CO_TRY(co_await may_access(request, id, file, access_mask));
+      CO_TRY(co_await may_access(request, id, {file.mode, file.user_id, file.group_id}, access_mask));
   if (is_permitted == false) {
     count_probe("fuse.outdated_permission_refused");
     co_return make_error(EACCES);
