@@ -56,3 +56,7 @@ The first runs on the new code found four faults, all without any injected fault
 | An `open` succeeded after `chmod` had returned | Inferred: the delayed reply of a truncation made the old mode the last one sent, against which OPEN was checked | OPEN is checked against the inode. It needs its lock in PR, only for files whose permissions have changed |
 
 None of these adds work for a scratch file, or for an `open` of a file whose permissions never changed.
+
+One violation under faults was the checker's. `sendfile` missed an append that had not returned, but that `SEEK_END` on
+another node had seen. The size reaches the kernels one by one, and P2 starts at the return, so transfers are now
+compared with returned appends only. Every other call is still compared with every earlier observation.

@@ -4,6 +4,10 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 
 ## Wrong answers, losses and hangs
 
+- An `open` can be refused although a `chmod` that permits it has returned, while *another* node truncates the file: 8 times
+  in 10,000 `chmod` calls of `bench history --interval 500us` on 3 nodes, as `stale_permission`. Inferred cause: the size update or
+  the invalidation for that truncation makes the kernel discard the GETATTR reply with the new mode. The update could wait for
+  that reply. `MountedHistoryTest.FindsNoUnknownViolation` tolerates this result; the chaos run does not.
 - A lookup of the old name of a directory, between a remote rename and the local move, makes the kernel detach the mounts
   below it, and can leave `getcwd` failing until the new name is looked up. A node also misses a rename that happens while
   it rejoins, or before it first gets the name lock; after 1 s, or with a daemon that may not search the path, `getcwd`
@@ -13,8 +17,7 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
   The renaming node's wait relies on the other node's request arriving first ([renames](remote-renames.md)).
 - `access`, and the refusal of an `open`, can use old permissions during a local `truncate` or `fallocate`. So can a
   permitted `open` of a caller whose groups `/proc` does not show, and `setxattr`, `link` and `utimes` with the current time,
-  which are not checked again. Neither is the first open through a descriptor after a live upgrade if the kernel holds
-  old permissions without asking ([permissions](permission-checks.md)).
+  which are not checked again. ([permissions](permission-checks.md)).
 - `open` with `O_CREAT` can still fail with `ESTALE` after two races with a non-regular file, or for such a caller.
 - A thread that sleeps uninterruptibly, outside memory reclaim, or is preempted just as it starts to wait for its reply,
   counts as having processed it. A LOOKUP reply that creates an inode after the lease has lapsed keeps its attributes for

@@ -248,7 +248,8 @@ std::unique_ptr<HistoryClient> make_time_client(const HistoryClientContext& cont
 }
 
 std::unique_ptr<HistoryClient> make_permission_client(const HistoryClientContext& context) {
-  return context.is_polling ? std::make_unique<TruncatingClient>(context) : std::make_unique<PermissionClient>(context);
+  return context.is_polling ? std::make_unique<TruncatingClient>(context)
+                            : std::make_unique<PermissionClient>(context);
 }
 
 }  // namespace rollfs

@@ -161,12 +161,22 @@ void check_log_order(std::vector<LengthWitness> by_start, const FinalLog& log,
   std::erase_if(by_end, [](const LengthWitness& call) { return call.event->error_code != 0; });
   std::ranges::sort(by_end, {}, [](const LengthWitness& call) { return call.event->end_time; });
   std::ranges::sort(by_start, {}, [](const LengthWitness& call) { return call.event->start_time; });
-  LengthWitness longest;
+  LengthWitness longest_of_any_call;
+  LengthWitness longest_of_appends;
   auto next = by_end.cbegin();
   for (const auto& [event, length] : by_start) {
     for (; next != by_end.end() && is_preceding(*next->event, *event, context); ++next) {
-      longest = next->length > longest.length ? *next : longest;
+      longest_of_any_call =
+          std::ranges::max(longest_of_any_call, *next, {}, &LengthWitness::length);
+      if (next->event->action == HistoryAction::kWrite) {
+        longest_of_appends =
+            std::ranges::max(longest_of_appends, *next, {}, &LengthWitness::length);
+      }
     }
+    // A transfer from the page cache is not atomic against an append that has not returned.
+    const bool is_transfer =
+        event->workload == HistoryWorkload::kGrowth && event->action == HistoryAction::kRead;
+    const LengthWitness& longest = is_transfer ? longest_of_appends : longest_of_any_call;
     if (event->action == HistoryAction::kWrite && length <= longest.length) {
       violations.add(HistoryRule::kReorderedAppend,
                      fmt::format("the append is record {}, but the log had {} records before it",

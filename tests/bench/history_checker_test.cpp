@@ -124,6 +124,17 @@ TEST_F(HistoryCheckerTest, SeekAndAppendPositionFollowTheLog) {
   EXPECT_EQ(get_violations(), (Names{"wrong_position", "stale_read"}));
 }
 
+TEST_F(HistoryCheckerTest, TransferMayMissAnAppendUntilThatReturns) {
+  workload_ = HistoryWorkload::kGrowth;
+  add_event(kWrite, kA, 1, 10);
+  add_event(kLogEntry, kA, 90, 90, /*argument=*/0);
+  add_event(kLogSize, 0, 2, 3, /*argument=*/1);
+  add_event(kRead, 0, 4, 5, /*argument=*/0);
+  EXPECT_EQ(get_violations(), Names{});
+  add_event(kRead, 0, 11, 12, /*argument=*/0);
+  EXPECT_EQ(get_violations(), Names{"stale_read"});
+}
+
 uint64_t make_file_time(int milliseconds) {
   return make_time(milliseconds).time_since_epoch().count();
 }

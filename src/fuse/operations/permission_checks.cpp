@@ -50,8 +50,8 @@ Task<Result<>> Operations::check_permissions(const Request& request) {
   }
   // The last reply can be outdated: that of a truncation waits for other nodes without a lock.
   const Attributes file = CO_TRY(co_await filesystem_.get_attributes(id));
-  const std::optional<bool> is_permitted =
-      CO_TRY(co_await may_access(request, id, {file.mode, file.user_id, file.group_id}, access_mask));
+  const std::optional<bool> is_permitted = CO_TRY(
+      co_await may_access(request, id, {file.mode, file.user_id, file.group_id}, access_mask));
   if (is_permitted == false) {
     count_probe("fuse.outdated_permission_refused");
     co_return make_error(EACCES);
