@@ -6,8 +6,9 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 
 - An `open` can be refused although a `chmod` that permits it has returned, while *another* node truncates the file: 8 times
   in 10,000 `chmod` calls of `bench history --interval 500us` on 3 nodes, as `stale_permission`. Inferred cause: the size update or
-  the invalidation for that truncation makes the kernel discard the GETATTR reply with the new mode. The update could wait for
-  that reply. `MountedHistoryTest.FindsNoUnknownViolation` tolerates this result; the chaos run does not.
+  the invalidation for that truncation makes the kernel discard the GETATTR reply with the new mode. Delaying the update as a
+  write is delayed left 1 in 12,000 instead of 5, added stalls of 250 ms, and was dropped.
+  `MountedHistoryTest.FindsNoUnknownViolation` tolerates this result; the chaos run does not.
 - A lookup of the old name of a directory, between a remote rename and the local move, makes the kernel detach the mounts
   below it, and can leave `getcwd` failing until the new name is looked up. A node also misses a rename that happens while
   it rejoins, or before it first gets the name lock; after 1 s, or with a daemon that may not search the path, `getcwd`
