@@ -4,6 +4,9 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 
 ## Wrong answers, losses and hangs
 
+- A `read` returns the data of a write of the same node whose commit is pending. If the node then loses its disk, the write
+  fails and is undone, which `bench history` reports as `stale_read` (once in five chaos runs of about 3 minutes on 8 nodes, under
+  `pause-node-disk`). `docs/promises.md` lists it as a limit, but the kernel does not force it: the read should wait for that commit.
 - An `open` can be refused although a `chmod` that permits it has returned, while *another* node truncates the file: 8 times
   in 10,000 `chmod` calls of `bench history --interval 500us` on 3 nodes, as `stale_permission`. Inferred cause: the size update or
   the invalidation for that truncation makes the kernel discard the GETATTR reply with the new mode. Delaying the update as a
