@@ -72,6 +72,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
     set_usable_version(std::min(volume_.view->active_version, target));
     open_files_.handle_view_change();
     co_await open_files_.drain_requests();
+    if (!has_feature(target, kRangeLockFeature)) {
+      co_await volume_.locks.get_ranges().wait_until_none_is_implied();
+    }
     if (!has_feature(target, kTableExtensionFeature)) {
       CO_TRY(co_await adopter_.check_no_extensions());
     }
@@ -334,6 +337,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   void set_usable_version(ProtocolVersion version) {
     volume_.usable_version = version;
     log_.set_protocol_version(version);
+    volume_.locks.get_ranges().set_reading_enabled(volume_.has_feature(kRangeLockFeature));
   }
 
   Task<Result<>> synchronize_unless_freed(InodeId id) {

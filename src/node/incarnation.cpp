@@ -91,6 +91,9 @@ void Incarnation::create_upper_layers() {
       std::min<size_t>(lock_options.max_retained_value_count,
                        dependencies_.options.mount.filesystem.cache_size / (2 * kKiB));
   lock_options.transient_types = {static_cast<uint8_t>(LockType::kBucket)};
+  lock_options.range_type = static_cast<uint8_t>(LockType::kRange);
+  lock_options.range_member_types = {static_cast<uint8_t>(LockType::kOpen),
+                                     static_cast<uint8_t>(LockType::kInode)};
   lock_options.handle_failure = handle_failure;
   messenger_->set_inspection_handler(dependencies_.inspection_handler);
   locks_ = LockManager::create(dependencies_.environment, *messenger_, id, lock_options);

@@ -35,6 +35,8 @@ inline constexpr ProtocolFeature kOpenFileFeature{kProtocol12};
 inline constexpr ProtocolFeature kDirectoryTimesFeature{kProtocol12};
 // A slot table can continue in records: SlotEntryKind::kExtension.
 inline constexpr ProtocolFeature kTableExtensionFeature{kProtocol12};
+// Range locks in PR, and the locks that they imply. Writers take them in CW under any version.
+inline constexpr ProtocolFeature kRangeLockFeature{kProtocol12};
 
 // In ascending order.
 inline constexpr std::array kSupportedVersions{kProtocol11, kProtocol12};

@@ -108,12 +108,22 @@ Task<Result<std::shared_ptr<Inode>>> InodeCache::load(RecordNumber number,
                                  Metadata{MetadataType::kInode, value->version,
                                           encode_inode(value->record.fields, value->record.root)});
   } else {
+    if (range_reader_.should_read_range(number)) {
+      co_await range_reader_.read_range(number);
+      if (std::shared_ptr<Inode> inode = find(number)) {
+        co_return inode;
+      }
+    }
     sector = CO_TRY(co_await volume_.load_record(number));
   }
   if (sector->get_content().type != MetadataType::kInode) {
     co_return std::shared_ptr<Inode>();
   }
-  InodeRecord record = CO_TRY(decode_inode(sector->get_content(), volume_.superblock));
+  co_return insert_record(number, std::move(sector));
+}
+
+Result<std::shared_ptr<Inode>> InodeCache::insert_record(RecordNumber number, SectorPtr sector) {
+  InodeRecord record = TRY(decode_inode(sector->get_content(), volume_.superblock));
   // Another reader may have loaded the inode meanwhile.
   std::shared_ptr<Inode>& inode = inodes_[number];
   if (!inode) {
@@ -121,7 +131,7 @@ Task<Result<std::shared_ptr<Inode>>> InodeCache::load(RecordNumber number,
                                     std::move(record));
     inode->has_durable_link = inode->get_fields().link_count > 0;
   }
-  co_return inode;
+  return inode;
 }
 
 Task<Result<InodeFields>> InodeCache::read_fields(InodeId id) {

@@ -7,6 +7,7 @@
 #include "fs/inode/data_cache.h"
 #include "fs/inode/extent_tree.h"
 #include "fs/inode/inode_value.h"
+#include "fs/inode/range_reader.h"
 #include "fs/inode/xattr_store.h"
 #include "fs/policy/expiring_set.h"
 #include "fs/space/record_pool.h"
@@ -123,6 +124,7 @@ class InodeCache {
   // Returns the inodes with a change of their data that has returned and is not durable.
   [[nodiscard]] std::vector<std::shared_ptr<Inode>> list_inodes_with_unwritten_data() const;
   [[nodiscard]] size_t get_count() const { return inodes_.size(); }
+  [[nodiscard]] RangeReader& get_range_reader() { return range_reader_; }
 
  private:
   static constexpr Duration kUpdateHintDuration = 1s;
@@ -131,6 +133,7 @@ class InodeCache {
   // `guard` is on the kInode lock. Fails with ESTALE if the record does not hold that inode.
   Task<Result<std::shared_ptr<Inode>>> find_or_load(InodeId id, const LockGuard& guard);
   Task<Result<std::shared_ptr<Inode>>> load(RecordNumber number, std::optional<InodeValue> value);
+  Result<std::shared_ptr<Inode>> insert_record(RecordNumber number, SectorPtr sector);
 
   Volume& volume_;
   BlockPool& blocks_;
@@ -139,6 +142,11 @@ class InodeCache {
   boost::unordered_flat_map<RecordNumber, std::shared_ptr<Inode>> inodes_;
   // The evicted inodes whose last use here was a read-modify-write.
   ExpiringSet updated_inodes_{volume_.get_loop(), kUpdateHintDuration};
+  RangeReader range_reader_{volume_,
+                            {.is_cached = std::bind_front(&InodeCache::contains, this),
+                             .accept_record = [this](RecordNumber number, SectorPtr sector) {
+                               std::ignore = insert_record(number, std::move(sector));
+                             }}};
 };
 
 }  // namespace rollfs

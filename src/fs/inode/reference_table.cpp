@@ -14,6 +14,8 @@ InodeReference::~InodeReference() {
 ReferenceTable::ReferenceTable(Volume& volume, InodeCache& inodes)
     : volume_(volume), inodes_(inodes) {
   volume.set_hooks(LockType::kOpen, *this);
+  volume.locks.get_ranges().set_use_test(
+      [this](LockName name) { return find(name.number).has_value(); });
 }
 
 Task<Result<InodeReference>> ReferenceTable::acquire(InodeId id) {
@@ -25,13 +27,18 @@ Task<Result<InodeReference>> ReferenceTable::acquire(InodeId id) {
     co_return InodeReference(*this, id);
   }
   volume_.locks.prefetch(make_lock_name(LockType::kInode, id.number), LockMode::kProtectedRead);
-  LockGuard open_guard =
-      CO_TRY(co_await volume_.lock(LockType::kOpen, id.number, LockMode::kProtectedRead));
+  Task<Result<LockGuard>> acquisition =
+      volume_.lock(LockType::kOpen, id.number, LockMode::kProtectedRead);
+  const bool is_miss = !acquisition.is_ready();
+  LockGuard open_guard = CO_TRY(co_await acquisition);
   // The inode may have been freed before the grant, but not after it.
   const InodeFields fields = CO_TRY(co_await inodes_.read_stat_fields(id));
   if (fields.is_being_freed) {
     count_probe("fs.reference_to_partly_freed_inode");
     co_return make_error(ESTALE);
+  }
+  if (is_miss) {
+    inodes_.get_range_reader().record_miss(id.number, fields);
   }
   co_return insert(id, std::move(open_guard));
 }

@@ -37,6 +37,7 @@ Task<Result<>> UseExclusion::check_use(InodeId id, ExclusiveUse use) {
   LockGuard inode_guard =
       CO_TRY(co_await volume_.lock(LockType::kInode, id.number, LockMode::kProtectedRead));
   const InodeFields fields = CO_TRY(co_await inodes_.read_stat_fields(id, inode_guard));
+  co_await volume_.locks.get_ranges().register_lock(make_lock_name(LockType::kInode, id.number));
   const WatcherList inode_watchers = inode_guard.get_watchers();
   inode_guard = {};
   if (!is_executable(fields)) {
