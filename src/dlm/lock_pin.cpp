@@ -1,12 +1,10 @@
 #include "dlm/lock_pin.h"
 
-#include "base/check.h"
 #include "dlm/lock_client.h"
 
 namespace rollfs {
 
 LockPin::LockPin(const LockGuard& guard) : lock_(*guard.lock_) {
-  CHECK(guard.get_mode() == LockMode::kExclusive);
   lock_.add_pin();
   lock_.get_client().update_lock(lock_);
 }

@@ -9,7 +9,7 @@ namespace rollfs {
 // So its owner must destroy it soon after LockHooks::handle_conflict(), and before the manager.
 class LockPin {
  public:
-  // `guard` is in kExclusive. A conflict that exists already is delivered again.
+  // A conflict that exists already is delivered again.
   explicit LockPin(const LockGuard& guard);
   LockPin(const LockPin&) = delete;
   LockPin& operator=(const LockPin&) = delete;

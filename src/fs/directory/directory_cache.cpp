@@ -66,7 +66,7 @@ std::optional<TimePoint> DirectoryCache::get_entries_stable_time(InodeId id) con
 Task<Result<LockedDirectory>> DirectoryCache::lock(InodeId id, LockMode mode,
                                                    std::optional<Duration> timeout) {
   LockedDirectory locked;
-  Task<Result<LockGuard>> acquisition = volume_.lock(LockType::kDirectoryIndex, id.number, mode);
+  Task<Result<LockGuard>> acquisition = index_locks_.acquire(id.number, mode);
   if (timeout) {
     acquisition = run_with_timeout(volume_.get_loop(), *timeout, std::move(acquisition));
   }
@@ -150,6 +150,9 @@ Task<Result<>> DirectoryCache::prepare_downconversion(LockName name, LockMode /*
     // After a live upgrade, the kernel can have attributes that the previous daemon gave it.
     invalidate_kernel_attributes(name.number);
     co_return {};
+  }
+  if (!directory->fields_.is_shared) {  // A hold would delay the splits of a shared one.
+    index_locks_.record_loss(name.number);
   }
   directory->serialize_if_dirty();
   std::vector<Task<Result<>>> flushes;

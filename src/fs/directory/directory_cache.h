@@ -3,6 +3,7 @@
 
 #include "fs/directory/bucket_cache.h"
 #include "fs/inode/reference_table.h"
+#include "fs/policy/lock_hold_policy.h"
 #include "fs/space/space_manager.h"
 
 namespace rollfs {
@@ -30,6 +31,7 @@ class Directory : public Serializable {
   WaitQueue times_lock_progress;  // Notified when that lock is lost, and when a conversion ends.
   TimePoint next_writer_check = TimePoint::min();  // For the end of sharing.
   bool has_lasting_candidate = false;              // The last one of ScratchPredictor.
+  TimePoint delayed_unlink_time = TimePoint::min();  // Likewise.
   // While positive, a lookup expects a create to follow it.
   uint8_t creation_credit = 0;
   uint16_t contention_score = 0;
@@ -131,6 +133,7 @@ class DirectoryCache : private LockHooks {
   InodeCache& inodes_;
   ReferenceTable& references_;
   BucketCache& buckets_;
+  LockHoldPolicy index_locks_{volume_, LockType::kDirectoryIndex};
   boost::unordered_flat_map<RecordNumber, std::shared_ptr<Directory>> directories_;
 };
 
