@@ -179,6 +179,53 @@ TEST_P(DirectoryTimesTest, WrongPredictionIsCorrectedWithoutAFurtherCall) {
   EXPECT_EQ(probes_.get_count("fs.scratch_file_mispredicted"), 1);
 }
 
+TEST_P(DirectoryTimesTest, FirstScratchFileOfADirectoryIsSoonKnownEverywhere) {
+  start_shared_directory();
+  use_scratch_file(1);
+  cluster_->advance_clock(20ms);
+  const ProbeCounter probes;
+  use_scratch_file(2);
+  EXPECT_EQ(probes.get_count("fs.directory_time_published"), 0);
+}
+
+// Each unlink follows the creates of 32 later files, and 320 ms.
+TEST_P(DirectoryTimesTest, QueuedUnlinksDoNotMakeScratchFilesLasting) {
+  constexpr size_t kQueueLength = 32;
+  start_shared_directory();
+  use_scratch_file(1);
+  SimulatedNode& node = get_node(1);
+  std::deque<InodeId> files;
+  std::optional<ProbeCounter> probes;
+  for (size_t index = 0; index < 6 * kQueueLength; ++index) {
+    files.push_back(create_for_update(1, std::to_string(index)));
+    if (index >= kQueueLength) {
+      const std::string name = std::to_string(index - kQueueLength);
+      ASSERT_OK(node.run_task(node.get_mount().unlink(directory_, name)));
+      node.close_file(files.front());
+      files.pop_front();
+    }
+    cluster_->advance_clock(10ms);
+    if (index == kQueueLength + 1) {
+      probes.emplace();
+    }
+  }
+  EXPECT_EQ(probes->get_count("fs.directory_time_published"), 0);
+  const ProbeCounter final_probes;
+  cluster_->advance_clock(1500ms);
+  EXPECT_EQ(final_probes.get_count("fs.scratch_file_mispredicted"), kQueueLength);
+}
+
+TEST_P(DirectoryTimesTest, LateUnlinksWithoutAQueueAreLasting) {
+  start_shared_directory();
+  use_scratch_file(1);
+  SimulatedNode& node = get_node(1);
+  for (size_t round = 0; round < 3; ++round) {
+    create_for_update(1, "file");
+    cluster_->advance_clock(600ms);
+    expect_exact_change([&] { return node.run_task(node.get_mount().unlink(directory_, "file")); });
+  }
+}
+
 TEST(DirectoryTimesCodecTest, MatchesGoldenBytes) {
   const DirectoryTimesRecord times{0x11, {0x22, 0x33}, 0x44, {0x55, 0x66}};
   const std::string payload =

@@ -29,8 +29,8 @@ class Directory : public Serializable {
   DirectoryTimesRecord times;
   SectorPtr times_sector;
   WaitQueue times_lock_progress;  // Notified when that lock is lost, and when a conversion ends.
-  TimePoint next_writer_check = TimePoint::min();  // For the end of sharing.
-  bool has_lasting_candidate = false;              // The last one of ScratchPredictor.
+  TimePoint next_writer_check = TimePoint::min();    // For the end of sharing.
+  bool has_lasting_candidate = false;                // The last one of ScratchPredictor.
   TimePoint delayed_unlink_time = TimePoint::min();  // Likewise.
   // While positive, a lookup expects a create to follow it.
   uint8_t creation_credit = 0;

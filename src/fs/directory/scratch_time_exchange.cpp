@@ -65,16 +65,20 @@ void ScratchTimeExchange::record_change(InodeId directory, Timestamp time) {
 
 ScratchTimeExchange::ScratchTimes& ScratchTimeExchange::merge_change(
     const DirectoryTimesRecord& change, bool should_send) {
-  ScratchTimes& known = directories_[change.directory];
+  const auto [position, is_first_time] = directories_.try_emplace(change.directory);
+  ScratchTimes& known = position->second;
+  const TimePoint now = volume_.get_loop().get_time();
   if (change.modification_time > known.times.modification_time) {
-    known.update_time = volume_.get_loop().get_time();
+    known.update_time = now;
     known.own_directory.reset();
   }
   known.times = merge_times(known.times, change);
   directory_added_.notify_all();
   if (should_send && (batch_.empty() || batch_.back() != change.directory)) {
-    if (batch_.empty()) {
-      batch_started_.notify_all();
+    if (const TimePoint time = now + (is_first_time ? kFirstTimeDelay : kBatchDelay);
+        time < send_time_) {
+      send_time_ = time;
+      send_time_changed_.notify_all();
     }
     batch_.push_back(change.directory);
   }
@@ -116,6 +120,7 @@ bool ScratchTimeExchange::is_coordinator() const {
 }
 
 void ScratchTimeExchange::send_batch() {
+  send_time_ = TimePoint::max();
   std::ranges::sort(batch_);
   batch_.erase(std::ranges::unique(batch_).begin(), batch_.end());
   std::vector<DirectoryTimesRecord> times;
@@ -155,11 +160,13 @@ Result<> ScratchTimeExchange::receive_message(NodeId /*sender*/, ByteSpan messag
 
 Task<> ScratchTimeExchange::run_sender() {
   while (true) {
-    while (batch_.empty()) {
-      co_await batch_started_.wait();
+    if (batch_.empty()) {
+      co_await send_time_changed_.wait();
+    } else if (volume_.get_loop().get_time() < send_time_) {
+      co_await send_time_changed_.wait_until(send_time_);
+    } else {
+      send_batch();
     }
-    co_await sleep_for(volume_.get_loop(), kBatchDelay);
-    send_batch();
   }
 }
 

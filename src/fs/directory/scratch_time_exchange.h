@@ -25,6 +25,8 @@ class ScratchTimeExchange {
  public:
   // The delay of a time at its writer, and again at the coordinator.
   static constexpr Duration kBatchDelay = 200ms;
+  // The same for the first time of a directory, until which all creates there count as lasting.
+  static constexpr Duration kFirstTimeDelay = 5ms;
 
   struct ScratchTimes {
     DirectoryTimesRecord times;
@@ -69,7 +71,8 @@ class ScratchTimeExchange {
   Transport& transport_;
   boost::unordered_flat_map<RecordNumber, ScratchTimes> directories_;
   std::vector<RecordNumber> batch_;  // May have duplicates.
-  WaitQueue batch_started_;
+  TimePoint send_time_ = TimePoint::max();
+  WaitQueue send_time_changed_;
   WaitQueue directory_added_;
   TaskScope tasks_;
 };

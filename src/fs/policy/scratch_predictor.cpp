@@ -7,6 +7,12 @@
 namespace rollfs {
 namespace {
 
+// An unlink that follows its create this late shows a queue, for kBacklogDuration.
+constexpr Duration kQueuedUnlinkDelay = ScratchPredictor::kMaxNameDuration / 4;
+constexpr Duration kBacklogDuration = 1s;
+// Exceeds the longest stall.
+constexpr Duration kMaxCandidateAge = 40s;
+
 bool can_be_scratch_file(const NewFile& file) {
   return S_ISREG(file.mode) && file.is_opened_for_update;
 }
@@ -54,9 +60,23 @@ bool ScratchPredictor::take_scratch_file(InodeId id, Directory& parent, uint64_t
       found->second.is_lasting) {
     return false;
   }
+  const TimePoint now = volume_.get_loop().get_time();
+  const Duration age = now - found->second.creation_time;
+  const bool is_scratch_file =
+      age < kMaxNameDuration || may_have_queued_unlink(found->second, parent);
   candidates_.erase(found);
-  parent.has_lasting_candidate = false;
-  return true;
+  if (age >= kQueuedUnlinkDelay) {
+    parent.delayed_unlink_time = now;
+  }
+  parent.has_lasting_candidate &= !is_scratch_file;
+  return is_scratch_file;
+}
+
+// In a queue, the life of each name overlaps the delayed unlinks of others.
+bool ScratchPredictor::may_have_queued_unlink(const Candidate& candidate,
+                                              const Directory& parent) const {
+  return parent.delayed_unlink_time >
+         std::max(candidate.creation_time, volume_.get_loop().get_time() - kBacklogDuration);
 }
 
 Task<Result<>> ScratchPredictor::confirm_name(InodeId id) {
@@ -69,13 +89,22 @@ Task<Result<>> ScratchPredictor::confirm_name(InodeId id) {
     parent->has_lasting_candidate = true;
   }
   volume_.log.start_commit();
-  Result<> result;
-  if (candidate.late_time) {
-    count_probe("fs.scratch_file_mispredicted");
-    result = co_await times_.publish_time(candidate.parent, *candidate.late_time);
-  }
+  const Result<> result = co_await publish_late_time(id);
   if (is_candidate(id)) {
     candidates_.erase(id.number);
+  }
+  co_return result;
+}
+
+Task<Result<>> ScratchPredictor::publish_late_time(InodeId id) {
+  if (!has_late_time(id)) {
+    co_return {};
+  }
+  count_probe("fs.scratch_file_mispredicted");
+  const Candidate candidate = candidates_.at(id.number);
+  const Result<> result = co_await times_.publish_time(candidate.parent, *candidate.late_time);
+  if (is_candidate(id)) {
+    candidates_.at(id.number).late_time.reset();
   }
   co_return result;
 }
@@ -86,17 +115,29 @@ void ScratchPredictor::start_confirmation(InodeId id) {
   }
 }
 
-Task<Result<>> ScratchPredictor::confirm_all_names() { return confirm_names_older_than(0s); }
-
-Task<Result<>> ScratchPredictor::confirm_names_older_than(Duration min_age) {
-  const TimePoint now = volume_.get_loop().get_time();
+Task<Result<>> ScratchPredictor::confirm_all_names() {
   std::vector<Task<Result<>>> confirmations;
   for (const auto& [number, candidate] : candidates_) {
-    if (now - candidate.creation_time >= min_age) {
-      confirmations.push_back(confirm_name(candidate.id));
-    }
+    confirmations.push_back(confirm_name(candidate.id));
   }
   return run_all(volume_.get_loop(), std::move(confirmations));
+}
+
+// The names stay candidates, because their unlinks may only be stalled.
+Task<Result<>> ScratchPredictor::publish_old_names() {
+  const TimePoint now = volume_.get_loop().get_time();
+  std::vector<Task<Result<>>> publications;
+  for (const auto& [number, candidate] : candidates_) {
+    const Duration age = now - candidate.creation_time;
+    const std::shared_ptr<Directory> parent = directories_.find(candidate.parent.number);
+    if (age >= kMaxCandidateAge) {
+      publications.push_back(confirm_name(candidate.id));
+    } else if (candidate.late_time && age >= kMaxNameDuration / 2 &&
+               !(parent && may_have_queued_unlink(candidate, *parent))) {
+      publications.push_back(publish_late_time(candidate.id));
+    }
+  }
+  return run_all(volume_.get_loop(), std::move(publications));
 }
 
 Task<> ScratchPredictor::run_expiry() {
@@ -105,7 +146,7 @@ Task<> ScratchPredictor::run_expiry() {
       co_await candidate_added_.wait();
     }
     co_await sleep_for(volume_.get_loop(), kMaxNameDuration / 2);
-    co_await log_failure(confirm_names_older_than(kMaxNameDuration / 2));
+    co_await log_failure(publish_old_names());
   }
 }
 

@@ -8,6 +8,8 @@ namespace rollfs {
 
 // A candidate is a regular file that this node has just created for reading and writing. Its name
 // proves lasting if the file is written, synchronized or closed, or stays for kMaxNameDuration.
+// The last is no proof while unlinks queue for the kernel's lock on the directory: slower, lasting
+// changes would keep that queue from ever draining. See journal/directory-backlog.md.
 class ScratchPredictor {
  public:
   static constexpr Duration kMaxNameDuration = 200ms;
@@ -53,7 +55,10 @@ class ScratchPredictor {
     co_return co_await call;
   }
 
-  Task<Result<>> confirm_names_older_than(Duration min_age);
+  [[nodiscard]] bool may_have_queued_unlink(const Candidate& candidate,
+                                            const Directory& parent) const;
+  Task<Result<>> publish_late_time(InodeId id);
+  Task<Result<>> publish_old_names();
   Task<> run_expiry();
 
   Volume& volume_;
