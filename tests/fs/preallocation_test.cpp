@@ -31,6 +31,13 @@ TEST_P(PreallocationTest, ReservationSurvivesACrashAndServesAnotherNode) {
   EXPECT_EQ(get_allocated_size(1), 8 * kMiB);
 }
 
+TEST_P(PreallocationTest, ReservesAfterALiveUpgrade) {
+  create_file();
+  ASSERT_OK(get_node(0).upgrade());
+  ASSERT_OK(preallocate(0, 8 * kMiB));
+  EXPECT_EQ(get_allocated_size(1), 8 * kMiB);
+}
+
 TEST_P(PreallocationTest, BlocksOfARemovedFileReadAsZeros) {
   create_file();
   fill_volume(0);

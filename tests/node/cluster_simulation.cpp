@@ -152,6 +152,9 @@ class ClusterSimulation {
   Result<> run_phases() {
     TRY(prepare_volume());
     faults_.heal_faults();
+    for (NodePause& pause : pauses_) {
+      pause.end_time = std::min(pause.end_time, simulator_.get_elapsed_time());
+    }
     TRY(wait_for_recovery(/*expects_no_errors=*/true));
     const size_t orphan_episode = generate_below(kEpisodeCount);
     for (size_t episode = 0; episode < kEpisodeCount && workload_.violations.empty(); ++episode) {
@@ -310,6 +313,9 @@ class ClusterSimulation {
         fmt::format("{} on node {} for {} ms", get_fault_name(fault), node_index, duration / 1ms));
     faults_.inject_fault(fault, node_index, duration);
     injected_faults_.push_back({fault, node_index, duration});
+    if (fault == Fault::kPauseNode) {
+      pauses_.push_back({.node_index = node_index, .start_time = simulator_.get_elapsed_time()});
+    }
   }
 
   void heal_faults() {
@@ -412,6 +418,18 @@ class ClusterSimulation {
     return {};
   }
 
+  // Omits the time in which the caller was paused with its node, which can follow the reply.
+  [[nodiscard]] Duration get_stall(const Operation& operation) const {
+    Duration stall = operation.response_time - operation.invocation_time;
+    for (const NodePause& pause : pauses_) {
+      if (pause.node_index == LoadedNode::get_node_index(operation.incarnation)) {
+        stall -= std::max(Duration(0), std::min(pause.end_time, operation.response_time) -
+                                           std::max(pause.start_time, operation.invocation_time));
+      }
+    }
+    return stall;
+  }
+
   Result<> check_stalls() const {
     for (const Operation& operation : workload_.history.get_operations()) {
       const auto overlaps = [&](const std::pair<Duration, Duration>& interval) {
@@ -419,7 +437,7 @@ class ClusterSimulation {
                operation.response_time >= interval.first;
       };
       if (operation.is_outcome_known && !operation.spans_rejoin &&
-          operation.response_time - operation.invocation_time > kMaxStall &&
+          get_stall(operation) > kMaxStall &&
           std::ranges::none_of(compound_fault_intervals_, overlaps)) {
         return make_error(ETIMEDOUT, "stall of {}", operation.to_string());
       }
@@ -462,6 +480,12 @@ class ClusterSimulation {
   std::vector<InjectedFault> injected_faults_;  // Of the current episode.
   // The bound on stalls applies to one fault at a time.
   std::vector<std::pair<Duration, Duration>> compound_fault_intervals_;
+  struct NodePause {
+    size_t node_index = 0;
+    Duration start_time;
+    Duration end_time = Duration::max();
+  };
+  std::vector<NodePause> pauses_;
 };
 
 }  // namespace

@@ -28,6 +28,10 @@ LoadedNode::LoadedNode(Workload& workload, SimulatedNode& node, size_t index, si
       first_incarnation_(static_cast<IncarnationIndex>(index) * kIncarnationsPerNode),
       tasks_(node.get_loop()) {}
 
+size_t LoadedNode::get_node_index(IncarnationIndex incarnation) {
+  return incarnation / kIncarnationsPerNode;
+}
+
 void LoadedNode::request_start() {
   if (is_down()) {
     should_idle_ = false;

@@ -17,6 +17,8 @@ class LoadedNode {
  public:
   LoadedNode(Workload& workload, SimulatedNode& node, size_t index, size_t client_count);
 
+  static size_t get_node_index(IncarnationIndex incarnation);
+
   // Starts the node unless it is up, and repeats a failed start.
   void request_start();
   // Lets the clients finish and drop their references.
