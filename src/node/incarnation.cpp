@@ -192,6 +192,7 @@ Result<> Incarnation::restore_state(SnapshotReader& reader, ConnectionsByAddress
   locks_->restore_state(view, reader);
   file_locks_->apply_view(view);
   reader.restore_component(kFileLockSection, *file_locks_);
+  disk_features_->apply_view(*view);
   filesystem_->apply_view(view);
   filesystem_->restore_state(reader);
   return reader.get_status();
