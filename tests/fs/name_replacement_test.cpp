@@ -44,6 +44,7 @@ class NameReplacementTest : public SeededFilesystemTest {
       const Entry entry = require_value(node.run_task(make_call(node.get_mount())));
       node.get_mount().drop_references(entry.attributes.id, 1);
       ASSERT_LE(probes.get_count("fs.lookup_raced_with_unlink"), 1);
+      cluster_->advance_clock(generate_delay(2ms));  // A call with cached locks takes no time.
     }
   }
 

@@ -98,6 +98,7 @@ TEST_P(SharedDirectoryTest, BusyWriterKeepsItsBucketUntilTheUnlinkButNotIndefini
   const auto is_name_visible = [&](Duration duration) {
     EXPECT_OK(get_node(2).list_directory("/shared"));
     EXPECT_OK(get_node(1).run_task(use_scratch_file(get_node(1), directory_, "warm-up", 0s)));
+    cluster_->advance_clock(20ms);  // A wait for the locks of its record would lengthen the file.
     PendingCall writer(get_node(1), use_scratch_file(get_node(1), directory_, "name", duration));
     PendingCall reader(get_node(2), get_node(2).get_mount().read_directory(directory_, 0, 10), 1ms);
     const size_t entry_count = require_value(reader.wait_for_result()).size();
