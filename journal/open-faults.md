@@ -107,6 +107,10 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 
 ## Not built or not tested
 
+- File handles go stale with the kernel's inode, since `FUSE_EXPORT_SUPPORT` is not built: xfstests generic/426, 467, 477, 756
+  and 777 fail. generic/074 has not been run to its end at full size.
+- `san-test.sh iscsi` failed in one of two runs, after its history check: a daemon that was killed while its portal was
+  blocked had not exited after 60 s. A thread in an uninterruptible `SG_IO` would explain it, but no stack was captured.
 - `bench history` forks three children per mount from its large process, which is not measured with 1,000 mounts. It checks
   no atomic instruction, change time or scratch file's directory time, and no load on a node whose lease has lapsed.
   With 1.1.1 in the cluster, the scripts skip its five newest workloads for the whole run ([history](history-checker.md)).
