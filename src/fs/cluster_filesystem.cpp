@@ -159,6 +159,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return ids;
   }
 
+  [[nodiscard]] bool has_unwritten_data(InodeId id) const override {
+    const std::shared_ptr<Inode> inode = inodes_.find(id.number);
+    return inode && inodes_.has_unwritten_data(*inode);
+  }
+
   [[nodiscard]] std::vector<InodeId> list_uncommitted_inodes() const override {
     return changes_.list_inodes();
   }

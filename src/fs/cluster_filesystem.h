@@ -79,8 +79,6 @@ class ClusterFilesystem : public Filesystem {
 
   // Returns the files that have lost acknowledged writes if this incarnation ends now.
   [[nodiscard]] virtual std::vector<InodeId> list_files_with_unwritten_data() const = 0;
-  // Returns the inodes that may lose acknowledged changes of their entries or attributes then.
-  [[nodiscard]] virtual std::vector<InodeId> list_uncommitted_inodes() const = 0;
   [[nodiscard]] virtual FilesystemStatistics get_statistics() const = 0;
   // Returns the oldest of the orphans that this node is responsible for, oldest first.
   [[nodiscard]] virtual std::vector<PendingOrphan> list_orphans(size_t max_count) const = 0;

@@ -47,7 +47,13 @@ class RejoiningNode final : public Node {
         options_(std::move(options)),
         frontend_(frontend),
         peer_network_(create_impaired_network(environment, 2 * options_.mount.network_delay)),
-        tasks_(environment.loop) {}
+        tasks_(environment.loop) {
+    if (options_.restart) {
+      has_served_ = true;
+      volume_id_ = options_.restart->volume_id;
+      last_error_ = Error{ECONNABORTED, "the daemon crashed"};
+    }
+  }
 
   ~RejoiningNode() override { abort_node(); }
 
@@ -185,6 +191,7 @@ class RejoiningNode final : public Node {
   [[nodiscard]] NodeStatus get_status() const override {
     NodeStatus status{.name = options_.mount.name,
                       .state = state_,
+                      .volume_id = volume_id_,
                       .rejoin_count = rejoin_count_,
                       .last_error = last_error_ ? last_error_->to_string() : ""};
     if (incarnation_ && incarnation_->is_admitted()) {
@@ -229,6 +236,9 @@ class RejoiningNode final : public Node {
   }
 
   Task<> run_incarnations() {
+    if (options_.restart) {
+      co_await sleep_until(options_.restart->join_time);
+    }
     Duration delay = kMinRejoinDelay;
     for (int attempt = 1;; ++attempt) {
       const Result<> result = co_await run_incarnation();

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "disk/block_device.h"
+#include "format/superblock.h"
 #include "node/mount_options.h"
 #include "runtime/environment.h"
 
@@ -23,10 +24,17 @@ using DiskOpener = std::function<Task<Result<DiskSession>>()>;
 // the node as the target of an injected disk fault.
 DiskOpener make_disk_opener(Environment environment, std::string location, std::string label = {});
 
+// For a node whose mount a crashed daemon has served. Its first join is a rejoin.
+struct NodeRestart {
+  VolumeId volume_id = 0;
+  TimePoint join_time;
+};
+
 struct NodeOptions {
   DiskOpener open_disk;
   MountOptions mount;
   LockManagerOptions locks;
+  std::optional<NodeRestart> restart;
   // Replaces the protocol versions of this binary, if not empty. Only tests set it.
   std::vector<ProtocolVersion> supported_versions;
 

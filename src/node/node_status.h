@@ -21,6 +21,7 @@ enum class NodeState : uint8_t {
 struct NodeStatus {
   std::string name;
   NodeState state = NodeState::kStopped;
+  std::optional<VolumeId> volume_id;  // Known once the disk has been read.
   uint64_t rejoin_count = 0;
   std::string last_error;  // Why the last incarnation or attempt to join ended; empty if none has.
 

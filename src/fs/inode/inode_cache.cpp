@@ -185,11 +185,15 @@ std::shared_ptr<Inode> InodeCache::find(RecordNumber number) const {
   return found == inodes_.end() ? nullptr : found->second;
 }
 
+bool InodeCache::has_unwritten_data(const Inode& inode) const {
+  return inode.data.get_dirty_block_count() > 0 ||
+         inode.deferred_sequence > volume_.log.get_durable_sequence();
+}
+
 std::vector<std::shared_ptr<Inode>> InodeCache::list_inodes_with_unwritten_data() const {
   std::vector<std::shared_ptr<Inode>> inodes;
   for (const auto& [number, inode] : inodes_) {
-    if (inode->data.get_dirty_block_count() > 0 ||
-        inode->deferred_sequence > volume_.log.get_durable_sequence()) {
+    if (has_unwritten_data(*inode)) {
       inodes.push_back(inode);
     }
   }

@@ -121,7 +121,8 @@ class InodeCache {
   [[nodiscard]] bool contains(RecordNumber number) const { return inodes_.contains(number); }
   // Call it when this node gives up the kInode lock.
   void evict(RecordNumber number);
-  // Returns the inodes with a change of their data that has returned and is not durable.
+  // True if a change of the data has returned and is not durable.
+  [[nodiscard]] bool has_unwritten_data(const Inode& inode) const;
   [[nodiscard]] std::vector<std::shared_ptr<Inode>> list_inodes_with_unwritten_data() const;
   [[nodiscard]] size_t get_count() const { return inodes_.size(); }
   [[nodiscard]] RangeReader& get_range_reader() { return range_reader_; }

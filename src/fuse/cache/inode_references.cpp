@@ -38,7 +38,7 @@ void InodeReferences::detach_filesystem(const std::vector<InodeId>& lost_files) 
   filesystem_ = nullptr;
   for (const InodeId id : lost_files) {
     if (const KernelInodeId inode = table_.find_inode(id)) {
-      ++table_.get_inode(inode).loss_count;
+      table_.record_loss(inode);
     }
   }
   for (KernelInodeId inode = FUSE_ROOT_ID; inode < table_.get_id_limit(); ++inode) {
@@ -50,6 +50,7 @@ void InodeReferences::forget_inode(KernelInodeId inode, uint64_t count) {
   KernelInode& state = table_.get_inode(inode);
   state.lookup_count -= std::min(count, state.lookup_count);
   if (state.lookup_count > 0 || inode == FUSE_ROOT_ID) {
+    table_.publish_inode(inode);
     return;
   }
   const InodeId id = state.id;
@@ -58,6 +59,14 @@ void InodeReferences::forget_inode(KernelInodeId inode, uint64_t count) {
   handle_erasure_(inode);
   if (has_reference) {
     filesystem_->drop_references(id, 1);
+  }
+}
+
+void InodeReferences::release_inode(KernelInodeId inode) {
+  table_.mark_freed(inode);
+  table_.remove_names(inode);
+  if (KernelInode& state = table_.get_inode(inode); std::exchange(state.has_reference, false)) {
+    filesystem_->drop_references(state.id, 1);
   }
 }
 

@@ -50,6 +50,7 @@ Result<KernelInodeId> InodeTable::add_lookup(InodeId id, bool is_directory) {
 void InodeTable::erase_inode(KernelInodeId inode) {
   mark_freed(inode);
   remove_names(inode);
+  record_.erase_inode(inode);
   non_directory_count_ -= get_inode(inode).is_directory ? 0 : 1;
   get_inode(inode) = {};
   unused_ids_.push_back(inode);
@@ -59,7 +60,12 @@ void InodeTable::mark_freed(KernelInodeId inode) {
   // A file whose creation was lost can have a successor with the same InodeId.
   if (const InodeId id = get_inode(inode).id; find_inode(id) == inode) {
     inodes_by_id_.erase(id);
+    record_.get_inode(inode).is_freed = true;
   }
+}
+
+void InodeTable::record_loss(KernelInodeId inode) {
+  record_.get_inode(inode).loss_count = ++get_inode(inode).loss_count;
 }
 
 void InodeTable::set_name(NameView name, KernelInodeId inode) {
@@ -72,16 +78,21 @@ void InodeTable::set_name(NameView name, KernelInodeId inode) {
   if (get_inode(inode).is_directory) {
     remove_names(inode);
   }
-  insert_name({name.parent, std::string(name.text)}, inode);
+  publish_name(*insert_name({name.parent, std::string(name.text)}, inode));
 }
 
-bool InodeTable::insert_name(Name name, KernelInodeId inode) {
-  const auto [entry, is_inserted] =
-      inodes_by_name_.insert(std::make_unique<NameEntry>(NameEntry{std::move(name), inode}));
-  if (is_inserted) {
-    get_inode(inode).names.push_back(entry->get());
+InodeTable::NameEntry* InodeTable::insert_name(Name name, KernelInodeId inode) {
+  const auto [entry, is_inserted] = inodes_by_name_.insert(
+      std::make_unique<NameEntry>(NameEntry{std::move(name), static_cast<uint32_t>(inode)}));
+  if (!is_inserted) {
+    return nullptr;
   }
-  return is_inserted;
+  get_inode(inode).names.push_back(entry->get());
+  return entry->get();
+}
+
+void InodeTable::publish_name(NameEntry& entry) {
+  entry.slot = record_.insert_name(entry.inode, entry.parent, entry.text);
 }
 
 KernelInodeId InodeTable::find_name(NameView name) const {
@@ -97,6 +108,7 @@ KernelInodeId InodeTable::remove_name(NameView name) {
   const KernelInodeId inode = (*found)->inode;
   auto& names = get_inode(inode).names;
   names.erase(std::find(names.begin(), names.end(), found->get()));
+  record_.erase_name((*found)->slot);
   inodes_by_name_.erase(found);
   return inode;
 }
@@ -104,7 +116,9 @@ KernelInodeId InodeTable::remove_name(NameView name) {
 void InodeTable::remove_names(KernelInodeId inode) {
   auto& names = get_inode(inode).names;
   for (const Name* name : names) {
-    inodes_by_name_.erase(inodes_by_name_.find(*name));
+    const auto found = inodes_by_name_.find(*name);
+    record_.erase_name((*found)->slot);
+    inodes_by_name_.erase(found);
   }
   names.clear();
 }
@@ -143,11 +157,7 @@ void InodeTable::restore_state(SnapshotReader& reader) {
                         "the inode count is out of range")) {
       return;
     }
-    inodes_.assign(FUSE_ROOT_ID, {});
-    unused_ids_.clear();
-    inodes_by_id_.clear();
-    inodes_by_name_.clear();
-    non_directory_count_ = 0;
+    clear_elements();
     inodes_by_id_.reserve(count);
     inodes_by_name_.reserve(count);
     for (size_t index = 0; index < count; ++index) {
@@ -169,7 +179,80 @@ void InodeTable::restore_inode(SnapshotReader& reader) {
   reader.require(is_freed || inodes_by_id_.emplace(state.id, inode).second, "an inode is repeated");
   non_directory_count_ += state.is_directory ? 0 : 1;
   for (size_t count = reader.read_count(); count > 0; --count) {
-    reader.require(insert_name(reader.read<Name>(), inode), "a name is repeated");
+    reader.require(insert_name(reader.read<Name>(), inode) != nullptr, "a name is repeated");
+  }
+}
+
+void InodeTable::clear_elements() {
+  inodes_.assign(FUSE_ROOT_ID, {});
+  unused_ids_.clear();
+  inodes_by_id_.clear();
+  inodes_by_name_.clear();
+  non_directory_count_ = 0;
+}
+
+void InodeTable::publish_inode(KernelInodeId inode) {
+  const KernelInode& state = get_inode(inode);
+  RecordedInode& recorded = record_.get_inode(inode);
+  recorded.id = state.id;
+  recorded.is_directory = state.is_directory;
+  recorded.next_handle_number = state.next_handle_number;
+  order_stores();
+  recorded.lookup_count = state.lookup_count;
+}
+
+void InodeTable::publish_state(RecoveryMemory& memory) {
+  record_.reset_memory(memory);
+  for (KernelInodeId inode = FUSE_ROOT_ID; inode < inodes_.size(); ++inode) {
+    const KernelInode& state = inodes_[inode];
+    publish_inode(inode);
+    RecordedInode& recorded = record_.get_inode(inode);
+    recorded.loss_count = state.loss_count;
+    recorded.is_freed = state.lookup_count > 0 && find_inode(state.id) != inode;
+  }
+  for (const std::unique_ptr<NameEntry>& entry : inodes_by_name_) {
+    publish_name(*entry);
+  }
+}
+
+void InodeTable::recover_state(RecoveryMemory& memory) {
+  clear_elements();
+  for (KernelInodeId inode = FUSE_ROOT_ID; inode < memory.inode_limit; ++inode) {
+    RecordedInode& recorded = memory.inodes.at(inode);
+    if (recorded.lookup_count == 0 && inode != FUSE_ROOT_ID) {
+      recorded = {};
+      inodes_.emplace_back();
+      unused_ids_.push_back(inode);
+      continue;
+    }
+    inodes_.push_back({.id = recorded.id,
+                       .lookup_count = recorded.lookup_count,
+                       .open_count = recorded.open_count,
+                       .read_write_count = recorded.read_write_count,
+                       .loss_count = recorded.loss_count,
+                       .next_handle_number = recorded.next_handle_number,
+                       .needs_flush = true,
+                       .is_directory = recorded.is_directory,
+                       .has_cached_attributes = true});
+    non_directory_count_ += recorded.is_directory ? 0 : 1;
+    if (!recorded.is_freed) {
+      inodes_by_id_.emplace(recorded.id, inode);
+    }
+  }
+  // The name of a new inode precedes the inode in the record.
+  std::vector<RecoveryRecord::NameSlot> unused_slots;
+  record_.adopt_memory(memory, [&](RecoveryRecord::NameSlot slot, KernelInodeId inode,
+                                   KernelInodeId parent, std::string_view text) {
+    const bool is_known =
+        std::max(inode, parent) < inodes_.size() && inodes_[inode].lookup_count > 0;
+    if (NameEntry* entry = is_known ? insert_name({parent, std::string(text)}, inode) : nullptr) {
+      entry->slot = slot;
+    } else {
+      unused_slots.push_back(slot);
+    }
+  });
+  for (const RecoveryRecord::NameSlot slot : unused_slots) {
+    record_.erase_name(slot);
   }
 }
 

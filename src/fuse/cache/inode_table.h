@@ -14,6 +14,7 @@
 #include "format/file_types.h"
 #include "fuse/cache/metadata_state.h"
 #include "fuse/protocol/channel.h"
+#include "fuse/recovery/recovery_record.h"
 
 namespace rollfs {
 
@@ -83,6 +84,8 @@ class InodeTable {
   void erase_inode(KernelInodeId inode);
   // Makes find_inode() ignore `inode`, whose file no longer exists.
   void mark_freed(KernelInodeId inode);
+  // Makes the descriptors fail that are open now.
+  void record_loss(KernelInodeId inode);
 
   // Records that `name` resolves to `inode`, and no longer to any other. A directory has one
   // dentry, so it loses its previous name.
@@ -97,13 +100,23 @@ class InodeTable {
   // Replaces the content. After an error of `reader` the table must not be used.
   void restore_state(SnapshotReader& reader);
 
+  // The table keeps its names, losses and erasures in the record.
+  RecoveryRecord& get_record() { return record_; }
+  // Copies the identity, the lookup count and the next handle number of `inode` to the record.
+  void publish_inode(KernelInodeId inode);
+  // Replaces the content of `memory` with that of the table, apart from the descriptor counts.
+  void publish_state(RecoveryMemory& memory);
+  // Fills a new table from the `memory` of a daemon that has crashed.
+  void recover_state(RecoveryMemory& memory);
+
   [[nodiscard]] KernelInodeId get_id_limit() const { return inodes_.size(); }
   [[nodiscard]] size_t get_inode_count() const { return inodes_by_id_.size(); }
   [[nodiscard]] size_t get_non_directory_count() const { return non_directory_count_; }
 
  private:
   struct NameEntry : Name {
-    KernelInodeId inode = 0;
+    uint32_t inode = 0;
+    RecoveryRecord::NameSlot slot = 0;
   };
 
   static NameView get_key(NameView name) { return name; }
@@ -123,8 +136,10 @@ class InodeTable {
     }
   };
 
-  // Returns false if `name` is already recorded.
-  bool insert_name(Name name, KernelInodeId inode);
+  // Returns null if `name` is already present. Does not store it in the record.
+  NameEntry* insert_name(Name name, KernelInodeId inode);
+  void publish_name(NameEntry& entry);
+  void clear_elements();
   void restore_inode(SnapshotReader& reader);
 
   std::deque<KernelInode> inodes_;  // Indexed by KernelInodeId.
@@ -133,6 +148,7 @@ class InodeTable {
   // KernelInode::names points to the entries.
   boost::unordered_flat_set<std::unique_ptr<NameEntry>, Hash, NameEqual> inodes_by_name_;
   size_t non_directory_count_ = 0;
+  RecoveryRecord record_;
 };
 
 }  // namespace rollfs

@@ -19,6 +19,10 @@ FileLockKind get_lock_kind(const fuse_lk_in& input) {
   return (input.lk_flags & FUSE_LK_FLOCK) != 0 ? FileLockKind::kFlock : FileLockKind::kFcntl;
 }
 
+EntryKind get_entry_kind(FileLockKind kind) {
+  return kind == FileLockKind::kFlock ? EntryKind::kFlockOwner : EntryKind::kFcntlOwner;
+}
+
 FileLock decode_lock(const fuse_lk_in& input) {
   const FileLockMode mode = input.lk.type == F_WRLCK   ? FileLockMode::kExclusive
                             : input.lk.type == F_RDLCK ? FileLockMode::kShared
@@ -67,12 +71,40 @@ void FileLockHandler::detach_manager() {
   }
   for (const auto& [key, file_handle] : std::exchange(owners_, {})) {
     if (manager_ == nullptr || holds_lock(key)) {
-      count_probe("fuse.file_lock_lost");
-      lost_locks_.record_loss(key.inode, file_handle);
-      ++table_.get_inode(key.inode).loss_count;
+      record_loss(key.inode, file_handle);
     }
+    withdraw_owner(key);
   }
   manager_ = nullptr;
+}
+
+void FileLockHandler::record_loss(KernelInodeId inode, uint64_t file_handle) {
+  count_probe("fuse.file_lock_lost");
+  lost_locks_.record_loss(inode, file_handle);
+  table_.record_loss(inode);
+}
+
+void FileLockHandler::publish_state() {
+  for (const auto& [key, file_handle] : owners_) {
+    publish_owner(key, file_handle);
+  }
+}
+
+void FileLockHandler::recover_state() {
+  for (const FileLockKind kind : {FileLockKind::kFcntl, FileLockKind::kFlock}) {
+    for (const RecordedEntry& entry : table_.get_record().list_entries(get_entry_kind(kind))) {
+      record_loss(entry.inode, entry.value);
+      withdraw_owner({entry.inode, kind, entry.key});
+    }
+  }
+}
+
+void FileLockHandler::publish_owner(OwnerKey key, uint64_t file_handle) {
+  table_.get_record().set_entry(get_entry_kind(key.kind), key.inode, key.owner, file_handle);
+}
+
+void FileLockHandler::withdraw_owner(OwnerKey key) {
+  table_.get_record().erase_entry(get_entry_kind(key.kind), key.inode, key.owner);
 }
 
 void FileLockHandler::stop() {
@@ -226,6 +258,9 @@ Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCal
   call.has_changed_locks = true;
   if (!is_unlock) {
     owners_[key] = call.input.fh;
+    publish_owner(key, call.input.fh);
+  } else if (!holds_lock(key)) {
+    withdraw_owner(key);
   }
   co_return std::nullopt;
 }
@@ -338,6 +373,7 @@ void FileLockHandler::release_watched_owner(uint64_t owner) {
 
 void FileLockHandler::release_owner(OwnerTable::iterator entry) {
   manager_->release_owner(get_target(entry->first), entry->first.owner);
+  withdraw_owner(entry->first);
   owners_.erase(entry);
 }
 

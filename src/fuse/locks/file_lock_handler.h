@@ -36,6 +36,10 @@ class FileLockHandler {
   // The handler is suspended before save_state() and after restore_state().
   void save_state(SnapshotWriter& writer) const;
   Result<> restore_state(SnapshotReader& reader);
+  // Writes the held locks to the RecoveryRecord of the table. The handler is suspended or new.
+  void publish_state();
+  // Treats the locks in that record as lost.
+  void recover_state();
 
   // Handles FUSE_GETLK, FUSE_SETLK and FUSE_SETLKW.
   void start_request(const Request& request);
@@ -82,6 +86,9 @@ class FileLockHandler {
   void release_exited_processes();
   void release_watched_owner(uint64_t owner);
   void release_owner(OwnerTable::iterator entry);
+  void record_loss(KernelInodeId inode, uint64_t file_handle);
+  void publish_owner(OwnerKey key, uint64_t file_handle);
+  void withdraw_owner(OwnerKey key);
 
   [[nodiscard]] bool holds_lock(OwnerKey key) const;
   [[nodiscard]] FileLockTarget get_target(OwnerKey key) const;

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <csignal>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "fuse/process/process_status.h"
@@ -35,6 +37,7 @@ bool can_change_volume(const Request& request) {
 
 void LostLockBarrier::record_loss(KernelInodeId inode, uint64_t file_handle) {
   descriptions_.emplace(inode, file_handle);
+  table_.get_record().set_entry(EntryKind::kLostLock, inode, file_handle);
   remove_admitted_processes();
 }
 
@@ -50,7 +53,11 @@ Result<> LostLockBarrier::record_close(const Request& request) {
 }
 
 void LostLockBarrier::record_release(KernelInodeId inode, uint64_t file_handle) {
-  if (descriptions_.erase({inode, file_handle}) > 0 && descriptions_.empty()) {
+  if (descriptions_.erase({inode, file_handle}) == 0) {
+    return;
+  }
+  table_.get_record().erase_entry(EntryKind::kLostLock, inode, file_handle);
+  if (descriptions_.empty()) {
     remove_admitted_processes();
   }
 }
@@ -125,6 +132,7 @@ void LostLockBarrier::set_verdict(pid_t process_id, Verdict verdict) {
   }
   const auto [entry, is_new] = verdicts_.try_emplace(process_id, verdict);
   if (verdict == Verdict::kBarred && (std::exchange(entry->second, verdict) != verdict || is_new)) {
+    table_.get_record().set_entry(EntryKind::kBarredProcess, 0, process_id);
     log_warning("process {} may no longer change the volume: its node lost a file lock",
                 process_id);
   }
@@ -133,6 +141,7 @@ void LostLockBarrier::set_verdict(pid_t process_id, Verdict verdict) {
 void LostLockBarrier::remove_exited_processes() {
   while (const std::optional<pid_t> process_id = processes_.take_exited_process()) {
     verdicts_.erase(*process_id);
+    table_.get_record().erase_entry(EntryKind::kBarredProcess, 0, *process_id);
   }
 }
 
@@ -156,6 +165,32 @@ Result<> LostLockBarrier::restore_state(SnapshotReader& reader) {
     reader.require(inode < table_.get_id_limit(), "the inode of a lost file lock is unknown");
   }
   return processes_.restore_state(reader);
+}
+
+void LostLockBarrier::publish_state() {
+  for (const auto& [inode, file_handle] : descriptions_) {
+    table_.get_record().set_entry(EntryKind::kLostLock, inode, file_handle);
+  }
+  for (const auto& [process_id, verdict] : verdicts_) {
+    if (verdict == Verdict::kBarred) {
+      table_.get_record().set_entry(EntryKind::kBarredProcess, 0, process_id);
+    }
+  }
+}
+
+void LostLockBarrier::recover_state() {
+  RecoveryRecord& record = table_.get_record();
+  for (const RecordedEntry& entry : record.list_entries(EntryKind::kLostLock)) {
+    descriptions_.emplace(entry.inode, entry.key);
+  }
+  for (const RecordedEntry& entry : record.list_entries(EntryKind::kBarredProcess)) {
+    if (const auto process_id = static_cast<pid_t>(entry.key);
+        ::kill(process_id, 0) == 0 || errno != ESRCH) {
+      set_verdict(process_id, Verdict::kBarred);
+    } else {
+      record.erase_entry(EntryKind::kBarredProcess, 0, entry.key);
+    }
+  }
 }
 
 }  // namespace rollfs

@@ -25,7 +25,7 @@ inline constexpr auto kLastEnumerator<LostLockVerdict> = LostLockVerdict::kReope
 // open at its first change or open() after the loss.
 class LostLockBarrier {
  public:
-  LostLockBarrier(dev_t device_number, const InodeTable& table, WorkerThreads& workers,
+  LostLockBarrier(dev_t device_number, InodeTable& table, WorkerThreads& workers,
                   ProcessWatcher processes)
       : device_number_(device_number),
         table_(table),
@@ -44,6 +44,9 @@ class LostLockBarrier {
 
   void save_state(SnapshotWriter& writer) const;
   Result<> restore_state(SnapshotReader& reader);
+  // These write and read the RecoveryRecord of the table. Only barred processes keep their verdict.
+  void publish_state();
+  void recover_state();
 
  private:
   using Verdict = LostLockVerdict;
@@ -56,7 +59,7 @@ class LostLockBarrier {
   [[nodiscard]] bool has_lost_lock(KernelInodeId inode) const;
 
   dev_t device_number_;
-  const InodeTable& table_;
+  InodeTable& table_;
   WorkerThreads& workers_;
   ProcessWatcher processes_;  // Those in `verdicts_`, whose identifiers can be reused.
   // The inode and file handle of each open description whose lock was lost.

@@ -32,6 +32,7 @@ class PageWriter {
   void finish_close(const Request& request);
 
   [[nodiscard]] bool is_idle() const { return queues_.empty(); }
+  [[nodiscard]] bool is_writing(KernelInodeId inode) const { return queues_.contains(inode); }
   // Returns when the pages of `inode` that are queued now are written or lost.
   Task<> wait_for_inode(KernelInodeId inode);
 

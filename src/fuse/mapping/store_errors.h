@@ -14,7 +14,7 @@ namespace rollfs {
 // write(), and to nobody if the program only unmaps the file. Later requests fail instead.
 class StoreErrors {
  public:
-  StoreErrors(EventLoop& loop, WorkerThreads& workers, const InodeTable& table, dev_t device_number)
+  StoreErrors(EventLoop& loop, WorkerThreads& workers, InodeTable& table, dev_t device_number)
       : table_(table), signaler_(loop, workers, device_number) {}
 
   void record_lost_stores(KernelInodeId inode, const Error& error);
@@ -37,6 +37,9 @@ class StoreErrors {
 
   void save_state(SnapshotWriter& writer) const;
   void restore_state(SnapshotReader& reader);
+  // These write and read the RecoveryRecord of the table.
+  void publish_state();
+  void recover_state();
 
  private:
   struct Loss {
@@ -49,10 +52,13 @@ class StoreErrors {
     }
   };
 
+  void publish_loss(KernelInodeId inode);
+  // Returns false if `handle` has already got the error of `inode`.
+  bool notify_handle(KernelInodeId inode, uint32_t handle);
   Result<> check_publication(KernelInodeId inode);
   Result<> check_rename(NameView source);
 
-  const InodeTable& table_;
+  InodeTable& table_;
   std::map<KernelInodeId, Loss> losses_;
   std::set<KernelInodeId> inodes_with_lost_stores_;  // A subset of the keys of `losses_`.
   LostStoreSignaler signaler_;

@@ -78,6 +78,14 @@ std::vector<InodeId> DescriptorCounts::list_open_files() const {
   return files;
 }
 
+void DescriptorCounts::restore_counts(KernelInodeId inode, OpenCounts counts) {
+  if (is_zero(counts)) {
+    counts_.erase(inode);
+  } else {
+    counts_[inode] = counts;
+  }
+}
+
 void DescriptorCounts::save_state(SnapshotWriter& writer) const {
   writer.write_count(counts_.size());
   for (const auto& [inode, counts] : counts_) {

@@ -25,7 +25,8 @@ class DescriptorCounts {
   [[nodiscard]] OpenCounts get_counts(KernelInodeId inode) const;
   [[nodiscard]] std::vector<InodeId> list_open_files() const;
 
-  // No open may be pending.
+  // No open may be pending for the following three.
+  void restore_counts(KernelInodeId inode, OpenCounts counts);
   void save_state(SnapshotWriter& writer) const;
   void restore_state(SnapshotReader& reader);
 

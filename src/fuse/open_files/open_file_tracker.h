@@ -41,6 +41,10 @@ class OpenFileTracker {
   }
   Task<> update_size(InodeId id, uint64_t size, bool may_have_shrunk);
 
+  // Sets the counts other than the total, which is KernelInode::open_count.
+  void restore_counts(KernelInodeId inode, OpenCounts counts) {
+    descriptors_.restore_counts(inode, counts);
+  }
   void save_state(SnapshotWriter& writer) const { descriptors_.save_state(writer); }
   void restore_state(SnapshotReader& reader) { descriptors_.restore_state(reader); }
 

@@ -13,7 +13,8 @@
 namespace rollfs {
 namespace {
 
-// Protocol 7.45, which is newer than <linux/fuse.h>.
+// Protocols 7.40 and 7.45, which are newer than <linux/fuse.h>.
+constexpr int32_t kNotifyResend = 7;
 constexpr int32_t kNotifyPrune = 9;
 struct PruneNotification {
   uint32_t inode_count = 0;
@@ -119,6 +120,10 @@ Result<> FuseChannel::prune_inodes(std::span<const KernelInodeId> inodes) const 
   const PruneNotification body{.inode_count = static_cast<uint32_t>(inodes.size())};
   return write_message({.error = kNotifyPrune}, as_message(body),
                        {Buffer::copy_from(std::as_bytes(inodes))});
+}
+
+Result<> FuseChannel::resend_requests() const {
+  return write_message({.error = kNotifyResend}, {}, {});
 }
 
 Result<> FuseChannel::write_message(fuse_out_header header, ByteSpan body,

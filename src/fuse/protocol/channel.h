@@ -16,6 +16,9 @@ namespace rollfs {
 // The identifier by which the kernel names an inode in requests: the FUSE nodeid.
 using KernelInodeId = uint64_t;
 
+// FUSE_UNIQUE_RESEND, in the identifier of a request. The headers of Linux 6.1 lack it.
+inline constexpr uint64_t kResentRequestFlag = uint64_t{1} << 63U;
+
 // The bytes [begin, end) of a file.
 struct FileRange {
   static constexpr uint64_t kEndOfFile = UINT64_MAX;
@@ -72,6 +75,9 @@ class FuseChannel {
   // Makes the kernel drop those of `inodes` that nothing uses, as memory pressure would. Blocks on
   // their locked pages. Fails with EINVAL before Linux 6.18.
   Result<> prune_inodes(std::span<const KernelInodeId> inodes) const;
+  // Makes the kernel queue the requests again that were read and not answered, with
+  // kResentRequestFlag. Fails with EINVAL before Linux 6.9.
+  [[nodiscard]] Result<> resend_requests() const;
 
   // False after the filesystem was unmounted or the connection aborted.
   [[nodiscard]] bool is_connected() const;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/ioctl.h>
 #include <sys/mount.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -16,6 +17,10 @@
 
 namespace rollfs {
 namespace {
+
+// The kernel numbers its requests in steps of 2.
+constexpr uint64_t kRequestIdStep = 2;
+constexpr uint64_t kFailedRequestIdRange = kRequestIdStep * 65536;
 
 bool is_root() { return ::geteuid() == 0; }
 
@@ -183,5 +188,21 @@ Result<> KernelMount::unmount() const {
 }
 
 void KernelMount::abort_connection() const { std::ignore = ::write(abort_file_.get(), "1", 1); }
+
+// A request belongs to the open file that has read it, and fails when that is released. But a dead
+// process keeps its files while one of its threads waits in the kernel for such a request.
+Result<> KernelMount::fail_unanswered_requests(uint64_t last_request_id) const {
+  for (uint64_t id = round_up(last_request_id, kRequestIdStep) + kFailedRequestIdRange;
+       id > 0 && id + kFailedRequestIdRange > last_request_id; id -= kRequestIdStep) {
+    get_channel().send_error(id, EIO);
+  }
+  const FileDescriptor clone(::open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  auto original = static_cast<uint32_t>(device_.get());
+  if (!clone.is_valid() || ::ioctl(clone.get(), FUSE_DEV_IOC_CLONE, &original) != 0 ||
+      ::dup3(clone.get(), device_.get(), O_CLOEXEC) < 0) {
+    return make_system_error("cannot clone the /dev/fuse descriptor of {}", mountpoint_.native());
+  }
+  return {};
+}
 
 }  // namespace rollfs

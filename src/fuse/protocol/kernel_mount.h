@@ -30,10 +30,14 @@ class KernelMount {
   // Fails every pending and future call on the mount. Without access to fusectl this does nothing,
   // and the connection ends when the last descriptor of it is closed.
   void abort_connection() const;
+  // Fails the requests that a dead process has read, on a kernel that cannot resend them. Those
+  // near `last_request_id` get EIO at once, and the others ECONNABORTED when it has exited.
+  [[nodiscard]] Result<> fail_unanswered_requests(uint64_t last_request_id) const;
 
   [[nodiscard]] FuseChannel get_channel() const { return FuseChannel(device_.get()); }
   // Absolute and without symbolic links.
   [[nodiscard]] const std::filesystem::path& get_mountpoint() const { return mountpoint_; }
+  [[nodiscard]] dev_t get_device() const { return device_number_; }
 
  private:
   KernelMount() = default;

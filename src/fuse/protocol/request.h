@@ -66,6 +66,9 @@ struct Request {
     return large_storage.slice(bytes.data() - large_storage.get_span().data(), bytes.size());
   }
 
+  // True if a daemon that has crashed had read the request.
+  [[nodiscard]] bool is_resent() const { return (header.unique & kResentRequestFlag) != 0; }
+
   // True for a READ that fills the page cache, as opposed to the buffer of a read() call.
   [[nodiscard]] bool is_page_read() const {
     return header.opcode == FUSE_READ &&

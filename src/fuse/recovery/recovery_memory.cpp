@@ -1,0 +1,75 @@
+#include "fuse/recovery/recovery_memory.h"
+
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+namespace rollfs {
+namespace {
+
+// Raise it with each change of the layout or of the description.
+constexpr uint64_t kLayoutVersion = 1;
+constexpr uint64_t kFileOffset = 16 * kMiB;
+constexpr uint64_t kFileSize = kFileOffset + sizeof(RecoveryMemory);
+
+static_assert(sizeof(SharedState) <= kFileOffset);
+static_assert(offsetof(RecoveryMemory, validity_tag) == 0);
+static_assert(sizeof(RecordedInode) == 64);
+static_assert(sizeof(decltype(RecoveryMemory::short_names)::Slot) == 64);
+
+uint64_t make_validity_tag(uint32_t handover_count) {
+  return (kLayoutVersion << 32U) | handover_count;
+}
+
+}  // namespace
+
+void RecoveryMemory::Unmapper::operator()(RecoveryMemory* memory) const {
+  ::munmap(memory, sizeof(RecoveryMemory));
+}
+
+Result<RecoveryMemory::Pointer> RecoveryMemory::map_file(int shared_state_descriptor) {
+  // ftruncate() would raise SIGXFSZ.
+  if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < kFileSize) {
+    return make_error(EFBIG, "RLIMIT_FSIZE is {} bytes, but the sparse shared memory has {}",
+                      limit.rlim_cur, kFileSize);
+  }
+  struct stat status{};
+  if (::fstat(shared_state_descriptor, &status) != 0 ||
+      (std::cmp_less(status.st_size, kFileSize) &&
+       ::ftruncate(shared_state_descriptor, kFileSize) != 0)) {
+    return make_system_error("cannot extend the sparse shared memory to {} bytes", kFileSize);
+  }
+  void* memory = ::mmap(nullptr, sizeof(RecoveryMemory), PROT_READ | PROT_WRITE, MAP_SHARED,
+                        shared_state_descriptor, kFileOffset);
+  if (memory == MAP_FAILED) {
+    return make_system_error("cannot map {} bytes of sparse shared memory", sizeof(RecoveryMemory));
+  }
+  ::madvise(memory, sizeof(RecoveryMemory), MADV_DONTDUMP);  // A dump would allocate every page.
+  return Pointer(static_cast<RecoveryMemory*>(memory));
+}
+
+bool RecoveryMemory::is_valid(uint32_t handover_count) const {
+  return validity_tag == make_validity_tag(handover_count);
+}
+
+void RecoveryMemory::set_valid(uint32_t handover_count) {
+  validity_tag = make_validity_tag(handover_count);
+}
+
+Result<> RecoveryMemory::store_description(ByteSpan bytes) {
+  if (bytes.size() > description.size()) {
+    return make_error(E2BIG, "the description of the mount has {} bytes, but the limit is {}",
+                      bytes.size(), description.size());
+  }
+  std::ranges::copy(bytes, description.begin());
+  description_size = bytes.size();
+  return {};
+}
+
+Bytes RecoveryMemory::load_description() const {
+  const ByteSpan bytes =
+      std::span(description).first(std::min<size_t>(description_size, description.size()));
+  return {bytes.begin(), bytes.end()};
+}
+
+}  // namespace rollfs

@@ -1,0 +1,102 @@
+// The layout of the memory from which a daemon continues the mount of one that has crashed.
+#pragma once
+
+#include <memory>
+
+#include "base/buffer.h"
+#include "format/file_types.h"
+#include "fuse/cache/shared_state.h"
+#include "fuse/recovery/shared_slots.h"
+
+namespace rollfs {
+
+// What the kernel holds of one inode. A count rises before the reply that raises the kernel's, so
+// after a crash it can be too high, but never too low.
+struct RecordedInode {
+  uint64_t lookup_count;  // 0 marks an unused element.
+  InodeId id;
+  uint64_t last_release_id;  // The last RELEASE request that the counts include.
+  uint32_t open_count;
+  uint32_t read_write_count;
+  uint32_t writable_count;
+  uint32_t executing_count;
+  uint32_t loss_count;
+  uint32_t next_handle_number;
+  bool is_directory;
+  bool is_freed;
+  // These are true for at least as long as a crash would lose what a call has acknowledged.
+  bool has_unwritten_data;
+  bool has_unwritten_stores;
+  bool has_uncommitted_changes;
+
+  [[nodiscard]] bool has_volatile_changes() const {
+    return has_unwritten_data || has_unwritten_stores || has_uncommitted_changes;
+  }
+};
+
+template <size_t kMaxSize>
+struct RecordedName {
+  uint32_t inode;
+  uint32_t parent;
+  uint16_t size;
+  std::array<char, kMaxSize> text;
+};
+using ShortRecordedName = RecordedName<50>;
+using LongRecordedName = RecordedName<kMaxNameLength>;
+
+// The comments give the meaning of RecordedEntry::key and RecordedEntry::value.
+enum class EntryKind : uint32_t {
+  kFcntlOwner,      // The owner, and the file handle.
+  kFlockOwner,      // The same.
+  kLostLock,        // The file handle.
+  kBarredProcess,   // The process identifier. The inode is 0.
+  kLostChange,      // 0, and the error code above the 32 bits of the handle limit.
+  kLostStores,      // 0.
+  kNotifiedHandle,  // The serial number of the handle.
+};
+
+// One item of the state that few inodes have.
+struct RecordedEntry {
+  EntryKind kind;
+  uint32_t inode;
+  uint64_t key;
+  uint64_t value;
+};
+
+// Follows the SharedState in its file, so every release passes it on in a live upgrade. It is not
+// part of the handover format: each successor writes it anew.
+struct RecoveryMemory {
+  struct Unmapper {
+    void operator()(RecoveryMemory* memory) const;
+  };
+  using Pointer = std::unique_ptr<RecoveryMemory, Unmapper>;
+
+  static constexpr uint32_t kShortNameCapacity = 1U << 24U;
+  static constexpr uint32_t kLongNameCapacity = 1U << 22U;
+  static constexpr uint32_t kEntryCapacity = 1U << 24U;
+
+  // Extends the file of a SharedState if necessary.
+  static Result<Pointer> map_file(int shared_state_descriptor);
+
+  // True if the daemon with `handover_count` has completed the content, in this layout.
+  [[nodiscard]] bool is_valid(uint32_t handover_count) const;
+  void set_valid(uint32_t handover_count);
+  void set_invalid() { validity_tag = 0; }
+
+  // The description holds the state that does not change while a daemon serves.
+  Result<> store_description(ByteSpan bytes);
+  [[nodiscard]] Bytes load_description() const;
+
+  std::atomic<uint64_t> validity_tag;  // At this offset in every layout.
+  uint64_t last_request_id;            // The highest that was read.
+  int64_t repeated_request_count;      // The resent requests that are running.
+  uint64_t description_size;
+  std::array<std::byte, 64 * kKiB> description;
+  uint64_t inode_limit;  // Only the elements of `inodes` below it are initialized.
+  alignas(64) std::array<RecordedInode, kKernelInodeIdLimit> inodes;
+  SharedSlotArray<ShortRecordedName, kShortNameCapacity> short_names;
+  SharedSlotArray<LongRecordedName, kLongNameCapacity> long_names;
+  SharedSlotArray<RecordedEntry, kEntryCapacity> entries;
+};
+
+}  // namespace rollfs
