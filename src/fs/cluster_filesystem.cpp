@@ -84,7 +84,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   Task<Result<>> stop() override {
     is_running_ = false;
     co_await write_server_.pause_until(TimePoint::max());
-    resolver_.stop();
+    prefetcher_.stop();
     watcher_.stop();
     CO_TRY(co_await scratch_.confirm_all_names());
     scratch_.stop();
@@ -279,6 +279,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<>> unlink(InodeId parent, std::string_view name, RequiredOwner owner) override {
+    prefetcher_.record_unlink(parent.number);
     return changes_.track_change(unlink_file(services_, parent, name, owner), parent);
   }
 
@@ -305,6 +306,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size) override {
     budget_.record_operation();
+    prefetcher_.record_read(id);
     return files_.read(id, offset, std::min(size, kMaxTransferSize));
   }
 
@@ -373,8 +375,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
   SlotAdopter adopter_{volume_, table_, space_, orphans_};
   AttributeOperations attributes_{volume_, space_, inodes_, files_, directories_, times_, sharing_};
   XattrOperations xattrs_{volume_, space_, inodes_};
-  NameResolver resolver_{volume_,  inodes_,     references_, buckets_,  directories_,
-                         sharing_, attributes_, orphans_,    predictor_};
+  WalkPrefetcher prefetcher_{volume_, inodes_, files_, directories_};
+  NameResolver resolver_{volume_,  inodes_,     references_, buckets_,   directories_,
+                         sharing_, attributes_, orphans_,    predictor_, prefetcher_};
   DirectoryWatcher watcher_{volume_, inodes_, references_, directories_};
   NamespaceServices services_{volume_,  space_,       inodes_, references_, files_,
                               buckets_, directories_, times_,  sharing_,    scratch_,

@@ -49,7 +49,8 @@ Result<uint64_t> check_and_hash_name(std::string_view name, const Superblock& su
 NameResolver::NameResolver(Volume& volume, InodeCache& inodes, ReferenceTable& references,
                            BucketCache& buckets, DirectoryCache& directories,
                            DirectorySharing& sharing, AttributeOperations& attributes,
-                           OrphanReclaimer& orphans, LockPredictor& predictor)
+                           OrphanReclaimer& orphans, LockPredictor& predictor,
+                           WalkPrefetcher& prefetcher)
     : volume_(volume),
       inodes_(inodes),
       references_(references),
@@ -58,7 +59,8 @@ NameResolver::NameResolver(Volume& volume, InodeCache& inodes, ReferenceTable& r
       sharing_(sharing),
       attributes_(attributes),
       orphans_(orphans),
-      predictor_(predictor) {}
+      predictor_(predictor),
+      prefetcher_(prefetcher) {}
 
 // The first attempt does not keep the bucket from its writers while it waits for the inode, so the
 // name can be removed in between. The second attempt does.
@@ -78,7 +80,7 @@ Task<Result<Entry>> NameResolver::lookup(InodeId parent, std::string_view name) 
 
 // Fails with ESTALE if the inode has lost its last link.
 Task<Result<Entry>> NameResolver::resolve_unlocked_entry(InodeId parent, FoundEntry found) {
-  stat_ahead_.record_lookup(parent.number, found.id);
+  prefetcher_.record_lookup(parent.number, {found.id, S_ISDIR(found.file_type)});
   if (S_ISDIR(found.file_type) && !directories_.find(found.id.number)) {
     co_await directories_.preload(found.id);
   }
@@ -192,18 +194,18 @@ Task<Result<std::vector<DirectoryEntry>>> NameResolver::read_directory(InodeId i
     const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
     entries.push_back({"..", fields.parent.number, S_IFDIR, kDotDotCookie});
   }
-  std::vector<InodeId> ids;
+  std::vector<ListedInode> listed_inodes;
   const std::function<bool(const Bucket&)> collect_entries = [&](const Bucket& bucket) {
     for (const BucketEntry& entry : bucket.get_entries()) {
       if (to_cookie(entry.hash) > cookie && entries.size() < max_count) {
         entries.push_back({entry.name, entry.inode.number, entry.file_type, to_cookie(entry.hash)});
-        ids.push_back(entry.inode);
+        listed_inodes.push_back({entry.inode, S_ISDIR(entry.file_type), to_cookie(entry.hash)});
       }
     }
     return entries.size() < max_count;
   };
   CO_TRY(co_await directories_.visit_buckets(directory, to_first_key(cookie), collect_entries));
-  stat_ahead_.record_listing(id.number, cookie == 0, ids);
+  prefetcher_.record_listing(id.number, cookie == 0, listed_inodes);
   entries.resize(std::min(entries.size(), max_count));
   co_return entries;
 }

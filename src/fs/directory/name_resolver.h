@@ -2,7 +2,7 @@
 #pragma once
 
 #include "fs/operations/attribute_operations.h"
-#include "fs/policy/stat_ahead.h"
+#include "fs/policy/walk_prefetcher.h"
 #include "fs/space/orphan_reclaimer.h"
 
 namespace rollfs {
@@ -21,15 +21,14 @@ class NameResolver {
  public:
   NameResolver(Volume& volume, InodeCache& inodes, ReferenceTable& references, BucketCache& buckets,
                DirectoryCache& directories, DirectorySharing& sharing,
-               AttributeOperations& attributes, OrphanReclaimer& orphans, LockPredictor& predictor);
+               AttributeOperations& attributes, OrphanReclaimer& orphans, LockPredictor& predictor,
+               WalkPrefetcher& prefetcher);
 
   Task<Result<Entry>> lookup(InodeId parent, std::string_view name);
   // Completes a lookup of the existing name `locked`, however often other calls replace that name.
   Task<Result<Entry>> resolve_locked_entry(LockedEntry locked);
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
                                                            size_t max_count);
-  // Ends the background work.
-  void stop() { stat_ahead_.stop(); }
 
  private:
   struct FoundEntry {
@@ -53,7 +52,7 @@ class NameResolver {
   AttributeOperations& attributes_;
   OrphanReclaimer& orphans_;
   LockPredictor& predictor_;
-  StatAhead stat_ahead_{volume_, inodes_};
+  WalkPrefetcher& prefetcher_;
 };
 
 }  // namespace rollfs

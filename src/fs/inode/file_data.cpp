@@ -177,6 +177,15 @@ Task<Result<BufferList>> FileData::read_blocks(Inode& inode, uint64_t begin, uin
   co_return buffers;
 }
 
+Task<Result<>> FileData::prefetch_data(InodeId id, uint64_t max_size) {
+  const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
+  const InodeFields& fields = inode->get_fields();
+  if (fields.size > 0 && !fields.has_unfinished_hole()) {
+    CO_TRY(co_await read_blocks(*inode, 0, to_block_count(std::min(fields.size, max_size))));
+  }
+  co_return {};
+}
+
 Task<Result<>> FileData::read_extent(Inode& inode, Extent extent, Buffer& output) {
   output =
       CO_TRY(co_await volume_.disk.read(extent.value * kBlockSize, extent.length * kBlockSize));

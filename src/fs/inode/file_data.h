@@ -31,6 +31,8 @@ class FileData : private LockHooks {
            OpenFiles& open_files);
 
   Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size);
+  // Loads at most the first `max_size` bytes of a file or a symbolic link into the cache.
+  Task<Result<>> prefetch_data(InodeId id, uint64_t max_size);
   Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options);
   Task<Result<uint64_t>> seek(InodeId id, uint64_t offset, SeekTarget target);
   Task<Result<>> change_range(InodeId id, RangeChange change);

@@ -1,0 +1,186 @@
+#include "fs/policy/walk_prefetcher.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "fs/policy/hint.h"
+
+namespace rollfs {
+namespace {
+
+constexpr size_t kMaxListingCount = 32;
+constexpr size_t kMaxEntriesPerListing = 131'072;
+// How far the loads run ahead in a listed directory, as the sum of the weights of its entries. This
+// bounds the wasted work if the program stops early.
+constexpr int64_t kWindow = 512;
+constexpr int64_t kDirectoryWeight = 48;
+// The window within a subdirectory that the program has not reached is smaller by this factor.
+constexpr int64_t kWindowDivisor = 4;
+constexpr size_t kMaxLoadCount = 2048;
+constexpr uint64_t kMaxDataSize = 64 * kKiB;  // ReadAhead loads the rest of a larger file.
+// A range that is not granted within this time has a writer, and its locks are taken one by one.
+constexpr Duration kRangeTimeout = 50ms;
+
+int64_t get_weight(ListedInode entry) { return entry.is_directory ? kDirectoryWeight : 1; }
+
+}  // namespace
+
+WalkPrefetcher::Listing* WalkPrefetcher::use_listing(RecordNumber directory) {
+  const auto listing = std::ranges::find(listings_, directory, &Listing::directory);
+  if (listing == listings_.end()) {
+    return nullptr;
+  }
+  listings_.splice(listings_.begin(), listings_, listing);
+  return &*listing;
+}
+
+void WalkPrefetcher::record_listing(RecordNumber directory, bool is_first_part,
+                                    const std::vector<ListedInode>& entries) {
+  if (is_first_part) {
+    const auto parent = std::ranges::find(
+        listings_, directory, [](const Listing& listing) { return listing.last_id.number; });
+    Listing started{.directory = directory};
+    if (parent == listings_.end()) {
+      started.walk = std::make_shared<WalkDetector>();
+    } else {
+      started.walk = parent->walk;
+      started.walk->record_descent();
+      started.depth = parent->depth + 1;
+    }
+    // The ancestors of a walk must outlast the directories that it has finished.
+    listings_.remove_if([&](const Listing& listing) {
+      return listing.directory == directory ||
+             (listing.walk == started.walk && listing.depth >= started.depth);
+    });
+    listings_.push_front(std::move(started));
+    listings_.resize(std::min(listings_.size(), kMaxListingCount));
+  }
+  if (Listing* listing = use_listing(directory);
+      listing != nullptr && listing->entries.size() < kMaxEntriesPerListing) {
+    // The kernel asks again for the entries that did not fit its buffer.
+    const uint64_t last_cookie = listing->entries.empty() ? 0 : listing->entries.back().cookie;
+    listing->entries.insert(
+        listing->entries.end(),
+        std::ranges::upper_bound(entries, last_cookie, {}, &ListedInode::cookie), entries.end());
+    request_entries(*listing);
+  }
+}
+
+void WalkPrefetcher::record_lookup(RecordNumber directory, ListedInode entry) {
+  Listing* listing = use_listing(directory);
+  if (listing == nullptr || std::exchange(listing->last_id, entry.id) == entry.id) {
+    return;
+  }
+  const std::vector<ListedInode>& entries = listing->entries;
+  const bool is_next_entry =
+      listing->visited_count < entries.size() && entries[listing->visited_count].id == entry.id;
+  listing->visited_count += is_next_entry ? 1 : 0;
+  if (!entry.is_directory) {
+    listing->walk->record_file_lookup(is_next_entry, volume_.get_loop().get_time());
+  }
+  listing->credit = std::min(listing->credit + get_weight(entry), kWindow);
+  request_entries(*listing);
+}
+
+void WalkPrefetcher::record_read(InodeId id) {
+  if (!listings_.empty() && listings_.front().last_id == id) {
+    listings_.front().walk->record_read();
+  }
+}
+
+void WalkPrefetcher::record_unlink(RecordNumber directory) {
+  if (!listings_.empty() && listings_.front().directory == directory) {
+    listings_.front().walk->record_unlink();
+  }
+}
+
+void WalkPrefetcher::request_entries(Listing& listing) {
+  WalkKind kind = listing.walk->get_kind();
+  if (!apply_hint(volume_, kind != WalkKind::kNone)) {
+    return;
+  }
+  if (kind == WalkKind::kNone) {
+    kind = apply_hint(volume_, /*decision=*/true) ? WalkKind::kData : WalkKind::kRemoval;
+  }
+  // A late start must not lock the files that `rm -r` has already removed.
+  if (kind > listing.requested_kind) {
+    listing.requested_kind = kind;
+    listing.requested_count = listing.visited_count;
+    listing.credit = kWindow;
+  }
+  while (listing.credit > 0 && listing.requested_count < listing.entries.size() &&
+         tasks_.get_task_count() < kMaxLoadCount) {
+    const ListedInode entry = listing.entries[listing.requested_count++];
+    if (entry.is_directory || kind != WalkKind::kDirectories) {
+      listing.credit -= get_weight(entry);
+      start_load(entry, kind, kWindow / kWindowDivisor);
+    }
+  }
+}
+
+void WalkPrefetcher::start_load(ListedInode entry, WalkKind kind, int64_t window) {
+  if (entry.is_directory || kind > WalkKind::kAttributes ||
+      (kind == WalkKind::kAttributes && !inodes_.contains(entry.id.number))) {
+    tasks_.spawn(load_entry(entry, kind, window));
+  }
+}
+
+Task<> WalkPrefetcher::load_entry(ListedInode entry, WalkKind kind, int64_t window) {
+  const RecordNumber number = entry.id.number;
+  if (!inodes_.contains(number)) {
+    count_probe("fs.entry_prefetched");
+    LockRanges& ranges = volume_.locks.get_ranges();
+    ranges.request_range(number);
+    co_await ranges.wait_for_request(number, kRangeTimeout);
+    volume_.locks.prefetch(make_lock_name(LockType::kOpen, number), LockMode::kProtectedRead);
+  }
+  // The entry may have been removed. Any other failure recurs in the call, which reports it.
+  std::ignore = co_await (entry.is_directory ? load_directory(entry.id, kind, window)
+                                             : load_file(entry.id, kind));
+}
+
+Task<Result<>> WalkPrefetcher::load_file(InodeId id, WalkKind kind) {
+  if (kind == WalkKind::kData) {
+    co_return co_await files_.prefetch_data(id, kMaxDataSize);
+  }
+  CO_TRY(co_await inodes_.read_stat_fields(id));
+  if (kind == WalkKind::kRemoval) {
+    // The open lock is left to the reclaimer, whose request does not exclude other nodes' opens.
+    volume_.locks.prefetch(make_lock_name(LockType::kInode, id.number), LockMode::kExclusive);
+  }
+  co_return {};
+}
+
+Task<Result<>> WalkPrefetcher::load_directory(InodeId id, WalkKind kind, int64_t window) {
+  volume_.locks.prefetch(make_lock_name(LockType::kDirectoryName, id.number),
+                         LockMode::kProtectedRead);
+  const LockedDirectory directory =
+      CO_TRY(co_await directories_.lock(id, LockMode::kProtectedRead));
+  // Listing a shared directory takes every bucket from its writers.
+  if (directory->get_fields().is_shared) {
+    co_return {};
+  }
+  int64_t credit = window;
+  const std::function<bool(const Bucket&)> load_entries = [&](const Bucket& bucket) {
+    for (const BucketEntry& entry : bucket.get_entries()) {
+      const ListedInode listed{entry.inode, S_ISDIR(entry.file_type)};
+      if (listed.is_directory || kind != WalkKind::kDirectories) {
+        credit -= get_weight(listed);
+        if (credit < 0 || tasks_.get_task_count() >= kMaxLoadCount) {
+          return false;
+        }
+        start_load(listed, kind, window / kWindowDivisor);
+      }
+    }
+    return true;
+  };
+  CO_TRY(co_await directories_.visit_buckets(directory, 0, load_entries));
+  if (kind == WalkKind::kRemoval) {
+    for (const LockType type : {LockType::kDirectoryIndex, LockType::kInode}) {
+      volume_.locks.prefetch(make_lock_name(type, id.number), LockMode::kExclusive);
+    }
+  }
+  co_return {};
+}
+
+}  // namespace rollfs

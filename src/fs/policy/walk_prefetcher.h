@@ -1,0 +1,66 @@
+// Loads the locks, inodes, small data and subdirectories of listed entries ahead of a program that
+// visits them, such as `ls -l`, `du`, `tar -c` or `rm -r`.
+#pragma once
+
+#include <list>
+
+#include "fs/directory/directory_cache.h"
+#include "fs/inode/file_data.h"
+#include "fs/policy/walk_detector.h"
+
+namespace rollfs {
+
+struct ListedInode {
+  InodeId id;
+  bool is_directory = false;
+  uint64_t cookie = 0;
+};
+
+class WalkPrefetcher {
+ public:
+  WalkPrefetcher(Volume& volume, InodeCache& inodes, FileData& files, DirectoryCache& directories)
+      : volume_(volume),
+        inodes_(inodes),
+        files_(files),
+        directories_(directories),
+        tasks_(volume.get_loop()) {}
+
+  // `entries` are the next ones that a listing of `directory` returned.
+  void record_listing(RecordNumber directory, bool is_first_part,
+                      const std::vector<ListedInode>& entries);
+  void record_lookup(RecordNumber directory, ListedInode entry);
+  void record_read(InodeId id);
+  void record_unlink(RecordNumber directory);
+  void stop() { tasks_.cancel_all(); }
+
+ private:
+  struct Listing {
+    RecordNumber directory = 0;
+    std::shared_ptr<WalkDetector> walk;
+    size_t depth = 0;  // Below the first directory of `walk`.
+    std::vector<ListedInode> entries;
+    InodeId last_id;           // Of the last lookup.
+    size_t visited_count = 0;  // Exact if the lookups are in the order of `entries`.
+    size_t requested_count = 0;
+    WalkKind requested_kind = WalkKind::kNone;
+    int64_t credit = 0;  // The weight of the entries that may still be requested.
+  };
+
+  // Moves the listing to the front. Returns null if there is none.
+  Listing* use_listing(RecordNumber directory);
+  void request_entries(Listing& listing);
+  // `window` is the weight to load within a directory.
+  void start_load(ListedInode entry, WalkKind kind, int64_t window);
+  Task<> load_entry(ListedInode entry, WalkKind kind, int64_t window);
+  Task<Result<>> load_file(InodeId id, WalkKind kind);
+  Task<Result<>> load_directory(InodeId id, WalkKind kind, int64_t window);
+
+  Volume& volume_;
+  InodeCache& inodes_;
+  FileData& files_;
+  DirectoryCache& directories_;
+  std::list<Listing> listings_;  // The most recently used is at the front.
+  TaskScope tasks_;
+};
+
+}  // namespace rollfs
