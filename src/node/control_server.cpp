@@ -126,7 +126,7 @@ class SocketControlServer final : public ControlServer {
   }
 
   Task<Result<>> exchange_messages(int socket, std::optional<Task<Result<Json>>> handler) {
-    const auto watch = CO_TRY(reactor_.watch_descriptor(socket));
+    const auto watch = CO_TRY(reactor_.watch_socket(socket));
     if (!handler) {
       handler.emplace(execute_request(socket, *watch));
     }

@@ -2,13 +2,28 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "rpc/byte_queue.h"
 
 namespace rollfs {
 namespace {
 
-size_t get_memory_size(const Inbox::Message& message) {
-  return sizeof(message) + message.payload.size();
-}
+struct RecordHeader {
+  Le16 sender_slot;
+  Le64 sender_incarnation;
+  MessageHeader message;
+
+  [[nodiscard]] NodeId get_sender() const { return {sender_slot, sender_incarnation}; }
+};
+
+struct SavedMessage {
+  NodeId sender;
+  Channel channel;
+  Buffer payload;
+
+  static constexpr auto get_snapshot_fields() {
+    return std::tuple(&SavedMessage::sender, &SavedMessage::channel, &SavedMessage::payload);
+  }
+};
 
 }  // namespace
 
@@ -20,59 +35,71 @@ Inbox::Inbox(EventLoop& loop, std::function<bool(NodeId)> is_member)
 void Inbox::set_handler(Channel channel, Transport::Handler handler) {
   handlers_.at(static_cast<size_t>(channel)) =
       handler ? std::make_shared<Transport::Handler>(std::move(handler)) : nullptr;
-  queue_.insert(queue_.begin(), unhandled_.begin(), unhandled_.end());
-  unhandled_.clear();
+  queue_.insert(queue_.begin() + static_cast<ptrdiff_t>(delivered_size_), unhandled_.begin(), unhandled_.end());
+  unhandled_ = Bytes();
   queued_.notify_all();
 }
 
-void Inbox::add_message(Message message) {
-  queued_size_ += get_memory_size(message);
-  queue_.push_back(std::move(message));
+void Inbox::add_message(NodeId sender, Channel channel, ByteSpan payload) {
+  append_packed(queue_, RecordHeader{sender.slot, sender.incarnation, {channel, static_cast<uint32_t>(payload.size())}});
+  append_bytes(queue_, payload);
   queued_.notify_all();
 }
 
 Task<> Inbox::deliver_messages() {
   while (true) {
     // Messages that the handlers add wait for the next pass, so that other tasks run.
-    for (size_t count = queue_.size(); count > 0; --count) {
-      Message message = std::move(queue_.front());
-      queue_.pop_front();
-      deliver_message(std::move(message));
+    for (const size_t size = queue_.size(); delivered_size_ < size;) {
+      deliver_next_message();
     }
+    drop_prefix(queue_, std::exchange(delivered_size_, 0));
+    drop_prefix(payload_, payload_.size());
     delivered_.notify_all();
     co_await (queue_.empty() ? queued_.wait() : yield_to_loop());
   }
 }
 
-void Inbox::deliver_message(Message message) {
+void Inbox::deliver_next_message() {
+  ByteReader reader(ByteSpan(queue_).subspan(delivered_size_));
+  const auto header = reader.read<RecordHeader>();
+  const ByteSpan payload = reader.read_bytes(header.message.size);
+  delivered_size_ += sizeof(header) + payload.size();
   // A copy, because the handler may replace itself.
   const std::shared_ptr<Transport::Handler> handler =
-      handlers_.at(static_cast<size_t>(message.channel));
+      handlers_.at(static_cast<size_t>(header.message.channel));
   if (!handler) {
-    unhandled_.push_back(std::move(message));
+    append_packed(unhandled_, header);
+    append_bytes(unhandled_, payload);
     return;
   }
-  queued_size_ -= get_memory_size(message);
-  if (!is_member_(message.sender)) {
+  const NodeId sender = header.get_sender();
+  if (!is_member_(sender)) {
     return;
   }
-  if (const Result<> result = (*handler)(message.sender, message.payload.get_span()); !result) {
+  payload_.assign(payload.begin(), payload.end());
+  if (const Result<> result = (*handler)(sender, payload_); !result) {
     count_probe("rpc.malformed_message");
     log_warning("ignored a message on channel {} from node {} (incarnation {}): {}",
-                static_cast<int>(message.channel), message.sender.slot, message.sender.incarnation,
+                static_cast<int>(header.message.channel), sender.slot, sender.incarnation,
                 result.error().to_string());
   }
 }
 
 void Inbox::save_state(SnapshotWriter& writer) const {
-  std::vector<Message> messages = unhandled_;
-  messages.insert(messages.end(), queue_.begin(), queue_.end());
+  std::vector<SavedMessage> messages;
+  for (const ByteSpan records : {ByteSpan(unhandled_), ByteSpan(queue_).subspan(delivered_size_)}) {
+    for (ByteReader reader(records); !reader.get_remaining().empty();) {
+      const auto header = reader.read<RecordHeader>();
+      messages.push_back({header.get_sender(), header.message.channel,
+                          Buffer::copy_from(reader.read_bytes(header.message.size))});
+    }
+  }
   writer.write(messages);
 }
 
 void Inbox::restore_state(SnapshotReader& reader) {
-  for (Message& message : reader.read<std::vector<Message>>()) {
-    add_message(std::move(message));
+  for (const SavedMessage& message : reader.read<std::vector<SavedMessage>>()) {
+    add_message(message.sender, message.channel, message.payload.get_span());
   }
 }
 

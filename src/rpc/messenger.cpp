@@ -30,7 +30,7 @@ class NetworkMessenger final : public Messenger {
       : loop_(environment.loop),
         listener_(std::move(listener)),
         inbox_(loop_, [this](NodeId id) { return id == context_.local_id || find_member(id); }),
-        context_{.environment = environment, .secret = secret, .inbox = inbox_} {
+        context_{.environment = environment, .secret = secret, .inbox = inbox_, .scheduler = scheduler_} {
     tasks_.spawn(accept_connections());
   }
 
@@ -82,7 +82,7 @@ class NetworkMessenger final : public Messenger {
   void send(NodeId receiver, Channel channel, ByteSpan message) override {
     CHECK(has_identity() && message.size() <= kMaxMessageSize);
     if (receiver == context_.local_id) {
-      inbox_.add_message({receiver, channel, Buffer::copy_from(message)});
+      inbox_.add_message(receiver, channel, message);
     } else if (MemberEntry* member = find_member(receiver)) {
       ++get_work_counters().peer_messages;
       get_session(*member).send_message(channel, message);
@@ -266,6 +266,7 @@ class NetworkMessenger final : public Messenger {
   EventLoop& loop_;
   std::unique_ptr<Listener> listener_;
   Inbox inbox_;
+  SessionScheduler scheduler_{loop_};
   SessionContext context_;
   std::vector<MemberEntry> members_;  // Indexed by slot, without this node.
   CallHandler call_handler_;

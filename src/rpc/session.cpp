@@ -12,7 +12,7 @@ namespace {
 
 // An acknowledgement waits for a batch to carry it until the next tick on a monitored link, and
 // until the one after that on another.
-constexpr Duration kTickInterval = 100ms;
+constexpr Duration kTickInterval = SessionScheduler::kTickInterval;
 constexpr uint64_t kMonitorProbeTickCount = 200ms / kTickInterval;
 // A busy cluster uses every link, and a failure of one that is not monitored matters only after
 // seconds.
@@ -28,7 +28,6 @@ constexpr Duration kMaxRetryDelay = 500ms;
 
 constexpr size_t kMaxUnacknowledgedSize = 256 * kMiB;
 constexpr size_t kUrgentAcknowledgementSize = 256 * kKiB;
-constexpr size_t kMaxIdleBufferSize = 16 * kKiB;
 
 std::string describe_link(const PeerAddress& peer) {
   return fmt::format("the connection to node {} (incarnation {}) at {}", peer.id.slot,
@@ -39,61 +38,45 @@ ProtocolVersion get_batch_version(const BatchHeader& header) {
   return {.major = header.major_version, .minor = header.minor_version};
 }
 
-Result<> decode_messages(NodeId sender, const Buffer& input, std::vector<Inbox::Message>& output) {
-  ByteReader reader(input.get_span());
-  while (!reader.get_remaining().empty()) {
+// Calls `visit` with the channel and the payload of each message, up to the first malformed one.
+Result<> visit_messages(ByteSpan input, const auto& visit) {
+  ByteReader reader(input);
+  for (size_t index = 0; !reader.get_remaining().empty(); ++index) {
     const auto header = reader.read<MessageHeader>();
-    const size_t offset = input.size() - reader.get_remaining().size();
-    reader.read_bytes(header.size);
+    const ByteSpan payload = reader.read_bytes(header.size);
     if (reader.has_failed()) {
-      return make_error(EPROTO, "message {} of a batch is truncated", output.size());
+      return make_error(EPROTO, "message {} of a batch is truncated", index);
     }
     if (static_cast<size_t>(header.channel) >= kChannelCount) {
       return make_error(EPROTO, "unknown channel {}", static_cast<int>(header.channel));
     }
-    output.push_back({sender, header.channel, input.slice(offset, header.size)});
+    visit(header.channel, payload);
   }
   return {};
-}
-
-// Keeps the allocation for the next batch unless it is large.
-template <typename T>
-void clear_buffer(std::vector<T>& buffer) {
-  buffer.clear();
-  if (buffer.capacity() * sizeof(T) > kMaxIdleBufferSize) {
-    buffer = std::vector<T>();
-  }
 }
 
 }  // namespace
 
 Session::Session(SessionContext& context, PeerAddress peer)
     : context_(context),
-      peer_(std::move(peer)),
       retry_delay_(kMinRetryDelay),
-      link_task_(context.environment.loop),
-      tasks_(context.environment.loop) {
-  tasks_.spawn_inline(write_batches());
-  tasks_.spawn_inline(run_ticks());
-}
+      peer_(std::move(peer)),
+      link_task_(context.environment.loop) {}
 
 void Session::send_message(Channel channel, ByteSpan message) {
-  const MessageHeader header{.channel = channel, .size = static_cast<uint32_t>(message.size())};
-  if (sizeof(BatchHeader) + pending_messages_.size() + sizeof(header) + message.size() >
-      kMaxPeerFrameSize) {
+  if (batches_.get_open_messages().size() + message.size() > Transport::kMaxMessageSize) {
     seal_batch();
   }
   if (is_abandoned_) {
     return;
   }
-  append_packed(pending_messages_, header);
-  append_bytes(pending_messages_, message);
+  batches_.add_message(channel, message);
   mark_in_use();
-  has_output_.notify_all();
+  context_.scheduler.schedule_flush(*this);
 }
 
 void Session::flush_messages() {
-  if (!pending_messages_.empty()) {
+  if (!batches_.get_open_messages().empty()) {
     seal_batch();
   }
 }
@@ -105,39 +88,30 @@ void Session::probe_link() {
   mark_in_use();
 }
 
-Task<> Session::write_batches() {
-  while (true) {
-    co_await has_output_.wait();
-    co_await context_.environment.loop.wait_for_iteration_end();
-    flush_messages();
-    if (is_acknowledgement_urgent_) {
-      send_acknowledgement();
-    }
+void Session::flush_output() {
+  flush_messages();
+  if (is_acknowledgement_urgent_) {
+    send_acknowledgement();
   }
 }
 
-Buffer Session::encode_batch(uint64_t sequence, ByteSpan messages) const {
-  return encode_peer_frame(BatchHeader{.major_version = context_.active_version.major,
-                                       .minor_version = context_.active_version.minor,
-                                       .sequence = sequence,
-                                       .acknowledged_sequence = received_sequence_},
-                           messages);
+BatchHeader Session::make_header(uint64_t sequence) const {
+  return {.major_version = context_.active_version.major,
+          .minor_version = context_.active_version.minor,
+          .sequence = sequence,
+          .acknowledged_sequence = received_sequence_};
 }
 
 void Session::seal_batch() {
   if (!awaits_acknowledgement()) {
     progress_tick_count_ = 0;
-    activated_.notify_all();
+    context_.scheduler.schedule_tick(*this);
   }
-  const Buffer& batch =
-      unacknowledged_batches_.emplace_back(encode_batch(++sent_sequence_, pending_messages_));
-  unacknowledged_size_ += batch.size();
-  clear_buffer(pending_messages_);
-
-  if (unacknowledged_size_ > kMaxUnacknowledgedSize) {
+  const ByteSpan batch = batches_.seal_batch(make_header(++sent_sequence_));
+  if (batches_.get_sealed_size() > kMaxUnacknowledgedSize) {
     abandon_link();
   } else if (connection_ != nullptr) {
-    connection_->send({batch});
+    connection_->send_copy(batch);
     record_acknowledgement();
   } else if (link_task_.get_task_count() == 0) {
     restart_link(nullptr);
@@ -145,7 +119,7 @@ void Session::seal_batch() {
 }
 
 void Session::send_probe_if_idle() {
-  if (!awaits_acknowledgement() && pending_messages_.empty()) {
+  if (!awaits_acknowledgement() && batches_.get_open_messages().empty()) {
     seal_batch();
   }
 }
@@ -153,7 +127,7 @@ void Session::send_probe_if_idle() {
 void Session::send_acknowledgement() {
   // The size check bounds the queue of a peer that sends probes and never reads.
   if (connection_ != nullptr && connection_->get_queued_size() <= kMaxUnacknowledgedSize) {
-    connection_->send({encode_batch(0, {})});
+    connection_->send_copy(as_bytes(make_header(0)));
     record_acknowledgement();
   }
 }
@@ -166,39 +140,57 @@ void Session::record_acknowledgement() {
 
 void Session::request_acknowledgement() {
   is_acknowledgement_urgent_ = true;
-  has_output_.notify_all();
+  context_.scheduler.schedule_flush(*this);
 }
 
 // The link then counts as failed until membership evicts one of its two nodes.
 void Session::abandon_link() {
   count_probe("rpc.send_queue_overflow");
   log_error("abandoned {}: {} unacknowledged bytes exceed the limit of {}", describe_link(peer_),
-            unacknowledged_size_, kMaxUnacknowledgedSize);
+            batches_.get_sealed_size(), kMaxUnacknowledgedSize);
   is_abandoned_ = true;
   link_task_.cancel_all();
-  unacknowledged_batches_.clear();
+  batches_.retain_batches(0);
 }
 
 Task<Result<>> Session::receive_batches(Connection& connection) {
+  connection.set_frame_handler(*this);
   while (true) {
     while (context_.inbox.is_full()) {
       co_await context_.inbox.wait_for_delivery();
     }
     const Buffer frame = CO_TRY(co_await connection.receive());
-    if (frame.size() < sizeof(BatchHeader)) {
-      co_return make_error(EPROTO, "batch of {} bytes is truncated", frame.size());
+    if (const std::optional<ProtocolVersion> version = find_missing_version(frame.get_span())) {
+      CO_TRY(co_await wait_for_version(*version));
     }
-    const auto header = ByteReader(frame.get_span()).read<BatchHeader>();
-    const Buffer messages = frame.slice(sizeof(header), frame.size() - sizeof(header));
-    const ProtocolVersion version = get_batch_version(header);
-    const bool has_new_messages = !messages.empty() && header.sequence > received_sequence_;
-    if (has_new_messages && version != context_.active_version &&
-        version != context_.previous_version) {
-      CO_TRY(co_await wait_for_version(version));
-    }
-    CO_TRY(accept_acknowledgement(header.acknowledged_sequence));
-    CO_TRY(accept_batch(header.sequence, messages));
+    CO_TRY(accept_frame(frame.get_span()));
   }
+}
+
+bool Session::try_handle_frame(ByteSpan frame) {
+  return !context_.inbox.is_full() && !find_missing_version(frame) && accept_frame(frame);
+}
+
+std::optional<ProtocolVersion> Session::find_missing_version(ByteSpan frame) const {
+  const auto header = ByteReader(frame).read<BatchHeader>();
+  const ProtocolVersion version = get_batch_version(header);
+  const bool has_new_messages =
+      frame.size() > sizeof(header) && header.sequence > received_sequence_;
+  if (!has_new_messages || version == context_.active_version ||
+      version == context_.previous_version) {
+    return std::nullopt;
+  }
+  return version;
+}
+
+Result<> Session::accept_frame(ByteSpan frame) {
+  ByteReader reader(frame);
+  const auto header = reader.read<BatchHeader>();
+  if (reader.has_failed()) {
+    return make_error(EPROTO, "batch of {} bytes is truncated", frame.size());
+  }
+  TRY(accept_acknowledgement(header.acknowledged_sequence));
+  return accept_batch(header.sequence, reader.get_remaining());
 }
 
 Task<Result<>> Session::wait_for_version(ProtocolVersion version) {
@@ -218,9 +210,8 @@ Result<> Session::accept_acknowledgement(uint64_t sequence) {
     return make_error(EPROTO, "acknowledgement of batch {}, but the last batch sent is {}",
                       sequence, sent_sequence_);
   }
-  while (unacknowledged_batches_.size() > sent_sequence_ - sequence) {
-    unacknowledged_size_ -= unacknowledged_batches_.front().size();
-    unacknowledged_batches_.pop_front();
+  if (batches_.get_batch_count() > sent_sequence_ - sequence) {
+    batches_.retain_batches(sent_sequence_ - sequence);
     progress_tick_count_ = 0;
     responsive_tick_count_ = kResponsiveTickCount;
     retry_delay_ = kMinRetryDelay;
@@ -228,7 +219,7 @@ Result<> Session::accept_acknowledgement(uint64_t sequence) {
   return {};
 }
 
-Result<> Session::accept_batch(uint64_t sequence, const Buffer& messages) {
+Result<> Session::accept_batch(uint64_t sequence, ByteSpan messages) {
   if (sequence == 0 && messages.empty()) {
     return {};
   }
@@ -241,12 +232,11 @@ Result<> Session::accept_batch(uint64_t sequence, const Buffer& messages) {
     request_acknowledgement();
     return {};
   }
-  // Decoded first, so that a malformed batch delivers none of its messages.
-  const ScopeExit clear_messages([this] { clear_buffer(decoded_messages_); });
-  TRY(decode_messages(peer_.id, messages, decoded_messages_));
-  for (Inbox::Message& message : decoded_messages_) {
-    context_.inbox.add_message(std::move(message));
-  }
+  // Validated first, so that a malformed batch delivers none of its messages.
+  TRY(visit_messages(messages, [](Channel /*channel*/, ByteSpan /*payload*/) {}));
+  TRY(visit_messages(messages, [this](Channel channel, ByteSpan payload) {
+    context_.inbox.add_message(peer_.id, channel, payload);
+  }));
   received_sequence_ = sequence;
   size_to_acknowledge_ += sizeof(BatchHeader) + messages.size();
   if (!messages.empty()) {
@@ -332,25 +322,13 @@ Task<Result<>> Session::serve_connection(std::unique_ptr<Connection> connection)
   const ScopeExit clear_connection([this] { connection_ = nullptr; });
   connection_tick_count_ = 0;
   is_process_dead_ = false;
-  for (const Buffer& batch : unacknowledged_batches_) {
-    connection->send({batch});
+  for (const ByteSpan batch : batches_.list_batches()) {
+    connection->send({Buffer::copy_from(batch)});
   }
   co_return co_await receive_batches(*connection);
 }
 
-Task<> Session::run_ticks() {
-  while (true) {
-    while (in_use_tick_count_ == 0 && !awaits_acknowledgement() && !is_responsive()) {
-      co_await activated_.wait();
-    }
-    // Aligned to the clock, so that one wakeup of the process serves all its sessions.
-    const TimePoint now = context_.environment.loop.get_time();
-    co_await sleep_until(now + kTickInterval - now.time_since_epoch() % kTickInterval);
-    handle_tick();
-  }
-}
-
-void Session::handle_tick() {
+bool Session::handle_tick() {
   ++progress_tick_count_;
   ++connection_tick_count_;
   responsive_tick_count_ -= is_responsive() ? 1 : 0;
@@ -371,22 +349,23 @@ void Session::handle_tick() {
     count_probe("rpc.stalled_connection");
     restart_link(nullptr);
   }
+  return in_use_tick_count_ > 0 || awaits_acknowledgement() || is_responsive();
 }
 
 void Session::mark_in_use() {
   in_use_tick_count_ = kInUseTickCount;
-  activated_.notify_all();
+  context_.scheduler.schedule_tick(*this);
 }
 
 bool Session::awaits_acknowledgement() const {
-  return !unacknowledged_batches_.empty() || is_abandoned_;
+  return batches_.get_batch_count() > 0 || is_abandoned_;
 }
 
 bool Session::has_unacknowledged_previous_version() const {
-  if (unacknowledged_batches_.empty()) {
+  if (batches_.get_batch_count() == 0) {
     return is_abandoned_;
   }
-  const auto oldest = ByteReader(unacknowledged_batches_.front().get_span()).read<BatchHeader>();
+  const auto oldest = ByteReader(batches_.get_oldest_batch()).read<BatchHeader>();
   return get_batch_version(oldest) != context_.active_version;
 }
 
@@ -402,19 +381,16 @@ std::optional<LinkFailure> Session::get_link_failure() const {
 }
 
 void Session::save_state(SnapshotWriter& writer) const {
-  writer.write(sent_sequence_, received_sequence_, is_abandoned_, progress_tick_count_,
-               unacknowledged_batches_, pending_messages_);
+  writer.write(sent_sequence_, received_sequence_, is_abandoned_, progress_tick_count_);
+  batches_.save_state(writer);
 }
 
 void Session::restore_state(SnapshotReader& reader, std::unique_ptr<Connection> authenticated) {
-  reader.read_into(sent_sequence_, received_sequence_, is_abandoned_, progress_tick_count_,
-                   unacknowledged_batches_, pending_messages_);
-  for (const Buffer& batch : unacknowledged_batches_) {
-    unacknowledged_size_ += batch.size();
-  }
-  reader.require(unacknowledged_batches_.size() <= sent_sequence_, "a batch was never numbered");
-  activated_.notify_all();
-  has_output_.notify_all();
+  reader.read_into(sent_sequence_, received_sequence_, is_abandoned_, progress_tick_count_);
+  batches_.restore_state(reader);
+  reader.require(batches_.get_batch_count() <= sent_sequence_, "a batch was never numbered");
+  context_.scheduler.schedule_tick(*this);
+  context_.scheduler.schedule_flush(*this);
   if (!is_abandoned_) {
     prepared_connection_ = std::move(authenticated);
     restart_link(nullptr);  // Sooner than the retry of the peer.

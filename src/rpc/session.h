@@ -1,10 +1,10 @@
 // The reliable, ordered message stream between this node and one member.
 #pragma once
 
-#include <boost/container/deque.hpp>
-
+#include "rpc/batch_log.h"
 #include "rpc/inbox.h"
 #include "rpc/messenger.h"
+#include "rpc/session_scheduler.h"
 
 namespace rollfs {
 
@@ -16,6 +16,7 @@ struct SessionContext {
   Environment environment;
   Secret secret;
   Inbox& inbox;
+  SessionScheduler& scheduler;
   NodeId local_id;  // Its incarnation is 0 until it is known.
   ProtocolVersion active_version;
   std::optional<ProtocolVersion> previous_version;  // See Transport::get_previous_version().
@@ -24,7 +25,7 @@ struct SessionContext {
 
 // Numbers its batches and keeps each until it is acknowledged, so it outlives any connection. From
 // its first use on, it keeps one connection established.
-class Session {
+class Session final : private SessionScheduler::Client, private FrameHandler {
  public:
   Session(SessionContext& context, PeerAddress peer);
 
@@ -48,8 +49,8 @@ class Session {
 
  private:
   // Sending.
-  Task<> write_batches();
-  [[nodiscard]] Buffer encode_batch(uint64_t sequence, ByteSpan messages) const;
+  void flush_output() override;
+  [[nodiscard]] BatchHeader make_header(uint64_t sequence) const;
   // Numbers and sends the pending messages, or a probe if there are none.
   void seal_batch();
   void send_probe_if_idle();
@@ -60,9 +61,14 @@ class Session {
 
   // Receiving.
   Task<Result<>> receive_batches(Connection& connection);
+  bool try_handle_frame(ByteSpan frame) override;
+  // Returns the protocol version that this node must have before it can accept `frame`.
+  [[nodiscard]] std::optional<ProtocolVersion> find_missing_version(ByteSpan frame) const;
+  // Accepting a malformed frame again fails in the same way.
+  Result<> accept_frame(ByteSpan frame);
   Task<Result<>> wait_for_version(ProtocolVersion version);
   Result<> accept_acknowledgement(uint64_t sequence);
-  Result<> accept_batch(uint64_t sequence, const Buffer& messages);
+  Result<> accept_batch(uint64_t sequence, ByteSpan messages);
 
   // The connection.
   void restart_link(std::unique_ptr<Connection> accepted);
@@ -73,43 +79,34 @@ class Session {
 
   // Time is counted in ticks, so the message path reads no clock and sets no timer, and a pause of
   // this process is not blamed on the peer.
-  Task<> run_ticks();
-  void handle_tick();
+  bool handle_tick() override;
   void mark_in_use();
   [[nodiscard]] bool awaits_acknowledgement() const;
 
+  // Each message touches the members up to `is_acknowledgement_urgent_`.
   SessionContext& context_;
-  PeerAddress peer_;
-
-  Bytes pending_messages_;
-  boost::container::deque<Buffer> unacknowledged_batches_;  // Ends with `sent_sequence_`.
-  size_t unacknowledged_size_ = 0;
-  uint64_t sent_sequence_ = 0;
-  bool is_abandoned_ = false;  // Messages were dropped, so the stream can never continue.
-
-  uint64_t received_sequence_ = 0;
-  size_t size_to_acknowledge_ = 0;       // Received since the last acknowledgement was sent.
-  bool is_acknowledgement_due_ = false;  // At the next tick.
-  bool is_acknowledgement_urgent_ = false;
-  std::vector<Inbox::Message> decoded_messages_;  // Reused between batches.
-
-  std::unique_ptr<Connection> prepared_connection_;  // For the next open_connection().
-
   Connection* connection_ = nullptr;  // Owned by serve_connection().
-  bool is_initiator_ = false;         // This node is opening, or has opened, the connection.
-  bool is_process_dead_ = false;
+  BatchLog batches_;                  // The last sealed one is `sent_sequence_`.
+  uint64_t sent_sequence_ = 0;
+  uint64_t received_sequence_ = 0;
+  size_t size_to_acknowledge_ = 0;  // Received since the last acknowledgement was sent.
   Duration retry_delay_;
 
-  uint64_t in_use_tick_count_ = 0;      // Remaining until the link is idle.
-  uint64_t monitored_tick_count_ = 0;   // Remaining of the effect of probe_link().
-  uint64_t responsive_tick_count_ = 0;  // Remaining until the last round trip is too old.
   uint64_t progress_tick_count_ = 0;    // Since a round trip last started or completed.
   uint64_t connection_tick_count_ = 0;  // Since `connection_` was established.
+  uint8_t in_use_tick_count_ = 0;       // Remaining until the link is idle.
+  uint8_t monitored_tick_count_ = 0;    // Remaining of the effect of probe_link().
+  uint8_t responsive_tick_count_ = 0;   // Remaining until the last round trip is too old.
 
-  WaitQueue has_output_;
-  WaitQueue activated_;
+  bool is_abandoned_ = false;  // Messages were dropped, so the stream can never continue.
+  bool is_initiator_ = false;  // This node is opening, or has opened, the connection.
+  bool is_process_dead_ = false;
+  bool is_acknowledgement_due_ = false;  // At the next tick.
+  bool is_acknowledgement_urgent_ = false;
+
+  PeerAddress peer_;
+  std::unique_ptr<Connection> prepared_connection_;  // For the next open_connection().
   TaskScope link_task_;
-  TaskScope tasks_;
 };
 
 }  // namespace rollfs

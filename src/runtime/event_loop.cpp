@@ -15,8 +15,7 @@ void Waiter::wake() {
   loop_->report_change();
 }
 
-size_t EventLoop::run_ready(size_t max_resume_count) {
-  const TimePoint now = get_time();
+size_t EventLoop::run_ready(TimePoint now, size_t max_resume_count) {
   while (!timers_.empty() && timers_.begin()->deadline_ <= now) {
     timers_.begin()->has_timed_out_ = true;
     timers_.begin()->wake();

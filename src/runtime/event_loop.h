@@ -53,6 +53,8 @@ class Waiter : public ListHook, public boost::intrusive::set_base_hook<AutoUnlin
 // Performs no I/O and never blocks. A driver (Reactor, or the simulator) calls run_ready().
 class EventLoop {
  public:
+  static constexpr size_t kMaxResumeCount = 1024;
+
   explicit EventLoop(const Clock& clock) : clock_(clock) {}
 
   [[nodiscard]] TimePoint get_time() const { return clock_.get_time(); }
@@ -61,7 +63,11 @@ class EventLoop {
   // Expires timers, then resumes ready coroutines in FIFO order until none remains or
   // `max_resume_count` have run, then those that wait for the end of this iteration. Returns the
   // number resumed.
-  size_t run_ready(size_t max_resume_count = 1024);
+  size_t run_ready(size_t max_resume_count = kMaxResumeCount) {
+    return run_ready(get_time(), max_resume_count);
+  }
+  // For a driver that has just read the clock.
+  size_t run_ready(TimePoint now, size_t max_resume_count = kMaxResumeCount);
   // Resumes the caller after the other work of this iteration, for batching.
   Suspension wait_for_iteration_end();
 

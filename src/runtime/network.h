@@ -28,6 +28,17 @@ Result<Address> parse_address(std::string_view text);
 // Returns the error of Connection::receive() for a frame that exceeds the size limit.
 Failure make_frame_size_error(size_t frame_size, size_t limit);
 
+// Consumes frames without a copy, an allocation or a return from Connection::receive().
+class FrameHandler {
+ public:
+  // Returns false to have receive() return `frame`, which is valid during the call only. Must not
+  // destroy the connection.
+  virtual bool try_handle_frame(ByteSpan frame) = 0;
+
+ protected:
+  ~FrameHandler() = default;
+};
+
 // Destruction closes the connection, after a best-effort delivery of the queued frames. Cancel a
 // pending receive() first.
 class Connection {
@@ -40,9 +51,14 @@ class Connection {
   // Queues one frame. The frames queued in one iteration of the event loop are sent together.
   // A failure is reported by receive().
   virtual void send(BufferList frame) = 0;
+  // Sends a copy of one frame, for a caller that batches its output itself: a small frame leaves at
+  // once and without an allocation.
+  virtual void send_copy(ByteSpan frame) { send({Buffer::copy_from(frame)}); }
   // Returns the next frame. Fails once the connection is closed (ECONNRESET) or broken, or if the
   // frame exceeds the size limit (EMSGSIZE). One call at a time; cancelling it loses no frame.
   virtual Task<Result<Buffer>> receive() = 0;
+  // Lets a pending receive() offer frames to `handler`. It may still return any frame instead.
+  virtual void set_frame_handler(FrameHandler& handler) = 0;
 
   virtual void set_frame_size_limit(size_t size) = 0;
   // Returns the number of bytes that are queued for sending.

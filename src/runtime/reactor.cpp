@@ -60,6 +60,10 @@ class EpollReactor final : public Reactor {
   Environment get_environment() override { return {loop_, network_, random_, this}; }
 
   Result<std::unique_ptr<DescriptorWatch>> watch_descriptor(int descriptor) override {
+    return add_watch(descriptor, EPOLLIN | EPOLLRDHUP);
+  }
+
+  Result<std::unique_ptr<DescriptorWatch>> watch_socket(int descriptor) override {
     return add_watch(descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP);
   }
 
@@ -87,9 +91,9 @@ class EpollReactor final : public Reactor {
     TaskScope scope(loop_);
     scope.spawn(store_result(std::move(task), result, completed));
     while (!result) {
-      TRY(wait_for_events());
+      const TimePoint now = TRY(wait_for_events());
       ++get_work_counters().loop_iterations;
-      loop_.run_ready();
+      loop_.run_ready(now);
       network_.flush_connections();
     }
     return std::move(*result);
@@ -105,31 +109,26 @@ class EpollReactor final : public Reactor {
     return watch;
   }
 
-  [[nodiscard]] Duration get_poll_timeout() const {
-    if (loop_.has_ready_tasks()) {
-      return 0s;
-    }
-    const TimePoint now = clock_.get_time();
-    const TimePoint deadline = loop_.get_next_deadline().value_or(TimePoint::max());
-    return std::clamp(deadline, now, now + kMaxPollTimeout) - now;
-  }
-
-  Result<> wait_for_events() {
-    const Duration timeout = get_poll_timeout();
-    if (!poll_policy_ || timeout == 0s) {
-      TRY(poll_descriptors(timeout));
-      return {};
-    }
+  // Returns the time at which the wait ended.
+  Result<TimePoint> wait_for_events() {
     const TimePoint start_time = clock_.get_time();
+    const TimePoint deadline = loop_.get_next_deadline().value_or(TimePoint::max());
+    if (loop_.has_ready_tasks() || deadline <= start_time) {
+      TRY(poll_descriptors(0s));
+      return start_time;
+    }
+    const Duration timeout = std::min(deadline, start_time + kMaxPollTimeout) - start_time;
     const Duration poll_duration =
-        poll_policy_->should_poll() ? std::min(timeout, PollPolicy::kMaxPollDuration) : 0s;
+        poll_policy_ && poll_policy_->should_poll() ? PollPolicy::kMaxPollDuration : 0s;
     Duration elapsed = 0s;
     for (bool has_events = false; !has_events && elapsed < timeout;) {
       has_events = TRY(poll_descriptors(elapsed < poll_duration ? 0s : timeout - elapsed));
       elapsed = clock_.get_time() - start_time;
     }
-    poll_policy_->record_wait(elapsed);
-    return {};
+    if (poll_policy_) {
+      poll_policy_->record_wait(elapsed);
+    }
+    return start_time + elapsed;
   }
 
   // Returns true if any descriptor had an event within `timeout`.

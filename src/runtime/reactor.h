@@ -35,7 +35,11 @@ class Reactor {
   virtual Environment get_environment() = 0;
   // Lets run() poll instead of sleeping when PollPolicy says so.
   virtual void enable_polling() = 0;
+  // Notifies only `readable`. A descriptor that is always writable, such as /dev/fuse, would
+  // otherwise end a poll for input that has already been read.
   virtual Result<std::unique_ptr<DescriptorWatch>> watch_descriptor(int descriptor) = 0;
+  // Also notifies `writable`.
+  virtual Result<std::unique_ptr<DescriptorWatch>> watch_socket(int descriptor) = 0;
   // Takes over the result of TcpConnection::release_socket() from another reactor.
   virtual Result<std::unique_ptr<Connection>> adopt_socket(FileDescriptor socket) = 0;
   // Ends every TCP connection at once, without its queued frames. All descriptors stay valid.

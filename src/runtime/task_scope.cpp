@@ -34,7 +34,11 @@ void TaskScope::spawn(Task<> task) {
   waiter.wake();
 }
 
-void TaskScope::spawn_inline(Task<> task) { run_root(*this, std::move(task)).coroutine.resume(); }
+void TaskScope::spawn_inline(Task<> task) {
+  if (!task.is_ready()) {
+    run_root(*this, std::move(task)).coroutine.resume();
+  }
+}
 
 void TaskScope::cancel_all() {
   while (!roots_.empty()) {

@@ -11,6 +11,7 @@ namespace rollfs {
 namespace {
 
 constexpr size_t kReadBufferSize = 64 * kKiB;
+constexpr size_t kMaxDirectFrameSize = 4 * kKiB;
 
 MutableByteSpan as_mutable_bytes(Le32& value) {
   return std::as_writable_bytes(std::span(&value, 1));
@@ -53,6 +54,24 @@ void TcpConnection::send(BufferList frame) {
   if (!is_linked() && writer_.get_task_count() == 0) {
     context_.unflushed_connections.push_back(*this);
   }
+}
+
+void TcpConnection::send_copy(ByteSpan frame) {
+  size_t sent_size = 0;
+  if (queued_size_ == 0 && frame.size() <= kMaxDirectFrameSize) {
+    std::array<std::byte, sizeof(Le32) + kMaxDirectFrameSize> output;
+    const Le32 prefix = static_cast<uint32_t>(frame.size());
+    std::ranges::copy(frame, std::ranges::copy(as_bytes(prefix), output.begin()).out);
+    const size_t size = sizeof(prefix) + frame.size();
+    // write_frames() handles a failure.
+    sent_size =
+        std::max<ssize_t>(::send(socket_.descriptor.get(), output.data(), size, MSG_NOSIGNAL), 0);
+    if (sent_size == size) {
+      return;
+    }
+  }
+  send({Buffer::copy_from(frame)});
+  discard_sent_bytes(sent_size);
 }
 
 void TcpConnection::flush_frames() {
@@ -120,6 +139,7 @@ void TcpConnection::discard_sent_bytes(size_t size) {
 
 Task<Result<Buffer>> TcpConnection::receive() {
   while (true) {
+    offer_frames();
     const bool is_complete = CO_TRY(decode_frame());
     if (is_complete) {
       unfilled_prefix_ = as_mutable_bytes(incoming_size_);
@@ -129,6 +149,19 @@ Task<Result<Buffer>> TcpConnection::receive() {
     co_await (socket_.watch->may_be_readable ? loop_.wait_for_iteration_end()
                                              : socket_.watch->readable.wait());
     CO_TRY(read_socket());
+  }
+}
+
+void TcpConnection::offer_frames() {
+  if (frame_handler_ == nullptr || unfilled_prefix_.size() != sizeof(Le32)) {
+    return;
+  }
+  for (ByteReader reader(buffered_input_);; buffered_input_ = reader.get_remaining()) {
+    const ByteSpan frame = reader.read_bytes(reader.read<Le32>());
+    if (reader.has_failed() || frame.size() > frame_size_limit_ ||
+        !frame_handler_->try_handle_frame(frame)) {
+      return;
+    }
   }
 }
 
@@ -165,7 +198,10 @@ Result<> TcpConnection::read_socket() {
   }
   std::array vectors = {make_io_vector(unfilled_frame_), make_io_vector(spare.get_span())};
   msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-  const ssize_t result = ::recvmsg(socket_.descriptor.get(), &message, 0);
+  const ssize_t result =
+      unfilled_frame_.empty()
+          ? ::recv(socket_.descriptor.get(), vectors[1].iov_base, vectors[1].iov_len, 0)
+          : ::recvmsg(socket_.descriptor.get(), &message, 0);
   if (result == 0 || (result < 0 && errno != EAGAIN)) {
     return make_error(result == 0 ? ECONNRESET : errno);
   }

@@ -32,7 +32,9 @@ class TcpConnection final : public Connection, public ListHook {
   ~TcpConnection() override;
 
   void send(BufferList frame) override;
+  void send_copy(ByteSpan frame) override;
   Task<Result<Buffer>> receive() override;
+  void set_frame_handler(FrameHandler& handler) override { frame_handler_ = &handler; }
   void set_frame_size_limit(size_t size) override { frame_size_limit_ = size; }
   [[nodiscard]] size_t get_queued_size() const override { return queued_size_; }
   [[nodiscard]] Address get_local_address() const override;
@@ -55,6 +57,8 @@ class TcpConnection final : public Connection, public ListHook {
   std::span<iovec> gather_unsent_bytes(std::span<iovec> vectors) const;
   void discard_sent_bytes(size_t size);
 
+  // Offers the complete frames at the start of the buffered input, until the handler refuses one.
+  void offer_frames();
   // Moves buffered input into the incoming frame. Returns true once the frame is complete.
   Result<bool> decode_frame();
   // Fills `output` from the buffered input as far as possible, and returns the unfilled rest.
@@ -65,10 +69,9 @@ class TcpConnection final : public Connection, public ListHook {
   TcpContext& context_;
   WatchedSocket socket_;
 
-  boost::container::deque<OutgoingFrame> send_queue_;
-  size_t front_sent_size_ = 0;  // Of the first queued frame, including its prefix.
   size_t queued_size_ = 0;
 
+  FrameHandler* frame_handler_ = nullptr;
   size_t frame_size_limit_ = kInitialFrameSizeLimit;
   Buffer read_buffer_;
   ByteSpan buffered_input_;  // The undecoded part of `read_buffer_`.
@@ -77,6 +80,8 @@ class TcpConnection final : public Connection, public ListHook {
   std::optional<Buffer> incoming_frame_;
   MutableByteSpan unfilled_frame_;  // The end of `incoming_frame_`.
 
+  boost::container::deque<OutgoingFrame> send_queue_;
+  size_t front_sent_size_ = 0;  // Of the first queued frame, including its prefix.
   TaskScope writer_;  // Has a task while the socket buffer is full.
 };
 

@@ -27,7 +27,7 @@ Result<FileDescriptor> create_socket(const addrinfo& address) {
 }
 
 Result<WatchedSocket> watch_socket(Reactor& reactor, FileDescriptor socket) {
-  std::unique_ptr<DescriptorWatch> watch = TRY(reactor.watch_descriptor(socket.get()));
+  std::unique_ptr<DescriptorWatch> watch = TRY(reactor.watch_socket(socket.get()));
   return WatchedSocket{.descriptor = std::move(socket), .watch = std::move(watch)};
 }
 

@@ -128,21 +128,26 @@ class SimulatedConnection final : public Connection {
 
   Task<Result<Buffer>> receive() override {
     Pipe& pipe = *incoming_;
-    while (pipe.arrived_frames.empty()) {
-      if (pipe.error_code != 0) {
-        co_return make_error(pipe.error_code);
+    while (true) {
+      while (pipe.arrived_frames.empty()) {
+        if (pipe.error_code != 0) {
+          co_return make_error(pipe.error_code);
+        }
+        co_await pipe.changed.wait();
       }
-      co_await pipe.changed.wait();
+      if (pipe.arrived_frames.front().size() > frame_size_limit_) {
+        co_return make_frame_size_error(pipe.arrived_frames.front().size(), frame_size_limit_);
+      }
+      Buffer frame = std::move(pipe.arrived_frames.front());
+      pipe.arrived_frames.pop_front();
+      pipe.unreceived_size -= frame.size();
+      if (frame_handler_ == nullptr || !frame_handler_->try_handle_frame(frame.get_span())) {
+        co_return frame;
+      }
     }
-    if (pipe.arrived_frames.front().size() > frame_size_limit_) {
-      co_return make_frame_size_error(pipe.arrived_frames.front().size(), frame_size_limit_);
-    }
-    Buffer frame = std::move(pipe.arrived_frames.front());
-    pipe.arrived_frames.pop_front();
-    pipe.unreceived_size -= frame.size();
-    co_return frame;
   }
 
+  void set_frame_handler(FrameHandler& handler) override { frame_handler_ = &handler; }
   void set_frame_size_limit(size_t size) override { frame_size_limit_ = size; }
   [[nodiscard]] size_t get_queued_size() const override {
     return std::max(outgoing_->unreceived_size, kSocketBufferSize) - kSocketBufferSize;
@@ -155,6 +160,7 @@ class SimulatedConnection final : public Connection {
   std::shared_ptr<Pipe> outgoing_;
   std::shared_ptr<Pipe> incoming_;
   size_t frame_size_limit_ = kInitialFrameSizeLimit;
+  FrameHandler* frame_handler_ = nullptr;
 };
 
 class SimulatedListener final : public Listener {
