@@ -35,6 +35,13 @@ void LockBackup::handle_update(NodeId owner, uint64_t assignment_epoch,
   }
   Replica& replica = replicas_[owner];
   replica.assignment_epoch = assignment_epoch;
+  // Each lock is in another shard. These passes overlap the two cache misses that it takes.
+  for (const ReportedLock& lock : update.locks) {
+    __builtin_prefetch(&replica.shards[get_shard_index(lock.name)]);
+  }
+  for (const ReportedLock& lock : update.locks) {
+    __builtin_prefetch(replica.shards[get_shard_index(lock.name)].locks.data());
+  }
   for (const ReportedLock& lock : update.locks) {
     replica.shards[get_shard_index(lock.name)].set_mode(lock.name, lock.mode);
   }

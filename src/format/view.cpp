@@ -10,6 +10,10 @@ const Member* View::find_member(NodeId id) const {
 }
 
 const Member* View::find_member_in_slot(SlotIndex slot) const {
+  // Unless a lower slot is vacant, this saves the cache misses of the search.
+  if (slot < members.size() && members[slot].id.slot == slot) {
+    return &members[slot];
+  }
   const auto member = std::ranges::lower_bound(members, slot, {},
                                                [](const Member& entry) { return entry.id.slot; });
   return member != members.end() && member->id.slot == slot ? &*member : nullptr;

@@ -35,13 +35,16 @@ Inbox::Inbox(EventLoop& loop, std::function<bool(NodeId)> is_member)
 void Inbox::set_handler(Channel channel, Transport::Handler handler) {
   handlers_.at(static_cast<size_t>(channel)) =
       handler ? std::make_shared<Transport::Handler>(std::move(handler)) : nullptr;
-  queue_.insert(queue_.begin() + static_cast<ptrdiff_t>(delivered_size_), unhandled_.begin(), unhandled_.end());
+  queue_.insert(queue_.begin() + static_cast<ptrdiff_t>(delivered_size_), unhandled_.begin(),
+                unhandled_.end());
   unhandled_ = Bytes();
   queued_.notify_all();
 }
 
 void Inbox::add_message(NodeId sender, Channel channel, ByteSpan payload) {
-  append_packed(queue_, RecordHeader{sender.slot, sender.incarnation, {channel, static_cast<uint32_t>(payload.size())}});
+  append_packed(queue_, RecordHeader{sender.slot,
+                                     sender.incarnation,
+                                     {channel, static_cast<uint32_t>(payload.size())}});
   append_bytes(queue_, payload);
   queued_.notify_all();
 }

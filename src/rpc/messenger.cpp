@@ -30,7 +30,10 @@ class NetworkMessenger final : public Messenger {
       : loop_(environment.loop),
         listener_(std::move(listener)),
         inbox_(loop_, [this](NodeId id) { return id == context_.local_id || find_member(id); }),
-        context_{.environment = environment, .secret = secret, .inbox = inbox_, .scheduler = scheduler_} {
+        context_{.environment = environment,
+                 .secret = secret,
+                 .inbox = inbox_,
+                 .scheduler = scheduler_} {
     tasks_.spawn(accept_connections());
   }
 

@@ -22,7 +22,9 @@ size_t EventLoop::run_ready(TimePoint now, size_t max_resume_count) {
   }
   const size_t resume_count = resume_waiters(ready_, max_resume_count);
   IntrusiveList<Waiter> deferred = std::move(deferred_);
-  return resume_count + resume_waiters(deferred, SIZE_MAX);
+  const size_t deferred_count = resume_waiters(deferred, SIZE_MAX);
+  // Saves an iteration for the tasks that those have woken.
+  return resume_count + deferred_count + resume_waiters(ready_, max_resume_count - resume_count);
 }
 
 Suspension EventLoop::wait_for_iteration_end() {

@@ -84,7 +84,9 @@ class Link final : private FrameHandler {
   [[nodiscard]] size_t get_queued_size() const { return queued_size_; }
   void add_queued_size(size_t size) { queued_size_ += size; }
   void set_peer(const Address& peer) { peer_ = peer; }
-  [[nodiscard]] bool is_blocked() const { return is_blocked_ || impairment_.blocks_outgoing(peer_); }
+  [[nodiscard]] bool is_blocked() const {
+    return is_blocked_ || impairment_.blocks_outgoing(peer_);
+  }
 
   // Sends `frame` once the filter permits it. Its size has been added to the queued size.
   void forward_frame(ByteSpan frame) {
@@ -133,7 +135,7 @@ class Link final : private FrameHandler {
   Impairment& impairment_;
   std::unique_ptr<Connection> connection_;
   FrameHandler* frame_handler_ = nullptr;
-  size_t queued_size_ = 0;  // Of the delayed and the blocked frames.
+  size_t queued_size_ = 0;   // Of the delayed and the blocked frames.
   bool is_blocked_ = false;  // There are blocked frames.
   Address peer_;
   std::vector<Buffer> blocked_frames_;
@@ -251,11 +253,11 @@ class NetworkDecorator final : public ImpairedNetwork {
                                                    std::move(address), impairment_.has_delay());
   }
 
-  [[nodiscard]] const TrafficFilter& get_filter() const override { return impairment_.get_filter(); }
-
-  void set_filter(TrafficFilter filter) override {
-    impairment_.set_filter(std::move(filter));
+  [[nodiscard]] const TrafficFilter& get_filter() const override {
+    return impairment_.get_filter();
   }
+
+  void set_filter(TrafficFilter filter) override { impairment_.set_filter(std::move(filter)); }
 
  private:
   Network& network_;

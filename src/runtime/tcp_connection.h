@@ -82,7 +82,7 @@ class TcpConnection final : public Connection, public ListHook {
 
   boost::container::deque<OutgoingFrame> send_queue_;
   size_t front_sent_size_ = 0;  // Of the first queued frame, including its prefix.
-  TaskScope writer_;  // Has a task while the socket buffer is full.
+  TaskScope writer_;            // Has a task while the socket buffer is full.
 };
 
 }  // namespace rollfs

@@ -83,6 +83,53 @@ TEST_P(NetworkTest, DeliversFramesOfEverySizeInOrder) {
   EXPECT_EQ(client_->get_queued_size(), 0);
 }
 
+// The copies exceed the socket buffers, so one of them is sent in part.
+TEST_P(NetworkTest, DeliversCopiedAndQueuedFramesInOrder) {
+  constexpr size_t kFrameCount = 6000;
+  const auto get_size = [](size_t index) { return index * 37 % 4097; };
+  for (size_t index = 0; index < kFrameCount; ++index) {
+    const Buffer frame = make_pattern(get_size(index));
+    if (index == kFrameCount - 10) {
+      client_->send({frame});
+    } else {
+      client_->send_copy(frame.get_span());
+    }
+  }
+  for (size_t index = 0; index < kFrameCount; ++index) {
+    ASSERT_NO_FATAL_FAILURE(expect_pattern(*server_, get_size(index)));
+  }
+  EXPECT_EQ(client_->get_queued_size(), 0);
+}
+
+TEST_P(NetworkTest, PassesEachFrameToHandlerOrReceiverInOrder) {
+  struct EvenSizeHandler final : FrameHandler {
+    bool try_handle_frame(ByteSpan frame) override {
+      if (frame.size() % 2 == 0) {
+        frames.emplace_back(as_text(frame));
+      }
+      return frame.size() % 2 == 0;
+    }
+    std::vector<std::string> frames;
+  } handler;
+  server_->set_frame_handler(handler);
+  std::vector<std::string> expected_frames;
+  for (size_t index = 0; index < 1000; ++index) {
+    const Buffer frame = make_pattern((2 * index) + (index % 3 == 0 ? 1 : 0));
+    expected_frames.emplace_back(as_text(frame.get_span()));
+    client_->send({frame});
+  }
+  client_->send({make_pattern(Connection::kInitialFrameSizeLimit + 2)});
+
+  size_t returned_count = 0;
+  Result<Buffer> frame;
+  for (; (frame = run_task(server_->receive())); ++returned_count) {
+    handler.frames.emplace_back(as_text(frame->get_span()));
+  }
+  EXPECT_EQ(get_error_code(frame), EMSGSIZE);
+  EXPECT_TRUE(handler.frames == expected_frames);
+  EXPECT_LT(returned_count, expected_frames.size());
+}
+
 TEST_P(NetworkTest, DeliversFrameWithMoreBuffersThanOneSystemCallTakes) {
   const Buffer pattern = make_pattern(3000);
   BufferList frame;
