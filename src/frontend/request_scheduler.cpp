@@ -1,7 +1,6 @@
 #include "frontend/request_scheduler.h"
 
 #include "base/probe.h"
-#include "runtime/cancellation.h"
 
 namespace rollfs {
 namespace {
@@ -27,7 +26,6 @@ Task<> RequestScheduler::supervise_requests() {
 
 void RequestScheduler::submit_request(ScheduledRequest& request) {
   request.state = RequestState::kWaiting;
-  request.is_cancelled = false;
   requests_.push_back(request);
   try_start_request(request);
 }
@@ -39,7 +37,11 @@ void RequestScheduler::try_start_request(ScheduledRequest& request) {
     return;
   } else if (has_lease()) {
     request.state = RequestState::kRunning;
-    tasks_.spawn_inline(run_request(request));
+    if (Task<> execution = executor_.execute_request(request); execution.is_ready()) {
+      release_request(request);
+    } else {
+      tasks_.spawn_inline(await_request(request, std::move(execution)));
+    }
   } else {
     needs_lease_ = true;
     lease_needed_.notify_all();
@@ -54,9 +56,9 @@ void RequestScheduler::start_waiting_requests() {
   }
 }
 
-Task<> RequestScheduler::run_request(ScheduledRequest& request) {
-  co_await UseCancellationFlag(request.is_cancelled);
-  co_await executor_.execute_request(request);
+Task<> RequestScheduler::await_request(ScheduledRequest& request, Task<> execution) {
+  co_await UseCancellationFlag(request.cancellation);
+  co_await Task<>(std::move(execution));  // Its frame ends before `request` does.
   release_request(request);
 }
 
@@ -67,7 +69,8 @@ void RequestScheduler::try_abandon_request(ScheduledRequest& request, int error_
   if (request.state == RequestState::kWaiting) {
     fail_request(request, error_code);
   } else if (request.state == RequestState::kRunning) {
-    if (!std::exchange(request.is_cancelled, true)) {
+    if (!request.cancellation.is_set()) {
+      request.cancellation.set();
       request.abandon_time = request.is_repeatable ? TimePoint() : backend_->get_lease_expiry();
     }
     if (loop_.get_time() >= request.abandon_time || !has_lease()) {
@@ -85,6 +88,7 @@ void RequestScheduler::fail_request(ScheduledRequest& request, int error_code) {
 
 void RequestScheduler::release_request(ScheduledRequest& request) {
   request.unlink();
+  request.cancellation.clear();
   executor_.discard_result(request);
   executor_.release_request(request);
 }
@@ -118,9 +122,10 @@ Task<> RequestScheduler::expire_requests(Duration timeout) {
 }
 
 Task<bool> RequestScheduler::confirm_lease() {
-  if (has_lease()) {
-    co_return true;
-  }
+  return has_lease() ? Task<bool>(true) : wait_for_lapsed_lease();
+}
+
+Task<bool> RequestScheduler::wait_for_lapsed_lease() {
   count_probe("frontend.reply_waited_for_lease");
   co_await wait_for_lease();
   co_return false;

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "node/mount_backend.h"
+#include "runtime/cancellation.h"
 #include "runtime/task_scope.h"
 
 namespace rollfs {
@@ -19,10 +20,9 @@ enum class RequestState : uint8_t {
 struct ScheduledRequest : ListHook {
   RequestState state = RequestState::kWaiting;
   TimePoint arrival_time;
-  bool is_repeatable = false;  // May be executed again if its outcome is unknown.
-  // The cancellation flag of the task. The filesystem starts no change for it any more.
-  bool is_cancelled = false;
-  TimePoint abandon_time;  // Set together with `is_cancelled`.
+  bool is_repeatable = false;     // May be executed again if its outcome is unknown.
+  CancellationFlag cancellation;  // If set, the filesystem starts no change for the task any more.
+  TimePoint abandon_time;         // Set together with `cancellation`.
 };
 
 // The owner of the requests.
@@ -91,7 +91,8 @@ class RequestScheduler {
  private:
   void try_start_request(ScheduledRequest& request);
   void start_waiting_requests();
-  Task<> run_request(ScheduledRequest& request);
+  Task<> await_request(ScheduledRequest& request, Task<> execution);
+  Task<bool> wait_for_lapsed_lease();
   void fail_request(ScheduledRequest& request, int error_code);
   void release_request(ScheduledRequest& request);
   Task<> expire_requests(Duration timeout);

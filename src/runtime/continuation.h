@@ -2,10 +2,12 @@
 //
 // An operation whose inputs are cached thus runs as ordinary calls, and is still written once:
 //   return and_then(lock_inode(id), [](LockedInode inode) { return inode->get_size(); });
-// The function may run after its caller has returned, so it captures locals by value.
+// The function may run after its caller has returned, so it captures locals by value. A task that
+// it returns may outlive it, and must not refer to its captures.
 #pragma once
 
 #include "base/result.h"
+#include "runtime/cancellation.h"
 #include "runtime/task.h"
 
 namespace rollfs {
@@ -42,8 +44,9 @@ using Continued = TaskValue<typename CallResult<T, Function>::type>;
 
 // Awaits a task, and leaves its value in it.
 template <typename T>
-struct TaskCompletion : std::suspend_always {
-  explicit TaskCompletion(Task<T>& awaited) : task(awaited) {}
+struct TaskCompletion {
+  [[nodiscard]] bool await_ready() const { return task.is_ready(); }
+  void await_resume() const {}
   auto await_suspend(auto caller) { return task.await_suspend(caller); }
 
   Task<T>& task;
@@ -67,13 +70,30 @@ Task<Output> call_with_value(Task<T>& task, Function& function) {
   }
 }
 
+// A cancellation destroys `task` before the captures of `function`, which it may use.
 template <typename Output, typename T, typename Function>
-[[gnu::noinline]] Task<Output> await_and_call(Task<T> task, Function function) {
-  co_await TaskCompletion<T>(task);
+[[gnu::noinline]] Task<Output> await_and_call(Function function, Task<T> task) {
+  co_await TaskCompletion<T>{task};
   co_return co_await call_with_value<Output>(task, function);
 }
 
 }  // namespace detail
+
+// Runs `task` up to its first suspension, so that its callers need no coroutine if it has none.
+// Await the result before the next suspension, which connects it to the cancellation flag.
+template <typename T>
+Task<T>&& start_task(EventLoop& loop, Task<T>&& task) {
+  if (!task.has_started() && !CancellationFlag::is_any_set()) {
+    task.start(loop);
+  }
+  return std::move(task);
+}
+
+// Returns the value of `task` if it is ready and has not failed, and otherwise null.
+template <typename T>
+T* find_ready_value(Task<Result<T>>& task) {
+  return task.is_ready() && task.get_value() ? &*task.get_value() : nullptr;
+}
 
 // Passes the value of `task` to `function`, which returns a value, a task or nothing.
 template <typename T, typename Function>
@@ -82,7 +102,7 @@ auto then(Task<T>&& task, Function function) {
   if (task.is_ready()) [[likely]] {
     return detail::call_with_value<Output>(task, function);
   }
-  return detail::await_and_call<Output>(std::move(task), std::move(function));
+  return detail::await_and_call<Output>(std::move(function), std::move(task));
 }
 
 // The same, but passes on an error instead, and always yields a Result.

@@ -12,6 +12,7 @@
 
 namespace rollfs {
 
+class CancellationFlag;
 class EventLoop;
 
 namespace detail {
@@ -29,16 +30,16 @@ struct TaskPromiseBase : PooledFrame {
   static void unhandled_exception() { std::terminate(); }
 
   std::coroutine_handle<> continuation;
-  // These are inherited from the awaiting coroutine.
-  EventLoop* loop = nullptr;
-  const bool* cancellation_flag = nullptr;  // See cancellation.h.
+  EventLoop* loop = nullptr;                // Set when the coroutine starts.
+  const TaskPromiseBase* caller = nullptr;  // Null unless a Task awaits this one.
+  const CancellationFlag* cancellation_flag = nullptr;
 };
 
 template <typename T>
 struct TaskPromise : TaskPromiseBase {
   void return_value(T result) { output->emplace(std::move(result)); }
 
-  std::optional<T>* output = nullptr;  // In the Task that is being awaited.
+  std::optional<T>* output = nullptr;  // In the Task, once the coroutine has started.
 };
 
 template <>
@@ -75,7 +76,11 @@ class [[nodiscard]] Task {
       : value_(std::in_place, std::forward<Value>(value)) {}
 
   Task(Task&& other) noexcept
-      : coroutine_(std::exchange(other.coroutine_, nullptr)), value_(std::move(other.value_)) {}
+      : coroutine_(std::exchange(other.coroutine_, nullptr)), value_(std::move(other.value_)) {
+    if (coroutine_) {
+      bind_output();
+    }
+  }
   Task& operator=(Task&& other) noexcept {
     if (this != &other) {
       std::destroy_at(this);
@@ -89,21 +94,34 @@ class [[nodiscard]] Task {
     }
   }
 
-  [[nodiscard]] bool is_ready() const { return !coroutine_; }
-  // Requires a task that is ready or has finished.
+  // Runs a task that has not started up to its first suspension. It is ready if it has finished.
+  // Use start_task() of continuation.h.
+  void start(EventLoop& loop) {
+    coroutine_.promise().loop = &loop;
+    coroutine_.promise().continuation = std::noop_coroutine();
+    bind_output();
+    coroutine_.resume();
+    if (coroutine_.done()) {
+      std::exchange(coroutine_, nullptr).destroy();
+    }
+  }
+
+  [[nodiscard]] bool has_started() const { return !coroutine_ || coroutine_.promise().loop; }
+  [[nodiscard]] bool is_ready() const { return !coroutine_ || coroutine_.done(); }
+  // Requires is_ready().
   auto& get_value() { return *value_; }  // NOLINT(bugprone-unchecked-optional-access)
 
   [[nodiscard]] bool await_ready() const { return is_ready(); }
   template <typename Promise>
   std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> caller) {
     coroutine_.promise().continuation = caller;
-    coroutine_.promise().loop = caller.promise().loop;
     if constexpr (std::is_base_of_v<detail::TaskPromiseBase, Promise>) {
-      coroutine_.promise().cancellation_flag = caller.promise().cancellation_flag;
+      coroutine_.promise().caller = &caller.promise();
     }
-    if constexpr (!std::is_void_v<T>) {
-      coroutine_.promise().output = &value_;
+    if (std::exchange(coroutine_.promise().loop, caller.promise().loop) != nullptr) {
+      return std::noop_coroutine();
     }
+    bind_output();
     return coroutine_;
   }
   T await_resume() {
@@ -116,6 +134,12 @@ class [[nodiscard]] Task {
   using Handle = std::coroutine_handle<promise_type>;
 
   explicit Task(Handle coroutine) : coroutine_(coroutine) {}
+
+  void bind_output() {
+    if constexpr (!std::is_void_v<T>) {
+      coroutine_.promise().output = &value_;
+    }
+  }
 
   Handle coroutine_;
   [[no_unique_address]] std::conditional_t<std::is_void_v<T>, detail::NoValue, std::optional<T>>

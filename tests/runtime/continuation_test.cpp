@@ -11,8 +11,27 @@ namespace {
 class ContinuationTest : public testing::Test {
  protected:
   Task<Result<int>> return_later(Result<int> result) {
-    co_await sleep_for(process_.get_environment().loop, 1ms);
+    co_await sleep_for(loop_, 1ms);
     co_return result;
+  }
+
+  static Task<Result<int>> return_at_once(int value) { co_return value; }
+
+  Task<Result<bool>> check_cancellation_after(Duration delay) {
+    if (delay > 0s) {
+      co_await sleep_for(loop_, delay);
+    }
+    co_return co_await IsCancelled();
+  }
+
+  Task<Result<bool>> start_with_flag(const CancellationFlag& flag, Duration delay) {
+    co_await UseCancellationFlag(flag);
+    co_return co_await start_task(loop_, check_cancellation_after(delay));
+  }
+
+  Task<> set_flag_after(CancellationFlag& flag, Duration delay) {
+    co_await sleep_for(loop_, delay);
+    flag.set();
   }
 
   template <typename T>
@@ -22,6 +41,7 @@ class ContinuationTest : public testing::Test {
 
   std::unique_ptr<Simulator> simulator_ = Simulator::create(1);
   SimulatedProcess& process_ = simulator_->add_process("host");
+  EventLoop& loop_ = process_.get_environment().loop;
 };
 
 TEST_F(ContinuationTest, ChainOnReadyTaskNeedsNoCoroutine) {
@@ -60,13 +80,34 @@ TEST_F(ContinuationTest, ErrorSkipsFunction) {
 
 TEST_F(ContinuationTest, CancellationDestroysCaptures) {
   const auto resource = std::make_shared<int>(1);
-  TaskScope scope(process_.get_environment().loop);
+  TaskScope scope(loop_);
   scope.spawn_inline(then(return_later(2), [resource](const Result<int>&) { ++*resource; }));
   EXPECT_EQ(resource.use_count(), 2);
 
   scope.cancel_all();
   EXPECT_EQ(resource.use_count(), 1);
   EXPECT_EQ(*resource, 1);
+}
+
+TEST_F(ContinuationTest, StartedTaskIsReadyUnlessItSuspends) {
+  Task<Result<int>> immediate = start_task(loop_, return_at_once(1));
+  Task<Result<int>> delayed = start_task(loop_, return_later(2));
+
+  ASSERT_NE(find_ready_value(immediate), nullptr);
+  EXPECT_EQ(*find_ready_value(immediate), 1);
+  EXPECT_EQ(find_ready_value(delayed), nullptr);
+  EXPECT_EQ(run_task(std::move(delayed)), 2);
+}
+
+TEST_F(ContinuationTest, StartedTaskSeesFlagOfItsCaller) {
+  CancellationFlag flag;
+  EXPECT_EQ(run_task(start_with_flag(flag, 0s)), false);
+
+  TaskScope scope(loop_);
+  scope.spawn(set_flag_after(flag, 1ms));
+  EXPECT_EQ(run_task(start_with_flag(flag, 2ms)), true);
+  EXPECT_EQ(run_task(start_with_flag(flag, 0s)), true);
+  EXPECT_EQ(run_task(start_with_flag(CancellationFlag(), 0s)), false);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "format/directory.h"
 #include "format/inode.h"
 #include "runtime/combinators.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -32,6 +33,27 @@ ExtentTree::ExtentTree(Volume& volume, BlockPool& blocks, TreeKind kind, ExtentN
     : volume_(volume), blocks_(blocks), kind_(kind), root_(std::move(root)) {}
 
 Task<Result<>> ExtentTree::load(uint64_t begin, uint64_t end) {
+  std::vector<MissingChild> missing;
+  find_missing(root_, begin, end, missing);
+  return missing.empty() ? Result<>() : load_missing(begin, end);
+}
+
+Task<Result<std::optional<Extent>>> ExtentTree::load_extent(uint64_t key) {
+  const Node* node = &root_;
+  while (node != nullptr && node->content.level > 0) {
+    node = node->children[find_index(node->content, key)].get();
+  }
+  if (node == nullptr) {
+    return and_then(load_missing(key, key + 1), [this, key] { return load_extent(key); });
+  }
+  const std::vector<Extent>& extents = node->content.extents;
+  const size_t index = find_index(node->content, key);
+  const bool is_mapped =
+      index < extents.size() && extents[index].key <= key && key < extents[index].get_end();
+  return is_mapped ? std::optional(extents[index]) : std::nullopt;
+}
+
+Task<Result<>> ExtentTree::load_missing(uint64_t begin, uint64_t end) {
   while (true) {
     std::vector<MissingChild> missing;
     find_missing(root_, begin, end, missing);

@@ -21,6 +21,8 @@ class ExtentTree {
 
   // Loads the nodes that find() and replace() need for the range.
   Task<Result<>> load(uint64_t begin, uint64_t end);
+  // Loads and returns the extent that contains `key`, if there is one.
+  Task<Result<std::optional<Extent>>> load_extent(uint64_t key);
   // Loads the last leaf and returns its first key; 0 if that is the only leaf.
   Task<Result<uint64_t>> load_last_leaf();
   // Loads the first leaf with an extent that ends after `key`, and returns its extents from that
@@ -53,6 +55,7 @@ class ExtentTree {
 
   static void find_missing(const Node& node, uint64_t begin, uint64_t end,
                            std::vector<MissingChild>& missing);
+  Task<Result<>> load_missing(uint64_t begin, uint64_t end);
   Task<Result<>> load_child(MissingChild child);
   static void find_in(const Node& node, uint64_t begin, uint64_t end, Extents& found);
 

@@ -30,11 +30,17 @@ Task<> ReadAhead::prepare_read(const std::shared_ptr<Inode>& inode, uint64_t beg
   }
 
   const RecordNumber number = inode->get_id().number;
-  while (true) {
-    auto load = loads_.lower_bound({number, end_block});
-    if (load == loads_.begin() || (--load)->first.first != number || load->second <= first_block) {
-      co_return;
-    }
+  return is_loading(number, first_block, end_block) ? wait_for_loads(number, first_block, end_block)
+                                                    : Task<>();
+}
+
+bool ReadAhead::is_loading(RecordNumber number, uint64_t begin, uint64_t end) const {
+  auto load = loads_.lower_bound({number, end});
+  return load != loads_.begin() && (--load)->first.first == number && load->second > begin;
+}
+
+Task<> ReadAhead::wait_for_loads(RecordNumber number, uint64_t begin, uint64_t end) {
+  while (is_loading(number, begin, end)) {
     co_await load_finished_.wait();
   }
 }

@@ -19,6 +19,8 @@ class ReadAhead {
   Task<> prepare_read(const std::shared_ptr<Inode>& inode, uint64_t begin, uint64_t end);
 
  private:
+  [[nodiscard]] bool is_loading(RecordNumber number, uint64_t begin, uint64_t end) const;
+  Task<> wait_for_loads(RecordNumber number, uint64_t begin, uint64_t end);
   void start_loads(const std::shared_ptr<Inode>& inode, uint64_t end_block);
   Task<> load(LockedInode inode, uint64_t begin, uint64_t end);
 

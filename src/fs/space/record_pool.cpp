@@ -31,9 +31,14 @@ void RecordClaim::extend_table() {
 Task<Result<RecordClaim>> RecordPool::claim() {
   RecordClaim claim(*this, std::move(records_.back()));
   records_.pop_back();
-  if (!claim.record_.sector) {
-    CO_TRY(co_await load_sector(claim));
+  if (claim.record_.sector) {
+    return claim;
   }
+  return load_claim(std::move(claim));
+}
+
+Task<Result<RecordClaim>> RecordPool::load_claim(RecordClaim claim) {
+  CO_TRY(co_await load_sector(claim));
   co_return claim;
 }
 

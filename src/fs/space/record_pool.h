@@ -72,6 +72,8 @@ class RecordPool {
  private:
   friend class RecordClaim;
 
+  Task<Result<RecordClaim>> load_claim(RecordClaim claim);
+
   Volume& volume_;
   SlotTable& table_;
   std::deque<FreeRecord> records_;  // The next one is at the back.

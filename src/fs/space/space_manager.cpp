@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "runtime/cancellation.h"
 #include "runtime/combinators.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -38,6 +39,10 @@ TableLimit get_table_limit(SpacePriority priority) {
   }
   // Orphans that nobody holds are freed within this time, also during a recovery.
   return {priority == SpacePriority::kReclaim ? 6U : 5U, 60s};
+}
+
+uint64_t get_headroom(SpacePriority priority) {
+  return priority == SpacePriority::kPartialRemoval ? kMaxOverwriteCount : 0;
 }
 
 size_t to_index(UnitKind kind) { return static_cast<size_t>(kind); }
@@ -121,19 +126,44 @@ Task<Result<LockGuard>> SpaceManager::lock_space(LockMode mode) {
 }
 
 Task<Result<Reservation>> SpaceManager::reserve(uint64_t data_block_count, SpacePriority priority) {
-  const uint64_t headroom = priority == SpacePriority::kPartialRemoval ? kMaxOverwriteCount : 0;
+  if (std::optional<Reservation> reservation = try_reserve(data_block_count, priority)) {
+    return std::move(*reservation);
+  }
+  return wait_and_reserve(data_block_count + kMetadataBlockCount, priority);
+}
+
+std::optional<Reservation> SpaceManager::try_reserve(uint64_t data_block_count,
+                                                     SpacePriority priority) {
   const uint64_t count = data_block_count + kMetadataBlockCount;
-  if (!has_units(UnitKind::kBlock, count + headroom) || must_return_reserve(priority)) {
+  if (needs_refill(count, priority) || !can_admit(priority)) {
+    return std::nullopt;
+  }
+  Reservation reservation = blocks_.reserve(count);
+  record_demand(UnitKind::kBlock, priority == SpacePriority::kGrowth);
+  return reservation;
+}
+
+Task<Result<Reservation>> SpaceManager::wait_and_reserve(uint64_t count, SpacePriority priority) {
+  if (needs_refill(count, priority)) {
     const LockGuard space_guard =
-        CO_TRY(co_await refill(UnitKind::kBlock, count + headroom, priority));
+        CO_TRY(co_await refill(UnitKind::kBlock, count + get_headroom(priority), priority));
   }
   Reservation reservation = blocks_.reserve(count);
   CO_TRY(co_await wait_for_admission(priority));
-  is_in_demand_[to_index(UnitKind::kBlock)] |= priority == SpacePriority::kGrowth;
-  if (is_low(UnitKind::kBlock)) {
+  record_demand(UnitKind::kBlock, priority == SpacePriority::kGrowth);
+  co_return reservation;
+}
+
+bool SpaceManager::needs_refill(uint64_t count, SpacePriority priority) {
+  return !has_units(UnitKind::kBlock, count + get_headroom(priority)) ||
+         must_return_reserve(priority);
+}
+
+void SpaceManager::record_demand(UnitKind kind, bool is_growth) {
+  is_in_demand_[to_index(kind)] |= is_growth;
+  if (is_low(kind)) {
     request_maintenance();
   }
-  co_return reservation;
 }
 
 // One claim at a time, because many small free ranges would overflow the slot table.
@@ -180,6 +210,15 @@ void SpaceManager::adopt_blocks(OwnedRange range) {
 }
 
 Task<Result<>> SpaceManager::wait_for_admission(SpacePriority priority) {
+  return can_admit(priority) ? Result<>() : wait_until_admitted(priority);
+}
+
+bool SpaceManager::can_admit(SpacePriority priority) const {
+  return volume_.log.has_capacity() && holds_space_lock_ && !is_table_congested(priority) &&
+         !CancellationFlag::is_any_set();
+}
+
+Task<Result<>> SpaceManager::wait_until_admitted(SpacePriority priority) {
   while (true) {
     if (!volume_.log.has_capacity()) {
       CO_TRY(co_await volume_.log.wait_for_capacity());
@@ -196,15 +235,15 @@ Task<Result<>> SpaceManager::wait_for_admission(SpacePriority priority) {
 }
 
 Task<Result<RecordClaim>> SpaceManager::claim_record() {
-  if (!has_units(UnitKind::kRecord, 1)) {
-    const LockGuard space_guard =
-        CO_TRY(co_await refill(UnitKind::kRecord, 1, SpacePriority::kGrowth));
+  const auto claim = [this] {
+    record_demand(UnitKind::kRecord, /*is_growth=*/true);
+    return records_.claim();
+  };
+  if (has_units(UnitKind::kRecord, 1)) {
+    return claim();
   }
-  is_in_demand_[to_index(UnitKind::kRecord)] = true;
-  if (is_low(UnitKind::kRecord)) {
-    request_maintenance();
-  }
-  co_return co_await records_.claim();
+  return and_then(refill(UnitKind::kRecord, 1, SpacePriority::kGrowth),
+                  [claim](LockGuard /*space_guard*/) { return claim(); });
 }
 
 Task<Result<std::vector<RecordClaim>>> SpaceManager::claim_records(size_t count) {

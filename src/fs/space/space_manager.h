@@ -37,6 +37,8 @@ class SpaceManager : private LockHooks {
   // The last suspension before an operation changes anything: it reserves `data_block_count` blocks
   // plus kMetadataBlockCount, and waits for room in the log and in the slot table.
   Task<Result<Reservation>> reserve(uint64_t data_block_count, SpacePriority priority);
+  // Returns nothing if reserve() might have to wait or fail.
+  std::optional<Reservation> try_reserve(uint64_t data_block_count, SpacePriority priority);
   // As reserve() with kGrowth, for between 1 and `max_data_block_count` blocks.
   Task<Result<Reservation>> reserve_up_to(uint64_t max_data_block_count);
   // As reserve(), for two steps that together free as many data blocks as they allocate. Succeeds
@@ -69,6 +71,12 @@ class SpaceManager : private LockHooks {
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
   Task<Result<LockGuard>> lock_space(LockMode mode);
+
+  Task<Result<Reservation>> wait_and_reserve(uint64_t count, SpacePriority priority);
+  bool needs_refill(uint64_t count, SpacePriority priority);
+  void record_demand(UnitKind kind, bool is_growth);
+  [[nodiscard]] bool can_admit(SpacePriority priority) const;
+  Task<Result<>> wait_until_admitted(SpacePriority priority);
 
   bool has_units(UnitKind kind, uint64_t count);
   [[nodiscard]] bool must_return_reserve(SpacePriority priority) const;

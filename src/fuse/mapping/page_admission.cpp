@@ -62,6 +62,9 @@ WritablePages::ChangeGuard::ChangeGuard(WritablePages& owner, KernelInodeId inod
 }
 
 WritablePages::ChangeGuard::~ChangeGuard() {
+  if (inode_ == 0) {
+    return;
+  }
   if (const auto count = owner_.change_counts_.find(inode_); --count->second == 0) {
     owner_.change_counts_.erase(count);
     if (File* file = owner_.find_file(inode_)) {

@@ -44,8 +44,8 @@ class WritablePages {
   class ChangeGuard {
    public:
     ChangeGuard(WritablePages& owner, KernelInodeId inode);
-    ChangeGuard(const ChangeGuard&) = delete;
-    ChangeGuard& operator=(const ChangeGuard&) = delete;
+    ChangeGuard(ChangeGuard&& other) noexcept
+        : owner_(other.owner_), inode_(std::exchange(other.inode_, 0)) {}
     ~ChangeGuard();
 
    private:
@@ -57,8 +57,7 @@ class WritablePages {
   class Access {
    public:
     Access() = default;
-    Access(const Access&) = delete;
-    Access& operator=(const Access&) = delete;
+    Access(Access&&) noexcept = default;
     ~Access();
 
    private:

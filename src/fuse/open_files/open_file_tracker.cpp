@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/probe.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -57,24 +58,26 @@ bool OpenFileTracker::may_override_append_mode(const Request& request) {
 
 Task<Result<>> OpenFileTracker::prepare_request(Request& request) {
   if (request.header.opcode == FUSE_OPEN) {
-    co_return co_await prepare_open(request);
+    return prepare_open(request);
   }
   if (request.is_truncation()) {
-    co_return co_await prepare_truncation(request);
+    return prepare_truncation(request);
   }
-  request.overrides_append_mode = co_await intent_.overrides_append_mode(request);
-  co_return {};
+  return then(intent_.overrides_append_mode(request), [&request](bool overrides_append_mode) {
+    request.overrides_append_mode = overrides_append_mode;
+    return Result<>();
+  });
 }
 
 Task<Result<>> OpenFileTracker::prepare_open(Request& request) {
   const KernelInodeId inode = request.header.nodeid;
   const std::optional<ExclusiveUse> use = get_file_use(get_open_flags(request));
-  if (use) {
-    CO_TRY(co_await filesystem_->check_use(table_.get_inode(inode).id, *use));
-  }
-  begin_open(request, inode);
-  // Only an append can be misled by a size that is too large.
-  co_return co_await refresh_size(inode, use == ExclusiveUse::kWrite);
+  return and_then(use ? filesystem_->check_use(table_.get_inode(inode).id, *use) : Result<>(),
+                  [this, &request, inode, use] {
+                    begin_open(request, inode);
+                    // Only an append can be misled by a size that is too large.
+                    return refresh_size(inode, use == ExclusiveUse::kWrite);
+                  });
 }
 
 Task<Result<>> OpenFileTracker::prepare_truncation(const Request& request) {
@@ -91,12 +94,15 @@ Task<Result<>> OpenFileTracker::prepare_truncation(const Request& request) {
 }
 
 Task<Result<>> OpenFileTracker::refresh_size(KernelInodeId inode, bool may_have_shrunk) {
-  if (const std::optional<uint64_t> size =
-          CO_TRY(co_await filesystem_->watch_size(table_.get_inode(inode).id))) {
-    synchronizer_.start_update(inode, *size, may_have_shrunk);
-    co_await wait_in_request(inode);
-  }
-  co_return {};
+  return and_then(filesystem_->watch_size(table_.get_inode(inode).id),
+                  [this, inode, may_have_shrunk](std::optional<uint64_t> size) {
+                    if (size) {
+                      synchronizer_.start_update(inode, *size, may_have_shrunk);
+                    }
+                    const bool must_wait = size && synchronizer_.get_update_number(inode) != 0;
+                    return then(must_wait ? wait_in_request(inode) : Task<>(),
+                                [] { return Result<>(); });
+                  });
 }
 
 Task<> OpenFileTracker::wait_in_request(KernelInodeId inode) {

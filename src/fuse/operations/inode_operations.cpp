@@ -3,6 +3,7 @@
 
 #include "fuse/operations/operations.h"
 #include "fuse/operations/request_caller.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -56,10 +57,11 @@ Task<Result<size_t>> copy_chunk(Filesystem& filesystem, InodeId source, uint64_t
 }  // namespace
 
 Task<Result<Reply>> Operations::get_attributes(Request& request) {
-  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
-  const Attributes attributes = CO_TRY(co_await filesystem_.get_attributes(id));
-  co_return Reply{.body = fuse_attr_out{.attr = encode_attributes(attributes)},
-                  .max_attribute_duration = get_attribute_duration(attributes)};
+  const InodeId id = TRY(resolve_inode(request.header.nodeid));
+  return and_then(filesystem_.get_attributes(id), [](const Attributes& attributes) {
+    return Reply{.body = fuse_attr_out{.attr = encode_attributes(attributes)},
+                 .max_attribute_duration = get_attribute_duration(attributes)};
+  });
 }
 
 // Also serves O_TRUNC, which the kernel sends after the OPEN and all of its own checks.
@@ -89,19 +91,19 @@ Task<Result<Reply>> Operations::read_symlink(Request& request) {
 }
 
 Task<Result<Reply>> Operations::open(Request& request) {
-  if (needs_permission_check(request)) {
-    CO_TRY(co_await check_permissions(request));
-  }
-  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
-  filesystem_.record_open(id);
-  co_return Reply{.body = make_open_reply(request.header.nodeid)};
+  return and_then(needs_permission_check(request) ? check_permissions(request) : Result<>(),
+                  [this, inode = request.header.nodeid]() -> Result<Reply> {
+                    const InodeId id = TRY(resolve_inode(inode));
+                    filesystem_.record_open(id);
+                    return Reply{.body = make_open_reply(inode)};
+                  });
 }
 
 Task<Result<Reply>> Operations::read(Request& request) {
   const auto input = request.get_argument<fuse_read_in>();
-  const InodeId id = CO_TRY(resolve_open_file(request.header.nodeid, input.fh));
-  BufferList data = CO_TRY(co_await filesystem_.read(id, input.offset, input.size));
-  co_return Reply{.data = std::move(data)};
+  const InodeId id = TRY(resolve_open_file(request.header.nodeid, input.fh));
+  return and_then(filesystem_.read(id, input.offset, input.size),
+                  [](BufferList&& data) { return Reply{.data = std::move(data)}; });
 }
 
 Task<Result<Reply>> Operations::write(Request& request) {

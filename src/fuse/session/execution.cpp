@@ -1,69 +1,125 @@
-// Executes a request and sends its reply.
+// Executes a request and sends its reply. A request that need not wait takes no coroutine here.
 #include "base/log.h"
 #include "base/probe.h"
 #include "fuse/session/kernel_session.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 
-Task<> KernelSession::run_request(RequestIterator request) {
-  const auto execute = Operations::find_handler(request->header.opcode).execute;
-  Result<> admission;
-  if (lost_locks_.is_active()) {
-    admission = co_await lost_locks_.check_request(*request);
+Task<> KernelSession::run_request(PendingRequest& request) {
+  return then(admit_request(request), [this, &request](const Result<>& admission) {
+    return admission ? start_execution(request) : reject_request(request, admission.error().code);
+  });
+}
+
+Task<Result<>> KernelSession::admit_request(PendingRequest& request) {
+  return and_then(lost_locks_.is_active() ? lost_locks_.check_request(request) : Result<>(),
+                  [this, &request]() -> Task<Result<>> {
+                    if (!open_files_.needs_preparation(request)) {
+                      return Result<>();
+                    }
+                    return start_task(loop_, open_files_.prepare_request(request));
+                  });
+}
+
+Task<> KernelSession::reject_request(PendingRequest& request, int error_code) {
+  co_await scheduler_.confirm_lease();
+  if (request.state == RequestState::kRunning) {
+    send_error(request, error_code);
   }
-  if (admission && open_files_.needs_preparation(*request)) {
-    admission = co_await open_files_.prepare_request(*request);
-  }
-  if (!admission) {
-    co_await scheduler_.confirm_lease();
-    if (request->state == RequestState::kRunning) {
-      send_error(*request, admission.error().code);
-    }
-    co_return;
-  }
+}
+
+Task<> KernelSession::start_execution(PendingRequest& request) {
   WritablePages::Access access;
-  while (request->state == RequestState::kRunning) {
+  if (request.state != RequestState::kRunning || metadata_cache_.is_blocked(request) ||
+      !writable_pages_.try_begin_execution(request, access)) {
+    return repeat_execution(request, std::move(access));
+  }
+  return then(start_task(loop_, call_operation(request)),
+              [this, &request, pages = std::move(access)](Result<Reply>&& reply) mutable {
+                const bool needs_completion = end_operation(request, pages, reply);
+                if (needs_completion || may_delay_reply(request, reply)) {
+                  return reply_or_repeat(request, std::move(pages), std::move(reply),
+                                         needs_completion);
+                }
+                send_result(request, reply, /*is_current=*/true);
+                return Task<>();
+              });
+}
+
+Task<Result<Reply>> KernelSession::call_operation(PendingRequest& request) {
+  return (*operations_.*Operations::find_handler(request.header.opcode).execute)(request);
+}
+
+bool KernelSession::end_operation(PendingRequest& request, WritablePages::Access& access,
+                                  const Result<Reply>& reply) {
+  writable_pages_.end_execution(request, access, reply.has_value());
+  return reply &&
+         open_files_.needs_completion(request, *reply, request.state == RequestState::kAbandoned);
+}
+
+bool KernelSession::may_delay_reply(const PendingRequest& request, const Result<Reply>& reply) {
+  return request.state != RequestState::kRunning || request.is_page_read() ||
+         (reply && (metadata_cache_.needs_size_update(request, *reply, requests_) ||
+                    mapped_reads_.may_lose_data(request))) ||
+         metadata_cache_.may_hide_permissions(request) || !has_lease();
+}
+
+Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages::Access& access,
+                                         Result<Reply>& reply, bool needs_completion) {
+  if (needs_completion) {
+    co_await open_files_.complete_request(request, *reply,
+                                          request.state == RequestState::kAbandoned);
+  }
+  if (reply && metadata_cache_.needs_size_update(request, *reply, requests_) &&
+      !co_await metadata_cache_.update_size(request, *reply)) {
+    co_return false;
+  }
+  if (reply && mapped_reads_.may_lose_data(request)) {
+    const Result<> result = co_await mapped_reads_.write_data(*filesystem_, request, reply->data);
+    if (!result) {
+      reply = Failure(result.error());
+    }
+  }
+  if (metadata_cache_.may_hide_permissions(request)) {
+    co_await metadata_cache_.wait_for_stored_permissions(request.header.nodeid);
+  }
+  // The result may be cached only if this task is not suspended again.
+  const bool is_current = co_await scheduler_.confirm_lease();
+  if (request.is_page_read() && (!is_current || pages_.is_invalidating(request.header.nodeid) ||
+                                 (reply && !writable_pages_.can_send_pages(request, access)))) {
+    count_probe("fuse.page_read_repeated");
+    co_await pages_.wait_for_invalidation(request.header.nodeid);
+    co_return false;
+  }
+  if (request.state != RequestState::kRunning ||
+      (!is_current && mapped_reads_.may_lose_data(request))) {
+    co_return false;
+  }
+  send_result(request, reply, is_current);
+  co_return true;
+}
+
+Task<> KernelSession::reply_or_repeat(PendingRequest& request, WritablePages::Access access,
+                                      Result<Reply> reply, bool needs_completion) {
+  if (!co_await try_send_reply(request, access, reply, needs_completion)) {
+    co_await repeat_execution(request, std::move(access));
+  }
+}
+
+Task<> KernelSession::repeat_execution(PendingRequest& request, WritablePages::Access access) {
+  for (bool is_sent = false; !is_sent && request.state == RequestState::kRunning;) {
     Result<> preparation;
-    if (!writable_pages_.try_begin_execution(*request, access)) {
-      preparation = co_await writable_pages_.prepare_execution(*request, access);
+    if (!writable_pages_.try_begin_execution(request, access)) {
+      preparation = co_await writable_pages_.prepare_execution(request, access);
     }
-    if (metadata_cache_.is_blocked(*request)) {
-      co_await metadata_cache_.wait_until_unblocked(*request);
+    if (metadata_cache_.is_blocked(request)) {
+      co_await metadata_cache_.wait_until_unblocked(request);
     }
-    Result<Reply> reply = preparation ? co_await (*operations_.*execute)(*request)
+    Result<Reply> reply = preparation ? co_await call_operation(request)
                                       : Result<Reply>(Failure(preparation.error()));
-    writable_pages_.end_execution(*request, access, reply.has_value());
-    if (const bool is_abandoned = request->state == RequestState::kAbandoned;
-        reply && open_files_.needs_completion(*request, *reply, is_abandoned)) {
-      co_await open_files_.complete_request(*request, *reply, is_abandoned);
-    }
-    if (reply && metadata_cache_.needs_size_update(*request, *reply, requests_) &&
-        !co_await metadata_cache_.update_size(*request, *reply)) {
-      continue;
-    }
-    if (reply && mapped_reads_.may_lose_data(*request)) {
-      const Result<> result =
-          co_await mapped_reads_.write_data(*filesystem_, *request, reply->data);
-      if (!result) {
-        reply = Failure(result.error());
-      }
-    }
-    if (metadata_cache_.may_hide_permissions(*request)) {
-      co_await metadata_cache_.wait_for_stored_permissions(request->header.nodeid);
-    }
-    // The result may be cached only if this task is not suspended again.
-    const bool is_current = co_await scheduler_.confirm_lease();
-    if (request->is_page_read() && (!is_current || pages_.is_invalidating(request->header.nodeid) ||
-                                    (reply && !writable_pages_.can_send_pages(*request, access)))) {
-      count_probe("fuse.page_read_repeated");
-      co_await pages_.wait_for_invalidation(request->header.nodeid);
-    } else if (request->state == RequestState::kRunning &&
-               (is_current || !mapped_reads_.may_lose_data(*request))) {
-      send_result(*request, reply, is_current);
-      statistics_.record_result(request->header.opcode, reply,
-                                loop_.get_time() - request->arrival_time);
-      break;
-    }
+    is_sent =
+        co_await try_send_reply(request, access, reply, end_operation(request, access, reply));
   }
 }
 
@@ -76,6 +132,7 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
       result = Failure(stores.error());
     }
   }
+  statistics_.record_result(request.header.opcode, result, loop_.get_time() - request.arrival_time);
   if (!result) {
     if (!result.error().message.empty()) {
       log_warning("FUSE opcode {} on inode {} failed: {}", request.header.opcode,

@@ -85,7 +85,22 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   void queue_deferred_write_backs();
 
   // execution.cpp
-  Task<> run_request(RequestIterator request);
+  Task<> run_request(PendingRequest& request);
+  Task<Result<>> admit_request(PendingRequest& request);
+  Task<> reject_request(PendingRequest& request, int error_code);
+  Task<> start_execution(PendingRequest& request);
+  Task<Result<Reply>> call_operation(PendingRequest& request);
+  // Returns true if OpenFileTracker::complete_request() must follow.
+  bool end_operation(PendingRequest& request, WritablePages::Access& access,
+                     const Result<Reply>& reply);
+  // False if try_send_reply() would only send `reply`.
+  bool may_delay_reply(const PendingRequest& request, const Result<Reply>& reply);
+  // Yields false if the request must be executed again.
+  Task<bool> try_send_reply(PendingRequest& request, WritablePages::Access& access,
+                            Result<Reply>& reply, bool needs_completion);
+  Task<> reply_or_repeat(PendingRequest& request, WritablePages::Access access, Result<Reply> reply,
+                         bool needs_completion);
+  Task<> repeat_execution(PendingRequest& request, WritablePages::Access access);
   void send_result(PendingRequest& request, Result<Reply>& result, bool is_current);
   void send_error(const Request& request, int error_code);
   void undo_lookup(Request& request);

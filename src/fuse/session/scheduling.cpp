@@ -39,7 +39,7 @@ void KernelSession::submit_request(PendingRequest& request) {
 }
 
 Task<> KernelSession::execute_request(ScheduledRequest& request) {
-  return run_request(to_pending(request).position);
+  return run_request(to_pending(request));
 }
 
 void KernelSession::fail_request(ScheduledRequest& request, int error_code) {
