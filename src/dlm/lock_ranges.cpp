@@ -13,7 +13,7 @@ namespace {
 // Only protocol 1.2 has implied locks, and every binary that speaks it knows this section.
 constexpr SnapshotSection kImpliedSection{"dlm.implied_locks", SectionKind::kCritical};
 
-constexpr Duration kMaxQuietDuration = 64s;
+constexpr int kMaxQuietDurationRatio = 256;
 constexpr int kQuietDurationFactor = 4;
 constexpr Duration kRequestTimeout = 30s;
 constexpr size_t kMaxRequestCount = 4096;
@@ -55,7 +55,8 @@ LockRanges::Range* LockRanges::find_range(uint64_t index) const {
 LockRanges::Range& LockRanges::open_range(uint64_t index) {
   std::unique_ptr<Range>& range = ranges_[index];
   if (!range) {
-    range = std::make_unique<Range>(Range{.lock = &client_.open_lock(make_range_name(index))});
+    range = std::make_unique<Range>(Range{.lock = &client_.open_lock(make_range_name(index)),
+                                          .quiet_duration = min_quiet_duration_});
   }
   return *range;
 }
@@ -218,8 +219,8 @@ void LockRanges::update_range(Range& range) {
   if (is_writable(lock) && std::exchange(range.has_blocked_writers, false)) {
     if (std::exchange(range.was_writable, true)) {
       count_probe("dlm.range_taken_back");
-      range.quiet_duration =
-          std::min(range.quiet_duration * kQuietDurationFactor, kMaxQuietDuration);
+      range.quiet_duration = std::min(range.quiet_duration * kQuietDurationFactor,
+                                      min_quiet_duration_ * kMaxQuietDurationRatio);
     }
     for (CachedLock* member : std::vector(range.write_locks)) {
       client_.update_lock(*member);

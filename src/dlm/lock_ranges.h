@@ -15,12 +15,13 @@ class LockClient;
 // the same quotient by kSize. A node uses a member in a write mode only while it holds the range
 // lock in CW. A node that holds the range lock in PR therefore needs no grant for a member in PR:
 // that lock is implied, and its master does not know of it until the node registers it.
+//
+// Members are requested only in modes that cover PR, so that any grant can replace an implied lock.
+// A registration can wait for the hook of a member, which must not wait for a write mode of
+// another.
 class LockRanges {
  public:
   static constexpr uint64_t kSize = 32;  // Part of the protocol.
-  // A writer keeps a range from its readers for this long after its last use of a write mode. The
-  // time grows whenever it has to take the range back.
-  static constexpr Duration kMinQuietDuration = 250ms;
 
   LockRanges(EventLoop& loop, LockClient& client, const LockManagerOptions& options);
 
@@ -40,6 +41,9 @@ class LockRanges {
   // When a writer needs the range, the idle implied locks that `is_in_use` rejects are released
   // instead of registered. Their hooks must not wait.
   void set_use_test(std::function<bool(LockName)> is_in_use) { is_in_use_ = std::move(is_in_use); }
+  // A writer keeps a range from its readers for this long after its last use of a write mode. The
+  // time grows whenever it has to take the range back.
+  void set_min_quiet_duration(Duration duration) { min_quiet_duration_ = duration; }
   // Disabling ends all implied locks. Writers take their ranges in either state.
   void set_reading_enabled(bool is_enabled);
   Task<> wait_until_none_is_implied();
@@ -61,7 +65,7 @@ class LockRanges {
     std::vector<CachedLock*> implied_locks;
     std::vector<CachedLock*> write_locks;  // Held or awaited in a write mode.
     TimePoint last_write_time = TimePoint::min();
-    Duration quiet_duration = kMinQuietDuration;
+    Duration quiet_duration;
     bool has_blocked_writers = false;
     bool is_ending_implied_locks = false;
     bool has_yield_task = false;
@@ -87,6 +91,7 @@ class LockRanges {
   uint8_t range_type_;
   std::bitset<256> member_types_;
   std::function<bool(LockName)> is_in_use_ = [](LockName) { return true; };
+  Duration min_quiet_duration_ = 250ms;
   bool is_reading_enabled_ = true;
   bool is_stopped_ = false;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<Range>> ranges_;  // By index.

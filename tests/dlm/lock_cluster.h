@@ -40,7 +40,7 @@ class LockNode final : public Transport {
 
   void apply_view(std::shared_ptr<const View> view);
   // Replaces the lock manager, which has no guard, with one restored from its state.
-  void restore_manager();
+  void restore_manager(const LockManagerOptions& options = {});
   // Cancels the tasks of get_scope() and destroys the lock manager.
   void terminate();
 

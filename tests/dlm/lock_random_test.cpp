@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "dlm/lock_cluster.h"
+#include "dlm/lock_ranges.h"
 #include "support/result_matchers.h"
 #include "support/seed_selection.h"
 
@@ -12,6 +13,7 @@ namespace rollfs {
 namespace {
 
 constexpr uint8_t kLockType = 1;
+constexpr uint8_t kRangeType = 2;
 constexpr size_t kLockCount = 5;
 constexpr size_t kWorkersPerNode = 3;
 constexpr size_t kOperationsPerWorker = 40;
@@ -108,8 +110,9 @@ class LockModel {
 // The workers and the hooks of one node. Locks are taken in ascending order.
 class RandomUser final : public LockHooks {
  public:
-  RandomUser(LockNode& node, LockModel& model, bool has_all_modes)
-      : node_(node), model_(model), has_all_modes_(has_all_modes) {
+  RandomUser(LockNode& node, LockModel& model, bool has_all_modes, bool has_ranges)
+      : node_(node), model_(model), has_all_modes_(has_all_modes), has_ranges_(has_ranges) {
+    node.get_manager().get_ranges().set_min_quiet_duration(10us);
     node.get_manager().set_hooks(kLockType, *this);
     for (size_t index = 0; index < kWorkersPerNode; ++index) {
       node.get_scope().spawn(run_worker());
@@ -123,7 +126,7 @@ class RandomUser final : public LockHooks {
       co_await sleep_randomly(2ms);
     }
     // After release_all() only a late, unused grant runs a hook, which has nothing to write back.
-    if (generate_below(8) == 0 && !has_released_all_) {
+    if (generate_below(8) == 0 && !has_released_all_ && !has_ranges_) {
       CO_TRY(co_await use_lock(name.number + 1));
     }
     model_.end_hook(node_.get_id(), name.number, target_mode);
@@ -147,6 +150,9 @@ class RandomUser final : public LockHooks {
     return sleep_for(node_.get_loop(), Duration(generate_below(limit.count())));
   }
   LockMode generate_mode() {
+    if (has_ranges_ && generate_below(8) != 0) {
+      return kPr;
+    }
     if (has_all_modes_) {
       return kAllModes.at(generate_below(kAllModes.size()));
     }
@@ -189,6 +195,9 @@ class RandomUser final : public LockHooks {
       if (generate_below(10) == 0) {
         node_.get_manager().prefetch({kLockType, generate_below(kLockCount)}, generate_mode());
       }
+      if (has_ranges_) {
+        node_.get_manager().get_ranges().request_range(0);
+      }
       if (index % 8 == 7) {
         node_.get_manager().try_downconvert({kLockType, index / 8 % kLockCount}, kPr);
       }
@@ -204,6 +213,7 @@ class RandomUser final : public LockHooks {
     while (worker_count_ > 0) {
       co_await worker_finished_.wait();
     }
+    node_.get_manager().get_ranges().set_reading_enabled(false);
     EXPECT_OK(co_await node_.get_manager().release_all());
     model_.check_nothing_cached(node_.get_id());
     has_released_all_ = true;
@@ -212,6 +222,7 @@ class RandomUser final : public LockHooks {
   LockNode& node_;
   LockModel& model_;
   bool has_all_modes_;
+  bool has_ranges_;
   size_t worker_count_ = kWorkersPerNode;
   WaitQueue worker_finished_;
   bool is_leaving_ = false;
@@ -222,6 +233,7 @@ struct ScenarioOptions {
   uint64_t seed = 0;
   bool has_faults = true;
   bool has_bounds = false;
+  bool has_ranges = false;
   // A planted coordinator bug: an evicted node skips View::recoveries.
   bool is_recovery_skipped = false;
 };
@@ -237,6 +249,10 @@ LockManagerOptions choose_manager_options(const ScenarioOptions& scenario) {
     options.max_bounded_lock_count = seed % 11 == 0 ? 2 : options.max_bounded_lock_count;
     options.transient_types.assign(seed % 5 == 0 ? 1 : 0, kLockType);
   }
+  if (scenario.has_ranges) {
+    options.range_type = kRangeType;
+    options.range_member_types = {kLockType};
+  }
   return options;
 }
 
@@ -245,7 +261,7 @@ class RandomScenario {
   // Without faults no value may be lost, unless a PW holder cancels a conversion.
   explicit RandomScenario(ScenarioOptions options)
       : options_(options),
-        has_all_modes_(options.seed % 2 == 0),
+        has_all_modes_(options.seed % 2 == 0 && !options.has_ranges),
         model_(options.has_faults || has_all_modes_),
         cluster_(options.seed, choose_manager_options(options)) {}
 
@@ -327,6 +343,9 @@ class RandomScenario {
       default:
         cluster_.assign_shard(get_shard_index({kLockType, generate_below(kLockCount)}),
                               node.get_id());
+        if (options_.has_ranges) {
+          cluster_.assign_shard(get_shard_index({kRangeType, 0}), choose_member().get_id());
+        }
     }
     remove_leaving_members();
     publish_view();
@@ -419,7 +438,7 @@ class RandomScenario {
     const std::shared_ptr<const View> view = cluster_.commit_view();
     for (LockNode* node : std::exchange(joining_nodes_, {})) {
       node->apply_view(view);
-      users_.emplace_back(*node, model_, has_all_modes_);
+      users_.emplace_back(*node, model_, has_all_modes_, options_.has_ranges);
     }
     for (const Member& member : view->members) {
       LockNode& node = cluster_.get_node(member.id);
@@ -489,6 +508,19 @@ TEST(LockRandomTest, IsSafeAndLiveWithBounds) {
     ASSERT_EQ(RandomScenario({.seed = seed, .has_bounds = true}).run_scenario(), "");
   }
   EXPECT_TRUE(!selection.is_default() || get_probe_counts().contains("dlm.proxy_mode_tightened"));
+}
+
+TEST(LockRandomTest, IsSafeAndLiveWithRanges) {
+  const SeedSelection selection(0, 99);
+  for (const uint64_t seed : selection.get_seeds()) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RandomScenario scenario({.seed = seed, .has_bounds = seed % 4 < 2, .has_ranges = true});
+    ASSERT_EQ(scenario.run_scenario(), "");
+  }
+  for (const char* probe : {"dlm.lock_implied", "dlm.implied_lock_registered", "dlm.range_yielded",
+                            "dlm.range_taken_back"}) {
+    EXPECT_TRUE(!selection.is_default() || get_probe_counts().contains(probe)) << probe;
+  }
 }
 
 TEST(LockRandomTest, LosesNoValueWithoutFaults) {

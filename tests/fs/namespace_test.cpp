@@ -85,7 +85,7 @@ TEST_F(NamespaceTest, ColdLookupFindsTheIndexWhetherOrNotItFollowsTheInode) {
   EXPECT_EQ(probes.get_count("fs.index_read_with_inode"), earlier_count + 1);
 }
 
-TEST_F(NamespaceTest, StatAheadSkipsTheEntriesThatWereRemovedBeforeItStarted) {
+TEST_F(NamespaceTest, PrefetchSkipsTheEntriesThatWereRemovedBeforeItStarted) {
   constexpr size_t kFileCount = 100;
   constexpr size_t kRemovedCount = 80;
   start_cluster({.node_count = 1});
@@ -101,7 +101,7 @@ TEST_F(NamespaceTest, StatAheadSkipsTheEntriesThatWereRemovedBeforeItStarted) {
   for (const DirectoryEntry& entry : files.first(kRemovedCount)) {
     ASSERT_OK(node.get_attributes("/" + entry.name));
     ASSERT_OK(node.unlink_file("/" + entry.name));
-    cluster_->advance_clock(20ms);  // Too slow to start the stat-ahead.
+    cluster_->advance_clock(20ms);  // Too slow to start the prefetch.
   }
   cluster_->advance_clock(60s);
 
