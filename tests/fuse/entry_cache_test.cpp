@@ -17,15 +17,38 @@ TEST(EntryCachePolicyTest, CachesNewFilesOnlyAfterAScratchFileAndNotAfterARevoca
   EntryCachePolicy policy;
   DirectoryUsage parent;
   EXPECT_EQ(policy.choose_new_file_duration(parent, kStart), 0s);
-  EntryCachePolicy::record_scratch_file(parent);
+  EntryCachePolicy::record_scratch_file(parent, /*was_looked_up=*/true);
   EXPECT_GT(policy.choose_new_file_duration(parent, kStart), 0s);
   policy.record_new_file_revocation(kStart);
   EXPECT_EQ(policy.choose_new_file_duration(parent, kStart + 59s), 0s);
   EXPECT_GT(policy.choose_new_file_duration(parent, kStart + 60s), 0s);
-  for (size_t index = 0; index < 16; ++index) {
+  for (size_t index = 0; index < 128; ++index) {
     policy.choose_new_file_duration(parent, kStart + 60s);
   }
   EXPECT_EQ(policy.choose_new_file_duration(parent, kStart + 60s), 0s);
+}
+
+TEST(EntryCachePolicyTest, CachesNewFilesLongerWhileTheirNamesExpireBeforeTheUnlink) {
+  const EntryCachePolicy policy;
+  DirectoryUsage parent;
+  const auto record_files = [&](size_t count, bool was_looked_up) {
+    for (size_t index = 0; index < count; ++index) {
+      EntryCachePolicy::record_scratch_file(parent, was_looked_up);
+    }
+    return policy.choose_new_file_duration(parent, kStart);
+  };
+  const Duration initial_duration = record_files(1, /*was_looked_up=*/true);
+  EXPECT_THAT(record_files(100, /*was_looked_up=*/true),
+              testing::AllOf(testing::Gt(10 * initial_duration), testing::Lt(1s)));
+  EXPECT_LT(record_files(1000, /*was_looked_up=*/false), initial_duration + 1ms);
+}
+
+TEST(EntryCachePolicyTest, CachesNoSubdirectoryWhileOthersAreRenamed) {
+  DirectoryUsage parent;
+  EXPECT_TRUE(EntryCachePolicy::may_cache_subdirectories(parent, kStart));
+  EntryCachePolicy::record_subdirectory_revocation(parent, kStart);
+  EXPECT_FALSE(EntryCachePolicy::may_cache_subdirectories(parent, kStart + 1s));
+  EXPECT_TRUE(EntryCachePolicy::may_cache_subdirectories(parent, kStart + 2s));
 }
 
 TEST(EntryCachePolicyTest, CachesOnlyFrequentLookupsInAStableDirectory) {

@@ -5,8 +5,12 @@
 namespace rollfs {
 namespace {
 
-constexpr uint32_t kScratchCredit = 16;
+// All the threads that queue for the kernel's lock on a directory may create before one unlinks.
+constexpr uint32_t kScratchCredit = 128;
 constexpr Duration kNewFileDuration = 50ms;
+// An expired name costs two more requests under that lock, which would lengthen the queue.
+constexpr Duration kMaxUnlinkDelay = 750ms;
+constexpr int kUnlinkDelayDecayDivisor = 64;
 constexpr Duration kNewFileSuspension = 60s;
 
 // Lookups are cached only in a directory that has this many within the window.
@@ -16,11 +20,18 @@ constexpr Duration kLookupWindow = 1s;
 constexpr Duration kMinStableDuration = 10s;
 constexpr uint32_t kMaxDoublingCount = 8;
 
+constexpr Duration kSubdirectorySuspension = 2s;
+
 }  // namespace
 
 bool EntryCachePolicy::supports_lookup_attributes() { return is_kernel_at_least("6.13"); }
 
-void EntryCachePolicy::record_scratch_file(DirectoryUsage& parent) {
+void EntryCachePolicy::record_scratch_file(DirectoryUsage& parent, bool was_looked_up) {
+  if (was_looked_up && parent.scratch_credit > 0) {
+    parent.unlink_delay = std::min(parent.unlink_delay + kNewFileDuration, kMaxUnlinkDelay);
+  } else {
+    parent.unlink_delay -= parent.unlink_delay / kUnlinkDelayDecayDivisor;
+  }
   parent.scratch_credit = kScratchCredit;
 }
 
@@ -29,7 +40,7 @@ Duration EntryCachePolicy::choose_new_file_duration(DirectoryUsage& parent, Time
     return 0s;
   }
   --parent.scratch_credit;
-  return kNewFileDuration;
+  return kNewFileDuration + parent.unlink_delay;
 }
 
 void EntryCachePolicy::record_new_file_revocation(TimePoint now) {
@@ -50,6 +61,14 @@ Duration EntryCachePolicy::choose_lookup_duration(DirectoryUsage& parent, TimePo
 
 void EntryCachePolicy::record_lookup_revocation(DirectoryUsage& parent) {
   parent.revocation_count = std::min(parent.revocation_count + 1, kMaxDoublingCount);
+}
+
+bool EntryCachePolicy::may_cache_subdirectories(const DirectoryUsage& parent, TimePoint now) {
+  return now >= parent.subdirectory_suspension_end;
+}
+
+void EntryCachePolicy::record_subdirectory_revocation(DirectoryUsage& parent, TimePoint now) {
+  parent.subdirectory_suspension_end = now + kSubdirectorySuspension;
 }
 
 }  // namespace rollfs

@@ -1,4 +1,4 @@
-// Decides which replies with a directory entry the kernel may cache, besides names of directories.
+// Decides which replies with a directory entry the kernel may cache.
 #pragma once
 
 #include <optional>
@@ -13,6 +13,8 @@ struct DirectoryUsage {
   uint32_t lookup_count = 0;    // Since `window_start`.
   uint32_t revocation_count = 0;
   TimePoint window_start;
+  Duration unlink_delay{0};  // Estimates how long the unlink of a scratch file is queued.
+  TimePoint subdirectory_suspension_end;
 };
 
 // Revoking a name can block its directory on this node until the name expires, so names are cached
@@ -23,8 +25,8 @@ class EntryCachePolicy {
   // then an eviction of the inode have overtaken. Linux does since 6.13.
   static bool supports_lookup_attributes();
 
-  // Call when a file is unlinked while it is open.
-  static void record_scratch_file(DirectoryUsage& parent);
+  // Call when a file is unlinked while it is open. `was_looked_up` if its name had to be refetched.
+  static void record_scratch_file(DirectoryUsage& parent, bool was_looked_up);
   // Returns how long the kernel may cache the name and the attributes of a file that was just
   // created in `parent`. Positive only if this node is likely to unlink the file at once.
   Duration choose_new_file_duration(DirectoryUsage& parent, TimePoint now) const;
@@ -37,6 +39,11 @@ class EntryCachePolicy {
                                          TimePoint stable_since);
   // Call when another node needs a directory in which such results are still cached.
   static void record_lookup_revocation(DirectoryUsage& parent);
+
+  // True if the kernel may cache the names of the subdirectories of `parent`.
+  static bool may_cache_subdirectories(const DirectoryUsage& parent, TimePoint now);
+  // Call when another node renames or removes one of them.
+  static void record_subdirectory_revocation(DirectoryUsage& parent, TimePoint now);
 
  private:
   TimePoint new_file_suspension_end_;

@@ -51,8 +51,13 @@ DirectoryUsage& KernelMetadataCache::get_usage(KernelInodeId directory) {
   return get_directory_state(table_.get_inode(directory)).usage;
 }
 
-void KernelMetadataCache::record_scratch_file(KernelInodeId parent) {
-  EntryCachePolicy::record_scratch_file(get_usage(parent));
+void KernelMetadataCache::record_scratch_file(KernelInodeId parent, bool was_looked_up) {
+  EntryCachePolicy::record_scratch_file(get_usage(parent), was_looked_up);
+}
+
+bool KernelMetadataCache::may_cache_subdirectories(KernelInodeId parent) {
+  return !get_state(parent).directory ||
+         EntryCachePolicy::may_cache_subdirectories(get_usage(parent), loop_.get_time());
 }
 
 Duration KernelMetadataCache::choose_new_file_duration(KernelInodeId parent) {
@@ -352,6 +357,11 @@ Task<> KernelMetadataCache::revoke_attributes(InodeId id) {
 
 Task<> KernelMetadataCache::revoke_name(InodeId id) {
   const KernelInodeId inode = table_.find_inode(id);
+  if (const KernelInode& state = table_.get_inode(inode); state.is_directory) {
+    for (const Name* name : state.names) {
+      EntryCachePolicy::record_subdirectory_revocation(get_usage(name->parent), loop_.get_time());
+    }
+  }
   if (!names_.has_cached_names(inode, NameBacking::kInode)) {
     co_return;
   }

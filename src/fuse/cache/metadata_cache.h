@@ -22,7 +22,8 @@ class KernelMetadataCache {
   void enable_name_expiry() { names_.enable_expiry(); }
 
   // See EntryCachePolicy.
-  void record_scratch_file(KernelInodeId parent);
+  void record_scratch_file(KernelInodeId parent, bool was_looked_up);
+  bool may_cache_subdirectories(KernelInodeId parent);
   Duration choose_new_file_duration(KernelInodeId parent);
   Duration choose_lookup_duration(KernelInodeId parent, TimePoint start_time,
                                   std::optional<TimePoint> stable_since);

@@ -70,6 +70,8 @@ Task<Result<Reply>> Operations::lookup(Request& request) {
   Reply reply = CO_TRY(add_entry(request, name, *entry));
   if (!S_ISDIR(entry->attributes.mode)) {
     reply.max_name_duration = name_duration;
+  } else if (!metadata_cache_.may_cache_subdirectories(request.header.nodeid)) {
+    reply.max_name_duration = 0s;
   }
   if (caches_lookup_attributes_) {
     reply.max_attribute_duration = get_attribute_duration(entry->attributes);
@@ -180,7 +182,7 @@ Task<Result<Reply>> Operations::remove_name(Request& request) {
   CO_TRY(std::move(result));
   const KernelInode& removed = table_.get_inode(table_.remove_name({request.header.nodeid, name}));
   if (removed.open_count > 0) {
-    metadata_cache_.record_scratch_file(request.header.nodeid);
+    metadata_cache_.record_scratch_file(request.header.nodeid, removed.lookup_count > 1);
   }
   co_return Reply{};
 }
