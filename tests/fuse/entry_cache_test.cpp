@@ -43,11 +43,11 @@ TEST(EntryCachePolicyTest, CachesNewFilesLongerWhileTheirNamesExpireBeforeTheUnl
   EXPECT_LT(record_files(1000, /*was_looked_up=*/false), initial_duration + 1ms);
 }
 
-TEST(EntryCachePolicyTest, CachesNoSubdirectoryWhileOthersAreRenamed) {
+TEST(EntryCachePolicyTest, CachesNoSubdirectoryWhileAnotherNodeChangesItsParent) {
   DirectoryUsage parent;
   EXPECT_TRUE(EntryCachePolicy::may_cache_subdirectories(parent, kStart));
-  EntryCachePolicy::record_subdirectory_revocation(parent, kStart);
-  EXPECT_FALSE(EntryCachePolicy::may_cache_subdirectories(parent, kStart + 1s));
+  EntryCachePolicy::record_remote_change(parent, kStart);
+  EXPECT_FALSE(EntryCachePolicy::may_cache_subdirectories(parent, kStart + 100ms));
   EXPECT_TRUE(EntryCachePolicy::may_cache_subdirectories(parent, kStart + 2s));
 }
 

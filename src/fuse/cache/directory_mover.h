@@ -26,13 +26,13 @@ class DirectoryMover {
 
   // See KernelCache::follow_directory().
   Task<> move_directory(InodeId id, DirectoryLocator& locator);
+  // True if a local call that holds the kernel's lock on a directory may wait for a name lock.
+  [[nodiscard]] bool is_changing_directories() const;
 
  private:
   // Returns null if the kernel has no name for `id`.
   [[nodiscard]] const Name* find_name(InodeId id) const;
   Task<Result<DirectoryLocation>> locate_directory(InodeId id, DirectoryLocator& locator);
-  // True if a local call that holds the kernel's lock on a directory may wait for a name lock.
-  [[nodiscard]] bool is_changing_directories() const;
 
   EventLoop& loop_;
   WorkerThreads& workers_;

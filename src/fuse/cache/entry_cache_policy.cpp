@@ -20,7 +20,7 @@ constexpr Duration kLookupWindow = 1s;
 constexpr Duration kMinStableDuration = 10s;
 constexpr uint32_t kMaxDoublingCount = 8;
 
-constexpr Duration kSubdirectorySuspension = 2s;
+constexpr Duration kSubdirectorySuspension = 500ms;
 
 }  // namespace
 
@@ -67,7 +67,7 @@ bool EntryCachePolicy::may_cache_subdirectories(const DirectoryUsage& parent, Ti
   return now >= parent.subdirectory_suspension_end;
 }
 
-void EntryCachePolicy::record_subdirectory_revocation(DirectoryUsage& parent, TimePoint now) {
+void EntryCachePolicy::record_remote_change(DirectoryUsage& parent, TimePoint now) {
   parent.subdirectory_suspension_end = now + kSubdirectorySuspension;
 }
 

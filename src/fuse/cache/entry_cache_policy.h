@@ -42,8 +42,8 @@ class EntryCachePolicy {
 
   // True if the kernel may cache the names of the subdirectories of `parent`.
   static bool may_cache_subdirectories(const DirectoryUsage& parent, TimePoint now);
-  // Call when another node renames or removes one of them.
-  static void record_subdirectory_revocation(DirectoryUsage& parent, TimePoint now);
+  // Call when another node locks the whole of `parent`, as it does to rename one of them.
+  static void record_remote_change(DirectoryUsage& parent, TimePoint now);
 
  private:
   TimePoint new_file_suspension_end_;

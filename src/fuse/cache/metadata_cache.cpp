@@ -355,25 +355,24 @@ Task<> KernelMetadataCache::revoke_attributes(InodeId id) {
   }
 }
 
-Task<> KernelMetadataCache::revoke_name(InodeId id) {
+Task<> KernelMetadataCache::revoke_name(InodeId id, std::function<bool()> is_changing_directories) {
   const KernelInodeId inode = table_.find_inode(id);
-  if (const KernelInode& state = table_.get_inode(inode); state.is_directory) {
-    for (const Name* name : state.names) {
-      EntryCachePolicy::record_subdirectory_revocation(get_usage(name->parent), loop_.get_time());
-    }
-  }
   if (!names_.has_cached_names(inode, NameBacking::kInode)) {
     co_return;
   }
   if (!table_.get_inode(inode).is_directory) {
     count_probe("fuse.new_file_name_revoked");
     policy_.record_new_file_revocation(loop_.get_time());
+    is_changing_directories = nullptr;  // Any call can wait for the lock of a file.
   }
-  co_await names_.revoke_names(inode, NameBacking::kInode);
+  co_await names_.revoke_names(inode, NameBacking::kInode, std::move(is_changing_directories));
 }
 
 Task<> KernelMetadataCache::revoke_entries(InodeId directory) {
   const KernelInodeId inode = table_.find_inode(directory);
+  if (table_.get_inode(inode).is_directory) {
+    EntryCachePolicy::record_remote_change(get_usage(inode), loop_.get_time());
+  }
   if (names_.has_cached_names(inode, NameBacking::kParent)) {
     count_probe("fuse.lookups_revoked");
     EntryCachePolicy::record_lookup_revocation(get_usage(inode));

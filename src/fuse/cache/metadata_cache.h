@@ -60,7 +60,8 @@ class KernelMetadataCache {
   bool invalidate_attributes(KernelInodeId inode);
   // See KernelCache.
   Task<> revoke_attributes(InodeId id);
-  Task<> revoke_name(InodeId id);
+  // `is_changing_directories` is that of DirectoryMover.
+  Task<> revoke_name(InodeId id, std::function<bool()> is_changing_directories);
   Task<> revoke_entries(InodeId directory);
   // Call when the node has lost its locks.
   void revoke_all();

@@ -12,6 +12,8 @@ namespace {
 // Blocking can stall a call that holds the kernel's lock on the directory until the names expire,
 // so a revocation first gets this long to finish.
 constexpr Duration kBlockingDelay = 5ms;
+constexpr Duration kMaxBlockingDelay = 100ms;
+constexpr Duration kDeadlockPollInterval = 1ms;
 // A name is removed if its caller has not run by this time. That is harmless unless it is in use.
 constexpr Duration kIdleNameRemovalDelay = 100ms;
 constexpr Duration kUsedNameRemovalDelay = 20s;
@@ -107,8 +109,9 @@ bool NameRevoker::has_cached_names(KernelInodeId inode, NameBacking backing) {
   return !state.metadata.directory->cached_lookups.empty();
 }
 
-Task<> NameRevoker::revoke_names(KernelInodeId inode, NameBacking backing) {
-  const TimePoint deadline = loop_.get_time() + kBlockingDelay;
+Task<> NameRevoker::revoke_names(KernelInodeId inode, NameBacking backing,
+                                 std::function<bool()> may_deadlock) {
+  const TimePoint start_time = loop_.get_time();
   const KernelInode& state = table_.get_inode(inode);
   if (backing == NameBacking::kInode && state.names.empty() &&
       state.name_expiry > loop_.get_time()) {
@@ -120,7 +123,12 @@ Task<> NameRevoker::revoke_names(KernelInodeId inode, NameBacking backing) {
   for (const KernelInodeId parent : start_revocations(inode, backing)) {
     if (is_revoking(parent)) {
       const std::shared_ptr<DirectoryState> directory = table_.get_inode(parent).metadata.directory;
-      co_await directory->revocations_finished.wait_until(deadline);
+      co_await directory->revocations_finished.wait_until(start_time + kBlockingDelay);
+      while (directory->revocation_count > 0 && !directory->is_blocked && may_deadlock &&
+             !may_deadlock() && loop_.get_time() < start_time + kMaxBlockingDelay) {
+        co_await directory->revocations_finished.wait_until(loop_.get_time() +
+                                                            kDeadlockPollInterval);
+      }
       block_directory(parent);
     }
   }

@@ -34,8 +34,10 @@ class NameRevoker {
 
   // True if the kernel may use a name that `backing` ties to `inode`.
   [[nodiscard]] bool has_cached_names(KernelInodeId inode, NameBacking backing);
-  // Returns when no later call can use such a name.
-  Task<> revoke_names(KernelInodeId inode, NameBacking backing);
+  // Returns when no later call can use such a name. While `may_deadlock`, if set, returns false,
+  // the local calls are known not to wait for the revoked lock, and get longer to finish.
+  Task<> revoke_names(KernelInodeId inode, NameBacking backing,
+                      std::function<bool()> may_deadlock = nullptr);
   // Does that for every name, by blocking at once.
   void revoke_all_names();
   // The name timeouts of the processed replies end by this time.

@@ -17,7 +17,10 @@ Task<> KernelSession::revoke_attributes(InodeId id) {
   return metadata_cache_.revoke_attributes(id);
 }
 
-Task<> KernelSession::revoke_name(InodeId id) { return metadata_cache_.revoke_name(id); }
+Task<> KernelSession::revoke_name(InodeId id) {
+  return metadata_cache_.revoke_name(id,
+                                     [this] { return directory_mover_.is_changing_directories(); });
+}
 
 Task<> KernelSession::revoke_entries(InodeId directory) {
   return metadata_cache_.revoke_entries(directory);
