@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/probe.h"
 
 namespace rollfs {
@@ -114,6 +115,13 @@ void CachedLock::apply_grant(const LockGrant& grant) {
   if (!can_write_value(grant.previous_mode)) {
     value_ = grant.value;
   }
+  if (accepts_read_mode_ && grant.mode == LockMode::kProtectedRead) {
+    requested_modes_[to_index(LockQueueing::kFair)] = LockMode::kNull;
+    for (LockWaiter& waiter : waiters_) {
+      waiter.mode = waiter.accepts_read_mode ? LockMode::kProtectedRead : waiter.mode;
+    }
+  }
+  accepts_read_mode_ = false;
   for (LockMode& requested_mode : requested_modes_) {
     if (is_covering(held_mode_, requested_mode)) {
       requested_mode = LockMode::kNull;
@@ -248,12 +256,23 @@ void CachedLock::begin_downconversion(LockMode target_mode) {
   usable_mode_ = target_mode;
 }
 
+void CachedLock::retain_ownership() {
+  CHECK(phase_ == Phase::kHookRunning && source_mode_ == LockMode::kExclusive);
+  retains_ownership_ = true;
+}
+
 std::optional<LockRelease> CachedLock::finish_downconversion() {
   phase_ = Phase::kStable;
   if (held_mode_ != source_mode_) {
     count_probe("dlm.grant_during_downconversion");
     activate_grant();
     return std::nullopt;
+  }
+  if (retains_ownership_) {
+    retains_ownership_ = false;
+    held_mode_ = usable_mode_ = LockMode::kProtectedWrite;
+    apply_conflicts({});  // The master announces again those that the value does not resolve.
+    return LockRelease{name_, source_mode_, held_mode_, value_};
   }
   held_mode_ = usable_mode_;
   is_release_requested_ = is_release_requested_ && held_mode_ != LockMode::kNull;
@@ -309,9 +328,15 @@ std::optional<CachedLock::Downconversion> CachedLock::take_downconversion() {
 }
 
 std::optional<LockRequest> CachedLock::take_request() {
-  const std::optional<LockRequest> request = find_request();
-  if (request) {
-    requested_modes_[to_index(request->queueing)] = request->mode;
+  std::optional<LockRequest> request = find_request();
+  if (!request) {
+    return std::nullopt;
+  }
+  requested_modes_[to_index(request->queueing)] = request->mode;
+  if (request->queueing == LockQueueing::kFair) {
+    const LockWaiter* waiter = find_first_waiter(LockQueueing::kFair);
+    request->accepts_read_mode = accepts_read_mode_ =
+        waiter != nullptr && waiter->accepts_read_mode && held_mode_ == LockMode::kNull;
   }
   return request;
 }

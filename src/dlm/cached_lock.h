@@ -15,6 +15,7 @@ class LockClient;
 struct LockWaiter : ListHook {
   LockMode mode = LockMode::kNull;
   LockQueueing queueing = LockQueueing::kFair;
+  bool accepts_read_mode = false;  // See LockRequest.
   // The latest grant was for this waiter, so it is served before any downconversion.
   bool has_priority = false;
   // Once the waiter is unlinked, it has either a guard or an errno value.
@@ -102,6 +103,7 @@ class CachedLock : public IdleListHook, public WorkListHook {
   // True if no local user needs more than `target_mode`, which is below the held mode.
   [[nodiscard]] bool can_downconvert(LockMode target_mode) const;
   void begin_downconversion(LockMode target_mode);
+  void retain_ownership();
   // Returns the message for the master, or nothing if the lock was implied or a grant arrived
   // during the downconversion.
   std::optional<LockRelease> finish_downconversion();
@@ -156,6 +158,8 @@ class CachedLock : public IdleListHook, public WorkListHook {
   bool is_implied_ : 1 = false;  // `held_mode_` is PR because of the range lock.
   bool needs_registration_ : 1 = false;
   bool is_write_blocked_ : 1 = false;
+  bool accepts_read_mode_ : 1 = false;  // Of the last fair request.
+  bool retains_ownership_ : 1 = false;  // In the running downconversion.
   // The unanswered request of each LockQueueing, or kNull.
   std::array<LockMode, kLockQueueingCount> requested_modes_{};
   LockConflicts conflicts_;

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "dlm/lock_report.h"
+#include "rpc/protocol_version.h"
 
 namespace rollfs {
 namespace {
@@ -106,6 +107,11 @@ Task<Result<LockGuard>> LockClient::acquire(LockName name, LockMode mode, LockQu
   return wait_for_guard(name, mode, queueing);
 }
 
+Task<Result<LockGuard>> LockClient::acquire_for_update(LockName name) {
+  return wait_for_guard(name, LockMode::kExclusive, LockQueueing::kFair,
+                        /*accepts_read_mode=*/true);
+}
+
 LockGuard LockClient::acquire_if_cached(LockName name, LockMode mode) {
   // Every node holds every lock in NL without the master's knowledge.
   CachedLock* lock = mode == LockMode::kNull && !is_stopped_ ? &open_lock(name) : find_lock(name);
@@ -120,13 +126,13 @@ LockGuard LockClient::acquire_if_cached(LockName name, LockMode mode) {
 }
 
 Task<Result<LockGuard>> LockClient::wait_for_guard(LockName name, LockMode mode,
-                                                   LockQueueing queueing) {
+                                                   LockQueueing queueing, bool accepts_read_mode) {
   CHECK(router_.has_view());
   if (is_stopped_) {
     co_return make_stopped_error();
   }
   CachedLock& lock = open_lock(name);
-  LockWaiter waiter{.mode = mode, .queueing = queueing};
+  LockWaiter waiter{.mode = mode, .queueing = queueing, .accepts_read_mode = accepts_read_mode};
   lock.add_waiter(waiter);
   const ScopeExit remove_waiter([&] {
     lock.remove_waiter(waiter);
@@ -175,6 +181,8 @@ void LockClient::try_downconvert(LockName name, LockMode mode) {
     update_lock(*lock);
   }
 }
+
+void LockClient::retain_ownership(LockName name) { open_lock(name).retain_ownership(); }
 
 void LockClient::set_cached_lock_limit(size_t count) {
   cached_lock_limit_ = std::min(count, options_.max_cached_lock_count);
@@ -368,7 +376,8 @@ void LockClient::perform_actions(CachedLock& lock) {
       }
     } else if (const auto downconversion = lock.take_downconversion()) {
       downconversions_.spawn_inline(run_downconversion(lock, *downconversion));
-    } else if (const auto request = lock.take_request()) {
+    } else if (auto request = lock.take_request()) {
+      request->accepts_read_mode &= has_feature(router_.get_view().active_version, kOwnerFeature);
       router_.send_to_master(*request);
       if (request->mode != LockMode::kNull) {
         callbacks_.on_request(request->name, join_modes(request->mode, lock.get_held_mode()));

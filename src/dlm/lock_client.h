@@ -35,10 +35,12 @@ class LockClient {
   void stop();
 
   Task<Result<LockGuard>> acquire(LockName name, LockMode mode, LockQueueing queueing);
+  Task<Result<LockGuard>> acquire_for_update(LockName name);
   LockGuard acquire_if_cached(LockName name, LockMode mode);
   void prefetch(LockName name, LockMode mode);
   void release_when_idle(LockName name);
   void try_downconvert(LockName name, LockMode mode);
+  void retain_ownership(LockName name);
   void set_cached_lock_limit(size_t count);
   Task<Result<>> release_all();
   // Releases the idle locks of one shard that `is_selected` accepts. Returns how many it visited.
@@ -86,7 +88,8 @@ class LockClient {
   }
   CachedLock& open_lock(LockName name);
   void erase_lock(LockName name);
-  Task<Result<LockGuard>> wait_for_guard(LockName name, LockMode mode, LockQueueing queueing);
+  Task<Result<LockGuard>> wait_for_guard(LockName name, LockMode mode, LockQueueing queueing,
+                                         bool accepts_read_mode = false);
 
   Task<> run_worker();
   void set_idle(CachedLock& lock, bool is_idle);

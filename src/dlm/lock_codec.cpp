@@ -41,10 +41,13 @@ void visit_fields(Codec& codec, Body& body) {
   using Type = std::remove_const_t<Body>;
   if constexpr (std::is_same_v<Type, LockRequest>) {
     codec.process_fields(body.name, body.mode, body.queueing);
+    if (codec.has_trailing_field(body.accepts_read_mode)) {
+      codec.process_fields(body.accepts_read_mode);
+    }
   } else if constexpr (std::is_same_v<Type, LockGrant>) {
     codec.process_fields(body.name, body.previous_mode, body.mode, body.conflicts.fair_mode,
                          body.conflicts.yielding_mode, body.value);
-    if (codec.has_trailing_list(body.watchers)) {
+    if (codec.has_trailing_field(body.watchers)) {
       codec.process_fields(body.watchers);
     }
   } else if constexpr (std::is_same_v<Type, LockDenial>) {
@@ -70,11 +73,15 @@ class Encoder {
   explicit Encoder(Bytes& output) : output_(output) {}
 
   void process_fields(const auto&... fields) { (write_field(fields), ...); }
-  // An empty list at the end of a message is omitted.
-  static bool has_trailing_list(const auto& list) { return !list.empty(); }
+  // The last field of some messages is omitted if it has its default value.
+  template <typename Field>
+  static bool has_trailing_field(const Field& field) {
+    return field != Field{};
+  }
 
  private:
   void write_field(LockName name) { append_packed(output_, PackedName{name.type, name.number}); }
+  void write_field(bool flag) { append_packed(output_, static_cast<uint8_t>(flag)); }
   void write_field(LockMode mode) { append_packed(output_, mode); }
   void write_field(LockQueueing queueing) { append_packed(output_, queueing); }
   void write_field(ShardIndex shard_index) { append_packed(output_, Le16(shard_index)); }
@@ -106,7 +113,7 @@ class Decoder {
   explicit Decoder(ByteReader& reader) : reader_(reader) {}
 
   void process_fields(auto&... fields) { (read_field(fields), ...); }
-  bool has_trailing_list(const auto& /*list*/) const { return !reader_.get_remaining().empty(); }
+  bool has_trailing_field(const auto& /*field*/) const { return !reader_.get_remaining().empty(); }
 
   template <typename Body>
   Result<LockMessageBody> read_body() {
@@ -146,6 +153,13 @@ class Decoder {
 
   void read_field(ShardIndex& shard_index) {
     shard_index = static_cast<ShardIndex>(read_bounded<Le16>("shard index", kShardCount - 1));
+  }
+
+  void read_field(bool& flag) {
+    flag = reader_.read<uint8_t>() == 1;
+    if (!flag && status_) {
+      status_ = make_error(EBADMSG, "lock message has a trailing flag other than 1");
+    }
   }
 
   void read_field(uint64_t& sequence) { sequence = reader_.read<Le64>(); }

@@ -21,6 +21,8 @@ struct LockRequest {
   LockName name;
   LockMode mode = LockMode::kNull;
   LockQueueing queueing = LockQueueing::kFair;
+  // While the lock has an owner, a grant of kProtectedRead answers the request.
+  bool accepts_read_mode = false;
 
   bool operator==(const LockRequest&) const = default;
 };
@@ -58,7 +60,7 @@ struct LockRelease {
   LockName name;
   LockMode previous_mode = LockMode::kNull;
   LockMode mode = LockMode::kNull;
-  LockValue value{};  // Meaningful if `previous_mode` can write it.
+  LockValue value{};  // Meaningful if `previous_mode` can write it. Nonzero in PW for an owner.
 
   bool operator==(const LockRelease&) const = default;
 };

@@ -74,6 +74,9 @@ class ShardedLockManager final : public LockManager {
   Task<Result<LockGuard>> acquire(LockName name, LockMode mode, LockQueueing queueing) override {
     return client_.acquire(name, mode, queueing);
   }
+  Task<Result<LockGuard>> acquire_for_update(LockName name) override {
+    return client_.acquire_for_update(name);
+  }
   LockGuard acquire_if_cached(LockName name, LockMode mode) override {
     return client_.acquire_if_cached(name, mode);
   }
@@ -82,6 +85,7 @@ class ShardedLockManager final : public LockManager {
   void try_downconvert(LockName name, LockMode mode) override {
     client_.try_downconvert(name, mode);
   }
+  void retain_ownership(LockName name) override { client_.retain_ownership(name); }
   void set_cached_lock_limit(size_t count) override { client_.set_cached_lock_limit(count); }
   Task<Result<>> release_all() override { return client_.release_all(); }
 

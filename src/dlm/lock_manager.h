@@ -156,6 +156,9 @@ class LockManager {
                                           LockQueueing queueing = LockQueueing::kFair) = 0;
   // Returns an empty guard unless the lock is cached and acquire() would not suspend.
   virtual LockGuard acquire_if_cached(LockName name, LockMode mode) = 0;
+  // As a fair acquire() in kExclusive, but may return a kProtectedRead guard if the lock has an
+  // owner, which then stays one. For a reader that probably writes next.
+  virtual Task<Result<LockGuard>> acquire_for_update(LockName name) = 0;
   // Starts to acquire the lock into the cache unless it is there, without creating a guard.
   virtual void prefetch(LockName name, LockMode mode) = 0;
   // Gives up the cached lock, unasked, at the first moment without a guard or a local waiter.
@@ -163,6 +166,12 @@ class LockManager {
   // Starts to lower the cached lock to `mode`, unasked. Does nothing if that would affect a guard
   // or a pending acquisition, or if a downconversion is running.
   virtual void try_downconvert(LockName name, LockMode mode) = 0;
+  // Only for LockHooks::prepare_downconversion() from kExclusive, with a nonzero value that stands
+  // for the state under the lock. The downconversion then ends in kProtectedWrite, whatever its
+  // target. Other nodes get kProtectedRead with that value meanwhile, so this node, the owner,
+  // must take no guard above kProtectedRead but kExclusive. Any other request of another node,
+  // or the loss of the value, causes the next downconversion.
+  virtual void retain_ownership(LockName name) = 0;
   // Replaces LockManagerOptions::max_cached_lock_count with `count`, if that is less.
   virtual void set_cached_lock_limit(size_t count) = 0;
   // Gives up every lock, before a clean leave. Waits for the remaining guards, but not for grants:

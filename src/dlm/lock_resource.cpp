@@ -14,7 +14,7 @@ void LockResource::apply_request(NodeId node, const LockRequest& request) {
   });
   // A covered request is a cancellation, or has crossed the grant that answers it.
   if (!is_covering(get_held_mode(node), request.mode)) {
-    const Request queued{node, request.mode, request.queueing};
+    const Request queued{node, request.mode, request.queueing, request.accepts_read_mode};
     requests_.insert(find_queue_position(queued), queued);
   }
 }
@@ -43,7 +43,7 @@ void LockResource::apply_release(NodeId node, const LockRelease& release) {
     count_probe("dlm.release_crossed_grant");
     return;
   }
-  if (can_write_value(holder->mode) && !can_write_value(release.mode)) {
+  if (can_write_value(holder->mode)) {
     value_ = release.value;
   }
   if (release.mode == LockMode::kNull) {
@@ -52,6 +52,9 @@ void LockResource::apply_release(NodeId node, const LockRelease& release) {
   }
   holder->mode = holder->announced_mode = release.mode;
   holder->announced_conflicts.remove_compatible(release.mode);
+  if (release.mode == LockMode::kProtectedWrite) {
+    holder->announced_conflicts = {};  // An owner has forgotten them.
+  }
 }
 
 void LockResource::apply_report(NodeId node, const ReportedLock& lock) {
@@ -91,11 +94,17 @@ void LockResource::tighten_proxy_modes() {
       reported_mode = join_modes(reported_mode, holder.mode);
     }
   }
+  LockMode max_mode = get_strongest_compatible_mode(reported_mode);
+  if (reported_mode == LockMode::kProtectedWrite) {
+    max_mode = LockMode::kProtectedRead;  // A reader beside an owner.
+  } else if (reported_mode == LockMode::kProtectedRead && has_value()) {
+    max_mode =
+        LockMode::kProtectedWrite;  // An owner, which keeps readers out if the value is lost.
+  }
   for (Holder& holder : holders_) {
-    if (holder.is_provisional && !are_compatible(holder.mode, reported_mode)) {
+    if (holder.is_provisional && !is_covering(max_mode, holder.mode)) {
       count_probe("dlm.proxy_mode_tightened");
-      holder.mode = holder.announced_mode =
-          meet_modes(holder.mode, get_strongest_compatible_mode(reported_mode));
+      holder.mode = holder.announced_mode = meet_modes(holder.mode, max_mode);
     }
   }
   const auto removed = std::ranges::remove(holders_, LockMode::kNull, &Holder::mode);
@@ -113,6 +122,7 @@ bool LockResource::remove_departed_nodes(const LockRouter& router) {
 }
 
 void LockResource::process_queue(LockRouter& router, const LockTable<LockResource>& resources) {
+  lower_update_requests();
   grant_requests(router);
   notify_holders(router, resources);
 }
@@ -140,9 +150,30 @@ LockMode LockResource::get_held_mode(NodeId node) const {
   return holder != holders_.end() ? holder->mode : LockMode::kNull;
 }
 
+bool LockResource::is_owner(const Holder& holder) const {
+  return holder.mode == LockMode::kProtectedWrite && holder.announced_mode == holder.mode &&
+         has_value();
+}
+
+bool LockResource::is_blocking(const Holder& holder, LockMode mode) const {
+  return !are_compatible(holder.mode, mode) &&
+         (mode != LockMode::kProtectedRead || !is_owner(holder));
+}
+
+void LockResource::lower_update_requests() {
+  for (Request& request : requests_) {
+    if (request.accepts_read_mode && find_holder(request.node) == nullptr &&
+        std::ranges::any_of(holders_, std::bind_front(&LockResource::is_owner, this))) {
+      count_probe("dlm.update_request_lowered");
+      request.mode = LockMode::kProtectedRead;
+      request.accepts_read_mode = false;
+    }
+  }
+}
+
 bool LockResource::has_conflicting_holder(NodeId node, LockMode mode) const {
   return std::ranges::any_of(holders_, [&](const Holder& holder) {
-    return holder.node != node && !are_compatible(holder.mode, mode);
+    return holder.node != node && is_blocking(holder, mode);
   });
 }
 
@@ -189,7 +220,7 @@ LockMode LockResource::find_conflict(const Holder& holder, LockQueueing queueing
     }
     // A conversion between CW and PR needs their join. Among compatible holders, that join
     // conflicts with the same modes as the request alone.
-    if (!are_compatible(request.mode, holder.mode)) {
+    if (is_blocking(holder, request.mode)) {
       return request.mode;
     }
   }

@@ -63,6 +63,7 @@ class LockResource : public ListHook {
     NodeId node;
     LockMode mode = LockMode::kNull;
     LockQueueing queueing = LockQueueing::kFair;
+    bool accepts_read_mode = false;  // Not saved: a grant of `mode` answers the request too.
 
     static constexpr auto get_snapshot_fields() {
       return std::tuple(&Request::node, &Request::mode, &Request::queueing);
@@ -72,6 +73,9 @@ class LockResource : public ListHook {
   std::vector<Request>::iterator find_queue_position(const Request& request);
   Holder* find_holder(NodeId node);
   Holder& find_or_add_holder(NodeId node);
+  [[nodiscard]] bool is_owner(const Holder& holder) const;
+  [[nodiscard]] bool is_blocking(const Holder& holder, LockMode mode) const;
+  void lower_update_requests();
   [[nodiscard]] bool has_conflicting_holder(NodeId node, LockMode mode) const;
   [[nodiscard]] LockMode find_conflict(const Holder& holder, LockQueueing queueing) const;
   void grant_requests(LockRouter& router);
@@ -83,7 +87,8 @@ class LockResource : public ListHook {
   boost::container::small_vector<Holder, 1> holders_;
   std::vector<Request> requests_;  // In order of arrival. None is covered by its node's mode.
   // Zero while a node holds the lock in PW or EX. The value moves to that holder and returns with
-  // its release, so losing the holder cannot leave an outdated value.
+  // its release, so losing the holder cannot leave an outdated value. The exception is an owner,
+  // which holds PW and has returned a value that it no longer changes.
   LockValue value_{};
 };
 

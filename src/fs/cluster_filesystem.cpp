@@ -60,6 +60,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   void apply_view(std::shared_ptr<const View> view) override {
     set_usable_version(view->active_version);
     volume_.view = std::move(view);
+    volume_.is_changing_version = false;
     adopter_.handle_view_change();
     forwarder_.handle_view_change();
     open_files_.handle_view_change();
@@ -69,6 +70,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     if (!is_running_) {
       co_return make_error(EBUSY, "its filesystem is starting or stopping");
     }
+    volume_.is_changing_version = true;
     set_usable_version(std::min(volume_.view->active_version, target));
     open_files_.handle_view_change();
     co_await open_files_.drain_requests();

@@ -52,10 +52,15 @@ struct Volume {
   std::shared_ptr<const View> view;
   // The active version, or the target of a rollback for which this node has prepared.
   ProtocolVersion usable_version;
+  bool is_changing_version = false;  // From the preparation of a change until the next view.
 
   // The result can change at any suspension.
   [[nodiscard]] bool has_feature(ProtocolFeature feature) const {
     return rollfs::has_feature(usable_version, feature);
+  }
+  // A version change discards the lock values, so every record must be at home by then.
+  [[nodiscard]] bool can_retain_ownership() const {
+    return has_feature(kOwnerFeature) && !is_changing_version;
   }
   [[nodiscard]] EventLoop& get_loop() const { return environment.loop; }
   [[nodiscard]] Timestamp get_timestamp() const { return to_timestamp(get_loop().get_wall_time()); }
@@ -76,6 +81,14 @@ struct Volume {
 
   void start_record_flush(RecordNumber number) const {
     log.start_flush(superblock.get_record_offset(number));
+  }
+
+  [[nodiscard]] Task<Result<>> commit_record(RecordNumber number) const {
+    return log.commit_sector(superblock.get_record_offset(number));
+  }
+
+  [[nodiscard]] bool is_record_checkpointed(RecordNumber number) const {
+    return log.is_checkpointed(superblock.get_record_offset(number));
   }
 
   [[nodiscard]] Task<Result<>> flush_record(RecordNumber number) const {

@@ -37,6 +37,8 @@ inline constexpr ProtocolFeature kDirectoryTimesFeature{kProtocol12};
 inline constexpr ProtocolFeature kTableExtensionFeature{kProtocol12};
 // Range locks in PR, and the locks that they imply. Writers take them in CW under any version.
 inline constexpr ProtocolFeature kRangeLockFeature{kProtocol12};
+// Lock owners (docs/lock-manager.md#owners), and pushed data on Channel::kOpenFile.
+inline constexpr ProtocolFeature kOwnerFeature{kProtocol12};
 
 // In ascending order.
 inline constexpr std::array kSupportedVersions{kProtocol11, kProtocol12};

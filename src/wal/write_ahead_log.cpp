@@ -306,6 +306,21 @@ Task<> WriteAheadLog::write_entry(uint64_t sequence, uint64_t vouched_sequence,
   committer_wakeup_.notify_all();
 }
 
+Task<Result<>> WriteAheadLog::wait_for_commit(CommitMark mark) {
+  while (!failure_ && !is_durable(mark)) {
+    co_await commit_progress_.wait();
+  }
+  co_return get_status();
+}
+
+Task<Result<>> WriteAheadLog::commit_sector(uint64_t offset) {
+  const auto found = unwritten_.find(offset);
+  if (found == unwritten_.end()) {
+    return wait_until_durable(0);
+  }
+  return found->second->pending_ ? commit() : wait_until_durable(found->second->logged_sequence_);
+}
+
 Task<Result<>> WriteAheadLog::flush_sector(uint64_t offset) {
   const auto found = unwritten_.find(offset);
   if (found == unwritten_.end()) {

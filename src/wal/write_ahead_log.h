@@ -105,6 +105,13 @@ class WriteAheadLog {
   void start_commit();
   // Returns when every change made so far is durable.
   Task<Result<>> commit();
+  // Starts no commit, so it can take kCommitInterval.
+  Task<Result<>> wait_for_commit(CommitMark mark);
+  // Returns when the serialized content of the sector at `offset` is durable in the log or at home.
+  Task<Result<>> commit_sector(uint64_t offset);
+  [[nodiscard]] bool is_committed(const Sector& sector) const {
+    return !sector.pending_ && sector.logged_sequence_ <= durable_sequence_;
+  }
   // Returns when the serialized content of the sector at `offset` is durable at home. Performs no
   // I/O if the sector has no net change.
   Task<Result<>> flush_sector(uint64_t offset);

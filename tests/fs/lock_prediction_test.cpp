@@ -53,13 +53,13 @@ TEST_F(LockPredictionTest, PredictsAHandoffOnlyAfterObservingOne) {
   EXPECT_EQ(probes_.get_count("fs.remote_change_predicted"), 10);
 }
 
-TEST_F(LockPredictionTest, PredictedOpenKeepsOnlyTheOpenLock) {
+TEST_F(LockPredictionTest, PredictedOpenKeepsOnlyTheOpenLockAndTheWatchLock) {
   pass_scratch_files(1);
   require_value(get_node(0).create_file("/shared/file"));
   const uint64_t lock_count = get_node(1).get_status().locks.cached_lock_count;
   require_value(get_node(1).open_file("/shared/file"));
   cluster_->advance_clock(1ms);
-  EXPECT_EQ(get_node(1).get_status().locks.cached_lock_count, lock_count + 1);
+  EXPECT_EQ(get_node(1).get_status().locks.cached_lock_count, lock_count + 2);
 }
 
 TEST_F(LockPredictionTest, IdleCreatorCommitsForAnotherNodeBeforeItsPinExpires) {

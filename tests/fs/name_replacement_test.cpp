@@ -4,7 +4,7 @@
 namespace rollfs {
 namespace {
 
-constexpr size_t kCallCount = 40;
+constexpr size_t kCallCount = 200;
 
 class NameReplacementTest : public SeededFilesystemTest {
  protected:

@@ -47,6 +47,7 @@ void Bucket::set_entries(std::vector<BucketEntry> entries) {
 
 void Bucket::begin_change() {
   has_local_change_ = true;
+  has_scratch_name_ = false;
   if (!is_dirty()) {
     old_encoding_ = encode_bucket_entries(entries_);
     volume_.log.mark_dirty(*this);

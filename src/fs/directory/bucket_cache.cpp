@@ -1,7 +1,7 @@
 #include "fs/directory/bucket_cache.h"
 
 #include "base/probe.h"
-#include "fs/directory/bucket_value.h"
+#include "fs/policy/hint.h"
 
 namespace rollfs {
 
@@ -38,10 +38,17 @@ std::optional<InodeId> BucketCache::guess_inode(RecordNumber number, uint64_t ha
   return entry != nullptr ? std::optional(entry->inode) : std::nullopt;
 }
 
+Task<Result<LockGuard>> BucketCache::acquire_lock(RecordNumber number, LockMode mode) {
+  const LockName name = make_lock_name(LockType::kBucket, number);
+  return mode == kProbablyExclusive ? volume_.locks.acquire_for_update(name)
+                                    : volume_.locks.acquire(name, mode);
+}
+
 Task<Result<LockedBucket>> BucketCache::lock(Access access, RecordNumber number, LockMode mode) {
   LockedBucket locked;
   if (const auto cached = buckets_.find(number); cached != buckets_.end()) {
     cached->second->addition_time_.reset();
+    cached->second->is_release_deferred_ = false;
   }
   if (!access.is_covered) {
     for (auto& [pinned_number, pin] : pins_) {
@@ -52,13 +59,16 @@ Task<Result<LockedBucket>> BucketCache::lock(Access access, RecordNumber number,
       locked.pin_expiry = pin.mapped().latest_expiry;
       pins_changed_.notify_all();
     } else {
-      locked.guard = CO_TRY(co_await volume_.lock(LockType::kBucket, number, mode));
+      locked.guard = CO_TRY(co_await acquire_lock(number, mode));
     }
   }
   if (is_current(number)) {
     locked.bucket = find(number);
   } else if (locked.guard) {
-    locked.bucket = restore_from_value(access, number, locked.guard.get_value());
+    if (const std::optional<BucketValue> value = decode_bucket_value(locked.guard.get_value())) {
+      locked.bucket = restore_from_value(access, number, *value);
+      locked.has_remote_scratch_name = value->has_scratch_name;
+    }
   }
   if (!locked.bucket) {
     Result<std::shared_ptr<Bucket>> loaded = co_await load(access.directory, number);
@@ -84,27 +94,26 @@ Task<Result<LockedBucket>> BucketCache::lock(Access access, RecordNumber number,
 
 // Returns the current content without a disk read if the lock value allows it, and otherwise null.
 std::shared_ptr<Bucket> BucketCache::restore_from_value(Access access, RecordNumber number,
-                                                        const LockValue& value) {
-  const std::optional<BucketValue> decoded = decode_bucket_value(value);
-  if (!decoded || decoded->bucket_epoch != access.epoch) {
+                                                        const BucketValue& value) {
+  if (value.bucket_epoch != access.epoch) {
     return nullptr;
   }
   std::shared_ptr<Bucket> bucket = find(number);
-  if (bucket && bucket->sector_->get_content().version == decoded->version) {
+  if (bucket && bucket->sector_->get_content().version == value.version) {
     return bucket;
   }
-  if (!decoded->entries) {
+  if (!value.entries) {
     return nullptr;
   }
   Result<std::vector<BucketEntry>> entries =
-      decode_bucket_entries(*decoded->entries, volume_.superblock);
+      decode_bucket_entries(*value.entries, volume_.superblock);
   if (!entries) {
     return nullptr;
   }
   auto sector =
       std::make_shared<Sector>(volume_.superblock.get_record_offset(number),
-                               Metadata{MetadataType::kDirectoryBucket, decoded->version,
-                                        encode_bucket({access.directory, 0, *decoded->entries})});
+                               Metadata{MetadataType::kDirectoryBucket, value.version,
+                                        encode_bucket({access.directory, 0, *value.entries})});
   bucket = std::make_shared<Bucket>(volume_, blocks_, number, access.directory, std::move(sector));
   if (!entries->empty()) {
     count_probe("fs.bucket_entries_from_value");
@@ -114,12 +123,12 @@ std::shared_ptr<Bucket> BucketCache::restore_from_value(Access access, RecordNum
   return bucket;
 }
 
-LockValue BucketCache::make_value(const Bucket& bucket) const {
+BucketValue BucketCache::make_value(const Bucket& bucket) {
   BucketValue value{bucket.epoch_, bucket.sector_->get_content().version};
   if (bucket.encoded_size_ <= BucketValue::kMaxEntriesSize) {
     value.entries = encode_bucket_entries(bucket.entries_);
   }
-  return encode_bucket_value(value);
+  return value;
 }
 
 Task<Result<std::shared_ptr<Bucket>>> BucketCache::load(RecordNumber directory,
@@ -272,25 +281,39 @@ Task<Result<>> BucketCache::prepare_downconversion(LockName name, LockMode grant
   if (!bucket) {
     co_return {};
   }
+  const bool exposes_scratch_name = std::exchange(bucket->has_scratch_name_, false) &&
+                                    bucket->is_contended_ && volume_.has_feature(kOwnerFeature);
+  bool stays_owner = false;
   if (bucket->coverage_ == Bucket::Coverage::kBucketLock) {
     bucket->serialize_if_dirty();
     // The node that asks for the bucket is often about to open the file that was just added.
     const RecordNumber inode = std::exchange(bucket->last_added_inode_, 0);
-    if (inode != 0 && !volume_.log.is_checkpointed(bucket->sector_->get_offset())) {
-      volume_.start_record_flush(inode);
-    }
-    CO_TRY(co_await volume_.flush_record(name.number));
     if (const auto time = std::exchange(bucket->addition_time_, {});
         time && bucket->is_contended_) {
       predictor_.handle_bucket_revocation(inode, *time);
     }
+    // That node asks for EX if it has created files here, since its lookup could precede another.
+    stays_owner =
+        granted_mode == LockMode::kExclusive && volume_.can_retain_ownership() &&
+        bucket->encoded_size_ <= BucketValue::kMaxEntriesSize && !is_checkpointed(*bucket) &&
+        apply_hint(volume_, target_mode == LockMode::kProtectedRead || exposes_scratch_name);
+    CO_TRY(co_await (stays_owner ? volume_.commit_record(name.number)
+                                 : volume_.flush_record(name.number)));
   }
   // An operation under the index lock may have taken the bucket over during the flush.
   if (bucket->coverage_ == Bucket::Coverage::kBucketLock) {
-    if (granted_mode == LockMode::kExclusive) {
-      value = make_value(*bucket);
+    if (granted_mode == LockMode::kExclusive && !bucket->is_dirty() &&
+        volume_.log.is_committed(*bucket->sector_)) {
+      BucketValue new_value = make_value(*bucket);
+      new_value.has_scratch_name = exposes_scratch_name;
+      value = encode_bucket_value(new_value);
+    } else {
+      stays_owner = false;  // The downconversion of the index lock writes that change home.
     }
-    if (target_mode != LockMode::kProtectedRead) {
+    if (stays_owner) {
+      count_probe("fs.bucket_ownership_retained");
+      volume_.locks.retain_ownership(name);
+    } else if (target_mode != LockMode::kProtectedRead) {
       bucket->coverage_ = Bucket::Coverage::kNone;  // Kept, in case its version stays current.
     }
   }
@@ -325,9 +348,24 @@ void BucketCache::extend_pins(RecordNumber directory, TimePoint now) {
 }
 
 void BucketCache::release(LockedBucket bucket) {
-  if (bucket.guard) {
+  if (!bucket.guard) {
+    return;
+  }
+  if (apply_hint(volume_, volume_.is_record_checkpointed(bucket->number_))) {
     volume_.locks.release_when_idle(make_lock_name(LockType::kBucket, bucket->number_));
-    extend_pins(bucket->directory_, volume_.get_loop().get_time());
+  } else {
+    bucket->is_release_deferred_ = true;
+    tasks_.spawn(release_after_commit(bucket->number_, volume_.log.get_commit_mark()));
+  }
+  extend_pins(bucket->directory_, volume_.get_loop().get_time());
+}
+
+// A commit has the name, so its removal needs one too. No node waits for it yet.
+Task<> BucketCache::release_after_commit(RecordNumber number, WriteAheadLog::CommitMark mark) {
+  const Result<> result = co_await volume_.log.wait_for_commit(mark);
+  if (const std::shared_ptr<Bucket> bucket = find(number);
+      result && bucket && std::exchange(bucket->is_release_deferred_, false)) {
+    volume_.locks.release_when_idle(make_lock_name(LockType::kBucket, number));
   }
 }
 

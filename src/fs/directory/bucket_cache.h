@@ -5,15 +5,20 @@
 #include <set>
 
 #include "fs/directory/bucket.h"
+#include "fs/directory/bucket_value.h"
 #include "fs/policy/lock_predictor.h"
 #include "fs/space/record_pool.h"
 
 namespace rollfs {
 
+// As the mode of a bucket: EX, but PR suffices if that lets another node stay its owner.
+inline constexpr LockMode kProbablyExclusive = LockMode::kProtectedWrite;
+
 struct LockedBucket {
   LockGuard guard;  // Empty if the index lock covers the bucket.
   std::shared_ptr<Bucket> bucket;
-  std::optional<TimePoint> pin_expiry;  // Set if the guard was pinned: the latest end of the pin.
+  std::optional<TimePoint> pin_expiry;   // Set if the guard was pinned: the latest end of the pin.
+  bool has_remote_scratch_name = false;  // A hint from the lock value.
 
   Bucket* operator->() const { return bucket.get(); }
   Bucket& operator*() const { return *bucket; }
@@ -80,10 +85,12 @@ class BucketCache : private LockHooks {
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
 
+  Task<Result<LockGuard>> acquire_lock(RecordNumber number, LockMode mode);
+  Task<> release_after_commit(RecordNumber number, WriteAheadLog::CommitMark mark);
   [[nodiscard]] std::shared_ptr<Bucket> find(RecordNumber number) const;
   std::shared_ptr<Bucket> restore_from_value(Access access, RecordNumber number,
-                                             const LockValue& value);
-  [[nodiscard]] LockValue make_value(const Bucket& bucket) const;
+                                             const BucketValue& value);
+  [[nodiscard]] static BucketValue make_value(const Bucket& bucket);
   Task<Result<std::shared_ptr<Bucket>>> load(RecordNumber directory, RecordNumber number);
   void insert(const std::shared_ptr<Bucket>& bucket);
   void update_size(Bucket& bucket);

@@ -147,7 +147,7 @@ Task<Result<LockedEntry>> NameResolver::lock_entry(InodeId parent, std::string_v
     const bool expects_create = apply_hint(
         volume_, directory->creation_credit > 0 && !buckets_.guess_inode(range.value, hash, name));
     bucket = CO_TRY(co_await sharing_.lock_bucket_or_yield(
-        directory, hash, expects_create ? LockMode::kExclusive : LockMode::kProtectedRead,
+        directory, hash, expects_create ? kProbablyExclusive : LockMode::kProtectedRead,
         retry_count));
   }
   if (!bucket.pin_expiry && directory->creation_credit > 0) {
@@ -165,7 +165,9 @@ NameResolver::FoundEntry NameResolver::copy_entry(const LockedEntry& locked) {
   FoundEntry found{.id = locked.entry->inode,
                    .file_type = locked.entry->file_type,
                    .bucket = locked.bucket->get_number()};
-  if (S_ISDIR(found.file_type)) {
+  if (locked.bucket.has_remote_scratch_name && S_ISREG(found.file_type)) {
+    predictor_.handle_scratch_lookup(found.id.number);
+  } else if (S_ISDIR(found.file_type)) {
     // A renamer holds this lock while it waits for the bucket, so a lookup must not wait for it.
     const LockName lock_name = make_lock_name(LockType::kDirectoryName, found.id.number);
     found.name_guard = volume_.locks.acquire_if_cached(lock_name, LockMode::kProtectedRead);

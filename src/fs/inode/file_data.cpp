@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "fs/inode/privileges.h"
 #include "fs/operations/xattr_operations.h"
+#include "fs/policy/hint.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -61,9 +62,10 @@ Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode granted_
     }
   }
   // Also without a cached inode: the record may have been freed here.
-  CO_TRY(co_await volume_.flush_record(name.number));
   if (granted_mode == LockMode::kExclusive) {
-    value = inodes_.make_lock_value(name.number);
+    value = CO_TRY(co_await pass_record(name.number, target_mode));
+  } else {
+    CO_TRY(co_await volume_.flush_record(name.number));
   }
   CO_TRY(co_await open_files_.prepare_downconversion(name.number, target_mode));
   if (target_mode != LockMode::kProtectedRead) {
@@ -77,6 +79,20 @@ Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode granted_
     volume_.kernel_cache.invalidate_attributes(*id);
   }
   co_return {};
+}
+
+Task<Result<LockValue>> FileData::pass_record(RecordNumber number, LockMode target_mode) {
+  CO_TRY(co_await volume_.commit_record(number));
+  const LockValue value = inodes_.make_lock_value(number);
+  if (target_mode == LockMode::kProtectedRead && !volume_.is_record_checkpointed(number) &&
+      volume_.can_retain_ownership() &&
+      decode_inode_value(value).value_or(InodeValue{}).is_complete && apply_hint(volume_, true)) {
+    count_probe("fs.inode_ownership_retained");
+    volume_.locks.retain_ownership(make_lock_name(LockType::kInode, number));
+  } else {
+    CO_TRY(co_await volume_.flush_record(number));
+  }
+  co_return value;
 }
 
 // Removing or renaming any name of a file takes its lock in EX, so that lock backs the cached name
@@ -121,6 +137,7 @@ Task<Result<BufferList>> FileData::read(InodeId id, uint64_t offset, size_t size
     co_return BufferList();
   }
   size = std::min<uint64_t>(size, file_size - offset);
+  open_files_.get_pusher().apply_push(*inode);
   co_await read_ahead_.prepare_read(inode.inode, offset, offset + size);
   BufferList buffers =
       CO_TRY(co_await read_blocks(*inode, offset / kBlockSize, to_block_count(offset + size)));
@@ -232,12 +249,23 @@ Task<Result<>> FileData::write(InodeId id, uint64_t offset, ByteSpan data, Write
   if (!has_changed || (!size_change && !requires_commit(*inode) && !cache_.is_over_capacity())) {
     co_return {};
   }
+  const WatcherList watchers = inode.guard.get_watchers();
   inode.guard = {};  // Other writes of the file can join the commit.
-  if (inode->is_read_modify_write && !inode->was_written_under_grant &&
-      !references_.is_only_holder(id)) {
+  DataPusher& pusher = open_files_.get_pusher();
+  const bool can_push = pusher.can_push(watchers, data.size());
+  const bool is_update = inode->is_read_modify_write && !inode->was_written_under_grant &&
+                         !references_.is_only_holder(id);
+  const bool expects_reader = can_push && apply_hint(volume_, old_size == 0 && !is_update);
+  if (expects_reader) {
+    predictor_.handle_first_write(*inode);
+  } else if (is_update) {
     predictor_.handle_update(*inode);
   }
   CO_TRY(co_await commit_write(*inode));
+  if (can_push && (expects_reader || is_update) && inodes_.find(id.number) == inode.inode) {
+    pusher.push_data(*inode, options.is_append ? old_size : offset, data.size(), *watchers,
+                     /*requests_lock=*/expects_reader);
+  }
   if (size_change) {
     co_await get_sizes().publish_change(std::move(*size_change));
   }

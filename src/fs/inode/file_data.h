@@ -89,6 +89,10 @@ class FileData : private LockHooks {
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
 
+  // Commits the record and returns its lock value. Writes it home too, unless this node can stay
+  // its owner.
+  Task<Result<LockValue>> pass_record(RecordNumber number, LockMode target_mode);
+
   // True if no other node can reach the file, neither now nor after a crash that follows a commit.
   [[nodiscard]] bool is_private(const Inode& inode) const;
 

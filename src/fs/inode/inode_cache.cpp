@@ -90,12 +90,12 @@ Task<Result<std::shared_ptr<Inode>>> InodeCache::find_or_load(InodeId id, const 
 
 LockValue InodeCache::make_lock_value(RecordNumber number) const {
   const std::shared_ptr<Inode> inode = find(number);
-  if (!inode || inode->is_dirty() || !volume_.log.is_checkpointed(inode->sector_->get_offset())) {
+  if (!inode || !inode->is_committed()) {
     return {};
   }
-  const Metadata& home = inode->sector_->get_content();
-  const Result<InodeRecord> record = decode_inode(home, volume_.superblock);
-  return record ? encode_inode_value(*record, home.version) : LockValue{};
+  const Metadata& content = inode->sector_->get_content();
+  const Result<InodeRecord> record = decode_inode(content, volume_.superblock);
+  return record ? encode_inode_value(*record, content.version) : LockValue{};
 }
 
 // Returns null if the record is not an inode. It is then under another lock, and is not cached.

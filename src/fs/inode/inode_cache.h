@@ -51,6 +51,10 @@ class Inode : public Serializable {
   [[nodiscard]] uint64_t get_version() const {
     return sector_->get_content().version + (is_dirty() ? 1 : 0);
   }
+  // True if get_version() stands for the record and the cached data, and no crash can undo it.
+  [[nodiscard]] bool is_committed() const {
+    return !is_dirty() && volume_.log.is_committed(*sector_) && data.get_dirty_block_count() == 0;
+  }
   // Marks the inode dirty, which also covers a change of `extents` or `xattrs`.
   InodeFields& modify_fields();
 
@@ -108,7 +112,7 @@ class InodeCache {
   Task<Result<InodeFields>> read_stat_fields(InodeId id);
   // The same, under `guard` of the kInode lock.
   Task<Result<InodeFields>> read_stat_fields(InodeId id, const LockGuard& guard);
-  // Returns the value with which to give up the kInode lock in EX, once the record is at home.
+  // Returns the value with which to give up the kInode lock in EX, once the record is committed.
   [[nodiscard]] LockValue make_lock_value(RecordNumber number) const;
 
   // The caller holds the kInode lock of the record in EX, and a reservation for `xattrs`.

@@ -11,7 +11,7 @@ namespace rollfs {
 struct InodeValue {
   // Unless `is_complete`, only the generation and the fields that stat reports are set.
   InodeRecord record;
-  uint64_t version = 0;  // Of the record at home.
+  uint64_t version = 0;  // Of the committed record.
   bool is_complete = false;
 
   bool operator==(const InodeValue&) const = default;

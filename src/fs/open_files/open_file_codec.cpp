@@ -1,9 +1,11 @@
 #include "fs/open_files/open_file_codec.h"
 
+#include "format/superblock.h"
+
 namespace rollfs {
 namespace {
 
-enum class OpenFileMessageType : uint8_t { kSizeUpdate = 1, kUseQuery, kReply };
+enum class OpenFileMessageType : uint8_t { kSizeUpdate = 1, kUseQuery, kReply, kDataPush };
 
 struct OpenFileHeader {
   Le16 major_version;
@@ -28,6 +30,21 @@ struct EncodedUseQuery {
   ExclusiveUse use;
 };
 static_assert(sizeof(EncodedUseQuery) == 13);
+
+// Followed by whole blocks.
+struct EncodedDataPush {
+  Le64 inode_number;
+  Le32 generation;
+  Le64 version;
+  Le64 first_block;
+  uint8_t requests_lock;
+};
+static_assert(sizeof(EncodedDataPush) == 29);
+
+EncodedDataPush pack_body(const DataPush& push) {
+  return {push.file.number, push.file.generation, push.version, push.first_block,
+          static_cast<uint8_t>(push.requests_lock)};
+}
 
 EncodedSizeUpdate pack_body(const SizeUpdate& update) {
   return {update.file.number, update.file.generation, update.size.size, update.size.version,
@@ -57,6 +74,17 @@ std::optional<OpenFileMessageBody> read_body(OpenFileMessageType type, ByteReade
     if (const auto reply = reader.read<WatcherReply>(); reply <= WatcherReply::kInUse) {
       return reply;
     }
+  } else if (type == OpenFileMessageType::kDataPush) {
+    const auto push = reader.read<EncodedDataPush>();
+    const ByteSpan data = reader.read_bytes(reader.get_remaining().size());
+    if (push.requests_lock <= 1 && push.first_block <= kMaxFileSize / kBlockSize && !data.empty() &&
+        data.size() % kBlockSize == 0) {
+      return DataPush{{push.inode_number, push.generation},
+                      push.version,
+                      push.first_block,
+                      push.requests_lock != 0,
+                      Bytes(data.begin(), data.end())};
+    }
   }
   return std::nullopt;
 }
@@ -70,18 +98,22 @@ Bytes encode_open_file_message(const OpenFileMessage& message) {
   append_packed(output, OpenFileHeader{message.version.major, message.version.minor, type,
                                        message.request_id});
   std::visit([&](const auto& body) { append_packed(output, pack_body(body)); }, message.body);
+  if (const auto* push = std::get_if<DataPush>(&message.body)) {
+    append_bytes(output, push->data);
+  }
   return output;
 }
 
 Result<OpenFileMessage> decode_open_file_message(ByteSpan input) {
   ByteReader reader(input);
   const auto header = reader.read<OpenFileHeader>();
-  const std::optional<OpenFileMessageBody> body = read_body(header.type, reader);
+  std::optional<OpenFileMessageBody> body = read_body(header.type, reader);
   if (!body || !reader.is_complete()) {
     return make_error(EPROTO, "open-file message of type {} and {} bytes is invalid",
                       static_cast<int>(header.type), input.size());
   }
-  return OpenFileMessage{{header.major_version, header.minor_version}, header.request_id, *body};
+  return OpenFileMessage{
+      {header.major_version, header.minor_version}, header.request_id, std::move(*body)};
 }
 
 }  // namespace rollfs

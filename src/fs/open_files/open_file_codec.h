@@ -34,13 +34,24 @@ struct UseQuery {
   bool operator==(const UseQuery&) const = default;
 };
 
+// The blocks of `file` from `first_block` on, as of a committed version of its inode. Not answered.
+struct DataPush {
+  InodeId file;
+  uint64_t version = 0;
+  uint64_t first_block = 0;
+  bool requests_lock = false;  // The sender admits readers, so the receiver requests the lock now.
+  Bytes data;
+
+  bool operator==(const DataPush&) const = default;
+};
+
 enum class WatcherReply : uint8_t {
   kNotOpen,  // The sender has no descriptor of the file.
   kOpen,     // The size is updated, or no descriptor has the queried use.
   kInUse,    // A descriptor has the queried use.
 };
 
-using OpenFileMessageBody = std::variant<SizeUpdate, UseQuery, WatcherReply>;
+using OpenFileMessageBody = std::variant<SizeUpdate, UseQuery, WatcherReply, DataPush>;
 
 struct OpenFileMessage {
   ProtocolVersion version;

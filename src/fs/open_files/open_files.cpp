@@ -122,17 +122,24 @@ void OpenFiles::record_close(InodeId id) {
     return;
   }
   sizes_.stop_tracking(id);
+  pusher_.discard_push(id.number);
   if (watches_.is_watching(id.number)) {
     watches_.release_locks(id.number);
   }
 }
 
 Result<> OpenFiles::receive_message(NodeId sender, ByteSpan encoded_message) {
-  const OpenFileMessage message = TRY(decode_open_file_message(encoded_message));
+  OpenFileMessage message = TRY(decode_open_file_message(encoded_message));
   TRY(check_message_version(message.version, volume_.view->active_version,
                             transport_.get_previous_version()));
   if (const auto* reply = std::get_if<WatcherReply>(&message.body)) {
     client_.accept_reply(sender, message.request_id, *reply);
+    return {};
+  }
+  if (auto* push = std::get_if<DataPush>(&message.body)) {
+    if (is_open(push->file)) {
+      pusher_.accept_push(std::move(*push));
+    }
     return {};
   }
   const auto* update = std::get_if<SizeUpdate>(&message.body);

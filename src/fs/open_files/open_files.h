@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "fs/open_files/data_pusher.h"
 #include "fs/open_files/size_exchange.h"
 #include "fs/open_files/use_exclusion.h"
 
@@ -20,6 +21,7 @@ class OpenFiles {
   SizeExchange& get_sizes() { return sizes_; }
   [[nodiscard]] const SizeExchange& get_sizes() const { return sizes_; }
   UseExclusion& get_uses() { return uses_; }
+  DataPusher& get_pusher() { return pusher_; }
 
   // Requests of other nodes wait for this call.
   void start();
@@ -50,6 +52,7 @@ class OpenFiles {
   WatchSet watches_{volume_};
   SizeExchange sizes_;
   UseExclusion uses_;
+  DataPusher pusher_{volume_, transport_};
   bool is_running_ = false;
   bool had_feature_ = false;  // As of the last handle_view_change(), like `previous_view_`.
   std::shared_ptr<const View> previous_view_;

@@ -6,7 +6,10 @@
 namespace rollfs {
 namespace {
 
-constexpr Duration kResendInterval = 250ms;
+// A live upgrade of a watcher drops the request. The first repetition must come before the next
+// upgrade, of this node, gives up waiting for the call.
+constexpr Duration kMinResendInterval = 60ms;
+constexpr Duration kMaxResendInterval = 250ms;
 
 }  // namespace
 
@@ -30,13 +33,14 @@ Task<bool> WatcherClient::send_request(OpenFileMessageBody request, WatcherList 
   });
   pending.watchers = std::move(watchers);
   remove_departed_nodes(pending);
-  while (!pending.awaited_nodes.empty()) {
+  for (Duration interval = kMinResendInterval; !pending.awaited_nodes.empty();
+       interval = std::min(2 * interval, kMaxResendInterval)) {
     const Bytes message = encode_open_file_message({volume_.view->active_version, id, request});
     for (const NodeId node : pending.awaited_nodes) {
       count_probe("fs.watcher_request_sent");
       transport_.send(node, Channel::kOpenFile, message);
     }
-    co_await pending.answered.wait_until(volume_.get_loop().get_time() + kResendInterval);
+    co_await pending.answered.wait_until(volume_.get_loop().get_time() + interval);
   }
   co_return pending.is_in_use;
 }

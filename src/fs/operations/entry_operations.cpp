@@ -58,6 +58,7 @@ std::optional<Timestamp> insert_name(const NamespaceServices& services, NewName&
       {vacant.hash, std::string(vacant.name), inode.get_id(), inode.get_fields().mode & S_IFMT});
   std::optional<Timestamp> late_time;
   if (is_scratch_file) {
+    vacant.bucket->mark_scratch_name();
     late_time =
         services.sharing.record_scratch_change(vacant.directory, *vacant.bucket, vacant.hash);
   } else {

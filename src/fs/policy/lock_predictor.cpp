@@ -1,6 +1,7 @@
 #include "fs/policy/lock_predictor.h"
 
 #include "base/probe.h"
+#include "dlm/lock_watch.h"
 #include "fs/policy/hint.h"
 
 namespace rollfs {
@@ -45,6 +46,12 @@ void LockPredictor::handle_first_lookup(RecordNumber number, RecordNumber bucket
   volume_.locks.release_when_idle(make_lock_name(LockType::kBucket, bucket));
 }
 
+// The unlink takes the kInode lock, which a node with the file open must watch before it gives it
+// up.
+void LockPredictor::handle_scratch_lookup(RecordNumber number) {
+  volume_.locks.prefetch(make_watch_name(make_lock_name(LockType::kInode, number)), kWatchMode);
+}
+
 // Until the open, the kernel needs the attributes for its permission check.
 void LockPredictor::handle_open(RecordNumber number) {
   const std::shared_ptr<Inode> inode = inodes_.find(number);
@@ -54,6 +61,13 @@ void LockPredictor::handle_open(RecordNumber number) {
     count_probe("fs.remote_change_predicted");
     volume_.locks.try_downconvert(make_lock_name(LockType::kInode, number), LockMode::kNull);
   }
+}
+
+void LockPredictor::handle_first_write(Inode& inode) {
+  count_probe("fs.remote_read_predicted");
+  inode.was_written_under_grant = true;  // The reader needs no home write.
+  volume_.locks.try_downconvert(make_lock_name(LockType::kInode, inode.get_id().number),
+                                LockMode::kProtectedRead);
 }
 
 void LockPredictor::handle_update(Inode& inode) {

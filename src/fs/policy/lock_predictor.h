@@ -15,7 +15,11 @@ class LockPredictor {
   void handle_bucket_revocation(RecordNumber number, TimePoint link_time);
   // Call it when a lookup in `bucket` has added this node's first reference to inode `number`.
   void handle_first_lookup(RecordNumber number, RecordNumber bucket);
+  // Call it before that lookup requests the locks of the inode, if the name is a scratch name.
+  void handle_scratch_lookup(RecordNumber number);
   void handle_open(RecordNumber number);
+  // Call it, without a guard, after a write to an empty file that another node has open.
+  void handle_first_write(Inode& inode);
   // Call it, without a guard, after the first write of a read-modify-write under a grant.
   void handle_update(Inode& inode);
   // Call it before each downconversion of the kInode lock.
