@@ -41,7 +41,7 @@ void print_activity(const Json& report, bool prints_json) {
   if (prints_json) {
     fmt::print("{}\n", report.dump());
   } else if (::ioctl(STDOUT_FILENO, TIOCGWINSZ, &terminal) == 0 && terminal.ws_row > 0) {
-    const auto other_line_count = std::ssize(report.at("unanswered_nodes")) + 3;
+    const auto other_line_count = std::ssize(report.at("unanswered_nodes")) + 4;
     const auto node_count = std::max<ptrdiff_t>(terminal.ws_row - other_line_count, 1);
     fmt::print("{}{}", kClearScreen, format_activity_report(report, node_count));
   } else {
@@ -59,8 +59,15 @@ Result<> run_top(const ListingArguments& arguments) {
   sampler.sample_activity(cluster);
   for (uint64_t index = 0; index < arguments.report_count; ++index) {
     std::this_thread::sleep_for(arguments.interval);
-    ClusterQuery current_cluster = TRY(ClusterQuery::create(arguments.mountpoint));
-    print_activity(sampler.sample_activity(current_cluster), arguments.prints_json);
+    Result<ClusterQuery> current_cluster = ClusterQuery::create(arguments.mountpoint);
+    if (current_cluster) {
+      print_activity(sampler.sample_activity(*current_cluster), arguments.prints_json);
+    } else if (index + 1 == arguments.report_count ||
+               list_mountpoints_of(arguments.mountpoint).empty()) {
+      return Failure(current_cluster.error());
+    } else {  // The local node is rejoining.
+      fmt::print(stderr, "rollfs: {}\n", current_cluster.error().to_string());
+    }
   }
   return {};
 }
@@ -111,7 +118,8 @@ void add_monitor_commands(CLI::App& app, CommandAction& action) {
   const auto add_listing = [&](const std::string& name, const std::string& description,
                                Result<> (*run)(const ListingArguments&)) {
     CLI::App* command = app.add_subcommand(name, description);
-    command->add_option("MOUNTPOINT", listing->mountpoint, "A rollfs mount")->required();
+    command->add_option("MOUNTPOINT", listing->mountpoint, "Any path within a rollfs mount")
+        ->required();
     command->add_flag("--json", listing->prints_json, "Print JSON");
     bind_action(*command, action, run, listing);
     return command;

@@ -50,7 +50,8 @@ Result<> run_status(const StatusArguments& arguments) {
 void add_status_command(CLI::App& app, CommandAction& action) {
   const auto arguments = std::make_shared<StatusArguments>();
   CLI::App* command = app.add_subcommand("status", "Show the state of a node and its cluster");
-  command->add_option("MOUNTPOINT", arguments->mountpoint, "A rollfs mount")->required();
+  command->add_option("MOUNTPOINT", arguments->mountpoint, "Any path within a rollfs mount")
+      ->required();
   command->add_flag("--json", arguments->prints_json, "Print JSON");
   command->footer("Example:\n  rollfs status /mnt/farm --json");
   bind_action(*command, action, run_status, arguments);

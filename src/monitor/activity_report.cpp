@@ -9,6 +9,8 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr size_t kMaxPrintedAbsentCount = 8;
+
 struct RateDefinition {
   const char* name;
   const char* counter;
@@ -39,6 +41,17 @@ std::string format_number(const Json& value, int precision = 0) {
 
 std::string format_byte_rate(const Json& value) {
   return value.is_null() ? "-" : format_size(static_cast<uint64_t>(value.get<double>()));
+}
+
+std::string format_absent_nodes(const Json& names) {
+  std::string text;
+  for (size_t index = 0; index < std::min(names.size(), kMaxPrintedAbsentCount); ++index) {
+    text += (index == 0 ? "" : ", ") + format_cell(names.at(index));
+  }
+  return names.empty()
+             ? ""
+             : format_table({{fmt::format("{} lost or unmounted: {}{}", names.size(), text,
+                                          names.size() > kMaxPrintedAbsentCount ? ", ..." : "")}});
 }
 
 }  // namespace
@@ -84,7 +97,9 @@ Json ActivitySampler::sample_activity(ClusterQuery& cluster) {
   }
   previous_answers_ = std::move(answers);
   std::ranges::sort(nodes, std::greater(), get_sort_key);
-  return {{"nodes", nodes}, {"unanswered_nodes", cluster.list_unanswered_nodes()}};
+  return {{"nodes", nodes},
+          {"unanswered_nodes", cluster.list_unanswered_nodes()},
+          {"absent_nodes", cluster.list_absent_nodes()}};
 }
 
 std::string format_activity_report(const Json& report, size_t max_node_count) {
@@ -104,9 +119,10 @@ std::string format_activity_report(const Json& report, size_t max_node_count) {
          format_cell(node.at("pending_request_count")), format_age(node.at("oldest_request_ms")),
          format_cell(node.at("orphan_count")), format_node(node)});
   }
-  return fmt::format("{} of {} members answer\n{}{}", report.at("nodes").size(),
+  return fmt::format("{} of {} members answer\n{}{}{}", report.at("nodes").size(),
                      report.at("nodes").size() + report.at("unanswered_nodes").size(),
-                     format_table(rows), format_omissions(report));
+                     format_table(rows), format_omissions(report),
+                     format_absent_nodes(report.value("absent_nodes", Json::array())));
 }
 
 }  // namespace rollfs

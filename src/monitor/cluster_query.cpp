@@ -1,6 +1,7 @@
 #include "monitor/cluster_query.h"
 
 #include "base/parallel.h"
+#include "node/cluster_commands.h"
 #include "node/control_client.h"
 #include "node/inspection_protocol.h"
 
@@ -87,6 +88,18 @@ Json ClusterQuery::list_unanswered_nodes() const {
     nodes.back()["error"] = error;
   }
   return nodes;
+}
+
+std::vector<std::string> ClusterQuery::list_absent_nodes() const {
+  std::vector<std::string> names;
+  if (const Result<Json> status = call_daemon(mountpoint_, {{"command", kUpgradeStatusCommand}})) {
+    for (const Json& node : status->at("nodes")) {
+      if (node.at("state") == "absent") {
+        names.push_back(node.at("name"));
+      }
+    }
+  }
+  return names;
 }
 
 }  // namespace rollfs

@@ -26,6 +26,8 @@ class ClusterQuery {
   [[nodiscard]] nlohmann::json describe_node(SlotIndex slot) const;
   // Returns the description of each member that has failed a query, with an `error`.
   [[nodiscard]] nlohmann::json list_unanswered_nodes() const;
+  // Returns the names of the nodes that have been members and are not now.
+  [[nodiscard]] std::vector<std::string> list_absent_nodes() const;
 
  private:
   ClusterQuery() = default;

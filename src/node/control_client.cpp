@@ -8,6 +8,7 @@
 
 #include "node/control_protocol.h"
 #include "node/control_socket.h"
+#include "node/mount_table.h"
 #include "runtime/system_clock.h"
 
 namespace rollfs {
@@ -23,16 +24,32 @@ Failure make_socket_error(std::string_view action) {
                          : make_system_error("cannot {}", action);
 }
 
+// Only the mountpoint that the daemon was given names its socket.
+Result<FileDescriptor> connect_through_path(const std::filesystem::path& path) {
+  const auto is_refused = [](const Result<FileDescriptor>& socket) {
+    return !socket && socket.error().code == ECONNREFUSED;
+  };
+  Result<FileDescriptor> socket = connect_to_control_listener(path);
+  if (is_refused(socket)) {
+    for (const std::filesystem::path& mountpoint : list_mountpoints_of(path)) {
+      if (is_refused(socket)) {
+        socket = connect_to_control_listener(mountpoint);
+      }
+    }
+  }
+  return socket;
+}
+
 Result<FileDescriptor> connect_to_daemon(const std::filesystem::path& mountpoint,
                                          Duration timeout) {
   const TimePoint start = SystemClock().get_time();
-  Result<FileDescriptor> socket = connect_to_control_listener(mountpoint);
+  Result<FileDescriptor> socket = connect_through_path(mountpoint);
   while (!socket && socket.error().code == EAGAIN) {
     if (timeout != kNoControlTimeout && SystemClock().get_time() - start >= timeout) {
       return make_error(ETIMEDOUT, "the daemon does not answer");
     }
     std::this_thread::sleep_for(kConnectRetryDelay);
-    socket = connect_to_control_listener(mountpoint);
+    socket = connect_through_path(mountpoint);
   }
   const timeval limit{.tv_sec = timeout / 1s, .tv_usec = (timeout % 1s) / 1us};
   if (socket &&

@@ -56,6 +56,17 @@ Result<std::vector<MountEntry>> list_rollfs_mounts() {
   return mounts;
 }
 
+std::vector<std::filesystem::path> list_mountpoints_of(const std::filesystem::path& path) {
+  const dev_t device_number = get_device_number(path);
+  std::vector<std::filesystem::path> mountpoints;
+  for (const MountEntry& mount : list_rollfs_mounts().value_or(std::vector<MountEntry>())) {
+    if (device_number != 0 && get_device_number(mount.mountpoint) == device_number) {
+      mountpoints.push_back(mount.mountpoint);
+    }
+  }
+  return mountpoints;
+}
+
 dev_t get_device_number(const std::filesystem::path& path) {
   struct statx status{};
   ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status);

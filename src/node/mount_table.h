@@ -25,6 +25,9 @@ Result<std::string> resolve_mountpoint(const std::filesystem::path& mountpoint);
 // Lists the rollfs mounts of this mount namespace. Sends no request to any of them.
 Result<std::vector<MountEntry>> list_rollfs_mounts();
 
+// Returns the mountpoints of the rollfs filesystem that contains `path`, bind mounts included.
+std::vector<std::filesystem::path> list_mountpoints_of(const std::filesystem::path& path);
+
 // Returns 0 on failure. Sends no request to a FUSE filesystem at `path`.
 dev_t get_device_number(const std::filesystem::path& path);
 
