@@ -89,7 +89,7 @@ bool CachedLock::holds_or_awaits_write_mode() const {
   return is_write_mode(held_mode_) || is_write_mode(get_awaited_mode());
 }
 
-bool CachedLock::can_imply() const {
+bool CachedLock::is_blank() const {
   return phase_ == Phase::kStable && held_mode_ == LockMode::kNull &&
          requested_modes_ == decltype(requested_modes_){};
 }

@@ -80,7 +80,8 @@ class CachedLock : public IdleListHook, public WorkListHook {
   [[nodiscard]] bool awaits_only_read_mode() const;
   [[nodiscard]] bool holds_or_awaits_write_mode() const;
   [[nodiscard]] bool is_implied() const { return is_implied_; }
-  [[nodiscard]] bool can_imply() const;
+  // True if the lock is neither held nor requested.
+  [[nodiscard]] bool is_blank() const;
   // Raises the mode to PR without the master.
   void imply();
   void restore_implied() { is_implied_ = true; }

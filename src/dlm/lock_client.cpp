@@ -424,10 +424,12 @@ void LockClient::save_state(SnapshotWriter& writer) const {
   for (const auto& table : tables_) {
     lock_count += table ? table->size() : 0;
   }
-  writer.write_count(lock_count);
+  writer.write_count(lock_count - ranges_.count_blank_range_locks());
   visit_locks([&](const CachedLock& lock) {
-    writer.write(lock.get_name());
-    lock.save_state(writer);
+    if (!ranges_.is_blank_range_lock(lock)) {
+      writer.write(lock.get_name());
+      lock.save_state(writer);
+    }
   });
   ranges_.save_state(writer);
   if (!watchers_.empty()) {

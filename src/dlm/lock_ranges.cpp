@@ -170,7 +170,7 @@ void LockRanges::update_lock(CachedLock& lock) {
 }
 
 void LockRanges::try_imply(CachedLock& lock) {
-  if (lock.can_imply() && is_readable(lock.get_name().number)) {
+  if (lock.is_blank() && is_readable(lock.get_name().number)) {
     count_probe("dlm.lock_implied");
     lock.imply();
     ++client_.held_lock_count_;
@@ -280,6 +280,16 @@ Task<> LockRanges::yield_to_readers(uint64_t index) {
     }
     co_await sleep_for(loop_, next_attempt_time - loop_.get_time());
   }
+}
+
+bool LockRanges::is_blank_range_lock(const CachedLock& lock) const {
+  return lock.get_name().type == range_type_ && lock.is_blank() &&
+         ranges_.contains(lock.get_name().number);
+}
+
+size_t LockRanges::count_blank_range_locks() const {
+  return std::ranges::count_if(ranges_,
+                               [](const auto& entry) { return entry.second->lock->is_blank(); });
 }
 
 void LockRanges::save_state(SnapshotWriter& writer) const {

@@ -54,6 +54,9 @@ class LockRanges {
   void update_lock(CachedLock& lock);
   void handle_erasure(LockName name);
   void stop();
+  // Such a lock exists only because its members need it, so restore_state() creates it again.
+  [[nodiscard]] bool is_blank_range_lock(const CachedLock& lock) const;
+  [[nodiscard]] size_t count_blank_range_locks() const;
   void save_state(SnapshotWriter& writer) const;
   // `locks` are all the restored locks.
   void restore_state(SnapshotReader& reader, const std::vector<CachedLock*>& locks);
