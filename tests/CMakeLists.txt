@@ -41,7 +41,7 @@ if(ROLLFS_SANITIZERS MATCHES fuzzer-no-link)
   target_link_options(rollfs_fuzzer PRIVATE -fsanitize=fuzzer)
 endif()
 
-add_test_program(mount rollfs_cluster)
+add_test_program(mount rollfs_cluster rollfs_fuse)
 target_compile_definitions(mount_test PRIVATE ROLLFS_EXECUTABLE="$<TARGET_FILE:rollfs>")
 add_executable(fake_successor mount/fake_successor/main.cpp)
 target_link_libraries(fake_successor PRIVATE rollfs_daemon)
