@@ -44,40 +44,23 @@ uint32_t FileModel::Contents::compute_range_checksum(uint64_t offset, uint64_t e
   return compute_checksum(ByteSpan(zeros).first(end - offset), checksum);
 }
 
-void FileModel::prepare_change(const Operation& operation) {
-  if (operation.may_be_lost) {
-    writer_ = operation.incarnation;
-    earlier_contents_.push_back(contents_);
-  } else {
-    writer_ = 0;
-    earlier_contents_.clear();
-  }
-}
-
 bool FileModel::apply_operation(const Operation& operation) {
   if (operation.error_code != 0) {
     return false;
   }
-  if (operation.incarnation != writer_) {
-    writer_ = 0;
-    earlier_contents_.clear();
-  }
   switch (operation.kind) {
     case OperationKind::kWrite:
     case OperationKind::kAppend: {
-      prepare_change(operation);
       const uint64_t offset =
           operation.kind == OperationKind::kAppend ? contents_.size : operation.offset;
       contents_.write_segment({offset, offset + operation.size, operation.pool_offset});
       return true;
     }
     case OperationKind::kTruncate:
-      prepare_change(operation);
       contents_.clear_range(operation.size, UINT64_MAX);
       contents_.size = operation.size;
       return true;
     case OperationKind::kChangeRange:
-      prepare_change(operation);
       if (operation.zeroes_data) {
         contents_.clear_range(operation.offset, operation.offset + operation.size);
       }
@@ -98,21 +81,9 @@ bool FileModel::apply_operation(const Operation& operation) {
   }
 }
 
-std::vector<FileModel> FileModel::list_crash_states(IncarnationIndex incarnation) const {
-  if (incarnation != writer_) {
-    return {*this};
-  }
-  std::vector<FileModel> states(earlier_contents_.size() + 1);
-  for (size_t index = 0; index < earlier_contents_.size(); ++index) {
-    states[index].contents_ = earlier_contents_[index];
-  }
-  states.back().contents_ = contents_;
-  return states;
-}
-
 std::string FileModel::to_string() const {
-  return fmt::format("size {} in {} segments ({} undoable changes)", contents_.size,
-                     contents_.segments.size(), earlier_contents_.size());
+  return fmt::format("size {} in {} segments", contents_.size,
+                     contents_.segments.size());
 }
 
 }  // namespace rollfs

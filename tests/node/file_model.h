@@ -7,14 +7,13 @@
 
 namespace rollfs {
 
-// A change that may be lost stays undoable until another incarnation uses the file, or a durable
-// change follows it.
+// A change is durable when it takes effect, so a crash undoes nothing that any call has seen.
 class FileModel {
  public:
   // Returns false if `operation` cannot have its recorded result in this state.
   bool apply_operation(const Operation& operation);
   // Returns each state that the crash of `incarnation` can leave.
-  [[nodiscard]] std::vector<FileModel> list_crash_states(IncarnationIndex incarnation) const;
+  [[nodiscard]] std::vector<FileModel> list_crash_states(IncarnationIndex /*incarnation*/) const { return {*this}; }
 
   [[nodiscard]] std::string to_string() const;
   auto operator<=>(const FileModel&) const = default;
@@ -39,11 +38,7 @@ class FileModel {
     auto operator<=>(const Contents&) const = default;
   };
 
-  void prepare_change(const Operation& operation);
-
   Contents contents_;
-  IncarnationIndex writer_ = 0;  // Of the undoable changes; 0 without any.
-  std::vector<Contents> earlier_contents_;
 };
 
 }  // namespace rollfs

@@ -201,8 +201,7 @@ bool may_be_lost(const Operation& operation, const IncarnationSummary& summary) 
   if (operation.is_read_only() || operation.response_index < summary.last_synchronization_index) {
     return false;
   }
-  return !operation.is_outcome_known ||
-         !(operation.is_data_operation() || operation.kind == kRename);
+  return !operation.is_data_operation() && operation.kind != kRename;
 }
 
 template <typename Model>

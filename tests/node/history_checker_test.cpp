@@ -117,6 +117,26 @@ TEST_F(HistoryCheckerTest, AcceptsInterruptedWriteWhollyOrNotAtAll) {
   EXPECT_FALSE(accepts_calls({make_read(1), make_read(2)}));
 }
 
+TEST_F(HistoryCheckerTest, RejectsLossOfAnInterruptedWriteThatItsNodeHasRead) {
+  add_call(kWriter, make_write(1));
+  Operation& write = invoke_call(kWriter, make_write(2));
+  add_call(kWriter, make_read(2));
+  write.is_outcome_known = false;
+  history_.record_response(write);
+  EXPECT_TRUE(accepts_calls({make_read(2)}));
+  EXPECT_FALSE(accepts_calls({make_read(1)}));
+}
+
+TEST_F(HistoryCheckerTest, RejectsLossOfAnInterruptedRenameThatItsNodeHasSeen) {
+  add_call(kWriter, make_create(kName, kFile));
+  Operation& rename = invoke_call(kWriter, {.kind = kRename, .key = kName, .target_key = kOtherName});
+  add_call(kWriter, make_lookup(kOtherName, kFile));
+  rename.is_outcome_known = false;
+  history_.record_response(rename);
+  EXPECT_TRUE(accepts_calls({make_lookup(kOtherName, kFile)}));
+  EXPECT_FALSE(accepts_calls({make_lookup(kOtherName, kNoFile)}));
+}
+
 TEST_F(HistoryCheckerTest, AcceptsInterruptedForwardedWriteUntilTheLeaseEnds) {
   add_call(kWriter, make_write(1));
   Operation write = make_write(2);
@@ -151,7 +171,8 @@ TEST_F(HistoryCheckerTest, AcceptsLossOfChangesThatCancelAfterAnObservedOne) {
   add_call(kReader, {.kind = kSynchronize});
   add_call(kWriter, {.kind = kUnlink, .key = kName});
   add_call(kWriter, make_create(kName, kFile));
-  add_interrupted_call(kWriter, {.kind = kRename, .key = kName, .target_key = kOtherName});
+  add_call(kWriter, {.kind = kLink, .key = kOtherName, .token = kFile, .result_token = kFile});
+  add_call(kWriter, {.kind = kUnlink, .key = kName});
   add_call(kReader, make_lookup(kName, kNoFile));
   add_call(kWriter, make_lookup({kRoot, 2}, kNoFile));  // The crash follows the observation.
   EXPECT_TRUE(accepts_calls({make_lookup(kOtherName, kFile)}));

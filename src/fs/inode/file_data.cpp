@@ -250,6 +250,7 @@ Task<Result<>> FileData::write(InodeId id, uint64_t offset, ByteSpan data, Write
     co_return {};
   }
   const WatcherList watchers = inode.guard.get_watchers();
+  inode->record_pending_commit();
   inode.guard = {};  // Other writes of the file can join the commit.
   DataPusher& pusher = open_files_.get_pusher();
   const bool can_push = pusher.can_push(watchers, data.size());

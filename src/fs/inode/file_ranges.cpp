@@ -58,6 +58,9 @@ Task<Result<Extents>> load_overlapping_extents(ExtentTree& tree, uint64_t begin,
 
 Task<Result<LockedInode>> FileData::lock_with_exact_extents(InodeId id) {
   LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  if (inode->has_pending_commit()) {
+    CO_TRY(co_await volume_.log.commit());
+  }
   CO_TRY(co_await finish_truncation(*inode));
   CO_TRY(co_await write_back(*inode));
   co_return inode;
@@ -116,6 +119,7 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   CO_TRY(co_await finish_truncation(*inode));
   std::optional<SizeChange> size_change = get_sizes().record_change(inode, old_size);
   if (size_change || requires_commit(*inode) || cache_.is_over_capacity()) {
+    inode->record_pending_commit();
     inode = {};
     CO_TRY(co_await volume_.log.commit());
     cache_.evict_excess();

@@ -68,6 +68,8 @@ Task<Result<LockedInode>> InodeCache::lock(InodeId id, LockMode mode) {
   locked->handoff_state = HandoffState::kNone;
   if (mode == LockMode::kExclusive) {
     locked.guard.set_value({});  // The caller may change the inode, or free it.
+  } else if (locked->has_pending_commit()) {
+    CO_TRY(co_await volume_.log.commit());
   }
   co_return locked;
 }
@@ -142,7 +144,7 @@ Task<Result<InodeFields>> InodeCache::read_fields(InodeId id) {
 Task<Result<InodeFields>> InodeCache::read_stat_fields(InodeId id) {
   CO_TRY(reject_placeholder(id));
   const LockGuard guard = CO_TRY(co_await acquire_lock(id.number, LockMode::kProtectedRead));
-  if (const std::shared_ptr<Inode> inode = find(id.number); inode && inode->get_id() == id) {
+  if (const std::shared_ptr<Inode> inode = find(id.number); inode && inode->get_id() == id && !inode->has_pending_commit()) {
     co_return inode->get_fields();
   }
   co_return co_await read_stat_fields(id, guard);
@@ -157,6 +159,9 @@ Task<Result<InodeFields>> InodeCache::read_stat_fields(InodeId id, const LockGua
     }
   }
   const std::shared_ptr<Inode> inode = CO_TRY(co_await find_or_load(id, guard));
+  if (inode->has_pending_commit()) {
+    CO_TRY(co_await volume_.log.commit());
+  }
   co_return inode->get_fields();
 }
 

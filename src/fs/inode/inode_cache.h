@@ -57,6 +57,10 @@ class Inode : public Serializable {
   }
   // Marks the inode dirty, which also covers a change of `extents` or `xattrs`.
   InodeFields& modify_fields();
+  // Call before a change that is durable on return releases its guard to wait for the commit. Until
+  // then a crash can undo it, so no call may report it.
+  void record_pending_commit() { pending_commit_ = volume_.log.get_commit_mark(); }
+  [[nodiscard]] bool has_pending_commit() const { return !volume_.log.is_durable(pending_commit_); }
 
   ExtentTree extents;
   XattrStore xattrs;
@@ -88,6 +92,7 @@ class Inode : public Serializable {
   RecordNumber number_;
   SectorPtr sector_;
   InodeFields fields_;
+  WriteAheadLog::CommitMark pending_commit_;
 };
 
 struct LockedInode {
@@ -103,7 +108,7 @@ class InodeCache {
   InodeCache(Volume& volume, BlockPool& blocks, RecordPool& records, DataCache& cache)
       : volume_(volume), blocks_(blocks), records_(records), cache_(cache) {}
 
-  // Fails with ESTALE if the record no longer holds that inode.
+  // Fails with ESTALE if the record no longer holds that inode. In PR, waits for a pending commit.
   Task<Result<LockedInode>> lock(InodeId id, LockMode mode);
   // Returns a copy of the fields, and releases the lock.
   Task<Result<InodeFields>> read_fields(InodeId id);

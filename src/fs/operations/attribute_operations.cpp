@@ -148,6 +148,9 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
       CO_TRY(co_await volume_.log.commit());
     }
   }
+  if (inode.has_pending_commit()) {
+    CO_TRY(co_await volume_.log.commit());
+  }
   const Attributes attributes = report_attributes(file);
   if (std::optional<SizeChange> change = files_.get_sizes().record_change(file.inode, old_size)) {
     change->is_awaited = !change->update.has_shrunk || !files_.is_pinned(id);

@@ -118,6 +118,10 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
       drop_old_link(services, to);
     }
   }
+  // The guards keep local calls from seeing a rename that a crash would undo.
+  if (!services.volume.is_writeback) {
+    CO_TRY(co_await services.volume.log.commit());
+  }
   if (!to.entry) {
     (*to.directory)->creation_credit = Directory::kCreationCredit;
     // Where nodes publish files, the next name in this bucket is probably that of another node.
@@ -126,9 +130,6 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
     }
   }
   locks.unlock();
-  if (!services.volume.is_writeback) {
-    CO_TRY(co_await services.volume.log.commit());
-  }
   for (const LockedName& name : names) {
     if (name.is_directory() && !name.is_removed) {
       co_await services.watcher.wait_for_other_nodes(name.entry->inode.number);
