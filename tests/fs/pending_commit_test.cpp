@@ -8,7 +8,7 @@ class PendingCommitTest : public FilesystemTest {
  protected:
   void start_node(bool is_writeback = false) {
     SimulatedClusterOptions options{.node_count = 1};
-    options.mount.is_writeback = is_writeback;
+    options.mount.filesystem.is_writeback = is_writeback;
     start_cluster(options);
     ASSERT_OK(get_node(0).write_file("/file", "old"));
     file_ = require_value(get_node(0).open_file("/file"));
