@@ -38,7 +38,10 @@ TEST(AttributeTrackerTest, PermissionsCountAsStoredAlthoughTheSizeKeepsChanging)
     tracker.record_reply(attributes, reply);
     EXPECT_FALSE(tracker.has_stored_permissions());
   }
-  tracker.record_processed_reply(10);
+  tracker.record_processed_reply(10);  // A size update can have made the kernel discard that reply.
+  tracker.record_forced_reply(9);
+  EXPECT_FALSE(tracker.has_stored_permissions());
+  tracker.record_forced_reply(10);
   EXPECT_TRUE(tracker.has_stored_permissions());
   EXPECT_FALSE(tracker.has_stored_attributes());
 }
@@ -170,14 +173,20 @@ TEST_F(AttributeCoherenceTest, PermissionCheckSeesANewModeAlthoughAWriteFinishes
     filesystem_.block_calls("get_attributes");
   });
   EXPECT_TRUE(wait_until([&] { return get_request_count(FUSE_GETATTR) > getattr_count; }));
-  auto write = std::async(std::launch::async, [&] { return write_text(file_, "x"); });
-  EXPECT_TRUE(wait_until([&] {
-    return get_probe_count("fuse.write_waited_for_permissions") > 0 ||
-           write.wait_for(0s) == std::future_status::ready;
-  }));
+  EXPECT_EQ(write_text(file_, "x"), 0);
   unblock_calls();
   EXPECT_EQ(error.get(), 0);
-  EXPECT_EQ(write.get(), 0);
+}
+
+TEST_F(AttributeCoherenceTest, PermissionCheckSeesANewModeAlthoughASizeUpdateOvertakesIt) {
+  resize_remotely(10, 0777);
+  auto error = start_blocked_call("get_attributes", [&] {
+    return get_errno(::faccessat(file_.get(), "", X_OK, AT_EMPTY_PATH));
+  });
+  resize_remotely(20, 0777);
+  await_on_loop([&] { return session_->update_size(id_, 20, /*may_have_shrunk=*/false); });
+  unblock_calls();
+  EXPECT_EQ(error.get(), 0);
 }
 
 TEST_F(AttributeCoherenceTest, ReplyWithChangedAttributesHasNoTimeout) {

@@ -17,19 +17,14 @@ off_t read_size(const FileDescriptor& file) {
   return attributes.st_size;
 }
 
-TEST_F(MountedHistoryTest, FindsNoUnknownViolation) {
+TEST_F(MountedHistoryTest, FindsNoViolation) {
   ASSERT_TRUE(start_cluster(3));
   const CommandResult result = run_rollfs(fmt::format(
       "bench history --mounts '{},{},{}' --duration 5s --interval 5ms --faulty-nodes none --json",
       get_path(0).string(), get_path(1).string(), get_path(2).string()));
   ASSERT_TRUE(nlohmann::json::accept(result.output)) << result.error_output;
   const nlohmann::json report = nlohmann::json::parse(result.output);
-  EXPECT_EQ(report.at("violations").size(), report.at("violation_count"));
-  for (const nlohmann::json& violation : report.at("violations")) {
-    // A remote truncation can cause this one. See journal/open-faults.md.
-    EXPECT_EQ(violation.at("description"), "the open was refused after the permission was granted")
-        << violation;
-  }
+  EXPECT_EQ(report.at("violation_count"), 0) << report.at("violations");
 }
 
 TEST_F(MountedHistoryTest, AppendFlagAppliesToItsOwnCallOnly) {

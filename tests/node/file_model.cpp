@@ -82,8 +82,7 @@ bool FileModel::apply_operation(const Operation& operation) {
 }
 
 std::string FileModel::to_string() const {
-  return fmt::format("size {} in {} segments", contents_.size,
-                     contents_.segments.size());
+  return fmt::format("size {} in {} segments", contents_.size, contents_.segments.size());
 }
 
 }  // namespace rollfs

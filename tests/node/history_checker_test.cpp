@@ -129,7 +129,8 @@ TEST_F(HistoryCheckerTest, RejectsLossOfAnInterruptedWriteThatItsNodeHasRead) {
 
 TEST_F(HistoryCheckerTest, RejectsLossOfAnInterruptedRenameThatItsNodeHasSeen) {
   add_call(kWriter, make_create(kName, kFile));
-  Operation& rename = invoke_call(kWriter, {.kind = kRename, .key = kName, .target_key = kOtherName});
+  Operation& rename =
+      invoke_call(kWriter, {.kind = kRename, .key = kName, .target_key = kOtherName});
   add_call(kWriter, make_lookup(kOtherName, kFile));
   rename.is_outcome_known = false;
   history_.record_response(rename);

@@ -144,7 +144,8 @@ Task<Result<InodeFields>> InodeCache::read_fields(InodeId id) {
 Task<Result<InodeFields>> InodeCache::read_stat_fields(InodeId id) {
   CO_TRY(reject_placeholder(id));
   const LockGuard guard = CO_TRY(co_await acquire_lock(id.number, LockMode::kProtectedRead));
-  if (const std::shared_ptr<Inode> inode = find(id.number); inode && inode->get_id() == id && !inode->has_pending_commit()) {
+  if (const std::shared_ptr<Inode> inode = find(id.number);
+      inode && inode->get_id() == id && !inode->has_pending_commit()) {
     co_return inode->get_fields();
   }
   co_return co_await read_stat_fields(id, guard);

@@ -34,15 +34,20 @@ void AttributeTracker::record_reply(const fuse_attr& attributes, EventNumber rep
   if (has_new_permissions(attributes)) {
     permission_change_ = reply;
     has_original_permissions_ = false;
+    ++permission_change_count_;
   }
   permissions_ = extract_permissions(attributes);
 }
 
 void AttributeTracker::record_processed_reply(EventNumber event) {
-  for (std::optional<EventNumber>* change : {&attribute_change_, &permission_change_}) {
-    if (*change <= event) {
-      change->reset();
-    }
+  if (attribute_change_ <= event) {
+    attribute_change_.reset();
+  }
+}
+
+void AttributeTracker::record_forced_reply(EventNumber reply) {
+  if (permission_change_ <= reply) {
+    permission_change_.reset();
   }
 }
 

@@ -37,6 +37,10 @@ class AttributeTracker {
   // Call when the kernel has processed such a reply, whose request it created after `event`. It
   // discards the reply to a request that is older than the invalidation before a change.
   void record_processed_reply(EventNumber event);
+  // Call when the kernel has processed the SETATTR reply `reply`, which it never discards.
+  void record_forced_reply(EventNumber reply);
+  // Call when the kernel is seen to have the permissions of the last recorded reply.
+  void record_stored_permissions() { permission_change_.reset(); }
   // Call if the kernel may discard the next reply.
   void record_discarded_reply() { attribute_hash_ = 0; }
 
@@ -44,16 +48,22 @@ class AttributeTracker {
   [[nodiscard]] const Permissions& get_permissions() const { return permissions_; }
   // True if the kernel has never been given other permissions than get_permissions().
   [[nodiscard]] bool has_original_permissions() const { return has_original_permissions_; }
-  // True if the last recorded reply had another mode, owner or group than `attributes`.
-  [[nodiscard]] bool has_new_permissions(const fuse_attr& attributes) const;
+  [[nodiscard]] uint32_t get_permission_change_count() const { return permission_change_count_; }
   // True if the kernel has stored the attributes of the last recorded reply.
   [[nodiscard]] bool has_stored_attributes() const { return !attribute_change_; }
   [[nodiscard]] bool has_stored_permissions() const { return !permission_change_; }
+  // True if it has stored the mode, owner and group of `attributes`.
+  [[nodiscard]] bool has_stored_permissions(const fuse_attr& attributes) const {
+    return has_stored_permissions() && !has_new_permissions(attributes);
+  }
 
  private:
+  [[nodiscard]] bool has_new_permissions(const fuse_attr& attributes) const;
+
   size_t attribute_hash_ = 0;
   Permissions permissions_;
   bool has_original_permissions_ = false;
+  uint32_t permission_change_count_ = 0;
   // The first replies with the current values, until the kernel has stored them.
   std::optional<EventNumber> attribute_change_;
   std::optional<EventNumber> permission_change_;

@@ -12,10 +12,6 @@ namespace {
 // supervisor invalidates the attributes when the lease lapses.
 constexpr Duration kLeaseMargin = 250ms;
 constexpr Duration kInvalidationRetryDelay = 500us;
-// How long writes pause, beyond the delays of the callers, for a permission check that needs a
-// GETATTR after its LOOKUP.
-constexpr Duration kPermissionCheckDuration = 250ms;
-constexpr Duration kPermissionPollInterval = 2ms;
 
 // For a LOOKUP or a CREATE.
 std::string_view get_entry_name(const Request& request) {
@@ -73,11 +69,6 @@ Duration KernelMetadataCache::choose_lookup_duration(KernelInodeId parent, TimeP
                       : 0s;
 }
 
-bool KernelMetadataCache::has_stored_permissions(KernelInodeId inode, const fuse_attr& attributes) {
-  const AttributeTracker& tracker = get_state(inode).attributes;
-  return tracker.has_stored_permissions() && !tracker.has_new_permissions(attributes);
-}
-
 bool KernelMetadataCache::needs_size_update(const Request& request, const Reply& reply,
                                             RequestQueue& requests) {
   const auto* body = std::get_if<fuse_attr_out>(&reply.body);
@@ -100,7 +91,8 @@ bool KernelMetadataCache::needs_size_update(const Request& request, const Reply&
   };
   // The update makes the kernel discard the reply, which must not hide new permissions from a
   // permission check. During a change of the size, the kernel discards it anyway.
-  return request.is_size_query() || has_stored_permissions(inode, body->attr) ||
+  return request.is_size_query() ||
+         get_state(inode).attributes.has_stored_permissions(body->attr) ||
          std::ranges::any_of(requests, changes_size);
 }
 
@@ -113,28 +105,6 @@ Task<bool> KernelMetadataCache::update_size(const Request& request, Reply& reply
   get_state(inode).attributes.record_discarded_reply();
   reply.max_attribute_duration = 0s;  // The lock of the file can be revoked meanwhile.
   co_return co_await sizes_.try_raise_size(request, std::get<fuse_attr_out>(reply.body).attr.size);
-}
-
-bool KernelMetadataCache::may_hide_permissions(const Request& request) const {
-  return request.header.opcode == FUSE_WRITE &&
-         table_.get_inode(request.header.nodeid).metadata.write_resume_time;
-}
-
-Task<> KernelMetadataCache::wait_for_stored_permissions(KernelInodeId inode) {
-  count_probe("fuse.write_waited_for_permissions");
-  MetadataState& state = get_state(inode);
-  for (size_t request_count = 0; request_count < 2 && state.write_resume_time; ++request_count) {
-    if (std::vector<TrackedReply> replies = replies_.list_replies(inode); !replies.empty()) {
-      co_await replies_.wait_until_processed(std::move(replies));
-      if (request_count == 0 && state.write_resume_time) {
-        state.write_resume_time = loop_.get_time() + kPermissionCheckDuration;
-      }
-    }
-    while (state.write_resume_time > loop_.get_time()) {
-      co_await sleep_for(loop_, kPermissionPollInterval);
-    }
-  }
-  state.write_resume_time.reset();
 }
 
 void KernelMetadataCache::send_reply(const Request& request, Reply& reply, KernelInodeId inode,
@@ -171,11 +141,6 @@ void KernelMetadataCache::record_attributes(const Request& request, Reply& reply
     return;
   }
   if (attributes != nullptr) {
-    // The kernel never discards a SETATTR reply.
-    if (request.header.opcode != FUSE_SETATTR && known_inode.open_count > 0 &&
-        state.attributes.has_new_permissions(*attributes)) {
-      state.write_resume_time = loop_.get_time() + kPermissionCheckDuration;
-    }
     state.attributes.record_reply(*attributes, replies_.get_next_event());
     if (names_.is_blocked(inode)) {
       // The kernel must not store the reply, which would let a path walk omit its GETATTR.
@@ -254,8 +219,8 @@ void KernelMetadataCache::record_processed_reply(TrackedReply reply) {
   MetadataState& state = get_state(reply.inode);
   if (reply.has_attributes) {
     state.attributes.record_processed_reply(reply.preceding_event);
-    if (state.attributes.has_stored_permissions()) {
-      state.write_resume_time.reset();
+    if (reply.opcode == FUSE_SETATTR) {
+      state.attributes.record_forced_reply(reply.number);
     }
   }
   if (reply.attribute_timeout > 0s && reply.invalidation_count == state.invalidation_count) {

@@ -41,11 +41,6 @@ class KernelMetadataCache {
   bool needs_size_update(const Request& request, const Reply& reply, RequestQueue& requests);
   // Returns false if `request`, then a GETATTR, must be executed again.
   Task<bool> update_size(const Request& request, Reply& reply);
-  // True if wait_for_stored_permissions() must precede the reply to `request`. The completion of a
-  // write makes the kernel discard the attributes of each concurrent request, so a stream of
-  // writes would hide new permissions.
-  [[nodiscard]] bool may_hide_permissions(const Request& request) const;
-  Task<> wait_for_stored_permissions(KernelInodeId inode);
   // Call before the reply to `request` is sent, whatever its result.
   void invalidate_changed_attributes(const Request& request);
   // Sends the successful `reply`, which describes `inode`, with timeouts that end before
@@ -78,7 +73,6 @@ class KernelMetadataCache {
  private:
   MetadataState& get_state(KernelInodeId inode) { return table_.get_inode(inode).metadata; }
   DirectoryUsage& get_usage(KernelInodeId directory);
-  [[nodiscard]] bool has_stored_permissions(KernelInodeId inode, const fuse_attr& attributes);
 
   void record_attributes(const Request& request, Reply& reply, KernelInodeId inode);
   void defer_storing(const Request& request, const fuse_attr& attributes, KernelInodeId inode);

@@ -26,8 +26,6 @@ struct MetadataState {
   // The replies with an attribute timeout since the last invalidation that may be unprocessed.
   uint32_t pending_timeout_count = 1;
   uint32_t invalidation_count = 0;
-  // Set while replies to writes wait for the kernel to store new permissions.
-  std::optional<TimePoint> write_resume_time;
   std::shared_ptr<DirectoryState> directory;  // See get_directory_state().
 };
 

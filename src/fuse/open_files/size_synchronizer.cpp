@@ -2,8 +2,8 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "fuse/cache/attribute_refetch.h"
 #include "fuse/cache/inode_paths.h"
-#include "fuse/open_files/size_refetch.h"
 
 namespace rollfs {
 namespace {

@@ -44,6 +44,7 @@ Result<RequestQueue::Iterator> RequestQueue::read_request(FuseChannel channel) {
   static_cast<Request&>(*request) = {.header = message.read<fuse_in_header>(),
                                      .arguments = message.get_remaining()};
   request->is_interrupted = false;
+  request->has_refreshed_permissions = false;
   request->position = request;
   request->state = RequestState::kWaiting;
   if (request->arguments.size() <= request->inline_storage.size()) {

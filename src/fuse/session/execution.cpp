@@ -60,9 +60,10 @@ bool KernelSession::end_operation(PendingRequest& request, WritablePages::Access
 
 bool KernelSession::may_delay_reply(const PendingRequest& request, const Result<Reply>& reply) {
   return request.state != RequestState::kRunning || request.is_page_read() ||
-         (reply && (metadata_cache_.needs_size_update(request, *reply, requests_) ||
+         (reply && (permissions_.needs_refresh(request, *reply) ||
+                    metadata_cache_.needs_size_update(request, *reply, requests_) ||
                     mapped_reads_.may_lose_data(request))) ||
-         metadata_cache_.may_hide_permissions(request) || !has_lease();
+         permissions_.may_hide_permissions(request) || !has_lease();
 }
 
 Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages::Access& access,
@@ -70,6 +71,10 @@ Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages:
   if (needs_completion) {
     co_await open_files_.complete_request(request, *reply,
                                           request.state == RequestState::kAbandoned);
+  }
+  if (reply && permissions_.needs_refresh(request, *reply)) {
+    co_await permissions_.refresh_permissions(request, *reply);
+    co_return false;
   }
   if (reply && metadata_cache_.needs_size_update(request, *reply, requests_) &&
       !co_await metadata_cache_.update_size(request, *reply)) {
@@ -81,8 +86,8 @@ Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages:
       reply = Failure(result.error());
     }
   }
-  if (metadata_cache_.may_hide_permissions(request)) {
-    co_await metadata_cache_.wait_for_stored_permissions(request.header.nodeid);
+  if (permissions_.may_hide_permissions(request)) {
+    co_await permissions_.wait_for_refresh(request.header.nodeid);
   }
   // The result may be cached only if this task is not suspended again.
   const bool is_current = co_await scheduler_.confirm_lease();

@@ -34,6 +34,8 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
       open_files_({loop_, channel, workers_, table_, pages_, sizes_, options.device_number},
                   [this] { return mode_ != Mode::kServing; }),
       metadata_cache_(loop_, channel, workers_, table_, sizes_, std::move(pause_guard)),
+      permissions_({loop_, workers_, table_, requests_, options.device_number,
+                    [this] { return mode_ != Mode::kServing; }}),
       directory_mover_(loop_, workers_, table_, requests_, options.mountpoint,
                        options.device_number),
       references_(loop_, table_, names_, [this](KernelInodeId inode) { erase_inode_state(inode); }),

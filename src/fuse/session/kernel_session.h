@@ -5,6 +5,7 @@
 #include "fuse/cache/inode_references.h"
 #include "fuse/cache/metadata_cache.h"
 #include "fuse/cache/name_invalidator.h"
+#include "fuse/cache/permission_refresher.h"
 #include "fuse/locks/file_lock_handler.h"
 #include "fuse/mapping/mapped_read_writer.h"
 #include "fuse/open_files/open_file_tracker.h"
@@ -156,6 +157,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   SizeUpdater sizes_;
   OpenFileTracker open_files_;
   KernelMetadataCache metadata_cache_;
+  PermissionRefresher permissions_;
   DirectoryMover directory_mover_;
   InodeReferences references_;
   LostLockBarrier lost_locks_;

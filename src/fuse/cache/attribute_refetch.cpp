@@ -1,4 +1,4 @@
-#include "fuse/open_files/size_refetch.h"
+#include "fuse/cache/attribute_refetch.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -47,30 +47,45 @@ FileDescriptor open_path_descriptor(const std::filesystem::path& mountpoint,
 }
 
 // Returns nothing unless `descriptor` refers to `file`.
-std::optional<uint64_t> read_size(const MountedFile& file, int descriptor, int sync_flag) {
+std::optional<struct statx> read_status(const MountedFile& file, int descriptor, int sync_flag) {
   struct statx status{};
-  if (::statx(descriptor, "", AT_EMPTY_PATH | sync_flag, STATX_INO | STATX_SIZE, &status) != 0 ||
+  if (::statx(descriptor, "", AT_EMPTY_PATH | sync_flag, STATX_BASIC_STATS, &status) != 0 ||
       makedev(status.stx_dev_major, status.stx_dev_minor) != file.device_number ||
       status.stx_ino != file.id.number) {
     return std::nullopt;
   }
-  return status.stx_size;
+  return status;
 }
 
-}  // namespace
-
-RefetchOutcome refetch_size(const MountedFile& file) {
+RefetchOutcome refetch_attributes(const MountedFile& file,
+                                  bool (*is_stored)(const struct statx& fetched,
+                                                    const struct statx& cached)) {
   const std::optional<std::filesystem::path> mountpoint = find_mountpoint(file.device_number);
   if (!mountpoint) {
     return RefetchOutcome::kUnreachable;
   }
   const FileDescriptor descriptor = open_path_descriptor(*mountpoint, file);
-  const std::optional<uint64_t> size = read_size(file, descriptor.get(), AT_STATX_FORCE_SYNC);
-  if (!size) {
+  const auto fetched = read_status(file, descriptor.get(), AT_STATX_FORCE_SYNC);
+  const auto cached = read_status(file, descriptor.get(), AT_STATX_DONT_SYNC);
+  if (!fetched || !cached) {
     return RefetchOutcome::kUnreachable;
   }
-  return read_size(file, descriptor.get(), AT_STATX_DONT_SYNC) <= size ? RefetchOutcome::kStored
-                                                                       : RefetchOutcome::kDiscarded;
+  return is_stored(*fetched, *cached) ? RefetchOutcome::kStored : RefetchOutcome::kDiscarded;
+}
+
+}  // namespace
+
+RefetchOutcome refetch_size(const MountedFile& file) {
+  return refetch_attributes(file, [](const struct statx& fetched, const struct statx& cached) {
+    return cached.stx_size <= fetched.stx_size;
+  });
+}
+
+RefetchOutcome refetch_permissions(const MountedFile& file) {
+  return refetch_attributes(file, [](const struct statx& fetched, const struct statx& cached) {
+    return cached.stx_mode == fetched.stx_mode && cached.stx_uid == fetched.stx_uid &&
+           cached.stx_gid == fetched.stx_gid;
+  });
 }
 
 }  // namespace rollfs

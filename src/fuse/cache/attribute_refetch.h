@@ -1,4 +1,5 @@
-// Makes the kernel fetch the size of a file. No notification can lower the size that it has cached.
+// Makes the kernel fetch the attributes of a file. No notification can lower the size that it has
+// cached, or change the permissions.
 #pragma once
 
 #include <sys/types.h>
@@ -18,12 +19,15 @@ struct MountedFile {
 };
 
 enum class RefetchOutcome : uint8_t {
-  kStored,       // The cached size is at most that of a GETATTR that began during the call.
+  kStored,       // The cached value is that of a GETATTR that began during the call.
   kDiscarded,    // The kernel has discarded the reply.
   kUnreachable,  // This process cannot open the file.
 };
 
-// Sends requests to the mount, so the event loop must not call it.
+// Both send requests to the mount, so the event loop must not call them.
+// A smaller size also counts as stored.
 RefetchOutcome refetch_size(const MountedFile& file);
+// For the mode, the owner and the group.
+RefetchOutcome refetch_permissions(const MountedFile& file);
 
 }  // namespace rollfs

@@ -1,0 +1,106 @@
+#include "fuse/cache/permission_refresher.h"
+
+#include <unistd.h>
+
+#include "base/probe.h"
+#include "fuse/cache/attribute_refetch.h"
+#include "fuse/cache/inode_paths.h"
+
+namespace rollfs {
+namespace {
+
+// The kernel stores nothing during a local truncate() or fallocate(), which can be waiting for the
+// node of the caller.
+constexpr int kMaxAttemptCount = 500;
+constexpr Duration kRetryDelay = 200us;
+// Applies while the worker waits in the kernel, for a lock on its path that a caller holds.
+constexpr Duration kKernelLockTimeout = 1s;
+constexpr Duration kJobPollInterval = 5ms;
+
+}  // namespace
+
+bool PermissionRefresher::needs_refresh(const PendingRequest& request, const Reply& reply) const {
+  if (request.header.opcode != FUSE_GETATTR || request.is_size_query() ||
+      request.has_refreshed_permissions) {
+    return false;
+  }
+  const AttributeTracker& tracker =
+      dependencies_.table.get_inode(request.header.nodeid).metadata.attributes;
+  return !tracker.has_stored_permissions(std::get<fuse_attr_out>(reply.body).attr) &&
+         std::ranges::none_of(refreshes_, [&](const auto& entry) {
+           return request.header.pid != 0 && entry.second->thread_id == request.header.pid;
+         });
+}
+
+Task<> PermissionRefresher::refresh_permissions(PendingRequest& request, const Reply& reply) {
+  const KernelInodeId inode = request.header.nodeid;
+  co_await wait_for_refresh(inode);  // It may store permissions that are older than `request`.
+  const bool is_needed = needs_refresh(request, reply);
+  request.has_refreshed_permissions = true;
+  if (!is_needed) {
+    co_return;
+  }
+  if (const auto [entry, is_new] = refreshes_.try_emplace(inode); is_new) {
+    entry->second = std::make_shared<Refresh>();
+    tasks_.spawn(run_refresh(inode, entry->second));
+  }
+  co_await wait_for_refresh(inode);
+}
+
+Task<> PermissionRefresher::wait_for_refresh(KernelInodeId inode) {
+  if (const auto found = refreshes_.find(inode); found != refreshes_.end()) {
+    const std::shared_ptr<Refresh> refresh = found->second;
+    while (!refresh->is_finished) {
+      co_await refresh->finished.wait();
+    }
+  }
+}
+
+Task<> PermissionRefresher::run_refresh(KernelInodeId inode, std::shared_ptr<Refresh> refresh) {
+  count_probe("fuse.permissions_refetched");
+  EventLoop& loop = dependencies_.loop;
+  InodeTable& table = dependencies_.table;
+  const MountedFile file{dependencies_.device_number, inode, table.get_inode(inode).id,
+                         build_inode_path(table, inode)};
+  const uint32_t change_count =
+      table.get_inode(inode).metadata.attributes.get_permission_change_count();
+  const auto outcome = std::make_shared<RefetchOutcome>(RefetchOutcome::kDiscarded);
+  const std::shared_ptr<WorkerThreads::Job> job =
+      dependencies_.workers.start_job([file, refresh, outcome] {
+        refresh->thread_id = static_cast<uint32_t>(::gettid());
+        for (int count = 0; count < kMaxAttemptCount && !refresh->is_finished; ++count) {
+          *outcome = refetch_permissions(file);
+          if (*outcome != RefetchOutcome::kDiscarded) {
+            break;
+          }
+          std::this_thread::sleep_for(kRetryDelay);
+        }
+        refresh->thread_id = 0;
+      });
+  TimePoint deadline = loop.get_time() + kKernelLockTimeout;
+  while (!job->is_finished() && loop.get_time() < deadline && !dependencies_.is_draining()) {
+    co_await job->wait_until(loop.get_time() + kJobPollInterval);
+    if (refresh->thread_id == 0 || has_running_request(*refresh)) {
+      deadline = loop.get_time() + kKernelLockTimeout;
+    }
+  }
+  // After a second change, the reply that the kernel has stored need not be the last one. For an
+  // unreachable inode, a repetition would only delay each GETATTR.
+  AttributeTracker& tracker = table.get_inode(inode).metadata.attributes;
+  if (job->is_finished() && *outcome != RefetchOutcome::kDiscarded &&
+      table.get_inode(inode).id == file.id &&
+      tracker.get_permission_change_count() - change_count <= 1) {
+    tracker.record_stored_permissions();
+  }
+  refreshes_.erase(inode);
+  refresh->is_finished = true;
+  refresh->finished.notify_all();
+}
+
+bool PermissionRefresher::has_running_request(const Refresh& refresh) const {
+  return std::ranges::any_of(dependencies_.requests, [&](const PendingRequest& request) {
+    return request.header.pid == refresh.thread_id && request.state == RequestState::kRunning;
+  });
+}
+
+}  // namespace rollfs
