@@ -187,6 +187,9 @@ boot_guest() {
   done </modules/order
   mount -t configfs configfs /sys/kernel/config
   mount -t 9p -o trans=virtio,msize=512000 exchange /exchange
+  if [ -f /proc/sys/kernel/io_uring_disabled ]; then
+    echo 2 >/proc/sys/kernel/io_uring_disabled # As on Enterprise Linux.
+  fi
   hostname "guest$GUEST_INDEX"
   ip link set lo up
   ip link set eth0 up

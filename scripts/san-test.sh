@@ -283,11 +283,12 @@ mount_with_one_path() {
   print_progress "passed: guest $1 mounted with one path, and registered the other later"
 }
 
+# The process loses its executable link when it exits, but remains until its write has completed.
 kill_with_write_in_flight() {
   local pid
   pid=$(get_status "$1" .pid)
   run_on "$1" "block_first_portal; sleep 1; kill -KILL $pid;
-    wait_until test ! -e /proc/$pid" >/dev/null
+    wait_until test ! -e /proc/$pid/exe" >/dev/null
   expect_refusal "$1" is_host_lock_free busy
   run_on "$1" "unblock_first_portal; wait_until is_host_lock_free; umount /mnt || true;
     mount_volume" >/dev/null

@@ -1,11 +1,10 @@
 # Layers, lowest first. A layer includes headers only from the layers that it links.
-add_layer(base Boost::headers fmt::fmt spdlog::spdlog tl::expected PkgConfig::isal
+add_layer(base Boost::headers fmt::fmt spdlog::spdlog tl::expected
           PkgConfig::sodium Threads::Threads)
 target_compile_definitions(rollfs_base PUBLIC ROLLFS_VERSION="${PROJECT_VERSION}")
 add_layer(runtime rollfs_base)
-find_library(URING_LIBRARY liburing.a REQUIRED)  # A few functions; saves a runtime dependency.
 pkg_check_modules(blkid REQUIRED IMPORTED_TARGET blkid)
-add_layer(disk rollfs_runtime ${URING_LIBRARY} PkgConfig::blkid)
+add_layer(disk rollfs_runtime PkgConfig::blkid)
 add_layer(format rollfs_base)
 add_layer(rpc rollfs_runtime)
 add_layer(membership rollfs_disk rollfs_format rollfs_rpc)

@@ -6,7 +6,7 @@
 #include "base/snapshot.h"
 #include "disk/device_file.h"
 #include "disk/fencing_support.h"
-#include "disk/io_ring.h"
+#include "disk/direct_io.h"
 #include "disk/registration_gate.h"
 #include "runtime/blocking_worker.h"
 
@@ -44,7 +44,7 @@ struct DeviceParts {
   uint32_t sector_size = 0;
   std::shared_ptr<ReservationPort> port;
   std::unique_ptr<BlockingWorker> worker;
-  std::unique_ptr<IoRing> ring;
+  std::unique_ptr<DirectIo> io;
 };
 
 class KernelDevice final : public BlockDevice {
@@ -72,11 +72,11 @@ class KernelDevice final : public BlockDevice {
     const size_t size = get_total_size(data);
     CO_TRY(check_range(offset, size, kMaxTransferSize));
     co_return co_await modify_device("write", offset, size,
-                                     [&] { return parts_.ring->write(claim_, offset, data); });
+                                     [&] { return parts_.io->write(claim_, offset, data); });
   }
 
   Task<Result<>> flush() override {
-    CO_TRY(co_await modify_device("flush", 0, 0, [&] { return parts_.ring->flush(claim_); }));
+    CO_TRY(co_await modify_device("flush", 0, 0, [&] { return parts_.io->flush(claim_); }));
     co_return co_await check_write_access();
   }
 
@@ -134,7 +134,7 @@ class KernelDevice final : public BlockDevice {
 
   Task<> drain_cancelled_commands() override {
     co_await gate_.wait_until_open();
-    co_await parts_.ring->drain_cancelled_commands();
+    co_await parts_.io->drain_cancelled_commands();
     co_await parts_.worker->wait_until_idle();
   }
 
@@ -180,7 +180,7 @@ class KernelDevice final : public BlockDevice {
   }
 
   Task<Result<Buffer>> read_once(uint64_t offset, size_t size) {
-    return gate_.run_read(parts_.ring->read(parts_.read_descriptor, offset, size));
+    return gate_.run_read(parts_.io->read(parts_.read_descriptor, offset, size));
   }
 
   // Linux fails every command with EIO while a device is offline, or a map has no path and does not
@@ -236,7 +236,7 @@ class KernelDevice final : public BlockDevice {
   }
 
   Task<Result<>> call_after_drain(KeyCommand command) {
-    co_await parts_.ring->drain_cancelled_commands();
+    co_await parts_.io->drain_cancelled_commands();
     co_return co_await call_with_key(std::move(command));
   }
 
@@ -319,7 +319,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> open_kernel_device(Reactor& reactor, 
   parts.sector_size = CO_TRY(get_logical_sector_size(descriptor.get()));
   parts.read_descriptor = std::make_shared<FileDescriptor>(std::move(descriptor));
   parts.port = options.create_port(parts.device_number);
-  parts.ring = CO_TRY(IoRing::create(reactor, parts.sector_size));
+  parts.io = CO_TRY(DirectIo::create(reactor, parts.sector_size));
   co_return std::make_unique<KernelDevice>(reactor.get_environment().loop, std::move(parts),
                                            options.lock_timeout);
 }

@@ -1,4 +1,4 @@
-// Direct I/O through io_uring, driven by the event loop.
+// Direct I/O on a block device, for the coroutines of the event loop.
 #pragma once
 
 #include <memory>
@@ -18,11 +18,11 @@ using SharedDescriptor = std::shared_ptr<const FileDescriptor>;
 // A cancelled command that has left its queue still executes. Cancel all commands before
 // destruction, which does not block: a thread keeps their buffers and descriptors until the
 // kernel has completed them.
-class IoRing {
+class DirectIo {
  public:
   // `sector_size` is the alignment of the buffers that the kernel receives.
-  static Result<std::unique_ptr<IoRing>> create(Reactor& reactor, uint32_t sector_size);
-  virtual ~IoRing() = default;
+  static Result<std::unique_ptr<DirectIo>> create(Reactor& reactor, uint32_t sector_size);
+  virtual ~DirectIo() = default;
 
   virtual Task<Result<Buffer>> read(SharedDescriptor descriptor, uint64_t offset, size_t size) = 0;
   // Writes with force unit access.

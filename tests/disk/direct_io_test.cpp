@@ -1,5 +1,6 @@
-// A read of an empty pipe stands for a command that the device has not completed.
-#include "disk/io_ring.h"
+// A read of an empty pipe stands for a command that the device has not completed. It blocks in
+// io_submit(), as a command does on a frozen device, so these tests hang if the event loop submits.
+#include "disk/direct_io.h"
 
 #include <fcntl.h>
 #include <poll.h>
@@ -17,14 +18,9 @@ Task<Result<>> discard_value(Task<T> task) {
   co_return {};
 }
 
-class IoRingTest : public testing::Test {
+class DirectIoTest : public testing::Test {
  protected:
   void SetUp() override {
-    auto ring = IoRing::create(*reactor_, 512);
-    if (!ring) {
-      GTEST_SKIP() << ring.error().to_string();
-    }
-    ring_ = std::move(*ring);
     std::array<int, 2> ends{};
     ASSERT_EQ(::pipe2(ends.data(), O_CLOEXEC), 0);
     pipe_output_ = std::make_shared<FileDescriptor>(ends[0]);
@@ -44,45 +40,45 @@ class IoRingTest : public testing::Test {
 
   std::unique_ptr<Reactor> reactor_ = Reactor::create().value();
   EventLoop& loop_ = reactor_->get_environment().loop;
-  std::unique_ptr<IoRing> ring_;
+  std::unique_ptr<DirectIo> io_ = DirectIo::create(*reactor_, 512).value();
   SharedDescriptor zeros_ =
       std::make_shared<FileDescriptor>(::open("/dev/zero", O_RDONLY | O_CLOEXEC));
   SharedDescriptor pipe_output_;
   FileDescriptor pipe_input_;
 };
 
-TEST_F(IoRingTest, ReportsAShortTransferAndAKernelError) {
+TEST_F(DirectIoTest, ReportsAShortTransferAndAKernelError) {
   fill_pipe(512);
-  EXPECT_EQ(get_error_code(reactor_->run_for_result(ring_->read(pipe_output_, 0, 1024))), EIO);
-  EXPECT_EQ(get_error_code(reactor_->run(ring_->write(zeros_, 0, {Buffer::copy_from({}, 512)}))),
+  EXPECT_EQ(get_error_code(reactor_->run_for_result(io_->read(pipe_output_, 0, 1024))), EIO);
+  EXPECT_EQ(get_error_code(reactor_->run(io_->write(zeros_, 0, {Buffer::copy_from({}, 512)}))),
             EBADF);
 }
 
-TEST_F(IoRingTest, SmallCommandPassesABacklogOfBulkCommands) {
+TEST_F(DirectIoTest, SmallCommandPassesABacklogOfBulkCommands) {
   for (int index = 0; index < 2; ++index) {
-    ASSERT_EQ(run_briefly(ring_->read(pipe_output_, 0, 3 * kMiB)), ETIMEDOUT);
+    ASSERT_EQ(run_briefly(io_->read(pipe_output_, 0, 3 * kMiB)), ETIMEDOUT);
   }
-  EXPECT_EQ(run_briefly(ring_->read(zeros_, 0, 8 * kKiB)), ETIMEDOUT);
-  EXPECT_OK(reactor_->run_for_result(ring_->read(zeros_, 0, 4 * kKiB)));
+  EXPECT_EQ(run_briefly(io_->read(zeros_, 0, 8 * kKiB)), ETIMEDOUT);
+  EXPECT_OK(reactor_->run_for_result(io_->read(zeros_, 0, 4 * kKiB)));
   pipe_input_ = {};
-  EXPECT_OK(reactor_->run_for_result(ring_->read(zeros_, 0, 8 * kKiB)));
+  EXPECT_OK(reactor_->run_for_result(io_->read(zeros_, 0, 8 * kKiB)));
 }
 
-TEST_F(IoRingTest, DrainWaitsForACancelledCommand) {
-  ASSERT_EQ(run_briefly(ring_->read(pipe_output_, 0, 512)), ETIMEDOUT);
-  const auto drain = [](IoRing& ring) -> Task<Result<>> {
-    co_await ring.drain_cancelled_commands();
+TEST_F(DirectIoTest, DrainWaitsForACancelledCommand) {
+  ASSERT_EQ(run_briefly(io_->read(pipe_output_, 0, 512)), ETIMEDOUT);
+  const auto drain = [](DirectIo& io) -> Task<Result<>> {
+    co_await io.drain_cancelled_commands();
     co_return {};
   };
-  EXPECT_EQ(run_briefly(drain(*ring_)), ETIMEDOUT);
+  EXPECT_EQ(run_briefly(drain(*io_)), ETIMEDOUT);
   fill_pipe(512);
-  EXPECT_OK(reactor_->run(drain(*ring_)));
+  EXPECT_OK(reactor_->run(drain(*io_)));
 }
 
-TEST_F(IoRingTest, DescriptorStaysOpenAfterDestructionUntilItsCommandCompletes) {
+TEST_F(DirectIoTest, DescriptorStaysOpenAfterDestructionUntilItsCommandCompletes) {
   const std::weak_ptr<const FileDescriptor> descriptor = pipe_output_;
-  ASSERT_EQ(run_briefly(ring_->read(std::move(pipe_output_), 0, 512)), ETIMEDOUT);
-  ring_.reset();
+  ASSERT_EQ(run_briefly(io_->read(std::move(pipe_output_), 0, 512)), ETIMEDOUT);
+  io_.reset();
   EXPECT_FALSE(descriptor.expired());
   fill_pipe(512);
   pollfd request{.fd = pipe_input_.get()};
