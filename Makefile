@@ -13,13 +13,13 @@ build: configure
 
 package: build
 	@scripts/install-packages.sh package
-	cmake --build $(BUILD_DIRECTORY) --target documentation
-	rm -f build/rollfs_*.deb
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target documentation portable_rollfs
+	rm -f build/rollfs_*.deb build/rollfs-*.rpm
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B build
 
 test-package: package
 	@scripts/check-fuse.sh
-	scripts/check-package.sh build/rollfs_*.deb
+	scripts/check-package.sh build/rollfs_*.deb build/rollfs-*.rpm
 
 test: build-all
 	@scripts/check-fuse.sh

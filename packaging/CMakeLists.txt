@@ -1,5 +1,7 @@
-# The files of an installation, and the Debian package. The package has no maintainer scripts, so
-# that installing or removing it cannot affect a running mount.
+# The files of an installation, and the Debian and RPM packages. They have no maintainer scripts, so
+# that installing or removing one cannot affect a running mount.
+include(portable_executable.cmake)
+
 set(manual_directory ${CMAKE_CURRENT_BINARY_DIR}/man8)
 set(completion_file ${CMAKE_CURRENT_BINARY_DIR}/rollfs)
 add_custom_target(documentation
@@ -9,7 +11,7 @@ add_custom_target(documentation
   COMMAND gzip -9 --no-name --recursive ${manual_directory}
   COMMAND rollfs generate completion > ${completion_file})
 
-install(TARGETS rollfs DESTINATION bin)
+install(TARGETS portable_rollfs DESTINATION bin)
 install(DIRECTORY sbin/ DESTINATION sbin USE_SOURCE_PERMISSIONS)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY ${manual_directory} DESTINATION share/man)
@@ -23,7 +25,7 @@ install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/rollfs)
 install(FILES prometheus-alerts.yml DESTINATION share/doc/rollfs)
 install(DIRECTORY ../docs DESTINATION share/doc/rollfs)
 
-set(CPACK_GENERATOR DEB)
+set(CPACK_GENERATOR DEB RPM)
 set(CPACK_PACKAGE_CONTACT "rollfs maintainers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "shared-disk cluster filesystem")
 set(CPACK_PACKAGE_DESCRIPTION "Lets many machines mount one SAN volume at the same time.")
@@ -33,4 +35,16 @@ set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "fuse3, mount")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "multipath-tools, open-iscsi, prometheus-node-exporter")
+set(CPACK_RPM_FILE_NAME RPM-DEFAULT)
+set(CPACK_RPM_PACKAGE_DESCRIPTION ${CPACK_PACKAGE_DESCRIPTION})
+set(CPACK_RPM_PACKAGE_GROUP "System Environment/Base")
+set(CPACK_RPM_PACKAGE_VENDOR ${CPACK_PACKAGE_CONTACT})
+set(CPACK_RPM_PACKAGE_RELOCATABLE OFF)
+set(CPACK_PACKAGE_RELOCATABLE OFF)
+set(CPACK_RPM_PACKAGE_REQUIRES "fuse3, util-linux")
+set(CPACK_RPM_SPEC_MORE_DEFINE "%define _build_id_links none")
+# Other packages own these, with modes that would conflict.
+set(CPACK_RPM_EXCLUDE_FROM_AUTO_FILELIST_ADDITION
+    /usr/sbin /usr/lib/systemd /usr/lib/systemd/system /usr/share/man /usr/share/man/man8
+    /usr/share/bash-completion /usr/share/bash-completion/completions)
 include(CPack)

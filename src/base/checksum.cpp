@@ -89,7 +89,8 @@ uint32_t compute_checksum(ByteSpan bytes, uint32_t prefix_checksum) {
 uint32_t compute_portable_checksum(ByteSpan bytes, uint32_t prefix_checksum) {
   uint32_t remainder = ~prefix_checksum;
   for (const std::byte byte : bytes) {
-    remainder = (remainder >> 8U) ^ kByteRemainders[(remainder & 0xffU) ^ static_cast<uint8_t>(byte)];
+    remainder =
+        (remainder >> 8U) ^ kByteRemainders[(remainder & 0xffU) ^ static_cast<uint8_t>(byte)];
   }
   return ~remainder;
 }

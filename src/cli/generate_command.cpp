@@ -1,10 +1,11 @@
 #include "cli/generate_command.h"
 
-#include <fmt/os.h>
 #include <fmt/ranges.h>
 
 #include <boost/algorithm/string.hpp>
 #include <filesystem>
+
+#include "cluster/text_file.h"
 
 namespace rollfs {
 namespace {
@@ -96,13 +97,14 @@ std::string format_manual_page(const CLI::App& command) {
 
 Result<> write_manual(const CLI::App& app, const std::filesystem::path& directory) {
   std::filesystem::create_directories(directory);
+  Result<> result;
   visit_commands(app, [&](const CLI::App& command) {
     const std::filesystem::path path = directory / (get_full_name(command, "-") + ".8");
-    fmt::ostream file = fmt::output_file(path.c_str());
-    file.print("{}", format_manual_page(command));
-    file.close();
+    if (result) {
+      result = replace_text_file(path, format_manual_page(command));
+    }
   });
-  return {};
+  return result;
 }
 
 Result<> print_completion(const CLI::App& app) {

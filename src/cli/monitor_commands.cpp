@@ -1,6 +1,5 @@
 #include "cli/monitor_commands.h"
 
-#include <fmt/os.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -9,6 +8,7 @@
 
 #include "base/parse.h"
 #include "cli/parsed_option.h"
+#include "cluster/text_file.h"
 #include "monitor/activity_report.h"
 #include "monitor/lock_listing.h"
 #include "monitor/metrics.h"
@@ -103,12 +103,7 @@ Result<> run_metrics(const MetricsArguments& arguments) {
     fmt::print("{}", text);
     return {};
   }
-  const std::string temporary_path = fmt::format("{}.{}.tmp", arguments.output_path, ::getpid());
-  fmt::ostream file = fmt::output_file(temporary_path);
-  file.print("{}", text);
-  file.close();
-  std::filesystem::rename(temporary_path, arguments.output_path);
-  return {};
+  return replace_text_file(arguments.output_path, text);
 }
 
 }  // namespace

@@ -31,7 +31,7 @@ Result<std::string> read_text_file(const std::filesystem::path& path, uint64_t o
 }
 
 Result<> replace_text_file(const std::filesystem::path& path, std::string_view text) {
-  const std::string temporary_path = path.string() + ".tmp";
+  const std::string temporary_path = fmt::format("{}.{}.tmp", path.string(), ::getpid());
   std::ofstream file(temporary_path);
   file << text;
   file.close();

@@ -4,13 +4,12 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <condition_variable>
 #include <csignal>
 #include <mutex>
 #include <span>
 #include <thread>
-
-#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/check.h"
 #include "base/file_descriptor.h"

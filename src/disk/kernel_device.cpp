@@ -5,8 +5,8 @@
 #include "base/log.h"
 #include "base/snapshot.h"
 #include "disk/device_file.h"
-#include "disk/fencing_support.h"
 #include "disk/direct_io.h"
+#include "disk/fencing_support.h"
 #include "disk/registration_gate.h"
 #include "runtime/blocking_worker.h"
 

@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <array>
 #include <mutex>
@@ -135,8 +136,9 @@ class EpollReactor final : public Reactor {
   Result<bool> poll_descriptors(Duration timeout) {
     const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
     std::array<epoll_event, kMaxEventsPerPoll> events;
-    const int event_count =
-        ::epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout_spec, nullptr);
+    // glibc 2.34 has no function for it.
+    const long event_count = ::syscall(SYS_epoll_pwait2, epoll_.get(), events.data(), events.size(),
+                                       &timeout_spec, nullptr, 0);
     if (event_count < 0 && errno != EINTR) {
       return make_system_error("epoll_pwait2 (requires Linux 5.11)");
     }

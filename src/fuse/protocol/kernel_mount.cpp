@@ -6,6 +6,7 @@
 #include <sys/mount.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/wait.h>
 
@@ -36,11 +37,12 @@ Result<> check_not_mounted(const std::filesystem::path& mountpoint) {
 }
 
 FileDescriptor open_abort_file(dev_t device_number) {
-  // A private instance of fusectl, because containers rarely have it mounted.
-  const FileDescriptor context(::fsopen("fusectl", FSOPEN_CLOEXEC));
+  // A private instance of fusectl, because containers rarely have it mounted. glibc 2.34 has no
+  // functions for these calls.
+  const FileDescriptor context(static_cast<int>(::syscall(SYS_fsopen, "fusectl", FSOPEN_CLOEXEC)));
   const FileDescriptor directory(
-      ::fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) == 0
-          ? ::fsmount(context.get(), FSMOUNT_CLOEXEC, 0)
+      ::syscall(SYS_fsconfig, context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) == 0
+          ? static_cast<int>(::syscall(SYS_fsmount, context.get(), FSMOUNT_CLOEXEC, 0))
           : ::open("/sys/fs/fuse/connections", O_PATH | O_CLOEXEC));
   const std::string path = fmt::format("{}/abort", minor(device_number));
   return FileDescriptor(::openat(directory.get(), path.c_str(), O_WRONLY | O_CLOEXEC));
