@@ -72,6 +72,16 @@ class FuseSession : public MountFrontend {
   // The caller has restored `table` from `reader`, which it can do on another thread.
   virtual Result<> restore_state(InodeTable table, SnapshotReader& reader) = 0;
 
+  // Fills `memory`, and keeps it current from now on. Call it at most once.
+  virtual void publish_state(RecoveryMemory& memory) = 0;
+  // Writes the rest of what recover_state() needs, which is constant once INIT is answered.
+  virtual void describe_connection(SnapshotWriter& writer) const = 0;
+  // Continues the session of a crashed daemon, as if its filesystem had been detached. Call it on a
+  // new session, before serve_requests(). It keeps `memory` current too.
+  virtual void recover_state(RecoveryMemory& memory, SnapshotReader& connection) = 0;
+  // Fails the requests that have not started with EIO.
+  virtual void fail_waiting_requests() = 0;
+
   [[nodiscard]] virtual const InodeTable& get_inode_table() const = 0;
   // Returns nothing before INIT is answered.
   [[nodiscard]] virtual std::optional<KernelProtocol> get_protocol() const = 0;

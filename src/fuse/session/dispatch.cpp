@@ -40,7 +40,9 @@ Result<> KernelSession::dispatch_request(RequestIterator request) {
   if (opcode < request_counts_.size()) {
     ++request_counts_[opcode];
   }
+  table_.get_record().record_request(request->header.unique & ~kResentRequestFlag);
   if (request->is_write_back()) {
+    recorder_.record_write_back(request->header.nodeid);
     mapped_reads_.record_write_back(request->header.nodeid);
   }
   metadata_cache_.observe_request(*request);
@@ -71,12 +73,12 @@ Result<> KernelSession::handle_session_request(const Request& request) {
       }
       break;
     case FUSE_FORGET:
-      references_.forget_inode(header.nodeid, arguments.read<fuse_forget_in>().nlookup);
+      handle_forget(header.nodeid, arguments.read<fuse_forget_in>().nlookup);
       break;
     case FUSE_BATCH_FORGET:
       for (uint32_t count = arguments.read<fuse_batch_forget_in>().count; count > 0; --count) {
         const auto forget = arguments.read<fuse_forget_one>();
-        references_.forget_inode(forget.nodeid, forget.nlookup);
+        handle_forget(forget.nodeid, forget.nlookup);
       }
       break;
     case FUSE_WRITE:
@@ -94,12 +96,7 @@ Result<> KernelSession::handle_session_request(const Request& request) {
       record_interrupt(arguments.read<fuse_interrupt_in>().unique);
       break;
     case FUSE_RELEASE:
-      file_locks_.release_description_locks(header.nodeid, arguments.read<fuse_release_in>().fh);
-      --table_.get_inode(header.nodeid).open_count;
-      open_files_.record_release(header.nodeid, request.get_argument<fuse_release_in>().flags);
-      writable_pages_.remove_descriptor(header.nodeid,
-                                        request.get_argument<fuse_release_in>().flags);
-      mapped_reads_.record_release(header.nodeid);
+      release_descriptor(request);
       [[fallthrough]];
     case FUSE_RELEASEDIR:
     case FUSE_DESTROY:
@@ -124,6 +121,18 @@ void KernelSession::close_descriptor(RequestIterator request) {
     page_writer_.finish_close(*request);
   }
   requests_.erase(request);
+}
+
+void KernelSession::release_descriptor(const Request& request) {
+  const KernelInodeId inode = request.header.nodeid;
+  const auto input = request.get_argument<fuse_release_in>();
+  file_locks_.release_description_locks(inode, input.fh);
+  if (recorder_.record_release(request)) {
+    --table_.get_inode(inode).open_count;
+    open_files_.record_release(inode, input.flags);
+    writable_pages_.remove_descriptor(inode, input.flags);
+    mapped_reads_.record_release(inode);
+  }
 }
 
 void KernelSession::queue_deferred_write_backs() {

@@ -164,6 +164,7 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
   open_files_.correct_reply(request, *result);
   pages_.end_request(request);
   mapped_reads_.record_reply(request);
+  recorder_.record_reply(request, entry_inode);
   metadata_cache_.send_reply(request, *result, inode,
                              is_current ? backend_->get_lease_expiry() : TimePoint());
   open_files_.record_reply(request, &*result);

@@ -14,6 +14,7 @@ constexpr SnapshotSection kFileLockSection = make_base_section("fuse.file_locks"
 constexpr SnapshotSection kDescriptorSection{"fuse.descriptor_counts"};
 constexpr SnapshotSection kNameExpirySection{"fuse.name_expiry"};
 constexpr SnapshotSection kLostLockSection{"fuse.lost_file_locks"};
+constexpr SnapshotSection kSuspectSection{"fuse.suspect_counts"};
 
 }  // namespace
 
@@ -72,6 +73,9 @@ Result<> KernelSession::save_state(SnapshotWriter& writer) const {
   writer.save_component(kDescriptorSection, open_files_);
   writer.save_component(kNameExpirySection, metadata_cache_.get_name_revoker());
   writer.save_component(kLostLockSection, lost_locks_);
+  if (reconciler_.has_suspects()) {
+    writer.save_component(kSuspectSection, reconciler_);
+  }
   return {};
 }
 
@@ -101,6 +105,7 @@ Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) 
   reader.restore_component(kDescriptorSection, open_files_);
   reader.restore_component(kNameExpirySection, metadata_cache_.get_name_revoker());
   TRY(reader.restore_component(kLostLockSection, lost_locks_));
+  reader.restore_component(kSuspectSection, reconciler_);
   return reader.get_status();
 }
 

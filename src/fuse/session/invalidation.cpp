@@ -53,6 +53,7 @@ Task<> KernelSession::update_size(InodeId id, uint64_t size, bool may_have_shrun
 void KernelSession::erase_inode_state(KernelInodeId inode) {
   shared_state_.inodes_with_pages.erase(inode);
   store_errors_.erase_inode(inode);
+  reconciler_.erase_inode(inode);
   metadata_cache_.erase_inode(inode);
 }
 

@@ -12,6 +12,8 @@
 #include "fuse/operations/operations.h"
 #include "fuse/protocol/init_responder.h"
 #include "fuse/protocol/request_queue.h"
+#include "fuse/recovery/count_reconciler.h"
+#include "fuse/recovery/request_recorder.h"
 #include "fuse/session.h"
 #include "fuse/session/request_memory_limiter.h"
 
@@ -56,6 +58,12 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   Result<> save_state(SnapshotWriter& writer) const override;
   Result<> restore_state(InodeTable table, SnapshotReader& reader) override;
 
+  // recovery.cpp
+  void publish_state(RecoveryMemory& memory) override;
+  void describe_connection(SnapshotWriter& writer) const override;
+  void recover_state(RecoveryMemory& memory, SnapshotReader& connection) override;
+  void fail_waiting_requests() override;
+
   // invalidation.cpp
   void invalidate_attributes(InodeId id) override;
   Task<> invalidate_pages(InodeId id) override;
@@ -82,6 +90,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   // Handles a request that needs neither the filesystem nor the lease.
   Result<> handle_session_request(const Request& request);
   void close_descriptor(RequestIterator request);
+  void release_descriptor(const Request& request);
   // Handles the write-backs that release 1.1 has passed on at a live upgrade.
   void queue_deferred_write_backs();
 
@@ -127,6 +136,14 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   // handover.cpp
   Task<> wait_until_resumed();
 
+  // recovery.cpp
+  void recover_inode(KernelInodeId inode);
+  void prune_nameless_inodes();
+  Task<> run_resent_request(PendingRequest& request);
+  void handle_forget(KernelInodeId inode, uint64_t count);
+  bool try_release_forgotten_inode(KernelInodeId inode);
+  void discard_descriptors(KernelInodeId inode);
+
   // invalidation.cpp
   void erase_inode_state(KernelInodeId inode);
 
@@ -162,6 +179,10 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   InodeReferences references_;
   LostLockBarrier lost_locks_;
   FileLockHandler file_locks_;
+  RequestRecorder recorder_{loop_, table_, page_writer_};
+  CountReconciler reconciler_{loop_, channel_, table_,
+                              std::bind_front(&KernelSession::try_release_forgotten_inode, this)};
+  bool repeats_resent_requests_ = false;
   Filesystem* filesystem_ = nullptr;
   FileLockManager* file_lock_manager_ = nullptr;
   std::optional<Operations> operations_;  // Exists once `filesystem_` holds the references.

@@ -33,6 +33,7 @@ void KernelSession::detach_filesystem(const std::vector<InodeId>& lost_files) {
   operations_.reset();
   filesystem_ = nullptr;
   open_files_.set_filesystem(nullptr);
+  recorder_.set_filesystem(nullptr);
   references_.detach_filesystem(lost_files);
   metadata_cache_.revoke_all();
   scheduler_.reset_requests();
@@ -67,6 +68,7 @@ void KernelSession::set_filesystem(Filesystem& filesystem) {
   CHECK(filesystem_ == nullptr);
   filesystem_ = &filesystem;
   open_files_.set_filesystem(&filesystem);
+  recorder_.set_filesystem(&filesystem);
   references_.attach_filesystem(filesystem);
   writable_pages_.attach_filesystem(filesystem);
 }

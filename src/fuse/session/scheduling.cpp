@@ -39,7 +39,8 @@ void KernelSession::submit_request(PendingRequest& request) {
 }
 
 Task<> KernelSession::execute_request(ScheduledRequest& request) {
-  return run_request(to_pending(request));
+  PendingRequest& pending = to_pending(request);
+  return pending.is_resent() ? run_resent_request(pending) : run_request(pending);
 }
 
 void KernelSession::fail_request(ScheduledRequest& request, int error_code) {
