@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <memory>
 
@@ -12,6 +13,16 @@ namespace rollfs {
 namespace {
 
 constexpr size_t kMmapThreshold = 32 * kMiB;
+// Stays below the size at which the allocator would return the memory.
+constexpr size_t kMaxReservedSize = kTrimThreshold - (2 * kTopPadding);
+
+// Applies to the whole huge pages within `memory`.
+void advise_huge_pages(MutableByteSpan memory) {
+  void* start = memory.data();
+  if (size_t size = memory.size(); std::align(kHugePageSize, kHugePageSize, start, size) != nullptr) {
+    ::madvise(start, size - (size % kHugePageSize), MADV_HUGEPAGE);
+  }
+}
 constexpr size_t kTrimThreshold = 128 * kMiB;
 constexpr size_t kTopPadding = 16 * kMiB;
 constexpr size_t kHugePageSize = 2 * kMiB;
@@ -24,20 +35,26 @@ void retain_freed_memory() {
   ::mallopt(M_TOP_PAD, kTopPadding);
 }
 
+// The advice does not extend to memory that the heap gains later, so the heap grows first.
+void enable_heap_huge_pages() {
+  auto* const start = static_cast<std::byte*>(::sbrk(0));
+  ::mallopt(M_TOP_PAD, kMaxReservedSize - kTopPadding);
+  // Volatile, so that the compiler keeps the allocation.
+  void* volatile growth = ::operator new(kTopPadding);
+  ::mallopt(M_TOP_PAD, kTopPadding);
+  ::operator delete(growth);
+  advise_huge_pages({start, static_cast<std::byte*>(::sbrk(0))});
+}
+
 void trim_heap() { ::malloc_trim(0); }
 
 void prefault_heap(size_t size) {
   std::vector<Buffer> chunks;
-  // Stays below the size at which the allocator would return the memory.
-  for (size = std::min(size, kTrimThreshold - (2 * kTopPadding)); size > 0;) {
+  for (size = std::min(size, kMaxReservedSize); size > 0;) {
     const size_t chunk_size = std::min(size, kMmapThreshold - kHugePageSize);
     const MutableByteSpan chunk =
         chunks.emplace_back(Buffer::allocate(chunk_size)).get_mutable_span();
-    void* start = chunk.data();
-    if (size_t remaining_size = chunk_size;
-        std::align(kHugePageSize, kHugePageSize, start, remaining_size) != nullptr) {
-      ::madvise(start, remaining_size - (remaining_size % kHugePageSize), MADV_HUGEPAGE);
-    }
+    advise_huge_pages(chunk);
     ::explicit_bzero(chunk.data(), chunk.size());
     size -= chunk_size;
   }

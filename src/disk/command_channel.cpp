@@ -75,7 +75,8 @@ void CommandChannel::send_commands() {
 }
 
 void CommandChannel::complete_command(DiskResponse response) {
-  const SentCommand sent = unanswered_.extract(response.request_id).mapped();
+  const SentCommand sent = unanswered_.at(response.request_id);
+  unanswered_.erase(response.request_id);
   unanswered_size_ -= sent.transfer_size;
   if (sent.command != nullptr) {
     sent.command->reply = Reply{std::move(response.result), description_.power_cycle_id};

@@ -1,7 +1,7 @@
 // One lane of an initiator: flow control, reconnection and reissue of commands.
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
 
 #include "base/snapshot.h"
 #include "disk/handshake.h"
@@ -66,7 +66,7 @@ class CommandChannel {
 
   uint64_t last_request_id_ = 0;
   IntrusiveList<Command> unsent_;
-  std::map<uint64_t, SentCommand> unanswered_;
+  boost::container::flat_map<uint64_t, SentCommand> unanswered_;
   uint64_t unanswered_size_ = 0;
   TimePoint last_progress_time_;
   Duration stall_timeout_;

@@ -1,8 +1,8 @@
 #include "runtime/frame_pool.h"
 
+#include <algorithm>
 #include <array>
 #include <new>
-#include <utility>
 
 #include "base/units.h"
 #include "base/work_counters.h"
@@ -14,7 +14,10 @@ constexpr size_t kSizeStep = 256;
 // AddressSanitizer must see each frame freed.
 constexpr size_t kMaxPooledSize = __has_feature(address_sanitizer) ? 0 : 4 * kKiB;
 constexpr size_t kMaxFreeFrameCount = 32;  // Of each size.
+constexpr size_t kCacheLineSize = 64;
+constexpr size_t kMaxPrefetchSize = 512;
 
+// Links through the free frames would stall each allocation on a cold cache line.
 class FreeList {
  public:
   constexpr FreeList() = default;
@@ -27,31 +30,20 @@ class FreeList {
   }
 
   // Returns null if the list is empty.
-  void* pop_frame() {
-    if (head_ == nullptr) {
-      return nullptr;
-    }
-    --frame_count_;
-    return std::exchange(head_, head_->next);
-  }
+  void* pop_frame() { return frame_count_ > 0 ? frames_[--frame_count_] : nullptr; }
 
   // Returns false if the list is full.
   bool push_frame(void* frame) {
-    if (frame_count_ == kMaxFreeFrameCount) {
+    if (frame_count_ == frames_.size()) {
       return false;
     }
-    ++frame_count_;
-    head_ = new (frame) FreeFrame{head_};
+    frames_[frame_count_++] = frame;
     return true;
   }
 
  private:
-  struct FreeFrame {
-    FreeFrame* next;
-  };
-
-  FreeFrame* head_ = nullptr;
   size_t frame_count_ = 0;
+  std::array<void*, kMaxFreeFrameCount> frames_{};
 };
 
 FreeList& get_free_list(size_t frame_size) {
@@ -68,7 +60,14 @@ void* PooledFrame::operator new(size_t size) {
     return ::operator new(size);
   }
   void* frame = get_free_list(size).pop_frame();
-  return frame != nullptr ? frame : ::operator new(round_up(size, kSizeStep));
+  if (frame == nullptr) {
+    return ::operator new(round_up(size, kSizeStep));
+  }
+  // Overlaps the cache misses of the coroutine's first accesses.
+  for (size_t offset = 0; offset < std::min(size, kMaxPrefetchSize); offset += kCacheLineSize) {
+    __builtin_prefetch(static_cast<std::byte*>(frame) + offset, /*rw=*/1);
+  }
+  return frame;
 }
 
 void PooledFrame::operator delete(void* frame, size_t size) {
