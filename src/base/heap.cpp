@@ -13,19 +13,20 @@ namespace rollfs {
 namespace {
 
 constexpr size_t kMmapThreshold = 32 * kMiB;
+constexpr size_t kTrimThreshold = 128 * kMiB;
+constexpr size_t kTopPadding = 16 * kMiB;
+constexpr size_t kHugePageSize = 2 * kMiB;
 // Stays below the size at which the allocator would return the memory.
 constexpr size_t kMaxReservedSize = kTrimThreshold - (2 * kTopPadding);
 
 // Applies to the whole huge pages within `memory`.
 void advise_huge_pages(MutableByteSpan memory) {
   void* start = memory.data();
-  if (size_t size = memory.size(); std::align(kHugePageSize, kHugePageSize, start, size) != nullptr) {
+  if (size_t size = memory.size();
+      std::align(kHugePageSize, kHugePageSize, start, size) != nullptr) {
     ::madvise(start, size - (size % kHugePageSize), MADV_HUGEPAGE);
   }
 }
-constexpr size_t kTrimThreshold = 128 * kMiB;
-constexpr size_t kTopPadding = 16 * kMiB;
-constexpr size_t kHugePageSize = 2 * kMiB;
 
 }  // namespace
 

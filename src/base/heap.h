@@ -9,9 +9,9 @@ namespace rollfs {
 // next one faults in page by page.
 void retain_freed_memory();
 
-// Backs the next 96 MiB of the main thread's heap with huge pages, as far as they are used. A daemon
-// that wakes has a cold TLB, and these save it a page walk for most objects that it touches. Call
-// retain_freed_memory() first.
+// Backs the next 96 MiB of the main thread's heap with huge pages, as far as they are used. A
+// daemon that wakes has a cold TLB, and these save it a page walk for most objects that it touches.
+// Call retain_freed_memory() first.
 void enable_heap_huge_pages();
 
 // Returns the free pages of the heap to the kernel.

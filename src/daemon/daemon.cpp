@@ -50,6 +50,7 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
   options.name = configuration.node_name;
   lock_memory();
   retain_freed_memory();
+  enable_heap_huge_pages();
   std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
   reactor->enable_polling();
   std::unique_ptr<Daemon> daemon(new Daemon(context, std::move(configuration), std::move(reactor)));

@@ -4,6 +4,7 @@
 #include <array>
 #include <optional>
 
+#include "dlm/lock_index.h"
 #include "dlm/lock_snapshot.h"
 #include "runtime/sync.h"
 
@@ -126,6 +127,8 @@ class CachedLock : public IdleListHook, public WorkListHook {
   void restore_state(SnapshotReader& reader);
 
  private:
+  friend class LockIndex<CachedLock>;
+
   enum class Phase : uint8_t { kStable, kHookPending, kHookRunning, kFailed };
 
   // Returns the mode that other nodes await and that new guards must not delay.
@@ -142,6 +145,7 @@ class CachedLock : public IdleListHook, public WorkListHook {
   [[nodiscard]] bool has_deliverable_conflict() const;
 
   LockClient& client_;
+  std::unique_ptr<CachedLock> next_in_bucket_;
   LockName name_;
   IntrusiveList<LockWaiter> waiters_;  // In order of arrival.
   std::array<uint32_t, kLockModeCount> guard_counts_{};

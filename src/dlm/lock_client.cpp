@@ -18,7 +18,7 @@ constexpr SnapshotSection kWatcherSection{"dlm.watchers"};
 constexpr size_t kMaxEvictionConcurrency = 256;
 constexpr size_t kWorkerBatchSize = 256;
 
-static_assert(sizeof(CachedLock) <= 192, "the budget is 256 bytes, with allocator and table");
+static_assert(sizeof(CachedLock) <= 200, "the budget is 256 bytes, with allocator and table");
 
 Failure make_stopped_error() { return make_error(ESHUTDOWN, "the lock manager is stopped"); }
 
@@ -36,12 +36,9 @@ LockClient::LockClient(EventLoop& loop, LockRouter& router, LockManagerOptions o
 }
 
 void LockClient::visit_locks(const auto& visit) const {
-  for (const auto& table : tables_) {
-    if (table) {
-      prefetch_entries(*table);
-      for (const auto& lock : *table) {
-        visit(*lock);
-      }
+  for (ShardIndex index = 0; index < kShardCount; ++index) {
+    for (CachedLock* lock : locks_.list_entries(index)) {
+      visit(*lock);
     }
   }
 }
@@ -58,11 +55,9 @@ void LockClient::apply_view(const View* previous_view) {
       continue;
     }
     moved_shards.push_back(index);
-    if (tables_[index]) {
-      for (const auto& lock : *tables_[index]) {
-        lock->reset_master_state();
-        update_lock(*lock);  // The worker sends the requests again, after the report.
-      }
+    for (CachedLock* lock : locks_.list_entries(index)) {
+      lock->reset_master_state();
+      update_lock(*lock);  // The worker sends the requests again, after the report.
     }
   }
   send_lock_reports(router_, NodeId{}, moved_shards,
@@ -76,11 +71,7 @@ LockMode LockClient::get_held_mode(LockName name) const {
 
 std::vector<ReportedLock> LockClient::list_held_locks(ShardIndex shard_index) const {
   std::vector<ReportedLock> locks;
-  if (!tables_[shard_index]) {
-    return locks;
-  }
-  prefetch_entries(*tables_[shard_index]);
-  for (const auto& lock : *tables_[shard_index]) {
+  for (CachedLock* lock : locks_.list_entries(shard_index)) {
     if (const LockMode mode = lock->get_registered_mode(); mode != LockMode::kNull) {
       locks.push_back({lock->get_name(), mode,
                        mode == LockMode::kProtectedRead ? lock->get_value() : LockValue{}});
@@ -193,15 +184,13 @@ void LockClient::set_cached_lock_limit(size_t count) {
 
 size_t LockClient::release_idle_locks(ShardIndex shard_index,
                                       const std::function<bool(LockName)>& is_selected) {
-  if (!tables_[shard_index]) {
-    return 0;
-  }
-  for (const auto& lock : *tables_[shard_index]) {
+  const std::vector<CachedLock*> locks = locks_.list_entries(shard_index);
+  for (const CachedLock* lock : locks) {
     if (lock->is_idle() && is_selected(lock->get_name())) {
       release_when_idle(lock->get_name());
     }
   }
-  return tables_[shard_index]->size();
+  return locks.size();
 }
 
 Task<Result<>> LockClient::release_all() {
@@ -299,43 +288,17 @@ void LockClient::set_idle(CachedLock& lock, bool is_idle) {
   }
 }
 
-CachedLock* LockClient::find_lock(LockName name) const {
-  CachedLock*& recent = get_recent_lock(name);
-  if (recent != nullptr && recent->get_name() == name) {
-    return recent;
-  }
-  const auto& table = tables_[get_shard_index(name)];
-  if (!table) {
-    return nullptr;
-  }
-  const auto entry = table->find(name);
-  if (entry == table->end()) {
-    return nullptr;
-  }
-  recent = entry->get();
-  return recent;
-}
-
 CachedLock& LockClient::open_lock(LockName name) {
   if (CachedLock* lock = find_lock(name)) {
     return *lock;
   }
-  auto& table = tables_[get_shard_index(name)];
-  if (!table) {
-    table = std::make_unique<LockTable<CachedLock>>();
-  }
-  return **table->insert(std::make_unique<CachedLock>(*this, name)).first;
+  return locks_.insert_entry(std::make_unique<CachedLock>(*this, name));
 }
 
 void LockClient::erase_lock(LockName name) {
-  auto& table = tables_[get_shard_index(name)];
-  get_recent_lock(name) = nullptr;
-  table->erase(name);
+  locks_.erase_entry(name);
   watchers_.erase(name);
   ranges_.handle_erasure(name);
-  if (table->empty()) {
-    table.reset();
-  }
 }
 
 Task<> LockClient::run_worker() {
@@ -420,11 +383,7 @@ Task<> LockClient::run_downconversion(CachedLock& lock, CachedLock::Downconversi
 }
 
 void LockClient::save_state(SnapshotWriter& writer) const {
-  size_t lock_count = 0;
-  for (const auto& table : tables_) {
-    lock_count += table ? table->size() : 0;
-  }
-  writer.write_count(lock_count - ranges_.count_blank_range_locks());
+  writer.write_count(locks_.size() - ranges_.count_blank_range_locks());
   visit_locks([&](const CachedLock& lock) {
     if (!ranges_.is_blank_range_lock(lock)) {
       writer.write(lock.get_name());

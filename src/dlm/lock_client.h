@@ -82,10 +82,7 @@ class LockClient {
   void handle_callback(const LockCallback& callback);
 
   void visit_locks(const auto& visit) const;
-  [[nodiscard]] CachedLock* find_lock(LockName name) const;
-  [[nodiscard]] CachedLock*& get_recent_lock(LockName name) const {
-    return recent_locks_[hash_lock_name(name) % recent_locks_.size()];
-  }
+  [[nodiscard]] CachedLock* find_lock(LockName name) const { return locks_.find_entry(name); }
   CachedLock& open_lock(LockName name);
   void erase_lock(LockName name);
   Task<Result<LockGuard>> wait_for_guard(LockName name, LockMode mode, LockQueueing queueing,
@@ -104,10 +101,7 @@ class LockClient {
   std::array<LockHooks*, 256> hooks_{};
   LockList<IdleListHook> idle_locks_;  // Least recently used first.
   LockList<WorkListHook> work_list_;   // The locks that have actions or are unused.
-  // One table per shard bounds a rehash, and lets a report visit only its own locks. Null if empty.
-  std::array<std::unique_ptr<LockTable<CachedLock>>, kShardCount> tables_;
-  // Indexed by the hash of the name. A hit saves the three CPU cache misses of a table lookup.
-  mutable std::array<CachedLock*, 256> recent_locks_{};
+  LockIndex<CachedLock> locks_;
   LockMap<WatcherList> watchers_;  // Only of the locks whose last grant listed any.
   IntrusiveList<ListedWait> waits_;
   size_t cached_lock_limit_ = options_.max_cached_lock_count;

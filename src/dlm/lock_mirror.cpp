@@ -253,15 +253,19 @@ void LockMirror::add_shards(MirrorUpdate& update, const ShardSet& shards) const 
 }
 
 void LockMirror::flush_changes(MirrorUpdate update) {
-  std::vector<LockName> names = std::exchange(raised_names_, {});
   for (size_t count = 0; count < kMaxReleasesPerUpdate && !lowered_names_.empty(); ++count) {
-    names.push_back(lowered_names_.back());
+    raised_names_.push_back(lowered_names_.back());
     lowered_names_.pop_back();
   }
-  for (const LockName name : names) {
+  update.locks.reserve(update.locks.size() + raised_names_.size());
+  for (const LockName name : raised_names_) {
     if (mirrored_shards_[get_shard_index(name)]) {
       update.locks.push_back({name, get_mirrored_mode(name)});
     }
+  }
+  raised_names_.clear();
+  if (raised_names_.capacity() > kMaxReleasesPerUpdate) {
+    raised_names_.shrink_to_fit();
   }
   if (std::exchange(is_acknowledgement_required_, false)) {
     update.sequence = ++sent_sequence_;

@@ -58,15 +58,21 @@ template <typename Entry>
 using LockTable = boost::unordered_flat_set<std::unique_ptr<Entry>, detail::LockTableHash,
                                             detail::LockTableEqual>;
 
-// Starts to load every entry into the processor's cache. A scan of all tables that calls this for
-// each one overlaps the cache misses that otherwise dominate it.
+// Starts to load `entry` into the processor's cache.
+template <typename Entry>
+void prefetch_entry(const Entry& entry) {
+  constexpr size_t kCacheLineSize = 64;
+  for (size_t offset = 0; offset < sizeof(Entry); offset += kCacheLineSize) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&entry) + offset);
+  }
+}
+
+// A scan of all tables that calls this for each one overlaps the cache misses that otherwise
+// dominate it.
 template <typename Entry>
 void prefetch_entries(const LockTable<Entry>& table) {
-  constexpr size_t kCacheLineSize = 64;
   for (const std::unique_ptr<Entry>& entry : table) {
-    for (size_t offset = 0; offset < sizeof(Entry); offset += kCacheLineSize) {
-      __builtin_prefetch(reinterpret_cast<const char*>(entry.get()) + offset);
-    }
+    prefetch_entry(*entry);
   }
 }
 

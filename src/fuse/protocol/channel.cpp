@@ -13,6 +13,8 @@
 namespace rollfs {
 namespace {
 
+constexpr size_t kMaxJoinedBodySize = 256;
+
 // Protocols 7.40 and 7.45, which are newer than <linux/fuse.h>.
 constexpr int32_t kNotifyResend = 7;
 constexpr int32_t kNotifyPrune = 9;
@@ -129,8 +131,16 @@ Result<> FuseChannel::resend_requests() const {
 Result<> FuseChannel::write_message(fuse_out_header header, ByteSpan body,
                                     const BufferList& data) const {
   header.len = static_cast<uint32_t>(sizeof(header) + body.size() + get_total_size(data));
-  boost::container::small_vector<iovec, 32> parts = {make_iovec(as_message(header)),
-                                                     make_iovec(body)};
+  // The kernel pins the pages of each part separately, so a small body joins the header.
+  std::array<std::byte, sizeof(header) + kMaxJoinedBodySize> head;
+  const size_t joined_size = body.size() <= kMaxJoinedBodySize ? body.size() : 0;
+  std::ranges::copy(body.first(joined_size),
+                    std::ranges::copy(as_message(header), head.begin()).out);
+  boost::container::small_vector<iovec, 32> parts = {
+      make_iovec(std::span(head).first(sizeof(header) + joined_size))};
+  if (joined_size < body.size()) {
+    parts.push_back(make_iovec(body));
+  }
   for (const Buffer& buffer : data) {
     parts.push_back(make_iovec(buffer.get_span()));
   }
