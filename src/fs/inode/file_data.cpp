@@ -450,6 +450,7 @@ Task<Result<>> FileData::remove_all_data(Inode& inode) {
 Task<Result<>> FileData::free_extents_past_end(Inode& inode) {
   const uint64_t end_block = to_block_count(inode.get_fields().size);
   for (uint64_t begin = ExtentTree::kEndKey; begin > end_block;) {
+    CO_TRY(co_await space_.limit_fragments(/*is_repeated=*/begin != ExtentTree::kEndKey));
     const uint64_t leaf_begin = CO_TRY(co_await inode.extents.load_last_leaf());
     begin = std::max(leaf_begin, end_block);
     const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));

@@ -224,6 +224,7 @@ Task<Result<Buffer>> FileData::copy_with_zeros(Inode& inode, uint64_t offset, si
 Task<Result<>> FileData::finish_hole(Inode& inode) {
   const uint64_t end = inode.get_fields().hole_end;
   for (uint64_t begin = inode.get_fields().hole_begin; begin < end;) {
+    CO_TRY(co_await space_.limit_fragments(/*is_repeated=*/begin != inode.get_fields().hole_begin));
     Extents extents = CO_TRY(co_await load_overlapping_extents(inode.extents, begin, end));
     if (extents.empty()) {
       break;

@@ -57,6 +57,8 @@ class BlockPool {
   // Returns the number of freed blocks that become available at the next checkpoint, or earlier.
   [[nodiscard]] uint64_t get_quarantined_count() const { return quarantined_count_; }
   [[nodiscard]] size_t get_fragment_count() const { return ranges_.size(); }
+  // Includes the quarantined ranges.
+  [[nodiscard]] size_t get_table_entry_count() const { return ranges_.size() + quarantine_.size(); }
 
   // The caller has either checked get_available_count(), or holds a larger reservation that it
   // destroys before it next suspends.

@@ -14,6 +14,7 @@ namespace {
 // A pool is refilled by one batch, and trimmed when it exceeds this many batches.
 constexpr uint64_t kMaxBatchesPerPool = 4;
 constexpr size_t kMaxFragmentCount = 1024;
+constexpr size_t kMaxFreedRangeCount = 4 * kMaxFragmentCount;
 
 // What an overwrite needs besides its data: the extent nodes of two steps, and room for a removal.
 constexpr uint64_t kOverwriteMetadataCount = 3 * SpaceManager::kMetadataBlockCount;
@@ -202,6 +203,20 @@ Task<Result<BorrowedBlocks>> SpaceManager::borrow_blocks(uint64_t data_block_cou
   borrowed.reservation = blocks_.reserve(count - kMetadataBlockCount);
   CO_TRY(co_await wait_for_admission(SpacePriority::kRemoval));
   co_return borrowed;
+}
+
+Task<Result<>> SpaceManager::limit_fragments(bool is_repeated) {
+  if (!is_repeated && blocks_.get_table_entry_count() <= kMaxFreedRangeCount) {
+    co_return {};
+  }
+  const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
+  if (blocks_.get_table_entry_count() <= kMaxFreedRangeCount) {
+    co_return {};
+  }
+  const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
+  CO_TRY(co_await volume_.log.checkpoint());  // Ends the quarantine.
+  co_return co_await return_surplus(block_batch_size_ * kMaxBatchesPerPool, SIZE_MAX,
+                                    kMaxFragmentCount / 2);
 }
 
 void SpaceManager::adopt_blocks(OwnedRange range) {

@@ -44,6 +44,9 @@ class SpaceManager : private LockHooks {
   // As reserve(), for two steps that together free as many data blocks as they allocate. Succeeds
   // on a full volume. Until it destroys the result, the caller must not reserve again.
   Task<Result<BorrowedBlocks>> borrow_blocks(uint64_t data_block_count);
+  // Precedes each step of a removal that can free many extents. Returns fragments to the groups, so
+  // that they leave room in the slot table. A repeated step also lets the waiting refills go first.
+  Task<Result<>> limit_fragments(bool is_repeated);
   // As reserve(), for an operation that allocates no block.
   Task<Result<>> wait_for_admission(SpacePriority priority);
   Task<Result<RecordClaim>> claim_record();
