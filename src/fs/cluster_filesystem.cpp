@@ -219,7 +219,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
     co_return std::make_shared<LockGuard>(std::move(guard));
   }
 
-  void drop_references(InodeId id, uint64_t count) override { references_.drop(id, count); }
+  void drop_references(InodeId id, uint64_t count) override {
+    references_.drop(id, count);
+    orphans_.handle_reference_drop(id);
+  }
 
   void record_open(InodeId id) override { predictor_.handle_open(id.number); }
 
@@ -253,8 +256,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) override {
-    Task<Result<Attributes>> change =
-        scratch_.confirm_name_before(id, attributes_.set_attributes(id, changes));
+    Task<Result<Attributes>> change = scratch_.confirm_name_before(
+        id, [=, this] { return attributes_.set_attributes(id, changes); });
     const bool is_durable_on_return = changes.size && !volume_.is_writeback;
     return is_durable_on_return ? std::move(change) : changes_.track_change(std::move(change), id);
   }
@@ -314,7 +317,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options) override {
     budget_.record_operation();
-    return scratch_.confirm_name_before(id, forwarder_.write(id, offset, data, options));
+    return scratch_.confirm_name_before(
+        id, [=, this] { return forwarder_.write(id, offset, data, options); });
   }
 
   Task<Result<uint64_t>> seek(InodeId id, uint64_t offset, SeekTarget target) override {
@@ -322,7 +326,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<>> change_range(InodeId id, RangeChange change) override {
-    return scratch_.confirm_name_before(id, files_.change_range(id, change));
+    return scratch_.confirm_name_before(id, [=, this] { return files_.change_range(id, change); });
   }
 
   Task<Result<>> pin_file(InodeId id) override { return files_.pin_file(id); }
@@ -337,7 +341,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<>> synchronize(InodeId id) override {
-    return scratch_.confirm_name_before(id, files_.synchronize(id));
+    return scratch_.confirm_name_before(id, [=, this] { return files_.synchronize(id); });
   }
 
   Task<Result<SpaceUsage>> get_space_usage() override { return space_.get_usage(); }
@@ -358,8 +362,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
   LockGuard
       restored_space_guard_;  // Until start() has loaded the pools, which its release returns.
   WriteAheadLog log_;
-  UncommittedChanges changes_{log_};
   Volume volume_;
+  UncommittedChanges changes_{volume_.get_loop(), log_};
   SlotTable table_{volume_, volume_.slot};
   SpaceManager space_{volume_, table_};
   DataCache cache_;

@@ -5,25 +5,24 @@
 #include <vector>
 
 #include "fs/filesystem.h"
+#include "runtime/continuation.h"
 #include "wal/write_ahead_log.h"
 
 namespace rollfs {
 
 class UncommittedChanges {
  public:
-  explicit UncommittedChanges(const WriteAheadLog& log) : log_(log) {}
+  UncommittedChanges(EventLoop& loop, const WriteAheadLog& log) : loop_(loop), log_(log) {}
 
   // Runs `change`, and records `first` and `second` as changed if it succeeds.
   template <typename T>
   Task<Result<T>> track_change(Task<Result<T>> change, InodeId first, InodeId second) {
-    Result<T> result = co_await change;
-    if (result) {
-      while (!changes_.empty() && log_.is_durable(changes_.front().mark)) {
-        changes_.pop_front();
+    return then(start_task(loop_, std::move(change)), [this, first, second](Result<T>&& result) {
+      if (result) {
+        record_change(first, second);
       }
-      changes_.push_back({log_.get_commit_mark(), first, second});
-    }
-    co_return result;
+      return std::move(result);
+    });
   }
 
   template <typename T>
@@ -49,6 +48,14 @@ class UncommittedChanges {
     InodeId second;
   };
 
+  void record_change(InodeId first, InodeId second) {
+    while (!changes_.empty() && log_.is_durable(changes_.front().mark)) {
+      changes_.pop_front();
+    }
+    changes_.push_back({log_.get_commit_mark(), first, second});
+  }
+
+  EventLoop& loop_;
   const WriteAheadLog& log_;
   std::deque<Change> changes_;  // Oldest first.
 };

@@ -170,6 +170,12 @@ void WriteAheadLog::start_commit() {
   }
 }
 
+void WriteAheadLog::advance_periodic_commit(Duration max_advance) {
+  if (commit_deadline_ && *commit_deadline_ <= environment_.loop.get_time() + max_advance) {
+    start_commit();
+  }
+}
+
 void WriteAheadLog::fail(const Error& error) {
   if (!failure_) {
     failure_ = error;
@@ -323,10 +329,10 @@ Task<Result<>> WriteAheadLog::commit_sector(uint64_t offset) {
 
 Task<Result<>> WriteAheadLog::flush_sector(uint64_t offset) {
   const auto found = unwritten_.find(offset);
-  if (found == unwritten_.end()) {
-    co_return get_status();
-  }
-  SectorPtr sector = found->second;
+  return found == unwritten_.end() ? get_status() : commit_and_write_home(found->second);
+}
+
+Task<Result<>> WriteAheadLog::commit_and_write_home(SectorPtr sector) {
   if (sector->pending_) {
     CO_TRY(co_await commit());
   }

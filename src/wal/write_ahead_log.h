@@ -103,6 +103,8 @@ class WriteAheadLog {
 
   // Has the changes made so far committed as soon as no earlier entry is in flight.
   void start_commit();
+  // The same, if the periodic commit is at most `max_advance` away.
+  void advance_periodic_commit(Duration max_advance);
   // Returns when every change made so far is durable.
   Task<Result<>> commit();
   // Starts no commit, so it can take kCommitInterval.
@@ -147,6 +149,7 @@ class WriteAheadLog {
   void seal_transaction();
   Task<> write_entry(uint64_t sequence, uint64_t vouched_sequence,
                      std::vector<Task<Result<>>> writes);
+  Task<Result<>> commit_and_write_home(SectorPtr sector);
   Task<Result<>> wait_until_durable(uint64_t sequence);
 
   Task<> commit_and_flush(uint64_t offset);

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "fs/policy/hint.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 
@@ -45,23 +46,30 @@ Task<Result<LockGuard>> BucketCache::acquire_lock(RecordNumber number, LockMode 
 }
 
 Task<Result<LockedBucket>> BucketCache::lock(Access access, RecordNumber number, LockMode mode) {
-  LockedBucket locked;
   if (const auto cached = buckets_.find(number); cached != buckets_.end()) {
     cached->second->addition_time_.reset();
     cached->second->is_release_deferred_ = false;
   }
-  if (!access.is_covered) {
-    for (auto& [pinned_number, pin] : pins_) {
-      pin.has_later_call |= pin.directory == access.directory;
-    }
-    if (auto pin = pins_.extract(number)) {
-      locked.guard = std::move(pin.mapped().guard);
-      locked.pin_expiry = pin.mapped().latest_expiry;
-      pins_changed_.notify_all();
-    } else {
-      locked.guard = CO_TRY(co_await acquire_lock(number, mode));
-    }
+  if (access.is_covered) {
+    return find_or_load(access, number, {});
   }
+  for (auto& [pinned_number, pin] : pins_) {
+    pin.has_later_call |= pin.directory == access.directory;
+  }
+  if (const auto pin = pins_.find(number); pin != pins_.end()) {
+    LockedBucket locked{.guard = std::move(pin->second.guard),
+                        .pin_expiry = pin->second.latest_expiry};
+    pins_.erase(pin);
+    pins_changed_.notify_all();
+    return find_or_load(access, number, std::move(locked));
+  }
+  return and_then(acquire_lock(number, mode), [this, access, number](LockGuard&& guard) {
+    return find_or_load(access, number, {.guard = std::move(guard)});
+  });
+}
+
+Task<Result<LockedBucket>> BucketCache::find_or_load(Access access, RecordNumber number,
+                                                     LockedBucket locked) {
   if (is_current(number)) {
     locked.bucket = find(number);
   } else if (locked.guard) {
@@ -70,18 +78,26 @@ Task<Result<LockedBucket>> BucketCache::lock(Access access, RecordNumber number,
       locked.has_remote_scratch_name = value->has_scratch_name;
     }
   }
-  if (!locked.bucket) {
-    Result<std::shared_ptr<Bucket>> loaded = co_await load(access.directory, number);
-    if (!loaded) {
-      co_return add_context(loaded.error(),
-                            fmt::format("bucket {} of directory {}", number, access.directory));
-    }
-    locked.bucket = std::move(*loaded);
+  if (locked.bucket) {
+    return begin_use(access, std::move(locked));
   }
+  return then(load(access.directory, number),
+              [this, access, number, result = std::move(locked)](
+                  Result<std::shared_ptr<Bucket>>&& loaded) mutable -> Result<LockedBucket> {
+                if (!loaded) {
+                  return add_context(loaded.error(), fmt::format("bucket {} of directory {}",
+                                                                 number, access.directory));
+                }
+                result.bucket = std::move(*loaded);
+                return begin_use(access, std::move(result));
+              });
+}
+
+LockedBucket BucketCache::begin_use(Access access, LockedBucket locked) {
   update_size(*locked);
   if (access.is_covered) {
     locked->coverage_ = Bucket::Coverage::kIndexLock;
-    co_return locked;
+    return locked;
   }
   locked->coverage_ = Bucket::Coverage::kBucketLock;
   locked->epoch_ = access.epoch;
@@ -89,7 +105,7 @@ Task<Result<LockedBucket>> BucketCache::lock(Access access, RecordNumber number,
     // The value stays unset if the bucket changes and is evicted before the downconversion.
     locked.guard.set_value({});
   }
-  co_return locked;
+  return locked;
 }
 
 // Returns the current content without a disk read if the lock value allows it, and otherwise null.
@@ -375,7 +391,7 @@ void BucketCache::release_pins() { pins_.clear(); }
 Task<> BucketCache::run_pin_expiry() {
   while (true) {
     const TimePoint now = volume_.get_loop().get_time();
-    std::erase_if(pins_, [now](const auto& entry) { return entry.second.expiry <= now; });
+    erase_if(pins_, [now](const auto& entry) { return entry.second.expiry <= now; });
     if (pins_.empty()) {
       co_await pins_changed_.wait();
       continue;

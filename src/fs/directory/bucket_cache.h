@@ -1,7 +1,6 @@
 // The cached buckets of all directories, and their kBucket locks.
 #pragma once
 
-#include <map>
 #include <set>
 
 #include "fs/directory/bucket.h"
@@ -87,6 +86,9 @@ class BucketCache : private LockHooks {
 
   Task<Result<LockGuard>> acquire_lock(RecordNumber number, LockMode mode);
   Task<> release_after_commit(RecordNumber number, WriteAheadLog::CommitMark mark);
+  // Sets the bucket of `locked`, which has its guard.
+  Task<Result<LockedBucket>> find_or_load(Access access, RecordNumber number, LockedBucket locked);
+  LockedBucket begin_use(Access access, LockedBucket locked);
   [[nodiscard]] std::shared_ptr<Bucket> find(RecordNumber number) const;
   std::shared_ptr<Bucket> restore_from_value(Access access, RecordNumber number,
                                              const BucketValue& value);
@@ -109,7 +111,7 @@ class BucketCache : private LockHooks {
   uint64_t size_ = 0;                 // Counts each bucket as of its last use.
   boost::unordered_flat_map<RecordNumber, std::shared_ptr<Bucket>> buckets_;
   boost::unordered_flat_map<RecordNumber, std::set<RecordNumber>> buckets_by_directory_;
-  std::map<RecordNumber, Pin> pins_;
+  boost::unordered_flat_map<RecordNumber, Pin> pins_;
   WaitQueue pins_changed_;
   TaskScope tasks_;
 };

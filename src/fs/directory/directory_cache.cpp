@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "runtime/combinators.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -65,8 +66,18 @@ std::optional<TimePoint> DirectoryCache::get_entries_stable_time(InodeId id) con
 
 Task<Result<LockedDirectory>> DirectoryCache::lock(InodeId id, LockMode mode,
                                                    std::optional<Duration> timeout) {
-  LockedDirectory locked;
   Task<Result<LockGuard>> acquisition = index_locks_.acquire(id.number, mode);
+  if (LockGuard* guard = find_ready_value(acquisition)) {
+    if (std::shared_ptr<Directory> cached = find(id.number); cached && cached->get_id() == id) {
+      return LockedDirectory{std::move(*guard), std::move(cached)};
+    }
+  }
+  return wait_for_directory(id, std::move(acquisition), timeout);
+}
+
+Task<Result<LockedDirectory>> DirectoryCache::wait_for_directory(
+    InodeId id, Task<Result<LockGuard>> acquisition, std::optional<Duration> timeout) {
+  LockedDirectory locked;
   if (timeout) {
     acquisition = run_with_timeout(volume_.get_loop(), *timeout, std::move(acquisition));
   }
@@ -186,25 +197,33 @@ void DirectoryCache::invalidate_kernel_attributes(RecordNumber number) {
 }
 
 Task<Result<Extent>> DirectoryCache::find_bucket(const LockedDirectory& directory, uint64_t key) {
-  CO_TRY(co_await directory->buckets.load(key, key + 1));
-  const Extents extents = directory->buckets.find(key, key + 1);
-  if (extents.empty()) {
-    co_return make_error(kErrorCorrupt, "directory {} has no bucket for hash key {}",
-                         directory->get_id().number, key);
-  }
-  co_return extents.front();
+  return and_then(directory->buckets.load_extent(key),
+                  [&directory, key](std::optional<Extent> range) -> Result<Extent> {
+                    if (!range) {
+                      return make_error(kErrorCorrupt, "directory {} has no bucket for hash key {}",
+                                        directory->get_id().number, key);
+                    }
+                    return *range;
+                  });
 }
 
 Task<Result<LockedBucket>> DirectoryCache::lock_bucket(const LockedDirectory& directory,
                                                        uint64_t name_hash, LockMode mode) {
-  const Extent range = CO_TRY(co_await find_bucket(directory, get_hash_key(name_hash)));
-  if (!directory->fields_.is_shared && !buckets_.is_current(range.value) &&
-      record_bucket_miss(*directory)) {
-    const uint64_t width = kReadAheadBucketCount * range.length;
-    const uint64_t begin = range.key / width * width;
-    // Damage in another bucket must not fail this operation.
-    std::ignore = co_await prefetch_buckets(directory, begin, begin + width);
-  }
+  return and_then(find_bucket(directory, get_hash_key(name_hash)), [this, &directory,
+                                                                    mode](Extent range) {
+    const bool reads_ahead = !directory->fields_.is_shared && !buckets_.is_current(range.value) &&
+                             record_bucket_miss(*directory);
+    return reads_ahead ? read_ahead_and_lock(directory, range, mode)
+                       : buckets_.lock(directory.get_access(), range.value, mode);
+  });
+}
+
+Task<Result<LockedBucket>> DirectoryCache::read_ahead_and_lock(const LockedDirectory& directory,
+                                                               Extent range, LockMode mode) {
+  const uint64_t width = kReadAheadBucketCount * range.length;
+  const uint64_t begin = range.key / width * width;
+  // Damage in another bucket must not fail this operation.
+  std::ignore = co_await prefetch_buckets(directory, begin, begin + width);
   co_return co_await buckets_.lock(directory.get_access(), range.value, mode);
 }
 

@@ -122,9 +122,13 @@ class DirectoryCache : private LockHooks {
                                         LockValue& value) override;
   void invalidate_kernel_attributes(RecordNumber number);
 
+  Task<Result<LockedDirectory>> wait_for_directory(InodeId id, Task<Result<LockGuard>> acquisition,
+                                                   std::optional<Duration> timeout);
   Task<Result<IndexSector>> load_index_sector(InodeId id);
   Task<Result<std::shared_ptr<Directory>>> load(InodeId id);
   bool record_bucket_miss(Directory& directory) const;
+  Task<Result<LockedBucket>> read_ahead_and_lock(const LockedDirectory& directory, Extent range,
+                                                 LockMode mode);
   Task<Result<>> prefetch_buckets(const LockedDirectory& directory, uint64_t begin, uint64_t end);
   Task<Result<>> load_bucket(BucketCache::Access access, RecordNumber number);
 

@@ -42,6 +42,16 @@ Task<Result<>> DirectoryTimes::lock_for_reading(LockedDirectory& directory) {
   return lock_record(directory, LockMode::kProtectedRead);
 }
 
+bool DirectoryTimes::try_lock_for_reading(LockedDirectory& directory) const {
+  directory.times_guard = {};
+  if (directory->get_fields().is_shared && directory->times_sector) {
+    directory.times_guard = volume_.locks.acquire_if_cached(
+        make_lock_name(LockType::kDirectoryTimes, directory->get_id().number),
+        LockMode::kProtectedRead);
+  }
+  return !directory->get_fields().is_shared || directory.times_guard;
+}
+
 Task<Result<>> DirectoryTimes::lock_record(LockedDirectory& directory, LockMode mode) {
   directory.times_guard = {};
   if (!directory->get_fields().is_shared) {

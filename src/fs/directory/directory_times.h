@@ -21,6 +21,8 @@ class DirectoryTimes : private LockHooks {
 
   // Makes the times current. Follows the kInode locks in the lock order.
   Task<Result<>> lock_for_reading(LockedDirectory& directory);
+  // The same, but returns false instead of waiting.
+  bool try_lock_for_reading(LockedDirectory& directory) const;
   // Returns the time of the last change under a bucket lock, or zero if the directory is not
   // shared. Requires lock_for_reading().
   Timestamp report_shared_time(const Directory& directory);

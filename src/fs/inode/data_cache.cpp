@@ -75,8 +75,8 @@ void FileCache::insert_clean(uint64_t first_block, Buffer data, uint64_t sequenc
 
 void FileCache::insert(uint64_t first_block, Buffer data, bool is_dirty, uint64_t sequence) {
   erase(first_block, first_block + data.size() / kBlockSize);
-  auto charge = std::make_shared<DataCache::Charge>(cache_, data.size() + kSegmentOverhead);
-  add_segment({{}, this, first_block, std::move(data), std::move(charge), is_dirty, sequence});
+  DataCache::Charge charge(cache_, data.size() + kSegmentOverhead);
+  add_segment({{}, this, first_block, std::move(data), std::move(charge), {}, is_dirty, sequence});
   cache_.evict_excess();
 }
 
@@ -92,17 +92,24 @@ void FileCache::add_segment(Segment segment) {
 
 void FileCache::erase(uint64_t begin, uint64_t end) {
   for (auto position = find_overlap(begin); position != segments_.end() && position->first < end;) {
-    const Segment erased = std::move(position->second);
+    Segment erased = std::move(position->second);
     position = segments_.erase(position);
     if (erased.is_dirty) {
       dirty_block_count_ -= erased.data.size() / kBlockSize;
       cache_.dirty_block_count_ -= erased.data.size() / kBlockSize;
     }
     const auto keep_part = [&](uint64_t part_begin, uint64_t part_end) {
-      Segment part = erased;
-      part.first_block = part_begin;
-      part.data = slice_blocks(erased.data, part_begin - erased.first_block, part_end - part_begin);
-      add_segment(std::move(part));
+      if (!erased.shared_charge) {
+        erased.shared_charge = std::make_shared<DataCache::Charge>(std::move(erased.charge));
+      }
+      add_segment({.file = this,
+                   .first_block = part_begin,
+                   .data = slice_blocks(erased.data, part_begin - erased.first_block,
+                                        part_end - part_begin),
+                   .charge = {cache_, 0},
+                   .shared_charge = erased.shared_charge,
+                   .is_dirty = erased.is_dirty,
+                   .sequence = erased.sequence});
     };
     if (erased.first_block < begin) {
       keep_part(erased.first_block, begin);

@@ -34,8 +34,7 @@ class DataCache {
   class Charge {
    public:
     Charge(DataCache& cache, uint64_t size) : cache_(cache), size_(size) { cache_.size_ += size_; }
-    Charge(const Charge&) = delete;
-    Charge& operator=(const Charge&) = delete;
+    Charge(Charge&& other) noexcept : cache_(other.cache_), size_(std::exchange(other.size_, 0)) {}
     ~Charge() { cache_.size_ -= size_; }
 
    private:
@@ -48,7 +47,8 @@ class DataCache {
     FileCache* file = nullptr;
     uint64_t first_block = 0;
     Buffer data;
-    std::shared_ptr<Charge> charge;
+    Charge charge;
+    std::shared_ptr<Charge> shared_charge;  // Takes over `charge` when the segment is split.
     bool is_dirty = false;
     uint64_t sequence = 0;  // The data is readable from the disk once this transaction is durable.
 

@@ -53,6 +53,41 @@ void FileData::release_blocks(Inode& inode, uint64_t begin, uint64_t end) {
   take_reserved_holes(inode, {.holes = {{begin, end}}});
 }
 
+bool FileData::try_append_in_cache(const LockedInode& inode, uint64_t offset, ByteSpan data,
+                                   const WriteOptions& options) {
+  const InodeFields& fields = inode->get_fields();
+  const uint64_t size = round_up(data.size(), kBlockSize);
+  const bool is_only_in_cache = is_private(*inode) && !inode->has_durable_link &&
+                                S_ISREG(fields.mode) && fields.block_count == 0 &&
+                                !fields.has_extents_past_end && !fields.has_unfinished_hole() &&
+                                !inode->hole_reservation && inode->xattrs.is_empty();
+  if (!is_only_in_cache || offset != fields.size || offset % kBlockSize != 0 || options.is_store ||
+      size == 0 || size > Filesystem::kMaxTransferSize || offset > kMaxFileSize - size ||
+      !inode->data.can_add_dirty(size) || inode.guard.get_watchers()) {
+    return false;
+  }
+  std::optional<Reservation> reservation =
+      space_.try_reserve(size / kBlockSize, SpacePriority::kGrowth);
+  if (!reservation) {
+    return false;
+  }
+  Buffer blocks =
+      options.shared_data.size() == size ? options.shared_data : Buffer::copy_from(data, size);
+  insert_dirty_blocks(*inode, offset / kBlockSize, std::move(blocks), std::move(*reservation));
+  record_write(*inode, offset + data.size(), options);
+  const bool has_watchers = get_sizes().record_change(inode, offset).has_value();
+  const bool needs_commit = requires_commit(*inode);
+  CHECK(!has_watchers && !needs_commit);
+  return true;
+}
+
+void FileData::insert_dirty_blocks(Inode& inode, uint64_t first_block, Buffer data,
+                                   Reservation reservation) {
+  inode.data.insert_dirty(first_block, std::move(data));
+  inode.dirty_reservation.merge(std::move(reservation));
+  update_dirty_reservation(inode);
+}
+
 // Replaces whole blocks in its last step. The data stays in the cache if no crash can expose the
 // file, and joins the running transaction otherwise.
 Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer data,
@@ -93,9 +128,7 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
   Reservation reservation = CO_TRY(std::move(result));
   reservation.merge(take_reserved_holes(inode, layout));
   if (stays_in_cache) {
-    inode.data.insert_dirty(first_block, std::move(data));
-    inode.dirty_reservation.merge(std::move(reservation));
-    update_dirty_reservation(inode);
+    insert_dirty_blocks(inode, first_block, std::move(data), std::move(reservation));
   } else {
     stage_blocks(inode, first_block, std::move(data), reservation);
   }

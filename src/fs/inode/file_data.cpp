@@ -7,6 +7,7 @@
 #include "fs/operations/xattr_operations.h"
 #include "fs/policy/hint.h"
 #include "runtime/combinators.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -120,38 +121,56 @@ bool FileData::requires_commit(Inode& inode) const {
 Task<Result<BufferList>> FileData::read(InodeId id, uint64_t offset, size_t size) {
   // A forwarded write would take the lock and the cached data away from a node that also reads.
   contention_.clear_mark(id.number);
-  LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
-  if (inode->is_directory()) {
-    co_return make_error(EISDIR);
-  }
-  if (inode->get_fields().has_unfinished_hole()) {
-    count_probe("fs.hole_finished_by_reader");
-    inode = {};
-    inode = CO_TRY(co_await lock_with_exact_extents(id));
-  }
+  return and_then(inodes_.lock(id, LockMode::kProtectedRead),
+                  [=, this](LockedInode inode) -> Task<Result<BufferList>> {
+                    if (inode->is_directory()) {
+                      return make_error(EISDIR);
+                    }
+                    if (!inode->get_fields().has_unfinished_hole()) {
+                      return read_locked(std::move(inode), offset, size);
+                    }
+                    count_probe("fs.hole_finished_by_reader");
+                    inode = {};
+                    return and_then(lock_with_exact_extents(id), [=, this](LockedInode exact) {
+                      return read_locked(std::move(exact), offset, size);
+                    });
+                  });
+}
+
+Task<Result<BufferList>> FileData::read_locked(LockedInode inode, uint64_t offset, size_t size) {
   if (!inode->first_read_time) {
     inode->first_read_time = volume_.get_loop().get_time();
   }
   const uint64_t file_size = inode->get_fields().size;
   if (offset >= file_size || size == 0) {
-    co_return BufferList();
+    return BufferList();
   }
   size = std::min<uint64_t>(size, file_size - offset);
   open_files_.get_pusher().apply_push(*inode);
-  co_await read_ahead_.prepare_read(inode.inode, offset, offset + size);
-  BufferList buffers =
-      CO_TRY(co_await read_blocks(*inode, offset / kBlockSize, to_block_count(offset + size)));
-  trim_buffers(buffers, offset % kBlockSize, size);
-  co_return buffers;
+  Task<Result<BufferList>> blocks =
+      then(read_ahead_.prepare_read(inode.inode, offset, offset + size),
+           [this, &file = *inode, offset, size] {
+             return read_blocks(file, offset / kBlockSize, to_block_count(offset + size));
+           });
+  return and_then(std::move(blocks),
+                  [locked = std::move(inode), offset, size](BufferList&& buffers) {
+                    trim_buffers(buffers, offset % kBlockSize, size);
+                    return std::move(buffers);
+                  });
 }
 
 Task<Result<BufferList>> FileData::read_blocks(Inode& inode, uint64_t begin, uint64_t end) {
-  BufferList buffers;
-  if (FileCache::Run run = inode.data.find_first(begin, end);
-      run.data.size() == (end - begin) * kBlockSize) {
-    buffers.push_back(std::move(run.data));
-    co_return buffers;
+  FileCache::Run run = inode.data.find_first(begin, end);
+  if (run.data.size() != (end - begin) * kBlockSize) {
+    return load_blocks(inode, begin, end);
   }
+  BufferList buffers;
+  buffers.push_back(std::move(run.data));
+  return buffers;
+}
+
+Task<Result<BufferList>> FileData::load_blocks(Inode& inode, uint64_t begin, uint64_t end) {
+  BufferList buffers;
   CO_TRY(co_await inode.extents.load(begin, end));
 
   // The position in `buffers` and the location of each part that is neither cached nor a hole.
@@ -238,7 +257,25 @@ Task<Result<Buffer>> FileData::extend_to_blocks(Inode& inode, uint64_t offset, B
 }
 
 Task<Result<>> FileData::write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options) {
-  LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  return and_then(inodes_.lock(id, LockMode::kExclusive),
+                  [this, offset, data,
+                   moved = std::move(options)](LockedInode inode) mutable -> Task<Result<>> {
+                    if (!try_append_in_cache(inode, offset, data, moved)) {
+                      return write_locked(std::move(inode), offset, data, std::move(moved));
+                    }
+                    if (!cache_.is_over_capacity()) {
+                      return Result<>();
+                    }
+                    return and_then(volume_.log.commit(), [this] {
+                      cache_.evict_excess();
+                      return Result<>();
+                    });
+                  });
+}
+
+Task<Result<>> FileData::write_locked(LockedInode inode, uint64_t offset, ByteSpan data,
+                                      WriteOptions options) {
+  const InodeId id = inode->get_id();
   const uint64_t old_size = inode->get_fields().size;
   std::optional<InPlaceOverwrite> overwrite;
   const bool has_changed = CO_TRY(co_await stage_write(*inode, offset, data, options, &overwrite));
@@ -304,9 +341,13 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
   }
   CO_TRY(co_await put_blocks(inode, offset / kBlockSize, std::move(blocks), SpacePriority::kGrowth,
                              overwrite));
+  record_write(inode, offset + data.size(), options);
+  co_return true;
+}
 
+void FileData::record_write(Inode& inode, uint64_t end_offset, const WriteOptions& options) {
   InodeFields& fields = inode.modify_fields();
-  fields.size = std::max(fields.size, offset + data.size());
+  fields.size = std::max(fields.size, end_offset);
   fields.modification_time = fields.change_time = volume_.get_timestamp();
   if (options.clears_privileges) {
     clear_privileges_after_write(fields, options.caller);
@@ -315,7 +356,6 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
   inode.is_read_modify_write |=
       inode.first_read_time && inode.last_write_time < *inode.first_read_time + kMaxModifyDuration;
   inode.forwarding_slot.reset();
-  co_return true;
 }
 
 Task<Result<>> FileData::commit_write(Inode& inode) {
@@ -424,6 +464,13 @@ void FileData::list_truncation(InodeId id) {
 }
 
 Task<Result<>> FileData::finish_truncation(Inode& inode) {
+  const InodeFields& fields = inode.get_fields();
+  const bool is_unfinished = fields.has_extents_past_end || fields.has_unfinished_hole() ||
+                             truncations_.contains(inode.get_id().number);
+  return is_unfinished ? free_unmapped_extents(inode) : Result<>();
+}
+
+Task<Result<>> FileData::free_unmapped_extents(Inode& inode) {
   if (inode.get_fields().has_extents_past_end) {
     CO_TRY(co_await free_extents_past_end(inode));
   }

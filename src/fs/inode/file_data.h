@@ -96,6 +96,13 @@ class FileData : private LockHooks {
   // True if no other node can reach the file, neither now nor after a crash that follows a commit.
   [[nodiscard]] bool is_private(const Inode& inode) const;
 
+  Task<Result<BufferList>> read_locked(LockedInode inode, uint64_t offset, size_t size);
+  Task<Result<>> write_locked(LockedInode inode, uint64_t offset, ByteSpan data,
+                              WriteOptions options);
+  // Updates the fields after the blocks of a write that ends at `end_offset` are in place.
+  void record_write(Inode& inode, uint64_t end_offset, const WriteOptions& options);
+  Task<Result<>> free_unmapped_extents(Inode& inode);
+  Task<Result<BufferList>> load_blocks(Inode& inode, uint64_t begin, uint64_t end);
   Task<Result<BufferList>> read_blocks(Inode& inode, uint64_t begin, uint64_t end);
   Task<Result<>> read_extent(Inode& inode, Extent extent, Buffer& output);
   Task<Result<>> copy_block(Inode& inode, uint64_t block, MutableByteSpan output);
@@ -107,6 +114,11 @@ class FileData : private LockHooks {
   void list_truncation(InodeId id);
 
   // file_blocks.cpp
+  // Writes to a file that exists only in the cache. Returns false if that needs a read or a wait.
+  bool try_append_in_cache(const LockedInode& inode, uint64_t offset, ByteSpan data,
+                           const WriteOptions& options);
+  void insert_dirty_blocks(Inode& inode, uint64_t first_block, Buffer data,
+                           Reservation reservation);
   Task<Result<>> put_blocks(Inode& inode, uint64_t first_block, Buffer data, SpacePriority priority,
                             std::optional<InPlaceOverwrite>* overwrite = nullptr);
   Task<Result<InPlaceOverwrite>> overwrite_on_full_volume(Inode& inode, uint64_t first_block,

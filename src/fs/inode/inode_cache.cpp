@@ -1,7 +1,7 @@
 #include "fs/inode/inode_cache.h"
 
 #include "base/probe.h"
-#include "runtime/cancellation.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -11,6 +11,14 @@ Result<> reject_placeholder(InodeId id) {
     return make_error(kErrorCorrupt, "inode {} is damaged", id.generation);
   }
   return {};
+}
+
+LockedInode begin_use(LockGuard guard, std::shared_ptr<Inode> inode) {
+  inode->handoff_state = HandoffState::kNone;
+  if (guard.get_mode() == LockMode::kExclusive) {
+    guard.set_value({});  // The caller may change the inode, or free it.
+  }
+  return {std::move(guard), std::move(inode)};
 }
 
 }  // namespace
@@ -55,20 +63,34 @@ void InodeCache::evict(RecordNumber number) {
 }
 
 Task<Result<LockedInode>> InodeCache::lock(InodeId id, LockMode mode) {
-  CO_TRY(reject_placeholder(id));
-  LockedInode locked;
-  locked.guard = CO_TRY(co_await acquire_lock(id.number, mode));
-  if (mode == LockMode::kExclusive && co_await IsCancelled()) {
+  TRY(reject_placeholder(id));
+  Task<Result<LockGuard>> acquisition = acquire_lock(id.number, mode);
+  if (LockGuard* guard = find_ready_value(acquisition);
+      guard != nullptr && !CancellationFlag::is_any_set()) {
+    if (std::shared_ptr<Inode> inode = find_usable(id, mode)) {
+      return begin_use(std::move(*guard), std::move(inode));
+    }
+  }
+  return wait_for_inode(id, std::move(acquisition));
+}
+
+std::shared_ptr<Inode> InodeCache::find_usable(InodeId id, LockMode mode) const {
+  std::shared_ptr<Inode> inode = find(id.number);
+  const bool is_usable = inode && inode->get_id() == id &&
+                         (mode == LockMode::kExclusive || !inode->has_pending_commit());
+  return is_usable ? std::move(inode) : nullptr;
+}
+
+Task<Result<LockedInode>> InodeCache::wait_for_inode(InodeId id,
+                                                     Task<Result<LockGuard>> acquisition) {
+  LockGuard guard = CO_TRY(co_await acquisition);
+  const bool is_exclusive = guard.get_mode() == LockMode::kExclusive;
+  if (is_exclusive && co_await IsCancelled()) {
     co_return make_error(EINTR);
   }
-  locked.inode = find(id.number);
-  if (!locked.inode || locked->get_id() != id) {
-    locked.inode = CO_TRY(co_await find_or_load(id, locked.guard));
-  }
-  locked->handoff_state = HandoffState::kNone;
-  if (mode == LockMode::kExclusive) {
-    locked.guard.set_value({});  // The caller may change the inode, or free it.
-  } else if (locked->has_pending_commit()) {
+  std::shared_ptr<Inode> inode = CO_TRY(co_await find_or_load(id, guard));
+  LockedInode locked = begin_use(std::move(guard), std::move(inode));
+  if (!is_exclusive && locked->has_pending_commit()) {
     CO_TRY(co_await volume_.log.commit());
   }
   co_return locked;
@@ -137,27 +159,44 @@ Result<std::shared_ptr<Inode>> InodeCache::insert_record(RecordNumber number, Se
 }
 
 Task<Result<InodeFields>> InodeCache::read_fields(InodeId id) {
-  const LockedInode inode = CO_TRY(co_await lock(id, LockMode::kProtectedRead));
-  co_return inode->get_fields();
+  return and_then(lock(id, LockMode::kProtectedRead),
+                  [](const LockedInode& inode) { return inode->get_fields(); });
 }
 
 Task<Result<InodeFields>> InodeCache::read_stat_fields(InodeId id) {
-  CO_TRY(reject_placeholder(id));
-  const LockGuard guard = CO_TRY(co_await acquire_lock(id.number, LockMode::kProtectedRead));
-  if (const std::shared_ptr<Inode> inode = find(id.number);
-      inode && inode->get_id() == id && !inode->has_pending_commit()) {
-    co_return inode->get_fields();
+  TRY(reject_placeholder(id));
+  Task<Result<LockGuard>> acquisition = acquire_lock(id.number, LockMode::kProtectedRead);
+  if (const LockGuard* guard = find_ready_value(acquisition)) {
+    if (const std::optional<InodeFields> fields = find_stat_fields(id, *guard)) {
+      return *fields;
+    }
   }
+  return wait_for_stat_fields(id, std::move(acquisition));
+}
+
+std::optional<InodeFields> InodeCache::find_stat_fields(InodeId id, const LockGuard& guard) const {
+  if (const std::shared_ptr<Inode> inode = find_usable(id, LockMode::kProtectedRead)) {
+    return inode->get_fields();
+  }
+  if (!contains(id.number)) {
+    const std::optional<InodeValue> value = decode_inode_value(guard.get_value());
+    if (value && !value->is_complete && value->record.fields.generation == id.generation) {
+      return value->record.fields;
+    }
+  }
+  return std::nullopt;
+}
+
+Task<Result<InodeFields>> InodeCache::wait_for_stat_fields(InodeId id,
+                                                           Task<Result<LockGuard>> acquisition) {
+  const LockGuard guard = CO_TRY(co_await acquisition);
   co_return co_await read_stat_fields(id, guard);
 }
 
 Task<Result<InodeFields>> InodeCache::read_stat_fields(InodeId id, const LockGuard& guard) {
   CO_TRY(reject_placeholder(id));
-  if (!contains(id.number)) {
-    const std::optional<InodeValue> value = decode_inode_value(guard.get_value());
-    if (value && !value->is_complete && value->record.fields.generation == id.generation) {
-      co_return value->record.fields;
-    }
+  if (const std::optional<InodeFields> fields = find_stat_fields(id, guard)) {
+    co_return *fields;
   }
   const std::shared_ptr<Inode> inode = CO_TRY(co_await find_or_load(id, guard));
   if (inode->has_pending_commit()) {

@@ -140,6 +140,13 @@ class InodeCache {
   static constexpr Duration kUpdateHintDuration = 1s;
 
   Task<Result<LockGuard>> acquire_lock(RecordNumber number, LockMode mode);
+  // Returns null unless the inode is cached, and a user in `mode` need not wait for a commit.
+  [[nodiscard]] std::shared_ptr<Inode> find_usable(InodeId id, LockMode mode) const;
+  Task<Result<LockedInode>> wait_for_inode(InodeId id, Task<Result<LockGuard>> acquisition);
+  // Returns nothing if read_stat_fields() must wait. `guard` is on the kInode lock.
+  [[nodiscard]] std::optional<InodeFields> find_stat_fields(InodeId id,
+                                                            const LockGuard& guard) const;
+  Task<Result<InodeFields>> wait_for_stat_fields(InodeId id, Task<Result<LockGuard>> acquisition);
   // `guard` is on the kInode lock. Fails with ESTALE if the record does not hold that inode.
   Task<Result<std::shared_ptr<Inode>>> find_or_load(InodeId id, const LockGuard& guard);
   Task<Result<std::shared_ptr<Inode>>> load(RecordNumber number, std::optional<InodeValue> value);

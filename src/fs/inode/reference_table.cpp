@@ -19,13 +19,18 @@ ReferenceTable::ReferenceTable(Volume& volume, InodeCache& inodes)
 }
 
 Task<Result<InodeReference>> ReferenceTable::acquire(InodeId id) {
-  if (const auto found = references_.find(id.number); found != references_.end()) {
-    if (found->second.generation != id.generation) {
-      co_return make_error(ESTALE);
-    }
-    ++found->second.count;
-    co_return InodeReference(*this, id);
+  const auto found = references_.find(id.number);
+  if (found == references_.end()) {
+    return acquire_first(id);
   }
+  if (found->second.generation != id.generation) {
+    return make_error(ESTALE);
+  }
+  ++found->second.count;
+  return InodeReference(*this, id);
+}
+
+Task<Result<InodeReference>> ReferenceTable::acquire_first(InodeId id) {
   volume_.locks.prefetch(make_lock_name(LockType::kInode, id.number), LockMode::kProtectedRead);
   Task<Result<LockGuard>> acquisition =
       volume_.lock(LockType::kOpen, id.number, LockMode::kProtectedRead);
@@ -105,7 +110,7 @@ void ReferenceTable::handle_conflict(LockName name, LockMode requested_mode) {
 Task<Result<>> ReferenceTable::prepare_downconversion(LockName /*name*/, LockMode /*granted_mode*/,
                                                       LockMode /*target_mode*/,
                                                       LockValue& /*value*/) {
-  co_return {};  // The lock covers no data.
+  return Result<>();  // The lock covers no data.
 }
 
 void ReferenceTable::save_state(SnapshotWriter& writer) const {

@@ -58,6 +58,7 @@ class ReferenceTable : private LockHooks {
     LockGuard name_guard;
   };
 
+  Task<Result<InodeReference>> acquire_first(InodeId id);
   void handle_conflict(LockName name, LockMode requested_mode) override;
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;

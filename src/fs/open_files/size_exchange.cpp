@@ -1,6 +1,7 @@
 #include "fs/open_files/size_exchange.h"
 
 #include "base/probe.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 
@@ -97,19 +98,21 @@ Task<Result<>> SizeExchange::refresh_size(InodeId id) {
 }
 
 Task<Result<uint64_t>> SizeExchange::read_and_record_size(InodeId id) {
-  const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
-  record_size(id, get_size(*inode));
-  co_return inode->get_fields().size;
+  return and_then(inodes_.lock(id, LockMode::kProtectedRead), [this, id](const LockedInode& inode) {
+    record_size(id, get_size(*inode));
+    return inode->get_fields().size;
+  });
 }
 
 Task<Result<std::optional<uint64_t>>> SizeExchange::read_size(InodeId id) {
   if (!volume_.has_feature(kOpenFileFeature)) {
-    co_return std::nullopt;
+    return std::optional<uint64_t>();
   }
   if (latest_sizes_.contains(id.number)) {
-    co_return CO_TRY(co_await read_and_record_size(id));
+    return and_then(read_and_record_size(id), [](uint64_t size) { return std::optional(size); });
   }
-  co_return CO_TRY(co_await inodes_.read_stat_fields(id)).size;
+  return and_then(inodes_.read_stat_fields(id),
+                  [](const InodeFields& fields) { return std::optional(fields.size); });
 }
 
 std::optional<uint64_t> SizeExchange::find_latest_size(InodeId id) const {

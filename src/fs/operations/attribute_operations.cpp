@@ -2,6 +2,7 @@
 
 #include "fs/inode/privileges.h"
 #include "fs/operations/xattr_operations.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -56,33 +57,60 @@ Attributes AttributeOperations::report_attributes(const LockedFile& file) {
 Task<Result<AttributeOperations::LockedFile>> AttributeOperations::lock_file(InodeId id,
                                                                              LockMode index_mode,
                                                                              LockMode inode_mode) {
-  LockedFile file;
-  if (!directories_.find(id.number)) {
-    file.inode = CO_TRY(co_await inodes_.lock(id, inode_mode));
-    if (!file.inode->is_directory()) {
-      co_return file;
-    }
-    file.inode = {};  // The index lock comes first.
+  if (directories_.find(id.number)) {
+    return lock_directory(id, index_mode, inode_mode);
   }
-  file.directory = CO_TRY(co_await directories_.lock(id, index_mode));
-  file.inode = CO_TRY(co_await inodes_.lock(id, inode_mode));
-  co_return file;
+  return and_then(inodes_.lock(id, inode_mode),
+                  [=, this](LockedInode&& inode) -> Task<Result<LockedFile>> {
+                    if (!inode->is_directory()) {
+                      return LockedFile{.inode = std::move(inode)};
+                    }
+                    inode = {};  // The index lock comes first.
+                    return lock_directory(id, index_mode, inode_mode);
+                  });
+}
+
+Task<Result<AttributeOperations::LockedFile>> AttributeOperations::lock_directory(
+    InodeId id, LockMode index_mode, LockMode inode_mode) {
+  return and_then(directories_.lock(id, index_mode), [=, this](LockedDirectory&& locked) {
+    return and_then(inodes_.lock(id, inode_mode),
+                    [directory = std::move(locked)](LockedInode&& inode) mutable {
+                      return LockedFile{std::move(directory), std::move(inode)};
+                    });
+  });
 }
 
 Task<Result<Attributes>> AttributeOperations::get_attributes(InodeId id) {
-  if (!inodes_.contains(id.number) && !directories_.find(id.number)) {
-    const InodeFields fields = CO_TRY(co_await inodes_.read_stat_fields(id));
-    if (!S_ISDIR(fields.mode)) {
-      const std::shared_ptr<Inode> inode = inodes_.find(id.number);
-      co_return make_file_attributes(id, fields, inode ? inode->data.get_dirty_block_count() : 0);
-    }
+  if (inodes_.contains(id.number) || directories_.find(id.number)) {
+    return lock_and_report(id);
   }
-  LockedFile file =
-      CO_TRY(co_await lock_file(id, LockMode::kProtectedRead, LockMode::kProtectedRead));
-  if (file.inode->is_directory() && file.directory->get_fields().is_shared) {
-    CO_TRY(co_await times_.lock_for_reading(file.directory));
-    sharing_.check_writers(*file.directory);
-  }
+  return and_then(inodes_.read_stat_fields(id),
+                  [this, id](const InodeFields& fields) -> Task<Result<Attributes>> {
+                    if (S_ISDIR(fields.mode)) {
+                      return lock_and_report(id);
+                    }
+                    const std::shared_ptr<Inode> inode = inodes_.find(id.number);
+                    return make_file_attributes(id, fields,
+                                                inode ? inode->data.get_dirty_block_count() : 0);
+                  });
+}
+
+Task<Result<Attributes>> AttributeOperations::lock_and_report(InodeId id) {
+  return and_then(lock_file(id, LockMode::kProtectedRead, LockMode::kProtectedRead),
+                  [this](LockedFile&& file) -> Task<Result<Attributes>> {
+                    if (file.inode->is_directory()) {
+                      if (!times_.try_lock_for_reading(file.directory)) {
+                        return lock_times_and_report(std::move(file));
+                      }
+                      sharing_.check_writers(*file.directory);
+                    }
+                    return report_attributes(file);
+                  });
+}
+
+Task<Result<Attributes>> AttributeOperations::lock_times_and_report(LockedFile file) {
+  CO_TRY(co_await times_.lock_for_reading(file.directory));
+  sharing_.check_writers(*file.directory);
   co_return report_attributes(file);
 }
 

@@ -31,6 +31,9 @@ class AttributeOperations {
   };
 
   Task<Result<LockedFile>> lock_file(InodeId id, LockMode index_mode, LockMode inode_mode);
+  Task<Result<LockedFile>> lock_directory(InodeId id, LockMode index_mode, LockMode inode_mode);
+  Task<Result<Attributes>> lock_and_report(InodeId id);
+  Task<Result<Attributes>> lock_times_and_report(LockedFile file);
   // Requires DirectoryTimes::lock_for_reading() for a directory.
   Attributes report_attributes(const LockedFile& file);
   // Returns the reservation for an update of the access ACL, if `changes` can need one.

@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "fs/policy/hint.h"
 #include "runtime/combinators.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -23,29 +24,6 @@ constexpr uint32_t kMaxBackoffExponent = 20;
 
 Duration apply_backoff(Duration duration, uint32_t retry_count) {
   return duration * (1U << std::min(retry_count, kMaxBackoffExponent));
-}
-
-// Awaits `acquisition` under the index lock in PR, but cancels it and returns no bucket when
-// another node requests that lock. Otherwise the request, and every user of the directory behind
-// it, would wait for the whole queue of the bucket.
-Task<Result<LockedBucket>> acquire_or_yield(EventLoop& loop, const LockedDirectory& directory,
-                                            uint32_t retry_count,
-                                            Task<Result<LockedBucket>> acquisition) {
-  std::optional<Result<LockedBucket>> result;
-  TaskScope scope(loop);
-  scope.spawn_inline(store_result(std::move(acquisition), result, directory->lock_progress));
-  const TimePoint yield_time = loop.get_time() + apply_backoff(kMinYieldDelay, retry_count);
-  while (!result) {
-    if (directory.guard.get_conflicting_mode() != LockMode::kExclusive) {
-      co_await directory->lock_progress.wait();
-    } else if (loop.get_time() < yield_time) {
-      co_await directory->lock_progress.wait_until(yield_time);
-    } else {
-      count_probe("fs.index_yielded");
-      co_return LockedBucket();
-    }
-  }
-  co_return std::move(*result);
 }
 
 Task<> log_failure(InodeId id, Task<Result<>> task) {
@@ -80,6 +58,20 @@ Task<Result<LockGuard>> DirectorySharing::elect_maintainer(InodeId id) {
 }
 
 Task<Result<LockedDirectory>> DirectorySharing::lock_for_update(InodeId id) {
+  if (const std::shared_ptr<Directory> cached = directories_.find(id.number);
+      !cached || !cached->get_fields().is_shared) {
+    return lock_unless_shared(id);
+  }
+  return and_then(directories_.lock(id, LockMode::kProtectedRead),
+                  [this, id](LockedDirectory directory) -> Task<Result<LockedDirectory>> {
+                    if (directory->get_fields().is_shared) {
+                      return directory;
+                    }
+                    return lock_unless_shared(id);
+                  });
+}
+
+Task<Result<LockedDirectory>> DirectorySharing::lock_unless_shared(InodeId id) {
   Result<LockedDirectory> locked;
   // A queued EX request is withdrawn from time to time, because a writer ahead of it may have
   // started sharing. Then all the others proceed at once in PR, instead of one after the other.
@@ -114,24 +106,48 @@ Task<Result<LockedDirectory>> DirectorySharing::lock_for_update(InodeId id) {
 Task<Result<LockedBucket>> DirectorySharing::lock_bucket_or_yield(const LockedDirectory& directory,
                                                                   uint64_t name_hash, LockMode mode,
                                                                   uint32_t retry_count) {
-  if (directory.get_access().is_covered) {
-    return directories_.lock_bucket(directory, name_hash, mode);
+  Task<Result<LockedBucket>> acquisition = directories_.lock_bucket(directory, name_hash, mode);
+  if (const LockedBucket* bucket = find_ready_value(acquisition)) {
+    score_wait(directory, *bucket, name_hash, 0s);
+  } else if (!directory.get_access().is_covered) {
+    return acquire_or_yield(directory, name_hash, retry_count, std::move(acquisition));
   }
-  return lock_shared_bucket(directory, name_hash, mode, retry_count);
+  return acquisition;
 }
 
-Task<Result<LockedBucket>> DirectorySharing::lock_shared_bucket(const LockedDirectory& directory,
-                                                                uint64_t name_hash, LockMode mode,
-                                                                uint32_t retry_count) {
+// Awaits `acquisition` under the index lock in PR, but cancels it and returns no bucket when
+// another node requests that lock. Otherwise the request, and every user of the directory behind
+// it, would wait for the whole queue of the bucket.
+Task<Result<LockedBucket>> DirectorySharing::acquire_or_yield(
+    const LockedDirectory& directory, uint64_t name_hash, uint32_t retry_count,
+    Task<Result<LockedBucket>> acquisition) {
   EventLoop& loop = volume_.get_loop();
   const TimePoint request_time = loop.get_time();
-  LockedBucket bucket = CO_TRY(co_await acquire_or_yield(
-      loop, directory, retry_count, directories_.lock_bucket(directory, name_hash, mode)));
-  if (bucket.guard && bucket.guard.get_conflicting_mode() != LockMode::kNull) {
-    start_early_split(*directory,
-                      splitter_.score_wait(*directory, name_hash, loop.get_time() - request_time));
+  const TimePoint yield_time = request_time + apply_backoff(kMinYieldDelay, retry_count);
+  std::optional<Result<LockedBucket>> result;
+  TaskScope scope(loop);
+  scope.spawn_inline(store_result(std::move(acquisition), result, directory->lock_progress));
+  while (!result) {
+    if (directory.guard.get_conflicting_mode() != LockMode::kExclusive) {
+      co_await directory->lock_progress.wait();
+    } else if (loop.get_time() < yield_time) {
+      co_await directory->lock_progress.wait_until(yield_time);
+    } else {
+      count_probe("fs.index_yielded");
+      co_return LockedBucket();
+    }
   }
-  co_return bucket;
+  if (*result) {
+    score_wait(directory, **result, name_hash, loop.get_time() - request_time);
+  }
+  co_return std::move(*result);
+}
+
+void DirectorySharing::score_wait(const LockedDirectory& directory, const LockedBucket& bucket,
+                                  uint64_t name_hash, Duration wait_time) {
+  if (bucket.guard && bucket.guard.get_conflicting_mode() != LockMode::kNull) {
+    start_early_split(*directory, splitter_.score_wait(*directory, name_hash, wait_time));
+  }
 }
 
 Task<Result<>> DirectorySharing::record_writer(const LockedDirectory& directory) {

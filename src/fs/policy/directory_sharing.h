@@ -39,9 +39,12 @@ class DirectorySharing {
 
  private:
   Task<Result<LockGuard>> elect_maintainer(InodeId id);
-  Task<Result<LockedBucket>> lock_shared_bucket(const LockedDirectory& directory,
-                                                uint64_t name_hash, LockMode mode,
-                                                uint32_t retry_count);
+  Task<Result<LockedDirectory>> lock_unless_shared(InodeId id);
+  Task<Result<LockedBucket>> acquire_or_yield(const LockedDirectory& directory, uint64_t name_hash,
+                                              uint32_t retry_count,
+                                              Task<Result<LockedBucket>> acquisition);
+  void score_wait(const LockedDirectory& directory, const LockedBucket& bucket, uint64_t name_hash,
+                  Duration wait_time);
   Task<Result<>> record_writer(const LockedDirectory& directory);
   Task<Result<>> start_sharing(const LockedDirectory& directory);
   [[nodiscard]] bool has_single_writer(const Directory& directory) const;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "fs/directory/directory_times.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 
@@ -31,10 +32,9 @@ class ScratchPredictor {
   Task<Result<>> confirm_name(InodeId id);
   void start_confirmation(InodeId id);
   Task<Result<>> confirm_all_names();
-  // Returns `call`, which uses the file `id`, preceded by confirm_name().
-  template <typename T>
-  Task<Result<T>> confirm_name_before(InodeId id, Task<Result<T>> call) {
-    return is_candidate(id) ? confirm_and_call(id, std::move(call)) : std::move(call);
+  // Makes `call`, which uses the file `id` and returns a task, after confirm_name().
+  auto confirm_name_before(InodeId id, auto call) {
+    return is_candidate(id) ? and_then(confirm_name(id), std::move(call)) : call();
   }
   // Ends the background work.
   void stop() { tasks_.cancel_all(); }
@@ -48,12 +48,6 @@ class ScratchPredictor {
     std::optional<Timestamp> late_time;
     bool is_lasting = false;  // It remains only until `late_time` is published.
   };
-
-  template <typename T>
-  Task<Result<T>> confirm_and_call(InodeId id, Task<Result<T>> call) {
-    CO_TRY(co_await confirm_name(id));
-    co_return co_await call;
-  }
 
   [[nodiscard]] bool may_have_queued_unlink(const Candidate& candidate,
                                             const Directory& parent) const;

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -40,11 +41,65 @@ OrphanReclaimer::OrphanReclaimer(Volume& volume, SlotTable& table, SpaceManager&
 void OrphanReclaimer::drop_link(Inode& inode, Timestamp time) {
   InodeFields& fields = inode.modify_fields();
   fields.change_time = time;
-  if (--fields.link_count == 0) {
-    const InodeId id = inode.get_id();
-    start_reclaim(id, table_.insert({SlotEntryKind::kOrphan, id.number, id.generation}),
-                  own_backlog_);
+  if (--fields.link_count > 0) {
+    return;
   }
+  const InodeId id = inode.get_id();
+  const TablePosition position = table_.insert({SlotEntryKind::kOrphan, id.number, id.generation});
+  if (references_.is_only_holder(id)) {
+    ++orphan_count_;
+    private_orphans_[id.number] = {{id, volume_.get_loop().get_time()}, position};
+    schedule_reference_drop(id);
+  } else {
+    start_reclaim(id, position, own_backlog_);
+  }
+}
+
+void OrphanReclaimer::handle_reference_drop(InodeId id) {
+  if (private_orphans_.empty() || references_.find(id.number)) {
+    return;
+  }
+  const std::optional<PrivateOrphan> orphan = take_private_orphan(id);
+  if (!orphan) {
+    return;
+  }
+  if (!try_free_at_once(*orphan)) {
+    spawn_reclaim(*orphan);
+    return;
+  }
+  --orphan_count_;
+  if (private_orphans_.empty()) {
+    space_.record_idle_moment();
+  }
+}
+
+std::optional<OrphanReclaimer::PrivateOrphan> OrphanReclaimer::take_private_orphan(InodeId id) {
+  const auto found = private_orphans_.find(id.number);
+  if (found == private_orphans_.end() || found->second.id != id) {
+    return std::nullopt;
+  }
+  const PrivateOrphan orphan = found->second;
+  private_orphans_.erase(found);
+  return orphan;
+}
+
+// Cancels free_inode() if it has to wait, which a later call resumes as it does after a failure.
+bool OrphanReclaimer::try_free_at_once(const PrivateOrphan& orphan) {
+  const std::shared_ptr<Inode> inode = inodes_.find(orphan.id.number);
+  if (!inode || inode->is_directory() || inode->get_fields().block_count > 0) {
+    return false;
+  }
+  const LockGuard open_guard = volume_.locks.acquire_if_cached(
+      make_lock_name(LockType::kOpen, orphan.id.number), LockMode::kExclusive);
+  if (!open_guard) {
+    return false;
+  }
+  Task<Result<>> task = start_task(volume_.get_loop(), free_inode(orphan.id, orphan.position));
+  return task.is_ready() && task.get_value();
+}
+
+void OrphanReclaimer::spawn_reclaim(const PrivateOrphan& orphan) {
+  tasks_.spawn(reclaim_with_retries(orphan, orphan.position, own_backlog_));
 }
 
 void OrphanReclaimer::adopt(TablePosition position) {
@@ -74,7 +129,8 @@ Task<> OrphanReclaimer::reclaim_unless_linked(InodeId id, TablePosition position
   TaskScope reclaim_task(volume_.get_loop());
   temporary_files_[id] = {position, &reclaim_task};
   const ScopeExit unregister([&] { temporary_files_.erase(id); });
-  reclaim_task.spawn(reclaim_with_retries(id, position, own_backlog_));
+  reclaim_task.spawn(
+      reclaim_with_retries({id, volume_.get_loop().get_time()}, position, own_backlog_));
   co_await reclaim_task.join();
 }
 
@@ -90,7 +146,7 @@ void OrphanReclaimer::cancel_reclaim(InodeId id) {
 void OrphanReclaimer::start_reclaim(InodeId id, TablePosition position, Backlog& backlog) {
   ++orphan_count_;
   schedule_reference_drop(id);
-  tasks_.spawn(reclaim_with_retries(id, position, backlog));
+  tasks_.spawn(reclaim_with_retries({id, volume_.get_loop().get_time()}, position, backlog));
 }
 
 void OrphanReclaimer::schedule_reference_drop(InodeId id) {
@@ -108,6 +164,10 @@ Task<> OrphanReclaimer::run_idle_reference_scan() {
     const std::vector<InodeId> orphans = std::exchange(recent_orphans_, {});
     co_await sleep_for(volume_.get_loop(), kIdleReferenceDelay);
     for (const InodeId id : orphans) {
+      // Its last reference may end inside the filesystem, without handle_reference_drop().
+      if (const std::optional<PrivateOrphan> orphan = take_private_orphan(id)) {
+        spawn_reclaim(*orphan);
+      }
       if (references_.find(id.number) == id) {
         volume_.kernel_cache.drop_idle_references(id);
       }
@@ -115,8 +175,10 @@ Task<> OrphanReclaimer::run_idle_reference_scan() {
   }
 }
 
-Task<> OrphanReclaimer::reclaim_with_retries(InodeId id, TablePosition position, Backlog& backlog) {
-  ListedOrphan orphan{{id, volume_.get_loop().get_time()}};
+Task<> OrphanReclaimer::reclaim_with_retries(PendingOrphan pending, TablePosition position,
+                                             Backlog& backlog) {
+  const InodeId id = pending.id;
+  ListedOrphan orphan{pending};
   pending_orphans_.push_back(orphan);
   Result<> result = co_await reclaim(id, position, backlog);
   while (is_transient_failure(result)) {
@@ -190,10 +252,19 @@ std::vector<PendingOrphan> OrphanReclaimer::list_orphans(size_t max_count) const
        orphan != pending_orphans_.end() && orphans.size() < max_count; ++orphan) {
     orphans.push_back(*orphan);
   }
+  for (const auto& [number, orphan] : private_orphans_) {
+    orphans.push_back(orphan);
+  }
+  std::ranges::sort(orphans, {}, &PendingOrphan::start_time);
+  orphans.resize(std::min(orphans.size(), max_count));
   return orphans;
 }
 
 Task<> OrphanReclaimer::throttle_creation() {
+  return own_backlog_.count > kMaxBacklogCount ? wait_for_backlog() : Task<>();
+}
+
+Task<> OrphanReclaimer::wait_for_backlog() {
   while (own_backlog_.count > kMaxBacklogCount) {
     count_probe("fs.creation_throttled");
     co_await backlog_shrunk_.wait();
@@ -202,6 +273,9 @@ Task<> OrphanReclaimer::throttle_creation() {
 
 Task<> OrphanReclaimer::stop(Duration timeout) {
   constexpr Duration kPollInterval = 5ms;
+  for (const auto& [number, orphan] : std::exchange(private_orphans_, {})) {
+    spawn_reclaim(orphan);
+  }
   size_t task_count = tasks_.get_task_count();
   for (Duration idle_time{}; task_count > 0 && (idle_time < timeout ||
                                                 own_backlog_.count + adopted_backlog_.count > 0);) {

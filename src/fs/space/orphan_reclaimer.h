@@ -18,6 +18,8 @@ class OrphanReclaimer {
 
   // Removes one link of `inode`, and makes it an orphan in the same step if that was the last.
   void drop_link(Inode& inode, Timestamp time);
+  // Call it after references to `id` were dropped, while holding no guard of that inode.
+  void handle_reference_drop(InodeId id);
   // Takes over the kOrphan or kTruncation entry at `position`.
   void adopt(TablePosition position);
 
@@ -58,10 +60,19 @@ class OrphanReclaimer {
     TaskScope* reclaim_task = nullptr;
   };
 
+  // Only this node references it, so its reclaim needs no task before the last drop.
+  struct PrivateOrphan : PendingOrphan {
+    TablePosition position = 0;
+  };
+
+  std::optional<PrivateOrphan> take_private_orphan(InodeId id);
+  bool try_free_at_once(const PrivateOrphan& orphan);
+  void spawn_reclaim(const PrivateOrphan& orphan);
+  Task<> wait_for_backlog();
   void start_temporary_file(InodeId id, TablePosition position);
   Task<> reclaim_unless_linked(InodeId id, TablePosition position);
   void start_reclaim(InodeId id, TablePosition position, Backlog& backlog);
-  Task<> reclaim_with_retries(InodeId id, TablePosition position, Backlog& backlog);
+  Task<> reclaim_with_retries(PendingOrphan pending, TablePosition position, Backlog& backlog);
   Task<Result<>> reclaim(InodeId id, TablePosition position, Backlog& backlog);
   Task<Result<>> free_inode(InodeId id, TablePosition position);
   Task<> resume_truncation(InodeId id, TablePosition position);
@@ -78,11 +89,12 @@ class OrphanReclaimer {
   Backlog own_backlog_;
   Backlog adopted_backlog_;  // Separate, so that the orphans of a dead node delay no creation.
   WaitQueue backlog_shrunk_;
+  boost::unordered_flat_map<RecordNumber, PrivateOrphan> private_orphans_;
   std::vector<InodeId> recent_orphans_;
   WaitQueue orphan_added_;
   std::map<InodeId, TemporaryFile> temporary_files_;
   std::set<InodeId> restored_temporary_files_;   // Until adopt() finds their entries.
-  IntrusiveList<ListedOrphan> pending_orphans_;  // Oldest first.
+  IntrusiveList<ListedOrphan> pending_orphans_;  // Those with a task, nearly oldest first.
   TaskScope tasks_;
   TaskScope scan_task_;
 };

@@ -514,10 +514,18 @@ Task<> SpaceManager::run_maintenance() {
   }
 }
 
+void SpaceManager::record_idle_moment() {
+  volume_.log.advance_periodic_commit(kMaxIdleAdvance);
+  if (publication_time_ <= volume_.get_loop().get_time() + kMaxIdleAdvance) {
+    publication_advanced_.notify_all();
+  }
+}
+
 Task<> SpaceManager::run_publisher() {
   for (Result<> result; result; result = co_await table_.flush_header()) {
     co_await table_.wait_for_header_change();
-    co_await sleep_for(volume_.get_loop(), kPublishInterval);
+    publication_time_ = volume_.get_loop().get_time() + kPublishInterval;
+    co_await publication_advanced_.wait_until(publication_time_);
     request_maintenance();  // Whatever frees space also changes the header.
   }
 }

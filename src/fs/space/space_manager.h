@@ -59,6 +59,10 @@ class SpaceManager : private LockHooks {
   BlockPool& get_blocks() { return blocks_; }
   RecordPool& get_records() { return records_; }
 
+  // Call it when the last scratch file has been freed. The periodic commit and publication run
+  // now if they are nearly due, since they would otherwise write the next such file to the disk.
+  void record_idle_moment();
+
   // Takes no lock. The usage of other nodes lags by about kPublishInterval.
   Task<Result<SpaceUsage>> get_usage();
   // Fails with ENOSPC if the volume has fewer than `block_count` free blocks.
@@ -70,6 +74,7 @@ class SpaceManager : private LockHooks {
 
  private:
   static constexpr Duration kPublishInterval = 100ms;
+  static constexpr Duration kMaxIdleAdvance = 25ms;
 
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
@@ -118,6 +123,8 @@ class SpaceManager : private LockHooks {
   TimePoint next_usage_check_ = TimePoint::min();  // Until then the volume is far from full.
   Mutex refill_mutex_;
   WaitQueue maintenance_wakeup_;
+  TimePoint publication_time_;
+  WaitQueue publication_advanced_;
   TaskScope tasks_;
 };
 
