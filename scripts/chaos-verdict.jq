@@ -23,6 +23,13 @@ def group_rounds:
 # Either side of a partition may be evicted.
 def may_evict($node): any(.faults[]; (.fault | endswith("partition")) or any(.nodes[]; . == $node));
 
+# The input is a log line. The supervisor writes these two about a daemon that was killed.
+def reports_injected_crash($rounds):
+  . as $line
+  | (.text | test("^error: the daemon \\(pid [0-9]+\\) (has crashed;|was ended by signal 9 )"))
+    and any($rounds[]; contains_time($line.time)
+                       and any(.faults[]; .fault == "crash" and .nodes == [$line.node]));
+
 # Yields [start, end] of each part of a stall outside $outages, which are in order of time.
 def subtract_outages($outages):
   . as $stall
@@ -50,9 +57,9 @@ def count_version_changes:
 | ($log_lines | map(select(.text | startswith("warning")))) as $evictions
 | $farm[0] as $farm | $history[0] as $history | $fsck[0] as $fsck
 
-# The rounds in which each node was killed, stopped or evicted.
+# The rounds in which each node was killed, crashed, stopped or evicted.
 | [$rounds[] | . as $round
-   | ([(.faults[] | select(.fault == "kill" or .fault == "stop") | .nodes[]),
+   | ([(.faults[] | select(.fault | IN("kill", "crash", "stop")) | .nodes[]),
        ($evictions[] | select(.time as $time | $round | contains_time($time)) | .node)]
       | unique[]) as $node
    | {node: $node, start_time, end_time}] as $outages
@@ -72,7 +79,7 @@ def count_version_changes:
     | "history: \(.value) x \(.key)"),
    ($statuses | find_version_failures),
    (select($fsck.is_clean != true) | "fsck: \($fsck.problems // "no report")"),
-   ($log_lines[] | select(.text | startswith("error"))
+   ($log_lines[] | select((.text | startswith("error")) and (reports_injected_crash($rounds) | not))
     | "node \(.node) logged at \(.time | format_time): \(.text)"),
    ($evictions[] | . as $eviction
     | select(any($rounds[]; contains_time($eviction.time) and may_evict($eviction.node)) | not)

@@ -76,6 +76,9 @@ Result<> run_node_action(const ClusterArguments& arguments) {
   if (action == "kill") {
     return kill_nodes(cluster, {index});
   }
+  if (action == "crash") {
+    return crash_daemon(cluster, index);
+  }
   if (action == "pause" || action == "resume") {
     return set_node_paused(cluster, index, action == "pause");
   }
@@ -146,8 +149,8 @@ class ClusterParser {
     add_index_option(node, "INDEX", "Index of the node, from 0")->required();
     node.add_option("ACTION", arguments_->node_action)
         ->required()
-        ->check(CLI::IsMember({"start", "stop", "kill", "pause", "resume", "isolate", "reconnect",
-                               "disconnect-disk", "reconnect-disk"}));
+        ->check(CLI::IsMember({"start", "stop", "kill", "crash", "pause", "resume", "isolate",
+                               "reconnect", "disconnect-disk", "reconnect-disk"}));
     add_node_options(node);
   }
 

@@ -47,7 +47,9 @@ Result<> run_mount(const MountArguments& arguments) {
     return run_daemon(context, {disk_location, option_list, options.name});
   };
   const auto supervise_mount = [&](const std::function<void()>& report_ready) {
-    return run_supervisor(kernel_options, {.run_daemon = run_node, .handle_ready = report_ready});
+    return run_supervisor(kernel_options, {.run_daemon = run_node,
+                                           .handle_ready = report_ready,
+                                           .restart_daemon = Daemon::run_after_crash});
   };
   return arguments.is_foreground ? supervise_mount(print_mounted)
                                  : start_background_process(arguments.log_path, supervise_mount);

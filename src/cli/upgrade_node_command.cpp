@@ -56,7 +56,8 @@ Result<> run_handover(const HandoverArguments& arguments) {
   if (arguments.role == kDaemonRole) {
     run_successor(FileDescriptor(arguments.socket));
   }
-  return resume_supervisor(FileDescriptor(arguments.socket));
+  return resume_supervisor(FileDescriptor(arguments.socket),
+                           {.restart_daemon = Daemon::run_after_crash});
 }
 
 }  // namespace

@@ -35,12 +35,16 @@ struct FaultKind {
   bool blocks_peers = false;  // A second fault of this kind would replace the first.
 };
 
-constexpr std::array<FaultKind, 12> kFaultKinds{{
+constexpr std::array<FaultKind, 13> kFaultKinds{{
     {.name = "kill",
      .scope = FaultScope::kOneNode,
      .inject = [](const auto& cluster,
                   const auto& fault) { return kill_nodes(cluster, fault.nodes); },
      .ends_processes = true},
+    {.name = "crash",
+     .scope = FaultScope::kOneNode,
+     .inject = [](const auto& cluster,
+                  const auto& fault) { return crash_daemon(cluster, fault.nodes[0]); }},
     {.name = "stop",
      .scope = FaultScope::kOneNode,
      .inject = [](const auto& cluster,

@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kDiskControlTimeout = 30s;
 constexpr Duration kPauseTimeout = 10s;
+constexpr Duration kRestartTimeout = 60s;
 
 using DiskRequest = std::function<Task<Result<>>(DiskControlClient& client)>;
 
@@ -77,6 +78,20 @@ Result<> set_node_paused(const ClusterDirectory& cluster, NodeIndex index, bool 
   if (!wait_until([&] { return node.is_paused(read_process_table()) == is_paused; },
                   kPauseTimeout)) {
     return node.make_failure(ETIMEDOUT, is_paused ? "did not pause" : "did not resume");
+  }
+  return {};
+}
+
+Result<> crash_daemon(const ClusterDirectory& cluster, NodeIndex index) {
+  const auto get_daemon_id = [&]() -> Result<pid_t> {
+    return TRY(request_status_without_view(cluster.get_mountpoint(index))).at("pid").get<pid_t>();
+  };
+  const pid_t daemon = TRY(get_daemon_id());
+  if (::kill(daemon, SIGKILL) != 0 && errno != ESRCH) {  // A live upgrade can have replaced it.
+    return make_system_error("cannot kill the daemon of {} (pid {})", get_node_name(index), daemon);
+  }
+  if (!wait_until([&] { return get_daemon_id().value_or(daemon) != daemon; }, kRestartTimeout)) {
+    return cluster.get_node(index).make_failure(ETIMEDOUT, "did not restart its daemon");
   }
   return {};
 }

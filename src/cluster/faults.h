@@ -7,6 +7,8 @@ namespace rollfs {
 
 // SIGSTOP or SIGCONT for all processes of the node.
 Result<> set_node_paused(const ClusterDirectory& cluster, NodeIndex index, bool is_paused);
+// SIGKILL to the daemon of the node only. Returns once its replacement reports its status.
+Result<> crash_daemon(const ClusterDirectory& cluster, NodeIndex index);
 // Blocks or restores all peer traffic of the node. The disk stays reachable.
 Result<> set_node_isolated(const ClusterDirectory& cluster, NodeIndex index, bool is_isolated);
 // Blocks the traffic from `side` to the other nodes, and in the opposite direction unless

@@ -45,7 +45,8 @@ void lock_memory() {
 }  // namespace
 
 Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
-                                               DaemonConfiguration configuration) {
+                                               DaemonConfiguration configuration,
+                                               std::optional<NodeRestart> restart) {
   MountOptions options = TRY(parse_mount_options(configuration.mount_options));
   options.name = configuration.node_name;
   lock_memory();
@@ -54,6 +55,11 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
   std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
   reactor->enable_polling();
   std::unique_ptr<Daemon> daemon(new Daemon(context, std::move(configuration), std::move(reactor)));
+  if (auto memory = RecoveryMemory::map_file(context.shared_state_descriptor)) {
+    daemon->recovery_memory_ = std::move(*memory);
+  } else {
+    log_warning("a crash of the daemon will end the mount: {}", memory.error().to_string());
+  }
   SessionOptions session_options{.device_number = daemon->device_number_,
                                  .mountpoint = context.mountpoint};
   if (options.is_hard) {
@@ -63,10 +69,12 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
                                              context.shared_state, session_options));
   const Environment environment = daemon->reactor_->get_environment();
   const std::string& disk_location = daemon->configuration_.disk_location;
-  daemon->node_ = Node::create(
-      environment,
-      {.open_disk = make_disk_opener(environment, disk_location, options.name), .mount = options},
-      *daemon->session_);
+  daemon->node_ =
+      Node::create(environment,
+                   {.open_disk = make_disk_opener(environment, disk_location, options.name),
+                    .mount = options,
+                    .restart = restart},
+                   *daemon->session_);
   daemon->inspection_.emplace(*daemon->reactor_, *daemon->node_, *daemon->session_,
                               context.mountpoint);
   return daemon;
@@ -75,7 +83,7 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
 Daemon::Daemon(const DaemonContext& context, DaemonConfiguration configuration,
                std::unique_ptr<Reactor> reactor)
     : context_(context),
-      device_number_(get_device_number(context.mountpoint)),
+      device_number_(context.device_number),
       configuration_(std::move(configuration)),
       reactor_(std::move(reactor)),
       loop_(reactor_->get_environment().loop),
@@ -138,11 +146,15 @@ Task<> Daemon::exit_after(Task<Result<>> task) {
 
 // Returns only with an error.
 Task<Result<>> Daemon::start_and_serve() {
-  if (!control_server_) {
+  TaskScope tasks(loop_);
+  if (!crashed_process_ids_.empty()) {
+    tasks.spawn(reopen_control_socket());
+  } else if (!control_server_) {
     FileDescriptor listener = CO_TRY(co_await acquire_control_listener());
     CO_TRY(create_control_server(std::move(listener)));
   }
   CO_TRY(co_await node_->start());
+  enable_restart();
   log_info("serving {}", context_.mountpoint.string());
   context_.report_ready();
   is_serving_ = true;

@@ -20,7 +20,11 @@ class Daemon {
  public:
   // Reads no request and does not touch the disk. `context` must outlive the result.
   static Result<std::unique_ptr<Daemon>> create(const DaemonContext& context,
-                                                DaemonConfiguration configuration);
+                                                DaemonConfiguration configuration,
+                                                std::optional<NodeRestart> restart = {});
+  // Creates and runs a daemon that continues the mount of a crashed one. The process must exit
+  // next.
+  static Result<> run_after_crash(const DaemonContext& context, const DaemonRestart& restart);
 
   // Joins the cluster, or continues the restored node, and serves until the mount is removed or a
   // termination signal arrives. Then leaves the cluster. The process must exit next.
@@ -28,6 +32,10 @@ class Daemon {
   Task<> wait_until_serving();
   // run() opens a listener itself unless this was called.
   Result<> create_control_server(FileDescriptor listener);
+  // From now on another daemon can continue the mount after a crash. run() calls it too.
+  void enable_restart();
+  // Ends that for good, unless `step` fails. `step` lets another daemon serve.
+  Result<> run_without_restart(const std::function<Result<>()>& step);
 
   [[nodiscard]] const DaemonContext& get_context() const { return context_; }
   [[nodiscard]] const DaemonConfiguration& get_configuration() const { return configuration_; }
@@ -49,6 +57,8 @@ class Daemon {
   Task<Result<>> wait_for_termination_signal();
   Task<Result<>> stop_session();
   Task<> wait_for_kernel_cache_expiry();
+  Task<> wait_for_crashed_daemons();
+  Task<> reopen_control_socket();
 
   const DaemonContext& context_;
   dev_t device_number_;  // Of the mount.
@@ -56,6 +66,9 @@ class Daemon {
   std::unique_ptr<Reactor> reactor_;
   EventLoop& loop_;
   WorkerThreads workers_;
+  RecoveryMemory::Pointer recovery_memory_;  // Null if a resource limit forbids the mapping.
+  bool is_state_published_ = false;
+  std::vector<pid_t> crashed_process_ids_;  // Empty unless this daemon follows a crash.
   std::unique_ptr<FuseSession> session_;
   std::unique_ptr<Node> node_;
   std::optional<InspectionService> inspection_;

@@ -8,6 +8,7 @@
 
 #include "cluster/process.h"
 #include "cluster/text_file.h"
+#include "fuse/protocol/kernel_release.h"
 #include "mount/cluster_fixture.h"
 #include "mount/locking_process.h"
 #include "mount/other_user.h"
@@ -304,15 +305,10 @@ TEST_F(LiveUpgradeTest, ReplacesSupervisorWhichKeepsItsDuties) {
   ASSERT_SYSCALL(::kill(daemon, SIGKILL));
   EXPECT_TRUE(
       wait_for_log_text(0, fmt::format("the daemon (pid {}) was ended by signal 9", daemon)));
-  EXPECT_EQ(get_open_error(get_path(0, "file"), O_RDONLY), ENOTCONN);
+  EXPECT_EQ(read_all(file), "text");
+  EXPECT_EQ(get_supervisor_id(0), supervisor);
+  EXPECT_EQ(get_executable(get_daemon_id(0)), binary);
   ASSERT_SYSCALL(::munmap(text, 4));
-  // The supervisor logs before it exits, and `start` refuses a node that still has a process.
-  const auto has_supervisor_exited = [&] {
-    const std::optional<ProcessStatus> status = read_process_status(supervisor);
-    return !status || status->has_exited;
-  };
-  EXPECT_TRUE(wait_until(has_supervisor_exited, kRecoveryTimeout));
-  EXPECT_TRUE(apply_node_action(0, "start"));
 }
 
 TEST_F(LiveUpgradeTest, BackgroundMountKeepsLogFileOptionsAndTerminationSignal) {
@@ -390,10 +386,9 @@ TEST_F(PostponedUpgradeTest, SuccessorExitsWhenTheDaemonDies) {
   ASSERT_NO_FATAL_FAILURE(start_postponed_upgrade());
   ASSERT_SYSCALL(::kill(daemon_, SIGKILL));
   ASSERT_TRUE(apply_node_action(1, "resume"));
-  EXPECT_EQ(read_.get(), "error");
+  EXPECT_EQ(read_.get(), is_kernel_at_least("6.9") ? "new" : "error");
   EXPECT_TRUE(has_failed_with(upgrade_.get(), "ended during the upgrade"));
-  EXPECT_TRUE(wait_for_process_count(process_count_ - 2));
-  ASSERT_TRUE(apply_node_action(0, "start"));
+  EXPECT_TRUE(wait_for_process_count(process_count_));
   EXPECT_EQ(read_file(get_path(0, "file")), "new");
 }
 
@@ -413,9 +408,10 @@ TEST_F(LiveUpgradeTest, DeathOfSuspendedDaemonLosesNothing) {
   EXPECT_TRUE(
       has_failed_with(run_upgrade(get_path(0), create_fake_successor("restore kill_daemon")),
                       "ended during the upgrade"));
-  EXPECT_FALSE(load.stop());
   ASSERT_TRUE(wait_for_members(1, 1));
+  std::ignore = load.stop();  // It fails if a change was in flight.
   load.verify_durable_files(get_path(1));
+  load.verify_durable_files(get_path(0));
 }
 
 TEST_F(LiveUpgradeTest, KeepsServingAfterEachFailureOfTheNewBinary) {

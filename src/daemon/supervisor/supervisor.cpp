@@ -7,12 +7,15 @@
 
 #include <fstream>
 #include <future>
+#include <set>
 #include <thread>
 
 #include "base/log.h"
 #include "base/system_log.h"
+#include "daemon/supervisor/restart_policy.h"
 #include "daemon/upgrade/handover_protocol.h"
 #include "fuse/process/process_watcher.h"
+#include "fuse/recovery/recovery_memory.h"
 #include "runtime/system_clock.h"
 
 namespace rollfs {
@@ -26,6 +29,8 @@ constexpr Duration kInvalidationTimeout = 20ms;
 constexpr Duration kFinalInvalidationTimeout = 1s;
 // The lease is not watched during execve(), which therefore starts only this long before its end.
 constexpr Duration kMinLeaseForReplacement = 1500ms;
+// For tests: if it is set, a restart proceeds as on a kernel before 6.9.
+constexpr const char* kNoResendVariable = "ROLLFS_TEST_WITHOUT_RESEND";
 
 // Protects this process and the daemon from render jobs that exhaust the CPU or the memory. Each
 // step needs a privilege, and is skipped without it.
@@ -34,44 +39,54 @@ void raise_priority() {
   std::ofstream("/proc/self/oom_score_adj") << "-1000";
 }
 
-[[noreturn]] void run_daemon_process(const DaemonContext& context,
-                                     const SupervisorCallbacks& callbacks) {
-  context.shared_state.lock_liveness_mutex(0);
-  context.exit_process(callbacks.run_daemon(context));
+// Runs `run_daemon` in a child process, which becomes the daemon of `state`.
+Result<> fork_daemon(const KernelMount& mount, const SharedState::Pointer& state,
+                     const std::function<Result<>(const DaemonContext&)>& run_daemon) {
+  const DaemonContext context{
+      mount.get_channel(), mount.get_mountpoint(), *state, SharedState::get_descriptor(state),
+      ::getpid(),          mount.get_device()};
+  const uint32_t handover_count = state->daemon.load().handover_count;
+  state->is_serving = false;  // The liveness mutex is unusable until the child has locked it.
+  const pid_t daemon = ::fork();
+  if (daemon < 0) {
+    return make_system_error("cannot start the daemon");
+  }
+  if (daemon == 0) {
+    state->lock_liveness_mutex(handover_count);
+    context.exit_process(run_daemon(context));
+  }
+  state->daemon = DaemonIdentity{daemon, handover_count};
+  return {};
 }
 
 class Supervisor {
  public:
-  Supervisor(const KernelMount& mount, const SharedState::Pointer& state)
+  Supervisor(const KernelMount& mount, const SharedState::Pointer& state,
+             const SupervisorCallbacks& callbacks)
       : mount_(mount),
+        state_pointer_(state),
         state_(*state),
         state_descriptor_(SharedState::get_descriptor(state)),
+        callbacks_(callbacks),
+        is_ready_(!callbacks.handle_ready),
         replaced_handover_count_(state_.supervisor_handover_count) {}
 
-  // `handle_ready` is null if the mount has already been reported as ready.
-  Result<> run(const sigset_t& signals, const std::function<void()>& handle_ready) {
-    bool is_ready = !handle_ready;
-    while (!has_daemon_ended()) {
-      const Duration timeout = check_lease();
-      if (is_ready) {
-        replace_outdated_binary();
+  Result<> run(const sigset_t& signals) {
+    watch_daemon(signals);
+    while (has_daemon_crashed()) {
+      if (const Result<> result = restart_daemon(); !result) {
+        log_error("the daemon is not restarted: {}", result.error().to_string());
+        break;
       }
-      const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
-      const int signal = ::sigtimedwait(&signals, nullptr, &timeout_spec);
-      if (signal > 0 && signal != SIGCHLD && signal != kReadySignal) {
-        state_.is_leaving = true;
-        ::kill(daemon_.process_id, SIGTERM);
-      }
-      if (state_.is_serving && !std::exchange(is_ready, true)) {
-        handle_ready();
-      }
+      invalidate_pages();
+      watch_daemon(signals);
     }
     invalidate_pages();
     const auto deadline = std::chrono::steady_clock::now() + kFinalInvalidationTimeout;
     for (const std::future<void>& invalidation : invalidations_) {
       invalidation.wait_until(deadline);
     }
-    if (state_.is_leaving || !is_ready) {
+    if (state_.is_leaving || !is_ready_) {
       if (const Result<> result = mount_.unmount(); !result) {
         log_error("{}", result.error().to_string());
       }
@@ -81,6 +96,63 @@ class Supervisor {
   }
 
  private:
+  // Returns when the daemon has ended.
+  void watch_daemon(const sigset_t& signals) {
+    while (!has_daemon_ended()) {
+      const Duration timeout = check_lease();
+      if (is_ready_) {
+        replace_outdated_binary();
+      }
+      const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+      const int signal = ::sigtimedwait(&signals, nullptr, &timeout_spec);
+      if (signal > 0 && signal != SIGCHLD && signal != kReadySignal) {
+        state_.is_leaving = true;
+        ::kill(daemon_.process_id, SIGTERM);
+      }
+      if (state_.is_serving && !std::exchange(is_ready_, true)) {
+        callbacks_.handle_ready();
+      }
+    }
+  }
+
+  [[nodiscard]] bool has_daemon_crashed() const {
+    return is_ready_ && !state_.is_leaving && state_.exit_message.front() == '\0' &&
+           callbacks_.restart_daemon && mount_.get_channel().is_connected();
+  }
+
+  Result<> restart_daemon() {
+    const uint64_t last_request_id = TRY(check_recovery_memory());
+    const TimePoint now = SystemClock().get_time();
+    const auto schedule = restart_policy_.record_crash(now, state_.lease_expiry);
+    if (!schedule) {
+      return make_error(EIO, "{} in a row have crashed at their start",
+                        RestartPolicy::kMaxFailedStartCount);
+    }
+    log_error("the daemon (pid {}) has crashed; a new one joins in {} ms", daemon_.process_id,
+              std::max<Duration>(schedule->join_time - now, 0s) / 1ms);
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): no thread changes the environment.
+    if (std::getenv(kNoResendVariable) != nullptr || !mount_.get_channel().resend_requests()) {
+      TRY(mount_.fail_unanswered_requests(last_request_id));
+    }
+    std::this_thread::sleep_for(schedule->start_time - now);
+    crashed_process_ids_.insert(daemon_.process_id);
+    const DaemonRestart restart{schedule->join_time,
+                                {crashed_process_ids_.begin(), crashed_process_ids_.end()}};
+    // The other threads of this process only write to /dev/fuse, so the child can use any library.
+    return fork_daemon(mount_, state_pointer_, [&](const DaemonContext& context) {
+      return callbacks_.restart_daemon(context, restart);
+    });
+  }
+
+  // Returns RecoveryMemory::last_request_id.
+  [[nodiscard]] Result<uint64_t> check_recovery_memory() const {
+    const RecoveryMemory::Pointer memory = TRY(RecoveryMemory::map_file(state_descriptor_));
+    if (!memory->is_valid(daemon_.handover_count)) {
+      return make_error(EIO, "it has left no state that rollfs {} can continue", ROLLFS_VERSION);
+    }
+    return memory->last_request_id;
+  }
+
   // A daemon names its successor before it exits, so its end counts only if it is still named.
   bool has_daemon_ended() {
     while (true) {
@@ -97,7 +169,11 @@ class Supervisor {
       if (has_ended || child.si_pid == 0) {
         return has_ended;
       }
-      ::waitpid(child.si_pid, nullptr, 0);  // An earlier daemon, or an orphan of one.
+      int status = 0;
+      ::waitpid(child.si_pid, &status, 0);  // An earlier daemon, or an orphan of one.
+      if (crashed_process_ids_.erase(child.si_pid) > 0) {
+        log_error("the daemon (pid {}) {}", child.si_pid, describe_exit_status(status));
+      }
     }
   }
 
@@ -212,8 +288,13 @@ class Supervisor {
   }
 
   const KernelMount& mount_;
+  const SharedState::Pointer& state_pointer_;
   SharedState& state_;
   int state_descriptor_;
+  const SupervisorCallbacks& callbacks_;
+  bool is_ready_;
+  RestartPolicy restart_policy_;
+  std::set<pid_t> crashed_process_ids_;  // Those that have not been reaped.
   DaemonIdentity daemon_;
   uint32_t replaced_handover_count_;  // That of the last attempt to replace the binary.
   TimePoint handled_expiry_;
@@ -262,22 +343,14 @@ Result<> run_supervisor(const KernelMountOptions& options, const SupervisorCallb
 
   const SharedState::Pointer state = TRY(SharedState::create());
   const KernelMount mount = TRY(KernelMount::create(options));
-  const DaemonContext context{mount.get_channel(), mount.get_mountpoint(), *state,
-                              SharedState::get_descriptor(state), ::getpid()};
-  const pid_t daemon = ::fork();
-  if (daemon < 0) {
-    const Failure failure = make_system_error("cannot start the daemon");
+  if (const Result<> result = fork_daemon(mount, state, callbacks.run_daemon); !result) {
     TRY(mount.unmount());
-    return failure;
+    return result;
   }
-  if (daemon == 0) {
-    run_daemon_process(context, callbacks);
-  }
-  state->daemon = DaemonIdentity{.process_id = daemon};
-  return Supervisor(mount, state).run(signals, callbacks.handle_ready);
+  return Supervisor(mount, state, callbacks).run(signals);
 }
 
-Result<> resume_supervisor(FileDescriptor socket) {
+Result<> resume_supervisor(FileDescriptor socket, const SupervisorCallbacks& callbacks) {
   const sigset_t signals = block_process_signals();
   HandoverChannel channel(std::move(socket));
   Snapshot content = TRY(receive_content(channel, HandoverMessageType::kSupervisorState, 0s));
@@ -294,7 +367,7 @@ Result<> resume_supervisor(FileDescriptor socket) {
   // The kernel has named the process after the link in /proc.
   ::prctl(PR_SET_NAME, program_invocation_short_name);
   state->supervisor_handover_count = header.handover_count;
-  Result<> result = Supervisor(mount, state).run(signals, nullptr);
+  Result<> result = Supervisor(mount, state, callbacks).run(signals);
   if (!result && header.is_logging_to_syslog) {
     log_error("{}", result.error().to_string());
   }

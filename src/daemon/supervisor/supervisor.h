@@ -22,6 +22,7 @@ struct DaemonContext {
   SharedState& shared_state;
   int shared_state_descriptor = -1;
   pid_t supervisor_id = 0;
+  dev_t device_number = 0;  // Of the mount.
 
   // Tells the supervisor that the mount serves requests.
   void report_ready() const;
@@ -29,21 +30,29 @@ struct DaemonContext {
   [[noreturn]] void exit_process(const Result<>& result) const;
 };
 
+struct DaemonRestart {
+  TimePoint join_time;
+  std::vector<pid_t> crashed_process_ids;  // The last daemon, and earlier ones that still exist.
+};
+
 struct SupervisorCallbacks {
   std::function<Result<>(const DaemonContext&)> run_daemon;  // Called in a child process.
-  std::function<void()> handle_ready;
+  std::function<void()> handle_ready;  // Null if the mount has already been reported as ready.
+  // Called in a child process, after the crash of a daemon that has left a valid RecoveryMemory.
+  std::function<Result<>(const DaemonContext&, const DaemonRestart&)> restart_daemon;
 };
 
 // Mounts, forks the daemon, and returns its result once it has ended. The calling process must have
 // one thread, and should exit next.
 //
 // Forwards termination signals to the daemon, and drops the kernel's pages when the lease lapses or
-// the daemon ends. If the daemon fails after report_ready() and before it starts to leave, the
-// mount stays and fails every call, so that applications cannot write to the directory beneath it.
+// the daemon ends. If the daemon fails after report_ready() and before it starts to leave, another
+// one replaces it. Where that is impossible, the mount stays and fails every call, so that
+// applications cannot write to the directory beneath it.
 Result<> run_supervisor(const KernelMountOptions& options, const SupervisorCallbacks& callbacks);
 
 // After a live upgrade the supervisor executes the binary of the new daemon, and so keeps its
 // process identifier. That binary continues here, with the state that `socket` holds.
-Result<> resume_supervisor(FileDescriptor socket);
+Result<> resume_supervisor(FileDescriptor socket, const SupervisorCallbacks& callbacks);
 
 }  // namespace rollfs

@@ -214,7 +214,8 @@ class Predecessor {
       return make_error(ECANCELED, "the daemon was told to leave the cluster");
     }
     const DaemonIdentity self = state.daemon;
-    TRY(get_channel().send_message(HandoverMessageType::kCommit, {}, 0s));
+    TRY(daemon_.run_without_restart(
+        [&] { return get_channel().send_message(HandoverMessageType::kCommit, {}, 0s); }));
     state.record_handover(self, successor_->get_process_id(), format_);
     // An exit closes the connections to the peers only after it has freed the memory. No
     // descriptor may be closed before, because the worker threads run until then.

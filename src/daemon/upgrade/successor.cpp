@@ -72,6 +72,7 @@ class Successor {
     TRY(send_message(HandoverMessageType::kAcceptance));
     TRY(receive_message(HandoverMessageType::kCommit));
     shared_state_->record_handover(predecessor_, ::getpid(), description_.format);
+    daemon_->enable_restart();
     return {};
   }
 
@@ -91,7 +92,8 @@ class Successor {
     shared_state_ = TRY(SharedState::map_file(std::move(memory_file)));
     context_.emplace(DaemonContext{FuseChannel(device_.get()), description_.mountpoint,
                                    *shared_state_, SharedState::get_descriptor(shared_state_),
-                                   description_.supervisor_id});
+                                   description_.supervisor_id,
+                                   get_device_number(description_.mountpoint)});
     daemon_ = TRY(Daemon::create(*context_, description_.configuration));
     return {};
   }

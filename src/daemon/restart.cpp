@@ -1,0 +1,100 @@
+// The part of Daemon that prepares for its own crash, and continues after that of another.
+#include <csignal>
+
+#include "base/log.h"
+#include "daemon/daemon.h"
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kExitPollInterval = 10ms;
+// Exceeds a rejoin, which ends the wait of a blocked thread without any error.
+constexpr Duration kExitTimeout = 10s;
+constexpr Duration kListenerRetryDelay = 1s;
+
+}  // namespace
+
+void Daemon::enable_restart() {
+  if (!recovery_memory_ || std::exchange(is_state_published_, true)) {
+    return;
+  }
+  session_->publish_state(*recovery_memory_);
+  SnapshotWriter writer(kFirstSectionedFormat);
+  writer.write(configuration_, node_->get_status().volume_id.value());
+  session_->describe_connection(writer);
+  if (const Result<> result =
+          recovery_memory_->store_description(writer.take_snapshot().value().bytes)) {
+    recovery_memory_->set_valid(context_.shared_state.daemon.load().handover_count);
+  } else {
+    log_warning("a crash of the daemon will end the mount: {}", result.error().to_string());
+  }
+}
+
+Result<> Daemon::run_without_restart(const std::function<Result<>()>& step) {
+  if (!recovery_memory_) {
+    return step();
+  }
+  const uint64_t validity_tag = recovery_memory_->validity_tag.exchange(0);
+  Result<> result = step();
+  if (!result) {
+    recovery_memory_->validity_tag = validity_tag;
+  }
+  return result;
+}
+
+Result<> Daemon::run_after_crash(const DaemonContext& context, const DaemonRestart& restart) {
+  RecoveryMemory::Pointer memory = TRY(RecoveryMemory::map_file(context.shared_state_descriptor));
+  SnapshotReader reader(kFirstSectionedFormat, {.bytes = memory->load_description()});
+  memory.reset();  // It would count against RLIMIT_MEMLOCK.
+  auto configuration = reader.read<DaemonConfiguration>();
+  const NodeRestart node_restart{reader.read<VolumeId>(), restart.join_time};
+  TRY(reader.get_status());
+  // The session can start threads that block, so the daemon is never destroyed.
+  Daemon* daemon = TRY(create(context, std::move(configuration), node_restart)).release();
+  if (!daemon->recovery_memory_) {
+    return make_error(ENOMEM, "cannot map the state of the crashed daemon");
+  }
+  daemon->crashed_process_ids_ = restart.crashed_process_ids;
+  daemon->is_state_published_ = true;
+  context.report_ready();
+  daemon->session_->recover_state(*daemon->recovery_memory_, reader);
+  TRY(reader.check_complete());
+  return daemon->run();
+}
+
+// A crashed daemon keeps its sockets and its claim of the disk while one of its threads is blocked
+// in an invalidation. That waits for a call, which waits for a rejoin, which may need those.
+Task<> Daemon::wait_for_crashed_daemons() {
+  const TimePoint deadline = loop_.get_time() + kExitTimeout;
+  bool is_overdue = false;
+  for (const pid_t process_id : crashed_process_ids_) {
+    while (::kill(process_id, 0) == 0) {
+      if (loop_.get_time() >= deadline && node_->find_incarnation() == nullptr) {
+        if (!std::exchange(is_overdue, true)) {
+          log_warning("failing the waiting calls, which block the exit of process {}", process_id);
+        }
+        session_->fail_waiting_requests();
+      }
+      co_await sleep_for(loop_, kExitPollInterval);
+    }
+  }
+}
+
+// Unlike the first daemon, this one has a mount to serve even without a control socket.
+Task<> Daemon::reopen_control_socket() {
+  co_await wait_for_crashed_daemons();
+  for (bool has_warned = false;; has_warned = true) {
+    Result<FileDescriptor> listener = co_await acquire_control_listener();
+    const Result<> result =
+        listener ? create_control_server(std::move(*listener)) : Failure(listener.error());
+    if (result) {
+      co_return;
+    }
+    if (!has_warned) {
+      log_warning("the control socket is unavailable: {}", result.error().to_string());
+    }
+    co_await sleep_for(loop_, kListenerRetryDelay);
+  }
+}
+
+}  // namespace rollfs
