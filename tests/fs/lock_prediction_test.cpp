@@ -126,6 +126,24 @@ TEST_F(LockPredictionTest, LastRemainingWriterKeepsTheLock) {
   EXPECT_EQ(probes.get_count("fs.remote_update_predicted"), 0);
 }
 
+TEST_F(LockPredictionTest, OpenBeforeAnAppendRequestsOnlyTheExclusiveLock) {
+  ASSERT_OK(get_node(0).write_file("/log", ""));
+  const auto append_in_turns = [&](size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      SimulatedNode& node = get_node(index % 3);
+      const InodeId log = require_value(node.open_file("/log"));
+      require_value(node.append_data(log, "record"));
+      node.close_file(log);
+      cluster_->advance_clock(2s);
+    }
+  };
+  append_in_turns(3);
+  const ProbeCounter probes;
+  append_in_turns(9);
+  EXPECT_EQ(probes.get_count("fs.write_after_read_predicted"), 9);
+  EXPECT_EQ(require_value(get_node(0).read_file("/log")).size(), 12 * 6);
+}
+
 TEST_F(LockPredictionTest, RenameReleasesItsTargetBucketUnlessThisNodeChangedItLast) {
   SimulatedNode& node = get_node(1);
   ASSERT_OK(node.write_file("/file", "data"));

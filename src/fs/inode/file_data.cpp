@@ -355,6 +355,7 @@ void FileData::record_write(Inode& inode, uint64_t end_offset, const WriteOption
   inode.last_write_time = volume_.get_loop().get_time();
   inode.is_read_modify_write |=
       inode.first_read_time && inode.last_write_time < *inode.first_read_time + kMaxModifyDuration;
+  inode.was_appended = options.is_append;
   inode.forwarding_slot.reset();
 }
 

@@ -1,6 +1,7 @@
 #include "fs/inode/inode_cache.h"
 
 #include "base/probe.h"
+#include "fs/policy/hint.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
@@ -45,11 +46,16 @@ void Inode::serialize() {
                             encode_inode(fields_, extents.serialize()));
 }
 
-// Nodes that take turns to read and write a file request EX at once, which saves the conversion.
-Task<Result<LockGuard>> InodeCache::acquire_lock(RecordNumber number, LockMode mode) {
-  if (updated_inodes_.contains(number)) {
+// Nodes that take turns to read and write a file, or to open it and append, request EX at once,
+// which saves the conversion. The appends to a file that stays open are forwarded instead.
+Task<Result<LockGuard>> InodeCache::acquire_lock(InodeId id, LockMode mode) {
+  const RecordNumber number = id.number;
+  if (updated_inodes_.contains(number) ||
+      (appended_inodes_.contains(number) &&
+       apply_hint(volume_, volume_.kernel_cache.get_open_counts(id).total == 0))) {
     count_probe("fs.write_after_read_predicted");
     updated_inodes_.erase(number);
+    appended_inodes_.erase(number);
     volume_.locks.prefetch(make_lock_name(LockType::kInode, number), LockMode::kExclusive);
   }
   return volume_.lock(LockType::kInode, number, mode);
@@ -58,13 +64,15 @@ Task<Result<LockGuard>> InodeCache::acquire_lock(RecordNumber number, LockMode m
 void InodeCache::evict(RecordNumber number) {
   if (const std::shared_ptr<Inode> inode = find(number); inode && inode->is_read_modify_write) {
     updated_inodes_.insert(number);
+  } else if (inode && inode->was_appended && !inode->first_read_time) {
+    appended_inodes_.insert(number);
   }
   inodes_.erase(number);
 }
 
 Task<Result<LockedInode>> InodeCache::lock(InodeId id, LockMode mode) {
   TRY(reject_placeholder(id));
-  Task<Result<LockGuard>> acquisition = acquire_lock(id.number, mode);
+  Task<Result<LockGuard>> acquisition = acquire_lock(id, mode);
   if (LockGuard* guard = find_ready_value(acquisition);
       guard != nullptr && !CancellationFlag::is_any_set()) {
     if (std::shared_ptr<Inode> inode = find_usable(id, mode)) {
@@ -165,7 +173,7 @@ Task<Result<InodeFields>> InodeCache::read_fields(InodeId id) {
 
 Task<Result<InodeFields>> InodeCache::read_stat_fields(InodeId id) {
   TRY(reject_placeholder(id));
-  Task<Result<LockGuard>> acquisition = acquire_lock(id.number, LockMode::kProtectedRead);
+  Task<Result<LockGuard>> acquisition = acquire_lock(id, LockMode::kProtectedRead);
   if (const LockGuard* guard = find_ready_value(acquisition)) {
     if (const std::optional<InodeFields> fields = find_stat_fields(id, *guard)) {
       return *fields;

@@ -82,6 +82,7 @@ class Inode : public Serializable {
   TimePoint handoff_time;
   std::optional<TimePoint> first_read_time;
   bool is_read_modify_write = false;  // A write has closely followed the first read.
+  bool was_appended = false;          // By the last write.
 
  private:
   friend class InodeCache;
@@ -138,8 +139,9 @@ class InodeCache {
 
  private:
   static constexpr Duration kUpdateHintDuration = 1s;
+  static constexpr Duration kAppendHintDuration = 60s;
 
-  Task<Result<LockGuard>> acquire_lock(RecordNumber number, LockMode mode);
+  Task<Result<LockGuard>> acquire_lock(InodeId id, LockMode mode);
   // Returns null unless the inode is cached, and a user in `mode` need not wait for a commit.
   [[nodiscard]] std::shared_ptr<Inode> find_usable(InodeId id, LockMode mode) const;
   Task<Result<LockedInode>> wait_for_inode(InodeId id, Task<Result<LockGuard>> acquisition);
@@ -159,6 +161,8 @@ class InodeCache {
   boost::unordered_flat_map<RecordNumber, std::shared_ptr<Inode>> inodes_;
   // The evicted inodes whose last use here was a read-modify-write.
   ExpiringSet updated_inodes_{volume_.get_loop(), kUpdateHintDuration};
+  // The evicted inodes to which this node has appended without reading them.
+  ExpiringSet appended_inodes_{volume_.get_loop(), kAppendHintDuration};
   RangeReader range_reader_{volume_,
                             {.is_cached = std::bind_front(&InodeCache::contains, this),
                              .accept_record = [this](RecordNumber number, SectorPtr sector) {

@@ -9,7 +9,7 @@ namespace rollfs {
 namespace {
 
 constexpr size_t kMaxListingCount = 32;
-constexpr size_t kMaxEntriesPerListing = 131'072;
+constexpr size_t kMaxEntryCount = 131'072;  // In all listings.
 // How far the loads run ahead in a listed directory, as the sum of the weights of its entries. This
 // bounds the wasted work if the program stops early.
 constexpr int64_t kWindow = 512;
@@ -53,17 +53,30 @@ void WalkPrefetcher::record_listing(RecordNumber directory, bool is_first_part,
              (listing.walk == started.walk && listing.depth >= started.depth);
     });
     listings_.push_front(std::move(started));
-    listings_.resize(std::min(listings_.size(), kMaxListingCount));
   }
   if (Listing* listing = use_listing(directory);
-      listing != nullptr && listing->entries.size() < kMaxEntriesPerListing) {
+      listing != nullptr && listing->entries.size() < kMaxEntryCount && !entries.empty()) {
     // The kernel asks again for the entries that did not fit its buffer.
-    const uint64_t last_cookie = listing->entries.empty() ? 0 : listing->entries.back().cookie;
+    const uint64_t last_cookie = std::exchange(listing->last_cookie, entries.back().cookie);
     listing->entries.insert(
         listing->entries.end(),
         std::ranges::upper_bound(entries, last_cookie, {}, &ListedInode::cookie), entries.end());
     request_entries(*listing);
   }
+  evict_listings();
+}
+
+void WalkPrefetcher::evict_listings() {
+  size_t entry_count = 0;
+  size_t kept_count = 0;
+  for (const Listing& listing : listings_) {
+    entry_count += listing.entries.size();
+    if (kept_count > 0 && (entry_count > kMaxEntryCount || kept_count == kMaxListingCount)) {
+      break;
+    }
+    ++kept_count;
+  }
+  listings_.resize(kept_count);
 }
 
 void WalkPrefetcher::record_lookup(RecordNumber directory, ListedInode entry) {
@@ -71,10 +84,12 @@ void WalkPrefetcher::record_lookup(RecordNumber directory, ListedInode entry) {
   if (listing == nullptr || std::exchange(listing->last_id, entry.id) == entry.id) {
     return;
   }
-  const std::vector<ListedInode>& entries = listing->entries;
-  const bool is_next_entry =
-      listing->visited_count < entries.size() && entries[listing->visited_count].id == entry.id;
-  listing->visited_count += is_next_entry ? 1 : 0;
+  const bool is_next_entry = !listing->entries.empty() && listing->entries.front().id == entry.id;
+  // In any other order, the entries that were requested long ago count as visited.
+  if (is_next_entry || std::cmp_greater(listing->requested_count, 2 * kWindow)) {
+    listing->entries.pop_front();
+    listing->requested_count -= std::min<size_t>(listing->requested_count, 1);
+  }
   if (!entry.is_directory) {
     listing->walk->record_file_lookup(is_next_entry, volume_.get_loop().get_time());
   }
@@ -105,7 +120,7 @@ void WalkPrefetcher::request_entries(Listing& listing) {
   // A late start must not lock the files that `rm -r` has already removed.
   if (kind > listing.requested_kind) {
     listing.requested_kind = kind;
-    listing.requested_count = listing.visited_count;
+    listing.requested_count = 0;
     listing.credit = kWindow;
   }
   while (listing.credit > 0 && listing.requested_count < listing.entries.size() &&

@@ -2,6 +2,7 @@
 // visits them, such as `ls -l`, `du`, `tar -c` or `rm -r`.
 #pragma once
 
+#include <deque>
 #include <list>
 
 #include "fs/directory/directory_cache.h"
@@ -37,17 +38,18 @@ class WalkPrefetcher {
   struct Listing {
     RecordNumber directory = 0;
     std::shared_ptr<WalkDetector> walk;
-    size_t depth = 0;  // Below the first directory of `walk`.
-    std::vector<ListedInode> entries;
-    InodeId last_id;           // Of the last lookup.
-    size_t visited_count = 0;  // Exact if the lookups are in the order of `entries`.
-    size_t requested_count = 0;
+    size_t depth = 0;                 // Below the first directory of `walk`.
+    std::deque<ListedInode> entries;  // From the first one that the program has not visited.
+    uint64_t last_cookie = 0;
+    InodeId last_id;             // Of the last lookup.
+    size_t requested_count = 0;  // At the front of `entries`.
     WalkKind requested_kind = WalkKind::kNone;
     int64_t credit = 0;  // The weight of the entries that may still be requested.
   };
 
   // Moves the listing to the front. Returns null if there is none.
   Listing* use_listing(RecordNumber directory);
+  void evict_listings();
   void request_entries(Listing& listing);
   // `window` is the weight to load within a directory.
   void start_load(ListedInode entry, WalkKind kind, int64_t window);
