@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
-# Installs the package with dpkg and uses it as an administrator would. Everything happens in
-# private mount and PID namespaces, over overlays of /usr, /etc and /var, so nothing remains.
-# Usage: check-package.sh PACKAGE [OLDER_PACKAGE]
+# Installs the Debian package with dpkg and uses it as an administrator would, and checks that the
+# RPM has the same files and suits Enterprise Linux 9. Everything happens in private mount and PID
+# namespaces, over overlays of /usr, /etc and /var, so nothing remains.
+# Usage: check-package.sh DEB_PACKAGE RPM_PACKAGE [OLDER_DEB_PACKAGE]
 set -euo pipefail
 
 fail() {
@@ -9,15 +10,20 @@ fail() {
   exit 1
 }
 
+(($# >= 2)) || fail "usage: check-package.sh DEB_PACKAGE RPM_PACKAGE [OLDER_DEB_PACKAGE]"
 if [[ $1 != --in-namespace ]]; then
   ((EUID == 0)) || fail "installing the package requires root"
   directory=$(mktemp -d --tmpdir rollfs-package-XXXXXX)
   trap 'rmdir "$directory"' EXIT
   unshare --mount --pid --fork --kill-child --mount-proc \
-    "$0" --in-namespace "$directory" "$(realpath "$1")" "$(realpath "${2:-$1}")"
+    "$0" --in-namespace "$directory" "$(realpath "$1")" "$(realpath "$2")" "$(realpath "${3:-$1}")"
   exit
 fi
-readonly directory=$2 package=$3 older_package=$4
+readonly directory=$2 package=$3 rpm_package=$4 older_package=$5
+
+# The libraries of every installation of Enterprise Linux 9.0, and their newest symbol versions.
+declare -rA newest_version_by_library=([ld-linux-x86-64.so.2]=GLIBC_2.34 [libc.so.6]=GLIBC_2.34
+  [libm.so.6]=GLIBC_2.34 [libgcc_s.so.1]=GCC_7.0.0 [libblkid.so.1]=BLKID_2.30)
 
 # Usage: expect_status EXIT_STATUS COMMAND...
 expect_status() {
@@ -48,6 +54,28 @@ isolate_system_directories() {
   mount -t tmpfs tmpfs /run
   rm -f /etc/dpkg/dpkg.cfg.d/* # Container images exclude the manual pages.
   export PATH=/usr/sbin:/usr/bin
+}
+
+# Usage: check_libraries EXECUTABLE
+check_libraries() {
+  local library version newest_version
+  expect_output NEEDED objdump --private-headers "$1"
+  while read -r library version; do
+    newest_version=${newest_version_by_library[$library]:-}
+    [[ -n $newest_version ]] || fail "$1 needs $library, which Enterprise Linux 9 may lack"
+    printf '%s\n' "$version" "$newest_version" | sort --check=quiet --version-sort ||
+      fail "$1 needs $version of $library, which is newer than $newest_version"
+  done < <(awk '$1 == "NEEDED" {print $2}
+    $1 == "required" {library = $3; sub(":", "", library); next}
+    library && NF == 4 {print library, $4}' output.txt)
+}
+
+check_contents() {
+  expect_status 0 dpkg-deb --extract "$package" deb
+  expect_status 0 rpm --install --nodeps --root "$directory/rpm" "$rpm_package"
+  expect_status 0 diff --recursive --no-dereference deb/usr rpm/usr
+  check_libraries rpm/usr/bin/rollfs
+  [[ -z $(rpm --query --scripts --package "$rpm_package") ]] || fail "the RPM has scripts"
 }
 
 check_documentation() {
@@ -160,6 +188,7 @@ check_fsck() {
 }
 
 isolate_system_directories
+check_contents
 expect_status 0 dpkg --install "$older_package"
 start_disk
 check_mkfs
@@ -173,4 +202,4 @@ check_manual_mount
 check_fsck
 expect_status 0 dpkg --purge rollfs
 [[ ! -e /usr/bin/rollfs ]] || fail "purging the package left /usr/bin/rollfs"
-echo "The package passed: $package"
+echo "The packages passed: $package $rpm_package"
