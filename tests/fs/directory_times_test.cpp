@@ -226,6 +226,39 @@ TEST_P(DirectoryTimesTest, LateUnlinksWithoutAQueueAreLasting) {
   }
 }
 
+// The node is a suspect within 1 s, and is evicted after 5 s.
+TEST_P(DirectoryTimesTest, LastingChangeThatWaitsForALostNodeLetsReadersPass) {
+  start_shared_directory();
+  collect_times();
+  get_node(3).set_paused(true);
+  {
+    const NewFile file{.mode = S_IFREG};
+    PendingCall creation(get_node(1), get_node(1).get_mount().create(directory_, "file", file));
+    cluster_->advance_clock(1s);
+    const Duration start_time = cluster_->get_simulator().get_elapsed_time();
+    get_time(2);
+    EXPECT_LT((cluster_->get_simulator().get_elapsed_time() - start_time) / 1ms, 1000);
+    EXPECT_FALSE(creation.is_finished());
+    EXPECT_OK(creation.wait_for_result());
+  }
+  get_node(3).set_paused(false);
+}
+
+TEST_P(DirectoryTimesTest, ScratchFileThatALostNodeStallsDoesNotWaitForItsRecovery) {
+  start_shared_directory();
+  use_scratch_file(1);
+  cluster_->advance_clock(1s);
+  collect_times();
+  create_for_update(1, "file");
+  get_node(3).set_paused(true);
+  cluster_->advance_clock(1s);
+  const Duration start_time = cluster_->get_simulator().get_elapsed_time();
+  get_time(2);
+  EXPECT_OK(get_node(1).run_task(get_node(1).get_mount().unlink(directory_, "file")));
+  EXPECT_LT((cluster_->get_simulator().get_elapsed_time() - start_time) / 1ms, 1000);
+  get_node(3).set_paused(false);
+}
+
 TEST(DirectoryTimesCodecTest, MatchesGoldenBytes) {
   const DirectoryTimesRecord times{0x11, {0x22, 0x33}, 0x44, {0x55, 0x66}};
   const std::string payload =

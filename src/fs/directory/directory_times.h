@@ -57,6 +57,7 @@ class DirectoryTimes : private LockHooks {
                                         LockValue& value) override;
 
   Task<Result<>> lock_record(LockedDirectory& directory, LockMode mode);
+  Task<Result<LockGuard>> acquire_exclusive_lock(RecordNumber number);
   Task<Result<>> load_record(const LockedDirectory& directory);
   Task<Result<>> lock_record_unless_reached(LockedDirectory& directory, Timestamp time);
   Task<Result<>> convert_unless_overtaken(LockedDirectory& directory);

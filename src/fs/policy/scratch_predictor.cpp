@@ -10,6 +10,8 @@ namespace {
 // An unlink that follows its create this late shows a queue, for kBacklogDuration.
 constexpr Duration kQueuedUnlinkDelay = ScratchPredictor::kMaxNameDuration / 4;
 constexpr Duration kBacklogDuration = 1s;
+// A publication that waits for a lost node stalls the readers of the directory. It is repeated.
+constexpr Duration kMinPublicationTimeout = 25ms;
 // Exceeds the longest stall.
 constexpr Duration kMaxCandidateAge = 40s;
 
@@ -20,7 +22,7 @@ bool can_be_scratch_file(const NewFile& file) {
 // The exchange of scratch times has shown the time to the other nodes all the same.
 Task<> log_failure(Task<Result<>> confirmation) {
   if (const Result<> result = co_await confirmation;
-      !result && result.error().code != kErrorFenced) {
+      !result && result.error().code != kErrorFenced && result.error().code != ETIMEDOUT) {
     log_error("cannot store the time of a directory: {}", result.error().to_string());
   }
 }
@@ -72,11 +74,13 @@ bool ScratchPredictor::take_scratch_file(InodeId id, Directory& parent, uint64_t
   return is_scratch_file;
 }
 
-// In a queue, the life of each name overlaps the delayed unlinks of others.
+// In a queue, the life of each name overlaps the delayed unlinks of others. The loss of a node
+// stalls unlinks too, and a lasting change would wait for its recovery.
 bool ScratchPredictor::may_have_queued_unlink(const Candidate& candidate,
                                               const Directory& parent) const {
-  return parent.delayed_unlink_time >
-         std::max(candidate.creation_time, volume_.get_loop().get_time() - kBacklogDuration);
+  return volume_.view->has_unreachable_node() ||
+         parent.delayed_unlink_time >
+             std::max(candidate.creation_time, volume_.get_loop().get_time() - kBacklogDuration);
 }
 
 Task<Result<>> ScratchPredictor::confirm_name(InodeId id) {
@@ -134,7 +138,9 @@ Task<Result<>> ScratchPredictor::publish_old_names() {
       publications.push_back(confirm_name(candidate.id));
     } else if (candidate.late_time && age >= kMaxNameDuration / 2 &&
                !(parent && may_have_queued_unlink(candidate, *parent))) {
-      publications.push_back(publish_late_time(candidate.id));
+      publications.push_back(run_with_timeout(volume_.get_loop(),
+                                              std::max(kMinPublicationTimeout, age / 8),
+                                              publish_late_time(candidate.id)));
     }
   }
   return run_all(volume_.get_loop(), std::move(publications));
