@@ -84,6 +84,10 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
     }
   }
 
+  void set_close_barrier(std::function<Task<>()> barrier) override {
+    close_barrier_ = std::move(barrier);
+  }
+
   void release_all() override {
     for (auto& [table_number, file] : files_) {
       CHECK(file.call_count == 0);
@@ -376,12 +380,16 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
       while (queries_.empty()) {
         co_await query_queued_.wait();
       }
-      // The kernel reports a close asynchronously. A timer resumes only after the next poll, so the
-      // mount first reads the closes that preceded the query.
-      co_await sleep_for(loop_, 0s);
-      for (const QueuedQuery& queued : std::exchange(queries_, {})) {
-        answer_query(queued);
+      const size_t count = queries_.size();
+      if (close_barrier_ && std::ranges::any_of(queries_, [&](const QueuedQuery& queued) {
+            return !get_locks(get_file_lock_target(queued.table_number)).empty();
+          })) {
+        co_await close_barrier_();
       }
+      for (size_t index = 0; index < count; ++index) {
+        answer_query(queries_[index]);
+      }
+      queries_.erase(queries_.begin(), queries_.begin() + static_cast<ptrdiff_t>(count));
     }
   }
 
@@ -446,7 +454,8 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
   NodeId self_;
   std::shared_ptr<const View> view_;
   std::map<uint64_t, LockedFile> files_;  // By table number.
-  std::vector<QueuedQuery> queries_;      // Of the current iteration of the loop.
+  std::vector<QueuedQuery> queries_;  // Unanswered.
+  std::function<Task<>()> close_barrier_;
   WaitQueue query_queued_;
   uint64_t last_query_id_ = 0;
   IntrusiveList<ListedRequest> requests_;  // The running calls of set_lock().

@@ -51,6 +51,9 @@ class FileLockManager {
   // Call with the admitting view before anything else, then with each newer view, in the step in
   // which the transport learns its members.
   virtual void apply_view(std::shared_ptr<const View> view) = 0;
+  // The kernel reports the last close of a descriptor asynchronously. `barrier` returns once the
+  // locks of the closes that preceded its call are released. Queries of other nodes wait for it.
+  virtual void set_close_barrier(std::function<Task<>()> barrier) = 0;
   // Releases every lock, before LockManager::release_all().
   virtual void release_all() = 0;
 

@@ -3,9 +3,11 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <future>
 #include <thread>
 
 #include "mount/locking_process.h"
+#include "support/shared_mapping.h"
 
 namespace rollfs {
 namespace {
@@ -69,6 +71,29 @@ TEST_F(FileLockTest, DescriptionLocksLastUntilTheLastClose) {
   const FileDescriptor other = open_on_node(1);
   EXPECT_EQ(set_lock(other, F_OFD_SETLKW, F_WRLCK), 0);
   EXPECT_ERRNO(0, ::flock(other.get(), LOCK_EX));
+}
+
+// Neither the close of a directory nor munmap() waits for the paused daemon.
+TEST_F(FileLockTest, LastCloseReleasesTheLockDespiteABacklog) {
+  std::optional<SharedMapping> last_reference;
+  {
+    const FileDescriptor holder = open_on_node(0);
+    ASSERT_SYSCALL(::flock(holder.get(), LOCK_EX));
+    last_reference.emplace(holder, 1);
+  }
+  const FileDescriptor other = open_on_node(1);
+  EXPECT_ERRNO(EAGAIN, ::flock(other.get(), LOCK_EX | LOCK_NB));  // Moves the token to node 1.
+  std::vector<FileDescriptor> directories(900);
+  for (FileDescriptor& directory : directories) {
+    directory = open_file(get_path(0), O_RDONLY | O_DIRECTORY);
+  }
+  ASSERT_TRUE(apply_node_action(0, "pause"));
+  directories.clear();
+  last_reference.reset();
+  auto error = std::async(std::launch::async,
+                          [&] { return get_errno(::flock(other.get(), LOCK_EX | LOCK_NB)); });
+  ASSERT_TRUE(apply_node_action(0, "resume"));
+  EXPECT_EQ(error.get(), 0);
 }
 
 TEST_F(FileLockTest, ClosingALaterDescriptorReleasesTheLocksOfTheProcess) {

@@ -49,6 +49,10 @@ class FileLockHandler {
   void release_process_locks(KernelInodeId inode, uint64_t owner);
   // The last descriptor of the open file description `file_handle` was closed.
   void release_description_locks(KernelInodeId inode, uint64_t file_handle);
+  // Returns any inode with a lock, which the kernel keeps until its RELEASE is answered, or 0.
+  [[nodiscard]] KernelInodeId find_locked_inode() const {
+    return owners_.empty() ? 0 : owners_.begin()->first.inode;
+  }
 
  private:
   struct OwnerKey {

@@ -43,6 +43,10 @@ bool has_copied_write_backs() { return !is_kernel_at_least("6.16"); }
 Task<> WriteBackBarrier::wait_for_write_backs(KernelInodeId inode) {
   count_probe("fuse.write_back_barrier");
   co_await wait_for_inode_lock(inode);
+  co_await wait_for_queued_requests(inode);
+}
+
+Task<> WriteBackBarrier::wait_for_queued_requests(KernelInodeId inode) {
   const uint64_t marker = ++sent_marker_;
   if (channel_.request_marker(inode, marker)) {
     while (received_marker_ < marker && channel_.is_connected()) {

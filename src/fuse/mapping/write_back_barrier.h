@@ -21,6 +21,9 @@ class WriteBackBarrier {
 
   // Returns when the session has read the write-backs that the kernel has queued for `inode`.
   Task<> wait_for_write_backs(KernelInodeId inode);
+  // Returns when the session has read the requests that are in the kernel's queue now. Returns at
+  // once if the kernel does not have the regular file `inode`.
+  Task<> wait_for_queued_requests(KernelInodeId inode);
   // Call it for each FUSE_NOTIFY_REPLY.
   void receive_marker(const Request& request);
 
@@ -39,7 +42,8 @@ class WriteBackBarrier {
   FuseChannel channel_;
   WorkerThreads& workers_;
   RequestQueue& requests_;
-  uint64_t sent_marker_ = 0;
+  // Starts above the markers that a previous daemon can have left in the queue.
+  uint64_t sent_marker_ = loop_.get_time().time_since_epoch().count();
   uint64_t received_marker_ = 0;
   WaitQueue marker_received_;
 };
