@@ -221,6 +221,25 @@ TEST_F(OperationsTest, CopiesARangeInTheDaemon) {
   EXPECT_EQ(get_request_count(FUSE_READ), 0);
 }
 
+// After a COPY_FILE_RANGE the kernel would discard a page that is faulted in during the call.
+TEST_F(OperationsTest, CopyIntoPartOfAMappablePageUsesWrites) {
+  create_remotely("source", "abc");
+  const auto count_writes = [&](const std::string& name, int flags, off64_t offset) {
+    create_remotely(name, "01234");
+    const uint64_t count = get_request_count(FUSE_WRITE);
+    EXPECT_EQ(::copy_file_range(open_file("source", O_RDONLY).get(), nullptr,
+                                open_file(name, flags).get(), &offset, 3, 0),
+              3);
+    return get_request_count(FUSE_WRITE) - count;
+  };
+  EXPECT_EQ(count_writes("head", O_RDWR, 0), 1);
+  EXPECT_EQ(read_remotely("head"), "abc34");
+  EXPECT_EQ(count_writes("tail", O_RDWR, 5), 1);
+  EXPECT_EQ(read_remotely("tail"), "01234abc");
+  EXPECT_EQ(count_writes("new page", O_RDWR, ::getpagesize()), 0);
+  EXPECT_EQ(count_writes("not mappable", O_WRONLY, 1), 0);
+}
+
 TEST_F(OperationsTest, ReportsSpaceUsage) {
   struct statvfs usage{};
   ASSERT_EQ(::statvfs(get_path("").c_str(), &usage), 0);

@@ -87,7 +87,7 @@ void WritablePages::end_pinned_read(Access& access) {
 
 bool WritablePages::try_begin_execution(const Request& request, Access& access) {
   const KernelInodeId changed_inode = find_changed_inode(request);
-  if (request.is_page_read() || services_.errors.has_lost_stores() ||
+  if (request.is_page_read() || request.header.opcode == FUSE_COPY_FILE_RANGE || services_.errors.has_lost_stores() ||
       files_.contains(request.header.nodeid) || files_.contains(changed_inode)) {
     return false;
   }
@@ -108,18 +108,30 @@ Task<Result<>> WritablePages::prepare_execution(const Request& request, Access& 
     if (File* file = find_file(inode)) {
       start_flush(*file);
     }
-  } else if (request.header.opcode == FUSE_COPY_FILE_RANGE &&
-             files_.contains(find_changed_inode(request))) {
-    // After a copy the kernel discards whole pages of the target, with the stores beside the range.
-    // This error makes it use READ and WRITE instead.
-    co_return make_error(EOPNOTSUPP);
   } else if (const KernelInodeId changed_inode = find_changed_inode(request)) {
+    if (request.header.opcode == FUSE_COPY_FILE_RANGE) {
+      CO_TRY(co_await check_copy(request));
+    }
     co_await begin_change(changed_inode, access.change_);
   } else if (depends_on_stores(request)) {
     CO_TRY(co_await flush_file(inode));
   }
   co_await services_.writer.wait_for_inode(inode);
   co_return services_.errors.check_request(request);
+}
+
+// After a copy the kernel discards whole pages of the target, with the stores beside the range,
+// also pages that it reads during the copy. EOPNOTSUPP makes it use READ and WRITE instead.
+Task<Result<>> WritablePages::check_copy(const Request& request) {
+  const auto copy = request.get_argument<fuse_copy_file_range_in>();
+  const KernelInodeId inode = copy.nodeid_out;
+  bool may_lose_stores = false;
+  if (has_writable_descriptor(inode) && services_.table.get_inode(inode).has_reference) {
+    const Attributes target =
+        CO_TRY(co_await filesystem_->get_attributes(services_.table.get_inode(inode).id));
+    may_lose_stores = copy.off_out % ::getpagesize() != 0 || copy.off_out < target.size;
+  }
+  co_return may_lose_stores || files_.contains(inode) ? make_error(EOPNOTSUPP) : Result<>();
 }
 
 void WritablePages::end_execution(const Request& request, Access& access, bool has_succeeded) {

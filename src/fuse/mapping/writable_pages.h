@@ -154,6 +154,7 @@ class WritablePages {
   [[nodiscard]] bool has_writable_descriptor(KernelInodeId inode) const;
 
   // page_admission.cpp
+  Task<Result<>> check_copy(const Request& request);
   Task<Result<>> prepare_page_read(const Request& request, Access& access);
   Task<> wait_for_admission(Access& access);
   static void end_pinned_read(Access& access);
