@@ -97,8 +97,11 @@ void RequestScheduler::release_request(ScheduledRequest& request) {
 // rejoin after the outage has the full time for it.
 bool RequestScheduler::has_timed_out(TimePoint arrival_time) {
   const TimePoint now = loop_.get_time();
-  if (!options_.timeout || now < arrival_time + *options_.timeout || is_paused_ || can_serve()) {
+  if (!options_.timeout || now < arrival_time + *options_.timeout || is_paused_) {
     return false;
+  }
+  if (can_serve()) {
+    return backend_->has_damaged_log();
   }
   if (backend_->is_waiting_for_disk()) {
     disk_outage_time_ = now;

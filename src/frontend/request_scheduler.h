@@ -46,7 +46,8 @@ class RequestExecutor {
 class RequestScheduler {
  public:
   struct Options {
-    // How long a request waits for a node that cannot serve. Without a value, it waits forever.
+    // How long a request waits for a node that cannot serve, or while a log is damaged. Without a
+    // value, it waits forever.
     std::optional<Duration> timeout;
     int unknown_outcome_code = EIO;  // Of a change whose incarnation has ended.
   };

@@ -8,6 +8,7 @@
 #include "file_locks/file_lock_manager.h"
 #include "membership/membership.h"
 #include "node/disk_features.h"
+#include "node/log_damage_detector.h"
 #include "node/node_options.h"
 #include "node/node_status.h"
 #include "node/volume_growth.h"
@@ -61,6 +62,7 @@ class Incarnation {
   FileLockManager& get_file_locks() { return *file_locks_; }
   Membership& get_membership() { return *membership_; }
   VolumeGrowth& get_growth() { return *growth_; }  // Not after leave().
+  bool has_damaged_log() { return log_damage_.has_damaged_log(membership_->get_view()); }
   void fill_status(NodeStatus& status) const;
 
   // In the past before the admission and after a failure.
@@ -88,6 +90,7 @@ class Incarnation {
   std::optional<DiskFeatures> disk_features_;
   std::unique_ptr<ClusterFilesystem> filesystem_;
   std::optional<VolumeGrowth> growth_;
+  LogDamageDetector log_damage_{dependencies_.environment.loop, disk_, dependencies_.superblock};
 };
 
 }  // namespace rollfs

@@ -227,6 +227,10 @@ class RejoiningNode final : public Node {
            is_acknowledged_by_peers(*incarnation_);
   }
 
+  [[nodiscard]] bool has_damaged_log() override {
+    return state_ == NodeState::kServing && incarnation_->has_damaged_log();
+  }
+
  private:
   Result<> check_is_serving() const {
     if (state_ != NodeState::kServing) {

@@ -1,0 +1,33 @@
+#include "node/log_damage_detector.h"
+
+#include "base/log.h"
+#include "wal/log_reader.h"
+
+namespace rollfs {
+
+bool LogDamageDetector::has_damaged_log(std::shared_ptr<const View> view) {
+  // A scan that overlaps the end of the recovery can mistake the reuse of the slot for damage.
+  if (damaged_node_ && view->find_recovery(*damaged_node_) != nullptr) {
+    return true;
+  }
+  if (!view->recoveries.empty() && tasks_.get_task_count() == 0) {
+    tasks_.spawn(scan_logs(std::move(view)));
+  }
+  return false;
+}
+
+Task<> LogDamageDetector::scan_logs(std::shared_ptr<const View> view) {
+  for (const PendingRecovery& recovery : view->recoveries) {
+    const auto updates =
+        co_await read_unapplied_updates(loop_, disk_, superblock_, recovery.id.slot);
+    if (!updates && updates.error().code == kErrorCorrupt) {
+      log_error("calls that need the locks of slot {} fail until the volume is repaired: {}",
+                recovery.id.slot, updates.error().to_string());
+      damaged_node_ = recovery.id;
+      break;
+    }
+  }
+  co_await sleep_for(loop_, kScanInterval);
+}
+
+}  // namespace rollfs

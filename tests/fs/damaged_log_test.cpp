@@ -1,0 +1,47 @@
+// Calls that need the locks of a crashed node whose log cannot be replayed.
+#include "fs/filesystem_fixture.h"
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kRequestTimeout = 30s;
+
+class DamagedLogTest : public FilesystemTest {
+ protected:
+  void SetUp() override {
+    start_cluster({.frontend = {.request_timeout = kRequestTimeout}});
+    ASSERT_OK(get_node(2).write_file("/file", "old"));
+    for (const size_t index : {0, 1, 2}) {
+      file_ = require_value(get_node(index).open_file("/file"));
+    }
+    ASSERT_OK(get_node(2).write_data(file_, 0, "new"));
+  }
+
+  InodeId file_;
+};
+
+// At most one of the two survivors is the replayer.
+TEST_F(DamagedLogTest, CallsFailOnEveryNodeUntilTheLogIsReplayed) {
+  const uint64_t header_offset =
+      cluster_->get_superblock().get_log_offset(get_node(2).get_status().id.value().slot);
+  get_node(2).kill();
+  cluster_->advance_clock(10ms);
+  SimulatedDisk& disk = cluster_->get_disk();
+  const Bytes header = disk.read_image(header_offset, 64);
+  disk.write_image(header_offset, Bytes(header.size(), std::byte{0xAB}));
+  for (const size_t index : {0, 1}) {
+    PendingCall read(get_node(index), get_node(index).get_mount().read(file_, 0, 3));
+    PendingCall write(get_node(index),
+                      get_node(index).get_mount().write(file_, 0, as_bytes("bad"), {}));
+    cluster_->advance_clock(kRequestTimeout + 2 * Timeouts().lease);
+    ASSERT_TRUE(read.is_finished() && write.is_finished());
+    EXPECT_EQ(get_error_code(read.wait_for_result()), EIO);
+    EXPECT_EQ(get_error_code(write.wait_for_result()), EIO);
+  }
+  disk.write_image(header_offset, header);
+  ASSERT_OK(cluster_->wait_until_stable());
+  EXPECT_TRUE(has_content(get_node(0).read_data(file_, 0, 3), "new"));
+}
+
+}  // namespace
+}  // namespace rollfs
