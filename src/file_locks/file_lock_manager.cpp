@@ -454,7 +454,7 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
   NodeId self_;
   std::shared_ptr<const View> view_;
   std::map<uint64_t, LockedFile> files_;  // By table number.
-  std::vector<QueuedQuery> queries_;  // Unanswered.
+  std::vector<QueuedQuery> queries_;      // Unanswered.
   std::function<Task<>()> close_barrier_;
   WaitQueue query_queued_;
   uint64_t last_query_id_ = 0;

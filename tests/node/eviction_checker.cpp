@@ -17,6 +17,7 @@ constexpr Duration kMaxOutage = 20s;
 constexpr Duration kMinFailureInOutage = 7500ms;
 constexpr Duration kMinFailureAfterRecovery = 4s;
 constexpr Duration kMaxAccumulatedFailure = 30s;
+constexpr Duration kSampleInterval = 100ms;
 
 // Returns how long the coordinator must observe `fault` before it evicts.
 std::optional<Duration> get_eviction_timeout(Fault fault) {
@@ -52,20 +53,48 @@ bool can_fail_link(Fault fault, bool involves_faulty_node, bool is_heartbeat) {
 
 }  // namespace
 
+EvictionChecker::EvictionChecker(SimulatedCluster& cluster)
+    : cluster_(cluster), deadlines_(cluster.get_node_count()) {
+  EventLoop& loop = cluster.get_simulator().add_process("eviction-checker").get_environment().loop;
+  sampler_.emplace(loop).spawn(sample_recoveries(loop));
+}
+
+// A recovery that falls between two samples shows as a member that has left the view.
+Task<> EvictionChecker::sample_recoveries(EventLoop& loop) {
+  std::shared_ptr<const View> newest_view;
+  while (true) {
+    bool has_recovery = false;
+    for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
+      const std::shared_ptr<const View> view = cluster_.get_node(index).get_status().view;
+      has_recovery |= view && !view->recoveries.empty();
+      if (view && (!newest_view || view->epoch > newest_view->epoch)) {
+        const auto has_left = [&](const auto& member) {
+          return view->find_member(member.id) == nullptr;
+        };
+        has_recovery |= newest_view && std::ranges::any_of(newest_view->members, has_left);
+        newest_view = view;
+      }
+    }
+    if (has_recovery) {
+      recovery_times_.push_back(cluster_.get_simulator().get_elapsed_time());
+    }
+    co_await sleep_for(loop, kSampleInterval);
+  }
+}
+
 void EvictionChecker::record_members() {
   const Duration now = cluster_.get_simulator().get_elapsed_time();
-  std::vector<std::optional<NodeId>> ids;
   expected_ids_.clear();
   for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
-    ids.push_back(cluster_.get_node(index).get_status().id);
-    expected_ids_.push_back(is_eviction_allowed(index, now) ? std::nullopt : ids.back());
+    expected_ids_.push_back(
+        is_eviction_allowed(index, now) ? std::nullopt : cluster_.get_node(index).get_status().id);
   }
-  // A new incarnation shows a recovery, which has ended by now.
-  if (!recorded_ids_.empty() && ids != recorded_ids_) {
-    extend_outage(record_time_, now - record_time_);
+  // The silence of a killed node precedes its recovery, and no fault has recorded that.
+  for (const Duration time : std::exchange(recovery_times_, {})) {
+    const Duration start_time = std::max(record_time_, time - Timeouts().silence);
+    extend_outage(start_time, time + kSampleInterval - start_time);
     has_recovery_in_outage_ = true;
   }
-  recorded_ids_ = std::move(ids);
   record_time_ = now;
 }
 

@@ -10,8 +10,7 @@ namespace rollfs {
 
 class EvictionChecker {
  public:
-  explicit EvictionChecker(SimulatedCluster& cluster)
-      : cluster_(cluster), deadlines_(cluster.get_node_count()) {}
+  explicit EvictionChecker(SimulatedCluster& cluster);
 
   // Records the incarnations that check_members() expects. Requires a stable cluster.
   void record_members();
@@ -36,6 +35,7 @@ class EvictionChecker {
     Duration duration{};
   };
 
+  Task<> sample_recoveries(EventLoop& loop);
   void allow_eviction(size_t node_index);
   void extend_outage(Duration start_time, Duration duration);
   // Returns the links that `fault` can fail, or all links without a fault.
@@ -47,11 +47,12 @@ class EvictionChecker {
   SimulatedCluster& cluster_;
   std::vector<std::optional<NodeId>> expected_ids_;  // Empty where any incarnation is valid.
   std::vector<Duration> deadlines_;
-  std::vector<std::optional<NodeId>> recorded_ids_;  // At `record_time_`.
+  std::vector<Duration> recovery_times_;  // The samples with a recovery since `record_time_`.
   Duration record_time_{};
   FailureSum outage_;
   bool has_recovery_in_outage_ = false;
   std::map<Link, FailureSum> link_sums_;
+  std::optional<TaskScope> sampler_;
 };
 
 }  // namespace rollfs

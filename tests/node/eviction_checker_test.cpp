@@ -50,5 +50,21 @@ TEST_F(EvictionCheckerTest, KeepsLinksAndHeartbeatsApart) {
   EXPECT_FALSE(allows_eviction(Fault::kLoseDiskOfNode, 1, 12s));
 }
 
+TEST_F(EvictionCheckerTest, RecoveryShortensTheTimeoutOnlyWithinItsOutage) {
+  ASSERT_TRUE(cluster_.start_all_nodes());
+  checker_.record_members();
+  cluster_.get_node(2).kill();
+  cluster_.advance_clock(30s);
+  EXPECT_FALSE(allows_eviction(Fault::kLoseDiskOfNode, 1, 4s));
+
+  ASSERT_FALSE(allows_eviction(Fault::kIsolateNode, 0, 13s));
+  cluster_.get_node(1).kill();
+  cluster_.advance_clock(4s);
+  checker_.record_members();
+  cluster_.advance_clock(4s);
+  checker_.record_single_fault(Fault::kLoseDiskOfNode, 0, 4s);
+  EXPECT_TRUE(checker_.is_eviction_allowed(0, cluster_.get_simulator().get_elapsed_time()));
+}
+
 }  // namespace
 }  // namespace rollfs

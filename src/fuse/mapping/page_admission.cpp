@@ -87,8 +87,9 @@ void WritablePages::end_pinned_read(Access& access) {
 
 bool WritablePages::try_begin_execution(const Request& request, Access& access) {
   const KernelInodeId changed_inode = find_changed_inode(request);
-  if (request.is_page_read() || request.header.opcode == FUSE_COPY_FILE_RANGE || services_.errors.has_lost_stores() ||
-      files_.contains(request.header.nodeid) || files_.contains(changed_inode)) {
+  if (request.is_page_read() || request.header.opcode == FUSE_COPY_FILE_RANGE ||
+      services_.errors.has_lost_stores() || files_.contains(request.header.nodeid) ||
+      files_.contains(changed_inode)) {
     return false;
   }
   if (changed_inode != 0) {
