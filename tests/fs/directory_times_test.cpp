@@ -229,6 +229,7 @@ TEST_P(DirectoryTimesTest, LateUnlinksWithoutAQueueAreLasting) {
 // The node is a suspect within 1 s, and is evicted after 5 s.
 TEST_P(DirectoryTimesTest, LastingChangeThatWaitsForALostNodeLetsReadersPass) {
   start_shared_directory();
+  ASSERT_OK(get_node(1).write_file("/shared/first", ""));  // Takes the bucket from node 3.
   collect_times();
   get_node(3).set_paused(true);
   {

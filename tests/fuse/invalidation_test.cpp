@@ -98,6 +98,21 @@ TEST_F(InvalidationTest, RevokesANameByExpiryWhileTheParentIsLocked) {
   EXPECT_FALSE(exists("directory"));
 }
 
+// A blocked directory would stall the permission check of the unlink until the name expires.
+TEST_F(InvalidationTest, RevocationOfANameWaitsForAnUnlinkBeforeItBlocksTheParent) {
+  const InodeId id = create_remotely("directory", "", S_IFDIR | 0777);
+  create_remotely("file");
+  ASSERT_TRUE(exists("directory"));
+  auto removal = start_blocked_call("unlink", [&] { return ::unlink(get_path("file").c_str()); });
+  const auto start_time = std::chrono::steady_clock::now();
+  remove_directory_remotely("directory", id);
+  const Duration duration = std::chrono::steady_clock::now() - start_time;
+  EXPECT_TRUE(duration >= 100ms || get_probe_count("fuse.directory_blocked") == 0);
+  unblock_calls();
+  EXPECT_EQ(removal.get(), 0);
+  EXPECT_FALSE(exists("directory"));
+}
+
 TEST_F(InvalidationTest, DropsIdleReferencesButNotOpenOnes) {
   const InodeId idle_id = create_remotely("idle");
   const InodeId open_id = create_remotely("open", "data");
