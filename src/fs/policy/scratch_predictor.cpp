@@ -10,6 +10,7 @@ namespace {
 // An unlink that follows its create this late shows a queue, for kBacklogDuration.
 constexpr Duration kQueuedUnlinkDelay = ScratchPredictor::kMaxNameDuration / 4;
 constexpr Duration kBacklogDuration = 1s;
+constexpr Duration kExpiryInterval = ScratchPredictor::kMaxNameDuration / 4;
 // A publication that waits for a lost node stalls the readers of the directory. It is repeated.
 constexpr Duration kMinPublicationTimeout = 25ms;
 // Exceeds the longest stall.
@@ -136,7 +137,7 @@ Task<Result<>> ScratchPredictor::publish_old_names() {
     const std::shared_ptr<Directory> parent = directories_.find(candidate.parent.number);
     if (age >= kMaxCandidateAge) {
       publications.push_back(confirm_name(candidate.id));
-    } else if (candidate.late_time && age >= kMaxNameDuration / 2 &&
+    } else if (candidate.late_time && age >= kMaxNameDuration - kExpiryInterval &&
                !(parent && may_have_queued_unlink(candidate, *parent))) {
       publications.push_back(run_with_timeout(volume_.get_loop(),
                                               std::max(kMinPublicationTimeout, age / 8),
@@ -151,7 +152,7 @@ Task<> ScratchPredictor::run_expiry() {
     while (candidates_.empty()) {
       co_await candidate_added_.wait();
     }
-    co_await sleep_for(volume_.get_loop(), kMaxNameDuration / 2);
+    co_await sleep_for(volume_.get_loop(), kExpiryInterval);
     co_await log_failure(publish_old_names());
   }
 }
