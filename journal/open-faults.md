@@ -4,14 +4,6 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 
 ## Wrong answers, losses and hangs
 
-- A `read` returns the data of a write of the same node whose commit is pending. If the node then loses its disk, the write
-  fails and is undone, which `bench history` reports as `stale_read` (once in five chaos runs of about 3 minutes on 8 nodes, under
-  `pause-node-disk`). `docs/promises.md` lists it as a limit, but the kernel does not force it: the read should wait for that commit.
-- An `open` can be refused although a `chmod` that permits it has returned, while *another* node truncates the file: 8 times
-  in 10,000 `chmod` calls of `bench history --interval 500us` on 3 nodes, as `stale_permission`. Inferred cause: the size update or
-  the invalidation for that truncation makes the kernel discard the GETATTR reply with the new mode. Delaying the update as a
-  write is delayed left 1 in 12,000 instead of 5, added stalls of 250 ms, and was dropped.
-  `MountedHistoryTest.FindsNoUnknownViolation` tolerates this result; the chaos run does not.
 - A lookup of the old name of a directory, between a remote rename and the local move, makes the kernel detach the mounts
   below it, and can leave `getcwd` failing until the new name is looked up. A node also misses a rename that happens while
   it rejoins, or before it first gets the name lock; after 1 s, or with a daemon that may not search the path, `getcwd`
@@ -19,9 +11,10 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
   detached in 79 of 80 renames, against 0 of 16 in a private mount namespace, where its test now runs. A fix must block the
   old parent from the revocation until the move, and answer the lookups in flight with the old entry.
   The renaming node's wait relies on the other node's request arriving first ([renames](remote-renames.md)).
-- `access`, and the refusal of an `open`, can use old permissions during a local `truncate` or `fallocate`. So can a
-  permitted `open` of a caller whose groups `/proc` does not show, and `setxattr`, `link` and `utimes` with the current time,
-  which are not checked again. ([permissions](permission-checks.md)).
+- `access`, and the refusal of an `open`, can use old permissions while a local `truncate` or a series of local `fallocate`
+  calls outlasts 500 refetches (at least 0.1 s), during the drain for a live upgrade, and if an unprivileged daemon cannot reach the
+  file by its last path. So can a permitted `open` of a caller whose groups `/proc` does not show, and `setxattr`, `link` and
+  `utimes` with the current time, which are not checked again ([permissions](permission-checks.md)).
 - `open` with `O_CREAT` can still fail with `ESTALE` after two races with a non-regular file, or for such a caller.
 - A thread that sleeps uninterruptibly, outside memory reclaim, or is preempted just as it starts to wait for its reply,
   counts as having processed it. A LOOKUP reply that creates an inode after the lease has lapsed keeps its attributes for
@@ -47,14 +40,10 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 - One stale `stat` in `san-test.sh multipath`, on Linux 6.1: about 50 ms after its whole guest resumed from a pause of
   9 s, a fenced node returned an old size within 0.2 ms, so probably from the kernel's cache. Kernel timeouts count jiffies,
   which one CPU advances, and the emulator may not have run that one yet. The cause is inferred, not observed.
-- A damaged log of a crashed node is never replayed, and calls that need its locks wait until the volume is unmounted
-  and repaired. They should fail with `EIO`.
 - Two documented requirements of a SAN are not checked: force unit access with a volatile cache, and distinct initiator
   names. A replay waits for a node that shares a registration only while that node writes heartbeats.
 - On LIO, a preemption that is interrupted while it waits for a slow write has taken that write off the target's list,
   so a repetition on another path or by another node does not wait for it. From reading only ([fencing](san-fencing.md)).
-- The last close of a `flock` or OFD lock reaches the daemon asynchronously. With a backlog, a non-blocking call of
-  another node right afterwards can still see the lock. Reading `/dev/fuse` before each answer to a query would close it.
 - A process that lost a file lock can still store to a mapped page that another local process has faulted in, and a
   return to 1.1.1 lifts its barrier ([file locks](file-locks.md)).
 - A `read` into a shared mapping can lose its data where the daemon cannot find the buffer: with io_uring or AIO, from another
@@ -63,8 +52,8 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
   stores that were lost in a fencing. The error is also dropped when the kernel forgets the inode.
 - Before Linux 6.16, the write-back barrier gives up after 250 ms if the holder of the kernel's inode lock may be waiting for
   it. If that thread was only starved, its write-backs are lost, and reported ([mappings](coherent-mappings.md)).
-- A store beside the target range of a running `copy_file_range` can be lost if the first page fault of that file on the
-  node happens during the call: the kernel discards the partial pages after the reply.
+- A store beside the target range of a running `copy_file_range` can be lost if the node's first `O_RDWR` descriptor of that
+  file is opened during the call: the kernel discards the partial pages after the reply.
 - A fatal signal does not end the wait of a caller that the daemon's `/proc` does not show, or of one that waits for a
   kernel lock behind another call. While the request memory is full, a killed process whose request is unread waits in
   its FLUSH, and the 30 s of a request start only when it is read ([scheduling](request-scheduling.md)).
@@ -82,6 +71,7 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
   another node's extension of that range does. Under protocol 1.1 no size is sent and `ETXTBSY` is local. Descriptors that
   1.1.1 opened do not count for `ETXTBSY`.
 - With AIO or io_uring, or for a caller that the daemon cannot trace, `RWF_NOAPPEND` still appends.
+- A truncation to the current size returns before its new times are durable.
 - A `stat` can return the previous attributes while another thread of its node stores new ones, or the previous size of a
   file that is not open, after a `chmod` and during a local `truncate` ([attributes](kernel-attributes.md)). Caching no
   attributes would avoid the first, at the cost of a request per `stat`.
@@ -117,9 +107,6 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 - Exact directory times weakened three tests. `DirectoryContentionTest.NoSplit*` first take the times from the node that
   they pause, so they no longer bound the stall after the loss of a node that has read the directory's attributes.
   `LockCachingTest.LookupOfABusySharedDirectoryRevokesOnlyItsTimes` allows 4 messages after a lasting change, instead of 0.
-- The simulator's eviction checker counts the whole episode in which any node got a new incarnation as one outage with a
-  recovery, including its time without a fault. After it, it accepts an eviction at 4 s that the real, shorter outage would
-  not justify. It should use the times of the eviction and of the replay.
 - `SlotTableTest.ConcurrentCreatorsFailAtTheLimitOfProtocol11` also passes without the fix of the livelock at that limit,
   and no test counts the wakeups of a large reclaim ([orphans](orphan-limits.md)). The message of scratch times has no fuzz target.
 - Name revocation has not run on a kernel without `FUSE_EXPIRE_ONLY`. After a live upgrade from 1.1.1, a kernel before 6.2 that has

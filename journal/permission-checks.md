@@ -31,5 +31,20 @@ kernel's decision stands.
 The same races gave 0 replaced files, 0 opens and 0 `ESTALE`. A scratch file and a read-only open gain no
 request, message or disk command.
 
-`access` and a refusal never reach the daemon. They can still use the previous permissions while a local
-`truncate` or `fallocate` of the file runs.
+## Refusals
+
+`access` and a refusal never reach the daemon. `fuse_permission` sends at most one GETATTR and then uses the stored
+mode. Any invalidation, STORE or write between the creation of that request and the processing of its reply makes the
+kernel discard it, also one that the daemon sends before it has read the request. Another node's truncation causes both.
+
+| Option | Verdict |
+|---|---|
+| Pause writes for 250 ms after a reply with new permissions | Was built, and is deleted. It needs a LOOKUP before the GETATTR |
+| Pause size updates in the same way | Tried: 1 refusal in 12,000 `chmod` calls instead of 5, with stalls of 250 ms |
+| Answer `ESTALE` | Not built. The walk is repeated once, and `fstat` would fail |
+| A SETATTR from a worker, whose reply is never discarded | Not built. It needs the inode's lock, which the checking caller may hold, and `chown(-1, -1)` removes file capabilities |
+| Hold the GETATTR while a worker repeats `stat` until `AT_STATX_DONT_SYNC` shows the new permissions | Chosen. Once they are stored, a discarded reply is harmless |
+
+`bench history --interval 500us` on 3 nodes, one run of 20 s each: 7 refusals before, 0 after. Each change of the
+permissions costs a node that knows the inode and uses it again one worker job and normally one GETATTR. Nothing else gains a request.
+The kernel stores nothing during a local `truncate` or `fallocate`, so the worker gives up after 500 attempts.

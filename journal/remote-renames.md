@@ -27,6 +27,16 @@ Two nodes that rename in one parent each hold the kernel lock that the other's l
 that is itself renaming or removing a directory does not make the other wait, and no node does for over 1 s.
 The move then completes in the background.
 
+## A lookup of the old name
+
+Not fixed. When the revalidation of the old dentry fails, the kernel calls `d_invalidate`, which detaches the mounts.
+
+| Option | Why it was not built |
+|---|---|
+| Delay the `ENOENT` until the move | The kernel then invalidates the moved dentry |
+| Answer with the old entry until the move | A walk that starts after another node has seen the rename would enter the wrong directory |
+| That, and block the old parent from the revocation on | Correct, but a caller that holds the parent's lock waits in its GETATTR while the move needs that lock. Each `rmdir` would also stall all walks through the parent |
+
 ## Results
 
 `getcwd` and absolute paths were right in all 40 checks after a remote rename.
