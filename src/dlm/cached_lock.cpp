@@ -235,7 +235,8 @@ LockMode CachedLock::choose_target_mode() const {
     return held_mode_;
   }
   LockMode target_mode = held_mode_;
-  for (const LockMode awaited_mode : {conflicts_.fair_mode, conflicts_.yielding_mode}) {
+  const LockMode yielding_mode = is_yielding_deferred_ ? LockMode::kNull : conflicts_.yielding_mode;
+  for (const LockMode awaited_mode : {conflicts_.fair_mode, yielding_mode}) {
     if (are_compatible(guard_mode_, awaited_mode)) {
       target_mode = meet_modes(target_mode, get_strongest_compatible_mode(awaited_mode));
     }

@@ -92,6 +92,8 @@ class CachedLock : public IdleListHook, public WorkListHook {
   void set_write_blocked(bool is_blocked);
   // No downconversion gives up the part of the held mode that `mode` covers.
   void set_retained_mode(LockMode mode) { retained_mode_ = mode; }
+  // While set, a yielding request of another node causes no downconversion. The lock can be idle.
+  void set_yielding_deferred(bool is_deferred) { is_yielding_deferred_ = is_deferred; }
 
   // Messages from the master.
   void apply_grant(const LockGrant& grant);
@@ -163,6 +165,7 @@ class CachedLock : public IdleListHook, public WorkListHook {
   bool is_implied_ : 1 = false;  // `held_mode_` is PR because of the range lock.
   bool needs_registration_ : 1 = false;
   bool is_write_blocked_ : 1 = false;
+  bool is_yielding_deferred_ : 1 = false;
   bool accepts_read_mode_ : 1 = false;  // Of the last fair request.
   bool retains_ownership_ : 1 = false;  // In the running downconversion.
   // The unanswered request of each LockQueueing, or kNull.

@@ -233,12 +233,13 @@ void LockRanges::update_range(Range& range) {
   if (!range.write_locks.empty()) {
     lock.request_prefetch(LockMode::kConcurrentWrite);
   }
-  const bool has_reader = has_waiting_reader(lock);
-  const bool keeps_write_mode = !range.write_locks.empty() || (has_reader && !is_quiet(range));
   lock.set_retained_mode(
       join_modes(range.implied_locks.empty() ? LockMode::kNull : LockMode::kProtectedRead,
-                 keeps_write_mode ? LockMode::kConcurrentWrite : LockMode::kNull));
-  if (has_reader && keeps_write_mode && !std::exchange(range.has_yield_task, true)) {
+                 range.write_locks.empty() ? LockMode::kNull : LockMode::kConcurrentWrite));
+  const bool delays_reader =
+      has_waiting_reader(lock) && (!range.write_locks.empty() || !is_quiet(range));
+  lock.set_yielding_deferred(delays_reader);
+  if (delays_reader && !std::exchange(range.has_yield_task, true)) {
     yield_tasks_.spawn(yield_to_readers(lock.get_name().number));
   }
 }

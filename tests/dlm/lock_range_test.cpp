@@ -1,6 +1,7 @@
 // Range locks: implied locks, their registration, and the turns of readers and writers.
 #include "dlm/lock_fixture.h"
 #include "dlm/lock_ranges.h"
+#include "runtime/combinators.h"
 
 namespace rollfs {
 namespace {
@@ -149,6 +150,20 @@ TEST_F(LockRangeTest, WriterThatReturnsKeepsItsRangeLongerEachTime) {
     revocation_count += is_readable(1) ? 1 : 0;
   }
   EXPECT_EQ(revocation_count, 2);
+}
+
+TEST_F(LockRangeTest, LeavingWriterDoesNotWaitUntilItsRangeIsQuiet) {
+  get_ranges(2).set_min_quiet_duration(1h);
+  cache_lock(2, kEx);
+  request_range(1);
+  ASSERT_FALSE(is_readable(1));
+  std::optional<Result<>> result;
+  WaitQueue completed;
+  TaskScope scope(get_node(2).get_loop());
+  scope.spawn(store_result(get_manager(2).release_all(), result, completed));
+  run_until_idle();
+  EXPECT_TRUE(result && *result);
+  EXPECT_TRUE(is_readable(1));
 }
 
 TEST_F(LockRangeTest, RangeOfAFailedNodeStaysHeldUntilItsRecovery) {
