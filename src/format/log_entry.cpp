@@ -98,7 +98,9 @@ Result<LogHeader> decode_log_header(const Metadata& metadata, const Superblock& 
 }
 
 Bytes encode_log_entry(const LogEntry& entry, const Superblock& superblock) {
-  Bytes bytes(sizeof(DiskEntryHeader));
+  Bytes bytes;
+  bytes.reserve((entry.updates.size() + 1) * superblock.sector_size);
+  bytes.resize(sizeof(DiskEntryHeader));
   for (const auto& [offset, metadata] : entry.updates) {
     append_packed(bytes, DiskUpdate{offset, metadata.version, static_cast<uint16_t>(metadata.type),
                                     static_cast<uint16_t>(metadata.payload.size())});

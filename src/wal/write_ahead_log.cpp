@@ -251,7 +251,8 @@ void WriteAheadLog::seal_transaction() {
                  .sequence = next_sequence_,
                  .durable_sequence = durable_sequence_,
                  .protocol_version = protocol_version_};
-  for (const SectorPtr& sector : std::exchange(updated_sectors_, {})) {
+  entry.updates.reserve(updated_sectors_.size());
+  for (const SectorPtr& sector : updated_sectors_) {
     if (sector->pending_) {
       sector->logged_ = std::move(*sector->pending_);
       sector->pending_.reset();
@@ -260,6 +261,7 @@ void WriteAheadLog::seal_transaction() {
       entry.updates.push_back({sector->offset_, sector->logged_});
     }
   }
+  updated_sectors_.clear();
   std::vector<Task<Result<>>> writes;
   for (StagedBlocks& staged : std::exchange(staged_blocks_, {})) {
     entry.blocks.push_back(staged.checksum);

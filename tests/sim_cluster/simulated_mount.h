@@ -61,7 +61,8 @@ class SimulatedMount : public MountFrontend,
   void replace_daemon(const std::function<void()>& destroy_predecessor);
   // Runs `task`, which may use get_file_locks(), until it ends or the mount is detached.
   void spawn_file_lock_task(Task<> task) { file_lock_tasks_.spawn(std::move(task)); }
-  // Requires is_attached().
+  // These two require is_attached().
+  Filesystem& get_filesystem() { return *filesystem_; }
   FileLockManager& get_file_locks() { return *file_locks_; }
   KernelCacheCalls& get_kernel_cache_calls() { return kernel_cache_calls_; }
 

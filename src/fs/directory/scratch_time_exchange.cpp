@@ -29,6 +29,7 @@ DirectoryTimesRecord merge_times(const DirectoryTimesRecord& first,
 
 Bytes encode_scratch_times(ProtocolVersion version, std::span<const DirectoryTimesRecord> times) {
   Bytes message;
+  message.reserve(sizeof(ScratchTimesHeader) + (times.size() * kDirectoryTimesSize));
   append_packed(message, ScratchTimesHeader{version.major, version.minor});
   for (const DirectoryTimesRecord& record : times) {
     append_bytes(message, encode_directory_times(record));
@@ -43,10 +44,11 @@ Result<ScratchTimesMessage> decode_scratch_times(ByteSpan message) {
     return make_error(EPROTO, "a message of scratch times has {} bytes", message.size());
   }
   ScratchTimesMessage decoded{{header.major_version, header.minor_version}};
-  while (!reader.is_complete()) {
+  decoded.times.reserve(reader.get_remaining().size() / kDirectoryTimesSize);
+  for (Metadata record{MetadataType::kDirectoryTimes}; !reader.is_complete();) {
     const ByteSpan payload = reader.read_bytes(kDirectoryTimesSize);
-    decoded.times.push_back(TRY(decode_directory_times(
-        {MetadataType::kDirectoryTimes, 0, Bytes(payload.begin(), payload.end())})));
+    record.payload.assign(payload.begin(), payload.end());
+    decoded.times.push_back(TRY(decode_directory_times(record)));
   }
   return decoded;
 }

@@ -78,12 +78,17 @@ void InodeTable::set_name(NameView name, KernelInodeId inode) {
   if (get_inode(inode).is_directory) {
     remove_names(inode);
   }
-  publish_name(*insert_name({name.parent, std::string(name.text)}, inode));
+  publish_name(*insert_name(name, inode));
 }
 
-InodeTable::NameEntry* InodeTable::insert_name(Name name, KernelInodeId inode) {
-  const auto [entry, is_inserted] = inodes_by_name_.insert(
-      std::make_unique<NameEntry>(NameEntry{std::move(name), static_cast<uint32_t>(inode)}));
+InodeTable::NameEntry* InodeTable::insert_name(NameView name, KernelInodeId inode) {
+  std::unique_ptr<NameEntry> new_entry =
+      spare_entry_ ? std::move(spare_entry_) : std::make_unique<NameEntry>();
+  new_entry->parent = name.parent;
+  new_entry->text = name.text;
+  new_entry->inode = static_cast<uint32_t>(inode);
+  new_entry->slot = 0;
+  const auto [entry, is_inserted] = inodes_by_name_.insert(std::move(new_entry));
   if (!is_inserted) {
     return nullptr;
   }
@@ -109,6 +114,8 @@ KernelInodeId InodeTable::remove_name(NameView name) {
   auto& names = get_inode(inode).names;
   names.erase(std::find(names.begin(), names.end(), found->get()));
   record_.erase_name((*found)->slot);
+  // NOLINTNEXTLINE(*-const-cast): erasing by iterator does not hash the element.
+  spare_entry_ = std::move(const_cast<std::unique_ptr<NameEntry>&>(*found));
   inodes_by_name_.erase(found);
   return inode;
 }
@@ -245,7 +252,7 @@ void InodeTable::recover_state(RecoveryMemory& memory) {
                                    KernelInodeId parent, std::string_view text) {
     const bool is_known =
         std::max(inode, parent) < inodes_.size() && inodes_[inode].lookup_count > 0;
-    if (NameEntry* entry = is_known ? insert_name({parent, std::string(text)}, inode) : nullptr) {
+    if (NameEntry* entry = is_known ? insert_name({parent, text}, inode) : nullptr) {
       entry->slot = slot;
     } else {
       unused_slots.push_back(slot);

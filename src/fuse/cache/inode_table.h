@@ -137,7 +137,7 @@ class InodeTable {
   };
 
   // Returns null if `name` is already present. Does not store it in the record.
-  NameEntry* insert_name(Name name, KernelInodeId inode);
+  NameEntry* insert_name(NameView name, KernelInodeId inode);
   void publish_name(NameEntry& entry);
   void clear_elements();
   void restore_inode(SnapshotReader& reader);
@@ -147,6 +147,7 @@ class InodeTable {
   boost::unordered_flat_map<InodeId, KernelInodeId, Hash> inodes_by_id_;
   // KernelInode::names points to the entries.
   boost::unordered_flat_set<std::unique_ptr<NameEntry>, Hash, NameEqual> inodes_by_name_;
+  std::unique_ptr<NameEntry> spare_entry_;  // The last removed one, for the next name.
   size_t non_directory_count_ = 0;
   RecoveryRecord record_;
 };
