@@ -20,6 +20,7 @@ class Sector {
       : offset_(offset), logged_(std::move(home)), home_version_(logged_.version) {}
 
   [[nodiscard]] uint64_t get_offset() const { return offset_; }
+  [[nodiscard]] uint64_t get_home_version() const { return home_version_; }
   // Returns the newest content. Its version is that of the last log entry.
   [[nodiscard]] const Metadata& get_content() const { return pending_ ? *pending_ : logged_; }
 

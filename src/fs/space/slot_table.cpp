@@ -212,7 +212,30 @@ size_t SlotTable::get_capacity() const {
   return (get_max_sector_count() + extensions_.size()) * entries_per_sector_;
 }
 
+bool SlotTable::is_usage_at_home() {
+  const uint64_t version = header_sector_->get_home_version();
+  if (home_version_ != version) {
+    if (!volume_.log.is_checkpointed(header_sector_->get_offset())) {
+      return false;
+    }
+    home_header_ = decode_slot_header(header_sector_->get_content(), volume_.superblock).value_or(SlotHeader{});
+    home_version_ = version;
+  }
+  const auto get_usage = [](const SlotHeader& header) {
+    return std::tie(header.used_block_count, header.cached_block_count, header.used_record_count);
+  };
+  return get_usage(header_) == get_usage(home_header_);
+}
+
+TimePoint SlotTable::get_usage_match_time() {
+  if (is_usage_at_home()) {
+    usage_match_time_ = volume_.get_loop().get_time();
+  }
+  return usage_match_time_;
+}
+
 SlotHeader& SlotTable::modify_header() {
+  get_usage_match_time();
   volume_.log.mark_dirty(*this);
   has_header_changed_ = true;
   header_changed_.notify_all();
@@ -220,14 +243,18 @@ SlotHeader& SlotTable::modify_header() {
 }
 
 Task<> SlotTable::wait_for_header_change() {
-  while (!std::exchange(has_header_changed_, false)) {
+  while (!std::exchange(has_header_changed_, false) && !is_dirty() &&
+         volume_.log.is_checkpointed(header_sector_->get_offset())) {
     co_await header_changed_.wait();
   }
 }
 
 Task<Result<>> SlotTable::flush_header() {
   serialize_if_dirty();
-  return volume_.log.flush_sector(header_sector_->get_offset());
+  CO_TRY(co_await volume_.log.flush_sector(header_sector_->get_offset()));
+  usage_match_time_ = volume_.get_loop().get_time();
+  get_usage_match_time();  // Records the header at home, before the next commit hides it.
+  co_return {};
 }
 
 void SlotTable::serialize_all() {

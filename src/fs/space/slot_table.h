@@ -49,8 +49,10 @@ class SlotTable : private Serializable {
 
   [[nodiscard]] const SlotHeader& get_header() const { return header_; }
   SlotHeader& modify_header();
-  // Returns when the header has changed since the previous return.
+  // Returns when the header has changed since the previous return, or is not at home.
   Task<> wait_for_header_change();
+  // Returns the last known time at which the header at home had the usage of that moment.
+  TimePoint get_usage_match_time();
   Task<Result<>> flush_header();
 
   // Passes every change to the log, so that the object can be destroyed.
@@ -74,6 +76,7 @@ class SlotTable : private Serializable {
   };
 
   void serialize() override;
+  [[nodiscard]] bool is_usage_at_home();
   [[nodiscard]] size_t get_max_sector_count() const;
   void add_sector(SectorPtr sector, std::vector<SlotEntry> entries);
   void insert_extension(TablePosition link_position, const SectorPtr& sector,
@@ -86,6 +89,9 @@ class SlotTable : private Serializable {
   size_t entries_per_sector_ = get_entries_per_slot_sector(volume_.superblock);
   SlotHeader header_;
   SectorPtr header_sector_;
+  SlotHeader home_header_;  // Current while the sector has `home_version_` at home.
+  std::optional<uint64_t> home_version_;
+  TimePoint usage_match_time_;
   bool has_header_changed_ = false;
   WaitQueue header_changed_;
   std::deque<TableSector> sectors_;

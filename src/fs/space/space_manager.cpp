@@ -521,12 +521,16 @@ void SpaceManager::record_idle_moment() {
   }
 }
 
+// A usage that was true within the interval is recent enough, so scratch files cause no write.
 Task<> SpaceManager::run_publisher() {
-  for (Result<> result; result; result = co_await table_.flush_header()) {
+  for (Result<> result; result;) {
     co_await table_.wait_for_header_change();
-    publication_time_ = volume_.get_loop().get_time() + kPublishInterval;
+    publication_time_ = table_.get_usage_match_time() + kPublishInterval;
     co_await publication_advanced_.wait_until(publication_time_);
     request_maintenance();  // Whatever frees space also changes the header.
+    if (table_.get_usage_match_time() + kPublishInterval <= volume_.get_loop().get_time() + kMaxIdleAdvance) {
+      result = co_await table_.flush_header();
+    }
   }
 }
 
