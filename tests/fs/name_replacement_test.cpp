@@ -4,7 +4,7 @@
 namespace rollfs {
 namespace {
 
-constexpr size_t kCallCount = 200;
+constexpr size_t kCallCount = 400;
 
 class NameReplacementTest : public SeededFilesystemTest {
  protected:
@@ -41,7 +41,12 @@ class NameReplacementTest : public SeededFilesystemTest {
     SimulatedNode& node = get_node(2);
     for (size_t index = 0; index < kCallCount; ++index) {
       const ProbeCounter probes;
-      const Entry entry = require_value(node.run_task(make_call(node.get_mount())));
+      // A slow link to the master of the inode lock lets a replacement overtake the call.
+      cluster_->set_links_blocked({2}, {index % 2}, true);
+      PendingCall call(node, make_call(node.get_mount()));
+      cluster_->advance_clock(generate_delay(20ms));
+      cluster_->set_links_blocked({2}, {index % 2}, false);
+      const Entry entry = require_value(call.wait_for_result());
       node.get_mount().drop_references(entry.attributes.id, 1);
       ASSERT_LE(probes.get_count("fs.lookup_raced_with_unlink"), 1);
       cluster_->advance_clock(generate_delay(2ms));  // A call with cached locks takes no time.

@@ -25,9 +25,12 @@ class UsagePublicationTest : public FilesystemTest {
 
   uint64_t read_home_version() {
     const Superblock& superblock = cluster_->get_superblock();
-    const uint64_t offset = superblock.get_slot_header_offset(get_node(0).get_status().id.value_or(NodeId{}).slot);
-    return require_value(decode_metadata(cluster_->get_disk().read_image(offset, superblock.sector_size),
-                                         superblock.volume_id, offset)).version;
+    const uint64_t offset =
+        superblock.get_slot_header_offset(get_node(0).get_status().id.value_or(NodeId{}).slot);
+    return require_value(
+               decode_metadata(cluster_->get_disk().read_image(offset, superblock.sector_size),
+                               superblock.volume_id, offset))
+        .version;
   }
 
   uint64_t count_free_inodes(size_t index) {

@@ -218,7 +218,8 @@ bool SlotTable::is_usage_at_home() {
     if (!volume_.log.is_checkpointed(header_sector_->get_offset())) {
       return false;
     }
-    home_header_ = decode_slot_header(header_sector_->get_content(), volume_.superblock).value_or(SlotHeader{});
+    home_header_ = decode_slot_header(header_sector_->get_content(), volume_.superblock)
+                       .value_or(SlotHeader{});
     home_version_ = version;
   }
   const auto get_usage = [](const SlotHeader& header) {

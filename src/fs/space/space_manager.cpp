@@ -528,7 +528,8 @@ Task<> SpaceManager::run_publisher() {
     publication_time_ = table_.get_usage_match_time() + kPublishInterval;
     co_await publication_advanced_.wait_until(publication_time_);
     request_maintenance();  // Whatever frees space also changes the header.
-    if (table_.get_usage_match_time() + kPublishInterval <= volume_.get_loop().get_time() + kMaxIdleAdvance) {
+    if (table_.get_usage_match_time() + kPublishInterval <=
+        volume_.get_loop().get_time() + kMaxIdleAdvance) {
       result = co_await table_.flush_header();
     }
   }
