@@ -26,12 +26,23 @@ int64_t get_weight(ListedInode entry) { return entry.is_directory ? kDirectoryWe
 }  // namespace
 
 WalkPrefetcher::Listing* WalkPrefetcher::use_listing(RecordNumber directory) {
-  const auto listing = std::ranges::find(listings_, directory, &Listing::directory);
-  if (listing == listings_.end()) {
+  const auto found = listings_by_directory_.find(directory);
+  if (found == listings_by_directory_.end()) {
     return nullptr;
   }
-  listings_.splice(listings_.begin(), listings_, listing);
-  return &*listing;
+  listings_.splice(listings_.begin(), listings_, found->second);
+  return &listings_.front();
+}
+
+void WalkPrefetcher::erase_listings(const std::function<bool(const Listing&)>& is_erased) {
+  for (auto listing = listings_.begin(); listing != listings_.end();) {
+    if (is_erased(*listing)) {
+      listings_by_directory_.erase(listing->directory);
+      listing = listings_.erase(listing);
+    } else {
+      ++listing;
+    }
+  }
 }
 
 void WalkPrefetcher::record_listing(RecordNumber directory, bool is_first_part,
@@ -48,11 +59,12 @@ void WalkPrefetcher::record_listing(RecordNumber directory, bool is_first_part,
       started.depth = parent->depth + 1;
     }
     // The ancestors of a walk must outlast the directories that it has finished.
-    listings_.remove_if([&](const Listing& listing) {
+    erase_listings([&](const Listing& listing) {
       return listing.directory == directory ||
              (listing.walk == started.walk && listing.depth >= started.depth);
     });
     listings_.push_front(std::move(started));
+    listings_by_directory_[directory] = listings_.begin();
   }
   if (Listing* listing = use_listing(directory);
       listing != nullptr && listing->entries.size() < kMaxEntryCount && !entries.empty()) {
@@ -68,15 +80,12 @@ void WalkPrefetcher::record_listing(RecordNumber directory, bool is_first_part,
 
 void WalkPrefetcher::evict_listings() {
   size_t entry_count = 0;
-  size_t kept_count = 0;
-  for (const Listing& listing : listings_) {
+  size_t listing_count = 0;
+  erase_listings([&](const Listing& listing) {
     entry_count += listing.entries.size();
-    if (kept_count > 0 && (entry_count > kMaxEntryCount || kept_count == kMaxListingCount)) {
-      break;
-    }
-    ++kept_count;
-  }
-  listings_.resize(kept_count);
+    return ++listing_count > 1 &&
+           (entry_count > kMaxEntryCount || listing_count > kMaxListingCount);
+  });
 }
 
 void WalkPrefetcher::record_lookup(RecordNumber directory, ListedInode entry) {

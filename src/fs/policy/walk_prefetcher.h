@@ -49,6 +49,7 @@ class WalkPrefetcher {
 
   // Moves the listing to the front. Returns null if there is none.
   Listing* use_listing(RecordNumber directory);
+  void erase_listings(const std::function<bool(const Listing&)>& is_erased);
   void evict_listings();
   void request_entries(Listing& listing);
   // `window` is the weight to load within a directory.
@@ -62,6 +63,7 @@ class WalkPrefetcher {
   FileData& files_;
   DirectoryCache& directories_;
   std::list<Listing> listings_;  // The most recently used is at the front.
+  boost::unordered_flat_map<RecordNumber, std::list<Listing>::iterator> listings_by_directory_;
   TaskScope tasks_;
 };
 
