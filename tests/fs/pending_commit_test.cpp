@@ -62,6 +62,8 @@ TEST_F(PendingCommitTest, NoCallShowsAChangeOfTheSizeBeforeItIsDurable) {
   Filesystem& filesystem = get_filesystem();
   EXPECT_TRUE(waits_for_commit(filesystem.set_attributes(file_, {.size = 10}),
                                filesystem.get_attributes(file_)));
+  EXPECT_TRUE(waits_for_commit(filesystem.set_attributes(file_, {.size = 10}),
+                               filesystem.get_attributes(file_)));  // Changes only the times.
   EXPECT_TRUE(waits_for_commit(filesystem.change_range(file_, {.size = 20, .extends_file = true}),
                                filesystem.get_attributes(file_)));
 }

@@ -170,7 +170,7 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
     volume_.log.start_commit();
   }
 
-  if (fields.size != old_size || (changes.size && fields.has_extents_past_end)) {
+  if (changes.size) {
     CO_TRY(co_await files_.finish_truncation(inode));
     if (files_.requires_commit(inode)) {
       CO_TRY(co_await volume_.log.commit());
