@@ -79,6 +79,17 @@ TEST_F(RequestCostTest, CancelledCallChangesNothingAlthoughItsLocksAreCached) {
   EXPECT_EQ(get_error_code(node.open_file("/directory/new")), ENOENT);
 }
 
+TEST_F(RequestCostTest, CommittedNameIsRemovedDurablyBeforeTheFirstWriteStaysInTheCache) {
+  const InodeId file = require_value(get_node(0).create_file("/committed"));
+  cluster_->advance_clock(1s);
+  const uint64_t commit_count = get_statistics().commit_count;
+  ASSERT_OK(get_node(0).run_task(get_filesystem().unlink(kRootInode, "committed")));
+  ASSERT_EQ(get_statistics().commit_count, commit_count);
+
+  ASSERT_OK(get_node(0).write_data(file, 0, data_));
+  EXPECT_GT(get_statistics().commit_count, commit_count);
+}
+
 TEST_F(RequestCostTest, ScratchFileIsFreedInTheStepOfItsLastReference) {
   const InodeId file = create_unlinked_file();
   ASSERT_OK(get_node(0).write_data(file, 0, data_));

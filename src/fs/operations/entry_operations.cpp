@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "fs/operations/xattr_operations.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -106,15 +107,19 @@ Result<> check_new_file(const NewFile& file) {
 // Applies what `file` inherits from `parent` to its mode and group, and returns its ACLs.
 Task<Result<Xattrs>> inherit_from_parent(const NamespaceServices& services, InodeId parent,
                                          NewFile& file) {
-  const LockedInode inode = CO_TRY(co_await services.inodes.lock(parent, LockMode::kProtectedRead));
-  if (services.volume.superblock.has_acls) {
-    CO_TRY(co_await inode->xattrs.load());
-  }
-  if ((inode->get_fields().mode & S_ISGID) != 0) {
-    file.group_id = inode->get_fields().group_id;
-    file.mode |= S_ISDIR(file.mode) ? S_ISGID : 0;
-  }
-  co_return inherit_permissions(*inode, file);
+  return and_then(services.inodes.lock(parent, LockMode::kProtectedRead),
+                  [&services, &file](LockedInode&& locked) {
+                    const bool needs_load =
+                        services.volume.superblock.has_acls && !locked->xattrs.is_empty();
+                    Task<Result<>> load = needs_load ? locked->xattrs.load() : Result<>();
+                    return and_then(std::move(load), [inode = std::move(locked), &file] {
+                      if ((inode->get_fields().mode & S_ISGID) != 0) {
+                        file.group_id = inode->get_fields().group_id;
+                        file.mode |= S_ISDIR(file.mode) ? S_ISGID : 0;
+                      }
+                      return inherit_permissions(*inode, file);
+                    });
+                  });
 }
 
 InodeFields make_fields(const Volume& volume, const NewFile& file) {
@@ -175,11 +180,14 @@ Task<Result<Entry>> create_at_name(const NamespaceServices& services, NewName& v
 }  // namespace
 
 Task<Result<LockedInode>> NamespaceServices::lock_listed_inode(InodeId id) const {
-  Result<LockedInode> inode = co_await inodes.lock(id, LockMode::kExclusive);
-  if (inode ? (*inode)->get_fields().link_count == 0 : inode.error().code == ESTALE) {
-    co_return make_error(kErrorCorrupt, "a directory lists inode {}, which has no link", id.number);
-  }
-  co_return inode;
+  return then(inodes.lock(id, LockMode::kExclusive),
+              [id](Result<LockedInode> inode) -> Result<LockedInode> {
+                if (inode ? (*inode)->get_fields().link_count == 0 : inode.error().code == ESTALE) {
+                  return make_error(kErrorCorrupt, "a directory lists inode {}, which has no link",
+                                    id.number);
+                }
+                return inode;
+              });
 }
 
 Task<Result<>> NamespaceServices::ensure_bucket_capacity(InodeId parent, std::string_view name,
