@@ -410,12 +410,12 @@ Task<Result<>> SpaceManager::return_surplus(uint64_t keep_block_count, size_t ke
   }
   // The next owner of a record continues from the version at home.
   std::vector<OwnedRange> records = records_.withdraw(keep_record_count);
-  std::vector<Task<Result<>>> flushes;
-  flushes.reserve(records.size());
+  std::vector<uint64_t> offsets;
+  offsets.reserve(records.size());
   for (const OwnedRange& record : records) {
-    flushes.push_back(volume_.flush_record(record.first));
+    offsets.push_back(volume_.superblock.get_record_offset(record.first));
   }
-  CO_TRY(co_await run_all(volume_.get_loop(), std::move(flushes)));
+  CO_TRY(co_await volume_.log.flush_sectors(std::move(offsets)));
   // Otherwise a large removal would fill the lock cache with the locks of free records.
   for (const OwnedRange& record : records) {
     for (const LockType type : {LockType::kOpen, LockType::kInode}) {
