@@ -86,7 +86,9 @@ std::optional<OrphanReclaimer::PrivateOrphan> OrphanReclaimer::take_private_orph
 // Cancels free_inode() if it has to wait, which a later call resumes as it does after a failure.
 bool OrphanReclaimer::try_free_at_once(const PrivateOrphan& orphan) {
   const std::shared_ptr<Inode> inode = inodes_.find(orphan.id.number);
-  if (!inode || inode->is_directory() || inode->get_fields().block_count > 0) {
+  // free_inode() dirties the inode before it waits for the log, and no permit limits this caller.
+  if (!inode || inode->is_directory() || inode->get_fields().block_count > 0 ||
+      !volume_.log.has_capacity()) {
     return false;
   }
   const LockGuard open_guard = volume_.locks.acquire_if_cached(
