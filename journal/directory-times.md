@@ -32,7 +32,7 @@ pair the new time with the old entries for good.
 A create is taken for that of a scratch file only if all of these hold: it opens a regular file with
 `O_RDWR`; some node has used a scratch file in that directory in the last 70 s; and this node's previous
 such file there did not last. A wrong prediction is corrected before the first write, truncation, `fsync` or
-`close` returns, or after 100 to 200 ms. A prediction per process would make the first scratch file of
+`close` returns, or after 150 to 200 ms, [except in a backlog](directory-backlog.md). A prediction per process would make the first scratch file of
 every process revoke all readers.
 
 The same prediction decides the commit. Other changes start one as soon as no log entry is in flight, which

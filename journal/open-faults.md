@@ -22,8 +22,9 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 - A starved thread delays another node's change of a file whose first LOOKUP or CREATE reply it has yet to process, and
   the preparation of a live upgrade, without a bound. After 20 s its directory's dentry is removed, which breaks `getcwd`.
 - A lasting file that is created with `O_RDWR` among scratch files shows in the times of its shared directory on other
-  nodes only when its first write or its close returns, or after 200 ms. If its node dies in between,
-  the name can survive without the time ([directory times](directory-times.md)).
+  nodes only when its first write or its close returns, or after 200 ms; after up to 1 s while unlinks are queued there or a
+  node is unreachable. In those states, the unlink of such a file that is still open and unwritten can lag by 1 s too. If its node dies in
+  between, the name can survive without the time ([directory times](directory-times.md), [backlog](directory-backlog.md)).
 - The time of a scratch file can go back on a node that has just joined or been upgraded, for up to 10 s, and on all nodes
   after 70 s if its writer died before storing it.
 - `unlink` still fails after 60 s at the limit of the slot table under protocol 1.1, or if no inode is free to extend it.
@@ -91,8 +92,13 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 - Each `stat`, `open` or `write` of a file drops all of its writable pages, and its lock moves for the whole file. Three nodes
   reach about 100 locks/s each in `ping_pong -rw -m` ([mappings](coherent-mappings.md)).
 - Exact times cost about half the rate at which 8 nodes add lasting names to one directory, and a lost node that had the
-  times cached stalls such changes, and the path walks behind them, until its eviction. The publish comparison in
+  times cached stalls such changes until its eviction. The publish comparison in
   `docs/peers.md` has not been repeated ([directory times](directory-times.md)).
+- A directory can stall on one node for 1 to 2 s if another node changes it while its names are cached, and a local call holds the
+  kernel's lock on it. That happened in 1 of 6 runs of directory renames beside a listing. Such a change still expires all cached names of
+  files, not one. Directories move at about 100/s in the whole cluster ([readers](readers-beside-writers.md)).
+- A background call takes 3.1 FUSE requests and a scratch file 8.5, against a minimum of 8. The first second of a new cluster at 30,000
+  files/s has a simulated p99 of 83 ms. A bucket of a lost node stops its directory on the nodes that hit it ([backlog](directory-backlog.md)).
 - A node stalls while one of its heartbeat commands is lost, 27 s with the default SCSI timeout ([fencing](san-fencing.md)).
 
 ## Not built or not tested
