@@ -99,6 +99,8 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
   files, not one. Directories move at about 100/s in the whole cluster ([readers](readers-beside-writers.md)).
 - A background call takes 3.1 FUSE requests and a scratch file 8.5, against a minimum of 8. The first second of a new cluster at 30,000
   files/s has a simulated p99 of 83 ms. A bucket of a lost node stops its directory on the nodes that hit it ([backlog](directory-backlog.md)).
+- A scratch file takes 39 coroutine frames and 29 `malloc` calls, against budgets of 20 and 4, and its user time fell by a fifth, not by
+  two thirds. It still has an inode object, a slot table entry and a bucket ([cheap requests](cheap-requests.md)).
 - A node stalls while one of its heartbeat commands is lost, 27 s with the default SCSI timeout ([fencing](san-fencing.md)).
 
 ## Not built or not tested
