@@ -80,6 +80,11 @@ bool LockRanges::is_quiet(const Range& range) const {
   return loop_.get_time() >= range.last_write_time + range.quiet_duration;
 }
 
+bool LockRanges::is_yielding(uint64_t number) const {
+  const Range* range = find_range(number / kSize);
+  return range != nullptr && has_waiting_reader(*range->lock) && is_quiet(*range);
+}
+
 void LockRanges::request_range(uint64_t number) {
   if (is_reading_enabled_ && !is_readable(number) && request_times_.size() < kMaxRequestCount &&
       request_times_.try_emplace(number / kSize, loop_.get_time()).second) {

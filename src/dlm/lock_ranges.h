@@ -31,6 +31,8 @@ class LockRanges {
   Task<> wait_for_request(uint64_t number, Duration max_age);
   // True if an acquisition of a member in PR needs no message.
   [[nodiscard]] bool is_readable(uint64_t number) const;
+  // True if this node is lowering the write modes in the range of `number` for a reader.
+  [[nodiscard]] bool is_yielding(uint64_t number) const;
   // Returns a PR guard if the lock is implied or can be, and otherwise an empty one.
   LockGuard acquire_if_implied(LockName name);
   [[nodiscard]] bool is_implied(LockName name) const;

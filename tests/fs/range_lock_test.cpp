@@ -53,6 +53,17 @@ TEST_P(RangeLockTest, ReaderOfOldFilesNeedsFewMessagesAndOneReadPerRange) {
   EXPECT_THAT(probes.get_count("fs.range_read"), testing::AllOf(testing::Ge(7), testing::Le(10)));
 }
 
+TEST_P(RangeLockTest, QuietWriterKeepsNoOwnershipOfAListedTree) {
+  create_files();
+  cluster_->advance_clock(300ms);
+  const ProbeCounter probes;
+  for (const std::string& name : require_value(get_node(1).list_directory("/assets"))) {
+    ASSERT_OK(get_node(1).get_attributes("/assets/" + name));
+  }
+  EXPECT_GT(probes.get_count("dlm.lock_implied"), kFileCount);
+  EXPECT_LT(probes.get_count("fs.inode_ownership_retained"), kFileCount / 8);
+}
+
 TEST_P(RangeLockTest, ReaderOfNewFilesRequestsNoRange) {
   create_files();
   for (size_t index = 0; index < 64; ++index) {

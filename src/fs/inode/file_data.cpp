@@ -62,6 +62,10 @@ Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode granted_
       contention_.record_revocation(name.number, inode->last_write_time);
     }
   }
+  if (!volume_.is_record_checkpointed(name.number) &&
+      volume_.locks.get_ranges().is_yielding(name.number)) {
+    CO_TRY(co_await flush_range(name.number));
+  }
   // Also without a cached inode: the record may have been freed here.
   if (granted_mode == LockMode::kExclusive) {
     value = CO_TRY(co_await pass_record(name.number, target_mode));
@@ -80,6 +84,17 @@ Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode granted_
     volume_.kernel_cache.invalidate_attributes(*id);
   }
   co_return {};
+}
+
+Task<Result<>> FileData::flush_range(RecordNumber number) {
+  const RecordNumber first = number / LockRanges::kSize * LockRanges::kSize;
+  std::vector<uint64_t> offsets;
+  for (RecordNumber record = first; record < first + LockRanges::kSize; ++record) {
+    if (volume_.superblock.is_valid_record(record)) {
+      offsets.push_back(volume_.superblock.get_record_offset(record));
+    }
+  }
+  return volume_.log.flush_sectors(std::move(offsets));
 }
 
 Task<Result<LockValue>> FileData::pass_record(RecordNumber number, LockMode target_mode) {

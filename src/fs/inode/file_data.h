@@ -89,6 +89,8 @@ class FileData : private LockHooks {
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
 
+  // Writes the records in the range of `number` home, with one command where they are adjacent.
+  Task<Result<>> flush_range(RecordNumber number);
   // Commits the record and returns its lock value. Writes it home too, unless this node can stay
   // its owner.
   Task<Result<LockValue>> pass_record(RecordNumber number, LockMode target_mode);
