@@ -77,5 +77,5 @@ Freeing at the last reference first ignored the capacity of the log. `free_inode
 closes overflowed the ring and aborted the node. Seeds 0 to 59 passed, and seed 71 found it.
 
 `tests/fs/request_cost_test.cpp` catches each of these planted bugs: no check of the cancellation flags in the inode cache, or in the
-admission; freeing without the open lock; no reclaim after a last reference that ends inside the filesystem; an append in the cache before
+admission; freeing without the open lock, or without room in the log; no reclaim after a last reference that ends inside the filesystem; an append in the cache before
 the unlink is durable; and no early commit.

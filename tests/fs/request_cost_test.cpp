@@ -126,6 +126,18 @@ TEST_F(RequestCostTest, ScratchFileIsFreedIfAFailedCallHasItsLastReference) {
   EXPECT_EQ(get_statistics().orphan_count, 0);
 }
 
+TEST_F(RequestCostTest, BurstOfLastClosesStaysWithinTheLog) {
+  std::vector<InodeId> files(8000);
+  std::ranges::generate(files, [&] { return create_unlinked_file(); });
+  ASSERT_OK(get_node(0).run_task(get_filesystem().synchronize(directory_)));
+
+  for (const InodeId file : files) {
+    get_node(0).get_mount().drop_references(file, 1);
+  }
+  cluster_->advance_clock(5s);
+  EXPECT_EQ(get_statistics().orphan_count, 0);
+}
+
 TEST_F(RequestCostTest, PeriodicWritesFallBetweenScratchFiles) {
   share_directory("/directory");
   const auto use_scratch_files = [&](size_t count) {

@@ -47,3 +47,10 @@ extern "C" ssize_t sendmsg(int socket, const msghdr* message, int flags) {
   }
   return size;
 }
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" ssize_t send(int socket, const void* data, size_t size, int flags) {
+  iovec vector{const_cast<void*>(data), size};  // NOLINT(*-const-cast): sendmsg() only reads it.
+  const msghdr message{.msg_iov = &vector, .msg_iovlen = 1};
+  return sendmsg(socket, &message, flags);
+}
