@@ -67,6 +67,24 @@ TEST_P(OwnershipTest, ScratchFileReachesItsReaderInMessages) {
   EXPECT_GT(probes_.get_count("dlm.update_request_lowered"), 0);
 }
 
+TEST_P(OwnershipTest, CollidingCreatorsRarelyExposeAScratchFile) {
+  const ProbeCounter probes;
+  constexpr int kRoundCount = 24;
+  for (int round = 0; round < kRoundCount; ++round) {
+    const InodeId first = require_value(get_node(1).create_file("/shared/file"));
+    ASSERT_EQ(get_error_code(get_node(2).open_file("/shared/other")), ENOENT);
+    const InodeId second = require_value(get_node(2).create_file("/shared/other"));
+    ASSERT_OK(get_node(2).unlink_file("/shared/other"));
+    ASSERT_OK(get_node(1).unlink_file("/shared/file"));
+    get_node(1).close_file(first);
+    get_node(2).close_file(second);
+    cluster_->advance_clock(100ms);
+  }
+  EXPECT_GT(probes.get_count("fs.scratch_open_mispredicted"), 0);
+  EXPECT_LE(probes.get_count("fs.bucket_ownership_retained"), kRoundCount / 4);
+  EXPECT_LE(probes.get_count("fs.remote_open_predicted"), kRoundCount / 4);
+}
+
 TEST_P(OwnershipTest, IgnoresAPushThatALaterWriteHasOutdated) {
   const InodeId file = write_scratch_file();
   const std::string new_data = generate_data(data_.size(), 2);

@@ -59,6 +59,7 @@ class Bucket : public Serializable {
   bool is_contended_ = false;
   bool has_local_change_ = false;
   bool is_release_deferred_ = false;  // Until the next commit, unless it is used before.
+  bool has_predicted_open_ = false;   // Since its last use here.
   bool has_scratch_name_ = false;     // The last change has added it.
   RecordNumber last_added_inode_ = 0;
   std::optional<TimePoint> addition_time_;  // Set if the last use of the bucket added a name.

@@ -49,6 +49,7 @@ Task<Result<LockedBucket>> BucketCache::lock(Access access, RecordNumber number,
   if (const auto cached = buckets_.find(number); cached != buckets_.end()) {
     cached->second->addition_time_.reset();
     cached->second->is_release_deferred_ = false;
+    cached->second->has_predicted_open_ = false;
   }
   if (access.is_covered) {
     return find_or_load(access, number, {});
@@ -299,20 +300,25 @@ Task<Result<>> BucketCache::prepare_downconversion(LockName name, LockMode grant
   }
   const bool exposes_scratch_name = std::exchange(bucket->has_scratch_name_, false) &&
                                     bucket->is_contended_ && volume_.has_feature(kOwnerFeature);
+  const bool expects_open = exposes_scratch_name && predictor_.predict_scratch_open();
+  if (std::exchange(bucket->has_predicted_open_, expects_open) && bucket->is_contended_ &&
+      granted_mode == LockMode::kProtectedWrite && target_mode == LockMode::kNull) {
+    predictor_.record_bucket_collision();
+  }
   bool stays_owner = false;
   if (bucket->coverage_ == Bucket::Coverage::kBucketLock) {
     bucket->serialize_if_dirty();
     // The node that asks for the bucket is often about to open the file that was just added.
     const RecordNumber inode = std::exchange(bucket->last_added_inode_, 0);
     if (const auto time = std::exchange(bucket->addition_time_, {});
-        time && bucket->is_contended_) {
+        time && bucket->is_contended_ && (expects_open || !exposes_scratch_name)) {
       predictor_.handle_bucket_revocation(inode, *time);
     }
     // That node asks for EX if it has created files here, since its lookup could precede another.
-    stays_owner =
-        granted_mode == LockMode::kExclusive && volume_.can_retain_ownership() &&
-        bucket->encoded_size_ <= BucketValue::kMaxEntriesSize && !is_checkpointed(*bucket) &&
-        apply_hint(volume_, target_mode == LockMode::kProtectedRead || exposes_scratch_name);
+    stays_owner = granted_mode == LockMode::kExclusive && volume_.can_retain_ownership() &&
+                  bucket->encoded_size_ <= BucketValue::kMaxEntriesSize &&
+                  !is_checkpointed(*bucket) &&
+                  apply_hint(volume_, target_mode == LockMode::kProtectedRead || expects_open);
     CO_TRY(co_await (stays_owner ? volume_.commit_record(name.number)
                                  : volume_.flush_record(name.number)));
   }

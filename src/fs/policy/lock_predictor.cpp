@@ -9,12 +9,25 @@ namespace {
 
 // The longest interval between two events of one pattern.
 constexpr Duration kMaxEventInterval = 50ms;
+// While every such request is a collision, one in kCollisionPenalty is still mispredicted.
+constexpr int kCollisionPenalty = 6;
+constexpr int kMaxScratchOpenScore = 24;
 
 }  // namespace
 
 void LockPredictor::set_state(Inode& inode, HandoffState state) {
   inode.handoff_state = state;
   inode.handoff_time = volume_.get_loop().get_time();
+}
+
+bool LockPredictor::predict_scratch_open() {
+  scratch_open_score_ = std::min(scratch_open_score_ + 1, kMaxScratchOpenScore);
+  return apply_hint(volume_, scratch_open_score_ > 0);
+}
+
+void LockPredictor::record_bucket_collision() {
+  count_probe("fs.scratch_open_mispredicted");
+  scratch_open_score_ = std::max(scratch_open_score_ - kCollisionPenalty, -kCollisionPenalty);
 }
 
 void LockPredictor::handle_bucket_revocation(RecordNumber number, TimePoint link_time) {
