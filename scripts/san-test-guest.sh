@@ -167,6 +167,8 @@ mount_volume() {
   rollfs mount /dev/farm /mnt -o cache_size=64M --log-file "/exchange/node$GUEST_INDEX.log"
 }
 
+get_parent_pid() { awk '$1 == "PPid:" {print $2}' "/proc/$1/status"; }
+
 # This shell does not reap orphaned processes, but their executable link is gone.
 has_daemon_exited() { ! find /proc/[0-9]*/exe -exec readlink {} ';' | grep -q rollfs; }
 

@@ -284,16 +284,30 @@ mount_with_one_path() {
 }
 
 # The process loses its executable link when it exits, but remains until its write has completed.
+# Its supervisor is killed too, since a new daemon would take the lock.
 kill_with_write_in_flight() {
   local pid
   pid=$(get_status "$1" .pid)
-  run_on "$1" "block_first_portal; sleep 1; kill -KILL $pid;
+  run_on "$1" "block_first_portal; sleep 1; kill -KILL \$(get_parent_pid $pid) $pid;
     wait_until test ! -e /proc/$pid/exe" >/dev/null
   expect_refusal "$1" is_host_lock_free busy
   run_on "$1" "unblock_first_portal; wait_until is_host_lock_free; umount /mnt || true;
     mount_volume" >/dev/null
   wait_until 60 is_cluster_complete
   print_progress "passed: the host lock of a killed daemon lasted until its write had completed"
+}
+
+# The write outlasts the 10 s for which the new daemon first waits for the host lock.
+crash_with_write_in_flight() {
+  local pid
+  pid=$(get_status "$1" .pid)
+  run_on "$1" "exec 3>/mnt/crash; echo before >&3; block_first_portal; sleep 1; kill -KILL $pid;
+    sleep 15; unblock_first_portal; wait_until eval 'echo after >&3'" >/dev/null
+  wait_until 60 has_status "$1" ".pid != $pid"
+  wait_until 60 is_cluster_complete
+  [[ $(run_on $((($1 + 1) % 3)) 'xargs </mnt/crash') == 'before after' ]] ||
+    fail "the descriptor of guest $1 did not survive the crash"
+  print_progress "passed: a new daemon continued the mount of one that had a write in flight"
 }
 
 check_volume() {
@@ -318,6 +332,7 @@ run_single_path_test() {
   upgrade_node 0
   check_history 1,2
   kill_with_write_in_flight "$(find_coordinator)"
+  crash_with_write_in_flight "$(find_coordinator)"
   check_volume
 }
 

@@ -64,15 +64,36 @@ TEST_F(DirectIoTest, SmallCommandPassesABacklogOfBulkCommands) {
   EXPECT_OK(reactor_->run_for_result(io_->read(zeros_, 0, 8 * kKiB)));
 }
 
-TEST_F(DirectIoTest, DrainWaitsForACancelledCommand) {
-  ASSERT_EQ(run_briefly(io_->read(pipe_output_, 0, 512)), ETIMEDOUT);
+TEST_F(DirectIoTest, DrainWaitsForACancelledCommandOfEitherQueue) {
   const auto drain = [](DirectIo& io) -> Task<Result<>> {
     co_await io.drain_cancelled_commands();
     co_return {};
   };
-  EXPECT_EQ(run_briefly(drain(*io_)), ETIMEDOUT);
-  fill_pipe(512);
-  EXPECT_OK(reactor_->run(drain(*io_)));
+  for (const size_t size : {4 * kKiB, 8 * kKiB}) {
+    ASSERT_EQ(run_briefly(io_->read(pipe_output_, 0, size)), ETIMEDOUT);
+    EXPECT_EQ(run_briefly(drain(*io_)), ETIMEDOUT);
+    fill_pipe(512);
+    EXPECT_OK(reactor_->run(drain(*io_)));
+  }
+}
+
+TEST_F(DirectIoTest, CompletesMoreCommandsThanItHasSlots) {
+  constexpr int kCommandCount = 1000;
+  int success_count = 0;
+  const auto read_zeros = [](DirectIo& io, SharedDescriptor zeros, int& count) -> Task<> {
+    count += co_await io.read(std::move(zeros), 0, 512) ? 1 : 0;
+  };
+  const auto wait_for_all = [](EventLoop& loop, const int& count) -> Task<Result<>> {
+    while (count < kCommandCount) {
+      co_await sleep_for(loop, 1ms);
+    }
+    co_return {};
+  };
+  TaskScope tasks(loop_);
+  for (int index = 0; index < kCommandCount; ++index) {
+    tasks.spawn(read_zeros(*io_, zeros_, success_count));
+  }
+  EXPECT_OK(reactor_->run(run_with_timeout(loop_, 60s, wait_for_all(loop_, success_count))));
 }
 
 TEST_F(DirectIoTest, DescriptorStaysOpenAfterDestructionUntilItsCommandCompletes) {
