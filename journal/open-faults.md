@@ -105,8 +105,15 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 
 ## Not built or not tested
 
+- The [restart of a daemon](daemon-restart.md) has run neither on a block device nor on a kernel without RESEND; a switch
+  forces that path on a newer one. There, calls in flight fail at once, so a forwarded write can follow its `EIO` by up to 3 s,
+  a failed LOOKUP detaches the mounts below its name, and a request older than 65,536 others gets `ECONNABORTED`, or hangs
+  the mount if a thread of the dead daemon waits for it. Before Linux 6.18, a name whose invalidation the crash prevented keeps
+  its file until the kernel needs memory. A barred process's identifier can be reused between the crash and the restart.
+  The failure of resent requests after a second crash has no test. `top` cannot tell a lost node from an unmounted one.
 - File handles go stale with the kernel's inode, since `FUSE_EXPORT_SUPPORT` is not built: xfstests generic/426, 467, 477, 756
-  and 777 fail. generic/074 has not been run to its end at full size.
+  and 777 fail. It needs kernel identifiers that are inode numbers, and an INIT flag with which 1.1.1 refuses the mount.
+  generic/074 has not been run to its end at full size.
 - `san-test.sh iscsi` failed in one of two runs, after its history check: a daemon that was killed while its portal was
   blocked had not exited after 60 s. A thread in an uninterruptible `SG_IO` would explain it, but no stack was captured.
 - `bench history` forks three children per mount from its large process, which is not measured with 1,000 mounts. It checks

@@ -71,8 +71,11 @@ class DaemonCrashTest : public ClusterFixture {
     write_file(get_path(1, "log"), "");
     const FileDescriptor input = open_file(get_path(1, "input"), O_RDONLY);
     const FileDescriptor log = open_file(get_path(1, "log"), O_WRONLY | O_APPEND);
-    write_file(get_path(0, "input"), "new");
-    write_file(get_path(0, "log"), "first");
+    for (const auto& [name, text] : {std::pair("input", "new"), std::pair("log", "first")}) {
+      const FileDescriptor writer = open_file(get_path(0, name), O_WRONLY);
+      write_at(writer, 0, "one");  // The first write can be pushed to the other node.
+      write_at(writer, 0, text);
+    }
     EXPECT_TRUE(apply_node_action(0, "pause"));
     auto read = std::async(std::launch::async, [&] { return get_read_error(input); });
     auto append =
@@ -265,30 +268,29 @@ TEST_F(DaemonCrashTest, FreesAFileWhoseCountsTheCrashHasLeftTooHigh) {
 
 // The thread waits for the lock of a directory, and keeps the port that the rejoin needs.
 TEST_F(DaemonCrashTest, ReplacesADaemonWithAThreadThatIsBlockedInTheKernel) {
-  ASSERT_TRUE(start_cluster(3, "--size 64G"));
+  ASSERT_TRUE(start_cluster(kNodeCount));
   const std::string address = get_status(1).at("address");
   ASSERT_TRUE(apply_node_action(1, "stop"));
-  ASSERT_TRUE(apply_node_action(1, "start -o hard,listen=" + address));
-  ASSERT_TRUE(apply_node_action(2, "stop"));
-  ASSERT_TRUE(apply_node_action(2, "start -o master=never"));
+  ASSERT_TRUE(apply_node_action(1, "start -o hard,master=never,listen=" + address));
   std::filesystem::create_directory(get_path(0, "shot"));
   write_file(get_path(0, "shot/idle"), "");
   get_attributes(get_path(1, "shot/idle"));
   std::filesystem::rename(get_path(0, "shot/idle"), get_path(0, "idle"));
   const FileDescriptor directory = open_file(get_path(1, "shot"), O_RDONLY);
-  std::filesystem::create_directory(get_path(2, "shot/first"));
-  ASSERT_TRUE(apply_node_action(2, "pause"));
-  const auto creation =
-      std::async(std::launch::async, [&] { return ::mkdirat(directory.get(), "second", S_IRWXU); });
+  write_file(get_path(1, "shot/old"), "data");
+  ASSERT_TRUE(has_succeeded(run_cluster_command("pause-disk", "--node 1 --duration 8s")));
+  auto rename = std::async(std::launch::async, [&] {
+    return get_errno(::renameat(directory.get(), "old", directory.get(), "new"));
+  });
   EXPECT_TRUE(wait_for_pending_requests(1));
   EXPECT_ERRNO(0, ::unlink(get_path(0, "idle").c_str()));
-  EXPECT_EQ(creation.wait_for(kWaitObservationPeriod), std::future_status::timeout);
+  EXPECT_EQ(rename.wait_for(kWaitObservationPeriod), std::future_status::timeout);
 
   EXPECT_TRUE(apply_node_action(1, "crash"));
-  ASSERT_TRUE(apply_node_action(2, "resume"));
 
-  ASSERT_TRUE(wait_for_members(1, 3));
-  EXPECT_ERRNO(0, ::mkdirat(directory.get(), "third", S_IRWXU));
+  EXPECT_EQ(rename.get(), EIO);
+  ASSERT_TRUE(wait_for_members(1, kNodeCount));
+  EXPECT_ERRNO(0, ::mkdirat(directory.get(), "next", S_IRWXU));
 }
 
 TEST_F(DaemonCrashTest, RestartsAMountThatBeganUnderThePreviousRelease) {

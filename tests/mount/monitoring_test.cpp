@@ -72,6 +72,7 @@ TEST_F(MonitoringTest, NamesIsolatedNodeThatBlocksRead) {
   const Json writer_id = get_node_id(writer_index);
   const FileDescriptor writer = open_file(get_path(writer_index, "frame"), O_RDWR | O_CREAT);
   const FileDescriptor reader = open_file(get_path(reader_index, "frame"), O_RDONLY);
+  write_at(writer, 0, "head");  // The first write can be pushed to the reader.
   write_at(writer, 0, "data");
   ASSERT_TRUE(apply_node_action(writer_index, "isolate"));
 
