@@ -346,9 +346,10 @@ class PostponedUpgradeTest : public LiveUpgradeTest {
     ASSERT_TRUE(start_cluster(2));
     write_file(get_path(0, "file"), "old");
     file_ = open_file(get_path(0, "file"), O_RDONLY);
-    const FileDescriptor writer = open_file(get_path(1, "file"), O_WRONLY);
+    FileDescriptor writer = open_file(get_path(1, "file"), O_WRONLY);
     write_at(writer, 0, "one");  // The first write can be pushed to the reader.
     write_at(writer, 0, "new");
+    writer = {};
     daemon_ = get_daemon_id(0);
     process_count_ = count_processes();
     ASSERT_TRUE(apply_node_action(1, "pause"));
