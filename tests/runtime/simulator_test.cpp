@@ -165,5 +165,39 @@ TEST_F(SimulatorTest, FilterHoldsEachDirectionAndLosesNothing) {
   EXPECT_EQ(receive_on_client(), "response");
 }
 
+TEST_F(SimulatorTest, FilterWithholdsFramesFromTheHandler) {
+  struct CountingHandler final : FrameHandler {
+    bool try_handle_frame(ByteSpan /*frame*/) override {
+      ++frame_count;
+      return true;
+    }
+    size_t frame_count = 0;
+  } handler;
+  client_->set_frame_handler(handler);
+  network_->set_filter({.blocks_incoming = true});
+  send_text(*server_, "first");
+  send_text(*server_, "second");
+  EXPECT_EQ(receive_on_client(), "timeout");
+  EXPECT_EQ(handler.frame_count, 0);
+
+  network_->set_filter({});
+  EXPECT_EQ(receive_on_client(), "first");
+  EXPECT_EQ(handler.frame_count, 0);
+  EXPECT_EQ(receive_on_client(), "timeout");
+  EXPECT_EQ(handler.frame_count, 1);
+}
+
+TEST_F(SimulatorTest, ClosedConnectionKeepsTheOrderOfBlockedAndDelayedFrames) {
+  network_->set_filter({.blocks_outgoing = true});
+  send_text(*client_, "first");
+  EXPECT_EQ(receive_on_server(), "timeout");
+  send_text(*client_, "second");
+  client_.reset();
+  network_->set_filter({});
+  EXPECT_EQ(receive_on_server(), "first");
+  EXPECT_EQ(receive_on_server(), "second");
+  EXPECT_EQ(receive_on_server(), "closed");
+}
+
 }  // namespace
 }  // namespace rollfs
