@@ -85,6 +85,9 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 
 ## Missed targets
 
+- At `d4ee775`, the daemons took 6.8 cores of user time at 10,000 files/s, against a budget of 2.5. The resident size under
+  load, and the stall of a huge page fault on a fragmented machine, were not measured with the heap on huge pages
+  ([messages](cheap-messages.md)).
 - P5's 30 s are exceeded on saturated CPUs: by 1,000 nodes that read and append to the same files, and, with up to 40 s, by 64
   nodes that append to 16 logs without forwarding after a failure. Neither was measured again for 1.2.
 - Appends to one file from 16 nodes run at 65-87% of 1.1.1, with 3.1 messages each instead of about 2, since each size must
