@@ -17,7 +17,7 @@ add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initialize
                     -Wno-missing-designated-field-initializers -fno-omit-frame-pointer)
 # Debian builds fmt and spdlog with g++ 12, which mangles some template names as clang 17 did.
 add_compile_options(-fclang-abi-compat=17)
-# A daemon that wakes has cold caches, so its time depends on the pages of code that it touches.
+# A library call without the PLT touches one line less of the instruction cache.
 add_compile_options(-ffunction-sections -fno-plt)
 add_link_options(-fuse-ld=lld)
 if(ROLLFS_SANITIZERS)

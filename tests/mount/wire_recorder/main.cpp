@@ -54,10 +54,3 @@ extern "C" ssize_t send(int socket, const void* data, size_t size, int flags) {
   const msghdr message{.msg_iov = &vector, .msg_iovlen = 1};
   return sendmsg(socket, &message, flags);
 }
-
-// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): those of glibc are reserved.
-extern "C" ssize_t send(int socket, const void* bytes, size_t size, int flags) {
-  iovec vector{.iov_base = const_cast<void*>(bytes), .iov_len = size};
-  const msghdr message{.msg_iov = &vector, .msg_iovlen = 1};
-  return sendmsg(socket, &message, flags);
-}
