@@ -85,6 +85,10 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 
 ## Missed targets
 
+- On a loaded machine, `du` reaches 13,000 files/s of 20,000, `rm -rf` 3,300 to 4,900 of 5,000, and a cold `ls -l` 18,500 of 50,000.
+  Each entry still takes a LOOKUP, since READDIRPLUS is not built. Lock messages per background call are 0.21 on 16 nodes,
+  and were not measured on 64 ([range locks](range-locks.md)).
+- A lost node that has read a range blocks the writers of all its 32 records until its recovery, also a create that reuses one.
 - At `d4ee775`, the daemons took 6.8 cores of user time at 10,000 files/s, against a budget of 2.5. The resident size under
   load, and the stall of a huge page fault on a fragmented machine, were not measured with the heap on huge pages
   ([messages](cheap-messages.md)).
