@@ -108,6 +108,8 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
   files/s has a simulated p99 of 83 ms. A bucket of a lost node stops its directory on the nodes that hit it ([backlog](directory-backlog.md)).
 - A scratch file takes 39 coroutine frames and 29 `malloc` calls, against budgets of 20 and 4, and its user time fell by a fifth, not by
   two thirds. It still has an inode object, a slot table entry and a bucket ([cheap requests](cheap-requests.md)).
+- A scratch file that a second node opens waits for 8.3 round trips and 3.3 disk commands, against a budget of 6 and 2.5. Its disk
+  commands were counted only on 16 nodes without background load. A bucket with two names still passes through the disk ([owners](lock-owners.md)).
 - A node stalls while one of its heartbeat commands is lost, 27 s with the default SCSI timeout ([fencing](san-fencing.md)).
 
 ## Not built or not tested

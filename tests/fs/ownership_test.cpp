@@ -52,6 +52,15 @@ class OwnershipTest : public SeededFilesystemTest {
     cluster_->advance_clock(10ms);
   }
 
+  // Unlike read_record(), this waits for no checkpoint.
+  Metadata read_home(RecordNumber number) {
+    const Superblock& superblock = cluster_->get_superblock();
+    const uint64_t offset = superblock.get_record_offset(number);
+    return require_value(
+        decode_metadata(cluster_->get_disk().read_image(offset, superblock.sector_size),
+                        superblock.volume_id, offset));
+  }
+
   const std::string data_ = generate_data(20'000, 1);
 };
 
@@ -83,6 +92,29 @@ TEST_P(OwnershipTest, CollidingCreatorsRarelyExposeAScratchFile) {
   EXPECT_GT(probes.get_count("fs.scratch_open_mispredicted"), 0);
   EXPECT_LE(probes.get_count("fs.bucket_ownership_retained"), kRoundCount / 4);
   EXPECT_LE(probes.get_count("fs.remote_open_predicted"), kRoundCount / 4);
+}
+
+TEST_P(OwnershipTest, RecordsAreAtHomeBeforeAnotherNodeHasThemExclusively) {
+  const InodeId directory = require_value(get_node(2).open_file("/shared"));
+  const Extents buckets = read_directory_index(directory).root.extents;
+  const auto is_name_at_home = [&] {
+    return std::ranges::any_of(buckets, [&](const Extent& bucket) {
+      return as_text(read_home(bucket.value).payload).find("fresh") != std::string_view::npos;
+    });
+  };
+  const InodeId file = require_value(get_node(1).create_file("/shared/fresh"));
+  ASSERT_OK(get_node(2).open_file("/shared/fresh"));
+  ASSERT_FALSE(is_name_at_home());
+  ASSERT_NE(read_home(file.number).type, MetadataType::kInode);
+
+  // Both calls take their lock in EX and change nothing.
+  Filesystem& mount = get_node(2).get_mount();
+  ASSERT_OK(get_node(2).run_task(mount.write(file, 0, {}, {})));
+  EXPECT_EQ(read_home(file.number).type, MetadataType::kInode);
+  ASSERT_EQ(get_error_code(get_node(2).run_task(
+                mount.create(directory, "fresh", {.mode = S_IFREG, .is_exclusive = true}))),
+            EEXIST);
+  EXPECT_TRUE(is_name_at_home());
 }
 
 TEST_P(OwnershipTest, IgnoresAPushThatALaterWriteHasOutdated) {
