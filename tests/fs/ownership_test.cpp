@@ -96,7 +96,7 @@ TEST_P(OwnershipTest, CollidingCreatorsRarelyExposeAScratchFile) {
 
 TEST_P(OwnershipTest, RecordsAreAtHomeBeforeAnotherNodeHasThemExclusively) {
   const InodeId directory = require_value(get_node(2).open_file("/shared"));
-  const Extents buckets = read_directory_index(directory).root.extents;
+  const std::vector<Extent> buckets = read_directory_index(directory).root.extents;
   const auto is_name_at_home = [&] {
     return std::ranges::any_of(buckets, [&](const Extent& bucket) {
       return as_text(read_home(bucket.value).payload).find("fresh") != std::string_view::npos;
