@@ -102,7 +102,7 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
   times cached stalls such changes until its eviction. The publish comparison in
   `docs/peers.md` has not been repeated ([directory times](directory-times.md)).
 - A directory can stall on one node for 1 to 2 s if another node changes it while its names are cached, and a local call holds the
-  kernel's lock on it. That happened in 1 of 6 runs of directory renames beside a listing. Such a change still expires all cached names of
+  kernel's lock on it. That happened in 1 of 12 runs of directory renames beside a listing. Such a change still expires all cached names of
   files, not one. Directories move at about 100/s in the whole cluster ([readers](readers-beside-writers.md)).
 - A background call takes 3.1 FUSE requests and a scratch file 8.5, against a minimum of 8. The first second of a new cluster at 30,000
   files/s has a simulated p99 of 83 ms. A bucket of a lost node stops its directory on the nodes that hit it ([backlog](directory-backlog.md)).

@@ -26,12 +26,15 @@ check, and the expiry waits for that call, for 1 s.
 The daemon cannot prove that a GETATTR comes from the holder of that lock, so it avoids the situation:
 
 - No subdirectory's name gets a timeout for 500 ms after another node has locked the whole parent.
+- Neither does one whose parent was listed in the last second, unless a name in it has been looked up.
 - Only a rename or removal of a directory can wait for a name lock. While none is pending, the block starts after 100 ms instead of 5 ms.
 
-With 8 processes on 4 nodes, the rate beside a listing rose from 23 to 32 renames/s to 104 to 116 in five runs of six, which is the rate without one. The sixth
-still stalled for 2 s, probably because the next local rename took the kernel's lock before the expiry did.
+With 8 processes on 4 nodes, the rate beside a listing rose from 23 to 32 renames/s to 63 to 101 in 11 of 12 runs, against 76 to 94 without one.
+The other run stalled for 1 s, for a reason that we did not trace. Without the rule for listings, 4 of 14 runs stalled, probably because the next
+local rename took the kernel's lock before the expiry did. Files were renamed at 120 to 450/s.
 
-A hold time for the cluster's rename lock gained nothing (79 to 97 renames/s against 70 to 101), and was not kept.
+Two attempts to speed up the renames themselves gained nothing and were not kept: a hold time for the cluster's rename lock (79 to 97/s against
+70 to 101), and requesting both indexes and the inode at once (64 to 102/s against 83 to 93).
 
 ## Requests of the background load
 

@@ -45,10 +45,20 @@ TEST(EntryCachePolicyTest, CachesNewFilesLongerWhileTheirNamesExpireBeforeTheUnl
 
 TEST(EntryCachePolicyTest, CachesNoSubdirectoryWhileAnotherNodeChangesItsParent) {
   DirectoryUsage parent;
-  EXPECT_TRUE(EntryCachePolicy::may_cache_subdirectories(parent, kStart));
+  EXPECT_TRUE(EntryCachePolicy::may_cache_subdirectory(parent, /*is_traversed=*/true, kStart));
   EntryCachePolicy::record_remote_change(parent, kStart);
-  EXPECT_FALSE(EntryCachePolicy::may_cache_subdirectories(parent, kStart + 100ms));
-  EXPECT_TRUE(EntryCachePolicy::may_cache_subdirectories(parent, kStart + 2s));
+  EXPECT_FALSE(
+      EntryCachePolicy::may_cache_subdirectory(parent, /*is_traversed=*/true, kStart + 100ms));
+  EXPECT_TRUE(EntryCachePolicy::may_cache_subdirectory(parent, /*is_traversed=*/true, kStart + 2s));
+}
+
+TEST(EntryCachePolicyTest, CachesAListedSubdirectoryOnlyIfItIsTraversed) {
+  DirectoryUsage parent;
+  EntryCachePolicy::record_listing(parent, kStart);
+  EXPECT_TRUE(EntryCachePolicy::may_cache_subdirectory(parent, /*is_traversed=*/true, kStart));
+  EXPECT_FALSE(EntryCachePolicy::may_cache_subdirectory(parent, /*is_traversed=*/false, kStart));
+  EXPECT_TRUE(
+      EntryCachePolicy::may_cache_subdirectory(parent, /*is_traversed=*/false, kStart + 1s));
 }
 
 TEST(EntryCachePolicyTest, CachesOnlyFrequentLookupsInAStableDirectory) {

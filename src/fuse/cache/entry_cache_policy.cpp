@@ -21,6 +21,7 @@ constexpr Duration kMinStableDuration = 10s;
 constexpr uint32_t kMaxDoublingCount = 8;
 
 constexpr Duration kSubdirectorySuspension = 500ms;
+constexpr Duration kListingDuration = 1s;
 
 }  // namespace
 
@@ -63,8 +64,13 @@ void EntryCachePolicy::record_lookup_revocation(DirectoryUsage& parent) {
   parent.revocation_count = std::min(parent.revocation_count + 1, kMaxDoublingCount);
 }
 
-bool EntryCachePolicy::may_cache_subdirectories(const DirectoryUsage& parent, TimePoint now) {
-  return now >= parent.subdirectory_suspension_end;
+bool EntryCachePolicy::may_cache_subdirectory(const DirectoryUsage& parent, bool is_traversed,
+                                              TimePoint now) {
+  return now >= parent.subdirectory_suspension_end && (is_traversed || now >= parent.listing_end);
+}
+
+void EntryCachePolicy::record_listing(DirectoryUsage& parent, TimePoint now) {
+  parent.listing_end = now + kListingDuration;
 }
 
 void EntryCachePolicy::record_remote_change(DirectoryUsage& parent, TimePoint now) {

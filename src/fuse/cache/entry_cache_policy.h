@@ -15,6 +15,8 @@ struct DirectoryUsage {
   TimePoint window_start;
   Duration unlink_delay{0};  // Estimates how long the unlink of a scratch file is queued.
   TimePoint subdirectory_suspension_end;
+  TimePoint listing_end;  // Until then, lookups probably examine the names of a listing.
+  bool has_lookups = false;
 };
 
 // Revoking a name can block its directory on this node until the name expires, so names are cached
@@ -40,9 +42,12 @@ class EntryCachePolicy {
   // Call when another node needs a directory in which such results are still cached.
   static void record_lookup_revocation(DirectoryUsage& parent);
 
-  // True if the kernel may cache the names of the subdirectories of `parent`.
-  static bool may_cache_subdirectories(const DirectoryUsage& parent, TimePoint now);
-  // Call when another node locks the whole of `parent`, as it does to rename one of them.
+  // True if the kernel may cache the name of a subdirectory of `parent`. `is_traversed` if a name
+  // in that subdirectory has been looked up.
+  static bool may_cache_subdirectory(const DirectoryUsage& parent, bool is_traversed,
+                                     TimePoint now);
+  static void record_listing(DirectoryUsage& parent, TimePoint now);
+  // Call when another node locks the whole of `parent`, as it does to rename a subdirectory.
   static void record_remote_change(DirectoryUsage& parent, TimePoint now);
 
  private:

@@ -51,9 +51,15 @@ void KernelMetadataCache::record_scratch_file(KernelInodeId parent, bool was_loo
   EntryCachePolicy::record_scratch_file(get_usage(parent), was_looked_up);
 }
 
-bool KernelMetadataCache::may_cache_subdirectories(KernelInodeId parent) {
-  return !get_state(parent).directory ||
-         EntryCachePolicy::may_cache_subdirectories(get_usage(parent), loop_.get_time());
+void KernelMetadataCache::record_listing(KernelInodeId directory) {
+  EntryCachePolicy::record_listing(get_usage(directory), loop_.get_time());
+}
+
+bool KernelMetadataCache::may_cache_subdirectory(KernelInodeId parent, KernelInodeId subdirectory) {
+  const bool is_traversed =
+      get_state(subdirectory).directory && get_usage(subdirectory).has_lookups;
+  return EntryCachePolicy::may_cache_subdirectory(get_usage(parent), is_traversed,
+                                                  loop_.get_time());
 }
 
 Duration KernelMetadataCache::choose_new_file_duration(KernelInodeId parent) {
@@ -64,8 +70,9 @@ Duration KernelMetadataCache::choose_new_file_duration(KernelInodeId parent) {
 
 Duration KernelMetadataCache::choose_lookup_duration(KernelInodeId parent, TimePoint start_time,
                                                      std::optional<TimePoint> stable_since) {
-  return stable_since ? EntryCachePolicy::choose_lookup_duration(get_usage(parent), start_time,
-                                                                 *stable_since)
+  DirectoryUsage& usage = get_usage(parent);
+  usage.has_lookups = true;
+  return stable_since ? EntryCachePolicy::choose_lookup_duration(usage, start_time, *stable_since)
                       : 0s;
 }
 

@@ -23,7 +23,8 @@ class KernelMetadataCache {
 
   // See EntryCachePolicy.
   void record_scratch_file(KernelInodeId parent, bool was_looked_up);
-  bool may_cache_subdirectories(KernelInodeId parent);
+  void record_listing(KernelInodeId directory);
+  bool may_cache_subdirectory(KernelInodeId parent, KernelInodeId subdirectory);
   Duration choose_new_file_duration(KernelInodeId parent);
   Duration choose_lookup_duration(KernelInodeId parent, TimePoint start_time,
                                   std::optional<TimePoint> stable_since);

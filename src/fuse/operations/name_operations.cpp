@@ -70,7 +70,7 @@ Task<Result<Reply>> Operations::lookup(Request& request) {
   Reply reply = CO_TRY(add_entry(request, name, *entry));
   if (!S_ISDIR(entry->attributes.mode)) {
     reply.max_name_duration = name_duration;
-  } else if (!metadata_cache_.may_cache_subdirectories(request.header.nodeid)) {
+  } else if (!metadata_cache_.may_cache_subdirectory(request.header.nodeid, request.entry_inode)) {
     reply.max_name_duration = 0s;
   }
   if (caches_lookup_attributes_) {
@@ -232,6 +232,7 @@ Task<Result<Reply>> Operations::read_directory(Request& request) {
   const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
   const std::vector<DirectoryEntry> entries =
       CO_TRY(co_await filesystem_.read_directory(id, input.offset, input.size / kMinEntrySize));
+  metadata_cache_.record_listing(request.header.nodeid);
   co_return Reply{.data = {encode_directory_entries(entries, input.size)}};
 }
 
