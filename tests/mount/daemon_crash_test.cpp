@@ -266,31 +266,33 @@ TEST_F(DaemonCrashTest, FreesAFileWhoseCountsTheCrashHasLeftTooHigh) {
   EXPECT_TRUE(wait_until_no_orphan_is_left());
 }
 
-// The thread waits for the lock of a directory, and keeps the port that the rejoin needs.
+// The thread waits for a write-back that the truncation withholds, and keeps the port that the
+// rejoin needs.
 TEST_F(DaemonCrashTest, ReplacesADaemonWithAThreadThatIsBlockedInTheKernel) {
+  if (!can_map_shared() || !is_kernel_at_least("6.16")) {
+    GTEST_SKIP() << "an invalidation waits for a withheld write-back only since Linux 6.16";
+  }
   ASSERT_TRUE(start_cluster(kNodeCount));
   const std::string address = get_status(1).at("address");
   ASSERT_TRUE(apply_node_action(1, "stop"));
-  ASSERT_TRUE(apply_node_action(1, "start -o hard,master=never,listen=" + address));
-  std::filesystem::create_directory(get_path(0, "shot"));
-  write_file(get_path(0, "shot/idle"), "");
-  get_attributes(get_path(1, "shot/idle"));
-  std::filesystem::rename(get_path(0, "shot/idle"), get_path(0, "idle"));
-  const FileDescriptor directory = open_file(get_path(1, "shot"), O_RDONLY);
-  write_file(get_path(1, "shot/old"), "data");
+  ASSERT_TRUE(apply_node_action(1, "start -o hard,listen=" + address));
+  write_file(get_path(1, "file"), "old");
+  const FileDescriptor file = open_file(get_path(1, "file"), O_RDWR);
+  const SharedMapping mapping(file, 3);
+  mapping.store_text(0, "new");
   ASSERT_TRUE(has_succeeded(run_cluster_command("pause-disk", "--node 1 --duration 8s")));
-  auto rename = std::async(std::launch::async, [&] {
-    return get_errno(::renameat(directory.get(), "old", directory.get(), "new"));
-  });
+  auto truncation =
+      std::async(std::launch::async, [&] { return get_errno(::ftruncate(file.get(), 2)); });
   EXPECT_TRUE(wait_for_pending_requests(1));
-  EXPECT_ERRNO(0, ::unlink(get_path(0, "idle").c_str()));
-  EXPECT_EQ(rename.wait_for(kWaitObservationPeriod), std::future_status::timeout);
+  EXPECT_EQ(truncation.wait_for(kWaitObservationPeriod), std::future_status::timeout);
 
   EXPECT_TRUE(apply_node_action(1, "crash"));
 
-  EXPECT_EQ(rename.get(), EIO);
+  EXPECT_EQ(truncation.get(), EIO);
   ASSERT_TRUE(wait_for_members(1, kNodeCount));
-  EXPECT_ERRNO(0, ::mkdirat(directory.get(), "next", S_IRWXU));
+  EXPECT_THAT(read_file(get_directory() / "logs/node-1.log"), HasSubstr("block the exit"));
+  EXPECT_EQ(mapping.synchronize(), EIO);
+  EXPECT_THAT(read_file(get_path(1, "file")), testing::AnyOf("old", "ol"));
 }
 
 TEST_F(DaemonCrashTest, RestartsAMountThatBeganUnderThePreviousRelease) {

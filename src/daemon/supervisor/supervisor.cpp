@@ -343,7 +343,7 @@ Result<> run_supervisor(const KernelMountOptions& options, const SupervisorCallb
 
   const SharedState::Pointer state = TRY(SharedState::create());
   const KernelMount mount = TRY(KernelMount::create(options));
-  if (const Result<> result = fork_daemon(mount, state, callbacks.run_daemon); !result) {
+  if (Result<> result = fork_daemon(mount, state, callbacks.run_daemon); !result) {
     TRY(mount.unmount());
     return result;
   }
