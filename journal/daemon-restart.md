@@ -61,3 +61,7 @@ only its join backs off (`RestartPolicy`).
 
 `FAULTS=crash` with 6 nodes for 150 s: 20 crashes, 205,000 checked calls, no wrong answer and a clean fsck. A first
 crash stalls its node for 3.5 to 4.1 s, nearly all of it the wait for the old lease.
+
+`DaemonCrashTest` caught five planted bugs: executing resent changes, ignoring unwritten data, dropping barred
+processes, dropping unreported errors, and never reconciling counts. Its first test of a blocked thread used a directory
+lock and blocked nothing; a truncation that withholds a write-back does.

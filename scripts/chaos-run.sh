@@ -30,6 +30,8 @@ sample_statuses() {
 
 if [[ -v OLD_EXECUTABLE ]]; then
   old_rollfs=$(realpath "$OLD_EXECUTABLE")
+  # All but `crash`, since release 1.1.1 does not restart its daemon.
+  : "${FAULTS:=kill,stop,pause,isolate,cut-off,partition,one-way-partition,pause-disk,pause-node-disk,disconnect-disk,disk-errors,power-cycle-disk}"
   prepare_cluster_directory
   set_restart_executable "$old_rollfs"
   start_cluster "$node_count" --binary "$(get_restart_executable)"

@@ -192,6 +192,7 @@ TEST_F(DaemonCrashTest, ReportsLostStoresAcrossTwoCrashes) {
 
   ASSERT_NO_FATAL_FAILURE(crash_daemon());
   EXPECT_EQ(read_file(get_path(0, "file")), "old");
+  ASSERT_NO_FATAL_FAILURE(upgrade_node());
   ASSERT_NO_FATAL_FAILURE(crash_daemon());
 
   EXPECT_EQ(mapping.synchronize(), EIO);
