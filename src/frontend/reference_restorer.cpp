@@ -38,6 +38,13 @@ Task<> ReferenceRestorer::wait_until_protected() {
   }
 }
 
+void ReferenceRestorer::cancel() {
+  first_attempts_.cancel_all();
+  retries_.cancel_all();
+  retry_count_ = 0;
+  retry_finished_.notify_all();
+}
+
 Task<> ReferenceRestorer::restore_queued_references() {
   while (!queued_ids_.empty()) {
     const InodeId id = queued_ids_.back();

@@ -32,6 +32,8 @@ class ReferenceRestorer {
   // Returns when no file can be freed under its holder, and either every reference is restored or
   // the remaining ones have failed for some seconds. One bad sector thus blocks no other file.
   Task<> wait_until_protected();
+  // Ends all calls into the filesystem, and thus wait_until_protected().
+  void cancel();
   [[nodiscard]] bool is_finished() const {
     return first_attempts_.get_task_count() == 0 && retries_.get_task_count() == 0;
   }

@@ -209,7 +209,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
                              LockMode::kProtectedRead);
     }
     reference.pass_to_caller();
-    open_files_.start_restoring({id});
+    co_await open_files_.restore_file(id);
     co_return {};
   }
 

@@ -1,12 +1,14 @@
 #include "fs/open_files/open_files.h"
 
 #include "base/log.h"
+#include "runtime/combinators.h"
 
 namespace rollfs {
 namespace {
 
 constexpr size_t kMaxRestoreTaskCount = 64;
 constexpr Duration kRestoreRetryDelay = 1s;
+constexpr Duration kRejoinSizeTimeout = 1s;
 
 bool has_finished_recovery(const View& previous_view, const View& view) {
   const auto is_gone = [&](const auto& node) {
@@ -71,6 +73,14 @@ void OpenFiles::handle_view_change() {
 }
 
 void OpenFiles::restore_files() { start_restoring(volume_.kernel_cache.list_open_files()); }
+
+Task<> OpenFiles::restore_file(InodeId id) {
+  start_restoring({id});  // Finishes the work after a timeout or an error.
+  if (volume_.has_feature(kOpenFileFeature) && is_open(id)) {
+    std::ignore =
+        co_await run_with_timeout(volume_.get_loop(), kRejoinSizeTimeout, sizes_.refresh_size(id));
+  }
+}
 
 void OpenFiles::start_restoring(const std::vector<InodeId>& files) {
   if (!volume_.has_feature(kOpenFileFeature)) {

@@ -34,7 +34,9 @@ void InodeReferences::mark_freed(InodeId id) {
 }
 
 void InodeReferences::detach_filesystem(const std::vector<InodeId>& lost_files) {
-  restorer_.reset();
+  if (restorer_) {
+    restorer_->cancel();  // A stop during a rejoin leaves restore_references() running.
+  }
   filesystem_ = nullptr;
   for (const InodeId id : lost_files) {
     if (const KernelInodeId inode = table_.find_inode(id)) {

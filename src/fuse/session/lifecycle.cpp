@@ -8,7 +8,9 @@ Task<> KernelSession::attach_filesystem(Filesystem& filesystem) {
   set_filesystem(filesystem);
   init_responder_.send_reply(filesystem.has_acls());
   co_await references_.restore_references();
-  create_operations();
+  if (filesystem_ != nullptr) {  // Else the session has stopped meanwhile.
+    create_operations();
+  }
 }
 
 void KernelSession::resume_filesystem(Filesystem& filesystem) {
