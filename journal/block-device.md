@@ -20,7 +20,7 @@ Passthrough was needed for the reads anyway, so everything uses it: one code pat
 ## The host lock
 
 A lock file would be per mount namespace, and is released when a killed process closes its files, while
-its io_uring writes are still in flight. The `O_EXCL` claim belongs to the open file, which each request
+its writes (then through io_uring, now [AIO](enterprise-linux.md)) are still in flight. The `O_EXCL` claim belongs to the open file, which each request
 references. In a guest with the portal blocked, the claim outlived the killed process and ended when the
 write completed. It also excludes the single paths of a map, and passes to a successor as a descriptor.
 It is taken at the first write, since a successor must read while its predecessor holds it.
