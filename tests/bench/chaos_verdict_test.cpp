@@ -144,6 +144,17 @@ TEST_F(ChaosVerdictTest, RejectsEvictionWithoutFaultAndLoggedError) {
   expect_failure("node 0 logged at 00:01:45: error: cannot free orphan 7");
 }
 
+TEST_F(ChaosVerdictTest, AcceptsOnlyAnInjectedCrash) {
+  const std::string prefix = "1970-01-01 00:05:05.000000 error: the daemon (pid 7) ";
+  add_round("crash", 0, 300s, 320s);
+  logs_.at(0) = prefix + "has crashed; a new one\n" + prefix + "was ended by signal 9 (Killed)\n";
+  EXPECT_EQ(run_check(), 0) << read_file(volume_ / "verdict.txt");
+  logs_.at(2) = logs_.at(0);
+  expect_failure("node 2 logged at 00:05:05");
+  logs_.at(0) += prefix + "was ended by signal 6 (Aborted)\n";
+  expect_failure("node 0 logged at 00:05:05");
+}
+
 TEST_F(ChaosVerdictTest, RejectsFailedReports) {
   farm_.update({{"ok", false}, {"failure", "wrong byte"}});
   expect_failure("farm: wrong byte");
