@@ -367,7 +367,12 @@ LockMode CachedLock::get_required_mode(LockQueueing queueing) const {
   if (is_covering(held_mode_, mode)) {
     return LockMode::kNull;
   }
-  return is_write_blocked_ && is_write_mode(mode) ? requested_mode : mode;
+  if (!is_write_blocked_ || !is_write_mode(mode)) {
+    return mode;
+  }
+  // The registration of a range reader, for which this node waits, would queue behind that request.
+  const bool must_withdraw = queueing != LockQueueing::kTry && is_write_mode(requested_mode);
+  return must_withdraw ? LockMode::kNull : requested_mode;
 }
 
 std::optional<LockRequest> CachedLock::find_request() const {

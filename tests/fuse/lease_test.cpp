@@ -201,6 +201,17 @@ TEST_F(LeaseTest, RejoinDropsCachedAttributesAndPages) {
   EXPECT_EQ(mapping.read_byte(0), 'n');
 }
 
+TEST_F(LeaseTest, StopEndsARejoinThatIsRestoringReferences) {
+  create_remotely("file");
+  const FileDescriptor file = open_file("file");
+  detach_filesystem();
+  auto rejoin = start_blocked_call("add_reference", [&] { attach_filesystem(); });
+  await_on_loop([&] { return session_->stop(); });
+  rejoin.get();
+  unblock_calls();
+  EXPECT_EQ(read_text(file), "<ENOTCONN>");
+}
+
 TEST_F(LeaseTest, DropsTheReferenceOfAnInodeForgottenDuringTheRejoin) {
   const InodeId id = create_remotely("file");
   ASSERT_TRUE(open_file("file").is_valid());

@@ -3,6 +3,7 @@
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
@@ -217,6 +218,25 @@ TEST_F(OpenFileTest, CallsOfAFencedNodeDestroyNoDataOfOthers) {
   EXPECT_EQ(read_all(remote_files[1]), "remote");
   ASSERT_SYSCALL(::ftruncate(direct.get(), 0));
   EXPECT_EQ(read_all(remote_files[1]), "");
+}
+
+TEST_F(OpenFileTest, RejoinedNodeHasTheSizesBeforeItServes) {
+  constexpr size_t kFileCount = 200;
+  ASSERT_TRUE(start_cluster(3));
+  std::vector<FileDescriptor> readers;
+  readers.reserve(kFileCount);
+  for (size_t index = 0; index < kFileCount; ++index) {
+    readers.push_back(open_file(get_path(2, std::to_string(index)), O_RDONLY | O_CREAT));
+    write_file(get_path(0, std::to_string(index)), "");
+  }
+  ASSERT_TRUE(apply_node_action(2, "pause"));
+  for (size_t index = 0; index < kFileCount; ++index) {
+    write_file(get_path(0, std::to_string(index)), "remote");
+  }
+  ASSERT_TRUE(apply_node_action(2, "resume"));
+  struct statfs usage{};
+  ASSERT_SYSCALL(::statfs(get_path(2).c_str(), &usage));  // Waits for the rejoin.
+  EXPECT_EQ(std::ranges::count(readers, 6, get_cached_size), kFileCount);
 }
 
 TEST_F(OpenFileTest, RunningProgramAndOpenWriterExcludeEachOther) {
