@@ -71,10 +71,15 @@ Task<Output> call_with_value(Task<T>& task, Function& function) {
 }
 
 // A cancellation destroys `task` before the captures of `function`, which it may use.
+// The finished `task` can still own lock guards, so it ends before the next task starts.
 template <typename Output, typename T, typename Function>
 [[gnu::noinline]] Task<Output> await_and_call(Function function, Task<T> task) {
   co_await TaskCompletion<T>{task};
-  co_return co_await call_with_value<Output>(task, function);
+  Task<Output> next = [&] {
+    Task<T> finished = std::move(task);
+    return call_with_value<Output>(finished, function);
+  }();
+  co_return co_await next;
 }
 
 }  // namespace detail

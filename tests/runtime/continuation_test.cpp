@@ -89,6 +89,18 @@ TEST_F(ContinuationTest, CancellationDestroysCaptures) {
   EXPECT_EQ(*resource, 1);
 }
 
+// The resource stands for a lock guard, which must not be held while a later step waits.
+TEST_F(ContinuationTest, FinishedTaskEndsBeforeTheNextOneStarts) {
+  auto resource = std::make_shared<int>(1);
+  const std::weak_ptr<int> observer = resource;
+  Task<Result<int>> first =
+      and_then(return_later(1), [held = std::move(resource)](int value) { return value + *held; });
+  Task<Result<bool>> chain = and_then(std::move(first), [&](int) {
+    return and_then(return_later(0), [&](int) { return observer.expired(); });
+  });
+  EXPECT_EQ(run_task(std::move(chain)), true);
+}
+
 TEST_F(ContinuationTest, StartedTaskIsReadyUnlessItSuspends) {
   Task<Result<int>> immediate = start_task(loop_, return_at_once(1));
   Task<Result<int>> delayed = start_task(loop_, return_later(2));
