@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "base/buffer.h"
@@ -63,13 +64,23 @@ class Caller {
   virtual bool is_in_group(uint32_t group_id) = 0;
 };
 
+// The time at which a change takes effect. A clock that the caller read before the wait for the
+// inode's lock would move the time back behind the changes that other nodes made meanwhile.
+struct CurrentTime {};
+using NewTime = std::variant<Timestamp, CurrentTime>;
+
+inline Timestamp resolve_time(const NewTime& time, Timestamp now) {
+  const Timestamp* const explicit_time = std::get_if<Timestamp>(&time);
+  return explicit_time != nullptr ? *explicit_time : now;
+}
+
 struct AttributeChanges {
   std::optional<uint32_t> permissions;
   std::optional<uint32_t> user_id;
   std::optional<uint32_t> group_id;
   std::optional<uint64_t> size;  // Also sets the modification time, unless that is given.
-  std::optional<Timestamp> access_time;
-  std::optional<Timestamp> modification_time;
+  std::optional<NewTime> access_time;
+  std::optional<NewTime> modification_time;
   // Clears set-user-ID and set-group-ID as far as Linux does for `caller`, which is an
   // unprivileged member of the group if it is null.
   bool clears_privileges = false;

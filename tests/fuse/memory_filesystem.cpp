@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <ctime>
+
 #include "base/scope_exit.h"
 
 namespace rollfs {
@@ -62,8 +64,10 @@ Task<Result<Attributes>> MemoryFilesystem::set_attributes(InodeId id, AttributeC
   attributes.mode = (attributes.mode & S_IFMT) | changes.permissions.value_or(attributes.mode);
   attributes.user_id = changes.user_id.value_or(attributes.user_id);
   attributes.group_id = changes.group_id.value_or(attributes.group_id);
-  attributes.access_time = changes.access_time.value_or(attributes.access_time);
-  attributes.modification_time = changes.modification_time.value_or(attributes.modification_time);
+  const Timestamp now{.seconds = std::time(nullptr)};
+  attributes.access_time = resolve_time(changes.access_time.value_or(attributes.access_time), now);
+  attributes.modification_time =
+      resolve_time(changes.modification_time.value_or(attributes.modification_time), now);
   file.data.resize(changes.size.value_or(file.data.size()));
   co_return read_attributes(file);
 }

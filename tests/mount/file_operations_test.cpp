@@ -146,6 +146,17 @@ TEST_F(FileOperationsTest, ChangesModeOwnerAndTimes) {
   }
 }
 
+// The change time is read under the inode's lock. An earlier one could undo a concurrent change's.
+TEST_F(FileOperationsTest, TouchSetsAllTimesToTheChangeTime) {
+  write_file(get_path(0, "file"), "data");
+  ASSERT_SYSCALL(::utimensat(AT_FDCWD, get_path(1, "file").c_str(), nullptr, 0));
+  const struct stat touched = get_attributes(get_path(0, "file"));
+  for (const timespec& time : {touched.st_atim, touched.st_mtim}) {
+    EXPECT_EQ(time.tv_sec, touched.st_ctim.tv_sec);
+    EXPECT_EQ(time.tv_nsec, touched.st_ctim.tv_nsec);
+  }
+}
+
 TEST_F(FileOperationsTest, ReportsCapacityAndUsage) {
   struct statvfs statistics{};
   ASSERT_SYSCALL(::statvfs(get_path(1).c_str(), &statistics));

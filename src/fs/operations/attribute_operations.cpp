@@ -157,9 +157,9 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
   }
   fields.user_id = changes.user_id.value_or(fields.user_id);
   fields.group_id = changes.group_id.value_or(fields.group_id);
-  fields.access_time = changes.access_time.value_or(fields.access_time);
-  fields.modification_time =
-      changes.modification_time.value_or(changes.size ? now : fields.modification_time);
+  fields.access_time = resolve_time(changes.access_time.value_or(fields.access_time), now);
+  fields.modification_time = resolve_time(
+      changes.modification_time.value_or(changes.size ? now : fields.modification_time), now);
   fields.change_time = now;
   if (sets_directory_time) {
     DirectoryIndexFields& index = file.directory->modify_fields();

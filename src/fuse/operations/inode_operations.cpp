@@ -11,10 +11,8 @@ namespace {
 // copy_file_range() returns a short count beyond this size, so that its caller can take signals.
 constexpr uint64_t kMaxCopySize = 64 * kMiB;
 
-AttributeChanges decode_attribute_changes(const fuse_setattr_in& input, WallTime now) {
+AttributeChanges decode_attribute_changes(const fuse_setattr_in& input) {
   const auto has_flag = [&](uint32_t flag) { return (input.valid & flag) != 0; };
-  const Timestamp current_time{now.time_since_epoch() / 1s,
-                               static_cast<uint32_t>((now.time_since_epoch() % 1s).count())};
   AttributeChanges changes{.clears_privileges = has_flag(FATTR_KILL_SUIDGID)};
   if (has_flag(FATTR_MODE)) {
     changes.permissions = input.mode & ALLPERMS;
@@ -30,12 +28,12 @@ AttributeChanges decode_attribute_changes(const fuse_setattr_in& input, WallTime
   }
   if (has_flag(FATTR_ATIME)) {
     changes.access_time = has_flag(FATTR_ATIME_NOW)
-                              ? current_time
+                              ? NewTime(CurrentTime())
                               : Timestamp{static_cast<int64_t>(input.atime), input.atimensec};
   }
   if (has_flag(FATTR_MTIME)) {
     changes.modification_time = has_flag(FATTR_MTIME_NOW)
-                                    ? current_time
+                                    ? NewTime(CurrentTime())
                                     : Timestamp{static_cast<int64_t>(input.mtime), input.mtimensec};
   }
   return changes;
@@ -73,7 +71,7 @@ Task<Result<Reply>> Operations::set_attributes(Request& request) {
   const KernelInodeId inode = request.header.nodeid;
   const InodeId id = CO_TRY((input.valid & FATTR_FH) != 0 ? resolve_open_file(inode, input.fh)
                                                           : resolve_inode(inode));
-  AttributeChanges changes = decode_attribute_changes(input, loop_.get_wall_time());
+  AttributeChanges changes = decode_attribute_changes(input);
   RequestCaller caller(request.header, /*is_known_unprivileged=*/changes.size.has_value());
   changes.caller = &caller;
   const Attributes attributes = CO_TRY(co_await filesystem_.set_attributes(id, changes));
