@@ -48,3 +48,7 @@ kernel discard it, also one that the daemon sends before it has read the request
 `bench history --interval 500us` on 3 nodes, one run of 20 s each: 7 refusals before, 0 after. Each change of the
 permissions costs a node that knows the inode and uses it again one worker job and normally one GETATTR. Nothing else gains a request.
 The kernel stores nothing during a local `truncate` or `fallocate`, so the worker gives up after 500 attempts.
+
+The held GETATTR must own no lock guard, or the worker's GETATTR queues behind a writer that waits for it. That deadlocked
+some chaos runs: `then()` kept the finished operation, and the guard in its frame, until the continuation had ended.
+It now destroys the operation first (`ContinuationTest.FinishedTaskEndsBeforeTheNextOneStarts`).
