@@ -22,6 +22,13 @@ lowers it by a sixth. The load differs too: `c01645c` collapsed in its cold star
 **The budgets of 2.5 cores, 20 frames and 4 `malloc` calls are missed.** At `d4ee775`, the daemons took 6.8 cores of user
 time and 9.4 of system time at 10,000 files/s, in seconds 20 to 32 of the main job. They created fewer than 20 threads/s.
 
+These are alternating runs of the whole product at 12,000 files/s on that machine, for 10 s after a warm-up of 20 s:
+
+| Commit | Scratch p50, ms | Scratch p99, ms | Background p99, ms | Daemons, user and system cores |
+|---|---|---|---|---|
+| 1.1.1 | 5.9, 5.2, 6.4 | 35.8, 25.6, 35.8 | 15.5, 12.2, 15.7 | Not recorded |
+| `aa090a1` | 3.9, 4.0, 4.6 | 18.4, 18.7, 23.8 | 9.3, 9.2, 11.6 | 6.2-6.3 and 9.4 |
+
 *Side by side* means clusters of 8 nodes that ran at the same time on a saturated machine, with one seed and 800 files/s.
 It resolves about 5% of the user time.
 
