@@ -120,12 +120,12 @@ Task<Result<>> Coordinator::process_changes() {
   hand_over_if_departing(next, cluster);
   update_recoveries(next, cluster);
   suspicion_.mark_suspects(next, context_.loop.get_time());
-  const RequestExecutor::EditBatch edits = requests_.apply_edits(next);
+  const ClusterRequestExecutor::EditBatch edits = requests_.apply_edits(next);
   if (!edits.empty() || has_changes(*view, next)) {
     assign_shards(*view, next);
     CO_TRY(co_await commit_view(std::move(next)));
   }
-  RequestExecutor::complete_edits(edits);
+  ClusterRequestExecutor::complete_edits(edits);
   for (size_t index = 0; index < joins.size(); ++index) {
     joins[index]->result.set_value(std::move(join_results[index]));
   }

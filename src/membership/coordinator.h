@@ -5,10 +5,10 @@
 #include <set>
 
 #include "base/rate_limit.h"
+#include "membership/cluster_request_executor.h"
 #include "membership/failure_detector.h"
 #include "membership/local_member.h"
 #include "membership/rejoin_backoff.h"
-#include "membership/request_executor.h"
 #include "membership/suspicion.h"
 #include "runtime/task_scope.h"
 
@@ -63,7 +63,7 @@ class Coordinator {
   MembershipContext& context_;
   LocalMember& member_;
   Trigger trigger_;
-  RequestExecutor requests_;
+  ClusterRequestExecutor requests_;
   JoinBatch pending_joins_;
   Mutex admission_mutex_;  // Held from the check of a candidate's key to its admission.
   RejoinBackoff backoff_;

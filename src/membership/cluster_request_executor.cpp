@@ -1,4 +1,4 @@
-#include "membership/request_executor.h"
+#include "membership/cluster_request_executor.h"
 
 #include "base/log.h"
 #include "base/probe.h"
@@ -24,11 +24,11 @@ Result<> switch_version(View& next, const View& voters, ProtocolVersion target) 
 
 }  // namespace
 
-Task<Result<>> RequestExecutor::execute_request(const ClusterRequest& request) {
+Task<Result<>> ClusterRequestExecutor::execute_request(const ClusterRequest& request) {
   return std::visit([this](const auto& body) { return execute(body); }, request);
 }
 
-Task<Result<>> RequestExecutor::execute(VersionChangeRequest request) {
+Task<Result<>> ClusterRequestExecutor::execute(VersionChangeRequest request) {
   const ViewPointer view = member_.get_view();
   if (is_changing_version_) {
     co_return make_error(EBUSY, "another version change is in progress");
@@ -55,15 +55,15 @@ Task<Result<>> RequestExecutor::execute(VersionChangeRequest request) {
   co_return result;
 }
 
-Task<Result<>> RequestExecutor::execute(const ForgetRequest& request) {
+Task<Result<>> ClusterRequestExecutor::execute(const ForgetRequest& request) {
   return submit_edit([request](View& next) { return forget_node(next, request.node_name); });
 }
 
-Task<Result<>> RequestExecutor::execute(const SoftwareDeclaration& declaration) {
+Task<Result<>> ClusterRequestExecutor::execute(const SoftwareDeclaration& declaration) {
   return submit_edit([declaration](View& next) { return declare_software(next, declaration); });
 }
 
-Task<Result<>> RequestExecutor::execute(EvictionRequest request) {
+Task<Result<>> ClusterRequestExecutor::execute(EvictionRequest request) {
   const ScopeExit withdraw([&] { evictions_.erase(request.id); });
   while (member_.get_view()->find_member(request.id) != nullptr) {
     evictions_.insert(request.id);
@@ -78,7 +78,7 @@ Task<Result<>> RequestExecutor::execute(EvictionRequest request) {
   co_return {};
 }
 
-Task<Result<>> RequestExecutor::submit_edit(Edit edit) {
+Task<Result<>> ClusterRequestExecutor::submit_edit(Edit edit) {
   const auto pending = std::make_shared<PendingEdit>();
   pending->apply = std::move(edit);
   pending_edits_.push_back(pending);
@@ -86,14 +86,14 @@ Task<Result<>> RequestExecutor::submit_edit(Edit edit) {
   co_return co_await pending->committed.take_value();
 }
 
-RequestExecutor::EditBatch RequestExecutor::apply_edits(View& next) {
+ClusterRequestExecutor::EditBatch ClusterRequestExecutor::apply_edits(View& next) {
   for (const auto& edit : pending_edits_) {
     edit->result = edit->apply(next);
   }
   return std::exchange(pending_edits_, {});
 }
 
-void RequestExecutor::complete_edits(const EditBatch& edits) {
+void ClusterRequestExecutor::complete_edits(const EditBatch& edits) {
   for (const auto& edit : edits) {
     edit->committed.set_value(edit->result);
   }

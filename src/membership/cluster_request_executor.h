@@ -8,7 +8,7 @@
 namespace rollfs {
 
 // Turns requests into edits, which the Coordinator includes in its next view.
-class RequestExecutor {
+class ClusterRequestExecutor {
  public:
   // Changes `next`, which is complete except for its shards, or fails and changes nothing.
   using Edit = std::function<Result<>(View& next)>;
@@ -21,7 +21,7 @@ class RequestExecutor {
   using EditBatch = std::vector<std::shared_ptr<PendingEdit>>;
 
   // `trigger` starts the coordinator's next batch of changes.
-  RequestExecutor(LocalMember& member, VersionChanger& changer, Trigger& trigger)
+  ClusterRequestExecutor(LocalMember& member, VersionChanger& changer, Trigger& trigger)
       : member_(member), changer_(changer), trigger_(trigger) {}
 
   // Returns once a committed view satisfies `request`.
