@@ -14,6 +14,7 @@ TEST_P(FragmentedRemovalTest, LeavesRoomInTheSlotTableForWrites) {
   create_file({.disk = {.size = 2 * kGiB}});
   SimulatedNode& writer = get_node(1);
   std::vector<InodeId> files;
+  files.reserve(kFileCount);
   for (size_t index = 0; index < kFileCount; ++index) {
     files.push_back(require_value(writer.create_file(fmt::format("/{}", index))));
   }

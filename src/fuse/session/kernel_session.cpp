@@ -9,7 +9,7 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
     : loop_(reactor.get_environment().loop),
       channel_(channel),
       shared_state_(shared_state),
-      options_(options),
+      options_(std::move(options)),
       watch_(std::move(watch)),
       init_responder_(channel),
       workers_(reactor),
@@ -17,37 +17,37 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
           loop_, channel, workers_, shared_state.inodes_with_pages,
           [this](KernelInodeId inode) { page_writer_.send_early_replies(inode); },
           [this](KernelInodeId inode) { return writable_pages_.may_have_stores(inode); }),
-      store_errors_(loop_, workers_, table_, options.device_number),
+      store_errors_(loop_, workers_, table_, options_.device_number),
       page_writer_(loop_, channel, table_, pages_, twins_, store_errors_,
                    [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
       write_back_barrier_(loop_, channel, workers_, requests_),
       writable_pages_(
           {loop_, table_, pages_, page_writer_, twins_, store_errors_,
-           options.forces_write_back_barrier || has_copied_write_backs() ? &write_back_barrier_
-                                                                         : nullptr,
+           options_.forces_write_back_barrier || has_copied_write_backs() ? &write_back_barrier_
+                                                                          : nullptr,
            [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }},
-          options.max_writable_page_size),
-      mapped_reads_(options.device_number, workers_, table_, pages_, writable_pages_,
+          options_.max_writable_page_size),
+      mapped_reads_(options_.device_number, workers_, table_, pages_, writable_pages_,
                     [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
-      names_(loop_, channel, workers_, table_, options.max_inode_count),
+      names_(loop_, channel, workers_, table_, options_.max_inode_count),
       sizes_(loop_, channel, workers_, pages_),
-      open_files_({loop_, channel, workers_, table_, pages_, sizes_, options.device_number},
+      open_files_({loop_, channel, workers_, table_, pages_, sizes_, options_.device_number},
                   [this] { return mode_ != Mode::kServing; }),
       metadata_cache_(loop_, channel, workers_, table_, sizes_, std::move(pause_guard)),
-      permissions_({loop_, workers_, table_, requests_, options.device_number,
+      permissions_({loop_, workers_, table_, requests_, options_.device_number,
                     [this] { return mode_ != Mode::kServing; }}),
-      directory_mover_(loop_, workers_, table_, requests_, options.mountpoint,
-                       options.device_number),
+      directory_mover_(loop_, workers_, table_, requests_, options_.mountpoint,
+                       options_.device_number),
       references_(loop_, table_, names_, [this](KernelInodeId inode) { erase_inode_state(inode); }),
-      lost_locks_(options.device_number, table_, workers_, std::move(lost_lock_holders)),
+      lost_locks_(options_.device_number, table_, workers_, std::move(lost_lock_holders)),
       file_locks_(loop_, channel, table_, lost_locks_, std::move(lock_owners), scheduler_),
-      scheduler_(loop_, *this, {.timeout = options.request_timeout}),
+      scheduler_(loop_, *this, {.timeout = options_.request_timeout}),
       memory_limiter_({.loop = loop_,
                        .requests = requests_,
                        .scheduler = scheduler_,
                        .is_invalidating_pages = [this] { return pages_.is_invalidating_any(); },
                        .has_blocking_job = [this] { return workers_.has_unfinished_job(); }},
-                      options.max_request_memory_size) {}
+                      options_.max_request_memory_size) {}
 
 Task<Result<>> KernelSession::serve_requests(MountBackend& backend) {
   backend_ = &backend;
@@ -84,9 +84,9 @@ Result<std::unique_ptr<FuseSession>> FuseSession::create(Reactor& reactor, FuseC
   std::unique_ptr<PauseGuard> pause_guard = TRY(PauseGuard::create());
   ProcessWatcher lock_owners = TRY(ProcessWatcher::create(reactor));
   ProcessWatcher lost_lock_holders = TRY(ProcessWatcher::create(reactor));
-  return std::make_unique<KernelSession>(reactor, channel, shared_state, options, std::move(watch),
-                                         std::move(pause_guard), std::move(lock_owners),
-                                         std::move(lost_lock_holders));
+  return std::make_unique<KernelSession>(reactor, channel, shared_state, std::move(options),
+                                         std::move(watch), std::move(pause_guard),
+                                         std::move(lock_owners), std::move(lost_lock_holders));
 }
 
 }  // namespace rollfs
