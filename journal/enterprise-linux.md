@@ -62,9 +62,10 @@ So the call keeps failing with a clear error. A mount of a volume that cannot ch
 The kernels were built from the AlmaLinux sources with a minimal configuration. EL9 does not build 9p, which the
 test needs, so that took local patches; FUSE, AIO, the block layer and SCSI were unchanged.
 
-With the executable of the RPM and glibc 2.34, at several commits, `iscsi` passed in 2 of 5 runs on 9.8 and in its one
+With the executable of the RPM and glibc 2.34, at several commits, `iscsi` passed in 3 of 6 runs on 9.8 and in its one
 run on 9.0. In the other three a request never returned. When a further run reproduced that, a node kept the
 inode lock of a file of the `permission` workload for good. Chaos runs without a block device have such a hang too.
+`multipath`, `slow-write`, `stale-key`, `failed-path` and `offline` each passed once on 9.8.
 
 Of the 142 tests of `fuse_test` on 9.8, 126 passed, 13 were skipped for `MAP_SHARED` or attributes in LOOKUP replies,
 and 3 failed. They close a file while another call on it is blocked, and `fuse_flush` takes the inode lock there.

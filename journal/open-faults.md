@@ -123,7 +123,7 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
 - File handles go stale with the kernel's inode, since `FUSE_EXPORT_SUPPORT` is not built: xfstests generic/426, 467, 477, 756
   and 777 fail. It needs kernel identifiers that are inode numbers, and an INIT flag with which 1.1.1 refuses the mount.
   generic/074 has not been run to its end at full size.
-- [Enterprise Linux 9](enterprise-linux.md): no `MAP_SHARED`, and no run on an installed system. `san-test.sh iscsi` hung there in 3 of 6
+- [Enterprise Linux 9](enterprise-linux.md): no `MAP_SHARED`, and no run on an installed system. `san-test.sh iscsi` hung there in 3 of 7
   runs, on an inode lock that was never released. Three tests of `fuse_test` fail on its kernel, where `close` takes the inode lock.
 - While the disk does not answer, a killed daemon stays, with its sockets open, so peers notice its death only by its silence.
 - `bench history` forks three children per mount from its large process, which is not measured with 1,000 mounts. It checks
