@@ -58,7 +58,7 @@ second descriptor.
 It has one more cost. `close` now waits while the daemon is stopped, and so does the start of a child process
 that closes what it inherits. Tests that pause a node and run `rollfs cluster node resume` from a process with a
 descriptor on it deadlock. The mount tests now start their commands from a thread with its own descriptor table.
-The reproducer `mapping_on_fenced_node.py` has the same deadlock with any daemon that reports a lost store at
+Any test that pauses a node under its own mapping has the same deadlock with a daemon that reports a lost store at
 `close`; it has to resume the node with a signal, or from a process that was started earlier.
 
 ## Processes that lose a lock (1.2)

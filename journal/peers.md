@@ -94,3 +94,33 @@ to 93%; it now [polls](polling.md) for the next request, which the floor does no
 OCFS2 takes about 0.19 s for each file of `tar -x` in 8 guests, and `strace` puts that time in the creating `openat`.
 Its guests retransmitted at most 8 of 19,000 TCP segments, so the switch is not the cause. This is why the source tree of the guests
 is so small. The losses of rollfs there, `rm -rf` and the imports, were not profiled.
+
+## Method
+
+The *peer harness* starts the other filesystems and contains the load generator, `fsload`. It is not
+part of this repository. Prepare it as its README says, and install `vdeplug`. As root, this starts one
+filesystem and runs the workload that each line of its input names:
+
+```
+printf '%s\n' populate scratch-private scratch-shared hot-read publish ping-pong applications |
+  DURATION_SECONDS=3 SOURCE_TREE=/usr/include/linux/netfilter \
+  scripts/peers/measure.sh build/release/rollfs "$HARNESS" "$WORK" gfs2 8
+```
+
+The other guests are `ocfs2`, `rollfs`, `floor` and `ext4`. For them, `fsload` was compiled with
+`kHotFileCount = 200`. The native filesystems are `moosefs`, `glusterfs` and `rollfs-native`, with
+`SOURCE_TREE=/usr/include/linux`. `MOUNT_OPTIONS=writeback` selects that mode.
+
+| Part | Setup |
+|---|---|
+| Host | A 32-core AMD EPYC virtual machine with Linux 7.3 |
+| Guests | Linux 6.1.197 under QEMU 7.2 without KVM, with 2 vCPUs and 1.5 GiB each |
+| OCFS2, GFS2 | 8 journals, `noatime`, no fencing for GFS2 |
+| MooseFS 3.0.117, GlusterFS 10.3 | One data server on tmpfs, one copy, default caching |
+| rollfs | Default options, protocol 1.1, no injected latency. Its daemons raise their own priority |
+| FUSE floor | One in each guest, so it runs only the workloads that share nothing |
+
+The filesystems of a table stayed mounted and took turns, one run each. The host had no other load than
+the idle clusters, which took up to 5 cores. The applications ran in all guest clusters at once, and
+partly beside the native ones. Other load may have slowed the second run on OCFS2. Emulation inflates CPU,
+network and disk costs unevenly, so compare guest figures only with each other.

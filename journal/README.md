@@ -1,0 +1,105 @@
+# Journal
+
+Each file records one decision: the problem, the options, the numbers and what failed. A file describes the code at the time
+of its decision, and [the manual](../README.md#documentation) the present. [Open faults](open-faults.md) lists what is wrong or missing.
+
+## Design and storage
+
+- [metadata-and-replay](metadata-and-replay.md): Metadata in single sectors, and copy-on-write for everything else
+- [space-pools](space-pools.md): Allocation pools in the slot table, instead of held groups
+- [preallocation](preallocation.md): Unwritten extents for `fallocate`, and overwrites on a full volume
+- [fragmented-removal](fragmented-removal.md): A removal returns its own fragments before they fill the slot table
+- [pending-commits](pending-commits.md): No call sees a write, truncation or rename before its commit
+- [open-locks](open-locks.md): Orphans are freed through a queued open lock
+- [orphan-limits](orphan-limits.md): The slot table extends into records, so orphans have no limit
+- [posix-features](posix-features.md): Holes, temporary files, extended attributes, and ACLs per volume
+- [grow](grow.md): How members learn of new groups in an online growth
+- [fsck](fsck.md): The scan order of the check, and its record of ownership
+- [repair](repair.md): The repair rebuilds from the records, and overwrites nothing in use
+
+## Locks
+
+- [lock-manager](lock-manager.md): Crossing messages, lock values and the rebuild of a shard
+- [lock-mirror](lock-mirror.md): Backups of a node's locks, so that shards move before its eviction
+- [lock-bounds](lock-bounds.md): Bounds survive several losses without mirroring every grant
+- [inode-lock-value](inode-lock-value.md): The inode travels in its lock value
+- [lock-owners](lock-owners.md): An owner passes committed state to readers without a home write
+- [range-locks](range-locks.md): One read lock for 32 records, and the prefetch of tree walks
+- [lock-prediction](lock-prediction.md): Moving a lock before the next node requests it
+- [write-forwarding](write-forwarding.md): Writes to a contended file go to one node
+- [file-locks](file-locks.md): Where byte ranges are stored, strict closes, and lost locks
+
+## Directories
+
+- [shared-directories](shared-directories.md): Bucket locks for a directory that many nodes write
+- [operation-shipping](operation-shipping.md): Bucket locks compared with shipping operations to an owner
+- [bucket-epoch](bucket-epoch.md): A random epoch validates the lock values of buckets
+- [directory-cold-start](directory-cold-start.md): Sharing and splitting a new directory without a stall
+- [directory-times](directory-times.md): Exact times of a shared directory, except for scratch files
+- [directory-backlog](directory-backlog.md): Scratch files in an overload, and while a node is lost
+- [readers-beside-writers](readers-beside-writers.md): Hold times for the index while readers and a writer alternate
+
+## FUSE and the kernel
+
+- [fuse-protocol](fuse-protocol.md): What the kernel may cache, and how it is revoked
+- [page-cache](page-cache.md): `direct_io` instead of the page cache, also for read-only opens
+- [kernel-attributes](kernel-attributes.md): Attributes that the kernel discards, limits or stores late
+- [late-callers](late-callers.md): Revoking names without assuming when their callers run
+- [permission-checks](permission-checks.md): Repeating the checks that the kernel makes with old attributes
+- [remote-renames](remote-renames.md): Working directories and mounts follow a remote rename
+- [open-file-sizes](open-file-sizes.md): Watchers keep the kernel's cached size current, and `ETXTBSY`
+- [coherent-mappings](coherent-mappings.md): One node at a time has writable pages of a file
+- [shared-mappings](shared-mappings.md): The replaced design of 1.1, and reads into a mapping
+- [request-scheduling](request-scheduling.md): Requests across rejoins, disk outages, signals and the memory limit
+- [daemon-restart](daemon-restart.md): The supervisor restarts a crashed daemon under its mount
+
+## Membership, network and disk
+
+- [membership](membership.md): Mechanisms of views, heartbeats and takeover
+- [repeated-failures](repeated-failures.md): Failures that end just before their timeout add up
+- [two-failures](two-failures.md): A successor continues the eviction timeouts
+- [peer-transport](peer-transport.md): Reliable, ordered and batched messages between nodes
+- [block-device](block-device.md): Reservations by passthrough, the host lock and multipath
+- [san-fencing](san-fencing.md): Five faults of fencing on SCSI targets
+- [disk-stand-in](disk-stand-in.md): Threads, reissued commands and power loss in the stand-in
+
+## Upgrades and operation
+
+- [version-negotiation](version-negotiation.md): One active protocol version, stored on the disk
+- [version-change](version-change.md): Finalize and rollback under load
+- [release-compatibility](release-compatibility.md): Tagged handover sections, the end of protocol 1.0, and counters
+- [handover-node-state](handover-node-state.md): Moving a node's membership and locks into another process
+- [handover-process](handover-process.md): Moving a mount into another process
+- [upgrade-pause](upgrade-pause.md): Shortening the pause of a live upgrade
+- [rolling-upgrade](rolling-upgrade.md): Testing upgrades against binaries that are built from old releases
+- [enterprise-linux](enterprise-linux.md): Linux AIO, glibc 2.34, and why `MAP_SHARED` fails on EL9
+- [operator-tools](operator-tools.md): The control socket, queries across nodes, metrics and the package
+- [local-cluster](local-cluster.md): Process control of a local cluster without a manager daemon
+
+## Performance
+
+- [capacity-1.2](capacity-1.2.md): The scratch capacity of 1.2 against 1.1.1
+- [scratch-capacity](scratch-capacity.md): The first optimizations of the main job
+- [capacity-profile](capacity-profile.md): The profile of the main job on 32 cores
+- [cheap-requests](cheap-requests.md): Plain calls for work that does not wait
+- [cheap-messages](cheap-messages.md): The cost of a message and of a loop iteration
+- [polling](polling.md): Polling for the next request of a sequential program
+- [prefetch-and-handoff](prefetch-and-handoff.md): Read-ahead, stat-ahead and the handoff of a new file
+- [bulk-transfers](bulk-transfers.md): Sequential transfers and small writes
+- [cache-budget](cache-budget.md): One memory budget for all caches
+- [large-volumes](large-volumes.md): Forty million files
+- [scale](scale.md): A thousand nodes, and 64 machines
+- [peers](peers.md): Method and profiles of the comparison with other filesystems
+- [load-generator](load-generator.md): An open-loop generator that shares its cores with the daemons
+- [measurements-1.1](measurements-1.1.md): Stalls, pauses and application times that were not repeated for 1.2
+
+## Tests and audits
+
+- [cluster-simulation](cluster-simulation.md): The reference model of the simulation
+- [observed-changes](observed-changes.md): Which changes an observation makes durable in that model
+- [history-checker](history-checker.md): Checking the promises from a record of calls on real mounts
+- [fuzzing](fuzzing.md): The fuzz targets, their runs and their findings
+- [fault-audit](fault-audit.md): The audit of the promises of 0.1.0
+- [promise-audit](promise-audit.md): The audit of the promises of 1.1
+- [architecture-review](architecture-review.md): The review of the architecture, and of changed test checks
+- [new-user-audit](new-user-audit.md): Following the manual as a new user
