@@ -1,8 +1,61 @@
 # Open faults
 
-Every known fault, miss and unfinished piece of work. Remove an entry with its fix.
+Every known fault, miss and unfinished piece of work, with the worst first in each group. Remove an entry with its fix.
 
 ## Wrong answers, losses and hangs
+
+### Lost or misplaced data
+
+- A `read` into a shared mapping can lose its data where the daemon cannot find the buffer: with io_uring or AIO, from another
+  mount, and before Linux 6.16. A `stat` of the mapped file, on any node, now drops the pages too.
+- A store beside the target range of a running `copy_file_range` can be lost if the node's first `O_RDWR` descriptor of that
+  file is opened during the call: the kernel discards the partial pages after the reply.
+- Before Linux 6.16, the write-back barrier gives up after 250 ms if the holder of the kernel's inode lock may be waiting for
+  it. If that thread was only starved, its write-backs are lost, and reported ([mappings](coherent-mappings.md)).
+- A process that keeps its descriptor, and exits without checking `close` or touching the mapping again, learns nothing of
+  stores that were lost in a fencing. The error is also dropped when the kernel forgets the inode.
+- With AIO or io_uring, or for a caller that the daemon cannot trace, `RWF_NOAPPEND` still appends.
+- The cached size stays too large for a moment after a shrink by a node with writable pages, or one that overlaps another change;
+  and for good if an unprivileged daemon cannot reach the file by its last path. `O_APPEND` positions are then wrong.
+- A process that lost a file lock can still store to a mapped page that another local process has faulted in, and a
+  return to 1.1.1 lifts its barrier ([file locks](file-locks.md)).
+
+### Failures and rejoins
+
+- On LIO, a preemption that is interrupted while it waits for a slow write has taken that write off the target's list,
+  so a repetition on another path or by another node does not wait for it. From reading only ([fencing](san-fencing.md)).
+- Two documented requirements of a SAN are not checked: force unit access with a volatile cache, and distinct initiator
+  names. A replay waits for a node that shares a registration only while that node writes heartbeats.
+- [Open files](open-file-sizes.md): an evicted node's `sendfile`, `splice`, `copy_file_range` and AIO reads stop at its last
+  size until its rejoin, and after it if restoring the size takes over 1 s. Nothing keeps others from overwriting a program that it runs.
+- One stale `stat` in `san-test.sh multipath`, on Linux 6.1: about 50 ms after its whole guest resumed from a pause of
+  9 s, a fenced node returned an old size within 0.2 ms, so probably from the kernel's cache. Kernel timeouts count jiffies,
+  which one CPU advances, and the emulator may not have run that one yet. The cause is inferred, not observed.
+- A pause of a whole machine that stops `CLOCK_BOOTTIME` extends its lease, and it then answers from its caches for up to 1 s.
+- If the daemon is stopped while a page is being read, the supervisor cannot drop the pages of that file after it. It could
+  invalidate them in separate ranges.
+- A thread that sleeps uninterruptibly, outside memory reclaim, or is preempted just as it starts to wait for its reply,
+  counts as having processed it. A LOOKUP reply that creates an inode after the lease has lapsed keeps its attributes for
+  up to 1 s, unless the daemon runs and has detached its filesystem ([late callers](late-callers.md)).
+- A fatal signal does not end the wait of a caller that the daemon's `/proc` does not show, or of one that waits for a
+  kernel lock behind another call. While the request memory is full, a killed process whose request is unread waits in
+  its FLUSH, and the 30 s of a request start only when it is read ([scheduling](request-scheduling.md)).
+- Calls wait instead of failing if most of the sampled members have lost the disk and were evicted together. They fail
+  during an outage of the whole disk if half of those members are also unreachable.
+- While the disk does not answer, a killed daemon stays, with its sockets open, so peers notice its death only by its silence.
+- The limit on request memory yields for a blocked invalidation, a killed caller, and a stall of 20 s with a lease. The
+  daemon can then hold as much as the callers' own buffers.
+
+### Permissions
+
+- `access`, and the refusal of an `open`, can use old permissions while a local `truncate` or a series of local `fallocate`
+  calls outlasts 500 refetches (at least 0.1 s), during the drain for a live upgrade, and if an unprivileged daemon cannot reach the
+  file by its last path. So can a permitted `open` of a caller whose groups `/proc` does not show, and `setxattr`, `link` and
+  `utimes` with the current time, which are not checked again ([permissions](permission-checks.md)).
+- A caller that `/proc` does not show keeps the set-ID bits in `fallocate` and `copy_file_range` if its user ID is 0,
+  whatever its capabilities, and only its primary group counts.
+
+### Names
 
 - A lookup of the old name of a directory, between a remote rename and the local move, makes the kernel detach the mounts
   below it, and can leave `getcwd` failing until the new name is looked up. A node also misses a rename that happens while
@@ -11,134 +64,129 @@ Every known fault, miss and unfinished piece of work. Remove an entry with its f
   detached in 79 of 80 renames, against 0 of 16 in a private mount namespace, where its test now runs. A fix must block the
   old parent from the revocation until the move, and answer the lookups in flight with the old entry.
   The renaming node's wait relies on the other node's request arriving first ([renames](remote-renames.md)).
-- `access`, and the refusal of an `open`, can use old permissions while a local `truncate` or a series of local `fallocate`
-  calls outlasts 500 refetches (at least 0.1 s), during the drain for a live upgrade, and if an unprivileged daemon cannot reach the
-  file by its last path. So can a permitted `open` of a caller whose groups `/proc` does not show, and `setxattr`, `link` and
-  `utimes` with the current time, which are not checked again ([permissions](permission-checks.md)).
-- `open` with `O_CREAT` can still fail with `ESTALE` after two races with a non-regular file, or for such a caller.
-- A thread that sleeps uninterruptibly, outside memory reclaim, or is preempted just as it starts to wait for its reply,
-  counts as having processed it. A LOOKUP reply that creates an inode after the lease has lapsed keeps its attributes for
-  up to 1 s, unless the daemon runs and has detached its filesystem ([late callers](late-callers.md)).
 - A starved thread delays another node's change of a file whose first LOOKUP or CREATE reply it has yet to process, and
   the preparation of a live upgrade, without a bound. After 20 s its directory's dentry is removed, which breaks `getcwd`.
+- `rename` and `rmdir` start again, without a bound, each time another node replaces the directory that they name.
+- `open` with `O_CREAT` can fail with `ESTALE` after two races with a non-regular file, or for such a caller.
+- A deadlock of POSIX locks between nodes lasts until a signal, where a local one gives `EDEADLK`.
+
+### Sizes and times
+
+- An open file's size can lag if a `CREATE` that found the file overlaps an update, or if an overwrite returns before
+  another node's extension of that range does. Under protocol 1.1 no size is sent and `ETXTBSY` is local. Descriptors that
+  1.1.1 opened do not count for `ETXTBSY`.
+- A size update has timeouts: 1 s for the kernel's inode lock, and 5 s for a STORE if `/proc` shows no thread. It also
+  takes a worker that sleeps in the STORE as done, which is wrong if it sleeps before the kernel raises the size.
+- A `stat` can return the previous attributes while another thread of its node stores new ones, or the previous size of a
+  file that is not open, after a `chmod` and during a local `truncate` ([attributes](kernel-attributes.md)). Caching no
+  attributes would avoid the first, at the cost of a request per `stat`.
 - A lasting file that is created with `O_RDWR` among scratch files shows in the times of its shared directory on other
   nodes only when its first write or its close returns, or after 200 ms; after up to 1 s while unlinks are queued there or a
   node is unreachable. In those states, the unlink of such a file that is still open and unwritten can lag by 1 s too. If its node dies in
   between, the name can survive without the time ([directory times](directory-times.md), [backlog](directory-backlog.md)).
-- The time of a scratch file can go back on a node that has just joined or been upgraded, for up to 10 s, and on all nodes
+- The times of a directory lag behind its scratch files by up to 1 s; under protocol 1.1 those may never show.
+  Such a time can go back on a node that has just joined or been upgraded, for up to 10 s, and on all nodes
   after 70 s if its writer died before storing it.
-- `unlink` still fails after 60 s at the limit of the slot table under protocol 1.1, or if no inode is free to extend it.
-  The offline fsck of 1.1.1 takes an extended table for damage ([orphans](orphan-limits.md)).
-- `rename` and `rmdir` start again, without a bound, each time another node replaces the directory that they name.
-- Under protocol 1.1, `fallocate` still reserves nothing.
+
+### Space
+
 - On a full volume, hole punches, `FALLOC_FL_ZERO_RANGE`, and first writes to preallocated or mapped holes take extent
   nodes from the reserve. Thousands of them, in files whose nodes are all nearly full, can exhaust it, and such calls and
   large overwrites then fail with `ENOSPC`. A volume that 1.1.1 has filled has only that release's smaller reserve
   ([preallocation](preallocation.md)).
-- Blocks that are reserved for mapped holes do not show in `statfs` until they are written.
-- A caller that `/proc` does not show keeps the set-ID bits in `fallocate` and `copy_file_range` if its user ID is 0,
-  whatever its capabilities, and only its primary group counts.
-- One stale `stat` in `san-test.sh multipath`, on Linux 6.1: about 50 ms after its whole guest resumed from a pause of
-  9 s, a fenced node returned an old size within 0.2 ms, so probably from the kernel's cache. Kernel timeouts count jiffies,
-  which one CPU advances, and the emulator may not have run that one yet. The cause is inferred, not observed.
-- Two documented requirements of a SAN are not checked: force unit access with a volatile cache, and distinct initiator
-  names. A replay waits for a node that shares a registration only while that node writes heartbeats.
-- On LIO, a preemption that is interrupted while it waits for a slow write has taken that write off the target's list,
-  so a repetition on another path or by another node does not wait for it. From reading only ([fencing](san-fencing.md)).
-- A process that lost a file lock can still store to a mapped page that another local process has faulted in, and a
-  return to 1.1.1 lifts its barrier ([file locks](file-locks.md)).
-- A `read` into a shared mapping can lose its data where the daemon cannot find the buffer: with io_uring or AIO, from another
-  mount, and before Linux 6.16. A `stat` of the mapped file, on any node, now drops the pages too.
-- A process that keeps its descriptor, and exits without checking `close` or touching the mapping again, learns nothing of
-  stores that were lost in a fencing. The error is also dropped when the kernel forgets the inode.
-- Before Linux 6.16, the write-back barrier gives up after 250 ms if the holder of the kernel's inode lock may be waiting for
-  it. If that thread was only starved, its write-backs are lost, and reported ([mappings](coherent-mappings.md)).
-- A store beside the target range of a running `copy_file_range` can be lost if the node's first `O_RDWR` descriptor of that
-  file is opened during the call: the kernel discards the partial pages after the reply.
-- A fatal signal does not end the wait of a caller that the daemon's `/proc` does not show, or of one that waits for a
-  kernel lock behind another call. While the request memory is full, a killed process whose request is unread waits in
-  its FLUSH, and the 30 s of a request start only when it is read ([scheduling](request-scheduling.md)).
-- The limit on request memory yields for a blocked invalidation, a killed caller, and a stall of 20 s with a lease. The
-  daemon can then hold as much as the callers' own buffers.
-- Calls wait instead of failing if most of the sampled members have lost the disk and were evicted together. They fail
-  during an outage of the whole disk if half of those members are also unreachable.
-- [Open files](open-file-sizes.md): an evicted node's `sendfile`, `splice`, `copy_file_range` and AIO reads stop at its last
-  size until just after its rejoin, and nothing keeps others from overwriting a program that it runs.
-- The cached size stays too large for a moment after a shrink by a node with writable pages, or one that overlaps another change;
-  and for good if an unprivileged daemon cannot reach the file by its last path. `O_APPEND` positions are then wrong.
-- A size update still has timeouts: 1 s for the kernel's inode lock, and 5 s for a STORE if `/proc` shows no thread. It also
-  takes a worker that sleeps in the STORE as done, which is wrong if it sleeps before the kernel raises the size.
-- An open file's size can lag if a `CREATE` that found the file overlaps an update, or if an overwrite returns before
-  another node's extension of that range does. Under protocol 1.1 no size is sent and `ETXTBSY` is local. Descriptors that
-  1.1.1 opened do not count for `ETXTBSY`.
-- With AIO or io_uring, or for a caller that the daemon cannot trace, `RWF_NOAPPEND` still appends.
-- A truncation to the current size returns before its new times are durable.
-- A `stat` can return the previous attributes while another thread of its node stores new ones, or the previous size of a
-  file that is not open, after a `chmod` and during a local `truncate` ([attributes](kernel-attributes.md)). Caching no
-  attributes would avoid the first, at the cost of a request per `stat`.
-- `statfs` lags by about 0.1 s, and the times of a directory lag behind its scratch files by up to 1 s; under protocol 1.1
-  those may never show.
-- A deadlock of POSIX locks between nodes lasts until a signal, where a local one gives `EDEADLK`.
-- If the daemon is stopped while a page is being read, the supervisor cannot drop the pages of that file after it. It could
-  invalidate them in separate ranges.
-- A pause of a whole machine that stops `CLOCK_BOOTTIME` extends its lease, and it then answers from its caches for up to 1 s.
+- `unlink` fails after 60 s at the limit of the slot table under protocol 1.1, or if no inode is free to extend it.
+  The offline fsck of 1.1.1 takes an extended table for damage ([orphans](orphan-limits.md)).
+- Under protocol 1.1, `fallocate` reserves nothing.
+- `statfs` lags by about 0.1 s, and omits the blocks that are reserved for mapped holes until they are written.
 
 ## Missed targets
 
-- On a loaded machine, `du` reaches 13,000 files/s of 20,000, `rm -rf` 3,300 to 4,900 of 5,000, and a cold `ls -l` 18,500 of 50,000.
-  Each entry still takes a LOOKUP, since READDIRPLUS is not built. Lock messages per background call are 0.21 on 16 nodes,
-  and were not measured on 64 ([range locks](range-locks.md)).
-- A lost node that has read a range blocks the writers of all its 32 records until its recovery, also a create that reuses one.
-- At `d4ee775`, the daemons took 6.8 cores of user time at 10,000 files/s, against a budget of 2.5. The resident size under
-  load, and the stall of a huge page fault on a fragmented machine, were not measured with the heap on huge pages
-  ([messages](cheap-messages.md)).
+### Stalls
+
 - P5's 30 s are exceeded on saturated CPUs: by 1,000 nodes that read and append to the same files, and, with up to 40 s, by 64
   nodes that append to 16 logs without forwarding after a failure. Neither was measured again for 1.2.
-- Appends to one file from 16 nodes run at 65-87% of 1.1.1, with 3.1 messages each instead of about 2, since each size must
-  reach the nodes that have it open. 64 nodes were not measured ([numbers](open-file-sizes.md#shared-logs)).
-- Each `stat`, `open` or `write` of a file drops all of its writable pages, and its lock moves for the whole file. Three nodes
-  reach about 100 locks/s each in `ping_pong -rw -m` ([mappings](coherent-mappings.md)).
-- Exact times cost about half the rate at which 8 nodes add lasting names to one directory, and a lost node that had the
-  times cached stalls such changes until its eviction. The publish comparison in
-  `docs/peers.md` has not been repeated ([directory times](directory-times.md)).
+- A node stalls while one of its heartbeat commands is lost, 27 s with the default SCSI timeout ([fencing](san-fencing.md)).
+- Until its recovery, a lost node blocks the writers of all 32 records of a range that it has read, also a create that reuses one. A
+  bucket that it held stops its directory on the nodes that hit it ([backlog](directory-backlog.md)).
 - A directory can stall on one node for 1 to 2 s if another node changes it while its names are cached, and a local call holds the
   kernel's lock on it. That happened in 1 of 12 runs of directory renames beside a listing. Such a change still expires all cached names of
   files, not one. Directories move at about 100/s in the whole cluster ([readers](readers-beside-writers.md)).
-- A background call takes 3.1 FUSE requests and a scratch file 8.5, against a minimum of 8. The first second of a new cluster at 30,000
-  files/s has a simulated p99 of 83 ms. A bucket of a lost node stops its directory on the nodes that hit it ([backlog](directory-backlog.md)).
+
+### Slower than 1.1.1
+
+- Appends to one file from 16 nodes run at 65-87% of 1.1.1, with 3.1 messages each instead of about 2, since each size must
+  reach the nodes that have it open. 64 nodes were not measured ([numbers](open-file-sizes.md#shared-logs)).
+- Exact times cost about half the rate at which 8 nodes add lasting names to one directory, and a lost node that had the
+  times cached stalls such changes until its eviction. The publish comparison in
+  `docs/peers.md` has not been repeated ([directory times](directory-times.md)).
+- Each `stat`, `open` or `write` of a file drops all of its writable pages, and its lock moves for the whole file. Three nodes
+  reach about 100 locks/s each in `ping_pong -rw -m` ([mappings](coherent-mappings.md)).
+
+### Budgets and rates
+
+- At `d4ee775`, the daemons took 6.8 cores of user time at 10,000 files/s, against a budget of 2.5. The resident size under
+  load, and the stall of a huge page fault on a fragmented machine, were not measured with the heap on huge pages
+  ([messages](cheap-messages.md)).
 - A scratch file takes 39 coroutine frames and 29 `malloc` calls, against budgets of 20 and 4, and its user time fell by a fifth, not by
   two thirds. It still has an inode object, a slot table entry and a bucket ([cheap requests](cheap-requests.md)).
 - A scratch file that a second node opens waits for 8.3 round trips and 3.3 disk commands, against a budget of 6 and 2.5. Its disk
   commands were counted only on 16 nodes without background load. A bucket with two names still passes through the disk ([owners](lock-owners.md)).
-- A node stalls while one of its heartbeat commands is lost, 27 s with the default SCSI timeout ([fencing](san-fencing.md)).
+- A background call takes 3.1 FUSE requests and a scratch file 8.5, against a minimum of 8. The first second of a new cluster at 30,000
+  files/s has a simulated p99 of 83 ms ([backlog](directory-backlog.md)).
+- On a loaded machine, `du` reaches 13,000 files/s of 20,000, `rm -rf` 3,300 to 4,900 of 5,000, and a cold `ls -l` 18,500 of 50,000.
+  Each entry still takes a LOOKUP, without READDIRPLUS. Lock messages per background call are 0.21 on 16 nodes,
+  and were not measured on 64 ([range locks](range-locks.md)).
 
-## Not built or not tested
+## Not built
 
+- **NFS and SMB gateways.** File handles go stale with the kernel's inode, and so in a live upgrade, since `FUSE_EXPORT_SUPPORT` is not built: xfstests generic/426, 467, 477, 756
+  and 777 fail. It needs kernel identifiers that are inode numbers, and an INIT flag with which 1.1.1 refuses the mount.
+  No NFS or SMB server has been tried.
+- **Snapshots and freeze.** A copy of the disk does not mount read-only with its logs replayed in memory: the mount fails, and tries to
+  join the production cluster. No cluster-wide freeze makes an array snapshot include `writeback` data.
+- **Live settings.** `cache_size`, `hard` and `writeback` need a remount, and a directory cannot opt in to `writeback`.
+- **ACLs on an existing volume.** Without `mkfs --acl`, `rsync -A` fails and leaves files readable by a group that their ACL excluded.
+- **Usage reports.** `top` shows no user or process, and no scan reports space or inodes by user or directory.
+- **Quotas, data checksums, and change notification across nodes.**
+- **Name locks**, as a second design to compare with bucket locks.
+- **Bulk data on other threads.** One thread copies and checksums all data, so parallel streams do not scale, and delay small calls.
+  Small calls have no priority over bulk writes or the reclaim there.
+- **Reads from the write server.** Each read of a file that many nodes append to moves its lock.
+- **READDIRPLUS**, and the kernel's caches of listings and symbolic links.
+- **Shared pages of mapped assets.** Each `mmap` makes the other mappings of that file on its node fetch their pages again.
+- **Procedures** for migration, backup, gateways and tuning in the manual.
+
+## Not tested
+
+### Platforms and measurements
+
+- [Enterprise Linux 9](enterprise-linux.md): no `MAP_SHARED`, and no run on an installed system. `san-test.sh iscsi` hung there in 3 of 7
+  runs, on an inode lock that was never released. `a6c67bf` fixed a [deadlock](permission-checks.md#refusals) with those symptoms, which
+  is not confirmed to be the same. Three tests of `fuse_test` fail on its kernel, where `close` takes the inode lock.
 - The [restart of a daemon](daemon-restart.md) has run neither on a block device nor on a kernel without RESEND; a switch
   forces that path on a newer one. There, calls in flight fail at once, so a forwarded write can follow its `EIO` by up to 3 s,
   a failed LOOKUP detaches the mounts below its name, and a request older than 65,536 others gets `ECONNABORTED`, or hangs
   the mount if a thread of the dead daemon waits for it. Before Linux 6.18, a name whose invalidation the crash prevented keeps
   its file until the kernel needs memory. A barred process's identifier can be reused between the crash and the restart.
   The failure of resent requests after a second crash has no test. `top` cannot tell a lost node from an unmounted one.
-- File handles go stale with the kernel's inode, since `FUSE_EXPORT_SUPPORT` is not built: xfstests generic/426, 467, 477, 756
-  and 777 fail. It needs kernel identifiers that are inode numbers, and an INIT flag with which 1.1.1 refuses the mount.
-  generic/074 has not been run to its end at full size.
-- [Enterprise Linux 9](enterprise-linux.md): no `MAP_SHARED`, and no run on an installed system. `san-test.sh iscsi` hung there in 3 of 7
-  runs, on an inode lock that was never released. Three tests of `fuse_test` fail on its kernel, where `close` takes the inode lock.
-- While the disk does not answer, a killed daemon stays, with its sockets open, so peers notice its death only by its silence.
-- `bench history` forks three children per mount from its large process, which is not measured with 1,000 mounts. It checks
-  no atomic instruction, change time or scratch file's directory time, and no load on a node whose lease has lapsed.
-  With 1.1.1 in the cluster, the scripts skip its five newest workloads for the whole run ([history](history-checker.md)).
+- Name revocation has not run on a kernel without `FUSE_EXPIRE_ONLY`. After a live upgrade from 1.1.1, a kernel before 6.2 that has
+  it (EL9) counts as lacking it. The supervisor's invalidation of attributes has no test.
+- The comparison with other filesystems, the stalls after a loss and the pause of a live upgrade were [measured only for 1.1](measurements-1.1.md).
+- xfstests generic/074 has not been run to its end at full size.
+
+### Gaps in the tests
+
 - Exact directory times weakened three tests. `DirectoryContentionTest.NoSplit*` first take the times from the node that
   they pause, so they no longer bound the stall after the loss of a node that has read the directory's attributes.
   `LockCachingTest.LookupOfABusySharedDirectoryRevokesOnlyItsTimes` allows 4 messages after a lasting change, instead of 0.
 - `SlotTableTest.ConcurrentCreatorsFailAtTheLimitOfProtocol11` also passes without the fix of the livelock at that limit,
   and no test counts the wakeups of a large reclaim ([orphans](orphan-limits.md)). The message of scratch times has no fuzz target.
-- Name revocation has not run on a kernel without `FUSE_EXPIRE_ONLY`. After a live upgrade from 1.1.1, a kernel before 6.2 that has
-  it (EL9) counts as lacking it. The supervisor's invalidation of attributes has no test.
 - The retry of a resumed truncation after a transient error has no test.
 - Handover format 2 has golden bytes only for its framing. At the release, write a sample of the node
   state (`DISABLED_WritesTheGoldenBytes`) and one of the mount state, and test that both stay readable.
-- `malloc_calls` omits the worker threads, and includes the requests of the sampler ([counters](release-compatibility.md#counters)).
+- `bench history` forks three children per mount from its large process, which is not measured with 1,000 mounts. It checks
+  no atomic instruction, change time or scratch file's directory time, and no load on a node whose lease has lapsed.
+  With 1.1.1 in the cluster, the scripts skip its five newest workloads for the whole run ([history](history-checker.md)).
 - The simulator does not invert `ScratchPredictor` or the read-modify-write detection, and its history has no times or
   permissions, so it cannot notice a missing `invalidate_attributes()`. Its cache hits are few: about 9 per seed.
+- `malloc_calls` omits the worker threads, and includes the requests of the sampler ([counters](release-compatibility.md#counters)).
