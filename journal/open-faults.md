@@ -134,7 +134,7 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 - A background call takes 3.1 FUSE requests and a scratch file 8.5, against a minimum of 8. The first second of a new cluster at 30,000
   files/s has a simulated p99 of 83 ms ([backlog](directory-backlog.md)).
 - On a loaded machine, `du` reaches 13,000 files/s of 20,000, `rm -rf` 3,300 to 4,900 of 5,000, and a cold `ls -l` 18,500 of 50,000.
-  Each entry still takes a LOOKUP, without READDIRPLUS. Lock messages per background call are 0.21 on 16 nodes,
+  Each entry takes a LOOKUP, since READDIRPLUS is not built. Lock messages per background call are 0.21 on 16 nodes,
   and were not measured on 64 ([range locks](range-locks.md)).
 
 ## Not built
@@ -148,7 +148,7 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 - **ACLs on an existing volume.** Without `mkfs --acl`, `rsync -A` fails and leaves files readable by a group that their ACL excluded.
 - **Usage reports.** `top` shows no user or process, and no scan reports space or inodes by user or directory.
 - **Quotas, data checksums, and change notification across nodes.**
-- **Name locks**, as a second design to compare with bucket locks.
+- **Name locks**: one lock per name in a shared directory, as a second design to compare with bucket locks.
 - **Bulk data on other threads.** One thread copies and checksums all data, so parallel streams do not scale, and delay small calls.
   Small calls have no priority over bulk writes or the reclaim there.
 - **Reads from the write server.** Each read of a file that many nodes append to moves its lock.
