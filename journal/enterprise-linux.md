@@ -28,8 +28,13 @@ The objects are linked again instead, so a newer function fails that link. It fo
 `fsconfig` and `fsmount`, which now go through `syscall`, and `arc4random` in the static libstdc++. All system
 calls of the daemon are in Linux 5.11, and in the table of 9.0.
 
-Bundled shared libraries would break a live upgrade to a copied executable. Neither Debian nor conda-forge has a
-static ISA-L, of which one function was used, so `checksum.cpp` replaces it. Best of 200, on an EPYC:
+EL9 has no ISA-L, and neither Debian nor conda-forge has a static one. Both packages therefore hold Debian's
+`libisal.so.2`, which needs glibc 2.14, in `/usr/lib/rollfs`. The executable searches `$ORIGIN/../lib/rollfs`, for an
+unpacked package, and then `/usr/lib/rollfs`, for a copy of the executable alone. dpkg and rpm replace the library by
+renaming, so a running daemon keeps the one that it has mapped. The cost is that a fix in ISA-L needs a new package.
+
+A CRC32C of our own, with SSE 4.2 and PCLMUL, was tried and removed. It needed processor detection and a fallback,
+and was 1.7 times slower for a block. Best of 200, on an EPYC:
 
 | Bytes | ISA-L | Own |
 |---|---|---|

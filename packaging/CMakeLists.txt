@@ -12,6 +12,9 @@ add_custom_target(documentation
   COMMAND rollfs generate completion > ${completion_file})
 
 install(TARGETS portable_rollfs DESTINATION bin)
+file(REAL_PATH ${isal_LINK_LIBRARIES} isal_file)
+install(FILES ${isal_file} DESTINATION ${private_library_directory} RENAME libisal.so.2)
+install(FILES /usr/share/doc/libisal2/copyright DESTINATION share/doc/rollfs RENAME copyright.isa-l)
 install(DIRECTORY sbin/ DESTINATION sbin USE_SOURCE_PERMISSIONS)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY ${manual_directory} DESTINATION share/man)
@@ -42,7 +45,9 @@ set(CPACK_RPM_PACKAGE_VENDOR ${CPACK_PACKAGE_CONTACT})
 set(CPACK_RPM_PACKAGE_RELOCATABLE OFF)
 set(CPACK_PACKAGE_RELOCATABLE OFF)
 set(CPACK_RPM_PACKAGE_REQUIRES "fuse3, util-linux")
-set(CPACK_RPM_SPEC_MORE_DEFINE "%define _build_id_links none")
+set(CPACK_RPM_SPEC_MORE_DEFINE "%define _build_id_links none
+%define __requires_exclude ^libisal
+%define __provides_exclude ^libisal")
 set(CPACK_RPM_SPEC_INSTALL_POST /bin/true)  # Keeps the executable identical in both packages.
 # Other packages own these, with modes that would conflict.
 set(CPACK_RPM_EXCLUDE_FROM_AUTO_FILELIST_ADDITION

@@ -1,5 +1,6 @@
 # The executable of the packages: the objects of `rollfs`, linked for Enterprise Linux 9. It needs
-# only glibc 2.34, libgcc_s and libblkid, and its link fails if the code uses anything newer.
+# only glibc 2.34, libgcc_s, libblkid and the packages' own copy of ISA-L, and its link fails if the
+# code uses a newer glibc.
 set(sysroot_prefix ${CMAKE_CURRENT_BINARY_DIR}/glibc-2.34)
 add_custom_command(OUTPUT ${sysroot_prefix}/is_complete
   COMMAND micromamba create --quiet --yes --prefix ${sysroot_prefix} --override-channels
@@ -28,8 +29,14 @@ find_library(SODIUM_ARCHIVE libsodium.a REQUIRED)
 find_library(BLKID_LIBRARY blkid REQUIRED)
 find_library(GCC_LIBRARY libgcc_s.so.1 REQUIRED)
 target_link_libraries(portable_rollfs PRIVATE ${layers} ${SODIUM_ARCHIVE} ${BLKID_LIBRARY}
-                                              ${GCC_LIBRARY})
+                                              ${GCC_LIBRARY} PkgConfig::isal)
 # The shared libraries of the build machine refer to its own glibc.
 target_link_options(portable_rollfs PRIVATE
                     --sysroot=${sysroot_prefix}/x86_64-conda-linux-gnu/sysroot --gcc-toolchain=/usr
                     -static-libstdc++ -static-libgcc LINKER:--allow-shlib-undefined)
+
+# Enterprise Linux has no ISA-L, and Debian no static one, so the packages contain the shared one.
+# The absolute path serves a copy of the executable in another directory.
+set(private_library_directory lib/rollfs)
+set_target_properties(portable_rollfs PROPERTIES BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH
+                      "$ORIGIN/../${private_library_directory};/usr/${private_library_directory}")

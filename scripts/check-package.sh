@@ -24,6 +24,7 @@ readonly directory=$2 package=$3 rpm_package=$4 older_package=$5
 # The libraries of every installation of Enterprise Linux 9.0, and their newest symbol versions.
 declare -rA newest_version_by_library=([ld-linux-x86-64.so.2]=GLIBC_2.34 [libc.so.6]=GLIBC_2.34
   [libm.so.6]=GLIBC_2.34 [libgcc_s.so.1]=GCC_7.0.0 [libblkid.so.1]=BLKID_2.30)
+readonly private_library_directory=/usr/lib/rollfs
 
 # Usage: expect_status EXIT_STATUS COMMAND...
 expect_status() {
@@ -56,11 +57,12 @@ isolate_system_directories() {
   export PATH=/usr/sbin:/usr/bin
 }
 
-# Usage: check_libraries EXECUTABLE
+# Usage: check_libraries ELF_FILE
 check_libraries() {
   local library version newest_version
   expect_output NEEDED objdump --private-headers "$1"
   while read -r library version; do
+    [[ ! -f rpm$private_library_directory/$library ]] || continue
     newest_version=${newest_version_by_library[$library]:-}
     [[ -n $newest_version ]] || fail "$1 needs $library, which Enterprise Linux 9 may lack"
     printf '%s\n' "$version" "$newest_version" | sort --check=quiet --version-sort ||
@@ -74,7 +76,16 @@ check_contents() {
   expect_status 0 dpkg-deb --extract "$package" deb
   expect_status 0 rpm --install --nodeps --root "$directory/rpm" "$rpm_package"
   expect_status 0 diff --recursive --no-dereference deb/usr rpm/usr
-  check_libraries rpm/usr/bin/rollfs
+  local file
+  for file in rpm/usr/bin/rollfs "rpm$private_library_directory"/*; do
+    check_libraries "$file"
+  done
+  expect_output "libisal.so.2 => $directory/rpm/" ldd "$directory/rpm/usr/bin/rollfs"
+  expect_output 'Intel Corporation' cat rpm/usr/share/doc/rollfs/copyright.isa-l
+  [[ $(rpm --query --requires --provides --package "$rpm_package") != *libisal* ]] ||
+    fail "the RPM requires or provides the private libisal"
+  [[ $(dpkg-deb --field "$package" Depends) != *libisal* ]] ||
+    fail "the Debian package depends on the system's libisal"
   [[ -z $(rpm --query --scripts --package "$rpm_package") ]] || fail "the RPM has scripts"
 }
 
@@ -140,10 +151,16 @@ check_upgrade() {
   new_pid=$(get_daemon_pid a)
   [[ $new_pid != "$old_pid" ]] || fail "the upgrade did not replace the daemon"
   expect_output '^/usr/bin/rollfs$' readlink "/proc/$new_pid/exe"
+  expect_output " $private_library_directory/libisal.so.2$" cat "/proc/$new_pid/maps"
   expect_status 0 cmp cgroup.txt "/proc/$new_pid/cgroup"
   echo upgraded >&3
   exec 3>&-
   expect_output '^before installed upgraded$' xargs --arg-file b/open-file
+}
+
+check_copied_executable() {
+  cp /usr/bin/rollfs rollfs-copy
+  expect_output "=> $private_library_directory/libisal.so.2" ldd ./rollfs-copy
 }
 
 check_umount() {
@@ -196,6 +213,7 @@ check_mount
 expect_status 0 rollfs bench farm --mounts a,b --rate 100 --scale 0.002 --duration 3s
 check_upgrade
 expect_output "^rollfs_up{mountpoint=\"$directory/b\"} 1" rollfs metrics
+check_copied_executable
 check_documentation
 check_umount
 check_manual_mount

@@ -3,7 +3,7 @@
 # Usage: install-packages.sh {build|lint|package|sanitizers}...
 set -euo pipefail
 
-# Only the previous release, which the tests build, needs libisal-dev and liburing-dev.
+# Only the previous release, which the tests build, needs liburing-dev.
 declare -A packages_by_group=(
   [build]="clang-19 lld-19 cmake ninja-build pkgconf fuse3 libboost1.81-dev libcli11-dev
            libexpected-dev libfmt-dev libgmock-dev libgtest-dev libisal-dev libsodium-dev

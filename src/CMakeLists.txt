@@ -1,5 +1,5 @@
 # Layers, lowest first. A layer includes headers only from the layers that it links.
-add_layer(base Boost::headers fmt::fmt spdlog::spdlog tl::expected
+add_layer(base Boost::headers fmt::fmt spdlog::spdlog tl::expected PkgConfig::isal
           PkgConfig::sodium Threads::Threads)
 target_compile_definitions(rollfs_base PUBLIC ROLLFS_VERSION="${PROJECT_VERSION}")
 add_layer(runtime rollfs_base)

@@ -10,8 +10,4 @@ namespace rollfs {
 // Returns the CRC32C of `bytes`. Pass the checksum of a prefix as `prefix_checksum` to extend it.
 uint32_t compute_checksum(ByteSpan bytes, uint32_t prefix_checksum = 0);
 
-// Returns the same without the processor's CRC instructions, as compute_checksum() does on a
-// processor that lacks them.
-uint32_t compute_portable_checksum(ByteSpan bytes, uint32_t prefix_checksum = 0);
-
 }  // namespace rollfs

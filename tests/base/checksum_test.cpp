@@ -17,11 +17,9 @@ TEST(ChecksumTest, MatchesAnotherImplementationAtEverySizeAndAlignment) {
     expected.process_byte(static_cast<uint8_t>(bytes[size - 1]));
     const ByteSpan input = ByteSpan(bytes).first(size);
     const size_t prefix_size = size % 11;
-    for (const auto compute : {compute_checksum, compute_portable_checksum}) {
-      ASSERT_EQ(compute(input.subspan(prefix_size), compute(input.first(prefix_size), 0)),
-                expected.checksum())
-          << "size " << size;
-    }
+    const uint32_t prefix_checksum = compute_checksum(input.first(prefix_size));
+    ASSERT_EQ(compute_checksum(input.subspan(prefix_size), prefix_checksum), expected.checksum())
+        << "size " << size;
   }
 }
 
