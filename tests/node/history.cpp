@@ -74,6 +74,7 @@ void OperationHistory::record_response(Operation& operation) {
 }
 
 void OperationHistory::record_observation(const Operation& first, Operation observation) {
+  observation.spans_rejoin |= first.spans_rejoin;
   observation.is_outcome_known = true;
   observation.incarnation = first.incarnation;
   observation.invocation_index = first.invocation_index;
