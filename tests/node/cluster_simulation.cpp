@@ -152,9 +152,6 @@ class ClusterSimulation {
   Result<> run_phases() {
     TRY(prepare_volume());
     faults_.heal_faults();
-    for (NodePause& pause : pauses_) {
-      pause.end_time = std::min(pause.end_time, simulator_.get_elapsed_time());
-    }
     TRY(wait_for_recovery(/*expects_no_errors=*/true));
     const size_t orphan_episode = generate_below(kEpisodeCount);
     for (size_t episode = 0; episode < kEpisodeCount && workload_.violations.empty(); ++episode) {
@@ -321,6 +318,9 @@ class ClusterSimulation {
   void heal_faults() {
     add_event("heal");
     faults_.heal_faults();
+    for (NodePause& pause : pauses_) {
+      pause.end_time = std::min(pause.end_time, simulator_.get_elapsed_time());
+    }
   }
 
   Fault choose_fault() { return static_cast<Fault>(generate_below(kFaultCount)); }
