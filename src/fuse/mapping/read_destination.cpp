@@ -1,7 +1,9 @@
 #include "fuse/mapping/read_destination.h"
 
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <climits>
@@ -11,6 +13,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/file_descriptor.h"
 #include "base/units.h"
 #include "fuse/process/process_files.h"
 
@@ -81,6 +84,24 @@ std::optional<uint64_t> find_start_offset(const Path& directory, const SystemCal
   return label == "pos:" ? std::optional(position) : std::nullopt;
 }
 
+// True if the `size` bytes at `address` are present in private memory. That takes one short read,
+// whereas the list of mappings can have thousands of lines.
+bool is_private_memory(const Path& directory, uint64_t address, uint64_t size) {
+  constexpr uint64_t kPresentFlag = uint64_t{1} << 63U;
+  constexpr uint64_t kFileOrSharedFlag = uint64_t{1} << 61U;
+  const uint64_t page_size = ::getpagesize();
+  const uint64_t first_page = address / page_size;
+  std::vector<uint64_t> entries(divide_rounding_up(address + size, page_size) - first_page);
+  const FileDescriptor page_map(::open((directory / "pagemap").c_str(), O_RDONLY | O_CLOEXEC));
+  const size_t byte_count = entries.size() * sizeof(uint64_t);
+  return std::cmp_equal(::pread(page_map.get(), entries.data(), byte_count,
+                                static_cast<off_t>(first_page * sizeof(uint64_t))),
+                        byte_count) &&
+         std::ranges::all_of(entries, [](uint64_t entry) {
+           return (entry & (kPresentFlag | kFileOrSharedFlag)) == kPresentFlag;
+         });
+}
+
 }  // namespace
 
 std::vector<ReadDestination> find_read_destinations(const BlockedRead& read) {
@@ -93,7 +114,7 @@ std::vector<ReadDestination> find_read_destinations(const BlockedRead& read) {
       !start_offset) {
     return {};
   }
-  const std::vector<FileMapping> mappings = list_file_mappings(directory, source.device);
+  std::optional<std::vector<FileMapping>> mappings;
   std::vector<ReadDestination> destinations;
   uint64_t buffer_offset = *start_offset;
   for (const iovec& buffer : list_buffers(read.thread_id, call)) {
@@ -104,9 +125,18 @@ std::vector<ReadDestination> find_read_destinations(const BlockedRead& read) {
     };
     const uint64_t first_address = get_address(read.offset);
     const uint64_t data_offset = std::max(buffer_offset, read.offset) - read.offset;
-    for (const FileMapping& mapping : mappings) {
+    const uint64_t end_address = get_address(read.offset + read.size);
+    buffer_offset += buffer.iov_len;
+    if (first_address == end_address ||
+        is_private_memory(directory, first_address, end_address - first_address)) {
+      continue;
+    }
+    if (!mappings) {
+      mappings = list_file_mappings(directory, source.device);
+    }
+    for (const FileMapping& mapping : *mappings) {
       const uint64_t begin = std::max(mapping.begin_address, first_address);
-      const uint64_t end = std::min(mapping.end_address, get_address(read.offset + read.size));
+      const uint64_t end = std::min(mapping.end_address, end_address);
       if (begin < end && mapping.is_shared_and_writable) {
         destinations.push_back(
             {.data_offset = data_offset + (begin - first_address),
@@ -115,7 +145,6 @@ std::vector<ReadDestination> find_read_destinations(const BlockedRead& read) {
              .file_offset = mapping.file_offset + (begin - mapping.begin_address)});
       }
     }
-    buffer_offset += buffer.iov_len;
   }
   return destinations;
 }
