@@ -22,6 +22,10 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 ### Failures and rejoins
 
+- **A rollback to protocol 1.1 can fail to finish under faults, and joins are refused while it is retried.** In 1 of 2 chaos runs with
+  `OLD_EXECUTABLE` (`NODES=16 DURATION_S=600 SEED=14945 SCALE=0.05 RATE=500`, `f3f4f65`), one healthy node did not prepare for
+  6 minutes after another was cut off. A killed node then could not rejoin within 120 s. No answer was wrong. The cause is not found;
+  the waits in `prepare_version_change` are for watcher replies and for implied range locks ([runs](verification-1.2.md)).
 - On LIO, a preemption that is interrupted while it waits for a slow write has taken that write off the target's list,
   so a repetition on another path or by another node does not wait for it. From reading only ([fencing](san-fencing.md)).
 - Two documented requirements of a SAN are not checked: force unit access with a volatile cache, and distinct initiator
@@ -171,11 +175,14 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
   The failure of resent requests after a second crash has no test. `top` cannot tell a lost node from an unmounted one.
 - Name revocation has not run on a kernel without `FUSE_EXPIRE_ONLY`. After a live upgrade from 1.1.1, a kernel before 6.2 that has
   it (EL9) counts as lacking it. The supervisor's invalidation of attributes has no test.
-- The comparison with other filesystems, the stalls after a loss and the pause of a live upgrade were [measured only for 1.1](measurements-1.1.md).
+- The comparison with other filesystems and the pause of a live upgrade were [measured only for 1.1](measurements-1.1.md).
 - xfstests generic/074 has not been run to its end at full size.
 
 ### Gaps in the tests
 
+- Two reproducers [cannot pass as written](verification-1.2.md#two-reproducers-that-cannot-pass-as-written). The withdrawal of a write request
+  that has lost its range (`9cbf3ec`) has no test, and no planted stall proves the simulator's stall check. The two tests of that
+  commit were not run without their fixes. The test suite and the fuzzers have not run under sanitizers for 1.2.
 - Exact directory times weakened three tests. `DirectoryContentionTest.NoSplit*` first take the times from the node that
   they pause, so they no longer bound the stall after the loss of a node that has read the directory's attributes.
   `LockCachingTest.LookupOfABusySharedDirectoryRevokesOnlyItsTimes` allows 4 messages after a lasting change, instead of 0.

@@ -1,0 +1,40 @@
+# Fault runs of 1.2
+
+The fixes of wrong answers and protocol 1.2 changed most layers at once. Directed tests and a few local chaos runs passed
+while main still had a permanent hang, so the checks below were spread over separate 8-core virtual machines. A dozen short
+chaos runs side by side found in 3 minutes what eight consecutive ones had missed.
+
+## What they found
+
+| Check | Finding | Fix |
+|---|---|---|
+| Seeds 1000450, 1000743, 1001668 | After a live upgrade `fallocate` reserved nothing, because one component learned the protocol only from the next view | `ab88018` |
+| Seed 10930 | A clean stop waited for a range lock | [range locks](range-locks.md) |
+| 2 of 14 chaos runs, and the permission reproducer | An inode lock was never released: a finished task kept its guards while its continuation waited | `a6c67bf` |
+| 4 of 14 chaos runs | The first calls after a rejoin used the old cached size | `6f11397` |
+| 2 of 14 chaos runs | `touch` stored a time from before its wait for the lock | `219473e` |
+| 4 chaos runs under AddressSanitizer | A stop during a rejoin freed the reference restorer under the task that awaited it | `6f11397` |
+| Seed 1000013 | The checker counted the pause of a caller's own node as a stall | `e870c88` |
+| Seeds 2985, 40361, 67111 | The checker counted an evicted node's call again, as the observation derived from it | `17ccc00` |
+
+The first of those two checker changes was itself wrong: it never ended a pause, and so exempted that node for the rest of its
+seed. An independent review found that (`6511cbb`), and the sweep was repeated.
+
+## Results
+
+| Check | Commit | Result |
+|---|---|---|
+| 14 chaos runs of 150 s on 10 mounts | `24b6770` | All passed. Before the fixes above, 6 of 14 runs with pauses and cut-offs had |
+| The reproducers of wrong answers | `f3f4f65` | All pass, except the two scripts below |
+| 64 mounts on 8 cores at `SCALE=0.08 RATE=700`, live from 1.1.1, finalize, rollback and back | `f3f4f65` | No failed call and no violation |
+| Two chaos runs of 600 s on 16 mounts, cycling between 1.1.1 and 1.2 | `f3f4f65` | One passed. In the other a rollback did not finish for 6 minutes, and blocked a join ([open](open-faults.md#failures-and-rejoins)) |
+| `bench history` for 200 s on 8 machines, with the stand-in on a ninth | `f3f4f65` | No violation with a clock skew bound of 100 ms. Calls failed only on fenced nodes, and the longest took 26.3 s. The faults were a partition of 2 against 6 for 25 s, a pause of 12 s, a cut-off of 14 s, two power losses of the disk's machine, and one of a node 2 s before the second. The volume was not checked afterward |
+| Loss of nodes with 2 million lock resources | `f3f4f65` | [Within the targets](../docs/promises.md#measured-stalls) |
+
+## Two reproducers that cannot pass as written
+
+- `mapping_on_fenced_node.py` starts `cluster node resume` from a process that has a descriptor on the paused node. The
+  child's close of it waits for that node ([file locks](file-locks.md#every-close-sends-flush-12)). It passes when one shell,
+  started before the pause, runs both commands.
+- `stall_after_two_failures.py` pauses the whole disk for 50 s in one of its 15 scenarios, and expects a read to return within 30 s.
+  1.1.1 met that by failing the read, which `long_disk_pause.py` forbids. The other 14 scenarios stay under 30 s.
