@@ -50,7 +50,7 @@ Two policies would bound the resident size, and we built neither:
 - Charging metadata at its peak forever would leave a fifth of the cache to data after one `find`.
 
 The kept version lets metadata take four fifths, counts the 200 bytes, and charges the peak only up to half
-of the size. Its figures are in [benchmarks](../docs/benchmarks.md#memory).
+of the size. Its figures are in [benchmarks](benchmarks-1.1.md#memory).
 
 ## Wrong guess
 

@@ -151,7 +151,7 @@ Rejected without a trial:
 
 ## Final trials of 5 minutes
 
-[Benchmarks](../docs/benchmarks.md#method) has the method, the machine and the steal of six alternating searches.
+[Benchmarks](benchmarks-1.1.md#method) has the method, the machine and the steal of six alternating searches.
 The final trial took 300 s for `12fc1c2`, and only 30 s for the baseline, which favours the baseline.
 
 - These runs do not establish a gain over [`47019f4`](scratch-capacity.md#on-64-nodes), which reached 7,750 to 12,000/s

@@ -3,7 +3,7 @@
 ## Problem
 
 The targets for a volume of 40 million files, and for an unlink storm on it, had never been measured.
-The figures are in [benchmarks](../docs/benchmarks.md#forty-million-files). This page has what it took
+The figures are in [benchmarks](benchmarks-1.1.md#forty-million-files). This page has what it took
 to get them, on a virtual machine with 8 cores, and what they exposed.
 
 ## Filling the volume

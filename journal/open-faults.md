@@ -128,6 +128,12 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 ### Budgets and rates
 
+- The scratch capacity of `24b6770` is 11,156 files/s (7,188-13,750), against a target of 30,000 and twice that of 1.1.1. It is 1.15 times
+  that of 1.1.1, within the spread of the runs. The final trials lasted 30 s, so no rate is established for 5 minutes ([trials](capacity-1.2.md)).
+- The p99 at 5,000 files/s is 9.0 ms (8.0-31.2), against 6 ms. In the first 45 s of a new cluster it is 102 to 934 ms; the target
+  for the first 5 s is 25 ms. The first trial at 10,000 files/s failed in every run.
+- Not measured for 1.2: the capacity with `--fsync`, the FUSE floor, the main job on 64 machines or with a node killed at 80% of
+  the capacity, and the [other figures of 1.1](../docs/benchmarks.md#figures-from-release-11).
 - At `d4ee775`, the daemons took 6.8 cores of user time at 10,000 files/s, against a budget of 2.5. The resident size under
   load, and the stall of a huge page fault on a fragmented machine, were not measured with the heap on huge pages
   ([messages](cheap-messages.md)).

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The main job had run only on 64 nodes of one machine. [Benchmarks](../docs/benchmarks.md#scale) has the
+The main job had run only on 64 nodes of one machine. [Benchmarks](benchmarks-1.1.md#scale) has the
 final figures. Unless stated otherwise, each figure here is from one run.
 
 ## What the runs exposed
