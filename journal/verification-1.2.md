@@ -24,6 +24,7 @@ seed. An independent review found that (`6511cbb`), and the sweep was repeated.
 
 | Check | Commit | Result |
 |---|---|---|
+| Simulator seeds 0-99,999, and 5,000 with live upgrades | `79eb87d` | All passed. 737 files or partitions had too many orders to be checked to their end |
 | 14 chaos runs of 150 s on 10 mounts | `24b6770` | All passed. Before the fixes above, 6 of 14 runs with pauses and cut-offs had |
 | The reproducers of wrong answers | `f3f4f65` | All pass, except the two scripts below |
 | 64 mounts on 8 cores at `SCALE=0.08 RATE=700`, live from 1.1.1, finalize, rollback and back | `f3f4f65` | No failed call and no violation |
