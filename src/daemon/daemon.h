@@ -5,9 +5,9 @@
 #include "daemon/supervisor/supervisor.h"
 #include "daemon/upgrade/handover_protocol.h"
 #include "fuse/session.h"
-#include "fuse/worker_threads.h"
 #include "node/control_server.h"
 #include "node/node.h"
+#include "runtime/worker_threads.h"
 
 namespace rollfs {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "daemon/upgrade/handover_protocol.h"
-#include "fuse/worker_threads.h"
+#include "runtime/worker_threads.h"
 
 namespace rollfs {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "fuse/cache/inode_table.h"
-#include "fuse/worker_threads.h"
+#include "runtime/worker_threads.h"
 
 namespace rollfs {
 

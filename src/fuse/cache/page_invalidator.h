@@ -7,7 +7,7 @@
 #include "base/snapshot.h"
 #include "fuse/cache/shared_state.h"
 #include "fuse/protocol/request.h"
-#include "fuse/worker_threads.h"
+#include "runtime/worker_threads.h"
 
 namespace rollfs {
 

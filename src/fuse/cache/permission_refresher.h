@@ -6,7 +6,7 @@
 
 #include "fuse/cache/inode_table.h"
 #include "fuse/protocol/request_queue.h"
-#include "fuse/worker_threads.h"
+#include "runtime/worker_threads.h"
 
 namespace rollfs {
 

@@ -6,7 +6,7 @@
 #include "fuse/cache/inode_table.h"
 #include "fuse/process/thread_status.h"
 #include "fuse/protocol/request.h"
-#include "fuse/worker_threads.h"
+#include "runtime/worker_threads.h"
 
 namespace rollfs {
 

@@ -6,7 +6,7 @@
 
 #include "fuse/cache/page_invalidator.h"
 #include "fuse/protocol/request.h"
-#include "fuse/worker_threads.h"
+#include "runtime/worker_threads.h"
 
 namespace rollfs {
 

@@ -7,7 +7,7 @@
 #include "fuse/cache/inode_table.h"
 #include "fuse/process/process_watcher.h"
 #include "fuse/protocol/request.h"
-#include "fuse/worker_threads.h"
+#include "runtime/worker_threads.h"
 
 namespace rollfs {
 

@@ -6,8 +6,8 @@
 #include <set>
 
 #include "format/file_types.h"
-#include "fuse/worker_threads.h"
 #include "runtime/task_scope.h"
+#include "runtime/worker_threads.h"
 
 namespace rollfs {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "fuse/protocol/request_queue.h"
-#include "fuse/worker_threads.h"
+#include "runtime/worker_threads.h"
 
 namespace rollfs {
 

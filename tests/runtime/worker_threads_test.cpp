@@ -1,4 +1,4 @@
-#include "fuse/worker_threads.h"
+#include "runtime/worker_threads.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

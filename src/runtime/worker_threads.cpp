@@ -1,4 +1,4 @@
-#include "fuse/worker_threads.h"
+#include "runtime/worker_threads.h"
 
 #include "base/probe.h"
 
@@ -60,7 +60,7 @@ size_t WorkerThreads::get_thread_count() {
 }
 
 void WorkerThreads::add_thread() {
-  count_probe("fuse.worker_thread_created");
+  count_probe("runtime.worker_thread_created");
   ++idle_thread_count_;
   const auto thread = threads_.emplace(threads_.end());
   *thread = std::jthread([this, thread] { run_jobs(thread); });
