@@ -409,6 +409,7 @@ void LockClient::restore_state(SnapshotReader& reader) {
       return;
     }
     lock.restore_state(reader);
+    has_restored_sparse_lock_ |= lock.get_name().type == options_.sparse_type;
     held_lock_count_ += lock.get_held_mode() != LockMode::kNull ? 1 : 0;
   }
   std::vector<CachedLock*> locks;

@@ -49,6 +49,7 @@ class LockClient {
 
   void save_state(SnapshotWriter& writer) const;
   void restore_state(SnapshotReader& reader);
+  [[nodiscard]] bool has_restored_sparse_lock() const { return has_restored_sparse_lock_; }
   LockGuard restore_guard(LockName name, LockMode mode);
   // See LockManager::resume_client().
   void resume();
@@ -111,6 +112,7 @@ class LockClient {
   Result<> first_hook_result_;    // The first error of a hook.
   size_t release_all_count_ = 0;  // Running calls of release_all().
   bool is_stopped_ = false;
+  bool has_restored_sparse_lock_ = false;
   WaitQueue work_added_;
   WaitQueue downconversion_finished_;
   LockRanges ranges_{loop_, *this, options_};

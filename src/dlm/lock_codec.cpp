@@ -13,7 +13,8 @@ enum class MessageType : uint8_t {
   kRelease,
   kReport,
   kMirrorUpdate,
-  kMirrorAcknowledgement
+  kMirrorAcknowledgement,
+  kViewNotice
 };
 
 struct MessageHeader {
@@ -62,7 +63,7 @@ void visit_fields(Codec& codec, Body& body) {
     codec.process_fields(body.sequence, body.locks, body.added_shards, body.removed_shards);
   } else if constexpr (std::is_same_v<Type, MirrorAcknowledgement>) {
     codec.process_fields(body.sequence);
-  } else {
+  } else if constexpr (!std::is_same_v<Type, ViewNotice>) {
     static_assert(std::is_same_v<Type, LockReport>);
     codec.process_fields(body.locks, body.completed_shards, body.represented_node);
   }
@@ -205,6 +206,8 @@ Result<LockMessageBody> decode_body(MessageType type, ByteReader& reader) {
       return decoder.read_body<MirrorUpdate>();
     case MessageType::kMirrorAcknowledgement:
       return decoder.read_body<MirrorAcknowledgement>();
+    case MessageType::kViewNotice:
+      return decoder.read_body<ViewNotice>();
   }
   return make_error(EBADMSG, "lock message has unknown type {}", static_cast<int>(type));
 }

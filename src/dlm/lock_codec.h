@@ -101,13 +101,19 @@ struct MirrorAcknowledgement {
   bool operator==(const MirrorAcknowledgement&) const = default;
 };
 
+// Master to client. Precedes the first grant after the master has freed the locks of a former
+// member.
+struct ViewNotice {
+  bool operator==(const ViewNotice&) const = default;
+};
+
 using LockMessageBody = std::variant<LockRequest, LockGrant, LockDenial, LockCallback, LockRelease,
-                                     LockReport, MirrorUpdate, MirrorAcknowledgement>;
+                                     LockReport, MirrorUpdate, MirrorAcknowledgement, ViewNotice>;
 
 struct LockMessage {
   ProtocolVersion version;  // View::active_version of the sender.
   // The receiver needs this view. It is the epoch of the shard, that of the BackupAssignment for a
-  // MirrorUpdate, or that of the sender's view for a MirrorAcknowledgement.
+  // MirrorUpdate, or that of the sender's view for a MirrorAcknowledgement and a ViewNotice.
   uint64_t epoch = 0;
   LockMessageBody body;
 

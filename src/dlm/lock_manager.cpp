@@ -33,7 +33,7 @@ class ShardedLockManager final : public LockManager {
       : loop_(loop),
         transport_(transport),
         router_(transport, self),
-        master_(loop, router_, options.max_retained_value_count),
+        master_(loop, router_, options),
         backup_(router_),
         client_(loop, router_, options,
                 {[this](LockName name, LockMode mode) { mirror_.record_request(name, mode); },
@@ -89,6 +89,7 @@ class ShardedLockManager final : public LockManager {
   void set_cached_lock_limit(size_t count) override { client_.set_cached_lock_limit(count); }
   Task<Result<>> release_all() override { return client_.release_all(); }
 
+  [[nodiscard]] bool awaits_view() const override { return !deferred_messages_.empty(); }
   [[nodiscard]] LockRanges& get_ranges() override { return client_.get_ranges(); }
 
   [[nodiscard]] std::vector<LockWait> list_waits() const override { return client_.list_waits(); }
@@ -207,6 +208,11 @@ class ShardedLockManager final : public LockManager {
 
   Result<> dispatch(NodeId sender, uint64_t /*epoch*/, const MirrorAcknowledgement& message) {
     mirror_.handle_acknowledgement(sender, message.sequence);
+    return {};
+  }
+
+  // Its only effect was that on awaits_view(), while it was deferred.
+  static Result<> dispatch(NodeId /*sender*/, uint64_t /*epoch*/, const ViewNotice& /*notice*/) {
     return {};
   }
 

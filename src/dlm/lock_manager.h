@@ -123,6 +123,9 @@ struct LockManagerOptions {
   // With kRecentLocks: the types of which a node acquires many adjacent locks, each briefly. One
   // bound covers a range of them in any mode.
   std::vector<uint8_t> transient_types;
+  // The type whose numbers are hashes, each used briefly. With kRecentLocks, one bound covers all
+  // of its locks in a shard (dlm/lock_wildcard.h). Every member must use the same type.
+  std::optional<uint8_t> sparse_type;
   // The type of range locks, and the types that they cover. See LockRanges.
   uint8_t range_type = 0;
   std::vector<uint8_t> range_member_types;
@@ -178,6 +181,9 @@ class LockManager {
   // a prefetch or a cancelled acquisition can still add an unused lock, which the leave frees.
   virtual Task<Result<>> release_all() = 0;
 
+  // True if a master may have granted a lock that a node has held which the current view still
+  // lists.
+  [[nodiscard]] virtual bool awaits_view() const = 0;
   [[nodiscard]] virtual LockRanges& get_ranges() = 0;
   [[nodiscard]] virtual LockStatistics get_statistics() const = 0;
   // Returns the suspended acquisitions that are not kYielding, oldest first.

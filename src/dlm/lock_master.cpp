@@ -4,6 +4,8 @@
 
 #include "base/probe.h"
 #include "dlm/lock_report.h"
+#include "dlm/lock_wildcard.h"
+#include "rpc/protocol_version.h"
 
 namespace rollfs {
 
@@ -30,10 +32,17 @@ void LockMaster::apply_view(const View* previous_view) {
     }
   }
   if (has_departed_nodes) {
+    schedule_view_notices();
     sweep_task_.cancel_all();
     sweep_task_.spawn(sweep_shards());
   }
   trim_retained_values();
+}
+
+void LockMaster::schedule_view_notices() {
+  if (sparse_type_ && has_feature(router_.get_view().active_version, kOwnerFeature)) {
+    router_.schedule_view_notices();
+  }
 }
 
 void LockMaster::discard_values() {
@@ -191,7 +200,9 @@ void LockMaster::remove_departed_nodes(Shard& shard) {
     }
   }
   const auto has_departed = [&](NodeId node) { return !router_.can_hold_locks(node); };
-  erase_if(shard.represented_nodes, has_departed);
+  if (erase_if(shard.represented_nodes, has_departed) > 0) {
+    process_sparse_locks(shard);
+  }
   if (erase_if(shard.unreported_nodes, has_departed) > 0 && shard.unreported_nodes.empty()) {
     count_probe("dlm.rebuild_finished_by_departure");
     finish_rebuild(shard);
@@ -220,6 +231,7 @@ void LockMaster::complete_report(Shard& shard, NodeId node, bool is_proxy) {
         process_resource(shard, resource);
       }
     }
+    process_sparse_locks(shard);
   }
   if (shard.unreported_nodes.erase(node) > 0 && shard.unreported_nodes.empty()) {
     finish_rebuild(shard);
@@ -232,7 +244,24 @@ void LockMaster::finish_rebuild(Shard& shard) {
   // holder or another request blocks.
   for (const auto& resource : shard.resources) {
     resource->tighten_proxy_modes();
-    resource->process_queue(router_, shard.resources);
+    if (can_grant(shard, resource->get_name())) {
+      resource->process_queue(router_, shard.resources);
+    }
+  }
+}
+
+bool LockMaster::can_grant(const Shard& shard, LockName name) const {
+  return shard.unreported_nodes.empty() &&
+         (shard.represented_nodes.empty() || name.type != sparse_type_ ||
+          !shard.resources.contains(get_wildcard_name(get_shard_index(name))));
+}
+
+void LockMaster::process_sparse_locks(Shard& shard) {
+  for (auto entry = shard.resources.begin(); entry != shard.resources.end();) {
+    if (LockResource& resource = **entry++; resource.get_name().type == sparse_type_) {
+      remove_from_retained(resource);
+      process_resource(shard, resource);
+    }
   }
 }
 
@@ -247,7 +276,7 @@ LockResource& LockMaster::open_resource(Shard& shard, LockName name) {
 }
 
 void LockMaster::process_resource(Shard& shard, LockResource& resource) {
-  if (shard.unreported_nodes.empty()) {
+  if (can_grant(shard, resource.get_name())) {
     resource.process_queue(router_, shard.resources);
   }
   retain_or_erase_if_unused(shard, resource);
@@ -311,6 +340,7 @@ void LockMaster::restore_state(SnapshotReader& reader) {
       retain_or_erase_if_unused(shard, resource);
     }
   }
+  schedule_view_notices();
   sweep_task_.spawn(sweep_shards());
 }
 

@@ -12,8 +12,11 @@ namespace rollfs {
 
 class LockMaster {
  public:
-  LockMaster(EventLoop& loop, LockRouter& router, size_t max_retained_value_count)
-      : router_(router), max_retained_value_count_(max_retained_value_count), sweep_task_(loop) {}
+  LockMaster(EventLoop& loop, LockRouter& router, const LockManagerOptions& options)
+      : router_(router),
+        max_retained_value_count_(options.max_retained_value_count),
+        sparse_type_(options.sparse_type),
+        sweep_task_(loop) {}
 
   // Adopts the view of the router. `previous_view` is null for the first view.
   void apply_view(const View* previous_view);
@@ -63,6 +66,11 @@ class LockMaster {
   Shard* find_rebuilding_shard(ShardIndex shard_index, uint64_t epoch, NodeId node, bool is_proxy);
   void complete_report(Shard& shard, NodeId node, bool is_proxy);
   void finish_rebuild(Shard& shard);
+  void schedule_view_notices();
+  // False while the holders of the lock `name` are unknown.
+  [[nodiscard]] bool can_grant(const Shard& shard, LockName name) const;
+  // Follows the removal of a proxy report.
+  void process_sparse_locks(Shard& shard);
   LockResource& open_resource(Shard& shard, LockName name);
   // Follows every change of `resource`. May destroy it.
   void process_resource(Shard& shard, LockResource& resource);
@@ -72,6 +80,7 @@ class LockMaster {
 
   LockRouter& router_;
   size_t max_retained_value_count_;
+  std::optional<uint8_t> sparse_type_;
   // The unused resources with a nonzero value, least recently used first.
   IntrusiveList<LockResource> retained_;
   size_t retained_count_ = 0;

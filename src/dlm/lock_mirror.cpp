@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "dlm/lock_wildcard.h"
 
 namespace rollfs {
 namespace {
@@ -46,6 +47,7 @@ LockMirror::LockMirror(EventLoop& loop, LockRouter& router, LockClient& client,
       client_(client),
       scope_(options.mirror_scope),
       bounds_(options),
+      sparse_type_(options.sparse_type),
       flusher_(loop),
       expiry_task_(loop) {
   flusher_.spawn(run_flusher());
@@ -106,6 +108,9 @@ void LockMirror::apply_view() {
 Result<> LockMirror::forward_message(LockName name, uint64_t shard_epoch, LockMessageBody body) {
   const ShardIndex shard_index = get_shard_index(name);
   const auto* grant = std::get_if<LockGrant>(&body);
+  if (name.type == sparse_type_) {
+    raise_wildcards();  // The shard can become bounded, or get a backup, while the lock is held.
+  }
   uint64_t required_sequence = 0;
   if (grant != nullptr && mirrored_shards_[shard_index] && !backups_.empty()) {
     required_sequence =
@@ -146,7 +151,7 @@ void LockMirror::record_request(LockName name, LockMode mode) {
 
 void LockMirror::record_release(LockName name, LockMode previous_mode) {
   if (mirrored_shards_[get_shard_index(name)] && !backups_.empty() &&
-      !is_covering(get_mirrored_mode(name), previous_mode)) {
+      !is_covered_by_wildcard(name) && !is_covering(get_mirrored_mode(name), previous_mode)) {
     if (lowered_names_.empty()) {
       changed_.notify_all();
     }
@@ -188,13 +193,56 @@ void LockMirror::update_bounded_shards() {
       }
     });
   }
+  if (wildcard_sequence_) {
+    update_wildcards(changed_shards);
+  }
+}
+
+uint64_t LockMirror::raise_wildcards() {
+  if (!wildcard_sequence_ && scope_ == MirrorScope::kRecentLocks) {
+    update_wildcards(ShardSet().set());
+  }
+  return wildcard_sequence_.value_or(0);
+}
+
+// In a shard that is no longer bounded, the sparse locks precede the end of the wildcard.
+void LockMirror::update_wildcards(const ShardSet& changed_shards) {
+  const ShardSet exact_shards = changed_shards & ~bounded_shards_;
+  for (const auto& [name, lock] : delayed_locks_) {
+    if (name.type == sparse_type_ && exact_shards[get_shard_index(name)]) {
+      record_raise(name);
+    }
+  }
+  for (ShardIndex index = 0; index < kShardCount; ++index) {
+    if (exact_shards[index]) {
+      for (const ReportedLock& lock : client_.list_held_locks(index)) {
+        if (lock.name.type == sparse_type_) {
+          record_raise(lock.name);
+        }
+      }
+    }
+    if (changed_shards[index]) {
+      wildcard_sequence_ = record_raise(get_wildcard_name(index));
+    }
+  }
+}
+
+bool LockMirror::is_covered_by_wildcard(LockName name) const {
+  return name.type == sparse_type_ && bounded_shards_[get_shard_index(name)];
 }
 
 LockMode LockMirror::get_bound(LockName name) const {
-  return bounded_shards_[get_shard_index(name)] ? bounds_.get_mode(name) : LockMode::kNull;
+  if (!bounded_shards_[get_shard_index(name)]) {
+    return LockMode::kNull;
+  }
+  return name.type == kWildcardLockType && wildcard_sequence_ ? LockMode::kExclusive
+                                                              : bounds_.get_mode(name);
 }
 
 uint64_t LockMirror::raise_bound(LockName name, LockMode mode) {
+  if (name.type == sparse_type_) {
+    return raise_wildcards();
+  }
   const LockBounds::Coverage coverage =
       bounds_.cover_request(name, mode, sent_sequence_ + 1, loop_.get_time());
   coverage.raised_range.visit_names([this](LockName raised) { record_raise(raised); });
@@ -232,7 +280,12 @@ void LockMirror::add_shards(MirrorUpdate& update, const ShardSet& shards) const 
     }
     update.added_shards.push_back(index);
     for (const ReportedLock& lock : client_.list_held_locks(index)) {
-      update.locks.push_back({lock.name, lock.mode});
+      if (!is_covered_by_wildcard(lock.name)) {
+        update.locks.push_back({lock.name, lock.mode});
+      }
+    }
+    if (wildcard_sequence_ && bounded_shards_[index]) {
+      update.locks.push_back({get_wildcard_name(index), LockMode::kExclusive});
     }
   }
   // A later entry replaces an earlier one.
@@ -359,6 +412,9 @@ void LockMirror::save_state(SnapshotWriter& writer) const {
   for (const LockNameRange range : bounds_.list_ranges()) {
     range.visit_names([&](LockName name) { changed_names.push_back(name); });
   }
+  for (ShardIndex index = 0; index < kShardCount && wildcard_sequence_; ++index) {
+    changed_names.push_back(get_wildcard_name(index));
+  }
   writer.write(backups_, sent_sequence_, removal_sequence_, changed_names,
                is_acknowledgement_required_);
   write_shard_set(writer, mirrored_shards_);
@@ -389,6 +445,12 @@ void LockMirror::restore_state(SnapshotReader& reader) {
       return;
     }
     delay_message({name, message->epoch, required_sequence, std::move(message->body)});
+  }
+  const auto is_sparse = [this](const DelayedMessage& message) {
+    return message.name.type == sparse_type_;
+  };
+  if (client_.has_restored_sparse_lock() || std::ranges::any_of(delayed_messages_, is_sparse)) {
+    raise_wildcards();
   }
 }
 

@@ -68,6 +68,10 @@ class LockMirror {
   [[nodiscard]] LockMode get_bound(LockName name) const;
   // Returns the sequence of an update from which on the replicas cover `mode`.
   uint64_t raise_bound(LockName name, LockMode mode);
+  // The same for any sparse lock in a bounded shard.
+  uint64_t raise_wildcards();
+  void update_wildcards(const ShardSet& changed_shards);
+  [[nodiscard]] bool is_covered_by_wildcard(LockName name) const;
   // Adds `name` to the next update, which is then sent without delay, and returns its sequence.
   uint64_t record_raise(LockName name);
   [[nodiscard]] uint64_t get_acknowledged_sequence() const;
@@ -91,6 +95,10 @@ class LockMirror {
   ShardSet mirrored_shards_;
   ShardSet bounded_shards_;  // The mirrored shards in which `bounds_` apply.
   LockBounds bounds_;
+  std::optional<uint8_t> sparse_type_;
+  // The replicas have the wildcard of each bounded shard from this update on. Set by the first
+  // sparse lock.
+  std::optional<uint64_t> wildcard_sequence_;
   // A backup may consider these complete until it acknowledges `removal_sequence_`.
   ShardSet removed_shards_;
   uint64_t removal_sequence_ = 0;

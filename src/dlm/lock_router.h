@@ -33,7 +33,15 @@ class LockRouter {
   // Sends `body` with LockMessage::epoch set to `epoch`, unless `receiver` is not a member.
   void send_message(NodeId receiver, uint64_t epoch, LockMessageBody body);
 
+  // Has a ViewNotice precede the next message to each client.
+  void schedule_view_notices() {
+    needs_view_notice_.assign(view_->members.empty() ? 0 : view_->members.back().id.slot + 1, true);
+  }
   void send_to_client(NodeId client, const auto& body) {
+    if (client.slot < needs_view_notice_.size() && needs_view_notice_[client.slot]) {
+      needs_view_notice_[client.slot] = false;
+      send_message(client, view_->epoch, ViewNotice{});
+    }
     send_message(client, get_shard_epoch(get_shard_index(body.name)), body);
   }
   void send_to_master(const auto& body) {
@@ -47,6 +55,7 @@ class LockRouter {
   Transport& transport_;
   NodeId self_;
   std::shared_ptr<const View> view_;
+  std::vector<bool> needs_view_notice_;  // By slot.
   Bytes buffer_;
   uint64_t remote_message_count_ = 0;
 };

@@ -33,6 +33,7 @@ std::vector<std::pair<LockMessageBody, std::string>> get_golden_messages() {
       {MirrorUpdate{9, {{kName, kPr}}, {1}, {2}},
        "0709000000000000000100" + name + "0300" + "01000100" + "01000200"},
       {MirrorAcknowledgement{9}, "080900000000000000"},
+      {ViewNotice{}, "09"},
   };
 }
 
