@@ -1,9 +1,13 @@
 #include "base/checksum.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <boost/crc.hpp>
 #include <random>
+
+#include "base/scope_exit.h"
+#include "base/units.h"
 
 namespace rollfs {
 namespace {
@@ -21,6 +25,22 @@ TEST(ChecksumTest, MatchesAnotherImplementationAtEverySizeAndAlignment) {
     ASSERT_EQ(compute_checksum(input.subspan(prefix_size), prefix_checksum), expected.checksum())
         << "size " << size;
   }
+}
+
+TEST(ChecksumTest, CoversAllOfAnInputWhoseSizeExceedsAnInt) {
+  constexpr size_t kSize = (4 * kGiB) + 16;
+  // Reading the mapping allocates no memory.
+  void* const memory =
+      ::mmap(nullptr, kSize, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  ASSERT_NE(memory, MAP_FAILED);
+  const ScopeExit unmap([&] { ::munmap(memory, kSize); });
+  ::madvise(memory, kSize, MADV_HUGEPAGE);
+  const ByteSpan input(static_cast<const std::byte*>(memory), kSize);
+  uint32_t expected = 0;
+  for (size_t offset = 0; offset < kSize; offset += kGiB) {
+    expected = compute_checksum(input.subspan(offset, std::min(kGiB, kSize - offset)), expected);
+  }
+  EXPECT_EQ(compute_checksum(input), expected);
 }
 
 }  // namespace
