@@ -38,7 +38,8 @@ Result<> run_mount(const MountArguments& arguments) {
   const KernelMountOptions kernel_options{.source = disk_location,
                                           .mountpoint = mountpoint,
                                           .mount_flags = options.mount_flags,
-                                          .allows_other_users = options.allows_other_users};
+                                          .allows_other_users = options.allows_other_users,
+                                          .is_exported = options.is_exported};
   if (options.name.empty()) {
     options.name = make_default_node_name(mountpoint);
   }
@@ -63,11 +64,11 @@ void add_mount_command(CLI::App& app, CommandAction& action) {
   command->add_option("DISK", arguments->disk_location, kDiskArgumentDescription)->required();
   command->add_option("MOUNTPOINT", arguments->mountpoint, "An existing directory")->required();
   command
-      ->add_option(
-          "-o,--options", arguments->option_lists,
-          "Comma-separated: listen=HOST:PORT, cache_size=SIZE, writeback, hard, "
-          "max_protocol=MAJOR.MINOR, master=prefer|never, "
-          "mirror=mastered|recent|all, name=LABEL, allow_other, ro, suid, dev, noexec, sync")
+      ->add_option("-o,--options", arguments->option_lists,
+                   "Comma-separated: listen=HOST:PORT, cache_size=SIZE, writeback, hard, "
+                   "max_protocol=MAJOR.MINOR, master=prefer|never, "
+                   "mirror=mastered|recent|all, name=LABEL, allow_other, export, ro, suid, dev, "
+                   "noexec, sync")
       ->allow_extra_args(false);
   CLI::Option* foreground = command->add_flag(
       "--foreground", arguments->is_foreground,

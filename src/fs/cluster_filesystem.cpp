@@ -1,6 +1,7 @@
 #include "fs/cluster_filesystem.h"
 
 #include "fs/forwarding/write_forwarder.h"
+#include "fs/operations/handle_operations.h"
 #include "fs/operations/rename_operations.h"
 #include "fs/operations/xattr_operations.h"
 #include "fs/policy/cache_budget.h"
@@ -194,6 +195,17 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return resolver_.lookup(parent, name);
   }
 
+  Task<Result<InodeId>> identify_inode(RecordNumber number) override {
+    budget_.record_operation();
+    return inodes_.identify_inode(number);
+  }
+
+  Task<Result<InodeId>> get_parent(InodeId directory) override {
+    return handles_.get_parent(directory);
+  }
+
+  Task<Result<Entry>> lookup_inode(InodeId id) override { return handles_.lookup_inode(id); }
+
   std::optional<TimePoint> get_entries_stable_time(InodeId directory) override {
     return directories_.get_entries_stable_time(directory);
   }
@@ -380,6 +392,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   OrphanReclaimer orphans_{volume_, table_, space_, inodes_, references_, files_, directories_};
   SlotAdopter adopter_{volume_, table_, space_, orphans_};
   AttributeOperations attributes_{volume_, space_, inodes_, files_, directories_, times_, sharing_};
+  HandleOperations handles_{inodes_, references_, attributes_};
   XattrOperations xattrs_{volume_, space_, inodes_};
   WalkPrefetcher prefetcher_{volume_, inodes_, files_, directories_};
   NameResolver resolver_{volume_,  inodes_,     references_, buckets_,   directories_,

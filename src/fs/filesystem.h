@@ -226,6 +226,13 @@ class Filesystem {
   // For a file whose inode is damaged, returns a placeholder on which every call fails with
   // kErrorCorrupt. Its name can be unlinked.
   virtual Task<Result<Entry>> lookup(InodeId parent, std::string_view name) = 0;
+  // These three resolve file handles, and fail with ESTALE if the file does not exist. The last two
+  // also do if it has no link. Only `directory` must be referenced.
+  virtual Task<Result<InodeId>> identify_inode(RecordNumber /*number*/) {
+    return make_error(ESTALE);
+  }
+  virtual Task<Result<InodeId>> get_parent(InodeId /*directory*/) { return make_error(ESTALE); }
+  virtual Task<Result<Entry>> lookup_inode(InodeId /*id*/) { return make_error(ESTALE); }
   // Returns a time since which the entries of `directory` are unchanged. No other node changes
   // them before KernelCache::revoke_entries(). Returns nothing if one may.
   virtual std::optional<TimePoint> get_entries_stable_time(InodeId /*directory*/) { return {}; }

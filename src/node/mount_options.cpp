@@ -69,6 +69,8 @@ Result<> apply_flag(MountOptions& options, std::string_view name) {
     options.is_hard = true;
   } else if (name == "strict_close") {
     // Accepted for existing fstab entries. Every close is strict.
+  } else if (name == "export") {
+    options.is_exported = true;
   } else if (name == "allow_other") {
     options.allows_other_users = true;
   } else {

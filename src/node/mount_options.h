@@ -26,6 +26,7 @@ struct MountOptions {
   Duration network_delay{};         // network_delay=DURATION, half of the added round trip
   bool is_hard = false;             // hard: calls wait for a rejoin instead of failing with EIO
   bool allows_other_users = false;  // allow_other
+  bool is_exported = false;         // export
   // MS_* flags of mount(2), from ro, nosuid, nodev, noexec, sync, noatime and their opposites.
   uint64_t mount_flags = 0;
 };

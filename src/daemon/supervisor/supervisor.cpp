@@ -42,9 +42,12 @@ void raise_priority() {
 // Runs `run_daemon` in a child process, which becomes the daemon of `state`.
 Result<> fork_daemon(const KernelMount& mount, const SharedState::Pointer& state,
                      const std::function<Result<>(const DaemonContext&)>& run_daemon) {
-  const DaemonContext context{
-      mount.get_channel(), mount.get_mountpoint(), *state, SharedState::get_descriptor(state),
-      ::getpid(),          mount.get_device()};
+  const DaemonContext context{mount.get_channel(state->get_node_ids()),
+                              mount.get_mountpoint(),
+                              *state,
+                              SharedState::get_descriptor(state),
+                              ::getpid(),
+                              mount.get_device()};
   const uint32_t handover_count = state->daemon.load().handover_count;
   state->is_serving = false;  // The liveness mutex is unusable until the child has locked it.
   const pid_t daemon = ::fork();
@@ -239,7 +242,7 @@ class Supervisor {
   // directory, the kernel uses no name in it either.
   void invalidate_attributes() {
     const KernelInodeId id_limit = state_.inodes_with_pages.get_id_limit();
-    start_invalidation([channel = mount_.get_channel(), id_limit] {
+    start_invalidation([channel = mount_.get_channel(state_.get_node_ids()), id_limit] {
       for (KernelInodeId inode = FUSE_ROOT_ID; inode == FUSE_ROOT_ID || inode < id_limit; ++inode) {
         channel.invalidate_attributes(inode);
       }
@@ -249,8 +252,9 @@ class Supervisor {
   // One thread per inode, so that a blocked invalidation does not hold up the others.
   void invalidate_pages() {
     for (const KernelInodeId inode : state_.inodes_with_pages.list_inodes()) {
-      start_invalidation(
-          [channel = mount_.get_channel(), inode] { channel.invalidate_pages(inode, {}); });
+      start_invalidation([channel = mount_.get_channel(state_.get_node_ids()), inode] {
+        channel.invalidate_pages(inode, {});
+      });
     }
   }
 
@@ -341,7 +345,7 @@ Result<> run_supervisor(const KernelMountOptions& options, const SupervisorCallb
   raise_priority();
   CHECK(::prctl(PR_SET_CHILD_SUBREAPER, 1UL) == 0);  // To inherit the successors of the daemon.
 
-  const SharedState::Pointer state = TRY(SharedState::create());
+  const SharedState::Pointer state = TRY(SharedState::create(options.is_exported));
   const KernelMount mount = TRY(KernelMount::create(options));
   if (Result<> result = fork_daemon(mount, state, callbacks.run_daemon); !result) {
     TRY(mount.unmount());

@@ -90,10 +90,10 @@ class Successor {
       send_log_to_syslog();
     }
     shared_state_ = TRY(SharedState::map_file(std::move(memory_file)));
-    context_.emplace(DaemonContext{FuseChannel(device_.get()), description_.mountpoint,
-                                   *shared_state_, SharedState::get_descriptor(shared_state_),
-                                   description_.supervisor_id,
-                                   get_device_number(description_.mountpoint)});
+    context_.emplace(DaemonContext{
+        FuseChannel(device_.get(), shared_state_->get_node_ids()), description_.mountpoint,
+        *shared_state_, SharedState::get_descriptor(shared_state_), description_.supervisor_id,
+        get_device_number(description_.mountpoint)});
     daemon_ = TRY(Daemon::create(*context_, description_.configuration));
     return {};
   }

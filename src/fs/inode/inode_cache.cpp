@@ -166,6 +166,22 @@ Result<std::shared_ptr<Inode>> InodeCache::insert_record(RecordNumber number, Se
   return inode;
 }
 
+Task<Result<InodeId>> InodeCache::identify_inode(RecordNumber number) {
+  if (!volume_.superblock.is_valid_record(number)) {
+    co_return make_error(ESTALE);
+  }
+  const LockGuard guard =
+      CO_TRY(co_await volume_.lock(LockType::kInode, number, LockMode::kProtectedRead));
+  std::shared_ptr<Inode> inode = find(number);
+  if (!inode) {
+    inode = CO_TRY(co_await load(number, decode_inode_value(guard.get_value())));
+  }
+  if (!inode) {
+    co_return make_error(ESTALE);
+  }
+  co_return inode->get_id();
+}
+
 Task<Result<InodeFields>> InodeCache::read_fields(InodeId id) {
   return and_then(lock(id, LockMode::kProtectedRead),
                   [](const LockedInode& inode) { return inode->get_fields(); });

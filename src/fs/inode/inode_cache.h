@@ -111,6 +111,8 @@ class InodeCache {
 
   // Fails with ESTALE if the record no longer holds that inode. In PR, waits for a pending commit.
   Task<Result<LockedInode>> lock(InodeId id, LockMode mode);
+  // Fails with ESTALE unless `number`, which may have any value, is that of an inode.
+  Task<Result<InodeId>> identify_inode(RecordNumber number);
   // Returns a copy of the fields, and releases the lock.
   Task<Result<InodeFields>> read_fields(InodeId id);
   // The same, but may return only the generation, `is_being_freed` and the fields that stat

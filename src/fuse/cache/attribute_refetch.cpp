@@ -34,8 +34,8 @@ std::optional<std::filesystem::path> find_mountpoint(dev_t device_number) {
 FileDescriptor open_path_descriptor(const std::filesystem::path& mountpoint,
                                     const MountedFile& file) {
   const FileDescriptor root(::open(mountpoint.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  FuseFileHandle handle{.inode_high = static_cast<uint32_t>(file.inode >> 32U),
-                        .inode_low = static_cast<uint32_t>(file.inode),
+  FuseFileHandle handle{.inode_high = static_cast<uint32_t>(file.node_id >> 32U),
+                        .inode_low = static_cast<uint32_t>(file.node_id),
                         .generation = file.id.generation};
   const int descriptor =
       ::open_by_handle_at(root.get(), reinterpret_cast<file_handle*>(&handle), O_PATH | O_CLOEXEC);

@@ -7,13 +7,13 @@
 #include <string>
 
 #include "format/file_types.h"
-#include "fuse/protocol/channel.h"
+#include "fuse/protocol/node_id.h"
 
 namespace rollfs {
 
 struct MountedFile {
   dev_t device_number = 0;
-  KernelInodeId inode = 0;
+  FuseNodeId node_id = 0;
   InodeId id;
   std::string path;  // From the root of the volume. Used only without CAP_DAC_READ_SEARCH.
 };

@@ -26,7 +26,8 @@ class InodeReferences : private KnownInodes {
 
   // Subtracts `count` lookups. After the last one, erases `inode` and drops its reference.
   void forget_inode(KernelInodeId inode, uint64_t count);
-  // Drops the reference of `inode` but keeps it in the table, where requests find it freed.
+  // Drops the reference of `inode` but keeps it in the table, where requests find it freed. An
+  // exported table erases it: no other file gets its node identifier, and its own file needs that.
   void release_inode(KernelInodeId inode);
 
  private:

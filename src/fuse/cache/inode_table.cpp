@@ -26,9 +26,32 @@ KernelInodeId InodeTable::find_inode(InodeId id) const {
   return found == inodes_by_id_.end() ? 0 : found->second;
 }
 
+void InodeTable::export_inodes(NodeIdArray* node_ids) {
+  node_ids_ = node_ids;
+  for (KernelInodeId inode = FUSE_ROOT_ID; is_exported() && inode < inodes_.size(); ++inode) {
+    if (inode == FUSE_ROOT_ID || inodes_[inode].lookup_count > 0) {
+      insert_node_id(inode);
+    }
+  }
+}
+
+void InodeTable::insert_node_id(KernelInodeId inode) {
+  node_ids_->store(inode, get_node_id(inode));
+  inodes_by_node_id_[get_node_id(inode)] = inode;
+}
+
+KernelInodeId InodeTable::find_node_id(FuseNodeId node_id) const {
+  const auto found = inodes_by_node_id_.find(node_id);
+  return found == inodes_by_node_id_.end() ? 0 : found->second;
+}
+
 Result<KernelInodeId> InodeTable::add_lookup(InodeId id, bool is_directory) {
   KernelInodeId inode = find_inode(id);
   if (inode == 0) {
+    if (is_exported() && find_node_id(make_persistent_node_id(id)) != 0) {
+      return make_error(ESTALE, "a freed file still has the node identifier of inode {}",
+                        id.number);
+    }
     if (!unused_ids_.empty()) {
       inode = unused_ids_.back();
       unused_ids_.pop_back();
@@ -41,6 +64,9 @@ Result<KernelInodeId> InodeTable::add_lookup(InodeId id, bool is_directory) {
     inodes_[inode] = {.id = id, .is_directory = is_directory};
     inodes_by_id_.emplace(id, inode);
     non_directory_count_ += is_directory ? 0 : 1;
+    if (is_exported()) {
+      insert_node_id(inode);
+    }
   }
   ++inodes_[inode].lookup_count;
   inodes_[inode].is_recently_used = true;
@@ -51,6 +77,9 @@ void InodeTable::erase_inode(KernelInodeId inode) {
   mark_freed(inode);
   remove_names(inode);
   record_.erase_inode(inode);
+  if (is_exported()) {
+    inodes_by_node_id_.erase(get_node_id(inode));
+  }
   non_directory_count_ -= get_inode(inode).is_directory ? 0 : 1;
   get_inode(inode) = {};
   unused_ids_.push_back(inode);
@@ -246,6 +275,7 @@ void InodeTable::recover_state(RecoveryMemory& memory) {
       inodes_by_id_.emplace(recorded.id, inode);
     }
   }
+  export_inodes(node_ids_);
   // The name of a new inode precedes the inode in the record.
   std::vector<RecoveryRecord::NameSlot> unused_slots;
   record_.adopt_memory(memory, [&](RecoveryRecord::NameSlot slot, KernelInodeId inode,

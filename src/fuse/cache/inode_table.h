@@ -79,6 +79,15 @@ class InodeTable {
     return inodes_.at(inode);
   }
 
+  // Makes the node identifiers persistent, and keeps them in `node_ids`, unless that is null.
+  void export_inodes(NodeIdArray* node_ids);
+  [[nodiscard]] bool is_exported() const { return node_ids_ != nullptr; }
+  [[nodiscard]] FuseNodeId get_node_id(KernelInodeId inode) const {
+    return is_exported() ? make_persistent_node_id(get_inode(inode).id) : inode;
+  }
+  // For an exported table. Returns 0 if no inode has `node_id`.
+  [[nodiscard]] KernelInodeId find_node_id(FuseNodeId node_id) const;
+
   // Raises the lookup count of `id`, which is inserted if necessary.
   Result<KernelInodeId> add_lookup(InodeId id, bool is_directory);
   void erase_inode(KernelInodeId inode);
@@ -139,12 +148,15 @@ class InodeTable {
   // Returns null if `name` is already present. Does not store it in the record.
   NameEntry* insert_name(NameView name, KernelInodeId inode);
   void publish_name(NameEntry& entry);
+  void insert_node_id(KernelInodeId inode);
   void clear_elements();
   void restore_inode(SnapshotReader& reader);
 
   std::deque<KernelInode> inodes_;  // Indexed by KernelInodeId.
   std::vector<KernelInodeId> unused_ids_;
   boost::unordered_flat_map<InodeId, KernelInodeId, Hash> inodes_by_id_;
+  NodeIdArray* node_ids_ = nullptr;
+  boost::unordered_flat_map<FuseNodeId, KernelInodeId> inodes_by_node_id_;  // Also the freed ones.
   // KernelInode::names points to the entries.
   boost::unordered_flat_set<std::unique_ptr<NameEntry>, Hash, NameEqual> inodes_by_name_;
   std::unique_ptr<NameEntry> spare_entry_;  // The last removed one, for the next name.

@@ -60,8 +60,8 @@ Task<> PermissionRefresher::run_refresh(KernelInodeId inode, std::shared_ptr<Ref
   count_probe("fuse.permissions_refetched");
   EventLoop& loop = dependencies_.loop;
   InodeTable& table = dependencies_.table;
-  const MountedFile file{dependencies_.device_number, inode, table.get_inode(inode).id,
-                         build_inode_path(table, inode)};
+  const MountedFile file{dependencies_.device_number, table.get_node_id(inode),
+                         table.get_inode(inode).id, build_inode_path(table, inode)};
   const uint32_t change_count =
       table.get_inode(inode).metadata.attributes.get_permission_change_count();
   const auto outcome = std::make_shared<RefetchOutcome>(RefetchOutcome::kDiscarded);

@@ -15,8 +15,11 @@ static_assert(offsetof(SharedState, supervisor_handover_count) == 148);
 static_assert(offsetof(SharedState, is_serving) == 152);
 static_assert(offsetof(SharedState, is_leaving) == 153);
 static_assert(offsetof(SharedState, exit_message) == 154);
+static_assert(offsetof(SharedState, is_exported) == 2202);
 static_assert(offsetof(SharedState, inodes_with_pages) == 2208);
 static_assert(sizeof(InodeBitmap) == (8 * kMiB) + 8);
+
+constexpr size_t kMinFileSize = offsetof(SharedState, node_ids);
 
 void InodeBitmap::extend(KernelInodeId inode) {
   if (inode >= get_id_limit()) {
@@ -55,26 +58,29 @@ void SharedState::Unmapper::operator()(SharedState* state) const {
   ::munmap(state, sizeof(SharedState));
 }
 
-Result<SharedState::Pointer> SharedState::create() {
+Result<SharedState::Pointer> SharedState::create(bool is_exported) {
+  const off_t size = is_exported ? sizeof(SharedState) : kMinFileSize;
   FileDescriptor memory_file(::memfd_create("rollfs-shared-state", MFD_CLOEXEC));
-  if (!memory_file.is_valid() || ::ftruncate(memory_file.get(), sizeof(SharedState)) != 0) {
-    return make_system_error("cannot create {} bytes of shared memory", sizeof(SharedState));
+  if (!memory_file.is_valid() || ::ftruncate(memory_file.get(), size) != 0) {
+    return make_system_error("cannot create {} bytes of shared memory", size);
   }
-  return map_file(std::move(memory_file));
+  Pointer state = TRY(map_file(std::move(memory_file)));
+  state->is_exported = is_exported;
+  return state;
 }
 
 Result<SharedState::Pointer> SharedState::map_file(FileDescriptor memory_file) {
   struct stat status{};
-  if (::fstat(memory_file.get(), &status) != 0 ||
-      std::cmp_less(status.st_size, sizeof(SharedState))) {
+  if (::fstat(memory_file.get(), &status) != 0 || std::cmp_less(status.st_size, kMinFileSize)) {
     return make_error(EINVAL, "the shared memory has {} bytes instead of {}", status.st_size,
-                      sizeof(SharedState));
+                      kMinFileSize);
   }
   void* memory = ::mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE, MAP_SHARED,
                         memory_file.get(), 0);
   if (memory == MAP_FAILED) {
     return make_system_error("cannot map {} bytes of shared memory", sizeof(SharedState));
   }
+  ::madvise(memory, sizeof(SharedState), MADV_DONTDUMP);  // A dump would allocate every page.
   return Pointer(static_cast<SharedState*>(memory), Unmapper{std::move(memory_file)});
 }
 

@@ -15,9 +15,6 @@
 
 namespace rollfs {
 
-// Every KernelInodeId is below this limit.
-inline constexpr KernelInodeId kKernelInodeIdLimit = KernelInodeId{1} << 26;
-
 // The inodes of which the kernel may cache pages. One writer; only touched pages take memory.
 class InodeBitmap {
  public:
@@ -54,7 +51,7 @@ struct SharedState {
   using Pointer = std::unique_ptr<SharedState, Unmapper>;
 
   // Returns a zeroed state in a mapping that child processes share.
-  static Result<Pointer> create();
+  static Result<Pointer> create(bool is_exported = false);
   // Maps the state of another process, which has passed get_descriptor().
   static Result<Pointer> map_file(FileDescriptor memory_file);
   static int get_descriptor(const Pointer& state) { return state.get_deleter().memory_file.get(); }
@@ -70,6 +67,9 @@ struct SharedState {
   // Both daemons call it after the commit, because either can be stopped. The first call counts.
   void record_handover(DaemonIdentity predecessor, pid_t successor_id, uint32_t format);
 
+  // Returns null unless the mount is exported.
+  NodeIdArray* get_node_ids() { return is_exported ? &node_ids : nullptr; }
+
   struct alignas(64) PaddedMutex {
     pthread_mutex_t mutex;
   };
@@ -83,7 +83,9 @@ struct SharedState {
   std::atomic<bool> is_serving;
   std::atomic<bool> is_leaving;         // The mount is to be removed when the daemon ends.
   std::array<char, 2048> exit_message;  // The null-terminated cause of a failure of the daemon.
+  bool is_exported;
   InodeBitmap inodes_with_pages;
+  NodeIdArray node_ids;  // Can be beyond the end of the file unless `is_exported`.
 };
 
 }  // namespace rollfs

@@ -132,7 +132,7 @@ Task<bool> SizeSynchronizer::lower_size(KernelInodeId inode, Update& update) {
       break;
     }
     count_probe("fuse.open_size_refetched");
-    const MountedFile file{dependencies_.device_number, inode,
+    const MountedFile file{dependencies_.device_number, dependencies_.table.get_node_id(inode),
                            dependencies_.table.get_inode(inode).id,
                            build_inode_path(dependencies_.table, inode)};
     // The replies from now on raise it again.

@@ -55,6 +55,13 @@ Buffer encode_directory_entries(const std::vector<DirectoryEntry>& entries, size
 
 Task<Result<Reply>> Operations::lookup(Request& request) {
   const std::string_view name = ArgumentReader(request.arguments).read_string();
+  if (name == ".") {
+    return lookup_handle(request);
+  }
+  return name == ".." ? lookup_parent(request) : lookup_name(request, name);
+}
+
+Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view name) {
   const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
   const TimePoint start_time = loop_.get_time();
   Result<Entry> entry = co_await filesystem_.lookup(parent, name);
@@ -253,8 +260,10 @@ Result<Reply> Operations::add_entry(Request& request, std::string_view name, con
   if (!name.empty()) {
     table_.set_name({request.header.nodeid, name}, *inode);
   }
-  return Reply{.body = fuse_entry_out{.nodeid = *inode,
-                                      .generation = attributes.id.generation,
+  // The kernel has created the root with generation 0, and would mark it bad for another one.
+  const uint32_t generation = *inode == FUSE_ROOT_ID ? 0 : attributes.id.generation;
+  return Reply{.body = fuse_entry_out{.nodeid = table_.get_node_id(*inode),
+                                      .generation = generation,
                                       .attr = encode_attributes(attributes)},
                .max_name_duration = entry.is_name_cacheable ? Duration::max() : 0s};
 }

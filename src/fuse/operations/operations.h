@@ -28,10 +28,19 @@ class Operations {
 
   // `execute` is null if `opcode` is not an operation of the filesystem.
   static Handler find_handler(uint32_t opcode);
+  // True for a change that is not durable when its handler returns, even without `-o writeback`.
+  static bool returns_before_commit(const Request& request);
+  Task<Result<Reply>> execute_and_commit(Request& request);
 
  private:
+  // export_operations.cpp
+  Task<Result<Reply>> lookup_handle(Request& request);
+  Task<Result<Reply>> lookup_parent(Request& request);
+  Task<Result<Reply>> lookup_inode(Request& request, InodeId id);
+
   // name_operations.cpp
   Task<Result<Reply>> lookup(Request& request);
+  Task<Result<Reply>> lookup_name(Request& request, std::string_view name);
   Task<Result<Reply>> create_and_open(Request& request);
   Task<Result<Reply>> create_temporary_file(Request& request);
   Task<Result<Reply>> create_special_file(Request& request);

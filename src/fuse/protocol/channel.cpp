@@ -72,14 +72,15 @@ void FuseChannel::send_error(uint64_t request_id, int error_code) const {
 }
 
 bool FuseChannel::invalidate_attributes(KernelInodeId inode) const {
-  const fuse_notify_inval_inode_out body{.ino = inode, .off = -1};
+  const fuse_notify_inval_inode_out body{.ino = get_node_id(inode), .off = -1};
   return send_message({.error = FUSE_NOTIFY_INVAL_INODE}, as_message(body));
 }
 
 void FuseChannel::invalidate_pages(KernelInodeId inode, FileRange range) const {
   const uint64_t size = range.end == FileRange::kEndOfFile ? 0 : range.end - range.begin;
-  const fuse_notify_inval_inode_out body{
-      .ino = inode, .off = static_cast<int64_t>(range.begin), .len = static_cast<int64_t>(size)};
+  const fuse_notify_inval_inode_out body{.ino = get_node_id(inode),
+                                         .off = static_cast<int64_t>(range.begin),
+                                         .len = static_cast<int64_t>(size)};
   send_message({.error = FUSE_NOTIFY_INVAL_INODE}, as_message(body));
 }
 
@@ -94,7 +95,7 @@ void FuseChannel::expire_name(KernelInodeId parent, std::string_view name) const
 bool FuseChannel::send_name_invalidation(KernelInodeId parent, std::string_view name,
                                          uint32_t flags) const {
   const fuse_notify_inval_entry_out body{
-      .parent = parent, .namelen = static_cast<uint32_t>(name.size()), .flags = flags};
+      .parent = get_node_id(parent), .namelen = static_cast<uint32_t>(name.size()), .flags = flags};
   const Buffer terminated_name = Buffer::copy_from(as_bytes(name), name.size() + 1);
   return send_message({.error = FUSE_NOTIFY_INVAL_ENTRY}, as_message(body), {terminated_name});
 }
@@ -102,7 +103,7 @@ bool FuseChannel::send_name_invalidation(KernelInodeId parent, std::string_view 
 // The kernel extends the file before it copies the data of a FUSE_NOTIFY_STORE. The null address
 // makes that copy fail with EFAULT, so that it cannot overwrite a newer byte in a cached page.
 void FuseChannel::raise_size(KernelInodeId inode, uint64_t size) const {
-  const fuse_notify_store_out body{.nodeid = inode, .offset = size - 1, .size = 1};
+  const fuse_notify_store_out body{.nodeid = get_node_id(inode), .offset = size - 1, .size = 1};
   const fuse_out_header header{.len = sizeof(header) + sizeof(body) + 1,
                                .error = FUSE_NOTIFY_STORE};
   const std::array parts{make_iovec(as_message(header)), make_iovec(as_message(body)),
@@ -114,14 +115,18 @@ void FuseChannel::raise_size(KernelInodeId inode, uint64_t size) const {
 void FuseChannel::wait_for_inode_lock(KernelInodeId inode) const { invalidate_name(inode, "."); }
 
 bool FuseChannel::request_marker(KernelInodeId inode, uint64_t marker) const {
-  const fuse_notify_retrieve_out body{.notify_unique = marker, .nodeid = inode};
+  const fuse_notify_retrieve_out body{.notify_unique = marker, .nodeid = get_node_id(inode)};
   return send_message({.error = FUSE_NOTIFY_RETRIEVE}, as_message(body));
 }
 
 Result<> FuseChannel::prune_inodes(std::span<const KernelInodeId> inodes) const {
   const PruneNotification body{.inode_count = static_cast<uint32_t>(inodes.size())};
+  std::vector<FuseNodeId> node_ids;
+  for (const KernelInodeId inode : inodes) {
+    node_ids.push_back(get_node_id(inode));
+  }
   return write_message({.error = kNotifyPrune}, as_message(body),
-                       {Buffer::copy_from(std::as_bytes(inodes))});
+                       {Buffer::copy_from(std::as_bytes(std::span(node_ids)))});
 }
 
 Result<> FuseChannel::resend_requests() const {

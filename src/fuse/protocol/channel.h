@@ -10,11 +10,9 @@
 #include "base/buffer.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "fuse/protocol/node_id.h"
 
 namespace rollfs {
-
-// The identifier by which the kernel names an inode in requests: the FUSE nodeid.
-using KernelInodeId = uint64_t;
 
 // FUSE_UNIQUE_RESEND, in the identifier of a request. The headers of Linux 6.1 lack it.
 inline constexpr uint64_t kResentRequestFlag = uint64_t{1} << 63U;
@@ -44,7 +42,9 @@ Buffer concatenate_buffers(const BufferList& buffers);
 // A message to a closed connection, or about an inode that the kernel has dropped, is discarded.
 class FuseChannel {
  public:
-  explicit FuseChannel(int descriptor) : descriptor_(descriptor) {}
+  // `node_ids` is null unless the mount is exported.
+  explicit FuseChannel(int descriptor, const NodeIdArray* node_ids = nullptr)
+      : descriptor_(descriptor), node_ids_(node_ids) {}
 
   // Returns the size of the next request, or 0 if none is queued. Fails with ENODEV after the
   // filesystem was unmounted or the connection aborted.
@@ -82,14 +82,19 @@ class FuseChannel {
   // False after the filesystem was unmounted or the connection aborted.
   [[nodiscard]] bool is_connected() const;
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
+  [[nodiscard]] bool is_exported() const { return node_ids_ != nullptr; }
 
  private:
+  [[nodiscard]] FuseNodeId get_node_id(KernelInodeId inode) const {
+    return is_exported() ? node_ids_->load(inode) : inode;
+  }
   bool send_name_invalidation(KernelInodeId parent, std::string_view name, uint32_t flags) const;
   Result<> write_message(fuse_out_header header, ByteSpan body, const BufferList& data) const;
   // Returns true if the kernel accepted the message.
   bool send_message(fuse_out_header header, ByteSpan body, const BufferList& data = {}) const;
 
   int descriptor_;
+  const NodeIdArray* node_ids_;
 };
 
 }  // namespace rollfs

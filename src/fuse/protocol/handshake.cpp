@@ -29,8 +29,10 @@ bool supports_name_expiry(const fuse_init_in& offer) {
   return (offer.flags & FUSE_INIT_EXT) != 0 && (offer.flags2 & (FUSE_HAS_EXPIRE_ONLY >> 32U)) != 0;
 }
 
-Result<fuse_init_out> negotiate_protocol(const fuse_init_in& offer, bool has_acls) {
-  const uint32_t flags = kRequiredFlags | (has_acls ? kAclFlags : 0);
+Result<fuse_init_out> negotiate_protocol(const fuse_init_in& offer, bool has_acls,
+                                         bool is_exported) {
+  const uint32_t flags =
+      kRequiredFlags | (has_acls ? kAclFlags : 0) | (is_exported ? FUSE_EXPORT_SUPPORT : 0);
   const uint32_t missing_flags = flags & ~offer.flags;
   if (offer.major != FUSE_KERNEL_VERSION || missing_flags != 0) {
     return make_error(
@@ -55,7 +57,7 @@ Result<fuse_init_out> negotiate_protocol(const fuse_init_in& offer, bool has_acl
 }
 
 Result<> check_inherited_protocol(const KernelProtocol& protocol) {
-  constexpr uint32_t kKnownFlags = kRequiredFlags | kAclFlags | FUSE_INIT_EXT;
+  constexpr uint32_t kKnownFlags = kRequiredFlags | kAclFlags | FUSE_EXPORT_SUPPORT | FUSE_INIT_EXT;
   const auto combine_flags = [](uint64_t low, uint64_t high) { return low | (high << 32U); };
   const uint64_t flags = combine_flags(protocol.flags, protocol.extended_flags);
   const uint64_t unknown_flags = flags & ~combine_flags(kKnownFlags, kAllowMmapFlag);

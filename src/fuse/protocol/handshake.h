@@ -27,7 +27,8 @@ bool supports_shared_mappings(const fuse_init_in& offer);
 bool supports_name_expiry(const fuse_init_in& offer);
 
 // Returns the reply to INIT. Fails if the kernel lacks a feature that correctness depends on.
-Result<fuse_init_out> negotiate_protocol(const fuse_init_in& offer, bool has_acls);
+Result<fuse_init_out> negotiate_protocol(const fuse_init_in& offer, bool has_acls,
+                                         bool is_exported = false);
 
 // Fails unless this binary can serve a mount on which another one has negotiated `protocol`.
 Result<> check_inherited_protocol(const KernelProtocol& protocol);

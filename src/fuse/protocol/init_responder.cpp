@@ -14,7 +14,8 @@ void InitResponder::send_reply(bool has_acls) {
   if (!pending_init_) {
     return;
   }
-  const Result<fuse_init_out> reply = negotiate_protocol(pending_init_->offer, has_acls);
+  const Result<fuse_init_out> reply =
+      negotiate_protocol(pending_init_->offer, has_acls, channel_.is_exported());
   if (reply) {
     if (!supports_shared_mappings(pending_init_->offer)) {
       log_warning(

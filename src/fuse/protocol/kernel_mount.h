@@ -15,6 +15,7 @@ struct KernelMountOptions {
   std::filesystem::path mountpoint;
   uint64_t mount_flags = 0;         // MS_* flags of mount(2).
   bool allows_other_users = false;  // Implied for root.
+  bool is_exported = false;         // Its file handles are persistent.
 };
 
 // A mount of type fuse.rollfs. Destruction only closes this process's descriptors.
@@ -34,7 +35,9 @@ class KernelMount {
   // near `last_request_id` get EIO at once, and the others ECONNABORTED when it has exited.
   [[nodiscard]] Result<> fail_unanswered_requests(uint64_t last_request_id) const;
 
-  [[nodiscard]] FuseChannel get_channel() const { return FuseChannel(device_.get()); }
+  [[nodiscard]] FuseChannel get_channel(const NodeIdArray* node_ids = nullptr) const {
+    return FuseChannel(device_.get(), node_ids);
+  }
   // Absolute and without symbolic links.
   [[nodiscard]] const std::filesystem::path& get_mountpoint() const { return mountpoint_; }
   [[nodiscard]] dev_t get_device() const { return device_number_; }

@@ -33,7 +33,7 @@ class RequestQueue {
   size_t take_peak_memory_size() { return std::exchange(peak_memory_size_, memory_size_); }
   Suspension wait_for_release(TimePoint deadline) { return memory_released_.wait_until(deadline); }
 
-  // Each request is waiting or deferred, and is passed as the kernel sent it.
+  // Each request is waiting or deferred, and names its inodes by their KernelInodeId.
   void save_state(SnapshotWriter& writer) const;
   void restore_state(SnapshotReader& reader);
 

@@ -1,5 +1,6 @@
 // Reads requests, and handles those that need no filesystem.
 #include "fuse/session/kernel_session.h"
+#include "fuse/session/request_translation.h"
 
 namespace rollfs {
 namespace {
@@ -41,6 +42,11 @@ Result<> KernelSession::dispatch_request(RequestIterator request) {
     ++request_counts_[opcode];
   }
   table_.get_record().record_request(request->header.unique & ~kResentRequestFlag);
+  if (table_.is_exported() && !translate_node_ids(*request, table_)) {
+    channel_.send_error(request->header.unique, ESTALE);
+    requests_.erase(request);
+    return {};
+  }
   if (request->is_write_back()) {
     recorder_.record_write_back(request->header.nodeid);
     mapped_reads_.record_write_back(request->header.nodeid);

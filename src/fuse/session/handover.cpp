@@ -84,6 +84,7 @@ Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) 
   scheduler_.set_paused(true);
   pages_.set_suspended(true);
   table_ = std::move(table);
+  table_.export_inodes(shared_state_.get_node_ids());
   metadata_cache_.inherit_replies();
   reader.restore_component(kProtocolSection, init_responder_);
   reader.restore_component(kRequestSection, requests_);

@@ -47,7 +47,9 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
                        .scheduler = scheduler_,
                        .is_invalidating_pages = [this] { return pages_.is_invalidating_any(); },
                        .has_blocking_job = [this] { return workers_.has_unfinished_job(); }},
-                      options_.max_request_memory_size) {}
+                      options_.max_request_memory_size) {
+  table_.export_inodes(shared_state.get_node_ids());
+}
 
 Task<Result<>> KernelSession::serve_requests(MountBackend& backend) {
   backend_ = &backend;

@@ -105,6 +105,9 @@ void KernelSession::fail_waiting_requests() {
 }
 
 void KernelSession::handle_forget(KernelInodeId inode, uint64_t count) {
+  if (inode == 0) {  // An exported table has erased it in release_inode().
+    return;
+  }
   if (reconciler_.is_suspect(inode) && count >= table_.get_inode(inode).lookup_count) {
     discard_descriptors(inode);
   }

@@ -1,0 +1,26 @@
+#include "fs/operations/handle_operations.h"
+
+namespace rollfs {
+
+Task<Result<InodeId>> HandleOperations::get_parent(InodeId directory) {
+  const InodeFields fields = CO_TRY(co_await inodes_.read_fields(directory));
+  if (fields.link_count == 0) {
+    co_return make_error(ESTALE);
+  }
+  co_return fields.parent;
+}
+
+Task<Result<Entry>> HandleOperations::lookup_inode(InodeId id) {
+  InodeReference reference;
+  if (id != kRootInode) {
+    reference = CO_TRY(co_await references_.acquire(id));
+  }
+  const Attributes attributes = CO_TRY(co_await attributes_.get_attributes(id));
+  if (attributes.link_count == 0) {
+    co_return make_error(ESTALE);
+  }
+  reference.pass_to_caller();
+  co_return Entry{attributes};
+}
+
+}  // namespace rollfs

@@ -1,0 +1,62 @@
+// What an NFS server needs of a mount: lookups without a name, and durable replies.
+#include "fuse/operations/operations.h"
+
+namespace rollfs {
+
+Task<Result<Reply>> Operations::lookup_handle(Request& request) {
+  ArgumentReader arguments(request.arguments);
+  arguments.read_string();
+  const auto node_id = arguments.read<FuseNodeId>();  // From translate_node_ids().
+  const InodeId id = CO_TRY(co_await filesystem_.identify_inode(get_record_number(node_id)));
+  if (make_persistent_node_id(id) != node_id) {
+    co_return make_error(ESTALE);
+  }
+  co_return co_await lookup_inode(request, id);
+}
+
+// Another node can move the directory and remove its old parent between the two steps.
+Task<Result<Reply>> Operations::lookup_parent(Request& request) {
+  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
+  for (InodeId removed_parent;;) {
+    const InodeId parent = CO_TRY(co_await filesystem_.get_parent(id));
+    Result<Reply> reply = co_await lookup_inode(request, parent);
+    if (reply || reply.error().code != ESTALE || std::exchange(removed_parent, parent) == parent) {
+      co_return reply;
+    }
+  }
+}
+
+Task<Result<Reply>> Operations::lookup_inode(Request& request, InodeId id) {
+  const Entry entry = CO_TRY(co_await filesystem_.lookup_inode(id));
+  co_return add_entry(request, {}, entry);
+}
+
+bool Operations::returns_before_commit(const Request& request) {
+  switch (request.header.opcode) {
+    case FUSE_CREATE:
+    case FUSE_MKNOD:
+    case FUSE_MKDIR:
+    case FUSE_SYMLINK:
+    case FUSE_LINK:
+    case FUSE_UNLINK:
+    case FUSE_RMDIR:
+    case FUSE_SETXATTR:
+    case FUSE_REMOVEXATTR:
+      return true;
+    case FUSE_SETATTR:
+      return !request.is_truncation();
+    default:
+      return false;
+  }
+}
+
+Task<Result<Reply>> Operations::execute_and_commit(Request& request) {
+  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
+  Reply reply = CO_TRY(co_await (this->*find_handler(request.header.opcode).execute)(request));
+  CO_TRY(co_await filesystem_.synchronize(id));
+  // The result is no longer current.
+  reply.max_name_duration = reply.max_attribute_duration = 0s;
+  co_return reply;
+}
+
+}  // namespace rollfs
