@@ -25,10 +25,6 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 - **All three 30-minute chaos runs on 64 mounts failed** ([results](verification-1.2.md#results)): `sync` returned `EIO` on healthy
   nodes, and calls there stalled for up to at least 101 s. Neither is traced. The full farm completed about 1,700 scratch files/s
   on saturated cores, where 1.1 sustained 5,000/s; the run was not repeated after `79eb87d` removed one cause of that load.
-- **A rollback to protocol 1.1 can fail to finish under faults, and joins are refused while it is retried.** In 1 of 2 chaos runs with
-  `OLD_EXECUTABLE` (`NODES=16 DURATION_S=600 SEED=14945 SCALE=0.05 RATE=500`, `f3f4f65`), one healthy node did not prepare for
-  6 minutes after another was cut off. A killed node then could not rejoin within 120 s. No answer was wrong. The cause is not found;
-  the waits in `prepare_version_change` are for watcher replies and for implied range locks ([runs](verification-1.2.md)).
 - On LIO, a preemption that is interrupted while it waits for a slow write has taken that write off the target's list,
   so a repetition on another path or by another node does not wait for it. From reading only ([fencing](san-fencing.md)).
 - Two documented requirements of a SAN are not checked: force unit access with a volatile cache, and distinct initiator

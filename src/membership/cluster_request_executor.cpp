@@ -10,6 +10,9 @@
 namespace rollfs {
 namespace {
 
+// A node that was refused during a version change repeats its join within two heartbeat intervals.
+constexpr int kJoinWindowHeartbeatCount = 4;
+
 // `voters` is the view in which every member has agreed.
 Result<> switch_version(View& next, const View& voters, ProtocolVersion target) {
   if (next.epoch != voters.epoch + 1 || next.members != voters.members ||
@@ -41,12 +44,19 @@ Task<Result<>> ClusterRequestExecutor::execute(VersionChangeRequest request) {
   if (!view->recoveries.empty()) {
     co_return make_error(EBUSY, "{} evicted nodes await recovery", view->recoveries.size());
   }
+  if (loop_.get_time() < next_change_time_) {
+    co_return make_error(EBUSY, "a member did not prepare for the previous attempt in time");
+  }
   is_changing_version_ = true;
   const ScopeExit allow_joins([this] { is_changing_version_ = false; });
   const Result<> votes = co_await changer_.collect_votes(request.target);
   const Result<> result = co_await submit_edit([view, votes, request](View& next) {
     return votes ? switch_version(next, *view, request.target) : votes;
   });
+  if (!votes && votes.error().code == ETIMEDOUT) {
+    next_change_time_ =
+        loop_.get_time() + kJoinWindowHeartbeatCount * view->timeouts.heartbeat_interval;
+  }
   if (!result) {
     count_probe("membership.version_change_abandoned");
     log_warning("abandoned the change to protocol {}: {}", format_version(request.target),

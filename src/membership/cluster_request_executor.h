@@ -21,8 +21,9 @@ class ClusterRequestExecutor {
   using EditBatch = std::vector<std::shared_ptr<PendingEdit>>;
 
   // `trigger` starts the coordinator's next batch of changes.
-  ClusterRequestExecutor(LocalMember& member, VersionChanger& changer, Trigger& trigger)
-      : member_(member), changer_(changer), trigger_(trigger) {}
+  ClusterRequestExecutor(EventLoop& loop, LocalMember& member, VersionChanger& changer,
+                         Trigger& trigger)
+      : loop_(loop), member_(member), changer_(changer), trigger_(trigger) {}
 
   // Returns once a committed view satisfies `request`.
   Task<Result<>> execute_request(const ClusterRequest& request);
@@ -43,12 +44,14 @@ class ClusterRequestExecutor {
   Task<Result<>> execute(const SoftwareDeclaration& declaration);
   Task<Result<>> submit_edit(Edit edit);
 
+  EventLoop& loop_;
   LocalMember& member_;
   VersionChanger& changer_;
   Trigger& trigger_;
   EditBatch pending_edits_;
   std::set<NodeId> evictions_;
   bool is_changing_version_ = false;
+  TimePoint next_change_time_ = TimePoint::min();
 };
 
 }  // namespace rollfs

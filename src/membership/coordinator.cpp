@@ -27,7 +27,7 @@ bool has_changes(const View& view, const View& next) {
 Coordinator::Coordinator(MembershipContext& context, LocalMember& member, VersionChanger& changer)
     : context_(context),
       member_(member),
-      requests_(member, changer, trigger_),
+      requests_(context.loop, member, changer, trigger_),
       fencing_tasks_(context.loop) {
   context_.messenger.set_call_handler(
       [this](Bytes bytes) { return handle_call(std::move(bytes)); });

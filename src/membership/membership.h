@@ -40,8 +40,8 @@ struct MembershipCallbacks {
   // callback follows it.
   std::function<void(const Error& cause)> on_fenced;
   // The next view may make `target` the active version. Returns once the node needs nothing that
-  // `target` lacks, and keeps it so until the next `on_view`. An error refuses the change; EPERM
-  // makes that final. May be null.
+  // `target` lacks, and keeps it so until the next `on_view`, which also cancels the task. An error
+  // refuses the change; EPERM makes that final. May be null.
   std::function<Task<Result<>>(ProtocolVersion target)> prepare_version_change;
 };
 

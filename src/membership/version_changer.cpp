@@ -113,7 +113,19 @@ Task<Result<>> VersionChanger::prepare_change(VersionPrepare prepare) {
   if (!context_.callbacks.prepare_version_change) {
     co_return {};
   }
-  co_return co_await context_.callbacks.prepare_version_change(prepare.target);
+  // A newer view lets the node use every feature again, so the preparation might never end.
+  std::optional<Result<>> result;
+  TaskScope preparation(context_.loop);
+  preparation.spawn_inline(run_preparation(prepare.target, result));
+  while (!result && get_view().epoch == prepare.epoch) {
+    co_await member_.wait_for_change();
+  }
+  co_return result ? std::move(*result) : make_error(ECANCELED);
+}
+
+Task<> VersionChanger::run_preparation(ProtocolVersion target, std::optional<Result<>>& result) {
+  result = co_await context_.callbacks.prepare_version_change(target);
+  member_.notify_change();
 }
 
 // The writer of the switch collects the reports for all. If it loses its role, it may have notified

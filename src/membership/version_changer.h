@@ -44,6 +44,7 @@ class VersionChanger {
 
   Task<> run_voter();
   Task<Result<>> prepare_change(VersionPrepare prepare);
+  Task<> run_preparation(ProtocolVersion target, std::optional<Result<>>& result);
 
   Task<> run_drainer();
   // Returns when every member that took part in the switch has reported, or the drain has ended.

@@ -86,7 +86,8 @@ Task<Result<>> TestCluster::join_incarnation(size_t index) {
               [&node](const Error& /*cause*/) {
                 EXPECT_FALSE(std::exchange(node.is_fenced, true));
                 node.fenced.notify_all();
-              }});
+              },
+          .prepare_version_change = node.prepare_version_change});
   co_return co_await incarnation.membership->join();
 }
 

@@ -32,6 +32,7 @@ struct TestNode {
   std::string host;  // Also the label of its disk.
   SimulatedProcess& process;
   MembershipOptions options;
+  decltype(MembershipCallbacks::prepare_version_change) prepare_version_change;
   std::unique_ptr<TestIncarnation> incarnation;
   // These four describe the latest incarnation.
   std::optional<Result<>> join_result;

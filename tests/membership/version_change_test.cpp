@@ -1,6 +1,7 @@
 // Finalize, rollback, forget and evict, with a fault at every step.
 #include "membership/messages.h"
 #include "membership/version_policy.h"
+#include "runtime/combinators.h"
 #include "support/probe_counter.h"
 #include "support/result_matchers.h"
 #include "test_cluster.h"
@@ -167,6 +168,33 @@ TEST(VersionChangeTest, MemberRefusesVersionThatOnlyTheViewListsForIt) {
   EXPECT_THAT(result.error().message, HasSubstr("'node2' refuses: it supports protocol 1.0"));
   EXPECT_EQ(cluster.read_view().active_version, kOld);
   EXPECT_FALSE(cluster.is_changing_version());
+}
+
+Task<Result<>> prepare_slowly(EventLoop* loop, ProtocolVersion /*target*/) {
+  co_await sleep_for(*loop, 1h);
+  co_return {};
+}
+
+TEST(VersionChangeTest, NodeJoinsBetweenAttemptsThatTimeOut) {
+  VersionCluster cluster;
+  TestNode& slow_node = cluster.get_node(1);
+  slow_node.prepare_version_change =
+      std::bind_front(prepare_slowly, &slow_node.process.get_environment().loop);
+  ASSERT_OK(cluster.join_node(0));
+  ASSERT_OK(cluster.join_node(1));
+  std::optional<Result<>> result;
+  WaitQueue finished;
+  TaskScope requests(slow_node.process.get_environment().loop);
+  // Their retries start the next attempt as soon as the coordinator allows it.
+  for (size_t index = 0; index < 50; ++index) {
+    cluster.run_for(11ms);
+    requests.spawn(store_result(
+        slow_node.get_membership().submit_request(VersionChangeRequest{kNew}), result, finished));
+  }
+  const Duration start_time = cluster.get_time();
+  ASSERT_OK(cluster.join_node(2));
+  EXPECT_LT(cluster.get_time() - start_time, 18s);
+  EXPECT_FALSE(result.has_value());
 }
 
 TEST(VersionChangeTest, ColdStartKeepsVersionInEveryBootOrder) {
