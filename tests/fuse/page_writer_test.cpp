@@ -1,7 +1,5 @@
-#include <sys/uio.h>
 #include <sys/wait.h>
 
-#include "fuse/mapping/read_destination.h"
 #include "fuse/mounted_session.h"
 #include "node/mount_table.h"
 #include "support/shared_mapping.h"
@@ -114,76 +112,6 @@ TEST_F(PageWriterTest, RejoinReportsLostStoresOnceToEachDescriptor) {
   EXPECT_EQ(get_errno(::fsync(other_file.get())), EIO);
   EXPECT_EQ(get_errno(::fsync(open_file("file").get())), 0);
   EXPECT_EQ(read_remotely("file"), "....");
-}
-
-TEST_F(PageWriterTest, ReadIntoAMappingSurvivesAnInvalidation) {
-  create_remotely("source", "abcdef");
-  const InodeId id = create_remotely("target", "......");
-  const SharedMapping mapping(open_file("target"), 6);
-  mapping.store_text(1, "ss");
-  const FileDescriptor source = open_file("source");
-  ASSERT_EQ(::lseek(source.get(), 1, SEEK_SET), 1);
-  auto size = start_blocked_call(
-      "read", [&] { return ::read(source.get(), mapping.get_address() + 2, 9); });
-  await_on_loop([&] { return session_->invalidate_pages(id); });
-  call_on_loop([&] { filesystem_.get_file("target").data[0] = 'r'; });
-  unblock_calls();
-  EXPECT_EQ(size.get(), 5);
-  EXPECT_EQ(mapping.load_text(0, 6), "rsbcde");
-  EXPECT_EQ(mapping.synchronize(), 0);
-  EXPECT_EQ(read_remotely("target"), "rsbcde");
-}
-
-// The kernel itself drops the pages in mmap().
-TEST_F(PageWriterTest, VectoredReadIntoAMappingSurvivesAnotherMmap) {
-  create_remotely("source", "abcdefg");
-  create_remotely("target", "......");
-  const SharedMapping mapping(open_file("target"), 6);
-  mapping.store_text(2, "s");
-  const FileDescriptor source = open_file("source");
-  std::string text = "..";
-  const std::array buffers{iovec{mapping.get_address() + 4, 2}, iovec{text.data(), 2},
-                           iovec{mapping.get_address(), 2}};
-  auto size = start_blocked_call(
-      "read", [&] { return ::preadv(source.get(), buffers.data(), buffers.size(), 1); });
-  // mmap() waits for the write-back with the address space locked, which the session shares.
-  const FileDescriptor target = open_file("target");
-  const pid_t child = ::fork();
-  if (child == 0) {
-    const SharedMapping other_mapping(target, 6);
-    ::_exit(0);
-  }
-  int status = -1;
-  EXPECT_EQ(::waitpid(child, &status, 0), child);
-  EXPECT_EQ(status, 0);
-  unblock_calls();
-  EXPECT_EQ(size.get(), 6);
-  EXPECT_EQ(text, "de");
-  EXPECT_EQ(mapping.load_text(0, 6), "fgs.bc");
-}
-
-// Inode numbers of another filesystem must not select files of this one.
-TEST_F(PageWriterTest, ReadHasNoDestinationOnAnotherFilesystem) {
-  create_remotely("source", "abcdef");
-  const FileDescriptor source = open_file("source");
-  const FileDescriptor other(::memfd_create("other", MFD_CLOEXEC));
-  ASSERT_EQ(::ftruncate(other.get(), 6), 0);
-  const SharedMapping mapping(other, 6);
-  std::atomic<pid_t> thread_id;
-  auto size = start_blocked_call("read", [&] {
-    thread_id = ::gettid();
-    return ::pread(source.get(), mapping.get_address(), 6, 0);
-  });
-  EXPECT_EQ(::dup2(other.get(), source.get()), source.get());
-  struct stat attributes{};
-  EXPECT_EQ(::fstat(other.get(), &attributes), 0);
-  BlockedRead read{.thread_id = thread_id, .inode_number = attributes.st_ino, .size = 6};
-  read.device_number = attributes.st_dev;
-  EXPECT_EQ(find_read_destinations(read).size(), 1);
-  read.device_number = get_device_number(get_path(""));
-  EXPECT_EQ(find_read_destinations(read).size(), 0);
-  unblock_calls();
-  EXPECT_EQ(size.get(), 6);
 }
 
 TEST_F(PageWriterTest, ReadsIntoAMappingLargerThanTheLimitOfWritablePages) {

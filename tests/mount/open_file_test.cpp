@@ -1,5 +1,4 @@
 // The calls that use the kernel's cached size of a file, and ETXTBSY, across nodes.
-#include <linux/aio_abi.h>
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
@@ -10,31 +9,14 @@
 
 #include <future>
 
+#include "fuse/protocol/kernel_release.h"
 #include "mount/cluster_fixture.h"
+#include "support/async_io.h"
 
 namespace rollfs {
 namespace {
 
 constexpr size_t kPageSize = 4 * kKiB;
-
-// Returns the result of one AIO request, which is a negated errno for a failure.
-int64_t run_aio(uint16_t opcode, const FileDescriptor& file, const void* buffer, size_t size,
-                int64_t offset) {
-  aio_context_t context = 0;
-  EXPECT_ERRNO(0, ::syscall(SYS_io_setup, 1, &context));
-  iocb request{};
-  request.aio_lio_opcode = opcode;
-  request.aio_fildes = file.get();
-  request.aio_buf = reinterpret_cast<uintptr_t>(buffer);
-  request.aio_nbytes = size;
-  request.aio_offset = offset;
-  std::array requests{&request};
-  io_event event{};
-  EXPECT_EQ(::syscall(SYS_io_submit, context, 1, requests.data()), 1);
-  EXPECT_EQ(::syscall(SYS_io_getevents, context, 1, 1, &event, nullptr), 1);
-  ::syscall(SYS_io_destroy, context);
-  return event.res;
-}
 
 // Appends with RWF_APPEND, and returns the new position.
 off_t append_with_flag(const FileDescriptor& file, std::string data) {
@@ -151,6 +133,15 @@ TEST_F(OpenFileTest, WriteWithNoAppendFlagKeepsItsOffset) {
   EXPECT_EQ(::pwritev2(local.get(), &buffer, 1, 7, kNoAppend), 1);
   EXPECT_EQ(append_data(local, "c"), 9);
   EXPECT_EQ(read_all(local), std::string("aXabXb\0Xc", 9));
+
+  EXPECT_EQ(run_aio(IOCB_CMD_PWRITE, local, "A", 1, 0, kNoAppend), 1);
+  EXPECT_EQ(read_all(local), std::string("AXabXb\0Xc", 9));
+  if (IoRing ring; ring.is_available() && is_kernel_at_least("6.12")) {
+    EXPECT_EQ(ring.run_transfer(IORING_OP_WRITE, local, "U", 1, 2, kNoAppend), 1);
+    EXPECT_EQ(ring.run_transfer(IORING_OP_WRITE, local, "W", 1, 3, kNoAppend, IOSQE_ASYNC), 1);
+    EXPECT_EQ(ring.run_transfer(IORING_OP_WRITE, local, "d", 1, 2), 1);
+    EXPECT_EQ(read_all(local), std::string("AXUWXb\0Xcd", 10));
+  }
 }
 
 TEST_F(OpenFileTest, AppendsFollowARemoteTruncationOfAnUnlinkedFile) {

@@ -47,8 +47,20 @@ void MappedReadWriter::import_files(const InodeBitmap& inodes_with_pages) {
 }
 
 bool MappedReadWriter::may_lose_data(const Request& request) const {
-  return !mapped_files_.empty() && request.header.opcode == FUSE_READ && !request.is_page_read() &&
-         !safe_threads_.contains(request.header.pid);
+  return request.header.opcode == FUSE_READ && !request.is_page_read() &&
+         (follows_write_back(request) || writable_pages_.may_have_unread_write_backs());
+}
+
+bool MappedReadWriter::follows_write_back(const Request& request) const {
+  return !mapped_files_.empty() && !safe_threads_.contains(request.header.pid);
+}
+
+// Returns 0 if no pinned page of the file can have been dropped.
+KernelInodeId MappedReadWriter::find_affected_file(RecordNumber number) const {
+  if (const auto found = mapped_files_.find(number); found != mapped_files_.end()) {
+    return found->second;
+  }
+  return writable_pages_.may_have_unread_write_backs() ? writable_pages_.find_inode(number) : 0;
 }
 
 Task<Result<>> MappedReadWriter::write_data(Filesystem& filesystem, const PendingRequest& request,
@@ -58,15 +70,23 @@ Task<Result<>> MappedReadWriter::write_data(Filesystem& filesystem, const Pendin
   // The thread of an abandoned request has left its read().
   while (request.state == RequestState::kRunning) {
     const auto destination = std::ranges::find_if(destinations, [&](const ReadDestination& part) {
-      return mapped_files_.contains(part.inode_number);
+      return find_affected_file(part.inode_number) != 0;
     });
     if (destination == destinations.end()) {
       break;
     }
+    if (!destination->is_certain) {
+      if (!follows_write_back(request)) {
+        break;
+      }
+      count_probe("fuse.mapped_read_refused");
+      record_reply(request);
+      co_return make_error(EAGAIN);
+    }
     count_probe("fuse.mapped_read_written");
     const Buffer part =
         concatenate_buffers(data).slice(destination->data_offset, destination->size);
-    CO_TRY(co_await write_to_file(filesystem, mapped_files_.at(destination->inode_number),
+    CO_TRY(co_await write_to_file(filesystem, find_affected_file(destination->inode_number),
                                   destination->file_offset, part.get_span()));
     destinations.erase(destination);
   }
@@ -75,7 +95,7 @@ Task<Result<>> MappedReadWriter::write_data(Filesystem& filesystem, const Pendin
 
 Task<std::vector<ReadDestination>> MappedReadWriter::find_destinations(const Request& request,
                                                                        size_t size) {
-  const BlockedRead read{.thread_id = static_cast<pid_t>(request.header.pid),
+  const BlockedTransfer read{.thread_id = static_cast<pid_t>(request.header.pid),
                          .device_number = device_number_,
                          .inode_number = table_.get_inode(request.header.nodeid).id.number,
                          .offset = request.get_argument<fuse_read_in>().offset,

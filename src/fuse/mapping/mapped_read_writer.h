@@ -14,6 +14,7 @@ namespace rollfs {
 // even so. The reply would then fill pages that no longer belong to the file. Pinning dirties a
 // page, so a write-back precedes such a loss. After a write-back, the next READ of each thread
 // therefore locates its buffer, and writes the parts that lie in a mapping to the mapped file.
+// If the location is ambiguous it fails with EAGAIN, on which io_uring pins the buffer again.
 class MappedReadWriter {
  public:
   // `forget_inode` lowers a lookup count by one.
@@ -44,6 +45,8 @@ class MappedReadWriter {
                             const BufferList& data);
 
  private:
+  [[nodiscard]] bool follows_write_back(const Request& request) const;
+  [[nodiscard]] KernelInodeId find_affected_file(RecordNumber number) const;
   Task<std::vector<ReadDestination>> find_destinations(const Request& request, size_t size);
   Task<Result<>> write_to_file(Filesystem& filesystem, KernelInodeId inode, uint64_t offset,
                                ByteSpan data);

@@ -1,16 +1,12 @@
 #include "fuse/mapping/read_destination.h"
 
 #include <fcntl.h>
-#include <sys/syscall.h>
-#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <climits>
-#include <fstream>
+#include <functional>
 #include <optional>
-#include <sstream>
-#include <thread>
+#include <span>
 #include <utility>
 
 #include "base/file_descriptor.h"
@@ -21,68 +17,6 @@ namespace rollfs {
 namespace {
 
 using Path = std::filesystem::path;
-
-constexpr Duration kPollInterval = 50us;
-// Only the thread of a request that has failed meanwhile does not block.
-constexpr Duration kBlockingTimeout = 2s;
-
-struct SystemCall {
-  int64_t number = -1;
-  uint64_t descriptor = 0;
-  uint64_t address = 0;
-  uint64_t count = 0;
-  uint64_t offset = 0;
-};
-
-// The thread queues its request before it blocks, and /proc shows the call only from then on.
-SystemCall read_system_call(const Path& directory) {
-  std::string line;
-  for (Duration time{0}; time < kBlockingTimeout; time += kPollInterval) {
-    if (!std::getline(std::ifstream(directory / "syscall"), line) || line != "running") {
-      break;
-    }
-    std::this_thread::sleep_for(kPollInterval);
-  }
-  SystemCall call;
-  std::istringstream(line) >> call.number >> std::hex >> call.descriptor >> call.address >>
-      call.count >> call.offset;
-  return call;
-}
-
-// Returns the ranges of addresses that `call` fills, in order.
-std::vector<iovec> list_buffers(pid_t thread_id, const SystemCall& call) {
-  // NOLINTNEXTLINE(performance-no-int-to-ptr): an address in another process.
-  void* address = reinterpret_cast<void*>(call.address);
-  if (call.number == SYS_read || call.number == SYS_pread64) {
-    return {{address, call.count}};
-  }
-  if (call.number != SYS_readv && call.number != SYS_preadv && call.number != SYS_preadv2) {
-    return {};
-  }
-  std::vector<iovec> buffers(std::min<uint64_t>(call.count, IOV_MAX));
-  const iovec local{buffers.data(), buffers.size() * sizeof(iovec)};
-  const iovec remote{address, local.iov_len};
-  if (std::cmp_not_equal(::process_vm_readv(thread_id, &local, 1, &remote, 1, 0), local.iov_len)) {
-    return {};
-  }
-  // The process can change the vector after the kernel has checked it. No call transfers more.
-  for (iovec& buffer : buffers) {
-    buffer.iov_len = std::min<size_t>(buffer.iov_len, INT_MAX);
-  }
-  return buffers;
-}
-
-// Returns the file offset at which `call` started. The kernel advances the position of a
-// descriptor when the call returns.
-std::optional<uint64_t> find_start_offset(const Path& directory, const SystemCall& call) {
-  if (call.number != SYS_read && call.number != SYS_readv && call.offset != UINT64_MAX) {
-    return call.offset;
-  }
-  std::string label;
-  uint64_t position = 0;
-  std::ifstream(directory / "fdinfo" / std::to_string(call.descriptor)) >> label >> position;
-  return label == "pos:" ? std::optional(position) : std::nullopt;
-}
 
 // True if the `size` bytes at `address` are present in private memory. That takes one short read,
 // whereas the list of mappings can have thousands of lines.
@@ -102,51 +36,80 @@ bool is_private_memory(const Path& directory, uint64_t address, uint64_t size) {
          });
 }
 
-}  // namespace
+class DestinationFinder {
+ public:
+  explicit DestinationFinder(const BlockedTransfer& read)
+      : directory_(Path("/proc") / std::to_string(read.thread_id)), device_(read.device_number) {}
 
-std::vector<ReadDestination> find_read_destinations(const BlockedRead& read) {
-  const Path directory = Path("/proc") / std::to_string(read.thread_id);
-  const SystemCall call = read_system_call(directory);
-  const CachedStatus source = get_cached_status(directory / "fd" / std::to_string(call.descriptor));
-  const std::optional<uint64_t> start_offset = find_start_offset(directory, call);
-  // The descriptor can have been replaced, with a file of any filesystem, since the call began.
-  if (source.device != read.device_number || source.inode_number != read.inode_number ||
-      !start_offset) {
-    return {};
+  // Adds the destinations of the `size` bytes at `offset` of the file that `transfer` reads.
+  void add_range(const FileTransfer& transfer, uint64_t offset, uint64_t size, bool is_certain) {
+    uint64_t buffer_offset = transfer.offset;
+    for (const iovec& buffer : transfer.buffers) {
+      const uint64_t begin = std::max(offset, buffer_offset);
+      const uint64_t end = std::min(offset + size, buffer_offset + buffer.iov_len);
+      if (begin < end) {
+        add_memory(reinterpret_cast<uint64_t>(buffer.iov_base) + (begin - buffer_offset),
+                   end - begin, begin - offset, is_certain);
+      }
+      buffer_offset += buffer.iov_len;
+    }
   }
-  std::optional<std::vector<FileMapping>> mappings;
-  std::vector<ReadDestination> destinations;
-  uint64_t buffer_offset = *start_offset;
-  for (const iovec& buffer : list_buffers(read.thread_id, call)) {
-    // Returns the address in `buffer` that is nearest to the byte at `offset` of the source.
-    const auto get_address = [&](uint64_t offset) {
-      return reinterpret_cast<uint64_t>(buffer.iov_base) +
-             (std::clamp(offset, buffer_offset, buffer_offset + buffer.iov_len) - buffer_offset);
-    };
-    const uint64_t first_address = get_address(read.offset);
-    const uint64_t data_offset = std::max(buffer_offset, read.offset) - read.offset;
-    const uint64_t end_address = get_address(read.offset + read.size);
-    buffer_offset += buffer.iov_len;
-    if (first_address == end_address ||
-        is_private_memory(directory, first_address, end_address - first_address)) {
-      continue;
+
+  std::vector<ReadDestination> take_destinations() { return std::move(destinations_); }
+
+ private:
+  void add_memory(uint64_t address, uint64_t size, uint64_t data_offset, bool is_certain) {
+    if (!mappings_) {
+      if (is_certain && is_private_memory(directory_, address, size)) {
+        return;
+      }
+      mappings_ = list_file_mappings(directory_, device_);
     }
-    if (!mappings) {
-      mappings = list_file_mappings(directory, source.device);
-    }
-    for (const FileMapping& mapping : *mappings) {
-      const uint64_t begin = std::max(mapping.begin_address, first_address);
-      const uint64_t end = std::min(mapping.end_address, end_address);
+    for (const FileMapping& mapping : *mappings_) {
+      const uint64_t begin = std::max(mapping.begin_address, address);
+      const uint64_t end = std::min(mapping.end_address, address + size);
       if (begin < end && mapping.is_shared_and_writable) {
-        destinations.push_back(
-            {.data_offset = data_offset + (begin - first_address),
+        destinations_.push_back(
+            {.data_offset = data_offset + (begin - address),
              .size = end - begin,
              .inode_number = mapping.inode_number,
-             .file_offset = mapping.file_offset + (begin - mapping.begin_address)});
+             .file_offset = mapping.file_offset + (begin - mapping.begin_address),
+             .is_certain = is_certain});
       }
     }
   }
-  return destinations;
+
+  Path directory_;
+  dev_t device_;
+  std::optional<std::vector<FileMapping>> mappings_;
+  std::vector<ReadDestination> destinations_;
+};
+
+}  // namespace
+
+std::vector<ReadDestination> find_read_destinations(const BlockedTransfer& read) {
+  std::vector<FileTransfer> transfers = list_file_transfers(read, TransferDirection::kRead);
+  const auto contains_read = [&](const FileTransfer& transfer) { return transfer.contains(read); };
+  if (std::ranges::any_of(transfers, contains_read)) {
+    std::erase_if(transfers, std::not_fn(contains_read));
+  }
+  const auto equals_first = [&](const FileTransfer& transfer) {
+    return transfer.offset == transfers.front().offset &&
+           std::ranges::equal(std::as_bytes(std::span(transfer.buffers)),
+                              std::as_bytes(std::span(transfers.front().buffers)));
+  };
+  const bool is_certain = std::ranges::all_of(transfers, [&](const FileTransfer& transfer) {
+    return transfer.is_exact && contains_read(transfer) && equals_first(transfer);
+  });
+  DestinationFinder finder(read);
+  for (const FileTransfer& transfer : transfers) {
+    if (is_certain) {
+      finder.add_range(transfer, read.offset, read.size, /*is_certain=*/true);
+      break;
+    }
+    finder.add_range(transfer, transfer.offset, transfer.get_size(), /*is_certain=*/false);
+  }
+  return finder.take_destinations();
 }
 
 }  // namespace rollfs

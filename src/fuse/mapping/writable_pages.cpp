@@ -105,6 +105,13 @@ bool WritablePages::may_have_stores(KernelInodeId inode) const {
   return found != files_.end() && found->second.state != PageState::kNone;
 }
 
+KernelInodeId WritablePages::find_inode(RecordNumber number) const {
+  const auto found = std::ranges::find(files_, number, [this](const auto& entry) {
+    return services_.table.get_inode(entry.first).id.number;
+  });
+  return found == files_.end() ? 0 : found->first;
+}
+
 bool WritablePages::is_needed_for_flush(const Request& request) const {
   return request.is_truncation() && files_.contains(request.header.nodeid);
 }

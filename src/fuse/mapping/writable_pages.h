@@ -107,6 +107,12 @@ class WritablePages {
 
   // While this is true, the attributes of `inode` can change without a request.
   [[nodiscard]] bool may_have_stores(KernelInodeId inode) const;
+  // True if the kernel can have dropped a page whose write-back the session has yet to read.
+  [[nodiscard]] bool may_have_unread_write_backs() const {
+    return services_.barrier != nullptr && size_ > 0;
+  }
+  // Returns the file `number` if it has had writable pages and may still be mapped, or else 0.
+  [[nodiscard]] KernelInodeId find_inode(RecordNumber number) const;
   // True if a flush could wait for `request`.
   [[nodiscard]] bool is_needed_for_flush(const Request& request) const;
   // True if no file needs a flush, and none is running.

@@ -2,12 +2,13 @@
 
 #include <fcntl.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
+
+#include "fuse/process/file_transfers.h"
 
 namespace rollfs {
 namespace {
 
-constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND, which older headers lack.
+constexpr uint32_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, which older headers lack.
 
 }  // namespace
 
@@ -36,11 +37,29 @@ Task<bool> CallerIntent::is_write_rollback(const Request& request) {
   co_return follows_failed_write;
 }
 
-Task<bool> CallerIntent::overrides_append_mode(const Request& request) {
-  const bool has_append_mode = (request.get_argument<fuse_write_in>().flags & O_APPEND) != 0;
-  const uint64_t flag = has_append_mode ? kNoAppendFlag : RWF_APPEND;
-  const std::optional<BlockedSystemCall> call = co_await read_call(request);
-  co_return call && call->number == SYS_pwritev2 && (call->arguments.back() & flag) != 0;
+Task<bool> CallerIntent::overrides_append_mode(const Request& request, RecordNumber inode_number) {
+  const auto input = request.get_argument<fuse_write_in>();
+  const BlockedTransfer write{static_cast<pid_t>(request.header.pid), device_number_, inode_number,
+                              input.offset, input.size};
+  const auto transfers = std::make_shared<std::vector<FileTransfer>>();
+  const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job(
+      [transfers, write] { *transfers = list_file_transfers(write, TransferDirection::kWrite); });
+  co_await job->wait();
+  // The offset of an append is the cached size, which no finished transfer contains.
+  const auto has_positioned_transfer = [&](uint32_t required_flags) {
+    return std::ranges::any_of(*transfers, [&](const FileTransfer& transfer) {
+      return (transfer.flags & (RWF_APPEND | required_flags)) == required_flags &&
+             transfer.contains(write);
+    });
+  };
+  if ((input.flags & O_APPEND) != 0) {
+    co_return has_positioned_transfer(kNoAppendFlag);
+  }
+  co_return !has_positioned_transfer(0) &&
+      std::ranges::any_of(*transfers, [&](const FileTransfer& transfer) {
+        return (transfer.flags & RWF_APPEND) != 0 && transfer.is_exact &&
+               transfer.get_size() >= write.size;
+      });
 }
 
 Task<std::optional<BlockedSystemCall>> CallerIntent::read_call(const Request& request) {

@@ -9,7 +9,7 @@ namespace rollfs {
 // That size can be outdated while a change of another node is in progress, or after a rejoin.
 class CallerIntent {
  public:
-  CallerIntent(WorkerThreads& workers, SizeUpdater& sizes) : workers_(workers), sizes_(sizes) {}
+  CallerIntent(WorkerThreads& workers, SizeUpdater& sizes, dev_t device_number) : workers_(workers), sizes_(sizes), device_number_(device_number) {}
 
   // Call for each WRITE that fails.
   void record_failed_write(const Request& request);
@@ -18,9 +18,9 @@ class CallerIntent {
   // True if the truncation `request` is not a call of the program, but the kernel's attempt to undo
   // a failed asynchronous write that would have extended the file (fuse_do_truncate()).
   Task<bool> is_write_rollback(const Request& request);
-  // True if the WRITE `request` is from a pwritev2() whose flags reverse O_APPEND. The kernel
+  // True if the WRITE `request` is from a call whose RWF flags reverse O_APPEND. The kernel
   // sends only the flags of the descriptor (fuse_write_flags()).
-  Task<bool> overrides_append_mode(const Request& request);
+  Task<bool> overrides_append_mode(const Request& request, RecordNumber inode_number);
 
  private:
   struct FailedWrite {
@@ -34,6 +34,7 @@ class CallerIntent {
 
   WorkerThreads& workers_;
   SizeUpdater& sizes_;
+  dev_t device_number_;
   boost::unordered_flat_map<KernelInodeId, FailedWrite> failed_writes_;  // The last with O_DIRECT.
 };
 

@@ -26,7 +26,7 @@ OpenFileTracker::OpenFileTracker(const SizeSynchronizer::Dependencies& dependenc
       is_draining_(std::move(is_draining)),
       descriptors_(table_),
       synchronizer_(dependencies, descriptors_),
-      intent_(dependencies.workers, sizes_) {}
+      intent_(dependencies.workers, sizes_, dependencies.device_number) {}
 
 void OpenFileTracker::set_filesystem(Filesystem* filesystem) {
   filesystem_ = filesystem;
@@ -63,7 +63,8 @@ Task<Result<>> OpenFileTracker::prepare_request(Request& request) {
   if (request.is_truncation()) {
     return prepare_truncation(request);
   }
-  return then(intent_.overrides_append_mode(request), [&request](bool overrides_append_mode) {
+  const RecordNumber number = table_.get_inode(request.header.nodeid).id.number;
+  return then(intent_.overrides_append_mode(request, number), [&request](bool overrides_append_mode) {
     request.overrides_append_mode = overrides_append_mode;
     return Result<>();
   });

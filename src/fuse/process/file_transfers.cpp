@@ -1,0 +1,219 @@
+#include "fuse/process/file_transfers.h"
+
+#include <linux/aio_abi.h>
+#include <linux/io_uring.h>
+#include <sys/eventfd.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <climits>
+#include <fstream>
+#include <map>
+#include <utility>
+
+#include "base/file_descriptor.h"
+#include "fuse/process/process_files.h"
+#include "fuse/process/thread_status.h"
+
+namespace rollfs {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr uint64_t kMaxBatchSize = 65536;  // The default of fs.aio-max-nr.
+constexpr uint64_t kCurrentPosition = UINT64_MAX;
+
+struct Opcodes {
+  int call, positioned_call, vector_call, positioned_vector_call, flagged_vector_call;
+  int aio, aio_vector;
+  int ring, ring_fixed, ring_vector;
+};
+
+constexpr Opcodes kReadOpcodes{SYS_read,        SYS_pread64,    SYS_readv,
+                               SYS_preadv,      SYS_preadv2,    IOCB_CMD_PREAD,
+                               IOCB_CMD_PREADV, IORING_OP_READ, IORING_OP_READ_FIXED,
+                               IORING_OP_READV};
+constexpr Opcodes kWriteOpcodes{SYS_write,        SYS_pwrite64,    SYS_writev,
+                                SYS_pwritev,      SYS_pwritev2,    IOCB_CMD_PWRITE,
+                                IOCB_CMD_PWRITEV, IORING_OP_WRITE, IORING_OP_WRITE_FIXED,
+                                IORING_OP_WRITEV};
+
+// The arguments of a transfer, as the program has passed them.
+struct Submission {
+  std::optional<uint32_t> descriptor;  // Absent for a file that is registered with io_uring.
+  uint64_t address = 0;
+  uint64_t count = 0;
+  bool is_vector = false;
+  uint64_t offset = kCurrentPosition;
+  uint32_t flags = 0;
+  bool is_exact = true;
+};
+
+// Returns no element on failure.
+template <typename T>
+std::vector<T> read_array(pid_t thread_id, uint64_t address, size_t count) {
+  std::vector<T> elements(count);
+  const iovec local{elements.data(), count * sizeof(T)};
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): an address in another process.
+  const iovec remote{reinterpret_cast<void*>(address), local.iov_len};
+  if (std::cmp_not_equal(::process_vm_readv(thread_id, &local, 1, &remote, 1, 0), local.iov_len)) {
+    return {};
+  }
+  return elements;
+}
+
+std::vector<Submission> list_aio_submissions(pid_t thread_id, const BlockedSystemCall& call,
+                                             const Opcodes& opcodes) {
+  std::vector<Submission> submissions;
+  for (const uint64_t address : read_array<uint64_t>(thread_id, call.arguments[2],
+                                                     std::min(call.arguments[1], kMaxBatchSize))) {
+    for (const iocb& block : read_array<iocb>(thread_id, address, 1)) {
+      const bool is_vector = block.aio_lio_opcode == opcodes.aio_vector;
+      if (is_vector || block.aio_lio_opcode == opcodes.aio) {
+        submissions.push_back({block.aio_fildes, block.aio_buf, block.aio_nbytes, is_vector,
+                               static_cast<uint64_t>(block.aio_offset),
+                               static_cast<uint32_t>(block.aio_rw_flags)});
+      }
+    }
+  }
+  return submissions;
+}
+
+std::vector<Submission> list_call_submissions(pid_t thread_id, const BlockedSystemCall& call,
+                                              const Opcodes& opcodes) {
+  if (call.number == SYS_io_submit) {
+    return list_aio_submissions(thread_id, call, opcodes);
+  }
+  const bool has_flags = call.number == opcodes.flagged_vector_call;
+  const bool is_positioned_vector = has_flags || call.number == opcodes.positioned_vector_call;
+  const bool is_vector = is_positioned_vector || call.number == opcodes.vector_call;
+  const bool has_offset = is_positioned_vector || call.number == opcodes.positioned_call;
+  if (!is_vector && !has_offset && call.number != opcodes.call) {
+    return {};
+  }
+  return {{static_cast<uint32_t>(call.arguments[0]), call.arguments[1], call.arguments[2],
+           is_vector, has_offset ? call.arguments[3] : kCurrentPosition,
+           has_flags ? static_cast<uint32_t>(call.arguments[5]) : 0}};
+}
+
+dev_t get_anonymous_inode_device() {
+  struct stat status{};
+  ::fstat(FileDescriptor(::eventfd(0, EFD_CLOEXEC)).get(), &status);
+  return status.st_dev;
+}
+
+// io_uring runs a submission in io_uring_enter(), on a worker, or at any return to user mode. It
+// copies a vector at the submission, after which the program may reuse it.
+std::vector<Submission> list_ring_submissions(pid_t thread_id, const Path& directory,
+                                              const Opcodes& opcodes) {
+  std::vector<Submission> submissions;
+  for (const FileMapping& queue : list_file_mappings(directory, get_anonymous_inode_device())) {
+    if (queue.path != "anon_inode:[io_uring]" || queue.file_offset != IORING_OFF_SQES) {
+      continue;
+    }
+    const size_t count = (queue.end_address - queue.begin_address) / sizeof(io_uring_sqe);
+    for (const auto& entry : read_array<io_uring_sqe>(thread_id, queue.begin_address, count)) {
+      const bool is_vector = entry.opcode == opcodes.ring_vector;
+      const bool is_registered = (entry.flags & IOSQE_FIXED_FILE) != 0;
+      if (is_vector || entry.opcode == opcodes.ring || entry.opcode == opcodes.ring_fixed) {
+        // NOLINTBEGIN(*-union-access)
+        submissions.push_back(
+            {is_registered ? std::nullopt : std::optional<uint32_t>(entry.fd), entry.addr,
+             entry.len, is_vector, entry.off, static_cast<uint32_t>(entry.rw_flags),
+             !is_vector && !is_registered && (entry.flags & IOSQE_BUFFER_SELECT) == 0});
+        // NOLINTEND(*-union-access)
+      }
+    }
+  }
+  return submissions;
+}
+
+std::vector<iovec> list_buffers(pid_t thread_id, const Submission& submission) {
+  std::vector<iovec> buffers =
+      submission.is_vector
+          ? read_array<iovec>(thread_id, submission.address,
+                              std::min<uint64_t>(submission.count, IOV_MAX))
+          // NOLINTNEXTLINE(performance-no-int-to-ptr): an address in another process.
+          : std::vector{iovec{reinterpret_cast<void*>(submission.address), submission.count}};
+  // The process can change the sizes after the kernel has checked them. No call transfers more.
+  for (iovec& buffer : buffers) {
+    buffer.iov_len = std::min<size_t>(buffer.iov_len, INT_MAX);
+  }
+  return buffers;
+}
+
+// Returns the position of `descriptor`, which the kernel advances when a transfer ends. Returns
+// nothing for another file: the descriptor can also have been replaced since the submission.
+std::optional<uint64_t> find_position(const BlockedTransfer& request, const Path& directory,
+                                      uint32_t descriptor) {
+  const CachedStatus file = get_cached_status(directory / "fd" / std::to_string(descriptor));
+  std::string label;
+  uint64_t position = 0;
+  if (file.device == request.device_number && file.inode_number == request.inode_number) {
+    std::ifstream(directory / "fdinfo" / std::to_string(descriptor)) >> label >> position;
+  }
+  return label == "pos:" ? std::optional(position) : std::nullopt;
+}
+
+std::vector<FileTransfer> resolve_submissions(const BlockedTransfer& request, const Path& directory,
+                                              const std::vector<Submission>& submissions) {
+  std::vector<FileTransfer> transfers;
+  std::map<uint32_t, std::optional<uint64_t>> positions;
+  for (const Submission& submission : submissions) {
+    const std::optional<uint32_t> descriptor = submission.descriptor;
+    if (descriptor && !positions.contains(*descriptor)) {
+      positions[*descriptor] = find_position(request, directory, *descriptor);
+    }
+    if (const std::optional<uint64_t> position = descriptor ? positions[*descriptor] : 0) {
+      transfers.push_back({submission.offset == kCurrentPosition ? *position : submission.offset,
+                           submission.flags, list_buffers(request.thread_id, submission),
+                           submission.is_exact});
+    }
+  }
+  return transfers;
+}
+
+bool uses_kernel_buffers(const BlockedSystemCall& call) {
+  constexpr std::array<int64_t, 5> kNumbers{SYS_sendfile, SYS_splice, SYS_copy_file_range,
+                                            SYS_execve, SYS_execveat};
+  return std::ranges::count(kNumbers, call.number) > 0;
+}
+
+}  // namespace
+
+uint64_t FileTransfer::get_size() const {
+  uint64_t size = 0;
+  for (const iovec& buffer : buffers) {
+    size += buffer.iov_len;
+  }
+  return size;
+}
+
+bool FileTransfer::contains(const BlockedTransfer& request) const {
+  return request.offset >= offset && request.offset - offset + request.size <= get_size();
+}
+
+std::vector<FileTransfer> list_file_transfers(const BlockedTransfer& request,
+                                              TransferDirection direction) {
+  const pid_t thread_id = request.thread_id;
+  const Opcodes& opcodes = direction == TransferDirection::kRead ? kReadOpcodes : kWriteOpcodes;
+  const Path directory = Path("/proc") / std::to_string(thread_id);
+  const std::string status = read_thread_status(thread_id);
+  if (status.empty()) {
+    return {};
+  }
+  // A thread of io_uring shows the system call of the thread that has created it.
+  if (const std::optional<BlockedSystemCall> call =
+          status.starts_with("Name:\tiou-") ? std::nullopt : read_blocked_system_call(thread_id)) {
+    std::vector<FileTransfer> transfers =
+        resolve_submissions(request, directory, list_call_submissions(thread_id, *call, opcodes));
+    if (!transfers.empty() || uses_kernel_buffers(*call)) {
+      return transfers;
+    }
+  }
+  return resolve_submissions(request, directory,
+                             list_ring_submissions(thread_id, directory, opcodes));
+}
+
+}  // namespace rollfs

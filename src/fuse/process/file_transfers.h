@@ -1,0 +1,44 @@
+// Finds the arguments of the read or write behind a request, which FUSE does not send, in /proc.
+#pragma once
+
+#include <sys/types.h>
+#include <sys/uio.h>
+
+#include <vector>
+
+#include "format/file_types.h"
+
+namespace rollfs {
+
+enum class TransferDirection : bool { kRead, kWrite };
+
+// A thread that waits for the reply to a direct READ or WRITE.
+struct BlockedTransfer {
+  pid_t thread_id = 0;
+  dev_t device_number = 0;
+  RecordNumber inode_number = 0;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+// A system call, an AIO control block or an io_uring submission.
+struct FileTransfer {
+  [[nodiscard]] uint64_t get_size() const;
+  [[nodiscard]] bool contains(const BlockedTransfer& request) const;
+
+  uint64_t offset = 0;
+  uint32_t flags = 0;          // RWF_*
+  std::vector<iovec> buffers;  // In the address space of the thread.
+  // False if the transfer may be of another file, or if `buffers` may have been reused since.
+  bool is_exact = true;
+};
+
+// Returns the transfers of the file of `request` that its thread may be executing. There can be
+// several: a batch of io_submit(), or the submission queues of the process, which keep finished
+// entries and can have lost the right one. Returns none if this process may not trace the thread.
+//
+// Blocks like list_file_mappings().
+std::vector<FileTransfer> list_file_transfers(const BlockedTransfer& request,
+                                              TransferDirection direction);
+
+}  // namespace rollfs
