@@ -4,7 +4,7 @@ namespace rollfs {
 namespace {
 
 // One more than the index in FileLockMessage::Body.
-enum class FileLockMessageType : uint8_t { kQuery = 1, kSnapshot = 2, kUnlockNotice = 3 };
+enum class FileLockMessageType : uint8_t { kQuery = 1, kSnapshot = 2, kUnlockNotice = 3, kDeadlockProbe = 4 };
 
 struct FileLockHeader {
   Le16 major_version;
@@ -35,6 +35,21 @@ Result<FileLock> read_lock(ByteReader& reader, FileLockMode min_mode) {
   return lock;
 }
 
+Result<FileLockMessage::Body> read_probe(ByteReader& reader) {
+  DeadlockProbe probe;
+  probe.awaited_lock = TRY(read_lock(reader, FileLockMode::kShared));
+  probe.round = reader.read<Le32>();
+  probe.path.resize(reader.read<uint8_t>());
+  if (probe.path.empty() || probe.path.size() > DeadlockProbe::kMaxPathLength) {
+    return make_error(EPROTO, "a deadlock probe has {} waits instead of 1 to {}", probe.path.size(),
+                      DeadlockProbe::kMaxPathLength);
+  }
+  for (WaitId& wait : probe.path) {
+    wait = {reader.read<Le64>(), reader.read<Le16>()};
+  }
+  return probe;
+}
+
 Result<FileLockMessage::Body> read_body(ByteReader& reader, FileLockMessageType type) {
   switch (type) {
     case FileLockMessageType::kQuery: {
@@ -52,6 +67,8 @@ Result<FileLockMessage::Body> read_body(ByteReader& reader, FileLockMessageType 
     }
     case FileLockMessageType::kUnlockNotice:
       return UnlockNotice{};
+    case FileLockMessageType::kDeadlockProbe:
+      return read_probe(reader);
   }
   return make_error(EPROTO, "unknown file lock message type {}", static_cast<int>(type));
 }
@@ -72,6 +89,14 @@ Bytes encode_file_lock_message(const FileLockMessage& message) {
     append_packed(output, Le16(static_cast<uint16_t>(snapshot->locks.size())));
     for (const FileLock& lock : snapshot->locks) {
       append_lock(output, lock);
+    }
+  } else if (const auto* probe = std::get_if<DeadlockProbe>(&message.body)) {
+    append_lock(output, probe->awaited_lock);
+    append_packed(output, Le32(probe->round));
+    append_packed(output, static_cast<uint8_t>(probe->path.size()));
+    for (const WaitId& wait : probe->path) {
+      append_packed(output, Le64(wait.start_time));
+      append_packed(output, Le16(wait.slot));
     }
   }
   return output;

@@ -32,8 +32,28 @@ struct UnlockNotice {
   bool operator==(const UnlockNotice&) const = default;
 };
 
+// One blocking call. Later calls compare greater, as far as the clocks of their nodes agree.
+struct WaitId {
+  uint64_t start_time = 0;  // Nanoseconds since 1970.
+  SlotIndex slot = 0;
+
+  auto operator<=>(const WaitId&) const = default;
+};
+
+// Each wait of `path` is for a lock of the process of the next one. The last is for `awaited_lock`,
+// which conflicts with a lock of the receiver.
+struct DeadlockProbe {
+  static constexpr size_t kMaxPathLength = 10;  // As in Linux.
+
+  FileLock awaited_lock;
+  uint32_t round = 0;  // Counts the probes of the first wait.
+  std::vector<WaitId> path;
+
+  bool operator==(const DeadlockProbe&) const = default;
+};
+
 struct FileLockMessage {
-  using Body = std::variant<SnapshotQuery, LockSnapshot, UnlockNotice>;
+  using Body = std::variant<SnapshotQuery, LockSnapshot, UnlockNotice, DeadlockProbe>;
 
   ProtocolVersion version;
   uint64_t table_number = 0;

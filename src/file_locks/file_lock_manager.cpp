@@ -6,7 +6,7 @@
 #include "base/check.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
-#include "file_locks/file_lock_codec.h"
+#include "file_locks/deadlock_detector.h"
 #include "file_locks/holder_summary.h"
 #include "rpc/protocol_version.h"
 #include "runtime/task_scope.h"
@@ -17,6 +17,8 @@ namespace {
 // A request asks this many holders at first, and this many times more in each further round.
 constexpr size_t kFirstQueryCount = 2;
 constexpr size_t kQueryCountFactor = 8;
+// Most waits for another node end earlier, and so send no probe.
+constexpr Duration kRemoteProbeDelay = 50ms;
 
 uint64_t get_table_number(FileLockTarget target) {
   return (2 * target.inode_number) + static_cast<uint64_t>(target.kind);
@@ -46,7 +48,10 @@ struct HeldLock {
   FileLock lock;
 };
 
-struct ListedRequest : FileLockUse, ListHook {};
+struct ListedRequest : FileLockUse, ListHook {
+  DeadlockDetector::AwaitedLock awaited;
+  bool is_deadlocked = false;
+};
 
 struct QueuedQuery {
   NodeId sender;
@@ -97,35 +102,13 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
   }
 
   Task<Result<>> set_lock(FileLockTarget target, FileLock lock, FileLockWait wait) override {
-    LockedFile& file = begin_call(target);
-    const ScopeExit finish([&] { end_call(file); });
-    if (lock.mode == FileLockMode::kUnlocked) {
-      co_return apply_lock(file, lock);
-    }
-    // As in Linux, so that two flock holders that both upgrade do not deadlock.
-    if (target.kind == FileLockKind::kFlock && lock.mode == FileLockMode::kExclusive &&
-        std::ranges::any_of(file.table.get_locks(), [&](const FileLock& held) {
-          return held.owner == lock.owner && held.mode == FileLockMode::kShared;
-        })) {
-      release_owner(target, lock.owner);
-    }
-    ListedRequest request{{target, lock, loop_.get_time()}};
-    requests_.push_back(request);
-    const Intent intent = wait == FileLockWait::kBlocking ? Intent::kWait : Intent::kTry;
-    while (true) {
-      const uint64_t unlock_count = file.unlock_count;
-      const std::optional<HeldLock> conflict = CO_TRY(co_await attempt_lock(file, lock, intent));
-      if (!conflict) {
-        co_return {};
-      }
-      if (intent == Intent::kTry) {
-        co_return make_error(EAGAIN);
-      }
-      count_probe("file_locks.waited");
-      while (file.unlock_count == unlock_count && can_hold_locks(conflict->node)) {
-        co_await file.changed.wait();
-      }
-    }
+    return run_request(target, lock, wait == FileLockWait::kBlocking ? Intent::kWait : Intent::kTry,
+                       nullptr);
+  }
+
+  Task<Result<>> wait_for_lock(FileLockTarget target, FileLock lock,
+                               std::function<Task<bool>()> is_process_lock) override {
+    return run_request(target, lock, Intent::kWait, std::move(is_process_lock));
   }
 
   Task<Result<std::optional<FileLock>>> find_conflict(FileLockTarget target,
@@ -134,12 +117,6 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
     const ScopeExit finish([&] { end_call(file); });
     const auto conflict = CO_TRY(co_await attempt_lock(file, request, Intent::kTest));
     co_return conflict ? std::optional(conflict->lock) : std::nullopt;
-  }
-
-  [[nodiscard]] std::optional<FileLock> find_local_conflict(
-      FileLockTarget target, const FileLock& request) const override {
-    const auto file = files_.find(get_table_number(target));
-    return file == files_.end() ? std::nullopt : file->second.table.find_conflict(request);
   }
 
   void release_owner(FileLockTarget target, uint64_t owner) override {
@@ -199,6 +176,64 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
 
  private:
   enum class Intent : uint8_t { kTest, kTry, kWait };
+
+  Task<Result<>> run_request(FileLockTarget target, FileLock lock, Intent intent, std::function<Task<bool>()> is_process_lock) {
+    LockedFile& file = begin_call(target);
+    const ScopeExit finish([&] { end_call(file); });
+    if (lock.mode == FileLockMode::kUnlocked) {
+      co_return apply_lock(file, lock);
+    }
+    // As in Linux, so that two flock holders that both upgrade do not deadlock.
+    if (target.kind == FileLockKind::kFlock && lock.mode == FileLockMode::kExclusive &&
+        std::ranges::any_of(file.table.get_locks(), [&](const FileLock& held) {
+          return held.owner == lock.owner && held.mode == FileLockMode::kShared;
+        })) {
+      release_owner(target, lock.owner);
+    }
+    ListedRequest request{{target, lock, loop_.get_time()}};
+    requests_.push_back(request);
+    TaskScope detection(loop_);
+    while (true) {
+      const uint64_t unlock_count = file.unlock_count;
+      const std::optional<HeldLock> conflict = CO_TRY(co_await attempt_lock(file, lock, intent));
+      if (!conflict) {
+        co_return {};
+      }
+      if (intent == Intent::kTry) {
+        co_return make_error(EAGAIN);
+      }
+      count_probe("file_locks.waited");
+      request.awaited = {file.table_number, lock, conflict->node};
+      if (is_process_lock) {
+        detection.spawn(detect_deadlock(file, request, std::exchange(is_process_lock, nullptr)));
+      }
+      while (!request.is_deadlocked && file.unlock_count == unlock_count && can_hold_locks(conflict->node)) {
+        co_await file.changed.wait();
+      }
+      if (request.is_deadlocked) {
+        co_return make_error(EDEADLK);
+      }
+    }
+  }
+
+  Task<> detect_deadlock(LockedFile& file, ListedRequest& request,
+                         std::function<Task<bool>()> is_process_lock) {
+    const WaitId id = deadlocks_.make_wait_id();
+    if (request.awaited.holder != self_) {
+      co_await sleep_for(loop_, kRemoteProbeDelay);
+    }
+    if (co_await is_process_lock()) {
+      co_await deadlocks_.wait_for_deadlock(id, request.awaited);
+      request.is_deadlocked = true;
+      file.changed.notify_all();
+    }
+  }
+
+  void send_probe(NodeId receiver, uint64_t table_number, DeadlockProbe probe) {
+    if (has_feature(view_->active_version, kDeadlockProbeFeature)) {
+      send_message(receiver, table_number, std::move(probe));
+    }
+  }
 
   // Returns a conflicting lock. If there is none, sets `request` unless `intent` is kTest. After a
   // conflict under kWait, its release raises LockedFile::unlock_count.
@@ -361,6 +396,8 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
     if (const auto* query = std::get_if<SnapshotQuery>(&message.body)) {
       queries_.push_back({sender, message.table_number, *query});
       query_queued_.notify_all();
+    } else if (const auto* probe = std::get_if<DeadlockProbe>(&message.body)) {
+      deadlocks_.receive_probe(message.table_number, *probe);
     } else if (LockedFile* file = find_file(message.table_number)) {
       if (auto* snapshot = std::get_if<LockSnapshot>(&message.body)) {
         const auto peer = file->peers.find(sender);
@@ -460,6 +497,9 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
   uint64_t last_query_id_ = 0;
   IntrusiveList<ListedRequest> requests_;  // The running calls of set_lock().
   uint64_t message_count_ = 0;
+  DeadlockDetector deadlocks_{
+      {loop_, self_, [this](uint64_t number) { return get_locks(get_file_lock_target(number)); },
+       std::bind_front(&TokenFileLockManager::send_probe, this)}};
   TaskScope tasks_;
 };
 

@@ -61,12 +61,13 @@ class FileLockManager {
   // EAGAIN. A failed or cancelled call changes nothing, except that an exclusive kFlock request
   // first releases the shared lock of its owner. kUnlocked never suspends.
   virtual Task<Result<>> set_lock(FileLockTarget target, FileLock lock, FileLockWait wait) = 0;
+  // As a blocking set_lock(), but fails with EDEADLK if it closes a cycle of such calls. That
+  // applies only if `is_process_lock` yields true, which is called once the request has to wait.
+  virtual Task<Result<>> wait_for_lock(FileLockTarget target, FileLock lock,
+                                       std::function<Task<bool>()> is_process_lock) = 0;
   // Returns a lock that prevents `request`, whose mode is not kUnlocked.
   virtual Task<Result<std::optional<FileLock>>> find_conflict(FileLockTarget target,
                                                               FileLock request) = 0;
-  // The same among the locks of this node only.
-  [[nodiscard]] virtual std::optional<FileLock> find_local_conflict(
-      FileLockTarget target, const FileLock& request) const = 0;
   virtual void release_owner(FileLockTarget target, uint64_t owner) = 0;
 
   // Returns the locks of this node. Valid until the caller next suspends or changes a lock.

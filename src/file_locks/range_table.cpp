@@ -5,11 +5,6 @@
 namespace rollfs {
 namespace {
 
-bool are_conflicting(const FileLock& held, const FileLock& request) {
-  return held.range.overlaps(request.range) &&
-         (held.mode == FileLockMode::kExclusive || request.mode == FileLockMode::kExclusive);
-}
-
 bool are_contiguous(LockRange left, LockRange right) {
   return left.first <= right.last + 1 && right.first <= left.last + 1;
 }
@@ -18,6 +13,11 @@ bool are_contiguous(LockRange left, LockRange right) {
 
 LockRange LockRange::extend_to(LockRange other) const {
   return {std::min(first, other.first), std::max(last, other.last)};
+}
+
+bool are_conflicting(const FileLock& held, const FileLock& request) {
+  return held.range.overlaps(request.range) &&
+         (held.mode == FileLockMode::kExclusive || request.mode == FileLockMode::kExclusive);
 }
 
 std::optional<FileLock> find_conflicting_lock(std::span<const FileLock> locks,

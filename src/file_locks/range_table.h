@@ -50,6 +50,8 @@ template <>
 inline constexpr auto kSnapshotFields<FileLock> =
     std::tuple(&FileLock::range, &FileLock::mode, &FileLock::owner, &FileLock::process_id);
 
+// Ignores the owners.
+bool are_conflicting(const FileLock& held, const FileLock& request);
 // Returns the first of `locks` whose range and mode conflict with `request`, whatever its owner.
 std::optional<FileLock> find_conflicting_lock(std::span<const FileLock> locks,
                                               const FileLock& request);

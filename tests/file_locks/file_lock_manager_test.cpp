@@ -42,6 +42,29 @@ class FileLockManagerTest : public testing::Test {
     return &result;
   }
 
+  // Process 1 of the node requests the byte at `offset`. Does not advance the clock.
+  PendingResult start_waiting_for_byte(size_t index, uint64_t offset, bool is_process_lock = true) {
+    std::optional<Result<>>& result = results_.emplace_back();
+    get_node(index).get_mount().spawn_file_lock_task(store_result(
+        get_manager(index).wait_for_lock(kFcntlTarget, {{offset, offset}, kExclusive, 1},
+                                         [=]() -> Task<bool> { return is_process_lock; }),
+        result, completed_));
+    return &result;
+  }
+
+  // Process 1 of each of three nodes locks the byte at its index.
+  void lock_one_byte_per_node() {
+    for (size_t index = 0; index < 3; ++index) {
+      ASSERT_EQ(try_lock(index, {{index, index}, kExclusive, 1}), 0);
+    }
+  }
+
+  [[nodiscard]] size_t count_deadlocks() const {
+    return std::ranges::count_if(results_, [](const std::optional<Result<>>& result) {
+      return result && get_error_code(*result) == EDEADLK;
+    });
+  }
+
   bool wait_for_grant(const PendingResult& result, Duration timeout = 100ms) {
     return cluster_->wait_until([&] { return result->has_value(); }, timeout) &&
            (*result)->has_value();
@@ -60,6 +83,62 @@ class FileLockManagerTest : public testing::Test {
   std::optional<SimulatedCluster> cluster_;
   ProbeCounter probes_;
 };
+
+TEST_F(FileLockManagerTest, OnlyTheWaitThatClosesACycleFails) {
+  start_cluster();
+  lock_one_byte_per_node();
+  start_waiting_for_byte(2, 0);
+  const PendingResult second = start_waiting_for_byte(0, 1);
+  cluster_->advance_clock(20s);
+  EXPECT_EQ(count_deadlocks(), 0);
+  const PendingResult last = start_waiting_for_byte(1, 2);
+  ASSERT_TRUE(cluster_->wait_until([&] { return last->has_value(); }, 200ms));
+  cluster_->advance_clock(20s);
+  EXPECT_EQ(count_deadlocks(), 1);
+  EXPECT_EQ(try_lock(1, {{}, kUnlocked, 1}), 0);
+  EXPECT_TRUE(wait_for_grant(second));
+}
+
+TEST_F(FileLockManagerTest, AllButOneOfSimultaneousUpgradesFail) {
+  start_cluster();
+  for (size_t index = 0; index < 3; ++index) {
+    ASSERT_EQ(try_lock(index, {{0, 0}, kShared, 1}), 0);
+  }
+  for (size_t index = 0; index < 3; ++index) {
+    start_waiting_for_byte(index, 0);
+  }
+  for (const size_t expected_count : {1, 2}) {
+    ASSERT_TRUE(cluster_->wait_until([&] { return count_deadlocks() >= expected_count; }, 10s));
+    for (size_t index = 0; index < 3; ++index) {
+      EXPECT_EQ(results_[index] ? try_lock(index, {{}, kUnlocked, 1}) : 0, 0);
+    }
+  }
+  cluster_->advance_clock(20s);
+  EXPECT_EQ(count_deadlocks(), 2);
+  EXPECT_TRUE(std::ranges::all_of(results_, [](const auto& result) { return result.has_value(); }));
+}
+
+TEST_F(FileLockManagerTest, CycleWithADescriptionOrAnotherProcessIsNoDeadlock) {
+  start_cluster();
+  lock_one_byte_per_node();
+  ASSERT_EQ(try_lock(0, {{9, 9}, kExclusive, 2}), 0);
+  start_waiting_for_byte(0, 1);
+  start_waiting_for_byte(1, 0, /*is_process_lock=*/false);
+  start_waiting_for_byte(0, 2);
+  start_waiting_for_byte(2, 9);
+  cluster_->advance_clock(20s);
+  EXPECT_EQ(count_deadlocks(), 0);
+}
+
+TEST_F(FileLockManagerTest, SendsNoProbeUnderProtocol11) {
+  start_cluster({.initial_protocol = kProtocol11});
+  lock_one_byte_per_node();
+  start_waiting_for_byte(0, 1);
+  cluster_->advance_clock(1s);
+  const uint64_t message_count = get_manager(0).get_message_count();
+  cluster_->advance_clock(20s);
+  EXPECT_EQ(get_manager(0).get_message_count(), message_count);
+}
 
 TEST_F(FileLockManagerTest, ReportsTheConflictingLockOfAnotherNode) {
   start_cluster();

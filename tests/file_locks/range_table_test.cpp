@@ -50,7 +50,8 @@ TEST(FileLockCodecTest, MatchesTheGoldenBytesAndRejectsEveryOtherSize) {
       {SnapshotQuery{7, {{3, 4}, kExclusive}}, "0109000000000000000700000000000000" + lock},
       {LockSnapshot{7, 8, {{{3, 4}, kExclusive}}},
        "020900000000000000070000000000000008000000000000000100" + lock},
-      {UnlockNotice{}, "030900000000000000"}};
+      {UnlockNotice{}, "030900000000000000"},
+ {DeadlockProbe{{{3, 4}, kExclusive}, 5, {{6, 7}}}, "040900000000000000" + lock + "050000000106000000000000000700"}};
   for (const auto& [version, version_hex] : kGoldenVersions) {
     for (const auto& [body, expected] : cases) {
       const FileLockMessage message{version, 9, body};
@@ -70,6 +71,14 @@ TEST(FileLockCodecTest, RejectsInvalidLocks) {
   for (const FileLock lock : {FileLock{{5, 4}, kShared}, FileLock{{0, UINT64_MAX}, kShared},
                               FileLock{{0, 4}, kUnlocked}, FileLock{{0, 4}, FileLockMode{3}}}) {
     const Bytes bytes = encode_file_lock_message({.body = LockSnapshot{.locks = {lock}}});
+    EXPECT_EQ(get_error_code(decode_file_lock_message(bytes)), EPROTO);
+  }
+}
+
+TEST(FileLockCodecTest, RejectsAProbeWithAnInvalidPathLength) {
+  for (const size_t length : {size_t{0}, DeadlockProbe::kMaxPathLength + 1}) {
+    const DeadlockProbe probe{{{0, 4}, kShared}, 1, std::vector<WaitId>(length)};
+    const Bytes bytes = encode_file_lock_message({.body = probe});
     EXPECT_EQ(get_error_code(decode_file_lock_message(bytes)), EPROTO);
   }
 }

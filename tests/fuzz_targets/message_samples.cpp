@@ -47,7 +47,8 @@ std::vector<FileLockMessage> list_file_lock_samples() {
   const FileLock lock{{1, 9}, FileLockMode::kExclusive};
   return {{kSampleVersion, 2, SnapshotQuery{1, lock}},
           {kSampleVersion, 2, LockSnapshot{1, 1, {lock}}},
-          {kSampleVersion, 2, UnlockNotice{}}};
+          {kSampleVersion, 2, UnlockNotice{}},
+{kSampleVersion, 2, DeadlockProbe{lock, 1, {{1, 1}}}}};
 }
 
 std::vector<ForwardingMessage> list_forwarding_samples(InodeId file) {

@@ -159,19 +159,22 @@ TEST_F(FileLockTest, LocksSerializeIncrementsFromAllNodes) {
   EXPECT_EQ(read_file(get_path(0, "file")), std::to_string(4 * kNodeCount * kIncrementCount));
 }
 
-TEST_F(FileLockTest, DeadlockOnOneNodeFailsOneOfTheCalls) {
-  const FileDescriptor file = open_on_node(0);
-  ASSERT_EQ(set_lock(file, F_SETLK, F_WRLCK, 0, 1), 0);
-  const auto wait_for_byte = [&](off_t offset) {
+TEST_F(FileLockTest, DeadlockFailsOneOfTheCalls) {
+  const auto wait_for_byte = [](const FileDescriptor& file, off_t offset) {
     const int result = set_lock(file, F_SETLKW, F_WRLCK, offset, 1);
     return result + set_lock(file, F_SETLK, F_UNLCK);
   };
-  const LockingProcess child(
-      [&] { return set_lock(file, F_SETLK, F_WRLCK, 1, 1) != 0 ? -1 : wait_for_byte(0); });
-  ASSERT_TRUE(wait_until([&] { return get_conflict(file).l_type == F_WRLCK; }, kRecoveryTimeout));
-  const int result = wait_for_byte(1);
-  EXPECT_THAT((std::array{result, child.wait_for_result().value_or(-1)}),
-              testing::UnorderedElementsAre(0, EDEADLK));
+  for (const size_t child_node : {0, 1}) {
+    const FileDescriptor file = open_on_node(0);
+    const FileDescriptor other = open_on_node(child_node);
+    ASSERT_EQ(set_lock(file, F_SETLK, F_WRLCK, 0, 1), 0);
+    const LockingProcess child(
+        [&] { return set_lock(other, F_SETLK, F_WRLCK, 1, 1) != 0 ? -1 : wait_for_byte(other, 0); });
+    ASSERT_TRUE(wait_until([&] { return get_conflict(file).l_type == F_WRLCK; }, kRecoveryTimeout));
+    const int result = wait_for_byte(file, 1);
+    EXPECT_THAT((std::array{result, child.wait_for_result().value_or(-1)}),
+                testing::UnorderedElementsAre(0, EDEADLK));
+  }
 }
 
 TEST_F(FileLockTest, SignalInterruptsAWait) {

@@ -13,7 +13,6 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kTimeoutCheckInterval = 1s;
-constexpr size_t kMaxWaitCycleLength = 10;  // As in Linux.
 
 FileLockKind get_lock_kind(const fuse_lk_in& input) {
   return (input.lk_flags & FUSE_LK_FLOCK) != 0 ? FileLockKind::kFlock : FileLockKind::kFcntl;
@@ -248,13 +247,13 @@ Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCal
   if (!is_unlock && key.kind == FileLockKind::kFcntl) {
     inode.needs_flush = true;
     co_await watch_owner(call, key);
-    if (co_await is_deadlocked(call)) {
-      co_return make_error(EDEADLK);
-    }
   }
-  const FileLockWait wait =
-      call.header.opcode == FUSE_SETLKW ? FileLockWait::kBlocking : FileLockWait::kNonBlocking;
-  CO_TRY(co_await manager_->set_lock(get_target(key), lock, wait));
+  const bool is_blocking = call.header.opcode == FUSE_SETLKW;
+  if (is_blocking && key.kind == FileLockKind::kFcntl) {
+    CO_TRY(co_await manager_->wait_for_lock(get_target(key), lock, [&] { return can_deadlock(call); }));
+  } else {
+    CO_TRY(co_await manager_->set_lock(get_target(key), lock, is_blocking ? FileLockWait::kBlocking : FileLockWait::kNonBlocking));
+  }
   call.has_changed_locks = true;
   if (!is_unlock) {
     owners_[key] = call.input.fh;
@@ -278,44 +277,14 @@ void FileLockHandler::finish_call(LockCall& call) {
 }
 
 // As in Linux, OFD locks are exempt, because another thread of their owner may release them.
-Task<bool> FileLockHandler::is_deadlocked(const LockCall& call) {
-  const std::vector<pid_t> thread_ids = find_wait_cycle(call);
-  for (const pid_t thread_id : thread_ids) {
-    if (!co_await is_setting_process_lock(loop_, thread_id)) {
-      co_return false;
-    }
+Task<bool> FileLockHandler::can_deadlock(const LockCall& call) {
+  const bool has_lock = std::ranges::any_of(owners_, [&](const auto& entry) {
+    return entry.first.owner == call.input.owner && holds_lock(entry.first);
+  });
+  if (!has_lock) {
+    return false;
   }
-  co_return !thread_ids.empty() && find_wait_cycle(call) == thread_ids;
-}
-
-// Returns the threads of a cycle of fcntl waits on this node that contains `first`, or none.
-std::vector<pid_t> FileLockHandler::find_wait_cycle(const LockCall& first) const {
-  std::vector<pid_t> thread_ids;
-  for (const LockCall* call = &first; call != nullptr && thread_ids.size() < kMaxWaitCycleLength;) {
-    const std::optional<FileLock> blocker = find_local_blocker(*call);
-    if (!blocker) {
-      break;
-    }
-    thread_ids.push_back(static_cast<pid_t>(call->header.pid));
-    if (blocker->owner == first.input.owner) {
-      return thread_ids;
-    }
-    const auto next = std::ranges::find_if(calls_, [&](const LockCall& other) {
-      return other.input.owner == blocker->owner && find_local_blocker(other);
-    });
-    call = next == calls_.end() ? nullptr : &*next;
-  }
-  return {};
-}
-
-// Returns a lock of this node for which `call` waits, if it is a blocking fcntl request.
-std::optional<FileLock> FileLockHandler::find_local_blocker(const LockCall& call) const {
-  if (call.header.opcode != FUSE_SETLKW || call.input.lk.type == F_UNLCK ||
-      get_lock_kind(call.input) != FileLockKind::kFcntl) {
-    return std::nullopt;
-  }
-  return manager_->find_local_conflict(get_target({.inode = call.header.nodeid}),
-                                       decode_lock(call.input));
+  return is_setting_process_lock(loop_, static_cast<pid_t>(call.header.pid));
 }
 
 // A descriptor that release 1.1.1 opened may send no FLUSH. The exit of its process is then

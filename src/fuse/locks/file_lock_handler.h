@@ -81,9 +81,7 @@ class FileLockHandler {
   void fail_call(LockCall& call, int error_code);
   static void finish_call(LockCall& call);
 
-  Task<bool> is_deadlocked(const LockCall& call);
-  [[nodiscard]] std::vector<pid_t> find_wait_cycle(const LockCall& first) const;
-  [[nodiscard]] std::optional<FileLock> find_local_blocker(const LockCall& call) const;
+  Task<bool> can_deadlock(const LockCall& call);
 
   Task<> watch_owner(const LockCall& call, OwnerKey key);
   Task<> monitor_processes();
