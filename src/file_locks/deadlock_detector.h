@@ -38,7 +38,7 @@ class DeadlockDetector {
  private:
   struct Wait {
     const AwaitedLock* awaited = nullptr;
-    uint32_t round = 0;                          // That of its last probe.
+    uint32_t round = 0;                           // That of its last probe.
     std::map<WaitId, uint32_t> forwarded_rounds;  // By the first wait of the probe.
     // The path of each probe that has returned, with `round` at that time.
     std::map<std::vector<WaitId>, uint32_t> cycles;

@@ -4,7 +4,12 @@ namespace rollfs {
 namespace {
 
 // One more than the index in FileLockMessage::Body.
-enum class FileLockMessageType : uint8_t { kQuery = 1, kSnapshot = 2, kUnlockNotice = 3, kDeadlockProbe = 4 };
+enum class FileLockMessageType : uint8_t {
+  kQuery = 1,
+  kSnapshot = 2,
+  kUnlockNotice = 3,
+  kDeadlockProbe = 4
+};
 
 struct FileLockHeader {
   Le16 major_version;

@@ -177,7 +177,8 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
  private:
   enum class Intent : uint8_t { kTest, kTry, kWait };
 
-  Task<Result<>> run_request(FileLockTarget target, FileLock lock, Intent intent, std::function<Task<bool>()> is_process_lock) {
+  Task<Result<>> run_request(FileLockTarget target, FileLock lock, Intent intent,
+                             std::function<Task<bool>()> is_process_lock) {
     LockedFile& file = begin_call(target);
     const ScopeExit finish([&] { end_call(file); });
     if (lock.mode == FileLockMode::kUnlocked) {
@@ -207,7 +208,8 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
       if (is_process_lock) {
         detection.spawn(detect_deadlock(file, request, std::exchange(is_process_lock, nullptr)));
       }
-      while (!request.is_deadlocked && file.unlock_count == unlock_count && can_hold_locks(conflict->node)) {
+      while (!request.is_deadlocked && file.unlock_count == unlock_count &&
+             can_hold_locks(conflict->node)) {
         co_await file.changed.wait();
       }
       if (request.is_deadlocked) {

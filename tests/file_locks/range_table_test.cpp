@@ -51,7 +51,8 @@ TEST(FileLockCodecTest, MatchesTheGoldenBytesAndRejectsEveryOtherSize) {
       {LockSnapshot{7, 8, {{{3, 4}, kExclusive}}},
        "020900000000000000070000000000000008000000000000000100" + lock},
       {UnlockNotice{}, "030900000000000000"},
- {DeadlockProbe{{{3, 4}, kExclusive}, 5, {{6, 7}}}, "040900000000000000" + lock + "050000000106000000000000000700"}};
+      {DeadlockProbe{{{3, 4}, kExclusive}, 5, {{6, 7}}},
+       "040900000000000000" + lock + "050000000106000000000000000700"}};
   for (const auto& [version, version_hex] : kGoldenVersions) {
     for (const auto& [body, expected] : cases) {
       const FileLockMessage message{version, 9, body};

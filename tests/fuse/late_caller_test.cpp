@@ -2,6 +2,7 @@
 #include <sched.h>
 
 #include "fuse/mounted_session.h"
+#include "fuse/process/process_files.h"
 #include "runtime/system_clock.h"
 
 namespace rollfs {
@@ -49,14 +50,25 @@ class LateCallerTest : public MountedSession {
 
   // Answers a LOOKUP of `name`, and runs `change` before the caller can process that reply.
   void overtake_lookup(const std::string& name, const std::function<Task<>()>& change) {
-    auto caller = start_blocked_call("lookup", [&] {
+    overtake_open(start_open("lookup", name, O_PATH), change);
+  }
+
+  std::future<FileDescriptor> start_open(const std::string& operation, const std::string& name,
+                                         int flags) {
+    return start_blocked_call(operation, [=, this] {
       EXPECT_TRUE(pin_to_last_cpu());
-      return open_file(name, O_PATH);
+      return open_file(name, flags);
     });
+  }
+
+  // The caller gets its CPU back when `change` has ended, or after `max_delay`.
+  FileDescriptor overtake_open(std::future<FileDescriptor> caller,
+                               const std::function<Task<>()>& change, Duration max_delay = 1h) {
     std::atomic<bool> is_spinning = false;
     std::jthread spinner([&](const std::stop_token& stop_token) {
       EXPECT_TRUE(monopolize_last_cpu());
-      while (!stop_token.stop_requested()) {
+      const TimePoint deadline = SystemClock().get_time() + max_delay;
+      while (!stop_token.stop_requested() && SystemClock().get_time() < deadline) {
         is_spinning = true;
       }
     });
@@ -64,7 +76,14 @@ class LateCallerTest : public MountedSession {
     unblock_calls();
     await_on_loop(change);
     spinner = {};
-    caller.wait();
+    return caller.get();
+  }
+
+  Task<> extend_file(InodeId id, uint64_t size) {
+    while (session_->get_backlog().count > 0) {
+      co_await yield_to_loop();
+    }
+    co_await session_->update_size(id, size, /*may_have_shrunk=*/false);
   }
 
   Task<> revoke_entries_and_run(std::function<void()> change) {
@@ -88,6 +107,17 @@ TEST_F(LateCallerTest, AbsentNameIsFoundAfterItsCreation) {
         [&] { filesystem_.add_file(kRootInode, "frame", {.mode = S_IFREG}); });
   });
   EXPECT_TRUE(exists("frame"));
+}
+
+// The kernel stores the size of a CREATE reply even if a notification has overtaken it.
+TEST_F(LateCallerTest, CreateThatFindsAnOpenFileKeepsALaterSize) {
+  const InodeId id = create_remotely("file", "old");
+  const FileDescriptor reader = open_file("file", O_RDONLY);
+  auto caller = start_open("create", "link", O_RDONLY | O_CREAT);
+  call_on_loop([&] { filesystem_.get_root().entries["link"] = id; });
+  const FileDescriptor file =
+      overtake_open(std::move(caller), [&] { return extend_file(id, 9); }, 200ms);
+  EXPECT_EQ(get_cached_status(fmt::format("/proc/self/fd/{}", file.get())).size, 9);
 }
 
 // The kernel revalidates a dentry without the lock of its directory.

@@ -1,7 +1,7 @@
 #include <sys/wait.h>
 
 #include "fuse/mounted_session.h"
-#include "node/mount_table.h"
+#include "fuse/process/thread_status.h"
 #include "support/shared_mapping.h"
 
 namespace rollfs {
@@ -86,6 +86,43 @@ TEST_F(PageWriterTest, RevocationDoesNotWaitForATruncation) {
   EXPECT_EQ(read_remotely("file"), "aa");
 }
 
+TEST_F(PageWriterTest, FirstWritableOpenWaitsForACopyThatDiscardsPages) {
+  create_remotely("source", "cc");
+  create_remotely("target", "....");
+  const FileDescriptor source = open_file("source", O_RDONLY);
+  const FileDescriptor target = open_file("target", O_WRONLY);
+  auto copy = start_blocked_call("write", [&] {
+    return ::copy_file_range(source.get(), nullptr, target.get(), nullptr, 2, 0);
+  });
+  auto file = std::async(std::launch::async, [&] { return open_file("target"); });
+  const auto is_open = [&] { return file.wait_for(0s) == std::future_status::ready; };
+  EXPECT_TRUE(
+      wait_until([&] { return is_open() || get_probe_count("fuse.open_waited_for_copy") > 1; }));
+  EXPECT_FALSE(is_open());
+  unblock_calls();
+  SharedMapping(file.get(), 4).store_text(3, "s");
+  EXPECT_EQ(copy.get(), 2);
+  EXPECT_EQ(read_text(open_file("target")), "cc.s");
+}
+
+TEST_F(PageWriterTest, OnlyASleepOnAPageCountsAsAWaitForItsLock) {
+  create_remotely("file", "....");
+  const FileDescriptor file = open_file("file", O_RDONLY);
+  const PrivateMapping mapping(file, 4);
+  call_on_loop([&] { filesystem_.block_calls("read"); });
+  const pid_t child = ::fork();
+  if (child == 0) {
+    std::ignore = mapping.read_byte(0);
+    ::_exit(::pause());
+  }
+  EXPECT_TRUE(wait_until([&] { return may_wait_for_page_lock(child); }));
+  unblock_calls();
+  EXPECT_TRUE(wait_until([&] { return read_blocked_system_call(child).has_value(); }));
+  EXPECT_EQ(may_wait_for_page_lock(child), !std::filesystem::exists("/proc/self/wchan"));
+  ::kill(child, SIGKILL);
+  EXPECT_EQ(::waitpid(child, nullptr, 0), child);
+}
+
 TEST_F(PageWriterTest, LeaseLapseKeepsStores) {
   create_remotely("file", "....");
   const SharedMapping mapping(open_file("file"), 4);
@@ -121,6 +158,9 @@ TEST_F(PageWriterTest, ReadsIntoAMappingLargerThanTheLimitOfWritablePages) {
   create_remotely("target", std::string(kSize, '.'));
   const SharedMapping mapping(open_file("target"), kSize);
   const FileDescriptor source = open_file("source");
+  // The first request then reaches the limit while it pins its buffer.
+  EXPECT_EQ(mapping.load_text(kSize / 2, kWritablePageSize - (kMiB / 2)).find('a'),
+            std::string::npos);
   // In a process, because read() holds the memory map lock that the session needs to start threads.
   const pid_t child = ::fork();
   if (child == 0) {

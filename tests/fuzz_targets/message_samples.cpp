@@ -48,7 +48,7 @@ std::vector<FileLockMessage> list_file_lock_samples() {
   return {{kSampleVersion, 2, SnapshotQuery{1, lock}},
           {kSampleVersion, 2, LockSnapshot{1, 1, {lock}}},
           {kSampleVersion, 2, UnlockNotice{}},
-{kSampleVersion, 2, DeadlockProbe{lock, 1, {{1, 1}}}}};
+          {kSampleVersion, 2, DeadlockProbe{lock, 1, {{1, 1}}}}};
 }
 
 std::vector<ForwardingMessage> list_forwarding_samples(InodeId file) {

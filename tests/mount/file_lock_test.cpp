@@ -168,8 +168,9 @@ TEST_F(FileLockTest, DeadlockFailsOneOfTheCalls) {
     const FileDescriptor file = open_on_node(0);
     const FileDescriptor other = open_on_node(child_node);
     ASSERT_EQ(set_lock(file, F_SETLK, F_WRLCK, 0, 1), 0);
-    const LockingProcess child(
-        [&] { return set_lock(other, F_SETLK, F_WRLCK, 1, 1) != 0 ? -1 : wait_for_byte(other, 0); });
+    const LockingProcess child([&] {
+      return set_lock(other, F_SETLK, F_WRLCK, 1, 1) != 0 ? -1 : wait_for_byte(other, 0);
+    });
     ASSERT_TRUE(wait_until([&] { return get_conflict(file).l_type == F_WRLCK; }, kRecoveryTimeout));
     const int result = wait_for_byte(file, 1);
     EXPECT_THAT((std::array{result, child.wait_for_result().value_or(-1)}),

@@ -2,6 +2,7 @@
 #include <sys/file.h>
 
 #include "mount/locking_process.h"
+#include "support/shared_mapping.h"
 
 namespace rollfs {
 namespace {
@@ -96,6 +97,29 @@ TEST_F(LostFileLockTest, NewHolderAndItsChildrenCanChangeTheVolume) {
               0);
   };
   EXPECT_EQ(run_after_loss([&](int) { return change_volume(); }), EIO);
+}
+
+TEST_F(LostFileLockTest, HolderCannotStoreToAPageThatAnotherProcessHasRead) {
+  if (!can_map_shared()) {
+    GTEST_SKIP() << "MAP_SHARED requires Linux 6.6";
+  }
+  write_file(get_path(0, "data"), "old");
+  const auto open_data = [&] { return open_file(get_path(1, "data"), O_RDWR); };
+  const LockingProcess holder([&] {
+    const FileDescriptor file = open_data();
+    const SharedMapping mapping(file, 3);
+    std::ignore = ::signal(SIGBUS, ::_exit);
+    ::flock(open_lock_file(), LOCK_EX);
+    wait_for_start();
+    mapping.store_text(0, "new");
+    return 0;
+  });
+  lose_lock();
+  const SharedMapping mapping(open_data(), 3);
+  EXPECT_EQ(mapping.load_text(0, 3), "old");
+  start_child();
+  EXPECT_EQ(holder.wait_for_result(), std::nullopt);
+  EXPECT_EQ(read_file(get_path(0, "data")), "old");
 }
 
 TEST_F(LostFileLockTest, BarrierSurvivesALiveUpgrade) {

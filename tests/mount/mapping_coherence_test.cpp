@@ -285,6 +285,24 @@ TEST_F(MappingCoherenceTest, LostStoresFailTheNextAccessAndTheClose) {
   EXPECT_EQ(mapping.load_text(0, 3), "new");
 }
 
+// Each job ignores the failure of its close().
+TEST_F(MappingCoherenceTest, LostStoresFailEachWayToPublishTheFile) {
+  const std::array names{"file", "reopened", "renamed"};
+  std::deque<FileDescriptor> files;
+  std::deque<SharedMapping> mappings;
+  for (const char* name : names) {
+    files.push_back(open_file(get_path(1, name), O_RDWR | O_CREAT));
+    ASSERT_SYSCALL(::ftruncate(files.back().get(), kFileSize));
+    mappings.emplace_back(files.back(), kFileSize).store_text(0, "stale");
+  }
+  fence_node_1();
+  mappings.clear();
+  EXPECT_ERRNO(EIO, ::fsync(files.front().get()));
+  files.clear();
+  EXPECT_ERRNO(EIO, ::fsync(open_file(get_path(1, "reopened"), O_RDWR).get()));
+  EXPECT_ERRNO(EIO, ::rename(get_path(1, "renamed").c_str(), get_path(1, "frame").c_str()));
+}
+
 TEST_F(MappingCoherenceTest, LostStoresSignalAProcessWithoutADescriptor) {
   const pid_t child = start_process([&] {
     const SharedMapping mapping(open_on_node(1), kFileSize);

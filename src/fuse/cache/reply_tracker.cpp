@@ -8,8 +8,6 @@ namespace {
 constexpr Duration kSweepInterval = 250ms;
 constexpr Duration kMinInspectionInterval = 200us;
 constexpr Duration kMaxInspectionInterval = 20ms;
-// Proves over 10 ms on a CPU despite rounding. Processing a reply takes microseconds.
-constexpr Duration kSufficientCpuTime = 30ms;
 
 // The kernel can hold such a request back until after a later one of the same thread.
 bool is_background_request(const Request& request) {
@@ -110,7 +108,7 @@ TrackedReply ReplyTracker::take_reply(Thread& thread) {
   CHECK(thread.reply.has_value());
   TrackedReply reply = std::move(*thread.reply);
   thread.reply.reset();
-  thread.cpu_time.reset();
+  thread.progress = {};
   for (const KernelInodeId inode : {reply.inode, reply.name.parent}) {
     if (--reply_counts_[inode] == 0) {
       reply_counts_.erase(inode);
@@ -140,15 +138,9 @@ Task<> ReplyTracker::inspect_threads(std::vector<TrackedReply> replies, TimePoin
   }
 }
 
-// The reply has made the thread runnable, and the allocation of an inode can make it reclaim.
 void ReplyTracker::record_activity(Thread& thread, const ThreadActivity& activity) {
-  if (activity.is_reclaiming_memory) {
-    thread.cpu_time.reset();
-  } else if (activity.has_exited || !activity.is_runnable ||
-             (thread.cpu_time && activity.cpu_time - *thread.cpu_time >= kSufficientCpuTime)) {
+  if (thread.progress.add_sample(activity)) {
     handle_processed_(take_reply(thread));
-  } else if (!thread.cpu_time) {
-    thread.cpu_time = activity.cpu_time;
   }
 }
 

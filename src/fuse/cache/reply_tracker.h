@@ -69,7 +69,7 @@ class ReplyTracker {
     EventNumber last_event = 0;
     EventNumber preceding_event = 0;  // The last one before its last request.
     std::optional<TrackedReply> reply;
-    std::optional<Duration> cpu_time;  // At some time after `reply` was sent.
+    ProgressDetector progress;  // Since `reply` was sent.
   };
 
   // Returns null if `reply` is processed.

@@ -1,7 +1,6 @@
 #include "fuse/cache/size_updater.h"
 
 #include <linux/falloc.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -14,8 +13,8 @@
 namespace rollfs {
 namespace {
 
-// Applies only if the lock of an inode stays held while its previous holder stays runnable.
-constexpr Duration kKernelLockTimeout = 1s;
+// Applies only if /proc does not show the thread that has to process a reply.
+constexpr Duration kCallerTimeout = 1s;
 constexpr Duration kJobPollInterval = 1ms;
 // Applies only if /proc does not show that a STORE is blocked.
 constexpr Duration kStoreTimeout = 5s;
@@ -59,7 +58,12 @@ uint64_t get_extended_size(const Request& request, const Reply& reply) {
 void SizeUpdater::begin_request(const Request& request) {
   if (const KernelInodeId inode = find_resized_inode(request)) {
     CachedSize& state = inodes_[inode];
-    state.forced_size.reset();
+    if (state.creating_thread_id == 0 || state.creating_thread_id == request.header.pid) {
+      state.creating_thread_id = 0;
+      state.forced_size.reset();
+    }
+    state.is_forced_size_larger = false;
+    state.is_copying = request.header.opcode == FUSE_COPY_FILE_RANGE;
     ++state.locked_request_count;
     ++state.unanswered_locked_count;
     state.locking_thread_id = request.header.pid;
@@ -103,6 +107,13 @@ void SizeUpdater::record_reply(const Request& request, const Reply& reply, Kerne
   }
 }
 
+void SizeUpdater::record_creation(KernelInodeId inode, uint32_t thread_id, uint64_t size) {
+  CachedSize& state = inodes_[inode];
+  state.creating_thread_id = thread_id;
+  state.is_forced_size_larger &= state.forced_size.has_value();
+  state.forced_size = size;
+}
+
 Task<> SizeUpdater::wait_for_update(KernelInodeId inode) {
   const uint64_t request_id = inodes_[inode].updating_request_id;
   while (request_id != 0 && inodes_[inode].updating_request_id == request_id) {
@@ -122,38 +133,59 @@ Task<bool> SizeUpdater::try_raise_size(const Request& request, uint64_t size) {
   co_return true;
 }
 
-// Another thread can take the lock before the worker, and can then wait for a request or a page.
-// But the reply has woken the caller, so that has processed it if it sleeps again.
 Task<bool> SizeUpdater::wait_for_locked_replies(KernelInodeId inode) {
+  while (const uint32_t thread_id = inodes_[inode].creating_thread_id) {
+    const auto is_obsolete = [&] { return inodes_[inode].creating_thread_id != thread_id; };
+    co_await wait_for_caller(thread_id, nullptr, is_obsolete);
+    if (!is_obsolete()) {
+      inodes_[inode].creating_thread_id = 0;
+    }
+  }
   if (inodes_[inode].unanswered_locked_count > 0) {
+    inodes_[inode].forced_size.reset();
     co_return true;
   }
-  const uint64_t request_count = inodes_[inode].locked_request_count;
-  const uint32_t thread_id = inodes_[inode].locking_thread_id;
-  const TimePoint deadline = loop_.get_time() + kKernelLockTimeout;
-  const auto is_processed = std::make_shared<std::atomic<bool>>(false);
+  const auto is_obsolete = [&, count = inodes_[inode].locked_request_count] {
+    return inodes_[inode].locked_request_count != count;
+  };
   const std::shared_ptr<WorkerThreads::Job> barrier =
-      workers_.start_job([channel = channel_, inode, is_processed] {
-        channel.wait_for_inode_lock(inode);
-        *is_processed = true;
-      });
-  while (!*is_processed && inodes_[inode].locked_request_count == request_count) {
+      workers_.start_job([channel = channel_, inode] { channel.wait_for_inode_lock(inode); });
+  if (!co_await wait_for_caller(inodes_[inode].locking_thread_id, barrier.get(), is_obsolete)) {
+    co_return false;
+  }
+  if (CachedSize& state = inodes_[inode]; !is_obsolete() && state.creating_thread_id == 0) {
+    state.forced_size.reset();
+    state.is_copying = false;
+  }
+  co_return true;
+}
+
+// Returns true when the thread has processed its reply, which the end of `barrier` also proves.
+// Another thread can take the lock before that job, and can then wait for a request or a page.
+Task<bool> SizeUpdater::wait_for_caller(uint32_t thread_id, WorkerThreads::Job* barrier,
+                                        std::function<bool()> is_obsolete) {
+  ProgressDetector progress;
+  TimePoint deadline = loop_.get_time() + kCallerTimeout;
+  while (!is_obsolete()) {
+    if (barrier != nullptr && co_await barrier->wait_until(loop_.get_time() + kJobPollInterval)) {
+      break;
+    }
     if (loop_.get_time() >= deadline) {
       co_return false;
     }
-    if (!co_await barrier->wait_until(loop_.get_time() + kJobPollInterval) && thread_id != 0) {
-      const std::shared_ptr<WorkerThreads::Job> inspection =
-          workers_.start_job([thread_id, is_processed] {
-            const std::optional<ThreadActivity> activity = read_thread_activity(thread_id);
-            if (activity && (activity->has_exited || !activity->is_runnable)) {
-              *is_processed = true;
-            }
-          });
-      co_await inspection->wait_until(deadline);
+    const auto activity = std::make_shared<std::optional<ThreadActivity>>();
+    const std::shared_ptr<WorkerThreads::Job> inspection =
+        workers_.start_job([thread_id, activity] { *activity = read_thread_activity(thread_id); });
+    if (const std::optional<ThreadActivity> sample =
+            co_await inspection->wait_until(deadline) ? *activity : std::nullopt) {
+      if (progress.add_sample(*sample)) {
+        break;
+      }
+      deadline = loop_.get_time() + kCallerTimeout;
     }
-  }
-  if (inodes_[inode].locked_request_count == request_count) {
-    inodes_[inode].forced_size.reset();
+    if (barrier == nullptr) {
+      co_await sleep_for(loop_, kJobPollInterval);
+    }
   }
   co_return true;
 }
@@ -168,7 +200,7 @@ Task<> SizeUpdater::run_update(KernelInodeId inode, uint64_t request_id, uint64_
 }
 
 // The kernel raises the size and then locks the last page, whose READ can be waiting for the
-// caller. So a worker that sleeps in the notification has done its job (fuse_notify_store()).
+// caller. So a worker that waits for that lock has done its job (fuse_notify_store()).
 Task<> SizeUpdater::store_size(KernelInodeId inode, uint64_t size) {
   struct Progress {
     std::atomic<pid_t> thread_id = 0;
@@ -189,10 +221,8 @@ Task<> SizeUpdater::store_size(KernelInodeId inode, uint64_t size) {
   const TimePoint deadline = loop_.get_time() + kStoreTimeout;
   while (!progress->is_blocked && loop_.get_time() < deadline &&
          !co_await store->wait_until(loop_.get_time() + kJobPollInterval)) {
-    const std::shared_ptr<WorkerThreads::Job> inspection = workers_.start_job([progress] {
-      const std::optional<BlockedSystemCall> call = read_blocked_system_call(progress->thread_id);
-      progress->is_blocked = call && call->number == SYS_writev;
-    });
+    const std::shared_ptr<WorkerThreads::Job> inspection = workers_.start_job(
+        [progress] { progress->is_blocked = may_wait_for_page_lock(progress->thread_id); });
     co_await inspection->wait();
   }
   // The kernel may have zeroed the last page beyond the old size. No reply may report the new size

@@ -17,8 +17,8 @@ struct CachedSize {
   uint64_t last_size = 0;  // The cached size if the kernel has discarded no reply.
   // The lowest `min_size` since the last reply to a request that holds the lock of the inode.
   uint64_t min_append_offset = 0;
-  // The size in a SETATTR or LINK reply that may be unprocessed. The kernel stores it even after an
-  // invalidation.
+  // The size in a SETATTR, LINK or CREATE reply that may be unprocessed. The kernel stores it even
+  // after an invalidation.
   std::optional<uint64_t> forced_size;
   bool is_forced_size_larger = false;  // Than `min_size` was before that reply.
   // The requests that have arrived with the lock of the inode, which the earlier ones had released.
@@ -26,7 +26,9 @@ struct CachedSize {
   uint32_t unanswered_locked_count = 0;  // Above 1 for writes that share the lock.
   uint32_t locking_thread_id = 0;        // The sender of the last one.
   uint32_t running_store_count = 0;      // `min_size` already includes their sizes.
+  uint32_t creating_thread_id = 0;       // Of a CREATE that may be unprocessed. It has no lock.
   bool is_truncating = false;
+  bool is_copying = false;  // The last locked request is a COPY_FILE_RANGE that may be unprocessed.
   uint64_t updating_request_id = 0;  // Of the GETATTR whose update `min_size` includes, or 0.
 
   void lower_min_size(uint64_t size) {
@@ -65,6 +67,8 @@ class SizeUpdater {
   void end_request(const Request& request);
   // Call for each successful reply about `inode` after the first.
   void record_reply(const Request& request, const Reply& reply, KernelInodeId inode);
+  // Call after the reply to a CREATE of the thread `thread_id`, whose file has `size`.
+  void record_creation(KernelInodeId inode, uint32_t thread_id, uint64_t size);
   void erase_inode(KernelInodeId inode) { inodes_.erase(inode); }
   // The result is valid until the next suspension.
   CachedSize& get_state(KernelInodeId inode) { return inodes_[inode]; }
@@ -95,13 +99,15 @@ class SizeUpdater {
   }
   Task<> wait_for_update(KernelInodeId inode);
   // Returns true when the kernel has processed the replies to the requests that held the lock of
-  // `inode`, or false after a timeout.
+  // `inode`, and to its CREATE. Returns false after a timeout if /proc does not show the caller.
   Task<bool> wait_for_locked_replies(KernelInodeId inode);
 
   // Returns when the cached size of `inode` is at least `size`. Waits for no request.
   Task<> store_size(KernelInodeId inode, uint64_t size);
 
  private:
+  Task<bool> wait_for_caller(uint32_t thread_id, WorkerThreads::Job* barrier,
+                             std::function<bool()> is_obsolete);
   Task<> drop_pages(KernelInodeId inode);
   Task<> run_invalidation(KernelInodeId inode, std::shared_ptr<bool> is_finished);
   Task<> run_update(KernelInodeId inode, uint64_t request_id, uint64_t size);

@@ -250,9 +250,11 @@ Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCal
   }
   const bool is_blocking = call.header.opcode == FUSE_SETLKW;
   if (is_blocking && key.kind == FileLockKind::kFcntl) {
-    CO_TRY(co_await manager_->wait_for_lock(get_target(key), lock, [&] { return can_deadlock(call); }));
+    CO_TRY(co_await manager_->wait_for_lock(get_target(key), lock,
+                                            [&] { return can_deadlock(call); }));
   } else {
-    CO_TRY(co_await manager_->set_lock(get_target(key), lock, is_blocking ? FileLockWait::kBlocking : FileLockWait::kNonBlocking));
+    CO_TRY(co_await manager_->set_lock(
+        get_target(key), lock, is_blocking ? FileLockWait::kBlocking : FileLockWait::kNonBlocking));
   }
   call.has_changed_locks = true;
   if (!is_unlock) {

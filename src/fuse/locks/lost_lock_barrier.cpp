@@ -6,6 +6,8 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "fuse/process/process_files.h"
+#include "fuse/process/process_scan.h"
 #include "fuse/process/process_status.h"
 
 namespace rollfs {
@@ -71,8 +73,46 @@ Task<Result<>> LostLockBarrier::check_request(const Request& request) {
              co_await classify_caller(thread_id, /*is_reopening=*/false) == Verdict::kBarred) {
     count_probe("fuse.change_after_lost_lock_refused");
     co_return make_error(EIO);
+  } else if (request.is_page_read() &&
+             table_.get_inode(request.header.nodeid).read_write_count > 0) {
+    co_await signal_mapping_processes(request.header.nodeid);
   }
   co_return {};
+}
+
+// A barred process could store to the page that another one reads, without a request. It gets the
+// signal now that its own fault would raise.
+Task<> LostLockBarrier::signal_mapping_processes(KernelInodeId inode) {
+  const RecordNumber number = table_.get_inode(inode).id.number;
+  if (!descriptions_.empty() && !faulted_files_.contains(number)) {
+    const auto uses = std::make_shared<std::vector<ProcessFileUse>>();
+    const auto scan =
+        workers_.start_job([uses, device = device_number_, numbers = list_lock_files()] {
+          *uses = find_file_uses(device, numbers);
+        });
+    co_await scan->wait();
+    for (const ProcessFileUse& use : *uses) {
+      co_await classify_caller(use.process_id, /*is_reopening=*/false);
+    }
+    faulted_files_.insert(number);
+  }
+  remove_exited_processes();
+  const auto job = workers_.start_job([verdicts = verdicts_, device = device_number_, number] {
+    for (const auto& [process_id, verdict] : verdicts) {
+      if (verdict == Verdict::kBarred) {
+        signal_if_mapped(process_id, device, number);
+      }
+    }
+  });
+  co_await job->wait();
+}
+
+std::set<RecordNumber> LostLockBarrier::list_lock_files() const {
+  std::set<RecordNumber> numbers;
+  for (const auto& [inode, file_handle] : descriptions_) {
+    numbers.insert(table_.get_inode(inode).id.number);
+  }
+  return numbers;
 }
 
 // A caller that /proc does not show is barred for as long as a lost description is open.
@@ -87,10 +127,7 @@ Task<LostLockBarrier::Verdict> LostLockBarrier::classify_caller(pid_t thread_id,
     if (descriptions_.empty()) {
       co_return Verdict::kAdmitted;
     }
-    std::set<RecordNumber> numbers;
-    for (const auto& [inode, file_handle] : descriptions_) {
-      numbers.insert(table_.get_inode(inode).id.number);
-    }
+    const std::set<RecordNumber> numbers = list_lock_files();
     const auto has_file = std::make_shared<std::optional<bool>>();
     const auto job = workers_.start_job(
         [=, device = device_number_] { *has_file = has_open_file(thread_id, device, numbers); });
@@ -146,6 +183,7 @@ void LostLockBarrier::remove_exited_processes() {
 }
 
 void LostLockBarrier::remove_admitted_processes() {
+  faulted_files_.clear();
   std::erase_if(verdicts_, [](const auto& entry) { return entry.second != Verdict::kBarred; });
 }
 

@@ -51,6 +51,8 @@ class LostLockBarrier {
  private:
   using Verdict = LostLockVerdict;
 
+  Task<> signal_mapping_processes(KernelInodeId inode);
+  [[nodiscard]] std::set<RecordNumber> list_lock_files() const;
   Task<Verdict> classify_caller(pid_t thread_id, bool is_reopening);
   [[nodiscard]] bool has_inherited_new_descriptor(pid_t parent_id) const;
   void set_verdict(pid_t process_id, Verdict verdict);
@@ -65,6 +67,8 @@ class LostLockBarrier {
   // The inode and file handle of each open description whose lock was lost.
   std::set<std::pair<KernelInodeId, uint64_t>> descriptions_;
   std::map<pid_t, Verdict> verdicts_;
+  // The files before whose first page since the last loss all holders were classified.
+  std::set<RecordNumber> faulted_files_;
 };
 
 }  // namespace rollfs

@@ -1,32 +1,15 @@
 #include "fuse/mapping/lost_store_signaler.h"
 
-#include <unistd.h>
-
-#include <algorithm>
-#include <csignal>
-
-#include "base/log.h"
 #include "fuse/process/process_files.h"
 #include "fuse/process/process_scan.h"
 
 namespace rollfs {
 namespace {
 
-bool has_only_writable_mapping(dev_t device, const ProcessFileUse& use) {
-  const auto is_writable = [&](const FileMapping& mapping) {
-    return mapping.inode_number == use.inode_number && mapping.is_shared_and_writable;
-  };
-  return !use.size &&
-         std::ranges::any_of(list_file_mappings(fmt::format("/proc/{}", use.process_id), device),
-                             is_writable);
-}
-
 void signal_processes(dev_t device, const std::set<RecordNumber>& inode_numbers) {
   for (const ProcessFileUse& use : find_file_uses(device, inode_numbers)) {
-    if (use.process_id != ::getpid() && has_only_writable_mapping(device, use)) {
-      log_warning("sending SIGBUS to process {} ({}), which maps inode {}", use.process_id,
-                  use.command, use.inode_number);
-      ::kill(use.process_id, SIGBUS);
+    if (!use.size) {  // It has no descriptor.
+      signal_if_mapped(use.process_id, device, use.inode_number);
     }
   }
 }

@@ -96,10 +96,10 @@ Task<Result<>> MappedReadWriter::write_data(Filesystem& filesystem, const Pendin
 Task<std::vector<ReadDestination>> MappedReadWriter::find_destinations(const Request& request,
                                                                        size_t size) {
   const BlockedTransfer read{.thread_id = static_cast<pid_t>(request.header.pid),
-                         .device_number = device_number_,
-                         .inode_number = table_.get_inode(request.header.nodeid).id.number,
-                         .offset = request.get_argument<fuse_read_in>().offset,
-                         .size = size};
+                             .device_number = device_number_,
+                             .inode_number = table_.get_inode(request.header.nodeid).id.number,
+                             .offset = request.get_argument<fuse_read_in>().offset,
+                             .size = size};
   const auto destinations = std::make_shared<std::vector<ReadDestination>>();
   std::function<void()> find = [read, destinations] {
     *destinations = find_read_destinations(read);

@@ -1,6 +1,7 @@
 // Recognizes the two requests into which the kernel puts its cached size without saying so.
 #pragma once
 
+#include "format/file_types.h"
 #include "fuse/cache/size_updater.h"
 #include "fuse/process/thread_status.h"
 
@@ -9,7 +10,8 @@ namespace rollfs {
 // That size can be outdated while a change of another node is in progress, or after a rejoin.
 class CallerIntent {
  public:
-  CallerIntent(WorkerThreads& workers, SizeUpdater& sizes, dev_t device_number) : workers_(workers), sizes_(sizes), device_number_(device_number) {}
+  CallerIntent(WorkerThreads& workers, SizeUpdater& sizes, dev_t device_number)
+      : workers_(workers), sizes_(sizes), device_number_(device_number) {}
 
   // Call for each WRITE that fails.
   void record_failed_write(const Request& request);

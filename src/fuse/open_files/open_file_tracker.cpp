@@ -39,7 +39,7 @@ void OpenFileTracker::set_filesystem(Filesystem* filesystem) {
 
 bool OpenFileTracker::needs_preparation(const Request& request) {
   const bool is_relevant = request.header.opcode == FUSE_OPEN || request.is_truncation() ||
-                           may_override_append_mode(request);
+                           may_override_append_mode(request) || is_opening_copy_target(request);
   return is_relevant && table_.get_inode(request.header.nodeid).has_reference;
 }
 
@@ -56,7 +56,42 @@ bool OpenFileTracker::may_override_append_mode(const Request& request) {
          write.offset >= sizes_.get_state(inode).min_append_offset;
 }
 
+// After a copy the kernel discards whole pages of the target, with their stores. WritablePages
+// checks the copies that follow an open with O_RDWR. That open waits for an earlier copy, and
+// meanwhile the kernel has to copy with READ and WRITE.
+bool OpenFileTracker::is_opening_copy_target(const Request& request) const {
+  if (request.header.opcode != FUSE_COPY_FILE_RANGE) {
+    return false;
+  }
+  const KernelInodeId inode = find_resized_inode(request);
+  const OpenCounts counts = descriptors_.get_counts(inode);
+  return counts.writable > counts.write_only + table_.get_inode(inode).read_write_count;
+}
+
+bool OpenFileTracker::must_wait_for_copy(const Request& request) {
+  const KernelInodeId inode = request.opened_inode;
+  return inode != 0 && (get_open_flags(request) & O_ACCMODE) == O_RDWR &&
+         table_.get_inode(inode).open_count > 0 && sizes_.get_state(inode).is_copying;
+}
+
+Task<> OpenFileTracker::wait_for_copy(const Request& request) {
+  const KernelInodeId inode = request.opened_inode;
+  const uint64_t request_count = sizes_.get_state(inode).locked_request_count;
+  while (must_wait_for_copy(request) && !is_draining_() &&
+         sizes_.get_state(inode).locked_request_count == request_count) {
+    count_probe("fuse.open_waited_for_copy");
+    if (sizes_.get_state(inode).unanswered_locked_count > 0) {
+      co_await sleep_for(loop_, kDrainPollInterval);
+    } else if (!co_await sizes_.wait_for_locked_replies(inode)) {
+      break;
+    }
+  }
+}
+
 Task<Result<>> OpenFileTracker::prepare_request(Request& request) {
+  if (request.header.opcode == FUSE_COPY_FILE_RANGE) {
+    return make_error(EOPNOTSUPP);
+  }
   if (request.header.opcode == FUSE_OPEN) {
     return prepare_open(request);
   }
@@ -64,10 +99,11 @@ Task<Result<>> OpenFileTracker::prepare_request(Request& request) {
     return prepare_truncation(request);
   }
   const RecordNumber number = table_.get_inode(request.header.nodeid).id.number;
-  return then(intent_.overrides_append_mode(request, number), [&request](bool overrides_append_mode) {
-    request.overrides_append_mode = overrides_append_mode;
-    return Result<>();
-  });
+  return then(intent_.overrides_append_mode(request, number),
+              [&request](bool overrides_append_mode) {
+                request.overrides_append_mode = overrides_append_mode;
+                return Result<>();
+              });
 }
 
 Task<Result<>> OpenFileTracker::prepare_open(Request& request) {
@@ -119,8 +155,13 @@ bool OpenFileTracker::needs_completion(Request& request, const Reply& reply, boo
   if (std::holds_alternative<CreateReply>(reply.body)) {
     begin_open(request, request.entry_inode);
     // If the file already existed, its lock can have been given up since its size was read.
-    return (get_open_flags(request) & O_EXCL) == 0 && reply.max_name_duration == 0s &&
-           reply.max_attribute_duration == 0s;
+    if ((get_open_flags(request) & O_EXCL) == 0 && reply.max_name_duration == 0s &&
+        reply.max_attribute_duration == 0s) {
+      return true;
+    }
+  }
+  if (must_wait_for_copy(request)) {
+    return true;
   }
   const KernelInodeId inode = find_resized_inode(request);
   if (inode == 0 || is_abandoned) {
@@ -138,6 +179,12 @@ bool OpenFileTracker::needs_completion(Request& request, const Reply& reply, boo
 
 // The change has taken effect, so a failure to read the size must not fail the request.
 Task<> OpenFileTracker::complete_request(Request& request, Reply& reply, bool is_abandoned) {
+  if (must_wait_for_copy(request)) {
+    co_await wait_for_copy(request);
+  }
+  if (request.header.opcode == FUSE_OPEN) {
+    co_return;
+  }
   if (auto* created = std::get_if<CreateReply>(&reply.body)) {
     const Result<std::optional<uint64_t>> size =
         co_await filesystem_->watch_size(table_.get_inode(request.entry_inode).id);
@@ -152,6 +199,9 @@ Task<> OpenFileTracker::complete_request(Request& request, Reply& reply, bool is
 void OpenFileTracker::correct_reply(Request& request, Reply& reply) {
   if (const KernelInodeId inode = std::exchange(request.opened_inode, 0)) {
     descriptors_.confirm_open(inode);
+    if (auto* created = std::get_if<CreateReply>(&reply.body)) {
+      created->entry.attr.size = find_latest_size(inode).value_or(created->entry.attr.size);
+    }
   } else if (request.header.opcode == FUSE_SETATTR) {
     // The kernel stores this size even if an update has overtaken the reply.
     uint64_t& size = std::get<fuse_attr_out>(reply.body).attr.size;
@@ -160,6 +210,9 @@ void OpenFileTracker::correct_reply(Request& request, Reply& reply) {
 }
 
 void OpenFileTracker::record_reply(const Request& request, const Reply* reply) {
+  if (const auto* created = reply != nullptr ? std::get_if<CreateReply>(&reply->body) : nullptr) {
+    sizes_.record_creation(created->entry.nodeid, request.header.pid, created->entry.attr.size);
+  }
   const KernelInodeId inode = find_resized_inode(request);
   if (inode == 0) {
     return;

@@ -52,6 +52,9 @@ class OpenFileTracker {
   Task<Result<>> prepare_open(Request& request);
   Task<Result<>> prepare_truncation(const Request& request);
   [[nodiscard]] bool may_override_append_mode(const Request& request);
+  [[nodiscard]] bool is_opening_copy_target(const Request& request) const;
+  [[nodiscard]] bool must_wait_for_copy(const Request& request);
+  Task<> wait_for_copy(const Request& request);
   void begin_open(Request& request, KernelInodeId inode);
   void record_close(KernelInodeId inode);
   [[nodiscard]] std::optional<uint64_t> find_latest_size(KernelInodeId inode) const;

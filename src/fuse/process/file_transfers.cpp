@@ -30,14 +30,12 @@ struct Opcodes {
   int ring, ring_fixed, ring_vector;
 };
 
-constexpr Opcodes kReadOpcodes{SYS_read,        SYS_pread64,    SYS_readv,
-                               SYS_preadv,      SYS_preadv2,    IOCB_CMD_PREAD,
-                               IOCB_CMD_PREADV, IORING_OP_READ, IORING_OP_READ_FIXED,
-                               IORING_OP_READV};
-constexpr Opcodes kWriteOpcodes{SYS_write,        SYS_pwrite64,    SYS_writev,
-                                SYS_pwritev,      SYS_pwritev2,    IOCB_CMD_PWRITE,
-                                IOCB_CMD_PWRITEV, IORING_OP_WRITE, IORING_OP_WRITE_FIXED,
-                                IORING_OP_WRITEV};
+constexpr Opcodes kReadOpcodes{
+    SYS_read,       SYS_pread64,     SYS_readv,      SYS_preadv,           SYS_preadv2,
+    IOCB_CMD_PREAD, IOCB_CMD_PREADV, IORING_OP_READ, IORING_OP_READ_FIXED, IORING_OP_READV};
+constexpr Opcodes kWriteOpcodes{
+    SYS_write,       SYS_pwrite64,     SYS_writev,      SYS_pwritev,           SYS_pwritev2,
+    IOCB_CMD_PWRITE, IOCB_CMD_PWRITEV, IORING_OP_WRITE, IORING_OP_WRITE_FIXED, IORING_OP_WRITEV};
 
 // The arguments of a transfer, as the program has passed them.
 struct Submission {

@@ -4,9 +4,14 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <csignal>
 #include <fstream>
 #include <sstream>
+
+#include "base/log.h"
 
 namespace rollfs {
 
@@ -39,6 +44,18 @@ std::vector<FileMapping> list_file_mappings(const std::filesystem::path& process
     }
   }
   return mappings;
+}
+
+void signal_if_mapped(pid_t process_id, dev_t device, RecordNumber inode_number) {
+  const auto is_writable = [&](const FileMapping& mapping) {
+    return mapping.inode_number == inode_number && mapping.is_shared_and_writable;
+  };
+  if (process_id != ::getpid() &&
+      std::ranges::any_of(list_file_mappings(fmt::format("/proc/{}", process_id), device),
+                          is_writable)) {
+    log_warning("sending SIGBUS to process {}, which maps inode {}", process_id, inode_number);
+    ::kill(process_id, SIGBUS);
+  }
 }
 
 }  // namespace rollfs

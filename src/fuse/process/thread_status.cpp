@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
@@ -14,6 +15,8 @@ namespace rollfs {
 namespace {
 
 constexpr uint64_t kMemoryReclaimFlag = 0x800;  // PF_MEMALLOC
+// Proves over 10 ms on a CPU despite rounding. Processing a reply takes microseconds.
+constexpr Duration kSufficientCpuTime = 30ms;
 constexpr Duration kBlockingPollInterval = 50us;
 // Only the thread of a request that has been answered meanwhile does not block.
 constexpr Duration kBlockingTimeout = 10s;
@@ -34,6 +37,28 @@ std::string read_thread_file(uint32_t thread_id, std::string_view name) {
 }
 
 }  // namespace
+
+// The reply has made the thread runnable, and the allocation of an inode can make it reclaim.
+bool ProgressDetector::add_sample(const ThreadActivity& activity) {
+  if (activity.is_reclaiming_memory) {
+    first_cpu_time_.reset();
+    return false;
+  }
+  const Duration first_cpu_time = first_cpu_time_.value_or(activity.cpu_time);
+  first_cpu_time_ = first_cpu_time;
+  return activity.has_exited || !activity.is_runnable ||
+         activity.cpu_time - first_cpu_time >= kSufficientCpuTime;
+}
+
+bool may_wait_for_page_lock(uint32_t thread_id) {
+  const std::string function = read_thread_file(thread_id, "wchan");
+  if (function.empty()) {
+    return !read_thread_activity(thread_id).value_or(ThreadActivity()).is_runnable;
+  }
+  constexpr std::array kNameParts{"folio_wait_bit", "folio_lock", "wait_on_page_bit", "lock_page"};
+  return std::ranges::any_of(
+      kNameParts, [&](const char* part) { return function.find(part) != std::string::npos; });
+}
 
 std::string read_thread_status(uint32_t thread_id) { return read_thread_file(thread_id, "status"); }
 

@@ -18,6 +18,16 @@ struct ThreadActivity {
   Duration cpu_time{0};  // Rounded down to 20 ms at worst.
 };
 
+// Decides from samples of its activity whether a thread has processed the reply that woke it.
+class ProgressDetector {
+ public:
+  // Returns true if it has. `activity` was read after the reply was sent.
+  bool add_sample(const ThreadActivity& activity);
+
+ private:
+  std::optional<Duration> first_cpu_time_;
+};
+
 struct ThreadCredentials {
   uint32_t user_id = 0;  // The filesystem user ID.
   std::vector<uint32_t> supplementary_groups;
@@ -34,6 +44,9 @@ struct BlockedSystemCall {
 std::string read_thread_status(uint32_t thread_id);
 // Returns the rest of the line of `status` that begins with `key`, or an empty stream.
 std::istringstream find_status_field(std::string_view status, std::string_view key);
+
+// False if the thread runs, or sleeps elsewhere. True for any sleep on a kernel without symbols.
+bool may_wait_for_page_lock(uint32_t thread_id);
 
 // These return nothing if the thread is not visible, as for a `thread_id` of 0.
 
