@@ -86,8 +86,9 @@ def count_version_changes:
     | "healthy node \(.node) lost its membership at \(.time | format_time): \(.text)"),
    ($reports[] | . as $report
     | (.errors[] | describe_unexplained_error($report.outages)),
-      (.stalls[]? | subtract_outages($report.outages) | select(.[1] - .[0] > stall_limit)
-       | "stall of \(.[1] - .[0] | round) s from \(.[0] | format_time)")
+      (.stalls[]? | .call as $call | subtract_outages($report.outages)
+       | select(.[1] - .[0] > stall_limit)
+       | "stall of \(.[1] - .[0] | round) s from \(.[0] | format_time) in \($call)")
     | "\($report.workload) on healthy node \($report.node): \(.)")] as $failures
 
 | ([$rounds[].faults[].fault] | group_by(.) | map("\(length) \(.[0])") | join(", ")) as $fault_counts

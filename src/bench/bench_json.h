@@ -30,7 +30,7 @@ inline BenchJson make_stalls_json(const std::vector<StallInterval>& stalls) {
   BenchJson json = BenchJson::array();
   for (const StallInterval& stall : stalls) {
     json.push_back({{"start_unix_time", to_unix_time(stall.start_time)},
-                    {"end_unix_time", to_unix_time(stall.end_time)}});
+                    {"end_unix_time", to_unix_time(stall.end_time)}, {"call", stall.call}});
   }
   return json;
 }

@@ -45,7 +45,7 @@ TimePoint BenchMount::begin_call() {
   return now;
 }
 
-void BenchMount::end_call(TimePoint start_time) {
+void BenchMount::end_call(TimePoint start_time, std::string_view name, std::string_view full_path) {
   const TimePoint now = read_bench_clock();
   last_progress_time_ = now;
   --active_call_count_;
@@ -53,7 +53,7 @@ void BenchMount::end_call(TimePoint start_time) {
   if (now - start_time > kStallLimit) {
     const std::scoped_lock lock(mutex_);
     const WallTime end_time = std::chrono::system_clock::now();
-    add_call_if_stalled(stalls_, end_time - (now - start_time), end_time);
+    add_stalled_call(stalls_, end_time - (now - start_time), end_time, fmt::format("{} {}", name, full_path));
   }
 }
 

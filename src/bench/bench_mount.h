@@ -36,7 +36,7 @@ class alignas(64) BenchMount {
     const TimePoint start_time = begin_call();
     const int64_t value = function();
     const int error_code = errno;
-    end_call(start_time);
+    end_call(start_time, name, full_path);
     if (value >= 0) {
       return value;
     }
@@ -74,7 +74,7 @@ class alignas(64) BenchMount {
   // Passes the full path of each regular file below `path`, and stops at the first error.
   void visit_files(std::string_view path, const std::function<void(const std::string&)>& visit);
   TimePoint begin_call();
-  void end_call(TimePoint start_time);
+  void end_call(TimePoint start_time, std::string_view name, std::string_view full_path);
 
   size_t index_;
   std::string mountpoint_;

@@ -9,15 +9,12 @@
 
 namespace rollfs {
 
-void add_call_if_stalled(std::vector<StallInterval>& stalls, WallTime start_time,
-                         WallTime end_time) {
-  if (end_time - start_time <= kStallLimit) {
-    return;
-  }
+void add_stalled_call(std::vector<StallInterval>& stalls, WallTime start_time,
+                         WallTime end_time, std::string call) {
   for (; !stalls.empty() && stalls.back().end_time >= start_time; stalls.pop_back()) {
     start_time = std::min(start_time, stalls.back().start_time);
   }
-  stalls.push_back({.start_time = start_time, .end_time = end_time});
+  stalls.push_back({.start_time = start_time, .end_time = end_time, .call = std::move(call)});
 }
 
 void add_call_error(std::vector<CallErrorInterval>& errors, std::string_view call_name,

@@ -23,12 +23,13 @@ inline constexpr Duration kStallLimit = 30s;
 struct StallInterval {
   WallTime start_time;
   WallTime end_time;
+  std::string call;  // Describes the one that ended last.
 };
 
-// Adds a call to `stalls` if it took longer than kStallLimit. `end_time` does not decrease from
+// Adds to `stalls` a call that took longer than kStallLimit. `end_time` does not decrease from
 // call to call.
-void add_call_if_stalled(std::vector<StallInterval>& stalls, WallTime start_time,
-                         WallTime end_time);
+void add_stalled_call(std::vector<StallInterval>& stalls, WallTime start_time,
+                         WallTime end_time, std::string call);
 
 // Adds one failure to `errors`. `time` does not decrease from call to call.
 void add_call_error(std::vector<CallErrorInterval>& errors, std::string_view call_name,

@@ -50,7 +50,9 @@ void summarize_calls(EventSpan events, HistoryVerdict& verdict) {
     HistoryNodeSummary& node = verdict.nodes[event.node];
     ++node.call_count;
     node.longest_call = std::max(node.longest_call, get_duration(event));
-    add_call_if_stalled(node.stalls, event.start_time, event.end_time);
+    if (get_duration(event) > kStallLimit) {
+      add_stalled_call(node.stalls, event.start_time, event.end_time, fmt::format("{} of {} {}", get_name(event.action), get_name(event.workload), event.object));
+    }
     if (event.error_code != 0) {
       add_call_error(node.errors, get_name(event.action), event.error_code, event.end_time);
     }

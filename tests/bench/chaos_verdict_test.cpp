@@ -45,7 +45,7 @@ class ChaosVerdictTest : public BenchFixture {
 
   static void set_stall(BenchJson& node_report, Duration start_time, Duration end_time) {
     std::vector<StallInterval> stalls;
-    add_call_if_stalled(stalls, WallTime(start_time), WallTime(end_time));
+    add_stalled_call(stalls, WallTime(start_time), WallTime(end_time), "open");
     node_report["stalls"] = make_stalls_json(stalls);
   }
 
@@ -178,10 +178,10 @@ TEST_F(ChaosVerdictTest, RejectsMissingReports) {
 TEST(StallIntervalTest, MergesOverlappingStallsOnly) {
   std::vector<StallInterval> stalls;
   for (const auto& [start_time, end_time] : {std::pair(10s, 45s), {5s, 50s}, {60s, 95s}}) {
-    add_call_if_stalled(stalls, WallTime(start_time), WallTime(end_time));
+    add_stalled_call(stalls, WallTime(start_time), WallTime(end_time), "open");
   }
-  EXPECT_EQ(make_stalls_json(stalls).dump(), R"([{"start_unix_time":5.0,"end_unix_time":50.0},)"
-                                             R"({"start_unix_time":60.0,"end_unix_time":95.0}])");
+  EXPECT_EQ(make_stalls_json(stalls).dump(), R"([{"start_unix_time":5.0,"end_unix_time":50.0,"call":"open"},)"
+                                             R"({"start_unix_time":60.0,"end_unix_time":95.0,"call":"open"}])");
 }
 
 }  // namespace
