@@ -1,6 +1,6 @@
 # Attributes the failed calls in the report of a workload to the outages of their node.
 
-# A workload keeps a descriptor for at most 91 s, so it can notice the loss of one this much later.
+# A workload uses or closes each descriptor within 91 s, so it can notice a loss this much later.
 def descriptor_lifetime: 100;
 # A call that failed just before the recovery can be recorded just after it.
 def reporting_delay: 1;
@@ -15,6 +15,10 @@ def format_time: floor | strftime("%T");
 # The input is one interval of failed calls. Yields nothing if $outages explain it.
 def describe_unexplained_error($outages):
   (if .kind | is_lost_descriptor then descriptor_lifetime else 0 end) as $delay
-  | def is_explained($time): any($outages[]; .end_time += $delay | contains_time($time));
+  | (if .kind == "sync EIO" then .previous_sync_unix_time // infinite else infinite end) as $sync_time
+  # The first sync of a descriptor after an outage must report a loss, however late it comes.
+  | def is_explained($time):
+      any($outages[]; (.end_time += $delay | contains_time($time))
+                      or ($sync_time <= .end_time and .start_time <= $time));
     select(is_explained(.first_unix_time) and is_explained(.last_unix_time) | not)
   | "\(.count) x \(.kind) at \(.first_unix_time | format_time)";

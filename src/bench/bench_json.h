@@ -22,6 +22,9 @@ inline BenchJson make_errors_json(const std::vector<CallErrorInterval>& errors) 
                     {"count", interval.count},
                     {"first_unix_time", to_unix_time(interval.first_time)},
                     {"last_unix_time", to_unix_time(interval.last_time)}});
+    if (interval.previous_sync_time) {
+      json.back()["previous_sync_unix_time"] = to_unix_time(*interval.previous_sync_time);
+    }
   }
   return json;
 }
@@ -30,7 +33,8 @@ inline BenchJson make_stalls_json(const std::vector<StallInterval>& stalls) {
   BenchJson json = BenchJson::array();
   for (const StallInterval& stall : stalls) {
     json.push_back({{"start_unix_time", to_unix_time(stall.start_time)},
-                    {"end_unix_time", to_unix_time(stall.end_time)}, {"call", stall.call}});
+                    {"end_unix_time", to_unix_time(stall.end_time)},
+                    {"call", stall.call}});
   }
   return json;
 }

@@ -53,7 +53,8 @@ void BenchMount::end_call(TimePoint start_time, std::string_view name, std::stri
   if (now - start_time > kStallLimit) {
     const std::scoped_lock lock(mutex_);
     const WallTime end_time = std::chrono::system_clock::now();
-    add_stalled_call(stalls_, end_time - (now - start_time), end_time, fmt::format("{} {}", name, full_path));
+    add_stalled_call(stalls_, end_time - (now - start_time), end_time,
+                     fmt::format("{} {}", name, full_path));
   }
 }
 

@@ -9,8 +9,8 @@
 
 namespace rollfs {
 
-void add_stalled_call(std::vector<StallInterval>& stalls, WallTime start_time,
-                         WallTime end_time, std::string call) {
+void add_stalled_call(std::vector<StallInterval>& stalls, WallTime start_time, WallTime end_time,
+                      std::string call) {
   for (; !stalls.empty() && stalls.back().end_time >= start_time; stalls.pop_back()) {
     start_time = std::min(start_time, stalls.back().start_time);
   }
@@ -18,7 +18,7 @@ void add_stalled_call(std::vector<StallInterval>& stalls, WallTime start_time,
 }
 
 void add_call_error(std::vector<CallErrorInterval>& errors, std::string_view call_name,
-                    int error_code, WallTime time) {
+                    int error_code, WallTime time, std::optional<WallTime> previous_sync_time) {
   const char* const error_name = ::strerrorname_np(error_code);
   const std::string kind = error_name != nullptr ? fmt::format("{} {}", call_name, error_name)
                                                  : fmt::format("{} {}", call_name, error_code);
@@ -27,8 +27,13 @@ void add_call_error(std::vector<CallErrorInterval>& errors, std::string_view cal
   if (interval != errors.rend() && time - interval->last_time < 1s) {
     interval->last_time = time;
     ++interval->count;
+    interval->previous_sync_time = std::max(interval->previous_sync_time, previous_sync_time);
   } else {
-    errors.push_back({.kind = kind, .first_time = time, .last_time = time, .count = 1});
+    errors.push_back({.kind = kind,
+                      .first_time = time,
+                      .last_time = time,
+                      .count = 1,
+                      .previous_sync_time = previous_sync_time});
   }
 }
 

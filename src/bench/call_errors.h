@@ -14,6 +14,9 @@ struct CallErrorInterval {
   WallTime first_time;
   WallTime last_time;
   uint64_t count = 0;
+  // A failed sync reports a loss at any time since the previous open or sync of its descriptor.
+  // This is the latest of those times.
+  std::optional<WallTime> previous_sync_time;
 };
 
 // The longest call that P5 allows.
@@ -28,12 +31,12 @@ struct StallInterval {
 
 // Adds to `stalls` a call that took longer than kStallLimit. `end_time` does not decrease from
 // call to call.
-void add_stalled_call(std::vector<StallInterval>& stalls, WallTime start_time,
-                         WallTime end_time, std::string call);
+void add_stalled_call(std::vector<StallInterval>& stalls, WallTime start_time, WallTime end_time,
+                      std::string call);
 
 // Adds one failure to `errors`. `time` does not decrease from call to call.
 void add_call_error(std::vector<CallErrorInterval>& errors, std::string_view call_name,
-                    int error_code, WallTime time);
+                    int error_code, WallTime time, std::optional<WallTime> previous_sync_time = {});
 
 // Returns one line per interval.
 std::string format_call_errors(std::string_view mount_name,

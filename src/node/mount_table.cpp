@@ -57,7 +57,10 @@ Result<std::vector<MountEntry>> list_rollfs_mounts() {
 }
 
 std::vector<std::filesystem::path> list_mountpoints_of(const std::filesystem::path& path) {
-  const dev_t device_number = get_device_number(path);
+  return list_mountpoints(get_device_number(path));
+}
+
+std::vector<std::filesystem::path> list_mountpoints(dev_t device_number) {
   std::vector<std::filesystem::path> mountpoints;
   for (const MountEntry& mount : list_rollfs_mounts().value_or(std::vector<MountEntry>())) {
     if (device_number != 0 && get_device_number(mount.mountpoint) == device_number) {

@@ -27,6 +27,7 @@ Result<std::vector<MountEntry>> list_rollfs_mounts();
 
 // Returns the mountpoints of the rollfs filesystem that contains `path`, bind mounts included.
 std::vector<std::filesystem::path> list_mountpoints_of(const std::filesystem::path& path);
+std::vector<std::filesystem::path> list_mountpoints(dev_t device_number);
 
 // Returns 0 on failure. Sends no request to a FUSE filesystem at `path`.
 dev_t get_device_number(const std::filesystem::path& path);

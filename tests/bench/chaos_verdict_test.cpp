@@ -122,6 +122,21 @@ TEST_F(ChaosVerdictTest, RejectsErrorOutsideOutageOfItsNode) {
   expect_failure("history on healthy node 0: 1 x read ESTALE");
 }
 
+TEST_F(ChaosVerdictTest, AcceptsALateSyncErrorOnlyFromTheFirstSyncAfterAnOutage) {
+  const auto set_sync_error = [&](size_t node, Duration previous_sync_time, Duration time) {
+    history_["nodes"][node]["errors"] = make_errors_json(
+        {{"sync EIO", WallTime(time), WallTime(time), 1, WallTime(previous_sync_time)}});
+  };
+  set_sync_error(0, 111s, 300s);
+  expect_failure("history on healthy node 0: 1 x sync EIO");
+  set_sync_error(0, 50s, 99s);
+  expect_failure("history on healthy node 0: 1 x sync EIO");
+  set_sync_error(0, 99s, 300s);
+  EXPECT_EQ(run_check(), 0) << read_file(volume_ / "verdict.txt");
+  set_sync_error(2, 99s, 300s);
+  expect_failure("history on healthy node 2: 1 x sync EIO");
+}
+
 TEST_F(ChaosVerdictTest, RejectsErrorOnPausedNodeThatWasNotEvicted) {
   logs_.at(1).clear();
   set_error(farm_["mounts"][1], "write EIO", 230s, 230s);
@@ -180,8 +195,9 @@ TEST(StallIntervalTest, MergesOverlappingStallsOnly) {
   for (const auto& [start_time, end_time] : {std::pair(10s, 45s), {5s, 50s}, {60s, 95s}}) {
     add_stalled_call(stalls, WallTime(start_time), WallTime(end_time), "open");
   }
-  EXPECT_EQ(make_stalls_json(stalls).dump(), R"([{"start_unix_time":5.0,"end_unix_time":50.0,"call":"open"},)"
-                                             R"({"start_unix_time":60.0,"end_unix_time":95.0,"call":"open"}])");
+  EXPECT_EQ(make_stalls_json(stalls).dump(),
+            R"([{"start_unix_time":5.0,"end_unix_time":50.0,"call":"open"},)"
+            R"({"start_unix_time":60.0,"end_unix_time":95.0,"call":"open"}])");
 }
 
 }  // namespace

@@ -21,13 +21,14 @@ struct FuseFileHandle {
   uint32_t generation = 0;
 };
 
+// Reading the mount table costs more than a refetch, so each thread tries its last result first.
 std::optional<std::filesystem::path> find_mountpoint(dev_t device_number) {
-  for (const MountEntry& mount : list_rollfs_mounts().value_or(std::vector<MountEntry>())) {
-    if (get_device_number(mount.mountpoint) == device_number) {
-      return mount.mountpoint;
-    }
+  thread_local std::optional<std::filesystem::path> mountpoint;
+  if (!mountpoint || get_device_number(*mountpoint) != device_number) {
+    const std::vector<std::filesystem::path> mountpoints = list_mountpoints(device_number);
+    mountpoint = mountpoints.empty() ? std::nullopt : std::optional(mountpoints.front());
   }
-  return std::nullopt;
+  return mountpoint;
 }
 
 // A handle also finds a file that has been renamed or unlinked.
