@@ -69,7 +69,6 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
   The renaming node's wait relies on the other node's request arriving first ([renames](remote-renames.md)).
 - A starved thread delays another node's change of a file whose first LOOKUP or CREATE reply it has yet to process, and
   the preparation of a live upgrade, without a bound. After 20 s its directory's dentry is removed, which breaks `getcwd`.
-- `rename` and `rmdir` start again, without a bound, each time another node replaces the directory that they name.
 - `open` with `O_CREAT` can fail with `ESTALE` after two races with a non-regular file, or for such a caller.
 - A deadlock of POSIX locks between nodes lasts until a signal, where a local one gives `EDEADLK`.
 
@@ -87,9 +86,8 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
   nodes only when its first write or its close returns, or after 200 ms; after up to 1 s while unlinks are queued there or a
   node is unreachable. In those states, the unlink of such a file that is still open and unwritten can lag by 1 s too. If its node dies in
   between, the name can survive without the time ([directory times](directory-times.md), [backlog](directory-backlog.md)).
-- The times of a directory lag behind its scratch files by up to 1 s; under protocol 1.1 those may never show.
-  Such a time can go back on a node that has just joined or been upgraded, for up to 10 s, and on all nodes
-  after 70 s if its writer died before storing it.
+- The time that a scratch file gave its directory is lost if its writer and all nodes that have reported it die within 25 s.
+  Under protocol 1.1 it may never show on other nodes.
 
 ### Space
 

@@ -13,7 +13,7 @@ namespace rollfs {
 // and the reclaimer that waits for it holds nothing. Types 64 and 65 belong to src/file_locks.
 enum class LockType : uint8_t {
   kSlot = 1,                  // The header and the table of a slot.
-  kRename = 2,                // Moves of directories between parents. There is one.
+  kRename = 2,                // 1 + N: subdirectories of N. Then 0: moves between parents.
   kDirectoryName = 3,         // PR: the kernel may cache the name of this directory.
   kDirectoryMaintenance = 4,  // Only tried. Elects one node to reorganize a shared directory.
   kDirectoryIndex = 5,  // The index; also the buckets, in EX or if the directory is not shared.

@@ -133,6 +133,34 @@ TEST_P(DirectoryTimesTest, ScratchChangeShowsWithinASecondAndThenStays) {
   EXPECT_EQ(require_value(get_node(2).get_attributes("/shared")).modification_time, time);
 }
 
+TEST_P(DirectoryTimesTest, ScratchTimeDoesNotGoBackAfterAJoinOrAnUpgrade) {
+  start_shared_directory();
+  use_scratch_file(0);
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    use_scratch_file((index + 1) % kNodeCount);
+    cluster_->advance_clock(1s);
+    const Timestamp time = get_time(index);
+    ASSERT_OK(get_node(index).upgrade());
+    EXPECT_EQ(get_time(index), time);
+    ASSERT_OK(get_node(index).stop());
+    ASSERT_OK(get_node(index).start());
+    require_value(get_node(index).open_file("/shared"));
+    EXPECT_EQ(get_time(index), time);
+  }
+}
+
+TEST_P(DirectoryTimesTest, ReportedScratchTimeSurvivesItsWriter) {
+  start_shared_directory();
+  use_scratch_file(3);
+  use_scratch_file(3);
+  cluster_->advance_clock(1s);
+  const Timestamp time = get_time(1);
+  kill_node(3);
+  cluster_->advance_clock(80s);
+  EXPECT_EQ(get_time(1), time);
+  EXPECT_EQ(get_time(2), time);
+}
+
 TEST_P(DirectoryTimesTest, ScratchFilesKeepTheDirectorySharedWithoutItsTimesRecord) {
   start_shared_directory();
   use_scratch_file(0);
@@ -267,8 +295,8 @@ TEST(DirectoryTimesCodecTest, MatchesGoldenBytes) {
       "220000000000000033000000"
       "4400"
       "550000000000000066000000";
-  Bytes message = encode_scratch_times(kProtocol12, {&times, 1});
-  EXPECT_EQ(fmt::format("{:02x}", fmt::join(message, "")), "01000200" + payload);
+  Bytes message = encode_scratch_times(kProtocol12, ScratchTimesKind::kReplyEnd, {&times, 1});
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(message, "")), "0100020002" + payload);
   EXPECT_THAT(require_value(decode_scratch_times(message)).times, testing::ElementsAre(times));
   message.pop_back();
   EXPECT_EQ(get_error_code(decode_scratch_times(message)), EPROTO);

@@ -27,9 +27,9 @@ class NameReplacementTest : public SeededFilesystemTest {
   }
 
   // Creates the name, and has nodes 0 and 1 replace it until the end of the test.
-  void start_replacers(uint32_t file_type) {
+  void start_replacers(uint32_t file_type, size_t replacer_count = 4) {
     require_value(get_node(0).run_task(replace_name(get_node(0).get_mount(), "first", file_type)));
-    for (size_t index = 0; index < 4; ++index) {
+    for (size_t index = 0; index < replacer_count; ++index) {
       SimulatedNode& node = get_node(index % 2);
       replacers_.emplace_back(node,
                               run_replacer(node.get_mount(), std::to_string(index), file_type));
@@ -113,6 +113,27 @@ TEST_P(NameReplacementTest, RenameDoesNotStartAgainForAReplacedFile) {
   // Only a rename that yields the index lock starts again.
   EXPECT_LE(probes_.get_count("fs.name_changed_while_locking"),
             probes_.get_count("fs.index_yielded"));
+}
+
+TEST_P(NameReplacementTest, RemovalOfAReplacedDirectoryStartsAgainAtMostThreeTimes) {
+  start_replacers(S_IFDIR, /*replacer_count=*/1);
+  SimulatedNode& node = get_node(2);
+  for (size_t index = 0; index < kCallCount / 10; ++index) {
+    const ProbeCounter probes;
+    PendingCall call(node, node.get_mount().remove_directory(directory_, "name"));
+    // Each message of the call takes as long as several replacements.
+    for (size_t step = 0; step < 100 && !call.is_finished(); ++step) {
+      cluster_->set_links_blocked({2}, {index % 2}, true);
+      cluster_->advance_clock(generate_delay(20ms));
+      cluster_->set_links_blocked({2}, {index % 2}, false);
+      cluster_->advance_clock(generate_delay(1ms));
+    }
+    ASSERT_THAT(get_error_code(call.wait_for_result()), testing::AnyOf(0, ENOENT));
+    // The removal makes the replacer start again once.
+    ASSERT_LE(probes.get_count("fs.directory_changed_while_locking"), 3 + 1);
+    cluster_->advance_clock(generate_delay(20ms));
+  }
+  EXPECT_GT(probes_.get_count("fs.subdirectories_frozen"), 0);
 }
 
 }  // namespace

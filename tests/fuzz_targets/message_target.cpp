@@ -1,5 +1,6 @@
 // The decoders of the messages between nodes, from the disk stand-in and on the control socket.
 #include "disk/protocol.h"
+#include "fs/directory/scratch_time_exchange.h"
 #include "fuzz_targets/fuzz_target.h"
 #include "fuzz_targets/message_samples.h"
 #include "node/control_protocol.h"
@@ -37,6 +38,14 @@ FuzzTarget make_message_target() {
       make_round_trip_target(list_forwarding_samples(kRootInode), decode_forwarding_message,
                              encode),
       make_round_trip_target(list_growth_samples(), decode_growth_message, encode_growth_message),
+      make_round_trip_target(
+          std::vector<ScratchTimesMessage>{
+              {kSampleVersion, ScratchTimesKind::kRequest},
+              {kSampleVersion, ScratchTimesKind::kBatch, {{1, {2, 3}}}}},
+          decode_scratch_times,
+          [](const ScratchTimesMessage& message) {
+            return encode_scratch_times(message.version, message.kind, message.times);
+          }),
       {decode_disk_result,
        {concatenate_bytes(DiskResponseHeader{}, encode_disk_statistics({}).get_span())}},
       {decode_control_request, {concatenate_bytes(as_bytes(control_request))}},

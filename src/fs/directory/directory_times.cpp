@@ -10,6 +10,8 @@ namespace {
 
 // The last scratch change in a directory reaches the times record after one to two such periods.
 constexpr Duration kIdlePeriod = 5s;
+// A node that has reported a scratch change stores it itself if its writer has not by then.
+constexpr Duration kAdoptionDelay = 4 * kIdlePeriod;
 // Longer than the time after which a directory with one writer stops being shared.
 constexpr Duration kScratchTimeRetention = 70s;
 // After this many conversions that other writers have overtaken, a request stays in the queue.
@@ -49,7 +51,7 @@ Task<Result<>> DirectoryTimes::lock_for_reading(LockedDirectory& directory) {
 
 bool DirectoryTimes::try_lock_for_reading(LockedDirectory& directory) const {
   directory.times_guard = {};
-  if (directory->get_fields().is_shared && directory->times_sector) {
+  if (directory->get_fields().is_shared && directory->times_sector && !exchange_.is_fetching()) {
     directory.times_guard = volume_.locks.acquire_if_cached(
         make_lock_name(LockType::kDirectoryTimes, directory->get_id().number),
         LockMode::kProtectedRead);
@@ -61,6 +63,9 @@ Task<Result<>> DirectoryTimes::lock_record(LockedDirectory& directory, LockMode 
   directory.times_guard = {};
   if (!directory->get_fields().is_shared) {
     co_return {};
+  }
+  if (exchange_.is_fetching()) {
+    co_await exchange_.wait_until_fetched();
   }
   const RecordNumber number = directory->get_id().number;
   directory.times_guard = CO_TRY(co_await (
@@ -174,6 +179,8 @@ Timestamp DirectoryTimes::report_shared_time(const Directory& directory) {
     scratch = exchange_.find(directory.get_id().number);
   }
   scratch->reported_time = std::max(record_time, scratch->times.modification_time);
+  scratch->reported_directory =
+      scratch->reported_time > record_time ? std::optional(directory.get_id()) : std::nullopt;
   return scratch->reported_time;
 }
 
@@ -276,8 +283,9 @@ void DirectoryTimes::update_index(const LockedDirectory& directory) {
 void DirectoryTimes::update_record(const LockedDirectory& directory, Timestamp time) {
   CHECK(directory.times_guard.get_mode() == LockMode::kExclusive);
   count_probe("fs.directory_time_published");
+  // In this order, a scratch change at `time` keeps its writer.
   directory->times =
-      merge_times(get_shared_times(*directory), {directory->get_id().number, time, volume_.slot});
+      merge_times({directory->get_id().number, time, volume_.slot}, get_shared_times(*directory));
   volume_.log.update_sector(directory->times_sector, MetadataType::kDirectoryTimes,
                             encode_directory_times(directory->times));
   if (!volume_.has_feature(kDirectoryTimesFeature)) {
@@ -359,6 +367,7 @@ Task<> DirectoryTimes::run_idle_publisher() {
       continue;
     }
     if (volume_.has_feature(kDirectoryTimesFeature)) {
+      exchange_.adopt_reported_changes(kAdoptionDelay);
       for (const auto& [directory, time] : exchange_.take_own_changes(kIdlePeriod)) {
         start_publication(directory, time);
       }

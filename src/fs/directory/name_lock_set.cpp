@@ -8,6 +8,8 @@
 namespace rollfs {
 namespace {
 
+constexpr uint32_t kMaxDirectoryChangeCount = 2;
+
 std::optional<BucketEntry> copy_entry(const Bucket& bucket, const LockedName& name) {
   const BucketEntry* entry = bucket.find(name.hash, name.name);
   return entry == nullptr ? std::nullopt : std::optional(*entry);
@@ -19,15 +21,30 @@ Task<Result<>> NameLockSet::lock(std::span<LockedName> names) {
   for (LockedName& name : names) {
     name.hash = CO_TRY(check_and_hash_name(name.name, services_.volume.superblock));
   }
-  while (true) {
+  for (bool is_frozen = false;;) {
     const bool is_locked = CO_TRY(co_await try_lock(names));
     if (is_locked) {
       co_return {};
     }
     count_probe("fs.name_changed_while_locking");
-    unlock();
+    guards_ = {};
     ++retry_count_;
+    if (directory_change_count_ >= kMaxDirectoryChangeCount && !std::exchange(is_frozen, true)) {
+      count_probe("fs.subdirectories_frozen");
+      CO_TRY(co_await lock_subdirectories(names, LockMode::kExclusive));
+    }
   }
+}
+
+Task<Result<>> NameLockSet::lock_subdirectories(std::span<LockedName> names, LockMode mode) {
+  subdirectory_guards_.clear();
+  const std::set<InodeId> parents = {names.front().parent, names.back().parent};
+  for (const InodeId parent : parents) {
+    LockGuard guard =
+        CO_TRY(co_await services_.volume.lock(LockType::kRename, parent.number + 1, mode));
+    subdirectory_guards_.push_back(std::move(guard));
+  }
+  co_return {};
 }
 
 Task<Result<>> NameLockSet::lock_times() {
@@ -47,6 +64,9 @@ Task<Result<bool>> NameLockSet::try_lock(std::span<LockedName> names) {
     if (name.entry && name.is_directory()) {
       named_directories.insert(name.entry->inode.number);
     }
+  }
+  if (!named_directories.empty() && subdirectory_guards_.empty()) {
+    CO_TRY(co_await lock_subdirectories(names, LockMode::kProtectedRead));
   }
   Result<> ancestry;
   if (!named_directories.empty() && names.front().parent != names.back().parent) {
@@ -98,7 +118,13 @@ Task<Result<bool>> NameLockSet::read_entry(LockedName& name) {
     co_return make_error(kErrorCorrupt, "directory {} lists inode {}, which does not exist",
                          name.parent.number, name.entry->inode.number);
   }
+  record_directory_change();
   co_return false;
+}
+
+void NameLockSet::record_directory_change() {
+  count_probe("fs.directory_changed_while_locking");
+  ++directory_change_count_;
 }
 
 Task<Result<>> NameLockSet::check_ancestry(std::span<LockedName> names) {
@@ -182,6 +208,7 @@ Task<Result<bool>> NameLockSet::lock_buckets(std::span<LockedName> names) {
     const std::optional<BucketEntry> previous =
         std::exchange(name.entry, copy_entry(**name.bucket, name));
     if (name.entry != previous && (was_directory || name.is_directory())) {
+      record_directory_change();
       co_return false;
     }
   }

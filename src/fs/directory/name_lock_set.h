@@ -29,6 +29,7 @@ struct LockedName {
 
 // Which locks are needed depends on the entries, which are stable only under those locks. So the
 // set reads the entries, takes the locks, and starts again if the entry of a directory has changed.
+// If that happens twice, it first excludes all other renames and removals of subdirectories there.
 class NameLockSet {
  public:
   explicit NameLockSet(const NamespaceServices& services) : services_(services) {}
@@ -38,7 +39,10 @@ class NameLockSet {
   Task<Result<>> lock(std::span<LockedName> names);
   // Follows the last check of the operation: see DirectoryTimes::lock_for_lasting_change().
   Task<Result<>> lock_times();
-  void unlock() { guards_ = {}; }
+  void unlock() {
+    guards_ = {};
+    subdirectory_guards_.clear();
+  }
 
  private:
   struct Guards {
@@ -50,7 +54,9 @@ class NameLockSet {
   };
 
   Task<Result<bool>> try_lock(std::span<LockedName> names);
+  Task<Result<>> lock_subdirectories(std::span<LockedName> names, LockMode mode);
   Task<Result<bool>> read_entry(LockedName& name);
+  void record_directory_change();
   Task<Result<>> check_ancestry(std::span<LockedName> names);
   Task<Result<bool>> is_within(InodeId id, InodeId ancestor);
   Task<Result<>> lock_directories(std::span<LockedName> names, bool moves_directory);
@@ -59,6 +65,8 @@ class NameLockSet {
 
   const NamespaceServices& services_;
   uint32_t retry_count_ = 0;
+  uint32_t directory_change_count_ = 0;
+  std::vector<LockGuard> subdirectory_guards_;
   Guards guards_;
   std::set<InodeId> stale_ids_;  // An entry that is stale twice is damaged.
 };

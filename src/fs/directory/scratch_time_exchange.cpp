@@ -8,10 +8,12 @@ namespace rollfs {
 namespace {
 
 constexpr size_t kMaxTimesPerMessage = 4096;
+constexpr Duration kRequestInterval = 500ms;
 
 struct ScratchTimesHeader {
   Le16 major_version;
   Le16 minor_version;
+  ScratchTimesKind kind;
 };
 
 }  // namespace
@@ -27,10 +29,11 @@ DirectoryTimesRecord merge_times(const DirectoryTimesRecord& first,
   return merged;
 }
 
-Bytes encode_scratch_times(ProtocolVersion version, std::span<const DirectoryTimesRecord> times) {
+Bytes encode_scratch_times(ProtocolVersion version, ScratchTimesKind kind,
+                           std::span<const DirectoryTimesRecord> times) {
   Bytes message;
   message.reserve(sizeof(ScratchTimesHeader) + (times.size() * kDirectoryTimesSize));
-  append_packed(message, ScratchTimesHeader{version.major, version.minor});
+  append_packed(message, ScratchTimesHeader{version.major, version.minor, kind});
   for (const DirectoryTimesRecord& record : times) {
     append_bytes(message, encode_directory_times(record));
   }
@@ -43,7 +46,11 @@ Result<ScratchTimesMessage> decode_scratch_times(ByteSpan message) {
   if (reader.has_failed() || reader.get_remaining().size() % kDirectoryTimesSize != 0) {
     return make_error(EPROTO, "a message of scratch times has {} bytes", message.size());
   }
-  ScratchTimesMessage decoded{{header.major_version, header.minor_version}};
+  if (header.kind > ScratchTimesKind::kReplyEnd) {
+    return make_error(EPROTO, "a message of scratch times has the unknown kind {}",
+                      static_cast<int>(header.kind));
+  }
+  ScratchTimesMessage decoded{{header.major_version, header.minor_version}, header.kind};
   decoded.times.reserve(reader.get_remaining().size() / kDirectoryTimesSize);
   for (Metadata record{MetadataType::kDirectoryTimes}; !reader.is_complete();) {
     const ByteSpan payload = reader.read_bytes(kDirectoryTimesSize);
@@ -57,6 +64,7 @@ ScratchTimeExchange::ScratchTimeExchange(Volume& volume, Transport& transport)
     : volume_(volume), transport_(transport), tasks_(volume.get_loop()) {
   transport_.set_handler(Channel::kScratchTimes,
                          std::bind_front(&ScratchTimeExchange::receive_message, this));
+  tasks_.spawn(fetch_times());
   tasks_.spawn(run_sender());
 }
 
@@ -105,6 +113,15 @@ std::vector<ScratchTimeExchange::OwnChange> ScratchTimeExchange::take_own_change
   return changes;
 }
 
+void ScratchTimeExchange::adopt_reported_changes(Duration min_age) {
+  const TimePoint now = volume_.get_loop().get_time();
+  for (auto& [number, known] : directories_) {
+    if (known.reported_directory && now - known.update_time >= min_age) {
+      known.own_directory = std::exchange(known.reported_directory, std::nullopt);
+    }
+  }
+}
+
 void ScratchTimeExchange::erase_older_than(Duration max_age) {
   const TimePoint now = volume_.get_loop().get_time();
   erase_if(directories_,
@@ -127,27 +144,63 @@ void ScratchTimeExchange::send_batch() {
   batch_.erase(std::ranges::unique(batch_).begin(), batch_.end());
   std::vector<DirectoryTimesRecord> times;
   for (const RecordNumber directory : std::exchange(batch_, {})) {
-    if (const ScratchTimes* known = find(directory);
-        known != nullptr && volume_.has_feature(kDirectoryTimesFeature)) {
+    if (const ScratchTimes* known = find(directory)) {
       times.push_back(known->times);
     }
   }
-  const View& view = *volume_.view;
-  for (size_t begin = 0; begin < times.size(); begin += kMaxTimesPerMessage) {
+  std::vector<NodeId> receivers;
+  for (const Member& member : volume_.view->members) {
+    if (!times.empty() && member.id.slot != volume_.slot && !member.is_suspect &&
+        (is_coordinator() || member.id == volume_.view->coordinator)) {
+      count_probe("fs.scratch_times_sent");
+      receivers.push_back(member.id);
+    }
+  }
+  send_times(receivers, times, ScratchTimesKind::kBatch);
+}
+
+void ScratchTimeExchange::send_times(std::span<const NodeId> receivers,
+                                     std::span<const DirectoryTimesRecord> times,
+                                     ScratchTimesKind last_kind) {
+  for (bool is_last = false; !is_last && volume_.has_feature(kDirectoryTimesFeature);) {
+    const auto part = times.first(std::min(kMaxTimesPerMessage, times.size()));
+    times = times.subspan(part.size());
+    is_last = times.empty();
     const Bytes message = encode_scratch_times(
-        view.active_version,
-        std::span(times).subspan(begin, std::min(kMaxTimesPerMessage, times.size() - begin)));
-    for (const Member& member : view.members) {
-      if (member.id.slot != volume_.slot && !member.is_suspect &&
-          (is_coordinator() || member.id == view.coordinator)) {
-        count_probe("fs.scratch_times_sent");
-        transport_.send(member.id, Channel::kScratchTimes, message);
-      }
+        volume_.view->active_version, is_last ? last_kind : ScratchTimesKind::kBatch, part);
+    for (const NodeId receiver : receivers) {
+      transport_.send(receiver, Channel::kScratchTimes, message);
     }
   }
 }
 
-Result<> ScratchTimeExchange::receive_message(NodeId /*sender*/, ByteSpan message) {
+// Asks the coordinator, or on the coordinator another member. A lost member is replaced.
+Task<> ScratchTimeExchange::fetch_times() {
+  while (is_fetching_ && volume_.has_feature(kDirectoryTimesFeature)) {
+    std::optional<NodeId> source;
+    for (const Member& member : volume_.view->members) {
+      if (member.id.slot != volume_.slot && !member.is_suspect &&
+          (!source || member.id == volume_.view->coordinator)) {
+        source = member.id;
+      }
+    }
+    if (!source) {
+      break;
+    }
+    send_times({&*source, 1}, {}, ScratchTimesKind::kRequest);
+    co_await fetched_.wait_until(volume_.get_loop().get_time() + kRequestInterval);
+  }
+  is_fetching_ = false;
+  fetched_.notify_all();
+}
+
+Task<> ScratchTimeExchange::wait_until_fetched() {
+  while (is_fetching_) {
+    co_await fetched_.wait();
+  }
+}
+
+Result<> ScratchTimeExchange::receive_message(NodeId sender, ByteSpan message) {
   const ScratchTimesMessage decoded = TRY(decode_scratch_times(message));
   if (!volume_.view) {
     return {};
@@ -156,6 +209,16 @@ Result<> ScratchTimeExchange::receive_message(NodeId /*sender*/, ByteSpan messag
                             transport_.get_previous_version()));
   for (const DirectoryTimesRecord& change : decoded.times) {
     merge_change(change, /*should_send=*/is_coordinator());
+  }
+  if (decoded.kind == ScratchTimesKind::kRequest) {
+    std::vector<DirectoryTimesRecord> times;
+    for (const auto& [number, known] : directories_) {
+      times.push_back(known.times);
+    }
+    send_times({&sender, 1}, times, ScratchTimesKind::kReplyEnd);
+  } else if (decoded.kind == ScratchTimesKind::kReplyEnd) {
+    is_fetching_ = false;
+    fetched_.notify_all();
   }
   return {};
 }

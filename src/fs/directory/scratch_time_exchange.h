@@ -13,11 +13,21 @@ namespace rollfs {
 DirectoryTimesRecord merge_times(const DirectoryTimesRecord& first,
                                  const DirectoryTimesRecord& second);
 
-Bytes encode_scratch_times(ProtocolVersion version, std::span<const DirectoryTimesRecord> times);
+enum class ScratchTimesKind : uint8_t {
+  kBatch = 0,
+  kRequest = 1,  // For all the times that the receiver has.
+  kReplyEnd = 2,
+};
+
+Bytes encode_scratch_times(ProtocolVersion version, ScratchTimesKind kind,
+                           std::span<const DirectoryTimesRecord> times);
 
 struct ScratchTimesMessage {
   ProtocolVersion version;
+  ScratchTimesKind kind = ScratchTimesKind::kBatch;
   std::vector<DirectoryTimesRecord> times;
+
+  bool operator==(const ScratchTimesMessage&) const = default;
 };
 Result<ScratchTimesMessage> decode_scratch_times(ByteSpan message);
 
@@ -31,8 +41,10 @@ class ScratchTimeExchange {
   struct ScratchTimes {
     DirectoryTimesRecord times;
     TimePoint update_time;
-    // Set if the last change is by this node, and take_own_changes() has not returned it.
+    // Set if this node is to store the last change, and take_own_changes() has not returned it.
     std::optional<InodeId> own_directory;
+    // Set while this node has reported a time that the record lacked.
+    std::optional<InodeId> reported_directory;
     // What this node last reported for the directory, and the time in its record then.
     Timestamp reported_time;
     Timestamp reported_record_time;
@@ -55,9 +67,14 @@ class ScratchTimeExchange {
   ScratchTimes* find(RecordNumber directory);
   // Returns the changes of this node that have been the last in their directory for `min_age`.
   std::vector<OwnChange> take_own_changes(Duration min_age);
+  // Makes the reported changes that are `min_age` old count as this node's: their writer is gone.
+  void adopt_reported_changes(Duration min_age);
   void erase_older_than(Duration max_age);
   // Returns when find() has a result for some directory.
   Task<> wait_for_times();
+  // True while a new incarnation or daemon waits for the times from before its start.
+  [[nodiscard]] bool is_fetching() const { return is_fetching_; }
+  Task<> wait_until_fetched();
   // Sends the batch without its delay.
   void send_batch();
 
@@ -65,6 +82,9 @@ class ScratchTimeExchange {
   Result<> receive_message(NodeId sender, ByteSpan message);
   ScratchTimes& merge_change(const DirectoryTimesRecord& change, bool should_send);
   [[nodiscard]] bool is_coordinator() const;
+  void send_times(std::span<const NodeId> receivers, std::span<const DirectoryTimesRecord> times,
+                  ScratchTimesKind last_kind);
+  Task<> fetch_times();
   Task<> run_sender();
 
   Volume& volume_;
@@ -74,6 +94,8 @@ class ScratchTimeExchange {
   TimePoint send_time_ = TimePoint::max();
   WaitQueue send_time_changed_;
   WaitQueue directory_added_;
+  bool is_fetching_ = true;
+  WaitQueue fetched_;
   TaskScope tasks_;
 };
 
