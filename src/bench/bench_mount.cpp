@@ -93,7 +93,7 @@ bool BenchMount::check_availability() {
   }
   begin_call();
   const bool is_available = FileDescriptor(::open(root_.c_str(), O_RDONLY | O_CLOEXEC)).is_valid();
-  end_call(now);
+  end_call(now, "open", root_);
   if (is_available) {
     error_count_at_last_probe_ = error_count;
     next_probe_time_ = TimePoint();
