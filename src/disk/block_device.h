@@ -59,6 +59,12 @@ class BlockDevice {
   // fails with kErrorFenced if either this initiator or `victim` is not registered.
   virtual Task<Result<>> preempt_and_abort(ReservationKey victim) = 0;
   virtual Task<Result<std::vector<ReservationKey>>> read_keys() = 0;
+  // Returns those of `keys` that the disk attributes to this host. A disk that does not identify
+  // hosts has none.
+  virtual Task<Result<std::vector<ReservationKey>>> select_host_keys(
+      std::vector<ReservationKey> /*keys*/) {
+    co_return {};
+  }
   // Returns the key of the reservation holder, if there is one.
   virtual Task<Result<std::optional<ReservationKey>>> read_reservation() = 0;
 

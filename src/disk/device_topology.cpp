@@ -77,6 +77,15 @@ Result<FileDescriptor> open_path(const std::string& name) {
   return descriptor;
 }
 
+// Returns "" unless the SCSI disk `name` uses iSCSI, where its device is two levels below a
+// session.
+std::string read_initiator_name(const std::string& name) {
+  std::error_code error;
+  const std::filesystem::path session =
+      std::filesystem::canonical("/sys/block/" + name + "/device/../..", error);
+  return read_attribute(session / "iscsi_session" / session.filename() / "initiatorname");
+}
+
 std::unique_ptr<ReservationPort> create_path_port(const DevicePath& path) {
   if (path.protocol == StorageProtocol::kNvme) {
     return create_nvme_port(
@@ -85,14 +94,19 @@ std::unique_ptr<ReservationPort> create_path_port(const DevicePath& path) {
           return execute_nvme_command(descriptor.get(), command, data);
         });
   }
-  return create_scsi_port([name = path.name](ByteSpan command, MutableByteSpan data,
-                                             bool is_write) -> Result<ScsiReply> {
+  const auto transport = [name = path.name](ByteSpan command, MutableByteSpan data,
+                                            bool is_write) -> Result<ScsiReply> {
     const FileDescriptor descriptor = TRY(open_path(name));
     return execute_scsi_command(descriptor.get(), command, data, is_write);
-  });
+  };
+  return create_scsi_port(transport, std::bind_front(read_initiator_name, path.name));
 }
 
 }  // namespace
+
+std::filesystem::path get_sysfs_directory(dev_t device_number) {
+  return fmt::format("/sys/dev/block/{}:{}", major(device_number), minor(device_number));
+}
 
 Result<std::vector<DevicePath>> list_device_paths(const std::filesystem::path& directory,
                                                   std::string_view map_status) {
@@ -120,8 +134,7 @@ Result<std::vector<DevicePath>> list_device_paths(const std::filesystem::path& d
 }
 
 std::unique_ptr<ReservationPort> create_device_port(dev_t device_number) {
-  const std::string directory =
-      fmt::format("/sys/dev/block/{}:{}", major(device_number), minor(device_number));
+  const std::filesystem::path directory = get_sysfs_directory(device_number);
   return create_multipath_port(
       [directory, device_number]() -> Result<std::vector<ReservationPath>> {
         const bool is_map = is_multipath_map(directory);

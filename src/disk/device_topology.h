@@ -18,6 +18,8 @@ struct DevicePath {
   bool operator==(const DevicePath&) const = default;
 };
 
+std::filesystem::path get_sysfs_directory(dev_t device_number);
+
 // `directory` is the sysfs directory of a device. Returns the device itself or, for dm-multipath,
 // its paths, without those that the kernel knows to be down. Fails with EOPNOTSUPP for a device
 // that is not a whole SCSI logical unit or NVMe namespace. `map_status` is what `dmsetup status`

@@ -8,6 +8,7 @@
 #include "disk/direct_io.h"
 #include "disk/fencing_support.h"
 #include "disk/registration_gate.h"
+#include "disk/write_cache.h"
 #include "runtime/blocking_worker.h"
 
 namespace rollfs {
@@ -94,7 +95,8 @@ class KernelDevice final : public BlockDevice {
     CO_TRY(co_await lock_host());
     co_await drain_cancelled_commands();
     key_ = key;  // A registration that fails or is cancelled may still have taken effect.
-    const auto command = [key](ReservationPort& port) {
+    const auto command = [key, number = parts_.device_number](ReservationPort& port) -> Result<> {
+      TRY(check_write_cache(get_sysfs_directory(number), port));
       return register_if_able_to_fence(port, key);
     };
     CO_TRY(co_await retry_command(loop_, [&] { return call_port<void>(command); }));
@@ -126,6 +128,18 @@ class KernelDevice final : public BlockDevice {
     std::ranges::sort(keys);
     keys.erase(std::ranges::unique(keys).begin(), keys.end());
     co_return keys;
+  }
+
+  // The host lock shows that no process of this host still uses such a key.
+  Task<Result<std::vector<ReservationKey>>> select_host_keys(
+      std::vector<ReservationKey> keys) override {
+    if (keys.empty()) {
+      co_return keys;
+    }
+    CO_TRY(co_await lock_host());
+    const auto command = [keys](ReservationPort& port) { return port.select_host_keys(keys); };
+    co_return co_await retry_command(
+        loop_, [&] { return call_port<std::vector<ReservationKey>>(command); });
   }
 
   Task<Result<std::optional<ReservationKey>>> read_reservation() override {

@@ -20,7 +20,7 @@ struct KernelDeviceOptions {
 // The first write, flush, discard or register_key() takes the host lock, or fails with EBUSY; the
 // lock lasts until the device is destroyed and its commands have completed. register_key() replaces
 // the key of an earlier initiator of the host, and inherits its reservation. It fails with
-// EOPNOTSUPP if the device cannot fence.
+// EOPNOTSUPP if the device cannot fence, or would not make writes durable.
 //
 // Every write is durable: the kernel hides the power loss of a device, so a flush could not report
 // that volatile writes were lost.

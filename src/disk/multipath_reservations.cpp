@@ -36,6 +36,10 @@ class MultipathPort final : public ReservationPort {
 
   Result<bool> is_scsi_device() override { return call_any_path(&ReservationPort::is_scsi_device); }
 
+  Result<bool> has_volatile_cache() override {
+    return call_any_path(&ReservationPort::has_volatile_cache);
+  }
+
   Result<bool> is_persistence_active() override {
     return call_any_path(&ReservationPort::is_persistence_active);
   }
@@ -90,6 +94,10 @@ class MultipathPort final : public ReservationPort {
     return call_any_path(&ReservationPort::read_keys);
   }
 
+  Result<std::vector<ReservationKey>> select_host_keys(std::vector<ReservationKey> keys) override {
+    return call_any_path(&ReservationPort::select_host_keys, keys);
+  }
+
   Result<std::optional<ReservationKey>> read_reservation() override {
     return call_any_path(&ReservationPort::read_reservation);
   }
@@ -107,7 +115,7 @@ class MultipathPort final : public ReservationPort {
   // A conflict says nothing about the other paths: this one may be unregistered, or may not be the
   // one that holds the reservation. It is the result only if no path succeeds.
   template <typename T, typename... Keys>
-  Result<T> call_any_path(Result<T> (ReservationPort::*method)(Keys...), Keys... keys) {
+  Result<T> call_any_path(Result<T> (ReservationPort::*method)(Keys...), const Keys&... keys) {
     Failure failure = make_no_path_error();
     const std::vector<ReservationPath> paths = TRY(list_paths_in_order());
     for (const ReservationPath& path : paths) {

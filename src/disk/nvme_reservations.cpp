@@ -39,6 +39,10 @@ constexpr size_t kCapabilityOffset = 31;
 constexpr uint8_t kCanPersist = 1U << 0;
 constexpr uint8_t kHasRegistrantsOnly = 1U << kTypeRegistrantsOnly;
 
+constexpr NvmeCommand kIdentifyController{
+    .is_admin = true, .has_namespace = false, .opcode = kOpcodeIdentify, .dword10 = 1};
+constexpr size_t kVolatileCacheOffset = 525;  // VWC
+
 constexpr size_t kInitialReportSize = 4 * kKiB;
 
 struct ReportHeader {
@@ -114,6 +118,13 @@ class NvmePort final : public ReservationPort {
 
   Result<bool> is_scsi_device() override { return false; }
 
+  // Like Linux, ignores whether the cache is enabled.
+  Result<bool> has_volatile_cache() override {
+    Bytes data(kIdentifySize);
+    TRY(check_status("Identify", transport_(kIdentifyController, data)));
+    return (std::to_integer<uint8_t>(data[kVolatileCacheOffset]) & 1) != 0;
+  }
+
   Result<bool> is_persistence_active() override {
     const Report report = TRY(read_report());
     return report.header.is_persistent == 1;
@@ -148,6 +159,10 @@ class NvmePort final : public ReservationPort {
   Result<std::vector<ReservationKey>> read_keys() override {
     Report report = TRY(read_report());
     return std::move(report.keys);
+  }
+
+  Result<std::vector<ReservationKey>> select_host_keys(std::vector<ReservationKey> keys) override {
+    return select_registered_key(*this, keys);
   }
 
   Result<std::optional<ReservationKey>> read_reservation() override {
@@ -214,7 +229,7 @@ Result<uint16_t> execute_nvme_command(int descriptor, NvmeCommand command, Mutab
   int status = ::ioctl(descriptor, NVME_IOCTL_ID);
   if (status > 0) {
     nvme_passthru_cmd request{.opcode = command.opcode,
-                              .nsid = static_cast<uint32_t>(status),
+                              .nsid = command.has_namespace ? static_cast<uint32_t>(status) : 0,
                               .addr = reinterpret_cast<uintptr_t>(data.data()),
                               .data_len = static_cast<uint32_t>(data.size()),
                               .cdw10 = command.dword10,

@@ -10,6 +10,7 @@ namespace rollfs {
 
 struct NvmeCommand {
   bool is_admin = false;
+  bool has_namespace = true;
   uint8_t opcode = 0;  // Its lowest two bits are the direction of the data.
   uint32_t dword10 = 0;
   uint32_t dword11 = 0;

@@ -22,6 +22,7 @@ class ReservationPort {
 
   virtual Result<ReservationCapabilities> read_capabilities() = 0;
   virtual Result<bool> is_scsi_device() = 0;
+  virtual Result<bool> has_volatile_cache() = 0;
   // True if the current registrations survive a power loss.
   virtual Result<bool> is_persistence_active() = 0;
 
@@ -35,9 +36,25 @@ class ReservationPort {
 
   // Lists a key once for each path on which it is registered.
   virtual Result<std::vector<ReservationKey>> read_keys() = 0;
+  // Returns those of `keys` that the device attributes to this host. Changes no registration.
+  virtual Result<std::vector<ReservationKey>> select_host_keys(
+      std::vector<ReservationKey> keys) = 0;
   // Fails with EBUSY if the reservation has another type than rollfs uses.
   virtual Result<std::optional<ReservationKey>> read_reservation() = 0;
 };
+
+// Returns the one of `keys` with which the single path `port` is registered, if any.
+inline Result<std::vector<ReservationKey>> select_registered_key(
+    ReservationPort& port, const std::vector<ReservationKey>& keys) {
+  for (const ReservationKey key : keys) {
+    const Result<> result = port.confirm_registration(key);
+    if (result || result.error().code != kErrorFenced) {
+      TRY(result);
+      return std::vector{key};
+    }
+  }
+  return {};
+}
 
 inline Failure make_foreign_reservation_error(unsigned type) {
   return make_error(EBUSY, "other software holds a persistent reservation of type {} on the device",

@@ -3,6 +3,8 @@
 #include <scsi/sg.h>
 #include <sys/ioctl.h>
 
+#include <boost/algorithm/string/predicate.hpp>
+
 namespace rollfs {
 namespace {
 
@@ -34,8 +36,15 @@ constexpr uint8_t kCodeInsufficientResources = 0x55;
 constexpr uint8_t kTypeRegistrantsOnly = 5;
 constexpr size_t kInitialKeyListSize = 4 * kKiB;
 constexpr size_t kMaxAllocationLength = 0xfff8;
+// LIO writes up to 32 bytes beyond a full status that it truncates, so this does not end a page.
+constexpr size_t kFullStatusSize = 62 * kKiB;
 
-enum class InAction : uint8_t { kReadKeys = 0, kReadReservation = 1, kReportCapabilities = 2 };
+enum class InAction : uint8_t {
+  kReadKeys = 0,
+  kReadReservation = 1,
+  kReportCapabilities = 2,
+  kReadFullStatus = 3,
+};
 enum class OutAction : uint8_t {
   kRegister = 0,
   kReserve = 1,
@@ -86,6 +95,35 @@ struct ReservationDescriptor {
 };
 static_assert(sizeof(ReservationDescriptor) == 16);
 
+// A TransportID follows it.
+struct StatusDescriptor {
+  Be64 key;
+  std::array<uint8_t, 12> remainder;
+  Be32 transport_id_length;
+};
+static_assert(sizeof(StatusDescriptor) == 24);
+
+// MODE SENSE (10) of the Caching page, without block descriptors (SBC-3, 6.4.5).
+struct CachingCommand {
+  std::array<uint8_t, 7> head{0x5a, 0x08, 0x08};
+  Be16 allocation_length;
+  uint8_t control;
+};
+static_assert(sizeof(CachingCommand) == 10);
+
+struct CachingData {
+  static constexpr uint8_t kPageCode = 0x08;
+  static constexpr uint8_t kIsWriteCacheEnabled = 0x04;  // WCE, in `flags`
+
+  std::array<uint8_t, 6> header;
+  Be16 block_descriptor_length;
+  uint8_t page_code;  // In the lower 6 bits.
+  uint8_t page_length;
+  uint8_t flags;
+  std::array<uint8_t, 17> remainder;
+};
+static_assert(sizeof(CachingData) == 28);
+
 struct CapabilityData {
   static constexpr uint8_t kCanPersist = 0x01;          // PTPL_C, in `capabilities`
   static constexpr uint8_t kIsPersistent = 0x01;        // PTPL_A, in `state`
@@ -125,9 +163,17 @@ int get_error_code(Sense sense) {
   return is_rejected ? EOPNOTSUPP : EIO;
 }
 
+// An iSCSI TransportID has a header of 4 bytes, and then "NAME" or "NAME,i,0xSESSION".
+std::string_view decode_initiator_name(ByteSpan transport_id) {
+  const std::string_view text =
+      as_text(transport_id).substr(std::min<size_t>(4, transport_id.size()));
+  return text.substr(0, std::min(text.find('\0'), text.find(',')));
+}
+
 class ScsiPort final : public ReservationPort {
  public:
-  explicit ScsiPort(ScsiTransport transport) : transport_(std::move(transport)) {}
+  ScsiPort(ScsiTransport transport, std::function<std::string()> get_initiator_name)
+      : transport_(std::move(transport)), get_initiator_name_(std::move(get_initiator_name)) {}
 
   Result<ReservationCapabilities> read_capabilities() override {
     const CapabilityData data = TRY(read_capability_data());
@@ -139,6 +185,14 @@ class ScsiPort final : public ReservationPort {
   }
 
   Result<bool> is_scsi_device() override { return true; }
+
+  Result<bool> has_volatile_cache() override {
+    CachingData data{};
+    TRY(execute_command("MODE SENSE", as_bytes(CachingCommand{.allocation_length = sizeof(data)}),
+                        std::as_writable_bytes(std::span(&data, 1)), /*is_write=*/false));
+    return data.block_descriptor_length == 0 && (data.page_code & 0x3f) == CachingData::kPageCode &&
+           (data.flags & CachingData::kIsWriteCacheEnabled) != 0;
+  }
 
   Result<bool> is_persistence_active() override {
     const CapabilityData data = TRY(read_capability_data());
@@ -182,6 +236,17 @@ class ScsiPort final : public ReservationPort {
     return make_error(EIO, "READ KEYS: the list exceeds {} bytes", kMaxAllocationLength);
   }
 
+  Result<std::vector<ReservationKey>> select_host_keys(std::vector<ReservationKey> keys) override {
+    std::vector<ReservationKey> host_keys = TRY(list_keys_of_initiator_name());
+    // With key 0, REGISTER succeeds only on an unregistered path, and does nothing.
+    if (!confirm_registration(0)) {
+      std::ranges::copy(TRY(select_registered_key(*this, keys)), std::back_inserter(host_keys));
+    }
+    std::erase_if(keys,
+                  [&](ReservationKey key) { return std::ranges::count(host_keys, key) == 0; });
+    return keys;
+  }
+
   Result<std::optional<ReservationKey>> read_reservation() override {
     const Bytes data = TRY(execute_in("READ RESERVATION", InAction::kReadReservation,
                                       sizeof(ListHeader) + sizeof(ReservationDescriptor)));
@@ -197,6 +262,35 @@ class ScsiPort final : public ReservationPort {
   }
 
  private:
+  // Each iSCSI session has its own registration, but LIO lets all sessions of an initiator write if
+  // one is registered. The reply holds about 800 registrations.
+  Result<std::vector<ReservationKey>> list_keys_of_initiator_name() {
+    std::vector<ReservationKey> keys;
+    const std::string name = get_initiator_name_();
+    const Result<Bytes> data =
+        name.empty() ? make_error(EOPNOTSUPP)
+                     : execute_in("READ FULL STATUS", InAction::kReadFullStatus, kFullStatusSize);
+    if (!data && data.error().code == EOPNOTSUPP) {
+      return keys;
+    }
+    if (!data) {
+      return Failure(data.error());
+    }
+    ByteSpan list = ByteSpan(*data).subspan(sizeof(ListHeader));
+    list = list.first(std::min<size_t>(list.size(), ByteReader(*data).read<ListHeader>().length));
+    while (list.size() >= sizeof(StatusDescriptor)) {
+      const auto descriptor = ByteReader(list).read<StatusDescriptor>();
+      list = list.subspan(sizeof(descriptor));
+      const size_t length = std::min<size_t>(list.size(), descriptor.transport_id_length);
+      if (length == descriptor.transport_id_length &&
+          boost::iequals(decode_initiator_name(list.first(length)), name)) {
+        keys.push_back(descriptor.key);
+      }
+      list = list.subspan(length);
+    }
+    return keys;
+  }
+
   Result<CapabilityData> read_capability_data() {
     const Bytes data = TRY(
         execute_in("REPORT CAPABILITIES", InAction::kReportCapabilities, sizeof(CapabilityData)));
@@ -255,6 +349,7 @@ class ScsiPort final : public ReservationPort {
   }
 
   ScsiTransport transport_;
+  std::function<std::string()> get_initiator_name_;
 };
 
 }  // namespace
@@ -284,8 +379,9 @@ Result<ScsiReply> execute_scsi_command(int descriptor, ByteSpan command, Mutable
   return ScsiReply{header.status, std::move(sense)};
 }
 
-std::unique_ptr<ReservationPort> create_scsi_port(ScsiTransport transport) {
-  return std::make_unique<ScsiPort>(std::move(transport));
+std::unique_ptr<ReservationPort> create_scsi_port(ScsiTransport transport,
+                                                  std::function<std::string()> get_initiator_name) {
+  return std::make_unique<ScsiPort>(std::move(transport), std::move(get_initiator_name));
 }
 
 }  // namespace rollfs

@@ -22,6 +22,8 @@ using ScsiTransport =
 Result<ScsiReply> execute_scsi_command(int descriptor, ByteSpan command, MutableByteSpan data,
                                        bool is_write);
 
-std::unique_ptr<ReservationPort> create_scsi_port(ScsiTransport transport);
+// `get_initiator_name` returns "" unless the path uses iSCSI.
+std::unique_ptr<ReservationPort> create_scsi_port(ScsiTransport transport,
+                                                  std::function<std::string()> get_initiator_name);
 
 }  // namespace rollfs

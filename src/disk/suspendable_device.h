@@ -30,6 +30,10 @@ class SuspendableDevice final : public BlockDevice {
   Task<Result<>> reserve() override;
   Task<Result<>> preempt_and_abort(ReservationKey victim) override;
   Task<Result<std::vector<ReservationKey>>> read_keys() override;
+  Task<Result<std::vector<ReservationKey>>> select_host_keys(
+      std::vector<ReservationKey> keys) override {
+    return device_->select_host_keys(std::move(keys));  // No node is suspended during its join.
+  }
   Task<Result<std::optional<ReservationKey>>> read_reservation() override;
 
   Task<> drain_cancelled_commands() override { return device_->drain_cancelled_commands(); }

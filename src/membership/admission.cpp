@@ -5,6 +5,7 @@
 #include "membership/cold_start.h"
 #include "membership/fencing.h"
 #include "membership/inactivity.h"
+#include "membership/initiator_check.h"
 #include "membership/messages.h"
 #include "membership/retry.h"
 #include "membership/stale_keys.h"
@@ -43,6 +44,7 @@ class Joiner {
 
   Task<Result<Admission>> run() {
     CO_TRY(co_await read_compatible_view());
+    CO_TRY(co_await check_distinct_initiator(context_, *view_));
     CO_TRY(co_await register_key());
     const Result<NodeId> id = co_await repeat_attempts();
     if (!id) {

@@ -16,6 +16,7 @@ class MockReservationPort : public ReservationPort {
 
   MOCK_METHOD(Result<ReservationCapabilities>, read_capabilities, (), (override));
   MOCK_METHOD(Result<bool>, is_scsi_device, (), (override));
+  MOCK_METHOD(Result<bool>, has_volatile_cache, (), (override));
   MOCK_METHOD(Result<bool>, is_persistence_active, (), (override));
   MOCK_METHOD(Result<>, register_key, (ReservationKey), (override));
   MOCK_METHOD(Result<>, confirm_registration, (ReservationKey), (override));
@@ -23,6 +24,8 @@ class MockReservationPort : public ReservationPort {
   MOCK_METHOD(Result<>, reserve, (ReservationKey), (override));
   MOCK_METHOD(Result<>, preempt_and_abort, (ReservationKey, ReservationKey), (override));
   MOCK_METHOD(Result<std::vector<ReservationKey>>, read_keys, (), (override));
+  MOCK_METHOD(Result<std::vector<ReservationKey>>, select_host_keys, (std::vector<ReservationKey>),
+              (override));
   MOCK_METHOD(Result<std::optional<ReservationKey>>, read_reservation, (), (override));
 };
 

@@ -2,6 +2,7 @@
 
 #include "disk/device_topology.h"
 #include "disk/multipath_reservations.h"
+#include "disk/write_cache.h"
 #include "mock_reservation_port.h"
 #include "support/temporary_directory.h"
 
@@ -196,6 +197,21 @@ TEST_F(DeviceTopologyTest, MarksThePathsThatTheMapHasFailed) {
   add_map("mpath-3600", {"sda", "sdb"});
   EXPECT_THAT(list_device_paths(root_ / "dm-0", "2 0 0 0 1 1 A 0 2 0 8:0 A 0 68:0 F 1 ").value(),
               ElementsAre(DevicePath{"sda"}, DevicePath{.name = "sdb", .is_failed = true}));
+}
+
+TEST_F(DeviceTopologyTest, RejectsAVolatileCacheThatTheKernelDoesNotFlush) {
+  NiceReservationPort port;
+  ON_CALL(port, has_volatile_cache).WillByDefault(testing::Return(true));
+  add_map("mpath-3600", {"sda"});
+  write_attribute("dm-0/queue/write_cache", "write back");
+  write_attribute("sda/queue/write_cache", "write back");
+  EXPECT_OK(check_write_cache(root_ / "dm-0", port));
+  write_attribute("sda/queue/write_cache", "write through");
+  EXPECT_EQ(get_error_code(check_write_cache(root_ / "dm-0", port)), EOPNOTSUPP);
+  for (const Result<bool>& reply : {Result<bool>(false), Result<bool>(make_error(EOPNOTSUPP))}) {
+    ON_CALL(port, has_volatile_cache).WillByDefault(testing::Return(reply));
+    EXPECT_OK(check_write_cache(root_ / "dm-0", port));
+  }
 }
 
 TEST_F(DeviceTopologyTest, RejectsPartitionsLogicalVolumesAndVirtualDisks) {

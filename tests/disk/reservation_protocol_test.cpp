@@ -26,10 +26,11 @@ class ScsiPortTest : public testing::Test {
   void add_sense(const std::string& sense) { replies_.push_back({0x02, parse_hex(sense)}); }
 
   std::deque<ScsiReply> replies_;  // GOOD once it is empty.
+  std::string initiator_name_;
   Bytes data_;
   std::vector<std::string> commands_;
-  std::unique_ptr<ReservationPort> port_ =
-      create_scsi_port([this](ByteSpan command, MutableByteSpan data, bool is_write) {
+  std::unique_ptr<ReservationPort> port_ = create_scsi_port(
+      [this](ByteSpan command, MutableByteSpan data, bool is_write) {
         commands_.push_back(encode_hex(command) + (is_write ? " " + encode_hex(data) : ""));
         if (!is_write) {
           copy_truncated(data_, data);
@@ -40,8 +41,41 @@ class ScsiPortTest : public testing::Test {
           replies_.pop_front();
         }
         return reply;
-      });
+      },
+      [this] { return initiator_name_; });
 };
+
+TEST_F(ScsiPortTest, ReadsWhetherTheWriteCacheIsEnabled) {
+  data_ = parse_hex("001a 0010 0000 0000 88 12 04");
+  EXPECT_EQ(port_->has_volatile_cache(), true);
+  EXPECT_THAT(commands_, ElementsAre("5a080800000000001c00"));
+  data_ = parse_hex("001a 0010 0000 0000 88 12 01");
+  EXPECT_EQ(port_->has_volatile_cache(), false);
+}
+
+TEST_F(ScsiPortTest, FindsTheKeyOfItsPath) {
+  EXPECT_THAT(port_->select_host_keys({1, 2, 3}).value(), ElementsAre());
+  EXPECT_EQ(commands_.size(), 1);
+  replies_ = {{.status = 0x18}, {.status = 0x18}};  // For the keys 0 and 1.
+  EXPECT_THAT(port_->select_host_keys({1, 2, 3}).value(), ElementsAre(2));
+}
+
+TEST_F(ScsiPortTest, FindsTheKeysOfOtherSessionsOfItsInitiator) {
+  initiator_name_ = "iqn.a";
+  std::string list;
+  ReservationKey key = 0;
+  for (std::string name : {"iqn.ab,i,0x01", "IQN.A,i,0x02", "iqn.a", "iqn.a"}) {
+    name.resize(16);
+    list +=
+        fmt::format("{:016x} {:024} 00000014 45000010 {}", ++key, 0, encode_hex(as_bytes(name)));
+  }
+  data_ = parse_hex("00000001 000000b0" + list);
+  EXPECT_THAT(port_->select_host_keys({1, 2, 3}).value(), ElementsAre(2, 3));
+  data_ = parse_hex(fmt::format("00000001 ffffffff {:016x} {:024} ffffffff", 1, 0));
+  EXPECT_THAT(port_->select_host_keys({1, 2, 3}).value(), ElementsAre());
+  add_sense("72 05 24 00");
+  EXPECT_THAT(port_->select_host_keys({1, 2, 3}).value(), ElementsAre());
+}
 
 TEST_F(ScsiPortTest, EncodesReservationChanges) {
   ASSERT_OK(port_->register_key(0x0102));

@@ -34,6 +34,12 @@ TestCluster::~TestCluster() {
   }
 }
 
+MembershipContext TestCluster::create_tool_context(BlockDevice& disk) {
+  const Address address{"tool", 7000};
+  tool_messenger_ = Messenger::create(get_tool_environment(), superblock_.secret, address).value();
+  return {get_tool_environment(), disk, superblock_, *tool_messenger_, {.address = address}, {}};
+}
+
 void TestCluster::start_node(size_t index) {
   TestNode& node = nodes_[index];
   node.tasks.cancel_all();

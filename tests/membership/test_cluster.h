@@ -5,7 +5,7 @@
 #include <map>
 
 #include "dlm/lock_manager.h"
-#include "membership/membership.h"
+#include "membership/membership_context.h"
 #include "rpc/messenger.h"
 #include "sim_disk/simulated_disk.h"
 
@@ -92,6 +92,8 @@ class TestCluster {
     return simulator_->run_task(tool_process_, std::move(task));
   }
   View read_view();
+  // For a part of Membership that runs on the same process. Call it once.
+  MembershipContext create_tool_context(BlockDevice& disk);
 
   TestNode& get_node(size_t index) { return nodes_[index]; }
   const View& get_view(size_t index) { return *get_node(index).get_membership().get_view(); }
@@ -137,6 +139,7 @@ class TestCluster {
   SimulatedDisk disk_;
   SimulatedProcess& tool_process_;
   std::unique_ptr<BlockDevice> tool_disk_;
+  std::unique_ptr<Messenger> tool_messenger_;
   Superblock superblock_;
   Duration replay_duration_ = 50ms;
   int replay_error_ = 0;
