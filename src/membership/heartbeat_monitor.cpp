@@ -18,23 +18,32 @@ Task<Result<bool>> HeartbeatMonitor::read_heartbeats(std::vector<NodeId> ids) {
     const SlotIndex first_slot = id->slot;
     const size_t sector_count =
         std::min<size_t>(ids.back().slot - first_slot + 1, max_sector_count);
+    const TimePoint read_time = loop_.get_time();
     const Buffer sectors = CO_TRY(co_await disk_.read(superblock_.get_heartbeat_offset(first_slot),
                                                       sector_count * sector_size));
     for (; id != ids.end() && id->slot < first_slot + sector_count; ++id) {
       const size_t offset = (id->slot - first_slot) * sector_size;
-      has_changed |= record_sector(*id, sectors.get_span().subspan(offset, sector_size));
+      has_changed |= record_sector(*id, sectors.get_span().subspan(offset, sector_size), read_time);
     }
   }
   co_return has_changed;
 }
 
-bool HeartbeatMonitor::record_sector(NodeId id, ByteSpan sector) {
-  Observation current{.change_time = loop_.get_time(), .change_clock_value = silence_clock_};
+bool HeartbeatMonitor::record_sector(NodeId id, ByteSpan sector, TimePoint read_time) {
+  const TimePoint now = loop_.get_time();
+  Observation current{.change_time = now,
+                      .change_clock_value = silence_clock_,
+                      .read_time = read_time,
+                      .renewal_bound = now};
   if (Result<Heartbeat> heartbeat = decode_heartbeat(sector, superblock_, id.slot)) {
     current.heartbeat = std::move(*heartbeat);
   }
   const auto [entry, is_first] = observations_.try_emplace(id, current);
   if (is_first || entry->second.heartbeat == current.heartbeat) {
+    Observation& previous = entry->second;
+    if (now - std::exchange(previous.read_time, read_time) > kMaxObservationGap) {
+      previous.renewal_bound = std::max(previous.renewal_bound, now - kMaxObservationGap);
+    }
     return false;
   }
   entry->second = std::move(current);
@@ -99,7 +108,7 @@ uint16_t HeartbeatMonitor::get_short_sequence(NodeId id) const {
 
 TimePoint HeartbeatMonitor::get_last_renewal_bound(NodeId id) const {
   // An undecodable sector proves nothing about the writes that preceded it.
-  return find_heartbeat(id) != nullptr ? observations_.at(id).change_time : loop_.get_time();
+  return find_heartbeat(id) != nullptr ? observations_.at(id).renewal_bound : loop_.get_time();
 }
 
 }  // namespace rollfs

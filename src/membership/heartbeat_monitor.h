@@ -10,6 +10,10 @@
 
 namespace rollfs {
 
+// Two reads of a sector within this time cannot miss a heartbeat that renews a lease, even if they
+// return the same content. See HeartbeatWriter.
+inline constexpr Duration kMaxObservationGap = 1s;
+
 // Returns the member that `heartbeat` means by `slot`, or null if a later one has that slot now.
 const Member* find_reported_member(const View& view, const Heartbeat& heartbeat, SlotIndex slot);
 
@@ -36,7 +40,8 @@ class HeartbeatMonitor {
   // Returns for how long the sector of `id` has been seen unchanged, here or by a reporter.
   [[nodiscard]] Duration get_silence(NodeId id) const;
   [[nodiscard]] SilentMember report_silence(NodeId id) const;
-  // Returns a time after the issue of every heartbeat of `id` that succeeded before the last read.
+  // Returns a time after the issue of every heartbeat of `id` that succeeded before the last read,
+  // and renews its lease.
   [[nodiscard]] TimePoint get_last_renewal_bound(NodeId id) const;
 
  private:
@@ -44,6 +49,8 @@ class HeartbeatMonitor {
     std::optional<Heartbeat> heartbeat;
     TimePoint change_time;        // When a read first returned `heartbeat`.
     Duration change_clock_value;  // `silence_clock_` at `change_time`.
+    TimePoint read_time;          // When the last read was issued.
+    TimePoint renewal_bound;
   };
 
   struct InheritedSilence {
@@ -53,7 +60,7 @@ class HeartbeatMonitor {
 
   [[nodiscard]] uint16_t get_short_sequence(NodeId id) const;
   // Returns true if `sector` differs from an earlier observation.
-  bool record_sector(NodeId id, ByteSpan sector);
+  bool record_sector(NodeId id, ByteSpan sector, TimePoint read_time);
 
   EventLoop& loop_;
   BlockDevice& disk_;

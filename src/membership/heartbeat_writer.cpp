@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/snapshot.h"
+#include "runtime/combinators.h"
 
 namespace rollfs {
 namespace {
@@ -20,6 +21,9 @@ Task<> HeartbeatWriter::run() {
     while (!has_latest_succeeded_ && context_.loop.get_time() < overtaking_time) {
       co_await completed_.wait_until(overtaking_time);
     }
+    if (has_latest_succeeded_ == true && pending_count_ > 0) {
+      co_await confirm_overtaking_heartbeat(issue_time);
+    }
     while (pending_count_ == kMaxPendingCount) {
       co_await completed_.wait();
     }
@@ -36,11 +40,12 @@ Task<> HeartbeatWriter::write_heartbeat() {
   }
   Heartbeat heartbeat = callbacks_.describe_member();
   heartbeat.sequence = ++issued_sequence_;
+  slot_ = heartbeat.id.slot;
+  latest_sector_ = Buffer::copy_from(encode_heartbeat(heartbeat, context_.superblock));
   has_latest_succeeded_.reset();
   // Durable, because an observer must never see a renewal revert to an earlier heartbeat.
   const Result<> written = co_await context_.disk.write(
-      context_.superblock.get_heartbeat_offset(heartbeat.id.slot),
-      {Buffer::copy_from(encode_heartbeat(heartbeat, context_.superblock))}, Durability::kDurable);
+      context_.superblock.get_heartbeat_offset(slot_), {latest_sector_}, Durability::kDurable);
   --pending_count_;
   if (heartbeat.sequence == issued_sequence_) {
     has_latest_succeeded_ = written.has_value();
@@ -50,7 +55,8 @@ Task<> HeartbeatWriter::write_heartbeat() {
   }
   if (written) {
     ++success_count_;
-    lease_expiry_ = is_overtaking ? lease_expiry_ : issue_time + timeouts_.lease;
+    lease_expiry_ =
+        is_overtaking ? lease_expiry_ : std::max(lease_expiry_, issue_time + timeouts_.lease);
   } else if (written.error().code == kErrorFenced) {
     is_fenced_ = true;
   } else {
@@ -59,6 +65,24 @@ Task<> HeartbeatWriter::write_heartbeat() {
   }
   completed_.notify_all();
   callbacks_.on_completion(written);
+}
+
+// Only this member writes its sector, and the latest heartbeat has completed. So if the sector
+// still has it, no repetition of an earlier one has replaced it.
+Task<> HeartbeatWriter::confirm_overtaking_heartbeat(TimePoint issue_time) {
+  if (!callbacks_.has_overtaking_renewals()) {
+    co_return;
+  }
+  co_await sleep_for(context_.loop, kMaxObservationGap + kMaxObservationGap / 8);
+  const Result<Buffer> sector = co_await run_with_timeout(
+      context_.loop, kMaxObservationGap,
+      context_.disk.read(context_.superblock.get_heartbeat_offset(slot_), latest_sector_.size()));
+  if (sector && std::ranges::equal(sector->get_span(), latest_sector_.get_span()) &&
+      callbacks_.has_overtaking_renewals()) {
+    count_probe("membership.overtaking_renewal");
+    lease_expiry_ = issue_time + timeouts_.lease;
+    callbacks_.on_completion({});
+  }
 }
 
 Task<> HeartbeatWriter::flush_heartbeat() {

@@ -10,15 +10,17 @@
 namespace rollfs {
 
 // The kernel repeats a lost SCSI command only after 30 s. So once a heartbeat has been pending for
-// the lease duration, further ones overtake it, and show that the member is alive. They do not
-// renew the lease: if only the reply was lost, the repetition restores a content that an observer
-// has seen before, and hides them from it.
+// the lease duration, further ones overtake it, and show that the member is alive. If only the
+// reply was lost, the repetition restores a content that an observer has seen before, and can hide
+// them from it. So they renew the lease only after they have stayed on the disk for
+// kMaxObservationGap.
 class HeartbeatWriter {
  public:
   struct Callbacks {
     // Returns the content of the next heartbeat, other than its sequence.
     std::function<Heartbeat()> describe_member;
-    // Follows each completed write.
+    std::function<bool()> has_overtaking_renewals;
+    // Follows each completed write, and each later renewal.
     std::function<void(const Result<>&)> on_completion;
   };
 
@@ -40,11 +42,14 @@ class HeartbeatWriter {
 
  private:
   Task<> write_heartbeat();
+  Task<> confirm_overtaking_heartbeat(TimePoint issue_time);
 
   MembershipContext& context_;
   Timeouts timeouts_;
   Callbacks callbacks_;
   TimePoint lease_expiry_{};
+  SlotIndex slot_ = 0;
+  Buffer latest_sector_;
   uint64_t issued_sequence_ = 0;
   uint64_t flushed_sequence_ = 0;  // No earlier heartbeat can replace this one.
   uint64_t success_count_ = 0;

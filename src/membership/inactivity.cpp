@@ -9,7 +9,12 @@ Task<Result<bool>> verify_inactivity(EventLoop& loop, BlockDevice& disk, ViewSto
   if (view.is_clean_shutdown() && (!holder || holder == view.writer_key)) {
     co_return true;
   }
-  // A thousand nodes may do this at once, so only the first and the last read cover every member.
+  // A thousand nodes may do this at once, so in a large cluster only the first and the last read
+  // cover every member. That gap delays the replay (kMaxObservationGap).
+  constexpr size_t kMaxWatchedCount = 64;
+  const std::vector<NodeId> watched_ids = view.members.size() <= kMaxWatchedCount
+                                              ? view.get_member_ids()
+                                              : std::vector{view.coordinator};
   const ViewRecordHeader first_header = CO_TRY(co_await store.read_newest_header());
   CO_TRY(co_await monitor.read_heartbeats(view.get_member_ids()));
   const Duration interval = view.timeouts.heartbeat_interval;
@@ -23,11 +28,9 @@ Task<Result<bool>> verify_inactivity(EventLoop& loop, BlockDevice& disk, ViewSto
     if (header != first_header || new_holder != holder) {
       co_return false;
     }
-    if (!view.members.empty()) {
-      const bool has_changed = CO_TRY(co_await monitor.read_heartbeats({view.coordinator}));
-      if (has_changed) {
-        co_return false;
-      }
+    const bool has_changed = CO_TRY(co_await monitor.read_heartbeats(watched_ids));
+    if (has_changed) {
+      co_return false;
     }
   }
   const bool has_changed = CO_TRY(co_await monitor.read_heartbeats(view.get_member_ids()));

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "membership/shard_assignment.h"
+#include "rpc/protocol_version.h"
 
 namespace rollfs {
 namespace {
@@ -20,6 +21,11 @@ LocalMember::LocalMember(MembershipContext& context, Admission admission)
       committed_epoch_(admission.id.incarnation),
       heartbeats_(context, timeouts_,
                   {.describe_member = [this] { return describe_member(); },
+                   .has_overtaking_renewals =
+                       [this] {
+                         return view_ &&
+                                has_feature(view_->active_version, kOvertakingRenewalFeature);
+                       },
                    .on_completion = std::bind_front(&LocalMember::handle_heartbeat_result, this)}) {
 }
 

@@ -35,6 +35,8 @@ inline constexpr ProtocolFeature kOpenFileFeature{kProtocol12};
 inline constexpr ProtocolFeature kDirectoryTimesFeature{kProtocol12};
 // EDEADLK for cycles of POSIX locks that span nodes.
 inline constexpr ProtocolFeature kDeadlockProbeFeature{kProtocol12};
+// A heartbeat that overtakes a pending one can renew the lease.
+inline constexpr ProtocolFeature kOvertakingRenewalFeature{kProtocol12};
 // A slot table can continue in records: SlotEntryKind::kExtension.
 inline constexpr ProtocolFeature kTableExtensionFeature{kProtocol12};
 // Range locks in PR, and the locks that they imply. Writers take them in CW under any version.

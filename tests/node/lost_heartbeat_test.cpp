@@ -2,6 +2,7 @@
 // does.
 #include <gtest/gtest.h>
 
+#include "rpc/protocol_version.h"
 #include "sim_cluster/simulated_cluster.h"
 #include "support/probe_counter.h"
 #include "support/result_matchers.h"
@@ -9,26 +10,48 @@
 namespace rollfs {
 namespace {
 
-TEST(LostHeartbeatTest, EvictsNobodyAndRenewsNoLeaseThatItCouldHide) {
-  for (const size_t index : {0, 1}) {  // Node 0 coordinates.
-    SimulatedCluster cluster;
-    ASSERT_OK(cluster.start_all_nodes());
-    cluster.advance_clock(5s);
-    SimulatedNode& node = cluster.get_node(index);
-    const uint64_t epoch = node.get_status().view->epoch;
-    const ProbeCounter probes;
-    node.set_write_delay(
-        {.first_offset = cluster.get_superblock().get_heartbeat_offset(0), .max_delay = 1h});
-    cluster.advance_clock(600ms);
-    node.set_write_delay({});
-    cluster.advance_clock(30s);
-    ASSERT_GT(probes.get_count("membership.heartbeat_overtaken"), 0);
-    EXPECT_EQ(node.get_status().remaining_lease, 0s);
-    ASSERT_TRUE(cluster.wait_until([&] { return node.get_status().remaining_lease > 0s; }, 1h));
-    EXPECT_EQ(node.get_status().rejoin_count, 0);
-    EXPECT_EQ(node.get_status().view->epoch, epoch);
+// The parameter is the index of the node. Node 0 coordinates.
+class LostHeartbeatTest : public testing::TestWithParam<size_t> {
+ protected:
+  void SetUp() override { ASSERT_OK(cluster_.start_all_nodes()); }
+
+  void lose_heartbeat() {
+    cluster_.advance_clock(5s);
+    epoch_ = node_.get_status().view->epoch;
+    node_.set_write_delay(
+        {.first_offset = cluster_.get_superblock().get_heartbeat_offset(0), .max_delay = 1h});
+    cluster_.advance_clock(600ms);
+    node_.set_write_delay({});
+    cluster_.advance_clock(4500ms);
+    ASSERT_GT(probes_.get_count("membership.heartbeat_overtaken"), 0);
   }
+
+  void TearDown() override {
+    EXPECT_EQ(node_.get_status().rejoin_count, 0);
+    EXPECT_EQ(node_.get_status().view->epoch, epoch_);
+  }
+
+  [[nodiscard]] bool has_lease() const { return node_.get_status().remaining_lease > 0s; }
+
+  SimulatedCluster cluster_;
+  SimulatedNode& node_ = cluster_.get_node(GetParam());
+  ProbeCounter probes_;
+  uint64_t epoch_ = 0;
+};
+
+TEST_P(LostHeartbeatTest, LaterHeartbeatsRenewTheLease) {
+  lose_heartbeat();
+  EXPECT_FALSE(cluster_.wait_until([&] { return !has_lease(); }, 30s));
 }
+
+TEST_P(LostHeartbeatTest, Protocol11RenewsNoLeaseThatItCouldHide) {
+  ASSERT_OK(node_.change_version(kProtocol11));
+  lose_heartbeat();
+  EXPECT_FALSE(cluster_.wait_until([&] { return has_lease(); }, 30s));
+  EXPECT_TRUE(cluster_.wait_until([&] { return has_lease(); }, 1h));
+}
+
+INSTANTIATE_TEST_SUITE_P(CoordinatorAndMember, LostHeartbeatTest, testing::Values(0, 1));
 
 }  // namespace
 }  // namespace rollfs
