@@ -66,7 +66,8 @@ class MappingClient : public ChildClient {
   struct MappedFile {
     int descriptor = -1;
     bool is_writable = false;
-    uint64_t* words = nullptr;  // An address in the child. Null if the kernel lacks MAP_SHARED.
+    bool is_shared = true;      // Without MAP_SHARED in the kernel, the mapping serves only loads.
+    uint64_t* words = nullptr;  // An address in the child.
     // The stores since the last msync, and the reads of this node that saw them.
     std::vector<HistoryEvent> pending_events;
   };
@@ -83,16 +84,18 @@ class MappingClient : public ChildClient {
     return file.words + (get_offset(object) / sizeof(uint64_t));
   }
 
-  Result<uint64_t*> map_file(int descriptor, int protection) {
+  Result<uint64_t*> map_file(MappedFile& file) {
+    const int protection = PROT_READ | (file.is_writable && file.is_shared ? PROT_WRITE : 0);
+    const int flags = file.is_shared ? MAP_SHARED : MAP_PRIVATE;
     const Result<int64_t> address = get_child().invoke_call(
         "mmap",
-        [=] {
+        [protection, flags, descriptor = file.descriptor] {
           return std::bit_cast<int64_t>(
-              ::mmap(nullptr, kMappingSize, protection, MAP_SHARED, descriptor, 0));
+              ::mmap(nullptr, kMappingSize, protection, flags, descriptor, 0));
         },
         /*expected_error=*/ENODEV);
-    if (!address && address.error().code == ENODEV) {
-      return nullptr;
+    if (!address && address.error().code == ENODEV && std::exchange(file.is_shared, false)) {
+      return map_file(file);
     }
     return std::bit_cast<uint64_t*>(TRY(address));
   }
@@ -102,9 +105,8 @@ class MappingClient : public ChildClient {
     if (!files_.contains(file_index)) {
       MappedFile file{.is_writable = (file_index + get_context().node) % 3 != 0};
       file.descriptor = TRY(get_child_descriptor(file_index, file.is_writable ? O_RDWR : O_RDONLY));
-      file.words = TRY(record_call({.action = HistoryAction::kOtherIo}, [&] {
-        return map_file(file.descriptor, PROT_READ | (file.is_writable ? PROT_WRITE : 0));
-      }));
+      file.words =
+          TRY(record_call({.action = HistoryAction::kOtherIo}, [&] { return map_file(file); }));
       files_.emplace(file_index, file);
     }
     return &files_.at(file_index);
@@ -126,10 +128,9 @@ class MappingClient : public ChildClient {
     for (int index = 0; index < kAccessesPerStep; ++index) {
       TRY(probe_daemon());
       const uint64_t object = first_object + get_random().generate_below(kRegistersPerFile);
-      const bool uses_mapping =
-          file.words != nullptr && get_random().generate_bool(kMappedAccessProbability);
+      const bool uses_mapping = get_random().generate_bool(kMappedAccessProbability);
       if (file.is_writable && get_random().generate_bool(kHistoryWriteProbability)) {
-        TRY(write_register(file, object, uses_mapping));
+        TRY(write_register(file, object, uses_mapping && file.is_shared));
       } else {
         TRY(read_register(file, object, uses_mapping));
       }
