@@ -157,6 +157,7 @@ TEST_P(MappedRingReadTest, FinishedSubmissionOfTheSameRangeGetsNoData) {
     return ring_.run_transfer(IORING_OP_READ, source, buffer, 3, 1, 0, GetParam());
   });
   EXPECT_EQ(other.load_text(0, 3), "new");
+  EXPECT_EQ(other.synchronize(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(InlineAndOnAWorker, MappedRingReadTest, testing::Values(0, IOSQE_ASYNC));

@@ -9,6 +9,13 @@ namespace {
 
 constexpr size_t kWritablePageSize = 8 * kMiB;
 
+// munmap() would wait for the write-back with the address space locked, which the session shares.
+void store_and_unmap(const FileDescriptor& file, size_t offset, std::string_view text) {
+  const SharedMapping mapping(file, offset + text.size());
+  mapping.store_text(offset, text);
+  EXPECT_EQ(mapping.synchronize(), 0);
+}
+
 class PageWriterTest : public MountedSession {
  protected:
   void SetUp() override {
@@ -49,7 +56,7 @@ TEST_F(PageWriterTest, ReadOnlyMappingPinsNothing) {
 
 TEST_F(PageWriterTest, LastWritableDescriptorUnpinsTheFile) {
   create_remotely("file", "....");
-  SharedMapping(open_file("file"), 4).store_text(0, "a");
+  store_and_unmap(open_file("file"), 0, "a");
   EXPECT_TRUE(wait_on_loop([&] { return !filesystem_.get_file("file").is_pinned; }));
   EXPECT_EQ(read_remotely("file"), "a...");
 }
@@ -100,7 +107,7 @@ TEST_F(PageWriterTest, FirstWritableOpenWaitsForACopyThatDiscardsPages) {
       wait_until([&] { return is_open() || get_probe_count("fuse.open_waited_for_copy") > 1; }));
   EXPECT_FALSE(is_open());
   unblock_calls();
-  SharedMapping(file.get(), 4).store_text(3, "s");
+  store_and_unmap(file.get(), 3, "s");
   EXPECT_EQ(copy.get(), 2);
   EXPECT_EQ(read_text(open_file("target")), "cc.s");
 }
