@@ -86,6 +86,7 @@ run_applications() {
   local second_mount=
   [[ ! $filesystem =~ moosefs|glusterfs|native ]] || second_mount="\${MOUNT_POINT%0}1"
   run_on_all_nodes "((NODE_INDEX != 0)) || SOURCE_TREE=${SOURCE_TREE:-} PYTHON=${PYTHON:-} \
+    STEPS='${STEPS:-sources imports}' \
     $script_directory/../measure-applications.sh \$MOUNT_POINT $second_mount"
 }
 

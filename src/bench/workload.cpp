@@ -31,7 +31,7 @@ Result<> PhaseClient::repeat_operation(const std::function<Result<>(uint64_t ind
   const Phase& phase = schedule_.phase;
   restart_timer();
   for (uint64_t count = 0; count < max_count && operation_start_time_ < schedule_.deadline &&
-                           !schedule_.run.is_stopped();
+                           !schedule_.run.is_stopped() && !phase.stop_token.stop_requested();
        ++count) {
     const uint64_t index = schedule_.next_operation_index++;
     if (index >= phase.operation_count.value_or(UINT64_MAX)) {
@@ -64,8 +64,29 @@ Result<WorkloadReport> WorkloadRun::execute(const Workload& workload,
   return WorkloadReport{.phases = std::move(run.phases_), .outcome = result ? removal : result};
 }
 
-Result<> WorkloadRun::run_phase(const Phase& phase,
-                                const std::function<Result<>(PhaseClient&)>& run_client) {
+Result<> WorkloadRun::run_phase(const Phase& phase, const ClientFunction& run_client) {
+  PhaseReport report = TRY(measure_phase(phase, run_client));
+  phases_.push_back(std::move(report));
+  return {};
+}
+
+Result<> WorkloadRun::run_phase_with_background(const Phase& phase,
+                                                const ClientFunction& run_client, Phase background,
+                                                const ClientFunction& run_background_client) {
+  Result<PhaseReport> background_report;
+  std::jthread background_thread([&](std::stop_token stop_token) {
+    background.stop_token = std::move(stop_token);
+    background_report = measure_phase(background, run_background_client);
+  });
+  const Result<PhaseReport> report = measure_phase(phase, run_client);
+  background_thread = {};
+  phases_.push_back(TRY(report));
+  phases_.push_back(TRY(background_report));
+  return {};
+}
+
+Result<PhaseReport> WorkloadRun::measure_phase(const Phase& phase,
+                                               const ClientFunction& run_client) {
   report_progress(fmt::format("phase: {}", phase.name));
   std::optional<NodeSampler> sampler;
   if (options_.read_node_counters && options_.read_node_counters(options_.mountpoints.front())) {
@@ -80,7 +101,8 @@ Result<> WorkloadRun::run_phase(const Phase& phase,
   const uint64_t phase_seed = derive_key(options_.seed, phases_.size());
   for (size_t index = 0; index < phase.client_count; ++index) {
     threads.push_back(start_client_thread([&, index](MutableByteSpan buffer) {
-      PhaseClient client(schedule, mounts_.get_mount(phase.first_mount_index + index),
+      PhaseClient client(schedule,
+                         mounts_.get_mount(phase.first_mount_index + (index * phase.mount_step)),
                          derive_key(phase_seed, index), buffer);
       start_signal.wait();
       run_.check_result(run_client(client));
@@ -112,8 +134,7 @@ Result<> WorkloadRun::run_phase(const Phase& phase,
   if (sampler) {
     report.nodes = sampler->finish();
   }
-  phases_.push_back(std::move(report));
-  return {};
+  return report;
 }
 
 Result<> WorkloadRun::run_operations(

@@ -1,6 +1,8 @@
 // The runner of the closed-loop workloads, each of which is a sequence of measured phases.
 #pragma once
 
+#include <stop_token>
+
 #include "bench/bench_random.h"
 #include "bench/latency_histogram.h"
 #include "bench/node_sampler.h"
@@ -30,7 +32,7 @@ struct WorkloadOptions {
 // Clients repeat an operation until either limit of the phase is reached.
 struct Phase {
   std::string name;
-  size_t first_mount_index = 0;  // Client i uses mount first_mount_index + i, wrapping around.
+  size_t first_mount_index = 0;
   size_t client_count = 1;
   std::optional<Duration> duration;
   std::optional<uint64_t> operation_count;  // Over all clients.
@@ -38,6 +40,9 @@ struct Phase {
   // The operations in one call of the operation function, for those that take about as long as
   // reading the clock. The recorded latency is their mean.
   uint64_t batch_size = 1;
+  size_t mount_step =
+      1;  // Client i uses mount first_mount_index + i * mount_step, wrapping around.
+  std::stop_token stop_token;  // Ends the phase early.
 };
 
 struct PhaseReport {
@@ -97,11 +102,16 @@ struct WorkloadReport {
 
 class WorkloadRun {
  public:
+  using ClientFunction = std::function<Result<>(PhaseClient&)>;
+
   // Fails only if the tree cannot be created. Ends the process if a mount hangs.
   static Result<WorkloadReport> execute(const Workload& workload, const WorkloadOptions& options);
 
   // Calls `run_client` on each thread of `phase`.
-  Result<> run_phase(const Phase& phase, const std::function<Result<>(PhaseClient&)>& run_client);
+  Result<> run_phase(const Phase& phase, const ClientFunction& run_client);
+  // As run_phase(), while the clients of `background` run too. That phase is reported second.
+  Result<> run_phase_with_background(const Phase& phase, const ClientFunction& run_client,
+                                     Phase background, const ClientFunction& run_background_client);
   // As run_phase(), for clients that need no state of their own.
   Result<> run_operations(const Phase& phase,
                           const std::function<Result<>(PhaseClient&, uint64_t index)>& operation);
@@ -122,6 +132,8 @@ class WorkloadRun {
  private:
   WorkloadRun(const WorkloadOptions& options, std::string_view tree_name)
       : options_(options), mounts_(options.mountpoints, tree_name) {}
+
+  Result<PhaseReport> measure_phase(const Phase& phase, const ClientFunction& run_client);
 
   const WorkloadOptions& options_;
   BenchMounts mounts_;

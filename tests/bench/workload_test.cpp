@@ -46,6 +46,7 @@ class WorkloadTest : public BenchFixture {
 
 TEST_F(WorkloadTest, CountsOperationsAndRemovesTheTree) {
   EXPECT_EQ(measure_phases("sequential").at("read").at("count"), 3);
+  EXPECT_EQ(measure_phases("streams").at("read").at("count"), 6);
   EXPECT_EQ(measure_phases("listing").at("list").at("count"), 1200);
   EXPECT_EQ(measure_phases("populate").at("fill_tree").at("count"), 1050);
   options_.parameters.duration = 1h;
@@ -56,6 +57,7 @@ TEST_F(WorkloadTest, CountsOperationsAndRemovesTheTree) {
 
 TEST_F(WorkloadTest, EndsTimedPhasesAfterTheirDuration) {
   for (const auto& [name, phase] : {std::pair{"append", "append"},
+                                    {"append-follow", "append"},
                                     {"stat", "deep"},
                                     {"scratch-private", "scratch"},
                                     {"scratch-shared", "scratch"},
@@ -80,8 +82,12 @@ TEST_F(WorkloadTest, DetectsWrongData) {
   set_phase_action("read", [&] { write_file(get_tree() / "data", std::string(3 * kMiB, 'x')); });
   expect_wrong_data(get_outcome("sequential"), "data");
   expect_wrong_data(get_outcome("small-write"), "data");
+  set_phase_action("read", [&] { write_file(get_tree() / "data1", std::string(3 * kMiB, 'x')); });
+  expect_wrong_data(get_outcome("streams"), "data1");
   set_phase_action("append", [&] { write_file(get_tree() / "data", "foreign record"); });
   expect_wrong_data(get_outcome("append"), "torn or foreign");
+  options_.parameters.duration = 1h;
+  expect_wrong_data(get_outcome("append-follow"), "missing, torn or foreign");
   EXPECT_TRUE(fs::is_empty(volume_));
 }
 
