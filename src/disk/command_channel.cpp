@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "disk/stream_connection.h"
 
 namespace rollfs {
 namespace {
@@ -27,6 +28,13 @@ CommandChannel::CommandChannel(Environment environment, DiskEndpoint endpoint,
       stall_timeout_(kMinStallTimeout),
       scope_(environment.loop) {
   scope_.spawn(maintain_connection());
+}
+
+std::unique_ptr<CommandChannel> CommandChannel::create_stream_channel(size_t index) const {
+  DiskClientIdentity identity = identity_;
+  identity.lane = static_cast<DiskLane>(static_cast<size_t>(DiskLane::kFirstStream) + index);
+  return std::make_unique<CommandChannel>(environment_, endpoint_, std::move(identity),
+                                          description_, nullptr);
 }
 
 Task<CommandChannel::Reply> CommandChannel::execute_command(DiskRequestHeader header,
@@ -122,16 +130,19 @@ Task<> CommandChannel::reconnect() {
     while (!std::exchange(is_login_due_, false) && unsent_.empty() && unanswered_.empty()) {
       co_await command_queued_.wait();
     }
-    Result<DiskConnection> result = co_await connect_to_disk(environment_, endpoint_, identity_);
-    if (result && result->description.image_id != description_.image_id) {
-      result = make_error(ENODEV, "disk {} now serves image {:x} instead of {:x}",
-                          endpoint_.address.to_string(), result->description.image_id.value(),
-                          description_.image_id.value());
+    Result<DiskConnection> result = co_await connect_lane();
+    if (!result && result.error().code == EPROTO && is_stream_lane()) {
+      is_unsupported_ = true;
+      fail_commands(result.error());
+      continue;
     }
     if (result) {
       // The login has aborted the commands of the previous connection.
       connection_ = std::move(result->connection);
       description_ = result->description;
+      if (is_stream_lane()) {
+        count_probe("disk.stream_lane_connected");
+      }
       requeue_unanswered_commands();
       send_commands();
       co_return;
@@ -140,6 +151,30 @@ Task<> CommandChannel::reconnect() {
       log_warning("{}; retrying", result.error().to_string());
     }
     co_await sleep_for(environment_.loop, delay);
+  }
+}
+
+Task<Result<DiskConnection>> CommandChannel::connect_lane() {
+  DiskConnection lane = CO_TRY(co_await connect_to_disk(environment_, endpoint_, identity_));
+  if (lane.description.image_id != description_.image_id) {
+    co_return make_error(ENODEV, "disk {} now serves image {:x} instead of {:x}",
+                         endpoint_.address.to_string(), lane.description.image_id.value(),
+                         description_.image_id.value());
+  }
+  if (is_stream_lane() && environment_.reactor != nullptr) {
+    lane.connection =
+        CO_TRY(make_stream_connection(*environment_.reactor, std::move(lane.connection)));
+    lane.connection->set_frame_size_limit(kMaxDiskFrameSize);
+  }
+  co_return lane;
+}
+
+// The unanswered commands went to an earlier server, which has exited.
+void CommandChannel::fail_commands(const Error& error) {
+  requeue_unanswered_commands();
+  for (; !unsent_.empty(); unsent_.pop_front()) {
+    unsent_.front().reply = Reply{Failure(error)};
+    unsent_.front().completed.notify_all();
   }
 }
 

@@ -25,6 +25,12 @@ class CommandChannel {
   // Commands are sent in the order of the calls.
   Task<Reply> execute_command(DiskRequestHeader header, BufferList payload);
 
+  // Returns the channel of the stream lane `index` of the same initiator.
+  [[nodiscard]] std::unique_ptr<CommandChannel> create_stream_channel(size_t index) const;
+  // True if the server lacks this stream lane. The commands that were waiting have then failed
+  // without effect, and there must be no further one.
+  [[nodiscard]] bool is_unsupported() const { return is_unsupported_; }
+
   // As of the latest connection.
   [[nodiscard]] const DiskDescription& get_description() const { return description_; }
 
@@ -54,6 +60,9 @@ class CommandChannel {
   void requeue_unanswered_commands();
   Task<> maintain_connection();
   Task<> reconnect();
+  Task<Result<DiskConnection>> connect_lane();
+  void fail_commands(const Error& error);
+  [[nodiscard]] bool is_stream_lane() const { return identity_.lane >= DiskLane::kFirstStream; }
   Task<> receive_responses(Completion<Error>& failure);
   Task<> detect_stall(Completion<Error>& failure);
 
@@ -63,6 +72,7 @@ class CommandChannel {
   DiskDescription description_;
   std::unique_ptr<Connection> connection_;
   bool is_login_due_ = false;  // Even without a command.
+  bool is_unsupported_ = false;
 
   uint64_t last_request_id_ = 0;
   IntrusiveList<Command> unsent_;

@@ -149,7 +149,7 @@ Task<Result<VerifiedDiskLogin>> receive_disk_login(Connection& connection, Rando
   ByteReader reader(message);
   const auto login = reader.read<DiskLogin>();
   const std::string_view label = as_text(reader.get_remaining());
-  if (reader.has_failed() || login.lane > DiskLane::kControl) {
+  if (reader.has_failed() || static_cast<size_t>(login.lane) >= kDiskLaneCount) {
     co_return make_error(EPROTO, "malformed login of {} bytes for lane {}", message.size(),
                          static_cast<int>(login.lane));
   }

@@ -1,6 +1,7 @@
 #include "disk/open_device.h"
 
 #include "base/probe.h"
+#include "base/stream_detector.h"
 #include "disk/command_channel.h"
 #include "disk/kernel_device.h"
 
@@ -110,7 +111,7 @@ class TcpBlockDevice final : public BlockDevice {
 
   Task<Result<>> register_key(ReservationKey key) override {
     // Otherwise a write of the previous incarnation could execute under the new key.
-    co_await bulk_channel_.drain_cancelled_commands();
+    co_await drain_cancelled_transfers();
     CO_TRY(co_await change_reservation(DiskOpcode::kRegister, key));
     unflushed_writes_.forget_lost_writes();
     co_return {};
@@ -138,7 +139,7 @@ class TcpBlockDevice final : public BlockDevice {
 
   Task<> drain_cancelled_commands() override {
     co_await small_channel_.drain_cancelled_commands();
-    co_await bulk_channel_.drain_cancelled_commands();
+    co_await drain_cancelled_transfers();
   }
 
   void save_initiator(SnapshotWriter& writer) const override {
@@ -150,11 +151,36 @@ class TcpBlockDevice final : public BlockDevice {
   void restore_initiator(SnapshotReader& reader) override {
     small_channel_.restore_state(reader);
     bulk_channel_.restore_state(reader);
+    stream_channels_ = {};
     reader.read_into(unflushed_writes_);
   }
 
  private:
   using Reply = CommandChannel::Reply;
+
+  Task<> drain_cancelled_transfers() {
+    co_await bulk_channel_.drain_cancelled_commands();
+    for (const std::unique_ptr<CommandChannel>& channel : stream_channels_) {
+      if (channel) {
+        co_await channel->drain_cancelled_commands();
+      }
+    }
+  }
+
+  CommandChannel& select_channel(uint64_t transfer_size) {
+    if (transfer_size <= kMaxSmallTransferSize) {
+      return small_channel_;
+    }
+    if (!stream_detector_.record_transfer(transfer_size, loop_.get_time())) {
+      return bulk_channel_;
+    }
+    const size_t index = stream_command_count_++ % kStreamLaneCount;
+    std::unique_ptr<CommandChannel>& channel = stream_channels_.at(index);
+    if (!channel) {
+      channel = bulk_channel_.create_stream_channel(index);
+    }
+    return channel->is_unsupported() ? bulk_channel_ : *channel;
+  }
 
   // Retries EIO.
   Task<Reply> execute_command(DiskRequestHeader header, BufferList payload) {
@@ -163,11 +189,13 @@ class TcpBlockDevice final : public BlockDevice {
       co_return Reply{make_error(EINVAL, "transfer of {} bytes exceeds the maximum of {} bytes",
                                  transfer_size, kMaxTransferSize)};
     }
-    CommandChannel& channel =
-        transfer_size > kMaxSmallTransferSize ? bulk_channel_ : small_channel_;
+    CommandChannel& channel = select_channel(transfer_size);
     Duration delay = kFirstRetryDelay;
     for (int attempt = 1;; ++attempt, delay *= 2) {
       Reply reply = co_await channel.execute_command(header, payload);
+      if (!reply.result && channel.is_unsupported()) {
+        co_return co_await execute_command(header, std::move(payload));
+      }
       if (reply.result || reply.result.error().code != EIO || attempt == kMaxAttemptCount) {
         co_return reply;
       }
@@ -196,6 +224,9 @@ class TcpBlockDevice final : public BlockDevice {
   DiskDescription description_;
   CommandChannel small_channel_;
   CommandChannel bulk_channel_;
+  std::array<std::unique_ptr<CommandChannel>, kStreamLaneCount> stream_channels_;
+  StreamDetector stream_detector_;
+  size_t stream_command_count_ = 0;
   Mutex reservation_mutex_;
   UnflushedWrites unflushed_writes_;
 };

@@ -23,7 +23,11 @@ using DiskNonce = std::array<std::byte, 16>;
 using DiskAuthenticator = std::array<std::byte, 32>;
 
 // An initiator has one connection per lane, so that a heartbeat never queues behind bulk data.
-enum class DiskLane : uint8_t { kSmall = 0, kBulk = 1, kControl = 2 };
+// The stream lanes let several threads on each side share a sustained transfer.
+enum class DiskLane : uint8_t { kSmall = 0, kBulk = 1, kControl = 2, kFirstStream = 3 };
+inline constexpr size_t kStreamLaneCount = 4;
+inline constexpr size_t kDiskLaneCount =
+    static_cast<size_t>(DiskLane::kFirstStream) + kStreamLaneCount;
 
 enum class DiskOpcode : uint8_t {
   kRead = 1,

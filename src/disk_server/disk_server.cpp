@@ -55,7 +55,7 @@ class ReactorThread {
   std::jthread thread_;
 };
 
-// Each data lane has its own threads, so that a heartbeat never waits for a bulk transfer. One more
+// The small lane has its own threads, so that a heartbeat never waits for a bulk transfer. One more
 // thread accepts connections and serves the control lane.
 class ThreadedDiskServer final : public DiskServer {
  public:
@@ -89,9 +89,11 @@ class ThreadedDiskServer final : public DiskServer {
 
  private:
   void assign_connection(std::unique_ptr<Connection> accepted, VerifiedDiskLogin login) {
-    const auto lane_index = static_cast<size_t>(login.identity.lane);
+    const DiskLane lane =
+        login.identity.lane < DiskLane::kFirstStream ? login.identity.lane : DiskLane::kBulk;
+    const auto lane_index = static_cast<size_t>(lane);
     size_t thread_index = lane_index * threads_per_lane_;
-    if (login.identity.lane != DiskLane::kControl) {
+    if (lane != DiskLane::kControl) {
       thread_index += connection_counts_.at(lane_index)++ % threads_per_lane_;
     }
     Reactor& reactor = *reactors_[thread_index];

@@ -88,7 +88,7 @@ class DiskTarget {
 
  private:
   // The current queue of each data lane, or null.
-  using InitiatorQueues = std::array<CommandQueue*, 2>;
+  using InitiatorQueues = std::array<CommandQueue*, kDiskLaneCount>;
 
   DiskTarget(Image& image, ReservationTable reservations, uint64_t power_cycle_id);
 

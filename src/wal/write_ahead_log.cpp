@@ -15,7 +15,8 @@ constexpr uint64_t kMaxHomeWriteSize = 32 * kKiB;
 // The disk works on the first part of a larger write while the others are still being transferred.
 constexpr uint64_t kMaxDataWriteSize = 256 * kKiB;
 constexpr uint64_t kMaxEntriesInFlight = 4;
-constexpr uint64_t kMaxStagedSize = 2 * kMiB;
+constexpr uint64_t kMaxBulkStagedSize = 2 * kMiB;
+constexpr uint64_t kMaxStagedSize = 2 * kMaxBulkStagedSize;
 // Sectors reach home this soon, so that a later downconversion usually has nothing to write.
 constexpr Duration kCheckpointInterval = 1s;
 
@@ -149,12 +150,19 @@ Task<Result<>> WriteAheadLog::wait_for_capacity() {
   co_return get_status();
 }
 
+Task<Result<>> WriteAheadLog::wait_for_bulk_capacity() {
+  while (!failure_ && staged_size_ >= kMaxBulkStagedSize) {
+    co_await commit_progress_.wait();
+  }
+  co_return get_status();
+}
+
 void WriteAheadLog::schedule_commit() {
   if (!commit_deadline_) {
     commit_deadline_ = environment_.loop.get_time() + kCommitInterval;
     committer_wakeup_.notify_all();
   }
-  if (is_transaction_full()) {
+  if (staged_size_ >= kMaxBulkStagedSize || is_transaction_full()) {
     request_commit();
   }
 }

@@ -93,6 +93,8 @@ class WriteAheadLog {
   // True if the running transaction may grow by one more operation.
   [[nodiscard]] bool has_capacity() const;
   Task<Result<>> wait_for_capacity();
+  // Precedes that for a large write, which thereby leaves room for small operations.
+  Task<Result<>> wait_for_bulk_capacity();
 
   // Stands for the changes that were made before it was taken.
   struct CommitMark {

@@ -1,6 +1,7 @@
 // A simulated disk with two initiators, and the data patterns of the disk tests.
 #pragma once
 
+#include "base/stream_detector.h"
 #include "sim_disk/simulated_disk.h"
 #include "support/result_matchers.h"
 
@@ -13,6 +14,14 @@ inline Bytes make_filled_bytes(size_t size, uint8_t value) { return Bytes(size, 
 inline Task<Result<>> write_filled(BlockDevice& device, uint64_t offset, size_t size, uint8_t value,
                                    Durability durability = Durability::kDurable) {
   return device.write(offset, {Buffer::copy_from(make_filled_bytes(size, value))}, durability);
+}
+
+// Reads so much that the next large transfers take the stream lanes.
+inline Task<Result<>> start_stream(BlockDevice& device) {
+  for (uint64_t size = 0; size < StreamDetector::kMinStreamSize; size += kMiB) {
+    CO_TRY(co_await device.read(0, kMiB));
+  }
+  co_return {};
 }
 
 inline Bytes copy_bytes(const Buffer& buffer) {

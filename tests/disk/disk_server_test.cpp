@@ -5,7 +5,10 @@
 
 #include "disk/control_client.h"
 #include "disk/disk_fixture.h"
+#include "disk/protocol.h"
+#include "runtime/combinators.h"
 #include "runtime/reactor.h"
+#include "support/probe_counter.h"
 #include "support/temporary_directory.h"
 
 namespace rollfs {
@@ -75,6 +78,29 @@ TEST_F(DiskServerTest, DataAndReservationsSurviveARestart) {
   const std::unique_ptr<BlockDevice> unregistered = open_device().value();
   EXPECT_EQ(get_error_code(run_task(write_filled(*unregistered, 0, 512, 1))), kErrorFenced);
   EXPECT_THAT(run_task(unregistered->read_keys()).value(), ElementsAre(7));
+}
+
+TEST_F(DiskServerTest, StreamLanesTransferDataAcrossARestart) {
+  ASSERT_OK(restart_server());
+  const std::unique_ptr<BlockDevice> device = open_device().value();
+  Buffer data = Buffer::allocate(3 * kMiB);
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_OK(restart_server());
+    for (ProbeCounter probes; probes.get_count("disk.stream_lane_connected") < kStreamLaneCount;) {
+      environment.random.fill_bytes(data.get_mutable_span());
+      std::vector<Task<Result<>>> writes;
+      while (writes.size() < 8) {
+        writes.push_back(device->write(writes.size() * data.size(),
+                                       {data.slice(0, 100), data.slice(100, data.size() - 100)},
+                                       Durability::kVolatile));
+      }
+      ASSERT_OK(run_task(run_all(environment.loop, std::move(writes))));
+      for (uint64_t index = 0; index < 8; ++index) {
+        const Buffer result = run_task(device->read(index * data.size(), data.size())).value();
+        ASSERT_TRUE(as_text(result.get_span()) == as_text(data.get_span()));
+      }
+    }
+  }
 }
 
 TEST_F(DiskServerTest, GrowsForConnectedClientsAndKeepsItsSizeAcrossARestart) {

@@ -158,5 +158,34 @@ TEST_P(FileDataTest, CacheStaysWithinItsSize) {
   EXPECT_GT(cached_size, kCacheSize / 2);
 }
 
+using BulkWriteTest = FilesystemTest;
+
+TEST_F(BulkWriteTest, WaitingLargeWritesLeaveRoomForSmallCalls) {
+  start_cluster({.node_count = 1});
+  SimulatedNode& node = get_node(0);
+  const std::string data = generate_data(kMiB / 4, 1);
+  std::vector<InodeId> files;
+  while (files.size() < 40) {
+    files.push_back(require_value(node.create_file(fmt::format("/stream{}", files.size()))));
+    ASSERT_OK(node.run_task(node.get_mount().change_range(
+        files.back(), {.size = data.size(), .allocates_space = true})));
+  }
+  cluster_->advance_clock(1s);
+  cluster_->get_disk().pause_commands(1s);
+  std::deque<PendingCall<void>> writes;
+  for (const InodeId file : files) {
+    writes.emplace_back(node,
+                        node.get_mount().write(file, 0, as_bytes(std::string_view(data)), {}));
+    cluster_->advance_clock(1ms);
+  }
+  const PendingCall<Entry> creation(
+      node, node.get_mount().create(kRootInode, "scratch", {.mode = S_IFREG | 0644}));
+  cluster_->advance_clock(1ms);
+  EXPECT_TRUE(creation.is_finished());
+  for (PendingCall<void>& write : writes) {
+    EXPECT_OK(write.wait_for_result());
+  }
+}
+
 }  // namespace
 }  // namespace rollfs

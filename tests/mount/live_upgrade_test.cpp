@@ -281,6 +281,28 @@ TEST_F(LiveUpgradeTest, UpgradesEveryNodeUnderLoad) {
   }
 }
 
+// Other threads than the event loop read the requests and send the replies of a stream.
+TEST_F(LiveUpgradeTest, LosesNoRequestOfAStream) {
+  ASSERT_TRUE(start_cluster(1));
+  std::atomic<size_t> round_count = 0;
+  std::list<std::jthread> streams;
+  while (streams.size() < 6) {
+    streams.emplace_back([&, index = streams.size()](const std::stop_token& stop_token) {
+      const FileDescriptor file = open_file(get_path(0, std::to_string(index)), O_RDWR | O_CREAT);
+      while (!stop_token.stop_requested()) {
+        const std::string data(kMiB / 2, static_cast<char>(++round_count));
+        write_at(file, 0, data);
+        ASSERT_TRUE(is_same_data(read_at(file, 0, data.size()), data));
+      }
+    });
+  }
+  for (int upgrade_count = 0; upgrade_count < 3; ++upgrade_count) {
+    const size_t target_count = round_count + 200;
+    ASSERT_TRUE(wait_until([&] { return round_count > target_count; }, kRecoveryTimeout));
+    ASSERT_TRUE(upgrade_node(0));
+  }
+}
+
 TEST_F(LiveUpgradeTest, ReplacesSupervisorWhichKeepsItsDuties) {
   ASSERT_TRUE(start_cluster(1));
   const Path binary = get_directory() / "rollfs-copy";

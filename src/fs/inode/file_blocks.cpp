@@ -10,6 +10,7 @@ namespace {
 
 // On a full volume, the written blocks of each aligned chunk of a preallocated range are a prefix.
 constexpr uint64_t kChunkBlockCount = kMiB / kBlockSize;
+constexpr size_t kMinBulkWriteSize = 64 * kKiB;
 
 Buffer slice_blocks(const Buffer& data, uint64_t first_index, uint64_t count) {
   return data.slice(first_index * kBlockSize, count * kBlockSize);
@@ -99,6 +100,9 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
     count_probe("fs.unlink_committed_for_write");
     CO_TRY(co_await volume_.log.commit());
     inode.has_durable_link = false;
+  }
+  if (!stays_in_cache && data.size() >= kMinBulkWriteSize) {
+    CO_TRY(co_await volume_.log.wait_for_bulk_capacity());
   }
   if (inode.get_fields().block_count > 0) {
     CO_TRY(co_await load_for_write(inode, first_block, end_block));

@@ -1,6 +1,7 @@
 #include "fuse/protocol/request_queue.h"
 
 #include "fs/filesystem.h"
+#include "fuse/protocol/request_reader.h"
 
 namespace rollfs {
 namespace {
@@ -24,12 +25,11 @@ size_t get_read_size(const Request& request) {
 
 }  // namespace
 
-Result<RequestQueue::Iterator> RequestQueue::read_request(FuseChannel channel) {
+Result<RequestQueue::Iterator> RequestQueue::read_request(RequestReader& reader) {
   if (spare_buffers_.empty()) {
     spare_buffers_.push_back(Buffer::allocate(kBufferSize));
   }
-  const MutableByteSpan buffer = spare_buffers_.back().get_mutable_span();
-  const size_t size = TRY(channel.read_request(buffer));
+  const size_t size = TRY(reader.read_request(spare_buffers_.back()));
   if (size == 0) {
     return end();
   }
@@ -39,7 +39,7 @@ Result<RequestQueue::Iterator> RequestQueue::read_request(FuseChannel channel) {
   const auto request = spare_requests_.begin();
   requests_.splice(end(), spare_requests_, request);
 
-  ArgumentReader message(buffer.first(size));
+  ArgumentReader message(spare_buffers_.back().get_span().first(size));
   // Resets every field that the previous request in this element has set.
   static_cast<Request&>(*request) = {.header = message.read<fuse_in_header>(),
                                      .arguments = message.get_remaining()};

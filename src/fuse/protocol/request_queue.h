@@ -11,6 +11,8 @@
 
 namespace rollfs {
 
+class RequestReader;
+
 struct PendingRequest : Request, ScheduledRequest {
   bool is_interrupted = false;             // Its thread has received a signal.
   bool has_refreshed_permissions = false;  // See PermissionRefresher.
@@ -25,7 +27,7 @@ class RequestQueue {
   using Iterator = std::list<PendingRequest>::iterator;
 
   // Appends the next request of the kernel. Returns end() if there is none.
-  Result<Iterator> read_request(FuseChannel channel);
+  Result<Iterator> read_request(RequestReader& reader);
   void erase(Iterator request);
 
   [[nodiscard]] size_t get_memory_size() const { return memory_size_; }

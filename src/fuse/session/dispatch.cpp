@@ -13,16 +13,16 @@ constexpr Duration kTimeSlice = 200us;
 Task<Result<>> KernelSession::receive_requests() {
   std::optional<TimePoint> slice_end;
   while (true) {
-    if (memory_limiter_.check_full()) {
+    if (memory_limiter_.check_full() && reader_.try_stop_threads()) {
       co_await memory_limiter_.wait_for_memory();
     }
     if (mode_ == Mode::kSuspended) {
       co_await wait_until_resumed();
     }
-    const RequestIterator request = CO_TRY(requests_.read_request(channel_));
+    const RequestIterator request = CO_TRY(requests_.read_request(reader_));
     if (request == requests_.end()) {
       slice_end.reset();
-      co_await watch_->readable.wait();
+      co_await reader_.wait_for_request();
       continue;
     }
     const TimePoint now = loop_.get_time();

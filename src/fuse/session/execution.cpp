@@ -166,10 +166,14 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
   }
   open_files_.correct_reply(request, *result);
   pages_.end_request(request);
+  const bool is_sent =
+      !mapped_reads_.may_lose_data(request) && read_replies_.try_send_reply(request, *result);
   mapped_reads_.record_reply(request);
   recorder_.record_reply(request, entry_inode);
-  metadata_cache_.send_reply(request, *result, inode,
-                             is_current ? backend_->get_lease_expiry() : TimePoint());
+  if (!is_sent) {
+    metadata_cache_.send_reply(request, *result, inode,
+                               is_current ? backend_->get_lease_expiry() : TimePoint());
+  }
   open_files_.record_reply(request, &*result);
   if (entry_inode != 0) {
     shared_state_.inodes_with_pages.extend(entry_inode);

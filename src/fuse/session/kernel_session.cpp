@@ -10,7 +10,8 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
       channel_(channel),
       shared_state_(shared_state),
       options_(std::move(options)),
-      watch_(std::move(watch)),
+      reader_(reactor, channel, std::move(watch)),
+      read_replies_(reactor, channel),
       init_responder_(channel),
       workers_(reactor),
       pages_(

@@ -11,7 +11,9 @@
 #include "fuse/open_files/open_file_tracker.h"
 #include "fuse/operations/operations.h"
 #include "fuse/protocol/init_responder.h"
+#include "fuse/protocol/read_reply_sender.h"
 #include "fuse/protocol/request_queue.h"
+#include "fuse/protocol/request_reader.h"
 #include "fuse/recovery/count_reconciler.h"
 #include "fuse/recovery/request_recorder.h"
 #include "fuse/session.h"
@@ -151,7 +153,8 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   FuseChannel channel_;
   SharedState& shared_state_;
   SessionOptions options_;
-  std::unique_ptr<DescriptorWatch> watch_;
+  RequestReader reader_;
+  ReadReplySender read_replies_;
   MountBackend* backend_ = nullptr;
 
   InitResponder init_responder_;
