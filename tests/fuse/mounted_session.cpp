@@ -53,10 +53,10 @@ void MountedSession::TearDown() {
 }
 
 Task<Result<>> MountedSession::serve_until_torn_down() {
-  const SharedState::Pointer state = CO_TRY(SharedState::create());
+  shared_state_ = CO_TRY(SharedState::create());
   SessionOptions options = get_options();
   options.device_number = get_device_number(mount_->get_mountpoint());
-  session_ = CO_TRY(FuseSession::create(*reactor_, mount_->get_channel(), *state, options));
+  session_ = CO_TRY(FuseSession::create(*reactor_, mount_->get_channel(), *shared_state_, options));
   tasks_ = std::make_unique<TaskScope>(reactor_->get_environment().loop);
   tasks_->spawn_inline(expect_success(session_->serve_requests(lease_)));
   co_await teardown_requested_.take_value();

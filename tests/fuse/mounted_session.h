@@ -57,6 +57,8 @@ class MountedSession : public testing::Test {
   }
   void unblock_calls();
 
+  [[nodiscard]] FuseChannel get_channel() const { return mount_->get_channel(); }
+  [[nodiscard]] const SharedState& get_shared_state() const { return *shared_state_; }
   uint64_t get_request_count(fuse_opcode opcode);
   uint64_t get_probe_count(const std::string& name);
   void set_lease_expiry(TimePoint expiry);
@@ -69,6 +71,7 @@ class MountedSession : public testing::Test {
   Task<Result<>> serve_until_torn_down();
 
   std::optional<KernelMount> mount_;
+  SharedState::Pointer shared_state_;
   std::unique_ptr<Reactor> reactor_;
   std::unique_ptr<TaskScope> tasks_;
   Completion<bool> teardown_requested_;

@@ -79,9 +79,10 @@ class PrivateMapping {
     return static_cast<const volatile uint8_t*>(address_)[offset];
   }
 
-  [[nodiscard]] bool is_first_page_cached() const {
+  [[nodiscard]] bool is_first_page_cached() const { return is_page_cached(0); }
+  [[nodiscard]] bool is_page_cached(size_t offset) const {
     unsigned char state = 0;
-    CHECK(::mincore(address_, 1, &state) == 0);
+    CHECK(::mincore(static_cast<char*>(address_) + offset, 1, &state) == 0);
     return (state & 1U) != 0;
   }
 

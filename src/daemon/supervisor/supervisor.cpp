@@ -6,12 +6,12 @@
 #include <sys/wait.h>
 
 #include <fstream>
-#include <future>
 #include <set>
 #include <thread>
 
 #include "base/log.h"
 #include "base/system_log.h"
+#include "daemon/supervisor/cache_invalidator.h"
 #include "daemon/supervisor/restart_policy.h"
 #include "daemon/upgrade/handover_protocol.h"
 #include "fuse/process/process_watcher.h"
@@ -24,8 +24,6 @@ namespace {
 constexpr int kNiceValue = -10;
 constexpr int kReadySignal = SIGUSR1;
 constexpr Duration kPollInterval = 1s;
-// An invalidation that takes longer is presumably blocked by a READ that the daemon has not served.
-constexpr Duration kInvalidationTimeout = 20ms;
 constexpr Duration kFinalInvalidationTimeout = 1s;
 // The lease is not watched during execve(), which therefore starts only this long before its end.
 constexpr Duration kMinLeaseForReplacement = 1500ms;
@@ -81,14 +79,11 @@ class Supervisor {
         log_error("the daemon is not restarted: {}", result.error().to_string());
         break;
       }
-      invalidate_pages();
+      caches_.invalidate_pages();
       watch_daemon(signals);
     }
-    invalidate_pages();
-    const auto deadline = std::chrono::steady_clock::now() + kFinalInvalidationTimeout;
-    for (const std::future<void>& invalidation : invalidations_) {
-      invalidation.wait_until(deadline);
-    }
+    caches_.invalidate_pages();
+    caches_.wait_until_idle(kFinalInvalidationTimeout);
     if (state_.is_leaving || !is_ready_) {
       if (const Result<> result = mount_.unmount(); !result) {
         log_error("{}", result.error().to_string());
@@ -191,8 +186,7 @@ class Supervisor {
 
   // execve() would wait for the threads of unfinished invalidations.
   void replace_outdated_binary() {
-    erase_finished_invalidations();
-    if (daemon_.handover_count == replaced_handover_count_ || !invalidations_.empty() ||
+    if (daemon_.handover_count == replaced_handover_count_ || !caches_.wait_until_idle(0s) ||
         state_.lease_expiry.load() < SystemClock().get_time() + kMinLeaseForReplacement) {
       return;
     }
@@ -232,44 +226,10 @@ class Supervisor {
       return std::min(expiry - now, kPollInterval);
     }
     if (std::exchange(handled_expiry_, expiry) != expiry) {
-      invalidate_attributes();
-      invalidate_pages();
+      caches_.invalidate_attributes();  // A late caller starts a timeout that outlasts the lease.
+      caches_.invalidate_pages();
     }
     return kPollInterval;
-  }
-
-  // A caller that runs late starts a timeout that outlasts the lease. Without the attributes of a
-  // directory, the kernel uses no name in it either.
-  void invalidate_attributes() {
-    const KernelInodeId id_limit = state_.inodes_with_pages.get_id_limit();
-    start_invalidation([channel = mount_.get_channel(state_.get_node_ids()), id_limit] {
-      for (KernelInodeId inode = FUSE_ROOT_ID; inode == FUSE_ROOT_ID || inode < id_limit; ++inode) {
-        channel.invalidate_attributes(inode);
-      }
-    });
-  }
-
-  // One thread per inode, so that a blocked invalidation does not hold up the others.
-  void invalidate_pages() {
-    for (const KernelInodeId inode : state_.inodes_with_pages.list_inodes()) {
-      start_invalidation([channel = mount_.get_channel(state_.get_node_ids()), inode] {
-        channel.invalidate_pages(inode, {});
-      });
-    }
-  }
-
-  void start_invalidation(std::function<void()> function) {
-    std::packaged_task<void()> task(std::move(function));
-    invalidations_.push_back(task.get_future());
-    std::thread(std::move(task)).detach();
-    invalidations_.back().wait_for(kInvalidationTimeout);
-    erase_finished_invalidations();
-  }
-
-  void erase_finished_invalidations() {
-    std::erase_if(invalidations_, [](const std::future<void>& invalidation) {
-      return invalidation.wait_for(0s) == std::future_status::ready;
-    });
   }
 
   Result<> reap_daemon() {
@@ -302,7 +262,7 @@ class Supervisor {
   DaemonIdentity daemon_;
   uint32_t replaced_handover_count_;  // That of the last attempt to replace the binary.
   TimePoint handled_expiry_;
-  std::vector<std::future<void>> invalidations_;  // Those that have not finished.
+  CacheInvalidator caches_{mount_.get_channel(state_.get_node_ids()), state_.inodes_with_pages};
 };
 
 }  // namespace

@@ -62,7 +62,11 @@ class Predecessor {
     CO_TRY(explain_result(co_await run_preflight(), "the end of its checks"));
     co_await create_writers();
     const ScopeExit lift_restriction([&] { daemon_.get_session().lift_caching_restriction(); });
-    co_await daemon_.get_session().restrict_caching();
+    if (!co_await run_with_timeout(loop_, kRetryTimeout, restrict_caching())) {
+      co_return make_error(ETIMEDOUT,
+                           "a caller has not run, or a mapping was not written back, within {} s",
+                           kRetryTimeout / 1s);
+    }
     co_await prune_idle_inodes(loop_, daemon_.get_workers(), context_.channel,
                                daemon_.get_session().get_inode_table());
     const TimePoint deadline = loop_.get_time() + kRetryTimeout;
@@ -89,6 +93,11 @@ class Predecessor {
     SnapshotWriter mount;
     SnapshotWriter node;
   };
+
+  Task<Result<>> restrict_caching() {
+    co_await daemon_.get_session().restrict_caching();
+    co_return {};
+  }
 
   [[nodiscard]] uint64_t count_inodes() const {
     return daemon_.get_session().get_inode_table().get_id_limit();

@@ -14,9 +14,8 @@ namespace {
 constexpr Duration kBlockingDelay = 5ms;
 constexpr Duration kMaxBlockingDelay = 100ms;
 constexpr Duration kDeadlockPollInterval = 1ms;
-// A name is removed if its caller has not run by this time. That is harmless unless it is in use.
+// A name that is not in use is removed if its caller has not run by this time.
 constexpr Duration kIdleNameRemovalDelay = 100ms;
-constexpr Duration kUsedNameRemovalDelay = 20s;
 constexpr Duration kRemovalPollInterval = 10ms;
 
 void erase_expired_lookups(DirectoryState& directory, TimePoint now) {
@@ -255,7 +254,7 @@ Task<> NameRevoker::expire_names(KernelInodeId parent, Revocation revocation) {
 Task<> NameRevoker::wait_for_caller(TrackedReply reply, TimePoint start_time) {
   const KernelInode& inode = table_.get_inode(reply.inode);
   const bool may_be_used = inode.is_directory || inode.open_count > 0;
-  TimePoint deadline = start_time + (may_be_used ? kUsedNameRemovalDelay : kIdleNameRemovalDelay);
+  TimePoint deadline = may_be_used ? TimePoint::max() : start_time + kIdleNameRemovalDelay;
   const auto was_found = std::make_shared<bool>(false);
   std::shared_ptr<WorkerThreads::Job> removal;
   const std::vector replies = {reply};
