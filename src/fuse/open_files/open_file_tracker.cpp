@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/probe.h"
+#include "fuse/open_files/program_pages.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
@@ -21,6 +22,8 @@ OpenFileTracker::OpenFileTracker(const SizeSynchronizer::Dependencies& dependenc
                                  std::function<bool()> is_draining)
     : loop_(dependencies.loop),
       channel_(dependencies.channel),
+      workers_(dependencies.workers),
+      pages_(dependencies.pages),
       table_(dependencies.table),
       sizes_(dependencies.sizes),
       is_draining_(std::move(is_draining)),
@@ -151,6 +154,12 @@ Task<> OpenFileTracker::wait_in_request(KernelInodeId inode) {
   }
 }
 
+bool OpenFileTracker::may_load_mapped_library(const Request& request) const {
+  const KernelInodeId inode = request.header.nodeid;
+  return request.header.opcode == FUSE_OPEN && pages_.has_pages(inode) &&
+         may_load_library(request, table_.get_inode(inode));
+}
+
 bool OpenFileTracker::needs_completion(Request& request, const Reply& reply, bool is_abandoned) {
   if (std::holds_alternative<CreateReply>(reply.body)) {
     begin_open(request, request.entry_inode);
@@ -160,7 +169,7 @@ bool OpenFileTracker::needs_completion(Request& request, const Reply& reply, boo
       return true;
     }
   }
-  if (must_wait_for_copy(request)) {
+  if (must_wait_for_copy(request) || may_load_mapped_library(request)) {
     return true;
   }
   const KernelInodeId inode = find_resized_inode(request);
@@ -183,6 +192,9 @@ Task<> OpenFileTracker::complete_request(Request& request, Reply& reply, bool is
     co_await wait_for_copy(request);
   }
   if (request.header.opcode == FUSE_OPEN) {
+    if (may_load_mapped_library(request) && co_await is_called_by_loader(workers_, request)) {
+      enable_page_cache(reply);
+    }
     co_return;
   }
   if (auto* created = std::get_if<CreateReply>(&reply.body)) {
@@ -201,6 +213,8 @@ void OpenFileTracker::correct_reply(Request& request, Reply& reply) {
     descriptors_.confirm_open(inode);
     if (auto* created = std::get_if<CreateReply>(&reply.body)) {
       created->entry.attr.size = find_latest_size(inode).value_or(created->entry.attr.size);
+    } else if (get_file_use(get_open_flags(request)) == ExclusiveUse::kExecute) {
+      enable_page_cache(reply);
     }
   } else if (request.header.opcode == FUSE_SETATTR) {
     // The kernel stores this size even if an update has overtaken the reply.

@@ -55,6 +55,7 @@ class OpenFileTracker {
   [[nodiscard]] bool is_opening_copy_target(const Request& request) const;
   [[nodiscard]] bool must_wait_for_copy(const Request& request);
   Task<> wait_for_copy(const Request& request);
+  [[nodiscard]] bool may_load_mapped_library(const Request& request) const;
   void begin_open(Request& request, KernelInodeId inode);
   void record_close(KernelInodeId inode);
   [[nodiscard]] std::optional<uint64_t> find_latest_size(KernelInodeId inode) const;
@@ -63,6 +64,8 @@ class OpenFileTracker {
 
   EventLoop& loop_;
   FuseChannel channel_;
+  WorkerThreads& workers_;
+  PageInvalidator& pages_;
   InodeTable& table_;
   SizeUpdater& sizes_;
   std::function<bool()> is_draining_;

@@ -127,6 +127,8 @@ std::optional<BlockedSystemCall> read_blocked_system_call(uint32_t thread_id) {
   for (uint64_t& argument : call.arguments) {
     fields >> argument;
   }
+  uint64_t stack_pointer = 0;
+  fields >> stack_pointer >> call.program_counter;
   return fields ? std::optional(call) : std::nullopt;
 }
 

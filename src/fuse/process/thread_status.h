@@ -37,6 +37,7 @@ struct ThreadCredentials {
 struct BlockedSystemCall {
   int64_t number = 0;
   std::array<uint64_t, 6> arguments{};
+  uint64_t program_counter = 0;
 };
 
 // Returns /proc/TID/status, or an empty string if the thread is not visible. Unlike `stat` and
