@@ -23,7 +23,7 @@ class ReadReplySender {
  private:
   EventLoop& loop_;
   FuseChannel channel_;
-  StreamDetector detector_;
+  ParallelStreamDetector detector_;
   std::atomic<size_t> unsent_count_ = 0;
   WorkerThreads workers_;
 };

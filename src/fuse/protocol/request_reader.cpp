@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "base/work_counters.h"
+#include "fuse/protocol/request.h"
 
 namespace rollfs {
 
@@ -9,10 +10,15 @@ Result<size_t> RequestReader::read_request(Buffer& buffer) {
   return threads_ ? read_from_threads(buffer) : read_on_loop(buffer);
 }
 
+bool RequestReader::record_request(const Buffer& buffer, size_t size) {
+  return size >= StreamDetector::kMinTransferSize &&
+         detector_.record_transfer(size, loop_.get_time(),
+                                   ArgumentReader(buffer.get_span()).read<fuse_in_header>().pid);
+}
+
 Result<size_t> RequestReader::read_on_loop(Buffer& buffer) {
   const size_t size = TRY(channel_.read_request(buffer.get_mutable_span()));
-  if (size < StreamDetector::kMinTransferSize ||
-      !detector_.record_transfer(size, loop_.get_time())) {
+  if (!record_request(buffer, size)) {
     return size;
   }
   // Without a free descriptor, the event loop continues to read.
@@ -30,9 +36,8 @@ Result<size_t> RequestReader::read_on_loop(Buffer& buffer) {
 Result<size_t> RequestReader::read_from_threads(Buffer& buffer) {
   const size_t size = TRY(threads_->take_request(buffer));
   get_work_counters().fuse_requests += size > 0 ? 1 : 0;
-  const TimePoint now = loop_.get_time();
-  detector_.record_transfer(size, now);
-  if (now >= detector_.get_end_time()) {
+  record_request(buffer, size);
+  if (loop_.get_time() >= detector_.get_end_time()) {
     threads_->request_stop();
   }
   if (size > 0 || !threads_->is_drained()) {

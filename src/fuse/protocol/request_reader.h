@@ -26,13 +26,15 @@ class RequestReader {
   Task<> stop_threads();
 
  private:
+  // Returns true if the request is part of a stream.
+  bool record_request(const Buffer& buffer, size_t size);
   Result<size_t> read_on_loop(Buffer& buffer);
   Result<size_t> read_from_threads(Buffer& buffer);
 
   Reactor& reactor_;
   EventLoop& loop_;
   FuseChannel channel_;
-  StreamDetector detector_;
+  ParallelStreamDetector detector_;
   std::unique_ptr<ReaderThreads> threads_;
   std::unique_ptr<DescriptorWatch> watch_;  // Of `threads_` if they exist, else of `channel_`.
   WaitQueue threads_stopped_;
