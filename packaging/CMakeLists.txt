@@ -13,8 +13,14 @@ add_custom_target(documentation
 
 install(TARGETS portable_rollfs DESTINATION bin)
 file(REAL_PATH ${isal_LINK_LIBRARIES} isal_file)
-install(FILES ${isal_file} DESTINATION ${private_library_directory} RENAME libisal.so.2)
-install(FILES /usr/share/doc/libisal2/copyright DESTINATION share/doc/rollfs RENAME copyright.isa-l)
+execute_process(COMMAND ${CMAKE_OBJDUMP} --private-headers ${isal_file}
+                COMMAND awk "$1 == \"SONAME\" {printf $2}"
+                OUTPUT_VARIABLE isal_soname COMMAND_ERROR_IS_FATAL ANY)
+string(REPLACE .so. "" isal_package ${isal_soname})  # Debian Policy, 8.1
+install(FILES ${isal_file} DESTINATION ${private_library_directory} RENAME ${isal_soname})
+install(FILES /usr/share/doc/${isal_package}/copyright DESTINATION share/doc/rollfs
+        RENAME copyright.isa-l)
+install(TARGETS rollfs-mmap DESTINATION ${private_library_directory})
 install(DIRECTORY sbin/ DESTINATION sbin USE_SOURCE_PERMISSIONS)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY ${manual_directory} DESTINATION share/man)
@@ -46,8 +52,8 @@ set(CPACK_RPM_PACKAGE_RELOCATABLE OFF)
 set(CPACK_PACKAGE_RELOCATABLE OFF)
 set(CPACK_RPM_PACKAGE_REQUIRES "fuse3, util-linux")
 set(CPACK_RPM_SPEC_MORE_DEFINE "%define _build_id_links none
-%define __requires_exclude ^libisal
-%define __provides_exclude ^libisal")
+%define __requires_exclude ^${isal_soname}
+%define __provides_exclude_from ^/usr/${private_library_directory}/")
 set(CPACK_RPM_SPEC_INSTALL_POST /bin/true)  # Keeps the executable identical in both packages.
 # Other packages own these, with modes that would conflict.
 set(CPACK_RPM_EXCLUDE_FROM_AUTO_FILELIST_ADDITION

@@ -8,6 +8,12 @@ add_custom_command(OUTPUT ${sysroot_prefix}/is_complete
   COMMAND ${CMAKE_COMMAND} -E touch ${sysroot_prefix}/is_complete
   COMMENT "Installing the sysroot of glibc 2.34 with micromamba")
 add_custom_target(sysroot DEPENDS ${sysroot_prefix}/is_complete)
+set(sysroot_options --sysroot=${sysroot_prefix}/x86_64-conda-linux-gnu/sysroot --gcc-toolchain=/usr)
+
+add_library(rollfs-mmap MODULE EXCLUDE_FROM_ALL read_only_mappings.cpp)
+target_link_options(rollfs-mmap PRIVATE ${sysroot_options} -nostdlib++ -static-libgcc)
+target_compile_options(rollfs-mmap PRIVATE -fno-exceptions)
+add_dependencies(rollfs-mmap sysroot)
 
 # Debian has no static fmt or spdlog. The users of spdlog are therefore compiled again with its
 # header-only variant, and take precedence over their objects in rollfs_base.
@@ -19,7 +25,7 @@ set_target_properties(portable_rollfs PROPERTIES
 target_include_directories(portable_rollfs PRIVATE ${source_directory})
 target_compile_definitions(portable_rollfs PRIVATE SPDLOG_FMT_EXTERNAL
                                                    ROLLFS_VERSION="${PROJECT_VERSION}")
-add_dependencies(portable_rollfs sysroot rollfs)
+add_dependencies(portable_rollfs sysroot rollfs rollfs-mmap)
 
 # By their paths, since the targets would add their shared libraries.
 get_directory_property(layers DIRECTORY ${source_directory} BUILDSYSTEM_TARGETS)
@@ -31,8 +37,7 @@ find_library(GCC_LIBRARY libgcc_s.so.1 REQUIRED)
 target_link_libraries(portable_rollfs PRIVATE ${layers} ${SODIUM_ARCHIVE} ${BLKID_LIBRARY}
                                               ${GCC_LIBRARY} PkgConfig::isal)
 # The shared libraries of the build machine refer to its own glibc.
-target_link_options(portable_rollfs PRIVATE
-                    --sysroot=${sysroot_prefix}/x86_64-conda-linux-gnu/sysroot --gcc-toolchain=/usr
+target_link_options(portable_rollfs PRIVATE ${sysroot_options}
                     -static-libstdc++ -static-libgcc LINKER:--allow-shlib-undefined)
 
 # Enterprise Linux has no ISA-L, and Debian no static one, so the packages contain the shared one.

@@ -72,6 +72,7 @@ check_libraries() {
     library && NF == 4 {print library, $4}' output.txt)
 }
 
+# Sets `isal_library`.
 check_contents() {
   expect_status 0 dpkg-deb --extract "$package" deb
   expect_status 0 rpm --install --nodeps --root "$directory/rpm" "$rpm_package"
@@ -80,7 +81,8 @@ check_contents() {
   for file in rpm/usr/bin/rollfs "rpm$private_library_directory"/*; do
     check_libraries "$file"
   done
-  expect_output "libisal.so.2 => $directory/rpm/" ldd "$directory/rpm/usr/bin/rollfs"
+  isal_library=$(basename "rpm$private_library_directory"/libisal.*)
+  expect_output "$isal_library => $directory/rpm/" ldd "$directory/rpm/usr/bin/rollfs"
   expect_output 'Intel Corporation' cat rpm/usr/share/doc/rollfs/copyright.isa-l
   [[ $(rpm --query --requires --provides --package "$rpm_package") != *libisal* ]] ||
     fail "the RPM requires or provides the private libisal"
@@ -151,7 +153,7 @@ check_upgrade() {
   new_pid=$(get_daemon_pid a)
   [[ $new_pid != "$old_pid" ]] || fail "the upgrade did not replace the daemon"
   expect_output '^/usr/bin/rollfs$' readlink "/proc/$new_pid/exe"
-  expect_output " $private_library_directory/libisal.so.2$" cat "/proc/$new_pid/maps"
+  expect_output " $private_library_directory/$isal_library$" cat "/proc/$new_pid/maps"
   expect_status 0 cmp cgroup.txt "/proc/$new_pid/cgroup"
   echo upgraded >&3
   exec 3>&-
@@ -160,7 +162,7 @@ check_upgrade() {
 
 check_copied_executable() {
   cp /usr/bin/rollfs rollfs-copy
-  expect_output "=> $private_library_directory/libisal.so.2" ldd ./rollfs-copy
+  expect_output "=> $private_library_directory/$isal_library" ldd ./rollfs-copy
 }
 
 check_umount() {
