@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "fuse/mapping/write_back_barrier.h"
 #include "fuse/mounted_session.h"
 #include "fuse/process/fatal_signal.h"
 
@@ -51,6 +52,7 @@ class KilledCallerTest : public MountedSession {
       struct sigaction action{};
       action.sa_handler = [](int /*signal*/) {};
       ::sigaction(SIGUSR1, &action, nullptr);
+      std::signal(SIGINT, SIG_DFL);  // A background job of a shell ignores it.
       ::_exit(get_errno(call()));
     }
     EXPECT_TRUE(wait_until([&] { return get_request_count(opcode) > count; }));
@@ -120,7 +122,13 @@ TEST_F(KilledCallerTest, HandledSignalGivesNoError) {
   interrupt_caller(writer);
   // The death of this process proves that the session has examined the first one.
   char byte = 0;
-  expect_death(start_caller(FUSE_READ, [&] { return ::pread(file_.get(), &byte, 1, 0); }), SIGKILL);
+  const pid_t reader = start_caller(FUSE_READ, [&] { return ::pread(file_.get(), &byte, 1, 0); });
+  ASSERT_EQ(::kill(reader, SIGKILL), 0);
+  EXPECT_TRUE(wait_until([&] { return get_probe_count("fuse.caller_killed") > 0; }));
+  if (has_copied_write_backs()) {  // Then its close() needs the inode lock, which the writer holds.
+    set_lease_expiry(TimePoint::max());
+  }
+  EXPECT_EQ(wait_for_status(reader), SIGKILL);
   set_lease_expiry(TimePoint::max());
   EXPECT_EQ(wait_for_status(writer), 0);
   EXPECT_EQ(read_text(file_), "data");

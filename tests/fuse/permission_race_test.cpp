@@ -31,8 +31,18 @@ class PermissionRaceTest : public MountedSession {
     MountedSession::SetUp();
   }
 
+  void TearDown() override {
+    files_.clear();
+    MountedSession::TearDown();
+  }
+
+  // Keeps the descriptor: before Linux 6.16, close() waits for a call that holds the inode lock.
+  int get_open_error(int flags) {
+    return get_errno(files_.emplace_back(open_file("file", flags)).get());
+  }
+
   int open_as_user(int flags) {
-    return call_as_user([&] { return get_errno(open_file("file", flags).get()); });
+    return call_as_user([&] { return get_open_error(flags); });
   }
 
   void change_remotely(uint32_t permissions, uint32_t user_id, uint32_t group_id) {
@@ -44,6 +54,9 @@ class PermissionRaceTest : public MountedSession {
       attributes.group_id = group_id;
     });
   }
+
+ private:
+  std::vector<FileDescriptor> files_;
 };
 
 // The kernel stores no attributes while the fallocate() runs.
@@ -54,7 +67,7 @@ TEST_F(PermissionRaceTest, OpenObeysNewPermissionsDuringFallocate) {
       start_blocked_call("change_range", [&] { return ::fallocate(file.get(), 0, 0, 9); });
   change_remotely(0600, kOtherUser, 0);
   EXPECT_EQ(open_as_user(O_RDONLY), EACCES);
-  EXPECT_TRUE(open_file("file").is_valid());
+  EXPECT_EQ(get_open_error(O_RDWR), 0);
   change_remotely(0640, kOtherUser, kSupplementaryGroup);
   EXPECT_EQ(open_as_user(O_RDONLY), 0);
   EXPECT_EQ(open_as_user(O_RDWR), EACCES);
