@@ -6,6 +6,7 @@
 readonly target_name=iqn.2027-01.invalid.rollfs:farm
 readonly subsystem_name=nqn.2027-01.invalid.rollfs:farm
 readonly first_portal=198.18.0.101 second_portal=198.18.0.102
+readonly gateway=198.18.0.1 second_gateway=198.18.0.3
 readonly slow_sector=15000000
 
 wait_until() {
@@ -127,6 +128,12 @@ connect_iscsi() {
   ln -s sda /dev/farm
 }
 
+replace_session() {
+  wait_until iscsiadm -m node --logout
+  wait_until test ! -b /dev/sda
+  log_in "$first_portal" /dev/sda
+}
+
 # Usage: connect_multipath [PING_TIMEOUT_SECONDS]. Builds the map that multipathd would build.
 connect_multipath() {
   start_iscsid 2 "${1:-3}"
@@ -163,8 +170,92 @@ is_host_lock_free() {
     wait_until dmsetup remove probe --noudevsync
 }
 
+# Usage: mount_volume [OPTIONS]
 mount_volume() {
-  rollfs mount /dev/farm /mnt -o cache_size=64M --log-file "/exchange/node$GUEST_INDEX.log"
+  rollfs mount /dev/farm /mnt -o "cache_size=64M,${1:-}" --log-file "/exchange/node$GUEST_INDEX.log"
+}
+
+export_volume() {
+  exportfs -i -o rw,fsid=0,no_subtree_check,no_root_squash 198.18.0.0/24:/mnt
+  rpc.nfsd --grace-time 10 --lease-time 10 8
+}
+
+start_nfs_server() {
+  mkdir -p /var/lib/nfs/v4recovery /run/rpcbind
+  touch /var/lib/nfs/etab /var/lib/nfs/rmtab
+  echo _rpc:x:100:100::/:/bin/false >>/etc/passwd
+  mount -t nfsd nfsd /proc/fs/nfsd
+  sysctl -w fs.leases-enable=0
+  rpcbind
+  rpc.mountd
+  export_volume
+}
+
+remount_gateway() {
+  rpc.nfsd 0
+  exportfs -ua
+  umount /mnt
+  wait_until has_daemon_exited
+  mount_volume export,hard
+  export_volume
+}
+
+mount_nfs() {
+  mkdir /nfs3 /nfs4 /second
+  mount -t nfs -o vers=3,nolock,proto=tcp "$gateway:/mnt" /nfs3
+  mount -t nfs -o vers=4.2 "$gateway:/" /nfs4
+  mount -t nfs -o vers=4.2 "$second_gateway:/" /second
+}
+
+create_frames() {
+  local index
+  mkdir -p /mnt/show/shot
+  for index in $(seq 200); do
+    echo "$index" >"/mnt/show/shot/$index"
+  done
+}
+
+# Usage: use_nfs_mount VERSION. Its last round starts after /exchange/stop has appeared. The working
+# directory and the descriptors keep their file handles, so the client cannot hide an ESTALE.
+use_nfs_mount() {
+  local round=0 is_last=false
+  cd "/nfs$1/show/shot"
+  echo idle >"/mnt/show/shot/idle$1"
+  exec 3>"log$1" 4<"idle$1"
+  until $is_last; do
+    [ ! -e /exchange/stop ] || is_last=true
+    round=$((round + 1))
+    echo $round >&3
+    sync "log$1"
+    cp $((round % 200 + 1)) "copy$1"
+    mv "copy$1" "result$1"
+    cmp "/mnt/show/shot/result$1" $((round % 200 + 1))
+    [ $round != 1 ] || echo started
+  done
+  [ "$(cat <&4)" = idle ]
+  seq $round | cmp - "/mnt/show/shot/log$1"
+  echo "$round rounds"
+}
+
+# /mnt is another node than the gateway.
+check_nfs_coherence() {
+  echo old >/mnt/file
+  [ "$(cat /nfs3/file /nfs4/file | xargs)" = 'old old' ]
+  echo new >/mnt/file
+  [ "$(cat /nfs3/file /nfs4/file | xargs)" = 'new new' ]
+}
+
+# The NFS client turns flock into an fcntl lock, which the gateway must pass to the cluster.
+check_nfs_locks() {
+  [ "$(flock /nfs4/file sh -c 'flock -n -E 9 /second/file true; echo $?')" = 9 ]
+  flock -n /second/file true
+}
+
+check_stale_handle() {
+  echo data >/mnt/removed
+  exec 3>>/nfs3/removed
+  rm /mnt/removed
+  wait_until eval 'echo 3 >/proc/sys/vm/drop_caches; cat /proc/self/fd/3 2>&1 | grep -q Stale'
 }
 
 get_parent_pid() { awk '$1 == "PPid:" {print $2}' "/proc/$1/status"; }
@@ -188,7 +279,7 @@ boot_guest() {
     insmod "/modules/$module" || echo "cannot load $module" # Some require a newer processor.
   done </modules/order
   mount -t configfs configfs /sys/kernel/config
-  mount -t 9p -o trans=virtio,msize=512000 exchange /exchange
+  mount -t virtiofs exchange /exchange
   if [ -f /proc/sys/kernel/io_uring_disabled ]; then
     echo 2 >/proc/sys/kernel/io_uring_disabled # As on Enterprise Linux.
   fi

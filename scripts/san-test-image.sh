@@ -4,11 +4,13 @@
 # Usage: san-test-image.sh ROLLFS_EXECUTABLE IMAGE_DIRECTORY [KERNEL_PACKAGE_FILE...]
 set -euo pipefail
 
-readonly tool_packages=(busybox-static chrony dmsetup nvme-cli open-iscsi sg3-utils tgt)
-readonly tools=(busybox chronyd dmsetup iscsiadm iscsid nvme sg_persist tgtadm tgtd)
-readonly modules=(virtio_pci virtio_blk virtio_net virtio_console 9pnet_virtio 9p fuse configfs
+readonly tool_packages=(busybox-static chrony dmsetup nfs-kernel-server nvme-cli open-iscsi rpcbind
+  sg3-utils tgt util-linux)
+readonly tools=(busybox chronyd dmsetup exportfs flock iscsiadm iscsid nvme rpc.mountd rpc.nfsd
+  rpcbind sg_persist tgtadm tgtd)
+readonly modules=(virtio_pci virtio_blk virtio_net virtio_console virtiofs configfs
   sd_mod iscsi_tcp dm_delay dm_multipath dm_round_robin target_core_iblock iscsi_target_mod nvme_tcp
-  nvmet_tcp)
+  nvmet_tcp nfsd nfsv3 nfsv4)
 
 script_directory=$(dirname "$(realpath "$0")")
 rollfs=$(realpath "$1")
@@ -59,7 +61,8 @@ add_modules() {
 
 [[ -d unpacked ]] || unpack_packages
 rm -rf root
-mkdir -p root/{bin,lib,lib64,modules}
+mkdir -p root/{bin,etc,lib,lib64,modules}
+cp /etc/{netconfig,protocols,services} root/etc/ # For the NFS server.
 cp -L /lib64/ld-linux-x86-64.so.2 root/lib64/
 for tool in "${tools[@]}"; do
   add_program "$(PATH=unpacked/bin:unpacked/sbin command -v "$tool")"
@@ -68,4 +71,4 @@ add_program "$rollfs" rollfs
 add_modules
 install -m 755 "$script_directory/san-test-guest.sh" root/init
 (cd root && find . | ../root/bin/busybox cpio -o -H newc 2>/dev/null) >initramfs.cpio
-cp "$(find unpacked -type f -name 'vmlinuz*' | head -n 1)" vmlinuz
+cp "$(find unpacked/ -type f -name 'vmlinuz*' | head -n 1)" vmlinuz

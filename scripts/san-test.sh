@@ -1,17 +1,22 @@
 #!/usr/bin/env bash
 # Tests the block device backend against real targets, in four QEMU guests on a private network.
-# docs/san.md describes the scenarios. Requires Debian 12 on x86-64 with qemu-system-x86,
+# docs/san.md describes the scenarios. Requires root on Debian 12 on x86-64 with qemu-system-x86,
 # vde-switch, kmod, xz-utils and jq, and 6 GiB of memory.
 # Usage: san-test.sh OUTPUT_DIRECTORY [SCENARIO]...
 # Environment:
 #   ROLLFS           the executable (default: build/release/rollfs)
+#   FUSE_TEST        for fuse-test (default: build/release/fuse_test)
+#   MMAP_LIBRARY     for fuse-test (default: the librollfs-mmap.so of `make package`)
 #   KERNEL_PACKAGES  .deb files of another guest kernel, separated by spaces
 #   ACCELERATOR      for qemu -accel (default: tcg,thread=single; with parallel threads, QEMU 7.2
 #                    sometimes crashes a kernel that patches its own code)
 set -euo pipefail
 
 script_directory=$(dirname "$(realpath "$0")")
-readonly rollfs=${ROLLFS:-$script_directory/../build/release/rollfs}
+readonly build_directory=$script_directory/../build/release
+readonly rollfs=${ROLLFS:-$build_directory/rollfs}
+readonly fuse_test=${FUSE_TEST:-$build_directory/fuse_test}
+readonly mmap_library=${MMAP_LIBRARY:-$build_directory/packaging/librollfs-mmap.so}
 readonly accelerator=${ACCELERATOR:-tcg,thread=single}
 readonly nodes=(0 1 2) target=3
 readonly clock_skew_ms=10
@@ -35,6 +40,16 @@ wait_until() {
 
 # Guests
 
+# Shares the directory of the scenario with a guest. Enterprise Linux has virtiofs, but no 9p.
+start_file_server() {
+  local socket=$state_directory/files$1
+  rm -f "$socket"
+  /usr/lib/qemu/virtiofsd --socket-path="$socket" \
+    -o "source=$directory,cache=none,sandbox=chroot,log_level=err" 2>>"$directory/virtiofsd.log" &
+  pids[files$1]=$!
+  wait_until 10 test -S "$socket"
+}
+
 # With the HPET as their clock source, all guests count time at the same rate, also while paused.
 start_guest() {
   local index=$1 prefix=$directory/guest$1 options=(-smp 2)
@@ -44,6 +59,7 @@ start_guest() {
   fi
   rm -f "$prefix.ready" "$state_directory/jobs$index".{in,out}
   mkfifo "$state_directory/jobs$index".{in,out}
+  start_file_server "$index"
   qemu-system-x86_64 -nodefaults -display none -no-reboot -accel "$accelerator" \
     -cpu Westmere -m 1024 "${options[@]}" \
     -kernel "$output_directory/image/vmlinuz" -initrd "$output_directory/image/initramfs.cpio" \
@@ -51,7 +67,9 @@ start_guest() {
     -chardev "file,id=console,path=$prefix.console,append=on" -serial chardev:console \
     -netdev "vde,id=network,sock=$state_directory/switch" \
     -device "virtio-net-pci,netdev=network,romfile=,mac=52:54:00:00:00:0$index" \
-    -virtfs "local,mount_tag=exchange,path=$directory,security_model=none" \
+    -object memory-backend-memfd,id=memory,size=1024M,share=on -machine memory-backend=memory \
+    -chardev "socket,id=files,path=$state_directory/files$index" \
+    -device vhost-user-fs-pci,chardev=files,tag=exchange \
     -chardev "pipe,id=jobs,path=$state_directory/jobs$index" \
     -device virtio-serial-pci -device virtserialport,chardev=jobs </dev/null &
   pids[$index]=$!
@@ -137,6 +155,7 @@ start_guests() {
 # Usage: restart_target TARGET_FUNCTION
 restart_target() {
   stop_process "$target"
+  stop_process "files$target"
   start_guest "$target"
   wait_until 180 test -e "$directory/guest$target.ready"
   run_on "$target" "$1" >/dev/null
@@ -193,11 +212,12 @@ check_persistence() {
   print_progress "passed: disk check on two hosts, with a power loss of the target in between"
 }
 
+# Usage: create_cluster [MOUNT_OPTIONS_OF_GUEST_1]
 create_cluster() {
   run_on 0 'rollfs mkfs /dev/farm'
   run_on 2 mount_volume >/dev/null # The coordinator.
   run_on 0 mount_volume >/dev/null
-  run_on 1 mount_volume >/dev/null
+  run_on 1 "mount_volume ${1:-}" >/dev/null
   wait_until 60 is_cluster_complete
   expect_refusal 1 'rollfs disk check /dev/farm' 'is in use'
   expect_refusal 1 'rollfs mkfs --force /dev/farm' 'is in use'
@@ -225,6 +245,8 @@ check_history() {
   for index in "${nodes[@]}"; do
     wait_for_job "${history_jobs[index]}" >"$directory/history$index.log" ||
       fail "the workload failed; see $directory/history$index.log"
+  done
+  for index in "${nodes[@]}"; do # The network must be idle for a precise measurement.
     run_on "$index" "cp /tmp/history /exchange/node$index.history; run_chrony -Q" |
       awk -v limit="$clock_skew_ms" '/wrong by/ {offset = 2000 * $6; is_measured = 1}
         END {exit !(is_measured && offset ^ 2 < limit ^ 2)}' ||
@@ -325,7 +347,7 @@ check_volume() {
 run_single_path_test() {
   start_guests start_lio connect_iscsi "$1"
   check_persistence start_lio
-  create_cluster
+  create_cluster export
   start_history
   pause_until_fenced 1
   pause_until_fenced 2
@@ -415,6 +437,81 @@ run_offline() {
   has_status 0 '.rejoin_count == 0' || fail "the offline device made guest 0 rejoin"
 }
 
+# Guest 1 is a clone of guest 0. Its first session has the identifier of guest 0's session, and so
+# its registration. Its second session has another identifier.
+run_cloned_host() {
+  local _
+  start_guests start_lio : 512
+  run_on 0 'connect_iscsi; rollfs mkfs /dev/farm; mount_volume' >/dev/null
+  run_on 1 'GUEST_INDEX=0; connect_iscsi' >/dev/null
+  for _ in first second; do
+    expect_refusal 1 mount_volume 'same initiator name'
+    run_on 1 replace_session >/dev/null
+  done
+  run_on 0 'echo data >/mnt/file' >/dev/null
+  has_status 0 '.rejoin_count == 0' || fail "the clone made guest 0 rejoin"
+}
+
+run_volatile_cache() {
+  start_guests start_lio connect_multipath 512
+  run_on 0 'rollfs mkfs /dev/farm' >/dev/null
+  run_on 1 'echo write through >/sys/block/dm-0/queue/write_cache' >/dev/null
+  run_on 2 'echo write through >/sys/block/sdb/queue/write_cache' >/dev/null
+  expect_refusal 1 mount_volume 'volatile write cache'
+  expect_refusal 2 mount_volume 'volatile write cache'
+}
+
+# Usage: run_nfs_clients COMMAND... Guest 1 uses NFS 3 and 4.2 until COMMAND has ended.
+run_nfs_clients() {
+  local version jobs=()
+  rm -f "$directory/stop"
+  for version in 3 4; do
+    jobs[version]=$(start_job 1 "use_nfs_mount $version")
+    wait_until 120 grep -qs started "${jobs[version]}.output"
+  done
+  "$@"
+  touch "$directory/stop"
+  for version in 3 4; do
+    wait_for_job "${jobs[version]}" || fail "the client of NFS $version failed during: $*"
+  done
+  print_progress "passed: the NFS clients kept working during: $*"
+}
+
+upgrade_gateway() {
+  upgrade_node 0
+  run_on 0 'sleep 5; echo 2 >/proc/sys/vm/drop_caches' >/dev/null
+}
+
+run_nfs() {
+  start_guests start_lio connect_iscsi 512
+  run_on 2 'rollfs mkfs /dev/farm; mount_volume export,hard; create_frames;
+    start_nfs_server' >/dev/null
+  run_on 0 'mount_volume export,hard; start_nfs_server' >/dev/null
+  run_on 1 'mount_volume; mount_nfs' >/dev/null
+  run_nfs_clients upgrade_gateway
+  run_nfs_clients run_on 0 remount_gateway
+  run_on 1 'set -x; check_nfs_coherence; check_nfs_locks; check_stale_handle' >/dev/null
+}
+
+# Runs the tests of the FUSE layer on the kernel of the guests.
+run_fuse_test() {
+  local index jobs=()
+  cp "$fuse_test" "$mmap_library" "$directory/"
+  ldd "$fuse_test" | awk '$2 == "=>" {print $3}' | xargs cp -L -t "$directory"
+  start_guests : : 512
+  for index in "${nodes[@]}"; do
+    jobs[index]=$(start_job "$index" "cp /exchange/fuse_test /exchange/lib* /tmp;
+      LD_LIBRARY_PATH=/tmp LD_PRELOAD=librollfs-mmap.so GTEST_TOTAL_SHARDS=3
+      GTEST_SHARD_INDEX=$index /tmp/fuse_test")
+  done
+  for index in "${nodes[@]}"; do
+    wait_for_job "${jobs[index]}" >>"$directory/fuse_test.log" ||
+      fail "a test failed; see $directory/fuse_test.log"
+  done
+  grep -q 'OK . ReadOnlyMappingTest' "$directory/fuse_test.log" || fail "$mmap_library has no effect"
+  grep -E '(PASSED|SKIPPED) +\] [0-9]' "$directory/fuse_test.log"
+}
+
 # Usage: run_refusal_test TARGET_FUNCTION CONNECT_FUNCTION
 # The volume comes from LIO, since mkfs refuses the target too.
 run_refusal_test() {
@@ -435,7 +532,8 @@ run_nvmet() { run_refusal_test start_nvmet connect_nvme; }
 (($# > 0)) || fail "usage: san-test.sh OUTPUT_DIRECTORY [SCENARIO...]"
 output_directory=$(realpath -m "$1")
 shift
-(($# > 0)) || set -- iscsi iscsi-4k multipath slow-write stale-key failed-path offline tgt nvmet
+(($# > 0)) || set -- iscsi iscsi-4k multipath slow-write stale-key failed-path offline \
+  cloned-host volatile-cache nfs fuse-test tgt nvmet
 for scenario; do
   declare -F "run_${scenario//-/_}" >/dev/null || fail "unknown scenario $scenario"
 done
