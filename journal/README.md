@@ -60,7 +60,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [two-failures](two-failures.md): A successor continues the eviction timeouts
 - [peer-transport](peer-transport.md): Reliable, ordered and batched messages between nodes
 - [block-device](block-device.md): Reservations by passthrough, the host lock and multipath
-- [san-fencing](san-fencing.md): Five faults of fencing on SCSI targets
+- [san-fencing](san-fencing.md): Faults of fencing on SCSI targets
 - [disk-stand-in](disk-stand-in.md): Threads, reissued commands and power loss in the stand-in
 
 ## Upgrades and operation
@@ -72,6 +72,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [handover-process](handover-process.md): Moving a mount into another process
 - [upgrade-pause](upgrade-pause.md): Shortening the pause of a live upgrade
 - [rolling-upgrade](rolling-upgrade.md): Testing upgrades against binaries that are built from old releases
+- [file-handles](file-handles.md): Persistent node identifiers for NFS, and why they are an option
 - [enterprise-linux](enterprise-linux.md): Linux AIO, glibc 2.34, and why `MAP_SHARED` fails on EL9
 - [operator-tools](operator-tools.md): The control socket, queries across nodes, metrics and the package
 - [local-cluster](local-cluster.md): Process control of a local cluster without a manager daemon

@@ -25,10 +25,10 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 - **All three 30-minute chaos runs on 64 mounts failed** ([results](verification-1.2.md#results)): `sync` returned `EIO` on healthy
   nodes, and calls there stalled for up to at least 101 s. Neither is traced. The full farm completed about 1,700 scratch files/s
   on saturated cores, where 1.1 sustained 5,000/s; the run was not repeated after `79eb87d` removed one cause of that load.
-- On LIO, a preemption that is interrupted while it waits for a slow write has taken that write off the target's list,
-  so a repetition on another path or by another node does not wait for it. From reading only ([fencing](san-fencing.md)).
-- Two documented requirements of a SAN are not checked: force unit access with a volatile cache, and distinct initiator
-  names. A replay waits for a node that shares a registration only while that node writes heartbeats.
+- LIO deadlocks if a coordinator is deposed while its preemption waits for a slow write. From reading only, it also does not wait
+  for a write whose session is closing, or that its own host is aborting ([fencing](san-fencing.md#an-interrupted-preemption)).
+- Two hosts with one initiator name are not refused if they join at the same time, or, with different session identifiers, beyond about
+  800 registrations. A replay waits for such a node only while it writes heartbeats.
 - [Open files](open-file-sizes.md): an evicted node's `sendfile`, `splice`, `copy_file_range` and AIO reads stop at its last
   size until its rejoin, and after it if restoring the size takes over 1 s. Nothing keeps others from overwriting a program that it runs.
 - One stale `stat` in `san-test.sh multipath`, on Linux 6.1: about 50 ms after its whole guest resumed from a pause of
@@ -106,7 +106,7 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 - P5's 30 s are exceeded on saturated CPUs: by 1,000 nodes that read and append to the same files, and, with up to 40 s, by 64
   nodes that append to 16 logs without forwarding after a failure. Neither was measured again for 1.2.
-- A node stalls while one of its heartbeat commands is lost, 27 s with the default SCSI timeout ([fencing](san-fencing.md)).
+- A call waits for the SCSI timeout of 30 s if a command that it needs is lost. Under protocol 1.1, a lost heartbeat stalls its node for 27 s ([fencing](san-fencing.md)).
 - Until its recovery, a lost node blocks the writers of all 32 records of a range that it has read, also a create that reuses one. A
   bucket that it held stops its directory on the nodes that hit it ([backlog](directory-backlog.md)).
 - A directory can stall on one node for 1 to 2 s if another node changes it while its names are cached, and a local call holds the
@@ -146,9 +146,6 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 ## Not built
 
-- **NFS and SMB gateways.** File handles go stale with the kernel's inode, and so in a live upgrade, since `FUSE_EXPORT_SUPPORT` is not built: xfstests generic/426, 467, 477, 756
-  and 777 fail. It needs kernel identifiers that are inode numbers, and an INIT flag with which 1.1.1 refuses the mount.
-  No NFS or SMB server has been tried.
 - **Snapshots and freeze.** A copy of the disk does not mount read-only with its logs replayed in memory: the mount fails, and tries to
   join the production cluster. No cluster-wide freeze makes an array snapshot include `writeback` data.
 - **Live settings.** `cache_size`, `hard` and `writeback` need a remount, and a directory cannot opt in to `writeback`.
@@ -161,12 +158,14 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 - **Reads from the write server.** Each read of a file that many nodes append to moves its lock.
 - **READDIRPLUS**, and the kernel's caches of listings and symbolic links.
 - **Shared pages of mapped assets.** Each `mmap` makes the other mappings of that file on its node fetch their pages again.
-- **Procedures** for migration, backup, gateways and tuning in the manual.
+- **Procedures** for migration, backup and tuning in the manual.
 
 ## Not tested
 
 ### Platforms and measurements
 
+- A gateway has not been fenced while a client held a lock. The barrier after a lost lock cannot identify a client, so it keeps writing other files.
+- The checks of the initiator and of the write cache have not run on NVMe, nor the renewal after a lost heartbeat on a device.
 - [Enterprise Linux 9](enterprise-linux.md): no `MAP_SHARED`, and no run on an installed system. `san-test.sh iscsi` hung there in 3 of 7
   runs, on an inode lock that was never released. `a6c67bf` fixed a [deadlock](permission-checks.md#refusals) with those symptoms, which
   is not confirmed to be the same. Three tests of `fuse_test` fail on its kernel, where `close` takes the inode lock.

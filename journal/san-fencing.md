@@ -1,4 +1,4 @@
-# Fencing on a SAN: five faults
+# Fencing on a SAN
 
 The sources read were those of Linux 6.1.197 (`target_core_pr.c`, `scsi_lib.c`, `scsi_ioctl.c`, `dm-mpath.c`)
 and `target_core_tmr.c`. The text of SPC-4 was not available; LIO quotes the clauses that matter. Four faults
@@ -43,9 +43,13 @@ renewal too early, and replays under a valid lease.
 | Heartbeats through `SG_IO`, which never repeats | Needs threads and path selection, and no longer tests the path of the data |
 | Always wait a whole lease after the preemption | 3.4 s more for every crashed host |
 | A second sector per slot | The layout has none |
-| Overtaking heartbeats prove life and renew no lease | Chosen. Safe with a coordinator of 1.1.1 |
+| Overtaking heartbeats prove life and renew no lease | Safe with a coordinator of 1.1.1, so protocol 1.1 does that. Calls stall for 27 s |
+| A flag in the view before the first such renewal | A new view format, and a commit during the fault |
+| Renew once the heartbeat has stayed on the disk for 1 s | Chosen for protocol 1.2. Calls stall for 1.6 s |
 
-The node stays a member and keeps its locks and orphans, but its calls stall until the command completes.
+The writer reads its sector back after that second. An observer whose reads are at most 1 s apart has then seen the
+heartbeat, and after a longer gap it assumes a renewal 1 s before the end of the gap. `RepeatedHeartbeatTest` finds a hidden
+renewal if either half is removed. A cold start of more than 64 members has such a gap, and takes 2.4 s longer.
 Overtaking starts only when the lease has lapsed. Starting after 1 s would keep a disk with 1.2 s of latency
 from ever renewing it.
 
@@ -62,3 +66,35 @@ TASK ABORTED are retried without limit. So is a confirmation that reached no pat
 need a case per transport. Instead a read at the other end of the device follows each `EIO`: if it fails too,
 the device is unreachable and the attempt does not count. A deleted device has the size 0 and fails as
 before, so that the rejoin opens its successor; that case has not been run.
+
+## Two hosts with one initiator name (`cloned-host`)
+
+A clone's first session has the identifier of the original's, and so its registration. The join would replace the key of a
+live node. It now first asks whether a key of a member at another address is its own, by registering each as itself, and
+refuses if that member's heartbeat changes within 5 s. One command settles that for an unregistered SCSI path.
+
+With another session identifier the registrations are separate, but LIO keeps one write permission per name
+(`DEF_PR_REG_ACTIVE`). READ FULL STATUS shows those keys. Comparing the key lists before and after the registration would be
+simpler, but evicts the original and misses this case.
+
+## Force unit access (`volatile-cache`)
+
+The documented requirement was too strict: Linux follows a write with a flush if the device lacks force unit access. It sends
+neither if `queue/write_cache` says `write through`, which an administrator can set, and which is outdated if the cache was
+enabled after the scan. Only then does the join ask the device.
+
+## An interrupted preemption
+
+From reading, a repetition seemed not to wait for a write that the first preemption had taken off LIO's list. That was wrong:
+it waits for `lun_reset_mutex`. The trial found another fault. With a write of 25 s, and the coordinator paused while it waited
+for that, its successor replayed nothing, but **the target deadlocked**, with 1 CPU and with 4. The second preemption spins in
+`__core_scsi3_free_registration`, under `dev_reservation_lock`, until the first drops its registration. The first needs that
+lock to write the APTPL file.
+
+| Option | Result |
+|---|---|
+| Wait until the first preemption has ended | No query shows a running one |
+| Wait for a fixed time if the coordinator was fencing | Exceeds 30 s for two overlapping failures, on every target |
+| A LUN reset first, which waits for the same mutex | Every contender would abort the commands of all hosts, also on arrays that do not need it. Not tried |
+
+It is left as a fault of the target.
