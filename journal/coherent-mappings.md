@@ -35,8 +35,9 @@ FUSE reports no store, but it reports the READ that must precede one.
   queued behind a READ could wait for a `copy_file_range` whose source another node has pinned.
 - **Changes wait for READs that have already waited.** Otherwise parallel writers starve a fault.
 - **The hold time starts at the first reply,** not at the grant, so a slow disk cannot livelock two nodes. It
-  doubles from 1 to 16 ms while one thread faults on one page without storing. The daemon cannot tell a thread
-  that has not run from one that only loads, so the limit is low.
+  first doubled from 1 to 16 ms while one thread faulted on one page without storing. With 140 runnable threads per core,
+  a caller needed longer than that to wake, lost its page each time, and queued again behind 63 nodes: a `sendfile` took up to 74 s.
+  The hold now lasts until `/proc` shows that the thread has run, between 1 and 512 ms. A thread that never sleeps holds it for about 40 ms.
 - **Holes are reserved at the READ.** A load from a hole of a full volume therefore raises `SIGBUS`, as on tmpfs.
   Serving it unreserved would make a later store vanish.
 - **A loss has four reports,** because programs differ in what they call after their last store: `fsync` and

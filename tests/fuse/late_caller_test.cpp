@@ -1,5 +1,7 @@
 // Revocations while the thread that has to process a reply does not get a CPU.
 #include <sched.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
 
 #include "fuse/mounted_session.h"
 #include "fuse/process/process_files.h"
@@ -86,6 +88,13 @@ class LateCallerTest : public MountedSession {
     co_await session_->update_size(id, size, /*may_have_shrunk=*/false);
   }
 
+  Task<> recall_file(InodeId id, std::string name) {
+    session_->recall_file(id);
+    while (filesystem_.get_file(name).is_pinned) {
+      co_await sleep_until(SystemClock().get_time() + 1ms);
+    }
+  }
+
   Task<> revoke_entries_and_run(std::function<void()> change) {
     co_await yield_to_loop();
     filesystem_.get_root().stable_since.reset();
@@ -118,6 +127,20 @@ TEST_F(LateCallerTest, CreateThatFindsAnOpenFileKeepsALaterSize) {
   const FileDescriptor file =
       overtake_open(std::move(caller), [&] { return extend_file(id, 9); }, 200ms);
   EXPECT_EQ(get_cached_status(fmt::format("/proc/self/fd/{}", file.get())).size, 9);
+}
+
+// Otherwise nodes that take turns with the file could make the caller read the page forever.
+TEST_F(LateCallerTest, RecalledPageStaysUntilItsCallerHasUsedIt) {
+  const InodeId id = create_remotely("file", "text");
+  const FileDescriptor file = open_file("file", O_RDWR);
+  auto caller = start_blocked_call("read", [&] {
+    EXPECT_TRUE(pin_to_last_cpu());
+    FileDescriptor output(::memfd_create("output", MFD_CLOEXEC));
+    EXPECT_EQ(::sendfile(output.get(), file.get(), nullptr, 4), 4);
+    return output;
+  });
+  overtake_open(std::move(caller), [&] { return recall_file(id, "file"); }, 100ms);
+  EXPECT_EQ(get_request_count(FUSE_READ), 1);
 }
 
 // The kernel revalidates a dentry without the lock of its directory.

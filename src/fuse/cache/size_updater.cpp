@@ -7,7 +7,7 @@
 
 #include "base/probe.h"
 #include "base/scope_exit.h"
-#include "fuse/process/thread_status.h"
+#include "fuse/process/thread_sampling.h"
 #include "fuse/protocol/reply_body.h"
 
 namespace rollfs {
@@ -173,11 +173,8 @@ Task<bool> SizeUpdater::wait_for_caller(uint32_t thread_id, WorkerThreads::Job* 
     if (loop_.get_time() >= deadline) {
       co_return false;
     }
-    const auto activity = std::make_shared<std::optional<ThreadActivity>>();
-    const std::shared_ptr<WorkerThreads::Job> inspection =
-        workers_.start_job([thread_id, activity] { *activity = read_thread_activity(thread_id); });
     if (const std::optional<ThreadActivity> sample =
-            co_await inspection->wait_until(deadline) ? *activity : std::nullopt) {
+            co_await sample_thread_activity(workers_, thread_id, deadline)) {
       if (progress.add_sample(*sample)) {
         break;
       }

@@ -7,11 +7,6 @@
 namespace rollfs {
 namespace {
 
-// How long after its first page a file ignores a recall, so that the faulting thread gets to run.
-// The time doubles whenever the same thread faults on the same page without having stored.
-constexpr Duration kMinHoldDuration = 1ms;
-constexpr Duration kMaxHoldDuration = 16ms;
-
 // Returns the file whose data `request` changes, or 0.
 KernelInodeId find_changed_inode(const Request& request) {
   switch (request.header.opcode) {
@@ -226,11 +221,8 @@ void WritablePages::record_page_read(const Request& request, size_t size) {
   File& file = files_.at(request.header.nodeid);
   const FileRange range = get_page_range(request);
   if (std::exchange(file.state, PageState::kWritable) == PageState::kNone) {
-    const std::pair read(request.header.pid, range.begin);
-    file.hold_duration = std::exchange(file.fruitless_read, read) == read
-                             ? std::min(2 * file.hold_duration, kMaxHoldDuration)
-                             : kMinHoldDuration;
-    file.hold_end = services_.loop.get_time() + file.hold_duration;
+    file.first_reader_id = request.header.pid;
+    file.first_read_time = services_.loop.get_time();
   }
   if (size > 0) {
     file.data_end = std::max(file.data_end, range.begin + size);

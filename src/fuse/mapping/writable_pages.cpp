@@ -4,6 +4,7 @@
 #include <fcntl.h>
 
 #include "base/probe.h"
+#include "fuse/process/thread_sampling.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -11,6 +12,11 @@ namespace {
 
 // Each takes a thread.
 constexpr size_t kMaxConcurrentFlushCount = 8;
+// How long after its first page a file ignores a recall, so that the reading thread gets to run.
+constexpr Duration kMinHoldDuration = 1ms;
+constexpr Duration kMaxHoldDuration = 512ms;
+// Applies if /proc does not show that thread.
+constexpr Duration kUnobservedHoldDuration = 16ms;
 
 bool allows_stores(uint32_t open_flags) { return (open_flags & O_ACCMODE) == O_RDWR; }
 
@@ -130,7 +136,6 @@ void WritablePages::receive_write_back(const Request& request) {
   }
   uint64_t end = 0;
   if (state == PageState::kWritable) {
-    file->fruitless_read.reset();
     end = file->data_end;
   } else if (state == PageState::kInherited) {
     end = FileRange::kEndOfFile;
@@ -153,10 +158,25 @@ Task<> WritablePages::run_recall(FileReference file) {
     co_await file->changed.wait();
   }
   if (file->state == PageState::kWritable) {
-    co_await sleep_until(file->hold_end);
+    co_await wait_for_first_reader(*file);
   }
   file->is_recalled = false;
   start_flush(*file);
+}
+
+Task<> WritablePages::wait_for_first_reader(const File& file) const {
+  const uint32_t thread_id = file.first_reader_id;
+  const TimePoint read_time = file.first_read_time;
+  ProgressDetector progress;
+  for (Duration duration = kMinHoldDuration; duration < kMaxHoldDuration;
+       duration = (services_.loop.get_time() - read_time) * 3 / 2) {
+    co_await sleep_until(read_time + duration);
+    const std::optional<ThreadActivity> activity =
+        co_await sample_thread_activity(services_.workers, thread_id, read_time + kMaxHoldDuration);
+    if (activity ? progress.add_sample(*activity) : duration >= kUnobservedHoldDuration) {
+      break;
+    }
+  }
 }
 
 void WritablePages::start_flush(File& file) {

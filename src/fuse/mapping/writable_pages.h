@@ -24,6 +24,7 @@ class WritablePages {
  public:
   struct Dependencies {
     EventLoop& loop;
+    WorkerThreads& workers;
     InodeTable& table;
     PageInvalidator& pages;
     PageWriter& writer;
@@ -146,11 +147,9 @@ class WritablePages {
     bool is_flushing = false;
     bool is_recalled = false;
     uint64_t write_back_count = 0;
-    uint64_t flush_count = 0;  // Finished flushes.
-    // The thread and the offset of the READ that got the first page, unless a write-back followed.
-    std::optional<std::pair<uint32_t, uint64_t>> fruitless_read;
-    Duration hold_duration{0};
-    TimePoint hold_end;
+    uint64_t flush_count = 0;      // Finished flushes.
+    uint32_t first_reader_id = 0;  // The thread that got the first page since the last flush.
+    TimePoint first_read_time;
     WaitQueue changed;
   };
 
@@ -171,6 +170,7 @@ class WritablePages {
   Task<Result<>> flush_file(KernelInodeId inode);
   Task<> run_flush(FileReference file);
   Task<> run_recall(FileReference file);
+  Task<> wait_for_first_reader(const File& file) const;
   Task<> collect_stores(File& file);
   void forget_ranges(File& file, size_t count);
   void unpin_file(File& file);

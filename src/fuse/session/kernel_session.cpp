@@ -23,7 +23,7 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
                    [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
       write_back_barrier_(loop_, channel, workers_, requests_),
       writable_pages_(
-          {loop_, table_, pages_, page_writer_, twins_, store_errors_,
+          {loop_, workers_, table_, pages_, page_writer_, twins_, store_errors_,
            options_.forces_write_back_barrier || has_copied_write_backs() ? &write_back_barrier_
                                                                           : nullptr,
            [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }},
