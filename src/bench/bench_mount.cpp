@@ -134,16 +134,16 @@ Result<> BenchMount::rename_file(std::string_view old_path, std::string_view new
   return {};
 }
 
-void BenchMount::visit_files(std::string_view path,
-                             const std::function<void(const std::string&)>& visit) {
+void BenchMount::visit_entries(const std::filesystem::path& directory, const EntryVisitor& visit) {
   std::error_code error;
-  for (std::filesystem::recursive_directory_iterator entry(get_full_path(path), error), end;
-       entry != end; entry.increment(error)) {
-    if (entry->is_regular_file(error)) {
-      visit(entry->path());
-      // Each file counts as progress, so that a large tree does not look like a hung call.
-      last_progress_time_ = read_bench_clock();
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    if (!entry->is_symlink(error) && entry->is_directory(error)) {
+      visit_entries(entry->path(), visit);
     }
+    visit(*entry);
+    // Each entry counts as progress, so that a large tree does not look like a hung call.
+    last_progress_time_ = read_bench_clock();
   }
 }
 
@@ -151,8 +151,11 @@ Result<std::vector<std::string>> BenchMount::list_files(std::string_view path) {
   const size_t root_size = get_full_path("").size();
   std::vector<std::string> paths;
   TRY(invoke_call("readdir", get_full_path(path), [&] {
-    visit_files(
-        path, [&](const std::string& file_path) { paths.push_back(file_path.substr(root_size)); });
+    visit_entries(get_full_path(path), [&](const std::filesystem::directory_entry& entry) {
+      if (std::error_code error; entry.is_regular_file(error)) {
+        paths.push_back(entry.path().string().substr(root_size));
+      }
+    });
     return 0;
   }));
   return paths;
@@ -163,8 +166,8 @@ Result<> BenchMount::remove_tree(std::string_view path) {
   TRY(open_file("", O_RDONLY));
   const std::string full_path = get_full_path(path);
   TRY(invoke_call("remove", full_path, [&] {
-    visit_files(path, [](const std::string& file_path) { ::unlink(file_path.c_str()); });
     std::error_code error;
+    visit_entries(full_path, [&](const auto& entry) { std::filesystem::remove(entry, error); });
     std::filesystem::remove_all(full_path, error);
     errno = error.value();
     return error ? -1 : 0;

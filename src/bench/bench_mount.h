@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <deque>
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -71,8 +72,10 @@ class alignas(64) BenchMount {
   std::vector<StallInterval> take_stalls();
 
  private:
-  // Passes the full path of each regular file below `path`, and stops at the first error.
-  void visit_files(std::string_view path, const std::function<void(const std::string&)>& visit);
+  using EntryVisitor = std::function<void(const std::filesystem::directory_entry&)>;
+
+  // Passes everything below `directory` that can be listed, each directory after its entries.
+  void visit_entries(const std::filesystem::path& directory, const EntryVisitor& visit);
   TimePoint begin_call();
   void end_call(TimePoint start_time, std::string_view name, std::string_view full_path);
 
