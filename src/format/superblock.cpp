@@ -18,8 +18,9 @@ constexpr uint64_t kMaxSlotAreaSize = 4 * kMiB;
 constexpr uint64_t kFeatureAcls = 1;
 constexpr uint64_t kFeatureUnderRepair = 2;
 constexpr uint64_t kFeatureUnwrittenExtents = 4;
+constexpr uint64_t kFeatureEnablingAcls = 8;
 constexpr uint64_t kKnownIncompatibleFeatures =
-    kFeatureAcls | kFeatureUnderRepair | kFeatureUnwrittenExtents;
+    kFeatureAcls | kFeatureUnderRepair | kFeatureUnwrittenExtents | kFeatureEnablingAcls;
 
 struct DiskSuperblock {
   Le64 magic;
@@ -223,6 +224,7 @@ Bytes encode_superblock(const Superblock& superblock) {
       .magic = kMagic,
       .format_version = kFormatVersion,
       .incompatible_features = (superblock.has_acls ? kFeatureAcls : 0) |
+                               (superblock.is_enabling_acls ? kFeatureEnablingAcls : 0) |
                                (superblock.is_under_repair ? kFeatureUnderRepair : 0) |
                                (superblock.has_unwritten_extents ? kFeatureUnwrittenExtents : 0),
       .volume_id = superblock.volume_id,
@@ -277,6 +279,7 @@ Result<Superblock> decode_superblock(ByteSpan bytes) {
       .has_acls = (encoded.incompatible_features & kFeatureAcls) != 0,
       .is_under_repair = (encoded.incompatible_features & kFeatureUnderRepair) != 0,
       .has_unwritten_extents = (encoded.incompatible_features & kFeatureUnwrittenExtents) != 0,
+      .is_enabling_acls = (encoded.incompatible_features & kFeatureEnablingAcls) != 0,
   };
   if (superblock.slot_count != encoded.slot_count ||
       superblock.group_count != encoded.group_count || !has_valid_layout(superblock)) {

@@ -44,8 +44,13 @@ struct Superblock {
   bool is_under_repair = false;   // A repair has begun and not finished, so no node may mount.
   // A file may have an unwritten extent, which releases before 1.2.0 cannot read.
   bool has_unwritten_extents = false;
+  // New mounts enforce ACLs, but older ones may remain, so no file has one. Excludes `has_acls`.
+  bool is_enabling_acls = false;
 
   bool operator==(const Superblock&) const = default;
+
+  // For a mounted volume, on which another node may have replaced `is_enabling_acls` by now.
+  [[nodiscard]] bool may_have_acls() const { return has_acls || is_enabling_acls; }
 
   // `copy_index` is 0 or 1.
   [[nodiscard]] uint64_t get_view_offset(size_t copy_index) const;

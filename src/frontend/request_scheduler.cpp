@@ -1,5 +1,7 @@
 #include "frontend/request_scheduler.h"
 
+#include <algorithm>
+
 #include "base/probe.h"
 
 namespace rollfs {
@@ -11,9 +13,7 @@ constexpr Duration kTimeoutPollInterval = 100ms;
 
 Task<> RequestScheduler::supervise_requests() {
   TaskScope scope(loop_);
-  if (options_.timeout) {
-    scope.spawn(expire_requests(*options_.timeout));
-  }
+  scope.spawn(expire_requests());
   while (true) {
     while (!needs_lease_) {
       co_await lease_needed_.wait();
@@ -31,9 +31,13 @@ void RequestScheduler::submit_request(ScheduledRequest& request) {
 }
 
 void RequestScheduler::try_start_request(ScheduledRequest& request) {
+  const ChangePolicy policy = request.is_change ? change_policy_ : ChangePolicy::kStart;
+  const bool is_paused = is_paused_ || policy == ChangePolicy::kWait;
   if (is_stopped_) {
     fail_request(request, ENOTCONN);
-  } else if (!is_attached_ || (is_paused_ && !executor_.must_start_during_pause(request))) {
+  } else if (policy == ChangePolicy::kFail) {
+    fail_request(request, EROFS);
+  } else if (!is_attached_ || (is_paused && !executor_.must_start_during_pause(request))) {
     return;
   } else if (has_lease()) {
     request.state = RequestState::kRunning;
@@ -109,8 +113,12 @@ bool RequestScheduler::has_timed_out(TimePoint arrival_time) {
   return now >= disk_outage_time_ + *options_.timeout;
 }
 
-Task<> RequestScheduler::expire_requests(Duration timeout) {
+Task<> RequestScheduler::expire_requests() {
   while (true) {
+    while (!options_.timeout) {
+      co_await timeout_changed_.wait();
+    }
+    const Duration timeout = *options_.timeout;
     for (auto next = requests_.begin();
          next != requests_.end() && has_timed_out(next->arrival_time);) {
       if (ScheduledRequest& request = *next++; request.state != RequestState::kAbandoned) {
@@ -120,7 +128,8 @@ Task<> RequestScheduler::expire_requests(Duration timeout) {
     }
     const TimePoint now = loop_.get_time();
     const TimePoint oldest_arrival = requests_.empty() ? now : requests_.front().arrival_time;
-    co_await sleep_until(std::max(oldest_arrival + timeout, now + kTimeoutPollInterval));
+    co_await timeout_changed_.wait_until(
+        std::max(oldest_arrival + timeout, now + kTimeoutPollInterval));
   }
 }
 
@@ -174,6 +183,22 @@ void RequestScheduler::reset_requests() {
 void RequestScheduler::set_paused(bool is_paused) {
   is_paused_ = is_paused;
   start_waiting_requests();
+}
+
+void RequestScheduler::set_timeout(std::optional<Duration> timeout) {
+  options_.timeout = timeout;
+  timeout_changed_.notify_all();
+}
+
+void RequestScheduler::set_change_policy(ChangePolicy policy) {
+  change_policy_ = policy;
+  start_waiting_requests();
+}
+
+bool RequestScheduler::has_running_changes() const {
+  return std::ranges::any_of(requests_, [](const ScheduledRequest& request) {
+    return request.is_change && request.state != RequestState::kWaiting;
+  });
 }
 
 void RequestScheduler::stop() {

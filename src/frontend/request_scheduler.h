@@ -17,10 +17,18 @@ enum class RequestState : uint8_t {
   kDeferred,   // Is held by its owner, and was not submitted.
 };
 
+// What happens to a request that changes the volume and has not started.
+enum class ChangePolicy : uint8_t {
+  kStart,
+  kWait,
+  kFail,  // With EROFS.
+};
+
 struct ScheduledRequest : ListHook {
   RequestState state = RequestState::kWaiting;
   TimePoint arrival_time;
   bool is_repeatable = false;     // May be executed again if its outcome is unknown.
+  bool is_change = false;         // Subject to the ChangePolicy.
   CancellationFlag cancellation;  // If set, the filesystem starts no change for the task any more.
   TimePoint abandon_time;         // Set together with `cancellation`.
 };
@@ -56,6 +64,9 @@ class RequestScheduler {
       : loop_(loop), executor_(executor), options_(options), tasks_(loop) {}
 
   void set_backend(MountBackend& backend) { backend_ = &backend; }
+  // Also applies to the requests that wait already.
+  void set_timeout(std::optional<Duration> timeout);
+  void set_change_policy(ChangePolicy policy);
   // Must run while requests are submitted. Cancel it before the backend is destroyed or replaced.
   Task<> supervise_requests();
 
@@ -87,6 +98,7 @@ class RequestScheduler {
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
 
   [[nodiscard]] bool has_running_requests() const { return tasks_.get_task_count() > 0; }
+  [[nodiscard]] bool has_running_changes() const;
   Task<> join() { return tasks_.join(); }
 
  private:
@@ -96,7 +108,7 @@ class RequestScheduler {
   Task<bool> wait_for_lapsed_lease();
   void fail_request(ScheduledRequest& request, int error_code);
   void release_request(ScheduledRequest& request);
-  Task<> expire_requests(Duration timeout);
+  Task<> expire_requests();
 
   EventLoop& loop_;
   RequestExecutor& executor_;
@@ -105,6 +117,8 @@ class RequestScheduler {
   bool is_attached_ = false;
   bool is_paused_ = false;
   bool is_stopped_ = false;
+  ChangePolicy change_policy_ = ChangePolicy::kStart;
+  WaitQueue timeout_changed_;
   bool needs_lease_ = false;  // A request waits only for the lease.
   WaitQueue lease_needed_;
   TimePoint disk_outage_time_ = TimePoint::min();  // When one was last seen.

@@ -36,7 +36,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
                 options.is_writeback,
                 std::move(dependencies.enable_unwritten_extents),
                 options.hint_inversion_percent},
-        cache_(log_, options.cache_size - options.cache_size / 8),
+        cache_(log_, CacheBudget::get_max_data_size(options.cache_size)),
         open_files_(volume_, dependencies.transport, inodes_, references_),
         buckets_(volume_, space_.get_blocks(), predictor_, options.cache_size / 8),
         times_(volume_, dependencies.transport, inodes_, references_, directories_),
@@ -107,6 +107,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
     adopter_.release_own_slot();
     CO_TRY(co_await volume_.locks.release_all());
     co_return co_await log_.close();
+  }
+
+  void set_options(const FilesystemOptions& options) override {
+    volume_.is_writeback = options.is_writeback;
+    budget_.set_cache_size(options.cache_size);
   }
 
   Task<Result<>> flush_data() override {
@@ -274,7 +279,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return is_durable_on_return ? std::move(change) : changes_.track_change(std::move(change), id);
   }
 
-  [[nodiscard]] bool has_acls() const override { return volume_.superblock.has_acls; }
+  [[nodiscard]] bool has_acls() const override { return volume_.superblock.may_have_acls(); }
 
   Task<Result<Xattrs>> read_xattrs(InodeId id) override { return xattrs_.read_xattrs(id); }
 
@@ -308,8 +313,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
   Task<Result<>> rename(InodeId source_parent, std::string_view source_name, InodeId target_parent,
                         std::string_view target_name, RenameMode mode,
                         RenameOwners owners) override {
-    Task<Result<>> change = rename_entry(services_, {source_parent, source_name, owners.source},
-                                         {target_parent, target_name, owners.target}, mode);
+    Task<Result<>> change =
+        rename_entry(services_, {source_parent, source_name, owners.source},
+                     {target_parent, target_name, owners.target}, mode, volume_.is_writeback);
     return volume_.is_writeback
                ? changes_.track_change(std::move(change), source_parent, target_parent)
                : std::move(change);

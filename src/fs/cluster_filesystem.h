@@ -60,6 +60,9 @@ class ClusterFilesystem : public Filesystem {
   // No call may be pending.
   virtual Task<Result<>> stop() = 0;
 
+  // Applies `cache_size` and `is_writeback`.
+  virtual void set_options(const FilesystemOptions& options) = 0;
+
   // Writes the data that exists only in the cache, and trims the log. Calls may continue meanwhile.
   // Forwarded writes are refused for the next seconds.
   virtual Task<Result<>> flush_data() = 0;

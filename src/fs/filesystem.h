@@ -100,6 +100,7 @@ struct WriteOptions {
   bool is_append = false;          // Writes at the end of the file instead of at the offset.
   bool clears_privileges = false;  // This and the next: as in AttributeChanges.
   Caller* caller = nullptr;
+  InodeId directory;  // Contains the file, if known. It or an ancestor can select `writeback`.
   // The data comes from a mapping. It is cut off at the end of the file, and never forwarded.
   bool is_store = false;
   // If not empty, holds exactly the data. The filesystem may keep it instead of making a copy.
@@ -265,7 +266,7 @@ class Filesystem {
   virtual Task<Result<Attributes>> get_attributes(InodeId id) = 0;
   virtual Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) = 0;
 
-  // True if the volume stores POSIX ACLs, which the caller must then enforce.
+  // True if the volume stores POSIX ACLs or is about to, which the caller must then enforce.
   [[nodiscard]] virtual bool has_acls() const = 0;
   virtual Task<Result<Xattrs>> read_xattrs(InodeId id) = 0;
   // The access ACL and the permission bits of the mode follow each other. A change of the data or

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/snapshot.h"
+#include "frontend/request_scheduler.h"
 #include "fuse/cache/inode_table.h"
 #include "fuse/cache/shared_state.h"
 #include "fuse/protocol/handshake.h"
@@ -47,6 +48,13 @@ class FuseSession : public MountFrontend {
   // Fails new and waiting requests with ENOTCONN, waits for the running ones, detaches the
   // filesystem and empties the kernel's caches. Needs serve_requests(), unless that has returned.
   virtual Task<> stop() = 0;
+
+  // Replaces SessionOptions::request_timeout.
+  virtual void set_request_timeout(std::optional<Duration> timeout) = 0;
+  // kWait stops neither the stores to shared mappings nor the truncation of a file that has one.
+  virtual void set_change_policy(ChangePolicy policy) = 0;
+  // Returns when no change is running, and the filesystem has the earlier stores to mappings.
+  virtual Task<> drain_changes() = 0;
 
   // Returns how long ago the oldest request that suspend() would wait for has arrived, or 0.
   [[nodiscard]] virtual Duration get_oldest_request_age() = 0;

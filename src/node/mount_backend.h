@@ -24,6 +24,8 @@ class MountFrontend : public KernelCache {
   virtual void detach_filesystem(const std::vector<InodeId>& lost_files) = 0;
   // Precedes detach_filesystem(). The next fsync of each descriptor of `inodes` must fail.
   virtual void record_lost_changes(const std::vector<InodeId>& /*inodes*/) {}
+  // False if it was mounted before the volume had ACLs. The kernel cannot start to check them.
+  [[nodiscard]] virtual bool can_enforce_acls() const { return true; }
 };
 
 // The node, as the mount sees it.

@@ -29,6 +29,8 @@ inline constexpr ProtocolVersion kProtocol11{.major = 1, .minor = 1};
 inline constexpr ProtocolVersion kProtocol12{.major = 1, .minor = 2};
 // fallocate() may set the disk feature of unwritten extents, which then forbids a rollback.
 inline constexpr ProtocolFeature kUnwrittenExtentsFeature{kProtocol12};
+// ACLs can be enabled on a mounted volume. A rollback is refused until that has finished.
+inline constexpr ProtocolFeature kAclEnablingFeature{kProtocol12};
 // Watchers in lock grants, and Channel::kOpenFile, which carries sizes and ETXTBSY queries.
 inline constexpr ProtocolFeature kOpenFileFeature{kProtocol12};
 // Channel::kScratchTimes, and the value of a kDirectoryTimes lock.

@@ -21,6 +21,8 @@ class DataCache {
   void evict_excess();
   // Evicts down to `capacity`, or to the maximum if that is less.
   void set_capacity(uint64_t capacity);
+  // Takes effect at the next set_capacity().
+  void set_max_capacity(uint64_t max_capacity) { max_capacity_ = max_capacity; }
 
   [[nodiscard]] uint64_t get_max_capacity() const { return max_capacity_; }
   [[nodiscard]] uint64_t get_capacity() const { return capacity_; }

@@ -125,8 +125,9 @@ bool FileData::is_private(const Inode& inode) const {
   return inode.get_fields().link_count == 0 && references_.is_only_holder(inode.get_id());
 }
 
-bool FileData::requires_commit(Inode& inode) const {
-  if (!volume_.is_writeback && (!is_private(inode) || inode.has_durable_link)) {
+bool FileData::requires_commit(Inode& inode, InodeId directory) {
+  if (!volume_.is_writeback && (!is_private(inode) || inode.has_durable_link) &&
+      (inode.get_fields().link_count > 1 || !writeback_directories_.is_writeback(directory))) {
     return true;
   }
   inode.deferred_sequence = volume_.log.get_running_sequence();
@@ -298,7 +299,8 @@ Task<Result<>> FileData::write_locked(LockedInode inode, uint64_t offset, ByteSp
     CO_TRY(co_await finish_overwrite(*inode, std::move(*overwrite)));
   }
   std::optional<SizeChange> size_change = get_sizes().record_change(inode, old_size);
-  if (!has_changed || (!size_change && !requires_commit(*inode) && !cache_.is_over_capacity())) {
+  if (!has_changed ||
+      (!size_change && !requires_commit(*inode, options.directory) && !cache_.is_over_capacity())) {
     co_return {};
   }
   const WatcherList watchers = inode.guard.get_watchers();

@@ -4,6 +4,7 @@
 
 #include "dlm/lock_pin.h"
 #include "fs/inode/reference_table.h"
+#include "fs/inode/writeback_directories.h"
 #include "fs/open_files/open_files.h"
 #include "fs/policy/lock_predictor.h"
 #include "fs/policy/read_ahead.h"
@@ -78,8 +79,8 @@ class FileData : private LockHooks {
   // Writes the content of a new, empty inode. `reservation` covers its blocks.
   void write_initial_data(Inode& inode, ByteSpan data, Reservation& reservation);
   // Applies the commit policy to a change of the data: returns true if the caller must commit it,
-  // and otherwise records that it is deferred.
-  bool requires_commit(Inode& inode) const;
+  // and otherwise records that it is deferred. `directory` is as in WriteOptions.
+  bool requires_commit(Inode& inode, InodeId directory = {});
 
   // Returns when the kernel has no attributes of `id`, and no name that its lock backs.
   Task<> revoke_kernel_metadata(InodeId id);
@@ -153,6 +154,7 @@ class FileData : private LockHooks {
   std::map<InodeId, LockPin> pins_;
   ReadAhead read_ahead_;
   WriteContention contention_{volume_.get_loop()};
+  WritebackDirectories writeback_directories_{volume_.get_loop(), inodes_};
 };
 
 }  // namespace rollfs

@@ -5,7 +5,7 @@
 namespace rollfs {
 
 Task<Result<>> XattrStore::load() {
-  if (block_ != 0 && xattrs_.empty()) {
+  if (!is_loaded()) {
     const Result<Metadata> block = co_await volume_.get_device().read_block(block_);
     Result<Xattrs> xattrs = block ? decode_xattrs(*block) : Failure(block.error());
     if (!xattrs) {

@@ -13,6 +13,7 @@ class XattrStore {
       : volume_(volume), blocks_(blocks), block_(block) {}
 
   [[nodiscard]] bool is_empty() const { return block_ == 0 && xattrs_.empty(); }
+  [[nodiscard]] bool is_loaded() const { return block_ == 0 || !xattrs_.empty(); }
 
   Task<Result<>> load();
   // These two require load(). find() returns null if `name` does not exist.

@@ -110,7 +110,7 @@ Task<Result<Xattrs>> inherit_from_parent(const NamespaceServices& services, Inod
   return and_then(services.inodes.lock(parent, LockMode::kProtectedRead),
                   [&services, &file](LockedInode&& locked) {
                     const bool needs_load =
-                        services.volume.superblock.has_acls && !locked->xattrs.is_empty();
+                        services.volume.superblock.may_have_acls() && !locked->xattrs.is_empty();
                     Task<Result<>> load = needs_load ? locked->xattrs.load() : Result<>();
                     return and_then(std::move(load), [inode = std::move(locked), &file] {
                       if ((inode->get_fields().mode & S_ISGID) != 0) {

@@ -82,7 +82,7 @@ Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentA
 }
 
 Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName source,
-                            ParentAndName target, RenameMode mode) {
+                            ParentAndName target, RenameMode mode, bool is_writeback) {
   std::array names = {LockedName{source.parent, source.name},
                       LockedName{target.parent, target.name, mode != RenameMode::kExchange}};
   const auto& [from, to] = names;
@@ -119,13 +119,13 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
     }
   }
   // The guards keep local calls from seeing a rename that a crash would undo.
-  if (!services.volume.is_writeback) {
+  if (!is_writeback) {
     CO_TRY(co_await services.volume.log.commit());
   }
   if (!to.entry) {
     (*to.directory)->creation_credit = Directory::kCreationCredit;
     // Where nodes publish files, the next name in this bucket is probably that of another node.
-    if (!reuses_bucket && !services.volume.is_writeback) {
+    if (!reuses_bucket && !is_writeback) {
       services.buckets.release(std::move(*to.bucket));
     }
   }

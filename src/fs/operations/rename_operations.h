@@ -13,6 +13,6 @@ struct ParentAndName {
 
 Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentAndName target);
 Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName source,
-                            ParentAndName target, RenameMode mode);
+                            ParentAndName target, RenameMode mode, bool is_writeback);
 
 }  // namespace rollfs

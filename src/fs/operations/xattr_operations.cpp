@@ -2,6 +2,7 @@
 
 #include "format/acl.h"
 #include "format/xattrs.h"
+#include "fs/inode/writeback_directories.h"
 
 namespace rollfs {
 namespace {
@@ -43,6 +44,7 @@ Task<Result<>> XattrOperations::change_xattr(InodeId id, XattrChange change) {
     co_return make_error(EOPNOTSUPP);
   }
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  CO_TRY(check_writeback_xattr(change, *inode));
   CO_TRY(co_await inode->xattrs.load());
   Xattrs xattrs = inode->xattrs.get_all();
   const bool exists = xattrs.erase(change.name) > 0;

@@ -23,6 +23,13 @@ uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std:
 
 }  // namespace
 
+void CacheBudget::set_cache_size(uint64_t cache_size) {
+  cache_size_ = cache_size;
+  metadata_share_ = std::min(metadata_share_, cache_size / 2);
+  caches_.data.set_max_capacity(get_max_data_size(cache_size));
+  update_limits();
+}
+
 void CacheBudget::record_operation() {
   if (operation_count_++ % kOperationsPerUpdate == 0) {
     update_limits();

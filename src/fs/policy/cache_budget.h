@@ -20,6 +20,9 @@ class CacheBudget {
   CacheBudget(Volume& volume, uint64_t cache_size, Caches caches)
       : volume_(volume), cache_size_(cache_size), caches_(caches) {}
 
+  static uint64_t get_max_data_size(uint64_t cache_size) { return cache_size - (cache_size / 8); }
+
+  void set_cache_size(uint64_t cache_size);
   // Call before each operation that can add to a cache. Every few calls, updates the limits of the
   // data, bucket and lock caches, and of the kernel's inodes.
   void record_operation();
@@ -32,7 +35,8 @@ class CacheBudget {
   Volume& volume_;
   uint64_t cache_size_;
   Caches caches_;
-  // Never falls: evicted metadata leaves gaps in the heap that are too small for data buffers.
+  // Falls only with the size: evicted metadata leaves gaps in the heap that are too small for data
+  // buffers.
   uint64_t metadata_share_ = 0;
   uint64_t operation_count_ = 0;
 };

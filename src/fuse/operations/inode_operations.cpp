@@ -104,6 +104,11 @@ Task<Result<Reply>> Operations::read(Request& request) {
                   [](BufferList&& data) { return Reply{.data = std::move(data)}; });
 }
 
+InodeId Operations::find_directory(KernelInodeId inode) const {
+  const auto& names = table_.get_inode(inode).names;
+  return names.size() == 1 ? table_.get_inode(names.front()->parent).id : InodeId{};
+}
+
 Task<Result<Reply>> Operations::write(Request& request) {
   ArgumentReader arguments(request.arguments);
   const auto input = arguments.read<fuse_write_in>();
@@ -115,6 +120,7 @@ Task<Result<Reply>> Operations::write(Request& request) {
       .is_append = ((input.flags & O_APPEND) != 0) != request.overrides_append_mode,
       .clears_privileges = (input.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0,
       .caller = &caller,
+      .directory = find_directory(inode),
       .shared_data = request.share_arguments(arguments.get_remaining())};
   CO_TRY(co_await filesystem_.write(id, input.offset, arguments.get_remaining(), options));
   // A direct write bypasses the page cache, and not every kernel invalidates it.

@@ -19,12 +19,13 @@ class Operations {
   };
 
   Operations(EventLoop& loop, Filesystem& filesystem, InodeTable& table, PageInvalidator& pages,
-             KernelMetadataCache& metadata_cache)
+             KernelMetadataCache& metadata_cache, bool has_acls)
       : loop_(loop),
         filesystem_(filesystem),
         table_(table),
         pages_(pages),
-        metadata_cache_(metadata_cache) {}
+        metadata_cache_(metadata_cache),
+        has_acls_(has_acls) {}
 
   // `execute` is null if `opcode` is not an operation of the filesystem.
   static Handler find_handler(uint32_t opcode);
@@ -96,6 +97,8 @@ class Operations {
   Result<InodeId> resolve_inode(KernelInodeId inode);
   // Also fails with EIO if writes were lost since `file_handle` was opened.
   Result<InodeId> resolve_open_file(KernelInodeId inode, uint64_t file_handle);
+  // Returns the directory of the only name that the kernel has for `inode`, or InodeId{}.
+  [[nodiscard]] InodeId find_directory(KernelInodeId inode) const;
   fuse_open_out make_open_reply(KernelInodeId inode);
   static fuse_attr encode_attributes(const Attributes& attributes);
   static Duration get_attribute_duration(const Attributes& attributes);
@@ -105,9 +108,9 @@ class Operations {
   InodeTable& table_;
   PageInvalidator& pages_;
   KernelMetadataCache& metadata_cache_;
+  bool has_acls_;  // The volume may have ACLs, and the kernel enforces them on this mount.
   // A LOOKUP reply does not always make the kernel drop the ACLs that it has cached.
-  bool caches_lookup_attributes_ =
-      EntryCachePolicy::supports_lookup_attributes() && !filesystem_.has_acls();
+  bool caches_lookup_attributes_ = EntryCachePolicy::supports_lookup_attributes() && !has_acls_;
 };
 
 }  // namespace rollfs

@@ -78,7 +78,7 @@ Task<Result<>> Operations::check_existing_file(const Request& request, const Att
 Task<Result<std::optional<bool>>> Operations::may_access(const Request& request, InodeId id,
                                                          Permissions file, uint32_t access_mask) {
   std::optional<Acl> acl;
-  if (filesystem_.has_acls() && request.header.uid != file.user_id) {
+  if (has_acls_ && request.header.uid != file.user_id) {
     const Xattrs xattrs = CO_TRY(co_await filesystem_.read_xattrs(id));
     if (const auto found = xattrs.find(kAccessAclXattr); found != xattrs.end()) {
       acl = CO_TRY(Acl::decode(found->second));

@@ -24,7 +24,7 @@ Task<Result<Reply>> Operations::get_xattr(Request& request) {
   ArgumentReader arguments(request.arguments);
   const auto input = arguments.read<fuse_getxattr_in>();
   const std::string_view name = arguments.read_string();
-  if (!is_valid_xattr_name(name) || (is_acl_name(name) && !filesystem_.has_acls())) {
+  if (!is_valid_xattr_name(name) || (is_acl_name(name) && !has_acls_)) {
     co_return make_error(EOPNOTSUPP);
   }
   const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
@@ -54,8 +54,7 @@ Task<Result<Reply>> Operations::list_xattrs(Request& request) {
 
 Task<Result<Reply>> Operations::set_xattr(Request& request) {
   // Only a connection with ACLs has negotiated FUSE_SETXATTR_EXT.
-  const size_t input_size =
-      filesystem_.has_acls() ? sizeof(fuse_setxattr_in) : FUSE_COMPAT_SETXATTR_IN_SIZE;
+  const size_t input_size = has_acls_ ? sizeof(fuse_setxattr_in) : FUSE_COMPAT_SETXATTR_IN_SIZE;
   const auto input = ArgumentReader(request.arguments.first(input_size)).read<fuse_setxattr_in>();
   ArgumentReader arguments(request.arguments.subspan(input_size));
   XattrChange change{

@@ -28,20 +28,23 @@ std::string get_operation_name(size_t opcode) {
 
 }  // namespace
 
-void RequestStatistics::record_result(uint32_t opcode, const Result<Reply>& result,
-                                      Duration latency) {
+void RequestStatistics::record_result(const fuse_in_header& header, const Result<Reply>& result,
+                                      TimePoint arrival_time, TimePoint reply_time) {
+  const uint32_t opcode = header.opcode;
+  const Duration latency = reply_time - arrival_time;
   OperationTotal& total = operations_[opcode < operations_.size() ? opcode : 0];
   ++total.count;
   total.latency += latency;
   ++latency_counts_[std::ranges::lower_bound(kLatencyBounds, latency) - kLatencyBounds.begin()];
-  if (!result) {
-    return;
+  CallerActivity activity{header.uid, header.pid, reply_time, /*request_count=*/1};
+  if (result && opcode == FUSE_READ) {
+    activity.read_size = get_total_size(result->data);
+  } else if (const auto* written = result ? std::get_if<fuse_write_out>(&result->body) : nullptr) {
+    activity.written_size = written->size;
   }
-  if (opcode == FUSE_READ) {
-    read_size_ += get_total_size(result->data);
-  } else if (const auto* written = std::get_if<fuse_write_out>(&result->body)) {
-    written_size_ += written->size;
-  }
+  read_size_ += activity.read_size;
+  written_size_ += activity.written_size;
+  callers_.record_activity(activity);
 }
 
 nlohmann::json RequestStatistics::encode_counters() const {

@@ -4,20 +4,22 @@
 #include <array>
 #include <nlohmann/json_fwd.hpp>
 
+#include "fuse/protocol/caller_statistics.h"
 #include "fuse/protocol/request.h"
 
 namespace rollfs {
 
 class RequestStatistics {
  public:
-  // `latency` is the time from the arrival of the request to its reply.
-  void record_result(uint32_t opcode, const Result<Reply>& result, Duration latency);
+  void record_result(const fuse_in_header& header, const Result<Reply>& result,
+                     TimePoint arrival_time, TimePoint reply_time);
   void record_error(int error_code) { io_error_count_ += error_code == EIO ? 1 : 0; }
 
   // Returns request_count, request_seconds, read_bytes, written_bytes, io_error_count,
   // operations {NAME: {count, seconds}} and latency_buckets [{max_seconds, count}], which are
   // cumulative.
   [[nodiscard]] nlohmann::json encode_counters() const;
+  [[nodiscard]] const CallerStatistics& get_callers() const { return callers_; }
 
  private:
   static constexpr auto kLatencyBounds =
@@ -33,6 +35,7 @@ class RequestStatistics {
   uint64_t read_size_ = 0;
   uint64_t written_size_ = 0;
   uint64_t io_error_count_ = 0;
+  CallerStatistics callers_;
 };
 
 // The requests that have arrived and are not finished, apart from file lock requests.

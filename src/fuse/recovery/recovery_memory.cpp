@@ -8,8 +8,8 @@ namespace rollfs {
 namespace {
 
 // Raise it with each change of the layout or of the description.
-constexpr uint64_t kLayoutVersion = 1;
 constexpr uint64_t kFileOffset = 528 * kMiB;
+constexpr uint64_t kLayoutVersion = 2;
 constexpr uint64_t kFileSize = kFileOffset + sizeof(RecoveryMemory);
 
 static_assert(sizeof(SharedState) <= kFileOffset);
@@ -57,19 +57,21 @@ void RecoveryMemory::set_valid(uint32_t handover_count) {
 }
 
 Result<> RecoveryMemory::store_description(ByteSpan bytes) {
-  if (bytes.size() > description.size()) {
+  const uint64_t index = (description_index + 1) % descriptions.size();
+  Description& description = descriptions[index];
+  if (bytes.size() > description.bytes.size()) {
     return make_error(E2BIG, "the description of the mount has {} bytes, but the limit is {}",
-                      bytes.size(), description.size());
+                      bytes.size(), description.bytes.size());
   }
-  std::ranges::copy(bytes, description.begin());
-  description_size = bytes.size();
+  std::ranges::copy(bytes, description.bytes.begin());
+  description.size = bytes.size();
+  description_index = index;
   return {};
 }
 
 Bytes RecoveryMemory::load_description() const {
-  const ByteSpan bytes =
-      std::span(description).first(std::min<size_t>(description_size, description.size()));
-  return {bytes.begin(), bytes.end()};
+  const auto& [size, bytes] = descriptions[description_index % descriptions.size()];
+  return {bytes.begin(), bytes.begin() + std::min<size_t>(size, bytes.size())};
 }
 
 }  // namespace rollfs

@@ -71,6 +71,11 @@ struct RecoveryMemory {
   };
   using Pointer = std::unique_ptr<RecoveryMemory, Unmapper>;
 
+  struct Description {
+    uint64_t size;
+    std::array<std::byte, 64 * kKiB> bytes;
+  };
+
   static constexpr uint32_t kShortNameCapacity = 1U << 24U;
   static constexpr uint32_t kLongNameCapacity = 1U << 22U;
   static constexpr uint32_t kEntryCapacity = 1U << 24U;
@@ -83,15 +88,15 @@ struct RecoveryMemory {
   void set_valid(uint32_t handover_count);
   void set_invalid() { validity_tag = 0; }
 
-  // The description holds the state that does not change while a daemon serves.
+  // The description holds the state that rarely changes. A crash leaves the old or the new one.
   Result<> store_description(ByteSpan bytes);
   [[nodiscard]] Bytes load_description() const;
 
   std::atomic<uint64_t> validity_tag;  // At this offset in every layout.
   uint64_t last_request_id;            // The highest that was read.
   int64_t repeated_request_count;      // The resent requests that are running.
-  uint64_t description_size;
-  std::array<std::byte, 64 * kKiB> description;
+  std::atomic<uint64_t> description_index;
+  std::array<Description, 2> descriptions;
   uint64_t inode_limit;  // Only the elements of `inodes` below it are initialized.
   alignas(64) std::array<RecordedInode, kKernelInodeIdLimit> inodes;
   SharedSlotArray<ShortRecordedName, kShortNameCapacity> short_names;

@@ -140,7 +140,7 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
       result = Failure(stores.error());
     }
   }
-  statistics_.record_result(request.header.opcode, result, loop_.get_time() - request.arrival_time);
+  statistics_.record_result(request.header, result, request.arrival_time, loop_.get_time());
   if (!result) {
     if (!result.error().message.empty()) {
       log_warning("FUSE opcode {} on inode {} failed: {}", request.header.opcode,

@@ -38,6 +38,10 @@ class KernelSession final : public FuseSession, private RequestExecutor {
     return init_responder_.get_protocol();
   }
   [[nodiscard]] const RequestStatistics& get_statistics() const override { return statistics_; }
+  void set_request_timeout(std::optional<Duration> timeout) override {
+    scheduler_.set_timeout(timeout);
+  }
+  void set_change_policy(ChangePolicy policy) override { scheduler_.set_change_policy(policy); }
 
   // kernel_session.cpp
   Task<Result<>> serve_requests(MountBackend& backend) override;
@@ -51,6 +55,8 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   void attach_file_locks(FileLockManager& file_locks) override;
   void detach_filesystem(const std::vector<InodeId>& lost_files) override;
   void record_lost_changes(const std::vector<InodeId>& inodes) override;
+  [[nodiscard]] bool can_enforce_acls() const override;
+  Task<> drain_changes() override;
   Task<> stop() override;
 
   // handover.cpp

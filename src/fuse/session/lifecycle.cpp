@@ -56,6 +56,19 @@ void KernelSession::record_lost_changes(const std::vector<InodeId>& inodes) {
   }
 }
 
+bool KernelSession::can_enforce_acls() const {
+  const std::optional<KernelProtocol> protocol = get_protocol();
+  return !protocol || (protocol->flags & FUSE_POSIX_ACL) != 0;
+}
+
+Task<> KernelSession::drain_changes() {
+  constexpr Duration kPollInterval = 2ms;
+  while (scheduler_.has_running_changes()) {
+    co_await sleep_for(loop_, kPollInterval);
+  }
+  co_await writable_pages_.flush_all();
+}
+
 Task<> KernelSession::stop() {
   co_await wait_until_resumed();
   file_locks_.stop();
@@ -79,7 +92,8 @@ void KernelSession::set_filesystem(Filesystem& filesystem) {
 }
 
 void KernelSession::create_operations() {
-  operations_.emplace(loop_, *filesystem_, table_, pages_, metadata_cache_);
+  operations_.emplace(loop_, *filesystem_, table_, pages_, metadata_cache_,
+                      filesystem_->has_acls() && can_enforce_acls());
   scheduler_.attach_filesystem();
 }
 

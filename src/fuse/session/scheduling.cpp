@@ -33,6 +33,8 @@ std::array<KernelInodeId, 2> list_named_inodes(const Request& request) {
 
 void KernelSession::submit_request(PendingRequest& request) {
   request.is_repeatable = Operations::find_handler(request.header.opcode).is_repeatable;
+  request.is_change = !request.is_repeatable && request.header.opcode != FUSE_FSYNC &&
+                      request.header.opcode != FUSE_FSYNCDIR;
   pages_.begin_request(request);
   sizes_.begin_request(request);
   scheduler_.submit_request(request);
@@ -58,7 +60,7 @@ void KernelSession::discard_result(ScheduledRequest& request) {
 }
 
 bool KernelSession::must_start_during_pause(ScheduledRequest& request) {
-  return mode_ == Mode::kDraining && writable_pages_.is_needed_for_flush(to_pending(request));
+  return mode_ != Mode::kSuspended && writable_pages_.is_needed_for_flush(to_pending(request));
 }
 
 void KernelSession::release_request(ScheduledRequest& request) {

@@ -1,0 +1,29 @@
+// The directories that select `writeback` for the files below them.
+#pragma once
+
+#include "fs/inode/inode_cache.h"
+
+namespace rollfs {
+
+// "1" or "0". The nearest directory above a file that has this attribute decides.
+inline constexpr std::string_view kWritebackXattr = "user.rollfs.writeback";
+
+// Fails with EINVAL or ENOTDIR if `change` gives `inode` a kWritebackXattr without a meaning.
+Result<> check_writeback_xattr(const XattrChange& change, const Inode& inode);
+
+class WritebackDirectories {
+ public:
+  WritebackDirectories(EventLoop& loop, InodeCache& inodes) : inodes_(inodes), tasks_(loop) {}
+
+  // Uses only cached inodes, so that no write waits for the lock of a directory. If one is missing,
+  // returns false and starts to load it.
+  bool is_writeback(InodeId directory);
+
+ private:
+  Task<> load_directory(InodeId directory);
+
+  InodeCache& inodes_;
+  TaskScope tasks_;
+};
+
+}  // namespace rollfs
