@@ -20,4 +20,15 @@ Result<> run_disk_task(const std::string& disk_url, const DiskTask& task) {
   return reactor->run(open_and_run(reactor->get_environment(), disk_url, task));
 }
 
+ProgressHandler make_progress_printer(EventLoop& loop, Duration initial_delay) {
+  return [&loop, next_time = std::make_shared<TimePoint>(loop.get_time() + initial_delay)](
+             const FsckProgress& progress) {
+    if (loop.get_time() >= *next_time) {
+      *next_time = loop.get_time() + 2s;
+      fmt::print(stderr, "{}: {} of {}\n", progress.phase, progress.completed_count,
+                 progress.total_count);
+    }
+  };
+}
+
 }  // namespace rollfs

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "disk/block_device.h"
+#include "fsck/fsck.h"
 #include "runtime/environment.h"
 
 namespace rollfs {
@@ -12,5 +13,8 @@ namespace rollfs {
 using DiskTask = std::function<Task<Result<>>(Environment environment, BlockDevice& disk)>;
 
 Result<> run_disk_task(const std::string& disk_url, const DiskTask& task);
+
+// Prints to standard error, at most every 2 s, and first after `initial_delay`.
+ProgressHandler make_progress_printer(EventLoop& loop, Duration initial_delay);
 
 }  // namespace rollfs

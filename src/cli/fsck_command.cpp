@@ -47,18 +47,6 @@ void print_report(const Report& report, bool prints_json) {
                                  : boost::trim_copy(report.to_string()));
 }
 
-// Prints to standard error, at most every 2 s, and first after `initial_delay`.
-ProgressHandler make_progress_printer(EventLoop& loop, Duration initial_delay) {
-  return [&loop, next_time = std::make_shared<TimePoint>(loop.get_time() + initial_delay)](
-             const FsckProgress& progress) {
-    if (loop.get_time() >= *next_time) {
-      *next_time = loop.get_time() + 2s;
-      fmt::print(stderr, "{}: {} of {}\n", progress.phase, progress.completed_count,
-                 progress.total_count);
-    }
-  };
-}
-
 Task<Result<>> run_check(Environment environment, BlockDevice& disk, bool prints_json) {
   const FsckReport report = CO_TRY(
       co_await check_volume(environment, disk, make_progress_printer(environment.loop, 10s)));

@@ -7,6 +7,7 @@
 #include "cli/cluster_command.h"
 #include "cli/command.h"
 #include "cli/disk_command.h"
+#include "cli/freeze_command.h"
 #include "cli/fsck_command.h"
 #include "cli/generate_command.h"
 #include "cli/grow_command.h"
@@ -14,9 +15,11 @@
 #include "cli/monitor_commands.h"
 #include "cli/mount_command.h"
 #include "cli/node_command.h"
+#include "cli/settings_commands.h"
 #include "cli/status_command.h"
 #include "cli/upgrade_command.h"
 #include "cli/upgrade_node_command.h"
+#include "cli/usage_command.h"
 
 namespace rollfs {
 namespace {
@@ -46,6 +49,9 @@ int main(int argument_count, char** arguments) {
   add_mount_command(app, action);
   add_status_command(app, action);
   add_monitor_commands(app, action);
+  add_usage_command(app, action);
+  add_settings_commands(app, action);
+  add_freeze_commands(app, action);
   add_upgrade_command(app, action);
   add_handover_command(app, action);
   add_node_command(app, action);

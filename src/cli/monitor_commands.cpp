@@ -10,6 +10,7 @@
 #include "cli/parsed_option.h"
 #include "cluster/text_file.h"
 #include "monitor/activity_report.h"
+#include "monitor/caller_report.h"
 #include "monitor/lock_listing.h"
 #include "monitor/metrics.h"
 #include "monitor/orphan_listing.h"
@@ -21,6 +22,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Duration kMinTopInterval = 100ms;
+constexpr size_t kMaxCallerRowCount = 10;
 constexpr std::string_view kClearScreen = "\x1b[H\x1b[2J";
 
 struct ListingArguments {
@@ -41,11 +43,15 @@ void print_activity(const Json& report, bool prints_json) {
   if (prints_json) {
     fmt::print("{}\n", report.dump());
   } else if (::ioctl(STDOUT_FILENO, TIOCGWINSZ, &terminal) == 0 && terminal.ws_row > 0) {
-    const auto other_line_count = std::ssize(report.at("unanswered_nodes")) + 4;
+    const std::string callers =
+        format_caller_tables(report, std::min<size_t>(kMaxCallerRowCount, terminal.ws_row / 6));
+    const auto other_line_count =
+        std::ssize(report.at("unanswered_nodes")) + std::ranges::count(callers, '\n') + 4;
     const auto node_count = std::max<ptrdiff_t>(terminal.ws_row - other_line_count, 1);
-    fmt::print("{}{}", kClearScreen, format_activity_report(report, node_count));
+    fmt::print("{}{}{}", kClearScreen, format_activity_report(report, node_count), callers);
   } else {
-    fmt::print("{}\n", format_activity_report(report, SIZE_MAX));
+    fmt::print("{}{}\n", format_activity_report(report, SIZE_MAX),
+               format_caller_tables(report, kMaxCallerRowCount));
   }
   std::fflush(stdout);
 }

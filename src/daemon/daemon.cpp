@@ -42,6 +42,10 @@ void lock_memory() {
   ::mlockall(MCL_CURRENT | MCL_ONFAULT | (is_unlimited ? MCL_FUTURE : 0));
 }
 
+std::optional<Duration> get_request_timeout(const MountOptions& options) {
+  return options.is_hard ? std::nullopt : SessionOptions().request_timeout;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
@@ -62,9 +66,7 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
   }
   SessionOptions session_options{.device_number = daemon->device_number_,
                                  .mountpoint = context.mountpoint};
-  if (options.is_hard) {
-    session_options.request_timeout.reset();
-  }
+  session_options.request_timeout = get_request_timeout(options);
   daemon->session_ = TRY(FuseSession::create(*daemon->reactor_, context.channel,
                                              context.shared_state, session_options));
   const Environment environment = daemon->reactor_->get_environment();
@@ -77,6 +79,9 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
                    *daemon->session_);
   daemon->inspection_.emplace(*daemon->reactor_, *daemon->node_, *daemon->session_,
                               context.mountpoint);
+  daemon->freezer_.emplace(
+      environment.loop, *daemon->node_, *daemon->session_, *daemon->inspection_,
+      options.is_snapshot ? ChangePolicy::kFail : ChangePolicy::kStart, daemon->is_upgrading_);
   return daemon;
 }
 
@@ -92,6 +97,7 @@ Daemon::Daemon(const DaemonContext& context, DaemonConfiguration configuration,
 Result<> Daemon::run() {
   Result<> result = reactor_->run(serve_and_leave());
   inspection_.reset();
+  freezer_.reset();
   node_.reset();
   return result;
 }
@@ -105,6 +111,9 @@ Task<> Daemon::wait_until_serving() {
 Result<> Daemon::create_control_server(FileDescriptor listener) {
   ControlCommandTable commands = make_node_commands(*node_);
   commands.emplace(kUpgradeNodeCommand, std::bind_front(&Daemon::upgrade_node, this));
+  commands.emplace(kTuneCommand, std::bind_front(&Daemon::tune_mount, this));
+  ControlHandler& handle_status = commands.at(std::string(kStatusCommand));
+  handle_status = std::bind_front(&Daemon::report_status, this, handle_status);
   inspection_->add_commands(commands);
   control_server_ = TRY(ControlServer::create(*reactor_, std::move(listener), std::move(commands)));
   return {};
@@ -184,9 +193,47 @@ Task<Result<nlohmann::json>> Daemon::upgrade_node(ControlRequest request) {
     co_return make_error(EBUSY, "cannot upgrade to {}: {}", binary,
                          is_upgrading_ ? "another upgrade is in progress" : "the node is joining");
   }
+  if (freezer_->is_active()) {
+    co_return make_error(EBUSY, "cannot upgrade to {}: the volume is frozen", binary);
+  }
   is_upgrading_ = true;
   const ScopeExit end_upgrade([this] { is_upgrading_ = false; });
   co_return Failure(co_await hand_over_mount(*this, binary, request.connection));
+}
+
+Task<Result<nlohmann::json>> Daemon::tune_mount(ControlRequest request) {
+  const auto changes = CO_TRY(get_control_argument<std::string>(request.message, "options"));
+  if (is_upgrading_) {  // The successor has the previous options.
+    co_return make_error(EBUSY, "cannot change the options during a live upgrade");
+  }
+  DaemonConfiguration configuration = configuration_;
+  configuration.mount_options = CO_TRY(change_mount_options(configuration_.mount_options, changes));
+  const MountOptions options = CO_TRY(parse_mount_options(configuration.mount_options));
+  if (is_state_published_) {
+    CO_TRY(store_description(configuration));
+  }
+  configuration_ = std::move(configuration);
+  log_info("the mount options are now {}", configuration_.mount_options);
+  session_->set_request_timeout(get_request_timeout(options));
+  node_->set_filesystem_options(options.filesystem);
+  // The data of an unlinked file can leave the cache only once it is written.
+  if (node_->get_status().filesystem.cached_data_size > options.filesystem.cache_size) {
+    CO_TRY(co_await node_->flush_data());
+  }
+  trim_heap();
+  co_return nlohmann::json();
+}
+
+Task<Result<nlohmann::json>> Daemon::report_status(ControlHandler handle_node_status,
+                                                   ControlRequest request) {
+  nlohmann::json status = CO_TRY(co_await handle_node_status(std::move(request)));
+  const MountOptions options = CO_TRY(parse_mount_options(configuration_.mount_options));
+  status["cache_size"] = options.filesystem.cache_size;
+  status["is_hard"] = options.is_hard;
+  status["is_writeback"] = options.filesystem.is_writeback;
+  status["is_snapshot"] = options.is_snapshot;
+  status["remaining_freeze_ms"] = freezer_->get_remaining_time() / 1ms;
+  co_return status;
 }
 
 Task<Result<>> Daemon::wait_for_termination_signal() {

@@ -1,6 +1,7 @@
 // The process that runs a node and serves its mount.
 #pragma once
 
+#include "daemon/freezer.h"
 #include "daemon/inspection_service.h"
 #include "daemon/supervisor/supervisor.h"
 #include "daemon/upgrade/handover_protocol.h"
@@ -13,6 +14,8 @@ namespace rollfs {
 
 // {"binary": ABSOLUTE_PATH}. Runs a live upgrade, and the new daemon sends the response.
 inline constexpr std::string_view kUpgradeNodeCommand = "upgrade_node";
+// {"options": LIST}. See change_mount_options().
+inline constexpr std::string_view kTuneCommand = "tune";
 
 // Do not destroy it after run(). Its threads can stay blocked until the supervisor aborts the
 // connection, which it does only when this process ends.
@@ -54,6 +57,12 @@ class Daemon {
   Task<Result<>> start_and_serve();
   Task<Result<FileDescriptor>> acquire_control_listener();
   Task<Result<nlohmann::json>> upgrade_node(ControlRequest request);
+  Task<Result<nlohmann::json>> tune_mount(ControlRequest request);
+  // Adds the state of the daemon to the result of `handle_node_status`.
+  Task<Result<nlohmann::json>> report_status(ControlHandler handle_node_status,
+                                             ControlRequest request);
+  // Stores what the next daemon needs after a crash, apart from the state of the session.
+  Result<> store_description(const DaemonConfiguration& configuration);
   Task<Result<>> wait_for_termination_signal();
   Task<Result<>> stop_session();
   Task<> wait_for_kernel_cache_expiry();
@@ -72,6 +81,7 @@ class Daemon {
   std::unique_ptr<FuseSession> session_;
   std::unique_ptr<Node> node_;
   std::optional<InspectionService> inspection_;
+  std::optional<Freezer> freezer_;
   bool is_serving_ = false;
   bool is_upgrading_ = false;
   std::optional<Result<>> exit_cause_;

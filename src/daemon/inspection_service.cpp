@@ -55,6 +55,14 @@ Task<Result<Json>> InspectionService::handle_inspect(ControlRequest request) {
     co_return co_await answer_query(std::move(query));
   }
   const auto slot = CO_TRY(get_control_argument<SlotIndex>(request.message, "node_id"));
+  co_return co_await query_member(slot, std::move(query));
+}
+
+void InspectionService::add_query(std::string_view name, QueryHandler handler) {
+  added_queries_.emplace(name, std::move(handler));
+}
+
+Task<Result<Json>> InspectionService::query_member(SlotIndex slot, Json query) {
   Incarnation* incarnation = CO_TRY(get_incarnation());
   const Member* member = incarnation->get_membership().get_view()->find_member_in_slot(slot);
   if (member == nullptr) {
@@ -74,7 +82,7 @@ Task<Result<Bytes>> InspectionService::answer_peer(Bytes request) {
 Task<Result<Json>> InspectionService::answer_query(Json query) {
   const auto name = CO_TRY(get_control_argument<std::string>(query, "name"));
   if (name == kActivityQuery) {
-    co_return report_activity();
+    co_return report_activity(query);
   }
   if (name == kLockKeysQuery) {
     const bool includes_held = CO_TRY(get_control_argument<bool>(query, "includes_held"));
@@ -90,10 +98,17 @@ Task<Result<Json>> InspectionService::answer_query(Json query) {
   if (name == kOpenFilesQuery) {
     co_return co_await report_open_files(std::move(query));
   }
+  if (name == kAclSupportQuery) {
+    CO_TRY(co_await node_.refresh_disk_features());
+    co_return Json{{"can_enforce_acls", session_.can_enforce_acls()}};
+  }
+  if (const auto handler = added_queries_.find(name); handler != added_queries_.end()) {
+    co_return co_await handler->second(std::move(query));
+  }
   co_return make_error(EOPNOTSUPP, "unknown query '{}'", name);
 }
 
-Json InspectionService::report_activity() {
+Json InspectionService::report_activity(const Json& query) {
   const TimePoint now = loop_.get_time();
   const NodeStatus status = node_.get_status();
   const RequestBacklog backlog = session_.get_backlog();
@@ -114,6 +129,10 @@ Json InspectionService::report_activity() {
                    {"orphan_count", status.filesystem.orphan_count},
                    {"commit_count", status.filesystem.commit_count},
                    {"lock_messages_sent", status.locks.messages_sent}});
+  if (const auto window_ms = get_control_argument<uint32_t>(query, "caller_window_ms")) {
+    activity["callers"] = session_.get_statistics().get_callers().encode_counters(
+        now - std::chrono::milliseconds(*window_ms));
+  }
   return activity;
 }
 

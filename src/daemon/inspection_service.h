@@ -10,10 +10,12 @@
 
 namespace rollfs {
 
-// Answers the queries of peers for as long as it exists. No query takes a lock, reads the disk or
-// needs the lease, so all of them work while the mount is stalled.
+// Answers the queries of peers for as long as it exists. No query of a listing takes a lock, reads
+// the disk or needs the lease, so all of them work while the mount is stalled.
 class InspectionService {
  public:
+  using QueryHandler = std::function<Task<Result<nlohmann::json>>(nlohmann::json)>;
+
   // `mountpoint` must be mounted. `reactor` must exist until the process ends, because a scan of
   // /proc is never waited for.
   InspectionService(Reactor& reactor, Node& node, FuseSession& session,
@@ -24,6 +26,9 @@ class InspectionService {
 
   // The service must outlive `commands`.
   void add_commands(ControlCommandTable& commands);
+  void add_query(std::string_view name, QueryHandler handler);
+  // Asks another member.
+  Task<Result<nlohmann::json>> query_member(SlotIndex slot, nlohmann::json query);
 
  private:
   using Json = nlohmann::json;
@@ -38,7 +43,7 @@ class InspectionService {
   Task<Result<Bytes>> answer_peer(Bytes request);
   Task<Result<Json>> answer_query(Json query);
 
-  Json report_activity();
+  Json report_activity(const Json& query);
   Result<Json> report_lock_states(const Json& query);
   Result<Json> report_orphans();
   Task<Result<Json>> report_open_files(Json query);
@@ -51,6 +56,7 @@ class InspectionService {
   Node& node_;
   FuseSession& session_;
   dev_t device_number_;
+  std::map<std::string, QueryHandler, std::less<>> added_queries_;
   std::shared_ptr<ProcessScan> last_scan_;
 };
 

@@ -19,15 +19,18 @@ void Daemon::enable_restart() {
     return;
   }
   session_->publish_state(*recovery_memory_);
-  SnapshotWriter writer(kFirstSectionedFormat);
-  writer.write(configuration_, node_->get_status().volume_id.value());
-  session_->describe_connection(writer);
-  if (const Result<> result =
-          recovery_memory_->store_description(writer.take_snapshot().value().bytes)) {
+  if (const Result<> result = store_description(configuration_)) {
     recovery_memory_->set_valid(context_.shared_state.daemon.load().handover_count);
   } else {
     log_warning("a crash of the daemon will end the mount: {}", result.error().to_string());
   }
+}
+
+Result<> Daemon::store_description(const DaemonConfiguration& configuration) {
+  SnapshotWriter writer(kFirstSectionedFormat);
+  writer.write(configuration, node_->get_status().volume_id.value());
+  session_->describe_connection(writer);
+  return recovery_memory_->store_description(writer.take_snapshot().value().bytes);
 }
 
 Result<> Daemon::run_without_restart(const std::function<Result<>()>& step) {

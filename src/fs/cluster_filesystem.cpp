@@ -122,6 +122,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     }
     flushes.push_back(times_.publish_own_changes());
     CO_TRY(co_await run_all(volume_.get_loop(), std::move(flushes)));
+    cache_.evict_excess();
     co_return co_await log_.checkpoint();
   }
 

@@ -51,6 +51,9 @@ Task<Result<>> CheckContext::run_phase(std::string_view phase, std::vector<Task<
 }
 
 void CheckContext::claim_units(UnitKind kind, uint64_t first, uint32_t count, Owner owner) {
+  if (observer != nullptr) {
+    return;
+  }
   const GroupIndex group = superblock.get_group_of(kind, first);
   const auto first_index = static_cast<uint32_t>(first - superblock.get_first_unit(group, kind));
   std::vector<Claim>& claims = groups.at(group).get_claims(kind);
@@ -80,6 +83,9 @@ void CheckContext::add_inode_summary(RecordNumber number, const InodeFields& fie
                  .generation = fields.generation,
                  .link_count = fields.link_count,
                  .file_type = static_cast<uint16_t>(fields.mode & S_IFMT)});
+  if (observer != nullptr) {
+    observer->observe_inode(number, fields);
+  }
   if (S_ISDIR(fields.mode)) {
     directories[number] = {.index_record = fields.index_record, .parent = fields.parent};
   }

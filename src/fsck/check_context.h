@@ -6,6 +6,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <optional>
 
+#include "format/directory.h"
 #include "format/group.h"
 #include "format/inode.h"
 #include "fsck/fsck.h"
@@ -81,6 +82,17 @@ struct SlotTotals {
   std::vector<ListedOrphan> orphans;
 };
 
+// Follows the passes for a purpose other than a check.
+class ScanObserver {
+ public:
+  virtual ~ScanObserver() = default;
+
+  // Called for each intact inode, in ascending order within each group.
+  virtual void observe_inode(RecordNumber number, const InodeFields& fields) = 0;
+  // Called afterward for the first entry of each of them, and only after that of `directory`.
+  virtual void observe_entry(RecordNumber directory, const BucketEntry& entry) = 0;
+};
+
 struct CheckContext {
   CheckContext(EventLoop& event_loop, BlockDevice& device, const Superblock& volume,
                ProgressHandler progress_handler)
@@ -120,6 +132,7 @@ struct CheckContext {
   VolumeReader reader;
   ProgressHandler handle_progress;
   FsckReport report;
+  ScanObserver* observer = nullptr;  // With one, no unit is claimed.
 
   SlotTotals slots;
   std::vector<GroupState> groups;

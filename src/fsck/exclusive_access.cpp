@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "format/heartbeat.h"
+#include "membership/view_transition.h"
 #include "membership/volume_state.h"
 #include "rpc/protocol_version.h"
 
@@ -110,11 +111,7 @@ Task<Result<>> ExclusiveAccess::release() {
   co_await tasks_.join();  // A cancelled write could still execute.
   const std::optional<ReservationKey> holder = CO_TRY(co_await disk_.read_reservation());
   view_.writer_key = holder.value_or(0);
-  view_.members.clear();
-  view_.recoveries.clear();
-  view_.backups.clear();
-  view_.shards = {};
-  view_.coordinator = {};
+  record_clean_shutdown(view_);
   co_return co_await commit_view();
 }
 

@@ -31,19 +31,24 @@ std::string FsckReport::to_string() const {
   return text;
 }
 
-Task<Result<FsckReport>> run_check_passes(EventLoop& loop, BlockDevice& disk,
-                                          const Superblock& superblock, const View& view,
-                                          ProgressHandler handle_progress) {
+Task<Result<>> scan_volume(CheckContext& context, const View& view) {
+  const Superblock& superblock = context.superblock;
   if (std::max(superblock.records_per_group, superblock.blocks_per_group) > UINT32_MAX) {
     co_return make_error(EOVERFLOW, "cannot check groups of {} records and {} blocks",
                          superblock.records_per_group, superblock.blocks_per_group);
   }
-  CheckContext context(loop, disk, superblock, std::move(handle_progress));
   context.report.was_shut_down_cleanly = view.is_clean_shutdown();
   CO_TRY(co_await load_logs(context, view));
   CO_TRY(co_await check_slots(context));
   CO_TRY(co_await scan_inodes(context));
-  CO_TRY(co_await check_namespace(context));
+  co_return co_await check_namespace(context);
+}
+
+Task<Result<FsckReport>> run_check_passes(EventLoop& loop, BlockDevice& disk,
+                                          const Superblock& superblock, const View& view,
+                                          ProgressHandler handle_progress) {
+  CheckContext context(loop, disk, superblock, std::move(handle_progress));
+  CO_TRY(co_await scan_volume(context, view));
   CO_TRY(co_await check_allocation(context));
   co_return std::move(context.report);
 }

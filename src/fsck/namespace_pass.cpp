@@ -190,7 +190,9 @@ class NamespaceWalk {
       return make_error(kErrorCorrupt, "the entry has generation {}, but the inode has {}",
                         entry.inode.generation, inode->generation);
     }
-    ++inode->entry_count;
+    if (++inode->entry_count == 1 && context_.observer != nullptr) {
+      context_.observer->observe_entry(directory.id.number, entry);
+    }
     if (S_ISDIR(inode->file_type)) {
       ++directory.subdirectory_count;
       // Descending only once also ends a cycle.

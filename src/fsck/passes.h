@@ -11,6 +11,9 @@ Task<Result<FsckReport>> run_check_passes(EventLoop& loop, BlockDevice& disk,
                                           const Superblock& superblock, const View& view,
                                           ProgressHandler handle_progress);
 
+// Runs all of the following but the last.
+Task<Result<>> scan_volume(CheckContext& context, const View& view);
+
 // Makes the reader return what the replay of the logs would write.
 Task<Result<>> load_logs(CheckContext& context, const View& view);
 

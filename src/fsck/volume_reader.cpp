@@ -63,10 +63,11 @@ Task<Result<uint64_t>> VolumeReader::find_written_end(uint64_t offset, uint64_t 
 }
 
 Result<Metadata> VolumeReader::decode(ByteSpan bytes, uint64_t offset) const {
-  if (const auto update = updates_.find(offset); update != updates_.end()) {
+  Result<Metadata> metadata = decode_metadata(bytes, superblock_.volume_id, offset);
+  if (const auto update = updates_.find(offset);
+      update != updates_.end() && (!metadata || update->second.version >= metadata->version)) {
     return update->second;
   }
-  Result<Metadata> metadata = decode_metadata(bytes, superblock_.volume_id, offset);
   if (!metadata) {
     metadata.error().code = kErrorCorrupt;
   }

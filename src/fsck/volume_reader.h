@@ -16,7 +16,7 @@ class VolumeReader {
   VolumeReader(BlockDevice& disk, const Superblock& superblock)
       : disk_(disk), superblock_(superblock) {}
 
-  // From now on each update replaces its sector, unless another one has a higher version.
+  // From now on each update replaces its sector, unless that or another one is newer.
   void add_updates(std::vector<SectorUpdate> updates);
 
   [[nodiscard]] Task<Result<Metadata>> read_sector(uint64_t offset) const;

@@ -70,6 +70,25 @@ class Joiner {
     co_return make_error(EAGAIN, "another node has preempted the reservation key");
   }
 
+  // The coordinator at `address` has just read the keys of its disk, and lacks that of this node.
+  Task<Result<>> refuse_copy(Address address) {
+    const std::vector<ReservationKey> keys = CO_TRY(co_await context_.disk.read_keys());
+    if (std::ranges::find(keys, context_.key) == keys.end() ||
+        std::ranges::count(view_->recoveries, context_.key, &PendingRecovery::reservation_key) >
+            0) {
+      co_return {};
+    }
+    const std::optional<ReservationKey> holder = CO_TRY(co_await context_.disk.read_reservation());
+    context_.monitor.drop_departed_nodes(*view_);
+    const bool is_inactive = CO_TRY(co_await verify_inactivity(
+        context_.loop, context_.disk, context_.store, context_.monitor, *view_, holder));
+    if (!is_inactive) {
+      co_return {};
+    }
+    co_return make_copy_error(
+        fmt::format("the coordinator at {} does not use it", address.to_string()));
+  }
+
   Task<Result<>> read_compatible_view() {
     // The header comes first: the body of a view for an unknown version may be undecodable.
     const ViewRecordHeader header = CO_TRY(co_await retry_operation(
@@ -91,7 +110,7 @@ class Joiner {
       const int code = id.error().code;
       const TimePoint now = context_.loop.get_time();
       // After EPROTONOSUPPORT, the next view decides: the active version has just changed.
-      if (code == ENOSPC || code == kErrorFenced || code == kErrorCorrupt ||
+      if (code == ENOSPC || code == kErrorFenced || code == kErrorCorrupt || code == EXDEV ||
           (code == EUSERS && now >= slot_deadline) ||
           (code == EPROTONOSUPPORT && needs_migration())) {
         co_return id;
@@ -113,6 +132,7 @@ class Joiner {
       const Address address{coordinator->host, coordinator->port};
       Result<NodeId> id = co_await call_coordinator(address);
       if (!id && id.error().code == kErrorFenced) {
+        CO_TRY(co_await refuse_copy(address));
         co_return co_await replace_lost_key();
       }
       if (id || is_coordinator_error(id.error().code)) {
@@ -199,6 +219,13 @@ class Joiner {
 };
 
 }  // namespace
+
+Failure make_copy_error(std::string_view evidence) {
+  return make_error(EXDEV,
+                    "the disk is a copy of another: {}; mount it with `-o snapshot`, or run "
+                    "`rollfs fsck --repair` to make it a volume of its own",
+                    evidence);
+}
 
 Task<Result<Admission>> obtain_admission(MembershipContext& context) {
   Member candidate = CO_TRY(describe_candidate(context));

@@ -15,4 +15,7 @@ struct Admission {
 // unless it holds the reservation. Gives up at the first failure after `join_timeout`.
 Task<Result<Admission>> obtain_admission(MembershipContext& context);
 
+// Returns the EXDEV error of a join on a copy of the disk. `evidence` says why it is one.
+Failure make_copy_error(std::string_view evidence);
+
 }  // namespace rollfs

@@ -118,6 +118,14 @@ void evict_member(View& next, NodeId id) {
   remove_member(next, id);
 }
 
+void record_clean_shutdown(View& next) {
+  next.members.clear();
+  next.recoveries.clear();
+  next.backups.clear();
+  next.shards = {};
+  next.coordinator = {};
+}
+
 void assign_replayers(View& next, const std::set<NodeId>& expired,
                       const std::vector<NodeId>& candidates) {
   // A replayer is assigned only after expiry, and a node in neither list is fenced.

@@ -31,6 +31,9 @@ void remove_member(View& next, NodeId id);
 // Moves a member to the recoveries, without a replayer.
 void evict_member(View& next, NodeId id);
 
+// Removes all members and recoveries, whose logs must be empty. Needs no assign_shards().
+void record_clean_shutdown(View& next);
+
 // Gives the least loaded of `candidates` to each recovery that can start and has no live replayer.
 // `expired` has the evicted members that are known to be fenced, with an expired lease.
 void assign_replayers(View& next, const std::set<NodeId>& expired,

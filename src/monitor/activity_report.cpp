@@ -1,6 +1,7 @@
 #include "monitor/activity_report.h"
 
 #include "base/parse.h"
+#include "monitor/caller_report.h"
 #include "monitor/text_format.h"
 #include "node/inspection_protocol.h"
 
@@ -10,6 +11,8 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr size_t kMaxPrintedAbsentCount = 8;
+// Covers the time until the last member has the query.
+constexpr Duration kCallerWindowMargin = 3s;
 
 struct RateDefinition {
   const char* name;
@@ -26,6 +29,11 @@ constexpr auto kRates = std::to_array<RateDefinition>({
 
 double get_increase(const Json& previous, const Json& current, const char* key) {
   return current.at(key).get<double>() - previous.at(key).get<double>();
+}
+
+bool are_comparable(const Json& previous, const Json& current) {
+  return !previous.is_null() && previous.at("pid") == current.at("pid") &&
+         get_increase(previous, current, "clock_seconds") > 0;
 }
 
 // A node with a stalled request precedes the busy ones.
@@ -58,8 +66,7 @@ std::string format_absent_nodes(const Json& names) {
 
 Json compute_activity_rates(const Json& previous, const Json& current) {
   Json rates = {{"mean_latency_ms", nullptr}, {"dominant_operation", nullptr}};
-  const bool is_comparable = !previous.is_null() && previous.at("pid") == current.at("pid") &&
-                             get_increase(previous, current, "clock_seconds") > 0;
+  const bool is_comparable = are_comparable(previous, current);
   for (const auto& [name, counter] : kRates) {
     rates[name] = nullptr;
     if (is_comparable && get_increase(previous, current, counter) >= 0) {
@@ -84,11 +91,20 @@ Json compute_activity_rates(const Json& previous, const Json& current) {
 }
 
 Json ActivitySampler::sample_activity(ClusterQuery& cluster) {
-  ClusterQuery::Answers answers = cluster.query_members({{"name", kActivityQuery}});
+  const auto now = std::chrono::steady_clock::now();
+  const Duration window = now - std::exchange(previous_time_, now) + kCallerWindowMargin;
+  ClusterQuery::Answers answers =
+      cluster.query_members({{"name", kActivityQuery}, {"caller_window_ms", window / 1ms}});
+  CallerReport callers;
   std::vector<Json> nodes;
   for (const auto& [slot, answer] : answers) {
     Json node = cluster.describe_node(slot);
-    node.update(compute_activity_rates(previous_answers_[slot], answer));
+    const Json& previous = previous_answers_[slot];
+    if (are_comparable(previous, answer) && answer.contains("callers")) {  // Not in release 1.1.1.
+      callers.add_node(node, previous.at("callers"), answer.at("callers"),
+                       get_increase(previous, answer, "clock_seconds"));
+    }
+    node.update(compute_activity_rates(previous, answer));
     for (const char* key :
          {"pending_request_count", "oldest_request_ms", "lock_wait_count", "orphan_count"}) {
       node[key] = answer.at(key);
@@ -98,6 +114,8 @@ Json ActivitySampler::sample_activity(ClusterQuery& cluster) {
   previous_answers_ = std::move(answers);
   std::ranges::sort(nodes, std::greater(), get_sort_key);
   return {{"nodes", nodes},
+          {"users", callers.list_users()},
+          {"processes", callers.list_processes()},
           {"unanswered_nodes", cluster.list_unanswered_nodes()},
           {"absent_nodes", cluster.list_absent_nodes()}};
 }

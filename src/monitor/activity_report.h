@@ -1,6 +1,8 @@
 // `rollfs top`: the rates of each member, from two samples of its counters.
 #pragma once
 
+#include <chrono>
+
 #include "monitor/cluster_query.h"
 
 namespace rollfs {
@@ -18,6 +20,7 @@ class ActivitySampler {
 
  private:
   ClusterQuery::Answers previous_answers_;
+  std::chrono::steady_clock::time_point previous_time_ = std::chrono::steady_clock::now();
 };
 
 // Prints at most `max_node_count` nodes.

@@ -1,6 +1,7 @@
 #include "monitor/cluster_query.h"
 
 #include "base/parallel.h"
+#include "monitor/text_format.h"
 #include "node/cluster_commands.h"
 #include "node/control_client.h"
 #include "node/inspection_protocol.h"
@@ -69,6 +70,27 @@ ClusterQuery::Answers ClusterQuery::query_members(const Json& query) {
     }
   }
   return answers;
+}
+
+Result<ClusterQuery::Answers> ClusterQuery::query_all_members(const Json& query) {
+  Answers answers = query_members(query);
+  if (!errors_.empty()) {
+    const auto& [slot, error] = *errors_.begin();
+    return make_error(EAGAIN, "{} of {} members failed, including node {} with rollfs {}: {}",
+                      errors_.size(), members_.size(), format_node(describe_node(slot)),
+                      format_cell(members_.at(slot).at("software_version")), error);
+  }
+  return answers;
+}
+
+std::string ClusterQuery::format_members_without(const Answers& answers, const char* key) const {
+  std::vector<std::string> names;
+  for (const auto& [slot, answer] : answers) {
+    if (!answer.at(key).get<bool>()) {
+      names.push_back(members_.at(slot).at("name"));
+    }
+  }
+  return fmt::to_string(fmt::join(names, ", "));
 }
 
 Json ClusterQuery::describe_node(SlotIndex slot) const {

@@ -20,6 +20,10 @@ class ClusterQuery {
   static Result<ClusterQuery> create(std::filesystem::path mountpoint);
 
   Answers query_members(const nlohmann::json& query);
+  // Fails with EAGAIN, naming a member and its error, unless all of them answer.
+  Result<Answers> query_all_members(const nlohmann::json& query);
+  // Returns the names of the members whose answer has `key` false, as text. Empty without any.
+  [[nodiscard]] std::string format_members_without(const Answers& answers, const char* key) const;
   Result<nlohmann::json> query_local_node(const nlohmann::json& query) const;
 
   // Returns node_id, name and state (member, suspect, evicted or unknown) of the node in `slot`.

@@ -1,8 +1,10 @@
 #include "monitor/text_format.h"
 
 #include <fmt/format.h>
+#include <pwd.h>
 
 #include "base/units.h"
+#include "node/control_protocol.h"
 
 namespace rollfs {
 namespace {
@@ -86,6 +88,18 @@ std::string format_omissions(const nlohmann::json& listing) {
     rows.push_back({"The list is truncated."});
   }
   return format_table(rows);
+}
+
+const std::string& UserNames::get_name(uint32_t user_id) {
+  std::string& name = names_[user_id];
+  if (name.empty()) {
+    passwd storage{};
+    passwd* user = nullptr;
+    std::array<char, 16384> buffer{};
+    ::getpwuid_r(user_id, &storage, buffer.data(), buffer.size(), &user);
+    name = user != nullptr ? replace_invalid_utf8(user->pw_name) : std::to_string(user_id);
+  }
+  return name;
 }
 
 }  // namespace rollfs

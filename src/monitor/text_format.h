@@ -1,6 +1,7 @@
 // Formatting of listings for a terminal.
 #pragma once
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
@@ -20,5 +21,15 @@ std::string format_age(int64_t milliseconds);
 std::string format_node(const nlohmann::json& node);
 // Returns a line for each of the `unanswered_nodes` of `listing`, and one if it `is_truncated`.
 std::string format_omissions(const nlohmann::json& listing);
+
+// Asks the user database of this machine, once for each user.
+class UserNames {
+ public:
+  // Returns `user_id` as text if it has no name.
+  const std::string& get_name(uint32_t user_id);
+
+ private:
+  std::map<uint32_t, std::string> names_;
+};
 
 }  // namespace rollfs

@@ -151,6 +151,12 @@ Task<Result<Json>> handle_grow(Node& node, ControlRequest /*request*/) {
                  {"device_size", result.device_size}};
 }
 
+Task<Result<Json>> handle_advance_acls(Node& node, ControlRequest request) {
+  const bool is_final = CO_TRY(get_control_argument<bool>(request.message, "is_final"));
+  CO_TRY(co_await node.advance_acls(is_final ? AclStage::kEnabled : AclStage::kEnabling));
+  co_return Json();
+}
+
 }  // namespace
 
 void add_cluster_commands(ControlCommandTable& commands, Node& node) {
@@ -162,6 +168,7 @@ void add_cluster_commands(ControlCommandTable& commands, Node& node) {
   commands.emplace(kForgetNodeCommand, std::bind_front(handle_forget_node, std::ref(node)));
   commands.emplace(kEvictNodeCommand, std::bind_front(handle_evict_node, std::ref(node)));
   commands.emplace(kGrowCommand, std::bind_front(handle_grow, std::ref(node)));
+  commands.emplace(kAdvanceAclsCommand, std::bind_front(handle_advance_acls, std::ref(node)));
 }
 
 }  // namespace rollfs

@@ -23,6 +23,9 @@ inline constexpr Duration kClusterCommandTimeout = 120s;
 // Returns the fields of GrowthResult. Takes as long as the disk does.
 inline constexpr std::string_view kGrowCommand = "grow";
 
+// Takes "is_final", which selects AclStage::kEnabled instead of kEnabling.
+inline constexpr std::string_view kAdvanceAclsCommand = "advance_acls";
+
 // `node` must outlive `commands`.
 void add_cluster_commands(ControlCommandTable& commands, Node& node);
 

@@ -5,6 +5,7 @@
 #include "disk/block_device.h"
 #include "dlm/lock_manager.h"
 #include "format/superblock.h"
+#include "node/acl_stage.h"
 #include "runtime/sync.h"
 
 namespace rollfs {
@@ -17,6 +18,10 @@ class DiskFeatures {
 
   // Returns true once the flag is durable, and false while the protocol lacks the feature.
   Task<Result<bool>> enable_unwritten_extents();
+  // Does nothing if the volume has reached `stage`. Fails with EPERM while the protocol lacks it.
+  Task<Result<>> advance_acls(AclStage stage);
+  // Adopts the flags that other nodes have set.
+  Task<Result<>> refresh_flags();
 
   // As in ClusterFilesystem. The second fails with EPERM if the volume has a flag that `target`
   // lacks.
@@ -24,6 +29,9 @@ class DiskFeatures {
   Task<Result<>> prepare_version_change(ProtocolVersion target);
 
  private:
+  // Also refreshes the superblock.
+  Task<Result<LockGuard>> lock_superblock();
+
   BlockDevice& disk_;
   Superblock& superblock_;
   LockManager& locks_;

@@ -61,6 +61,7 @@ class Incarnation {
   Messenger& get_messenger() { return *messenger_; }
   FileLockManager& get_file_locks() { return *file_locks_; }
   Membership& get_membership() { return *membership_; }
+  DiskFeatures& get_disk_features() { return *disk_features_; }
   VolumeGrowth& get_growth() { return *growth_; }  // Not after leave().
   bool has_damaged_log() { return log_damage_.has_damaged_log(membership_->get_view()); }
   void fill_status(NodeStatus& status) const;

@@ -1,4 +1,4 @@
-// The read-only queries behind `rollfs top`, `locks`, `orphans` and `metrics`.
+// The queries behind the commands that concern every member, such as `rollfs top` and `freeze`.
 //
 // The control request {"command": "inspect", "query": QUERY, "node_id": SLOT} returns the answer of
 // that member, or of the local node without "node_id". QUERY is {"name": NAME, ...}. The daemon
@@ -10,6 +10,8 @@
 #include <string_view>
 #include <utility>
 
+#include "base/units.h"
+
 namespace rollfs {
 
 inline constexpr std::string_view kInspectCommand = "inspect";
@@ -19,6 +21,13 @@ inline constexpr std::string_view kLockKeysQuery = "lock_keys";
 inline constexpr std::string_view kLockStatesQuery = "lock_states";
 inline constexpr std::string_view kOrphansQuery = "orphans";
 inline constexpr std::string_view kOpenFilesQuery = "open_files";
+inline constexpr std::string_view kAclSupportQuery = "acl_support";
+inline constexpr std::string_view kFreezeStateQuery = "freeze_state";
+// Only these two have an effect.
+inline constexpr std::string_view kFreezeQuery = "freeze";
+inline constexpr std::string_view kThawQuery = "thaw";
+
+inline constexpr Duration kMaxFreezeTimeout = 600s;
 
 // The maximum length of a list of locks or inodes. It bounds the time for which a query occupies
 // the event loop.

@@ -63,10 +63,12 @@ Result<MirrorScope> parse_mirror_scope(std::string_view value) {
 }
 
 Result<> apply_flag(MountOptions& options, std::string_view name) {
-  if (name == "writeback") {
-    options.filesystem.is_writeback = true;
-  } else if (name == "hard") {
-    options.is_hard = true;
+  if (name == "writeback" || name == "nowriteback") {
+    options.filesystem.is_writeback = name == "writeback";
+  } else if (name == "hard" || name == "soft") {
+    options.is_hard = name == "hard";
+  } else if (name == "snapshot") {
+    options.is_snapshot = true;
   } else if (name == "strict_close") {
     // Accepted for existing fstab entries. Every close is strict.
   } else if (name == "export") {
@@ -119,16 +121,23 @@ Result<> apply_assignment(MountOptions& options, std::string_view name, std::str
   return {};
 }
 
+std::vector<std::string> split_options(std::string_view text) {
+  std::vector<std::string> items;
+  boost::split(items, text, [](char character) { return character == ','; });
+  std::erase(items, "");
+  return items;
+}
+
+bool is_changeable_option(std::string_view item) {
+  return item.starts_with("cache_size=") || item == "hard" || item == "soft" ||
+         item == "writeback" || item == "nowriteback";
+}
+
 }  // namespace
 
 Result<MountOptions> parse_mount_options(std::string_view text) {
-  std::vector<std::string> items;
-  boost::split(items, text, [](char character) { return character == ','; });
   MountOptions options;
-  for (const std::string_view item : items) {
-    if (item.empty()) {
-      continue;
-    }
+  for (const std::string_view item : split_options(text)) {
     const size_t separator = item.find('=');
     const Result<> result =
         separator == std::string_view::npos
@@ -138,7 +147,31 @@ Result<MountOptions> parse_mount_options(std::string_view text) {
       return add_context(result.error(), fmt::format("invalid mount option '{}'", item));
     }
   }
+  // mount(8) passes `rw` unless it is given `ro`.
+  options.mount_flags |= options.is_snapshot ? MS_RDONLY : 0;
   return options;
+}
+
+Result<std::string> change_mount_options(std::string_view text, std::string_view changes) {
+  for (const std::string& item : split_options(changes)) {
+    if (!is_changeable_option(item)) {
+      return make_error(EINVAL,
+                        "cannot apply '{}' to a live mount; expected cache_size=SIZE, hard, soft, "
+                        "writeback or nowriteback",
+                        item);
+    }
+  }
+  const MountOptions options = TRY(parse_mount_options(fmt::format("{},{}", text, changes)));
+  std::vector<std::string> items = split_options(text);
+  std::erase_if(items, is_changeable_option);
+  items.push_back(fmt::format("cache_size={}", options.filesystem.cache_size));
+  if (options.is_hard) {
+    items.emplace_back("hard");
+  }
+  if (options.filesystem.is_writeback) {
+    items.emplace_back("writeback");
+  }
+  return fmt::to_string(fmt::join(items, ","));
 }
 
 std::string make_default_node_name(const std::string& mountpoint) {

@@ -27,6 +27,7 @@ struct MountOptions {
   bool is_hard = false;             // hard: calls wait for a rejoin instead of failing with EIO
   bool allows_other_users = false;  // allow_other
   bool is_exported = false;         // export
+  bool is_snapshot = false;         // snapshot: see open_snapshot()
   // MS_* flags of mount(2), from ro, nosuid, nodev, noexec, sync, noatime and their opposites.
   uint64_t mount_flags = 0;
 };
@@ -34,6 +35,10 @@ struct MountOptions {
 // Parses a comma-separated list, in which a later option overrides an earlier one. The error of an
 // unknown option or an invalid value names the option.
 Result<MountOptions> parse_mount_options(std::string_view text);
+
+// Returns the list `text` after `changes`, a list of the options that a live mount can change. The
+// result has neither `soft` nor `nowriteback`, which release 1.1.1 lacks.
+Result<std::string> change_mount_options(std::string_view text, std::string_view changes);
 
 // Returns "HOSTNAME:MOUNTPOINT", shortened to the limit of `name`.
 std::string make_default_node_name(const std::string& mountpoint);

@@ -49,8 +49,9 @@ Result<std::vector<MountEntry>> list_rollfs_mounts() {
   while (::getmntent_r(table.get(), &entry, buffer.data(), buffer.size()) != nullptr) {
     const char* owner = ::hasmntopt(&entry, "user_id");
     if (std::string_view(entry.mnt_type) == kFilesystemType && owner != nullptr) {
-      mounts.push_back({entry.mnt_dir, static_cast<uid_t>(std::strtoul(owner + kOwnerOption.size(),
-                                                                       nullptr, 10))});
+      mounts.push_back({entry.mnt_dir,
+                        static_cast<uid_t>(std::strtoul(owner + kOwnerOption.size(), nullptr, 10)),
+                        entry.mnt_fsname});
     }
   }
   return mounts;

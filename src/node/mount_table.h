@@ -16,6 +16,7 @@ inline constexpr const char* kFilesystemType = "fuse.rollfs";
 struct MountEntry {
   std::filesystem::path mountpoint;
   uid_t owner = 0;  // The user who mounted it.
+  std::string disk_location;
 };
 
 // Returns the absolute path without symbolic links, as the mount table has it. Sends no request to

@@ -1,12 +1,14 @@
 #include "node/node.h"
 
 #include <algorithm>
+#include <list>
 
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "membership/read_superblock.h"
 #include "membership/view_store.h"
+#include "node/disk_copy.h"
 #include "node/handover_format.h"
 #include "node/incarnation.h"
 #include "node/lease_monitor.h"
@@ -48,6 +50,11 @@ class RejoiningNode final : public Node {
         frontend_(frontend),
         peer_network_(create_impaired_network(environment, 2 * options_.mount.network_delay)),
         tasks_(environment.loop) {
+    if (options_.mount.is_snapshot) {
+      options_.open_disk = std::bind_front(open_snapshot, environment, options_.open_disk);
+      // The address may be copied from the production mount of this host.
+      options_.mount.listen_address = configured_listen_address_ = std::nullopt;
+    }
     if (options_.restart) {
       has_served_ = true;
       volume_id_ = options_.restart->volume_id;
@@ -83,7 +90,7 @@ class RejoiningNode final : public Node {
       co_return {};  // The node is not a member, so it has nothing to write and nothing to leave.
     }
     tasks_.cancel_all();
-    handover_tasks_.cancel_all();
+    std::ranges::for_each(incarnation_scopes_, &TaskScope::cancel_all);
     resume();
     detach_frontend({});
     set_state(NodeState::kLeaving);
@@ -106,7 +113,32 @@ class RejoiningNode final : public Node {
     co_return co_await incarnation_->get_growth().grow_volume();
   }
 
+  Task<Result<>> advance_acls(AclStage stage) override {
+    CO_TRY(check_is_serving());
+    co_return co_await run_in_incarnation(incarnation_->get_disk_features().advance_acls(stage));
+  }
+
+  Task<Result<>> refresh_disk_features() override {
+    CO_TRY(check_is_serving());
+    co_return co_await run_in_incarnation(incarnation_->get_disk_features().refresh_flags());
+  }
+
+  Task<Result<>> flush_data() override {
+    CO_TRY(check_is_serving());
+    co_return co_await run_in_incarnation(incarnation_->get_filesystem().flush_data());
+  }
+
+  void set_filesystem_options(const FilesystemOptions& options) override {
+    options_.mount.filesystem = options;
+    if (Incarnation* incarnation = find_incarnation()) {
+      incarnation->get_filesystem().set_options(options);
+    }
+  }
+
   Task<Result<Snapshot>> describe_handover() override {
+    if (options_.mount.is_snapshot) {
+      co_return make_error(EOPNOTSUPP, "a snapshot has no live upgrade; mount it again instead");
+    }
     // The rollback command returns as soon as its own node has drained, which can precede this one.
     const TimePoint deadline = get_time() + kVersionChangeWaitTimeout;
     while (get_status().is_changing_version && get_time() < deadline) {
@@ -212,6 +244,10 @@ class RejoiningNode final : public Node {
     }
   }
 
+  void set_admission_handler(std::function<Task<>()> handler) override {
+    admission_handler_ = std::move(handler);
+  }
+
   void set_peer_filter(TrafficFilter filter) override {
     peer_network_->set_filter(std::move(filter));
   }
@@ -235,6 +271,13 @@ class RejoiningNode final : public Node {
   Result<> check_is_serving() const {
     if (state_ != NodeState::kServing) {
       return make_error(EAGAIN, "node '{}' is joining or leaving", options_.mount.name);
+    }
+    return {};
+  }
+
+  Result<> check_acl_support(const Superblock& superblock) const {
+    if (superblock.has_acls && !frontend_.can_enforce_acls()) {
+      return make_error(EPERM, "ACLs were enabled while this node was absent; mount it again");
     }
     return {};
   }
@@ -270,6 +313,12 @@ class RejoiningNode final : public Node {
       CO_TRY(co_await resolve_listen_host());
       DiskSession disk = CO_TRY(co_await options_.open_disk());
       const Superblock superblock = CO_TRY(co_await read_own_superblock(*disk.device));
+      CO_TRY(check_acl_support(superblock));
+      if (!has_served_) {
+        CO_TRY(co_await run_with_timeout(
+            environment_.loop, kSuperblockTimeout,
+            refuse_unreserved_copy(environment_, *disk.device, superblock)));
+      }
       create_incarnation(std::move(disk), superblock);
     }
     co_return co_await incarnation_->run_until_failure(serve_frontend());
@@ -322,12 +371,16 @@ class RejoiningNode final : public Node {
       start_serving();
     } else {
       CO_TRY(co_await incarnation_->join());
+      CO_TRY(check_acl_support(incarnation_->get_superblock()));
       scope.spawn(attach_frontend());
     }
     co_return co_await monitor_lease(environment_.loop, *incarnation_, lease_extended_);
   }
 
   Task<> attach_frontend() {
+    if (admission_handler_) {
+      co_await admission_handler_();
+    }
     is_frontend_attached_ = true;
     co_await frontend_.attach_filesystem(incarnation_->get_filesystem());
     if (has_served_) {
@@ -353,7 +406,7 @@ class RejoiningNode final : public Node {
   }
 
   void end_incarnation() {
-    handover_tasks_.cancel_all();
+    std::ranges::for_each(incarnation_scopes_, &TaskScope::cancel_all);
     if (incarnation_ && incarnation_->is_admitted()) {
       if (is_frontend_attached_) {
         frontend_.record_lost_changes(incarnation_->get_filesystem().list_uncommitted_inodes());
@@ -369,9 +422,10 @@ class RejoiningNode final : public Node {
   // The caller outlives the incarnation, so `task` runs in a scope that ends with the latter.
   Task<Result<>> run_in_incarnation(Task<Result<>> task) {
     std::optional<Result<>> result;
-    const ScopeExit cancel([this] { handover_tasks_.cancel_all(); });
-    handover_tasks_.spawn(store_result(std::move(task), result, state_changed_));
-    while (!result && handover_tasks_.get_task_count() > 0) {
+    const auto scope = incarnation_scopes_.emplace(incarnation_scopes_.end(), environment_.loop);
+    const ScopeExit cancel([this, scope] { incarnation_scopes_.erase(scope); });
+    scope->spawn(store_result(std::move(task), result, state_changed_));
+    while (!result && scope->get_task_count() > 0) {
       co_await state_changed_.wait();
     }
     co_return result.value_or(make_error(EBUSY, "node '{}' was evicted", options_.mount.name));
@@ -409,6 +463,7 @@ class RejoiningNode final : public Node {
   std::optional<Address> configured_listen_address_ = options_.mount.listen_address;
   MountFrontend& frontend_;
   Messenger::CallHandler inspection_handler_;
+  std::function<Task<>()> admission_handler_;
   std::unique_ptr<ImpairedNetwork> peer_network_;
 
   NodeState state_ = NodeState::kStopped;
@@ -429,7 +484,7 @@ class RejoiningNode final : public Node {
   WaitQueue lease_extended_;
 
   std::optional<Incarnation> incarnation_;
-  TaskScope handover_tasks_{environment_.loop};
+  std::list<TaskScope> incarnation_scopes_;  // One for each call of run_in_incarnation().
   TaskScope tasks_;
 };
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "membership/cluster_request.h"
+#include "node/acl_stage.h"
 #include "node/growth_result.h"
 #include "node/mount_backend.h"
 #include "node/node_handover.h"
@@ -40,12 +41,20 @@ class Node : public MountBackend, public NodeHandover {
   virtual Task<Result<>> submit_cluster_request(ClusterRequest request) = 0;
   // See VolumeGrowth::grow_volume(). Also fails with EAGAIN unless the node is serving.
   virtual Task<Result<GrowthResult>> grow_volume() = 0;
+  // These three fail with EAGAIN unless the node is serving, and with EBUSY if that ends.
+  virtual Task<Result<>> advance_acls(AclStage stage) = 0;  // See DiskFeatures.
+  virtual Task<Result<>> refresh_disk_features() = 0;
+  virtual Task<Result<>> flush_data() = 0;  // Makes every change durable that has returned.
+  // Also applies to later incarnations.
+  virtual void set_filesystem_options(const FilesystemOptions& options) = 0;
 
   [[nodiscard]] virtual NodeStatus get_status() const = 0;
   // Returns null while the node is not admitted. Valid until the caller next suspends.
   virtual Incarnation* find_incarnation() = 0;
   // See Messenger::set_inspection_handler(). Also applies to later incarnations.
   virtual void set_inspection_handler(Messenger::CallHandler handler) = 0;
+  // `handler` runs after each join, before the frontend is attached. Not after a live upgrade.
+  virtual void set_admission_handler(std::function<Task<>()> handler) = 0;
   // Fault injection in the peer network. Replaces the previous filter; `{}` blocks nothing.
   virtual void set_peer_filter(TrafficFilter filter) = 0;
 };

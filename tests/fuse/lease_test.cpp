@@ -253,6 +253,17 @@ TEST_F(RequestTimeoutTest, FailsARequestWhileTheNodeCannotRejoin) {
   EXPECT_EQ(read_text(file), "");
 }
 
+TEST_F(RequestTimeoutTest, AppliesANewTimeoutToAWaitingRequest) {
+  const FileDescriptor file = open_file("file", O_RDWR | O_CREAT);
+  call_on_loop([&] { session_->set_request_timeout(std::nullopt); });
+  detach_filesystem();
+  auto write = std::async(std::launch::async, [&] { return write_text(file, "data"); });
+  EXPECT_EQ(write.wait_for(3 * kRequestTimeout), std::future_status::timeout);
+  call_on_loop([&] { session_->set_request_timeout(kRequestTimeout); });
+  EXPECT_EQ(write.get(), EIO);
+  attach_filesystem();
+}
+
 TEST_F(RequestTimeoutTest, WaitsForASlowCallWhileTheLeaseIsValid) {
   const FileDescriptor file = open_file("file", O_RDWR | O_CREAT);
   auto write = start_blocked_call("write", [&] { return write_text(file, "data"); });

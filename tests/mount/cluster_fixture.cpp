@@ -115,6 +115,10 @@ nlohmann::json ClusterFixture::stop_and_check_cluster() {
   return fsck.output.empty() ? nlohmann::json::object() : nlohmann::json::parse(fsck.output);
 }
 
+CommandResult ClusterFixture::run_on_mount(size_t node_index, const std::string& command) const {
+  return run_rollfs(fmt::format("{} '{}'", command, get_path(node_index).string()));
+}
+
 CommandResult ClusterFixture::run_cluster_command(const std::string& command,
                                                   const std::string& arguments) const {
   return run_rollfs(fmt::format("cluster {} '{}' {}", command, directory_.string(), arguments));

@@ -37,6 +37,8 @@ class ClusterFixture : public testing::Test {
   // Returns the report of fsck, which must be clean.
   nlohmann::json stop_and_check_cluster();
 
+  // Runs `rollfs <command> MOUNTPOINT`.
+  [[nodiscard]] CommandResult run_on_mount(size_t node_index, const std::string& command) const;
   // Runs `rollfs cluster <command> DIRECTORY <arguments>`.
   [[nodiscard]] CommandResult run_cluster_command(const std::string& command,
                                                   const std::string& arguments = "") const;

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <span>
 
+#include "fuse/process/process_status.h"
 #include "fuse/process/thread_status.h"
 
 namespace rollfs {
@@ -11,11 +12,12 @@ namespace {
 using Json = nlohmann::json;
 
 void add_process(Json& counters, uint32_t thread_id) {
-  const std::string status = read_thread_status(thread_id);
-  if (pid_t process_id = 0; find_status_field(status, "Tgid") >> process_id) {
-    constexpr size_t kNameOffset = std::string_view("Name:\t").size();
-    counters["pid"] = process_id;
-    counters["command"] = status.substr(kNameOffset, status.find('\n') - kNameOffset);
+  if (const auto ids = read_process_ids(static_cast<pid_t>(thread_id))) {
+    std::string command;
+    std::getline(find_status_field("\n" + read_thread_status(ids->process_id), "Name") >> std::ws,
+                 command);
+    counters["pid"] = ids->process_id;
+    counters["command"] = command;
   }
 }
 

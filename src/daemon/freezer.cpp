@@ -1,0 +1,120 @@
+#include "daemon/freezer.h"
+
+#include "base/log.h"
+#include "node/control_protocol.h"
+#include "node/inspection_protocol.h"
+
+namespace rollfs {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr Duration kFlushRetryDelay = 100ms;
+
+}  // namespace
+
+Freezer::Freezer(EventLoop& loop, Node& node, FuseSession& session, InspectionService& inspection,
+                 ChangePolicy thawed_policy, const bool& is_upgrading)
+    : loop_(loop),
+      node_(node),
+      session_(session),
+      inspection_(inspection),
+      thawed_policy_(thawed_policy),
+      is_upgrading_(is_upgrading) {
+  inspection.add_query(kFreezeQuery, std::bind_front(&Freezer::answer_freeze, this));
+  inspection.add_query(kThawQuery, std::bind_front(&Freezer::answer_thaw, this));
+  inspection.add_query(kFreezeStateQuery, std::bind_front(&Freezer::answer_state, this));
+  node.set_admission_handler([this] { return follow_coordinator(); });
+  update_policy();
+}
+
+// After an error the node stays thawed, which `rollfs thaw` reports. Release 1.1.1 lacks the query.
+Task<> Freezer::follow_coordinator() {
+  const NodeStatus status = node_.get_status();
+  if (status.is_coordinator) {
+    co_return;
+  }
+  const uint64_t thaw_count = thaw_count_;
+  const Json query = {{"name", kFreezeStateQuery}};
+  const Result<Json> state =
+      co_await inspection_.query_member(status.view->coordinator.slot, query);
+  const uint64_t remaining_ms =
+      state ? get_control_argument<uint64_t>(*state, "remaining_ms").value_or(0) : 0;
+  if (remaining_ms > 0 && thaw_count == thaw_count_) {
+    std::ignore = start_freeze(remaining_ms);
+  }
+}
+
+Duration Freezer::get_remaining_time() const {
+  return deadline_ ? std::max(*deadline_ - loop_.get_time(), Duration{}) : Duration{};
+}
+
+Task<Result<Json>> Freezer::answer_freeze(Json query) {
+  const auto timeout_ms = CO_TRY(get_control_argument<uint64_t>(query, "timeout_ms"));
+  CO_TRY(start_freeze(timeout_ms));
+  co_return co_await answer_state(std::move(query));
+}
+
+Task<Result<Json>> Freezer::answer_thaw(Json query) {
+  Result<Json> previous_state = co_await answer_state(std::move(query));
+  ++thaw_count_;
+  if (is_active()) {
+    log_info("thawed");
+    expiry_task_.cancel_all();
+    end_freeze();
+  }
+  co_return previous_state;
+}
+
+Task<Result<Json>> Freezer::answer_state(Json /*query*/) {
+  co_return Json{{"is_frozen", is_flushed_}, {"remaining_ms", get_remaining_time() / 1ms}};
+}
+
+Result<> Freezer::start_freeze(uint64_t timeout_ms) {
+  if (std::cmp_greater(timeout_ms, kMaxFreezeTimeout / 1ms)) {
+    return make_error(EINVAL, "timeout_ms is {}, above the limit of {}", timeout_ms,
+                      kMaxFreezeTimeout / 1ms);
+  }
+  if (is_upgrading_) {
+    return make_error(EBUSY, "a live upgrade is in progress");
+  }
+  if (!is_active()) {
+    log_info("freezing for at most {} ms", timeout_ms);
+    flush_task_.spawn(flush_changes());
+    expiry_task_.spawn(expire_freeze());
+  }
+  const TimePoint deadline = loop_.get_time() + std::chrono::milliseconds(timeout_ms);
+  deadline_ = std::max(deadline, deadline_.value_or(deadline));
+  update_policy();
+  return {};
+}
+
+void Freezer::end_freeze() {
+  flush_task_.cancel_all();
+  deadline_.reset();
+  is_flushed_ = false;
+  update_policy();
+}
+
+Task<> Freezer::flush_changes() {
+  co_await session_.drain_changes();
+  while (!co_await node_.flush_data()) {  // The node is rejoining.
+    co_await sleep_for(loop_, kFlushRetryDelay);
+  }
+  is_flushed_ = true;
+}
+
+Task<> Freezer::expire_freeze() {
+  while (get_remaining_time() > Duration{}) {
+    co_await sleep_for(loop_, get_remaining_time());
+  }
+  log_warning("the freeze has reached its timeout without a thaw");
+  end_freeze();
+}
+
+void Freezer::update_policy() {
+  const bool must_wait = is_active() && thawed_policy_ == ChangePolicy::kStart;
+  session_.set_change_policy(must_wait ? ChangePolicy::kWait : thawed_policy_);
+}
+
+}  // namespace rollfs

@@ -1,0 +1,48 @@
+// One node's part in a freeze of the cluster.
+#pragma once
+
+#include "daemon/inspection_service.h"
+
+namespace rollfs {
+
+// Answers the queries of a freeze. Each node ends it at its own deadline, so it depends on no
+// other.
+class Freezer {
+ public:
+  // Changes are subject to `thawed_policy` outside a freeze. No freeze starts while `is_upgrading`.
+  Freezer(EventLoop& loop, Node& node, FuseSession& session, InspectionService& inspection,
+          ChangePolicy thawed_policy, const bool& is_upgrading);
+
+  [[nodiscard]] bool is_active() const { return deadline_.has_value(); }
+  [[nodiscard]] Duration get_remaining_time() const;
+
+ private:
+  using Json = nlohmann::json;
+
+  Task<Result<Json>> answer_freeze(Json query);
+  Task<Result<Json>> answer_thaw(Json query);
+  Task<Result<Json>> answer_state(Json query);
+  // Freezes a node that joins a frozen cluster.
+  Task<> follow_coordinator();
+
+  // Also moves the deadline of a running freeze, but only to a later time.
+  Result<> start_freeze(uint64_t timeout_ms);
+  void end_freeze();
+  Task<> flush_changes();
+  Task<> expire_freeze();
+  void update_policy();
+
+  EventLoop& loop_;
+  Node& node_;
+  FuseSession& session_;
+  InspectionService& inspection_;
+  ChangePolicy thawed_policy_;
+  const bool& is_upgrading_;
+  std::optional<TimePoint> deadline_;
+  bool is_flushed_ = false;
+  uint64_t thaw_count_ = 0;
+  TaskScope flush_task_{loop_};
+  TaskScope expiry_task_{loop_};
+};
+
+}  // namespace rollfs

@@ -1,0 +1,49 @@
+// A device that only reads its base, and keeps its own writes and reservation in memory.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "disk/block_device.h"
+
+namespace rollfs {
+
+// It is its only initiator, so no command is ever fenced.
+class OverlayDevice : public BlockDevice {
+ public:
+  explicit OverlayDevice(std::unique_ptr<BlockDevice> base) : base_(std::move(base)) {}
+
+  [[nodiscard]] uint64_t get_size() const override { return base_->get_size(); }
+  [[nodiscard]] uint32_t get_sector_size() const override { return base_->get_sector_size(); }
+
+  Task<Result<Buffer>> read(uint64_t offset, size_t size) override;
+  Task<Result<>> write(uint64_t offset, BufferList data, Durability durability) override;
+  Task<Result<>> flush() override { co_return status_; }
+  Task<Result<>> discard(uint64_t /*offset*/, uint64_t /*size*/) override { co_return status_; }
+
+  Task<Result<>> register_key(ReservationKey key) override;
+  Task<Result<>> unregister_key() override;
+  Task<Result<>> reserve() override;
+  Task<Result<>> preempt_and_abort(ReservationKey victim) override;
+  Task<Result<std::vector<ReservationKey>>> read_keys() override;
+  Task<Result<std::optional<ReservationKey>>> read_reservation() override;
+
+  Task<> drain_cancelled_commands() override { co_return; }
+  // The written data cannot move to another process, so neither may be called.
+  void save_initiator(SnapshotWriter& /*writer*/) const override { CHECK(false); }
+  void restore_initiator(SnapshotReader& /*reader*/) override { CHECK(false); }
+
+ protected:
+  BlockDevice& get_base() { return *base_; }
+  // Every read and write that has not completed fails with `cause`.
+  void fail_commands(Error cause) { status_ = Failure(std::move(cause)); }
+
+ private:
+  std::unique_ptr<BlockDevice> base_;
+  std::map<uint64_t, Bytes> sectors_;  // By offset.
+  std::optional<ReservationKey> key_;
+  bool is_reserved_ = false;
+  Result<> status_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,81 @@
+#include "monitor/cluster_freeze.h"
+
+#include <thread>
+
+#include "monitor/cluster_query.h"
+#include "node/inspection_protocol.h"
+
+namespace rollfs {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kMinFreezeTimeout = 1s;
+constexpr Duration kPollInterval = 20ms;
+
+Result<> check_members_are_thawed(const std::filesystem::path& mountpoint) {
+  ClusterQuery cluster = TRY(ClusterQuery::create(mountpoint));
+  const auto answers = TRY(cluster.query_all_members({{"name", kFreezeStateQuery}}));
+  for (const auto& [slot, answer] : answers) {
+    if (const auto remaining_ms = answer.at("remaining_ms").get<int64_t>(); remaining_ms > 0) {
+      return make_error(EBUSY, "node {} is already frozen, for another {} ms", slot, remaining_ms);
+    }
+  }
+  return {};
+}
+
+// The last round lists the members after the coordinator is frozen, and later ones follow that.
+Result<size_t> freeze_members(const std::filesystem::path& mountpoint, Duration timeout) {
+  const Clock::time_point deadline = Clock::now() + timeout;
+  std::string names;
+  for (Duration remaining = timeout; remaining > 0s; remaining = deadline - Clock::now()) {
+    ClusterQuery cluster = TRY(ClusterQuery::create(mountpoint));
+    const auto answers =
+        TRY(cluster.query_all_members({{"name", kFreezeQuery}, {"timeout_ms", remaining / 1ms}}));
+    names = cluster.format_members_without(answers, "is_frozen");
+    if (names.empty()) {
+      return answers.size();
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return make_error(ETIMEDOUT, "these nodes have not written their changes within {} ms: {}",
+                    timeout / 1ms, names);
+}
+
+Result<> thaw_members(const std::filesystem::path& mountpoint) {
+  ClusterQuery cluster = TRY(ClusterQuery::create(mountpoint));
+  const auto answers = TRY(cluster.query_all_members({{"name", kThawQuery}}));
+  if (const std::string names = cluster.format_members_without(answers, "is_frozen");
+      !names.empty()) {
+    return make_error(ETIME, "these nodes were not frozen, or their freeze had timed out: {}",
+                      names);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<size_t> freeze_cluster(const std::filesystem::path& mountpoint, Duration timeout) {
+  if (timeout < kMinFreezeTimeout || timeout > kMaxFreezeTimeout) {
+    return make_error(EINVAL, "--timeout must be between {}s and {}s", kMinFreezeTimeout / 1s,
+                      kMaxFreezeTimeout / 1s);
+  }
+  if (const Result<> result = check_members_are_thawed(mountpoint); !result) {
+    return add_context(result.error(), "cannot freeze the volume");
+  }
+  const Result<size_t> member_count = freeze_members(mountpoint, timeout);
+  if (!member_count) {
+    std::ignore = thaw_cluster(mountpoint);
+    return add_context(member_count.error(), "cannot freeze the volume");
+  }
+  return *member_count;
+}
+
+Result<> thaw_cluster(const std::filesystem::path& mountpoint) {
+  Result<> result = thaw_members(mountpoint);
+  // A node may have joined meanwhile, and have found the coordinator still frozen.
+  std::ignore = thaw_members(mountpoint);
+  return result;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,91 @@
+#include "node/disk_copy.h"
+
+#include "disk/overlay_device.h"
+#include "membership/admission.h"
+#include "membership/read_superblock.h"
+#include "membership/view_store.h"
+#include "membership/view_transition.h"
+#include "membership/volume_state.h"
+#include "membership/write_superblock.h"
+#include "runtime/combinators.h"
+#include "wal/replay.h"
+
+namespace rollfs {
+namespace {
+
+constexpr size_t kMaxConcurrentReplayCount = 16;
+
+class SnapshotDevice final : public OverlayDevice {
+ public:
+  SnapshotDevice(EventLoop& loop, std::unique_ptr<BlockDevice> base, const Superblock& superblock,
+                 const View& view)
+      : OverlayDevice(std::move(base)), tasks_(loop) {
+    tasks_.spawn(watch_view(loop, superblock, view.epoch, view.timeouts.heartbeat_interval));
+  }
+
+ private:
+  // A node, a repair and mkfs each write a view before they change a file.
+  Task<> watch_view(EventLoop& loop, Superblock superblock, uint64_t epoch, Duration interval) {
+    ViewStore store(get_base(), superblock);
+    Result<ViewPointer> view;  // Keeps the decoded view in the cache of `store`.
+    do {
+      co_await sleep_for(loop, interval);
+      view = co_await store.read_newest_view();
+    } while (view ? (*view)->epoch == epoch : view.error().code != kErrorCorrupt);
+    fail_commands({kErrorFenced, "the disk has changed since it was mounted as a snapshot"});
+  }
+
+  TaskScope tasks_;
+};
+
+Task<Result<>> replay_logs(Environment environment, BlockDevice& disk, const Superblock& superblock,
+                           const View& view) {
+  std::vector<NodeId> ids = view.get_member_ids();
+  std::ranges::transform(view.recoveries, std::back_inserter(ids), &PendingRecovery::id);
+  std::vector<Task<Result<>>> replays;
+  replays.reserve(ids.size());
+  for (const NodeId id : ids) {
+    replays.push_back(replay_log(environment, disk, superblock, id.slot));
+  }
+  return run_all(environment.loop, std::move(replays), kMaxConcurrentReplayCount);
+}
+
+}  // namespace
+
+Task<Result<DiskSession>> open_snapshot(Environment environment, DiskOpener open_disk) {
+  DiskSession base = CO_TRY(co_await open_disk());
+  Superblock superblock = CO_TRY(co_await read_superblock(*base.device));
+  View view = CO_TRY(co_await read_current_view(*base.device, superblock));
+  const bool is_in_use = CO_TRY(co_await is_volume_in_use(environment, *base.device, superblock));
+  if (is_in_use) {
+    co_return make_error(
+        EBUSY,
+        "the option 'snapshot' needs a copy of the disk, but a live node is changing this one");
+  }
+  auto disk =
+      std::make_unique<SnapshotDevice>(environment.loop, std::move(base.device), superblock, view);
+  CO_TRY(co_await replay_logs(environment, *disk, superblock, view));
+  ++view.epoch;
+  record_clean_shutdown(view);
+  CO_TRY(co_await ViewStore(*disk, superblock).write_view(view));
+  environment.random.fill_bytes(superblock.secret);
+  CO_TRY(co_await write_superblock(*disk, superblock));
+  co_return DiskSession{std::move(disk), "127.0.0.1"};
+}
+
+Task<Result<>> refuse_unreserved_copy(Environment environment, BlockDevice& disk,
+                                      const Superblock& superblock) {
+  // The join retries a failed read.
+  if (const auto holder = co_await disk.read_reservation(); !holder || holder->has_value()) {
+    co_return {};
+  }
+  const View view = CO_TRY(co_await read_current_view(disk, superblock));
+  if (view.is_clean_shutdown()) {
+    co_return {};
+  }
+  const bool is_in_use = CO_TRY(co_await is_volume_in_use(environment, disk, superblock));
+  co_return is_in_use ? Result<>()
+                      : make_copy_error("its volume is mounted, but it has no reservation");
+}
+
+}  // namespace rollfs

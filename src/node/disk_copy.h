@@ -1,0 +1,18 @@
+// Copies of a disk that were taken at one instant, such as the snapshots of an array.
+#pragma once
+
+#include "node/node_options.h"
+
+namespace rollfs {
+
+// Opens a copy as a volume that was shut down cleanly and has a secret of its own, so that its node
+// knows no peer and accepts none. The replay of the logs and all later writes stay in memory. Fails
+// with EBUSY if nodes use the disk. If one starts to, the device fails within a heartbeat interval.
+Task<Result<DiskSession>> open_snapshot(Environment environment, DiskOpener open_disk);
+
+// Read-only. Fails with EXDEV if the view lists members, none of which is active or has reserved
+// this disk. A reservation survives a power loss, but an array does not copy it.
+Task<Result<>> refuse_unreserved_copy(Environment environment, BlockDevice& disk,
+                                      const Superblock& superblock);
+
+}  // namespace rollfs
