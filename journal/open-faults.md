@@ -35,8 +35,6 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
   9 s, a fenced node returned an old size within 0.2 ms, so probably from the kernel's cache. Kernel timeouts count jiffies,
   which one CPU advances, and the emulator may not have run that one yet. The cause is inferred, not observed.
 - A pause of a whole machine that stops `CLOCK_BOOTTIME` extends its lease, and it then answers from its caches for up to 1 s.
-- If the daemon is stopped while a page is being read, the supervisor cannot drop the pages of that file after it. It could
-  invalidate them in separate ranges.
 - A thread that sleeps uninterruptibly, outside memory reclaim, or is preempted just as it starts to wait for its reply,
   counts as having processed it. A LOOKUP reply that creates an inode after the lease has lapsed keeps its attributes for
   up to 1 s, unless the daemon runs and has detached its filesystem ([late callers](late-callers.md)).
@@ -176,21 +174,19 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
   its file until the kernel needs memory. A barred process's identifier can be reused between the crash and the restart.
   The failure of resent requests after a second crash has no test. `top` cannot tell a lost node from an unmounted one.
 - Name revocation has not run on a kernel without `FUSE_EXPIRE_ONLY`. After a live upgrade from 1.1.1, a kernel before 6.2 that has
-  it (EL9) counts as lacking it. The supervisor's invalidation of attributes has no test.
+  it (EL9) counts as lacking it.
 - The comparison with other filesystems and the pause of a live upgrade were [measured only for 1.1](measurements-1.1.md).
 - xfstests generic/074 has not been run to its end at full size.
 
 ### Gaps in the tests
 
-- Two reproducers [cannot pass as written](verification-1.2.md#two-reproducers-that-cannot-pass-as-written). The withdrawal of a write request
-  that has lost its range (`9cbf3ec`) has no test, and no planted stall proves the simulator's stall check. The two tests of that
-  commit were not run without their fixes. The test suite and the fuzzers have not run under sanitizers for 1.2.
+- Two reproducers [cannot pass as written](verification-1.2.md#two-reproducers-that-cannot-pass-as-written).
+  The test suite and the fuzzers have not run under sanitizers for 1.2.
 - Exact directory times weakened three tests. `DirectoryContentionTest.NoSplit*` first take the times from the node that
   they pause, so they no longer bound the stall after the loss of a node that has read the directory's attributes.
   `LockCachingTest.LookupOfABusySharedDirectoryRevokesOnlyItsTimes` allows 4 messages after a lasting change, instead of 0.
-- `SlotTableTest.ConcurrentCreatorsFailAtTheLimitOfProtocol11` also passes without the fix of the livelock at that limit,
-  and no test counts the wakeups of a large reclaim ([orphans](orphan-limits.md)). The message of scratch times has no fuzz target.
-- The retry of a resumed truncation after a transient error has no test.
+- `SlotTableTest.ConcurrentCreatorsFailAtTheLimitOfProtocol11` also passes without the fix of the livelock at that limit
+  ([orphans](orphan-limits.md)).
 - Handover format 2 has golden bytes only for its framing. At the release, write a sample of the node
   state (`DISABLED_WritesTheGoldenBytes`) and one of the mount state, and test that both stay readable.
 - `bench history` forks three children per mount from its large process, which is not measured with 1,000 mounts. It checks

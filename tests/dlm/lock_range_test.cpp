@@ -237,5 +237,23 @@ TEST_F(LockRangeUpgradeTest, InheritedWriteModeIsUnusableUntilTheRangeIsHeld) {
   EXPECT_TRUE(writer.is_granted());
 }
 
+// The registration of a reader of the range would queue behind that request.
+TEST_F(LockRangeUpgradeTest, WriteRequestIsWithdrawnUntilTheRangeIsHeld) {
+  Acquisition& reader = acquire_lock(1, kPr);
+  acquire_lock(2, kEx).reset();
+  restore_manager(2);
+  const Acquisition& writer = start_acquisition(2, kEx);
+  set_link_blocked(0, 2, true);
+  Acquisition& later_reader = acquire_lock(3, kPr);
+  ASSERT_TRUE(later_reader.is_pending());
+  get_manager(2).resume_client();
+  run_until_idle();
+  EXPECT_TRUE(later_reader.is_granted());
+  release_lock(later_reader);
+  set_link_blocked(0, 2, false);
+  release_lock(reader);
+  EXPECT_TRUE(writer.is_granted());
+}
+
 }  // namespace
 }  // namespace rollfs

@@ -1,11 +1,28 @@
 // Extent trees, holes and truncation, compared with a model of the bytes.
 #include "fs/filesystem_fixture.h"
+#include "sim_cluster/bad_sector_device.h"
 
 namespace rollfs {
 namespace {
 
 class FileDataTest : public SeededFilesystemTest {
  protected:
+  void crash_during_truncation() {
+    create_file({.mount = {.filesystem = kWriteback}});
+    write_extents(2500);
+    ASSERT_OK(get_node(0).synchronize_file(file_));
+    cluster_->get_disk().set_latency(20ms, 1ms);  // Reading the leaves spans several commits.
+    {
+      const PendingCall truncation(get_node(1),
+                                   get_node(1).get_mount().set_attributes(file_, {.size = 50}));
+      cluster_->advance_clock(400ms);
+      ASSERT_FALSE(truncation.is_finished());
+    }
+    cluster_->get_disk().set_latency(200us, 200us);
+    get_node(1).kill();
+    model_.resize(50);
+  }
+
   void create_file(SimulatedClusterOptions options) {
     options.seed = GetParam();
     start_cluster(options);
@@ -60,6 +77,7 @@ class FileDataTest : public SeededFilesystemTest {
 
   static constexpr FilesystemOptions kWriteback{.is_writeback = true};
 
+  std::set<uint64_t> unreadable_offsets_;
   InodeId file_;
   std::string model_;
   FreeSpace empty_space_;
@@ -123,26 +141,30 @@ TEST_P(FileDataTest, FileEndsAtTheMaximumSize) {
 }
 
 TEST_P(FileDataTest, TruncationThatACrashInterruptsIsFinishedByAnotherNode) {
-  create_file({.mount = {.filesystem = kWriteback}});
-  write_extents(2500);
-  ASSERT_OK(get_node(0).synchronize_file(file_));
-  cluster_->get_disk().set_latency(20ms, 1ms);  // Reading the leaves spans several commits.
-  {
-    const PendingCall truncation(get_node(1),
-                                 get_node(1).get_mount().set_attributes(file_, {.size = 50}));
-    cluster_->advance_clock(400ms);
-    ASSERT_FALSE(truncation.is_finished());
-  }
-  cluster_->get_disk().set_latency(200us, 200us);
-  get_node(1).kill();
-  model_.resize(50);
-
+  crash_during_truncation();
   EXPECT_TRUE(matches_model(2));
   EXPECT_TRUE(
       wait_for_free_space(2, {empty_space_.block_count - 1, empty_space_.record_count - 1}));
   EXPECT_EQ(probes_.get_count("fs.truncation_resumed"), 1);
   truncate_file(0, kMiB);
   EXPECT_TRUE(matches_model(2));
+}
+
+TEST_P(FileDataTest, ResumedTruncationOutlastsAReadError) {
+  crash_during_truncation();
+  cluster_->kill_all_nodes();
+  auto& open_disk = get_node(0).get_options().open_disk;
+  open_disk = [this, open_disk] { return add_bad_sectors(open_disk(), unreadable_offsets_); };
+  cluster_->get_disk().set_latency(20ms, 1ms);
+  ASSERT_OK(get_node(0).start());
+  ASSERT_TRUE(cluster_->wait_until([&] { return probes_.get_count("fs.truncation_resumed") == 1; },
+                                   kReclaimTimeout));
+  unreadable_offsets_ = {cluster_->get_superblock().get_record_offset(file_.number)};
+  cluster_->advance_clock(10s);
+  unreadable_offsets_.clear();
+  EXPECT_TRUE(
+      wait_for_free_space(0, {empty_space_.block_count - 1, empty_space_.record_count - 1}));
+  EXPECT_EQ(probes_.get_count("fs.truncation_resumed"), 1);
 }
 
 TEST_P(FileDataTest, CacheStaysWithinItsSize) {

@@ -5,13 +5,6 @@
 namespace rollfs {
 namespace {
 
-Task<Result<DiskSession>> add_bad_sectors(Task<Result<DiskSession>> opening,
-                                          const std::set<uint64_t>& offsets) {
-  DiskSession disk = CO_TRY(co_await opening);
-  disk.device = std::make_unique<BadSectorDevice>(std::move(disk.device), offsets);
-  co_return disk;
-}
-
 class RejoinReferenceTest : public FilesystemTest {
  protected:
   static constexpr size_t kFileCount = 20;

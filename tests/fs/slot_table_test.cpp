@@ -3,6 +3,7 @@
 
 #include "fs/filesystem_fixture.h"
 #include "rpc/protocol_version.h"
+#include "sim/resumption_count.h"
 
 namespace rollfs {
 namespace {
@@ -107,6 +108,26 @@ TEST_F(SlotTableTest, OrphansOfADeadNodeDoNotThrottleCreation) {
   cluster_->advance_clock(50ms);
   ASSERT_OK(get_node(1).create_file("/private/file"));
   EXPECT_EQ(probes_.get_count("fs.creation_throttled"), 0);
+}
+
+TEST_F(SlotTableTest, WakeupsOfAReclaimAreLinearInItsOrphans) {
+  start_cluster({.node_count = 2});
+  const auto count_wakeups_per_orphan = [&](int64_t orphan_count) {
+    const std::vector<InodeId> files = create_open_orphans(0, orphan_count);
+    for (const InodeId file : files) {
+      require_value(get_node(1).run_task(get_node(1).get_mount().add_reference(file)));
+      get_node(0).close_file(file);
+    }
+    const int64_t start_count = get_resumption_count();
+    for (const InodeId file : files) {
+      get_node(1).close_file(file);
+    }
+    EXPECT_TRUE(cluster_->wait_until(
+        [&] { return get_node(0).get_status().filesystem.orphan_count == 0; }, kReclaimTimeout));
+    return (get_resumption_count() - start_count) / orphan_count;
+  };
+  const int64_t small_reclaim_count = count_wakeups_per_orphan(500);
+  EXPECT_LE(count_wakeups_per_orphan(8000), 2 * small_reclaim_count);
 }
 
 Task<Result<>> fill_table(EventLoop& loop, Filesystem& filesystem, InodeId directory,

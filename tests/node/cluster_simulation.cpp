@@ -36,6 +36,7 @@ struct Configuration {
   bool is_nearly_full = false;
   bool has_faults = false;
   bool has_upgrades = false;
+  bool has_planted_stall = false;
   bool kills_replayer = false;  // In each episode, instead of random faults.
   // Node 0 creates this many orphans at once, in one episode and with slow home writes.
   size_t orphan_batch_size = 0;
@@ -153,6 +154,10 @@ class ClusterSimulation {
     TRY(prepare_volume());
     faults_.heal_faults();
     TRY(wait_for_recovery(/*expects_no_errors=*/true));
+    if (configuration_.has_planted_stall) {
+      cluster_.get_disk().pause_commands(kMaxStall + 5s);
+      cluster_.advance_clock(kMaxStall + 10s);
+    }
     const size_t orphan_episode = generate_below(kEpisodeCount);
     for (size_t episode = 0; episode < kEpisodeCount && workload_.violations.empty(); ++episode) {
       TRY(run_episode(configuration_.orphan_batch_size > 0 && episode == orphan_episode));
@@ -492,6 +497,12 @@ class ClusterSimulation {
 
 Result<uint64_t> run_cluster_simulation(uint64_t seed) {
   return ClusterSimulation(choose_configuration(seed)).run();
+}
+
+Result<uint64_t> run_stalling_simulation(uint64_t seed) {
+  Configuration configuration = choose_configuration(seed);
+  configuration.has_planted_stall = true;
+  return ClusterSimulation(configuration).run();
 }
 
 Result<uint64_t> run_kernel_cache_simulation(uint64_t seed,

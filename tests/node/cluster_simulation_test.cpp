@@ -90,5 +90,11 @@ TEST(ClusterSimulationTest, IsDeterministic) {
   EXPECT_NE(*first_digest, *other_digest);
 }
 
+TEST(StallCheckTest, NoticesAPlantedStall) {
+  const Result<uint64_t> result = run_stalling_simulation(/*seed=*/2);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("stall of"));
+}
+
 }  // namespace
 }  // namespace rollfs

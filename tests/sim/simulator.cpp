@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "sim/event_queue.h"
+#include "sim/resumption_count.h"
 #include "sim/seeded_random.h"
 #include "sim/simulated_network.h"
 
@@ -81,6 +82,7 @@ class Process final : public SimulatedProcess {
   // The caller has removed the process from the pending processes.
   void run_step() {
     const auto resume_count = static_cast<int64_t>(is_paused_ ? 0 : loop_.run_ready());
+    get_resumption_count() += resume_count;
     is_pending_ = false;
     if (is_paused_) {
       return;
