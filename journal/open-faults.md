@@ -144,11 +144,10 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 ## Not built
 
-- **Snapshots and freeze.** A copy of the disk does not mount read-only with its logs replayed in memory: the mount fails, and tries to
-  join the production cluster. No cluster-wide freeze makes an array snapshot include `writeback` data.
-- **Live settings.** `cache_size`, `hard` and `writeback` need a remount, and a directory cannot opt in to `writeback`.
-- **ACLs on an existing volume.** Without `mkfs --acl`, `rsync -A` fails and leaves files readable by a group that their ACL excluded.
-- **Usage reports.** `top` shows no user or process, and no scan reports space or inodes by user or directory.
+- **Recognition of every copy of a disk.** A plain mount accepts a copy that has kept its reservations, as one of the stand-in does, unless the
+  coordinator in its view is still that of production. It then changes the copy, but not production ([backup](backup.md)).
+- **A freeze of stores to shared mappings**, and of the reclaim of orphans. Both continue, so a copy needs one instant also under a freeze.
+- **ACLs without a remount.** The kernel fixes `FUSE_POSIX_ACL` at INIT ([settings](live-settings.md)).
 - **Quotas, data checksums, and change notification across nodes.**
 - **Name locks**: one lock per name in a shared directory, as a second design to compare with bucket locks.
 - **Bulk data on other threads.** One thread copies and checksums all data, so parallel streams do not scale, and delay small calls.
@@ -156,7 +155,6 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 - **Reads from the write server.** Each read of a file that many nodes append to moves its lock.
 - **READDIRPLUS**, and the kernel's caches of listings and symbolic links.
 - **Shared pages of mapped assets.** Each `mmap` makes the other mappings of that file on its node fetch their pages again.
-- **Procedures** for migration, backup and tuning in the manual.
 
 ## Not tested
 

@@ -1,8 +1,12 @@
 #!/usr/bin/env bash
 # Runs `bench farm` and `bench history` under `cluster chaos` on a temporary local cluster, then
-# prints the verdict of check-chaos-run.sh. docs/bench.md describes the variables and the output.
+# prints the verdict of check-chaos-run.sh. docs/bench.md describes the output.
 # Usage: [NODES=64] [DURATION_S=1800] [SEED=N] [SCALE=1] [RATE=5000] [FAULTS=A,B] \
 #          [OLD_EXECUTABLE=PATH] chaos-run.sh ROLLFS_EXECUTABLE OUTPUT_DIRECTORY
+# SCALE and RATE go to `farm`, HISTORY_INTERVAL (100ms) to `history`, FAULTS (all) to `cluster chaos`,
+# SEED (random) to all three, and MOUNT_OPTIONS (cache_size=256M) to every node.
+# With OLD_EXECUTABLE, the cluster starts on that release, and is upgraded live, finalized, rolled
+# back and downgraded in a cycle. FAULTS then omits `crash` by default.
 set -euo pipefail
 (($# == 2)) || { echo "usage: $0 ROLLFS_EXECUTABLE OUTPUT_DIRECTORY" >&2 && exit 2; }
 

@@ -3,6 +3,8 @@
 # docs/bench.md describes the cases and the output.
 # Usage: [NODES=64] [LOCK_RESOURCES=2000000] [CASES="kill ..."] \
 #          measure-node-loss.sh ROLLFS_EXECUTABLE OUTPUT_DIRECTORY
+# NODES is at least 10. CASES defaults to "kill pause isolate kill-8 kill-coordinator", and
+# MOUNT_OPTIONS to cache_size=256M.
 set -euo pipefail
 (($# == 2)) || { echo "usage: $0 ROLLFS_EXECUTABLE OUTPUT_DIRECTORY" >&2 && exit 2; }
 

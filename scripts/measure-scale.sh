@@ -1,8 +1,11 @@
 #!/usr/bin/env bash
 # Measures temporary local clusters of increasing size, then kills 5% of the nodes of a large one
-# under `bench farm` and `bench history`. docs/bench.md describes the variables and the output.
+# under `bench farm` and `bench history`. docs/bench.md describes the output.
 # Usage: [NODE_COUNTS="1 4 ..."] [LOSS_NODES=1000] [SCALE=0.1] [RATE=2000] [DURATION_S=30] \
 #          measure-scale.sh ROLLFS_EXECUTABLE OUTPUT_DIRECTORY
+# NODE_COUNTS (1 4 16 64 256 1000) may be empty, and LOSS_NODES=0 omits the loss. DURATION_S applies
+# to the warm-up, to the measurement, and to `farm` before and after the kill. SCALE and RATE go to
+# `farm`, and MOUNT_OPTIONS (cache_size=16M) to every node.
 set -euo pipefail
 (($# == 2)) || { echo "usage: $0 ROLLFS_EXECUTABLE OUTPUT_DIRECTORY" >&2 && exit 2; }
 

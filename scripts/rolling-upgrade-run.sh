@@ -3,6 +3,7 @@
 # new one, finalizes, rolls back and returns to the old binary. docs/bench.md describes the output.
 # Usage: [NODES=64] [METHOD=live|remount] [SCALE=1] [RATE=5000] \
 #          rolling-upgrade-run.sh OLD_EXECUTABLE NEW_EXECUTABLE OUTPUT_DIRECTORY
+# SCALE, RATE, HISTORY_INTERVAL and MOUNT_OPTIONS are as in chaos-run.sh.
 set -euo pipefail
 (($# == 3)) || { echo "usage: $0 OLD_EXECUTABLE NEW_EXECUTABLE OUTPUT_DIRECTORY" >&2 && exit 2; }
 
