@@ -1,5 +1,7 @@
 #include "runtime/event_loop.h"
 
+#include "base/slab_allocator.h"
+
 namespace rollfs {
 
 void Waiter::set_deadline(TimePoint deadline) {
@@ -14,6 +16,8 @@ void Waiter::wake() {
   loop_->ready_.push_back(*this);
   loop_->report_change();
 }
+
+EventLoop::EventLoop(const Clock& clock) : clock_(clock) { enable_slab_allocator(); }
 
 size_t EventLoop::run_ready(TimePoint now, size_t max_resume_count) {
   while (!timers_.empty() && timers_.begin()->deadline_ <= now) {

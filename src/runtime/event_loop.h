@@ -55,7 +55,8 @@ class EventLoop {
  public:
   static constexpr size_t kMaxResumeCount = 1024;
 
-  explicit EventLoop(const Clock& clock) : clock_(clock) {}
+  // Enables the slab allocator, for the coroutine frames and other small objects of this thread.
+  explicit EventLoop(const Clock& clock);
 
   [[nodiscard]] TimePoint get_time() const { return clock_.get_time(); }
   [[nodiscard]] WallTime get_wall_time() const { return clock_.get_wall_time(); }

@@ -8,7 +8,7 @@
 #include <type_traits>
 #include <utility>
 
-#include "runtime/frame_pool.h"
+#include "runtime/counted_frame.h"
 
 namespace rollfs {
 
@@ -17,7 +17,7 @@ class EventLoop;
 
 namespace detail {
 
-struct TaskPromiseBase : PooledFrame {
+struct TaskPromiseBase : CountedFrame {
   struct FinalAwaiter : std::suspend_always {
     template <typename Promise>
     std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> coroutine) noexcept {

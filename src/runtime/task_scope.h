@@ -30,7 +30,7 @@ class TaskScope {
 
  private:
   struct Root;
-  struct RootPromise : ListHook, PooledFrame {
+  struct RootPromise : ListHook, CountedFrame {
     RootPromise(TaskScope& owner, Task<>& task);
     RootPromise(const RootPromise&) = delete;
     RootPromise& operator=(const RootPromise&) = delete;

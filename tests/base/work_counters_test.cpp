@@ -4,13 +4,15 @@
 
 #include <thread>
 
+#include "base/slab_allocator.h"
+
 namespace rollfs {
 namespace {
 
 TEST(WorkCountersTest, CountsAllocationsAndThreadsOfTheStandardLibrary) {
   constexpr uint64_t kCountPerCall = kCountsLibraryCalls ? 1 : 0;
   const uint64_t call_count = get_work_counters().malloc_calls;
-  ::operator delete(::operator new(100));
+  ::operator delete(::operator new(kMaxSlabBlockSize + 1));
   EXPECT_EQ(get_work_counters().malloc_calls, call_count + kCountPerCall);
 
   const uint64_t thread_count = get_created_thread_count();
