@@ -10,10 +10,26 @@
 namespace rollfs {
 namespace {
 
+struct KeyRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
 // Returns the index of the last extent whose key is at most `key`, or 0.
 size_t find_index(const ExtentNode& node, uint64_t key) {
   const auto next = std::ranges::upper_bound(node.extents, key, {}, &Extent::key);
   return std::max<size_t>(next - node.extents.begin(), 1) - 1;
+}
+
+// The same, for a node whose extents probably divide `keys` evenly, as those of a directory do. A
+// correct guess touches one or two cache lines, and a binary search up to eight.
+size_t interpolate_index(const ExtentNode& node, uint64_t key, KeyRange keys) {
+  const std::vector<Extent>& extents = node.extents;
+  const size_t guess =
+      (key - keys.begin) * extents.size() / std::max<uint64_t>(keys.end - keys.begin, 1);
+  const bool is_correct = guess < extents.size() && extents[guess].key <= key &&
+                          (guess + 1 == extents.size() || key < extents[guess + 1].key);
+  return is_correct ? guess : find_index(node, key);
 }
 
 template <typename T>
@@ -40,14 +56,19 @@ Task<Result<>> ExtentTree::load(uint64_t begin, uint64_t end) {
 
 Task<Result<std::optional<Extent>>> ExtentTree::load_extent(uint64_t key) {
   const Node* node = &root_;
+  KeyRange keys{0, kHashKeyCount};
   while (node != nullptr && node->content.level > 0) {
-    node = node->children[find_index(node->content, key)].get();
+    const std::vector<Extent>& references = node->content.extents;
+    const size_t index = interpolate_index(node->content, key, keys);
+    keys = {references[index].key,
+            index + 1 < references.size() ? references[index + 1].key : keys.end};
+    node = node->children[index].get();
   }
   if (node == nullptr) {
     return and_then(load_missing(key, key + 1), [this, key] { return load_extent(key); });
   }
   const std::vector<Extent>& extents = node->content.extents;
-  const size_t index = find_index(node->content, key);
+  const size_t index = interpolate_index(node->content, key, keys);
   const bool is_mapped =
       index < extents.size() && extents[index].key <= key && key < extents[index].get_end();
   return is_mapped ? std::optional(extents[index]) : std::nullopt;
