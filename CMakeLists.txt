@@ -37,9 +37,15 @@ find_package(tl-expected REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 
+include(cmake/profile.cmake)
 include(cmake/precompiled_headers.cmake)
 include(cmake/targets.cmake)
 enable_testing()
 add_subdirectory(src)
 add_subdirectory(tests)
 add_subdirectory(packaging)
+
+# The layers of the daemon. The disk stand-in and the load generator are not among them.
+compile_with_profile(base runtime disk format rpc membership dlm file_locks wal fs node frontend fuse)
+link_with_profile(rollfs)
+link_with_profile(portable_rollfs)

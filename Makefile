@@ -2,11 +2,13 @@
 
 # Example: make test SANITIZERS=address,undefined
 SANITIZERS ?=
+# PROFILE=none omits the profile-guided and link-time optimization, and links faster.
+PROFILE = $(if $(SANITIZERS),none,use)
 JOBS ?= $(shell scripts/count-jobs.sh)
 BUILD_DIRECTORY := build/$(if $(SANITIZERS),sanitized,release)
 CTEST := ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error
 
-.PHONY: build package test-package test test-simulated fuzz demo lint format clean configure build-all
+.PHONY: build package test-package test test-simulated fuzz profile demo lint format clean configure build-all
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target rollfs
@@ -37,6 +39,16 @@ fuzz: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target rollfs_fuzzer
 	@scripts/fuzz.sh $(BUILD_DIRECTORY) $(JOBS) $(FUZZ_SECONDS) $(FUZZ_TARGETS)
 
+# Records cmake/daemon.profdata.xz again. Run it before a release, and after changes of hot code.
+profile: override PROFILE := generate
+profile: BUILD_DIRECTORY := build/instrumented
+profile: build
+	@scripts/check-fuse.sh
+	rm -rf $(BUILD_DIRECTORY)/training
+	scripts/record-profile.sh $(BUILD_DIRECTORY)/rollfs $(BUILD_DIRECTORY)/training
+	llvm-profdata-19 merge --sparse -o build/daemon.profdata $(BUILD_DIRECTORY)/training/*.profraw
+	xz --stdout build/daemon.profdata >cmake/daemon.profdata.xz
+
 demo: build
 	@scripts/check-fuse.sh
 	@scripts/demo.sh $(BUILD_DIRECTORY)/rollfs
@@ -55,9 +67,9 @@ clean:
 	rm -rf build
 
 configure:
-	@scripts/install-packages.sh build $(if $(SANITIZERS),sanitizers)
+	@scripts/install-packages.sh build $(if $(SANITIZERS)$(filter generate,$(PROFILE)),instrumentation)
 	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER=clang++-19 \
-	  -DCMAKE_BUILD_TYPE=RelWithDebInfo -DROLLFS_SANITIZERS=$(SANITIZERS)
+	  -DCMAKE_BUILD_TYPE=RelWithDebInfo -DROLLFS_SANITIZERS=$(SANITIZERS) -DROLLFS_PROFILE=$(PROFILE)
 
 build-all: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)

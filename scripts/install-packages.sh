@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the missing Debian packages of each named group.
-# Usage: install-packages.sh {build|lint|package|sanitizers}...
+# Usage: install-packages.sh {build|lint|package|instrumentation}...
 set -euo pipefail
 
 # Only the previous release, which the tests build, needs liburing-dev.
@@ -11,7 +11,7 @@ declare -A packages_by_group=(
            libblkid-dev liburing-dev git xz-utils"
   [lint]="clang-format-19 clang-tidy-19 python3 shellcheck"
   [package]="binutils dpkg-dev file rpm"
-  [sanitizers]="libclang-rt-19-dev llvm-19"
+  [instrumentation]="libclang-rt-19-dev llvm-19"
 )
 
 missing_packages=()
