@@ -5,7 +5,7 @@ namespace {
 thread_local std::map<std::string, uint64_t, std::less<>> probe_counts;
 }  // namespace
 
-void count_probe(std::string_view name) {
+void detail::increment_probe_count(std::string_view name) {
   if (const auto found = probe_counts.find(name); found != probe_counts.end()) {
     ++found->second;
   } else {

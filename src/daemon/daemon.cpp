@@ -7,6 +7,7 @@
 
 #include "base/heap.h"
 #include "base/log.h"
+#include "base/probe.h"
 #include "base/scope_exit.h"
 #include "daemon/upgrade/predecessor.h"
 #include "node/control_protocol.h"
@@ -56,6 +57,7 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
   lock_memory();
   retain_freed_memory();
   enable_heap_huge_pages();
+  disable_probes();
   std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
   reactor->enable_polling();
   std::unique_ptr<Daemon> daemon(new Daemon(context, std::move(configuration), std::move(reactor)));
