@@ -102,9 +102,9 @@ TEST_F(MappedReadTest, ReadHasNoDestinationOnAnotherFilesystem) {
   EXPECT_EQ(::fstat(other.get(), &attributes), 0);
   BlockedTransfer read{.thread_id = thread_id, .inode_number = attributes.st_ino, .size = 6};
   read.device_number = attributes.st_dev;
-  EXPECT_EQ(find_read_destinations(read).size(), 1);
+  EXPECT_EQ(find_read_destinations(read, 6).size(), 1);
   read.device_number = get_device_number(get_path(""));
-  EXPECT_EQ(find_read_destinations(read).size(), 0);
+  EXPECT_EQ(find_read_destinations(read, 6).size(), 0);
   unblock_calls();
   EXPECT_EQ(size.get(), 6);
 }
@@ -129,6 +129,12 @@ class MappedRingReadTest : public MappedReadTest, public testing::WithParamInter
     }
   }
 
+  Task<> release_one_read() {
+    filesystem_.unblock_calls();
+    co_await yield_to_loop();
+    filesystem_.block_calls("read");
+  }
+
   IoRing ring_;
 };
 
@@ -139,7 +145,7 @@ TEST_P(MappedRingReadTest, SurvivesAnInvalidation) {
   EXPECT_EQ(get_probe_count("fuse.mapped_read_refused"), 0);
 }
 
-TEST_P(MappedRingReadTest, VectoredReadIsRepeated) {
+TEST_P(MappedRingReadTest, VectoredReadSurvivesAnInvalidation) {
   check_read_during_invalidation([&](const FileDescriptor& source, char* buffer) {
     const iovec vector{buffer, 3};
     return ring_.run_transfer(IORING_OP_READV, source, &vector, 1, 1, 0, GetParam());
@@ -158,6 +164,31 @@ TEST_P(MappedRingReadTest, FinishedSubmissionOfTheSameRangeGetsNoData) {
   });
   EXPECT_EQ(other.load_text(0, 3), "new");
   EXPECT_EQ(other.synchronize(), 0);
+}
+
+// The kernel splits each read into two requests, and a failure of the second would misplace data.
+TEST_P(MappedRingReadTest, SecondRequestOfARepeatedRangeSurvivesAnInvalidation) {
+  constexpr size_t kSize = kMiB + 4;
+  create_remotely("large", std::string(kMiB, 'a') + "tail");
+  const InodeId id = create_remotely("target", std::string(kSize, '.'));
+  const SharedMapping mapping(open_file("target"), kSize);
+  const FileDescriptor source = open_file("large");
+  const FileDescriptor memory(::memfd_create("other", MFD_CLOEXEC));
+  ASSERT_EQ(::ftruncate(memory.get(), kSize), 0);
+  const SharedMapping other(memory, kSize);
+  mapping.store_text(0, std::string(kSize, 's'));
+  ASSERT_EQ(ring_.run_transfer(IORING_OP_READ, source, other.get_address(), kSize, 0), kSize);
+  auto size = start_blocked_call("read", [&] {
+    return ring_.run_transfer(IORING_OP_READ, source, mapping.get_address(), kSize, 0, 0,
+                              GetParam());
+  });
+  await_on_loop([&] { return release_one_read(); });
+  EXPECT_TRUE(wait_on_loop([&] { return filesystem_.get_blocked_call_count() > 0; }));
+  await_on_loop([&] { return session_->invalidate_pages(id); });
+  unblock_calls();
+  EXPECT_EQ(size.get(), kSize);
+  EXPECT_EQ(mapping.synchronize(), 0);
+  EXPECT_EQ(read_remotely("target").substr(kMiB - 1), "atail");
 }
 
 INSTANTIATE_TEST_SUITE_P(InlineAndOnAWorker, MappedRingReadTest, testing::Values(0, IOSQE_ASYNC));

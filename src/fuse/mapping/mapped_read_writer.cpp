@@ -99,10 +99,10 @@ Task<std::vector<ReadDestination>> MappedReadWriter::find_destinations(const Req
                              .device_number = device_number_,
                              .inode_number = table_.get_inode(request.header.nodeid).id.number,
                              .offset = request.get_argument<fuse_read_in>().offset,
-                             .size = size};
+                             .size = request.get_argument<fuse_read_in>().size};
   const auto destinations = std::make_shared<std::vector<ReadDestination>>();
-  std::function<void()> find = [read, destinations] {
-    *destinations = find_read_destinations(read);
+  std::function<void()> find = [read, size, destinations] {
+    *destinations = find_read_destinations(read, size);
   };
   const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job(std::move(find));
   co_await job->wait();

@@ -5,12 +5,12 @@
 
 #include <algorithm>
 #include <functional>
-#include <optional>
 #include <span>
 #include <utility>
 
 #include "base/file_descriptor.h"
 #include "base/units.h"
+#include "fs/filesystem.h"
 #include "fuse/process/process_files.h"
 
 namespace rollfs {
@@ -36,41 +36,92 @@ bool is_private_memory(const Path& directory, uint64_t address, uint64_t size) {
          });
 }
 
-class DestinationFinder {
- public:
-  explicit DestinationFinder(const BlockedTransfer& read)
-      : directory_(Path("/proc") / std::to_string(read.thread_id)), device_(read.device_number) {}
+// True if the kernel would split `transfer` so that `read` is one of its requests.
+bool has_request(const FileTransfer& transfer, const BlockedTransfer& read) {
+  if (!transfer.contains(read) || transfer.is_being_submitted || transfer.buffers.size() != 1) {
+    return transfer.contains(read);
+  }
+  const uint64_t begin = read.offset - transfer.offset;
+  const auto is_boundary = [&](uint64_t index) {
+    const auto address = reinterpret_cast<uint64_t>(transfer.buffers.front().iov_base);
+    return index == 0 || index == transfer.get_size() ||
+           ((address % ::getpagesize()) + index) % Filesystem::kMaxTransferSize == 0;
+  };
+  return is_boundary(begin) && is_boundary(begin + read.size);
+}
 
-  // Adds the destinations of the `size` bytes at `offset` of the file that `transfer` reads.
-  void add_range(const FileTransfer& transfer, uint64_t offset, uint64_t size, bool is_certain) {
+// Keeps those of `transfers` that get the data of `read`. Returns false if they only may.
+bool select_transfers(std::vector<FileTransfer>& transfers, const BlockedTransfer& read) {
+  std::erase_if(transfers, [&](const auto& transfer) { return !has_request(transfer, read); });
+  const auto equals_newest = [&](const FileTransfer& transfer) {
+    return transfer.offset == transfers.front().offset &&
+           std::ranges::equal(std::as_bytes(std::span(transfer.buffers)),
+                              std::as_bytes(std::span(transfers.front().buffers)));
+  };
+  const bool is_continuation = std::ranges::any_of(
+      transfers, [&](const FileTransfer& transfer) { return transfer.offset < read.offset; });
+  if (std::ranges::any_of(transfers, &FileTransfer::is_being_submitted)) {
+    std::erase_if(transfers, std::not_fn(&FileTransfer::is_being_submitted));
+  } else if (is_continuation || std::ranges::all_of(transfers, equals_newest) ||
+             transfers.front().is_only_request) {
+    transfers.resize(std::min<size_t>(transfers.size(), 1));
+  } else {
+    return false;
+  }
+  // After a failed continuation, io_uring can fill the rest of the buffer from the first offset
+  // again, because fuse_direct_IO() does not advance the position.
+  if (is_continuation) {
+    std::erase_if(transfers, std::not_fn(&FileTransfer::is_exact));
+  }
+  return std::ranges::all_of(transfers, &FileTransfer::is_exact);
+}
+
+struct MemoryRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  uint64_t data_offset = 0;
+};
+
+std::vector<MemoryRange> list_memory_ranges(const std::vector<FileTransfer>& transfers,
+                                            uint64_t offset, uint64_t size) {
+  std::vector<MemoryRange> ranges;
+  for (const FileTransfer& transfer : transfers) {
     uint64_t buffer_offset = transfer.offset;
     for (const iovec& buffer : transfer.buffers) {
       const uint64_t begin = std::max(offset, buffer_offset);
       const uint64_t end = std::min(offset + size, buffer_offset + buffer.iov_len);
       if (begin < end) {
-        add_memory(reinterpret_cast<uint64_t>(buffer.iov_base) + (begin - buffer_offset),
-                   end - begin, begin - offset, is_certain);
+        const auto address = reinterpret_cast<uint64_t>(buffer.iov_base) + (begin - buffer_offset);
+        ranges.push_back({address, address + (end - begin), begin - offset});
       }
       buffer_offset += buffer.iov_len;
     }
   }
+  return ranges;
+}
 
-  std::vector<ReadDestination> take_destinations() { return std::move(destinations_); }
+}  // namespace
 
- private:
-  void add_memory(uint64_t address, uint64_t size, uint64_t data_offset, bool is_certain) {
-    if (!mappings_) {
-      if (is_certain && is_private_memory(directory_, address, size)) {
-        return;
-      }
-      mappings_ = list_file_mappings(directory_, device_);
-    }
-    for (const FileMapping& mapping : *mappings_) {
-      const uint64_t begin = std::max(mapping.begin_address, address);
-      const uint64_t end = std::min(mapping.end_address, address + size);
+std::vector<ReadDestination> find_read_destinations(const BlockedTransfer& read,
+                                                    uint64_t data_size) {
+  const Path directory = Path("/proc") / std::to_string(read.thread_id);
+  std::vector<FileTransfer> transfers = list_file_transfers(read, TransferDirection::kRead);
+  const bool is_certain = select_transfers(transfers, read);
+  std::vector<MemoryRange> ranges = list_memory_ranges(transfers, read.offset, data_size);
+  std::erase_if(ranges, [&](const MemoryRange& range) {
+    return is_private_memory(directory, range.begin, range.end - range.begin);
+  });
+  if (ranges.empty()) {
+    return {};
+  }
+  std::vector<ReadDestination> destinations;
+  for (const FileMapping& mapping : list_file_mappings(directory, read.device_number)) {
+    for (const MemoryRange& range : ranges) {
+      const uint64_t begin = std::max(mapping.begin_address, range.begin);
+      const uint64_t end = std::min(mapping.end_address, range.end);
       if (begin < end && mapping.is_shared_and_writable) {
-        destinations_.push_back(
-            {.data_offset = data_offset + (begin - address),
+        destinations.push_back(
+            {.data_offset = range.data_offset + (begin - range.begin),
              .size = end - begin,
              .inode_number = mapping.inode_number,
              .file_offset = mapping.file_offset + (begin - mapping.begin_address),
@@ -78,38 +129,7 @@ class DestinationFinder {
       }
     }
   }
-
-  Path directory_;
-  dev_t device_;
-  std::optional<std::vector<FileMapping>> mappings_;
-  std::vector<ReadDestination> destinations_;
-};
-
-}  // namespace
-
-std::vector<ReadDestination> find_read_destinations(const BlockedTransfer& read) {
-  std::vector<FileTransfer> transfers = list_file_transfers(read, TransferDirection::kRead);
-  const auto contains_read = [&](const FileTransfer& transfer) { return transfer.contains(read); };
-  if (std::ranges::any_of(transfers, contains_read)) {
-    std::erase_if(transfers, std::not_fn(contains_read));
-  }
-  const auto equals_first = [&](const FileTransfer& transfer) {
-    return transfer.offset == transfers.front().offset &&
-           std::ranges::equal(std::as_bytes(std::span(transfer.buffers)),
-                              std::as_bytes(std::span(transfers.front().buffers)));
-  };
-  const bool is_certain = std::ranges::all_of(transfers, [&](const FileTransfer& transfer) {
-    return transfer.is_exact && contains_read(transfer) && equals_first(transfer);
-  });
-  DestinationFinder finder(read);
-  for (const FileTransfer& transfer : transfers) {
-    if (is_certain) {
-      finder.add_range(transfer, read.offset, read.size, /*is_certain=*/true);
-      break;
-    }
-    finder.add_range(transfer, transfer.offset, transfer.get_size(), /*is_certain=*/false);
-  }
-  return finder.take_destinations();
+  return destinations;
 }
 
 }  // namespace rollfs

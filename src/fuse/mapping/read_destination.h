@@ -11,13 +11,14 @@ struct ReadDestination {
   uint64_t size = 0;
   RecordNumber inode_number = 0;
   uint64_t file_offset = 0;
-  bool is_certain = true;  // If false, the data may go to any part of that file, or elsewhere.
+  bool is_certain = true;  // If false, the data may go elsewhere.
 };
 
-// Returns the parts of `read` that go to writable shared mappings of files on the same mount.
-// Returns none if this process may not trace the thread.
+// Returns the parts of the first `data_size` bytes of `read` that go to writable shared mappings of
+// files on the same mount. Returns none if this process may not trace the thread.
 //
 // Blocks like list_file_mappings().
-std::vector<ReadDestination> find_read_destinations(const BlockedTransfer& read);
+std::vector<ReadDestination> find_read_destinations(const BlockedTransfer& read,
+                                                    uint64_t data_size);
 
 }  // namespace rollfs

@@ -10,6 +10,7 @@
 #include <climits>
 #include <fstream>
 #include <map>
+#include <span>
 #include <utility>
 
 #include "base/file_descriptor.h"
@@ -46,6 +47,14 @@ struct Submission {
   uint64_t offset = kCurrentPosition;
   uint32_t flags = 0;
   bool is_exact = true;
+  bool is_being_submitted = true;
+  bool is_only_request = false;
+};
+
+// The start of the kernel's `struct io_rings`.
+struct RingHeader {
+  uint32_t head, tail, completion_head, completion_tail;
+  uint32_t mask, completion_mask, entry_count;
 };
 
 // Returns no element on failure.
@@ -101,26 +110,46 @@ dev_t get_anonymous_inode_device() {
   return status.st_dev;
 }
 
-// io_uring runs a submission in io_uring_enter(), on a worker, or at any return to user mode. It
-// copies a vector at the submission, after which the program may reuse it.
-std::vector<Submission> list_ring_submissions(pid_t thread_id, const Path& directory,
-                                              const Opcodes& opcodes) {
-  std::vector<Submission> submissions;
-  for (const FileMapping& queue : list_file_mappings(directory, get_anonymous_inode_device())) {
-    if (queue.path != "anon_inode:[io_uring]" || queue.file_offset != IORING_OFF_SQES) {
+// The kernel copies a vector at the submission, after which the program may reuse it.
+void append_ring_entries(const RingHeader& ring, std::span<const io_uring_sqe> entries,
+                         const Opcodes& opcodes, std::vector<Submission>& submissions) {
+  for (uint32_t age = 0; age < entries.size(); ++age) {
+    const io_uring_sqe& entry = entries[(ring.tail - 1 - age) % entries.size()];
+    const bool is_vector = entry.opcode == opcodes.ring_vector;
+    if (!is_vector && entry.opcode != opcodes.ring && entry.opcode != opcodes.ring_fixed) {
       continue;
     }
-    const size_t count = (queue.end_address - queue.begin_address) / sizeof(io_uring_sqe);
-    for (const auto& entry : read_array<io_uring_sqe>(thread_id, queue.begin_address, count)) {
-      const bool is_vector = entry.opcode == opcodes.ring_vector;
-      const bool is_registered = (entry.flags & IOSQE_FIXED_FILE) != 0;
-      if (is_vector || entry.opcode == opcodes.ring || entry.opcode == opcodes.ring_fixed) {
-        // NOLINTBEGIN(*-union-access)
-        submissions.push_back(
-            {is_registered ? std::nullopt : std::optional<uint32_t>(entry.fd), entry.addr,
-             entry.len, is_vector, entry.off, static_cast<uint32_t>(entry.rw_flags),
-             !is_vector && !is_registered && (entry.flags & IOSQE_BUFFER_SELECT) == 0});
-        // NOLINTEND(*-union-access)
+    const bool is_registered = (entry.flags & IOSQE_FIXED_FILE) != 0;
+    const bool is_being_submitted = age < ring.tail - ring.head;
+    const bool is_only_request = age == 0 && ring.tail - ring.completion_tail == 1;
+    const bool is_exact = (!is_vector || is_being_submitted) &&
+                          (!is_registered || (is_only_request && is_being_submitted)) &&
+                          (entry.flags & IOSQE_BUFFER_SELECT) == 0;
+    // NOLINTBEGIN(*-union-access)
+    submissions.push_back({is_registered ? std::nullopt : std::optional<uint32_t>(entry.fd),
+                           entry.addr, entry.len, is_vector, entry.off,
+                           static_cast<uint32_t>(entry.rw_flags), is_exact, is_being_submitted,
+                           is_only_request});
+    // NOLINTEND(*-union-access)
+  }
+}
+
+// io_uring runs a submission in io_uring_enter(), on a worker, or at any return to user mode.
+std::vector<Submission> list_ring_submissions(pid_t thread_id, const Path& directory,
+                                              const Opcodes& opcodes) {
+  std::map<RecordNumber, std::map<uint64_t, uint64_t>> rings;  // Addresses by file offset.
+  for (const FileMapping& part : list_file_mappings(directory, get_anonymous_inode_device())) {
+    if (part.path == "anon_inode:[io_uring]") {
+      rings[part.inode_number][part.file_offset] = part.begin_address;
+    }
+  }
+  std::vector<Submission> submissions;
+  for (auto& [inode_number, addresses] : rings) {
+    for (const auto& ring : read_array<RingHeader>(thread_id, addresses[IORING_OFF_SQ_RING], 1)) {
+      if (ring.entry_count == ring.mask + 1 && ring.entry_count <= kMaxBatchSize) {
+        append_ring_entries(
+            ring, read_array<io_uring_sqe>(thread_id, addresses[IORING_OFF_SQES], ring.entry_count),
+            opcodes, submissions);
       }
     }
   }
@@ -166,7 +195,8 @@ std::vector<FileTransfer> resolve_submissions(const BlockedTransfer& request, co
     if (const std::optional<uint64_t> position = descriptor ? positions[*descriptor] : 0) {
       transfers.push_back({submission.offset == kCurrentPosition ? *position : submission.offset,
                            submission.flags, list_buffers(request.thread_id, submission),
-                           submission.is_exact});
+                           submission.is_exact, submission.is_being_submitted,
+                           submission.is_only_request});
     }
   }
   return transfers;

@@ -31,11 +31,14 @@ struct FileTransfer {
   std::vector<iovec> buffers;  // In the address space of the thread.
   // False if the transfer may be of another file, or if `buffers` may have been reused since.
   bool is_exact = true;
+  bool is_being_submitted = true;  // If false, it may have finished long ago.
+  bool is_only_request = false;    // The newest entry of a ring that has one request in flight.
 };
 
 // Returns the transfers of the file of `request` that its thread may be executing. There can be
 // several: a batch of io_submit(), or the submission queues of the process, which keep finished
-// entries and can have lost the right one. Returns none if this process may not trace the thread.
+// entries and can have lost the right one. Those of a queue are listed newest first. Returns none
+// if this process may not trace the thread.
 //
 // Blocks like list_file_mappings().
 std::vector<FileTransfer> list_file_transfers(const BlockedTransfer& request,
