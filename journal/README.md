@@ -75,6 +75,9 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [file-handles](file-handles.md): Persistent node identifiers for NFS, and why they are an option
 - [enterprise-linux](enterprise-linux.md): Linux AIO, glibc 2.34, and why `MAP_SHARED` fails on EL9
 - [operator-tools](operator-tools.md): The control socket, queries across nodes, metrics and the package
+- [backup](backup.md): Mounting a copy of the disk through an overlay, recognizing a copy, and the freeze
+- [live-settings](live-settings.md): Options of a live mount, `writeback` directories, and ACLs in two stages
+- [usage-reports](usage-reports.md): Counting requests by user and thread, and the scan for space
 - [local-cluster](local-cluster.md): Process control of a local cluster without a manager daemon
 
 ## Performance

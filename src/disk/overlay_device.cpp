@@ -4,6 +4,10 @@ namespace rollfs {
 
 Task<Result<Buffer>> OverlayDevice::read(uint64_t offset, size_t size) {
   const Buffer stored = CO_TRY(co_await base_->read(offset, size));
+  const Buffer sentinel = CO_TRY(co_await base_->read(sentinel_.offset, sentinel_.content.size()));
+  if (!std::ranges::equal(sentinel.get_span(), sentinel_.content.get_span())) {
+    status_ = make_error(kErrorFenced, "the disk has changed since it was opened as a snapshot");
+  }
   CO_TRY(status_);
   const auto first = sectors_.lower_bound(offset);
   const auto last = sectors_.lower_bound(offset + size);

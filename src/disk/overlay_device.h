@@ -8,10 +8,17 @@
 
 namespace rollfs {
 
-// It is its only initiator, so no command is ever fenced.
-class OverlayDevice : public BlockDevice {
+// Once a read finds that the base has changed, it and every later transfer fail with kErrorFenced.
+class OverlayDevice final : public BlockDevice {
  public:
-  explicit OverlayDevice(std::unique_ptr<BlockDevice> base) : base_(std::move(base)) {}
+  // A sector of the base that any writer changes first. It is read again after each read.
+  struct Sentinel {
+    uint64_t offset = 0;
+    Buffer content;
+  };
+
+  OverlayDevice(std::unique_ptr<BlockDevice> base, Sentinel sentinel)
+      : base_(std::move(base)), sentinel_(std::move(sentinel)) {}
 
   [[nodiscard]] uint64_t get_size() const override { return base_->get_size(); }
   [[nodiscard]] uint32_t get_sector_size() const override { return base_->get_sector_size(); }
@@ -33,13 +40,9 @@ class OverlayDevice : public BlockDevice {
   void save_initiator(SnapshotWriter& /*writer*/) const override { CHECK(false); }
   void restore_initiator(SnapshotReader& /*reader*/) override { CHECK(false); }
 
- protected:
-  BlockDevice& get_base() { return *base_; }
-  // Every read and write that has not completed fails with `cause`.
-  void fail_commands(Error cause) { status_ = Failure(std::move(cause)); }
-
  private:
   std::unique_ptr<BlockDevice> base_;
+  Sentinel sentinel_;
   std::map<uint64_t, Bytes> sectors_;  // By offset.
   std::optional<ReservationKey> key_;
   bool is_reserved_ = false;

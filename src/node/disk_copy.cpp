@@ -15,29 +15,6 @@ namespace {
 
 constexpr size_t kMaxConcurrentReplayCount = 16;
 
-class SnapshotDevice final : public OverlayDevice {
- public:
-  SnapshotDevice(EventLoop& loop, std::unique_ptr<BlockDevice> base, const Superblock& superblock,
-                 const View& view)
-      : OverlayDevice(std::move(base)), tasks_(loop) {
-    tasks_.spawn(watch_view(loop, superblock, view.epoch, view.timeouts.heartbeat_interval));
-  }
-
- private:
-  // A node, a repair and mkfs each write a view before they change a file.
-  Task<> watch_view(EventLoop& loop, Superblock superblock, uint64_t epoch, Duration interval) {
-    ViewStore store(get_base(), superblock);
-    Result<ViewPointer> view;  // Keeps the decoded view in the cache of `store`.
-    do {
-      co_await sleep_for(loop, interval);
-      view = co_await store.read_newest_view();
-    } while (view ? (*view)->epoch == epoch : view.error().code != kErrorCorrupt);
-    fail_commands({kErrorFenced, "the disk has changed since it was mounted as a snapshot"});
-  }
-
-  TaskScope tasks_;
-};
-
 Task<Result<>> replay_logs(Environment environment, BlockDevice& disk, const Superblock& superblock,
                            const View& view) {
   std::vector<NodeId> ids = view.get_member_ids();
@@ -56,14 +33,17 @@ Task<Result<DiskSession>> open_snapshot(Environment environment, DiskOpener open
   DiskSession base = CO_TRY(co_await open_disk());
   Superblock superblock = CO_TRY(co_await read_superblock(*base.device));
   View view = CO_TRY(co_await read_current_view(*base.device, superblock));
+  // A node and a repair each write the next view before they change a file.
+  OverlayDevice::Sentinel sentinel{.offset = get_view_record_offset(superblock, view.epoch + 1)};
+  sentinel.content = CO_TRY(co_await base.device->read(sentinel.offset, superblock.sector_size));
   const bool is_in_use = CO_TRY(co_await is_volume_in_use(environment, *base.device, superblock));
-  if (is_in_use) {
+  const View later_view = CO_TRY(co_await read_current_view(*base.device, superblock));
+  if (is_in_use || later_view.epoch != view.epoch) {
     co_return make_error(
         EBUSY,
         "the option 'snapshot' needs a copy of the disk, but a live node is changing this one");
   }
-  auto disk =
-      std::make_unique<SnapshotDevice>(environment.loop, std::move(base.device), superblock, view);
+  auto disk = std::make_unique<OverlayDevice>(std::move(base.device), std::move(sentinel));
   CO_TRY(co_await replay_logs(environment, *disk, superblock, view));
   ++view.epoch;
   record_clean_shutdown(view);

@@ -191,14 +191,23 @@ TEST_F(BackupTest, SnapshotRefusesChangesAndSurvivesACrash) {
 
 TEST_F(BackupTest, SnapshotNeedsADiskThatNoNodeChanges) {
   ASSERT_TRUE(start_cluster(2));
+  write_file(get_path(0, "file"), "old");
   ASSERT_TRUE(apply_node_action(1, "stop"));
   EXPECT_TRUE(has_failed_with(run_cluster_command("node", "1 start -o snapshot"),
                               "needs a copy of the disk"));
 
   ASSERT_TRUE(apply_node_action(0, "stop"));
   ASSERT_TRUE(apply_node_action(1, "start -o snapshot"));
+  EXPECT_EQ(get_attributes(get_path(1, "file")).st_size, 3);
   ASSERT_TRUE(apply_node_action(0, "start"));
-  EXPECT_TRUE(wait_until([&] { return get_status(1).at("state") == "joining"; }, kRecoveryTimeout));
+  write_file(get_path(0, "file"), "changed");
+  ASSERT_TRUE(apply_node_action(0, "stop"));
+  // The read that finds the change may fail. The node then opens the disk again.
+  std::array<char, 16> buffer{};
+  EXPECT_NE(::read(open_file(get_path(1, "file"), O_RDONLY).get(), buffer.data(), buffer.size()),
+            3);
+  ASSERT_TRUE(wait_until([&] { return get_status(1).at("rejoin_count") == 1; }, kRecoveryTimeout));
+  EXPECT_EQ(read_file(get_path(1, "file")), "changed");
 }
 
 class PlainMountOfCopyTest : public BackupTest, public testing::WithParamInterface<bool> {};
