@@ -27,6 +27,21 @@ TEST_P(FullVolumeOverwriteTest, LeavesTheExtentsUnchanged) {
   EXPECT_EQ(read_inode_record(file_).root, extents);
 }
 
+TEST_P(FullVolumeOverwriteTest, LeavesAFullLeafUnsplit) {
+  const size_t extent_count = get_extent_capacity(kBlockSize - kEnvelopeSize);
+  create_file();
+  for (size_t index = 0; index < extent_count; ++index) {
+    ASSERT_OK(write_range(0, 4 * index * kBlockSize, (index % 100 == 0 ? 3 : 1) * kBlockSize));
+  }
+  fill_volume(1);
+  ASSERT_EQ(read_inode_record(file_).root.extents.size(), 1);
+  for (size_t index = 0; index < extent_count; index += 100) {
+    ASSERT_OK(write_range(2, ((4 * index) + 1) * kBlockSize, kBlockSize));
+    EXPECT_EQ(read_inode_record(file_).root.extents.size(), 1);
+  }
+  EXPECT_TRUE(matches_model(0));
+}
+
 // Together the writes are many times the reserve.
 TEST_P(FullVolumeOverwriteTest, SucceedsOnAllNodesAtOnceBesideAppends) {
   constexpr size_t kNodeCount = 8;

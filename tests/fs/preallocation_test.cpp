@@ -121,6 +121,50 @@ TEST_P(PreallocationTest, ScatteredWritesOnAFullVolumeAddFewExtents) {
   EXPECT_TRUE(matches_model(0));
 }
 
+// Each write would move the extents of its file from the inode to a node.
+TEST_P(PreallocationTest, WritesToFilesWithFullInodesLeaveTheReserveForOverwrites) {
+  constexpr size_t kFileCount = 400;
+  constexpr uint64_t kExtentCount = 18;
+  constexpr uint64_t kLastOffset = 2 * (kExtentCount - 1) * kBlockSize;
+  create_file();
+  ASSERT_OK(write_range(0, 0, kMiB));
+  SimulatedNode& node = get_node(0);
+  std::vector<InodeId> files;
+  for (size_t index = 0; index < kFileCount; ++index) {
+    files.push_back(require_value(node.create_file(fmt::format("/{}", index))));
+    for (uint64_t offset = 0; offset <= kLastOffset; offset += 2 * kBlockSize) {
+      ASSERT_OK(node.run_task(node.get_mount().change_range(
+          files.back(), {.offset = offset,
+                         .size = (offset == kLastOffset ? 3 : 1) * kBlockSize,
+                         .allocates_space = true,
+                         .extends_file = true})));
+    }
+  }
+  fill_volume(1);
+  for (const InodeId file : files) {
+    ASSERT_OK(node.write_data(file, kLastOffset + kBlockSize, "x"));
+  }
+  EXPECT_OK(write_range(2, 0, kMiB));
+  std::string expected(kLastOffset + (3 * kBlockSize), '\0');
+  expected[kLastOffset + kBlockSize] = 'x';
+  EXPECT_TRUE(has_content(get_node(1).read_file(fmt::format("/{}", kFileCount - 1)), expected));
+}
+
+TEST_P(PreallocationTest, HolesThatAreReservedForAMappingCountAsUsed) {
+  create_file();
+  SimulatedNode& node = get_node(0);
+  ASSERT_OK(node.truncate_file(file_, kMiB));
+  Filesystem& filesystem = node.get_mount().get_filesystem();
+  ASSERT_OK(node.run_task(filesystem.pin_file(file_)));
+  ASSERT_OK(node.run_task(filesystem.reserve_range(file_, 0, kMiB)));
+  ASSERT_OK(node.write_data(file_, 0, "x"));
+  cluster_->advance_clock(1s);
+  EXPECT_EQ(get_free_space(1).block_count, empty_space_.block_count - (kMiB / kBlockSize));
+  filesystem.unpin_file(file_);
+  cluster_->advance_clock(1s);
+  EXPECT_EQ(get_free_space(1).block_count, empty_space_.block_count - 1);
+}
+
 TEST_P(PreallocationTest, HugeRangeWritesOnlyItsBitmaps) {
   create_file({.node_count = 2, .disk = {.size = 2 * kTiB}});
   constexpr uint64_t kSize = 64 * kGiB;

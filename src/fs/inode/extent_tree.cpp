@@ -32,6 +32,12 @@ size_t interpolate_index(const ExtentNode& node, uint64_t key, KeyRange keys) {
   return is_correct ? guess : find_index(node, key);
 }
 
+// For the leaves of a file.
+bool is_continued_by(const Extent& extent, const Extent& next) {
+  return extent.get_end() == next.key && extent.value + extent.length == next.value &&
+         extent.is_unwritten == next.is_unwritten;
+}
+
 template <typename T>
 std::vector<T> take_tail(std::vector<T>& elements, size_t first_index) {
   const auto first = elements.begin() + static_cast<ptrdiff_t>(first_index);
@@ -224,8 +230,7 @@ void ExtentTree::replace_in_leaf(ExtentNode& leaf, uint64_t begin, uint64_t end,
   const std::vector<Extent> old_extents = take_tail(leaf.extents, find_index(leaf, begin));
   const auto append = [&](const Extent& extent) {
     Extent* last = leaf.extents.empty() ? nullptr : &leaf.extents.back();
-    if (kind_ == TreeKind::kFile && last != nullptr && last->get_end() == extent.key &&
-        last->value + last->length == extent.value && last->is_unwritten == extent.is_unwritten) {
+    if (kind_ == TreeKind::kFile && last != nullptr && is_continued_by(*last, extent)) {
       last->length += extent.length;
     } else {
       leaf.extents.push_back(extent);
@@ -243,6 +248,53 @@ void ExtentTree::replace_in_leaf(ExtentNode& leaf, uint64_t begin, uint64_t end,
       append(clip(extent, end, kEndKey));
     }
   }
+}
+
+void ExtentTree::merge_nodes(uint64_t begin, uint64_t end) {
+  CHECK(kind_ == TreeKind::kFile);
+  merge_in(root_, begin, end);
+  normalize_root();
+}
+
+void ExtentTree::merge_in(Node& node, uint64_t begin, uint64_t end) {
+  if (node.content.level == 0) {
+    return;
+  }
+  const size_t first = std::max<size_t>(find_index(node.content, begin), 1) - 1;
+  for (size_t index = find_index(node.content, end - 1) + 1; index-- > first;) {
+    try_merge_with_next(node, index);
+  }
+  const size_t last = find_index(node.content, end - 1);
+  for (size_t index = find_index(node.content, begin); index <= last; ++index) {
+    CHECK(node.children[index] != nullptr);
+    mark_changed(*node.children[index]);
+    merge_in(*node.children[index], begin, end);
+  }
+}
+
+void ExtentTree::try_merge_with_next(Node& parent, size_t index) {
+  if (index + 1 == parent.children.size() || !parent.children[index] ||
+      !parent.children[index + 1]) {
+    return;
+  }
+  Node& node = *parent.children[index];
+  Node& next = *parent.children[index + 1];
+  std::vector<Extent>& extents = node.content.extents;
+  const size_t joined_count =
+      node.content.level == 0 && is_continued_by(extents.back(), next.content.extents.front()) ? 1
+                                                                                               : 0;
+  if (extents.size() + next.content.extents.size() - joined_count >
+      get_extent_capacity(kBlockSize - kEnvelopeSize)) {
+    return;
+  }
+  mark_changed(node);
+  mark_changed(next);
+  extents.back().length += joined_count == 1 ? next.content.extents.front().length : 0;
+  std::ranges::copy(take_tail(next.content.extents, joined_count), std::back_inserter(extents));
+  std::ranges::move(next.children, std::back_inserter(node.children));
+  next.content.extents.clear();
+  normalize_child(parent, index + 1);
+  normalize_child(parent, index);
 }
 
 // Erases the changed child at `index` if it is empty, splits it if it is too large, and updates its

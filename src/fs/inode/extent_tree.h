@@ -35,6 +35,10 @@ class ExtentTree {
   // ones. Requires a reservation from SpaceManager::reserve(), and the owner to become dirty.
   Extents replace(uint64_t begin, uint64_t end, const Extents& inserted);
 
+  // Joins the loaded nodes of a file's range with their loaded neighbors, where both fit into one.
+  // Has the requirements of replace().
+  void merge_nodes(uint64_t begin, uint64_t end);
+
   // Stages the changed nodes, and returns the root for the record of the owner.
   const ExtentNode& serialize();
 
@@ -65,6 +69,8 @@ class ExtentTree {
   void replace_in_leaf(ExtentNode& leaf, uint64_t begin, uint64_t end, const Extents& inserted,
                        Extents& removed) const;
   [[nodiscard]] Extent clip(const Extent& extent, uint64_t begin, uint64_t end) const;
+  void merge_in(Node& node, uint64_t begin, uint64_t end);
+  void try_merge_with_next(Node& parent, size_t index);
   void normalize_child(Node& parent, size_t index);
   void normalize_root();
   void serialize_children(Node& node);

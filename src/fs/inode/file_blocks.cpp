@@ -26,10 +26,6 @@ uint64_t count_unreserved_holes(const Inode& inode, const BlockLayout& layout) {
          (inode.hole_reservation ? inode.hole_reservation->count_reserved(layout) : 0);
 }
 
-Reservation take_reserved_holes(Inode& inode, const BlockLayout& layout) {
-  return inode.hole_reservation ? inode.hole_reservation->take_holes(layout) : Reservation();
-}
-
 }  // namespace
 
 Task<Result<>> FileData::reserve_blocks(Inode& inode, uint64_t begin, uint64_t end) {
@@ -46,12 +42,22 @@ Task<Result<>> FileData::reserve_blocks(Inode& inode, uint64_t begin, uint64_t e
     reservation.merge(CO_TRY(co_await space_.reserve(
         reserved.count_missing(layout) - reservation.get_count(), SpacePriority::kGrowth)));
   }
+  reserved_hole_count_ += count_unreserved_holes(inode, layout);
   reserved.add_holes(layout, std::move(reservation));
+  update_dirty_reservation(inode);
   co_return {};
 }
 
 void FileData::release_blocks(Inode& inode, uint64_t begin, uint64_t end) {
   take_reserved_holes(inode, {.holes = {{begin, end}}});
+  update_dirty_reservation(inode);
+}
+
+Reservation FileData::take_reserved_holes(Inode& inode, const BlockLayout& layout) {
+  Reservation taken =
+      inode.hole_reservation ? inode.hole_reservation->take_holes(layout) : Reservation();
+  reserved_hole_count_ -= taken.get_count();
+  return taken;
 }
 
 bool FileData::try_append_in_cache(const LockedInode& inode, uint64_t offset, ByteSpan data,
@@ -154,6 +160,12 @@ Task<Result<InPlaceOverwrite>> FileData::overwrite_on_full_volume(Inode& inode,
   }
   const uint64_t chunk_begin = first_block / kChunkBlockCount * kChunkBlockCount;
   CO_TRY(co_await load_for_write(inode, chunk_begin, end_block));
+  if (inspect_blocks(inode.extents, first_block, end_block).unwritten_count > 0) {
+    const bool is_reserve_low = CO_TRY(co_await space_.is_reserve_low());
+    if (is_reserve_low) {
+      CO_TRY(co_await fill_unwritten_extents(inode, first_block, end_block));
+    }
+  }
   const BlockLayout layout = inspect_blocks(inode.extents, first_block, end_block);
   InPlaceOverwrite overwrite;
   if (count_unreserved_holes(inode, layout) == 0) {
@@ -189,6 +201,26 @@ Task<Result<InPlaceOverwrite>> FileData::overwrite_on_full_volume(Inode& inode,
   co_return overwrite;
 }
 
+// Writes zeros to the whole unwritten extents that overlap the range, up to the end of the file,
+// which adds no extent.
+Task<Result<>> FileData::fill_unwritten_extents(Inode& inode, uint64_t begin, uint64_t end) {
+  const uint64_t file_end = divide_rounding_up(inode.get_fields().size, kBlockSize);
+  for (const Extent& extent : inode.extents.find(begin, end)) {
+    const uint64_t extent_end = extent.is_unwritten ? std::min(extent.get_end(), file_end) : 0;
+    for (uint64_t block = extent.key; block < extent_end; block += kChunkBlockCount) {
+      count_probe("fs.unwritten_extent_filled");
+      const uint64_t count = std::min(kChunkBlockCount, extent_end - block);
+      Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kRemoval));
+      stage_blocks(inode, block, Buffer::copy_from({}, count * kBlockSize), reservation);
+      inode.extents.merge_nodes(block, block + count);
+      reservation = {};
+      CO_TRY(co_await volume_.log.commit());
+      cache_.evict_excess();
+    }
+  }
+  co_return {};
+}
+
 Task<Result<>> FileData::finish_overwrite(Inode& inode, InPlaceOverwrite overwrite) {
   if (overwrite.parts.empty()) {
     co_return {};
@@ -204,6 +236,9 @@ Task<Result<>> FileData::finish_overwrite(Inode& inode, InPlaceOverwrite overwri
     free_blocks(replace_extents(inode, extent.key, extent.get_end(), {extent}));
     inode.data.insert_clean(extent.key, std::move(part.data), volume_.log.get_running_sequence());
   }
+  const InPlaceOverwrite::Part& last = overwrite.parts.back();
+  inode.extents.merge_nodes(overwrite.parts.front().first_block,
+                            last.first_block + last.original_blocks.count);
   overwrite.borrowed = {};
   co_return {};
 }

@@ -389,8 +389,9 @@ Task<Result<>> FileData::commit_write(Inode& inode) {
 
 void FileData::update_dirty_reservation(Inode& inode) {
   inode.dirty_reservation.shrink_to(inode.data.get_dirty_block_count());
-  if (table_.get_header().cached_block_count != cache_.get_dirty_block_count()) {
-    table_.modify_header().cached_block_count = cache_.get_dirty_block_count();
+  const uint64_t count = cache_.get_dirty_block_count() + reserved_hole_count_;
+  if (table_.get_header().cached_block_count != count) {
+    table_.modify_header().cached_block_count = count;
   }
 }
 

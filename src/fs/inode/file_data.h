@@ -3,6 +3,7 @@
 #pragma once
 
 #include "dlm/lock_pin.h"
+#include "fs/inode/block_layout.h"
 #include "fs/inode/reference_table.h"
 #include "fs/inode/writeback_directories.h"
 #include "fs/open_files/open_files.h"
@@ -67,7 +68,7 @@ class FileData : private LockHooks {
   // Sets blocks aside, in memory, for the holes among the file blocks [begin, end). Until
   // release_blocks(), which must precede the loss of the lock, write() to them has no ENOSPC.
   Task<Result<>> reserve_blocks(Inode& inode, uint64_t begin, uint64_t end);
-  static void release_blocks(Inode& inode, uint64_t begin, uint64_t end);  // Needs no guard.
+  void release_blocks(Inode& inode, uint64_t begin, uint64_t end);  // Needs no guard.
   // Sets the size in its last step, so the caller can change other fields atomically with it. The
   // caller then calls finish_truncation().
   Task<Result<>> resize(Inode& inode, uint64_t size);
@@ -126,6 +127,8 @@ class FileData : private LockHooks {
                             std::optional<InPlaceOverwrite>* overwrite = nullptr);
   Task<Result<InPlaceOverwrite>> overwrite_on_full_volume(Inode& inode, uint64_t first_block,
                                                           Buffer data);
+  Task<Result<>> fill_unwritten_extents(Inode& inode, uint64_t begin, uint64_t end);
+  Reservation take_reserved_holes(Inode& inode, const BlockLayout& layout);
   void stage_blocks(Inode& inode, uint64_t first_block, Buffer data, Reservation& reservation);
   Extents stage_and_map_blocks(Inode& inode, uint64_t first_block, Buffer data,
                                Reservation& reservation);
@@ -152,6 +155,7 @@ class FileData : private LockHooks {
   // The kTruncation entries of the truncations that are in progress here, by inode number.
   boost::unordered_flat_map<RecordNumber, TablePosition> truncations_;
   std::map<InodeId, LockPin> pins_;
+  uint64_t reserved_hole_count_ = 0;  // In blocks, of all files.
   ReadAhead read_ahead_;
   WriteContention contention_{volume_.get_loop()};
   WritebackDirectories writeback_directories_{volume_.get_loop(), inodes_};

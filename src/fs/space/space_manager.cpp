@@ -205,6 +205,12 @@ Task<Result<BorrowedBlocks>> SpaceManager::borrow_blocks(uint64_t data_block_cou
   co_return borrowed;
 }
 
+Task<Result<bool>> SpaceManager::is_reserve_low() {
+  const int64_t free_count = CO_TRY(co_await read_free_block_count());
+  co_return std::cmp_less(free_count + static_cast<int64_t>(get_total_reserve(volume_.superblock)),
+                          kMaxOverwriteCount + kOverwriteMetadataCount);
+}
+
 Task<Result<>> SpaceManager::limit_fragments(bool is_repeated) {
   if (!is_repeated && blocks_.get_table_entry_count() <= kMaxFreedRangeCount) {
     co_return {};

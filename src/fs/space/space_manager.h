@@ -67,6 +67,8 @@ class SpaceManager : private LockHooks {
   Task<Result<SpaceUsage>> get_usage();
   // Fails with ENOSPC if the volume has fewer than `block_count` free blocks.
   Task<Result<>> check_free_space(uint64_t block_count);
+  // True if a few more extent nodes would leave too little of the reserve for an overwrite.
+  Task<Result<bool>> is_reserve_low();
   // A hint that a reservation with kGrowth would fail, after a recall of all pools.
   [[nodiscard]] bool is_probably_full() const {
     return volume_.get_loop().get_time() < full_hint_expiry_;
