@@ -8,6 +8,8 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kTimeoutPollInterval = 100ms;
+// Lets the requests be submitted that arrived long ago, and have waited for the memory of others.
+constexpr Duration kBacklogDelay = 10ms;
 
 }  // namespace
 
@@ -119,12 +121,17 @@ Task<> RequestScheduler::expire_requests() {
       co_await timeout_changed_.wait();
     }
     const Duration timeout = *options_.timeout;
+    const bool had_requests = !requests_.empty();
     for (auto next = requests_.begin();
          next != requests_.end() && has_timed_out(next->arrival_time);) {
       if (ScheduledRequest& request = *next++; request.state != RequestState::kAbandoned) {
         count_probe("frontend.request_expired");
         try_abandon_request(request, EIO);
       }
+    }
+    if (had_requests && requests_.empty()) {
+      co_await sleep_for(loop_, kBacklogDelay);
+      continue;
     }
     const TimePoint now = loop_.get_time();
     const TimePoint oldest_arrival = requests_.empty() ? now : requests_.front().arrival_time;

@@ -195,6 +195,9 @@ class KernelCache {
   virtual Task<> revoke_name(InodeId id) = 0;
   // Returns when nothing is cached on the strength of Filesystem::get_entries_stable_time().
   virtual Task<> revoke_entries(InodeId directory) = 0;
+  // Keeps what is below the directory attached to it, whatever its name, while the result exists.
+  // With `is_renamer_waiting`, no rename of it returns before follow_directory() does.
+  virtual std::shared_ptr<void> pin_name(InodeId /*id*/, bool /*is_renamer_waiting*/) { return {}; }
   // Another node may have renamed the directory, and waits for the result before it returns.
   virtual Task<> follow_directory(InodeId /*id*/, DirectoryLocator& /*locator*/) { co_return; }
   // The inode has no link left. Starts to drop the references that only a cached name keeps alive.

@@ -115,8 +115,6 @@ class AttributeCoherenceTest : public MountedSession {
       resize_remotely(size + 1);
       EXPECT_EQ(std::filesystem::file_size(get_path("file")), size + 1);
     }
-    resize_remotely(6000, 0600);
-    EXPECT_EQ(get_status(file_).st_size, 6000);
   }
 
   InodeId id_;
@@ -137,6 +135,36 @@ TEST_F(AttributeCoherenceTest, StatDuringFallocateReturnsTheSizeOfRemoteChanges)
   expect_remote_sizes();
   unblock_calls();
   result.wait();
+}
+
+// The kernel stores no attributes until the fallocate() ends, so both calls wait for that.
+TEST_F(AttributeCoherenceTest, NewModeAndSizeApplyDuringALongFallocate) {
+  auto result =
+      start_blocked_call("change_range", [&] { return ::fallocate(file_.get(), 0, 0, 30); });
+  resize_remotely(6000, 0777);
+  auto size = std::async(std::launch::async, [&] { return get_status(file_).st_size; });
+  auto error = std::async(std::launch::async, [&] {
+    return get_errno(::faccessat(file_.get(), "", X_OK, AT_EMPTY_PATH));
+  });
+  EXPECT_TRUE(wait_until([&] { return get_request_count(FUSE_GETATTR) > 600; }));
+  unblock_calls();
+  result.wait();
+  EXPECT_EQ(size.get(), 6000);
+  EXPECT_EQ(error.get(), 0);
+}
+
+TEST_F(AttributeCoherenceTest, PermissionCheckSeesEachNewModeDuringASeriesOfFallocates) {
+  const auto allocate_repeatedly = [&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      std::ignore = ::fallocate(file_.get(), 0, 0, 30);
+    }
+  };
+  const std::array threads = {std::jthread(allocate_repeatedly), std::jthread(allocate_repeatedly)};
+  for (int index = 0; index < 40; ++index) {
+    resize_remotely(30, index % 2 == 0 ? 0777 : 0666);
+    ASSERT_EQ(get_errno(::faccessat(file_.get(), "", X_OK, AT_EMPTY_PATH)),
+              index % 2 == 0 ? 0 : EACCES);
+  }
 }
 
 // The first change leaves the kernel with an old size, and the invalidation of the second makes it

@@ -286,6 +286,9 @@ void MemoryFilesystem::unblock_calls() {
 }
 
 Task<> MemoryFilesystem::begin_call(std::string operation) {
+  if (call_observer_) {
+    call_observer_(operation);
+  }
   ++call_counts_[operation];
   ++blocked_call_count_;
   const ScopeExit finish([&] { --blocked_call_count_; });

@@ -77,6 +77,10 @@ class MemoryFilesystem final : public Filesystem {
   // Calls of the method `operation` suspend on entry, as if they waited for a cluster lock.
   void block_calls(std::string operation) { blocked_operation_ = std::move(operation); }
   void unblock_calls();
+  // `observer` gets the name of each such method that is called.
+  void set_call_observer(std::function<void(const std::string&)> observer) {
+    call_observer_ = std::move(observer);
+  }
   [[nodiscard]] size_t get_blocked_call_count() const { return blocked_call_count_; }
   [[nodiscard]] size_t get_call_count(const std::string& operation) {
     return call_counts_[operation];
@@ -91,6 +95,7 @@ class MemoryFilesystem final : public Filesystem {
   std::map<InodeId, File> files_;
   RecordNumber next_number_ = kRootInode.number + 1;
   std::map<std::string, size_t> call_counts_;
+  std::function<void(const std::string&)> call_observer_;
   std::string blocked_operation_;
   size_t blocked_call_count_ = 0;
   WaitQueue unblocked_;

@@ -1,6 +1,9 @@
 // Changes by another node that the permission check of the kernel does not see.
 #include <sys/fsuid.h>
 #include <sys/syscall.h>
+#include <sys/xattr.h>
+
+#include <fstream>
 
 #include "fuse/mounted_session.h"
 
@@ -31,53 +34,79 @@ class PermissionRaceTest : public MountedSession {
     MountedSession::SetUp();
   }
 
-  void TearDown() override {
-    files_.clear();
-    MountedSession::TearDown();
-  }
-
-  // Keeps the descriptor: before Linux 6.16, close() waits for a call that holds the inode lock.
-  int get_open_error(int flags) {
-    return get_errno(files_.emplace_back(open_file("file", flags)).get());
-  }
-
   int open_as_user(int flags) {
-    return call_as_user([&] { return get_open_error(flags); });
+    return call_as_user([&] { return get_errno(open_file("file", flags).get()); });
+  }
+
+  void change_file(uint32_t permissions, uint32_t user_id, uint32_t group_id) {
+    Attributes& attributes = filesystem_.get_file("file").attributes;
+    session_->invalidate_attributes(attributes.id);
+    attributes.mode = S_IFREG | permissions;
+    attributes.user_id = user_id;
+    attributes.group_id = group_id;
   }
 
   void change_remotely(uint32_t permissions, uint32_t user_id, uint32_t group_id) {
-    call_on_loop([&] {
-      Attributes& attributes = filesystem_.get_file("file").attributes;
-      session_->invalidate_attributes(attributes.id);
-      attributes.mode = S_IFREG | permissions;
-      attributes.user_id = user_id;
-      attributes.group_id = group_id;
-    });
+    call_on_loop([&] { change_file(permissions, user_id, group_id); });
   }
-
- private:
-  std::vector<FileDescriptor> files_;
 };
 
-// The kernel stores no attributes while the fallocate() runs.
-TEST_F(PermissionRaceTest, OpenObeysNewPermissionsDuringFallocate) {
-  create_remotely("file", "data");
+TEST_F(PermissionRaceTest, OpenObeysPermissionsThatTheKernelHasNotStored) {
+  create_remotely("file", "data", S_IFREG | 0600);
   const FileDescriptor file = open_file("file");
-  auto result =
-      start_blocked_call("change_range", [&] { return ::fallocate(file.get(), 0, 0, 9); });
-  change_remotely(0600, kOtherUser, 0);
-  EXPECT_EQ(open_as_user(O_RDONLY), EACCES);
-  EXPECT_EQ(get_open_error(O_RDWR), 0);
-  change_remotely(0640, kOtherUser, kSupplementaryGroup);
-  EXPECT_EQ(open_as_user(O_RDONLY), 0);
-  EXPECT_EQ(open_as_user(O_RDWR), EACCES);
-  change_remotely(0604, kOtherUser, kSupplementaryGroup);
-  EXPECT_EQ(open_as_user(O_RDONLY), EACCES);
-  change_remotely(0266, kUser, 0);
-  EXPECT_EQ(open_as_user(O_WRONLY), 0);
-  EXPECT_EQ(open_as_user(O_RDONLY), EACCES);
-  unblock_calls();
-  result.wait();
+  const std::string path = fmt::format("/proc/self/fd/{}", file.get());
+  // Changes the file after the check of the kernel, and before that of the daemon.
+  const auto open_after_change = [&](int flags, uint32_t permissions, uid_t user, gid_t group) {
+    change_remotely(0666, 0, 0);
+    EXPECT_EQ(get_errno(::access(path.c_str(), R_OK)), 0);
+    const uint64_t open_count = get_request_count(FUSE_OPEN);
+    call_on_loop([&] {
+      filesystem_.set_call_observer([&](const std::string& /*operation*/) {
+        if (session_->get_request_count(FUSE_OPEN) > open_count) {
+          change_file(permissions, user, group);
+        }
+      });
+    });
+    const int error = call_as_user(
+        [&] { return get_errno(FileDescriptor(::open(path.c_str(), flags | O_CLOEXEC)).get()); });
+    call_on_loop([&] { filesystem_.set_call_observer(nullptr); });
+    return error;
+  };
+  EXPECT_EQ(open_after_change(O_RDONLY, 0600, kOtherUser, 0), EACCES);
+  EXPECT_TRUE(open_file("file").is_valid());
+  EXPECT_EQ(open_after_change(O_RDONLY, 0640, kOtherUser, kSupplementaryGroup), 0);
+  EXPECT_EQ(open_after_change(O_RDWR, 0640, kOtherUser, kSupplementaryGroup), EACCES);
+  EXPECT_EQ(open_after_change(O_RDONLY, 0604, kOtherUser, kSupplementaryGroup), EACCES);
+  EXPECT_EQ(open_after_change(O_WRONLY, 0266, kUser, 0), 0);
+  EXPECT_EQ(open_after_change(O_RDONLY, 0266, kUser, 0), EACCES);
+}
+
+TEST_F(PermissionRaceTest, PreviousOwnerCannotTouchOrLinkTheFile) {
+  call_on_loop([&] { filesystem_.get_root().attributes.mode = S_IFDIR | 0777; });
+  create_remotely("file", "data", S_IFREG | S_ISUID | 0644, kUser);
+  const FileDescriptor file = open_file("file");
+  const std::string path = fmt::format("/proc/self/fd/{}", file.get());
+  change_remotely(S_ISUID | 0644, kOtherUser, 0);
+  EXPECT_EQ(call_as_user([&] { return get_errno(::futimens(file.get(), nullptr)); }), EACCES);
+  const int link_error = call_as_user([&] {
+    return get_errno(
+        ::linkat(AT_FDCWD, path.c_str(), AT_FDCWD, get_path("new").c_str(), AT_SYMLINK_FOLLOW));
+  });
+  EXPECT_EQ(link_error, std::ifstream("/proc/sys/fs/protected_hardlinks").get() == '1' ? EPERM : 0);
+}
+
+TEST_F(PermissionRaceTest, PreviousOwnerCannotSetAnAttributeOfAStickyDirectory) {
+  const InodeId id = create_remotely("directory", "", S_IFDIR | S_ISVTX | 0777, kUser);
+  const FileDescriptor directory = open_file("directory", O_RDONLY);
+  const auto set_attribute = [&] {
+    return get_errno(::fsetxattr(directory.get(), "user.name", "value", 5, 0));
+  };
+  EXPECT_EQ(call_as_user(set_attribute), 0);
+  call_on_loop([&] {
+    session_->invalidate_attributes(id);
+    filesystem_.get_file("directory").attributes.user_id = kOtherUser;
+  });
+  EXPECT_EQ(call_as_user(set_attribute), EPERM);
 }
 
 TEST_F(PermissionRaceTest, PreviousOwnerCannotChangeTheModeThroughADescriptor) {
@@ -130,6 +159,23 @@ TEST_F(PermissionRaceTest, CreateOpensTheFileOfAnotherUserWithoutARetry) {
   unblock_calls();
   EXPECT_EQ(error.get(), 0);
   EXPECT_EQ(get_request_count(FUSE_OPEN), 0);
+}
+
+// The link is absent at each LOOKUP, and present at each CREATE.
+TEST_F(PermissionRaceTest, CreateFollowsASymbolicLinkThatKeepsReappearing) {
+  create_remotely("target", "data");
+  call_on_loop([&] {
+    filesystem_.set_call_observer([&](const std::string& operation) {
+      const bool has_link = filesystem_.get_root().entries.contains("link");
+      if (operation == "create" && !has_link) {
+        filesystem_.add_file(kRootInode, "link", {.mode = S_IFLNK | 0777}).data = "target";
+      } else if (operation == "lookup" && has_link) {
+        filesystem_.remove_file(kRootInode, "link");
+      }
+    });
+  });
+  EXPECT_EQ(read_text(open_file("link", O_RDWR | O_CREAT)), "data");
+  EXPECT_TRUE(wait_on_loop([&] { return filesystem_.get_file_count() == 2; }));
 }
 
 }  // namespace

@@ -1,11 +1,9 @@
 // The working directories and the mounts of one node while another changes their ancestors.
-#include <sched.h>
 #include <sys/mount.h>
 
 #include <future>
 #include <thread>
 
-#include "base/scope_exit.h"
 #include "mount/cluster_fixture.h"
 
 namespace rollfs {
@@ -78,25 +76,112 @@ TEST_F(RemoteRenameTest, PathsFollowSimultaneousRenamesInOneParent) {
       kRecoveryTimeout));
 }
 
-// The thread has its own mount namespace. Otherwise any program that visits all mount points can
-// look up the old name during the rename, which still detaches the mount (journal/open-faults.md).
-TEST_F(RemoteRenameTest, MountSurvivesAFailedRemovalAndARename) {
-  const std::jthread thread([&] {
-    if (::unshare(CLONE_NEWNS) != 0) {
+// Node 1 has a mount below "shot", and threads that keep looking up each name of that directory.
+class RemoteRenameMountTest : public RemoteRenameTest {
+ protected:
+  static constexpr std::array kNames = {"shot", "shot.1", "archive/shot", "archive/old/shot"};
+  static constexpr size_t kRenameCount = 80;
+
+  void SetUp() override {
+    if (::geteuid() != 0) {
       GTEST_SKIP() << "mounting requires root";
     }
-    ASSERT_SYSCALL(::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr));
-    const FileDescriptor directory = open_directory(1, "shot/render");
-    ASSERT_SYSCALL(::mount("tmpfs", get_path(1, "shot/render").c_str(), "tmpfs", 0, nullptr));
-    const ScopeExit unmount([&] { ::umount2(get_current_path(directory).c_str(), MNT_DETACH); });
-    write_file(get_path(1, "shot/render/marker"), "local");
-    EXPECT_ERRNO(ENOTEMPTY, ::rmdir(get_path(0, "shot").c_str()));
-    EXPECT_EQ(get_current_path(directory), get_path(1, "shot/render"));
-    EXPECT_EQ(read_file(get_path(1, "shot/render/marker")), "local");
-    ASSERT_EQ(rename_on_node(0, "shot", "archive/shot"), 0);
-    EXPECT_EQ(get_open_error(get_path(1, "shot"), O_PATH), ENOENT);
-    EXPECT_EQ(read_file(get_path(1, "archive/shot/render/marker")), "local");
-  });
+    RemoteRenameTest::SetUp();
+    mount_tmpfs("shot/render");
+    for (const char* name : kNames) {
+      start_loop([this, name] {
+        EXPECT_THAT(get_open_error(get_path(1, name) / "render/marker", O_PATH),
+                    testing::AnyOf(0, ENOENT));
+      });
+    }
+  }
+
+  void TearDown() override {
+    loops_.clear();
+    for (const FileDescriptor& mount : std::exchange(mounts_, {})) {
+      ::umount2(fmt::format("/proc/self/fd/{}", mount.get()).c_str(), MNT_DETACH);
+    }
+    RemoteRenameTest::TearDown();
+  }
+
+  void mount_tmpfs(const std::string& name) {
+    ASSERT_SYSCALL(::mount("tmpfs", get_path(1, name).c_str(), "tmpfs", 0, nullptr));
+    write_file(get_path(1, name + "/marker"), name);
+    mounts_.push_back(open_file(get_path(1, name), O_PATH));
+  }
+
+  void start_loop(std::function<void()> step) {
+    loops_.emplace_back([step = std::move(step)](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested() && !HasFailure()) {
+        step();
+      }
+    });
+  }
+
+  // `origin` is the argument of mount_tmpfs() for the mount with `index`.
+  void expect_mount_at(const std::string& name, size_t index = 0,
+                       const std::string& origin = "shot/render") {
+    ASSERT_EQ(get_current_path(mounts_.at(index)), get_path(1, name));
+    ASSERT_EQ(read_file(get_path(1, name + "/marker")), origin);
+  }
+
+  void expect_mount_to_follow_renames(size_t renaming_node = 0) {
+    for (size_t index = 0; index < kRenameCount && !HasFailure(); ++index) {
+      const std::string old_name = kNames.at(index % kNames.size());
+      const std::string new_name = kNames.at((index + 1) % kNames.size());
+      ASSERT_EQ(rename_on_node(renaming_node, old_name, new_name), 0);
+      expect_mount_at(new_name + "/render");
+      EXPECT_EQ(get_open_error(get_path(1, old_name), O_PATH), ENOENT);
+    }
+  }
+
+ private:
+  std::vector<FileDescriptor> mounts_;
+  std::vector<std::jthread> loops_;
+};
+
+TEST_F(RemoteRenameMountTest, SurvivesAFailedRemovalAndRenames) {
+  EXPECT_ERRNO(ENOTEMPTY, ::rmdir(get_path(0, "shot").c_str()));
+  expect_mount_at("shot/render");
+  expect_mount_to_follow_renames();
+}
+
+TEST_F(RemoteRenameMountTest, SurvivesLocalRenames) { expect_mount_to_follow_renames(1); }
+
+// Their threads hold the kernel's lock on the parent while they check its permissions.
+TEST_F(RemoteRenameMountTest, SurvivesRenamesBesideLocalChangesOfTheParents) {
+  for (const char* name : {"first", "second", "archive/third"}) {
+    start_loop([this, name] {
+      open_file(get_path(1, name), O_WRONLY | O_CREAT);
+      EXPECT_ERRNO(0, ::unlink(get_path(1, name).c_str()));
+    });
+  }
+  expect_mount_to_follow_renames();
+}
+
+TEST_F(RemoteRenameMountTest, BothSurviveAnExchange) {
+  std::filesystem::create_directories(get_path(0, "shot.1/render"));
+  mount_tmpfs("shot.1/render");
+  std::array<std::string, 2> names = {"shot", "shot.1"};
+  for (size_t index = 0; index < kRenameCount && !HasFailure(); ++index) {
+    ASSERT_SYSCALL(::renameat2(AT_FDCWD, get_path(0, names[0]).c_str(), AT_FDCWD,
+                               get_path(0, names[1]).c_str(), RENAME_EXCHANGE));
+    std::swap(names[0], names[1]);
+    expect_mount_at(names[0] + "/render");
+    expect_mount_at(names[1] + "/render", 1, "shot.1/render");
+  }
+}
+
+TEST_F(RemoteRenameMountTest, SurvivesALocalRenameThatLosesARace) {
+  for (size_t index = 0; index < kRenameCount / 4 && !HasFailure(); ++index) {
+    auto remote_error =
+        std::async(std::launch::async, [&] { return rename_on_node(0, "shot", "a"); });
+    std::this_thread::sleep_for(index * 50us);
+    const int local_error = rename_on_node(1, "shot", "b");
+    ASSERT_EQ(local_error + remote_error.get(), ENOENT);
+    ASSERT_EQ(rename_on_node(1, local_error == 0 ? "b" : "a", "shot"), 0);
+    expect_mount_at("shot/render");
+  }
 }
 
 }  // namespace

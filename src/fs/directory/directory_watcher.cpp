@@ -41,15 +41,20 @@ Task<Result<>> DirectoryWatcher::prepare_downconversion(LockName name, LockMode 
                                                         LockValue& /*value*/) {
   if (const std::optional<InodeId> id = references_.find(name.number);
       id && target_mode != LockMode::kProtectedRead) {
-    if (!is_stopped_) {
-      followers_.spawn(follow_directory(*id));
-    }
     co_await volume_.kernel_cache.revoke_name(*id);
+    start_following(*id, volume_.kernel_cache.pin_name(*id, /*is_renamer_waiting=*/true));
+    co_await yield_to_loop();  // So that the new request leaves in one batch with the release.
   }
   co_return {};
 }
 
-Task<> DirectoryWatcher::follow_directory(InodeId id) {
+void DirectoryWatcher::start_following(InodeId id, std::shared_ptr<void> pin) {
+  if (!is_stopped_) {
+    followers_.spawn(follow_directory(id, std::move(pin)));
+  }
+}
+
+Task<> DirectoryWatcher::follow_directory(InodeId id, [[maybe_unused]] std::shared_ptr<void> pin) {
   Result<LockGuard> guard =
       co_await volume_.lock(LockType::kDirectoryName, id.number, LockMode::kProtectedRead);
   if (!guard || references_.find(id.number) != id) {

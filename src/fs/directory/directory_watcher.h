@@ -19,6 +19,9 @@ class DirectoryWatcher : private LockHooks, private DirectoryLocator {
   Task<Result<LockGuard>> lock_name(RecordNumber number);
   // Call after a rename of the directory, without any lock.
   Task<> wait_for_other_nodes(RecordNumber number);
+  // Takes the lock of a referenced directory, and follows a rename that has preceded the grant.
+  // Keeps `pin`, from KernelCache::pin_name(), until then.
+  void start_following(InodeId id, std::shared_ptr<void> pin);
   // Ends the background work.
   void stop();
 
@@ -28,7 +31,7 @@ class DirectoryWatcher : private LockHooks, private DirectoryLocator {
                                         LockValue& value) override;
   Task<Result<DirectoryLocation>> locate_directory(InodeId id, std::string likely_name) override;
 
-  Task<> follow_directory(InodeId id);
+  Task<> follow_directory(InodeId id, std::shared_ptr<void> pin);
   Task<Result<bool>> has_entry(const LockedDirectory& parent, std::string_view name, InodeId id);
 
   Volume& volume_;

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/file_descriptor.h"
+#include "fuse/process/internal_call.h"
 #include "node/mount_table.h"
 
 namespace rollfs {
@@ -32,9 +33,12 @@ std::optional<std::filesystem::path> find_mountpoint(dev_t device_number) {
 }
 
 // A handle also finds a file that has been renamed or unlinked.
-FileDescriptor open_path_descriptor(const std::filesystem::path& mountpoint,
-                                    const MountedFile& file) {
-  const FileDescriptor root(::open(mountpoint.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+FileDescriptor open_path_descriptor(const MountedFile& file) {
+  const std::optional<std::filesystem::path> mountpoint = find_mountpoint(file.device_number);
+  if (!mountpoint) {
+    return {};
+  }
+  const FileDescriptor root(::open(mountpoint->c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   FuseFileHandle handle{.inode_high = static_cast<uint32_t>(file.node_id >> 32U),
                         .inode_low = static_cast<uint32_t>(file.node_id),
                         .generation = file.id.generation};
@@ -43,7 +47,7 @@ FileDescriptor open_path_descriptor(const std::filesystem::path& mountpoint,
   if (descriptor >= 0) {
     return FileDescriptor(descriptor);
   }
-  const std::string path = mountpoint.string() + file.path;
+  const std::string path = mountpoint->string() + file.path;
   return FileDescriptor(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
 }
 
@@ -61,11 +65,8 @@ std::optional<struct statx> read_status(const MountedFile& file, int descriptor,
 RefetchOutcome refetch_attributes(const MountedFile& file,
                                   bool (*is_stored)(const struct statx& fetched,
                                                     const struct statx& cached)) {
-  const std::optional<std::filesystem::path> mountpoint = find_mountpoint(file.device_number);
-  if (!mountpoint) {
-    return RefetchOutcome::kUnreachable;
-  }
-  const FileDescriptor descriptor = open_path_descriptor(*mountpoint, file);
+  const InternalCall call;
+  const FileDescriptor descriptor = open_path_descriptor(file);
   const auto fetched = read_status(file, descriptor.get(), AT_STATX_FORCE_SYNC);
   const auto cached = read_status(file, descriptor.get(), AT_STATX_DONT_SYNC);
   if (!fetched || !cached) {
@@ -87,6 +88,15 @@ RefetchOutcome refetch_permissions(const MountedFile& file) {
     return cached.stx_mode == fetched.stx_mode && cached.stx_uid == fetched.stx_uid &&
            cached.stx_gid == fetched.stx_gid;
   });
+}
+
+RefetchOutcome force_attributes(const MountedFile& file) {
+  const InternalCall call;
+  const FileDescriptor descriptor = open_path_descriptor(file);
+  const std::array<timespec, 2> times = {{{.tv_nsec = UTIME_NOW}, {.tv_nsec = UTIME_OMIT}}};
+  const bool is_stored = read_status(file, descriptor.get(), AT_STATX_DONT_SYNC) &&
+                         ::utimensat(descriptor.get(), "", times.data(), AT_EMPTY_PATH) == 0;
+  return is_stored ? RefetchOutcome::kStored : RefetchOutcome::kUnreachable;
 }
 
 }  // namespace rollfs

@@ -24,10 +24,14 @@ enum class RefetchOutcome : uint8_t {
   kUnreachable,  // This process cannot open the file.
 };
 
-// Both send requests to the mount, so the event loop must not call them.
+// These send requests to the mount, so the event loop must not call them.
 // A smaller size also counts as stored.
 RefetchOutcome refetch_size(const MountedFile& file);
 // For the mode, the owner and the group.
 RefetchOutcome refetch_permissions(const MountedFile& file);
+// Makes the kernel store all attributes, through a SETATTR of the access time that the daemon does
+// not execute. Waits for the kernel's lock on the inode. Only the owner and root can reach a file
+// so.
+RefetchOutcome force_attributes(const MountedFile& file);
 
 }  // namespace rollfs

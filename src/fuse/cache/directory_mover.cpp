@@ -1,81 +1,233 @@
 #include "fuse/cache/directory_mover.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
-#include <ranges>
+#include <atomic>
 #include <set>
 
 #include "base/file_descriptor.h"
 #include "base/probe.h"
+#include "base/scope_exit.h"
+#include "fuse/process/internal_call.h"
 #include "fuse/process/process_files.h"
 
 namespace rollfs {
 namespace {
 
-// The lookup can wait for a local call that in turn waits for the renaming node. It continues in
-// the background after this time.
-constexpr Duration kMoveTimeout = 1s;
-constexpr Duration kPollInterval = 2ms;
-// The kernel only tries the locks that a move between parents needs, and else returns ESTALE.
-constexpr size_t kMaxAttemptCount = 500;
+constexpr Duration kMoveTimeout = NamePins::kMoveTimeout;
+constexpr Duration kPollInterval = NamePins::kPollInterval;
+// Exceeds the longest stall of a call that holds the lock of the old parent.
+constexpr Duration kRetryTimeout = 60s;
+// Each further attempt follows a concurrent rename of an ancestor.
+constexpr int kMaxAttemptCount = 3;
 
-FileDescriptor open_directory(int parent, const std::string& name) {
-  for (size_t attempt_count = 1;; ++attempt_count) {
-    FileDescriptor directory(
-        ::openat(parent, name.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-    if (directory.is_valid() || errno != ESTALE || attempt_count == kMaxAttemptCount) {
-      return directory;
+// Stays within the mount with `device_number`. Returns 0 or an errno: ESTALE if the kernel has
+// failed to get a lock that a move between parents only tries.
+int look_up_path(const std::string& mountpoint, dev_t device_number,
+                 const std::vector<std::string>& names) {
+  constexpr int kFlags = O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
+  const InternalCall call;
+  FileDescriptor parent;
+  FileDescriptor directory(::open(mountpoint.c_str(), kFlags));
+  for (const std::string& name : names) {
+    parent = std::move(directory);
+    if (get_cached_status(fmt::format("/proc/self/fd/{}", parent.get())).device != device_number) {
+      return EXDEV;
     }
-    std::this_thread::sleep_for(kPollInterval);
-  }
-}
-
-// `names` ends with the one in the root directory. Stays within the mount with `device_number`.
-void look_up_path(const std::string& mountpoint, dev_t device_number,
-                  std::vector<std::string> names) {
-  FileDescriptor directory = open_directory(AT_FDCWD, mountpoint);
-  for (; !names.empty() && directory.is_valid(); names.pop_back()) {
-    if (get_cached_status(fmt::format("/proc/self/fd/{}", directory.get())).device !=
-        device_number) {
-      return;
+    const int descriptor = ::openat(parent.get(), name.c_str(), kFlags);
+    if (descriptor < 0) {
+      return errno;
     }
-    directory = open_directory(directory.get(), names.back());
+    directory = FileDescriptor(descriptor);
   }
+  // The daemon reads this GETATTR after the lookups that were queued before the move.
+  struct statx status{};
+  ::statx(parent.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_MODE, &status);
+  return 0;
 }
 
 }  // namespace
 
 Task<> DirectoryMover::move_directory(InodeId id, DirectoryLocator& locator) {
-  Result<DirectoryLocation> location = co_await locate_directory(id, locator);
-  if (const Name* name = find_name(id);
-      !location || (name != nullptr && name->text == location->name &&
-                    name->parent == table_.find_inode(location->parent))) {
-    co_return;
-  }
-  // A concurrent rename of an ancestor can make this path wrong, or even cyclic.
-  std::vector<std::string> names = {location->name};
-  for (std::set<InodeId> visited = {id}; location->parent != kRootInode;) {
-    const InodeId parent = location->parent;
-    location = co_await locate_directory(parent, locator);
-    if (!location || !visited.insert(parent).second) {
+  const std::shared_ptr<NamePin> pin = dependencies_.pins.acquire_pin(id);
+  const ScopeExit release_renamer([&] { pin->is_renamer_waiting = false; });
+  EventLoop& loop = dependencies_.loop;
+  for (int count = 0; count < kMaxAttemptCount; ++count) {
+    if (!co_await start_move(pin, locator)) {
+      set_outdated_name(id, true);
+      dependencies_.pins.lift_pin(*pin);
       co_return;
     }
-    names.push_back(location->name);
+    for (const TimePoint deadline = loop.get_time() + kMoveTimeout; pin->target;) {
+      co_await pin->move_finished.wait_until(loop.get_time() + kPollInterval);
+      if (loop.get_time() >= deadline || is_changing_directories()) {
+        break;
+      }
+    }
+    if (pin->target || !has_outdated_name(id)) {
+      co_return;
+    }
+  }
+}
+
+Task<Result<>> DirectoryMover::start_move(std::shared_ptr<NamePin> pin, DirectoryLocator& locator) {
+  const InodeId id = pin->directory;
+  DirectoryLocation location = CO_TRY(co_await locate_directory(id, locator));
+  Name target{dependencies_.table.find_inode(location.parent), location.name};
+  if (const Name* name = find_name(id);
+      dependencies_.table.find_inode(id) == 0 ||
+      (name != nullptr && *name == target && pin->names.size() <= 1 && !has_outdated_name(id))) {
+    co_return {};
+  }
+  // A concurrent rename of an ancestor can make this path wrong, or even cyclic.
+  std::vector<std::string> path;
+  for (std::set<InodeId> visited = {kRootInode}; visited.insert(location.parent).second;) {
+    location = CO_TRY(co_await locate_directory(location.parent, locator));
+    path.insert(path.begin(), location.name);
   }
   count_probe("fuse.directory_moved");
-  const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job(
-      [mountpoint = mountpoint_, device_number = device_number_, names = std::move(names)] {
-        look_up_path(mountpoint, device_number, names);
+  set_outdated_name(id, true);
+  pin->path = std::move(path);
+  if (!std::exchange(pin->target, std::move(target))) {
+    moves_.spawn(run_move({pin, dependencies_.loop.get_time() + kMoveTimeout}));
+  }
+  co_return {};
+}
+
+// A lookup of the target would unhash the dentry of another directory that has yet to leave it.
+Task<> DirectoryMover::run_move(Move move) {
+  NamePin& pin = *move.pin;
+  NamePins& pins = dependencies_.pins;
+  while (pin.target) {
+    const Name target = *pin.target;
+    if (const NamePin* occupant = pins.find_pin(target).get();
+        occupant == nullptr || occupant == &pin) {
+      const bool is_moved = co_await move_dentry(move, target);
+      if (pin.target == target) {
+        set_outdated_name(pin.directory, !is_moved);
+        pin.target.reset();
+      }
+    } else if (occupant->target && pins.find_pin(*occupant->target) == move.pin) {
+      count_probe("fuse.exchanged_directory_moved");
+      const Name temporary{target.parent, fmt::format(".rollfs-moving-{}", pin.directory.number)};
+      pins.add_name(pin, temporary);
+      co_await move_dentry(move, temporary);
+    } else {
+      co_await wait_one_interval(move);
+    }
+  }
+  pin.move_finished.notify_all();
+}
+
+// A lookup of a pinned name moves the dentry back if it follows the move. Only the calls from
+// before the pin can make one, so the repetitions end.
+Task<bool> DirectoryMover::move_dentry(Move& move, Name name) {
+  NamePin& pin = *move.pin;
+  const TimePoint retry_deadline = dependencies_.loop.get_time() + kRetryTimeout;
+  while (true) {
+    const int error_code = co_await run_lookup(move, name);
+    while (has_pending_lookup(pin, name)) {
+      co_await wait_one_interval(move);
+    }
+    if (error_code == ESTALE && dependencies_.loop.get_time() < retry_deadline) {
+      release_lock_holders(pin, name.parent);
+      co_await wait_one_interval(move);
+    } else if (error_code != 0 || !pin.may_have_moved_back) {
+      std::erase_if(pin.names, [&](const Name& other) { return other != name; });
+      co_return error_code == 0;
+    }
+  }
+}
+
+Task<int> DirectoryMover::run_lookup(Move& move, Name name) {
+  struct Progress {
+    std::atomic<uint32_t> thread_id = 0;
+    int error_code = 0;
+  };
+  NamePin& pin = *move.pin;
+  std::vector<std::string> path = pin.path;
+  path.push_back(name.text);
+  // The thread that moves the dentry back holds the lock of that parent until it has.
+  const std::vector<KernelInodeId> locked_parents =
+      std::exchange(pin.may_have_moved_back, false) ? pin.parents : std::vector<KernelInodeId>();
+  const auto progress = std::make_shared<Progress>();
+  const std::shared_ptr<WorkerThreads::Job> job = dependencies_.workers.start_job(
+      [channel = dependencies_.channel, mountpoint = dependencies_.mountpoint,
+       device_number = dependencies_.device_number, path, locked_parents, progress] {
+        progress->thread_id = static_cast<uint32_t>(::gettid());
+        for (const KernelInodeId parent : locked_parents) {
+          channel.wait_for_inode_lock(parent);
+        }
+        progress->error_code = look_up_path(mountpoint, device_number, path);
+        progress->thread_id = 0;
       });
-  const TimePoint deadline = loop_.get_time() + kMoveTimeout;
-  do {
-    co_await job->wait_until(loop_.get_time() + kPollInterval);
-  } while (!job->is_finished() && loop_.get_time() < deadline && !is_changing_directories());
+  while (!job->is_finished()) {
+    const TimePoint start_time = dependencies_.loop.get_time();
+    co_await wait_one_interval(move, job.get());
+    const uint32_t thread_id = progress->thread_id;
+    if (thread_id == 0 || std::ranges::any_of(dependencies_.requests, [&](const Request& request) {
+          return request.header.pid == thread_id;
+        })) {
+      move.deadline += dependencies_.loop.get_time() - start_time;  // Only kernel waits count.
+    } else if (!read_thread_activity(thread_id).value_or(ThreadActivity()).is_runnable) {
+      release_lock_holders(pin, name.parent);
+    }
+  }
+  co_return progress->error_code;
+}
+
+Task<> DirectoryMover::wait_one_interval(Move& move, WorkerThreads::Job* job) const {
+  const TimePoint now = dependencies_.loop.get_time();
+  if (now >= move.deadline) {
+    dependencies_.pins.lift_pin(*move.pin);
+  }
+  if (job != nullptr) {
+    co_await job->wait_until(now + kPollInterval);
+  } else {
+    co_await sleep_until(now + kPollInterval);
+  }
+}
+
+// A pending change of a parent shows that its own thread holds the lock.
+void DirectoryMover::release_lock_holders(const NamePin& pin, KernelInodeId new_parent) const {
+  std::set<KernelInodeId> parents(pin.parents.begin(), pin.parents.end());
+  parents.insert(new_parent);
+  for (const Request& request : dependencies_.requests) {
+    for (const KernelInodeId parent : list_changed_directories(request)) {
+      parents.erase(parent);
+    }
+  }
+  for (const KernelInodeId parent : parents) {
+    dependencies_.pins.release_lock_holders(parent);
+  }
+}
+
+bool DirectoryMover::has_pending_lookup(const NamePin& pin, NameView ignored_name) const {
+  return std::ranges::any_of(dependencies_.requests, [&](const Request& request) {
+    if (request.header.opcode != FUSE_LOOKUP) {
+      return false;
+    }
+    const NameView name{request.header.nodeid, ArgumentReader(request.arguments).read_string()};
+    return name != ignored_name && dependencies_.pins.find_pin(name).get() == &pin;
+  });
 }
 
 const Name* DirectoryMover::find_name(InodeId id) const {
-  const auto& names = table_.get_inode(table_.find_inode(id)).names;
+  const auto& names = dependencies_.table.get_inode(dependencies_.table.find_inode(id)).names;
   return names.empty() ? nullptr : names.front();
+}
+
+bool DirectoryMover::has_outdated_name(InodeId id) const {
+  return dependencies_.table.get_inode(dependencies_.table.find_inode(id))
+      .metadata.has_outdated_name;
+}
+
+void DirectoryMover::set_outdated_name(InodeId id, bool is_outdated) const {
+  if (const KernelInodeId inode = dependencies_.table.find_inode(id)) {
+    dependencies_.table.get_inode(inode).metadata.has_outdated_name = is_outdated;
+  }
 }
 
 Task<Result<DirectoryLocation>> DirectoryMover::locate_directory(InodeId id,
@@ -85,14 +237,15 @@ Task<Result<DirectoryLocation>> DirectoryMover::locate_directory(InodeId id,
 }
 
 bool DirectoryMover::is_changing_directories() const {
-  return std::ranges::any_of(requests_, [&](const Request& request) {
+  const InodeTable& table = dependencies_.table;
+  return std::ranges::any_of(dependencies_.requests, [&](const Request& request) {
     const uint32_t opcode = request.header.opcode;
     if (opcode != FUSE_RENAME && opcode != FUSE_RENAME2) {
       return opcode == FUSE_RMDIR;
     }
     const size_t size = opcode == FUSE_RENAME ? sizeof(fuse_rename_in) : sizeof(fuse_rename2_in);
     const std::string_view source = ArgumentReader(request.arguments.subspan(size)).read_string();
-    return table_.get_inode(table_.find_name({request.header.nodeid, source})).is_directory;
+    return table.get_inode(table.find_name({request.header.nodeid, source})).is_directory;
   });
 }
 

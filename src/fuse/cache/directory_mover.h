@@ -4,9 +4,8 @@
 #include <filesystem>
 
 #include "fs/filesystem.h"
-#include "fuse/cache/inode_table.h"
+#include "fuse/cache/name_pins.h"
 #include "fuse/protocol/request_queue.h"
-#include "runtime/worker_threads.h"
 
 namespace rollfs {
 
@@ -15,31 +14,47 @@ namespace rollfs {
 // one. See journal/remote-renames.md.
 class DirectoryMover {
  public:
-  DirectoryMover(EventLoop& loop, WorkerThreads& workers, InodeTable& table, RequestQueue& requests,
-                 std::filesystem::path mountpoint, dev_t device_number)
-      : loop_(loop),
-        workers_(workers),
-        table_(table),
-        requests_(requests),
-        mountpoint_(std::move(mountpoint)),
-        device_number_(device_number) {}
+  struct Dependencies {
+    EventLoop& loop;
+    FuseChannel channel;
+    WorkerThreads& workers;
+    InodeTable& table;
+    RequestQueue& requests;
+    NamePins& pins;
+    std::filesystem::path mountpoint;
+    dev_t device_number = 0;
+  };
+
+  explicit DirectoryMover(Dependencies dependencies)
+      : dependencies_(std::move(dependencies)), moves_(dependencies_.loop) {}
 
   // See KernelCache::follow_directory().
   Task<> move_directory(InodeId id, DirectoryLocator& locator);
   // True if a local call that holds the kernel's lock on a directory may wait for a name lock.
   [[nodiscard]] bool is_changing_directories() const;
+  void stop() { moves_.cancel_all(); }
 
  private:
+  struct Move {
+    std::shared_ptr<NamePin> pin;
+    TimePoint deadline;  // The pin is lifted then.
+  };
+
   // Returns null if the kernel has no name for `id`.
   [[nodiscard]] const Name* find_name(InodeId id) const;
+  [[nodiscard]] bool has_outdated_name(InodeId id) const;
+  void set_outdated_name(InodeId id, bool is_outdated) const;
   Task<Result<DirectoryLocation>> locate_directory(InodeId id, DirectoryLocator& locator);
+  Task<Result<>> start_move(std::shared_ptr<NamePin> pin, DirectoryLocator& locator);
+  Task<> run_move(Move move);
+  Task<bool> move_dentry(Move& move, Name name);
+  Task<int> run_lookup(Move& move, Name name);
+  Task<> wait_one_interval(Move& move, WorkerThreads::Job* job = nullptr) const;
+  void release_lock_holders(const NamePin& pin, KernelInodeId new_parent) const;
+  [[nodiscard]] bool has_pending_lookup(const NamePin& pin, NameView ignored_name) const;
 
-  EventLoop& loop_;
-  WorkerThreads& workers_;
-  InodeTable& table_;
-  RequestQueue& requests_;
-  std::filesystem::path mountpoint_;
-  dev_t device_number_;
+  Dependencies dependencies_;
+  TaskScope moves_;
 };
 
 }  // namespace rollfs

@@ -41,7 +41,14 @@ KernelMetadataCache::KernelMetadataCache(EventLoop& loop, FuseChannel channel,
                [this](TrackedReply reply) { record_processed_reply(std::move(reply)); }),
       names_(loop, channel, workers, table, replies_,
              [this](KernelInodeId inode) { invalidate_attributes(inode); }),
+      pins_(loop, channel, workers, table, names_,
+            [this](KernelInodeId inode) { invalidate_attributes(inode); }),
       late_revocations_(loop) {}
+
+Task<> KernelMetadataCache::wait_until_unblocked(const Request& request) {
+  co_await names_.wait_until_unblocked(request.header.nodeid);
+  co_await pins_.wait_until_unblocked(request);
+}
 
 DirectoryUsage& KernelMetadataCache::get_usage(KernelInodeId directory) {
   return get_directory_state(table_.get_inode(directory)).usage;
@@ -76,8 +83,7 @@ Duration KernelMetadataCache::choose_lookup_duration(KernelInodeId parent, TimeP
                       : 0s;
 }
 
-bool KernelMetadataCache::needs_size_update(const Request& request, const Reply& reply,
-                                            RequestQueue& requests) {
+bool KernelMetadataCache::needs_size_update(const Request& request, const Reply& reply) {
   const auto* body = std::get_if<fuse_attr_out>(&reply.body);
   if (body == nullptr || !S_ISREG(body->attr.mode)) {
     return false;
@@ -86,21 +92,8 @@ bool KernelMetadataCache::needs_size_update(const Request& request, const Reply&
   if (sizes_.is_updating(inode)) {
     return true;
   }
-  if (request.header.opcode == FUSE_GETATTR && sizes_.may_precede_extension(request)) {
-    return true;
-  }
-  if (request.header.opcode != FUSE_GETATTR || !sizes_.needs_update(inode, body->attr.size)) {
-    return false;
-  }
-  const auto changes_size = [&](const PendingRequest& other) {
-    return other.header.nodeid == inode && other.state != RequestState::kAbandoned &&
-           (other.is_truncation() || other.header.opcode == FUSE_FALLOCATE);
-  };
-  // The update makes the kernel discard the reply, which must not hide new permissions from a
-  // permission check. During a change of the size, the kernel discards it anyway.
-  return request.is_size_query() ||
-         get_state(inode).attributes.has_stored_permissions(body->attr) ||
-         std::ranges::any_of(requests, changes_size);
+  return request.header.opcode == FUSE_GETATTR &&
+         (sizes_.may_precede_extension(request) || sizes_.needs_update(inode, body->attr.size));
 }
 
 Task<bool> KernelMetadataCache::update_size(const Request& request, Reply& reply) {
@@ -149,7 +142,7 @@ void KernelMetadataCache::record_attributes(const Request& request, Reply& reply
   }
   if (attributes != nullptr) {
     state.attributes.record_reply(*attributes, replies_.get_next_event());
-    if (names_.is_blocked(inode)) {
+    if (is_blocked(inode)) {
       // The kernel must not store the reply, which would let a path walk omit its GETATTR.
       reply.max_attribute_duration = 0s;
       channel_.invalidate_attributes(inode);
@@ -259,31 +252,18 @@ void KernelMetadataCache::erase_inode(KernelInodeId inode) {
 // After these requests the kernel expires its cached attributes, but still accepts the reply to
 // an earlier GETATTR, which its thread can process later. An invalidation makes it discard that.
 void KernelMetadataCache::invalidate_changed_attributes(const Request& request) {
-  switch (request.header.opcode) {
-    // Recent kernels expire only the times here. An invalidation would cost a GETATTR for the
-    // next permission check.
-    case FUSE_CREATE:
-    case FUSE_UNLINK:
-      if (get_state(request.header.nodeid).pending_timeout_count > 0) {
-        invalidate_attributes(request.header.nodeid);
-      }
-      break;
-    case FUSE_RENAME:
-    case FUSE_RENAME2:
-      invalidate_attributes(request.get_argument<fuse_rename_in>().newdir);
-      [[fallthrough]];
-    case FUSE_MKNOD:
-    case FUSE_MKDIR:
-    case FUSE_SYMLINK:
-    case FUSE_LINK:
-    case FUSE_RMDIR:
-    case FUSE_SETXATTR:
-    case FUSE_REMOVEXATTR:
-    case FUSE_FALLOCATE:
-      invalidate_attributes(request.header.nodeid);
-      break;
-    default:
-      break;
+  const uint32_t opcode = request.header.opcode;
+  for (const KernelInodeId directory : list_changed_directories(request)) {
+    pins_.record_unlock(request, directory);
+    // After these two, recent kernels expire only the times. An invalidation would cost a GETATTR
+    // for the next permission check.
+    if ((opcode != FUSE_CREATE && opcode != FUSE_UNLINK) ||
+        get_state(directory).pending_timeout_count > 0) {
+      invalidate_attributes(directory);
+    }
+  }
+  if (opcode == FUSE_SETXATTR || opcode == FUSE_REMOVEXATTR || opcode == FUSE_FALLOCATE) {
+    invalidate_attributes(request.header.nodeid);
   }
 }
 

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "fuse/cache/name_revoker.h"
+#include "fuse/cache/name_pins.h"
 #include "fuse/cache/pause_guard.h"
 #include "fuse/cache/size_updater.h"
 #include "fuse/protocol/request_queue.h"
@@ -19,6 +19,7 @@ class KernelMetadataCache {
 
   NameRevoker& get_name_revoker() { return names_; }
   [[nodiscard]] const NameRevoker& get_name_revoker() const { return names_; }
+  NamePins& get_name_pins() { return pins_; }
   void enable_name_expiry() { names_.enable_expiry(); }
 
   // See EntryCachePolicy.
@@ -33,13 +34,11 @@ class KernelMetadataCache {
   void observe_request(const Request& request) { replies_.observe_request(request); }
   // True if `request` may let a path walk use a revoked name, and must wait before its execution.
   [[nodiscard]] bool is_blocked(const Request& request) const {
-    return request.header.opcode == FUSE_GETATTR && names_.is_blocked(request.header.nodeid);
+    return request.header.opcode == FUSE_GETATTR && is_blocked(request.header.nodeid);
   }
-  Task<> wait_until_unblocked(const Request& request) {
-    return names_.wait_until_unblocked(request.header.nodeid);
-  }
-  // True if update_size() must precede `reply`. `requests` includes `request`.
-  bool needs_size_update(const Request& request, const Reply& reply, RequestQueue& requests);
+  Task<> wait_until_unblocked(const Request& request);
+  // True if update_size() must precede `reply`.
+  bool needs_size_update(const Request& request, const Reply& reply);
   // Returns false if `request`, then a GETATTR, must be executed again.
   Task<bool> update_size(const Request& request, Reply& reply);
   // Call before the reply to `request` is sent, whatever its result.
@@ -73,6 +72,9 @@ class KernelMetadataCache {
 
  private:
   MetadataState& get_state(KernelInodeId inode) { return table_.get_inode(inode).metadata; }
+  [[nodiscard]] bool is_blocked(KernelInodeId directory) const {
+    return names_.is_blocked(directory) || pins_.is_blocked(directory);
+  }
   DirectoryUsage& get_usage(KernelInodeId directory);
 
   void record_attributes(const Request& request, Reply& reply, KernelInodeId inode);
@@ -92,6 +94,7 @@ class KernelMetadataCache {
   EntryCachePolicy policy_;
   ReplyTracker replies_;
   NameRevoker names_;
+  NamePins pins_;
   bool is_restricted_ = false;
   TimePoint cache_expiry_;  // Does not cover the replies in `replies_`.
   TaskScope late_revocations_;

@@ -26,6 +26,7 @@ struct MetadataState {
   // The replies with an attribute timeout since the last invalidation that may be unprocessed.
   uint32_t pending_timeout_count = 1;
   uint32_t invalidation_count = 0;
+  bool has_outdated_name = false;  // The dentry of this directory has not followed a rename.
   std::shared_ptr<DirectoryState> directory;  // See get_directory_state().
 };
 

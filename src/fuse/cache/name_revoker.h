@@ -44,6 +44,7 @@ class NameRevoker {
   [[nodiscard]] TimePoint get_latest_expiry() const { return latest_expiry_; }
   void cancel_revocations() { revocations_.cancel_all(); }
 
+  [[nodiscard]] bool is_revoking(KernelInodeId directory) const;
   [[nodiscard]] bool is_blocked(KernelInodeId directory) const;
   Task<> wait_until_unblocked(KernelInodeId directory);
 
@@ -59,7 +60,6 @@ class NameRevoker {
   // Returns the directories of the names.
   std::vector<KernelInodeId> start_revocations(KernelInodeId inode, NameBacking backing);
   void start_revocation(KernelInodeId parent, Revocation revocation);
-  [[nodiscard]] bool is_revoking(KernelInodeId directory) const;
   void block_directory(KernelInodeId directory);
   Task<> expire_names(KernelInodeId parent, Revocation revocation);
   Task<> wait_for_caller(TrackedReply reply, TimePoint start_time);

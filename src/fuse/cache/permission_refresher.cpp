@@ -3,19 +3,19 @@
 #include <unistd.h>
 
 #include "base/probe.h"
-#include "fuse/cache/attribute_refetch.h"
 #include "fuse/cache/inode_paths.h"
+#include "fuse/process/internal_call.h"
 
 namespace rollfs {
 namespace {
 
-// The kernel stores nothing during a local truncate() or fallocate(), which can be waiting for the
-// node of the caller.
-constexpr int kMaxAttemptCount = 500;
-constexpr Duration kRetryDelay = 200us;
+constexpr int kDiscardCountBeforeForcing = 2;
+// Applies only if this daemon may not force the attributes.
+constexpr int kMaxDiscardCount = 500;
+constexpr Duration kRetryDelay = 500us;
 // Applies while the worker waits in the kernel, for a lock on its path that a caller holds.
 constexpr Duration kKernelLockTimeout = 1s;
-constexpr Duration kJobPollInterval = 5ms;
+constexpr Duration kJobPollInterval = 1ms;
 
 }  // namespace
 
@@ -27,9 +27,7 @@ bool PermissionRefresher::needs_refresh(const PendingRequest& request, const Rep
   const AttributeTracker& tracker =
       dependencies_.table.get_inode(request.header.nodeid).metadata.attributes;
   return !tracker.has_stored_permissions(std::get<fuse_attr_out>(reply.body).attr) &&
-         std::ranges::none_of(refreshes_, [&](const auto& entry) {
-           return request.header.pid != 0 && entry.second->thread_id == request.header.pid;
-         });
+         !is_internal_caller(request.header.pid);
 }
 
 Task<> PermissionRefresher::refresh_permissions(PendingRequest& request, const Reply& reply) {
@@ -56,6 +54,20 @@ Task<> PermissionRefresher::wait_for_refresh(KernelInodeId inode) {
   }
 }
 
+RefetchOutcome PermissionRefresher::repeat_refetch(const MountedFile& file, Refresh& refresh) {
+  refresh.thread_id = static_cast<uint32_t>(::gettid());
+  RefetchOutcome outcome = refetch_permissions(file);
+  while (outcome == RefetchOutcome::kDiscarded && !refresh.is_finished &&
+         (++refresh.discard_count < kMaxDiscardCount ||
+          refresh.forced_outcome != RefetchOutcome::kUnreachable)) {
+    std::this_thread::sleep_for(kRetryDelay);
+    outcome = refresh.forced_outcome == RefetchOutcome::kStored ? RefetchOutcome::kStored
+                                                                : refetch_permissions(file);
+  }
+  refresh.thread_id = 0;
+  return outcome;
+}
+
 Task<> PermissionRefresher::run_refresh(KernelInodeId inode, std::shared_ptr<Refresh> refresh) {
   count_probe("fuse.permissions_refetched");
   EventLoop& loop = dependencies_.loop;
@@ -65,20 +77,15 @@ Task<> PermissionRefresher::run_refresh(KernelInodeId inode, std::shared_ptr<Ref
   const uint32_t change_count =
       table.get_inode(inode).metadata.attributes.get_permission_change_count();
   const auto outcome = std::make_shared<RefetchOutcome>(RefetchOutcome::kDiscarded);
-  const std::shared_ptr<WorkerThreads::Job> job =
-      dependencies_.workers.start_job([file, refresh, outcome] {
-        refresh->thread_id = static_cast<uint32_t>(::gettid());
-        for (int count = 0; count < kMaxAttemptCount && !refresh->is_finished; ++count) {
-          *outcome = refetch_permissions(file);
-          if (*outcome != RefetchOutcome::kDiscarded) {
-            break;
-          }
-          std::this_thread::sleep_for(kRetryDelay);
-        }
-        refresh->thread_id = 0;
-      });
+  const std::shared_ptr<WorkerThreads::Job> job = dependencies_.workers.start_job(
+      [file, refresh, outcome] { *outcome = repeat_refetch(file, *refresh); });
   TimePoint deadline = loop.get_time() + kKernelLockTimeout;
-  while (!job->is_finished() && loop.get_time() < deadline && !dependencies_.is_draining()) {
+  for (bool is_forcing = false; !job->is_finished() && loop.get_time() < deadline;) {
+    if (refresh->discard_count >= kDiscardCountBeforeForcing && !std::exchange(is_forcing, true)) {
+      count_probe("fuse.permissions_forced");
+      dependencies_.workers.start_job(
+          [file, refresh] { refresh->forced_outcome = force_attributes(file); });
+    }
     co_await job->wait_until(loop.get_time() + kJobPollInterval);
     if (refresh->thread_id == 0 || has_running_request(*refresh)) {
       deadline = loop.get_time() + kKernelLockTimeout;

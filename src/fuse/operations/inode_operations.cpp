@@ -3,6 +3,7 @@
 
 #include "fuse/operations/operations.h"
 #include "fuse/operations/request_caller.h"
+#include "fuse/process/internal_call.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
@@ -64,6 +65,11 @@ Task<Result<Reply>> Operations::get_attributes(Request& request) {
 
 // Also serves O_TRUNC, which the kernel sends after the OPEN and all of its own checks.
 Task<Result<Reply>> Operations::set_attributes(Request& request) {
+  if (is_internal_caller(request.header.pid)) {  // See force_attributes().
+    Reply reply = CO_TRY(co_await get_attributes(request));
+    reply.max_attribute_duration = 0s;
+    co_return reply;
+  }
   if (needs_permission_check(request)) {
     CO_TRY(co_await check_permissions(request));
   }

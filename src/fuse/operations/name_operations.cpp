@@ -53,39 +53,6 @@ Buffer encode_directory_entries(const std::vector<DirectoryEntry>& entries, size
 
 }  // namespace
 
-Task<Result<Reply>> Operations::lookup(Request& request) {
-  const std::string_view name = ArgumentReader(request.arguments).read_string();
-  if (name == ".") {
-    return lookup_handle(request);
-  }
-  return name == ".." ? lookup_parent(request) : lookup_name(request, name);
-}
-
-Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view name) {
-  const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
-  const TimePoint start_time = loop_.get_time();
-  Result<Entry> entry = co_await filesystem_.lookup(parent, name);
-  const Duration name_duration = metadata_cache_.choose_lookup_duration(
-      request.header.nodeid, start_time, filesystem_.get_entries_stable_time(parent));
-  if (!entry) {
-    table_.remove_name({request.header.nodeid, name});  // The kernel drops it on any error.
-    if (entry.error().code == ENOENT && name_duration > 0s) {
-      co_return Reply{.body = fuse_entry_out{.nodeid = 0}, .max_name_duration = name_duration};
-    }
-    co_return Failure(std::move(entry.error()));
-  }
-  Reply reply = CO_TRY(add_entry(request, name, *entry));
-  if (!S_ISDIR(entry->attributes.mode)) {
-    reply.max_name_duration = name_duration;
-  } else if (!metadata_cache_.may_cache_subdirectory(request.header.nodeid, request.entry_inode)) {
-    reply.max_name_duration = 0s;
-  }
-  if (caches_lookup_attributes_) {
-    reply.max_attribute_duration = get_attribute_duration(entry->attributes);
-  }
-  co_return reply;
-}
-
 Task<Result<Reply>> Operations::create_and_open(Request& request) {
   ArgumentReader arguments(request.arguments);
   const auto input = arguments.read<fuse_create_in>();
@@ -102,7 +69,12 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
       result = co_await filesystem_.check_use(entry.attributes.id, ExclusiveUse::kWrite);
     }
     if (!result) {
-      filesystem_.drop_references(entry.attributes.id, 1);
+      if (result.error().code == ESTALE) {
+        retries_.begin_retry(request.header.pid, {request.header.nodeid, name},
+                             entry.attributes.id);
+      } else {
+        filesystem_.drop_references(entry.attributes.id, 1);
+      }
       co_return Failure(std::move(result.error()));
     }
   }
@@ -168,11 +140,31 @@ Task<Result<Reply>> Operations::confirm_name(Request& request) {
 
 Task<Result<Reply>> Operations::link(Request& request) {
   ArgumentReader arguments(request.arguments);
-  const InodeId id = CO_TRY(resolve_inode(arguments.read<fuse_link_in>().oldnodeid));
+  const KernelInodeId inode = arguments.read<fuse_link_in>().oldnodeid;
+  CO_TRY(co_await check_link_source(request, inode));
+  const InodeId id = CO_TRY(resolve_inode(inode));
   const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
   const std::string_view name = arguments.read_string();
   const Entry entry = CO_TRY(co_await filesystem_.link(id, parent, name));
   co_return add_entry(request, name, entry);
+}
+
+std::shared_ptr<NamePin> Operations::pin_directory(NameView name) {
+  const KernelInode& inode = table_.get_inode(table_.find_name(name));
+  return inode.is_directory ? metadata_cache_.get_name_pins().pin_current_name(
+                                  inode.id, /*is_renamer_waiting=*/false)
+                            : nullptr;
+}
+
+// The kernel unhashes the dentry after ENOENT. The repeated call waits until that has moved.
+Result<> Operations::protect_pinned_name(const Request& request, NameView name, Result<> result) {
+  if (result || result.error().code != ENOENT || retries_.is_retrying(request.header.pid) ||
+      request.header.pid == 0 || metadata_cache_.get_name_pins().find_pin(name) == nullptr) {
+    retries_.end_retry(request.header.pid);
+    return result;
+  }
+  retries_.begin_retry(request.header.pid, name);
+  return make_error(ESTALE);
 }
 
 Task<Result<Reply>> Operations::remove_name(Request& request) {
@@ -186,7 +178,7 @@ Task<Result<Reply>> Operations::remove_name(Request& request) {
   if (is_refused(result) && may_ignore_sticky_bit(request, {request.header.nodeid, name})) {
     result = co_await remove(std::nullopt);
   }
-  CO_TRY(std::move(result));
+  CO_TRY(protect_pinned_name(request, {request.header.nodeid, name}, std::move(result)));
   const KernelInode& removed = table_.get_inode(table_.remove_name({request.header.nodeid, name}));
   if (removed.open_count > 0) {
     metadata_cache_.record_scratch_file(request.header.nodeid, removed.lookup_count > 1);
@@ -205,6 +197,9 @@ Task<Result<Reply>> Operations::rename(Request& request) {
   const RenameMode mode = CO_TRY(decode_rename_flags(input.flags));
   const InodeId source_parent = CO_TRY(resolve_inode(source.parent));
   const InodeId target_parent = CO_TRY(resolve_inode(target.parent));
+  std::shared_ptr<NamePin> source_pin = pin_directory(source);
+  std::shared_ptr<NamePin> target_pin =
+      mode == RenameMode::kExchange ? pin_directory(target) : nullptr;
   const auto move_name = [&](RenameOwners owners) {
     return filesystem_.rename(source_parent, source.text, target_parent, target.text, mode, owners);
   };
@@ -214,7 +209,7 @@ Task<Result<Reply>> Operations::rename(Request& request) {
       (may_ignore_sticky_bit(request, source) || may_ignore_sticky_bit(request, target))) {
     result = co_await move_name({});
   }
-  CO_TRY(std::move(result));
+  CO_TRY(protect_pinned_name(request, source, std::move(result)));
 
   // The kernel moves its dentries, with their timeouts.
   const KernelInodeId source_inode = table_.remove_name(source);
@@ -224,6 +219,12 @@ Task<Result<Reply>> Operations::rename(Request& request) {
   }
   if (target_inode != 0 && mode == RenameMode::kExchange) {
     table_.set_name(source, target_inode);
+  }
+  if (source_pin) {
+    metadata_cache_.get_name_pins().keep_until_moved(std::move(source_pin), target);
+  }
+  if (target_pin) {
+    metadata_cache_.get_name_pins().keep_until_moved(std::move(target_pin), source);
   }
   NameRevoker& revoker = metadata_cache_.get_name_revoker();
   revoker.record_rename(request.header.pid, source_inode, source.parent, target);
@@ -260,12 +261,15 @@ Result<Reply> Operations::add_entry(Request& request, std::string_view name, con
   if (!name.empty()) {
     table_.set_name({request.header.nodeid, name}, *inode);
   }
-  // The kernel has created the root with generation 0, and would mark it bad for another one.
-  const uint32_t generation = *inode == FUSE_ROOT_ID ? 0 : attributes.id.generation;
-  return Reply{.body = fuse_entry_out{.nodeid = table_.get_node_id(*inode),
-                                      .generation = generation,
-                                      .attr = encode_attributes(attributes)},
+  return Reply{.body = encode_entry(*inode, attributes),
                .max_name_duration = entry.is_name_cacheable ? Duration::max() : 0s};
+}
+
+fuse_entry_out Operations::encode_entry(KernelInodeId inode, const Attributes& attributes) const {
+  // The kernel has created the root with generation 0, and would mark it bad for another one.
+  return {.nodeid = table_.get_node_id(inode),
+          .generation = inode == FUSE_ROOT_ID ? 0 : attributes.id.generation,
+          .attr = encode_attributes(attributes)};
 }
 
 }  // namespace rollfs

@@ -4,7 +4,9 @@
 #include "fs/filesystem.h"
 #include "fuse/cache/inode_table.h"
 #include "fuse/cache/metadata_cache.h"
+#include "fuse/cache/name_invalidator.h"
 #include "fuse/cache/page_invalidator.h"
+#include "fuse/operations/kernel_retries.h"
 #include "fuse/protocol/request.h"
 
 namespace rollfs {
@@ -18,11 +20,12 @@ class Operations {
     bool is_repeatable = false;
   };
 
-  Operations(EventLoop& loop, Filesystem& filesystem, InodeTable& table, PageInvalidator& pages,
-             KernelMetadataCache& metadata_cache, bool has_acls)
+  Operations(EventLoop& loop, Filesystem& filesystem, InodeTable& table, NameInvalidator& names,
+             PageInvalidator& pages, KernelMetadataCache& metadata_cache, bool has_acls)
       : loop_(loop),
         filesystem_(filesystem),
         table_(table),
+        names_(names),
         pages_(pages),
         metadata_cache_(metadata_cache),
         has_acls_(has_acls) {}
@@ -32,6 +35,8 @@ class Operations {
   // True for a change that is not durable when its handler returns, even without `-o writeback`.
   static bool returns_before_commit(const Request& request);
   Task<Result<Reply>> execute_and_commit(Request& request);
+  // Drops the references that a successor would not know of.
+  void end_all_retries() { retries_.end_all_retries(); }
 
  private:
   // export_operations.cpp
@@ -39,9 +44,20 @@ class Operations {
   Task<Result<Reply>> lookup_parent(Request& request);
   Task<Result<Reply>> lookup_inode(Request& request, InodeId id);
 
-  // name_operations.cpp
+  // lookup_operations.cpp
   Task<Result<Reply>> lookup(Request& request);
-  Task<Result<Reply>> lookup_name(Request& request, std::string_view name);
+  Task<Result<Reply>> lookup_name(Request& request, std::string_view name,
+                                  bool ignores_pin = false);
+  // Both answer with a file that the name has had earlier in the call of `request`.
+  Task<Result<Reply>> lookup_pinned_name(Request& request, std::string_view name, NamePin& pin,
+                                         TimePoint start_time, std::optional<InodeId> actual_inode);
+  Task<Result<Reply>> lookup_found_file(Request& request, std::string_view name, InodeId id);
+
+  // name_operations.cpp
+  // Returns null unless the kernel has a directory under `name`.
+  std::shared_ptr<NamePin> pin_directory(NameView name);
+  // `result` is that of the rename or the removal of `name`.
+  Result<> protect_pinned_name(const Request& request, NameView name, Result<> result);
   Task<Result<Reply>> create_and_open(Request& request);
   Task<Result<Reply>> create_temporary_file(Request& request);
   Task<Result<Reply>> create_special_file(Request& request);
@@ -56,6 +72,8 @@ class Operations {
   Task<Result<Reply>> create_entry(Request& request, std::string_view name, NewFile file);
   // Moves the reference that `entry` carries into the table. `name` is empty if it has none.
   Result<Reply> add_entry(Request& request, std::string_view name, const Entry& entry);
+  [[nodiscard]] fuse_entry_out encode_entry(KernelInodeId inode,
+                                            const Attributes& attributes) const;
 
   // inode_operations.cpp
   Task<Result<Reply>> get_attributes(Request& request);
@@ -72,6 +90,15 @@ class Operations {
   // True if check_permissions() must precede `request`, an OPEN, OPENDIR or SETATTR.
   [[nodiscard]] bool needs_permission_check(const Request& request) const;
   Task<Result<>> check_permissions(const Request& request);
+  // True if the kernel may have taken the caller for the owner of `inode` after another node's
+  // chown.
+  [[nodiscard]] bool may_have_outdated_owner(const Request& request, KernelInodeId inode) const;
+  // Fails with `error_code` unless the caller owns `file`, has `capability`, or has `access_mask`
+  // if that is not 0.
+  Task<Result<>> check_owner_or_access(const Request& request, Attributes file, uint32_t capability,
+                                       uint32_t access_mask = 0, int error_code = EPERM);
+  Task<Result<>> check_link_source(const Request& request, KernelInodeId inode);
+  Task<Result<>> check_xattr_change(const Request& request, std::string_view name);
   // For a CREATE that has found `file`.
   Task<Result<>> check_existing_file(const Request& request, const Attributes& file);
   // See CallerPermissions.
@@ -106,8 +133,10 @@ class Operations {
   EventLoop& loop_;
   Filesystem& filesystem_;
   InodeTable& table_;
+  NameInvalidator& names_;
   PageInvalidator& pages_;
   KernelMetadataCache& metadata_cache_;
+  KernelRetries retries_{loop_, filesystem_};
   bool has_acls_;  // The volume may have ACLs, and the kernel enforces them on this mount.
   // A LOOKUP reply does not always make the kernel drop the ACLs that it has cached.
   bool caches_lookup_attributes_ = EntryCachePolicy::supports_lookup_attributes() && !has_acls_;

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "base/probe.h"
 #include "fuse/operations/caller_permissions.h"
 #include "fuse/operations/operations.h"
@@ -21,14 +23,78 @@ bool is_owner_change(const fuse_setattr_in& input) {
           (sets_time(FATTR_ATIME, FATTR_ATIME_NOW) || sets_time(FATTR_MTIME, FATTR_MTIME_NOW)));
 }
 
+// True for utimes() with the current time.
+bool is_touch(const fuse_setattr_in& input) {
+  return (input.valid & (FATTR_ATIME_NOW | FATTR_MTIME_NOW)) != 0 &&
+         (input.valid & FATTR_SIZE) == 0;
+}
+
 }  // namespace
 
 bool Operations::needs_permission_check(const Request& request) const {
-  const KernelInode& inode = table_.get_inode(request.header.nodeid);
-  // The kernel does not refresh the owner before a SETATTR, so that may have changed unseen.
-  return !inode.metadata.attributes.has_original_permissions() ||
-         (request.header.opcode == FUSE_SETATTR && request.header.uid != 0 &&
-          !inode.has_cached_attributes && is_owner_change(request.get_argument<fuse_setattr_in>()));
+  const KernelInodeId inode = request.header.nodeid;
+  if (!table_.get_inode(inode).metadata.attributes.has_original_permissions()) {
+    return true;
+  }
+  if (request.header.opcode != FUSE_SETATTR) {
+    return false;
+  }
+  const auto input = request.get_argument<fuse_setattr_in>();
+  return (is_owner_change(input) || is_touch(input)) && may_have_outdated_owner(request, inode);
+}
+
+// inode_owner_or_capable() uses the stored owner without a GETATTR.
+bool Operations::may_have_outdated_owner(const Request& request, KernelInodeId inode) const {
+  const KernelInode& state = table_.get_inode(inode);
+  return request.header.uid != 0 &&
+         (!state.has_cached_attributes || !state.metadata.attributes.has_original_permissions());
+}
+
+Task<Result<>> Operations::check_owner_or_access(const Request& request, Attributes file,
+                                                 uint32_t capability, uint32_t access_mask,
+                                                 int error_code) {
+  if (file.user_id == request.header.uid ||
+      CallerPermissions(request.header).has_capability(capability) != false) {
+    co_return {};
+  }
+  if (access_mask != 0) {
+    const std::optional<bool> is_permitted = CO_TRY(co_await may_access(
+        request, file.id, {file.mode, file.user_id, file.group_id}, access_mask));
+    if (is_permitted != false) {
+      co_return {};
+    }
+  }
+  count_probe("fuse.outdated_permission_refused");
+  co_return make_error(error_code);
+}
+
+// As may_linkat() in the kernel.
+Task<Result<>> Operations::check_link_source(const Request& request, KernelInodeId inode) {
+  if (!may_have_outdated_owner(request, inode)) {
+    co_return {};
+  }
+  const InodeId id = CO_TRY(resolve_inode(inode));
+  const Attributes file = CO_TRY(co_await filesystem_.get_attributes(id));
+  const bool is_safe_source =
+      S_ISREG(file.mode) && (file.mode & S_ISUID) == 0 && (~file.mode & (S_ISGID | S_IXGRP)) != 0;
+  const Result<> result =
+      co_await check_owner_or_access(request, file, CAP_FOWNER, is_safe_source ? R_OK | W_OK : 0);
+  co_return !result && std::ifstream("/proc/sys/fs/protected_hardlinks").get() != '1' ? Result<>()
+                                                                                      : result;
+}
+
+// As set_posix_acl() and xattr_permission() in the kernel, which refreshes the mode itself.
+Task<Result<>> Operations::check_xattr_change(const Request& request, std::string_view name) {
+  if (!may_have_outdated_owner(request, request.header.nodeid)) {
+    co_return {};
+  }
+  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
+  const Attributes file = CO_TRY(co_await filesystem_.get_attributes(id));
+  if (is_acl_name(name) ||
+      (name.starts_with("user.") && S_ISDIR(file.mode) && (file.mode & S_ISVTX) != 0)) {
+    CO_TRY(co_await check_owner_or_access(request, file, CAP_FOWNER));
+  }
+  co_return {};
 }
 
 Task<Result<>> Operations::check_permissions(const Request& request) {
@@ -36,15 +102,13 @@ Task<Result<>> Operations::check_permissions(const Request& request) {
   uint32_t access_mask = W_OK;
   if (request.header.opcode != FUSE_SETATTR) {
     access_mask = get_open_access_mask(request.get_argument<fuse_open_in>().flags);
-  } else if (const auto input = request.get_argument<fuse_setattr_in>(); is_owner_change(input)) {
-    const Attributes attributes = CO_TRY(co_await filesystem_.get_attributes(id));
+  } else if (const auto input = request.get_argument<fuse_setattr_in>();
+             is_owner_change(input) || is_touch(input)) {
+    const Attributes file = CO_TRY(co_await filesystem_.get_attributes(id));
     const int capability = (input.valid & (FATTR_UID | FATTR_GID)) != 0 ? CAP_CHOWN : CAP_FOWNER;
-    if (attributes.user_id != request.header.uid &&
-        CallerPermissions(request.header).has_capability(capability) == false) {
-      count_probe("fuse.outdated_permission_refused");
-      co_return make_error(EPERM);
-    }
-    co_return {};
+    co_return co_await (is_owner_change(input)
+                            ? check_owner_or_access(request, file, capability)
+                            : check_owner_or_access(request, file, capability, W_OK, EACCES));
   } else if ((input.valid & (FATTR_SIZE | FATTR_FH)) != FATTR_SIZE) {
     co_return {};
   }

@@ -64,6 +64,7 @@ Task<Result<Reply>> Operations::set_xattr(Request& request) {
       .must_not_exist = (input.flags & XATTR_CREATE) != 0,
       .clears_set_group_id = (input.setxattr_flags & FUSE_SETXATTR_ACL_KILL_SGID) != 0};
   const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
+  CO_TRY(co_await check_xattr_change(request, change.name));
   CO_TRY(co_await filesystem_.change_xattr(id, std::move(change)));
   co_return Reply{};
 }
@@ -72,6 +73,7 @@ Task<Result<Reply>> Operations::remove_xattr(Request& request) {
   XattrChange change{.name = std::string(ArgumentReader(request.arguments).read_string()),
                      .must_exist = true};
   const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
+  CO_TRY(co_await check_xattr_change(request, change.name));
   CO_TRY(co_await filesystem_.change_xattr(id, std::move(change)));
   co_return Reply{};
 }

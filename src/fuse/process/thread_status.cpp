@@ -132,4 +132,10 @@ std::optional<BlockedSystemCall> read_blocked_system_call(uint32_t thread_id) {
   return fields ? std::optional(call) : std::nullopt;
 }
 
+bool has_kernel_frame(uint32_t thread_id, std::string_view function_name) {
+  return read_blocked_system_call(thread_id) &&
+         read_thread_file(thread_id, "stack").find(fmt::format(" {}", function_name)) !=
+             std::string::npos;
+}
+
 }  // namespace rollfs

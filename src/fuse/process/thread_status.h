@@ -58,4 +58,8 @@ std::optional<ThreadCredentials> read_thread_credentials(uint32_t thread_id);
 // the event loop must not call it.
 std::optional<BlockedSystemCall> read_blocked_system_call(uint32_t thread_id);
 
+// True if the blocked thread is within that function of the kernel. False without CAP_SYS_ADMIN.
+// The event loop must not call it.
+bool has_kernel_frame(uint32_t thread_id, std::string_view function_name);
+
 }  // namespace rollfs

@@ -26,7 +26,7 @@ Task<Result<>> KernelSession::receive_requests() {
       continue;
     }
     const TimePoint now = loop_.get_time();
-    request->arrival_time = now;
+    request->arrival_time = memory_limiter_.estimate_arrival_time(*request, now);
     CO_TRY(dispatch_request(request));
     slice_end = slice_end.value_or(now + kTimeSlice);
     if (now >= *slice_end) {
@@ -91,7 +91,9 @@ Result<> KernelSession::handle_session_request(const Request& request) {
       writable_pages_.receive_write_back(request);
       break;
     case FUSE_NOTIFY_REPLY:
-      write_back_barrier_.receive_marker(request);
+      if (!RequestMemoryLimiter::is_time_marker(request)) {
+        write_back_barrier_.receive_marker(request);
+      }
       break;
     case FUSE_GETLK:
     case FUSE_SETLK:

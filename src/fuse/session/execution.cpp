@@ -64,9 +64,9 @@ bool KernelSession::end_operation(PendingRequest& request, WritablePages::Access
 bool KernelSession::may_delay_reply(const PendingRequest& request, const Result<Reply>& reply) {
   return request.state != RequestState::kRunning || request.is_page_read() ||
          (reply && (permissions_.needs_refresh(request, *reply) ||
-                    metadata_cache_.needs_size_update(request, *reply, requests_) ||
+                    metadata_cache_.needs_size_update(request, *reply) ||
                     mapped_reads_.may_lose_data(request))) ||
-         permissions_.may_hide_permissions(request) || !has_lease();
+         !has_lease();
 }
 
 Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages::Access& access,
@@ -79,7 +79,7 @@ Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages:
     co_await permissions_.refresh_permissions(request, *reply);
     co_return false;
   }
-  if (reply && metadata_cache_.needs_size_update(request, *reply, requests_) &&
+  if (reply && metadata_cache_.needs_size_update(request, *reply) &&
       !co_await metadata_cache_.update_size(request, *reply)) {
     co_return false;
   }
@@ -88,9 +88,6 @@ Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages:
     if (!result) {
       reply = Failure(result.error());
     }
-  }
-  if (permissions_.may_hide_permissions(request)) {
-    co_await permissions_.wait_for_refresh(request.header.nodeid);
   }
   // The result may be cached only if this task is not suspended again.
   const bool is_current = co_await scheduler_.confirm_lease();

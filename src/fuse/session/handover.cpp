@@ -44,6 +44,7 @@ Task<Result<>> KernelSession::suspend() {
     co_return make_error(EBUSY, "the node is not serving");
   }
   mode_ = Mode::kSuspended;
+  operations_->end_all_retries();
   pages_.set_suspended(true);
   mapped_reads_.export_files(shared_state_.inodes_with_pages);
   file_locks_.suspend();

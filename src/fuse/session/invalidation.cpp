@@ -26,6 +26,10 @@ Task<> KernelSession::revoke_entries(InodeId directory) {
   return metadata_cache_.revoke_entries(directory);
 }
 
+std::shared_ptr<void> KernelSession::pin_name(InodeId id, bool is_renamer_waiting) {
+  return metadata_cache_.get_name_pins().pin_current_name(id, is_renamer_waiting);
+}
+
 Task<> KernelSession::follow_directory(InodeId id, DirectoryLocator& locator) {
   if (filesystem_ != nullptr) {
     co_await directory_mover_.move_directory(id, locator);

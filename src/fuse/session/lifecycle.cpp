@@ -77,6 +77,7 @@ Task<> KernelSession::stop() {
   co_await writable_pages_.flush_all();
   detach_filesystem({});
   names_.stop();
+  directory_mover_.stop();
   metadata_cache_.stop();
   co_await pages_.join();
   co_await workers_.join();
@@ -92,7 +93,7 @@ void KernelSession::set_filesystem(Filesystem& filesystem) {
 }
 
 void KernelSession::create_operations() {
-  operations_.emplace(loop_, *filesystem_, table_, pages_, metadata_cache_,
+  operations_.emplace(loop_, *filesystem_, table_, names_, pages_, metadata_cache_,
                       filesystem_->has_acls() && can_enforce_acls());
   scheduler_.attach_filesystem();
 }

@@ -11,6 +11,7 @@ constexpr Duration kPollInterval = 10ms;
 constexpr Duration kInvalidationStallTimeout = 250ms;
 // The same for any other cause. Longer than the eviction of a node.
 constexpr Duration kStallTimeout = 20s;
+constexpr Duration kMarkerInterval = 500ms;
 constexpr Duration kExitDuration = 2s;
 constexpr Duration kTrimInterval = 2s;
 constexpr size_t kMinBurstSize = 32 * kMiB;
@@ -38,9 +39,33 @@ Task<> RequestMemoryLimiter::wait_for_memory() {
       count_probe("fuse.request_memory_limit_exceeded");
       co_return;
     }
+    if (!can_serve) {
+      send_time_marker(now);
+    }
     count_probe("fuse.request_memory_awaited");
     co_await requests.wait_for_release(now + kPollInterval);
   }
+}
+
+// The timeout of a request runs while it is unread, but the kernel does not say when it queued it.
+void RequestMemoryLimiter::send_time_marker(TimePoint now) {
+  if (!marker_times_.empty() && now < marker_times_.back() + kMarkerInterval) {
+    return;
+  }
+  RequestQueue& requests = dependencies_.requests;
+  const auto transfer = std::ranges::max_element(requests, {}, &PendingRequest::memory_size);
+  if (transfer != requests.end() &&
+      dependencies_.channel.request_marker(transfer->header.nodeid, /*marker=*/0)) {
+    marker_times_.push_back(now);
+  }
+}
+
+TimePoint RequestMemoryLimiter::take_marker_time(const Request& request) {
+  const TimePoint time = marker_times_.front();
+  if (is_time_marker(request)) {
+    marker_times_.pop_front();
+  }
+  return time;
 }
 
 void RequestMemoryLimiter::admit_exiting_process() {

@@ -1,6 +1,7 @@
 // Bounds the memory of pending requests, by leaving further ones in the kernel's queue.
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "frontend/request_scheduler.h"
@@ -15,6 +16,7 @@ class RequestMemoryLimiter {
  public:
   struct Dependencies {
     EventLoop& loop;
+    FuseChannel channel;
     RequestQueue& requests;
     const RequestScheduler& scheduler;
     std::function<bool()> is_invalidating_pages;
@@ -34,18 +36,29 @@ class RequestMemoryLimiter {
     return dependencies_.requests.get_memory_size() >= max_memory_size_;
   }
   Task<> wait_for_memory();
+  // Returns a time by which the kernel had queued `request`, which has just been read.
+  TimePoint estimate_arrival_time(const Request& request, TimePoint now) {
+    return marker_times_.empty() ? now : take_marker_time(request);
+  }
+  static bool is_time_marker(const Request& request) {
+    return request.header.opcode == FUSE_NOTIFY_REPLY && request.header.unique == 0;
+  }
   // A killed process exits only when the FLUSH of each of its descriptors is answered.
   void admit_exiting_process();
   // Returns the memory of each burst to the system. Never finishes.
   Task<> trim_after_bursts();
 
  private:
+  void send_time_marker(TimePoint now);
+  TimePoint take_marker_time(const Request& request);
+
   Dependencies dependencies_;
   size_t max_memory_size_;
   bool is_full_ = false;  // At each read since the stall started.
   TimePoint stall_start_;
   size_t stall_peak_size_ = 0;
-  TimePoint exit_deadline_;  // The limit does not apply before this time.
+  std::deque<TimePoint> marker_times_;  // Of the time markers in the kernel's queue.
+  TimePoint exit_deadline_;             // The limit does not apply before this time.
 };
 
 }  // namespace rollfs

@@ -1,6 +1,7 @@
 // Connects the requests of the kernel to the RequestScheduler, and watches the lease and signals.
 #include "base/probe.h"
 #include "fuse/process/fatal_signal.h"
+#include "fuse/process/internal_call.h"
 #include "fuse/session/kernel_session.h"
 
 namespace rollfs {
@@ -60,7 +61,9 @@ void KernelSession::discard_result(ScheduledRequest& request) {
 }
 
 bool KernelSession::must_start_during_pause(ScheduledRequest& request) {
-  return mode_ != Mode::kSuspended && writable_pages_.is_needed_for_flush(to_pending(request));
+  // A running request can wait for a call that a worker makes through the mount.
+  return mode_ != Mode::kSuspended && (writable_pages_.is_needed_for_flush(to_pending(request)) ||
+                                       is_internal_caller(to_pending(request).header.pid));
 }
 
 void KernelSession::release_request(ScheduledRequest& request) {

@@ -1,0 +1,100 @@
+#include <sys/stat.h>
+
+#include "base/probe.h"
+#include "fuse/operations/operations.h"
+
+namespace rollfs {
+
+Task<Result<Reply>> Operations::lookup(Request& request) {
+  const std::string_view name = ArgumentReader(request.arguments).read_string();
+  if (name == ".") {
+    return lookup_handle(request);
+  }
+  return name == ".." ? lookup_parent(request) : lookup_name(request, name);
+}
+
+Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view name,
+                                            bool ignores_pin) {
+  const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
+  const TimePoint start_time = loop_.get_time();
+  const NameView full_name{request.header.nodeid, name};
+  NamePins& pins = metadata_cache_.get_name_pins();
+  std::shared_ptr<NamePin> pin = pins.find_pin(full_name);
+  Result<Entry> entry = co_await filesystem_.lookup(parent, name);
+  if (entry || entry.error().code == ENOENT) {
+    const auto id = entry ? std::optional(entry->attributes.id) : std::nullopt;
+    pin = pin ? pin : pins.find_pin(full_name);
+    if (pin && id != pin->directory && !ignores_pin) {
+      if (id) {
+        filesystem_.drop_references(*id, 1);
+      }
+      co_return co_await lookup_pinned_name(request, name, *pin, start_time, id);
+    }
+    if (!entry) {
+      const std::optional<InodeId> file = retries_.take_found_file(request.header.pid, full_name);
+      retries_.end_retry(request.header.pid);
+      if (file) {
+        co_return co_await lookup_found_file(request, name, *file);
+      }
+    }
+  }
+  const Duration name_duration = metadata_cache_.choose_lookup_duration(
+      request.header.nodeid, start_time, filesystem_.get_entries_stable_time(parent));
+  if (!entry) {
+    table_.remove_name({request.header.nodeid, name});  // The kernel drops it on any error.
+    if (entry.error().code == ENOENT && name_duration > 0s) {
+      co_return Reply{.body = fuse_entry_out{.nodeid = 0}, .max_name_duration = name_duration};
+    }
+    co_return Failure(std::move(entry.error()));
+  }
+  Reply reply = CO_TRY(add_entry(request, name, *entry));
+  if (!S_ISDIR(entry->attributes.mode)) {
+    reply.max_name_duration = name_duration;
+  } else if (pins.record_actual_name(entry->attributes.id, full_name) ||
+             !metadata_cache_.may_cache_subdirectory(request.header.nodeid, request.entry_inode)) {
+    reply.max_name_duration = 0s;
+  }
+  if (S_ISDIR(entry->attributes.mode) && pins.find_pin(entry->attributes.id) == nullptr) {
+    table_.get_inode(request.entry_inode).metadata.has_outdated_name = false;
+  }
+  if (caches_lookup_attributes_) {
+    reply.max_attribute_duration = get_attribute_duration(entry->attributes);
+  }
+  co_return reply;
+}
+
+Task<Result<Reply>> Operations::lookup_pinned_name(Request& request, std::string_view name,
+                                                   NamePin& pin, TimePoint start_time,
+                                                   std::optional<InodeId> actual_inode) {
+  const NameView full_name{request.header.nodeid, name};
+  Result<Attributes> attributes = make_error(ENOENT);
+  if (co_await metadata_cache_.get_name_pins().must_resolve(pin, request, full_name, start_time,
+                                                            actual_inode)) {
+    attributes = co_await filesystem_.get_attributes(pin.directory);
+  }
+  // A removal does not wait for the pin, and leaves nothing to protect.
+  if (!attributes || attributes->link_count == 0 ||
+      !table_.get_inode(table_.find_inode(pin.directory)).has_reference) {
+    co_return co_await lookup_name(request, name, /*ignores_pin=*/true);
+  }
+  count_probe("fuse.pinned_name_resolved");
+  request.entry_inode = CO_TRY(table_.add_lookup(pin.directory, /*is_directory=*/true));
+  if (pin.local_move_time == TimePoint::max()) {
+    table_.set_name(full_name, request.entry_inode);
+  }
+  co_return Reply{.body = encode_entry(request.entry_inode, *attributes)};
+}
+
+Task<Result<Reply>> Operations::lookup_found_file(Request& request, std::string_view name,
+                                                  InodeId id) {
+  const Result<Attributes> attributes = co_await filesystem_.get_attributes(id);
+  if (!attributes) {
+    filesystem_.drop_references(id, 1);
+    co_return Failure(attributes.error());
+  }
+  const Reply reply = CO_TRY(add_entry(request, name, {*attributes}));
+  names_.release_inode(request.entry_inode);
+  co_return reply;
+}
+
+}  // namespace rollfs
