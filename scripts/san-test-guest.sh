@@ -264,7 +264,12 @@ get_parent_pid() { awk '$1 == "PPid:" {print $2}' "/proc/$1/status"; }
 has_daemon_exited() { ! find /proc/[0-9]*/exe -exec readlink {} ';' | grep -q rollfs; }
 
 # Usage: run_chrony -q|-Q. Sets the clock to that of the target, or prints the difference.
-run_chrony() { chronyd -u root "$1" "server $first_portal iburst minpoll -2 maxpoll -2" 2>&1; }
+# The error is at most half of maxdelay.
+run_chrony() {
+  until chronyd -u root "$1" "server $first_portal iburst minpoll -2 maxpoll -2 maxdelay 0.004"; do
+    sleep 0.2
+  done 2>&1
+}
 
 boot_guest() {
   local module

@@ -4,10 +4,10 @@
 # Usage: san-test-image.sh ROLLFS_EXECUTABLE IMAGE_DIRECTORY [KERNEL_PACKAGE_FILE...]
 set -euo pipefail
 
-readonly tool_packages=(busybox-static chrony dmsetup nfs-kernel-server nvme-cli open-iscsi rpcbind
-  sg3-utils tgt util-linux)
+readonly tool_packages=(busybox-static chrony coreutils dmsetup nfs-kernel-server nvme-cli
+  open-iscsi rpcbind sg3-utils tgt util-linux)
 readonly tools=(busybox chronyd dmsetup exportfs flock iscsiadm iscsid nvme rpc.mountd rpc.nfsd
-  rpcbind sg_persist tgtadm tgtd)
+  rpcbind sg_persist tgtadm tgtd true)
 readonly modules=(virtio_pci virtio_blk virtio_net virtio_console virtiofs configfs
   sd_mod iscsi_tcp dm_delay dm_multipath dm_round_robin target_core_iblock iscsi_target_mod nvme_tcp
   nvmet_tcp nfsd nfsv3 nfsv4)
@@ -65,7 +65,7 @@ mkdir -p root/{bin,etc,lib,lib64,modules}
 cp /etc/{netconfig,protocols,services} root/etc/ # For the NFS server.
 cp -L /lib64/ld-linux-x86-64.so.2 root/lib64/
 for tool in "${tools[@]}"; do
-  add_program "$(PATH=unpacked/bin:unpacked/sbin command -v "$tool")"
+  add_program "$(PATH=unpacked/bin:unpacked/sbin type -P "$tool")"
 done
 add_program "$rollfs" rollfs
 add_modules

@@ -20,6 +20,8 @@ readonly mmap_library=${MMAP_LIBRARY:-$build_directory/packaging/librollfs-mmap.
 readonly accelerator=${ACCELERATOR:-tcg,thread=single}
 readonly nodes=(0 1 2) target=3
 readonly clock_skew_ms=10
+tsc_khz=$(awk '$1 == "bogomips" {printf "%d", 500 * $3; exit}' /proc/cpuinfo)
+readonly clock_options="tsc=reliable tsc_early_khz=$tsc_khz hpet=disable pmtmr=0"
 declare -A pids=()
 
 fail() {
@@ -50,7 +52,8 @@ start_file_server() {
   wait_until 10 test -S "$socket"
 }
 
-# With the HPET as their clock source, all guests count time at the same rate, also while paused.
+# All guests count time with the TSC of the host, also while paused, and at the same rate, since they
+# have no timer to calibrate it with. The HPET would wrap in a pause of 21 s.
 start_guest() {
   local index=$1 prefix=$directory/guest$1 options=(-smp 2)
   if ((index == target)); then
@@ -63,7 +66,7 @@ start_guest() {
   qemu-system-x86_64 -nodefaults -display none -no-reboot -accel "$accelerator" \
     -cpu Westmere -m 1024 "${options[@]}" \
     -kernel "$output_directory/image/vmlinuz" -initrd "$output_directory/image/initramfs.cpio" \
-    -append "console=ttyS0 panic=-1 mitigations=off clocksource=hpet GUEST_INDEX=$index" \
+    -append "console=ttyS0 panic=-1 mitigations=off $clock_options GUEST_INDEX=$index" \
     -chardev "file,id=console,path=$prefix.console,append=on" -serial chardev:console \
     -netdev "vde,id=network,sock=$state_directory/switch" \
     -device "virtio-net-pci,netdev=network,romfile=,mac=52:54:00:00:00:0$index" \
