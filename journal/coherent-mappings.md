@@ -70,3 +70,12 @@ into a hash table. Read-only descriptors map as before, under the shared lock.
 
 Moving a dirty page to another node takes the three messages of a lock transfer, one invalidation, one WRITE
 per dirty page, one commit and one READ. Before Linux 6.16, a flush adds one request for each barrier.
+
+## Limits that remain
+
+- `copy_file_range` discards whole pages of its target after the reply. Refusing every unaligned copy would be simplest, but the kernel's
+  fallback commits 64 KiB at a time. The first `O_RDWR` open waits for a running copy instead.
+- The barrier's timeout stays. Nothing shows who holds the inode lock, or whether `fuse_set_nowrite` is in force. `WritebackTmp` in
+  `/proc/meminfo` counts withheld pages, but for all mounts and with per-CPU lag.
+- A process that checks neither `close` nor `fsync` misses a loss, and the error ends with the kernel's inode. A local filesystem is no
+  stronger: it keeps `wb_err` in the `address_space`, and only `fsync` reports it.

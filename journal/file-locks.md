@@ -41,7 +41,7 @@ therefore have their own list, in which each can be cancelled.
 
 The kernel does not detect deadlocks among locks that it forwards. Without detection,
 `stress-ng --lockf 1` made 118 operations in 4 s. With a search for cycles in that list, `--lockf 2`
-made 28,386, in a sanitizer build. Cycles between nodes remain undetected.
+made 28,386, in a sanitizer build.
 
 ## Every close sends FLUSH (1.2)
 
@@ -74,5 +74,17 @@ after a rejoin, two jobs ran inside one lock in 3 of 3 trials.
 | Classify each process at its first change, open or close | Chosen. It costs nothing until a lock is lost |
 
 The classification errs to the safe side: a process that merely had the lock file open is barred too. A descendant
-that never had the descriptor is not. A barred process can still store to a mapped page that another process of
-its node has faulted in since the rejoin, because the kernel sends no request for that.
+that never had the descriptor is not. A barred process could store to a page that another process has faulted in, without a
+request. So it gets `SIGBUS` before such a page is served. All holders are found once per file and loss; a scan of `/proc` at each fault
+would also find later children, but would slow every mapping while a holder lives.
+
+## Deadlocks between nodes (1.2)
+
+| Option | Result |
+|---|---|
+| A timeout | Fails waits that are only long |
+| The coordinator collects all waits | Needs owners in snapshots, and state to rebuild |
+| A probe follows the holders | Chosen. It has no state to recover, and replaced the search within one node |
+
+One probe can see a cycle that never existed at any one time, so a second must take the same path. Only older waits forward a probe, which
+selects one victim. A wait sends nothing if it ends within 50 ms, or if its process holds no lock.

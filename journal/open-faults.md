@@ -6,19 +6,15 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 ### Lost or misplaced data
 
-- A `read` into a shared mapping can lose its data where the daemon cannot find the buffer: with io_uring or AIO, from another
-  mount, and before Linux 6.16. A `stat` of the mapped file, on any node, now drops the pages too.
-- A store beside the target range of a running `copy_file_range` can be lost if the node's first `O_RDWR` descriptor of that
-  file is opened during the call: the kernel discards the partial pages after the reply.
+- A read into a shared mapping can lose its data if io_uring has reused its submission entry, or keeps its rings in the program's own
+  memory; beyond its first MiB also with several reads of that range or of registered files in flight, or with a vector on a worker.
+  The first two cases also hide `RWF_NOAPPEND` ([mapped reads](mapped-reads.md), with the cases that the kernel forces).
 - Before Linux 6.16, the write-back barrier gives up after 250 ms if the holder of the kernel's inode lock may be waiting for
-  it. If that thread was only starved, its write-backs are lost, and reported ([mappings](coherent-mappings.md)).
-- A process that keeps its descriptor, and exits without checking `close` or touching the mapping again, learns nothing of
-  stores that were lost in a fencing. The error is also dropped when the kernel forgets the inode.
-- With AIO or io_uring, or for a caller that the daemon cannot trace, `RWF_NOAPPEND` still appends.
-- The cached size stays too large for a moment after a shrink by a node with writable pages, or one that overlaps another change;
-  and for good if an unprivileged daemon cannot reach the file by its last path. `O_APPEND` positions are then wrong.
-- A process that lost a file lock can still store to a mapped page that another local process has faulted in, and a
-  return to 1.1.1 lifts its barrier ([file locks](file-locks.md)).
+  it. If that thread was only starved, its write-backs are lost, and reported ([mappings](coherent-mappings.md#limits-that-remain)).
+- The cached size stays too large for a moment after a shrink by a node with writable pages, or one that overlaps another change.
+  Appended data goes to the right offset, but the position after it is wrong.
+- A return to 1.1.1 lifts the barrier against processes that lost a file lock. A child that such a process forks later can store to a
+  page that another process has faulted in, until its own first change ([file locks](file-locks.md)).
 
 ### Failures and rejoins
 
@@ -68,15 +64,12 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 - A starved thread delays another node's change of a file whose first LOOKUP or CREATE reply it has yet to process, and
   the preparation of a live upgrade, without a bound. After 20 s its directory's dentry is removed, which breaks `getcwd`.
 - `open` with `O_CREAT` can fail with `ESTALE` after two races with a non-regular file, or for such a caller.
-- A deadlock of POSIX locks between nodes lasts until a signal, where a local one gives `EDEADLK`.
 
 ### Sizes and times
 
-- An open file's size can lag if a `CREATE` that found the file overlaps an update, or if an overwrite returns before
-  another node's extension of that range does. Under protocol 1.1 no size is sent and `ETXTBSY` is local. Descriptors that
-  1.1.1 opened do not count for `ETXTBSY`.
-- A size update has timeouts: 1 s for the kernel's inode lock, and 5 s for a STORE if `/proc` shows no thread. It also
-  takes a worker that sleeps in the STORE as done, which is wrong if it sleeps before the kernel raises the size.
+- An open file's size can lag if an overwrite returns before another node's extension of that range does.
+- Under protocol 1.1 no size is sent, and `ETXTBSY` and `EDEADLK` are local. Descriptors that 1.1.1 opened do not count for `ETXTBSY`.
+- If `/proc` does not show the thread, a size update assumes that a caller has run after 1 s, and a STORE after 5 s.
 - A `stat` can return the previous attributes while another thread of its node stores new ones, or the previous size of a
   file that is not open, after a `chmod` and during a local `truncate` ([attributes](kernel-attributes.md)). Caching no
   attributes would avoid the first, at the cost of a request per `stat`.
@@ -89,14 +82,12 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 ### Space
 
-- On a full volume, hole punches, `FALLOC_FL_ZERO_RANGE`, and first writes to preallocated or mapped holes take extent
-  nodes from the reserve. Thousands of them, in files whose nodes are all nearly full, can exhaust it, and such calls and
-  large overwrites then fail with `ENOSPC`. A volume that 1.1.1 has filled has only that release's smaller reserve
-  ([preallocation](preallocation.md)).
+- On a full volume, hole punches and `FALLOC_FL_ZERO_RANGE` fail with `ENOSPC` once their extent nodes have nearly used up the
+  reserve. Stores to mapped holes and appends to preallocated blocks can then take the rest, one block per full node, and large overwrites
+  fail too. A volume that 1.1.1 has filled has only that release's smaller reserve ([preallocation](preallocation.md#a-low-reserve)).
 - `unlink` fails after 60 s at the limit of the slot table under protocol 1.1, or if no inode is free to extend it.
   The offline fsck of 1.1.1 takes an extended table for damage ([orphans](orphan-limits.md)).
 - Under protocol 1.1, `fallocate` reserves nothing.
-- `statfs` lags by about 0.1 s, and omits the blocks that are reserved for mapped holes until they are written.
 
 ## Missed targets
 
@@ -118,6 +109,7 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 - Exact times cost about half the rate at which 8 nodes add lasting names to one directory, and a lost node that had the
   times cached stalls such changes until its eviction. The publish comparison in
   `docs/peers.md` has not been repeated ([directory times](directory-times.md)).
+- On Linux 6.6 to 6.15, each `read` of a node with writable pages first inspects its caller in `/proc`. Not measured ([mapped reads](mapped-reads.md)).
 - Each `stat`, `open` or `write` of a file drops all of its writable pages, and its lock moves for the whole file. Three nodes
   reach about 100 locks/s each in `ping_pong -rw -m` ([mappings](coherent-mappings.md)).
 
@@ -154,7 +146,8 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
   Small calls have no priority over bulk writes or the reclaim there.
 - **Reads from the write server.** Each read of a file that many nodes append to moves its lock.
 - **READDIRPLUS**, and the kernel's caches of listings and symbolic links.
-- **Shared pages of mapped assets.** Each `mmap` makes the other mappings of that file on its node fetch their pages again.
+- **Shared pages of mapped assets.** Each `mmap` of a data file makes its other mappings on that node fetch their pages again.
+  Programs and libraries keep theirs ([attempts](page-cache.md#mapped-assets)).
 
 ## Not tested
 
@@ -174,7 +167,6 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 - Name revocation has not run on a kernel without `FUSE_EXPIRE_ONLY`. After a live upgrade from 1.1.1, a kernel before 6.2 that has
   it (EL9) counts as lacking it.
 - The comparison with other filesystems and the pause of a live upgrade were [measured only for 1.1](measurements-1.1.md).
-- xfstests generic/074 has not been run to its end at full size.
 
 ### Gaps in the tests
 

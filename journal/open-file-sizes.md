@@ -66,6 +66,13 @@ The WRITE carries the descriptor's `O_APPEND`, so `pwritev2` with this flag appe
 real append its cached size as the offset. So only a write at another offset needs a look at `/proc`. The lowest possible
 cached size would be the cheaper bound, but it lags after a remote append, and would miss the offsets above it.
 
+## Late callers
+
+The kernel stores the size of a CREATE reply even if a STORE has overtaken it, and holds no inode lock meanwhile. An update now waits until
+that caller has run, by the [same evidence](late-callers.md) as for names, which also replaced a timeout of 1 s. A STORE's thread can
+sleep before it raises the size, for example on the memory map lock, so only a `wchan` of a page lock counts as done.
+A create gains one hash lookup.
+
 ## Cost
 
 | Case | Added |

@@ -50,3 +50,14 @@ page-aligned, so the kernel had split the calls, which is the [documented limit]
 | A writer waits until every cached descriptor is closed | One idle reader would stall it without bound |
 | Only files of one page | They can grow, and the gain is smallest there |
 | A mount option | It would trade wrong data for speed on every file of the mount. An application that accepts the weaker guarantee can use `mmap`, which is cached already |
+
+## Mapped assets
+
+`fuse_file_mmap` drops all pages of the file if the descriptor has `direct_io`. The counts are for `clang-format` and its two libraries on the volume.
+
+| Attempt | Result |
+|---|---|
+| No `direct_io` for `execve`, and for the opens of glibc's loader, recognized by the caller's program counter | Kept. A start reads 0 instead of 66 MiB, with 49 messages to the kernel instead of 735. Those descriptors read only headers. Only a file with pages and `.so` in its name costs a look at `/proc` |
+| Readahead of 1 MiB instead of 128 KiB, to make the refetch cheap | 124 requests instead of 987 for 123 MiB in order, but 100 random loads read 67 MiB instead of 12. Not kept |
+| No `direct_io` for any file that has pages | The experiment above: `read` tears, and is stale on a paused node |
+| `FOPEN_PASSTHROUGH` with `direct_io`, which sends only `mmap` to a backing file on a second, cached mount | Not built. It needs Linux 6.9 and root, applies to all descriptors of an inode, and 1.1.1 could not take over the mount |

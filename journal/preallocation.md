@@ -49,6 +49,13 @@ group reserve grew by that share: 0.05%.
 The flag is set by the first call, not by the finalize, so a volume that never preallocates can always roll
 back. Mapped pages reserve in memory instead: a load from a sparse file must not allocate for good.
 
+## A low reserve
+
+Two writes still took a block from the reserve for good. The first step of an overwrite could split a full leaf, which the second now merges again.
+A write to an unwritten extent in a full node took one too: 400 such files on a volume of 64 MiB made an overwrite of 1 MiB fail. While the reserve
+is low, such a write now fills its whole extent with zeros, so it adds none. That check reads the slot headers, on a full volume only. Extents
+past the end of the file and mapped holes can still split a node.
+
 ## Cost
 
 | Case | Cost |

@@ -42,5 +42,8 @@ seed. An independent review found that (`6511cbb`), and the sweep was repeated.
 - `mapping_on_fenced_node.py` starts `cluster node resume` from a process that has a descriptor on the paused node. The
   child's close of it waits for that node ([file locks](file-locks.md#every-close-sends-flush-12)). It passes when one shell,
   started before the pause, runs both commands.
+  An independent review confirmed that: the child sleeps in `close_range` and `fuse_flush`, and without FLUSH `file_locks.py` cannot pass.
+  The child that runs `pause` also writes the stores back as it closes, so none would be lost. With `killpg` for both steps, all 9
+  evicted trials get `EIO`. `MappingCoherenceTest.LostStoresFailEachWayToPublishTheFile` requires that of all three scenarios, even if `close` is not checked.
 - `stall_after_two_failures.py` pauses the whole disk for 50 s in one of its 15 scenarios, and expects a read to return within 30 s.
   1.1.1 met that by failing the read, which `long_disk_pause.py` forbids. The other 14 scenarios stay under 30 s.
