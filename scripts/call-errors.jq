@@ -15,10 +15,12 @@ def format_time: floor | strftime("%T");
 # The input is one interval of failed calls. Yields nothing if $outages explain it.
 def describe_unexplained_error($outages):
   (if .kind | is_lost_descriptor then descriptor_lifetime else 0 end) as $delay
-  | (if .kind == "sync EIO" then .previous_sync_unix_time // infinite else infinite end) as $sync_time
-  # The first sync of a descriptor after an outage must report a loss, however late it comes.
-  | def is_explained($time):
-      any($outages[]; (.end_time += $delay | contains_time($time))
-                      or ($sync_time <= .end_time and .start_time <= $time));
+  | .kind as $kind | (.previous_sync_unix_time // infinite) as $sync_time
+  # A file must report a loss until its first sync after the outage, however late that comes.
+  | def is_loss_report($time):
+      $sync_time <= .end_time and .start_time <= $time
+      and ($kind == "sync EIO" or (.has_lost_stores and ($kind | IN("read EIO", "write EIO"))));
+    def is_explained($time):
+      any($outages[]; (.end_time += $delay | contains_time($time)) or is_loss_report($time));
     select(is_explained(.first_unix_time) and is_explained(.last_unix_time) | not)
   | "\(.count) x \(.kind) at \(.first_unix_time | format_time)";

@@ -54,7 +54,8 @@ def count_version_changes:
 
 ($faults | group_rounds) as $rounds
 | [inputs | parse_log_line] as $log_lines
-| ($log_lines | map(select(.text | startswith("warning")))) as $evictions
+| ($log_lines | map(select(.text | startswith("warning: node")))) as $evictions
+| ($log_lines | map(select(.text | startswith("warning: stores")))) as $store_losses
 | $farm[0] as $farm | $history[0] as $history | $fsck[0] as $fsck
 
 # The rounds in which each node was killed, crashed, stopped or evicted.
@@ -62,7 +63,9 @@ def count_version_changes:
    | ([(.faults[] | select(.fault | IN("kill", "crash", "stop")) | .nodes[]),
        ($evictions[] | select(.time as $time | $round | contains_time($time)) | .node)]
       | unique[]) as $node
-   | {node: $node, start_time, end_time}] as $outages
+   | {node: $node, start_time, end_time,
+      has_lost_stores: any($store_losses[];
+                           .node == $node and (.time as $time | $round | contains_time($time)))}] as $outages
 
 | [({workload: "farm", nodes: $farm.mounts}, {workload: "history", nodes: $history.nodes})
    | .workload as $workload | .nodes // [] | to_entries[] | .key as $node

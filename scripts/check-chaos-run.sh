@@ -9,8 +9,9 @@ cd "$1"
 touch fsck.json
 
 # A node writes the first kind of line whenever it loses its membership.
+line_pattern="warning: node '.*' joins again|warning: stores .* are lost|error: "
 verdict=$(
-  { grep -HE "^[-0-9]+ [0-9:.]+ (warning: node '.*' joins again|error: )" logs/node-*.log || (($? == 1)); } |
+  { grep -HE "^[-0-9]+ [0-9:.]+ ($line_pattern)" logs/node-*.log || (($? == 1)); } |
     jq -R -n -r -L "${program%/*}" -f "$program" \
       --slurpfile faults faults.jsonl --slurpfile farm farm.json \
       --slurpfile history history.json --slurpfile fsck fsck.json --rawfile chaos_log chaos.log \

@@ -14,7 +14,7 @@ struct CallErrorInterval {
   WallTime first_time;
   WallTime last_time;
   uint64_t count = 0;
-  // A failed sync reports a loss at any time since the previous open or sync of its descriptor.
+  // A sync or an access to a mapping reports any loss since the node's previous sync of that file.
   // This is the latest of those times.
   std::optional<WallTime> previous_sync_time;
 };

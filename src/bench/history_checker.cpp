@@ -38,7 +38,6 @@ void count_access(HistoryAction action, HistoryWorkloadSummary& workload) {
 // Requires events in the order of their end times.
 void summarize_calls(EventSpan events, HistoryVerdict& verdict) {
   std::map<std::tuple<uint32_t, HistoryWorkload, uint64_t>, WallTime> sync_times;
-  std::map<std::pair<uint32_t, HistoryWorkload>, WallTime> failure_times;
   for (const HistoryEvent& event : events) {
     const uint64_t node_count = event.action == HistoryAction::kStart ? event.argument : 0;
     verdict.nodes.resize(std::max<size_t>({verdict.nodes.size(), event.node + 1, node_count}));
@@ -58,13 +57,12 @@ void summarize_calls(EventSpan events, HistoryVerdict& verdict) {
                                    event.object));
     }
     std::optional<WallTime> previous_sync_time;
-    if (event.action == HistoryAction::kSync) {
-      // A client opens all its files again after a failed sync.
-      WallTime& failure_time = failure_times[{event.node, event.workload}];
-      previous_sync_time = std::max(
-          failure_time,
-          std::exchange(sync_times[{event.node, event.workload, event.object}], event.start_time));
-      failure_time = event.error_code != 0 ? event.start_time : failure_time;
+    const bool is_mapping = event.workload == HistoryWorkload::kMapping;
+    if (is_mapping || event.action == HistoryAction::kSync) {
+      const uint64_t file = is_mapping ? event.object / kMappedRegistersPerFile : event.object;
+      WallTime& sync_time = sync_times[{event.node, event.workload, file}];
+      previous_sync_time = sync_time;
+      sync_time = event.action == HistoryAction::kSync ? event.start_time : sync_time;
     }
     if (event.error_code != 0) {
       add_call_error(node.errors, get_name(event.action), event.error_code, event.end_time,

@@ -11,6 +11,9 @@
 
 namespace rollfs {
 
+// This many consecutive objects of HistoryWorkload::kMapping are in one file.
+inline constexpr uint64_t kMappedRegistersPerFile = 6;
+
 inline constexpr uint32_t kMaximumHistoryNodeCount = 4096;
 
 enum class HistoryWorkload : uint8_t {

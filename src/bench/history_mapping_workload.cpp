@@ -21,7 +21,7 @@ class MappingClient : public ChildClient {
   Result<> create_files() override {
     TRY(get_file(kProbeObject, kHistoryCreateFlags));
     for (uint64_t object = 0; object < get_register_count(); ++object) {
-      BenchFile& file = *TRY(get_file(object / kRegistersPerFile, kHistoryCreateFlags));
+      BenchFile& file = *TRY(get_file(object / kMappedRegistersPerFile, kHistoryCreateFlags));
       TRY(record_call(
           {.action = HistoryAction::kWrite, .object = object, .value = kInitialValue}, [&] {
             return file.write_at(get_offset(object), std::as_bytes(std::span(&kInitialValue, 1)));
@@ -55,9 +55,8 @@ class MappingClient : public ChildClient {
   }
 
  private:
-  static constexpr uint64_t kRegistersPerFile = 6;
   static constexpr uint64_t kRegisterStride = 1360;
-  static constexpr size_t kMappingSize = kRegistersPerFile * kRegisterStride;
+  static constexpr size_t kMappingSize = kMappedRegistersPerFile * kRegisterStride;
   static constexpr uint64_t kProbeObject = UINT32_MAX;
   static constexpr int kAccessesPerStep = 3;
   static constexpr double kMappedAccessProbability = 0.7;
@@ -73,11 +72,11 @@ class MappingClient : public ChildClient {
   };
 
   [[nodiscard]] uint64_t get_register_count() const {
-    return get_shared_file_count() * kRegistersPerFile;
+    return get_shared_file_count() * kMappedRegistersPerFile;
   }
 
   static off_t get_offset(uint64_t object) {
-    return static_cast<off_t>(object % kRegistersPerFile * kRegisterStride);
+    return static_cast<off_t>(object % kMappedRegistersPerFile * kRegisterStride);
   }
 
   static uint64_t* get_address(const MappedFile& file, uint64_t object) {
@@ -101,7 +100,7 @@ class MappingClient : public ChildClient {
   }
 
   Result<MappedFile*> get_mapped_file(uint64_t object) {
-    const uint64_t file_index = object / kRegistersPerFile;
+    const uint64_t file_index = object / kMappedRegistersPerFile;
     if (!files_.contains(file_index)) {
       MappedFile file{.is_writable = (file_index + get_context().node) % 3 != 0};
       file.descriptor = TRY(get_child_descriptor(file_index, file.is_writable ? O_RDWR : O_RDONLY));
@@ -123,11 +122,11 @@ class MappingClient : public ChildClient {
 
   Result<> access_registers() {
     const uint64_t first_object =
-        get_random().generate_below(get_shared_file_count()) * kRegistersPerFile;
+        get_random().generate_below(get_shared_file_count()) * kMappedRegistersPerFile;
     MappedFile& file = *TRY(get_mapped_file(first_object));
     for (int index = 0; index < kAccessesPerStep; ++index) {
       TRY(probe_daemon());
-      const uint64_t object = first_object + get_random().generate_below(kRegistersPerFile);
+      const uint64_t object = first_object + get_random().generate_below(kMappedRegistersPerFile);
       const bool uses_mapping = get_random().generate_bool(kMappedAccessProbability);
       if (file.is_writable && get_random().generate_bool(kHistoryWriteProbability)) {
         TRY(write_register(file, object, uses_mapping && file.is_shared));

@@ -137,6 +137,19 @@ TEST_F(ChaosVerdictTest, AcceptsALateSyncErrorOnlyFromTheFirstSyncAfterAnOutage)
   expect_failure("history on healthy node 2: 1 x sync EIO");
 }
 
+TEST_F(ChaosVerdictTest, AcceptsALateErrorOfAMappingOnlyAfterLostStores) {
+  const auto set_read_error = [&](Duration previous_sync_time) {
+    history_["nodes"][1]["errors"] = make_errors_json(
+        {{"read EIO", WallTime(500s), WallTime(500s), 1, WallTime(previous_sync_time)}});
+  };
+  set_read_error(190s);
+  expect_failure("history on healthy node 1: 1 x read EIO");
+  logs_.at(1) += "1970-01-01 00:03:50.600000 warning: stores to a mapping of inode 7 are lost\n";
+  EXPECT_EQ(run_check(), 0) << read_file(volume_ / "verdict.txt");
+  set_read_error(260s);
+  expect_failure("history on healthy node 1: 1 x read EIO");
+}
+
 TEST_F(ChaosVerdictTest, RejectsErrorOnPausedNodeThatWasNotEvicted) {
   logs_.at(1).clear();
   set_error(farm_["mounts"][1], "write EIO", 230s, 230s);
