@@ -399,12 +399,12 @@ class AssembledFilesystem final : public ClusterFilesystem {
   OrphanReclaimer orphans_{volume_, table_, space_, inodes_, references_, files_, directories_};
   SlotAdopter adopter_{volume_, table_, space_, orphans_};
   AttributeOperations attributes_{volume_, space_, inodes_, files_, directories_, times_, sharing_};
-  HandleOperations handles_{inodes_, references_, attributes_};
   XattrOperations xattrs_{volume_, space_, inodes_};
   WalkPrefetcher prefetcher_{volume_, inodes_, files_, directories_};
   NameResolver resolver_{volume_,  inodes_,     references_, buckets_,   directories_,
                          sharing_, attributes_, orphans_,    predictor_, prefetcher_};
   DirectoryWatcher watcher_{volume_, inodes_, references_, directories_};
+  HandleOperations handles_{inodes_, references_, attributes_, watcher_};
   NamespaceServices services_{volume_,  space_,       inodes_, references_, files_,
                               buckets_, directories_, times_,  sharing_,    scratch_,
                               orphans_, resolver_,    watcher_};

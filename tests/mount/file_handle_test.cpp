@@ -2,6 +2,8 @@
 #include <sys/mman.h>
 #include <sys/mount.h>
 
+#include <thread>
+
 #include "fuse/protocol/node_id.h"
 #include "mount/cluster_fixture.h"
 
@@ -125,6 +127,23 @@ TEST_F(FileHandleTest, HandlesOfAnotherNodeFollowRenames) {
   EXPECT_EQ(read_all(open_handle(file)), "data");
   EXPECT_EQ(get_descriptor_path(open_handle(directory)), get_path(1, "new/moved"));
   EXPECT_EQ(get_handle(get_path(1, "link")), file);
+}
+
+TEST_F(FileHandleTest, DirectoryIsFoundWhileAnotherNodeMovesIt) {
+  std::filesystem::create_directories(get_path(0, "a/directory"));
+  std::filesystem::create_directory(get_path(0, "b"));
+  const Handle directory = get_handle(get_path(0, "a/directory"));
+  std::atomic<size_t> move_count = 0;
+  const std::jthread mover([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); move_count += 2) {
+      std::filesystem::rename(get_path(0, "a/directory"), get_path(0, "b/directory"));
+      std::filesystem::rename(get_path(0, "b/directory"), get_path(0, "a/directory"));
+    }
+  });
+  while (move_count < 100) {
+    evict_inodes();
+    ASSERT_EQ(get_handle_error(directory), 0);
+  }
 }
 
 TEST_F(FileHandleTest, HandlesOfRemovedFilesAreStale) {

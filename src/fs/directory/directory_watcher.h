@@ -22,6 +22,8 @@ class DirectoryWatcher : private LockHooks, private DirectoryLocator {
   // Takes the lock of a referenced directory, and follows a rename that has preceded the grant.
   // Keeps `pin`, from KernelCache::pin_name(), until then.
   void start_following(InodeId id, std::shared_ptr<void> pin);
+  // The same, but returns when the kernel has looked the directory up.
+  Task<> follow_directory(InodeId id, std::shared_ptr<void> pin);
   // Ends the background work.
   void stop();
 
@@ -31,7 +33,6 @@ class DirectoryWatcher : private LockHooks, private DirectoryLocator {
                                         LockValue& value) override;
   Task<Result<DirectoryLocation>> locate_directory(InodeId id, std::string likely_name) override;
 
-  Task<> follow_directory(InodeId id, std::shared_ptr<void> pin);
   Task<Result<bool>> has_entry(const LockedDirectory& parent, std::string_view name, InodeId id);
 
   Volume& volume_;

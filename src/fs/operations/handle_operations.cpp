@@ -14,6 +14,12 @@ Task<Result<Entry>> HandleOperations::lookup_inode(InodeId id) {
   InodeReference reference;
   if (id != kRootInode) {
     reference = CO_TRY(co_await references_.acquire(id));
+    // The kernel would search the parent itself, and give ESTALE if a rename came in between
+    // (reconnect_one() in fs/exportfs/expfs.c).
+    const InodeFields fields = CO_TRY(co_await inodes_.read_stat_fields(id));
+    if (S_ISDIR(fields.mode)) {
+      co_await watcher_.follow_directory(id, /*pin=*/nullptr);
+    }
   }
   const Attributes attributes = CO_TRY(co_await attributes_.get_attributes(id));
   if (attributes.link_count == 0) {

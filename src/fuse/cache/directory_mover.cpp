@@ -76,8 +76,9 @@ Task<Result<>> DirectoryMover::start_move(std::shared_ptr<NamePin> pin, Director
   const InodeId id = pin->directory;
   DirectoryLocation location = CO_TRY(co_await locate_directory(id, locator));
   Name target{dependencies_.table.find_inode(location.parent), location.name};
+  // The directory of a file handle is looked up before the kernel has it.
   if (const Name* name = find_name(id);
-      dependencies_.table.find_inode(id) == 0 ||
+      (dependencies_.table.find_inode(id) == 0 && !dependencies_.table.is_exported()) ||
       (name != nullptr && *name == target && pin->names.size() <= 1 && !has_outdated_name(id))) {
     co_return {};
   }
