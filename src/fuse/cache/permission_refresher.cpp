@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "fuse/cache/inode_paths.h"
 #include "fuse/process/internal_call.h"
+#include "fuse/process/thread_sampling.h"
 
 namespace rollfs {
 namespace {
@@ -13,9 +14,11 @@ constexpr int kDiscardCountBeforeForcing = 2;
 // Applies only if this daemon may not force the attributes.
 constexpr int kMaxDiscardCount = 500;
 constexpr Duration kRetryDelay = 500us;
-// Applies while the worker waits in the kernel, for a lock on its path that a caller holds.
-constexpr Duration kKernelLockTimeout = 1s;
 constexpr Duration kJobPollInterval = 1ms;
+// The worker can wait in the kernel for a lock on its path that a caller holds. Elapsed time does
+// not prove that on a busy CPU, so this many consecutive polls must find it asleep without a
+// request.
+constexpr int kMaxBlockedPollCount = 1000;
 
 }  // namespace
 
@@ -79,16 +82,15 @@ Task<> PermissionRefresher::run_refresh(KernelInodeId inode, std::shared_ptr<Ref
   const auto outcome = std::make_shared<RefetchOutcome>(RefetchOutcome::kDiscarded);
   const std::shared_ptr<WorkerThreads::Job> job = dependencies_.workers.start_job(
       [file, refresh, outcome] { *outcome = repeat_refetch(file, *refresh); });
-  TimePoint deadline = loop.get_time() + kKernelLockTimeout;
-  for (bool is_forcing = false; !job->is_finished() && loop.get_time() < deadline;) {
+  int blocked_poll_count = 0;
+  for (bool is_forcing = false; !job->is_finished() && blocked_poll_count < kMaxBlockedPollCount;) {
     if (refresh->discard_count >= kDiscardCountBeforeForcing && !std::exchange(is_forcing, true)) {
       count_probe("fuse.permissions_forced");
       dependencies_.workers.start_job(
           [file, refresh] { refresh->forced_outcome = force_attributes(file); });
     }
-    co_await job->wait_until(loop.get_time() + kJobPollInterval);
-    if (refresh->thread_id == 0 || has_running_request(*refresh)) {
-      deadline = loop.get_time() + kKernelLockTimeout;
+    if (!co_await job->wait_until(loop.get_time() + kJobPollInterval)) {
+      blocked_poll_count = co_await is_worker_blocked(*refresh) ? blocked_poll_count + 1 : 0;
     }
   }
   // After a second change, the reply that the kernel has stored need not be the last one. For an
@@ -102,6 +104,15 @@ Task<> PermissionRefresher::run_refresh(KernelInodeId inode, std::shared_ptr<Ref
   refreshes_.erase(inode);
   refresh->is_finished = true;
   refresh->finished.notify_all();
+}
+
+Task<bool> PermissionRefresher::is_worker_blocked(const Refresh& refresh) const {
+  if (refresh.thread_id == 0 || has_running_request(refresh)) {
+    co_return false;
+  }
+  const std::optional<ThreadActivity> activity =
+      co_await sample_thread_activity(dependencies_.workers, refresh.thread_id, TimePoint::max());
+  co_return !activity || !activity->is_runnable;
 }
 
 bool PermissionRefresher::has_running_request(const Refresh& refresh) const {

@@ -46,6 +46,7 @@ class PermissionRefresher {
   static RefetchOutcome repeat_refetch(const MountedFile& file, Refresh& refresh);
   Task<> wait_for_refresh(KernelInodeId inode);
   Task<> run_refresh(KernelInodeId inode, std::shared_ptr<Refresh> refresh);
+  [[nodiscard]] Task<bool> is_worker_blocked(const Refresh& refresh) const;
   [[nodiscard]] bool has_running_request(const Refresh& refresh) const;
 
   Dependencies dependencies_;
