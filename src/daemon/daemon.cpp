@@ -15,6 +15,7 @@
 #include "node/mount_table.h"
 #include "node/node_commands.h"
 #include "runtime/combinators.h"
+#include "runtime/cpu_binder.h"
 
 namespace rollfs {
 namespace {
@@ -41,6 +42,14 @@ void lock_memory() {
   const rlimit unlimited{RLIM_INFINITY, RLIM_INFINITY};
   const bool is_unlimited = ::setrlimit(RLIMIT_MEMLOCK, &unlimited) == 0;
   ::mlockall(MCL_CURRENT | MCL_ONFAULT | (is_unlimited ? MCL_FUTURE : 0));
+}
+
+// The daemons of one machine get consecutive indexes. The first is arbitrary instead of 0, because
+// CPU 0 often handles the most interrupts.
+size_t choose_cpu_index(dev_t device_number) {
+  std::set<dev_t> devices = list_rollfs_devices();
+  const auto own_entry = devices.insert(device_number).first;
+  return minor(*devices.begin()) + std::distance(devices.begin(), own_entry);
 }
 
 std::optional<Duration> get_request_timeout(const MountOptions& options) {
@@ -96,7 +105,12 @@ Daemon::Daemon(const DaemonContext& context, DaemonConfiguration configuration,
       loop_(reactor_->get_environment().loop),
       workers_(*reactor_) {}
 
+void Daemon::enable_cpu_binding() {
+  cpu_binder_ = start_cpu_binder(std::bind_front(choose_cpu_index, device_number_));
+}
+
 Result<> Daemon::run() {
+  enable_cpu_binding();
   Result<> result = reactor_->run(serve_and_leave());
   inspection_.reset();
   freezer_.reset();
@@ -199,7 +213,11 @@ Task<Result<nlohmann::json>> Daemon::upgrade_node(ControlRequest request) {
     co_return make_error(EBUSY, "cannot upgrade to {}: the volume is frozen", binary);
   }
   is_upgrading_ = true;
-  const ScopeExit end_upgrade([this] { is_upgrading_ = false; });
+  cpu_binder_ = {};
+  const ScopeExit end_upgrade([this] {
+    is_upgrading_ = false;
+    enable_cpu_binding();
+  });
   co_return Failure(co_await hand_over_mount(*this, binary, request.connection));
 }
 

@@ -7,7 +7,9 @@
 
 #include <array>
 #include <cstdlib>
+#include <fstream>
 #include <memory>
+#include <sstream>
 
 #include "base/file_descriptor.h"
 
@@ -55,6 +57,23 @@ Result<std::vector<MountEntry>> list_rollfs_mounts() {
     }
   }
   return mounts;
+}
+
+std::set<dev_t> list_rollfs_devices() {
+  const std::string type_field = fmt::format(" - {} ", kFilesystemType);
+  std::set<dev_t> devices;
+  std::ifstream lines("/proc/self/mountinfo");
+  for (std::string line; std::getline(lines, line);) {
+    unsigned mount_id = 0;  // That of the parent follows it.
+    unsigned major_number = 0;
+    unsigned minor_number = 0;
+    char colon = 0;
+    if (line.find(type_field) != std::string::npos &&
+        std::istringstream(line) >> mount_id >> mount_id >> major_number >> colon >> minor_number) {
+      devices.insert(makedev(major_number, minor_number));
+    }
+  }
+  return devices;
 }
 
 std::vector<std::filesystem::path> list_mountpoints_of(const std::filesystem::path& path) {

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,8 @@ Result<std::string> resolve_mountpoint(const std::filesystem::path& mountpoint);
 
 // Lists the rollfs mounts of this mount namespace. Sends no request to any of them.
 Result<std::vector<MountEntry>> list_rollfs_mounts();
+// Returns their device numbers, or none on failure. Resolves no path, so it cannot block.
+std::set<dev_t> list_rollfs_devices();
 
 // Returns the mountpoints of the rollfs filesystem that contains `path`, bind mounts included.
 std::vector<std::filesystem::path> list_mountpoints_of(const std::filesystem::path& path);
