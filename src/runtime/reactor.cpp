@@ -2,9 +2,8 @@
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
-#include <sys/syscall.h>
+#include <sys/timerfd.h>
 
 #include <array>
 #include <mutex>
@@ -22,7 +21,6 @@ namespace rollfs {
 namespace {
 
 constexpr size_t kMaxEventsPerPoll = 256;
-constexpr Duration kMaxPollTimeout = 1h;
 
 class EpollWatch final : public DescriptorWatch {
  public:
@@ -49,10 +47,11 @@ class EpollWatch final : public DescriptorWatch {
 
 class EpollReactor final : public Reactor {
  public:
-  EpollReactor(FileDescriptor epoll, FileDescriptor post_event)
-      : epoll_(std::move(epoll)), post_event_(std::move(post_event)) {}
+  EpollReactor(FileDescriptor epoll, FileDescriptor timer, FileDescriptor post_event)
+      : epoll_(std::move(epoll)), timer_(std::move(timer)), post_event_(std::move(post_event)) {}
 
   Result<> start() {
+    timer_watch_ = TRY(add_watch(timer_.get(), EPOLLIN));
     post_watch_ = TRY(add_watch(post_event_.get(), EPOLLIN));
     tasks_.spawn(run_posted_functions());
     return {};
@@ -86,7 +85,6 @@ class EpollReactor final : public Reactor {
   void enable_polling() override { poll_policy_.emplace(); }
 
   Result<> run(Task<Result<>> task) override {
-    ::prctl(PR_SET_TIMERSLACK, 1UL);  // The default of 50 us would delay every short timer.
     std::optional<Result<>> result;
     WaitQueue completed;
     TaskScope scope(loop_);
@@ -115,32 +113,42 @@ class EpollReactor final : public Reactor {
     const TimePoint start_time = clock_.get_time();
     const TimePoint deadline = loop_.get_next_deadline().value_or(TimePoint::max());
     if (loop_.has_ready_tasks() || deadline <= start_time) {
-      TRY(poll_descriptors(0s));
+      TRY(poll_descriptors(/*may_block=*/false));
       return start_time;
     }
-    const Duration timeout = std::min(deadline, start_time + kMaxPollTimeout) - start_time;
-    const Duration poll_duration =
-        poll_policy_ && poll_policy_->should_poll() ? PollPolicy::kMaxPollDuration : 0s;
-    Duration elapsed = 0s;
-    for (bool has_events = false; !has_events && elapsed < timeout;) {
-      has_events = TRY(poll_descriptors(elapsed < poll_duration ? 0s : timeout - elapsed));
-      elapsed = clock_.get_time() - start_time;
+    const bool should_poll = poll_policy_ && poll_policy_->should_poll();
+    const TimePoint sleep_time = start_time + (should_poll ? PollPolicy::kMaxPollDuration : 0s);
+    TimePoint now = start_time;
+    for (bool has_events = false; !has_events && now < deadline; now = clock_.get_time()) {
+      const bool may_block = now >= sleep_time;
+      if (may_block) {
+        set_timer(deadline);
+      }
+      has_events = TRY(poll_descriptors(may_block));
     }
     if (poll_policy_) {
-      poll_policy_->record_wait(elapsed);
+      poll_policy_->record_wait(now - start_time);
     }
-    return start_time + elapsed;
+    return now;
   }
 
-  // Returns true if any descriptor had an event within `timeout`.
-  Result<bool> poll_descriptors(Duration timeout) {
-    const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  // Most sleeps end with an event and leave the deadline as it is. A timeout of epoll would start
+  // and cancel a kernel timer for each of them. Each expiry is an edge, so nothing reads the timer.
+  void set_timer(TimePoint deadline) {
+    if (std::exchange(timer_deadline_, deadline) != deadline) {
+      const Duration time = deadline.time_since_epoch();
+      const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
+      CHECK(::timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+    }
+  }
+
+  // Returns true if any descriptor had an event.
+  Result<bool> poll_descriptors(bool may_block) {
     std::array<epoll_event, kMaxEventsPerPoll> events;
-    // glibc 2.34 has no function for it.
-    const long event_count = ::syscall(SYS_epoll_pwait2, epoll_.get(), events.data(), events.size(),
-                                       &timeout_spec, nullptr, 0);
+    const int event_count =
+        ::epoll_wait(epoll_.get(), events.data(), events.size(), may_block ? -1 : 0);
     if (event_count < 0 && errno != EINTR) {
-      return make_system_error("epoll_pwait2 (requires Linux 5.11)");
+      return make_system_error("epoll_wait");
     }
     for (int index = 0; index < event_count; ++index) {
       static_cast<EpollWatch*>(events[index].data.ptr)->handle_events(events[index].events);
@@ -163,6 +171,9 @@ class EpollReactor final : public Reactor {
   }
 
   FileDescriptor epoll_;
+  FileDescriptor timer_;
+  std::unique_ptr<DescriptorWatch> timer_watch_;
+  TimePoint timer_deadline_;
   std::optional<PollPolicy> poll_policy_;
   SystemClock clock_;
   SecureRandom random_;
@@ -193,11 +204,16 @@ Result<std::unique_ptr<Reactor>> Reactor::create() {
   if (!epoll.is_valid()) {
     return make_system_error("epoll_create1");
   }
+  FileDescriptor timer(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
+  if (!timer.is_valid()) {
+    return make_system_error("timerfd_create");
+  }
   FileDescriptor post_event(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!post_event.is_valid()) {
     return make_system_error("eventfd");
   }
-  auto reactor = std::make_unique<EpollReactor>(std::move(epoll), std::move(post_event));
+  auto reactor =
+      std::make_unique<EpollReactor>(std::move(epoll), std::move(timer), std::move(post_event));
   TRY(reactor->start());
   return reactor;
 }
