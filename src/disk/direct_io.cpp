@@ -143,6 +143,20 @@ class CommandQueue {
   TaskScope tasks_;
 };
 
+// Returns a buffer of `size` bytes that starts with `data`.
+Buffer make_aligned_buffer(const BufferList& data, size_t size, size_t alignment) {
+  if (data.size() == 1 &&
+      reinterpret_cast<uintptr_t>(data.front().get_span().data()) % alignment == 0) {
+    return data.front();
+  }
+  Buffer buffer = Buffer::allocate_aligned(size, alignment);
+  std::byte* output = buffer.get_mutable_span().data();
+  for (const Buffer& part : data) {
+    output = std::ranges::copy(part.get_span(), output).out;
+  }
+  return buffer;
+}
+
 class QueuedDirectIo final : public DirectIo {
  public:
   QueuedDirectIo(std::unique_ptr<CommandQueue> small_queue,
@@ -188,11 +202,7 @@ class QueuedDirectIo final : public DirectIo {
     command->offset = offset;
     command->slot_count = slot_count;
     if (size > 0) {
-      command->buffer = Buffer::allocate_aligned(size, sector_size_);
-    }
-    std::byte* output = command->buffer.get_mutable_span().data();
-    for (const Buffer& part : data) {
-      output = std::ranges::copy(part.get_span(), output).out;
+      command->buffer = make_aligned_buffer(data, size, sector_size_);
     }
     const int64_t result = co_await queue.execute_command(command);
     if (result < 0) {

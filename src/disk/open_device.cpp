@@ -1,6 +1,7 @@
 #include "disk/open_device.h"
 
 #include "base/probe.h"
+#include "base/scope_exit.h"
 #include "base/stream_detector.h"
 #include "disk/command_channel.h"
 #include "disk/kernel_device.h"
@@ -9,6 +10,8 @@ namespace rollfs {
 namespace {
 
 constexpr uint64_t kMaxSmallTransferSize = 4 * kKiB;
+// The bytes that one thread transfers before the next one is worth its wakeup.
+constexpr uint64_t kLaneStride = kMiB;
 // The delay doubles, so the attempts span 511 ms.
 constexpr int kMaxAttemptCount = 10;
 constexpr Duration kFirstRetryDelay = 1ms;
@@ -171,10 +174,12 @@ class TcpBlockDevice final : public BlockDevice {
     if (transfer_size <= kMaxSmallTransferSize) {
       return small_channel_;
     }
-    if (!stream_detector_.record_transfer(transfer_size, loop_.get_time())) {
+    if (!stream_detector_.record_transfer(transfer_size, loop_.get_time()) ||
+        pending_size_ <= kLaneStride) {
       return bulk_channel_;
     }
-    const size_t index = stream_command_count_++ % kStreamLaneCount;
+    const size_t index =
+        std::exchange(stream_size_, stream_size_ + transfer_size) / kLaneStride % kStreamLaneCount;
     std::unique_ptr<CommandChannel>& channel = stream_channels_.at(index);
     if (!channel) {
       channel = bulk_channel_.create_stream_channel(index);
@@ -189,6 +194,8 @@ class TcpBlockDevice final : public BlockDevice {
       co_return Reply{make_error(EINVAL, "transfer of {} bytes exceeds the maximum of {} bytes",
                                  transfer_size, kMaxTransferSize)};
     }
+    pending_size_ += transfer_size;
+    const ScopeExit end_transfer([&] { pending_size_ -= transfer_size; });
     CommandChannel& channel = select_channel(transfer_size);
     Duration delay = kFirstRetryDelay;
     for (int attempt = 1;; ++attempt, delay *= 2) {
@@ -226,7 +233,8 @@ class TcpBlockDevice final : public BlockDevice {
   CommandChannel bulk_channel_;
   std::array<std::unique_ptr<CommandChannel>, kStreamLaneCount> stream_channels_;
   StreamDetector stream_detector_;
-  size_t stream_command_count_ = 0;
+  uint64_t stream_size_ = 0;
+  uint64_t pending_size_ = 0;  // Of all transfers.
   Mutex reservation_mutex_;
   UnflushedWrites unflushed_writes_;
 };

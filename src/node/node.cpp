@@ -453,7 +453,7 @@ class RejoiningNode final : public Node {
   }
 
   Environment get_peer_environment() {
-    return {environment_.loop, *peer_network_, environment_.random};
+    return {environment_.loop, *peer_network_, environment_.random, environment_.reactor};
   }
 
   [[nodiscard]] TimePoint get_time() const { return environment_.loop.get_time(); }

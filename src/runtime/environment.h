@@ -13,7 +13,7 @@ struct Environment {
   EventLoop& loop;
   Network& network;
   Random& random;
-  Reactor* reactor = nullptr;  // Only for opening a block device. Null in the simulator.
+  Reactor* reactor = nullptr;  // For block devices and worker threads. Null in the simulator.
 };
 
 }  // namespace rollfs

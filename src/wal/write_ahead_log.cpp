@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "base/checksum.h"
 #include "base/log.h"
 #include "base/probe.h"
 #include "runtime/combinators.h"
@@ -17,6 +16,8 @@ constexpr uint64_t kMaxDataWriteSize = 256 * kKiB;
 constexpr uint64_t kMaxEntriesInFlight = 4;
 constexpr uint64_t kMaxBulkStagedSize = 2 * kMiB;
 constexpr uint64_t kMaxStagedSize = 2 * kMaxBulkStagedSize;
+constexpr uint64_t kMinDelayedStagedSize = 512 * kKiB;
+constexpr Duration kMaxCancellationDelay = 1ms;
 // Sectors reach home this soon, so that a later downconversion usually has nothing to write.
 constexpr Duration kCheckpointInterval = 1s;
 
@@ -129,7 +130,6 @@ void WriteAheadLog::stage_blocks(BlockNumber first_block, const Buffer& data) {
     }
     StagedBlocks& staged = staged_blocks_.back();
     staged.checksum.block_count += part.size() / kBlockSize;
-    staged.checksum.checksum = compute_checksum(part.get_span(), staged.checksum.checksum);
     staged.data.push_back(std::move(part));
   }
   staged_size_ += data.size();
@@ -181,6 +181,21 @@ void WriteAheadLog::start_commit() {
 void WriteAheadLog::advance_periodic_commit(Duration max_advance) {
   if (commit_deadline_ && *commit_deadline_ <= environment_.loop.get_time() + max_advance) {
     start_commit();
+  }
+}
+
+void WriteAheadLog::expect_cancellation() {
+  if (!cancellation_deadline_) {
+    cancellation_deadline_ = environment_.loop.get_time() + kMaxCancellationDelay;
+  }
+}
+
+void WriteAheadLog::end_cancellation_wait() {
+  if (staged_size_ < kMinDelayedStagedSize) {
+    cancellation_deadline_.reset();
+  } else if (cancellation_deadline_) {
+    cancellation_deadline_ = TimePoint::min();
+    committer_wakeup_.notify_all();
   }
 }
 
@@ -242,6 +257,9 @@ Task<> WriteAheadLog::run_committer() {
   while (!failure_) {
     if (!commit_deadline_ || !can_seal()) {
       co_await committer_wakeup_.wait();
+    } else if (cancellation_deadline_ && staged_size_ >= kMinDelayedStagedSize &&
+               environment_.loop.get_time() < *cancellation_deadline_) {
+      co_await committer_wakeup_.wait_until(*cancellation_deadline_);
     } else if ((is_commit_started_ && durable_sequence_ == next_sequence_ - 1) ||
                environment_.loop.get_time() >= *commit_deadline_) {
       seal_transaction();
@@ -271,15 +289,18 @@ void WriteAheadLog::seal_transaction() {
   }
   updated_sectors_.clear();
   std::vector<Task<Result<>>> writes;
-  for (StagedBlocks& staged : std::exchange(staged_blocks_, {})) {
+  std::vector<StagedBlocks> staged_blocks = std::exchange(staged_blocks_, {});
+  const bool has_checksums = checksummer_.try_compute_inline(staged_blocks, staged_size_);
+  for (const StagedBlocks& staged : staged_blocks) {
     entry.blocks.push_back(staged.checksum);
-    writes.push_back(disk_.write(staged.checksum.first_block * kBlockSize, std::move(staged.data),
-                                 Durability::kDurable));
+    writes.push_back(
+        disk_.write(staged.checksum.first_block * kBlockSize, staged.data, Durability::kDurable));
   }
   change_count_ = 0;
   staged_size_ = 0;
   commit_deadline_.reset();
   is_commit_started_ = false;
+  cancellation_deadline_.reset();
   ++seal_count_;
   commit_progress_.notify_all();
   if (entry.updates.empty() && entry.blocks.empty()) {
@@ -289,12 +310,10 @@ void WriteAheadLog::seal_transaction() {
   const uint64_t ring_size = get_log_ring_size(superblock_);
   const Buffer encoded = Buffer::copy_from(encode_log_entry(entry, superblock_));
   CHECK(head_position_ + encoded.size() - header_.tail_position <= ring_size);
-  for (size_t position = 0; position < encoded.size();) {
-    const uint64_t ring_position = (head_position_ + position) % ring_size;
-    const size_t size = std::min(encoded.size() - position, ring_size - ring_position);
-    writes.push_back(disk_.write(get_log_ring_offset(superblock_, slot_) + ring_position,
-                                 {encoded.slice(position, size)}, Durability::kDurable));
-    position += size;
+  if (has_checksums) {
+    add_ring_writes(head_position_, encoded, writes);
+  } else {
+    writes.push_back(checksum_and_write(entry, std::move(staged_blocks), head_position_));
   }
   const bool was_empty = head_position_ == header_.tail_position;
   head_position_ += encoded.size();
@@ -303,6 +322,27 @@ void WriteAheadLog::seal_transaction() {
     checkpointer_wakeup_.notify_all();
   }
   tasks_.spawn(write_entry(entry.sequence, entry.durable_sequence, std::move(writes)));
+}
+
+// The checksums do not affect the size of the entry.
+Task<Result<>> WriteAheadLog::checksum_and_write(LogEntry entry, std::vector<StagedBlocks> staged,
+                                                 uint64_t position) {
+  entry.blocks = co_await checksummer_.compute_on_worker(std::move(staged));
+  std::vector<Task<Result<>>> writes;
+  add_ring_writes(position, Buffer::copy_from(encode_log_entry(entry, superblock_)), writes);
+  co_return co_await run_all(environment_.loop, std::move(writes));
+}
+
+void WriteAheadLog::add_ring_writes(uint64_t position, const Buffer& encoded_entry,
+                                    std::vector<Task<Result<>>>& writes) {
+  const uint64_t ring_size = get_log_ring_size(superblock_);
+  for (size_t offset = 0; offset < encoded_entry.size();) {
+    const uint64_t ring_position = (position + offset) % ring_size;
+    const size_t size = std::min(encoded_entry.size() - offset, ring_size - ring_position);
+    writes.push_back(disk_.write(get_log_ring_offset(superblock_, slot_) + ring_position,
+                                 {encoded_entry.slice(offset, size)}, Durability::kDurable));
+    offset += size;
+  }
 }
 
 Task<> WriteAheadLog::write_entry(uint64_t sequence, uint64_t vouched_sequence,

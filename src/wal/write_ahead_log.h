@@ -8,6 +8,7 @@
 #include "format/log_entry.h"
 #include "runtime/environment.h"
 #include "runtime/task_scope.h"
+#include "wal/block_checksummer.h"
 #include "wal/metadata_device.h"
 
 namespace rollfs {
@@ -108,6 +109,10 @@ class WriteAheadLog {
   void start_commit();
   // The same, if the periodic commit is at most `max_advance` away.
   void advance_periodic_commit(Duration max_advance);
+  // The next call may cancel the last change, as an unlink does a create. Until then, or for 1 ms
+  // per transaction, large writes wait for their commit, so that the call need not wait for theirs.
+  void expect_cancellation();
+  void end_cancellation_wait();
   // Returns when every change made so far is durable.
   Task<Result<>> commit();
   // Starts no commit, so it can take kCommitInterval.
@@ -136,11 +141,6 @@ class WriteAheadLog {
   [[nodiscard]] uint64_t get_settled_sequence() const { return settled_sequence_; }
 
  private:
-  struct StagedBlocks {
-    BlockChecksum checksum;
-    BufferList data;
-  };
-
   [[nodiscard]] bool is_transaction_full() const;
   [[nodiscard]] bool can_seal() const;
   void schedule_commit();
@@ -150,6 +150,10 @@ class WriteAheadLog {
 
   Task<> run_committer();
   void seal_transaction();
+  Task<Result<>> checksum_and_write(LogEntry entry, std::vector<StagedBlocks> staged,
+                                    uint64_t position);
+  void add_ring_writes(uint64_t position, const Buffer& encoded_entry,
+                       std::vector<Task<Result<>>>& writes);
   Task<> write_entry(uint64_t sequence, uint64_t vouched_sequence,
                      std::vector<Task<Result<>>> writes);
   Task<Result<>> commit_and_write_home(SectorPtr sector);
@@ -181,7 +185,9 @@ class WriteAheadLog {
   uint64_t staged_size_ = 0;
   std::optional<TimePoint> commit_deadline_;  // Set while it has changes.
   bool is_commit_started_ = false;
+  std::optional<TimePoint> cancellation_deadline_;
   uint64_t seal_count_ = 0;
+  BlockChecksummer checksummer_{environment_};
 
   // The sectors that are newer than their home, by offset.
   boost::unordered_flat_map<uint64_t, SectorPtr> unwritten_;

@@ -18,8 +18,8 @@ inline Task<Result<>> write_filled(BlockDevice& device, uint64_t offset, size_t 
 
 // Reads so much that the next large transfers take the stream lanes.
 inline Task<Result<>> start_stream(BlockDevice& device) {
-  for (uint64_t size = 0; size < StreamDetector::kMinStreamSize; size += kMiB) {
-    CO_TRY(co_await device.read(0, kMiB));
+  for (uint64_t size = 0; size < StreamDetector::kMinStreamSize; size += 3 * kMiB) {
+    CO_TRY(co_await device.read(0, 3 * kMiB));
   }
   co_return {};
 }

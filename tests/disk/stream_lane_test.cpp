@@ -10,11 +10,11 @@ namespace {
 
 class StreamLaneTest : public testing::Test, public DiskFixture {
  public:
-  // Leaves one write queued for 1 s on each stream lane of the first initiator.
+  // Leaves one write queued for 1 s on the bulk lane and each stream lane of the first initiator.
   void queue_stream_writes() {
     ASSERT_OK(run_on_first(start_stream(*first)));
     disk.set_latency(1s, 0s);
-    while (writes.size() < kStreamLaneCount) {
+    while (writes.size() <= kStreamLaneCount) {
       writes.emplace_back(first_process, write_filled(*first, writes.size() * kMiB, kMiB, 1));
     }
     simulator->run_for(100ms);
@@ -52,7 +52,7 @@ TEST_F(StreamLaneTest, RegistrationWaitsForTheCancelledWritesOfEveryLane) {
   ASSERT_OK(run_on_second(second->preempt_and_abort(1)));
   const uint64_t digest = disk.compute_digest();
   queue_stream_writes();
-  writes.clear();
+  std::for_each(writes.begin() + 1, writes.end(), std::mem_fn(&PendingCommand::cancel));
   ASSERT_OK(run_on_first(first->register_key(3)));
   simulator->run_for(2s);
   EXPECT_EQ(disk.compute_digest(), digest);

@@ -209,5 +209,44 @@ TEST_F(BulkWriteTest, WaitingLargeWritesLeaveRoomForSmallCalls) {
   }
 }
 
+TEST_F(BulkWriteTest, CommitOfALargeWriteDoesNotSeparateACreateFromItsUnlink) {
+  start_cluster({.node_count = 1});
+  SimulatedNode& node = get_node(0);
+  const std::string data = generate_data(kMiB, 1);
+  const InodeId stream = require_value(node.create_file("/stream"));
+  ASSERT_OK(node.run_task(
+      node.get_mount().change_range(stream, {.size = data.size(), .allocates_space = true})));
+  for (const bool has_large_write : {false, false, true}) {
+    cluster_->advance_clock(1s);
+    const NewFile file{.mode = S_IFREG | 0644, .is_opened_for_update = true};
+    const InodeId scratch =
+        require_value(node.run_task(node.get_mount().create(kRootInode, "scratch", file)))
+            .attributes.id;
+    PendingCall<void> write(
+        node,
+        node.get_mount().write(
+            stream, 0, as_bytes(std::string_view(data)).first(has_large_write ? kMiB : 0), {}));
+    cluster_->advance_clock(300us);
+    const ProbeCounter probes;
+    ASSERT_OK(node.unlink_file("/scratch"));
+    ASSERT_OK(node.write_data(scratch, 0, "data"));
+    EXPECT_TRUE(!has_large_write || probes.get_count("fs.unlink_committed_for_write") == 0);
+    EXPECT_OK(write.wait_for_result());
+  }
+}
+
+TEST_F(BulkWriteTest, ReplayAcceptsTheChecksumsOfAStream) {
+  start_cluster({.node_count = 2});
+  const InodeId file = require_value(get_node(0).create_file("/stream"));
+  std::string data;
+  for (uint64_t count = 0; probes_.get_count("wal.checksummed_on_worker") < 3; ++count) {
+    ASSERT_LT(count, 100);
+    data.assign(kMiB, static_cast<char>(count));
+    ASSERT_OK(get_node(0).write_data(file, 0, data));
+  }
+  kill_node(0);
+  EXPECT_TRUE(has_content(get_node(1).read_file("/stream"), data));
+}
+
 }  // namespace
 }  // namespace rollfs

@@ -236,6 +236,9 @@ std::shared_ptr<Inode> InodeCache::create(RecordClaim claim, const InodeFields& 
                                        InodeRecord{fields, {}});
   inode->xattrs.replace(std::move(xattrs));
   volume_.log.mark_dirty(*inode);
+  if (S_ISREG(fields.mode) && fields.link_count > 0) {
+    volume_.log.expect_cancellation();
+  }
   inodes_[number] = inode;
   return inode;
 }

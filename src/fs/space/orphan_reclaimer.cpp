@@ -46,6 +46,9 @@ void OrphanReclaimer::drop_link(Inode& inode, Timestamp time) {
   }
   const InodeId id = inode.get_id();
   const TablePosition position = table_.insert({SlotEntryKind::kOrphan, id.number, id.generation});
+  if (!inode.has_durable_link) {
+    volume_.log.end_cancellation_wait();
+  }
   if (references_.is_only_holder(id)) {
     ++orphan_count_;
     private_orphans_[id.number] = {{id, volume_.get_loop().get_time()}, position};

@@ -43,6 +43,13 @@ void signal_event(const FileDescriptor& event) { CHECK(::eventfd_write(event.get
 
 }  // namespace
 
+Buffer allocate_request_buffer(size_t size) {
+  constexpr size_t kAlignment = 4 * kKiB;
+  const Buffer buffer = Buffer::allocate(size + kAlignment);
+  const auto address = reinterpret_cast<uintptr_t>(buffer.get_span().data()) + sizeof(WriteHeader);
+  return buffer.slice(round_up(address, kAlignment) - address, size);
+}
+
 Result<std::unique_ptr<ReaderThreads>> ReaderThreads::create(FuseChannel channel) {
   std::unique_ptr<ReaderThreads> threads(new ReaderThreads(channel));
   for (FileDescriptor* event : {&threads->progress_event_, &threads->stop_event_}) {
@@ -56,7 +63,7 @@ Result<std::unique_ptr<ReaderThreads>> ReaderThreads::create(FuseChannel channel
 
 void ReaderThreads::start_reading(size_t buffer_size) {
   while (free_buffers_.size() < kBufferCount) {
-    free_buffers_.push_back(Buffer::allocate(buffer_size));
+    free_buffers_.push_back(allocate_request_buffer(buffer_size));
   }
   while (threads_.size() < kThreadCount) {
     threads_.emplace_back([this] { read_requests(); });

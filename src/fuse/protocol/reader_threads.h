@@ -11,6 +11,9 @@
 
 namespace rollfs {
 
+// Returns a buffer in which the data of a WRITE starts at a page, so that direct I/O needs no copy.
+Buffer allocate_request_buffer(size_t size);
+
 // Requests keep the order of the kernel's queue, except that others overtake the WRITE of a large
 // write() call, as they would if its caller had been preempted. The kernel copies the header of a
 // request before its data, so a read starts when the previous one has ended or shows such a header.

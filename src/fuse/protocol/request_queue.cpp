@@ -27,7 +27,7 @@ size_t get_read_size(const Request& request) {
 
 Result<RequestQueue::Iterator> RequestQueue::read_request(RequestReader& reader) {
   if (spare_buffers_.empty()) {
-    spare_buffers_.push_back(Buffer::allocate(kBufferSize));
+    spare_buffers_.push_back(allocate_request_buffer(kBufferSize));
   }
   const size_t size = TRY(reader.read_request(spare_buffers_.back()));
   if (size == 0) {
