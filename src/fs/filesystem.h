@@ -293,6 +293,9 @@ class Filesystem {
                                                                    size_t max_count) = 0;
 
   // Atomic, and short only at the end of the file. The data of a symbolic link is its target.
+  // If find_latest_size() has a value, another node may answer, and no KernelCache call revokes
+  // that result. So a caller that caches it first calls watch_size(), without a suspension in
+  // between.
   virtual Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size) = 0;
   // Atomic: writes all of `data` or nothing.
   virtual Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data,

@@ -37,6 +37,26 @@ TEST(ForwardingCodecTest, MatchesTheGoldenBytes) {
             (ForwardingMessage{kProtocol11, reply}));
 }
 
+TEST(ForwardingCodecTest, ReadMessagesMatchTheGoldenBytesAndNeedProtocol12) {
+  const ReadRequest request{.id = 1, .file = {11, 12}, .offset = 4096, .size = 2};
+  const ReadReply reply{.id = 1, .inode = {std::byte{5}}, .data = parse_hex("6162")};
+  const std::string header = "0100000000000000" + std::string(40, '0');
+  Bytes request_bytes =
+      parse_hex("0100 0200 03" + header + "0b00000000000000 0c000000 0010000000000000 02000000");
+  Bytes reply_bytes = parse_hex("0100 0200 04" + header + "05" + std::string(126, '0') + "6162");
+  EXPECT_EQ(encode_forwarding_message(kProtocol12, request), request_bytes);
+  EXPECT_EQ(decode_forwarding_message(request_bytes), (ForwardingMessage{kProtocol12, request}));
+  EXPECT_EQ(encode_forwarding_message(kProtocol12, reply), reply_bytes);
+  EXPECT_EQ(decode_forwarding_message(reply_bytes), (ForwardingMessage{kProtocol12, reply}));
+
+  request_bytes.pop_back();
+  reply_bytes.resize(reply_bytes.size() + kMaxForwardedReadSize - 1);
+  for (const Bytes& input :
+       {request_bytes, reply_bytes, encode_forwarding_message(kProtocol11, request)}) {
+    EXPECT_EQ(get_error_code(decode_forwarding_message(input)), EPROTO);
+  }
+}
+
 TEST(ForwardingCodecTest, RejectsMalformedMessages) {
   const auto get_decoding_error = [](ByteSpan input) {
     return get_error_code(decode_forwarding_message(input));

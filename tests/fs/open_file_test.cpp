@@ -284,6 +284,10 @@ TEST(OpenFileCodecTest, EncodesTheDocumentedBytesAndRejectsOthers) {
             "2c01000000000000090000000000000001");
   EXPECT_EQ(require_value(decode_open_file_message(bytes)), message);
   bytes.back() = std::byte{2};
+  EXPECT_EQ(
+      require_value(decode_open_file_message(bytes)).body,
+      OpenFileMessageBody(SizeUpdate{.file = {5, 6}, .size = {300, 9}, .is_from_server = true}));
+  bytes.back() = std::byte{3};
   EXPECT_EQ(get_error_code(decode_open_file_message(bytes)), EPROTO);
 
   for (const OpenFileMessageBody& body :

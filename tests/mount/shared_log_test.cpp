@@ -85,5 +85,24 @@ TEST_F(SharedLogTest, MappingShowsAForwardedWrite) {
   }
 }
 
+// An overwrite sends no size, so only the loss of the lock drops the page.
+TEST_F(SharedLogTest, PageFaultTakesTheLockAlthoughReadsAreForwarded) {
+  const std::vector<FileDescriptor> logs = open_on_every_node(O_WRONLY | O_APPEND);
+  const std::vector<FileDescriptor> files = open_on_every_node(O_WRONLY);
+  const std::vector<FileDescriptor> readers = open_on_every_node(O_RDONLY);
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    for (size_t round = 0; round < 5 * kNodeCount; ++round) {
+      write_at(logs[round % kNodeCount], 0, make_record(0, round));
+    }
+    void* const address = ::mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, readers[node].get(), 0);
+    ASSERT_NE(address, MAP_FAILED);
+    const volatile char& first_byte = *static_cast<char*>(address);
+    const auto next_value = static_cast<char>(first_byte + 1);
+    write_at(files[(node + 1) % kNodeCount], 0, {&next_value, 1});
+    EXPECT_EQ(char{first_byte}, next_value);
+    ::munmap(address, 1);
+  }
+}
+
 }  // namespace
 }  // namespace rollfs

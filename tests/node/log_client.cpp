@@ -37,10 +37,15 @@ Task<> append_to_log(Workload& workload, SimulatedNode& node, IncarnationIndex f
     co_await node.get_mount().wait_until_attached();
     calls.start_calls();
     if (file && !calls.check_handle(*file)) {
+      node.get_mount().close_descriptors(file->id);
       calls.close_handle(*std::exchange(file, std::nullopt));
     }
     if (!file) {
       file = co_await calls.open_shared_file(log);
+      // With a descriptor, the node watches the size and forwards its reads.
+      if (file && random.generate_below(2) == 0) {
+        std::ignore = co_await node.get_mount().open_descriptor(file->id, DescriptorMode::kRead);
+      }
     } else if (random.generate_below(kCallsPerRead) == 0) {
       read_offset += co_await calls.read_data(*file, read_offset, Filesystem::kMaxTransferSize);
     } else {
@@ -49,6 +54,7 @@ Task<> append_to_log(Workload& workload, SimulatedNode& node, IncarnationIndex f
     }
   }
   if (file) {
+    node.get_mount().close_descriptors(file->id);
     calls.close_handle(*file);
   }
 }

@@ -5,7 +5,12 @@
 namespace rollfs {
 namespace {
 
-enum class ForwardingMessageType : uint8_t { kRequest = 1, kReply = 2 };
+enum class ForwardingMessageType : uint8_t {
+  kRequest = 1,
+  kReply = 2,
+  kReadRequest = 3,
+  kReadReply = 4
+};
 
 constexpr uint8_t kAppendFlag = 1;
 constexpr uint8_t kClearPrivilegesFlag = 2;
@@ -43,6 +48,13 @@ struct EncodedVersionedSize {
   Le64 size;
   Le64 version;
 };
+
+struct EncodedReadRequest {
+  EncodedInodeId file;
+  Le64 offset;
+  Le32 size;
+};
+static_assert(sizeof(EncodedReadRequest) == 24);
 
 bool has_sizes(ProtocolVersion version) { return has_feature(version, kOpenFileFeature); }
 
@@ -118,6 +130,27 @@ Result<WriteReply> read_reply(const ForwardingHeader& header, ByteReader& reader
                     .size = size};
 }
 
+Result<ForwardingMessage> decode_read_message(const ForwardingHeader& header, ByteReader& reader) {
+  ForwardingMessage message{.version = get_version(header)};
+  if (header.type == ForwardingMessageType::kReadRequest) {
+    const auto request = reader.read<EncodedReadRequest>();
+    message.body = ReadRequest{header.request_id,
+                               {request.file.number, request.file.generation},
+                               request.offset,
+                               request.size};
+  } else {
+    ReadReply reply{.id = header.request_id, .inode = reader.read<LockValue>()};
+    append_bytes(reply.data,
+                 reader.read_bytes(std::min(reader.get_remaining().size(), kMaxForwardedReadSize)));
+    message.body = std::move(reply);
+  }
+  if (!reader.is_complete() || !has_feature(message.version, kOpenFileFeature)) {
+    return make_error(EPROTO, "read message of type {} has a wrong size, or the old version {}",
+                      static_cast<int>(header.type), format_version(message.version));
+  }
+  return message;
+}
+
 }  // namespace
 
 Bytes encode_forwarding_message(ProtocolVersion version, const WriteRequest& request) {
@@ -149,6 +182,21 @@ Bytes encode_forwarding_message(ProtocolVersion version, const WriteReply& reply
   return output;
 }
 
+Bytes encode_forwarding_message(ProtocolVersion version, const ReadRequest& request) {
+  Bytes output = encode_header(version, ForwardingMessageType::kReadRequest, request.id, {}, {});
+  append_packed(output,
+                EncodedReadRequest{
+                    {request.file.number, request.file.generation}, request.offset, request.size});
+  return output;
+}
+
+Bytes encode_forwarding_message(ProtocolVersion version, const ReadReply& reply) {
+  Bytes output = encode_header(version, ForwardingMessageType::kReadReply, reply.id, {}, {});
+  append_packed(output, reply.inode);
+  append_bytes(output, reply.data);
+  return output;
+}
+
 Result<ForwardingMessage> decode_forwarding_message(ByteSpan input) {
   ByteReader reader(input);
   const auto header = reader.read<ForwardingHeader>();
@@ -162,6 +210,9 @@ Result<ForwardingMessage> decode_forwarding_message(ByteSpan input) {
       const WriteReply reply = TRY(read_reply(header, reader));
       return ForwardingMessage{version, reply};
     }
+    case ForwardingMessageType::kReadRequest:
+    case ForwardingMessageType::kReadReply:
+      return decode_read_message(header, reader);
   }
   return make_error(EPROTO, "message of {} bytes on the write channel has the unknown type {}",
                     input.size(), static_cast<int>(header.type));

@@ -9,11 +9,13 @@
 #include "base/node_id.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "dlm/lock_types.h"
 #include "fs/open_files/open_file_codec.h"
 
 namespace rollfs {
 
 inline constexpr size_t kMaxForwardedSize = 64 * kKiB;
+inline constexpr size_t kMaxForwardedReadSize = 256 * kKiB;
 
 // Random, so it is unique across nodes, incarnations and live upgrades.
 using WriteRequestId = uint64_t;
@@ -52,15 +54,35 @@ struct WriteReply {
   bool operator==(const WriteReply&) const = default;
 };
 
+// From protocol 1.2 on.
+struct ReadRequest {
+  uint64_t id = 0;
+  InodeId file;
+  uint64_t offset = 0;
+  uint32_t size = 0;  // 0 for a stat.
+
+  bool operator==(const ReadRequest&) const = default;
+};
+
+struct ReadReply {
+  uint64_t id = 0;
+  LockValue inode{};  // The committed inode as the value of its lock, or zeros for a refusal.
+  Bytes data;         // At most kMaxForwardedReadSize bytes. Short only at the end of the file.
+
+  bool operator==(const ReadReply&) const = default;
+};
+
 struct ForwardingMessage {
   ProtocolVersion version;
-  std::variant<WriteRequest, WriteReply> body;
+  std::variant<WriteRequest, WriteReply, ReadRequest, ReadReply> body;
 
   bool operator==(const ForwardingMessage&) const = default;
 };
 
 Bytes encode_forwarding_message(ProtocolVersion version, const WriteRequest& request);
 Bytes encode_forwarding_message(ProtocolVersion version, const WriteReply& reply);
+Bytes encode_forwarding_message(ProtocolVersion version, const ReadRequest& request);
+Bytes encode_forwarding_message(ProtocolVersion version, const ReadReply& reply);
 // Fails with EPROTO if `input` is malformed.
 Result<ForwardingMessage> decode_forwarding_message(ByteSpan input);
 

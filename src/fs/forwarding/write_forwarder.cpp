@@ -2,15 +2,23 @@
 
 #include "base/probe.h"
 #include "base/scope_exit.h"
-#include "dlm/lock_table.h"
+#include "fs/forwarding/file_server.h"
 #include "fs/policy/hint.h"
 #include "runtime/cancellation.h"
+#include "runtime/combinators.h"
 
 namespace rollfs {
 namespace {
 
 // Enough to learn the receipt file, lose the server, and learn the receipt file of the next one.
 constexpr int kMaxAttemptCount = 5;
+constexpr Duration kLockTimeout = 20ms;  // About five moves of a lock.
+
+Task<Result<>> wait_for_lock(const Volume& volume, InodeId id) {
+  const LockGuard guard =
+      CO_TRY(co_await volume.lock(LockType::kInode, id.number, LockMode::kExclusive));
+  co_return {};
+}
 
 }  // namespace
 
@@ -27,23 +35,38 @@ WriteForwarder::WriteForwarder(const NamespaceServices& services, Transport& tra
 
 Task<Result<>> WriteForwarder::write(InodeId id, uint64_t offset, ByteSpan data,
                                      const WriteOptions& options) {
-  const bool should_forward =
-      apply_hint(volume_, files_.get_contention().is_contended(id.number)) && !data.empty() &&
-      data.size() <= kMaxForwardedSize && !options.is_store && find_server(id) &&
-      !volume_.locks.acquire_if_cached(make_lock_name(LockType::kInode, id.number),
-                                       LockMode::kExclusive);
-  return should_forward ? forward_write(id, offset, data, options)
-                        : files_.write(id, offset, data, options);
+  if (data.empty() || data.size() > kMaxForwardedSize || options.is_store) {
+    return files_.write(id, offset, data, options);
+  }
+  const bool is_contended =
+      apply_hint(volume_, files_.get_contention().is_contended(id.number, options.is_append));
+  if ((!is_contended && !options.is_append) || !has_better_writer(id)) {
+    return files_.write(id, offset, data, options);
+  }
+  return is_contended ? forward_write(id, offset, data, options)
+                      : lock_or_forward(id, offset, data, options);
 }
 
-std::optional<NodeId> WriteForwarder::find_server(InodeId id) const {
-  const View& view = *volume_.view;
-  const SlotIndex slot =
-      view.shards[get_shard_index(make_lock_name(LockType::kInode, id.number))].master;
-  if (slot == volume_.slot) {
-    return std::nullopt;
+// If N nodes stayed in the queue of the lock, each would send its size to N watchers.
+Task<Result<>> WriteForwarder::lock_or_forward(InodeId id, uint64_t offset, ByteSpan data,
+                                               WriteOptions options) {
+  std::ignore =
+      co_await run_with_timeout(volume_.get_loop(), kLockTimeout, wait_for_lock(volume_, id));
+  if (!has_better_writer(id)) {
+    co_return co_await files_.write(id, offset, data, options);
   }
-  return view.find_member_in_slot(slot)->id;
+  count_probe("fs.append_left_lock_queue");
+  co_return co_await forward_write(id, offset, data, options);
+}
+
+NodeId WriteForwarder::find_server(InodeId id) const { return find_file_server(*volume_.view, id); }
+
+bool WriteForwarder::has_better_writer(InodeId id) const {
+  if (find_server(id).slot == volume_.slot) {
+    return server_.is_serving(id);
+  }
+  return !volume_.locks.acquire_if_cached(make_lock_name(LockType::kInode, id.number),
+                                          LockMode::kExclusive);
 }
 
 Task<Result<>> WriteForwarder::forward_write(InodeId id, uint64_t offset, ByteSpan data,
@@ -62,14 +85,10 @@ Task<Result<>> WriteForwarder::forward_write(InodeId id, uint64_t offset, ByteSp
   request.defers_size = options.is_append && counts.total > 0 && counts.write_only == counts.total;
   WriteOutcome outcome = WriteOutcome::kStale;
   for (int attempt = 0; attempt < kMaxAttemptCount && outcome == WriteOutcome::kStale; ++attempt) {
-    const std::optional<NodeId> server = find_server(id);
-    if (!server) {
-      break;
-    }
     if (options.was_forwarded != nullptr) {
       *options.was_forwarded = true;
     }
-    outcome = CO_TRY(co_await attempt_request(*server, request, /*is_first=*/attempt == 0));
+    outcome = CO_TRY(co_await attempt_request(find_server(id), request, /*is_first=*/attempt == 0));
   }
   if (outcome == WriteOutcome::kApplied) {
     count_probe("fs.write_forwarded");
@@ -163,6 +182,14 @@ Result<> WriteForwarder::receive_message(NodeId sender, ByteSpan encoded_message
   if (const auto* reply = std::get_if<WriteReply>(&message.body)) {
     return accept_reply(sender, *reply);
   }
+  if (const auto* request = std::get_if<ReadRequest>(&message.body)) {
+    reads_.handle_request(sender, *request, server_.is_accepting());
+    return {};
+  }
+  if (auto* reply = std::get_if<ReadReply>(&message.body)) {
+    reads_.accept_reply(sender, std::move(*reply));
+    return {};
+  }
   auto& request = std::get<WriteRequest>(message.body);
   if (!volume_.superblock.is_valid_record(request.file.number)) {
     return make_error(EPROTO, "write request for the invalid inode {}", request.file.number);
@@ -186,8 +213,10 @@ Result<> WriteForwarder::accept_reply(NodeId sender, const WriteReply& reply) {
   if (reply.outcome == WriteOutcome::kApplied) {
     state.acknowledged_ids.push_back(reply.id);
   }
-  if (reply.size) {
-    files_.get_sizes().record_size(pending->second.file, *reply.size);
+  if (const InodeId id = pending->second.file;
+      reply.size && volume_.kernel_cache.get_open_counts(id).total > 0) {
+    files_.get_sizes().record_size(id, *reply.size);
+    files_.get_sizes().get_served_files().insert(id.number);
   }
   pending->second.reply = reply;
   pending->second.changed.notify_all();

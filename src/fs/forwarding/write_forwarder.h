@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "fs/forwarding/read_forwarder.h"
 #include "fs/forwarding/write_server.h"
 
 namespace rollfs {
@@ -21,6 +22,7 @@ class WriteForwarder {
   // Implements Filesystem::write().
   Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, const WriteOptions& options);
   void handle_view_change();
+  ReadForwarder& get_reads() { return reads_; }
 
  private:
   // What the last reply of a server has told this node.
@@ -38,8 +40,10 @@ class WriteForwarder {
     WaitQueue changed;  // Also notified for each view.
   };
 
-  // Returns nothing if this node should write by itself.
-  [[nodiscard]] std::optional<NodeId> find_server(InodeId id) const;
+  [[nodiscard]] NodeId find_server(InodeId id) const;
+  // False if a write of this node needs no move of the lock, and would join no batch.
+  [[nodiscard]] bool has_better_writer(InodeId id) const;
+  Task<Result<>> lock_or_forward(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options);
   Task<Result<>> forward_write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options);
   Task<Result<WriteOutcome>> attempt_request(NodeId server, WriteRequest& request, bool is_first);
   // Returns nothing if the server has left, or has been evicted and replayed, without a reply.
@@ -54,6 +58,7 @@ class WriteForwarder {
   Transport& transport_;
   WriteServer& server_;
   std::function<TimePoint()> get_lease_expiry_;
+  ReadForwarder reads_{volume_, transport_, inodes_, files_, get_lease_expiry_};
   std::map<NodeId, ServerState> servers_;
   std::map<WriteRequestId, PendingRequest> pending_requests_;
 };

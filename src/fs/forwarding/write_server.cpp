@@ -7,7 +7,8 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kReceiptFileIdleTimeout = 3s;
-constexpr Duration kAppenderTimeout = 2ms;
+constexpr Duration kMinAppenderTimeout = 1ms;
+constexpr Duration kTimeoutPerAppender = 75us;
 constexpr size_t kMaxQueuedSize = 64 * kMiB;
 // Consecutive appends are merged into one write of at most Filesystem::kMaxTransferSize.
 constexpr size_t kMaxRunSize = Filesystem::kMaxTransferSize - kMaxForwardedSize;
@@ -44,7 +45,8 @@ Task<> WriteServer::pause_until(TimePoint resume_time) {
   while (active_count_ > 0) {
     co_await step_finished_.wait();
   }
-  file_tasks_.cancel_all();  // They only wait for their locks.
+  file_tasks_.cancel_all();  // They only wait for their locks, or for appenders.
+  replies_.clear();
   for (const auto& [id, queue] : std::exchange(queues_, {})) {
     refuse_writes(queue);
   }
@@ -86,10 +88,17 @@ void WriteServer::handle_request(NodeId sender, WriteRequest request) {
     send_reply(write, WriteOutcome::kStale);
     return;
   }
+  if (sender.slot != volume_.slot) {
+    services_.files.get_contention().mark_file(write.request.file.number);
+  }
   const auto [queue, is_new] = queues_.try_emplace(write.request.file);
   queued_size_ += write.request.data.size();
+  if (const auto replies = replies_.find(queue->first);
+      replies != replies_.end() && replies->second.absent_appenders.erase(sender) > 0 &&
+      replies->second.absent_appenders.empty()) {
+    replies->second.changed.notify_all();
+  }
   queue->second.push_back(std::move(write));
-  write_queued_.notify_all();
   if (is_new) {
     file_tasks_.spawn(serve_file(queue->first));
   }
@@ -167,23 +176,12 @@ Task<> WriteServer::serve_file(InodeId id) {
       refuse_writes(batch);
       continue;
     }
-    const size_t appender_count = std::ranges::count_if(
-        batch, [](const PendingWrite& write) { return write.request.defers_size; });
     ++active_count_;
     co_await apply_batch(std::move(*inode), std::move(batch));
     --active_count_;
     step_finished_.notify_all();
-    co_await wait_for_appenders(queue, appender_count);
   }
   queues_.erase(id);
-}
-
-// A node that misses the next batch needs an update of the size, which all senders then wait for.
-Task<> WriteServer::wait_for_appenders(const Batch& queue, size_t count) {
-  const TimePoint deadline = volume_.get_loop().get_time() + kAppenderTimeout;
-  for (count += queue.size(); queue.size() < count && volume_.get_loop().get_time() < deadline;) {
-    co_await write_queued_.wait_until(deadline);
-  }
 }
 
 Task<> WriteServer::apply_batch(LockedInode inode, Batch batch) {
@@ -212,18 +210,60 @@ Task<> WriteServer::apply_batch(LockedInode inode, Batch batch) {
   }
   count_probe("fs.forwarded_batch");
   const VersionedSize size = SizeExchange::get_size(*inode);
-  co_await announce_batch(std::move(inode), batch, old_size);
-  for (const PendingWrite& write : batch) {
-    send_reply(write, WriteOutcome::kApplied, size);
+  std::optional<SizeChange> change = services_.files.get_sizes().record_change(inode, old_size);
+  co_await update_own_kernel(std::move(inode), old_size);
+
+  const auto [position, is_new] = replies_.try_emplace(id);
+  Replies& replies = position->second;
+  active_count_ += batch.size();
+  std::ranges::move(batch, std::back_inserter(replies.writes));
+  replies.size = size;
+  if (change) {
+    replies.change = std::move(change);
+  }
+  replies.changed.notify_all();
+  if (is_new) {
+    file_tasks_.spawn(answer_writes(id));
   }
 }
 
-// Updates the kernel of this node and those of the watchers. The next batch grows meanwhile.
-Task<> WriteServer::announce_batch(LockedInode inode, const Batch& batch, uint64_t old_size) {
+// A node that has not sent its next append needs an update of the size, which all senders wait for.
+// So the replies wait for such nodes, while the next batches are committed.
+Task<> WriteServer::answer_writes(InodeId id) {
+  Replies& replies = replies_.at(id);
+  while (!replies.writes.empty()) {
+    const Batch writes = std::exchange(replies.writes, {});
+    const VersionedSize size = replies.size;
+    std::vector<NodeId> appenders;
+    list_deferring_senders(writes, appenders);
+    if (std::optional<SizeChange> change = std::exchange(replies.change, std::nullopt)) {
+      change->update.is_from_server = true;
+      std::ranges::copy(appenders, std::back_inserter(change->skipped_nodes));
+      if (writes.size() == 1) {
+        change->skipped_nodes.push_back(writes.front().sender);  // Only its own call returns now.
+      }
+      co_await services_.files.get_sizes().publish_change(std::move(*change));
+    }
+    for (const PendingWrite& write : writes) {
+      send_reply(write, WriteOutcome::kApplied, size);
+    }
+    active_count_ -= writes.size();
+    step_finished_.notify_all();
+
+    replies.absent_appenders = {appenders.begin(), appenders.end()};
+    const TimePoint deadline = volume_.get_loop().get_time() + kMinAppenderTimeout +
+                               (std::ssize(appenders) * kTimeoutPerAppender);
+    while ((replies.writes.empty() || !replies.absent_appenders.empty()) &&
+           co_await replies.changed.wait_until(deadline)) {
+    }
+  }
+  replies_.erase(id);
+}
+
+Task<> WriteServer::update_own_kernel(LockedInode inode, uint64_t old_size) {
   SizeExchange& sizes = services_.files.get_sizes();
   const InodeId id = inode->get_id();
   const VersionedSize size = SizeExchange::get_size(*inode);
-  std::optional<SizeChange> change = sizes.record_change(inode, old_size);
   const bool is_referenced = services_.references.find(id.number) == id;
   if (is_referenced) {
     co_await services_.files.revoke_kernel_metadata(id);
@@ -237,13 +277,6 @@ Task<> WriteServer::announce_batch(LockedInode inode, const Batch& batch, uint64
   if (is_referenced && size.size != old_size && volume_.has_feature(kOpenFileFeature)) {
     co_await volume_.kernel_cache.update_size(id, sizes.find_latest_size(id).value_or(latest_size),
                                               /*may_have_shrunk=*/false);
-  }
-  if (change) {
-    list_deferring_senders(batch, change->skipped_nodes);
-    if (batch.size() == 1) {
-      change->skipped_nodes.push_back(batch.front().sender);  // Only its own call returns now.
-    }
-    co_await sizes.publish_change(std::move(*change));
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "fs/forwarding/receipt_file.h"
 
@@ -19,6 +20,10 @@ class WriteServer {
   Task<> pause_until(TimePoint resume_time);
   // True if the server has no unanswered request and no receipt file, and so no state at all.
   [[nodiscard]] bool is_idle() const;
+  [[nodiscard]] bool is_accepting() const;
+  [[nodiscard]] bool is_serving(InodeId id) const {
+    return queues_.contains(id) || replies_.contains(id);
+  }
 
   void handle_request(NodeId sender, WriteRequest request);
 
@@ -30,7 +35,15 @@ class WriteServer {
   };
   using Batch = std::vector<PendingWrite>;
 
-  [[nodiscard]] bool is_accepting() const;
+  // The committed writes of one file that are not answered yet.
+  struct Replies {
+    Batch writes;
+    VersionedSize size;                 // After the last of them.
+    std::optional<SizeChange> change;   // The newest one.
+    std::set<NodeId> absent_appenders;  // They got the last replies, and have sent nothing since.
+    WaitQueue changed;
+  };
+
   [[nodiscard]] bool is_current(const PendingWrite& write) const;
   void send_reply(const PendingWrite& write, WriteOutcome outcome,
                   std::optional<VersionedSize> size = {});
@@ -44,9 +57,9 @@ class WriteServer {
   void close_receipt_file();
 
   Task<> serve_file(InodeId id);
-  Task<> wait_for_appenders(const Batch& queue, size_t count);
   Task<> apply_batch(LockedInode inode, Batch batch);
-  Task<> announce_batch(LockedInode inode, const Batch& batch, uint64_t old_size);
+  Task<> answer_writes(InodeId id);
+  Task<> update_own_kernel(LockedInode inode, uint64_t old_size);
   Task<size_t> stage_batch(Inode& inode, Batch& batch);
   Task<Result<>> stage_run(Inode& inode, std::span<PendingWrite> run, ReceiptFile& receipts,
                            Inode& receipt_inode);
@@ -61,11 +74,11 @@ class WriteServer {
   std::map<InodeId, Batch> queues_;  // Each has a task in `file_tasks_`.
   // The batches that hold the lock of their file, and so follow every other change of it.
   std::map<InodeId, const Batch*> locking_batches_;
+  std::map<InodeId, Replies> replies_;  // Each has a task in `file_tasks_`.
   size_t queued_size_ = 0;
-  size_t active_count_ = 0;  // The steps in progress that must not be cancelled.
+  size_t active_count_ = 0;  // The steps that must not be cancelled, and the committed writes.
   WaitQueue receipts_changed_;
   WaitQueue step_finished_;
-  WaitQueue write_queued_;
   TaskScope file_tasks_;
   TaskScope receipt_task_;
 };

@@ -135,8 +135,19 @@ bool FileData::requires_commit(Inode& inode, InodeId directory) {
 }
 
 Task<Result<BufferList>> FileData::read(InodeId id, uint64_t offset, size_t size) {
-  // A forwarded write would take the lock and the cached data away from a node that also reads.
-  contention_.clear_mark(id.number);
+  return remote_reader_->should_forward(id) ? read_remotely(id, offset, size)
+                                            : lock_and_read(id, offset, size);
+}
+
+Task<Result<BufferList>> FileData::read_remotely(InodeId id, uint64_t offset, size_t size) {
+  if (std::optional<BufferList> data = co_await remote_reader_->read(id, offset, size)) {
+    co_return std::move(*data);
+  }
+  co_return co_await lock_and_read(id, offset, size);
+}
+
+Task<Result<BufferList>> FileData::lock_and_read(InodeId id, uint64_t offset, size_t size) {
+  contention_.record_read(id.number);
   return and_then(inodes_.lock(id, LockMode::kProtectedRead),
                   [=, this](LockedInode inode) -> Task<Result<BufferList>> {
                     if (inode->is_directory()) {

@@ -5,6 +5,7 @@
 #include "dlm/lock_pin.h"
 #include "fs/inode/block_layout.h"
 #include "fs/inode/reference_table.h"
+#include "fs/inode/remote_reader.h"
 #include "fs/inode/writeback_directories.h"
 #include "fs/open_files/open_files.h"
 #include "fs/policy/lock_predictor.h"
@@ -32,7 +33,12 @@ class FileData : private LockHooks {
            InodeCache& inodes, ReferenceTable& references, LockPredictor& predictor,
            OpenFiles& open_files);
 
+  void set_remote_reader(RemoteReader& reader) { remote_reader_ = &reader; }
+  RemoteReader& get_remote_reader() { return *remote_reader_; }
+
+  // Uses the RemoteReader if it can, which it never does while the inode is cached.
   Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size);
+  Task<Result<BufferList>> lock_and_read(InodeId id, uint64_t offset, size_t size);
   // Loads at most the first `max_size` bytes of a file or a symbolic link into the cache.
   Task<Result<>> prefetch_data(InodeId id, uint64_t max_size);
   Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options);
@@ -100,6 +106,7 @@ class FileData : private LockHooks {
   // True if no other node can reach the file, neither now nor after a crash that follows a commit.
   [[nodiscard]] bool is_private(const Inode& inode) const;
 
+  Task<Result<BufferList>> read_remotely(InodeId id, uint64_t offset, size_t size);
   Task<Result<BufferList>> read_locked(LockedInode inode, uint64_t offset, size_t size);
   Task<Result<>> write_locked(LockedInode inode, uint64_t offset, ByteSpan data,
                               WriteOptions options);
@@ -152,6 +159,7 @@ class FileData : private LockHooks {
   ReferenceTable& references_;
   LockPredictor& predictor_;
   OpenFiles& open_files_;
+  RemoteReader* remote_reader_ = nullptr;
   // The kTruncation entries of the truncations that are in progress here, by inode number.
   boost::unordered_flat_map<RecordNumber, TablePosition> truncations_;
   std::map<InodeId, LockPin> pins_;

@@ -20,7 +20,7 @@ struct EncodedSizeUpdate {
   Le32 generation;
   Le64 size;
   Le64 version;
-  uint8_t has_shrunk;
+  uint8_t cause;  // 1 for a shrink, 2 for forwarded writes, else 0.
 };
 static_assert(sizeof(EncodedSizeUpdate) == 29);
 
@@ -48,7 +48,7 @@ EncodedDataPush pack_body(const DataPush& push) {
 
 EncodedSizeUpdate pack_body(const SizeUpdate& update) {
   return {update.file.number, update.file.generation, update.size.size, update.size.version,
-          static_cast<uint8_t>(update.has_shrunk)};
+          static_cast<uint8_t>(update.has_shrunk ? 1 : (update.is_from_server ? 2 : 0))};
 }
 
 EncodedUseQuery pack_body(const UseQuery& query) {
@@ -61,10 +61,11 @@ WatcherReply pack_body(WatcherReply reply) { return reply; }
 std::optional<OpenFileMessageBody> read_body(OpenFileMessageType type, ByteReader& reader) {
   if (type == OpenFileMessageType::kSizeUpdate) {
     const auto update = reader.read<EncodedSizeUpdate>();
-    if (update.has_shrunk <= 1 && update.size <= kMaxFileSize) {
+    if (update.cause <= 2 && update.size <= kMaxFileSize) {
       return SizeUpdate{{update.inode_number, update.generation},
                         {update.size, update.version},
-                        update.has_shrunk != 0};
+                        update.cause == 1,
+                        update.cause == 2};
     }
   } else if (type == OpenFileMessageType::kUseQuery) {
     if (const auto query = reader.read<EncodedUseQuery>(); query.use <= ExclusiveUse::kExecute) {

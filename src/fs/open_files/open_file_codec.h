@@ -22,6 +22,7 @@ struct SizeUpdate {
   InodeId file;
   VersionedSize size;
   bool has_shrunk = false;
+  bool is_from_server = false;  // The sender has applied forwarded writes, and serves reads too.
 
   bool operator==(const SizeUpdate&) const = default;
 };

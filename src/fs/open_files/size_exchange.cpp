@@ -79,9 +79,22 @@ uint64_t SizeExchange::record_size(InodeId id, VersionedSize size) {
   return latest->size;
 }
 
+bool SizeExchange::try_record_newest_size(InodeId id, VersionedSize size) {
+  const auto found = latest_sizes_.find(id.number);
+  if (found == latest_sizes_.end() ||
+      size.version < found->second.value_or(VersionedSize{.version = UINT64_MAX}).version) {
+    return false;
+  }
+  found->second = size;
+  return true;
+}
+
 // Takes no lock: a sender with dirty pages keeps the lock until its truncation has returned.
 Task<bool> SizeExchange::accept_update(SizeUpdate update) {
   const InodeId id = update.file;
+  if (update.is_from_server) {
+    served_files_.insert(id.number);
+  }
   const bool has_version = latest_sizes_.contains(id.number);
   if (const std::shared_ptr<Inode> inode = inodes_.find(id.number); inode && !has_version) {
     record_size(id, get_size(*inode));

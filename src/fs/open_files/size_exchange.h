@@ -42,6 +42,8 @@ class SizeExchange {
   void start_tracking(InodeId id);
   // Returns the newest known size, which can be newer than `size`. The file is open here.
   uint64_t record_size(InodeId id, VersionedSize size);
+  // The same, but returns false unless the file is tracked and no newer size is known.
+  bool try_record_newest_size(InodeId id, VersionedSize size);
   // Returns when the kernel has the size. The file is open here. Returns false if there was no
   // version to compare with, as after a live upgrade, so that refresh_size() must follow.
   Task<bool> accept_update(SizeUpdate update);
@@ -49,14 +51,22 @@ class SizeExchange {
   Task<Result<>> refresh_size(InodeId id);
   Task<Result<std::optional<uint64_t>>> read_size(InodeId id);
   [[nodiscard]] std::optional<uint64_t> find_latest_size(InodeId id) const;
-  void stop_tracking(InodeId id) { latest_sizes_.erase(id.number); }
+  void stop_tracking(InodeId id) {
+    latest_sizes_.erase(id.number);
+    served_files_.erase(id.number);
+  }
   void stop_tracking_all() { latest_sizes_.clear(); }
+
+  // Only a hint: the open files whose size has lately come from a write server.
+  ExpiringSet& get_served_files() { return served_files_; }
 
   static VersionedSize get_size(const Inode& inode) {
     return {inode.get_fields().size, inode.get_version()};
   }
 
  private:
+  static constexpr Duration kServedHintDuration = 1s;
+
   Task<Result<uint64_t>> read_and_record_size(InodeId id);
 
   Volume& volume_;
@@ -66,6 +76,7 @@ class SizeExchange {
   // Of the open files that another node may have changed. Lacks a value until the first update if
   // the inode was not cached.
   boost::unordered_flat_map<RecordNumber, std::optional<VersionedSize>> latest_sizes_;
+  ExpiringSet served_files_{volume_.get_loop(), kServedHintDuration};
   TaskScope publications_;  // Those that are not awaited.
 };
 

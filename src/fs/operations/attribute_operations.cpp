@@ -81,6 +81,21 @@ Task<Result<AttributeOperations::LockedFile>> AttributeOperations::lock_director
 }
 
 Task<Result<Attributes>> AttributeOperations::get_attributes(InodeId id) {
+  return files_.get_remote_reader().should_forward(id) ? read_remotely(id) : read_under_lock(id);
+}
+
+Task<Result<Attributes>> AttributeOperations::read_remotely(InodeId id) {
+  const std::optional<InodeFields> fields =
+      co_await files_.get_remote_reader().read_stat_fields(id);
+  if (!fields) {
+    co_return co_await read_under_lock(id);
+  }
+  Attributes attributes = make_file_attributes(id, *fields, /*dirty_block_count=*/0);
+  attributes.max_cache_duration = 0s;
+  co_return attributes;
+}
+
+Task<Result<Attributes>> AttributeOperations::read_under_lock(InodeId id) {
   if (inodes_.contains(id.number) || directories_.find(id.number)) {
     return lock_and_report(id);
   }

@@ -32,6 +32,8 @@ class AttributeOperations {
 
   Task<Result<LockedFile>> lock_file(InodeId id, LockMode index_mode, LockMode inode_mode);
   Task<Result<LockedFile>> lock_directory(InodeId id, LockMode index_mode, LockMode inode_mode);
+  Task<Result<Attributes>> read_remotely(InodeId id);
+  Task<Result<Attributes>> read_under_lock(InodeId id);
   Task<Result<Attributes>> lock_and_report(InodeId id);
   Task<Result<Attributes>> lock_times_and_report(LockedFile file);
   // Requires DirectoryTimes::lock_for_reading() for a directory.

@@ -106,8 +106,15 @@ Task<Result<Reply>> Operations::open(Request& request) {
 Task<Result<Reply>> Operations::read(Request& request) {
   const auto input = request.get_argument<fuse_read_in>();
   const InodeId id = TRY(resolve_open_file(request.header.nodeid, input.fh));
-  return and_then(filesystem_.read(id, input.offset, input.size),
-                  [](BufferList&& data) { return Reply{.data = std::move(data)}; });
+  const auto read_data = [this, id, input] {
+    return and_then(filesystem_.read(id, input.offset, input.size),
+                    [](BufferList&& data) { return Reply{.data = std::move(data)}; });
+  };
+  if (request.is_page_read() && filesystem_.find_latest_size(id)) {
+    return and_then(filesystem_.watch_size(id),
+                    [read_data](std::optional<uint64_t> /*size*/) { return read_data(); });
+  }
+  return read_data();
 }
 
 InodeId Operations::find_directory(KernelInodeId inode) const {
