@@ -97,7 +97,10 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
   nodes that append to 16 logs without forwarding after a failure. Neither was measured again for 1.2.
 - A call waits for the SCSI timeout of 30 s if a command that it needs is lost. Under protocol 1.1, a lost heartbeat stalls its node for 27 s ([fencing](san-fencing.md)).
 - Until its recovery, a lost node blocks the writers of all 32 records of a range that it has read, also a create that reuses one. A
-  bucket that it held stops its directory on the nodes that hit it ([backlog](directory-backlog.md)).
+  lasting change or a listing of a directory that it used waits too, with the calls behind it on that node. After the loss of two nodes at once,
+  or of the adopter of a slot, all scratch files wait for the recovery ([name locks](name-locks.md)).
+- If a bucket fills up while one of its names is pending, and the volume has no free inode for the split, listings of that directory
+  wait until one is freed, and the unmount or upgrade of the creator fails.
 - A directory can stall on one node for 1 to 2 s if another node changes it while its names are cached, and a local call holds the
   kernel's lock on it. That happened in 1 of 12 runs of directory renames beside a listing. Such a change still expires all cached names of
   files, not one. Directories move at about 100/s in the whole cluster ([readers](readers-beside-writers.md)).
@@ -125,9 +128,9 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
   load, and the stall of a huge page fault on a fragmented machine, were not measured with the heap on huge pages
   ([messages](cheap-messages.md)).
 - A scratch file takes 39 coroutine frames and 29 `malloc` calls, against budgets of 20 and 4, and its user time fell by a fifth, not by
-  two thirds. It still has an inode object, a slot table entry and a bucket ([cheap requests](cheap-requests.md)).
-- A scratch file that a second node opens waits for 8.3 round trips and 3.3 disk commands, against a budget of 6 and 2.5. Its disk
-  commands were counted only on 16 nodes without background load. A bucket with two names still passes through the disk ([owners](lock-owners.md)).
+  two thirds. It still has an inode object, a slot table entry and a name lock ([cheap requests](cheap-requests.md)).
+- A scratch file that a second node opens waits for 7.3 round trips, against a budget of 6. A lasting create among scratch files
+  takes about 1.5 times as long as under bucket locks ([name locks](name-locks.md)).
 - A background call takes 3.1 FUSE requests and a scratch file 8.5, against a minimum of 8. The first second of a new cluster at 30,000
   files/s has a simulated p99 of 83 ms ([backlog](directory-backlog.md)).
 - On a loaded machine, `du` reaches 13,000 files/s of 20,000, `rm -rf` 3,300 to 4,900 of 5,000, and a cold `ls -l` 18,500 of 50,000.
@@ -141,7 +144,6 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 - **A freeze of stores to shared mappings**, and of the reclaim of orphans. Both continue, so a copy needs one instant also under a freeze.
 - **ACLs without a remount.** The kernel fixes `FUSE_POSIX_ACL` at INIT ([settings](live-settings.md)).
 - **Quotas, data checksums, and change notification across nodes.**
-- **Name locks**: one lock per name in a shared directory, as a second design to compare with bucket locks.
 - **Bulk data on other threads.** One thread copies and checksums all data, so parallel streams do not scale, and delay small calls.
   Small calls have no priority over bulk writes or the reclaim there.
 - **Reads from the write server.** Each read of a file that many nodes append to moves its lock.

@@ -23,6 +23,7 @@ enum class MetadataType : uint16_t {
   kExtentNode = 12,
   kBucketBlock = 13,
   kXattrBlock = 14,
+  kPendingNames = 15,
 };
 
 inline constexpr size_t kEnvelopeSize = 32;

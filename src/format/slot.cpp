@@ -29,6 +29,7 @@ bool is_valid_entry(const SlotEntry& entry, const Superblock& superblock) {
     case SlotEntryKind::kOrphan:
     case SlotEntryKind::kTruncation:
     case SlotEntryKind::kExtension:
+    case SlotEntryKind::kPendingNames:
       return superblock.is_valid_record(entry.number);
   }
   return false;
@@ -41,18 +42,27 @@ Bytes encode_slot_header(const SlotHeader& header) {
   append_packed(payload, DiskSlotHeader{header.used_block_count, header.used_record_count,
                                         header.cached_block_count, header.entry_count,
                                         header.initialized_sector_count});
+  if (header.pending_name_incarnation != 0) {  // Release 1.1 accepts no further field.
+    append_packed(payload, Le64(header.pending_name_incarnation));
+  }
   return payload;
 }
 
 Result<SlotHeader> decode_slot_header(const Metadata& metadata, const Superblock& superblock) {
-  const DiskSlotHeader encoded =
-      TRY(decode_payload<DiskSlotHeader>(metadata, MetadataType::kSlotHeader));
+  TRY(check_type(metadata, MetadataType::kSlotHeader));
+  ByteReader reader(metadata.payload);
+  const auto encoded = reader.read<DiskSlotHeader>();
+  const uint64_t pending_name_incarnation = reader.is_complete() ? 0 : reader.read<Le64>().value();
+  if (!reader.is_complete()) {
+    return make_error(kErrorCorrupt, "slot header has {} bytes", metadata.payload.size());
+  }
   if (encoded.initialized_sector_count > superblock.slot_table_size / superblock.sector_size) {
     return make_error(kErrorCorrupt, "slot header claims {} table sectors",
                       encoded.initialized_sector_count.value());
   }
-  return SlotHeader{encoded.used_block_count, encoded.used_record_count, encoded.cached_block_count,
-                    encoded.entry_count, encoded.initialized_sector_count};
+  return SlotHeader{encoded.used_block_count,         encoded.used_record_count,
+                    encoded.cached_block_count,       encoded.entry_count,
+                    encoded.initialized_sector_count, pending_name_incarnation};
 }
 
 size_t get_entries_per_slot_sector(const Superblock& superblock) {

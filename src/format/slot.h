@@ -16,6 +16,8 @@ struct SlotHeader {
   uint64_t cached_block_count = 0;
   uint32_t entry_count = 0;               // Entries of the table that are not kEmpty.
   uint32_t initialized_sector_count = 0;  // Later sectors of the table are unwritten.
+  // Of the member that has the kPendingNames entries of the table, or 0 if there are none.
+  uint64_t pending_name_incarnation = 0;
 
   bool operator==(const SlotHeader&) const = default;
 };
@@ -31,6 +33,7 @@ enum class SlotEntryKind : uint8_t {
   kTruncation = 4,  // Inode `number` of generation `detail`, if it still exists, may have extents
                     // past its end. The entry does not own it.
   kExtension = 5,   // Record `number` is a further sector of the table.
+  kPendingNames = 6,  // Record `number` lists names that are not in their buckets yet.
 };
 
 struct SlotEntry {

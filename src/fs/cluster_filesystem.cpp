@@ -38,7 +38,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
                 options.hint_inversion_percent},
         cache_(log_, CacheBudget::get_max_data_size(options.cache_size)),
         open_files_(volume_, dependencies.transport, inodes_, references_),
-        buckets_(volume_, space_.get_blocks(), predictor_, options.cache_size / 8),
+        buckets_(volume_, space_.get_blocks(), options.cache_size / 8),
         times_(volume_, dependencies.transport, inodes_, references_, directories_),
         budget_(volume_, options.cache_size,
                 {cache_, inodes_, references_, buckets_, directories_}),
@@ -60,7 +60,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   void apply_view(std::shared_ptr<const View> view) override {
     set_usable_version(view->active_version);
-    volume_.view = std::move(view);
+    const std::shared_ptr<const View> previous_view = std::exchange(volume_.view, std::move(view));
+    if (!previous_view) {
+      volume_.incarnation = volume_.view->find_member_in_slot(volume_.slot)->id.incarnation;
+    }
+    pending_.handle_view_change(previous_view.get());
     volume_.is_changing_version = false;
     adopter_.handle_view_change();
     forwarder_.handle_view_change();
@@ -81,6 +85,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     if (!has_feature(target, kTableExtensionFeature)) {
       CO_TRY(co_await adopter_.check_no_extensions());
     }
+    CO_TRY(co_await pending_.insert_all_names());
     co_return co_await log_.checkpoint();
   }
 
@@ -95,12 +100,12 @@ class AssembledFilesystem final : public ClusterFilesystem {
     co_await times_.stop();
     references_.clear();
     open_files_.stop();
-    buckets_.release_pins();
     CO_TRY(co_await log_.commit());
     for (const std::shared_ptr<Inode>& inode : inodes_.list_inodes_with_unwritten_data()) {
       CO_TRY(co_await files_.discard_dirty_data(inode->get_id()));
     }
     co_await adopter_.stop();
+    CO_TRY(co_await pending_.stop());
     co_await orphans_.stop(kOrphanStopTimeout);
     co_await sharing_.drain();
     CO_TRY(co_await space_.stop());
@@ -128,6 +133,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   [[nodiscard]] bool is_lock_disposable(LockName name) const override {
     switch (static_cast<LockType>(name.type)) {
+      case LockType::kName:
+        return true;
+      case LockType::kPendingNames:
       case LockType::kDirectoryName:
       case LockType::kDirectoryIndex:
       case LockType::kBucket:
@@ -142,8 +150,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   [[nodiscard]] bool is_serving_writes() const override { return !write_server_.is_idle(); }
 
+  [[nodiscard]] bool has_pending_names() const override { return !pending_.is_empty(); }
+
   Task<Result<>> flush_all() override {
     CO_TRY(co_await scratch_.confirm_all_names());
+    CO_TRY(co_await pending_.insert_all_names());
     times_.hand_over_scratch_changes();
     co_return co_await flush_data();
   }
@@ -395,19 +406,20 @@ class AssembledFilesystem final : public ClusterFilesystem {
   DirectoryCache directories_{volume_, space_, inodes_, references_, buckets_};
   DirectoryTimes times_;
   DirectorySharing sharing_{volume_, space_, directories_, times_};
-  ScratchPredictor scratch_{volume_, directories_, times_};
+  PendingNames pending_{volume_, table_, space_, inodes_, sharing_};
+  ScratchPredictor scratch_{volume_, directories_, times_, pending_};
   OrphanReclaimer orphans_{volume_, table_, space_, inodes_, references_, files_, directories_};
-  SlotAdopter adopter_{volume_, table_, space_, orphans_};
+  SlotAdopter adopter_{volume_, table_, space_, orphans_, pending_};
   AttributeOperations attributes_{volume_, space_, inodes_, files_, directories_, times_, sharing_};
   XattrOperations xattrs_{volume_, space_, inodes_};
   WalkPrefetcher prefetcher_{volume_, inodes_, files_, directories_};
-  NameResolver resolver_{volume_,  inodes_,     references_, buckets_,   directories_,
-                         sharing_, attributes_, orphans_,    predictor_, prefetcher_};
+  NameResolver resolver_{volume_,     inodes_,  references_, buckets_,    directories_, sharing_,
+                         attributes_, orphans_, predictor_,  prefetcher_, pending_};
   DirectoryWatcher watcher_{volume_, inodes_, references_, directories_};
   HandleOperations handles_{inodes_, references_, attributes_, watcher_};
-  NamespaceServices services_{volume_,  space_,       inodes_, references_, files_,
-                              buckets_, directories_, times_,  sharing_,    scratch_,
-                              orphans_, resolver_,    watcher_};
+  NamespaceServices services_{volume_,  space_,       inodes_,  references_, files_,
+                              buckets_, directories_, times_,   sharing_,    scratch_,
+                              orphans_, resolver_,    watcher_, pending_};
   CacheBudget budget_;
   WriteServer write_server_;
   WriteForwarder forwarder_;

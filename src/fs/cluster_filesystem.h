@@ -74,6 +74,8 @@ class ClusterFilesystem : public Filesystem {
   [[nodiscard]] virtual bool is_lock_disposable(LockName name) const = 0;
   // While this is true, save_state() would lose forwarded writes.
   [[nodiscard]] virtual bool is_serving_writes() const = 0;
+  // The same for pending names, of which flush_all() leaves none.
+  [[nodiscard]] virtual bool has_pending_names() const = 0;
   // Saves what the disk does not have after flush_all(): the references and the temporary files.
   virtual void save_state(SnapshotWriter& writer) const = 0;
   // Follows LockManager::restore_state() in the same step. Replay the log before start(), and

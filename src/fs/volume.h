@@ -16,6 +16,8 @@ enum class LockType : uint8_t {
   kRename = 2,                // 1 + N: subdirectories of N. Then 0: moves between parents.
   kDirectoryName = 3,         // PR: the kernel may cache the name of this directory.
   kDirectoryMaintenance = 4,  // Only tried. Elects one node to reorganize a shared directory.
+  kPendingNames = 15,   // CW: the node may have pending names in this directory. PR: no other has.
+  kName = 16,           // One name of a directory, while it is not in its bucket.
   kDirectoryIndex = 5,  // The index; also the buckets, in EX or if the directory is not shared.
   kBucket = 6,          // One bucket of a shared directory.
   kOpen = 7,            // PR: the node may reference this inode. EX: no other node does.
@@ -50,6 +52,7 @@ struct Volume {
   std::function<Task<Result<bool>>()> enable_unwritten_extents;
   uint32_t hint_inversion_percent = 0;  // See apply_hint().
   std::shared_ptr<const View> view;
+  uint64_t incarnation = 0;  // Set with the first view.
   // The active version, or the target of a rollback for which this node has prepared.
   ProtocolVersion usable_version;
   bool is_changing_version = false;  // From the preparation of a change until the next view.

@@ -4,11 +4,13 @@
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
 #include <optional>
 
 #include "format/directory.h"
 #include "format/group.h"
 #include "format/inode.h"
+#include "format/pending_names.h"
 #include "fsck/fsck.h"
 #include "fsck/volume_reader.h"
 
@@ -135,6 +137,7 @@ struct CheckContext {
   ScanObserver* observer = nullptr;  // With one, no unit is claimed.
 
   SlotTotals slots;
+  std::multimap<InodeId, BucketEntry> pending_names;  // By directory.
   std::vector<GroupState> groups;
   boost::unordered_flat_map<RecordNumber, DirectorySummary> directories;
 };

@@ -29,6 +29,7 @@ class DirectorySalvage {
       reads.push_back(tolerate_damage(read_bucket(buckets_[index], entries[index])));
     }
     CO_TRY(co_await run_all(context_.loop, std::move(reads), kMaxConcurrentBucketCount));
+    entries.push_back(list_pending_names());
     for (std::vector<BucketEntry>& bucket_entries : entries) {
       for (BucketEntry& entry : std::exchange(bucket_entries, {})) {
         if (S_ISDIR(entry.file_type) && context_.find_inode(entry.inode.number) == nullptr) {
@@ -112,6 +113,17 @@ class DirectorySalvage {
         buckets_.push_back({0, kHashKeyCount, bucket->second});
       }
     }
+  }
+
+  // The repair empties the slot tables that list them.
+  std::vector<BucketEntry> list_pending_names() {
+    std::vector<BucketEntry> entries;
+    const InodeId id{number_, context_.find_inode(number_)->generation};
+    for (auto [item, end] = context_.pending_names.equal_range(id); item != end; ++item) {
+      add_damage("it has pending names");
+      entries.push_back(item->second);
+    }
+    return entries;
   }
 
   Task<Result<>> read_bucket(Extent keys, std::vector<BucketEntry>& entries) {

@@ -141,6 +141,7 @@ class NamespaceWalk {
                                              check_times(directory, index.fields.times_record)));
     }
     CO_TRY(co_await run_all(context_.loop, std::move(tasks), kMaxConcurrentBucketCount));
+    add_pending_names(directory);
     if (directory.subdirectory_count != index.fields.subdirectory_count) {
       context_.add_problem("directory {}: it has {} subdirectories, but its index counts {}",
                            number, directory.subdirectory_count, index.fields.subdirectory_count);
@@ -173,12 +174,36 @@ class NamespaceWalk {
         context_.add_problem("directory {}: entry '{}' with hash key {} is in the wrong bucket",
                              directory.id.number, entry.name, key);
       }
-      if (const Result<> result = add_entry(directory, entry); !result) {
-        context_.add_problem("directory {}: entry '{}' of inode {}: {}", directory.id.number,
-                             entry.name, entry.inode.number, result.error().to_string());
+      if (count_pending_names(directory, entry.name) > 0) {
+        context_.add_problem("directory {}: entry '{}' is also a pending name", directory.id.number,
+                             entry.name);
       }
+      check_entry(directory, entry);
     }
     co_return {};
+  }
+
+  [[nodiscard]] size_t count_pending_names(const Directory& directory,
+                                           std::string_view name) const {
+    const auto [begin, end] = context_.pending_names.equal_range(directory.id);
+    return std::count_if(begin, end, [name](const auto& item) { return item.second.name == name; });
+  }
+
+  void add_pending_names(Directory& directory) {
+    for (auto [item, end] = context_.pending_names.equal_range(directory.id); item != end; ++item) {
+      if (directory.is_orphan || count_pending_names(directory, item->second.name) > 1) {
+        context_.add_problem("directory {}: it is removed, or has the pending name '{}' twice",
+                             directory.id.number, item->second.name);
+      }
+      check_entry(directory, item->second);
+    }
+  }
+
+  void check_entry(Directory& directory, const BucketEntry& entry) {
+    if (const Result<> result = add_entry(directory, entry); !result) {
+      context_.add_problem("directory {}: entry '{}' of inode {}: {}", directory.id.number,
+                           entry.name, entry.inode.number, result.error().to_string());
+    }
   }
 
   Result<> add_entry(Directory& directory, const BucketEntry& entry) {

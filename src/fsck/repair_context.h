@@ -70,6 +70,7 @@ struct RepairContext : CheckContext {
 
   // Every bucket record with entries, by the directory that it names, whether indexed or not.
   std::multimap<RecordNumber, RecordNumber> buckets;
+  std::vector<RecordNumber> pending_name_records;  // Those with names.
   std::vector<RecordNumber> discarded_inodes;
   std::map<RecordNumber, DirectoryLink> links;
   std::map<RecordNumber, std::string> file_paths;  // Of damaged files.

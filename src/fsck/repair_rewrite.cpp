@@ -76,12 +76,11 @@ bool is_claimed(RepairContext& context, RecordNumber record) {
 
 // A later repair would salvage their entries.
 Task<Result<>> erase_replaced_buckets(RepairContext& context) {
-  std::vector<RecordNumber> records;
+  std::vector<RecordNumber> records = context.pending_name_records;
   for (const auto& [directory, record] : context.buckets) {
-    if (!is_claimed(context, record)) {
-      records.push_back(record);
-    }
+    records.push_back(record);
   }
+  std::erase_if(records, [&](RecordNumber record) { return is_claimed(context, record); });
   return context.erase_records(records);
 }
 

@@ -60,6 +60,13 @@ void add_record(RepairContext& context, RecordNumber number, const Metadata& sec
       context.buckets.emplace(bucket->directory, number);
     }
   }
+  if (sector.type == MetadataType::kPendingNames && !sector.payload.empty()) {
+    context.pending_name_records.push_back(number);
+    for (PendingName& name :
+         decode_pending_names(sector, context.superblock).value_or(std::vector<PendingName>())) {
+      context.pending_names.emplace(name.parent, std::move(name.entry));
+    }
+  }
   if (sector.type != MetadataType::kInode) {
     return;
   }

@@ -56,9 +56,24 @@ void add_slot_entry(CheckContext& context, SlotIndex slot, const SlotEntry& entr
       context.slots.truncations.emplace(entry.number, entry.detail);
       break;
     case SlotEntryKind::kExtension:
+    case SlotEntryKind::kPendingNames:
       context.claim_units(UnitKind::kRecord, entry.number, 1, Owner::from_slot(slot));
       break;
   }
+}
+
+Task<Result<>> read_pending_names(CheckContext& context, const SlotHeader& header,
+                                  RecordNumber record) {
+  if (header.pending_name_incarnation == 0) {
+    co_return make_error(kErrorCorrupt,
+                         "the header does not announce the pending names in record {}", record);
+  }
+  const Metadata sector = CO_TRY(co_await context.reader.read_record(record));
+  std::vector<PendingName> names = CO_TRY(decode_pending_names(sector, context.superblock));
+  for (PendingName& name : names) {
+    context.pending_names.emplace(name.parent, std::move(name.entry));
+  }
+  co_return {};
 }
 
 Task<Result<>> check_slot(CheckContext& context, SlotIndex slot) {
@@ -82,6 +97,8 @@ Task<Result<>> check_slot(CheckContext& context, SlotIndex slot) {
       entry_count += entry.kind == SlotEntryKind::kEmpty ? 0 : 1;
       if (entry.kind == SlotEntryKind::kExtension && extensions.insert(entry.number).second) {
         sectors.push_back(co_await context.reader.read_record(entry.number));
+      } else if (entry.kind == SlotEntryKind::kPendingNames) {
+        CO_TRY(co_await read_pending_names(context, header, entry.number));
       }
     }
   }

@@ -90,7 +90,9 @@ void Incarnation::create_upper_layers() {
   lock_options.max_retained_value_count =
       std::min<size_t>(lock_options.max_retained_value_count,
                        dependencies_.options.mount.filesystem.cache_size / (2 * kKiB));
-  lock_options.transient_types = {static_cast<uint8_t>(LockType::kBucket)};
+  lock_options.transient_types = {static_cast<uint8_t>(LockType::kBucket),
+                                  static_cast<uint8_t>(LockType::kPendingNames)};
+  lock_options.sparse_type = static_cast<uint8_t>(LockType::kName);
   lock_options.range_type = static_cast<uint8_t>(LockType::kRange);
   lock_options.range_member_types = {static_cast<uint8_t>(LockType::kOpen),
                                      static_cast<uint8_t>(LockType::kInode)};
@@ -161,6 +163,9 @@ Result<> Incarnation::save_state(SnapshotWriter& writer) const {
   }
   if (const size_t count = filesystem_->list_files_with_unwritten_data().size(); count > 0) {
     return make_error(EBUSY, "{} files have changed since the suspension", count);
+  }
+  if (filesystem_->has_pending_names()) {
+    return make_error(EBUSY, "the names of a failed node were adopted since the suspension");
   }
   if (filesystem_->is_serving_writes()) {
     return make_error(EBUSY, "the node has accepted forwarded writes since the suspension");

@@ -38,6 +38,8 @@ constexpr auto kLockTypes = std::to_array<LockTypeDescription>({
     {to_key_type(LockType::kGrowth), "growth"},
     {to_key_type(LockType::kExecution), "execution", LockSubject::kInode},
     {to_key_type(LockType::kRange), "range"},
+    {to_key_type(LockType::kPendingNames), "pending_names", LockSubject::kInode},
+    {to_key_type(LockType::kName), "name"},
     {to_key_type(LockType::kInode) + kWatchTypeOffset, "inode_watch", LockSubject::kWatchedInode},
     {to_key_type(LockType::kExecution) + kWatchTypeOffset, "execution_watch",
      LockSubject::kWatchedInode},

@@ -45,6 +45,8 @@ inline constexpr ProtocolFeature kTableExtensionFeature{kProtocol12};
 inline constexpr ProtocolFeature kRangeLockFeature{kProtocol12};
 // Lock owners (docs/lock-manager.md#owners), and pushed data on Channel::kOpenFile.
 inline constexpr ProtocolFeature kOwnerFeature{kProtocol12};
+// Pending names (docs/architecture.md#pending-names), their locks, and the ViewNotice lock message.
+inline constexpr ProtocolFeature kNameLockFeature{kProtocol12};
 
 // In ascending order.
 inline constexpr std::array kSupportedVersions{kProtocol11, kProtocol12};

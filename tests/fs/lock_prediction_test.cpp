@@ -46,32 +46,18 @@ class LockPredictionTest : public FilesystemTest {
 
 TEST_F(LockPredictionTest, PredictsAHandoffOnlyAfterObservingOne) {
   pass_scratch_files(1);
-  EXPECT_EQ(probes_.get_count("fs.remote_open_predicted"), 0);
   EXPECT_EQ(probes_.get_count("fs.remote_change_predicted"), 0);
   pass_scratch_files(10);
-  EXPECT_EQ(probes_.get_count("fs.remote_open_predicted"), 10);
   EXPECT_EQ(probes_.get_count("fs.remote_change_predicted"), 10);
 }
 
 TEST_F(LockPredictionTest, PredictedOpenKeepsOnlyTheOpenLockAndTheWatchLock) {
-  pass_scratch_files(1);
+  pass_scratch_files(3);
   require_value(get_node(0).create_file("/shared/file"));
   const uint64_t lock_count = get_node(1).get_status().locks.cached_lock_count;
   require_value(get_node(1).open_file("/shared/file"));
   cluster_->advance_clock(1ms);
   EXPECT_EQ(get_node(1).get_status().locks.cached_lock_count, lock_count + 2);
-}
-
-TEST_F(LockPredictionTest, IdleCreatorCommitsForAnotherNodeBeforeItsPinExpires) {
-  pass_scratch_files(1);
-  cluster_->advance_clock(2s);
-  const InodeId directory = require_value(get_node(1).open_file("/shared"));
-  require_value(get_node(0).create_file("/shared/file"));
-  const uint64_t commit_count = get_node(0).get_status().filesystem.commit_count;
-  PendingCall lookup(get_node(1), get_node(1).get_mount().lookup(directory, "file"));
-  cluster_->advance_clock(1100us);
-  EXPECT_GT(get_node(0).get_status().filesystem.commit_count, commit_count);
-  EXPECT_OK(lookup.wait_for_result());
 }
 
 TEST_F(LockPredictionTest, KeepsTheInodeLockForAProgramThatUsesTheFileAfterOpeningIt) {

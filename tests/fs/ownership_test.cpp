@@ -70,13 +70,13 @@ INSTANTIATE_TEST_SUITE_P(Seed, OwnershipTest, testing::Range<uint64_t>(1, 9),
 TEST_P(OwnershipTest, ScratchFileReachesItsReaderInMessages) {
   const ProbeCounter probes;
   pass_scratch_file();
-  EXPECT_EQ(probes.get_count("fs.bucket_ownership_retained"), 1);
+  EXPECT_EQ(probes.get_count("fs.name_ownership_retained"), 1);
   EXPECT_EQ(probes.get_count("fs.inode_ownership_retained"), 2);
   EXPECT_EQ(probes.get_count("fs.pushed_data_used"), 1);
   EXPECT_GT(probes_.get_count("dlm.update_request_lowered"), 0);
 }
 
-TEST_P(OwnershipTest, CollidingCreatorsRarelyExposeAScratchFile) {
+TEST_P(OwnershipTest, OverlappingCreatorsExposeNoScratchFile) {
   const ProbeCounter probes;
   constexpr int kRoundCount = 24;
   for (int round = 0; round < kRoundCount; ++round) {
@@ -89,9 +89,9 @@ TEST_P(OwnershipTest, CollidingCreatorsRarelyExposeAScratchFile) {
     get_node(2).close_file(second);
     cluster_->advance_clock(100ms);
   }
-  EXPECT_GT(probes.get_count("fs.scratch_open_mispredicted"), 0);
-  EXPECT_LE(probes.get_count("fs.bucket_ownership_retained"), kRoundCount / 4);
-  EXPECT_LE(probes.get_count("fs.remote_open_predicted"), kRoundCount / 4);
+  EXPECT_EQ(probes.get_count("fs.name_ownership_retained"), 0);
+  EXPECT_EQ(probes.get_count("fs.pending_name_inserted"), 0);
+  EXPECT_EQ(probes.get_count("fs.pending_name_added"), 2 * kRoundCount);
 }
 
 TEST_P(OwnershipTest, RecordsAreAtHomeBeforeAnotherNodeHasThemExclusively) {
@@ -102,8 +102,12 @@ TEST_P(OwnershipTest, RecordsAreAtHomeBeforeAnotherNodeHasThemExclusively) {
       return as_text(read_home(bucket.value).payload).find("fresh") != std::string_view::npos;
     });
   };
-  const InodeId file = require_value(get_node(1).create_file("/shared/fresh"));
-  ASSERT_OK(get_node(2).open_file("/shared/fresh"));
+  const ProbeCounter probes;
+  ASSERT_OK(get_node(1).open_file("/shared"));
+  ASSERT_OK(
+      get_node(1).run_task(get_node(1).get_mount().create(directory, "fresh", {.mode = S_IFREG})));
+  const InodeId file = require_value(get_node(2).open_file("/shared/fresh"));
+  ASSERT_EQ(probes.get_count("fs.bucket_ownership_retained"), 1);
   ASSERT_FALSE(is_name_at_home());
   ASSERT_NE(read_home(file.number).type, MetadataType::kInode);
 

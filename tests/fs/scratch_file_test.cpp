@@ -78,8 +78,8 @@ TEST_F(ScratchFileTest, CostsAtMostFiveLockMessagesInASharedDirectory) {
   EXPECT_LT(get_written_size() - written_size, kFileCount * 512);
 }
 
-TEST_F(ScratchFileTest, LeavesNoEmptyBucketInTheCache) {
-  start_cluster();
+TEST_F(ScratchFileTest, LeavesNoEmptyBucketInTheCacheUnderProtocol11) {
+  start_cluster({.initial_protocol = kProtocol11});
   ASSERT_OK(get_node(0).create_directory("/shared"));
   share_directory("/shared");
   const InodeId directory = require_value(get_node(1).open_file("/shared"));

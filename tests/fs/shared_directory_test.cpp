@@ -82,33 +82,6 @@ TEST_P(SharedDirectoryTest, ContentionSplitsTheBucketsAndLosesNoName) {
   EXPECT_TRUE(wait_for_free_space(0, empty_space_));
 }
 
-// Creates `name`, makes a lookup every 500 us for `duration`, and unlinks the name.
-Task<Result<>> use_scratch_file(SimulatedNode& node, InodeId directory, std::string name,
-                                Duration duration) {
-  CO_TRY(co_await create_files(node.get_mount(), directory, {name}));
-  for (; duration > 0s; duration -= 500us) {
-    co_await sleep_for(node.get_loop(), 500us);
-    const Entry entry = CO_TRY(co_await node.get_mount().lookup(directory, name));
-    node.get_mount().drop_references(entry.attributes.id, 1);
-  }
-  co_return co_await node.get_mount().unlink(directory, name);
-}
-
-TEST_P(SharedDirectoryTest, BusyWriterKeepsItsBucketUntilTheUnlinkButNotIndefinitely) {
-  const auto is_name_visible = [&](Duration duration) {
-    EXPECT_OK(get_node(2).list_directory("/shared"));
-    EXPECT_OK(get_node(1).run_task(use_scratch_file(get_node(1), directory_, "warm-up", 0s)));
-    cluster_->advance_clock(20ms);  // A wait for the locks of its record would lengthen the file.
-    PendingCall writer(get_node(1), use_scratch_file(get_node(1), directory_, "name", duration));
-    PendingCall reader(get_node(2), get_node(2).get_mount().read_directory(directory_, 0, 10), 1ms);
-    const size_t entry_count = require_value(reader.wait_for_result()).size();
-    EXPECT_OK(writer.wait_for_result());
-    return entry_count > 2;
-  };
-  EXPECT_FALSE(is_name_visible(4ms));
-  EXPECT_TRUE(is_name_visible(50ms));
-}
-
 // On this disk, the nodes change the directory faster than they can publish its times in turn.
 TEST_P(SharedDirectoryTest, PublicationsDoNotAccumulateOnASlowDisk) {
   cluster_->get_disk().set_latency(50ms, 0ms);

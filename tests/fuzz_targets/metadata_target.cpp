@@ -4,6 +4,7 @@
 #include "format/acl.h"
 #include "format/format_fixture.h"
 #include "format/heartbeat.h"
+#include "format/pending_names.h"
 #include "format/view_codec.h"
 #include "format/xattrs.h"
 #include "fs/directory/bucket_value.h"
@@ -74,6 +75,9 @@ class MetadataTargets : FormatSamples {
             MetadataType::kDirectoryTimes, times_,
             [](const Metadata& sector, const auto&) { return decode_directory_times(sector); },
             encode_directory_times),
+        make_payload_target(MetadataType::kPendingNames,
+                            std::vector<PendingName>{{kRootInode, entries_.front()}},
+                            decode_pending_names, encode_pending_names),
         make_extent_target(TreeKind::kFile),
         make_extent_target(TreeKind::kDirectory),
         make_payload_target(MetadataType::kGroupHeader, group_, decode_group_header,

@@ -125,7 +125,8 @@ Task<std::optional<Handle>> RecordingClient::create_entry(EntryName name, uint32
   const NewFile file{.mode = file_type | 0755,
                      .user_id = token,
                      .symlink_target = S_ISLNK(file_type) ? get_symlink_target(token) : "",
-                     .is_exclusive = is_exclusive};
+                     .is_exclusive = is_exclusive,
+                     .is_opened_for_update = (token >> 4) % 4 != 0};
   return record_entry_call({.kind = is_exclusive ? kCreate : kOpenOrCreate,
                             .partition = name.partition,
                             .key = name.get_key(),

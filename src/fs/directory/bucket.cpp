@@ -47,7 +47,6 @@ void Bucket::set_entries(std::vector<BucketEntry> entries) {
 
 void Bucket::begin_change() {
   has_local_change_ = true;
-  has_scratch_name_ = false;
   if (!is_dirty()) {
     old_encoding_ = encode_bucket_entries(entries_);
     volume_.log.mark_dirty(*this);
@@ -59,8 +58,6 @@ void Bucket::begin_change() {
 
 void Bucket::put(BucketEntry entry) {
   begin_change();
-  last_added_inode_ = entry.inode.number;
-  addition_time_ = volume_.get_loop().get_time();
   const size_t index = find_index(entry.hash, entry.name);
   if (index < entries_.size() && entries_[index].name == entry.name) {
     entries_[index] = std::move(entry);
@@ -74,7 +71,6 @@ void Bucket::put(BucketEntry entry) {
 void Bucket::erase(uint64_t hash, std::string_view name) {
   CHECK(find(hash, name) != nullptr);
   begin_change();
-  last_added_inode_ = 0;
   encoded_size_ -= get_encoded_entry_size(name);
   entries_.erase(entries_.begin() + static_cast<ptrdiff_t>(find_index(hash, name)));
 }

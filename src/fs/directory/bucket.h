@@ -25,8 +25,6 @@ class Bucket : public Serializable {
 
   // Adds `entry`, or replaces the one with its name.
   void put(BucketEntry entry);
-  // Follows put() for a name that this node expects to unlink soon.
-  void mark_scratch_name() { has_scratch_name_ = true; }
   void erase(uint64_t hash, std::string_view name);
   // Moves the entries whose hash key is at least `first_key` to the empty bucket `target`.
   void move_upper_entries(uint64_t first_key, Bucket& target);
@@ -58,11 +56,6 @@ class Bucket : public Serializable {
   uint64_t epoch_ = 0;  // The bucket epoch of the directory at the last use of the kBucket lock.
   bool is_contended_ = false;
   bool has_local_change_ = false;
-  bool is_release_deferred_ = false;  // Until the next commit, unless it is used before.
-  bool has_predicted_open_ = false;   // Since its last use here.
-  bool has_scratch_name_ = false;     // The last change has added it.
-  RecordNumber last_added_inode_ = 0;
-  std::optional<TimePoint> addition_time_;  // Set if the last use of the bucket added a name.
 };
 
 }  // namespace rollfs

@@ -2,19 +2,14 @@
 
 #include "base/probe.h"
 #include "fs/policy/hint.h"
+#include "fs/policy/lock_withdrawal.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
 
-BucketCache::BucketCache(Volume& volume, BlockPool& blocks, LockPredictor& predictor,
-                         uint64_t capacity)
-    : volume_(volume),
-      blocks_(blocks),
-      predictor_(predictor),
-      capacity_(capacity),
-      tasks_(volume.get_loop()) {
+BucketCache::BucketCache(Volume& volume, BlockPool& blocks, uint64_t capacity)
+    : volume_(volume), blocks_(blocks), capacity_(capacity) {
   volume.set_hooks(LockType::kBucket, *this);
-  tasks_.spawn(run_pin_expiry());
 }
 
 std::shared_ptr<Bucket> BucketCache::find(RecordNumber number) const {
@@ -41,28 +36,13 @@ std::optional<InodeId> BucketCache::guess_inode(RecordNumber number, uint64_t ha
 
 Task<Result<LockGuard>> BucketCache::acquire_lock(RecordNumber number, LockMode mode) {
   const LockName name = make_lock_name(LockType::kBucket, number);
-  return mode == kProbablyExclusive ? volume_.locks.acquire_for_update(name)
-                                    : volume_.locks.acquire(name, mode);
+  return mode == LockMode::kExclusive ? acquire_with_withdrawals(volume_, name, mode)
+                                      : volume_.locks.acquire(name, mode);
 }
 
 Task<Result<LockedBucket>> BucketCache::lock(Access access, RecordNumber number, LockMode mode) {
-  if (const auto cached = buckets_.find(number); cached != buckets_.end()) {
-    cached->second->addition_time_.reset();
-    cached->second->is_release_deferred_ = false;
-    cached->second->has_predicted_open_ = false;
-  }
   if (access.is_covered) {
     return find_or_load(access, number, {});
-  }
-  for (auto& [pinned_number, pin] : pins_) {
-    pin.has_later_call |= pin.directory == access.directory;
-  }
-  if (const auto pin = pins_.find(number); pin != pins_.end()) {
-    LockedBucket locked{.guard = std::move(pin->second.guard),
-                        .pin_expiry = pin->second.latest_expiry};
-    pins_.erase(pin);
-    pins_changed_.notify_all();
-    return find_or_load(access, number, std::move(locked));
   }
   return and_then(acquire_lock(number, mode), [this, access, number](LockGuard&& guard) {
     return find_or_load(access, number, {.guard = std::move(guard)});
@@ -76,7 +56,6 @@ Task<Result<LockedBucket>> BucketCache::find_or_load(Access access, RecordNumber
   } else if (locked.guard) {
     if (const std::optional<BucketValue> value = decode_bucket_value(locked.guard.get_value())) {
       locked.bucket = restore_from_value(access, number, *value);
-      locked.has_remote_scratch_name = value->has_scratch_name;
     }
   }
   if (locked.bucket) {
@@ -280,15 +259,8 @@ void BucketCache::evict_covered_buckets(RecordNumber directory) {
 }
 
 void BucketCache::handle_conflict(LockName name, LockMode /*requested_mode*/) {
-  const std::shared_ptr<Bucket> bucket = find(name.number);
-  if (!bucket) {
-    return;
-  }
-  bucket->is_contended_ = true;
-  if (const auto pin = pins_.find(name.number);
-      pin != pins_.end() && bucket->addition_time_ && !pin->second.has_later_call) {
-    pin->second.expiry = std::min(pin->second.expiry, *bucket->addition_time_ + kMaxUnlinkDelay);
-    pins_changed_.notify_all();
+  if (const std::shared_ptr<Bucket> bucket = find(name.number)) {
+    bucket->is_contended_ = true;
   }
 }
 
@@ -298,27 +270,13 @@ Task<Result<>> BucketCache::prepare_downconversion(LockName name, LockMode grant
   if (!bucket) {
     co_return {};
   }
-  const bool exposes_scratch_name = std::exchange(bucket->has_scratch_name_, false) &&
-                                    bucket->is_contended_ && volume_.has_feature(kOwnerFeature);
-  const bool expects_open = exposes_scratch_name && predictor_.predict_scratch_open();
-  if (std::exchange(bucket->has_predicted_open_, expects_open) && bucket->is_contended_ &&
-      granted_mode == LockMode::kProtectedWrite && target_mode == LockMode::kNull) {
-    predictor_.record_bucket_collision();
-  }
   bool stays_owner = false;
   if (bucket->coverage_ == Bucket::Coverage::kBucketLock) {
     bucket->serialize_if_dirty();
-    // The node that asks for the bucket is often about to open the file that was just added.
-    const RecordNumber inode = std::exchange(bucket->last_added_inode_, 0);
-    if (const auto time = std::exchange(bucket->addition_time_, {});
-        time && bucket->is_contended_ && (expects_open || !exposes_scratch_name)) {
-      predictor_.handle_bucket_revocation(inode, *time);
-    }
-    // That node asks for EX if it has created files here, since its lookup could precede another.
     stays_owner = granted_mode == LockMode::kExclusive && volume_.can_retain_ownership() &&
                   bucket->encoded_size_ <= BucketValue::kMaxEntriesSize &&
                   !is_checkpointed(*bucket) &&
-                  apply_hint(volume_, target_mode == LockMode::kProtectedRead || expects_open);
+                  apply_hint(volume_, target_mode == LockMode::kProtectedRead);
     CO_TRY(co_await (stays_owner ? volume_.commit_record(name.number)
                                  : volume_.flush_record(name.number)));
   }
@@ -326,9 +284,7 @@ Task<Result<>> BucketCache::prepare_downconversion(LockName name, LockMode grant
   if (bucket->coverage_ == Bucket::Coverage::kBucketLock) {
     if (granted_mode == LockMode::kExclusive && !bucket->is_dirty() &&
         volume_.log.is_committed(*bucket->sector_)) {
-      BucketValue new_value = make_value(*bucket);
-      new_value.has_scratch_name = exposes_scratch_name;
-      value = encode_bucket_value(new_value);
+      value = encode_bucket_value(make_value(*bucket));
     } else {
       stays_owner = false;  // The downconversion of the index lock writes that change home.
     }
@@ -349,64 +305,9 @@ Task<Result<>> BucketCache::prepare_downconversion(LockName name, LockMode grant
   co_return {};
 }
 
-void BucketCache::pin(LockedBucket bucket) {
-  if (!bucket.guard || bucket.guard.get_mode() != LockMode::kExclusive) {
-    return;
-  }
-  const TimePoint now = volume_.get_loop().get_time();
-  if (const TimePoint expiry = bucket.pin_expiry.value_or(now + kMaxPinDuration); expiry > now) {
-    pins_[bucket->number_] = {std::move(bucket.guard), bucket->directory_, expiry};
-  }
-  extend_pins(bucket->directory_, now);
-}
-
-void BucketCache::extend_pins(RecordNumber directory, TimePoint now) {
-  for (auto& [number, pin] : pins_) {
-    if (pin.directory == directory) {
-      pin.expiry = std::min(now + kPinIdleTimeout, pin.latest_expiry);
-    }
-  }
-  pins_changed_.notify_all();
-}
-
 void BucketCache::release(LockedBucket bucket) {
-  if (!bucket.guard) {
-    return;
-  }
-  if (apply_hint(volume_, volume_.is_record_checkpointed(bucket->number_))) {
+  if (bucket.guard) {
     volume_.locks.release_when_idle(make_lock_name(LockType::kBucket, bucket->number_));
-  } else {
-    bucket->is_release_deferred_ = true;
-    tasks_.spawn(release_after_commit(bucket->number_, volume_.log.get_commit_mark()));
-  }
-  extend_pins(bucket->directory_, volume_.get_loop().get_time());
-}
-
-// A commit has the name, so its removal needs one too. No node waits for it yet.
-Task<> BucketCache::release_after_commit(RecordNumber number, WriteAheadLog::CommitMark mark) {
-  const Result<> result = co_await volume_.log.wait_for_commit(mark);
-  if (const std::shared_ptr<Bucket> bucket = find(number);
-      result && bucket && std::exchange(bucket->is_release_deferred_, false)) {
-    volume_.locks.release_when_idle(make_lock_name(LockType::kBucket, number));
-  }
-}
-
-void BucketCache::release_pins() { pins_.clear(); }
-
-// An expired pin leaves the lock cached: its node is probably adding names that stay.
-Task<> BucketCache::run_pin_expiry() {
-  while (true) {
-    const TimePoint now = volume_.get_loop().get_time();
-    erase_if(pins_, [now](const auto& entry) { return entry.second.expiry <= now; });
-    if (pins_.empty()) {
-      co_await pins_changed_.wait();
-      continue;
-    }
-    TimePoint next_expiry = TimePoint::max();
-    for (const auto& [number, pin] : pins_) {
-      next_expiry = std::min(next_expiry, pin.expiry);
-    }
-    co_await pins_changed_.wait_until(next_expiry);
   }
 }
 

@@ -5,19 +5,13 @@
 
 #include "fs/directory/bucket.h"
 #include "fs/directory/bucket_value.h"
-#include "fs/policy/lock_predictor.h"
 #include "fs/space/record_pool.h"
 
 namespace rollfs {
 
-// As the mode of a bucket: EX, but PR suffices if that lets another node stay its owner.
-inline constexpr LockMode kProbablyExclusive = LockMode::kProtectedWrite;
-
 struct LockedBucket {
   LockGuard guard;  // Empty if the index lock covers the bucket.
   std::shared_ptr<Bucket> bucket;
-  std::optional<TimePoint> pin_expiry;   // Set if the guard was pinned: the latest end of the pin.
-  bool has_remote_scratch_name = false;  // A hint from the lock value.
 
   Bucket* operator->() const { return bucket.get(); }
   Bucket& operator*() const { return *bucket; }
@@ -34,7 +28,7 @@ class BucketCache : private LockHooks {
   };
 
   // `capacity` and the size are in bytes of memory.
-  BucketCache(Volume& volume, BlockPool& blocks, LockPredictor& predictor, uint64_t capacity);
+  BucketCache(Volume& volume, BlockPool& blocks, uint64_t capacity);
   void set_capacity(uint64_t capacity);
   [[nodiscard]] uint64_t get_capacity() const { return capacity_; }
   [[nodiscard]] uint64_t get_size() const { return size_; }
@@ -47,13 +41,8 @@ class BucketCache : private LockHooks {
   // Returns the directory of a cached bucket. Requires no lock.
   [[nodiscard]] std::optional<RecordNumber> find_directory(RecordNumber number) const;
 
-  // Keeps the EX guard for the next operation on the bucket, so that LOOKUP, CREATE and UNLINK of a
-  // scratch file share one grant. The kernel queues that operation behind the others in the
-  // directory, so a pin lasts while they make progress, but at most kMaxPinDuration.
-  void pin(LockedBucket bucket);
   // Gives the lock back to its master, so that the next node needs no callback.
   void release(LockedBucket bucket);
-  void release_pins();
 
   std::shared_ptr<Bucket> create(RecordNumber directory, RecordClaim claim);
   // Forgets an empty bucket whose record is being freed, and releases its lock.
@@ -66,26 +55,11 @@ class BucketCache : private LockHooks {
   void evict_covered_buckets(RecordNumber directory);
 
  private:
-  static constexpr Duration kPinIdleTimeout = 1ms;
-  // An unlink that queues behind no other call follows its create this soon. If none does, the node
-  // that asks for the bucket probably opens the file, and the creator waits for that.
-  static constexpr Duration kMaxUnlinkDelay = 400us;
-  static constexpr Duration kMaxPinDuration = 5ms;
-
-  struct Pin {
-    LockGuard guard;
-    RecordNumber directory = 0;
-    TimePoint latest_expiry;
-    TimePoint expiry;
-    bool has_later_call = false;  // A call in `directory` has started since the pin.
-  };
-
   void handle_conflict(LockName name, LockMode requested_mode) override;
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
 
   Task<Result<LockGuard>> acquire_lock(RecordNumber number, LockMode mode);
-  Task<> release_after_commit(RecordNumber number, WriteAheadLog::CommitMark mark);
   // Sets the bucket of `locked`, which has its guard.
   Task<Result<LockedBucket>> find_or_load(Access access, RecordNumber number, LockedBucket locked);
   LockedBucket begin_use(Access access, LockedBucket locked);
@@ -100,20 +74,14 @@ class BucketCache : private LockHooks {
   [[nodiscard]] std::vector<RecordNumber> list_buckets(RecordNumber directory) const;
   [[nodiscard]] bool is_checkpointed(const Bucket& bucket) const;
   void evict_excess();
-  void extend_pins(RecordNumber directory, TimePoint now);
-  Task<> run_pin_expiry();
 
   Volume& volume_;
   BlockPool& blocks_;
-  LockPredictor& predictor_;
   uint64_t capacity_;
   uint64_t size_after_eviction_ = 0;  // If the last eviction found too few victims, else 0.
   uint64_t size_ = 0;                 // Counts each bucket as of its last use.
   boost::unordered_flat_map<RecordNumber, std::shared_ptr<Bucket>> buckets_;
   boost::unordered_flat_map<RecordNumber, std::set<RecordNumber>> buckets_by_directory_;
-  boost::unordered_flat_map<RecordNumber, Pin> pins_;
-  WaitQueue pins_changed_;
-  TaskScope tasks_;
 };
 
 }  // namespace rollfs

@@ -17,7 +17,6 @@ struct BucketValue {
   uint64_t version = 0;       // Of the committed bucket record.
   // The encoded entries, if the value has them.
   std::optional<Bytes> entries;
-  bool has_scratch_name = false;  // A hint: the creator of a name will soon unlink it.
 
   bool operator==(const BucketValue&) const = default;
 };
@@ -26,10 +25,8 @@ namespace detail {
 
 enum class BucketValueLayout : uint8_t { kVersion = 1, kEntries = 2 };
 
-inline constexpr uint8_t kScratchNameFlag = 0x80;
-
 struct WireBucketValue {
-  uint8_t layout;  // A BucketValueLayout, and kScratchNameFlag.
+  BucketValueLayout layout;
   uint8_t detail;  // kVersion: 1 if the bucket is empty. kEntries: the size of what follows.
   Le64 bucket_epoch;
   Le64 version;
@@ -41,11 +38,10 @@ static_assert(sizeof(WireBucketValue) + BucketValue::kMaxEntriesSize == sizeof(L
 inline LockValue encode_bucket_value(const BucketValue& value) {
   const ByteSpan entries = value.entries ? ByteSpan(*value.entries) : ByteSpan();
   CHECK(entries.size() <= BucketValue::kMaxEntriesSize);
-  const auto layout = static_cast<uint8_t>(entries.empty() ? detail::BucketValueLayout::kVersion
-                                                           : detail::BucketValueLayout::kEntries);
+  const auto layout =
+      entries.empty() ? detail::BucketValueLayout::kVersion : detail::BucketValueLayout::kEntries;
   const detail::WireBucketValue encoded{
-      static_cast<uint8_t>(layout | (value.has_scratch_name ? detail::kScratchNameFlag : 0)),
-      static_cast<uint8_t>(entries.empty() ? value.entries.has_value() : entries.size()),
+      layout, static_cast<uint8_t>(entries.empty() ? value.entries.has_value() : entries.size()),
       value.bucket_epoch, value.version};
   LockValue output{};
   std::ranges::copy(entries, std::ranges::copy(as_bytes(encoded), output.begin()).out);
@@ -57,13 +53,10 @@ inline std::optional<BucketValue> decode_bucket_value(const LockValue& value) {
   ByteReader reader(value);
   const auto encoded = reader.read<detail::WireBucketValue>();
   BucketValue decoded{encoded.bucket_epoch, encoded.version};
-  decoded.has_scratch_name = (encoded.layout & detail::kScratchNameFlag) != 0;
-  const auto layout =
-      static_cast<detail::BucketValueLayout>(encoded.layout & ~detail::kScratchNameFlag);
-  if (layout == detail::BucketValueLayout::kEntries) {
+  if (encoded.layout == detail::BucketValueLayout::kEntries) {
     const ByteSpan entries = reader.read_bytes(encoded.detail);
     decoded.entries.emplace(entries.begin(), entries.end());
-  } else if (layout != detail::BucketValueLayout::kVersion) {
+  } else if (encoded.layout != detail::BucketValueLayout::kVersion) {
     return std::nullopt;
   } else if (encoded.detail != 0) {
     decoded.entries.emplace();

@@ -34,6 +34,7 @@ class Directory : public Serializable {
   TimePoint delayed_unlink_time = TimePoint::min();  // Likewise.
   // While positive, a lookup expects a create to follow it.
   uint8_t creation_credit = 0;
+  uint8_t name_lock_count = 0;  // See NameExclusion.
   uint16_t contention_score = 0;
   // When this node last obtained the index lock, changed an entry or ended sharing.
   TimePoint stable_since;

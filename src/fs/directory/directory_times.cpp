@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "fs/directory/directory_times_value.h"
+#include "fs/policy/lock_withdrawal.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -16,11 +17,6 @@ constexpr Duration kAdoptionDelay = 4 * kIdlePeriod;
 constexpr Duration kScratchTimeRetention = 70s;
 // After this many conversions that other writers have overtaken, a request stays in the queue.
 constexpr int kMaxWithdrawalCount = 3;
-// While a node is unreachable, an EX request is queued for this long, which doubles with each
-// retry, and then withdrawn for a multiple of it.
-constexpr Duration kMinRequestDuration = 50ms;
-constexpr Duration kMaxRequestDuration = 400ms;
-constexpr int kWithdrawalFactor = 8;
 // Without the exchange, only the record shows that a directory still has several writers.
 constexpr int64_t kMaxRecordAgeSeconds = 10;
 
@@ -67,10 +63,10 @@ Task<Result<>> DirectoryTimes::lock_record(LockedDirectory& directory, LockMode 
   if (exchange_.is_fetching()) {
     co_await exchange_.wait_until_fetched();
   }
-  const RecordNumber number = directory->get_id().number;
-  directory.times_guard = CO_TRY(co_await (
-      mode == LockMode::kExclusive ? acquire_exclusive_lock(number)
-                                   : volume_.lock(LockType::kDirectoryTimes, number, mode)));
+  const LockName name = make_lock_name(LockType::kDirectoryTimes, directory->get_id().number);
+  directory.times_guard =
+      CO_TRY(co_await (mode == LockMode::kExclusive ? acquire_with_withdrawals(volume_, name, mode)
+                                                    : volume_.locks.acquire(name, mode)));
   if (!directory->times_sector) {
     CO_TRY(co_await load_record(directory));
   }
@@ -79,36 +75,6 @@ Task<Result<>> DirectoryTimes::lock_record(LockedDirectory& directory, LockMode 
     directory.times_guard.set_value({});
   }
   co_return {};
-}
-
-// A lost node keeps its PR mode until its recovery, and the path walks of all nodes would queue
-// behind a request that waits for it.
-Task<Result<LockGuard>> DirectoryTimes::acquire_exclusive_lock(RecordNumber number) {
-  EventLoop& loop = volume_.get_loop();
-  for (Duration duration = kMinRequestDuration;;
-       duration = std::min(2 * duration, kMaxRequestDuration)) {
-    std::optional<Result<LockGuard>> result;
-    WaitQueue request_completed;
-    TaskScope scope(loop);
-    scope.spawn_inline(
-        store_result(volume_.lock(LockType::kDirectoryTimes, number, LockMode::kExclusive), result,
-                     request_completed));
-    while (!result) {
-      co_await request_completed.wait_until(loop.get_time() + duration);
-      if (volume_.view->has_unreachable_node()) {
-        break;
-      }
-    }
-    if (result) {
-      co_return std::move(*result);
-    }
-    scope.cancel_all();
-    count_probe("fs.times_request_deferred");
-    const TimePoint retry_time = loop.get_time() + (kWithdrawalFactor * duration);
-    while (loop.get_time() < retry_time && volume_.view->has_unreachable_node()) {
-      co_await sleep_for(loop, kMinRequestDuration);
-    }
-  }
 }
 
 Task<Result<>> DirectoryTimes::load_record(const LockedDirectory& directory) {
@@ -241,17 +207,17 @@ Task<Result<>> DirectoryTimes::convert_unless_overtaken(LockedDirectory& directo
   co_return co_await lock_for_reading(directory);
 }
 
-void DirectoryTimes::record_lasting_change(const LockedDirectory& directory) {
+std::optional<Timestamp> DirectoryTimes::record_change(const LockedDirectory& directory,
+                                                       bool is_scratch_file) {
   if (directory.is_exclusive()) {
     update_index(directory);
-  } else if (directory.times_guard) {
+  } else if (!is_scratch_file && directory.times_guard) {
     update_record(directory, choose_change_time(*directory));
   }
-}
-
-std::optional<Timestamp> DirectoryTimes::record_scratch_change(const LockedDirectory& directory) {
-  if (directory.is_exclusive()) {
-    update_index(directory);
+  if (!is_scratch_file) {
+    volume_.log.start_commit();
+  }
+  if (directory.is_exclusive() || !is_scratch_file) {
     return std::nullopt;
   }
   const Timestamp time = choose_change_time(*directory);

@@ -32,17 +32,17 @@ class DirectoryTimes : private LockHooks {
   // Call it under the locks of all buckets and inodes that the operation changes, so that a node
   // that sees the new time cannot see the old entries.
   Task<Result<>> lock_for_lasting_change(LockedDirectory& directory);
-  // Both belong to the step that changes an entry. The second needs no lock_for_lasting_change(),
-  // and returns the time if other nodes may see it late.
-  void record_lasting_change(const LockedDirectory& directory);
-  std::optional<Timestamp> record_scratch_change(const LockedDirectory& directory);
+  // Belongs to the step that changes an entry. A lasting change starts its commit. That of a
+  // scratch file needs no lock_for_lasting_change(), and returns the time if other nodes may see it
+  // late.
+  std::optional<Timestamp> record_change(const LockedDirectory& directory, bool is_scratch_file);
   // False if no node has recently used a scratch file in the shared `directory`.
   bool may_have_scratch_files(const Directory& directory);
   // False until this node can have heard of the scratch files in all directories.
   [[nodiscard]] bool knows_scratch_writers() const;
 
-  // Returns when every node sees the change at `time`, for which record_scratch_change() was
-  // called. The caller holds no lock.
+  // Returns when every node sees the change at `time`, which record_change() has returned.
+  // The caller holds no lock.
   Task<Result<>> publish_time(InodeId id, Timestamp time);
   // Publishes the scratch changes that are the last in their directory, as far as this node knows.
   Task<Result<>> publish_own_changes();
@@ -57,7 +57,6 @@ class DirectoryTimes : private LockHooks {
                                         LockValue& value) override;
 
   Task<Result<>> lock_record(LockedDirectory& directory, LockMode mode);
-  Task<Result<LockGuard>> acquire_exclusive_lock(RecordNumber number);
   Task<Result<>> load_record(const LockedDirectory& directory);
   Task<Result<>> lock_record_unless_reached(LockedDirectory& directory, Timestamp time);
   Task<Result<>> convert_unless_overtaken(LockedDirectory& directory);

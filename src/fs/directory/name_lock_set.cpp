@@ -28,6 +28,7 @@ Task<Result<>> NameLockSet::lock(std::span<LockedName> names) {
     }
     count_probe("fs.name_changed_while_locking");
     guards_ = {};
+    exclusion_.release_locks();
     ++retry_count_;
     if (directory_change_count_ >= kMaxDirectoryChangeCount && !std::exchange(is_frozen, true)) {
       count_probe("fs.subdirectories_frozen");
@@ -79,11 +80,16 @@ Task<Result<bool>> NameLockSet::try_lock(std::span<LockedName> names) {
     LockGuard guard = CO_TRY(co_await services_.watcher.lock_name(number));
     guards_.name_guards.push_back(std::move(guard));
   }
-  CO_TRY(co_await lock_directories(names, !named_directories.empty()));
-  const bool is_unchanged = CO_TRY(co_await lock_buckets(names));
-  if (!is_unchanged) {
-    co_return false;
-  }
+  do {
+    guards_.buckets.clear();
+    guards_.directories.clear();
+    CO_TRY(co_await exclusion_.acquire_locks());
+    CO_TRY(co_await lock_directories(names, !named_directories.empty()));
+    const bool is_unchanged = CO_TRY(co_await lock_buckets(names));
+    if (!is_unchanged) {
+      co_return false;
+    }
+  } while (!exclude_pending_names(names));
   CO_TRY(std::move(ancestry));  // Only now is it known to concern the current entries.
   CO_TRY(co_await lock_inodes(names));
   co_return true;
@@ -94,13 +100,12 @@ Task<Result<bool>> NameLockSet::read_entry(LockedName& name) {
   {
     const LockedDirectory directory =
         CO_TRY(co_await services_.directories.lock(name.parent, LockMode::kProtectedRead));
-    LockedBucket bucket = CO_TRY(co_await services_.sharing.lock_bucket_or_yield(
+    const LockedBucket bucket = CO_TRY(co_await services_.sharing.lock_bucket_or_yield(
         directory, name.hash, LockMode::kExclusive, retry_count_));
     if (!bucket.bucket) {
       co_return false;
     }
     name.entry = copy_entry(*bucket, name);
-    services_.buckets.pin(std::move(bucket));
   }
   if (!name.entry || !name.is_directory()) {
     co_return true;
@@ -213,6 +218,18 @@ Task<Result<bool>> NameLockSet::lock_buckets(std::span<LockedName> names) {
     }
   }
   co_return true;
+}
+
+bool NameLockSet::exclude_pending_names(std::span<LockedName> names) {
+  bool are_excluded = true;
+  for (const LockedName& name : names) {
+    if (!name.entry) {
+      are_excluded &= exclusion_.check_new_name(**name.directory, name.hash);
+    } else if (name.removed_directory != nullptr) {
+      are_excluded &= exclusion_.check_directory(**name.removed_directory);
+    }
+  }
+  return are_excluded;
 }
 
 Task<Result<>> NameLockSet::lock_inodes(std::span<LockedName> names) {

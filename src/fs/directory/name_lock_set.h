@@ -42,6 +42,7 @@ class NameLockSet {
   void unlock() {
     guards_ = {};
     subdirectory_guards_.clear();
+    exclusion_.release_locks();
   }
 
  private:
@@ -61,12 +62,14 @@ class NameLockSet {
   Task<Result<bool>> is_within(InodeId id, InodeId ancestor);
   Task<Result<>> lock_directories(std::span<LockedName> names, bool moves_directory);
   Task<Result<bool>> lock_buckets(std::span<LockedName> names);
+  bool exclude_pending_names(std::span<LockedName> names);
   Task<Result<>> lock_inodes(std::span<LockedName> names);
 
   const NamespaceServices& services_;
   uint32_t retry_count_ = 0;
   uint32_t directory_change_count_ = 0;
   std::vector<LockGuard> subdirectory_guards_;
+  NameExclusion exclusion_{services_.pending_names};
   Guards guards_;
   std::set<InodeId> stale_ids_;  // An entry that is stale twice is damaged.
 };

@@ -50,7 +50,7 @@ NameResolver::NameResolver(Volume& volume, InodeCache& inodes, ReferenceTable& r
                            BucketCache& buckets, DirectoryCache& directories,
                            DirectorySharing& sharing, AttributeOperations& attributes,
                            OrphanReclaimer& orphans, LockPredictor& predictor,
-                           WalkPrefetcher& prefetcher)
+                           WalkPrefetcher& prefetcher, PendingNames& pending_names)
     : volume_(volume),
       inodes_(inodes),
       references_(references),
@@ -60,21 +60,23 @@ NameResolver::NameResolver(Volume& volume, InodeCache& inodes, ReferenceTable& r
       attributes_(attributes),
       orphans_(orphans),
       predictor_(predictor),
-      prefetcher_(prefetcher) {}
+      prefetcher_(prefetcher),
+      pending_names_(pending_names) {}
 
 // The first attempt does not keep the bucket from its writers while it waits for the inode, so the
 // name can be removed in between. The second attempt does.
 Task<Result<Entry>> NameResolver::lookup(InodeId parent, std::string_view name) {
   const uint64_t hash = CO_TRY(check_and_hash_name(name, volume_.superblock));
-  LockedEntry locked = CO_TRY(co_await lock_entry(parent, name, hash));
+  LockedEntry locked =
+      CO_TRY(co_await lock_entry(parent, name, hash, /*accepts_pending_name=*/true));
   FoundEntry found = copy_entry(locked);
-  unlock_entry(std::move(locked));
+  locked.unlock();
   Result<Entry> entry = co_await resolve_unlocked_entry(parent, std::move(found));
   if (entry || entry.error().code != ESTALE) {
     co_return entry;
   }
   count_probe("fs.lookup_raced_with_unlink");
-  locked = CO_TRY(co_await lock_entry(parent, name, hash));
+  locked = CO_TRY(co_await lock_entry(parent, name, hash, /*accepts_pending_name=*/false));
   co_return co_await resolve_locked_entry(std::move(locked));
 }
 
@@ -116,7 +118,7 @@ Task<Result<Entry>> NameResolver::resolve_locked_entry(LockedEntry locked) {
   }
   // The index lock of a subdirectory precedes the bucket in the lock order.
   if (is_directory) {
-    unlock_entry(std::exchange(locked, {}));
+    locked.unlock();
   }
   const Result<Attributes> attributes = co_await attributes_.get_attributes(found.id);
   if (!attributes || (attributes->link_count == 0 && !is_directory)) {
@@ -128,46 +130,72 @@ Task<Result<Entry>> NameResolver::resolve_locked_entry(LockedEntry locked) {
     count_probe("fs.lookup_found_removed_directory");
     orphans_.schedule_reference_drop(found.id);
   }
-  unlock_entry(std::move(locked));
   reference->pass_to_caller();
   co_return Entry{*attributes, static_cast<bool>(found.name_guard)};
 }
 
 // Fails with ENOENT if the name does not exist.
 Task<Result<LockedEntry>> NameResolver::lock_entry(InodeId parent, std::string_view name,
-                                                   uint64_t hash) {
-  LockedDirectory directory;
-  LockedBucket bucket;
-  for (uint32_t retry_count = 0; !bucket.bucket; ++retry_count) {
-    directory = {};
-    directory = CO_TRY(co_await directories_.lock(parent, LockMode::kProtectedRead));
+                                                   uint64_t hash, bool accepts_pending_name) {
+  if (const std::optional<InodeId> id = pending_names_.find(parent, hash, name);
+      id && accepts_pending_name) {
+    co_return LockedEntry{.pending_inode = id};
+  }
+  NameExclusion exclusion(pending_names_);
+  for (uint32_t retry_count = 0;; ++retry_count) {
+    LockedEntry locked;
+    locked.directory = CO_TRY(co_await directories_.lock(parent, LockMode::kProtectedRead));
+    Directory& directory = *locked.directory;
     const Extent range =
-        CO_TRY(co_await DirectoryCache::find_bucket(directory, get_hash_key(hash)));
+        CO_TRY(co_await DirectoryCache::find_bucket(locked.directory, get_hash_key(hash)));
     // All nodes may read an existing name, such as that of a subdirectory.
-    const bool expects_create = apply_hint(
-        volume_, directory->creation_credit > 0 && !buckets_.guess_inode(range.value, hash, name));
-    bucket = CO_TRY(co_await sharing_.lock_bucket_or_yield(
-        directory, hash, expects_create ? kProbablyExclusive : LockMode::kProtectedRead,
-        retry_count));
+    const bool is_unknown = !buckets_.guess_inode(range.value, hash, name);
+    const bool expects_insertion = apply_hint(volume_, is_unknown && directory.creation_credit > 0);
+    const bool expects_create =
+        retry_count == 0 &&
+        (expects_insertion || (is_unknown && exclusion.predict_creation(directory)));
+    if (!expects_create || exclusion.check_name(directory, hash, kProbablyExclusive)) {
+      locked.bucket = CO_TRY(co_await sharing_.lock_bucket_or_yield(
+          locked.directory, hash,
+          expects_insertion ? LockMode::kExclusive : LockMode::kProtectedRead, retry_count));
+      if (!locked.bucket.bucket) {
+        continue;
+      }
+      if (directory.creation_credit > 0) {
+        --directory.creation_credit;
+      }
+      locked.entry = locked.bucket->find(hash, name);
+      if (locked.entry != nullptr) {
+        co_return locked;
+      }
+      if (exclusion.check_name(directory, hash, LockMode::kProtectedRead)) {
+        co_return make_error(ENOENT);
+      }
+    } else if (!expects_insertion && !buckets_.is_current(range.value)) {
+      volume_.locks.prefetch(make_lock_name(LockType::kBucket, range.value),
+                             LockMode::kProtectedRead);
+    }
+    locked.unlock();
+    CO_TRY(co_await exclusion.acquire_locks());
+    if (const std::optional<NameValue> value = exclusion.find_value(parent, name);
+        value && accepts_pending_name) {
+      volume_.locks.release_when_idle(make_lock_name(LockType::kName, make_name_key(parent, hash)));
+      locked.pending_inode = co_await pending_names_.verify_value(*value);
+      if (locked.pending_inode) {
+        co_return locked;
+      }
+    }
   }
-  if (!bucket.pin_expiry && directory->creation_credit > 0) {
-    --directory->creation_credit;
-  }
-  const BucketEntry* entry = bucket->find(hash, name);
-  if (entry == nullptr) {
-    buckets_.pin(std::move(bucket));
-    co_return make_error(ENOENT);
-  }
-  co_return LockedEntry{std::move(directory), std::move(bucket), entry};
 }
 
 NameResolver::FoundEntry NameResolver::copy_entry(const LockedEntry& locked) {
+  if (locked.pending_inode) {
+    return {.id = *locked.pending_inode, .file_type = S_IFREG};
+  }
   FoundEntry found{.id = locked.entry->inode,
                    .file_type = locked.entry->file_type,
                    .bucket = locked.bucket->get_number()};
-  if (locked.bucket.has_remote_scratch_name && S_ISREG(found.file_type)) {
-    predictor_.handle_scratch_lookup(found.id.number);
-  } else if (S_ISDIR(found.file_type)) {
+  if (S_ISDIR(found.file_type)) {
     // A renamer holds this lock while it waits for the bucket, so a lookup must not wait for it.
     const LockName lock_name = make_lock_name(LockType::kDirectoryName, found.id.number);
     found.name_guard = volume_.locks.acquire_if_cached(lock_name, LockMode::kProtectedRead);
@@ -178,16 +206,22 @@ NameResolver::FoundEntry NameResolver::copy_entry(const LockedEntry& locked) {
   return found;
 }
 
-void NameResolver::unlock_entry(LockedEntry locked) {
-  if (locked.bucket.pin_expiry) {
-    buckets_.pin(std::move(locked.bucket));  // The kernel repeats the lookup before an unlink.
+// A listing may omit the names that are added after its start.
+Task<Result<LockedDirectory>> NameResolver::lock_for_listing(InodeId id, uint64_t cookie) {
+  NameExclusion exclusion(pending_names_);
+  while (true) {
+    LockedDirectory directory = CO_TRY(co_await directories_.lock(id, LockMode::kProtectedRead));
+    if (cookie > kDotDotCookie || exclusion.check_directory(*directory)) {
+      co_return directory;
+    }
+    directory = {};
+    CO_TRY(co_await exclusion.acquire_locks());
   }
 }
 
 Task<Result<std::vector<DirectoryEntry>>> NameResolver::read_directory(InodeId id, uint64_t cookie,
                                                                        size_t max_count) {
-  const LockedDirectory directory =
-      CO_TRY(co_await directories_.lock(id, LockMode::kProtectedRead));
+  const LockedDirectory directory = CO_TRY(co_await lock_for_listing(id, cookie));
   std::vector<DirectoryEntry> entries;
   if (cookie < kDotCookie) {
     entries.push_back({".", id.number, S_IFDIR, kDotCookie});

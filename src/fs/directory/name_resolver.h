@@ -1,6 +1,7 @@
 // Lookups and listings.
 #pragma once
 
+#include "fs/directory/name_exclusion.h"
 #include "fs/operations/attribute_operations.h"
 #include "fs/policy/walk_prefetcher.h"
 #include "fs/space/orphan_reclaimer.h"
@@ -14,7 +15,10 @@ Result<uint64_t> check_and_hash_name(std::string_view name, const Superblock& su
 struct LockedEntry {
   LockedDirectory directory;
   LockedBucket bucket;
-  const BucketEntry* entry = nullptr;  // Null if the name does not exist.
+  const BucketEntry* entry = nullptr;    // Null if the name is not in the bucket.
+  std::optional<InodeId> pending_inode;  // Set if the name is pending, which no bucket lock covers.
+
+  void unlock() { *this = {}; }
 };
 
 class NameResolver {
@@ -22,7 +26,7 @@ class NameResolver {
   NameResolver(Volume& volume, InodeCache& inodes, ReferenceTable& references, BucketCache& buckets,
                DirectoryCache& directories, DirectorySharing& sharing,
                AttributeOperations& attributes, OrphanReclaimer& orphans, LockPredictor& predictor,
-               WalkPrefetcher& prefetcher);
+               WalkPrefetcher& prefetcher, PendingNames& pending_names);
 
   Task<Result<Entry>> lookup(InodeId parent, std::string_view name);
   // Completes a lookup of the existing name `locked`, however often other calls replace that name.
@@ -34,13 +38,14 @@ class NameResolver {
   struct FoundEntry {
     InodeId id;
     uint32_t file_type = 0;
-    RecordNumber bucket = 0;
-    LockGuard name_guard;  // Held if the kernel may cache the name.
+    RecordNumber bucket = 0;  // 0 for a pending name.
+    LockGuard name_guard;     // Held if the kernel may cache the name.
   };
 
-  Task<Result<LockedEntry>> lock_entry(InodeId parent, std::string_view name, uint64_t hash);
+  Task<Result<LockedEntry>> lock_entry(InodeId parent, std::string_view name, uint64_t hash,
+                                       bool accepts_pending_name);
+  Task<Result<LockedDirectory>> lock_for_listing(InodeId id, uint64_t cookie);
   FoundEntry copy_entry(const LockedEntry& locked);
-  void unlock_entry(LockedEntry locked);
   Task<Result<Entry>> resolve_unlocked_entry(InodeId parent, FoundEntry found);
 
   Volume& volume_;
@@ -53,6 +58,7 @@ class NameResolver {
   OrphanReclaimer& orphans_;
   LockPredictor& predictor_;
   WalkPrefetcher& prefetcher_;
+  PendingNames& pending_names_;
 };
 
 }  // namespace rollfs

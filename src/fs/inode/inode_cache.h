@@ -30,7 +30,6 @@ struct SequentialRead {
 // The last event in the move of a file between two nodes. Any use of the inode resets it.
 enum class HandoffState : uint8_t {
   kNone,
-  kNameExposed,    // Another node has taken the bucket with its new name.
   kLookedUp,       // This node has found it empty,
   kOpened,         // and has then opened it.
   kReleaseAtOpen,  // As kLookedUp, but the open gives up the lock.

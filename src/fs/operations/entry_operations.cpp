@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "fs/operations/xattr_operations.h"
+#include "fs/policy/hint.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
@@ -14,6 +15,9 @@ constexpr uint32_t kMaxLinkCount = (uint32_t{1} << 31) - 3;
 struct NewName : LockedEntry {
   std::string_view name;
   uint64_t hash = 0;
+  NameExclusion exclusion;
+  bool is_scratch_file = false;
+  bool is_pending = false;  // The name stays out of its bucket, which is locked only in PR.
 };
 
 // The records and locks of a new inode.
@@ -26,17 +30,78 @@ struct NewInode {
   LockGuard inode_guard;
 };
 
-// A subdirectory changes the link count in the index, which needs `is_exclusive`.
+// A subdirectory changes the link count in the index, which needs its lock in EX.
 Task<Result<NewName>> lock_new_name(const NamespaceServices& services, InodeId parent,
-                                    std::string_view name, bool is_exclusive) {
+                                    std::string_view name, const NewFile& file) {
   const uint64_t hash = CO_TRY(check_and_hash_name(name, services.volume.superblock));
+  NewName locked{{}, name, hash, NameExclusion(services.pending_names)};
+  const bool expects_pending_name = services.scratch.predict_pending_name(file);
   for (uint32_t retry_count = 0;; ++retry_count) {
-    NewName locked{{}, name, hash};
-    locked.directory =
-        CO_TRY(co_await (is_exclusive ? services.directories.lock(parent, LockMode::kExclusive)
-                                      : services.sharing.lock_for_update(parent)));
+    locked.unlock();
+    locked.directory = CO_TRY(co_await (
+        S_ISDIR(file.mode) ? services.directories.lock(parent, LockMode::kExclusive)
+                           : services.sharing.lock_for_update(parent, expects_pending_name)));
     if (locked.directory->get_fields().is_removed) {
       co_return make_error(ENOENT);
+    }
+    locked.is_scratch_file = services.scratch.predict_scratch_file(locked.directory, file);
+    locked.is_pending =
+        S_ISREG(file.mode) && !locked.directory.is_exclusive() &&
+        apply_hint(services.volume, locked.is_scratch_file || expects_pending_name) &&
+        services.pending_names.accepts_name(name);
+    locked.bucket = CO_TRY(co_await services.sharing.lock_bucket_or_yield(
+        locked.directory, hash, locked.is_pending ? LockMode::kProtectedRead : LockMode::kExclusive,
+        retry_count));
+    if (!locked.bucket.bucket) {
+      continue;
+    }
+    locked.entry = locked.bucket->find(hash, name);
+    if (locked.entry != nullptr) {
+      co_return locked;
+    }
+    if (!(locked.is_pending ? locked.exclusion.check_pending_name(*locked.directory, hash)
+                            : locked.exclusion.check_new_name(*locked.directory, hash))) {
+      locked.unlock();
+      CO_TRY(co_await locked.exclusion.acquire_locks());
+    } else if (locked.bucket->has_capacity_for(name)) {
+      co_return locked;
+    } else {
+      locked.unlock();
+      CO_TRY(co_await services.sharing.ensure_bucket_capacity(parent, name, hash));
+    }
+  }
+}
+
+// Returns the time of the change if other nodes may see it late.
+std::optional<Timestamp> insert_name(const NamespaceServices& services, NewName& vacant,
+                                     const Inode& inode) {
+  BucketEntry entry{vacant.hash, std::string(vacant.name), inode.get_id(),
+                    inode.get_fields().mode & S_IFMT};
+  if (vacant.is_pending) {
+    services.pending_names.add({vacant.directory->get_id(), std::move(entry)});
+    vacant.directory->creation_credit = vacant.directory->name_lock_count = 0;
+  } else {
+    vacant.bucket->put(std::move(entry));
+    services.sharing.score_change(vacant.directory, *vacant.bucket, vacant.hash);
+    vacant.directory->creation_credit = Directory::kCreationCredit;
+  }
+  return services.times.record_change(vacant.directory, vacant.is_scratch_file);
+}
+
+// Locks the bucket that lists the file `name` in EX. A pending name moves there first.
+Task<Result<LockedEntry>> lock_listed_file(const NamespaceServices& services, InodeId parent,
+                                           std::string_view name, uint64_t hash) {
+  NameExclusion exclusion(services.pending_names);
+  for (uint32_t retry_count = 0;; ++retry_count) {
+    LockedEntry locked;
+    locked.directory = CO_TRY(co_await services.sharing.lock_for_update(parent));
+    const Extent range =
+        CO_TRY(co_await DirectoryCache::find_bucket(locked.directory, get_hash_key(hash)));
+    // A node that has opened the file has both locks, so both are requested in one round trip.
+    if (const std::optional<InodeId> id = services.buckets.guess_inode(range.value, hash, name);
+        id && services.references.find(id->number) == id) {
+      services.volume.locks.prefetch(make_lock_name(LockType::kInode, id->number),
+                                     LockMode::kExclusive);
     }
     locked.bucket = CO_TRY(co_await services.sharing.lock_bucket_or_yield(
         locked.directory, hash, LockMode::kExclusive, retry_count));
@@ -44,30 +109,18 @@ Task<Result<NewName>> lock_new_name(const NamespaceServices& services, InodeId p
       continue;
     }
     locked.entry = locked.bucket->find(hash, name);
-    if (locked.entry != nullptr || locked.bucket->has_capacity_for(name)) {
+    if (locked.entry != nullptr && S_ISDIR(locked.entry->file_type)) {
+      co_return make_error(EISDIR);
+    }
+    if (locked.entry != nullptr) {
       co_return locked;
     }
-    locked = {};
-    CO_TRY(co_await services.ensure_bucket_capacity(parent, name, hash));
+    if (exclusion.check_name(*locked.directory, hash)) {
+      co_return make_error(ENOENT);
+    }
+    locked.unlock();
+    CO_TRY(co_await exclusion.acquire_locks());
   }
-}
-
-// Returns the time of the change if other nodes may see it late.
-std::optional<Timestamp> insert_name(const NamespaceServices& services, NewName& vacant,
-                                     const Inode& inode, bool is_scratch_file) {
-  vacant.bucket->put(
-      {vacant.hash, std::string(vacant.name), inode.get_id(), inode.get_fields().mode & S_IFMT});
-  std::optional<Timestamp> late_time;
-  if (is_scratch_file) {
-    vacant.bucket->mark_scratch_name();
-    late_time =
-        services.sharing.record_scratch_change(vacant.directory, *vacant.bucket, vacant.hash);
-  } else {
-    services.sharing.record_change(vacant.directory, *vacant.bucket, vacant.hash);
-  }
-  vacant.directory->creation_credit = Directory::kCreationCredit;
-  services.buckets.pin(std::move(vacant.bucket));
-  return late_time;
 }
 
 // Other nodes hold the locks of an unused record only briefly, when they follow a stale name.
@@ -140,20 +193,28 @@ void pass_first_reference(const NamespaceServices& services, InodeId id, LockGua
   services.references.insert(id, std::move(open_guard)).pass_to_caller();
 }
 
-Task<Result<Entry>> create_at_name(const NamespaceServices& services, NewName& vacant,
-                                   const NewFile& file, Xattrs acls) {
+// Returns nothing, and leaves `acls` intact, if the name can no longer be pending.
+Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& services,
+                                                  NewName& vacant, const NewFile& file,
+                                                  Xattrs& acls) {
   const InodeId parent = vacant.directory->get_id();
   const bool is_directory = S_ISDIR(file.mode);
   if (is_directory && vacant.directory->get_fields().subdirectory_count >= kMaxLinkCount) {
     co_return make_error(EMLINK);
   }
+  if (vacant.is_pending) {
+    CO_TRY(co_await services.pending_names.add_capacity(vacant.name));
+  }
   NewInode prepared = CO_TRY(co_await prepare_inode(services, is_directory));
-  const bool is_scratch_file = services.scratch.predict_scratch_file(vacant.directory, file);
-  if (!is_scratch_file) {
+  if (!vacant.is_scratch_file) {
     CO_TRY(co_await services.times.lock_for_lasting_change(vacant.directory));
   }
   Reservation reservation =
       CO_TRY(co_await services.space.reserve(S_ISLNK(file.mode) ? 1 : 0, SpacePriority::kGrowth));
+  if (vacant.is_pending && !services.pending_names.can_add(vacant.name)) {
+    count_probe("fs.pending_name_refused");
+    co_return std::nullopt;
+  }
 
   InodeFields fields = make_fields(services.volume, file);
   const InodeId id{prepared.record.get_number(), fields.generation};
@@ -170,7 +231,7 @@ Task<Result<Entry>> create_at_name(const NamespaceServices& services, NewName& v
     services.files.write_initial_data(*inode, as_bytes(file.symlink_target), reservation);
   }
   services.scratch.record_creation(id, file, parent, vacant.hash,
-                                   insert_name(services, vacant, *inode, is_scratch_file));
+                                   insert_name(services, vacant, *inode));
   pass_first_reference(services, id, std::move(prepared.open_guard));
   co_return Entry{.attributes = AttributeOperations::make_attributes(
                       *inode, is_directory ? services.directories.find(id.number).get() : nullptr),
@@ -190,19 +251,6 @@ Task<Result<LockedInode>> NamespaceServices::lock_listed_inode(InodeId id) const
               });
 }
 
-Task<Result<>> NamespaceServices::ensure_bucket_capacity(InodeId parent, std::string_view name,
-                                                         uint64_t hash) const {
-  const LockedDirectory directory = CO_TRY(co_await directories.lock(parent, LockMode::kExclusive));
-  while (true) {
-    const LockedBucket bucket =
-        CO_TRY(co_await directories.lock_bucket(directory, hash, LockMode::kExclusive));
-    if (bucket->has_capacity_for(name)) {
-      co_return {};
-    }
-    CO_TRY(co_await sharing.split_full_bucket(directory, hash));
-  }
-}
-
 Result<> check_owner(const Inode& inode, RequiredOwner owner) {
   return owner && inode.get_fields().user_id != *owner ? make_error(EPERM) : Result<>();
 }
@@ -212,16 +260,22 @@ Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId paren
   CO_TRY(check_new_file(file));
   co_await services.orphans.throttle_creation();
   Xattrs acls = CO_TRY(co_await inherit_from_parent(services, parent, file));
-  NewName locked = CO_TRY(co_await lock_new_name(services, parent, name, S_ISDIR(file.mode)));
-  if (locked.entry == nullptr) {
-    co_return co_await create_at_name(services, locked, file, std::move(acls));
+  while (true) {
+    NewName locked = CO_TRY(co_await lock_new_name(services, parent, name, file));
+    if (locked.entry != nullptr && file.is_exclusive) {
+      co_return make_error(EEXIST);
+    }
+    if (locked.entry != nullptr) {
+      count_probe("fs.create_found_existing_name");
+      co_return co_await services.resolver.resolve_locked_entry(
+          {std::move(locked.directory), std::move(locked.bucket), locked.entry});
+    }
+    const std::optional<Entry> entry =
+        CO_TRY(co_await create_at_name(services, locked, file, acls));
+    if (entry) {
+      co_return *entry;
+    }
   }
-  if (file.is_exclusive) {
-    co_return make_error(EEXIST);
-  }
-  count_probe("fs.create_found_existing_name");
-  co_return co_await services.resolver.resolve_locked_entry(
-      {std::move(locked.directory), std::move(locked.bucket), locked.entry});
 }
 
 Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, InodeId parent,
@@ -252,7 +306,8 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
     // Writes the cached data now, so that the bucket is not locked meanwhile.
     CO_TRY(co_await services.files.lock_with_exact_extents(id));
   }
-  NewName vacant = CO_TRY(co_await lock_new_name(services, parent, name, /*is_exclusive=*/false));
+  const NewFile existing_file;
+  NewName vacant = CO_TRY(co_await lock_new_name(services, parent, name, existing_file));
   if (vacant.entry != nullptr) {
     co_return make_error(EEXIST);
   }
@@ -274,7 +329,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
     services.orphans.cancel_reclaim(id);
   }
   fields.change_time = services.volume.get_timestamp();
-  insert_name(services, vacant, *inode, /*is_scratch_file=*/false);
+  insert_name(services, vacant, *inode);
   reference.pass_to_caller();
   co_return Entry{.attributes = AttributeOperations::make_attributes(*inode, nullptr)};
 }
@@ -282,53 +337,47 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
 Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent, std::string_view name,
                            RequiredOwner owner) {
   const uint64_t hash = CO_TRY(check_and_hash_name(name, services.volume.superblock));
-  LockedDirectory directory;
-  LockedBucket bucket;
-  for (uint32_t retry_count = 0; !bucket.bucket; ++retry_count) {
-    directory = {};
-    directory = CO_TRY(co_await services.sharing.lock_for_update(parent));
-    const Extent range =
-        CO_TRY(co_await DirectoryCache::find_bucket(directory, get_hash_key(hash)));
-    // A node that has opened the file has both locks, so both are requested in one round trip.
-    if (const std::optional<InodeId> id = services.buckets.guess_inode(range.value, hash, name);
-        id && services.references.find(id->number) == id) {
-      services.volume.locks.prefetch(make_lock_name(LockType::kInode, id->number),
-                                     LockMode::kExclusive);
-    }
-    bucket = CO_TRY(co_await services.sharing.lock_bucket_or_yield(
-        directory, hash, LockMode::kExclusive, retry_count));
+  const auto find_pending_inode = [&] { return services.pending_names.find(parent, hash, name); };
+  LockedEntry locked{.pending_inode = find_pending_inode()};
+  if (locked.pending_inode) {
+    locked.directory = CO_TRY(co_await services.sharing.lock_for_update(parent));
+  } else {
+    locked = CO_TRY(co_await lock_listed_file(services, parent, name, hash));
   }
-  const BucketEntry* entry = bucket->find(hash, name);
-  if (entry == nullptr || S_ISDIR(entry->file_type)) {
-    co_return make_error(entry == nullptr ? ENOENT : EISDIR);
-  }
-  const Result<LockedInode> inode = co_await services.lock_listed_inode(entry->inode);
+  const InodeId id = locked.pending_inode ? *locked.pending_inode : locked.entry->inode;
+  Result<LockedInode> inode = co_await services.lock_listed_inode(id);
   if (!inode && inode.error().code != kErrorCorrupt) {
     co_return Failure(inode.error());
   }
   if (inode) {
     CO_TRY(check_owner(**inode, owner));
   }
-  const bool is_scratch_file = services.scratch.take_scratch_file(entry->inode, *directory, hash);
+  const bool is_scratch_file = services.scratch.take_scratch_file(id, *locked.directory, hash);
   if (!is_scratch_file) {
-    CO_TRY(co_await services.times.lock_for_lasting_change(directory));
+    CO_TRY(co_await services.times.lock_for_lasting_change(locked.directory));
   }
-  const Reservation reservation =
-      CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
+  Reservation reservation = CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
 
-  bucket->erase(hash, name);
-  if (is_scratch_file) {
-    services.sharing.record_scratch_change(directory, *bucket, hash);
+  if (!locked.pending_inode) {
+    locked.bucket->erase(hash, name);
+    services.sharing.score_change(locked.directory, *locked.bucket, hash);
+    services.buckets.release(std::move(locked.bucket));
+  } else if (find_pending_inode() == id) {
+    services.pending_names.remove(parent, hash);
   } else {
-    services.sharing.record_change(directory, *bucket, hash);
+    count_probe("fs.pending_name_moved_during_unlink");
+    reservation = {};
+    inode = LockedInode();
+    locked.unlock();
+    co_return co_await unlink_file(services, parent, name, owner);
   }
+  services.times.record_change(locked.directory, is_scratch_file);
   if (inode) {
     services.orphans.drop_link(**inode, services.volume.get_timestamp());
   } else {
     log_warning("unlinked a damaged file, whose space only a repair can free: {}",
                 inode.error().to_string());
   }
-  services.buckets.release(std::move(bucket));
   co_return {};
 }
 

@@ -23,12 +23,10 @@ struct NamespaceServices {
   OrphanReclaimer& orphans;
   NameResolver& resolver;
   DirectoryWatcher& watcher;
+  PendingNames& pending_names;
 
   // Locks the inode that a locked bucket lists, so it must exist and have a link.
   [[nodiscard]] Task<Result<LockedInode>> lock_listed_inode(InodeId id) const;
-  // Splits until the bucket of `name` has room for it. The caller holds no lock.
-  [[nodiscard]] Task<Result<>> ensure_bucket_capacity(InodeId parent, std::string_view name,
-                                                      uint64_t hash) const;
 };
 
 Result<> check_owner(const Inode& inode, RequiredOwner owner);

@@ -36,7 +36,8 @@ void assign_name(const NamespaceServices& services, const LockedName& name, Inod
       ++parent->modify_fields().subdirectory_count;
     }
   }
-  services.sharing.record_change(parent, bucket, name.hash);
+  services.times.record_change(parent, /*is_scratch_file=*/false);
+  services.sharing.score_change(parent, bucket, name.hash);
 }
 
 // Removes the link of the file that `name` referred to when it was locked.
@@ -94,7 +95,7 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
       break;
     }
     locks.unlock();
-    CO_TRY(co_await services.ensure_bucket_capacity(to.parent, to.name, to.hash));
+    CO_TRY(co_await services.sharing.ensure_bucket_capacity(to.parent, to.name, to.hash));
   }
   if (from.inode == to.inode) {
     co_return {};  // POSIX: two links of one file stay as they are.

@@ -10,7 +10,7 @@ namespace rollfs {
 namespace {
 
 // A directory becomes shared when its writer changes this often, each time within the window,
-// or once while yet another writer waits.
+// or once while yet another writer waits. The creator of a probable scratch file adds one more.
 constexpr uint16_t kWriterChangesToShare = 3;
 constexpr int64_t kWriterChangeWindowSeconds = 5;
 // It stops being shared when only one node has written for this long.
@@ -57,21 +57,23 @@ Task<Result<LockGuard>> DirectorySharing::elect_maintainer(InodeId id) {
   co_return guard;
 }
 
-Task<Result<LockedDirectory>> DirectorySharing::lock_for_update(InodeId id) {
+Task<Result<LockedDirectory>> DirectorySharing::lock_for_update(InodeId id,
+                                                                bool expects_pending_name) {
   if (const std::shared_ptr<Directory> cached = directories_.find(id.number);
       !cached || !cached->get_fields().is_shared) {
-    return lock_unless_shared(id);
+    return lock_unless_shared(id, expects_pending_name);
   }
   return and_then(directories_.lock(id, LockMode::kProtectedRead),
-                  [this, id](LockedDirectory directory) -> Task<Result<LockedDirectory>> {
+                  [=, this](LockedDirectory directory) -> Task<Result<LockedDirectory>> {
                     if (directory->get_fields().is_shared) {
                       return directory;
                     }
-                    return lock_unless_shared(id);
+                    return lock_unless_shared(id, expects_pending_name);
                   });
 }
 
-Task<Result<LockedDirectory>> DirectorySharing::lock_unless_shared(InodeId id) {
+Task<Result<LockedDirectory>> DirectorySharing::lock_unless_shared(InodeId id,
+                                                                   bool expects_pending_name) {
   Result<LockedDirectory> locked;
   // A queued EX request is withdrawn from time to time, because a writer ahead of it may have
   // started sharing. Then all the others proceed at once in PR, instead of one after the other.
@@ -95,7 +97,7 @@ Task<Result<LockedDirectory>> DirectorySharing::lock_unless_shared(InodeId id) {
   const DirectoryIndexFields& fields = directory->get_fields();
   if (!fields.is_shared && !fields.is_removed && fields.last_writer != volume_.slot) {
     // Sharing is an optimization, so a full volume must not fail the operation.
-    if (Result<> result = co_await record_writer(directory);
+    if (Result<> result = co_await record_writer(directory, expects_pending_name);
         !result && result.error().code != ENOSPC) {
       co_return Failure(result.error());
     }
@@ -145,20 +147,24 @@ Task<Result<LockedBucket>> DirectorySharing::acquire_or_yield(
 
 void DirectorySharing::score_wait(const LockedDirectory& directory, const LockedBucket& bucket,
                                   uint64_t name_hash, Duration wait_time) {
-  if (bucket.guard && bucket.guard.get_conflicting_mode() != LockMode::kNull) {
+  if (bucket.guard.get_mode() == LockMode::kExclusive &&
+      bucket.guard.get_conflicting_mode() != LockMode::kNull) {
     start_early_split(*directory, splitter_.score_wait(*directory, name_hash, wait_time));
   }
 }
 
-Task<Result<>> DirectorySharing::record_writer(const LockedDirectory& directory) {
+Task<Result<>> DirectorySharing::record_writer(const LockedDirectory& directory,
+                                               bool expects_pending_name) {
   const DirectoryIndexFields& fields = directory->get_fields();
   const bool is_recent =
       volume_.get_timestamp().seconds - fields.change_time.seconds <= kWriterChangeWindowSeconds;
-  const uint16_t change_count = is_recent ? fields.writer_change_count + 1 : 0;
+  const uint16_t change_count =
+      (is_recent ? fields.writer_change_count + 1 : 0) + (expects_pending_name ? 1 : 0);
   if (apply_hint(volume_,
                  is_recent && directory.guard.get_conflicting_mode() == LockMode::kExclusive)) {
     CO_TRY(co_await start_sharing(directory));
-    co_return co_await splitter_.split_for_queued_writers(directory);
+    co_return co_await (expects_pending_name ? Result<>()
+                                             : splitter_.split_for_queued_writers(directory));
   }
   if (apply_hint(volume_, change_count >= kWriterChangesToShare)) {
     co_return co_await start_sharing(directory);
@@ -194,18 +200,18 @@ Task<Result<>> DirectorySharing::start_sharing(const LockedDirectory& directory)
   co_return {};
 }
 
-void DirectorySharing::record_change(const LockedDirectory& directory, Bucket& bucket,
-                                     uint64_t name_hash) {
-  times_.record_lasting_change(directory);
-  volume_.log.start_commit();
-  score_change(directory, bucket, name_hash);
-}
-
-std::optional<Timestamp> DirectorySharing::record_scratch_change(const LockedDirectory& directory,
-                                                                 Bucket& bucket,
-                                                                 uint64_t name_hash) {
-  score_change(directory, bucket, name_hash);
-  return times_.record_scratch_change(directory);
+Task<Result<>> DirectorySharing::ensure_bucket_capacity(InodeId parent, std::string_view name,
+                                                        uint64_t hash) {
+  const LockedDirectory directory =
+      CO_TRY(co_await directories_.lock(parent, LockMode::kExclusive));
+  while (true) {
+    const LockedBucket bucket =
+        CO_TRY(co_await directories_.lock_bucket(directory, hash, LockMode::kExclusive));
+    if (bucket->has_capacity_for(name)) {
+      co_return {};
+    }
+    CO_TRY(co_await splitter_.split_full_bucket(directory, get_hash_key(hash)));
+  }
 }
 
 void DirectorySharing::score_change(const LockedDirectory& directory, const Bucket& bucket,

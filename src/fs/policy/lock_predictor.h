@@ -11,16 +11,8 @@ class LockPredictor {
  public:
   LockPredictor(Volume& volume, InodeCache& inodes) : volume_(volume), inodes_(inodes) {}
 
-  // True if the node that asks for a bucket with a scratch name probably opens that file.
-  bool predict_scratch_open();
-  // Call it when that node has asked again, to add a name of its own.
-  void record_bucket_collision();
-  // Call it when another node takes the bucket in which inode `number` got a name at `link_time`.
-  void handle_bucket_revocation(RecordNumber number, TimePoint link_time);
   // Call it when a lookup in `bucket` has added this node's first reference to inode `number`.
   void handle_first_lookup(RecordNumber number, RecordNumber bucket);
-  // Call it before that lookup requests the locks of the inode, if the name is a scratch name.
-  void handle_scratch_lookup(RecordNumber number);
   void handle_open(RecordNumber number);
   // Call it, without a guard, after a write to an empty file that another node has open.
   void handle_first_write(Inode& inode);
@@ -47,8 +39,6 @@ class LockPredictor {
 
   Volume& volume_;
   InodeCache& inodes_;
-  int scratch_open_score_ = 0;   // Predictions stop while it is negative.
-  Credit remote_open_credit_;    // The node that takes the bucket of a new name opens that file.
   Credit remote_change_credit_;  // An empty file changes before the node that opened it uses it.
   Credit remote_update_credit_;  // The next use after a read-modify-write is that of another node.
 };

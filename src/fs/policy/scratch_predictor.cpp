@@ -31,9 +31,18 @@ Task<> log_failure(Task<Result<>> confirmation) {
 }  // namespace
 
 ScratchPredictor::ScratchPredictor(Volume& volume, DirectoryCache& directories,
-                                   DirectoryTimes& times)
-    : volume_(volume), directories_(directories), times_(times), tasks_(volume.get_loop()) {
+                                   DirectoryTimes& times, PendingNames& pending_names)
+    : volume_(volume),
+      directories_(directories),
+      times_(times),
+      pending_names_(pending_names),
+      tasks_(volume.get_loop()) {
   tasks_.spawn(run_expiry());
+}
+
+bool ScratchPredictor::predict_pending_name(const NewFile& file) const {
+  return can_be_scratch_file(file) && !was_last_candidate_lasting_ &&
+         volume_.has_feature(kNameLockFeature);
 }
 
 // In a shared directory a wrong prediction shows on other nodes, so it needs evidence.
@@ -72,6 +81,7 @@ bool ScratchPredictor::take_scratch_file(InodeId id, Directory& parent, uint64_t
     parent.delayed_unlink_time = now;
   }
   parent.has_lasting_candidate &= !is_scratch_file;
+  was_last_candidate_lasting_ &= !is_scratch_file;
   return is_scratch_file;
 }
 
@@ -89,10 +99,11 @@ Task<Result<>> ScratchPredictor::confirm_name(InodeId id) {
     co_return {};
   }
   Candidate& candidate = candidates_.at(id.number);
-  candidate.is_lasting = true;
+  candidate.is_lasting = was_last_candidate_lasting_ = true;
   if (const std::shared_ptr<Directory> parent = directories_.find(candidate.parent.number)) {
     parent->has_lasting_candidate = true;
   }
+  pending_names_.start_insertion(candidate.parent, candidate.name_hash);
   volume_.log.start_commit();
   const Result<> result = co_await publish_late_time(id);
   if (is_candidate(id)) {

@@ -2,7 +2,7 @@
 // Such a change waits for the periodic commit, and its time reaches other nodes late.
 #pragma once
 
-#include "fs/directory/directory_times.h"
+#include "fs/directory/pending_names.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
@@ -15,10 +15,13 @@ class ScratchPredictor {
  public:
   static constexpr Duration kMaxNameDuration = 200ms;
 
-  ScratchPredictor(Volume& volume, DirectoryCache& directories, DirectoryTimes& times);
+  ScratchPredictor(Volume& volume, DirectoryCache& directories, DirectoryTimes& times,
+                   PendingNames& pending_names);
 
+  // Needs no evidence from the directory, since a wrong result only costs time.
+  [[nodiscard]] bool predict_pending_name(const NewFile& file) const;
   bool predict_scratch_file(const LockedDirectory& directory, const NewFile& file);
-  // `late_time` is the result of DirectoryTimes::record_scratch_change(), if that was called.
+  // `late_time` is the result of DirectoryTimes::record_change().
   void record_creation(InodeId id, const NewFile& file, InodeId parent, uint64_t name_hash,
                        std::optional<Timestamp> late_time);
   // Call it for a name of `id` that is about to be removed. True if that makes it a scratch file.
@@ -58,7 +61,9 @@ class ScratchPredictor {
   Volume& volume_;
   DirectoryCache& directories_;
   DirectoryTimes& times_;
+  PendingNames& pending_names_;
   boost::unordered_flat_map<RecordNumber, Candidate> candidates_;
+  bool was_last_candidate_lasting_ = false;  // In any directory.
   WaitQueue candidate_added_;
   TaskScope tasks_;
 };

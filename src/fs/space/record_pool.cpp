@@ -28,6 +28,11 @@ void RecordClaim::extend_table() {
   std::exchange(pool_, nullptr)->table_.add_extension(record_.position, record_.sector);
 }
 
+TablePosition RecordClaim::convert_entry(SlotEntryKind kind) {
+  std::exchange(pool_, nullptr)->table_.replace(record_.position, {kind, record_.number});
+  return record_.position;
+}
+
 Task<Result<RecordClaim>> RecordPool::claim() {
   RecordClaim claim(*this, std::move(records_.back()));
   records_.pop_back();

@@ -37,6 +37,8 @@ class RecordClaim {
   SectorPtr consume();
   // Makes the record a further sector of the slot table.
   void extend_table();
+  // Keeps the record in the slot table under another kind, and returns the position of that entry.
+  TablePosition convert_entry(SlotEntryKind kind);
 
  private:
   friend class RecordPool;

@@ -12,8 +12,13 @@ constexpr Duration kRetryInterval = 250ms;
 }  // namespace
 
 SlotAdopter::SlotAdopter(Volume& volume, SlotTable& table, SpaceManager& space,
-                         OrphanReclaimer& orphans)
-    : volume_(volume), table_(table), space_(space), orphans_(orphans), tasks_(volume.get_loop()) {
+                         OrphanReclaimer& orphans, PendingNames& pending_names)
+    : volume_(volume),
+      table_(table),
+      space_(space),
+      orphans_(orphans),
+      pending_names_(pending_names),
+      tasks_(volume.get_loop()) {
   volume.set_hooks(LockType::kSlot, *this);
 }
 
@@ -30,6 +35,7 @@ Task<Result<>> SlotAdopter::start() {
     CO_TRY(co_await volume_.log.wait_for_capacity());
     take_entry(position);
   }
+  CO_TRY(co_await pending_names_.adopt_names(table_));
   extender_.start();
   tasks_.spawn(run());
   co_return {};
@@ -41,7 +47,7 @@ void SlotAdopter::take_entry(TablePosition position) {
     space_.adopt_blocks({entry.number, entry.detail, position});
   } else if (entry.kind == SlotEntryKind::kFreeRecord) {
     space_.get_records().add({entry.number, 1, position});
-  } else if (entry.kind != SlotEntryKind::kExtension) {
+  } else if (entry.kind == SlotEntryKind::kOrphan || entry.kind == SlotEntryKind::kTruncation) {
     orphans_.adopt(position);
   }
 }
@@ -83,8 +89,15 @@ Task<Result<>> SlotAdopter::adopt_slot(SlotIndex slot) {
       co_await volume_.lock(LockType::kSlot, slot, LockMode::kExclusive, LockQueueing::kTry));
   volume_.locks.release_when_idle(make_lock_name(LockType::kSlot, slot));
   SlotTable source(volume_, slot);
-  CO_TRY(co_await source.load());
+  const Result<> loaded = co_await source.load();
+  if (!loaded && loaded.error().code == kErrorCorrupt &&
+      source.get_header().pending_name_incarnation != 0) {
+    // Only a repair can restore the names. Until then, no node may wait for them.
+    source.modify_header().pending_name_incarnation = 0;
+  }
   source.serialize_all();
+  CO_TRY(loaded);
+  CO_TRY(co_await pending_names_.adopt_names(source));
   // In descending order, an extension is empty when its own entry moves, so its record is free.
   std::vector<TablePosition> positions = source.list_positions();
   std::ranges::reverse(positions);

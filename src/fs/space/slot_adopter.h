@@ -1,6 +1,7 @@
 // Takes over what the tables of this slot and of departed members list.
 #pragma once
 
+#include "fs/directory/pending_names.h"
 #include "fs/space/orphan_reclaimer.h"
 #include "fs/space/table_extender.h"
 
@@ -8,7 +9,8 @@ namespace rollfs {
 
 class SlotAdopter : private LockHooks {
  public:
-  SlotAdopter(Volume& volume, SlotTable& table, SpaceManager& space, OrphanReclaimer& orphans);
+  SlotAdopter(Volume& volume, SlotTable& table, SpaceManager& space, OrphanReclaimer& orphans,
+              PendingNames& pending_names);
 
   // Locks and loads this node's own table, then starts to watch the other slots.
   Task<Result<>> start();
@@ -34,6 +36,7 @@ class SlotAdopter : private LockHooks {
   SlotTable& table_;
   SpaceManager& space_;
   OrphanReclaimer& orphans_;
+  PendingNames& pending_names_;
   TableExtender extender_{volume_, table_, space_};
   LockGuard own_slot_guard_;
   bool is_scan_due_ = true;

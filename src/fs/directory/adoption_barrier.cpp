@@ -1,0 +1,75 @@
+#include "fs/directory/adoption_barrier.h"
+
+#include "base/probe.h"
+#include "format/slot.h"
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kMinPollInterval = 1ms;
+constexpr Duration kMaxPollInterval = 100ms;
+
+}  // namespace
+
+void AdoptionBarrier::handle_view_change(const View* previous_view) {
+  const View& view = *volume_.view;
+  if (previous_view == nullptr || view.epoch > previous_view->epoch + 1) {
+    for (SlotIndex slot = 0; slot < view.used_slot_count; ++slot) {
+      unchecked_slots_.insert(unchecked_slots_.end(), slot);
+    }
+    return;
+  }
+  for (const PendingRecovery& recovery : previous_view->recoveries) {
+    if (view.find_recovery(recovery.id) == nullptr) {
+      unchecked_slots_.insert(recovery.id.slot);
+    }
+  }
+}
+
+Task<Result<>> AdoptionBarrier::wait_until_open() {
+  const Mutex::Guard guard = co_await check_mutex_.lock();
+  for (Duration interval = kMinPollInterval; !is_open();
+       interval = std::min(interval * 3 / 2, kMaxPollInterval)) {
+    if (std::set<SlotIndex> slots = unchecked_slots_; !slots.empty()) {
+      const std::shared_ptr<const View> view = volume_.view;
+      CO_TRY(co_await check_slots(*view, *slots.begin(), *slots.rbegin() + 1, slots));
+      if (view == volume_.view) {
+        unchecked_slots_ = std::move(slots);
+      }
+    }
+    if (!is_open()) {
+      count_probe("fs.adoption_awaited");
+      co_await sleep_for(volume_.get_loop(), interval);
+    }
+  }
+  co_return {};
+}
+
+// The headers are read without their locks: a replay has written them home. Nobody can adopt the
+// names of a damaged one.
+Task<Result<>> AdoptionBarrier::check_slots(const View& view, SlotIndex begin, SlotIndex end,
+                                            std::set<SlotIndex>& slots) const {
+  const Result<std::vector<Metadata>> sectors = co_await volume_.get_device().read_sectors(
+      volume_.superblock.get_slot_header_offset(begin), end - begin);
+  if (!sectors && sectors.error().code != kErrorCorrupt) {
+    co_return Failure(sectors.error());
+  }
+  if (!sectors && end - begin > 1) {
+    const SlotIndex middle = (begin + end) / 2;
+    CO_TRY(co_await check_slots(view, begin, middle, slots));
+    co_return co_await check_slots(view, middle, end, slots);
+  }
+  for (SlotIndex slot = begin; slot < end; ++slot) {
+    const SlotHeader header =
+        decode_slot_header(sectors ? (*sectors)[slot - begin] : Metadata(), volume_.superblock)
+            .value_or(SlotHeader());
+    const NodeId owner{.slot = slot, .incarnation = header.pending_name_incarnation};
+    if (owner.incarnation == 0 || view.find_member(owner) != nullptr ||
+        view.find_recovery(owner) != nullptr) {
+      slots.erase(slot);
+    }
+  }
+  co_return {};
+}
+
+}  // namespace rollfs

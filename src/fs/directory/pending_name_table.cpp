@@ -1,0 +1,147 @@
+#include "fs/directory/pending_name_table.h"
+
+#include "base/log.h"
+
+namespace rollfs {
+namespace {
+
+auto find_name(auto& names, NameKey key) {
+  return std::ranges::find(names, key, [](const PendingName& name) { return make_name_key(name); });
+}
+
+Task<Result<>> read_record(const Volume& volume, RecordNumber number, AbandonedRecord& record) {
+  SectorPtr sector = CO_TRY(co_await volume.load_record(number));
+  record.names = CO_TRY(decode_pending_names(sector->get_content(), volume.superblock));
+  record.sector = std::move(sector);
+  co_return {};
+}
+
+}  // namespace
+
+void PendingNameTable::Record::serialize() {
+  stored_count = names.size();
+  log.update_sector(sector, MetadataType::kPendingNames, encode_pending_names(names));
+}
+
+const PendingName* PendingNameTable::find(NameKey key) const {
+  const auto found = records_by_key_.find(key);
+  return found == records_by_key_.end() ? nullptr : &*find_name(found->second->names, key);
+}
+
+std::vector<NameKey> PendingNameTable::list_keys(std::optional<RecordNumber> parent) const {
+  std::vector<NameKey> keys;
+  for (const Record& record : records_) {
+    for (const PendingName& name : record.names) {
+      if (!parent || name.parent.number == *parent) {
+        keys.push_back(make_name_key(name));
+      }
+    }
+  }
+  return keys;
+}
+
+PendingNameTable::Record* PendingNameTable::find_record_for(std::string_view name) {
+  const size_t max_size =
+      volume_.superblock.get_payload_capacity() - get_encoded_pending_name_size(name);
+  const auto found = std::ranges::find_if(
+      records_, [max_size](const Record& record) { return record.encoded_size <= max_size; });
+  return found == records_.end() ? nullptr : &*found;
+}
+
+void PendingNameTable::add_record(RecordClaim claim) {
+  SectorPtr sector = claim.get_sector();
+  volume_.log.mark_dirty(records_.emplace_back(
+      volume_.log, claim.convert_entry(SlotEntryKind::kPendingNames), std::move(sector)));
+  update_header();
+}
+
+void PendingNameTable::append_name(Record& record, PendingName name) {
+  records_by_key_[make_name_key(name)] = &record;
+  record.encoded_size += get_encoded_pending_name_size(name.entry.name);
+  record.names.push_back(std::move(name));
+}
+
+void PendingNameTable::insert(PendingName name) {
+  Record* record = find_record_for(name.entry.name);
+  CHECK(record != nullptr && !records_by_key_.contains(make_name_key(name)));
+  append_name(*record, std::move(name));
+  volume_.log.mark_dirty(*record);
+}
+
+bool PendingNameTable::erase(NameKey key) {
+  Record& record = *records_by_key_.at(key);
+  records_by_key_.erase(key);
+  const auto name = find_name(record.names, key);
+  const bool is_stored = std::cmp_less(name - record.names.begin(), record.stored_count);
+  record.stored_count -= is_stored ? 1 : 0;
+  record.encoded_size -= get_encoded_pending_name_size(name->entry.name);
+  record.names.erase(name);
+  volume_.log.mark_dirty(record);
+  return is_stored;
+}
+
+Task<Result<std::vector<AbandonedRecord>>> PendingNameTable::read_records(
+    const SlotTable& source) const {
+  std::vector<AbandonedRecord> records;
+  for (const TablePosition position : source.list_positions()) {
+    const SlotEntry entry = source.get_entry(position);
+    if (entry.kind != SlotEntryKind::kPendingNames) {
+      continue;
+    }
+    const Result<> result =
+        co_await read_record(volume_, entry.number, records.emplace_back(position));
+    if (!result && result.error().code != kErrorCorrupt) {
+      co_return Failure(result.error());
+    }
+    if (!result) {
+      log_error("the pending names in record {} are lost; run fsck: {}", entry.number,
+                result.error().to_string());
+    }
+  }
+  co_return records;
+}
+
+void PendingNameTable::adopt_records(SlotTable& source, std::vector<AbandonedRecord> records) {
+  for (AbandonedRecord& abandoned : records) {
+    const TablePosition position = table_.insert(source.get_entry(abandoned.position));
+    source.erase(abandoned.position);
+    if (abandoned.names.empty()) {
+      free_record(position, abandoned.sector);
+      continue;
+    }
+    Record& record = records_.emplace_back(volume_.log, position, std::move(abandoned.sector));
+    record.stored_count = abandoned.names.size();
+    for (PendingName& name : abandoned.names) {
+      append_name(record, std::move(name));
+    }
+  }
+  source.modify_header().pending_name_incarnation = 0;
+  update_header();
+}
+
+void PendingNameTable::free_record(TablePosition position, const SectorPtr& sector) {
+  if (sector) {  // A repair would restore the last names of the record.
+    volume_.log.update_sector(sector, MetadataType::kFreeRecord, {});
+  }
+  const RecordNumber number = table_.get_entry(position).number;
+  table_.replace(position, {SlotEntryKind::kFreeRecord, number});
+  space_.get_records().add({number, 1, position});
+}
+
+void PendingNameTable::free_records() {
+  CHECK(records_by_key_.empty());
+  for (const Record& record : records_) {
+    free_record(record.position, record.sector);
+  }
+  records_.clear();
+  update_header();
+}
+
+void PendingNameTable::update_header() {
+  const uint64_t incarnation = records_.empty() ? 0 : volume_.incarnation;
+  if (table_.get_header().pending_name_incarnation != incarnation) {
+    table_.modify_header().pending_name_incarnation = incarnation;
+  }
+}
+
+}  // namespace rollfs

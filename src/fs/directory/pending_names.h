@@ -1,0 +1,84 @@
+// The names of probable scratch files in shared directories. Such a name stays with its creator,
+// under a kName lock, and enters its bucket only if it lasts or another operation needs it there.
+// See journal/name-locks.md.
+#pragma once
+
+#include "fs/directory/adoption_barrier.h"
+#include "fs/directory/pending_name_table.h"
+#include "fs/policy/directory_sharing.h"
+
+namespace rollfs {
+
+// Invariants: a name is pending on at most one node, and is then not in its bucket. That node holds
+// the kName lock in EX or as its owner, and the kPendingNames lock of the directory in CW, until
+// the end of the name is committed.
+class PendingNames : private LockHooks {
+ public:
+  PendingNames(Volume& volume, SlotTable& table, SpaceManager& space, InodeCache& inodes,
+               DirectorySharing& sharing);
+
+  // Returns the file of a name that is pending on this node. No lock keeps it pending.
+  [[nodiscard]] std::optional<InodeId> find(InodeId parent, uint64_t hash,
+                                            std::string_view name) const;
+  // Returns the file of a name whose kName lock has `value`, or nothing if that is outdated.
+  Task<std::optional<InodeId>> verify_value(NameValue value);
+
+  // False if add() is impossible, also after add_capacity().
+  [[nodiscard]] bool accepts_name(std::string_view name);
+  Task<Result<>> add_capacity(std::string_view name);
+  // The result can change at any suspension.
+  [[nodiscard]] bool can_add(std::string_view name);
+  // Requires can_add(), NameExclusion::check_pending_name() and a reservation.
+  void add(PendingName name);
+  // Requires the kInode lock of the file in EX, which also outdates the lock value.
+  void remove(InodeId parent, uint64_t hash) { remove_name(make_name_key(parent, hash)); }
+  // Starts to move a name to its bucket, if it is pending.
+  void start_insertion(InodeId parent, uint64_t hash);
+
+  // `previous_view` is null for the first view.
+  void handle_view_change(const View* previous_view) { barrier_.handle_view_change(previous_view); }
+  // Takes over the names in `source`, which is the table of an earlier member of any slot.
+  Task<Result<>> adopt_names(SlotTable& source);
+  // Moves all names to their buckets, and frees their records.
+  Task<Result<>> insert_all_names();
+  // The same, and returns when the background work has finished.
+  Task<Result<>> stop();
+  // True if a crash would leave no pending name.
+  [[nodiscard]] bool is_empty() const;
+
+ private:
+  friend class NameExclusion;
+
+  // After a pending name, this many lookups on the node expect that a create follows.
+  static constexpr uint32_t kCreationCredit = 64;
+
+  Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
+                                        LockValue& value) override;
+  Task<Result<>> release_name(NameKey key, LockMode granted_mode, LockValue& value);
+  Task<Result<bool>> try_retain_ownership(NameKey key, LockValue& value);
+  Task<Result<>> release_directory(RecordNumber number);
+
+  [[nodiscard]] bool is_enabled() const {
+    return volume_.has_feature(kNameLockFeature) && !volume_.is_changing_version;
+  }
+  void remove_name(NameKey key);
+  Task<> release_after_commit(NameKey key, WriteAheadLog::CommitMark mark);
+  // These take the index lock.
+  Task<Result<>> insert_name(NameKey key);
+  Task<Result<>> insert_names(std::vector<NameKey> keys);
+  Task<Result<>> insert_or_discard_name(NameKey key);
+  Task<> insert_with_retries(std::vector<NameKey> keys);
+
+  Volume& volume_;
+  SpaceManager& space_;
+  InodeCache& inodes_;
+  DirectorySharing& sharing_;
+  PendingNameTable table_;
+  AdoptionBarrier barrier_{volume_};
+  // The names that have left the table, but that a crash would restore.
+  boost::unordered_flat_map<NameKey, WriteAheadLog::CommitMark> uncommitted_removals_;
+  uint32_t creation_credit_ = kCreationCredit;
+  TaskScope tasks_;
+};
+
+}  // namespace rollfs
