@@ -54,6 +54,7 @@ start_file_server() {
 
 # All guests count time with the TSC of the host, also while paused, and at the same rate, since they
 # have no timer to calibrate it with. The HPET would wrap in a pause of 21 s.
+# Their kernel avoids cmpxchg16b (feature 141), after which QEMU 7.2 has left invalid flags.
 start_guest() {
   local index=$1 prefix=$directory/guest$1 options=(-smp 2)
   if ((index == target)); then
@@ -66,7 +67,8 @@ start_guest() {
   qemu-system-x86_64 -nodefaults -display none -no-reboot -accel "$accelerator" \
     -cpu Westmere -m 1024 "${options[@]}" \
     -kernel "$output_directory/image/vmlinuz" -initrd "$output_directory/image/initramfs.cpio" \
-    -append "console=ttyS0 panic=-1 mitigations=off $clock_options GUEST_INDEX=$index" \
+    -append "console=ttyS0 panic=-1 mitigations=off clearcpuid=141 $clock_options \
+GUEST_INDEX=$index" \
     -chardev "file,id=console,path=$prefix.console,append=on" -serial chardev:console \
     -netdev "vde,id=network,sock=$state_directory/switch" \
     -device "virtio-net-pci,netdev=network,romfile=,mac=52:54:00:00:00:0$index" \
