@@ -513,7 +513,8 @@ run_fuse_test() {
     wait_for_job "${jobs[index]}" >>"$directory/fuse_test.log" ||
       fail "a test failed; see $directory/fuse_test.log"
   done
-  grep -q 'OK . ReadOnlyMappingTest' "$directory/fuse_test.log" || fail "$mmap_library has no effect"
+  grep -q 'OK . ReadOnlyMappingTest.Shows' "$directory/fuse_test.log" ||
+    fail "$mmap_library has no effect"
   grep -E '(PASSED|SKIPPED) +\] [0-9]' "$directory/fuse_test.log"
 }
 

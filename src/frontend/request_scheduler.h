@@ -67,6 +67,7 @@ class RequestScheduler {
   // Also applies to the requests that wait already.
   void set_timeout(std::optional<Duration> timeout);
   void set_change_policy(ChangePolicy policy);
+  [[nodiscard]] ChangePolicy get_change_policy() const { return change_policy_; }
   // Must run while requests are submitted. Cancel it before the backend is destroyed or replaced.
   Task<> supervise_requests();
 

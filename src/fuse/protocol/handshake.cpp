@@ -25,6 +25,10 @@ bool supports_shared_mappings(const fuse_init_in& offer) {
   return (offer.flags & FUSE_INIT_EXT) != 0 && (offer.flags2 & kAllowMmapFlag) != 0;
 }
 
+bool supports_shared_mappings(const KernelProtocol& protocol) {
+  return (protocol.extended_flags & kAllowMmapFlag) != 0;
+}
+
 bool supports_name_expiry(const fuse_init_in& offer) {
   return (offer.flags & FUSE_INIT_EXT) != 0 && (offer.flags2 & (FUSE_HAS_EXPIRE_ONLY >> 32U)) != 0;
 }

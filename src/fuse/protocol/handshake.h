@@ -22,6 +22,7 @@ struct KernelProtocol {
 
 // True if the kernel can map a file that is open for direct I/O with MAP_SHARED (Linux 6.6).
 bool supports_shared_mappings(const fuse_init_in& offer);
+bool supports_shared_mappings(const KernelProtocol& protocol);
 
 // True if the kernel knows FUSE_EXPIRE_ONLY, as Linux 6.2 and some older distribution kernels do.
 bool supports_name_expiry(const fuse_init_in& offer);

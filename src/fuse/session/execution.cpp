@@ -1,6 +1,7 @@
 // Executes a request and sends its reply. A request that need not wait takes no coroutine here.
 #include "base/log.h"
 #include "base/probe.h"
+#include "fuse/open_files/program_pages.h"
 #include "fuse/session/kernel_session.h"
 #include "runtime/continuation.h"
 
@@ -162,6 +163,11 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
     result->max_attribute_duration = 0s;
   }
   open_files_.correct_reply(request, *result);
+  // No write can tear a cached read of a snapshot.
+  if (request.header.opcode == FUSE_OPEN && scheduler_.get_change_policy() == ChangePolicy::kFail &&
+      !supports_shared_mappings(init_responder_.get_protocol().value())) {
+    enable_page_cache(*result);
+  }
   pages_.end_request(request);
   const bool is_sent =
       !mapped_reads_.may_lose_data(request) && read_replies_.try_send_reply(request, *result);
