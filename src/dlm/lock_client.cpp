@@ -6,6 +6,7 @@
 #include "base/scope_exit.h"
 #include "dlm/lock_report.h"
 #include "rpc/protocol_version.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -355,12 +356,17 @@ void LockClient::perform_actions(CachedLock& lock) {
 
 // `lock` outlives the task, since a held lock is never erased.
 Task<> LockClient::run_downconversion(CachedLock& lock, CachedLock::Downconversion downconversion) {
+  LockHooks* hooks = hooks_[lock.get_name().type];
+  Task<Result<>> hook = hooks == nullptr ? Result<>()
+                                         : hooks->prepare_downconversion(
+                                               lock.get_name(), downconversion.source_mode,
+                                               downconversion.target_mode, lock.get_value());
+  return then(start_task(loop_, std::move(hook)),
+              [this, &lock](Result<>&& result) { end_downconversion(lock, std::move(result)); });
+}
+
+void LockClient::end_downconversion(CachedLock& lock, Result<> result) {
   const LockName name = lock.get_name();
-  Result<> result;
-  if (LockHooks* hooks = hooks_[name.type]) {
-    result = co_await hooks->prepare_downconversion(name, downconversion.source_mode,
-                                                    downconversion.target_mode, lock.get_value());
-  }
   if (!result) {
     log_warning("lock {}:{} stays held: its downconversion failed: {}", name.type, name.number,
                 result.error().to_string());

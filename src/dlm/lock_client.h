@@ -94,6 +94,8 @@ class LockClient {
   [[nodiscard]] bool is_eviction_due() const;
   void perform_actions(CachedLock& lock);
   Task<> run_downconversion(CachedLock& lock, CachedLock::Downconversion downconversion);
+  // `result` is that of the hook.
+  void end_downconversion(CachedLock& lock, Result<> result);
 
   EventLoop& loop_;
   LockRouter& router_;

@@ -19,6 +19,9 @@ Task<> run_remaining(std::span<Task<Result<>>>& remaining, Result<>& first_error
 }  // namespace
 
 Task<Result<>> run_all(EventLoop& loop, std::vector<Task<Result<>>> tasks, size_t max_concurrency) {
+  if (tasks.size() == 1) {
+    co_return co_await Task<Result<>>(std::move(tasks.front()));
+  }
   std::span remaining(tasks);
   Result<> first_error;
   TaskScope scope(loop);
