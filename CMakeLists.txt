@@ -46,6 +46,4 @@ add_subdirectory(tests)
 add_subdirectory(packaging)
 
 # The layers of the daemon. The disk stand-in and the load generator are not among them.
-compile_with_profile(base runtime disk format rpc membership dlm file_locks wal fs node frontend fuse)
-link_with_profile(rollfs)
-link_with_profile(portable_rollfs)
+apply_profiles(base runtime disk format rpc membership dlm file_locks wal fs node frontend fuse)

@@ -39,15 +39,22 @@ fuzz: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target rollfs_fuzzer
 	@scripts/fuzz.sh $(BUILD_DIRECTORY) $(JOBS) $(FUZZ_SECONDS) $(FUZZ_TARGETS)
 
-# Records cmake/daemon.profdata.xz again. Run it before a release, and after changes of hot code.
-profile: override PROFILE := generate
-profile: BUILD_DIRECTORY := build/instrumented
-profile: build
+# Records cmake/*.profdata.xz again. Run it before a release, and after changes of hot code.
+profile:
 	@scripts/check-fuse.sh
-	rm -rf $(BUILD_DIRECTORY)/training
-	scripts/record-profile.sh $(BUILD_DIRECTORY)/rollfs $(BUILD_DIRECTORY)/training
-	llvm-profdata-19 merge --sparse -o build/daemon.profdata $(BUILD_DIRECTORY)/training/*.profraw
-	xz --stdout build/daemon.profdata >cmake/daemon.profdata.xz
+	$(MAKE) build PROFILE=generate BUILD_DIRECTORY=build/instrumented
+	$(call record_profile,build/instrumented/rollfs,compile)
+	$(MAKE) configure PROFILE=use
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target instrumented_rollfs
+	$(call record_profile,$(BUILD_DIRECTORY)/instrumented_rollfs,link)
+
+# Usage: $(call record_profile,INSTRUMENTED_EXECUTABLE,PROFILE_NAME)
+define record_profile
+rm -rf build/training
+scripts/record-profile.sh $1 build/training
+llvm-profdata-19 merge --sparse -o cmake/$2.profdata build/training/*.profraw
+xz --force cmake/$2.profdata
+endef
 
 demo: build
 	@scripts/check-fuse.sh
