@@ -174,6 +174,9 @@ class DirectoryLocator {
 
   // Searches the whole parent unless the name is `likely_name`. `id` need not be referenced.
   virtual Task<Result<DirectoryLocation>> locate_directory(InodeId id, std::string likely_name) = 0;
+  // Calls KernelCache::follow_directory() soon for the referenced directory, and after each later
+  // rename. Keeps `pin`, from KernelCache::pin_name(), until the first of those calls.
+  virtual void start_following(InodeId id, std::shared_ptr<void> pin) = 0;
 };
 
 // The caches above the filesystem. The filesystem calls it before it gives up a lock, for inodes
@@ -195,11 +198,13 @@ class KernelCache {
   virtual Task<> revoke_name(InodeId id) = 0;
   // Returns when nothing is cached on the strength of Filesystem::get_entries_stable_time().
   virtual Task<> revoke_entries(InodeId directory) = 0;
+  // Each new filesystem calls it.
+  virtual void set_directory_locator(DirectoryLocator& /*locator*/) {}
   // Keeps what is below the directory attached to it, whatever its name, while the result exists.
   // With `is_renamer_waiting`, no rename of it returns before follow_directory() does.
   virtual std::shared_ptr<void> pin_name(InodeId /*id*/, bool /*is_renamer_waiting*/) { return {}; }
   // Another node may have renamed the directory, and waits for the result before it returns.
-  virtual Task<> follow_directory(InodeId /*id*/, DirectoryLocator& /*locator*/) { co_return; }
+  virtual Task<> follow_directory(InodeId /*id*/) { co_return; }
   // The inode has no link left. Starts to drop the references that only a cached name keeps alive.
   virtual void drop_idle_references(InodeId id) = 0;
   // Starts to drop such references of the least recently used files, above a total of `count`.

@@ -55,6 +55,22 @@ TEST_F(RemoteRenameTest, NodesTakeTurnsToRename) {
   }
 }
 
+TEST_F(RemoteRenameTest, PathFollowsARenameThatOverlapsTheFirstLookup) {
+  for (size_t index = 0; index < 100; ++index) {
+    const std::string name = std::to_string(index);
+    std::filesystem::create_directory(get_path(0, name));
+    const FileDescriptor parent = open_file(get_path(1), O_PATH);
+    EXPECT_EQ(get_open_error(get_path(1, "absent"), O_PATH), ENOENT);  // Caches the entries.
+    auto error = std::async(std::launch::async, [&] { return rename_on_node(0, name, name + "x"); });
+    std::this_thread::sleep_for(index * 20us);
+    const FileDescriptor directory(::openat(parent.get(), name.c_str(), O_PATH | O_CLOEXEC));
+    ASSERT_EQ(error.get(), 0);
+    ASSERT_TRUE(wait_until(
+        [&] { return !directory.is_valid() || get_current_path(directory) == get_path(1, name + "x"); },
+        kRecoveryTimeout));
+  }
+}
+
 // Each rename holds the kernel's lock on the parent, which the other one's move needs.
 TEST_F(RemoteRenameTest, PathsFollowSimultaneousRenamesInOneParent) {
   const FileDescriptor shot = open_directory(1, "shot/render");
@@ -182,6 +198,14 @@ TEST_F(RemoteRenameMountTest, SurvivesALocalRenameThatLosesARace) {
     ASSERT_EQ(rename_on_node(1, local_error == 0 ? "b" : "a", "shot"), 0);
     expect_mount_at("shot/render");
   }
+}
+
+TEST_F(RemoteRenameMountTest, FollowsARenameDuringItsNodesEviction) {
+  ASSERT_TRUE(apply_node_action(1, "pause"));
+  EXPECT_EQ(rename_on_node(0, "shot", "archive/unvisited"), 0);
+  ASSERT_TRUE(apply_node_action(1, "resume"));
+  EXPECT_EQ(get_open_error(get_path(1, "shot"), O_PATH), ENOENT);
+  expect_mount_at("archive/unvisited/render");
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ DirectoryWatcher::DirectoryWatcher(Volume& volume, InodeCache& inodes, Reference
       directories_(directories),
       followers_(volume.get_loop()) {
   volume.set_hooks(LockType::kDirectoryName, *this);
+  volume.kernel_cache.set_directory_locator(*this);
 }
 
 Task<Result<LockGuard>> DirectoryWatcher::lock_name(RecordNumber number) {
@@ -61,7 +62,7 @@ Task<> DirectoryWatcher::follow_directory(InodeId id, [[maybe_unused]] std::shar
     co_return;
   }
   count_probe("fs.directory_followed");
-  co_await volume_.kernel_cache.follow_directory(id, *this);
+  co_await volume_.kernel_cache.follow_directory(id);
   // If the lock was evicted from the cache, it must not be again.
   if (guard->get_conflicting_mode() == LockMode::kNull && !requested_names_.contains(id.number)) {
     references_.set_name_guard(id.number, std::move(*guard));

@@ -19,10 +19,7 @@ class DirectoryWatcher : private LockHooks, private DirectoryLocator {
   Task<Result<LockGuard>> lock_name(RecordNumber number);
   // Call after a rename of the directory, without any lock.
   Task<> wait_for_other_nodes(RecordNumber number);
-  // Takes the lock of a referenced directory, and follows a rename that has preceded the grant.
-  // Keeps `pin`, from KernelCache::pin_name(), until then.
-  void start_following(InodeId id, std::shared_ptr<void> pin);
-  // The same, but returns when the kernel has looked the directory up.
+  // As DirectoryLocator::start_following(), but returns when the kernel has looked the directory up.
   Task<> follow_directory(InodeId id, std::shared_ptr<void> pin);
   // Ends the background work.
   void stop();
@@ -32,6 +29,7 @@ class DirectoryWatcher : private LockHooks, private DirectoryLocator {
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
   Task<Result<DirectoryLocation>> locate_directory(InodeId id, std::string likely_name) override;
+  void start_following(InodeId id, std::shared_ptr<void> pin) override;
 
   Task<Result<bool>> has_entry(const LockedDirectory& parent, std::string_view name, InodeId id);
 

@@ -50,12 +50,29 @@ int look_up_path(const std::string& mountpoint, dev_t device_number,
 
 }  // namespace
 
-Task<> DirectoryMover::move_directory(InodeId id, DirectoryLocator& locator) {
+void DirectoryMover::watch_directory(InodeId id) {
+  if (locator_ != nullptr) {
+    locator_->start_following(id, nullptr);
+  }
+}
+
+void DirectoryMover::watch_all_directories() {
+  const InodeTable& table = dependencies_.table;
+  for (KernelInodeId inode = FUSE_ROOT_ID + 1; inode < table.get_id_limit(); ++inode) {
+    if (const KernelInode& state = table.get_inode(inode);
+        state.is_directory && state.has_reference && locator_ != nullptr) {
+      locator_->start_following(
+          state.id, dependencies_.pins.pin_current_name(state.id, /*is_renamer_waiting=*/false));
+    }
+  }
+}
+
+Task<> DirectoryMover::move_directory(InodeId id) {
   const std::shared_ptr<NamePin> pin = dependencies_.pins.acquire_pin(id);
   const ScopeExit release_renamer([&] { pin->is_renamer_waiting = false; });
   EventLoop& loop = dependencies_.loop;
   for (int count = 0; count < kMaxAttemptCount; ++count) {
-    if (!co_await start_move(pin, locator)) {
+    if (!co_await start_move(pin)) {
       set_outdated_name(id, true);
       dependencies_.pins.lift_pin(*pin);
       co_return;
@@ -72,9 +89,9 @@ Task<> DirectoryMover::move_directory(InodeId id, DirectoryLocator& locator) {
   }
 }
 
-Task<Result<>> DirectoryMover::start_move(std::shared_ptr<NamePin> pin, DirectoryLocator& locator) {
+Task<Result<>> DirectoryMover::start_move(std::shared_ptr<NamePin> pin) {
   const InodeId id = pin->directory;
-  DirectoryLocation location = CO_TRY(co_await locate_directory(id, locator));
+  DirectoryLocation location = CO_TRY(co_await locate_directory(id));
   Name target{dependencies_.table.find_inode(location.parent), location.name};
   // The directory of a file handle is looked up before the kernel has it.
   if (const Name* name = find_name(id);
@@ -85,7 +102,7 @@ Task<Result<>> DirectoryMover::start_move(std::shared_ptr<NamePin> pin, Director
   // A concurrent rename of an ancestor can make this path wrong, or even cyclic.
   std::vector<std::string> path;
   for (std::set<InodeId> visited = {kRootInode}; visited.insert(location.parent).second;) {
-    location = CO_TRY(co_await locate_directory(location.parent, locator));
+    location = CO_TRY(co_await locate_directory(location.parent));
     path.insert(path.begin(), location.name);
   }
   count_probe("fuse.directory_moved");
@@ -231,10 +248,9 @@ void DirectoryMover::set_outdated_name(InodeId id, bool is_outdated) const {
   }
 }
 
-Task<Result<DirectoryLocation>> DirectoryMover::locate_directory(InodeId id,
-                                                                 DirectoryLocator& locator) {
+Task<Result<DirectoryLocation>> DirectoryMover::locate_directory(InodeId id) {
   const Name* name = find_name(id);
-  return locator.locate_directory(id, name == nullptr ? "" : name->text);
+  return locator_->locate_directory(id, name == nullptr ? "" : name->text);
 }
 
 bool DirectoryMover::is_changing_directories() const {

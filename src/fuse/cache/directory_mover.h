@@ -28,8 +28,14 @@ class DirectoryMover {
   explicit DirectoryMover(Dependencies dependencies)
       : dependencies_(std::move(dependencies)), moves_(dependencies_.loop) {}
 
+  // A filesystem without a locator has no remote renames to follow.
+  void set_locator(DirectoryLocator& locator) { locator_ = &locator; }
+  // Call after a lookup whose name is not cacheable, since a rename can be in progress.
+  void watch_directory(InodeId id);
+  // Call after a rejoin, before any request is served.
+  void watch_all_directories();
   // See KernelCache::follow_directory().
-  Task<> move_directory(InodeId id, DirectoryLocator& locator);
+  Task<> move_directory(InodeId id);
   // True if a local call that holds the kernel's lock on a directory may wait for a name lock.
   [[nodiscard]] bool is_changing_directories() const;
   void stop() { moves_.cancel_all(); }
@@ -44,8 +50,8 @@ class DirectoryMover {
   [[nodiscard]] const Name* find_name(InodeId id) const;
   [[nodiscard]] bool has_outdated_name(InodeId id) const;
   void set_outdated_name(InodeId id, bool is_outdated) const;
-  Task<Result<DirectoryLocation>> locate_directory(InodeId id, DirectoryLocator& locator);
-  Task<Result<>> start_move(std::shared_ptr<NamePin> pin, DirectoryLocator& locator);
+  Task<Result<DirectoryLocation>> locate_directory(InodeId id);
+  Task<Result<>> start_move(std::shared_ptr<NamePin> pin);
   Task<> run_move(Move move);
   Task<bool> move_dentry(Move& move, Name name);
   Task<int> run_lookup(Move& move, Name name);
@@ -54,6 +60,7 @@ class DirectoryMover {
   [[nodiscard]] bool has_pending_lookup(const NamePin& pin, NameView ignored_name) const;
 
   Dependencies dependencies_;
+  DirectoryLocator* locator_ = nullptr;
   TaskScope moves_;
 };
 

@@ -56,6 +56,9 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
   }
   if (S_ISDIR(entry->attributes.mode) && pins.find_pin(entry->attributes.id) == nullptr) {
     table_.get_inode(request.entry_inode).metadata.has_outdated_name = false;
+    if (!entry->is_name_cacheable) {
+      directory_mover_.watch_directory(entry->attributes.id);
+    }
   }
   if (caches_lookup_attributes_) {
     reply.max_attribute_duration = get_attribute_duration(entry->attributes);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "fs/filesystem.h"
-#include "fuse/cache/inode_table.h"
+#include "fuse/cache/directory_mover.h"
 #include "fuse/cache/metadata_cache.h"
 #include "fuse/cache/name_invalidator.h"
 #include "fuse/cache/page_invalidator.h"
@@ -20,12 +20,12 @@ class Operations {
     bool is_repeatable = false;
   };
 
-  Operations(EventLoop& loop, Filesystem& filesystem, InodeTable& table, NameInvalidator& names,
+  Operations(EventLoop& loop, Filesystem& filesystem, InodeTable& table, NameInvalidator& names, DirectoryMover& directory_mover,
              PageInvalidator& pages, KernelMetadataCache& metadata_cache, bool has_acls)
       : loop_(loop),
         filesystem_(filesystem),
         table_(table),
-        names_(names),
+        names_(names), directory_mover_(directory_mover),
         pages_(pages),
         metadata_cache_(metadata_cache),
         has_acls_(has_acls) {}
@@ -134,6 +134,7 @@ class Operations {
   Filesystem& filesystem_;
   InodeTable& table_;
   NameInvalidator& names_;
+  DirectoryMover& directory_mover_;
   PageInvalidator& pages_;
   KernelMetadataCache& metadata_cache_;
   KernelRetries retries_{loop_, filesystem_};

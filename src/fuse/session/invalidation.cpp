@@ -30,10 +30,14 @@ std::shared_ptr<void> KernelSession::pin_name(InodeId id, bool is_renamer_waitin
   return metadata_cache_.get_name_pins().pin_current_name(id, is_renamer_waiting);
 }
 
-Task<> KernelSession::follow_directory(InodeId id, DirectoryLocator& locator) {
+Task<> KernelSession::follow_directory(InodeId id) {
   if (filesystem_ != nullptr) {
-    co_await directory_mover_.move_directory(id, locator);
+    co_await directory_mover_.move_directory(id);
   }
+}
+
+void KernelSession::set_directory_locator(DirectoryLocator& locator) {
+  directory_mover_.set_locator(locator);
 }
 
 void KernelSession::drop_idle_references(InodeId id) {

@@ -80,7 +80,8 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   Task<> revoke_name(InodeId id) override;
   Task<> revoke_entries(InodeId directory) override;
   std::shared_ptr<void> pin_name(InodeId id, bool is_renamer_waiting) override;
-  Task<> follow_directory(InodeId id, DirectoryLocator& locator) override;
+  Task<> follow_directory(InodeId id) override;
+  void set_directory_locator(DirectoryLocator& locator) override;
   void drop_idle_references(InodeId id) override;
   void set_inode_limit(size_t count) override;
   [[nodiscard]] OpenCounts get_open_counts(InodeId id) const override;

@@ -9,6 +9,7 @@ Task<> KernelSession::attach_filesystem(Filesystem& filesystem) {
   init_responder_.send_reply(filesystem.has_acls());
   co_await references_.restore_references();
   if (filesystem_ != nullptr) {  // Else the session has stopped meanwhile.
+    directory_mover_.watch_all_directories();
     create_operations();
   }
 }
@@ -93,7 +94,7 @@ void KernelSession::set_filesystem(Filesystem& filesystem) {
 }
 
 void KernelSession::create_operations() {
-  operations_.emplace(loop_, *filesystem_, table_, names_, pages_, metadata_cache_,
+  operations_.emplace(loop_, *filesystem_, table_, names_, directory_mover_, pages_, metadata_cache_,
                       filesystem_->has_acls() && can_enforce_acls());
   scheduler_.attach_filesystem();
 }
