@@ -285,5 +285,20 @@ TEST_F(InodeLimitTest, LowerLimitReleasesInodesWithoutALookup) {
   }));
 }
 
+TEST_F(InvalidationTest, CallThatHoldsTheLockOfABlockedDirectoryDoesNotWaitForTheExpiry) {
+  if (std::ifstream("/proc/self/stack").get() == EOF) {
+    GTEST_SKIP() << "requires a kernel with CONFIG_STACKTRACE";
+  }
+  const InodeId id = create_remotely("directory", "", S_IFDIR | 0777);
+  create_remotely("file");
+  const FileDescriptor directory = open_file("directory", O_PATH);
+  const uint64_t expiry_count = get_probe_count("fuse.name_revoked_by_expiry");
+  auto result = start_blocked_call("lookup", [&] { return ::unlink(get_path("file").c_str()); });
+  await_on_loop([&] { return session_->revoke_name(id); });
+  unblock_calls();
+  EXPECT_EQ(result.get(), 0);
+  EXPECT_EQ(get_probe_count("fuse.name_revoked_by_expiry"), expiry_count);
+}
+
 }  // namespace
 }  // namespace rollfs

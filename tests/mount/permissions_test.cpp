@@ -52,6 +52,19 @@ TEST_F(PermissionsTest, RemoteChownAppliesAtOnce) {
   EXPECT_EQ(open_as_user(get_path(1, "file"), O_RDWR), 0);
 }
 
+TEST_F(PermissionsTest, NewOwnerChangesTheModeOfACachedDirectory) {
+  const Path directory = get_path(1, "directory");
+  ASSERT_SYSCALL(::mkdir(get_path(0, "directory").c_str(), 0755));
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_SYSCALL(::chown(directory.c_str(), 0, 0));
+    // The name is cached once its parent has been unchanged for 0.5 s.
+    std::this_thread::sleep_for(100ms);
+    EXPECT_EQ(get_open_error(directory / "absent", O_PATH), ENOENT);
+    ASSERT_SYSCALL(::chown(get_path(0, "directory").c_str(), kUser, 0));
+    EXPECT_EQ(run_as_user([&] { return get_errno(::chmod(directory.c_str(), 0755)); }), 0);
+  }
+}
+
 TEST_F(PermissionsTest, StickyDirectoryProtectsFilesOfOtherUsers) {
   ASSERT_SYSCALL(::chmod(get_path(0).c_str(), 01777));
   write_file(get_path(0, "of-root"), "data");

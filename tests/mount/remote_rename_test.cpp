@@ -1,6 +1,7 @@
 // The working directories and the mounts of one node while another changes their ancestors.
 #include <sys/mount.h>
 
+#include <fstream>
 #include <future>
 #include <thread>
 
@@ -61,12 +62,15 @@ TEST_F(RemoteRenameTest, PathFollowsARenameThatOverlapsTheFirstLookup) {
     std::filesystem::create_directory(get_path(0, name));
     const FileDescriptor parent = open_file(get_path(1), O_PATH);
     EXPECT_EQ(get_open_error(get_path(1, "absent"), O_PATH), ENOENT);  // Caches the entries.
-    auto error = std::async(std::launch::async, [&] { return rename_on_node(0, name, name + "x"); });
+    auto error =
+        std::async(std::launch::async, [&] { return rename_on_node(0, name, name + "x"); });
     std::this_thread::sleep_for(index * 20us);
     const FileDescriptor directory(::openat(parent.get(), name.c_str(), O_PATH | O_CLOEXEC));
     ASSERT_EQ(error.get(), 0);
     ASSERT_TRUE(wait_until(
-        [&] { return !directory.is_valid() || get_current_path(directory) == get_path(1, name + "x"); },
+        [&] {
+          return !directory.is_valid() || get_current_path(directory) == get_path(1, name + "x");
+        },
         kRecoveryTimeout));
   }
 }
@@ -99,8 +103,8 @@ class RemoteRenameMountTest : public RemoteRenameTest {
   static constexpr size_t kRenameCount = 80;
 
   void SetUp() override {
-    if (::geteuid() != 0) {
-      GTEST_SKIP() << "mounting requires root";
+    if (std::ifstream("/proc/self/stack").get() == EOF) {
+      GTEST_SKIP() << "requires root, and a kernel with CONFIG_STACKTRACE";
     }
     RemoteRenameTest::SetUp();
     mount_tmpfs("shot/render");

@@ -19,7 +19,8 @@ class DirectoryWatcher : private LockHooks, private DirectoryLocator {
   Task<Result<LockGuard>> lock_name(RecordNumber number);
   // Call after a rename of the directory, without any lock.
   Task<> wait_for_other_nodes(RecordNumber number);
-  // As DirectoryLocator::start_following(), but returns when the kernel has looked the directory up.
+  // As DirectoryLocator::start_following(), but returns when the kernel has looked the directory
+  // up.
   Task<> follow_directory(InodeId id, std::shared_ptr<void> pin);
   // Ends the background work.
   void stop();

@@ -112,10 +112,11 @@ Task<Result<LockValue>> FileData::pass_record(RecordNumber number, LockMode targ
 }
 
 // Removing or renaming any name of a file takes its lock in EX, so that lock backs the cached name
-// of a new file.
+// of a new file. The name of a directory expires too, since only its LOOKUP gives the kernel a new
+// owner before it checks a chmod.
 Task<> FileData::revoke_kernel_metadata(InodeId id) {
   if (const std::shared_ptr<Inode> inode = inodes_.find(id.number);
-      inode && !inode->is_directory() && inode->get_fields().link_count > 0) {
+      inode && inode->get_fields().link_count > 0) {
     co_await volume_.kernel_cache.revoke_name(id);
   }
   co_await volume_.kernel_cache.revoke_attributes(id);

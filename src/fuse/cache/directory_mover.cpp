@@ -17,7 +17,7 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kMoveTimeout = NamePins::kMoveTimeout;
-constexpr Duration kPollInterval = NamePins::kPollInterval;
+constexpr Duration kPollInterval = 2ms;
 // Exceeds the longest stall of a call that holds the lock of the old parent.
 constexpr Duration kRetryTimeout = 60s;
 // Each further attempt follows a concurrent rename of an ancestor.
@@ -150,7 +150,6 @@ Task<bool> DirectoryMover::move_dentry(Move& move, Name name) {
       co_await wait_one_interval(move);
     }
     if (error_code == ESTALE && dependencies_.loop.get_time() < retry_deadline) {
-      release_lock_holders(pin, name.parent);
       co_await wait_one_interval(move);
     } else if (error_code != 0 || !pin.may_have_moved_back) {
       std::erase_if(pin.names, [&](const Name& other) { return other != name; });
@@ -189,8 +188,6 @@ Task<int> DirectoryMover::run_lookup(Move& move, Name name) {
           return request.header.pid == thread_id;
         })) {
       move.deadline += dependencies_.loop.get_time() - start_time;  // Only kernel waits count.
-    } else if (!read_thread_activity(thread_id).value_or(ThreadActivity()).is_runnable) {
-      release_lock_holders(pin, name.parent);
     }
   }
   co_return progress->error_code;
@@ -205,20 +202,6 @@ Task<> DirectoryMover::wait_one_interval(Move& move, WorkerThreads::Job* job) co
     co_await job->wait_until(now + kPollInterval);
   } else {
     co_await sleep_until(now + kPollInterval);
-  }
-}
-
-// A pending change of a parent shows that its own thread holds the lock.
-void DirectoryMover::release_lock_holders(const NamePin& pin, KernelInodeId new_parent) const {
-  std::set<KernelInodeId> parents(pin.parents.begin(), pin.parents.end());
-  parents.insert(new_parent);
-  for (const Request& request : dependencies_.requests) {
-    for (const KernelInodeId parent : list_changed_directories(request)) {
-      parents.erase(parent);
-    }
-  }
-  for (const KernelInodeId parent : parents) {
-    dependencies_.pins.release_lock_holders(parent);
   }
 }
 

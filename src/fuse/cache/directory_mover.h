@@ -56,7 +56,6 @@ class DirectoryMover {
   Task<bool> move_dentry(Move& move, Name name);
   Task<int> run_lookup(Move& move, Name name);
   Task<> wait_one_interval(Move& move, WorkerThreads::Job* job = nullptr) const;
-  void release_lock_holders(const NamePin& pin, KernelInodeId new_parent) const;
   [[nodiscard]] bool has_pending_lookup(const NamePin& pin, NameView ignored_name) const;
 
   Dependencies dependencies_;

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/probe.h"
+#include "fuse/process/internal_call.h"
 #include "fuse/protocol/reply_body.h"
 
 namespace rollfs {
@@ -41,13 +42,19 @@ KernelMetadataCache::KernelMetadataCache(EventLoop& loop, FuseChannel channel,
                [this](TrackedReply reply) { record_processed_reply(std::move(reply)); }),
       names_(loop, channel, workers, table, replies_,
              [this](KernelInodeId inode) { invalidate_attributes(inode); }),
-      pins_(loop, channel, workers, table, names_,
+      pins_(loop, channel, workers, table,
             [this](KernelInodeId inode) { invalidate_attributes(inode); }),
       late_revocations_(loop) {}
 
 Task<> KernelMetadataCache::wait_until_unblocked(const Request& request) {
+  const CallPhase phase = co_await pins_.inspect_caller(request);
+  if (phase == CallPhase::kDirectoryChange) {
+    co_return;  // The end of either block needs the lock that this thread holds.
+  }
   co_await names_.wait_until_unblocked(request.header.nodeid);
-  co_await pins_.wait_until_unblocked(request);
+  if (!is_internal_caller(request.header.pid)) {
+    co_await pins_.wait_until_unblocked(request, phase);
+  }
 }
 
 DirectoryUsage& KernelMetadataCache::get_usage(KernelInodeId directory) {
@@ -252,18 +259,31 @@ void KernelMetadataCache::erase_inode(KernelInodeId inode) {
 // After these requests the kernel expires its cached attributes, but still accepts the reply to
 // an earlier GETATTR, which its thread can process later. An invalidation makes it discard that.
 void KernelMetadataCache::invalidate_changed_attributes(const Request& request) {
-  const uint32_t opcode = request.header.opcode;
-  for (const KernelInodeId directory : list_changed_directories(request)) {
-    pins_.record_unlock(request, directory);
-    // After these two, recent kernels expire only the times. An invalidation would cost a GETATTR
-    // for the next permission check.
-    if ((opcode != FUSE_CREATE && opcode != FUSE_UNLINK) ||
-        get_state(directory).pending_timeout_count > 0) {
-      invalidate_attributes(directory);
-    }
-  }
-  if (opcode == FUSE_SETXATTR || opcode == FUSE_REMOVEXATTR || opcode == FUSE_FALLOCATE) {
-    invalidate_attributes(request.header.nodeid);
+  switch (request.header.opcode) {
+    // Recent kernels expire only the times here. An invalidation would cost a GETATTR for the
+    // next permission check.
+    case FUSE_CREATE:
+    case FUSE_UNLINK:
+      if (get_state(request.header.nodeid).pending_timeout_count > 0) {
+        invalidate_attributes(request.header.nodeid);
+      }
+      break;
+    case FUSE_RENAME:
+    case FUSE_RENAME2:
+      invalidate_attributes(request.get_argument<fuse_rename_in>().newdir);
+      [[fallthrough]];
+    case FUSE_MKNOD:
+    case FUSE_MKDIR:
+    case FUSE_SYMLINK:
+    case FUSE_LINK:
+    case FUSE_RMDIR:
+    case FUSE_SETXATTR:
+    case FUSE_REMOVEXATTR:
+    case FUSE_FALLOCATE:
+      invalidate_attributes(request.header.nodeid);
+      break;
+    default:
+      break;
   }
 }
 

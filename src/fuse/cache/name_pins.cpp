@@ -1,27 +1,14 @@
 #include "fuse/cache/name_pins.h"
 
 #include "base/probe.h"
-#include "fuse/process/internal_call.h"
 
 namespace rollfs {
+namespace {
 
-boost::container::static_vector<KernelInodeId, 2> list_changed_directories(const Request& request) {
-  switch (request.header.opcode) {
-    case FUSE_RENAME:
-    case FUSE_RENAME2:
-      return {request.header.nodeid, request.get_argument<fuse_rename_in>().newdir};
-    case FUSE_CREATE:
-    case FUSE_UNLINK:
-    case FUSE_MKNOD:
-    case FUSE_MKDIR:
-    case FUSE_SYMLINK:
-    case FUSE_LINK:
-    case FUSE_RMDIR:
-      return {request.header.nodeid};
-    default:
-      return {};
-  }
-}
+// Keeps the threads that are released from saturating the lock of the parent.
+constexpr Duration kReleaseDelay = 2ms;
+
+}  // namespace
 
 NamePin::~NamePin() { owner.lift_pin(*this); }
 
@@ -72,6 +59,7 @@ void NamePins::lift_pin(NamePin& pin) {
 }
 
 void NamePins::keep_until_moved(std::shared_ptr<NamePin> pin, NameView name) {
+  pin->is_renamer_waiting = false;
   pin->local_move_time = loop_.get_time();
   record_actual_name(pin->directory, name);
   local_moves_.spawn(wait_for_local_move(std::move(pin), name.parent));
@@ -81,11 +69,7 @@ Task<> NamePins::wait_for_local_move([[maybe_unused]] std::shared_ptr<NamePin> p
                                      KernelInodeId parent) {
   const std::shared_ptr<WorkerThreads::Job> job =
       workers_.start_job([channel = channel_, parent] { channel.wait_for_inode_lock(parent); });
-  const TimePoint deadline = loop_.get_time() + kMoveTimeout;
-  while (!co_await job->wait_until(loop_.get_time() + kPollInterval) &&
-         loop_.get_time() < deadline) {
-    release_lock_holders(parent);
-  }
+  co_await job->wait_until(loop_.get_time() + kMoveTimeout);
   co_await sleep_for(loop_, 0s);  // Reads the lookups that were queued before the move.
 }
 
@@ -115,12 +99,12 @@ Task<bool> NamePins::must_resolve(NamePin& pin, const Request& request, NameView
   const bool is_change_running =
       pin.is_renamer_waiting && (!actual_inode || (actual_pin && actual_pin->is_renamer_waiting));
   if (!is_change_running &&
-      parents_.at(name.parent).threads[request.header.pid] == ThreadState::kReleased) {
+      parents_.at(name.parent).released_thread_ids.contains(request.header.pid)) {
     co_return false;
   }
   // No DirectoryMover would repair a move back, so only a revalidation may get the old answer.
   if (start_time > pin.local_move_time) {
-    co_return !actual_pin && co_await is_in_function(request.header.pid, "fuse_dentry_revalidate");
+    co_return !actual_pin && co_await inspect_caller(request) == CallPhase::kRevalidation;
   }
   pin.may_have_moved_back |= pin.names.back() != name;
   co_return true;
@@ -144,53 +128,32 @@ NamePin* NamePins::find_last_pin(KernelInodeId parent, uint64_t max_number) cons
   return end == found->second.pins.begin() ? nullptr : std::prev(end)->second;
 }
 
-Task<> NamePins::wait_until_unblocked(const Request& request) {
+Task<> NamePins::wait_until_unblocked(const Request& request, CallPhase phase) {
   const KernelInodeId parent = request.header.nodeid;
   const uint32_t thread_id = request.header.pid;
-  if (!is_blocked(parent) || is_internal_caller(thread_id)) {
-    co_return;
-  }
-  const TimePoint start_time = loop_.get_time();
-  bool is_inspected = false;
+  const TimePoint release_time = loop_.get_time() + kReleaseDelay;
   for (const uint64_t max_number = last_number_;
        NamePin* const pin = find_last_pin(parent, max_number);) {
-    BlockedParent& state = parents_.at(parent);
-    const bool is_lock_needed =
-        state.release_time > start_time ||
-        (revoker_.is_revoking(parent) && loop_.get_time() >= start_time + kPollInterval);
-    if (!is_lock_needed || state.threads[thread_id] == ThreadState::kWithoutLock ||
-        std::exchange(is_inspected, true)) {
-      co_await pin->lifted.wait_until(loop_.get_time() + kPollInterval);
-    } else if (!co_await is_in_function(thread_id, "link_path_walk") && is_blocked(parent)) {
-      count_probe("fuse.walk_released_from_pin");
-      parents_.at(parent).threads[thread_id] = ThreadState::kReleased;
+    if (phase == CallPhase::kPathWalk) {
+      co_await pin->lifted.wait();
+    } else if (!co_await pin->lifted.wait_until(release_time) && is_blocked(parent)) {
+      count_probe("fuse.thread_released_from_pin");
+      parents_.at(parent).released_thread_ids.insert(thread_id);
       co_return;
     }
   }
   // All callers outside the PID namespace share the identifier 0.
   if (is_blocked(parent) && thread_id != 0) {
-    parents_.at(parent).threads.erase(thread_id);
+    parents_.at(parent).released_thread_ids.erase(thread_id);
   }
 }
 
-Task<bool> NamePins::is_in_function(uint32_t thread_id, const char* function_name) {
-  const auto is_found = std::make_shared<bool>(false);
-  const std::shared_ptr<WorkerThreads::Job> job =
-      workers_.start_job([=] { *is_found = has_kernel_frame(thread_id, function_name); });
+Task<CallPhase> NamePins::inspect_caller(const Request& request) {
+  const auto phase = std::make_shared<CallPhase>();
+  const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job(
+      [phase, thread_id = request.header.pid] { *phase = read_call_phase(thread_id); });
   co_await job->wait();
-  co_return *is_found;
-}
-
-void NamePins::release_lock_holders(KernelInodeId parent) {
-  if (is_blocked(parent)) {
-    parents_.at(parent).release_time = loop_.get_time();
-  }
-}
-
-void NamePins::record_unlock(const Request& request, KernelInodeId parent) {
-  if (is_blocked(parent) && request.header.pid != 0) {
-    parents_.at(parent).threads[request.header.pid] = ThreadState::kWithoutLock;
-  }
+  co_return *phase;
 }
 
 }  // namespace rollfs

@@ -1,15 +1,12 @@
 // Keeps the old name of a directory valid until the kernel has followed a rename.
 #pragma once
 
-#include <boost/container/static_vector.hpp>
 #include <map>
+#include <set>
 
 #include "fuse/cache/name_revoker.h"
 
 namespace rollfs {
-
-// Returns the directories whose entries `request` changes. The kernel locks them until the reply.
-boost::container::static_vector<KernelInodeId, 2> list_changed_directories(const Request& request);
 
 class NamePins;
 
@@ -42,15 +39,13 @@ class NamePins {
   // A move can wait for a local call that in turn waits for the renaming node. After this time it
   // continues without a pin.
   static constexpr Duration kMoveTimeout = 1s;
-  static constexpr Duration kPollInterval = 2ms;
 
   NamePins(EventLoop& loop, FuseChannel channel, WorkerThreads& workers, InodeTable& table,
-           const NameRevoker& revoker, NameRevoker::AttributeInvalidator invalidate_attributes)
+           NameRevoker::AttributeInvalidator invalidate_attributes)
       : loop_(loop),
         channel_(channel),
         workers_(workers),
         table_(table),
-        revoker_(revoker),
         invalidate_attributes_(std::move(invalidate_attributes)),
         local_moves_(loop) {}
 
@@ -74,33 +69,25 @@ class NamePins {
   bool record_actual_name(InodeId directory, NameView name);
 
   [[nodiscard]] bool is_blocked(KernelInodeId parent) const { return parents_.contains(parent); }
-  // Returns when the pins that precede the GETATTR `request` are lifted.
-  Task<> wait_until_unblocked(const Request& request);
-  // A waiting thread can hold the kernel's lock on `parent`, which a move needs. So this releases
-  // those that may, at their next poll.
-  void release_lock_holders(KernelInodeId parent);
-  // Call before the reply with which the thread of `request` gives up that lock.
-  void record_unlock(const Request& request, KernelInodeId parent);
+  // Returns when the pins that precede the GETATTR `request` are lifted. A thread that may hold the
+  // kernel's lock on the directory, which a move needs, is released earlier.
+  Task<> wait_until_unblocked(const Request& request, CallPhase phase);
+  Task<CallPhase> inspect_caller(const Request& request);
 
  private:
-  enum class ThreadState : uint8_t { kUnknown, kReleased, kWithoutLock };
-
   struct BlockedParent {
     std::map<uint64_t, NamePin*> pins;  // By number.
-    std::map<uint32_t, ThreadState> threads;
-    TimePoint release_time;  // Of the last release_lock_holders().
+    std::set<uint32_t> released_thread_ids;
   };
 
   // Returns the newest pin in `parent` with at most `max_number`, or null.
   [[nodiscard]] NamePin* find_last_pin(KernelInodeId parent, uint64_t max_number) const;
   Task<> wait_for_local_move(std::shared_ptr<NamePin> pin, KernelInodeId parent);
-  Task<bool> is_in_function(uint32_t thread_id, const char* function_name);
 
   EventLoop& loop_;
   FuseChannel channel_;
   WorkerThreads& workers_;
   InodeTable& table_;
-  const NameRevoker& revoker_;
   NameRevoker::AttributeInvalidator invalidate_attributes_;
   std::map<InodeId, std::weak_ptr<NamePin>> pins_;
   std::map<KernelInodeId, BlockedParent> parents_;

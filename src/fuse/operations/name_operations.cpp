@@ -152,7 +152,7 @@ Task<Result<Reply>> Operations::link(Request& request) {
 std::shared_ptr<NamePin> Operations::pin_directory(NameView name) {
   const KernelInode& inode = table_.get_inode(table_.find_name(name));
   return inode.is_directory ? metadata_cache_.get_name_pins().pin_current_name(
-                                  inode.id, /*is_renamer_waiting=*/false)
+                                  inode.id, /*is_renamer_waiting=*/true)
                             : nullptr;
 }
 

@@ -20,12 +20,14 @@ class Operations {
     bool is_repeatable = false;
   };
 
-  Operations(EventLoop& loop, Filesystem& filesystem, InodeTable& table, NameInvalidator& names, DirectoryMover& directory_mover,
-             PageInvalidator& pages, KernelMetadataCache& metadata_cache, bool has_acls)
+  Operations(EventLoop& loop, Filesystem& filesystem, InodeTable& table, NameInvalidator& names,
+             DirectoryMover& directory_mover, PageInvalidator& pages,
+             KernelMetadataCache& metadata_cache, bool has_acls)
       : loop_(loop),
         filesystem_(filesystem),
         table_(table),
-        names_(names), directory_mover_(directory_mover),
+        names_(names),
+        directory_mover_(directory_mover),
         pages_(pages),
         metadata_cache_(metadata_cache),
         has_acls_(has_acls) {}

@@ -132,10 +132,28 @@ std::optional<BlockedSystemCall> read_blocked_system_call(uint32_t thread_id) {
   return fields ? std::optional(call) : std::nullopt;
 }
 
-bool has_kernel_frame(uint32_t thread_id, std::string_view function_name) {
-  return read_blocked_system_call(thread_id) &&
-         read_thread_file(thread_id, "stack").find(fmt::format(" {}", function_name)) !=
-             std::string::npos;
+CallPhase read_call_phase(uint32_t thread_id) {
+  const std::string stack =
+      read_blocked_system_call(thread_id) ? read_thread_file(thread_id, "stack") : "";
+  // A compiler can give a name a suffix such as ".isra.0".
+  const auto has_frame = [&](std::string_view function) {
+    return stack.find(fmt::format(" {}+", function)) != std::string::npos ||
+           stack.find(fmt::format(" {}.", function)) != std::string::npos;
+  };
+  if (has_frame("fuse_dentry_revalidate")) {
+    return CallPhase::kRevalidation;
+  }
+  if (has_frame("link_path_walk")) {
+    return CallPhase::kPathWalk;
+  }
+  if (stack.find(" lookup_one") != std::string::npos) {
+    return CallPhase::kUnknown;  // A filesystem above this one is about to use a name.
+  }
+  constexpr std::array kChanges = {"lookup_open", "vfs_create",  "vfs_mknod",
+                                   "vfs_mkdir",   "vfs_symlink", "vfs_link",
+                                   "vfs_unlink",  "vfs_rmdir",   "vfs_rename"};
+  return std::ranges::any_of(kChanges, has_frame) ? CallPhase::kDirectoryChange
+                                                  : CallPhase::kUnknown;
 }
 
 }  // namespace rollfs

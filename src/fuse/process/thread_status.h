@@ -58,8 +58,15 @@ std::optional<ThreadCredentials> read_thread_credentials(uint32_t thread_id);
 // the event loop must not call it.
 std::optional<BlockedSystemCall> read_blocked_system_call(uint32_t thread_id);
 
-// True if the blocked thread is within that function of the kernel. False without CAP_SYS_ADMIN.
-// The event loop must not call it.
-bool has_kernel_frame(uint32_t thread_id, std::string_view function_name);
+// What the thread of a GETATTR or LOOKUP is doing.
+enum class CallPhase : uint8_t {
+  kUnknown,
+  kRevalidation,     // Of a dentry that it has found.
+  kPathWalk,         // It holds no lock on a directory.
+  kDirectoryChange,  // It holds that lock, and has finished with the cached names.
+};
+
+// Reads the kernel's stack, which requires CAP_SYS_ADMIN. The event loop must not call it.
+CallPhase read_call_phase(uint32_t thread_id);
 
 }  // namespace rollfs
