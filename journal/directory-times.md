@@ -27,6 +27,9 @@ The time is stored while the bucket is locked, in the transaction of the change.
 would let a crash keep the name and lose the time. Publishing before the bucket is locked would let a reader
 pair the new time with the old entries for good.
 
+A scratch time that is only in memory could go back. So a starting daemon fetches all of them from a member before it
+reports one, and a node that has reported one stores it after 20 s if its writer has not.
+
 ## The prediction
 
 A create is taken for that of a scratch file only if all of these hold: it opens a regular file with

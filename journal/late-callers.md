@@ -36,10 +36,11 @@ blocked directory, whose holder waits for the proof.
 **Blocking.** A revocation that has not finished after 5 ms invalidates the attributes of the directory,
 holds its GETATTRs, and lets the cluster lock go. So the other node never waits for this kernel or its
 scheduler. If the held GETATTR comes from a call that has the kernel's lock on the directory, the expiry
-cannot proceed, and that directory stalls on this node until the names time out, for at most 1 s.
+cannot proceed, and that directory stalls on this node until the names time out, for at most 1 s. Its
+[kernel stack](remote-renames.md#a-lookup-of-the-old-name) now exempts such a call.
 
-The dentry of a caller that has not run is removed instead: after 100 ms for an absent name or a closed
-file, and after 20 s for a directory or an open file.
+The dentry of a caller that has not run is removed instead after 100 ms, for an absent name or a closed
+file. Doing so for a directory after 20 s broke `getcwd`, so its parent now stays blocked until the caller runs.
 
 **Attributes** count as stored once a reply is processed whose request the kernel created after the first
 reply with the new values. The preceding request or reply of the same thread proves that order.
@@ -50,6 +51,21 @@ the attributes of every inode when it lapses. That also stops the use of names.
 **Threads.** Each blocking call had its own thread, 830 per second in the main job. A pool of fixed size
 can deadlock, since a page invalidation can wait for a later one. The pool has 16 threads, and adds one
 whenever no job has started for 2 ms although one is queued.
+
+## What the kernel forces
+
+Linux 6.12. Each case follows from giving any timeout, or from a value that has none.
+
+| Case | Source | Only alternative |
+|---|---|---|
+| A thread sleeps between its reply and the store, or creates the inode after the lease has lapsed | `fuse_time_to_jiffies` runs in the caller, and nothing reports it | No timeouts |
+| A `stat` overlaps the store | `fuse_change_attributes_common` clears `inval_mask` first, and `fuse_update_get_attr` takes no lock | No timeouts |
+| A guest resumes before its jiffies advance. Inferred from one stale `stat` on Linux 6.1, 50 ms after a pause of 9 s | `fuse_update_get_attr` compares with `get_jiffies_64` | No timeouts |
+| A starved creator delays another node | `fuse_create_open` stores its reply despite an invalidation | A GETATTR per scratch file |
+| A fenced node splices up to its old size | `filemap_splice_read` reads `i_size`, which has no invalid state | Storing a huge size, which misplaces appends and pads reads instead |
+
+The supervisor cannot know which page a stopped daemon was reading, and `invalidate_inode_pages2_range` stops there. So it splits a
+range that has blocked for 20 ms into 16, down to single pages, with at most 2,048 blocked threads.
 
 ## Results
 

@@ -25,54 +25,28 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
   for a write whose session is closing, or that its own host is aborting ([fencing](san-fencing.md#an-interrupted-preemption)).
 - Two hosts with one initiator name are not refused if they join at the same time, or, with different session identifiers, beyond about
   800 registrations. A replay waits for such a node only while it writes heartbeats.
-- [Open files](open-file-sizes.md): an evicted node's `sendfile`, `splice`, `copy_file_range` and AIO reads stop at its last
-  size until its rejoin, and after it if restoring the size takes over 1 s. Nothing keeps others from overwriting a program that it runs.
-- One stale `stat` in `san-test.sh multipath`, on Linux 6.1: about 50 ms after its whole guest resumed from a pause of
-  9 s, a fenced node returned an old size within 0.2 ms, so probably from the kernel's cache. Kernel timeouts count jiffies,
-  which one CPU advances, and the emulator may not have run that one yet. The cause is inferred, not observed.
-- A pause of a whole machine that stops `CLOCK_BOOTTIME` extends its lease, and it then answers from its caches for up to 1 s.
-- A thread that sleeps uninterruptibly, outside memory reclaim, or is preempted just as it starts to wait for its reply,
-  counts as having processed it. A LOOKUP reply that creates an inode after the lease has lapsed keeps its attributes for
-  up to 1 s, unless the daemon runs and has detached its filesystem ([late callers](late-callers.md)).
-- A fatal signal does not end the wait of a caller that the daemon's `/proc` does not show, or of one that waits for a
-  kernel lock behind another call. While the request memory is full, a killed process whose request is unread waits in
-  its FLUSH, and the 30 s of a request start only when it is read ([scheduling](request-scheduling.md)).
 - Calls wait instead of failing if most of the sampled members have lost the disk and were evicted together. They fail
   during an outage of the whole disk if half of those members are also unreachable.
 - While the disk does not answer, a killed daemon stays, with its sockets open, so peers notice its death only by its silence.
-- The limit on request memory yields for a blocked invalidation, a killed caller, and a stall of 20 s with a lease. The
-  daemon can then hold as much as the callers' own buffers.
 
-### Permissions
+### Names and permissions
 
-- `access`, and the refusal of an `open`, can use old permissions while a local `truncate` or a series of local `fallocate`
-  calls outlasts 500 refetches (at least 0.1 s), during the drain for a live upgrade, and if an unprivileged daemon cannot reach the
-  file by its last path. So can a permitted `open` of a caller whose groups `/proc` does not show, and `setxattr`, `link` and
-  `utimes` with the current time, which are not checked again ([permissions](permission-checks.md)).
-- A caller that `/proc` does not show keeps the set-ID bits in `fallocate` and `copy_file_range` if its user ID is 0,
-  whatever its capabilities, and only its primary group counts.
-
-### Names
-
-- A lookup of the old name of a directory, between a remote rename and the local move, makes the kernel detach the mounts
-  below it, and can leave `getcwd` failing until the new name is looked up. A node also misses a rename that happens while
-  it rejoins, or before it first gets the name lock; after 1 s, or with a daemon that may not search the path, `getcwd`
-  lags. The first is not rare: while another program on the machine was visiting the mount points, the mount was
-  detached in 79 of 80 renames, against 0 of 16 in a private mount namespace, where its test now runs. A fix must block the
-  old parent from the revocation until the move, and answer the lookups in flight with the old entry.
-  The renaming node's wait relies on the other node's request arriving first ([renames](remote-renames.md)).
-- A starved thread delays another node's change of a file whose first LOOKUP or CREATE reply it has yet to process, and
-  the preparation of a live upgrade, without a bound. After 20 s its directory's dentry is removed, which breaks `getcwd`.
-- `open` with `O_CREAT` can fail with `ESTALE` after two races with a non-regular file, or for such a caller.
+- After another node's `chown`, the kernel refuses the new owner's `fchmod`, `fchown` and `futimens` with `EPERM` until a `stat` or a lookup
+  of the file, and for up to 1 s also by a cached name of a regular file. A fix must refresh every kernel that knows the file before
+  `chown` returns ([permissions](permission-checks.md#owners)).
+- A starved thread delays another node's change of a file whose first LOOKUP or CREATE reply it has yet to process. Avoiding
+  that costs a request per scratch file ([late callers](late-callers.md#what-the-kernel-forces)).
+- `open` with `O_CREAT` can fail with `ESTALE` after two races in one call, if its caller is outside the daemon's PID namespace or
+  does not run for 1 s.
+- A thread that is preempted between finding a dentry and sending its LOOKUP, for the whole local move of that directory, still detaches
+  the mounts below it. A directory that is renamed during a live upgrade of this node, or to a path that a local mount covers, keeps its old path
+  until its new name is looked up ([renames](remote-renames.md#what-remains)).
 
 ### Sizes and times
 
 - An open file's size can lag if an overwrite returns before another node's extension of that range does.
 - Under protocol 1.1 no size is sent, and `ETXTBSY` and `EDEADLK` are local. Descriptors that 1.1.1 opened do not count for `ETXTBSY`.
 - If `/proc` does not show the thread, a size update assumes that a caller has run after 1 s, and a STORE after 5 s.
-- A `stat` can return the previous attributes while another thread of its node stores new ones, or the previous size of a
-  file that is not open, after a `chmod` and during a local `truncate` ([attributes](kernel-attributes.md)). Caching no
-  attributes would avoid the first, at the cost of a request per `stat`.
 - A lasting file that is created with `O_RDWR` among scratch files shows in the times of its shared directory on other
   nodes only when its first write or its close returns, or after 200 ms; after up to 1 s while unlinks are queued there or a
   node is unreachable. In those states, the unlink of such a file that is still open and unwritten can lag by 1 s too. If its node dies in
@@ -101,9 +75,8 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
   or of the adopter of a slot, all scratch files wait for the recovery ([name locks](name-locks.md)).
 - If a bucket fills up while one of its names is pending, and the volume has no free inode for the split, listings of that directory
   wait until one is freed, and the unmount or upgrade of the creator fails.
-- A directory can stall on one node for 1 to 2 s if another node changes it while its names are cached, and a local call holds the
-  kernel's lock on it. That happened in 1 of 12 runs of directory renames beside a listing. Such a change still expires all cached names of
-  files, not one. Directories move at about 100/s in the whole cluster ([readers](readers-beside-writers.md)).
+- A change by another node expires all cached names of files in its directory, not one.
+  Directories move at about 85/s in the whole cluster ([readers](readers-beside-writers.md)).
 
 ### Slower than 1.1.1
 
@@ -174,6 +147,8 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 - Two reproducers [cannot pass as written](verification-1.2.md#two-reproducers-that-cannot-pass-as-written).
   The test suite and the fuzzers have not run under sanitizers for 1.2.
+- Three fixes have no test: a starved caller keeps its dentry after 20 s, it fails a live upgrade after 60 s, and new permissions
+  reach the kernel during the drain for an upgrade.
 - Exact directory times weakened three tests. `DirectoryContentionTest.NoSplit*` first take the times from the node that
   they pause, so they no longer bound the stall after the loss of a node that has read the directory's attributes.
   `LockCachingTest.LookupOfABusySharedDirectoryRevokesOnlyItsTimes` allows 4 messages after a lasting change, instead of 0.

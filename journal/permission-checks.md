@@ -26,6 +26,9 @@ previous daemon described it. `/proc` is read only if the answer depends on grou
 the thread is not visible, or the kernel acts with other credentials than its own (overlayfs, nfsd), the
 kernel's decision stands.
 
+A CREATE that finds another kind of file answers `ESTALE`, and keeps that file for the LOOKUP of the kernel's retry, so that
+no second CREATE follows.
+
 ## Results
 
 The same races gave 0 replaced files, 0 opens and 0 `ESTALE`. A scratch file and a read-only open gain no
@@ -42,13 +45,20 @@ kernel discard it, also one that the daemon sends before it has read the request
 | Pause writes for 250 ms after a reply with new permissions | Was built, and is deleted. It needs a LOOKUP before the GETATTR |
 | Pause size updates in the same way | Tried: 1 refusal in 12,000 `chmod` calls instead of 5, with stalls of 250 ms |
 | Answer `ESTALE` | Not built. The walk is repeated once, and `fstat` would fail |
-| A SETATTR from a worker, whose reply is never discarded | Not built. It needs the inode's lock, which the checking caller may hold, and `chown(-1, -1)` removes file capabilities |
+| A SETATTR from a worker, whose reply is never discarded | Added beside the next, after two discarded replies, as a `utimensat` that the daemon ignores. Alone it would deadlock: the checking caller may hold the inode's lock |
 | Hold the GETATTR while a worker repeats `stat` until `AT_STATX_DONT_SYNC` shows the new permissions | Chosen. Once they are stored, a discarded reply is harmless |
 
 `bench history --interval 500us` on 3 nodes, one run of 20 s each: 7 refusals before, 0 after. Each change of the
 permissions costs a node that knows the inode and uses it again one worker job and normally one GETATTR. Nothing else gains a request.
-The kernel stores nothing during a local `truncate` or `fallocate`, so the worker gives up after 500 attempts.
+The kernel stores nothing during a local `truncate` or `fallocate`, so the check waits for it. The first version gave up after 500 attempts,
+held the replies to writes, and omitted size updates meanwhile. The SETATTR replaces all three.
 
 The held GETATTR must own no lock guard, or the worker's GETATTR queues behind a writer that waits for it. That deadlocked
 some chaos runs: `then()` kept the finished operation, and the guard in its frame, until the continuation had ended.
 It now destroys the operation first (`ContinuationTest.FinishedTaskEndsBeforeTheNextOneStarts`).
+
+## Owners
+
+`inode_owner_or_capable` sends no GETATTR, so the daemon checks the owner again for `chmod`, `chown`, `utimes`, `link`, ACLs and the
+attributes of sticky directories. It never sees the refusal of a *new* owner. For a directory, losing the inode lock now
+expires the name, whose LOOKUP brings the owner. Descriptors, and the cached names of files, would need a message to every node with a reference.

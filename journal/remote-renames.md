@@ -29,13 +29,46 @@ The move then completes in the background.
 
 ## A lookup of the old name
 
-Not fixed. When the revalidation of the old dentry fails, the kernel calls `d_invalidate`, which detaches the mounts.
+When the revalidation of the old dentry fails, the kernel calls `d_invalidate`, which detaches the mounts: in 79 of 80 renames
+beside a program that visited them. A *local* rename had the same fault, since a revalidation takes no lock.
 
-| Option | Why it was not built |
+| Option | Verdict |
 |---|---|
-| Delay the `ENOENT` until the move | The kernel then invalidates the moved dentry |
-| Answer with the old entry until the move | A walk that starts after another node has seen the rename would enter the wrong directory |
-| That, and block the old parent from the revocation on | Correct, but a caller that holds the parent's lock waits in its GETATTR while the move needs that lock. Each `rmdir` would also stall all walks through the parent |
+| Delay the `ENOENT` until the move | Not built. The kernel then invalidates the moved dentry |
+| Answer with the old entry until the move | Not enough. A walk that starts after another node has seen the rename would enter the wrong directory |
+| That, and hold the GETATTRs of the parent from the revocation on | Chosen, as `NamePins`. Only calls from before the pin get the old entry |
+
+A late lookup of the old name moves the dentry back, so the move is repeated until there is none. In an exchange,
+one directory first moves to a temporary name that exists only in that kernel. A local rename or removal that has lost to a
+remote one gets `ESTALE` once, because `fuse_rename_common` unhashes the dentry after `ENOENT`.
+
+A held GETATTR can come from the holder of the parent's lock, which the move needs. Directories claimed per second in
+`directory_rename_stall.py`, three runs alternating with the old binary, on 8 cores that other work shared in the second series:
+
+| Finding the holder | Claims/s | Slowest | Old binary |
+|---|---|---|---|
+| Release all held threads when the move stalls | Not measured: released lookups got `ESTALE` | | |
+| The same, except those whose `/proc/TID/stack` shows a path walk | 37; 22; 36 | 1.12 s | 100; 105; 90 |
+| Read the stack at once, and release only a change of the directory (kept) | 83; 89; 84 | 0.21 s | 82; 101; 101 |
+
+The second probably missed a rename that held one parent and waited in the other. The stack is a hint: a thread in an unknown
+function is released after 2 ms, and gets the old entry only while the rename has not returned. The same hint ends the
+stall of 1 s in a [blocked directory](late-callers.md).
+
+A node also checks a name whenever it takes the name lock anew: after a first lookup, and after a rejoin.
+
+## A directory that keeps being replaced
+
+`rename` and `rmdir` read the entry before they can take its name lock, so they started again without a bound. Keeping the parent's
+index, or locking the parent's own name, would break the lock order. Each such call now holds a further lock of the parent
+in PR, which stays cached, and takes it in EX after two changes. That costs one round trip for the first removal in each parent.
+
+## What remains
+
+`__d_unalias` needs the lock of the new parent and only tries that of the old one, so no daemon can move a dentry past a
+local call that holds either. A revalidation that is queued only after the pin has ended looks like a new lookup. A live
+upgrade passes on no pin. The renaming node waits only for requests that reach the master before its second one; each leaves
+in the batch of the release.
 
 ## Results
 

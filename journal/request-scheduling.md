@@ -60,6 +60,7 @@ the same flag. An abandoned request used to defer every FORGET; it now pins only
 | Stop reading, but go on when an invalidation may be blocked, or after 20 s without progress | Chosen |
 
 The first version kept a killed process from exiting, because its FLUSH was unread. A kill now lifts the limit for 2 s.
+While the node cannot serve, a marker in the kernel's queue every 0.5 s dates the unread requests, whose timeouts otherwise ran in turn.
 A write below half a buffer is copied once eight buffers are in use, so small writes do not reach the limit.
 
 ## The model of the kernel's caches

@@ -146,25 +146,22 @@ TEST_F(AttributeCoherenceTest, NewModeAndSizeApplyDuringALongFallocate) {
   auto error = std::async(std::launch::async, [&] {
     return get_errno(::faccessat(file_.get(), "", X_OK, AT_EMPTY_PATH));
   });
-  EXPECT_TRUE(wait_until([&] { return get_request_count(FUSE_GETATTR) > 600; }));
+  EXPECT_TRUE(wait_until([&] { return get_request_count(FUSE_GETATTR) > 1100; }));
   unblock_calls();
   result.wait();
   EXPECT_EQ(size.get(), 6000);
   EXPECT_EQ(error.get(), 0);
 }
 
-TEST_F(AttributeCoherenceTest, PermissionCheckSeesEachNewModeDuringASeriesOfFallocates) {
-  const auto allocate_repeatedly = [&](const std::stop_token& stop_token) {
-    while (!stop_token.stop_requested()) {
-      std::ignore = ::fallocate(file_.get(), 0, 0, 30);
-    }
-  };
-  const std::array threads = {std::jthread(allocate_repeatedly), std::jthread(allocate_repeatedly)};
-  for (int index = 0; index < 40; ++index) {
-    resize_remotely(30, index % 2 == 0 ? 0777 : 0666);
-    ASSERT_EQ(get_errno(::faccessat(file_.get(), "", X_OK, AT_EMPTY_PATH)),
-              index % 2 == 0 ? 0 : EACCES);
-  }
+TEST_F(AttributeCoherenceTest, PermissionCheckSeesANewModeAlthoughEveryGetattrIsDiscarded) {
+  resize_remotely(10, 0777);
+  call_on_loop([&] {
+    filesystem_.set_call_observer([&](const std::string& /*operation*/) {
+      get_channel().invalidate_attributes(session_->get_inode_table().find_inode(id_));
+    });
+  });
+  EXPECT_EQ(get_errno(::faccessat(file_.get(), "", X_OK, AT_EMPTY_PATH)), 0);
+  EXPECT_EQ(call_on_loop([&] { return filesystem_.get_call_count("set_attributes"); }), 0);
 }
 
 // The first change leaves the kernel with an old size, and the invalidation of the second makes it
