@@ -8,6 +8,7 @@
 
 #include "base/file_descriptor.h"
 #include "fuse/process/internal_call.h"
+#include "fuse/process/process_scan.h"
 #include "node/mount_table.h"
 
 namespace rollfs {
@@ -62,11 +63,20 @@ std::optional<struct statx> read_status(const MountedFile& file, int descriptor,
   return status;
 }
 
-RefetchOutcome refetch_attributes(const MountedFile& file,
+// Slow, but needs neither a privilege nor a name.
+FileDescriptor open_through_process(const MountedFile& file) {
+  for (const ProcessFileUse& use : find_file_uses(file.device_number, {file.id.number})) {
+    if (FileDescriptor descriptor(::open(use.link.c_str(), O_PATH | O_CLOEXEC));
+        descriptor.is_valid()) {
+      return descriptor;
+    }
+  }
+  return {};
+}
+
+RefetchOutcome refetch_attributes(const MountedFile& file, const FileDescriptor& descriptor,
                                   bool (*is_stored)(const struct statx& fetched,
                                                     const struct statx& cached)) {
-  const InternalCall call;
-  const FileDescriptor descriptor = open_path_descriptor(file);
   const auto fetched = read_status(file, descriptor.get(), AT_STATX_FORCE_SYNC);
   const auto cached = read_status(file, descriptor.get(), AT_STATX_DONT_SYNC);
   if (!fetched || !cached) {
@@ -78,16 +88,25 @@ RefetchOutcome refetch_attributes(const MountedFile& file,
 }  // namespace
 
 RefetchOutcome refetch_size(const MountedFile& file) {
-  return refetch_attributes(file, [](const struct statx& fetched, const struct statx& cached) {
-    return cached.stx_size <= fetched.stx_size;
-  });
+  const InternalCall call;
+  FileDescriptor descriptor = open_path_descriptor(file);
+  if (!read_status(file, descriptor.get(), AT_STATX_DONT_SYNC)) {
+    descriptor = open_through_process(file);
+  }
+  return refetch_attributes(file, descriptor,
+                            [](const struct statx& fetched, const struct statx& cached) {
+                              return cached.stx_size <= fetched.stx_size;
+                            });
 }
 
 RefetchOutcome refetch_permissions(const MountedFile& file) {
-  return refetch_attributes(file, [](const struct statx& fetched, const struct statx& cached) {
-    return cached.stx_mode == fetched.stx_mode && cached.stx_uid == fetched.stx_uid &&
-           cached.stx_gid == fetched.stx_gid;
-  });
+  const InternalCall call;
+  return refetch_attributes(file, open_path_descriptor(file),
+                            [](const struct statx& fetched, const struct statx& cached) {
+                              return cached.stx_mode == fetched.stx_mode &&
+                                     cached.stx_uid == fetched.stx_uid &&
+                                     cached.stx_gid == fetched.stx_gid;
+                            });
 }
 
 RefetchOutcome force_attributes(const MountedFile& file) {

@@ -49,8 +49,8 @@ std::map<RecordNumber, ProcessFileUse> scan_process(const Path& directory, pid_t
     const CachedStatus status = get_cached_status(link);
     if (status.device == device && inode_numbers.contains(status.inode_number)) {
       std::error_code error;
-      uses[status.inode_number] = {.path = std::filesystem::read_symlink(link, error),
-                                   .size = status.size};
+      uses[status.inode_number] = {
+          .path = std::filesystem::read_symlink(link, error), .size = status.size, .link = link};
     }
   }
   for (FileMapping& mapping : list_file_mappings(directory, device)) {

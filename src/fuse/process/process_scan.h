@@ -18,6 +18,7 @@ struct ProcessFileUse {
   std::string command;
   std::string path;              // As the process sees it, without the suffix " (deleted)".
   std::optional<uint64_t> size;  // As the kernel last saw it. Unknown for a mapping.
+  std::string link;              // The link to the file in /proc. Empty for a mapping.
 };
 
 // Returns one entry for each process and each of `inode_numbers` on `device` that it has open, has
