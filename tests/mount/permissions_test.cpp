@@ -1,4 +1,7 @@
 // Permission checks for an unprivileged user, directly after a change on another node.
+#include <csignal>
+#include <future>
+
 #include "mount/cluster_fixture.h"
 #include "mount/other_user.h"
 
@@ -38,6 +41,22 @@ TEST_F(PermissionsTest, RemoteChmodOfDirectoryAppliesAtOnce) {
     ASSERT_SYSCALL(::chmod(directory.c_str(), 0700));
     EXPECT_EQ(open_as_user(get_path(1, "directory/file"), O_RDONLY), EACCES);
   }
+}
+
+// The new size, which the rejoin stores, makes the kernel discard the reply to the waiting call.
+TEST_F(PermissionsTest, CallThatWaitsForARestartedDaemonSeesAnEarlierChmod) {
+  const FileDescriptor writer = open_file(get_path(0, "file"), O_WRONLY | O_CREAT, 0600);
+  const FileDescriptor file = open_file(get_path(1, "file"), O_RDONLY);
+  const auto daemon_id = get_status(1).at("pid").get<pid_t>();
+  ASSERT_SYSCALL(::fchmod(writer.get(), 0666));
+  ASSERT_SYSCALL(::kill(daemon_id, SIGKILL));
+  ASSERT_TRUE(wait_until([&] { return ::kill(daemon_id, 0) != 0; }, kRecoveryTimeout));
+  auto access_error = std::async(std::launch::async, [&] {
+    return run_as_user(
+        [&] { return get_errno(::faccessat(file.get(), "", W_OK, AT_EMPTY_PATH | AT_EACCESS)); });
+  });
+  ASSERT_SYSCALL(::write(writer.get(), "data", 4));
+  EXPECT_EQ(access_error.get(), 0);
 }
 
 TEST_F(PermissionsTest, RemoteChownAppliesAtOnce) {

@@ -52,7 +52,7 @@ void AttributeTracker::record_forced_reply(EventNumber reply) {
 }
 
 bool AttributeTracker::has_new_permissions(const fuse_attr& attributes) const {
-  return permissions_.mode != 0 && permissions_ != extract_permissions(attributes);
+  return permissions_ != extract_permissions(attributes);
 }
 
 }  // namespace rollfs

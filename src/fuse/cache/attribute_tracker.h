@@ -27,7 +27,7 @@ struct Permissions {
 // can change with every request.
 class AttributeTracker {
  public:
-  // For an inode that only a previous daemon has described, whose permissions count as stored.
+  // For an inode that only a previous daemon has described, whose stored permissions are unknown.
   AttributeTracker() = default;
   // For the reply from which the kernel creates the inode.
   explicit AttributeTracker(const fuse_attr& attributes);
