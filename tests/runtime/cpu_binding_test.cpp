@@ -1,9 +1,10 @@
-#include "runtime/cpu_binder.h"
+#include "runtime/cpu_binding.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>
 
 #include <latch>
+#include <thread>
 
 #include "runtime/cpu_binding_policy.h"
 
