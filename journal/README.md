@@ -91,7 +91,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [cheap-requests](cheap-requests.md): Plain calls for work that does not wait
 - [cheap-messages](cheap-messages.md): The cost of a message and of a loop iteration
 - [user-time](user-time.md): Profile-guided optimization and the slab allocator
-- [cpu-binding](cpu-binding.md): Binding the event loop to a CPU, and coalescing its wakeups in an overload
+- [cpu-binding](cpu-binding.md): Binding the event loop to a CPU, and the cost of wakeups
 - [polling](polling.md): Polling for the next request of a sequential program
 - [prefetch-and-handoff](prefetch-and-handoff.md): Read-ahead, stat-ahead and the handoff of a new file
 - [bulk-transfers](bulk-transfers.md): Sequential transfers and small writes

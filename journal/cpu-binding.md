@@ -15,9 +15,8 @@ time between a create and its unlink, so more commits catch a scratch file: dura
 |---|---|---|
 | `CpuBindingPolicy`: an event loop that waits in run queues for 5% of the time on a busy machine stays on one CPU | p99 at 15,000/s: 12 and 12 ms against 22 and 20. At 19,000/s: 647, 21 and 31 ms against 459. At 5,000/s: 6 and 9 ms against 7 and 8 | The first 5 s of a cluster had a p99 of 307 to 565 ms against 279 and 307, and a background p99 of 291 to 729 ms against 190. A thread wakes 5 times per second |
 | One `timerfd` instead of a timeout per `epoll` call | System time of 12.0, 12.0, 12.2 and 12.1 cores against 12.6, 12.2, 12.6 and 13.1 | One descriptor per reactor |
-| `OverloadDetector`: with 4 runnable threads per CPU and more system than user time, a bound loop sleeps for 20 to 220 us before it polls | See [coalescing](#coalescing) | 1.5 ms of median latency while it is active |
 
-**The target of 30,000 files/s is missed.** With bucket locks and the first two changes, the p99 was 21 and 23 ms at 19,000/s, and 30 and 23 ms at 20,000/s.
+**The target of 30,000 files/s is missed.** With bucket locks and both changes, the p99 was 21 and 23 ms at 19,000/s, and 30 and 23 ms at 20,000/s.
 
 **Most of the gain needs many daemons on one machine.** These are three alternating runs of 1.5 s on 8 cores with Linux 7.3, in files/s:
 
@@ -63,7 +62,7 @@ Not built:
 
 ## Coalescing
 
-A timer wakes the loop on its own CPU, and the senders of events interrupt nobody. These are single trials of bound daemons, with the sleep always on:
+**Built and removed.** The loop sleeps for a moment before it polls. A timer then wakes it on its own CPU, and the senders of events interrupt nobody. These are single trials of bound daemons, with the sleep always on:
 
 | Sleep | 19,000/s: p50, p99 | 24,000/s: p50, p99 | Files/s completed | Background p99 | Iterations/s |
 |---|---|---|---|---|---|
@@ -71,8 +70,19 @@ A timer wakes the loop on its own CPU, and the senders of events interrupt nobod
 | 20 to 120 us | 6.1, 209; 4.5, 30 | 13, 811 | 22,600 | 18 | 240,000 |
 | 70 to 170 us | 4.8, 27; 4.8, 29 | 7.7, 319 | 22,600 | 13 | 199,000 |
 | 120 to 220 us | | 8.1, 190 | 23,700 | 12 | 171,000 |
-| 20 to 220 us, chosen | | 7.5, 139 | 23,900 | 13 | 183,000 |
+| 20 to 220 us | | 7.5, 139 | 23,900 | 13 | 183,000 |
 
-It does not raise the capacity, because each sleep also lengthens the kernel's directory lock, so it starts only in an overload.
+It does not raise the capacity, because each sleep also lengthens the kernel's directory lock.
 With a steal of 10 cores, it lowered the p99 of a new cluster from 3.8 and 3.8 s to 2.0 and 1.5 s.
 In that series, bound daemons without it reached a background p99 of 20 s in a warm-up at 12,000/s.
+
+Commit `HASH` sleeps for 20 to 220 us while the machine has 4 runnable threads per CPU and more system than user time.
+It alternated with a build without it on 16 nodes and 8 cores, with bucket locks and `--scale 0.25`:
+
+| | Without | With |
+|---|---|---|
+| Files/s completed of 4,500, 6,000 and 7,500 | 4,273, 4,528, 4,967 | 4,408, 4,970, 5,194 |
+| Background p99, ms | 40, 48, 40 | 30, 35, 31 |
+| `scratch-private` with 4 threads per node, files/s | 18,073, 15,258, 18,094 | 13,783, 14,247, 13,146 |
+
+Programs that wait for each call also fill the run queues, and lose 7 to 27% for a gain of 3 to 10% in an overload.

@@ -95,6 +95,8 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
   that of 1.1.1, within the spread of the runs. The final trials lasted 30 s, so no rate is established for 5 minutes ([trials](capacity-1.2.md)).
 - The p99 at 5,000 files/s is 9.0 ms (8.0-31.2), against 6 ms. In the first 45 s of a new cluster it is 102 to 934 ms; the target
   for the first 5 s is 25 ms. The first trial at 10,000 files/s failed in every run.
+- Above the capacity, the scratch p99 still rises to about a second at once. Daemons that are [bound to CPUs](cpu-binding.md) lengthen the
+  tail of a new cluster on one machine, and a real-time task on such a CPU delays calls by about 0.5 s, at most once in 30 s.
 - Not measured for 1.2: the capacity with `--fsync`, the FUSE floor, the main job on 64 machines or with a node killed at 80% of
   the capacity, and the [other figures of 1.1](../docs/benchmarks.md#figures-from-release-11).
 - At `d4ee775`, the daemons took 6.8 cores of user time at 10,000 files/s, against a budget of 2.5. The resident size under

@@ -15,7 +15,7 @@
 #include "node/mount_table.h"
 #include "node/node_commands.h"
 #include "runtime/combinators.h"
-#include "runtime/scheduling_monitor.h"
+#include "runtime/cpu_binder.h"
 
 namespace rollfs {
 namespace {
@@ -105,13 +105,12 @@ Daemon::Daemon(const DaemonContext& context, DaemonConfiguration configuration,
       loop_(reactor_->get_environment().loop),
       workers_(*reactor_) {}
 
-void Daemon::monitor_scheduling() {
-  scheduling_monitor_ =
-      start_scheduling_monitor(*reactor_, std::bind_front(choose_cpu_index, device_number_));
+void Daemon::enable_cpu_binding() {
+  cpu_binder_ = start_cpu_binder(std::bind_front(choose_cpu_index, device_number_));
 }
 
 Result<> Daemon::run() {
-  monitor_scheduling();
+  enable_cpu_binding();
   Result<> result = reactor_->run(serve_and_leave());
   inspection_.reset();
   freezer_.reset();
@@ -214,10 +213,10 @@ Task<Result<nlohmann::json>> Daemon::upgrade_node(ControlRequest request) {
     co_return make_error(EBUSY, "cannot upgrade to {}: the volume is frozen", binary);
   }
   is_upgrading_ = true;
-  scheduling_monitor_ = {};
+  cpu_binder_ = {};
   const ScopeExit end_upgrade([this] {
     is_upgrading_ = false;
-    monitor_scheduling();
+    enable_cpu_binding();
   });
   co_return Failure(co_await hand_over_mount(*this, binary, request.connection));
 }

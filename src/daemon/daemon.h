@@ -52,7 +52,7 @@ class Daemon {
   Daemon(const DaemonContext& context, DaemonConfiguration configuration,
          std::unique_ptr<Reactor> reactor);
 
-  void monitor_scheduling();
+  void enable_cpu_binding();
   Task<Result<>> serve_and_leave();
   Task<> exit_after(Task<Result<>> task);
   Task<Result<>> start_and_serve();
@@ -76,7 +76,7 @@ class Daemon {
   std::unique_ptr<Reactor> reactor_;
   EventLoop& loop_;
   WorkerThreads workers_;
-  std::jthread scheduling_monitor_;
+  std::jthread cpu_binder_;
   RecoveryMemory::Pointer recovery_memory_;  // Null if a resource limit forbids the mapping.
   bool is_state_published_ = false;
   std::vector<pid_t> crashed_process_ids_;  // Empty unless this daemon follows a crash.

@@ -1,6 +1,9 @@
 #include "runtime/poll_policy.h"
 
+#include <sched.h>
+
 #include <algorithm>
+#include <fstream>
 
 namespace rollfs {
 namespace {
@@ -16,6 +19,16 @@ constexpr int kFailedPollCost = 64;
 constexpr int kWaitsPerCpuCheck = 128;
 
 }  // namespace
+
+bool has_spare_cpu() {
+  std::ifstream input("/proc/loadavg");
+  double average = 0;
+  int runnable_count = 0;
+  cpu_set_t cpus;
+  return (input >> average >> average >> average >> runnable_count) &&
+         ::sched_getaffinity(0, sizeof(cpus), &cpus) == 0 &&
+         runnable_count - 1 <= CPU_COUNT(&cpus) / 2;
+}
 
 bool PollPolicy::should_poll() const { return credit_ >= kMinPollCredit; }
 

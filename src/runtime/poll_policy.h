@@ -4,9 +4,11 @@
 #include <functional>
 
 #include "base/units.h"
-#include "runtime/machine_load.h"
 
 namespace rollfs {
+
+// True if the other runnable threads of the machine fit half of the CPUs that this one may use.
+bool has_spare_cpu();
 
 // Waking a sleeping thread is half of the latency of a cached FUSE request. Polling saves that for
 // a program that makes one call after the other, and wastes CPU time otherwise, so it starts only

@@ -2,14 +2,11 @@
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/timerfd.h>
 
 #include <array>
-#include <atomic>
 #include <mutex>
-#include <thread>
 #include <vector>
 
 #include "base/file_descriptor.h"
@@ -24,15 +21,6 @@ namespace rollfs {
 namespace {
 
 constexpr size_t kMaxEventsPerPoll = 256;
-constexpr Duration kCoalescingDelay = 20us;
-constexpr Duration kCoalescingSlack = 200us;
-
-// The slack lets an interrupt for another timer of this CPU end the sleep.
-void sleep_with_slack() {
-  ::prctl(PR_SET_TIMERSLACK, kCoalescingSlack / 1ns);
-  std::this_thread::sleep_for(kCoalescingDelay);
-  ::prctl(PR_SET_TIMERSLACK, 0L);  // Restores the default, which new threads inherit.
-}
 
 class EpollWatch final : public DescriptorWatch {
  public:
@@ -95,7 +83,6 @@ class EpollReactor final : public Reactor {
   }
 
   void enable_polling() override { poll_policy_.emplace(); }
-  void set_wakeup_coalescing(bool is_enabled) override { coalesces_wakeups_ = is_enabled; }
 
   Result<> run(Task<Result<>> task) override {
     std::optional<Result<>> result;
@@ -128,12 +115,6 @@ class EpollReactor final : public Reactor {
     if (loop_.has_ready_tasks() || deadline <= start_time) {
       TRY(poll_descriptors(/*may_block=*/false));
       return start_time;
-    }
-    if (coalesces_wakeups_) {
-      sleep_with_slack();
-      if (TRY(poll_descriptors(/*may_block=*/false))) {
-        return clock_.get_time();
-      }
     }
     const bool should_poll = poll_policy_ && poll_policy_->should_poll();
     const TimePoint sleep_time = start_time + (should_poll ? PollPolicy::kMaxPollDuration : 0s);
@@ -194,7 +175,6 @@ class EpollReactor final : public Reactor {
   std::unique_ptr<DescriptorWatch> timer_watch_;
   TimePoint timer_deadline_;
   std::optional<PollPolicy> poll_policy_;
-  std::atomic<bool> coalesces_wakeups_ = false;
   SystemClock clock_;
   SecureRandom random_;
   EventLoop loop_{clock_};

@@ -35,9 +35,6 @@ class Reactor {
   virtual Environment get_environment() = 0;
   // Lets run() poll instead of sleeping when PollPolicy says so.
   virtual void enable_polling() = 0;
-  // While enabled, events wait for up to 220 us, so that one wakeup serves several and their
-  // senders interrupt no CPU. Other threads may call it.
-  virtual void set_wakeup_coalescing(bool is_enabled) = 0;
   // Notifies only `readable`. A descriptor that is always writable, such as /dev/fuse, would
   // otherwise end a poll for input that has already been read.
   virtual Result<std::unique_ptr<DescriptorWatch>> watch_descriptor(int descriptor) = 0;
@@ -47,7 +44,7 @@ class Reactor {
   virtual Result<std::unique_ptr<Connection>> adopt_socket(FileDescriptor socket) = 0;
   // Ends every TCP connection at once, without its queued frames. All descriptors stay valid.
   virtual void shut_down_connections() = 0;
-  // Runs `function` on the thread of the reactor. Other threads may call it.
+  // Runs `function` on the thread of the reactor. The only method that other threads may call.
   virtual void post(std::function<void()> function) = 0;
   // Drives the event loop until `task` returns.
   virtual Result<> run(Task<Result<>> task) = 0;

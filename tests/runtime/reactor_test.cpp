@@ -25,14 +25,6 @@ class ReactorTest : public testing::Test {
     co_return {};
   }
 
-  Task<Result<>> post_and_wait(int event_count) {
-    for (WaitQueue queue; event_count > 0; --event_count) {
-      reactor_->post([&queue] { queue.notify_all(); });
-      co_await queue.wait();
-    }
-    co_return {};
-  }
-
   std::unique_ptr<Reactor> reactor_ = Reactor::create().value();
   EventLoop& loop_ = reactor_->get_environment().loop;
 };
@@ -44,17 +36,6 @@ TEST_F(ReactorTest, TimerNeverExpiresEarly) {
     EXPECT_EQ(get_error_code(run_until_notified(silent, timeout)), ETIMEDOUT);
     EXPECT_GE(loop_.get_time() - start, timeout);
   }
-}
-
-TEST_F(ReactorTest, CoalescingDelaysEventsAndLosesNeitherThemNorTimers) {
-  constexpr int kEventCount = 100;
-  reactor_->set_wakeup_coalescing(true);
-  WaitQueue queue;
-  EXPECT_EQ(get_error_code(run_until_notified(queue, 10us)), ETIMEDOUT);
-  EXPECT_EQ(get_error_code(run_until_notified(queue, 2ms)), ETIMEDOUT);
-  const TimePoint start_time = loop_.get_time();
-  EXPECT_OK(reactor_->run(post_and_wait(kEventCount)));
-  EXPECT_GE(loop_.get_time() - start_time, kEventCount * 20us);
 }
 
 TEST_F(ReactorTest, ShutsDownOnlyTheConnectionsThatItStillOwns) {

@@ -1,7 +1,16 @@
-#include "runtime/cpu_binding.h"
+#include "runtime/cpu_binder.h"
 
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <condition_variable>
 #include <filesystem>
+#include <fstream>
+#include <mutex>
 #include <vector>
+
+#include "runtime/cpu_binding_policy.h"
+#include "runtime/poll_policy.h"
 
 namespace rollfs {
 namespace {
@@ -21,6 +30,34 @@ void replace_affinity(pid_t thread_id, const cpu_set_t& expected, const cpu_set_
   if (::sched_getaffinity(thread_id, sizeof(current), &current) == 0 &&
       CPU_EQUAL(&current, &expected)) {
     ::sched_setaffinity(thread_id, sizeof(replacement), &replacement);
+  }
+}
+
+// Returns the times since the start of the thread, or zeros if the kernel does not report them.
+SchedulingSample read_scheduling_totals(pid_t thread_id) {
+  int64_t run_time_ns = 0;
+  int64_t run_delay_ns = 0;
+  std::ifstream(fmt::format("/proc/self/task/{}/schedstat", thread_id)) >> run_time_ns >>
+      run_delay_ns;
+  return {.run_time = run_time_ns * 1ns, .run_delay = run_delay_ns * 1ns};
+}
+
+void manage_binding(const std::stop_token& stop_token, pid_t thread_id,
+                    CpuIndexChooser choose_index) {
+  CpuBinding binding(thread_id, std::move(choose_index));
+  CpuBindingPolicy policy;
+  std::mutex mutex;
+  std::condition_variable_any stopped;
+  std::unique_lock lock(mutex);
+  SchedulingSample previous = read_scheduling_totals(thread_id);
+  while (!stopped.wait_for(lock, stop_token, CpuBindingPolicy::kSampleInterval,
+                           [&] { return stop_token.stop_requested(); })) {
+    const SchedulingSample totals = read_scheduling_totals(thread_id);
+    policy.record_sample({.run_time = totals.run_time - previous.run_time,
+                          .run_delay = totals.run_delay - previous.run_delay,
+                          .has_spare_cpu = has_spare_cpu()});
+    binding.set_bound(policy.should_bind());
+    previous = totals;
   }
 }
 
@@ -60,6 +97,10 @@ void CpuBinding::set_bound(bool is_bound) {
       replace_affinity(thread_id, masks.bound, masks.original);
     }
   }
+}
+
+std::jthread start_cpu_binder(CpuIndexChooser choose_index) {
+  return std::jthread(manage_binding, ::gettid(), std::move(choose_index));
 }
 
 }  // namespace rollfs

@@ -1,10 +1,11 @@
-// Binds a thread to one CPU.
+// Binds a thread to one CPU for as long as CpuBindingPolicy says so.
 #pragma once
 
 #include <sched.h>
 
 #include <functional>
 #include <optional>
+#include <thread>
 
 namespace rollfs {
 
@@ -37,5 +38,10 @@ class CpuBinding {
   CpuIndexChooser choose_index_;
   std::optional<Masks> masks_;  // While the thread is bound.
 };
+
+// Returns a thread that manages the binding of the calling one, and ends it when it is stopped.
+// The bound thread could not do that itself while another task occupies its CPU. Stop it before
+// starting a long-lived process, which would inherit the binding.
+[[nodiscard]] std::jthread start_cpu_binder(CpuIndexChooser choose_index);
 
 }  // namespace rollfs

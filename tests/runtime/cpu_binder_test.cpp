@@ -1,10 +1,9 @@
-#include "runtime/cpu_binding.h"
+#include "runtime/cpu_binder.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>
 
 #include <latch>
-#include <thread>
 
 #include "runtime/cpu_binding_policy.h"
 
