@@ -76,7 +76,7 @@ It does not raise the capacity, because each sleep also lengthens the kernel's d
 With a steal of 10 cores, it lowered the p99 of a new cluster from 3.8 and 3.8 s to 2.0 and 1.5 s.
 In that series, bound daemons without it reached a background p99 of 20 s in a warm-up at 12,000/s.
 
-Commit `HASH` sleeps for 20 to 220 us while the machine has 4 runnable threads per CPU and more system than user time.
+Commit `2cd5273` sleeps for 20 to 220 us while the machine has 4 runnable threads per CPU and more system than user time.
 It alternated with a build without it on 16 nodes and 8 cores, with bucket locks and `--scale 0.25`:
 
 | | Without | With |
