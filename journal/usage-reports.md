@@ -20,7 +20,9 @@ The scan runs the passes of fsck with an observer, without the claims and the al
 answer at once, but would change the format and every allocation.
 
 On a mounted volume, a logged sector can be outdated by the time it is used, and name a reused block. So the reader now prefers a
-newer sector at home.
+newer sector at home. The test beside writers once lost a whole unchanged directory. We did not isolate the cause, and
+addressed two: a log that appears to have a gap is now salvaged, and the directories are walked up to three times while a linked
+inode lacks a name, since a split can hide entries. The repeated walks were not timed.
 
 On a shared 8-core EPYC machine, with a mounted, idle volume of 4.0 million files in 3,926 directories on tmpfs and 0.5 ms of disk latency,
 three scans took 6.83, 6.94 and 6.38 s, nearly all of it CPU time, and 172 MiB. 99% of those files were empty. Files with extent trees or

@@ -32,9 +32,12 @@ Task<Result<>> load_log(CheckContext& context, const View& view, SlotIndex slot)
                          view.epoch);
   }
   ++context.report.unreplayed_log_count;
-  auto updates =
-      CO_TRY(co_await read_unapplied_updates(context.loop, context.disk, superblock, slot));
-  context.reader.add_updates(std::move(updates));
+  auto updates = co_await read_unapplied_updates(context.loop, context.disk, superblock, slot);
+  // A log that is written during the read can appear to have a gap.
+  if (!updates && context.observer != nullptr) {
+    updates = co_await salvage_unapplied_updates(context.loop, context.disk, superblock, slot);
+  }
+  context.reader.add_updates(CO_TRY(std::move(updates)));
   co_return {};
 }
 

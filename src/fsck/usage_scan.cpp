@@ -12,6 +12,8 @@
 namespace rollfs {
 namespace {
 
+constexpr int kMaxWalkCount = 3;
+
 class UsageCollector final : public ScanObserver {
  public:
   explicit UsageCollector(const Superblock& superblock)
@@ -19,7 +21,8 @@ class UsageCollector final : public ScanObserver {
 
   void observe_inode(RecordNumber number, const InodeFields& fields) override {
     const uint64_t size = fields.block_count * kBlockSize;
-    get_group(number).push_back({number, size});
+    get_group(number).push_back({number, size, /*awaits_name=*/fields.link_count > 0});
+    awaited_name_count_ += fields.link_count > 0 ? 1 : 0;
     for (UsageTotal* total : {&report_.total, &report_.users[fields.user_id], &report_.unnamed}) {
       total->allocated_size += size;
       ++total->inode_count;
@@ -30,6 +33,9 @@ class UsageCollector final : public ScanObserver {
   }
 
   void observe_entry(RecordNumber directory, const BucketEntry& entry) override {
+    if (!get_inode(entry.inode.number).awaits_name) {
+      return;
+    }
     const bool is_directory = S_ISDIR(entry.file_type);
     UsageTotal* total = directory == kRootInode.number
                             ? &report_.directories[is_directory ? entry.name : "."]
@@ -43,21 +49,29 @@ class UsageCollector final : public ScanObserver {
     }
   }
 
+  [[nodiscard]] bool awaits_names() const { return awaited_name_count_ > 0; }
   UsageReport take_report() { return std::move(report_); }
 
  private:
   struct InodeSize {
     RecordNumber number = 0;
-    uint64_t size = 0;
+    uint64_t size : 63 = 0;
+    bool awaits_name : 1 = false;
   };
 
   std::deque<InodeSize>& get_group(RecordNumber number) {
     return groups_[superblock_.get_group_of(UnitKind::kRecord, number)];
   }
 
+  InodeSize& get_inode(RecordNumber number) {
+    return *std::ranges::lower_bound(get_group(number), number, {}, &InodeSize::number);
+  }
+
   void assign_inode(RecordNumber number, UsageTotal& total) {
-    const uint64_t size =
-        std::ranges::lower_bound(get_group(number), number, {}, &InodeSize::number)->size;
+    InodeSize& inode = get_inode(number);
+    inode.awaits_name = false;
+    --awaited_name_count_;
+    const uint64_t size = inode.size;
     total.allocated_size += size;
     ++total.inode_count;
     report_.unnamed.allocated_size -= size;
@@ -66,9 +80,22 @@ class UsageCollector final : public ScanObserver {
 
   const Superblock& superblock_;
   UsageReport report_;
+  int64_t awaited_name_count_ = 0;
   std::vector<std::deque<InodeSize>> groups_;  // Each is sorted by number.
   boost::unordered_flat_map<RecordNumber, UsageTotal*> totals_by_directory_;
 };
+
+// A walk misses the entries that a split moves between its reads of an index and of a bucket.
+Task<Result<>> repeat_walk(CheckContext& context) {
+  for (GroupState& group : context.groups) {
+    for (InodeSummary& inode : group.inodes) {
+      inode.entry_count = 0;
+    }
+  }
+  const View view = CO_TRY(co_await read_current_view(context.disk, context.superblock));
+  CO_TRY(co_await load_logs(context, view));
+  co_return co_await check_namespace(context);
+}
 
 }  // namespace
 
@@ -80,6 +107,9 @@ Task<Result<UsageReport>> scan_usage(EventLoop& loop, BlockDevice& disk,
   CheckContext context(loop, disk, superblock, std::move(handle_progress));
   context.observer = &collector;
   CO_TRY(co_await scan_volume(context, view));
+  for (int count = 1; count < kMaxWalkCount && collector.awaits_names(); ++count) {
+    CO_TRY(co_await repeat_walk(context));
+  }
   co_return collector.take_report();
 }
 
