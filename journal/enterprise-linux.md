@@ -60,19 +60,36 @@ request. So a descriptor can be mapped only if its reads are cached. Those copy 
 | `FUSE_AUTO_INVAL_DATA` without cached attributes, and writers that wait for running reads | Only the start of a read is reported. Its end would have to be polled in `/proc`, and a stopped reader would stall every writer |
 | A mount option | It would permit torn reads |
 
-So the call keeps failing with a clear error. A mount of a volume that cannot change could use the cache safely.
+So the call keeps failing with a clear error, with two exceptions. A snapshot cannot change, so its descriptors use the cache.
+And a private mapping that is never written has the same pages as a shared one, so `librollfs-mmap.so` repeats a refused
+`mmap` of an `O_RDONLY` descriptor with `MAP_PRIVATE`.
 
 ## The guests
 
-The kernels were built from the AlmaLinux sources with a minimal configuration. EL9 does not build 9p, which the
-test needs, so that took local patches; FUSE, AIO, the block layer and SCSI were unchanged.
+The first runs used minimal, patched builds of 9.0 and 9.8. `iscsi` hung in 3 of 7, on an inode lock of the `permission`
+workload, until `a6c67bf` fixed [such a deadlock](permission-checks.md#refusals). No run below hung in rollfs.
 
-With the executable of the RPM and glibc 2.34, at several commits, `iscsi` passed in 3 of 6 runs on 9.8 and in its one
-run on 9.0. In the other three a request never returned. When a further run reproduced that, a node kept the
-inode lock of a file of the `permission` workload for good. Chaos runs without a block device have such a hang too.
-`multipath`, `slow-write`, `stale-key`, `failed-path` and `offline` each passed once on 9.8.
+These use the unpatched source of 9.8, with its own configuration less unused modules, drivers and tracing, and with io_uring disabled.
+The executable is that of the RPM, on glibc 2.34. `iscsi` is the history check on one LIO LUN, through two fencings and a live
+upgrade; its mappings are private there. The host had 32 cores, and a load of 30 to 80 from other work.
 
-Of the 142 tests of `fuse_test` on 9.8, 126 passed, 13 were skipped for `MAP_SHARED` or attributes in LOOKUP replies,
-and 3 failed. They close a file while another call on it is blocked, and `fuse_flush` takes the inode lock there.
-The stack shows that for `PermissionRaceTest.OpenObeysNewPermissionsDuringFallocate`. It is inferred for
-`KilledCallerTest.HandledSignalGivesNoError` and `RequestMemoryTest.KilledCallerEndsAlthoughItsInterruptIsUnread`.
+| Commit | Scenario | EL9.8 | Debian 6.1.197 |
+|---|---|---|---|
+| `f522731`, `3ce4cfb` | `iscsi`, on the HPET | 0 of 6: 3 with a wrong guest clock, 3 with stalls of 31 to 39 s | 1 of 1 |
+| `3ce4cfb`, `e39585f` | `iscsi`, on the TSC | 2 of 4: 1 with stalls of 31 s, 1 crash of the target's kernel | 1 of 1 |
+| `24a58a8` | `iscsi`, as below | **7 of 7**, with stalls of 15 to 24 s | 1 of 1 |
+| `24a58a8` | `multipath` | | 1 of 1 |
+| `e39585f` | `fuse-test` | 141 pass, 25 skipped | The same |
+| `e39585f` | `slow-write`, `stale-key`, `failed-path`, `offline`, `tgt`, `nvmet` | | Each 1 of 1 |
+| `65d8f47`, `f522731` | `nfs` | 1 of 1 | 1 of 1. `ESTALE` without `-o export` |
+
+No history had a wrong answer, and neither the workload nor a limit changed between the rows. The setup did:
+
+- One guest's clock lost 42.95 s, a whole period of the HPET. NTP samples under load were off by up to 7 ms.
+- All guests were in one session, and so shared one CPU weight under autogroup scheduling. A node then made as few as 20 calls/s.
+  Each guest now has its own session. The three stalls that were examined were on a paused node, and included its pause.
+  That the emulation caused the stalls is inferred from this, not proven.
+- The crash was a double fault with invalid flags after `cmpxchg16b`, presumably a fault of QEMU 7.2.
+
+Three tests of `fuse_test` used to fail because they closed a file while another call on it was blocked. `fuse_flush` takes the
+inode lock on these kernels before it sends anything, so they now close later there.

@@ -28,6 +28,9 @@ has acknowledged, and FUSE has no `commit_metadata`. Such replies are not cached
 - After a crash of the daemon, an inode whose count stayed too high kept its identifier for ever. That would block its
   own file, so an exported table erases it.
 - Nothing invalidates a file without a name, and nothing needs to: the kernel does not cache a disconnected dentry.
+- The kernel connects a directory by reading its parent, and gives `ESTALE` if another node renames it meanwhile: 58 of 46,000
+  opens in a stress test. The daemon now looks its path up first, under the name lock: 0 of 57,000. The race remains if that
+  lookup gives way to a local directory rename, or takes over 1 s.
 - `fuse_setlk` refuses the asynchronous locks of NFS 3.
 
 ## Results

@@ -133,11 +133,10 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 - A gateway has not been fenced while a client held a lock. The barrier after a lost lock cannot identify a client, so it keeps writing other files.
 - The checks of the initiator and of the write cache have not run on NVMe, nor the renewal after a lost heartbeat on a device.
-- [Enterprise Linux 9](enterprise-linux.md): no `MAP_SHARED`, and no run on an installed system. `san-test.sh iscsi` hung there in 3 of 7
-  runs, on an inode lock that was never released. `a6c67bf` fixed a [deadlock](permission-checks.md#refusals) with those symptoms, which
-  is not confirmed to be the same. Three tests of `fuse_test` fail on its kernel, where `close` takes the inode lock.
-- The [restart of a daemon](daemon-restart.md) has run neither on a block device nor on a kernel without RESEND; a switch
-  forces that path on a newer one. There, calls in flight fail at once, so a forwarded write can follow its `EIO` by up to 3 s,
+- [Enterprise Linux 9](enterprise-linux.md): no writable `MAP_SHARED`, and no run on an installed system. Four runs in starved
+  emulators had stalls of 31 to 39 s, which were not traced.
+- In the [restart of a daemon](daemon-restart.md) on a kernel without RESEND,
+  calls in flight fail at once, so a forwarded write can follow its `EIO` by up to 3 s,
   a failed LOOKUP detaches the mounts below its name, and a request older than 65,536 others gets `ECONNABORTED`, or hangs
   the mount if a thread of the dead daemon waits for it. Before Linux 6.18, a name whose invalidation the crash prevented keeps
   its file until the kernel needs memory. A barred process's identifier can be reused between the crash and the restart.
