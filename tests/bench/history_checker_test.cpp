@@ -110,6 +110,22 @@ TEST_F(HistoryCheckerTest, UnconfirmedStoreMayBeLostUntilAnotherNodeReadsIt) {
   EXPECT_EQ(get_violations(), Names{"stale_read"});
 }
 
+TEST_F(HistoryCheckerTest, LoadMayBeStaleOnlyIfItsMountWasAbortedAfterThePreviousCall) {
+  HistoryEvent& failure = add_event(kOtherIo, 0, 7, 8);
+  failure.error_code = ENOTCONN;
+  workload_ = HistoryWorkload::kMapping;
+  add_event(kWrite, kA, 1, 2);
+  add_event(kWrite, kB, 3, 4);
+  add_event(kOtherIo, 0, 5, 6);
+  add_event(kRead, kA, 11, 12);
+  EXPECT_EQ(get_violations(), Names{});
+  failure.node = 1;
+  EXPECT_EQ(get_violations(), Names{"stale_read"});
+  failure.node = 0;
+  add_event(kOtherIo, 0, 9, 10);
+  EXPECT_EQ(get_violations(), Names{"stale_read"});
+}
+
 TEST_F(HistoryCheckerTest, SeekAndAppendPositionFollowTheLog) {
   workload_ = HistoryWorkload::kGrowth;
   add_event(kWrite, kA, 1, 2);

@@ -97,6 +97,17 @@ TEST_F(OpenFileTest, CopiesAndPageFaultsSeeARemoteExtension) {
   EXPECT_TRUE(is_same_data(read_all(target), data + data + data));
 }
 
+TEST_F(OpenFileTest, CopyFailsInsteadOfEndingEarlyAfterTheDaemonHasStopped) {
+  ASSERT_TRUE(start_cluster(2));
+  const FileDescriptor writer = open_on_node(0, O_WRONLY | O_APPEND);
+  const FileDescriptor reader = open_on_node(1, O_RDONLY);
+  ASSERT_SYSCALL(::kill(get_status(1).at("pid").get<pid_t>(), SIGTERM));
+  ASSERT_TRUE(wait_for_members(0, 1));
+  append_data(writer, "data");
+  const FileDescriptor target(::memfd_create("copy", MFD_CLOEXEC));
+  EXPECT_EQ(::sendfile(target.get(), reader.get(), nullptr, kMiB), -1);
+}
+
 TEST_F(OpenFileTest, AlternatingAppendsHaveExactPositionsAcrossUpgrades) {
   ASSERT_TRUE(start_cluster(3));
   const std::array files{open_on_node(0, O_WRONLY | O_APPEND), open_on_node(1, O_RDWR | O_APPEND),
