@@ -58,6 +58,26 @@ its bucket.
 
 ## Real mounts
 
+The main job on 64 mounts and 32 cores, with `71cb694` against its parent. These are three alternating runs on new clusters,
+in ms. Each trial followed a warm-up of its own length: 10 s at 16,000/s, and 5 s at 5,000/s.
+
+| | Bucket locks | Name locks |
+|---|---|---|
+| 16,000/s: p99 | 446; 29; 340 | 59; 28; 17 |
+| The same: median | 10.0; 3.7; 5.5 | 4.1; 3.8; 3.0 |
+| The same: p99 of the first 5 s | 2,392; 1,655; 2,015 | 1,835; 1,835; 1,737 |
+| 5,000/s: p99 of the first 5 s | 291; 467; 455 | 270; 336; 266 |
+| The same: p99 of the next 5 s | 10.9; 16.1; 11.6 | 12.2; 12.4; 9.7 |
+
+**The target of 25 ms for the cold start is missed.** We had blamed the splits, but it is ten times the target without them. Each
+node still loads each directory and asset once; that remainder was not profiled. No capacity search was run.
+
+With 1 of 16 nodes killed at 6,000/s on 8 cores (`--scale 0`, the same commits, three runs each), the longest call of a survivor
+took 70, 31 and 34 ms. With bucket locks it took 3,283, 22 and 75 ms, and in the first run 12 of the 15 survivors stalled for over 1 s.
+Both designs completed at least 97% of the survivors' rate in every second.
+
+With `--scale 0.25` on 16 nodes at 4,000/s, single runs an hour of other work apart had a median of 5 ms instead of 2,081.
+
 Single runs of `bench farm --scale 0` for 15 s on 8 cores. The name-lock build also has 30 minutes of other work.
 
 | Bucket locks; name locks | 16 nodes, 4,000/s | 16 nodes, 8,000/s | 64 nodes, 2,000/s |

@@ -108,7 +108,7 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 - A scratch file that a second node opens waits for 7.3 round trips, against a budget of 6. A lasting create among scratch files
   takes about 1.5 times as long as under bucket locks ([name locks](name-locks.md)).
 - A background call takes 3.1 FUSE requests and a scratch file 8.5, against a minimum of 8. The first second of a new cluster at 30,000
-  files/s has a simulated p99 of 83 ms ([backlog](directory-backlog.md)).
+  files/s has a simulated p99 of 16 ms, but the first 5 s at 5,000/s on real mounts have 266 to 336 ms ([name locks](name-locks.md)).
 - On a loaded machine, `du` reaches 13,000 files/s of 20,000, `rm -rf` 3,300 to 4,900 of 5,000, and a cold `ls -l` 18,500 of 50,000.
   Each entry takes a LOOKUP, since READDIRPLUS is not built. Lock messages per background call are 0.21 on 16 nodes,
   and were not measured on 64 ([range locks](range-locks.md)).
