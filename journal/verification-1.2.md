@@ -51,3 +51,15 @@ seed. An independent review found that (`6511cbb`), and the sweep was repeated.
   evicted trials get `EIO`. `MappingCoherenceTest.LostStoresFailEachWayToPublishTheFile` requires that of all three scenarios, even if `close` is not checked.
 - `stall_after_two_failures.py` pauses the whole disk for 50 s in one of its 15 scenarios, and expects a read to return within 30 s.
   1.1.1 met that by failing the read, which `long_disk_pause.py` forbids. The other 14 scenarios stay under 30 s.
+
+## Slow xfstests
+
+The ten tests that had timed out all pass at full size, each with a clean `fsck`. They ran on a shared 8-core machine without added latency: 074 on
+`4234fbc` with an image of 8 GiB on tmpfs, and the others on `31cac29` with 4 GiB on a virtual disk. 069 makes 3 million durable appends.
+
+| generic/ | 069 | 074 | 089 | 208 | 323 | 344 | 438 | 476 | 551 | 707 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Seconds | 2,376 | 516 | 132 | 201 | 127 | 210 | 396 | 72 | 1,274 | 227 |
+
+On `d8414ed`, fsx passed 3 runs of 50,000 operations (plain, with AIO, and beside a reader on another node), fsstress 60,000 operations on two
+nodes, and `ping_pong -rw -m` on three nodes.
