@@ -102,9 +102,9 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 - At `d4ee775`, the daemons took 6.8 cores of user time at 10,000 files/s, against a budget of 2.5. The resident size under
   load, and the stall of a huge page fault on a fragmented machine, were not measured with the heap on huge pages
   ([messages](cheap-messages.md)).
-- The [recorded profiles and the slabs](user-time.md) save about 30% of the user time on 8 cores, which projects to 4 cores at that rate.
-  They were not measured on 32 cores, and nothing reports an outdated profile. Before the name locks, a scratch file took 32 coroutine
-  frames against a budget of 20, and still allocated about 29 objects.
+- The [recorded profiles and the slabs](user-time.md) save about 30% of the user time on 8 cores. With the other changes, 3.3 cores are projected.
+  They were not measured on 32 cores, and nothing reports an outdated profile. A scratch file takes 27 coroutine frames against a
+  budget of 20. Slabs replace its `malloc` calls, but it allocates as many objects as before.
 - A scratch file that a second node opens waits for 7.3 round trips, against a budget of 6. A lasting create among scratch files
   takes about 1.5 times as long as under bucket locks ([name locks](name-locks.md)).
 - A background call takes 3.1 FUSE requests and a scratch file 8.5, against a minimum of 8. The first second of a new cluster at 30,000

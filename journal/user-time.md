@@ -4,8 +4,16 @@
 
 The daemons took [27 us of user time per loop iteration](capacity-1.2.md), which is 5.8 cores at 10,000 files/s against a budget of 2.5.
 
-**The changes below save 28 to 36% of the user time and none of the system time. That projects to about 4 cores, so the budget is
-still missed.** Nothing here was measured on 32 cores, and all figures precede the name locks and the CPU binding unless stated.
+The changes below save 28 to 36% of the user time, and none of the system time. Their figures precede the name locks and the CPU binding.
+With those too, side by side:
+
+| Build | User time, cores | System time, cores |
+|---|---|---|
+| `4234fbc` | 0.437, 0.448, 0.465 | 0.590, 0.539, 0.570 |
+| `ec7c409` with `PROFILE=none` | 0.342, 0.352, 0.350 | 0.582, 0.539, 0.581 |
+| The build that recorded the profiles of `ec7c409` | 0.254, 0.258, 0.262 | 0.583, 0.549, 0.574 |
+
+**That projects to 3.3 cores, so the budget is still missed.** Nothing here was measured on 32 cores. A scratch file now takes 27 frames.
 
 ## Method
 
@@ -87,5 +95,5 @@ user time in the profile, which bounds the gain.
 
 ## What remains
 
-An iteration takes 14 to 20 us in a quiet run, spread over as many functions as before. Removing instructions or frames did not
-change that, and placing code and data more densely did. The remaining factor of 1.6 probably needs fewer iterations.
+An iteration takes 16 us, spread over as many functions as before. Removing instructions or frames did not
+change that, and placing code and data more densely did. The remaining factor of 1.3 probably needs fewer iterations.
