@@ -58,6 +58,9 @@ The first function has 3.5%, and the 30th 0.6%. Only a change that applies to al
 Without the background, a scratch file then took 32 frames instead of 39, against a budget of 20. It took 1.6 `malloc` calls instead
 of 29, but **it allocates as many objects as before**: the slabs serve them, and the counter does not see that.
 
+The slabs cost memory. After a transfer of 1 GiB and a listing of 40,000 files, a daemon had 128 to 133 MB resident, against 121 to 122 MB
+without slabs and profiles. The write ran at 453 and 509 MB/s against 418 and 560.
+
 ### The recorded profiles
 
 The first profile counts a coroutine before the compiler splits it, and each function before inlining. The second one counts the code that
