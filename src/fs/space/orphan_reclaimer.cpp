@@ -209,6 +209,10 @@ Task<Result<>> OrphanReclaimer::reclaim(InodeId id, TablePosition position, Back
     }
   });
   const Semaphore::Permit permit = co_await backlog.permits.acquire_permit();
+  if (orphan_count_ > kMaxActiveCount) {
+    const Semaphore::Permit poll_permit = co_await backlog.poll_permits.acquire_permit();
+    co_await sleep_for(volume_.get_loop(), 0s);  // Lets the reactor poll for requests.
+  }
   co_return co_await free_inode(id, position);
 }
 

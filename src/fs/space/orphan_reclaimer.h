@@ -46,6 +46,7 @@ class OrphanReclaimer {
 
  private:
   static constexpr size_t kMaxActiveCount = 128;
+  static constexpr size_t kMaxCountPerPoll = 8;
 
   struct ListedOrphan : PendingOrphan, ListHook {};
 
@@ -53,6 +54,7 @@ class OrphanReclaimer {
   struct Backlog {
     uint64_t count = 0;
     Semaphore permits{kMaxActiveCount};  // Each one allows one orphan to be freed.
+    Semaphore poll_permits{kMaxCountPerPoll};
   };
 
   struct TemporaryFile {
