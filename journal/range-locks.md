@@ -86,3 +86,24 @@ name and two timeouts per reply, and a live downgrade would give 1.1.1 a connect
 | The prefetch of a removal requests open locks in EX | 0, 1 |
 
 Fifteen seeds of the cluster simulation caught only the first and the third.
+
+## Tree walks again
+
+On a quiet 8-core VM, where a FUSE request takes 35 to 50 us although the daemon polls. One run each, per second:
+
+| Variant | `du`, cold and warm | `tar -c` | `rm -rf` | `ls -l` | `bench listing` |
+|---|---|---|---|---|---|
+| As built | 12,378, 25,075 | 2,866 | 4,603 | 5,692 | 10,150 |
+| The program and the daemon on one CPU, with `taskset` | 18,952, 43,182 | 4,356 | 8,974 | 14,263 | 18,081 |
+
+In a cold `du`, the daemons spend 27% of their time on replies, mostly to wake the caller, 21% polling, 12% on the first touch of heap
+pages and 11% sending. `ls -l` takes three requests per entry, since it also reads `security.selinux`. A daemon cannot pin its callers,
+so the second row only shows the cost of the wakeups.
+
+Only fewer requests can reach 50,000 entries/s. None of these was built:
+
+| Kernel feature | Obstacle |
+|---|---|
+| READDIRPLUS | The INIT flag is permanent, and `fuse_readdir_uncached()` has no fallback for `ENOSYS`, so such a mount could not return to 1.1.1. `parse_dirplusfile()` copies each name to the caller before it starts that entry's timeouts. A caller can thus sleep in a page fault within a reply, which `ReplyTracker` takes as its end. With `READDIRPLUS_AUTO`, `du` would gain only for the first reply of each directory |
+| Listing cache | It does nothing for a cold walk. An open descriptor reads it without a request, and 1.1.1 would never invalidate it |
+| Symbolic link cache | It does nothing for a cold walk either. READLINK would hold a page lock, so other callers would wait in the kernel, out of reach of the request timeout |

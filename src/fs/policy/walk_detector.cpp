@@ -21,6 +21,7 @@ constexpr int kMinUnlinkStreak = 4;
 }  // namespace
 
 void WalkDetector::record_file_lookup(bool is_next_entry, TimePoint now) {
+  ++file_count_;
   const bool is_quick = now - std::exchange(last_lookup_time_, now) < kMaxLookupInterval;
   if (lookup_score_ < kMinLookupScore) {
     lookup_score_ =

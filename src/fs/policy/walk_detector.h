@@ -26,9 +26,11 @@ class WalkDetector {
   void record_unlink();
 
   [[nodiscard]] WalkKind get_kind() const;
+  [[nodiscard]] int64_t get_file_count() const { return file_count_; }
 
  private:
   uint64_t descent_count_ = 0;
+  int64_t file_count_ = 0;
   TimePoint last_lookup_time_;
   int lookup_score_ = 0;
   int read_score_ = 0;

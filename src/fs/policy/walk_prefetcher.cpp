@@ -12,7 +12,8 @@ constexpr size_t kMaxListingCount = 32;
 constexpr size_t kMaxEntryCount = 131'072;  // In all listings.
 // How far the loads run ahead in a listed directory, as the sum of the weights of its entries. This
 // bounds the wasted work if the program stops early.
-constexpr int64_t kWindow = 512;
+constexpr int64_t kMinWindow = 512;
+constexpr int64_t kMaxWindow = 2048;
 constexpr int64_t kDirectoryWeight = 48;
 // The window within a subdirectory that the program has not reached is smaller by this factor.
 constexpr int64_t kWindowDivisor = 4;
@@ -22,6 +23,12 @@ constexpr uint64_t kMaxDataSize = 64 * kKiB;  // ReadAhead loads the rest of a l
 constexpr Duration kRangeTimeout = 50ms;
 
 int64_t get_weight(ListedInode entry) { return entry.is_directory ? kDirectoryWeight : 1; }
+
+// Grows with the walk, unless the data of that many files would crowd the cache.
+int64_t choose_window(const WalkDetector& walk, WalkKind kind) {
+  return kind == WalkKind::kData ? kMinWindow
+                                 : std::clamp(8 * walk.get_file_count(), kMinWindow, kMaxWindow);
+}
 
 }  // namespace
 
@@ -95,14 +102,14 @@ void WalkPrefetcher::record_lookup(RecordNumber directory, ListedInode entry) {
   }
   const bool is_next_entry = !listing->entries.empty() && listing->entries.front().id == entry.id;
   // In any other order, the entries that were requested long ago count as visited.
-  if (is_next_entry || std::cmp_greater(listing->requested_count, 2 * kWindow)) {
+  if (is_next_entry || std::cmp_greater(listing->requested_count, 2 * listing->window)) {
     listing->entries.pop_front();
     listing->requested_count -= std::min<size_t>(listing->requested_count, 1);
   }
   if (!entry.is_directory) {
     listing->walk->record_file_lookup(is_next_entry, volume_.get_loop().get_time());
   }
-  listing->credit = std::min(listing->credit + get_weight(entry), kWindow);
+  listing->credit = std::min(listing->credit + get_weight(entry), listing->window);
   request_entries(*listing);
 }
 
@@ -126,18 +133,20 @@ void WalkPrefetcher::request_entries(Listing& listing) {
   if (kind == WalkKind::kNone) {
     kind = apply_hint(volume_, /*decision=*/true) ? WalkKind::kData : WalkKind::kRemoval;
   }
+  const int64_t window = choose_window(*listing.walk, kind);
+  listing.credit += window - std::exchange(listing.window, window);
   // A late start must not lock the files that `rm -r` has already removed.
   if (kind > listing.requested_kind) {
     listing.requested_kind = kind;
     listing.requested_count = 0;
-    listing.credit = kWindow;
+    listing.credit = window;
   }
   while (listing.credit > 0 && listing.requested_count < listing.entries.size() &&
          tasks_.get_task_count() < kMaxLoadCount) {
     const ListedInode entry = listing.entries[listing.requested_count++];
     if (entry.is_directory || kind != WalkKind::kDirectories) {
       listing.credit -= get_weight(entry);
-      start_load(entry, kind, kWindow / kWindowDivisor);
+      start_load(entry, kind, window / kWindowDivisor);
     }
   }
 }

@@ -44,6 +44,7 @@ class WalkPrefetcher {
     InodeId last_id;             // Of the last lookup.
     size_t requested_count = 0;  // At the front of `entries`.
     WalkKind requested_kind = WalkKind::kNone;
+    int64_t window = 0;
     int64_t credit = 0;  // The weight of the entries that may still be requested.
   };
 
