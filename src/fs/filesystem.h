@@ -103,7 +103,8 @@ struct WriteOptions {
   InodeId directory;  // Contains the file, if known. It or an ancestor can select `writeback`.
   // The data comes from a mapping. It is cut off at the end of the file, and never forwarded.
   bool is_store = false;
-  // If not empty, holds exactly the data. The filesystem may keep it instead of making a copy.
+  // If not empty, holds the data, optionally with zeros up to a multiple of the block size. The
+  // filesystem may overwrite those, and keep it instead of making a copy.
   Buffer shared_data;
   // If not null, set to true before the write is sent to another node. Such a write can take effect
   // after its call is cancelled.

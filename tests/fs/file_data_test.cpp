@@ -235,6 +235,21 @@ TEST_F(BulkWriteTest, CommitOfALargeWriteDoesNotSeparateACreateFromItsUnlink) {
   }
 }
 
+TEST_F(BulkWriteTest, PaddedBufferIsCachedWithoutACopyAndKeepsTheRestOfItsLastBlock) {
+  start_cluster({.node_count = 2});
+  SimulatedNode& node = get_node(0);
+  std::string expected = generate_data(3 * kBlockSize, 1);
+  ASSERT_OK(node.write_file("/file", expected));
+  const InodeId file = require_value(node.open_file("/file"));
+  const std::string data = generate_data(kBlockSize + 100, 2);
+  const Buffer padded = Buffer::copy_from(as_bytes(std::string_view(data)), 2 * kBlockSize);
+  ASSERT_OK(node.run_task(node.get_mount().write(file, 0, padded.get_span().first(data.size()),
+                                                 {.shared_data = padded})));
+  const BufferList cached = require_value(node.run_task(node.get_mount().read(file, 0, 1)));
+  EXPECT_EQ(cached.front().get_span().data(), padded.get_span().data());
+  EXPECT_TRUE(has_content(get_node(1).read_file("/file"), expected.replace(0, data.size(), data)));
+}
+
 TEST_F(BulkWriteTest, ReplayAcceptsTheChecksumsOfAStream) {
   start_cluster({.node_count = 2});
   const InodeId file = require_value(get_node(0).create_file("/stream"));

@@ -365,8 +365,12 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
   }
 
   Buffer blocks = std::move(options.shared_data);
-  if (blocks.empty() || offset % kBlockSize != 0 || data.size() % kBlockSize != 0) {
+  if (blocks.empty() || offset % kBlockSize != 0 || blocks.size() % kBlockSize != 0) {
     blocks = CO_TRY(co_await extend_to_blocks(inode, offset, data));
+  } else if (const size_t tail_size = data.size() % kBlockSize; tail_size > 0) {
+    const Buffer last_block = CO_TRY(
+        co_await extend_to_blocks(inode, offset + data.size() - tail_size, data.last(tail_size)));
+    std::ranges::copy(last_block.get_span(), blocks.get_mutable_span().last(kBlockSize).begin());
   }
   CO_TRY(co_await put_blocks(inode, offset / kBlockSize, std::move(blocks), SpacePriority::kGrowth,
                              overwrite));

@@ -56,14 +56,20 @@ struct Request {
     return ArgumentReader(arguments).read<T>();
   }
 
-  // Returns `bytes`, which are part of `arguments`, without a copy. The result keeps all of
-  // `large_storage` allocated, so it is empty unless they fill nearly all of it.
+  // Returns `bytes`, which are the end of `arguments`, without a copy, and with zeros up to a
+  // multiple of 4 KiB if there is room. The result keeps all of `large_storage` allocated, so it is
+  // empty unless they fill nearly all of it.
   [[nodiscard]] Buffer share_arguments(ByteSpan bytes) {
     if (bytes.size() <= large_storage.size() / 16 * 15 || large_storage.empty()) {
       return {};
     }
     is_storage_shared = true;
-    return large_storage.slice(bytes.data() - large_storage.get_span().data(), bytes.size());
+    const size_t offset = bytes.data() - large_storage.get_span().data();
+    const size_t padded_size = round_up(bytes.size(), 4 * kKiB);
+    Buffer shared = large_storage.slice(
+        offset, offset + padded_size <= large_storage.size() ? padded_size : bytes.size());
+    std::ranges::fill(shared.get_mutable_span().subspan(bytes.size()), std::byte{0});
+    return shared;
   }
 
   // True if a daemon that has crashed had read the request.
