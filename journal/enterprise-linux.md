@@ -82,12 +82,13 @@ upgrade; its mappings are private there. The host had 32 cores, and a load of 30
 | `e39585f` | `fuse-test` | 141 pass, 25 skipped | The same |
 | `e39585f` | `slow-write`, `stale-key`, `failed-path`, `offline`, `tgt`, `nvmet` | | Each 1 of 1 |
 | `65d8f47`, `f522731` | `nfs` | 1 of 1 | 1 of 1. `ESTALE` without `-o export` |
+| `d8414ed` | `iscsi`, `nfs`, `fuse-test` | Each 1 of 1 | Each 1 of 1 |
 
 No history had a wrong answer, and neither the workload nor a limit changed between the rows. The setup did:
 
 - One guest's clock lost 42.95 s, a whole period of the HPET. NTP samples under load were off by up to 7 ms.
 - All guests were in one session, and so shared one CPU weight under autogroup scheduling. A node then made as few as 20 calls/s.
-  Each guest now has its own session. The three stalls that were examined were on a paused node, and included its pause.
+  Each guest now has its own session. The one stall that was examined was on a paused node, and included its pause of 13 s.
   That the emulation caused the stalls is inferred from this, not proven.
 - The crash was a double fault with invalid flags after `cmpxchg16b`, presumably a fault of QEMU 7.2.
 

@@ -21,6 +21,7 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 - **All three 30-minute chaos runs on 64 mounts failed** ([results](verification-1.2.md#results)): `sync` returned `EIO` on healthy
   nodes, and calls there stalled for up to at least 101 s. Neither is traced. The full farm completed about 1,700 scratch files/s
   on saturated cores, where 1.1 sustained 5,000/s; the run was not repeated after `79eb87d` removed one cause of that load.
+- The handle of an uncached directory can give `ESTALE` once if it is renamed remotely while a local rename is pending ([handles](file-handles.md#pitfalls)).
 - LIO deadlocks if a coordinator is deposed while its preemption waits for a slow write. From reading only, it also does not wait
   for a write whose session is closing, or that its own host is aborting ([fencing](san-fencing.md#an-interrupted-preemption)).
 - Two hosts with one initiator name are not refused if they join at the same time, or, with different session identifiers, beyond about
