@@ -27,6 +27,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [range-locks](range-locks.md): One read lock for 32 records, and the prefetch of tree walks
 - [lock-prediction](lock-prediction.md): Moving a lock before the next node requests it
 - [write-forwarding](write-forwarding.md): Writes to a contended file go to one node
+- [read-forwarding](read-forwarding.md): Logs that all nodes read and append to
 - [file-locks](file-locks.md): Where byte ranges are stored, strict closes, and lost locks
 
 ## Directories
@@ -95,6 +96,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [polling](polling.md): Polling for the next request of a sequential program
 - [prefetch-and-handoff](prefetch-and-handoff.md): Read-ahead, stat-ahead and the handoff of a new file
 - [bulk-transfers](bulk-transfers.md): Sequential transfers and small writes
+- [stream-threads](stream-threads.md): Threads for sustained transfers, and the priority of small calls
 - [cache-budget](cache-budget.md): One memory budget for all caches
 - [large-volumes](large-volumes.md): Forty million files
 - [scale](scale.md): A thousand nodes, and 64 machines

@@ -68,8 +68,9 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 ### Stalls
 
-- P5's 30 s are exceeded on saturated CPUs: by 1,000 nodes that read and append to the same files, and, with up to 40 s, by 64
-  nodes that append to 16 logs without forwarding after a failure. Neither was measured again for 1.2.
+- Release 1.1 exceeded P5's 30 s on saturated CPUs: by 1,000 nodes that read and append to the same files, and, with up to 40 s, by 64
+  nodes that append to 16 logs without forwarding after a failure. For 1.2, the first was only [simulated](read-forwarding.md).
+  Nodes that reopen a log for each append and never read it still take its lock in turn.
 - A call waits for the SCSI timeout of 30 s if a command that it needs is lost. Under protocol 1.1, a lost heartbeat stalls its node for 27 s ([fencing](san-fencing.md)).
 - Until its recovery, a lost node blocks the writers of all 32 records of a range that it has read, also a create that reuses one. A
   lasting change or a listing of a directory that it used waits too, with the calls behind it on that node. After the loss of two nodes at once,
@@ -81,8 +82,10 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 ### Slower than 1.1.1
 
-- Appends to one file from 16 nodes run at 65-87% of 1.1.1, with 3.1 messages each instead of about 2, since each size must
-  reach the nodes that have it open. 64 nodes were not measured ([numbers](open-file-sizes.md#shared-logs)).
+- Appends to one file from 64 nodes run at about three quarters of 1.1.1, 12,000 to 19,000 per second on 8 cores, since each size must
+  reach the nodes that have it open ([numbers](read-forwarding.md)).
+- On 8 cores, a scratch file takes up to 4.6 times as long beside 8 streams, against a target of 3. Beside readers, that is slower than
+  1.1.1 ([streams](stream-threads.md)).
 - Exact times cost about half the rate at which 8 nodes add lasting names to one directory, and a lost node that had the
   times cached stalls such changes until its eviction. The publish comparison in
   `docs/peers.md` has not been repeated ([directory times](directory-times.md)).
@@ -110,7 +113,7 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
   takes about 1.5 times as long as under bucket locks ([name locks](name-locks.md)).
 - A background call takes 3.1 FUSE requests and a scratch file 8.5, against a minimum of 8. The first second of a new cluster at 30,000
   files/s has a simulated p99 of 16 ms, but the first 5 s at 5,000/s on real mounts have 266 to 336 ms ([name locks](name-locks.md)).
-- On a loaded machine, `du` reaches 13,000 files/s of 20,000, `rm -rf` 3,300 to 4,900 of 5,000, and a cold `ls -l` 18,500 of 50,000.
+- On 8 cores, `du` reaches 12,000 files/s of 20,000, `rm -rf` 3,200 to 6,400 of 5,000, `bench listing` 13,000 to 24,000 of 50,000, and `ls -l` 6,300.
   Each entry takes a LOOKUP, since READDIRPLUS is not built. Lock messages per background call are 0.21 on 16 nodes,
   and were not measured on 64 ([range locks](range-locks.md)).
 
@@ -121,10 +124,7 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 - **A freeze of stores to shared mappings**, and of the reclaim of orphans. Both continue, so a copy needs one instant also under a freeze.
 - **ACLs without a remount.** The kernel fixes `FUSE_POSIX_ACL` at INIT ([settings](live-settings.md)).
 - **Quotas, data checksums, and change notification across nodes.**
-- **Bulk data on other threads.** One thread copies and checksums all data, so parallel streams do not scale, and delay small calls.
-  Small calls have no priority over bulk writes or the reclaim there.
-- **Reads from the write server.** Each read of a file that many nodes append to moves its lock.
-- **READDIRPLUS**, and the kernel's caches of listings and symbolic links.
+- **READDIRPLUS**, and the kernel's caches of listings and symbolic links ([obstacles](range-locks.md#tree-walks-again)).
 - **Shared pages of mapped assets.** Each `mmap` of a data file makes its other mappings on that node fetch their pages again.
   Programs and libraries keep theirs ([attempts](page-cache.md#mapped-assets)).
 
@@ -148,6 +148,8 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 ### Gaps in the tests
 
+- No test covers the order of requests among the reader threads, the growth of the prefetch window, or the lease and version checks of
+  forwarded reads. Streams have run neither under ThreadSanitizer nor on a block device.
 - Two reproducers [cannot pass as written](verification-1.2.md#two-reproducers-that-cannot-pass-as-written).
   The test suite and the fuzzers have not run under sanitizers for 1.2.
 - Three fixes have no test: a starved caller keeps its dentry after 20 s, it fails a live upgrade after 60 s, and new permissions

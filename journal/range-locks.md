@@ -100,6 +100,14 @@ In a cold `du`, the daemons spend 27% of their time on replies, mostly to wake t
 pages and 11% sending. `ls -l` takes three requests per entry, since it also reads `security.selinux`. A daemon cannot pin its callers,
 so the second row only shows the cost of the wakeups.
 
+A wider prefetch window, in three or four runs each:
+
+| Window | `du` | `rm -rf` | `bench listing` |
+|---|---|---|---|
+| 512 | 9,914-14,904 | 4,331-5,700 | 6,909-16,561 |
+| 2,048 | 12,419-15,543 | 2,714-6,770 | 17,925-20,950 |
+| Growing from 512 to 2,048, so that a short walk wastes little. Kept, although the ranges overlap | 11,430-12,675 | 3,230-6,409 | 12,845-23,843 |
+
 Only fewer requests can reach 50,000 entries/s. None of these was built:
 
 | Kernel feature | Obstacle |
