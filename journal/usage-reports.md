@@ -22,7 +22,8 @@ answer at once, but would change the format and every allocation.
 On a mounted volume, a logged sector can be outdated by the time it is used, and name a reused block. So the reader now prefers a
 newer sector at home. The test beside writers once lost a whole unchanged directory. We did not isolate the cause, and
 addressed two: a log that appears to have a gap is now salvaged, and the directories are walked up to three times while a linked
-inode lacks a name, since a split can hide entries. The repeated walks were not timed.
+inode lacks a name, since a split can hide entries. Beside two nodes that filled the root directory, 4 of 327 scans then miscounted an
+unchanged tree without these changes, and 0 of 192 with them. The times below are of a single walk.
 
 On a shared 8-core EPYC machine, with a mounted, idle volume of 4.0 million files in 3,926 directories on tmpfs and 0.5 ms of disk latency,
 three scans took 6.83, 6.94 and 6.38 s, nearly all of it CPU time, and 172 MiB. 99% of those files were empty. Files with extent trees or
