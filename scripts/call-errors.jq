@@ -17,8 +17,11 @@ def describe_unexplained_error($outages):
   (if .kind | is_lost_descriptor then descriptor_lifetime else 0 end) as $delay
   | .kind as $kind | (.previous_sync_unix_time // infinite) as $sync_time
   # A file must report a loss until its first sync after the outage, however late that comes.
+  # A later mount has no loss to report.
   | def is_loss_report($time):
-      $sync_time <= .end_time and .start_time <= $time
+      .start_time as $loss_time
+      | $sync_time <= .end_time and $loss_time <= $time
+      and all($outages[] | select(.ends_mount); .start_time < $loss_time or $time < .start_time)
       and ($kind == "sync EIO" or (.has_lost_stores and ($kind | IN("read EIO", "write EIO"))));
     def is_explained($time):
       any($outages[]; (.end_time += $delay | contains_time($time)) or is_loss_report($time));

@@ -64,6 +64,7 @@ def count_version_changes:
        ($evictions[] | select(.time as $time | $round | contains_time($time)) | .node)]
       | unique[]) as $node
    | {node: $node, start_time, end_time,
+      ends_mount: any(.faults[]; (.fault | IN("kill", "stop")) and any(.nodes[]; . == $node)),
       has_lost_stores: any($store_losses[];
                            .node == $node and (.time as $time | $round | contains_time($time)))}] as $outages
 

@@ -30,8 +30,8 @@ replace_binaries() {
     start_time=$(date +%s.%N)
     "$rollfs" cluster node "$cluster_directory" "$index" stop
     "$rollfs" cluster node "$cluster_directory" "$index" start --binary "$1"
-    printf '{"node": %d, "start_time": %s, "end_time": %s}\n' "$index" "$start_time" \
-      "$(date +%s.%N)" >>"$output_directory/outages.jsonl"
+    printf '{"node": %d, "start_time": %s, "end_time": %s, "ends_mount": true}\n' \
+      "$index" "$start_time" "$(date +%s.%N)" >>"$output_directory/outages.jsonl"
   done
 }
 

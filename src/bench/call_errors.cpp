@@ -27,7 +27,9 @@ void add_call_error(std::vector<CallErrorInterval>& errors, std::string_view cal
   if (interval != errors.rend() && time - interval->last_time < 1s) {
     interval->last_time = time;
     ++interval->count;
-    interval->previous_sync_time = std::max(interval->previous_sync_time, previous_sync_time);
+    interval->previous_sync_time = interval->previous_sync_time && previous_sync_time
+                                       ? std::max(interval->previous_sync_time, previous_sync_time)
+                                       : std::nullopt;
   } else {
     errors.push_back({.kind = kind,
                       .first_time = time,

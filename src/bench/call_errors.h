@@ -14,8 +14,8 @@ struct CallErrorInterval {
   WallTime first_time;
   WallTime last_time;
   uint64_t count = 0;
-  // A sync or an access to a mapping reports any loss since the node's previous sync of that file.
-  // This is the latest of those times.
+  // A sync reports any loss since the node's previous sync of that file. So does a load or a store,
+  // but none from before its mapping. The latest of those times; empty if any other call failed.
   std::optional<WallTime> previous_sync_time;
 };
 

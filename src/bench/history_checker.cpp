@@ -35,9 +35,34 @@ void count_access(HistoryAction action, HistoryWorkloadSummary& workload) {
   workload.read_count += std::ranges::count(kReads, action);
 }
 
+class SyncTracker {
+ public:
+  // Returns CallErrorInterval::previous_sync_time for a failure of `event`.
+  std::optional<WallTime> add_call(const HistoryEvent& event) {
+    const bool is_mapping = event.workload == HistoryWorkload::kMapping;
+    const std::tuple file{event.node, event.workload,
+                          is_mapping ? event.object / kMappedRegistersPerFile : event.object};
+    std::optional<WallTime> time;
+    if (event.action == HistoryAction::kSync) {
+      time = std::exchange(sync_times_[file], event.start_time);
+    } else if (is_mapping && event.argument == kMappedAccess) {
+      time = std::max(sync_times_[file], mapping_times_[event.node]);
+    }
+    if (is_mapping && event.error_code != 0) {
+      mapping_times_[event.node] = event.start_time;
+    }
+    return time;
+  }
+
+ private:
+  std::map<std::tuple<uint32_t, HistoryWorkload, uint64_t>, WallTime> sync_times_;
+  // By node. The client maps its files again after each failed call.
+  std::map<uint32_t, WallTime> mapping_times_;
+};
+
 // Requires events in the order of their end times.
 void summarize_calls(EventSpan events, HistoryVerdict& verdict) {
-  std::map<std::tuple<uint32_t, HistoryWorkload, uint64_t>, WallTime> sync_times;
+  SyncTracker sync_tracker;
   for (const HistoryEvent& event : events) {
     const uint64_t node_count = event.action == HistoryAction::kStart ? event.argument : 0;
     verdict.nodes.resize(std::max<size_t>({verdict.nodes.size(), event.node + 1, node_count}));
@@ -56,14 +81,7 @@ void summarize_calls(EventSpan events, HistoryVerdict& verdict) {
                        fmt::format("{} of {} {}", get_name(event.action), get_name(event.workload),
                                    event.object));
     }
-    std::optional<WallTime> previous_sync_time;
-    const bool is_mapping = event.workload == HistoryWorkload::kMapping;
-    if (is_mapping || event.action == HistoryAction::kSync) {
-      const uint64_t file = is_mapping ? event.object / kMappedRegistersPerFile : event.object;
-      WallTime& sync_time = sync_times[{event.node, event.workload, file}];
-      previous_sync_time = sync_time;
-      sync_time = event.action == HistoryAction::kSync ? event.start_time : sync_time;
-    }
+    const std::optional<WallTime> previous_sync_time = sync_tracker.add_call(event);
     if (event.error_code != 0) {
       add_call_error(node.errors, get_name(event.action), event.error_code, event.end_time,
                      previous_sync_time);

@@ -13,6 +13,8 @@ namespace rollfs {
 
 // This many consecutive objects of HistoryWorkload::kMapping are in one file.
 inline constexpr uint64_t kMappedRegistersPerFile = 6;
+// In that workload, the `argument` of a kRead or kWrite that is a load or a store.
+inline constexpr uint64_t kMappedAccess = 1;
 
 inline constexpr uint32_t kMaximumHistoryNodeCount = 4096;
 

@@ -139,7 +139,10 @@ class MappingClient : public ChildClient {
 
   Result<> write_register(MappedFile& file, uint64_t object, bool uses_mapping) {
     const uint64_t value = generate_value();
-    const HistoryEvent write{.action = HistoryAction::kWrite, .object = object, .value = value};
+    const HistoryEvent write{.action = HistoryAction::kWrite,
+                             .object = object,
+                             .value = value,
+                             .argument = uses_mapping ? kMappedAccess : 0};
     if (!uses_mapping) {
       TRY(record_call(write, [&] {
         return get_child().invoke_call("write", [object, value, descriptor = file.descriptor] {
@@ -169,11 +172,14 @@ class MappingClient : public ChildClient {
       return static_cast<int64_t>(std::min<uint64_t>(word, INT64_MAX));
     };
     uint64_t value = 0;
-    HistoryEvent read =
-        TRY(measure_call({.action = HistoryAction::kRead, .object = object}, [&]() -> Result<> {
-          value = TRY(get_child().invoke_call(uses_mapping ? "load" : "read", read_word));
-          return {};
-        }));
+    HistoryEvent read = TRY(measure_call({.action = HistoryAction::kRead,
+                                          .object = object,
+                                          .argument = uses_mapping ? kMappedAccess : 0},
+                                         [&]() -> Result<> {
+                                           value = TRY(get_child().invoke_call(
+                                               uses_mapping ? "load" : "read", read_word));
+                                           return {};
+                                         }));
     read.value = value;
     if (std::ranges::count(file.pending_events, value, &HistoryEvent::value) > 0) {
       file.pending_events.push_back(read);

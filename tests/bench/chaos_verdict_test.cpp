@@ -127,14 +127,19 @@ TEST_F(ChaosVerdictTest, AcceptsALateSyncErrorOnlyFromTheFirstSyncAfterAnOutage)
     history_["nodes"][node]["errors"] = make_errors_json(
         {{"sync EIO", WallTime(time), WallTime(time), 1, WallTime(previous_sync_time)}});
   };
-  set_sync_error(0, 111s, 300s);
-  expect_failure("history on healthy node 0: 1 x sync EIO");
-  set_sync_error(0, 50s, 99s);
-  expect_failure("history on healthy node 0: 1 x sync EIO");
-  set_sync_error(0, 99s, 300s);
+  set_sync_error(1, 251s, 500s);
+  expect_failure("history on healthy node 1: 1 x sync EIO");
+  set_sync_error(1, 50s, 199s);
+  expect_failure("history on healthy node 1: 1 x sync EIO");
+  set_sync_error(1, 199s, 500s);
   EXPECT_EQ(run_check(), 0) << read_file(volume_ / "verdict.txt");
-  set_sync_error(2, 99s, 300s);
+  set_sync_error(2, 99s, 500s);
   expect_failure("history on healthy node 2: 1 x sync EIO");
+  // A new mount has no loss to report.
+  set_sync_error(0, 99s, 500s);
+  expect_failure("history on healthy node 0: 1 x sync EIO");
+  add_round("stop", 1, 300s, 310s);
+  expect_failure("history on healthy node 1: 1 x sync EIO");
 }
 
 TEST_F(ChaosVerdictTest, AcceptsALateErrorOfAMappingOnlyAfterLostStores) {

@@ -250,6 +250,22 @@ TEST_F(HistoryCheckerTest, ErrorIsViolationOnlyOnNodeKnownToBeHealthy) {
   EXPECT_EQ(get_violations(), Names(3, "unexpected_error"));
 }
 
+TEST_F(HistoryCheckerTest, OnlyALoadOrStoreReportsALossAndOnlySinceItsMappingExists) {
+  workload_ = HistoryWorkload::kMapping;
+  add_event(kSync, kA, 1, 2);
+  add_event(kRead, 0, 2000, 2001, kMappedAccess).error_code = EIO;
+  add_event(kRead, 0, 4000, 4001, kMappedAccess).error_code = EIO;
+  add_event(kRead, 0, 6000, 6001).error_code = EIO;
+  add_event(kRead, 0, 8000, 8001, kMappedAccess).error_code = EIO;
+  add_event(kRead, 0, 8002, 8003).error_code = EIO;
+  const std::vector<CallErrorInterval> errors = check_history(events_, options_).nodes[0].errors;
+  ASSERT_EQ(errors.size(), 4);
+  EXPECT_EQ(errors[0].previous_sync_time, make_time(1));
+  EXPECT_EQ(errors[1].previous_sync_time, make_time(2000));
+  EXPECT_EQ(errors[2].previous_sync_time, std::nullopt);
+  EXPECT_EQ(errors[3].previous_sync_time, std::nullopt);
+}
+
 TEST_F(HistoryCheckerTest, OrphanMayFailOnlyAfterFaultOfItsNode) {
   add_event(kOpen, 0, 1000, 9000);               // Before the orphan was opened.
   add_event(kOpen, 0, 11'000, 19'000).node = 1;  // On another node.
