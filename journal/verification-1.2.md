@@ -23,6 +23,7 @@ chaos runs side by side found in 3 minutes what eight consecutive ones had misse
 | One `stale_permission` in 9 million calls on saturated CPUs | An `open` took 2.2 s and was then refused against a `chmod`. The refresh of permissions gave up after 1 s or 500 attempts, also if its worker was only starved. That cause is inferred | The refresh gives up only for a worker that sleeps |
 | Two `stale_permission` in 9 chaos runs under AddressSanitizer | A restarted daemon assumed that the kernel had the current permissions of each inherited inode | It refreshes them at the first GETATTR |
 | One `stale_read` in 9 chaos runs | `sendfile` ended at the cached size 115 ms after the connection had been aborted, when no notification is possible. The checker's preceding call, which is to exclude that state, had come before the abort. A daemon that stops by itself can avoid that state, but did not | The checker excludes a read if a failed call proves such an abort. A stopping daemon raises the sizes of open files, so that the call fails |
+| A stop that took over 60 s in 1 of 9 chaos runs | Logging each step showed two waits that other nodes can prolong: for workers, which each new size started, and for orphans that they closed one at a time. Which one that run hit is unknown | A stopped session ignores sizes, and the wait for orphans restarts for at most 10 s |
 
 The first of those two checker changes was itself wrong: it never ended a pause, and so exempted that node for the rest of its
 seed. An independent review found that (`6511cbb`), and the sweep was repeated.

@@ -31,6 +31,8 @@ TEST(AttributeTrackerTest, PermissionsCountAsStoredAlthoughTheSizeKeepsChanging)
   fuse_attr attributes{.mode = S_IFREG | 0644};
   tracker.record_reply(attributes, 1);
   EXPECT_FALSE(tracker.has_stored_attributes());
+  EXPECT_FALSE(tracker.has_stored_permissions());  // Those of an inherited inode are unknown.
+  tracker.record_stored_permissions();
   EXPECT_TRUE(tracker.has_stored_permissions());
   attributes.uid = 1;
   for (const EventNumber reply : {10, 20}) {

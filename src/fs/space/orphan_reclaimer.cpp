@@ -282,15 +282,20 @@ Task<> OrphanReclaimer::wait_for_backlog() {
 
 Task<> OrphanReclaimer::stop(Duration timeout) {
   constexpr Duration kPollInterval = 5ms;
+  constexpr int kMaxTimeoutCount = 10;
   for (const auto& [number, orphan] : std::exchange(private_orphans_, {})) {
     spawn_reclaim(orphan);
   }
+  // Other nodes can keep closing one orphan at a time.
+  const TimePoint last_restart_time = volume_.get_loop().get_time() + (kMaxTimeoutCount * timeout);
   size_t task_count = tasks_.get_task_count();
   for (Duration idle_time{}; task_count > 0 && (idle_time < timeout ||
                                                 own_backlog_.count + adopted_backlog_.count > 0);) {
     co_await sleep_for(volume_.get_loop(), kPollInterval);
     const size_t previous_count = std::exchange(task_count, tasks_.get_task_count());
-    idle_time = task_count < previous_count ? Duration() : idle_time + kPollInterval;
+    const bool restarts_timeout =
+        task_count < previous_count && volume_.get_loop().get_time() < last_restart_time;
+    idle_time = restarts_timeout ? Duration() : idle_time + kPollInterval;
   }
   tasks_.cancel_all();
 }

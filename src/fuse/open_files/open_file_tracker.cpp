@@ -10,6 +10,8 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kDrainPollInterval = 5ms;
+// Exceeds what other nodes append while stop() runs.
+constexpr uint64_t kFinalSizeIncrement = kGiB;
 
 // The arguments of OPEN, CREATE and TMPFILE all begin with the flags.
 uint32_t get_open_flags(const Request& request) {
@@ -38,6 +40,24 @@ void OpenFileTracker::set_filesystem(Filesystem* filesystem) {
       remotely_resized_inodes_.insert(table_.find_inode(id));
     }
   }
+}
+
+// sendfile() would report the end of a file without a request. It now needs a page, and fails. A
+// cached last page would supply zeros, so the pages go first.
+Task<> OpenFileTracker::stop() {
+  std::vector<std::pair<KernelInodeId, uint64_t>> sizes;
+  for (const InodeId id : list_open_files()) {
+    const KernelInodeId inode = table_.find_inode(id);
+    sizes.emplace_back(inode, sizes_.get_state(inode).max_size + kFinalSizeIncrement);
+  }
+  const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job([channel = channel_, sizes] {
+    for (const auto& [inode, size] : sizes) {
+      channel.invalidate_pages(inode, {0, FileRange::kEndOfFile});
+      channel.raise_size(inode, size);
+    }
+  });
+  co_await job->wait();
+  is_stopped_ = true;
 }
 
 bool OpenFileTracker::needs_preparation(const Request& request) {
@@ -281,7 +301,7 @@ std::optional<uint64_t> OpenFileTracker::find_latest_size(KernelInodeId inode) c
 
 Task<> OpenFileTracker::update_size(InodeId id, uint64_t size, bool may_have_shrunk) {
   const KernelInodeId inode = table_.find_inode(id);
-  if (descriptors_.get_counts(inode).total == 0) {
+  if (is_stopped_ || descriptors_.get_counts(inode).total == 0) {
     co_return;
   }
   remotely_resized_inodes_.insert(inode);

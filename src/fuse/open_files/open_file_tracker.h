@@ -16,6 +16,9 @@ class OpenFileTracker {
 
   // Call it once `filesystem` holds the references, or with null when it ends.
   void set_filesystem(Filesystem* filesystem);
+  // Call it once all requests fail. No call finds the end of a file afterward, so sizes are
+  // ignored.
+  Task<> stop();
 
   // These follow one request. prepare_request() precedes its execution, and complete_request()
   // follows it, if the predicates say so. An error of the former is the result of the request.
@@ -70,6 +73,7 @@ class OpenFileTracker {
   SizeUpdater& sizes_;
   std::function<bool()> is_draining_;
   Filesystem* filesystem_ = nullptr;
+  bool is_stopped_ = false;
   DescriptorCounts descriptors_;
   SizeSynchronizer synchronizer_;
   CallerIntent intent_;

@@ -80,13 +80,7 @@ Task<> KernelSession::stop() {
   names_.stop();
   directory_mover_.stop();
   metadata_cache_.stop();
-  // sendfile() would report the end of a file without a request. It now needs a page, and fails.
-  for (const InodeId id : open_files_.list_open_files()) {
-    if (const KernelInodeId inode = table_.find_inode(id)) {
-      co_await open_files_.update_size(id, sizes_.get_state(inode).max_size + 1,
-                                       /*may_have_shrunk=*/false);
-    }
-  }
+  co_await open_files_.stop();
   co_await pages_.join();
   co_await workers_.join();
 }
