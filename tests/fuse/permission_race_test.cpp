@@ -81,6 +81,31 @@ TEST_F(PermissionRaceTest, OpenObeysPermissionsThatTheKernelHasNotStored) {
   EXPECT_EQ(open_after_change(O_RDONLY, 0266, kUser, 0), EACCES);
 }
 
+// The kernel stores no attributes while either call runs, so the open and the stat wait for it.
+TEST_F(PermissionRaceTest, RevokedPermissionAppliesDuringATruncateOrFallocate) {
+  create_remotely("file", "data");
+  const FileDescriptor file = open_file("file");
+  const std::map<std::string, std::function<int()>> calls = {
+      {"change_range", [&] { return ::fallocate(file.get(), 0, 0, 9); }},
+      {"set_attributes", [&] { return ::ftruncate(file.get(), 9); }}};
+  for (const auto& [operation, call] : calls) {
+    SCOPED_TRACE(operation);
+    change_remotely(0666, 0, 0);
+    ASSERT_EQ(open_as_user(O_RDONLY), 0);
+    auto result = start_blocked_call(operation, call);
+    change_remotely(0600, kOtherUser, 0);
+    const uint64_t forced_count = get_probe_count("fuse.permissions_forced");
+    auto error = std::async(std::launch::async, [&] { return open_as_user(O_RDONLY); });
+    auto mode = std::async(std::launch::async, [&] { return get_status(file).st_mode; });
+    EXPECT_TRUE(
+        wait_until([&] { return get_probe_count("fuse.permissions_forced") > forced_count; }));
+    unblock_calls();
+    result.wait();
+    EXPECT_EQ(error.get(), EACCES);
+    EXPECT_EQ(mode.get(), S_IFREG | 0600);
+  }
+}
+
 TEST_F(PermissionRaceTest, PreviousOwnerCannotTouchOrLinkTheFile) {
   call_on_loop([&] { filesystem_.get_root().attributes.mode = S_IFDIR | 0777; });
   create_remotely("file", "data", S_IFREG | S_ISUID | 0644, kUser);

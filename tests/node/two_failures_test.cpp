@@ -8,7 +8,7 @@
 namespace rollfs {
 namespace {
 
-enum class NodeFailure : uint8_t { kDisk, kNetwork, kPause, kKill, kStop };
+enum class NodeFailure : uint8_t { kDisk, kDiskErrors, kNetwork, kPause, kKill, kStop };
 // The successor is whichever node has taken over from the first coordinator by then, if any.
 enum class Role : uint8_t { kCoordinator, kMember, kOtherMember, kSuccessor };
 
@@ -86,6 +86,9 @@ class FailureScenario {
       case NodeFailure::kDisk:
         cluster_.get_disk().set_disk_lost(true, node.get_host());
         break;
+      case NodeFailure::kDiskErrors:
+        cluster_.get_disk().set_error_rate(0.9, node.get_host());
+        break;
       case NodeFailure::kNetwork:
         cluster_.set_node_isolated(index, true);
         break;
@@ -105,9 +108,10 @@ class FailureScenario {
   std::vector<InodeId> files_;
 };
 
+// Leaves 1 s of the 30 s for the replay of full logs.
+constexpr Duration kMaxStall = 29s;
+
 void expect_bounded_stall(const std::vector<Step>& steps) {
-  // Leaves 1 s of the 30 s for the replay of full logs.
-  constexpr Duration kMaxStall = 29s;
   const Duration offset = steps.back().time;
   SCOPED_TRACE(fmt::format("last step at {} ms", offset / 1ms));
   const Duration stall = FailureScenario(/*seed=*/1 + offset / 1ms).measure_stall(steps);
@@ -156,6 +160,24 @@ TEST_P(TwoFailuresTest, CoordinatorThenSuccessor) {
 
 TEST_P(TwoFailuresTest, MemberThenUpgradedCoordinator) {
   run_offsets(Role::kMember, Role::kCoordinator, Role::kCoordinator);
+}
+
+TEST(DiskStallTest, ErrorsOfTheLockHolderStayWithinTheBound) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    const Duration stall =
+        FailureScenario(seed).measure_stall({{0s, Role::kMember, NodeFailure::kDiskErrors}});
+    EXPECT_LE(stall / 1ms, kMaxStall / 1ms) << "seed " << seed;
+  }
+}
+
+TEST(DiskStallTest, ReadReturnsItsDataRightAfterAPauseOfTheWholeDisk) {
+  SimulatedCluster cluster({.node_count = 5});
+  ASSERT_OK(cluster.start_all_nodes());
+  ASSERT_OK(cluster.get_node(1).write_file("/file", "data"));
+  const Duration end_time = cluster.get_simulator().get_elapsed_time() + 50s;
+  cluster.get_disk().pause_commands(50s);
+  EXPECT_EQ(cluster.get_node(2).read_file("/file"), "data");
+  EXPECT_LE((cluster.get_simulator().get_elapsed_time() - end_time) / 1ms, 1000);
 }
 
 TEST(CoordinatorChangeTest, DoesNotRestartTheTimeoutOfAMember) {
