@@ -22,7 +22,6 @@ class WriteForwarder {
   // Implements Filesystem::write().
   Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, const WriteOptions& options);
   void handle_view_change();
-  ReadForwarder& get_reads() { return reads_; }
 
  private:
   // What the last reply of a server has told this node.

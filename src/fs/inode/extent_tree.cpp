@@ -298,7 +298,7 @@ void ExtentTree::try_merge_with_next(Node& parent, size_t index) {
 }
 
 // Erases the changed child at `index` if it is empty, splits it if it is too large, and updates its
-// key. Nodes are not merged: a sparse tree costs space, but no more reads.
+// key. Only merge_nodes() joins nodes: a sparse tree costs space, but no more reads.
 void ExtentTree::normalize_child(Node& parent, size_t index) {
   Node& child = *parent.children[index];
   const auto offset = static_cast<ptrdiff_t>(index);

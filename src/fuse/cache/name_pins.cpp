@@ -1,6 +1,7 @@
 #include "fuse/cache/name_pins.h"
 
 #include "base/probe.h"
+#include "runtime/worker_call.h"
 
 namespace rollfs {
 namespace {
@@ -149,11 +150,8 @@ Task<> NamePins::wait_until_unblocked(const Request& request, CallPhase phase) {
 }
 
 Task<CallPhase> NamePins::inspect_caller(const Request& request) {
-  const auto phase = std::make_shared<CallPhase>();
-  const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job(
-      [phase, thread_id = request.header.pid] { *phase = read_call_phase(thread_id); });
-  co_await job->wait();
-  co_return *phase;
+  return call_on_worker(workers_,
+                        [thread_id = request.header.pid] { return read_call_phase(thread_id); });
 }
 
 }  // namespace rollfs

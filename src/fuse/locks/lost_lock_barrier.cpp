@@ -9,6 +9,7 @@
 #include "fuse/process/process_files.h"
 #include "fuse/process/process_scan.h"
 #include "fuse/process/process_status.h"
+#include "runtime/worker_call.h"
 
 namespace rollfs {
 namespace {
@@ -85,13 +86,11 @@ Task<Result<>> LostLockBarrier::check_request(const Request& request) {
 Task<> LostLockBarrier::signal_mapping_processes(KernelInodeId inode) {
   const RecordNumber number = table_.get_inode(inode).id.number;
   if (!descriptions_.empty() && !faulted_files_.contains(number)) {
-    const auto uses = std::make_shared<std::vector<ProcessFileUse>>();
-    const auto scan =
-        workers_.start_job([uses, device = device_number_, numbers = list_lock_files()] {
-          *uses = find_file_uses(device, numbers);
+    const std::vector<ProcessFileUse> uses =
+        co_await call_on_worker(workers_, [device = device_number_, numbers = list_lock_files()] {
+          return find_file_uses(device, numbers);
         });
-    co_await scan->wait();
-    for (const ProcessFileUse& use : *uses) {
+    for (const ProcessFileUse& use : uses) {
       co_await classify_caller(use.process_id, /*is_reopening=*/false);
     }
     faulted_files_.insert(number);
@@ -128,14 +127,13 @@ Task<LostLockBarrier::Verdict> LostLockBarrier::classify_caller(pid_t thread_id,
       co_return Verdict::kAdmitted;
     }
     const std::set<RecordNumber> numbers = list_lock_files();
-    const auto has_file = std::make_shared<std::optional<bool>>();
-    const auto job = workers_.start_job(
-        [=, device = device_number_] { *has_file = has_open_file(thread_id, device, numbers); });
-    co_await job->wait();
-    if (!*has_file) {
+    const std::optional<bool> has_file = co_await call_on_worker(
+        workers_,
+        [=, device = device_number_] { return has_open_file(thread_id, device, numbers); });
+    if (!has_file) {
       co_return Verdict::kBarred;
     }
-    const bool is_barred = **has_file && !has_inherited_new_descriptor(ids->parent_id);
+    const bool is_barred = *has_file && !has_inherited_new_descriptor(ids->parent_id);
     if (!verdicts_.contains(ids->process_id)) {  // Else another of its threads came first.
       set_verdict(ids->process_id, is_barred ? Verdict::kBarred : Verdict::kAdmitted);
     }

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "runtime/worker_call.h"
 
 namespace rollfs {
 namespace {
@@ -100,13 +101,7 @@ Task<std::vector<ReadDestination>> MappedReadWriter::find_destinations(const Req
                              .inode_number = table_.get_inode(request.header.nodeid).id.number,
                              .offset = request.get_argument<fuse_read_in>().offset,
                              .size = request.get_argument<fuse_read_in>().size};
-  const auto destinations = std::make_shared<std::vector<ReadDestination>>();
-  std::function<void()> find = [read, size, destinations] {
-    *destinations = find_read_destinations(read, size);
-  };
-  const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job(std::move(find));
-  co_await job->wait();
-  co_return std::move(*destinations);
+  return call_on_worker(workers_, [read, size] { return find_read_destinations(read, size); });
 }
 
 Task<Result<>> MappedReadWriter::write_to_file(Filesystem& filesystem, KernelInodeId inode,

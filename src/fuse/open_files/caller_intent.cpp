@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 
 #include "fuse/process/file_transfers.h"
+#include "runtime/worker_call.h"
 
 namespace rollfs {
 namespace {
@@ -41,13 +42,11 @@ Task<bool> CallerIntent::overrides_append_mode(const Request& request, RecordNum
   const auto input = request.get_argument<fuse_write_in>();
   const BlockedTransfer write{static_cast<pid_t>(request.header.pid), device_number_, inode_number,
                               input.offset, input.size};
-  const auto transfers = std::make_shared<std::vector<FileTransfer>>();
-  const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job(
-      [transfers, write] { *transfers = list_file_transfers(write, TransferDirection::kWrite); });
-  co_await job->wait();
+  const std::vector<FileTransfer> transfers = co_await call_on_worker(
+      workers_, [write] { return list_file_transfers(write, TransferDirection::kWrite); });
   // The offset of an append is the cached size, which no finished transfer contains.
   const auto has_positioned_transfer = [&](uint32_t required_flags) {
-    return std::ranges::any_of(*transfers, [&](const FileTransfer& transfer) {
+    return std::ranges::any_of(transfers, [&](const FileTransfer& transfer) {
       return (transfer.flags & (RWF_APPEND | required_flags)) == required_flags &&
              transfer.contains(write);
     });
@@ -56,18 +55,15 @@ Task<bool> CallerIntent::overrides_append_mode(const Request& request, RecordNum
     co_return has_positioned_transfer(kNoAppendFlag);
   }
   co_return !has_positioned_transfer(0) &&
-      std::ranges::any_of(*transfers, [&](const FileTransfer& transfer) {
+      std::ranges::any_of(transfers, [&](const FileTransfer& transfer) {
         return (transfer.flags & RWF_APPEND) != 0 && transfer.is_exact &&
                transfer.get_size() >= write.size;
       });
 }
 
 Task<std::optional<BlockedSystemCall>> CallerIntent::read_call(const Request& request) {
-  const auto call = std::make_shared<std::optional<BlockedSystemCall>>();
-  const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job(
-      [call, thread_id = request.header.pid] { *call = read_blocked_system_call(thread_id); });
-  co_await job->wait();
-  co_return *call;
+  return call_on_worker(
+      workers_, [thread_id = request.header.pid] { return read_blocked_system_call(thread_id); });
 }
 
 }  // namespace rollfs

@@ -5,6 +5,7 @@
 
 #include "fuse/open_files/descriptor_counts.h"
 #include "fuse/process/thread_status.h"
+#include "runtime/worker_call.h"
 
 namespace rollfs {
 namespace {
@@ -33,14 +34,10 @@ bool may_load_library(const Request& request, const KernelInode& inode) {
 }
 
 Task<bool> is_called_by_loader(WorkerThreads& workers, const Request& request) {
-  const auto is_loader = std::make_shared<bool>(false);
-  const std::shared_ptr<WorkerThreads::Job> job =
-      workers.start_job([is_loader, thread_id = request.header.pid] {
-        const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
-        *is_loader = call && is_in_loader(thread_id, call->program_counter);
-      });
-  co_await job->wait();
-  co_return *is_loader;
+  return call_on_worker(workers, [thread_id = request.header.pid] {
+    const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
+    return call && is_in_loader(thread_id, call->program_counter);
+  });
 }
 
 void enable_page_cache(Reply& reply) {
