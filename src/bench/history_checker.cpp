@@ -234,10 +234,11 @@ void check_objects(std::vector<HistoryEvent>& events, const ObjectCheckContext& 
   }
 }
 
-// After an abort, the kernel uses its cached pages and sizes but accepts no notification. The call
-// before each such use fails then, unless the abort falls between the two. This excludes a read
-// for which another failed call of its node proves that. Requires the order of end times.
-void exclude_reads_after_aborts(std::vector<HistoryEvent>& events) {
+// After an abort, the kernel still uses its cached pages and sizes, and recent kernels accept no
+// notification. The call before each such use fails then, unless the abort falls between the two.
+// If another failed call of the node shows that, the read need only be current at the start of that
+// previous call. Requires the order of end times.
+void extend_reads_after_aborts(std::vector<HistoryEvent>& events) {
   std::map<uint32_t, WallTime> abort_times;
   std::map<std::pair<uint32_t, HistoryWorkload>, WallTime> previous_start_times;
   for (HistoryEvent& event : events) {
@@ -248,7 +249,7 @@ void exclude_reads_after_aborts(std::vector<HistoryEvent>& events) {
       const WallTime previous_start_time =
           std::exchange(previous_start_times[{event.node, event.workload}], event.start_time);
       if (event.action == HistoryAction::kRead && previous_start_time < abort_times[event.node]) {
-        event.action = HistoryAction::kOtherIo;
+        event.start_time = previous_start_time;
       }
     }
   }
@@ -262,7 +263,7 @@ HistoryVerdict check_history(std::vector<HistoryEvent> events, const HistoryChec
     return std::pair(event.end_time, event.action);
   });
   summarize_calls(events, verdict);
-  exclude_reads_after_aborts(events);
+  extend_reads_after_aborts(events);
   const ObjectCheckContext context{.clock_skew = options.clock_skew,
                                    .unfinished_nodes = check_completeness(events, verdict)};
   for (const HistoryEvent& event : events) {

@@ -115,14 +115,34 @@ TEST_F(HistoryCheckerTest, LoadMayBeStaleOnlyIfItsMountWasAbortedAfterThePreviou
   failure.error_code = ENOTCONN;
   workload_ = HistoryWorkload::kMapping;
   add_event(kWrite, kA, 1, 2);
-  add_event(kWrite, kB, 3, 4);
+  HistoryEvent& remote_write = add_event(kWrite, kB, 3, 8);
+  remote_write.node = 1;
   add_event(kOtherIo, 0, 5, 6);
-  add_event(kRead, kA, 11, 12);
+  HistoryEvent& load = add_event(kRead, kA, 11, 12);
   EXPECT_EQ(get_violations(), Names{});
+  load.value = kC;
+  EXPECT_EQ(get_violations(), Names{"unwritten_value"});
+  load.value = kA;
+  remote_write.end_time = make_time(4);
+  EXPECT_EQ(get_violations(), Names{"stale_read"});
+  remote_write.end_time = make_time(8);
   failure.node = 1;
   EXPECT_EQ(get_violations(), Names{"stale_read"});
   failure.node = 0;
   add_event(kOtherIo, 0, 9, 10);
+  EXPECT_EQ(get_violations(), Names{"stale_read"});
+}
+
+TEST_F(HistoryCheckerTest, CopyAfterAnAbortMayLackOnlyTheAppendsSinceThePreviousCall) {
+  add_event(kOtherIo, 0, 7, 8).error_code = ECONNABORTED;
+  workload_ = HistoryWorkload::kGrowth;
+  HistoryEvent& append = add_event(kWrite, kB, 3, 9);
+  append.node = 1;
+  add_event(kLogEntry, kB, 90, 90, /*argument=*/0);
+  add_event(kOtherIo, 0, 5, 6);
+  add_event(kRead, 0, 11, 12, /*argument=*/0);
+  EXPECT_EQ(get_violations(), Names{});
+  append.end_time = make_time(4);
   EXPECT_EQ(get_violations(), Names{"stale_read"});
 }
 
