@@ -152,6 +152,8 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
   forwarded reads. Streams have run neither under ThreadSanitizer nor on a block device.
 - Two reproducers [cannot pass as written](verification-1.2.md#two-reproducers-that-cannot-pass-as-written).
   The test suite and the fuzzers have not run under sanitizers for 1.2.
+- No test shows that a mount survives a remote rename on a kernel without `CONFIG_STACKTRACE`, or that a rollback right after a recovery
+  inserts the pending names of the lost node. That relies on `check_no_extensions()`, which adopts the slot first.
 - Three fixes have no test: a starved caller keeps its dentry after 20 s, it fails a live upgrade after 60 s, and new permissions
   reach the kernel during the drain for an upgrade.
 - Exact directory times weakened three tests. `DirectoryContentionTest.NoSplit*` first take the times from the node that

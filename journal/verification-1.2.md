@@ -22,7 +22,7 @@ chaos runs side by side found in 3 minutes what eight consecutive ones had misse
 | The same | All stalls that remained were in `sendfile` and `copy_file_range`: a recall dropped the page before its starved caller had run, again and again ([mappings](coherent-mappings.md)) | `f9915e0` |
 | One `stale_permission` in 9 million calls on saturated CPUs | An `open` took 2.2 s and was then refused against a `chmod`. The refresh of permissions gave up after 1 s or 500 attempts, also if its worker was only starved. That cause is inferred | The refresh gives up only for a worker that sleeps |
 | Two `stale_permission` in 9 chaos runs under AddressSanitizer | A restarted daemon assumed that the kernel had the current permissions of each inherited inode | It refreshes them at the first GETATTR |
-| One `stale_read` in 9 chaos runs | `sendfile` ended at the cached size 115 ms after the connection had been aborted, when no notification is possible. The checker's preceding call, which is to exclude that state, had come before the abort. A daemon that stops by itself can avoid that state, but did not | The checker excludes a read if a failed call proves such an abort. A stopping daemon raises the sizes of open files, so that the call fails |
+| One `stale_read` in 9 chaos runs | `sendfile` ended at the cached size 115 ms after the connection had been aborted, when that kernel accepts no notification. The checker's preceding call, which is to exclude that state, had come before the abort. A daemon that stops by itself can avoid that state, but did not | If a failed call shows such an abort, the read need only be current as of that preceding call. A stopping daemon raises the sizes of open files, so that the call fails |
 | A stop that took over 60 s in 1 of 9 chaos runs | Logging each step showed two waits that other nodes can prolong: for workers, which each new size started, and for orphans that they closed one at a time. Which one that run hit is unknown | A stopped session ignores sizes, and the wait for orphans restarts for at most 10 s |
 
 The first of those two checker changes was itself wrong: it never ended a pause, and so exempted that node for the rest of its
@@ -52,6 +52,19 @@ seed. An independent review found that (`6511cbb`), and the sweep was repeated.
   evicted trials get `EIO`. `MappingCoherenceTest.LostStoresFailEachWayToPublishTheFile` requires that of all three scenarios, even if `close` is not checked.
 - `stall_after_two_failures.py` pauses the whole disk for 50 s in one of its 15 scenarios, and expects a read to return within 30 s.
   1.1.1 met that by failing the read, which `long_disk_pause.py` forbids. The other 14 scenarios stay under 30 s.
+
+## Independent check of the changed tests
+
+A reviewer who wrote none of the changes read every line that `0a1c635` removes from the tests of `4234fbc`.
+
+| Change | Finding | Action |
+|---|---|---|
+| The checker dropped a read that followed an abort | **Too loose.** It also accepted a value that nobody wrote, or that was outdated before the abort. Its premise holds only for recent kernels, where `fuse_dev_do_write` or `fuse_notify` returns `EINVAL` unless the connection is up. Linux 6.12 has no such check | `extend_reads_after_aborts` checks the read from the start of the preceding call. Three new assertions fail with the old rule |
+| `StatDuringTruncate*`, `StatDuringFallocate*` and `OpenObeysNewPermissionsDuringFallocate` | The old tests required an answer while the local call was blocked, which a new mode [no longer allows](permission-checks.md). Their replacements were **weaker**: none changed the mode during `truncate`, or revoked a permission during either call | `RevokedPermissionAppliesDuringATruncateOrFallocate`, which passes |
+| `stall_after_two_failures.py` | Confirmed on `0a1c635`: all 15 reads return the data, 14 within 25.8 s, and one at the end of the pause, after 50.0 s. `long_disk_pause.py` passes. `TwoFailuresTest` and `CoordinatorChangeTest` simulate the double failures with tighter bounds, and check the data. **No test bounded** the scenarios with disk errors and with the pause | `DiskStallTest`: 29 s, and 1 s after the pause. Both pass |
+| `HandledSignalGivesNoError` releases the writer before the killed reader exits, on kernels that copy write-backs | Required: `fuse_flush` takes the inode lock in 6.12. The test still requires the kill to be noticed first | None |
+| Two tests of bucket pins and the assertions on predicted opens are gone. `LeavesNoEmptyBucketInTheCache` runs only under protocol 1.1 | Name locks have replaced those mechanisms. `OverlappingCreatorsExposeNoScratchFile` is stricter than its predecessor | None |
+| `LostHeartbeatTest`, `DeadlockFailsOneOfTheCalls`, `RemoteRenameMountTest` | Each keeps the old assertions and adds others. The last now needs `CONFIG_STACKTRACE` | Listed in [open faults](open-faults.md#gaps-in-the-tests) |
 
 ## Slow xfstests
 
