@@ -24,6 +24,7 @@ chaos runs side by side found in 3 minutes what eight consecutive ones had misse
 | Two `stale_permission` in 9 chaos runs under AddressSanitizer | A restarted daemon assumed that the kernel had the current permissions of each inherited inode | It refreshes them at the first GETATTR |
 | One `stale_read` in 9 chaos runs | `sendfile` ended at the cached size 115 ms after the connection had been aborted, when that kernel accepts no notification. The checker's preceding call, which is to exclude that state, had come before the abort. A daemon that stops by itself can avoid that state, but did not | If a failed call shows such an abort, the read need only be current as of that preceding call. A stopping daemon raises the sizes of open files, so that the call fails |
 | A stop that took over 60 s in 1 of 9 chaos runs | Logging each step showed two waits that other nodes can prolong: for workers, which each new size started, and for orphans that they closed one at a time. Which one that run hit is unknown | A stopped session ignores sizes, and the wait for orphans restarts for at most 10 s |
+| `DownWorksInEveryState` failed in about 1 of 5 runs | The worker that had refetched attributes was the one that looked for its own progress in `/proc`, so its reply never counted as processed | A thread that inspects itself counts as asleep |
 
 The first of those two checker changes was itself wrong: it never ended a pause, and so exempted that node for the rest of its
 seed. An independent review found that (`6511cbb`), and the sweep was repeated.

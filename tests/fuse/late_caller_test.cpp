@@ -5,6 +5,7 @@
 
 #include "fuse/mounted_session.h"
 #include "fuse/process/process_files.h"
+#include "fuse/process/thread_status.h"
 #include "runtime/system_clock.h"
 
 namespace rollfs {
@@ -108,6 +109,11 @@ class LateCallerTest : public MountedSession {
     filesystem_.remove_file(kRootInode, name);
   }
 };
+
+TEST(ProgressDetectorTest, WorkerThatInspectsItselfHasProcessedItsReply) {
+  EXPECT_TRUE(
+      ProgressDetector().add_sample(read_thread_activity(::gettid()).value_or(ThreadActivity())));
+}
 
 TEST_F(LateCallerTest, AbsentNameIsFoundAfterItsCreation) {
   wait_until_lookups_are_cached();

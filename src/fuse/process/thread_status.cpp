@@ -75,6 +75,10 @@ std::optional<ThreadActivity> read_thread_activity(uint32_t thread_id) {
   if (::sched_getscheduler(static_cast<pid_t>(thread_id)) < 0 && errno == ESRCH) {
     return ThreadActivity{.has_exited = true};
   }
+  // A worker that inspects its own earlier call would always find itself running.
+  if (std::cmp_equal(thread_id, ::gettid())) {
+    return ThreadActivity{.is_runnable = false};
+  }
   const std::string line = read_thread_file(thread_id, "stat");
   std::istringstream fields(line.substr(line.rfind(')') + 1));
   const auto skip_fields = [&](size_t count) {
