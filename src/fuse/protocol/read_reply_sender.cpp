@@ -13,7 +13,8 @@ constexpr size_t kMaxUnsentCount = 32;
 bool ReadReplySender::try_send_reply(const Request& request, const Reply& reply) {
   const size_t size = get_total_size(reply.data);
   if (size < StreamDetector::kMinTransferSize || request.header.opcode != FUSE_READ ||
-      request.is_page_read() || !detector_.record_transfer(size, loop_.get_time(), request.header.pid) ||
+      request.is_page_read() ||
+      !detector_.record_transfer(size, loop_.get_time(), request.header.pid) ||
       unsent_count_ >= kMaxUnsentCount) {
     return false;
   }
