@@ -18,6 +18,10 @@ class PendingNameTest : public SeededFilesystemTest {
  protected:
   void SetUp() override {
     start_cluster({.node_count = kNodeCount, .seed = GetParam()});
+    prepare_directory();
+  }
+
+  void prepare_directory() {
     ASSERT_OK(get_node(0).create_directory("/shared"));
     share_directory("/shared");
     for (size_t index = 0; index < 2 * kNodeCount; ++index) {
@@ -274,6 +278,42 @@ TEST_P(PendingNameTest, RollbackUpgradeAndUnmountInsertTheName) {
                         superblock.volume_id, offset));
     EXPECT_EQ(header.payload.size(), 32) << "release 1.1 rejects the header of slot " << slot;
   }
+}
+
+class SmallVolumePendingNameTest : public PendingNameTest {
+ protected:
+  void SetUp() override {
+    start_cluster({.node_count = kNodeCount, .seed = GetParam(), .disk = {.size = 64 * kMiB}});
+    prepare_directory();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SmallVolumePendingNameTest, testing::Range<uint64_t>(1, 3));
+
+// The names overflow their buckets. With seed 2, the adopter inserts them.
+TEST_P(SmallVolumePendingNameTest, ListingSplitsBucketsOnAFullVolume) {
+  constexpr size_t kNameCount = 30;
+  const InodeId filler = require_value(get_node(0).create_file("/filler"));
+  for (size_t index = 0; index < kNameCount; ++index) {
+    create_pending_name(fmt::format("{:0{}}", index, kMaxNameLength));
+  }
+  for (const size_t size : {kMiB, kBlockSize}) {
+    while (get_node(0).append_data(filler, std::string(size, 'f'))) {
+    }
+  }
+  Result<InodeId> file = filler;
+  for (size_t index = 0; file; ++index) {
+    file = get_node(0).create_file(fmt::format("/{:0{}}", index, kMaxNameLength));
+  }
+  ASSERT_EQ(get_error_code(file), ENOSPC);
+  const ProbeCounter probes;
+  if (GetParam() == 2) {
+    get_node(1).kill();
+  }
+  PendingCall listing(get_node(2), get_node(2).get_mount().read_directory(directory_, 0, 100));
+  EXPECT_EQ(require_value(listing.wait_for_result()).size(), kNameCount + 2);
+  EXPECT_GT(probes.get_count("fs.bucket_split"), 0);
+  EXPECT_OK(get_node(2).unlink_file("/filler"));
 }
 
 // Node 4 masters nothing, so a creator of which it is no backup proceeds without it.

@@ -271,7 +271,8 @@ Task<Result<>> DirectoryCache::load_bucket(BucketCache::Access access, RecordNum
 }
 
 Task<Result<>> DirectoryCache::split_bucket(const LockedDirectory& directory, uint64_t key,
-                                            std::span<RecordClaim> claims, ClaimContent content) {
+                                            std::span<RecordClaim> claims, ClaimContent content,
+                                            SpacePriority priority) {
   const size_t part_count = claims.size() + 1;
   const Extent range = CO_TRY(co_await find_bucket(directory, key));
   if (range.length < part_count) {
@@ -280,8 +281,8 @@ Task<Result<>> DirectoryCache::split_bucket(const LockedDirectory& directory, ui
   }
   const LockedBucket lower =
       CO_TRY(co_await buckets_.lock(directory.get_access(), range.value, LockMode::kExclusive));
-  const Reservation reservation = CO_TRY(co_await space_.reserve(
-      std::min(claims.size(), lower->get_entries().size()), SpacePriority::kGrowth));
+  const Reservation reservation = CO_TRY(
+      co_await space_.reserve(std::min(claims.size(), lower->get_entries().size()), priority));
 
   Extents parts(part_count, range);
   const auto width = static_cast<uint32_t>(range.length / part_count);

@@ -105,7 +105,8 @@ class DirectoryCache : private LockHooks {
   // Divides the bucket that contains `key` into equal parts, at most kMaxPartCount. The first part
   // keeps its record, and the others consume `claims`.
   Task<Result<>> split_bucket(const LockedDirectory& directory, uint64_t key,
-                              std::span<RecordClaim> claims, ClaimContent content);
+                              std::span<RecordClaim> claims, ClaimContent content,
+                              SpacePriority priority = SpacePriority::kGrowth);
   void create(InodeId id, RecordClaim index_claim, RecordClaim bucket_claim, Timestamp time);
   // Frees the buckets of a removed directory, in transactions of bounded size.
   Task<Result<>> free_buckets(Directory& directory);

@@ -178,7 +178,8 @@ Task<Result<>> PendingNames::insert_name(NameKey key) {
     if (!bucket->has_capacity_for(entry.name)) {
       bucket = {};
       directory = {};
-      CO_TRY(co_await sharing_.ensure_bucket_capacity(name.parent, entry.name, entry.hash));
+      CO_TRY(co_await sharing_.ensure_bucket_capacity(name.parent, entry.name, entry.hash,
+                                                      SpacePriority::kReclaim));
       continue;
     }
     const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));

@@ -112,10 +112,12 @@ Task<Result<>> BucketSplitter::split_for_queued_writers(const LockedDirectory& d
       co_await split_buckets(directory, {max_width}, claims, ClaimContent::kEmptyBucket));
 }
 
-Task<Result<>> BucketSplitter::split_full_bucket(const LockedDirectory& directory, uint64_t key) {
+Task<Result<>> BucketSplitter::split_full_bucket(const LockedDirectory& directory, uint64_t key,
+                                                 SpacePriority priority) {
   const Extent range = CO_TRY(co_await DirectoryCache::find_bucket(directory, key));
   RecordClaim claim = CO_TRY(co_await space_.claim_record());
-  CO_TRY(co_await directories_.split_bucket(directory, key, {&claim, 1}, ClaimContent::kArbitrary));
+  CO_TRY(co_await directories_.split_bucket(directory, key, {&claim, 1}, ClaimContent::kArbitrary,
+                                            priority));
   if (!directory->get_fields().is_shared) {
     co_return {};
   }

@@ -24,7 +24,8 @@ class BucketSplitter {
   // The first split of a directory for which writers are queued. Requires the index lock in EX.
   Task<Result<>> split_for_queued_writers(const LockedDirectory& directory);
   // Halves the bucket that contains `key`. Requires the index lock in EX.
-  Task<Result<>> split_full_bucket(const LockedDirectory& directory, uint64_t key);
+  Task<Result<>> split_full_bucket(const LockedDirectory& directory, uint64_t key,
+                                   SpacePriority priority);
 
  private:
   // The buckets of the hash keys [begin, end) are to be at most `max_width` wide.
