@@ -1,4 +1,6 @@
-# Auditing the promises of release 1.1
+# Auditing the promises
+
+The [last section](#release-12) is about release 1.2, and the others are about 1.1.
 
 An audit from outside, by POSIX calls and `rollfs status`, while nodes failed and were upgraded. It
 follows [the audit of 0.1.0](fault-audit.md). The kernel was Linux 7.3, the disk was the stand-in, and
@@ -179,3 +181,53 @@ orphan; the pause targets; the daemon's memory against `cache_size`; the remaini
 [outdated attributes](../docs/mount.md#outdated-attributes); `make` from a fresh clone; and the `systemctl` and
 `journalctl` steps, since the machine did not run systemd. Of the directed checks, only that of the mappings
 has been seen to detect a defect of the daemon.
+
+## Release 1.2
+
+A reviewer who had written none of them checked pending names, forwarded reads, streams, freezes and snapshot mounts. The clients use POSIX
+calls, record each one, and are not in the repository. Up to four clusters of 6 mounts shared a machine with 8 cores and Linux 7.3.
+
+| Promise | Check |
+|---|---|
+| `O_EXCL` has one winner, and a pending name is visible to every call | All nodes cycle scratch files in three directories. 20 clients apply creates, `stat`, `open`, listings, unlinks and renames to one name each, up to 3 at once. The results must be linearizable, with the inode as the value |
+| A fault undoes only changes that are neither synchronized nor seen by another node | The same model. Also, an idle creator is killed at once after an `fsync`, or after another node has seen its create or its unlink |
+| A directory with a pending name is not empty | Of a create and an `rmdir` or a rename onto its directory, exactly one succeeds |
+| Pending names survive their creator, upgrades and rollbacks | Each node keeps up to 300 new files open and unused. Any node checks their names during the next fault |
+| An unlinked file stays usable (P3) | The descriptors of each inode exchange data after the last step |
+| Reads and sizes of a shared log are never stale or torn | Each node appends and follows, and one client overwrites the first record. A result includes all that was acknowledged or seen before |
+| Streams are never stale or torn | Two writers on one node and two readers on one node transfer versioned blocks of 1 MiB, 192 at a time |
+| A freeze holds changes, also on nodes that join | No write returns, also while a node is killed, crashed or paused and comes back. `thaw` then succeeds |
+| A snapshot has all durable data, and after a freeze the stores to mappings | A copy under load has the log, the streams, a pending name of each node and the store |
+| Healthy nodes see no error and no stall above 30 s (P5) | Every recorded call |
+
+The other faults were forced unmounts, isolation, loss of the disk, power loss, live upgrades, rollbacks, a return of two nodes to 1.1.1, and nine
+overlapping pairs. Each cluster ended with a kill of all nodes under load and a power loss. One then ran `fsck --repair`, and one returned to 1.1.1
+and its `fsck`. Then the names and the data were checked again, and `fsck` had to be clean.
+
+| Build | Runs of 170 s | Records | Fault rounds | Violations |
+|---|---|---|---|---|
+| `49a9892` | 1, without the idle creator and the store to a mapping | 731,368 | 43 | 0 |
+| `7f79fca` | 2, without the store to a mapping | 1,480,290 | 118 | 0 |
+| `7f79fca` with the fix below | 2 | 1,521,042 | 114 | 0 |
+
+A first run reported three errors that the manual permits, and the clients were corrected. Two were `ENOENT` from the unlink of a file whose
+create a crash had just undone. One was `EIO` from the first `fsync` of a directory after that crash.
+
+**The checks can fail.** Each defect was added to the daemon alone:
+
+| Defect | Result |
+|---|---|
+| No wait for the adoption | A missing name, a second winner of `O_EXCL`, and 3 problems in `fsck` |
+| Listings and `rmdir` ignore pending names | Directories with a file were removed |
+| A name lock is released before its unlink is committed | **Missed under load**, probably because the next commit follows at once. The idle creator was added for it: 3 of 3 names came back |
+| Some forwarded reads return no data | Thousands of stale reads |
+
+**Finding: a full volume made a scratch directory unlistable (P5; fixed in `81ca278`).** With no free block, a listing waited without a limit if a pending
+name needed a split, or failed with `ENOSPC` on the node that had the name. That node could neither be upgraded nor leave cleanly. Filling
+the volume with data was enough, whereas the known fault needs it to run out of inodes. The insertion could use the reserve, but its split could not.
+It now does, and creates still fail there, so only names that are already pending take such blocks.
+`SmallVolumePendingNameTest` and four scenarios on real mounts failed before the fix and pass with it.
+
+**Not checked:** more than 6 nodes, several machines, block devices, other kernels, partitions other than the isolation of one node,
+`writeback` under a freeze, links to pending names, directory times, and whether the splits of many nodes can exhaust the reserve.
+No defect was added to streams, freezes or snapshots, and nothing confirmed that the streams ran on other threads.

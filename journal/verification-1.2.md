@@ -67,6 +67,27 @@ A reviewer who wrote none of the changes read every line that `0a1c635` removes 
 | Two tests of bucket pins and the assertions on predicted opens are gone. `LeavesNoEmptyBucketInTheCache` runs only under protocol 1.1 | Name locks have replaced those mechanisms. `OverlappingCreatorsExposeNoScratchFile` is stricter than its predecessor | None |
 | `LostHeartbeatTest`, `DeadlockFailsOneOfTheCalls`, `RemoteRenameMountTest` | Each keeps the old assertions and adds others. The last now needs `CONFIG_STACKTRACE` | Listed in [open faults](open-faults.md#gaps-in-the-tests) |
 
+## Independent check of the late errors
+
+A reviewer who had not written `71688e1` and `be4eb10` checked their change of the chaos verdict.
+
+**The old rule was wrong.** A client stored to a mapping, its daemon crashed, and it then stayed idle for 115 s. Another node read the
+old byte, so the store was lost. The old mapping raised `SIGBUS`, the first `msync` gave `EIO` and the second succeeded. A successful first
+`msync` would have violated P1, but the verdict rejected every error after 100 s. A `pread`, a `pwrite` and a new mapping all worked.
+
+**The new rule accepted too much.** `49a9892` rejects these cases again. The first three have tests that failed before it.
+
+| Accepted at any later time | Why no promise permits it |
+|---|---|
+| `EIO` from a sync after a `kill` or a `stop`, or after an eviction and then a remount | A new mount has no loss to report |
+| `EIO` from `pread` or `pwrite` in `mapping` | Only page faults report lost stores. The record did not distinguish them |
+| Any number of `SIGBUS` until the file's next `msync` | The client maps its files again after each failure. It never syncs a read-only mapping, so those could have failed for the whole run |
+| A late `EIO` in `rolling-upgrade-run.sh`, which shares the rule | Its only outages are remounts |
+
+The verdict is still wider than the promises in two ways. It accepts the first sync's `EIO` after a crash or an eviction without proof that
+this file lost anything, since lost changes are not logged. It also matches lost stores by node, not by inode. Neither can hide wrong data,
+which the history rules check separately.
+
 ## Slow xfstests
 
 The ten tests that had timed out all pass at full size, each with a clean `fsck`. They ran on a shared 8-core machine without added latency: 074 on
