@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
+#include <mutex>
 #include <optional>
 
 #include "base/file_descriptor.h"
@@ -63,8 +64,14 @@ std::optional<struct statx> read_status(const MountedFile& file, int descriptor,
   return status;
 }
 
-// Slow, but needs neither a privilege nor a name.
-FileDescriptor open_through_process(const MountedFile& file) {
+// Needs neither a privilege nor a name. A scan reads all descriptors of the machine, so one runs at
+// a time, and none after an abort, when each refetch of each open file would come here.
+FileDescriptor open_through_process(const MountedFile& file, FuseChannel channel) {
+  static std::mutex scan_mutex;
+  const std::scoped_lock lock(scan_mutex);
+  if (!channel.is_connected()) {
+    return {};
+  }
   for (const ProcessFileUse& use : find_file_uses(file.device_number, {file.id.number})) {
     if (FileDescriptor descriptor(::open(use.link.c_str(), O_PATH | O_CLOEXEC));
         descriptor.is_valid()) {
@@ -87,11 +94,11 @@ RefetchOutcome refetch_attributes(const MountedFile& file, const FileDescriptor&
 
 }  // namespace
 
-RefetchOutcome refetch_size(const MountedFile& file) {
+RefetchOutcome refetch_size(const MountedFile& file, FuseChannel channel) {
   const InternalCall call;
   FileDescriptor descriptor = open_path_descriptor(file);
   if (!read_status(file, descriptor.get(), AT_STATX_DONT_SYNC)) {
-    descriptor = open_through_process(file);
+    descriptor = open_through_process(file, channel);
   }
   return refetch_attributes(file, descriptor,
                             [](const struct statx& fetched, const struct statx& cached) {

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "format/file_types.h"
+#include "fuse/protocol/channel.h"
 #include "fuse/protocol/node_id.h"
 
 namespace rollfs {
@@ -26,7 +27,7 @@ enum class RefetchOutcome : uint8_t {
 
 // These send requests to the mount, so the event loop must not call them.
 // A smaller size also counts as stored.
-RefetchOutcome refetch_size(const MountedFile& file);
+RefetchOutcome refetch_size(const MountedFile& file, FuseChannel channel);
 // For the mode, the owner and the group.
 RefetchOutcome refetch_permissions(const MountedFile& file);
 // Makes the kernel store all attributes, through a SETATTR of the access time that the daemon does

@@ -140,7 +140,9 @@ Task<bool> SizeSynchronizer::lower_size(KernelInodeId inode, Update& update) {
     sizes.get_state(inode).last_size = max_size;  // So that the daemon does not discard the reply.
     const auto outcome = std::make_shared<RefetchOutcome>();
     const std::shared_ptr<WorkerThreads::Job> job =
-        dependencies_.workers.start_job([file, outcome] { *outcome = refetch_size(file); });
+        dependencies_.workers.start_job([file, outcome, channel = dependencies_.channel] {
+          *outcome = refetch_size(file, channel);
+        });
     bool is_finished = false;
     do {  // NOLINT(*-avoid-do-while)
       is_finished = co_await job->wait_until(dependencies_.loop.get_time() + kRefetchTimeSlice);
