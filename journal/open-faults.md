@@ -6,6 +6,8 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 ### Lost or misplaced data
 
+- A direct read from another mount into a shared mapping loses its data silently if the pages are dropped meanwhile: 61 of 180 reads beside
+  remote `stat` calls. The [promises](../docs/promises.md#weaker-than-a-local-filesystem) give the kernel source that forces it.
 - A read into a shared mapping can lose its data if io_uring has reused its submission entry, or keeps its rings in the program's own
   memory; beyond its first MiB also with several reads of that range or of registered files in flight, or with a vector on a worker.
   The first two cases also hide `RWF_NOAPPEND` ([mapped reads](mapped-reads.md), with the cases that the kernel forces).
@@ -22,6 +24,9 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
   nodes, and calls there stalled for up to at least 101 s. Neither is traced. The full farm completed about 1,700 scratch files/s
   on saturated cores, where 1.1 sustained 5,000/s; the run was not repeated after `79eb87d` removed one cause of that load.
 - The handle of an uncached directory can give `ESTALE` once if it is renamed remotely while a local rename is pending ([handles](file-handles.md#pitfalls)).
+- With a load average of 1,000 on 8 cores, `sendfile` of a file that 64 nodes have open with `O_RDWR` has taken up to 31 s, since each takes its lock in EX.
+- A daemon of 1.1.1 crashed once in `TaskScope::spawn`, in a stop during its upgrade. The cause is not traced; three such runs of 1.2 under ASan found nothing.
+- After a lazy unmount, or without privileges and a path, each remote shrink of an open file scans all descriptors in `/proc`, and the shrinking call waits.
 - LIO deadlocks if a coordinator is deposed while its preemption waits for a slow write. From reading only, it also does not wait
   for a write whose session is closing, or that its own host is aborting ([fencing](san-fencing.md#an-interrupted-preemption)).
 - Two hosts with one initiator name are not refused if they join at the same time, or, with different session identifiers, beyond about
@@ -82,6 +87,7 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 ### Slower than 1.1.1
 
+- Sequential reads of 4 KiB run at 64% of 1.1.1, with a wide range. The cause is not known ([figures](../docs/benchmarks.md#other-workloads)).
 - Appends to one file from 64 nodes run at about three quarters of 1.1.1, 12,000 to 19,000 per second on 8 cores, since each size must
   reach the nodes that have it open ([numbers](read-forwarding.md)).
 - On 8 cores, a scratch file takes up to 4.6 times as long beside 8 streams, against a target of 3. Beside readers, that is slower than
@@ -154,6 +160,9 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
   The test suite and the fuzzers have not run under sanitizers for 1.2.
 - No test shows that a mount survives a remote rename on a kernel without `CONFIG_STACKTRACE`, or that a rollback right after a recovery
   inserts the pending names of the lost node. That relies on `check_no_extensions()`, which adopts the slot first.
+- Only chaos runs test four fixes: the wait for a starved worker that refreshes permissions, the two bounds of a stop, and the omitted scan after an abort.
+- The chaos verdict counts a pause of the whole disk toward a stall, and allows a fenced node's failed call only 1 s after its rejoin. Either can
+  fail a correct run. It accepts the first sync's `EIO` after an outage without proof of a loss.
 - Three fixes have no test: a starved caller keeps its dentry after 20 s, it fails a live upgrade after 60 s, and new permissions
   reach the kernel during the drain for an upgrade.
 - Exact directory times weakened three tests. `DirectoryContentionTest.NoSplit*` first take the times from the node that

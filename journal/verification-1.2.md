@@ -25,8 +25,10 @@ chaos runs side by side found in 3 minutes what eight consecutive ones had misse
 | One `stale_read` in 9 chaos runs | `sendfile` ended at the cached size 115 ms after the connection had been aborted, when that kernel accepts no notification. The checker's preceding call, which is to exclude that state, had come before the abort. A daemon that stops by itself can avoid that state, but did not | If a failed call shows such an abort, the read need only be current as of that preceding call. A stopping daemon raises the sizes of open files, so that the call fails |
 | A stop that took over 60 s in 1 of 9 chaos runs | Logging each step showed two waits that other nodes can prolong: for workers, which each new size started, and for orphans that they closed one at a time. Which one that run hit is unknown | A stopped session ignores sizes, and the wait for orphans restarts for at most 10 s |
 | `DownWorksInEveryState` failed in about 1 of 5 runs | The worker that had refetched attributes was the one that looked for its own progress in `/proc`, so its reply never counted as processed | A thread that inspects itself counts as asleep |
+| Stops that failed after 30 s, and once stalled all appends for 34 s | After an abort no refetch reached its file, so each fell back to a scan of all descriptors in `/proc` (`d8414ed`). Over 150 workers of one daemon were scanning | `ae58ca5`: one scan at a time, and none after an abort |
+| Seed 64100 on `7f79fca` | A listing gave `ENOSPC` on a full volume, as the [audit](promise-audit.md) had found too | `81ca278` |
 
-The first of those two checker changes was itself wrong: it never ended a pause, and so exempted that node for the rest of its
+The change for seed 1000013 was itself wrong: it never ended a pause, and so exempted that node for the rest of its
 seed. An independent review found that (`6511cbb`), and the sweep was repeated.
 
 ## Results
@@ -41,7 +43,23 @@ seed. An independent review found that (`6511cbb`), and the sweep was repeated.
 | `bench history` for 200 s on 8 machines, with the stand-in on a ninth | `f3f4f65` | No violation with a clock skew bound of 100 ms. Calls failed only on fenced nodes, and the longest took 26.3 s. The faults were a partition of 2 against 6 for 25 s, a pause of 12 s, a cut-off of 14 s, two power losses of the disk's machine, and one of a node 2 s before the second. The volume was not checked afterward |
 | Chaos for 30 minutes on 64 mounts with the full farm, seed 2028 | `17ccc00` | **Failed.** 123 rounds. On healthy nodes, 5 `sync` calls returned `EIO` and 2 calls stalled for 34 and 35 s. No history violation was reported. The farm completed 3.07 million scratch files, about 1,700/s of the 5,000/s offered |
 | The same on two 8-core machines at `SCALE=0.08 RATE=700`, seeds 13648 and 999 | `f3f4f65` | **Both failed**, with 103 and 114 failures. Only the last 23 of each were read: all stalls on healthy nodes, of 30 to 101 s |
-| Loss of nodes with 2 million lock resources | `f3f4f65` | [Within the targets](../docs/promises.md#measured-stalls) |
+| Three such runs of 10 minutes, at a load average of 1,000 | `a1a65f0` | One passed. The others had the late errors and the `stale_permission` above, two transfers of 30 and 31 s, and three listings of 31 s across a pause of the whole disk for 23 s |
+| Six runs of 7 minutes on 12 mounts, cycling between 1.1.1 and 1.2 | `078c670` | Four passed. In one, a daemon of 1.1.1 crashed in a stop during its upgrade. In one, calls took 31 to 33 s across a partition of 7 s and a pause of the whole disk for 24 s right after it |
+| Nine runs of 5 minutes on 6 mounts under ASan and UBSan | `4ba874c` | No sanitizer report. One had the `stale_permission` above. In one, a fenced node's `unlink` of a lost name returned 1.5 s after its rejoin, where the verdict allows 1 s |
+| The reproducers | `7f79fca` | 28 of 30 pass, all but the two below. pjdfstest (8,798 tests), fsx, fsstress and `ping_pong -rw -m` pass |
+| `bench history` for 240 s on 8 machines, with the stand-in on a ninth | `7f79fca` | No violation, and a clean `fsck`. The faults were those above, without the cut-off. Calls failed only on fenced nodes, and the longest took 26.5 s |
+| 64 mounts on 8 cores at `SCALE=0.08 RATE=700 HISTORY_INTERVAL=500ms`, cycling between 1.1.1 and 1.2 under 35 partitions | `7f79fca` | Passed, with 6 protocol changes in 10 minutes |
+| Loss of nodes with 2 million lock resources | `7f79fca` | [Within the targets](../docs/promises.md#measured-stalls) |
+| Chaos on 64 mounts with the full farm, seed 2028 | `2c858c3` | **Failed**, and ended after 15 minutes: three stops took over 30 s |
+
+When 8 of those 64 nodes were killed at once, the survivors completed these operations per 100 ms, from 0.5 s before:
+
+```
+private  283 273 299 296 285 245 241 172 146 233 180 383 367 424 427 255 441 443 434 438 233 451 438 440 429
+         433 422 433 428 427 427 438 438 425 418 428 432 338   3 238 421 430 439 342   8 103 326 341 312 337
+shared   212 215 230 241 221 200 181 126  80 104  55 102  50  25   3   0   0   0   0   0   0   0   0   0   0
+           0   0   0   0   0   0   0   0   0   0   0   0   0   0  59  91  71  31  11   0  24 251 269 266 271
+```
 
 ## Two reproducers that cannot pass as written
 
