@@ -101,19 +101,22 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 ### Budgets and rates
 
-- The scratch capacity of `24b6770` is 11,156 files/s (7,188-13,750), against a target of 30,000 and twice that of 1.1.1. It is 1.15 times
-  that of 1.1.1, within the spread of the runs. The final trials lasted 30 s, so no rate is established for 5 minutes ([trials](capacity-1.2.md)).
-- The p99 at 5,000 files/s is 9.0 ms (8.0-31.2), against 6 ms. In the first 45 s of a new cluster it is 102 to 934 ms; the target
-  for the first 5 s is 25 ms. The first trial at 10,000 files/s failed in every run.
-- Above the capacity, the scratch p99 still rises to about a second at once. Daemons that are [bound to CPUs](cpu-binding.md) lengthen the
-  tail of a new cluster on one machine, and a real-time task on such a CPU delays calls by about 0.5 s, at most once in 30 s.
+- The scratch capacity of `39bb87c` is 18,750 files/s (12,750-21,000), against a target of 30,000. It is 1.5 times that of 1.1.1 instead of
+  twice, and 1.3 times in trials of 6 s. The searches of 1.1.1 began at half the rate, and their final trials lasted 30 s instead of 300 s.
+  Part of the gain needs many daemons on one machine ([trials](capacity-1.2.md)).
+- The p99 at 5,000 files/s was 9.0 ms (8.0-31.2) at `24b6770`, against 6 ms, and was not measured at `39bb87c`. In the first 45 s of a new cluster
+  at 12,000 files/s, the p99 is 356 to 3,014 ms; the target for the first 5 s at 5,000 is 25 ms.
+- In a run with a steal of 4.9%, a trial of 300 s at 15,000 files/s had a scratch p99 of 6 s. The cause was not isolated.
+- Above the capacity, the scratch p99 still rises steeply: to 0.16 to 0.73 s at 24,000 files/s in the other runs. Daemons that are
+  [bound to CPUs](cpu-binding.md) lengthen the tail of a new cluster on one machine, and a real-time task on such a CPU
+  delays calls by about 0.5 s, at most once in 30 s.
 - Not measured for 1.2: the capacity with `--fsync`, the FUSE floor, the main job on 64 machines or with a node killed at 80% of
   the capacity, and the [other figures of 1.1](../docs/benchmarks.md#figures-from-release-11).
-- At `d4ee775`, the daemons took 6.8 cores of user time at 10,000 files/s, against a budget of 2.5. The resident size under
+- The daemons take 3.6 cores of user time at 12,750 files/s, against a budget of 2.5 at 10,000. The resident size under
   load, and the stall of a huge page fault on a fragmented machine, were not measured with the heap on huge pages
   ([messages](cheap-messages.md)).
-- The [recorded profiles and the slabs](user-time.md) save about 30% of the user time on 8 cores. With the other changes, 3.3 cores are projected.
-  They were not measured on 32 cores, and nothing reports an outdated profile. A scratch file takes 27 coroutine frames against a
+- The [recorded profiles and the slabs](user-time.md) save about 30% of the user time on 8 cores.
+  Their own gain was not measured on 32 cores, and nothing reports an outdated profile. A scratch file takes 27 coroutine frames against a
   budget of 20. Slabs replace its `malloc` calls, but it allocates as many objects as before.
 - A scratch file that a second node opens waits for 7.3 round trips, against a budget of 6. A lasting create among scratch files
   takes about 1.5 times as long as under bucket locks ([name locks](name-locks.md)).
