@@ -20,10 +20,6 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 ### Failures and rejoins
 
-- **All three 30-minute chaos runs on 64 mounts failed** ([results](verification-1.2.md#results)): `sync` returned `EIO` on healthy
-  nodes, and calls there stalled for up to at least 101 s. Neither is traced. The full farm completed about 1,700 scratch files/s
-  on saturated cores, where 1.1 sustained 5,000/s; the run was not repeated after `79eb87d` removed one cause of that load.
-- The handle of an uncached directory can give `ESTALE` once if it is renamed remotely while a local rename is pending ([handles](file-handles.md#pitfalls)).
 - With a load average of 1,000 on 8 cores, `sendfile` of a file that 64 nodes have open with `O_RDWR` has taken up to 31 s, since each takes its lock in EX.
 - A daemon of 1.1.1 crashed once in `TaskScope::spawn`, in a stop during its upgrade. The cause is not traced; three such runs of 1.2 under ASan found nothing.
 - After a lazy unmount, or without privileges and a path, each remote shrink of an open file scans all descriptors in `/proc`, and the shrinking call waits.

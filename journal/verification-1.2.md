@@ -51,6 +51,9 @@ seed. An independent review found that (`6511cbb`), and the sweep was repeated.
 | 64 mounts on 8 cores at `SCALE=0.08 RATE=700 HISTORY_INTERVAL=500ms`, cycling between 1.1.1 and 1.2 under 35 partitions | `7f79fca` | Passed, with 6 protocol changes in 10 minutes |
 | Loss of nodes with 2 million lock resources | `7f79fca` | [Within the targets](../docs/promises.md#measured-stalls) |
 | Chaos on 64 mounts with the full farm, seed 2028 | `2c858c3` | **Failed**, and ended after 15 minutes: three stops took over 30 s |
+| The same for 30 minutes | `ae58ca5` | **Passed.** 115 rounds with 140 faults, 11 of them crashes of a daemon. 8.9 million scratch files, 4,900/s, and 14.5 million recorded calls. No violation, no error or stall on a healthy node, and a clean `fsck`. The longest call on a node without an outage took 20.5 s |
+| Simulator seeds 0-99,999, and 5,000 with live upgrades | `ae58ca5` | All passed. 817 files or partitions were not checked to their end |
+| The clients of the [audit](promise-audit.md) | `ae58ca5` | No violation |
 
 When 8 of those 64 nodes were killed at once, the survivors completed these operations per 100 ms, from 0.5 s before:
 
