@@ -20,6 +20,9 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 ### Failures and rejoins
 
+- A 30-minute chaos run of 64 mounts on 8 cores failed: ten calls took 30 to 36 s across a pause of the whole disk for 23 s and a kill
+  ([results](verification-1.2.md#results)).
+- `san-test.sh iscsi` failed once on Debian's kernel on a busy host: a second mount of the device timed out instead of being refused. Not traced.
 - With a load average of 1,000 on 8 cores, `sendfile` of a file that 64 nodes have open with `O_RDWR` has taken up to 31 s, since each takes its lock in EX.
 - A daemon of 1.1.1 crashed once in `TaskScope::spawn`, in a stop during its upgrade. The cause is not traced; three such runs of 1.2 under ASan found nothing.
 - After a lazy unmount, or without privileges and a path, each remote shrink of an open file scans all descriptors in `/proc`, and the shrinking call waits.
