@@ -54,7 +54,7 @@ seed. An independent review found that (`6511cbb`), and the sweep was repeated.
 | The same for 30 minutes | `ae58ca5` | **Passed.** 115 rounds with 140 faults, 11 of them crashes of a daemon. 8.9 million scratch files, 4,900/s, and 14.5 million recorded calls. No violation, no error or stall on a healthy node, and a clean `fsck`. The longest call on a node without an outage took 20.5 s |
 | Simulator seeds 0-99,999, and 5,000 with live upgrades | `ae58ca5` | All passed. 817 files or partitions were not checked to their end |
 | Chaos for 30 minutes on 64 mounts and 8 cores, `SCALE=0.08 RATE=700 HISTORY_INTERVAL=400ms`, seed 999 | `ae58ca5` | **Failed.** Ten calls took 30 to 36 s, all from the start of the first round, in which this seed pauses the whole disk for 23 s and kills a node. Nothing else failed in 54 rounds |
-| `san-test.sh` with the packaged executable, beside a full CI run | `ae58ca5` | `iscsi` and `nfs` pass on the kernel of Enterprise Linux 9. `iscsi` **failed** on Debian's: a second mount reported a timeout instead of "in use on this host" |
+| `san-test.sh` with the packaged executable, beside a full CI run | `ae58ca5` | `iscsi` and `nfs` pass on the kernel of Enterprise Linux 9. `iscsi` **failed** on Debian's: a second mount reported a timeout instead of "in use on this host". A repetition on the idle host reached its clean `fsck`, but a timeout of 250 s ended it before its verdict |
 | The clients of the [audit](promise-audit.md) | `ae58ca5` | No violation |
 
 When 8 of those 64 nodes were killed at once, the survivors completed these operations per 100 ms, from 0.5 s before:
