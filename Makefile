@@ -23,13 +23,16 @@ test-package: package
 	@scripts/check-fuse.sh
 	scripts/check-package.sh build/rollfs_*.deb build/rollfs-*.rpm
 
+# The mount namespace of a scenario would pin the mounts of other tests, so the scenarios run last.
 test: build-all
 	@scripts/check-fuse.sh
-	$(CTEST)
+	@scripts/install-packages.sh test
+	$(CTEST) --label-exclude '^scenario$$'
+	$(CTEST) --label-regex '^scenario$$'
 
 # The tests that need neither FUSE nor privileges.
 test-simulated: build-all
-	$(CTEST) --label-exclude '^(fuse|mount)$$'
+	$(CTEST) --label-exclude '^(fuse|mount|scenario)$$'
 
 # Example: make fuzz FUZZ_SECONDS=1200 FUZZ_TARGETS="log decoders"
 FUZZ_SECONDS ?= 60

@@ -41,15 +41,33 @@ function(add_test_program directory)
                        PROPERTIES TIMEOUT 600 LABELS ${directory})
 endfunction()
 
-# Builds release `version` from its commit before `target`, which gets the path of the executable as
-# ROLLFS_PREVIOUS_EXECUTABLE. In a checkout without that commit, building `target` fails.
-function(add_previous_release target version)
+# Adds the target release_<version>, which builds that release from its commit as rollfs-<version>.
+# In a checkout without that commit, building it fails.
+function(add_release version)
   set(executable ${CMAKE_BINARY_DIR}/rollfs-${version})
   add_custom_command(OUTPUT ${executable}
                      COMMAND ${PROJECT_SOURCE_DIR}/scripts/build-release.sh ${version} ${executable}
                      COMMENT "Building release ${version}")
-  add_custom_target(previous_release DEPENDS ${executable})
-  add_dependencies(${target} previous_release)
-  target_compile_definitions(${target} PRIVATE ROLLFS_PREVIOUS_EXECUTABLE="${executable}"
-                                               ROLLFS_PREVIOUS_VERSION="${version}")
+  add_custom_target(release_${version} ALL DEPENDS ${executable})
+endfunction()
+
+# Builds release `version` before `target`, which gets its path as ROLLFS_PREVIOUS_EXECUTABLE.
+function(add_previous_release target version)
+  add_dependencies(${target} release_${version})
+  target_compile_definitions(
+    ${target} PRIVATE ROLLFS_PREVIOUS_EXECUTABLE="${CMAKE_BINARY_DIR}/rollfs-${version}"
+                      ROLLFS_PREVIOUS_VERSION="${version}")
+endfunction()
+
+# Adds each script of scenarios/`directory` as the test <directory>.<script>. The remaining
+# arguments are options of scenarios/run.sh.
+function(add_scenarios directory)
+  file(GLOB scripts CONFIGURE_DEPENDS scenarios/${directory}/*.py)
+  foreach(script IN LISTS scripts)
+    cmake_path(GET script STEM name)
+    add_test(NAME ${directory}.${name}
+             COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/run.sh ${ARGN} ${CMAKE_BINARY_DIR} ${script})
+    set_tests_properties(${directory}.${name}
+                         PROPERTIES TIMEOUT 700 LABELS scenario PROCESSORS 3 SKIP_RETURN_CODE 77)
+  endforeach()
 endfunction()

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the missing Debian packages of each named group.
-# Usage: install-packages.sh {build|lint|package|instrumentation}...
+# Usage: install-packages.sh {build|test|lint|package|instrumentation}...
 set -euo pipefail
 
 # Only the previous release, which the tests build, needs liburing-dev.
@@ -9,6 +9,7 @@ declare -A packages_by_group=(
            libexpected-dev libfmt-dev libgmock-dev libgtest-dev libisal-dev libsodium-dev
            libspdlog-dev nlohmann-json3-dev jq
            libblkid-dev liburing-dev git xz-utils"
+  [test]="gcc libc6-dev liblmdb-dev python3"
   [lint]="clang-format-19 clang-tidy-19 python3 shellcheck"
   [package]="binutils dpkg-dev file rpm"
   [instrumentation]="libclang-rt-19-dev llvm-19"

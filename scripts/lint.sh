@@ -6,7 +6,7 @@ cd "$(dirname "$0")/.."
 
 readonly build_directory=$1 job_count=$2
 
-shellcheck .ci/run scripts/*.sh scripts/*/*.sh packaging/sbin/* examples/*/*.sh
+shellcheck .ci/run scripts/*.sh scripts/*/*.sh packaging/sbin/* examples/*/*.sh tests/scenarios/*.sh
 
 # Debian 12 has no ruff.
 if ! command -v ruff >/dev/null || ! command -v mypy >/dev/null; then
@@ -14,8 +14,8 @@ if ! command -v ruff >/dev/null || ! command -v mypy >/dev/null; then
     micromamba create --quiet --yes --prefix "$PWD/build/python-tools" --channel conda-forge ruff mypy
   PATH=$PWD/build/python-tools/bin:$PATH
 fi
-ruff check --no-cache --line-length 100 --select E,F,W,B,I,N,ANN scripts
-ruff format --no-cache --line-length 100 --diff scripts
+ruff check --no-cache --line-length 100 --select E,F,W,B,I,N,ANN scripts tests
+ruff format --no-cache --line-length 100 --diff scripts tests
 mypy --strict --cache-dir /dev/null scripts/*.py
 
 scripts/check-layers.py

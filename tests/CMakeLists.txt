@@ -41,6 +41,12 @@ if(ROLLFS_SANITIZERS MATCHES fuzzer-no-link)
   target_link_options(rollfs_fuzzer PRIVATE -fsanitize=fuzzer)
 endif()
 
+add_release(1.1.1)
+add_release(1.2.0)
+
+add_scenarios(regressions)
+add_scenarios(known_issues --expect-failure)
+
 add_test_program(mount rollfs_cluster rollfs_fuse)
 target_compile_definitions(mount_test PRIVATE ROLLFS_EXECUTABLE="$<TARGET_FILE:rollfs>")
 add_executable(fake_successor mount/fake_successor/main.cpp)

@@ -1,0 +1,120 @@
+"""A repair that is interrupted in its first check leaves an inconsistent volume that nodes can mount.
+
+A crashed node's log has one damaged entry, so no node can mount. The repair applies the other entries
+and closes the log before it marks the superblock. After SIGINT in between, a mount succeeds, and the
+node allocates blocks twice, so new files overwrite an existing one.
+--control lets the repair finish.
+"""
+
+import os
+import signal
+import struct
+import subprocess
+import sys
+import time
+
+from fault_cluster import BINARY, MIB, Cluster, exit_with_verdict, read_file, run_rollfs, write_file
+
+IS_CONTROL = "--control" in sys.argv
+LOG_OFFSET, BITMAP_TYPE, FILE_COUNT = 2 * MIB, 6, 200
+
+
+def list_bitmap_entries(stripe):
+    """Returns the ring positions of the entries of log 0 that update a bitmap (docs/disk-format.md)."""
+    ring, position, bitmap_positions = os.pread(stripe, MIB - 4096, LOG_OFFSET + 4096), 0, []
+    while entry_size := struct.unpack_from("<I", ring, position + 4)[0]:
+        update_position = position + 52
+        for _ in range(struct.unpack_from("<I", ring, position + 44)[0]):
+            update_type, payload_size = struct.unpack_from("<HH", ring, update_position + 16)
+            bitmap_positions += [position] * (update_type == BITMAP_TYPE)
+            update_position += 20 + payload_size
+        position += -(-entry_size // 512) * 512
+    return bitmap_positions
+
+
+def write_until_refill(cluster, stripe):
+    """Writes until the node has refilled its block pool, and a later log entry confirms that one."""
+    write_file(cluster.get_path(0, "first"), b"data")
+    initial_count = len(list_bitmap_entries(stripe))
+    while len(list_bitmap_entries(stripe)) == initial_count:
+        write_file(cluster.get_path(0, "large"), bytes(MIB), "ab")
+    for _ in range(2):
+        write_file(cluster.get_path(0, "large"), bytes(MIB), "ab")
+
+
+def repair_image(image_directory, stripe):
+    """Returns the exit status. The latency of 50 ms stands for the check of a large volume."""
+    server = subprocess.Popen(
+        [
+            BINARY,
+            "disk",
+            "serve",
+            image_directory,
+            "--size",
+            "1G",
+            "--listen",
+            "127.0.0.1:0",
+            "--latency",
+            "50ms",
+        ],
+        stdout=subprocess.PIPE,
+        text=True,
+    )
+    try:
+        open_header = os.pread(stripe, 512, LOG_OFFSET)
+        repair = subprocess.Popen(
+            [BINARY, "fsck", server.stdout.readline().split()[-1], "--repair"],
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+        )
+        while repair.poll() is None and os.pread(stripe, 512, LOG_OFFSET) == open_header:
+            time.sleep(0.005)
+        if not IS_CONTROL:
+            repair.send_signal(signal.SIGINT)
+        return repair.wait(100)
+    finally:
+        server.terminate()
+        server.wait()
+
+
+def make_content(index):
+    return f"frame-{index}".encode().ljust(16) * 16384
+
+
+def run_scenario():
+    with Cluster(1) as cluster:
+        directory = cluster.directory
+        process_group = os.getpgid(cluster.wait_until_healthy()[0]["pid"])
+        with open(f"{directory}/image/stripe-00", "r+b") as stripe:
+            write_until_refill(cluster, stripe.fileno())
+            os.killpg(process_group, signal.SIGKILL)
+            run_rollfs("cluster", "down", directory)
+            position = list_bitmap_entries(stripe.fileno())[-1]
+            os.pwrite(stripe.fileno(), b"damaged!", LOG_OFFSET + 4096 + position + 100)
+            assert "bad checksum" in run_rollfs("cluster", "fsck", directory, check=False).stdout
+            repair_status = repair_image(f"{directory}/image", stripe.fileno())
+
+        if (mount := run_rollfs("cluster", "up", directory, "--nodes", 1, check=False)).returncode:
+            assert repair_status != 0, "the mount failed after a complete repair"
+            print(
+                "expected a refused mount or 0 foreign bytes, actual:",
+                mount.stderr.splitlines()[-1],
+            )
+            return 0
+        for index in range(FILE_COUNT):
+            write_file(cluster.get_path(0, f"frame-{index}"), make_content(index))
+        run_rollfs("cluster", "down", directory)
+        run_rollfs("cluster", "up", directory, "--nodes", 1)
+        foreign_size = read_file(cluster.get_path(0, "large")).count(b"frame-") * 16
+    print(
+        f"repair status {repair_status}; final fsck:", cluster.fsck_result.stderr.strip() or "clean"
+    )
+    print(
+        f"expected a refused mount or 0 foreign bytes in the fsynced file, actual: mounted, {foreign_size}"
+    )
+    return 1 if foreign_size or cluster.fsck_result.returncode else 0
+
+
+if __name__ == "__main__":
+    exit_with_verdict(run_scenario)

@@ -1,0 +1,54 @@
+"""After a lasting O_RDWR create among scratch files has returned, another node sees the old time of the directory.
+
+--control creates the file with O_WRONLY.
+"""
+
+import multiprocessing
+import os
+import sys
+import time
+
+from fault_cluster import Cluster, exit_with_verdict
+
+IS_CONTROL = "--control" in sys.argv
+TRIAL_COUNT = 5
+
+
+def use_scratch_files(directory, file_count):
+    for index in range(file_count):
+        path = f"{directory}/{os.getpid()}-{index}"
+        descriptor = os.open(path, os.O_CREAT | os.O_EXCL | os.O_RDWR)
+        os.unlink(path)
+        os.close(descriptor)
+
+
+def run_test():
+    with Cluster(2) as cluster:
+        directories, stale_count = [cluster.get_path(node, "scratch") for node in range(2)], 0
+        os.mkdir(directories[0])
+        jobs = [
+            multiprocessing.Process(target=use_scratch_files, args=(directory, 500))
+            for directory in directories
+        ]
+        for job in jobs:
+            job.start()
+        for job in jobs:
+            job.join(60)
+        for trial in range(TRIAL_COUNT):
+            use_scratch_files(directories[1], 20)
+            time.sleep(2)
+            old_time = os.stat(directories[0]).st_mtime_ns
+            descriptor = os.open(
+                f"{directories[1]}/lasting{trial}",
+                os.O_CREAT | os.O_EXCL | (os.O_WRONLY if IS_CONTROL else os.O_RDWR),
+            )
+            stale_count += os.stat(directories[0]).st_mtime_ns == old_time
+            os.close(descriptor)
+    print(
+        f"unchanged directory times after {TRIAL_COUNT} creates: expected 0, actual {stale_count}"
+    )
+    return int(stale_count > 0)
+
+
+if __name__ == "__main__":
+    exit_with_verdict(run_test)

@@ -1,0 +1,40 @@
+"""Shows that under protocol 1.1 sendfile() reports the end of a file before another node's fsynced append.
+
+There is no fault. --control stays at protocol 1.2.
+"""
+
+import errno
+import os
+import sys
+
+from fault_cluster import (
+    MIB,
+    Cluster,
+    exit_with_verdict,
+    run_rollfs,
+    write_file,
+)
+
+
+def main():
+    with Cluster(2) as cluster:
+        if "--control" not in sys.argv:
+            run_rollfs("upgrade", "rollback", cluster.get_path(0))
+        write_file(cluster.get_path(0, "log"), bytes(1000))
+        with open(cluster.get_path(1, "log"), "rb") as source:
+            write_file(cluster.get_path(0, "log"), bytes(1000), "ab")
+            target, size = os.memfd_create("copy"), 0
+            try:
+                while count := os.sendfile(target, source.fileno(), size, MIB):
+                    size += count
+            except OSError as error:
+                print(
+                    f"bytes copied: expected=2000 or an error actual={errno.errorcode[error.errno]}"
+                )
+                return 0
+    print(f"bytes copied: expected=2000 or an error actual={size}")
+    return int(size != 2000)
+
+
+if __name__ == "__main__":
+    exit_with_verdict(main)

@@ -1,0 +1,32 @@
+"""`thaw` succeeds after its own freeze has timed out, if another operator has frozen the volume since.
+
+Operator A's freeze expires before its copy is taken, and the volume changes. Operator B then freezes.
+A's `thaw` exits with 0, so A takes its copy for a frozen one, and it also ends B's freeze.
+--control omits operator B.
+"""
+
+import sys
+import time
+
+from fault_cluster import Cluster, exit_with_verdict, run_rollfs, write_file
+
+IS_CONTROL = "--control" in sys.argv
+
+
+def run_scenario():
+    with Cluster(2) as cluster:
+        run_rollfs("freeze", cluster.get_path(0), "--timeout", "3s")
+        write_file(cluster.get_path(1, "file"), b"changed")  # Waits for the timeout.
+        if not IS_CONTROL:
+            time.sleep(1)
+            run_rollfs("freeze", cluster.get_path(1), check=False)
+        thaw = run_rollfs("thaw", cluster.get_path(0), check=False)
+        run_rollfs("thaw", cluster.get_path(1), check=False)
+    print(
+        f"expected a failure of the thaw after the expired freeze, actual status {thaw.returncode}"
+    )
+    return 0 if thaw.returncode else 1
+
+
+if __name__ == "__main__":
+    exit_with_verdict(run_scenario)
