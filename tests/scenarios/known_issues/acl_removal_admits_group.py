@@ -6,6 +6,7 @@ open(O_RDWR) on node 1 while root runs the equivalent of `setfacl -b` once per f
 --control removes the ACLs while no open() runs.
 """
 
+import ctypes
 import multiprocessing
 import os
 import struct
@@ -19,7 +20,7 @@ FILE_COUNT, GROUP_ID, ACL_NAME = 200, 5000, "system.posix_acl_access"
 USER_OBJ, USER, GROUP_OBJ, MASK, OTHER, NO_ID = 1, 2, 4, 16, 32, 0xFFFFFFFF
 
 
-def encode_acl(*entries):
+def encode_acl(*entries: tuple[int, int, int]) -> bytes:
     return struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *entry) for entry in entries)
 
 
@@ -33,7 +34,7 @@ EXTENDED_ACL = encode_acl(
 MINIMAL_ACL = encode_acl((USER_OBJ, 6, NO_ID), (GROUP_OBJ, 0, NO_ID), (OTHER, 0, NO_ID))
 
 
-def retry_open(directory, file_index, refusal_count):
+def retry_open(directory: str, file_index: ctypes.c_int, refusal_count: ctypes.c_long) -> None:
     os.setgroups([])
     os.setgid(GROUP_ID)
     os.setuid(4002)
@@ -45,7 +46,7 @@ def retry_open(directory, file_index, refusal_count):
             refusal_count.value += 1
 
 
-def count_overwritten_files(owner_directory, user_directory):
+def count_overwritten_files(owner_directory: str, user_directory: str) -> int:
     paths = [f"{owner_directory}/{index}" for index in range(FILE_COUNT)]
     for path in paths:
         write_file(path, b"protected")
@@ -71,7 +72,7 @@ def count_overwritten_files(owner_directory, user_directory):
     return sum(read_file(path) != b"protected" for path in paths)
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2, arguments=("--acl",)) as cluster:
         os.chmod(cluster.directory, 0o755)
         os.mkdir(cluster.get_path(0, "project"), 0o755)

@@ -1,4 +1,5 @@
-"""Shows that the file position after an O_APPEND write is not the end of its record while other nodes append.
+"""Shows that the file position after an O_APPEND write is not the end of its record while other
+nodes append.
 
 There is no fault. --control runs all workers on one node.
 """
@@ -11,7 +12,7 @@ import sys
 from fault_cluster import Cluster, exit_with_verdict, read_file
 
 
-def append_records(path):
+def append_records(path: str) -> list:
     with open(path, "ab", buffering=0) as file:
         return [
             (record, file.write(record) and file.tell())
@@ -19,7 +20,7 @@ def append_records(path):
         ]
 
 
-def main():
+def main() -> int:
     with Cluster(4) as cluster:
         paths = [
             cluster.get_path(0 if "--control" in sys.argv else node, "log") for node in range(4)

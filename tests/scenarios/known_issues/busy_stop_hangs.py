@@ -11,6 +11,8 @@ import select
 import signal
 import sys
 import time
+from collections.abc import Callable
+from multiprocessing.synchronize import Event
 
 from fault_cluster import Cluster, exit_with_verdict, get_time, read_file
 
@@ -22,7 +24,7 @@ MAX_STOP_DURATION = 30
 TIMEOUT = 60
 
 
-def hold_files(directory, ready, finished):
+def hold_files(directory: str, ready: Event, finished: Event) -> None:
     descriptors = [
         os.open(f"{directory}/{index}", os.O_CREAT | os.O_RDONLY) for index in range(FILE_COUNT)
     ]
@@ -33,24 +35,24 @@ def hold_files(directory, ready, finished):
     finished.wait()
 
 
-def touch_files(directory, first_index, started):
+def touch_files(directory: str, first_index: int, started: Event) -> None:
     for index in range(first_index, FILE_COUNT, WRITER_COUNT):
         os.utime(f"{directory}/{index}")
         started.set()
 
 
-def start_process(function, *arguments):
+def start_process(function: Callable[..., object], *arguments: object) -> multiprocessing.Process:
     process = multiprocessing.Process(target=function, args=arguments, daemon=True)
     process.start()
     return process
 
 
-def wait_for_event(event):
+def wait_for_event(event: Event) -> None:
     if not event.wait(TIMEOUT):
         raise RuntimeError(f"a child process made no progress within TIMEOUT={TIMEOUT} s")
 
 
-def terminate_daemon(pid):
+def terminate_daemon(pid: int) -> float:
     """Returns the seconds from SIGTERM until the process `pid` exits, at most 2 * TIMEOUT."""
     descriptor, start_time = os.pidfd_open(pid), get_time()
     os.kill(pid, signal.SIGTERM)
@@ -59,7 +61,7 @@ def terminate_daemon(pid):
     return get_time() - start_time
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(3, arguments=["--network-rtt", "10ms"]) as cluster:
         for round_index in range(ROUND_COUNT):
             name, daemon_pid = f"round{round_index}", cluster.wait_until_healthy()[0]["pid"]
@@ -86,7 +88,8 @@ def run_test():
             cluster.control_node(0, "stop")  # Waits for the supervisor.
             cluster.control_node(0, "start")
     print(
-        f"round {round_index}: expected an exit within {MAX_STOP_DURATION} s of SIGTERM, actual {duration:.1f} s"
+        f"round {round_index}: expected an exit within {MAX_STOP_DURATION} s of SIGTERM, "
+        f"actual {duration:.1f} s"
     )
     return 1 if duration > MAX_STOP_DURATION else 0
 

@@ -11,14 +11,14 @@ import sys
 from fault_cluster import Cluster, exit_with_verdict, write_file
 
 
-def get_mode_after_chown(path):
+def get_mode_after_chown(path: str) -> str:
     write_file(path, b"program")
     os.chmod(path, 0o6755)
     os.chown(path, os.getuid() if "--control" in sys.argv else -1, -1)
     return oct(stat.S_IMODE(os.stat(path).st_mode))
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(1) as cluster:
         expected = get_mode_after_chown(f"{cluster.directory}/local_file")
         actual = get_mode_after_chown(cluster.get_path(0, "file"))

@@ -10,19 +10,20 @@ import os
 import sys
 import threading
 import time
+from multiprocessing.synchronize import Event
 
 from fault_cluster import MIB, Cluster, exit_with_verdict, write_file
 
 IS_CONTROL = "--control" in sys.argv
 
 
-def hold_file(path, event):
+def hold_file(path: str, event: Event) -> None:
     with open(path, "rb"):
         event.set()
         time.sleep(60)
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster:
         write_file(cluster.get_path(1, "file"), bytes(MIB))
         event = multiprocessing.Event()
@@ -49,7 +50,8 @@ def run_test():
         holder.kill()
     report = json.loads(cluster.fsck_result.stdout)
     print(
-        f"fsck with was_shut_down_cleanly={report['was_shut_down_cleanly']}: expected no problem, actual {report['problems']}"
+        f"fsck with was_shut_down_cleanly={report['was_shut_down_cleanly']}: expected no problem, "
+        f"actual {report['problems']}"
     )
     return int(bool(report["problems"]))
 

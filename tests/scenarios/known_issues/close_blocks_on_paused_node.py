@@ -1,4 +1,5 @@
-"""While its daemon is stopped, close of a read-only descriptor without locks blocks, and SIGKILL does not end it.
+"""While its daemon is stopped, close of a read-only descriptor without locks blocks, and SIGKILL
+does not end it.
 
 --control omits the pause.
 """
@@ -6,6 +7,7 @@
 import multiprocessing
 import os
 import sys
+from multiprocessing.synchronize import Barrier
 
 from fault_cluster import Cluster, exit_with_verdict, write_file
 
@@ -13,14 +15,14 @@ IS_CONTROL = "--control" in sys.argv
 TIMEOUT = 40
 
 
-def close_file(path, barrier):
+def close_file(path: str, barrier: Barrier) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     barrier.wait(30)
     barrier.wait(30)
     os.close(descriptor)
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster:
         write_file(cluster.get_path(0, "file"), b"data")
         barrier = multiprocessing.Barrier(2)

@@ -14,19 +14,22 @@ from fault_cluster import BINARY, Cluster, exit_with_verdict, get_time, write_fi
 FREEZE_SECONDS, SETUP_FAILURE = 10, 99
 
 
-def is_write_blocked(cluster):
+def is_write_blocked(cluster: Cluster) -> bool:
     start_time = get_time()
     write_file(cluster.get_path(0, "file"), b"data")
     return get_time() - start_time > FREEZE_SECONDS / 2
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(1) as production, Cluster(1) as test:
         path = production.get_path(0)
         if "--control" in sys.argv:
             path = f"{production.directory}/unused"
             os.mkdir(path)
-        script = f'mount --bind "$1" "$2" || exit {SETUP_FAILURE}; "$0" freeze "$2" --timeout {FREEZE_SECONDS}s'
+        script = (
+            f'mount --bind "$1" "$2" || exit {SETUP_FAILURE}; '
+            f'"$0" freeze "$2" --timeout {FREEZE_SECONDS}s'
+        )
         status = subprocess.run(
             ["unshare", "--mount", "sh", "-c", script, BINARY, test.get_path(0), path], timeout=60
         ).returncode

@@ -1,6 +1,8 @@
-"""Shows that concurrent RWF_APPEND writes of several nodes overwrite fsynced records under protocol 1.2.
+"""Shows that concurrent RWF_APPEND writes of several nodes overwrite fsynced records under protocol
+1.2.
 
-Each worker opens the log, appends one record, fsyncs and closes. There is no fault. --control uses O_APPEND instead.
+Each worker opens the log, appends one record, fsyncs and closes. There is no fault. --control uses
+O_APPEND instead.
 """
 
 import multiprocessing
@@ -11,7 +13,7 @@ import sys
 from fault_cluster import Cluster, exit_with_verdict, read_file, write_file
 
 
-def append_records(path):
+def append_records(path: str) -> list:
     records, is_control = (
         [b"%08d %06d\n" % (os.getpid(), index) for index in range(500)],
         "--control" in sys.argv,
@@ -24,7 +26,7 @@ def append_records(path):
     return records
 
 
-def main():
+def main() -> int:
     with Cluster(4) as cluster:
         write_file(cluster.get_path(0, "log"), b"")
         with multiprocessing.Pool(4, signal.signal, (signal.SIGTERM, signal.SIG_DFL)) as pool:

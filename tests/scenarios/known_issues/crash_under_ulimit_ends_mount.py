@@ -14,7 +14,7 @@ from fault_cluster import BINARY, MIB, Cluster, exit_with_verdict, write_file
 IS_CONTROL = "--control" in sys.argv
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster:
         cluster.control_node(1, "stop")
         prefix = [] if IS_CONTROL else ["prlimit", f"--fsize={4096 * MIB}"]
@@ -30,7 +30,8 @@ def run_test():
             ["cat", cluster.get_path(1, "file")], capture_output=True, timeout=100
         )
     print(
-        f"read 15 s after the crash: expected b'data', actual {result.stdout or result.stderr[-40:]}"
+        "read 15 s after the crash: expected b'data', "
+        f"actual {result.stdout or result.stderr[-40:]}"
     )
     return int(result.stdout != b"data")
 

@@ -16,7 +16,7 @@ from fault_cluster import BINARY, Cluster, exit_with_verdict, get_time
 CALL_TIMEOUT = 100
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(3, arguments=["--disk-latency", "100ms"]) as cluster:
         statuses = cluster.wait_until_healthy()
         node = [status["is_coordinator"] for status in statuses].index(False)

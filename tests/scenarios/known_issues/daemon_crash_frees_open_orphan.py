@@ -1,12 +1,15 @@
-"""Shows that a daemon crash frees an fsynced, unlinked file that a running process of that node has open.
+"""Shows that a daemon crash frees an fsynced, unlinked file that a running process of that node has
+open.
 
-The mount, the supervisor and the process survive, and the node rejoins within 5 s. --control omits the crash.
+The mount, the supervisor and the process survive, and the node rejoins within 5 s. --control omits
+the crash.
 """
 
 import errno
 import multiprocessing
 import os
 import sys
+from multiprocessing.connection import Connection
 
 from fault_cluster import (
     Cluster,
@@ -14,7 +17,7 @@ from fault_cluster import (
 )
 
 
-def hold_orphan(path, connection):
+def hold_orphan(path: str, connection: Connection) -> None:
     descriptor = os.open(path, os.O_RDWR | os.O_CREAT)
     os.unlink(path)
     os.write(descriptor, b"data")
@@ -27,7 +30,7 @@ def hold_orphan(path, connection):
         connection.send(errno.errorcode[error.errno])
 
 
-def main():
+def main() -> int:
     with Cluster(3) as cluster:
         connection, child_connection = multiprocessing.Pipe()
         holder = multiprocessing.Process(

@@ -1,6 +1,7 @@
 """One damaged bit in the last log entry of a crashed node silently undoes an fsynced write.
 
-The read on the surviving node must return the data or fail (FSCK-1, FSCK-3). --control leaves the log intact.
+The read on the surviving node must return the data or fail (FSCK-1, FSCK-3). --control leaves the
+log intact.
 """
 
 import os
@@ -9,6 +10,7 @@ import struct
 import subprocess
 import sys
 import time
+from typing import BinaryIO
 
 from fault_cluster import MIB, Cluster, exit_with_verdict, write_file
 
@@ -16,7 +18,7 @@ IS_CONTROL = "--control" in sys.argv
 RING_OFFSET, SECTOR_SIZE = 2 * MIB + 4096, 512
 
 
-def find_last_entry(stripe):
+def find_last_entry(stripe: BinaryIO) -> int:
     """Returns the disk offset of the last entry of log 0, whose ring has not wrapped."""
     offset, last_offset = RING_OFFSET, None
     while entry_size := struct.unpack("<I", os.pread(stripe, 4, offset + 4))[0]:
@@ -24,7 +26,7 @@ def find_last_entry(stripe):
     return last_offset
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster, open(f"{cluster.directory}/image/stripe-00", "r+b") as stripe:
         statuses = cluster.wait_until_healthy()
         writer = next(node for node, status in enumerate(statuses) if status["node_id"] == 0)

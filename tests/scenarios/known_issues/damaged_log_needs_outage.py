@@ -1,4 +1,5 @@
-"""One damaged bit in a crashed node's log makes its intact files unreadable until every node has unmounted.
+"""One damaged bit in a crashed node's log makes its intact files unreadable until every node has
+unmounted.
 
 The damaged entry belongs to another file. --control leaves the log intact.
 """
@@ -9,6 +10,7 @@ import struct
 import subprocess
 import sys
 import time
+from typing import BinaryIO
 
 from fault_cluster import MIB, Cluster, exit_with_verdict, read_file, run_rollfs, write_file
 
@@ -16,14 +18,14 @@ IS_CONTROL = "--control" in sys.argv
 RING_OFFSET, SECTOR_SIZE = 2 * MIB + 4096, 512
 
 
-def find_log_end(stripe):
+def find_log_end(stripe: BinaryIO) -> int:
     offset = RING_OFFSET
     while entry_size := struct.unpack("<I", os.pread(stripe, 4, offset + 4))[0]:
         offset += -(-entry_size // SECTOR_SIZE) * SECTOR_SIZE
     return offset
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster, open(f"{cluster.directory}/image/stripe-00", "r+b") as stripe:
         statuses = cluster.wait_until_healthy()
         writer = next(node for node, status in enumerate(statuses) if status["node_id"] == 0)
@@ -43,7 +45,8 @@ def run_test():
             ["cat", cluster.get_path(1 - writer, "asset")], capture_output=True, timeout=100
         )
     print(
-        f"read of an old file: expected b'data', actual {result.stdout or result.stderr[-20:]}; online repair: {repair.stderr.strip()!r}"
+        "read of an old file: expected b'data', "
+        f"actual {result.stdout or result.stderr[-20:]}; online repair: {repair.stderr.strip()!r}"
     )
     return int(result.stdout != b"data")
 

@@ -23,7 +23,7 @@ FILE_COUNT = 5
 VIEW_MAGIC, VIEW_EPOCH_OFFSET, VIEW_BODY_OFFSET = b"ROLLVIEW", 24, 48
 
 
-def damage_newest_view(cluster):
+def damage_newest_view(cluster: Cluster) -> None:
     with open(f"{cluster.directory}/image/stripe-00", "r+b", buffering=0) as stripe:
         chunk = stripe.read(4 * MIB)
         offsets = [
@@ -37,14 +37,14 @@ def damage_newest_view(cluster):
         os.pwrite(stripe.fileno(), bytes([chunk[offset] ^ 1]), offset)
 
 
-def read_or_describe_error(path):
+def read_or_describe_error(path: str) -> str:
     try:
         return read_file(path).decode()
     except OSError as error:
         return errno.errorcode[error.errno]
 
 
-def run_scenario(cluster):
+def run_scenario(cluster: Cluster) -> int:
     cluster.control_node(1, "stop")
     cluster.control_node(1, "start")
     statuses = cluster.wait_until_healthy()
@@ -63,7 +63,7 @@ def run_scenario(cluster):
     ]
 
 
-def main():
+def main() -> int:
     try:
         with Cluster(2) as cluster:
             contents = run_scenario(cluster)

@@ -16,13 +16,15 @@ IS_CONTROL = "--control" in sys.argv
 SIZE, READ_COUNT = MIB // 2, 250
 
 
-def poll_file(path):
+def poll_file(path: str) -> None:
     while True:
         os.stat(path)
         time.sleep(0.002)
 
 
-def count_lost_reads(source_path, source_flags, target_path, remote_path):
+def count_lost_reads(
+    source_path: str, source_flags: int, target_path: str, remote_path: str
+) -> int:
     """Counts the reads that succeed, as does their fsync, but whose data is not in the target."""
     write_file(source_path, b"".join(bytes([index + 1]) * SIZE for index in range(READ_COUNT)))
     write_file(target_path, bytes(SIZE))
@@ -45,7 +47,7 @@ def count_lost_reads(source_path, source_flags, target_path, remote_path):
     return loss_count
 
 
-def run_test():
+def run_test() -> int:
     source_path = f"/var/tmp/rollfs-direct-source-{os.getpid()}"
     with Cluster(2) as cluster:
         try:

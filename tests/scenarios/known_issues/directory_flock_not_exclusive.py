@@ -16,7 +16,7 @@ from fault_cluster import (
 IS_CONTROL = "--control" in sys.argv
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster:
         (os.mknod if IS_CONTROL else os.mkdir)(cluster.get_path(0, "lock"))
         descriptors, holder_count = (

@@ -1,6 +1,8 @@
-"""Shows that rename() of a directory fails with ESTALE while other nodes rename it, without any fault.
+"""Shows that rename() of a directory fails with ESTALE while other nodes rename it, without any
+fault.
 
-Four workers move one directory among three parents, for up to 150 s. --control runs all workers on one node, for 20 s.
+Four workers move one directory among three parents, for up to 150 s. --control runs all workers on
+one node, for 20 s.
 """
 
 import errno
@@ -8,6 +10,7 @@ import multiprocessing
 import os
 import random
 import sys
+from multiprocessing.sharedctypes import Synchronized
 
 from fault_cluster import (
     Cluster,
@@ -18,7 +21,9 @@ from fault_cluster import (
 PARENTS = ["queued", "running", "running/held"]
 
 
-def move_directory(root, deadline, call_count, error_count):
+def move_directory(
+    root: str, deadline: float, call_count: Synchronized, error_count: Synchronized
+) -> None:
     random.seed()
     while get_time() < deadline and error_count.value < 3:
         source, target = random.sample(PARENTS, 2)
@@ -31,7 +36,7 @@ def move_directory(root, deadline, call_count, error_count):
                 error_count.value += error.errno == errno.ESTALE
 
 
-def main():
+def main() -> int:
     is_control, call_count, error_count = (
         "--control" in sys.argv,
         multiprocessing.Value("i"),

@@ -1,8 +1,9 @@
-"""An outage of the whole disk that lasts 1.5 s and fails commands with EIO evicts every writing node.
+"""An outage of the whole disk that lasts 1.5 s and fails commands with EIO evicts every writing
+node.
 
 Each node appends to its own file and holds an unlinked scratch file open. The calls must wait for
-the disk. Instead they fail, the nodes lose their membership, and the scratch files become
-unusable. The control pauses the disk for the same time.
+the disk. Instead they fail, the nodes lose their membership, and the scratch files become unusable.
+The control pauses the disk for the same time.
 """
 
 import errno
@@ -11,6 +12,8 @@ import os
 import sys
 import time
 from collections import Counter
+from multiprocessing.queues import Queue
+from multiprocessing.synchronize import Event, Semaphore
 
 from fault_cluster import KIB, Cluster, exit_with_verdict
 
@@ -18,7 +21,9 @@ NODE_COUNT, OUTAGE_MILLISECONDS = 3, 1500
 context = multiprocessing.get_context("fork")
 
 
-def run_job(cluster, node, started, is_stopping, results):
+def run_job(
+    cluster: Cluster, node: int, started: Semaphore, is_stopping: Event, results: Queue
+) -> None:
     errors = Counter()
     log = os.open(cluster.get_path(node, f"log-{node}"), os.O_WRONLY | os.O_CREAT | os.O_APPEND)
     scratch = os.open(cluster.get_path(node, f"scratch-{node}"), os.O_RDWR | os.O_CREAT)
@@ -39,7 +44,7 @@ def run_job(cluster, node, started, is_stopping, results):
     results.put(errors)
 
 
-def run_scenario(cluster):
+def run_scenario(cluster: Cluster) -> int:
     cluster.wait_until_healthy()
     started, is_stopping, results = context.Semaphore(0), context.Event(), context.Queue()
     for node in range(NODE_COUNT):
@@ -62,7 +67,7 @@ def run_scenario(cluster):
     return rejoin_count, sum((results.get(timeout=60) for _ in range(NODE_COUNT)), Counter())
 
 
-def main():
+def main() -> int:
     try:
         with Cluster(NODE_COUNT) as cluster:
             rejoin_count, errors = run_scenario(cluster)

@@ -1,6 +1,8 @@
-"""Shows that 2 s of I/O errors of the whole disk free the fsynced, unlinked files that running nodes have open.
+"""Shows that 2 s of I/O errors of the whole disk free the fsynced, unlinked files that running
+nodes have open.
 
-Each node holds such a file and keeps writing another. No process or link fails. --control pauses the disk for 2 s instead.
+Each node holds such a file and keeps writing another. No process or link fails. --control pauses
+the disk for 2 s instead.
 """
 
 import contextlib
@@ -9,6 +11,7 @@ import multiprocessing
 import os
 import sys
 import time
+from multiprocessing.connection import Connection
 
 from fault_cluster import (
     Cluster,
@@ -17,7 +20,7 @@ from fault_cluster import (
 )
 
 
-def hold_orphan(path, connection):
+def hold_orphan(path: str, connection: Connection) -> None:
     descriptor = os.open(path, os.O_RDWR | os.O_CREAT)
     os.unlink(path)
     os.write(descriptor, b"data")
@@ -32,7 +35,7 @@ def hold_orphan(path, connection):
         connection.send(errno.errorcode[error.errno])
 
 
-def main():
+def main() -> int:
     with Cluster(3) as cluster:
         connections = []
         for node in range(3):

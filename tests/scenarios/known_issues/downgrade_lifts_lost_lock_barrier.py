@@ -1,4 +1,5 @@
-"""After a live return to the previous release, a process that lost its flock overwrites the new holder's fsynced data.
+"""After a live return to the previous release, a process that lost its flock overwrites the new
+holder's fsynced data.
 
 A refusal of that return is accepted. --control replaces the daemon with ROLLFS_BINARY instead.
 """
@@ -9,6 +10,7 @@ import multiprocessing
 import os
 import sys
 import time
+from multiprocessing.synchronize import Barrier
 
 from fault_cluster import (
     BINARY,
@@ -22,7 +24,7 @@ from fault_cluster import (
 IS_CONTROL = "--control" in sys.argv
 
 
-def write_under_lock(directory, barrier):
+def write_under_lock(directory: str, barrier: Barrier) -> None:
     fcntl.flock(os.open(f"{directory}/lock", os.O_CREAT | os.O_WRONLY), fcntl.LOCK_EX)
     barrier.wait(60)
     barrier.wait(150)
@@ -30,7 +32,7 @@ def write_under_lock(directory, barrier):
         write_file(f"{directory}/result", b"former holder")
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(3) as cluster:
         run_rollfs("upgrade", "rollback", cluster.get_path(0))
         barrier = multiprocessing.Barrier(2)

@@ -1,7 +1,9 @@
-"""After a node is killed, writes on healthy nodes fail with ENOSPC although statfs shows free space.
+"""After a node is killed, writes on healthy nodes fail with ENOSPC although statfs shows free
+space.
 
 Node 1 removes a file of 8 MiB from a full volume, and is killed 3 s later. Three other nodes then
-write 64 KiB each. The writes may stall, but must not fail (STALL-3, SPC-1). The control omits the kill.
+write 64 KiB each. The writes may stall, but must not fail (STALL-3, SPC-1). The control omits the
+kill.
 """
 
 import contextlib
@@ -10,6 +12,7 @@ import os
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from typing import BinaryIO
 
 from fault_cluster import KIB, MIB, Cluster, exit_with_verdict, write_file
 
@@ -17,12 +20,12 @@ IS_CONTROL = "--control" in sys.argv
 WRITER_NODES = (0, 2, 3)
 
 
-def get_free_size(path):
+def get_free_size(path: str) -> int:
     usage = os.statvfs(path)
     return usage.f_bavail * usage.f_frsize
 
 
-def try_write(file, size):
+def try_write(file: BinaryIO, size: int) -> str:
     try:
         file.write(b"x" * size)
         return "ok"
@@ -30,7 +33,7 @@ def try_write(file, size):
         return errno.errorcode[error.errno]
 
 
-def fill_volume(path):
+def fill_volume(path: str) -> None:
     with open(path, "ab", buffering=0) as file:
         time.sleep(0.5)  # statfs lags by about 0.1 s.
         os.posix_fallocate(file.fileno(), 0, get_free_size(path) - 2 * MIB)
@@ -39,7 +42,7 @@ def fill_volume(path):
                 pass
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(4, "2G") as cluster, contextlib.ExitStack() as stack:
         write_file(cluster.get_path(1, "removed"), b"r" * 8 * MIB)
         files = [

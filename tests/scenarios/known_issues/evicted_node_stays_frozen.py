@@ -15,7 +15,7 @@ IS_CONTROL = "--control" in sys.argv
 WRITE_TIMEOUT = 40
 
 
-def run_scenario():
+def run_scenario() -> int:
     with Cluster(3) as cluster:
         run_rollfs("freeze", cluster.get_path(0), "--timeout", "600s")
         cluster.control_node(2, "pause")
@@ -37,8 +37,10 @@ def run_scenario():
         run_rollfs("thaw", cluster.get_path(2), check=False)
 
     print(
-        f"expected a failed thaw or a create within {WRITE_TIMEOUT} s, actual thaw status {thaw.returncode}, "
-        f"remaining_freeze_ms={remaining_times}, touch status {touch.returncode} after {duration:.1f} s"
+        f"expected a failed thaw or a create within {WRITE_TIMEOUT} s, "
+        f"actual thaw status {thaw.returncode}, "
+        f"remaining_freeze_ms={remaining_times}, touch status {touch.returncode} after "
+        f"{duration:.1f} s"
     )
     return 1 if thaw.returncode == 0 and touch.returncode else 0
 

@@ -16,7 +16,7 @@ OPTIONS = "hard,cache_size=16M" + ("" if "--control" in sys.argv else ",export")
 PROCESS_COUNT, CREATE_COUNT, MAX_GROWTH_MIB = 8, 130000, 1.4 * 16
 
 
-def create_and_remove_files(directory, count):
+def create_and_remove_files(directory: str, count: int) -> None:
     os.mkdir(directory)
     for _ in range(count):
         os.close(os.open(f"{directory}/file", os.O_CREAT | os.O_WRONLY | os.O_EXCL))
@@ -24,7 +24,7 @@ def create_and_remove_files(directory, count):
     os.rmdir(directory)
 
 
-def measure_resident_mib(cluster, create_count):
+def measure_resident_mib(cluster: Cluster, create_count: int) -> float:
     with multiprocessing.Pool(PROCESS_COUNT) as pool:
         pool.starmap_async(
             create_and_remove_files,
@@ -38,7 +38,7 @@ def measure_resident_mib(cluster, create_count):
         return next(int(line.split()[1]) for line in lines if line.startswith("VmRSS")) / 1024
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(1, arguments=("--disk-latency", "0us", "-o", OPTIONS)) as cluster:
         start_mib = measure_resident_mib(cluster, 3000)
         growth_mib = measure_resident_mib(cluster, CREATE_COUNT) - start_mib

@@ -15,7 +15,7 @@ from fault_cluster import MIB, Cluster, exit_with_verdict, get_time, write_file
 FILE_COUNT, OUTAGE_SECONDS, RECLAIM_SECONDS = 8, 36, 75
 
 
-def wait_for_reclaim(cluster, timeout):
+def wait_for_reclaim(cluster: Cluster, timeout: float) -> int:
     """Returns the number of orphans that remain after `timeout` seconds."""
     deadline = get_time() + timeout
     while True:
@@ -25,7 +25,7 @@ def wait_for_reclaim(cluster, timeout):
             return orphan_count
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(3) as cluster, multiprocessing.Pool(FILE_COUNT) as pool:
         os.mkdir(cluster.get_path(1, "frames"))
         names = [f"frames/{index}" for index in range(FILE_COUNT)]

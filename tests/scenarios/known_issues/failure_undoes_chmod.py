@@ -1,6 +1,7 @@
 """Shows that other nodes see the old mode after a chmod() has returned, if its node then fails.
 
-Node 1 loses its disk just before the chmod(), and is killed after it. --control only kills it, 1 s after the chmod().
+Node 1 loses its disk just before the chmod(), and is killed after it. --control only kills it, 1 s
+after the chmod().
 """
 
 import multiprocessing
@@ -11,7 +12,7 @@ import time
 from fault_cluster import Cluster, exit_with_verdict, write_file
 
 
-def main():
+def main() -> int:
     with Cluster(3) as cluster:
         path = cluster.get_path(1, "secret")
         write_file(path, b"data")
@@ -26,7 +27,8 @@ def main():
         cluster.control_node(1, "kill")
         mode = os.stat(cluster.get_path(0, "secret")).st_mode & 0o777
     print(
-        f"mode on node 0: expected=600 if chmod has returned actual={mode:o} has_returned={has_returned}"
+        "mode on node 0: expected=600 if chmod has returned "
+        f"actual={mode:o} has_returned={has_returned}"
     )
     return int(has_returned and mode != 0o600)
 

@@ -1,4 +1,5 @@
-"""One fallocate of 4 KiB by an unprivileged user forbids the online rollback, even after the file is removed.
+"""One fallocate of 4 KiB by an unprivileged user forbids the online rollback, even after the file
+is removed.
 
 --control writes the 4 KiB instead.
 """
@@ -14,7 +15,7 @@ IS_CONTROL = "--control" in sys.argv
 USER_ID, TIMEOUT = 61001, 70
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster:
         os.chmod(cluster.get_path(0), 0o1777)
         path = cluster.get_path(1, "file")
@@ -34,7 +35,8 @@ def run_test():
             time.sleep(5)
         version = cluster.wait_until_healthy()[0]["protocol_version"]
     print(
-        f"protocol after the rollback of an empty volume: expected 1.1, actual {version} {result.stderr.strip()!r}"
+        "protocol after the rollback of an empty volume: expected 1.1, "
+        f"actual {version} {result.stderr.strip()!r}"
     )
     return int(version != "1.1")
 

@@ -1,8 +1,10 @@
-"""Shows that records vanish when two nodes extend one file, and one of them writes through a mapping.
+"""Shows that records vanish when two nodes extend one file, and one of them writes through a
+mapping.
 
 Each worker claims the next disjoint record. Those of node 1 write it with pwrite. Those of node 0
 reserve it with posix_fallocate and store it to a shared mapping, which another process of that node
-follows. All call fsync, and no fault is injected. The control sets the final size before they start.
+follows. All call fsync, and no fault is injected. The control sets the final size before they
+start.
 """
 
 import ctypes
@@ -12,6 +14,8 @@ import os
 import signal
 import sys
 import time
+from collections.abc import Callable, Iterator
+from multiprocessing.sharedctypes import Synchronized
 
 from fault_cluster import Cluster, exit_with_verdict, read_file, write_file
 
@@ -19,7 +23,7 @@ RECORD_SIZE, RECORD_COUNT, DURATION = 100, 600, 90
 RECORD, FILE_SIZE = b"r" * RECORD_SIZE, RECORD_SIZE * RECORD_COUNT
 
 
-def map_final_size(descriptor):
+def map_final_size(descriptor: int) -> int:
     """Calls libc, because the mmap module refuses a length beyond the end of the file."""
     function = ctypes.CDLL(None).mmap
     function.restype = ctypes.c_void_p
@@ -33,7 +37,7 @@ def map_final_size(descriptor):
     )
 
 
-def claim_offsets(next_offset):
+def claim_offsets(next_offset: Synchronized) -> Iterator[int]:
     while True:
         with next_offset.get_lock():
             offset = next_offset.value
@@ -43,12 +47,12 @@ def claim_offsets(next_offset):
         yield offset
 
 
-def write_records(descriptor, next_offset, stored_offset):
+def write_records(descriptor: int, next_offset: Synchronized, stored_offset: ctypes.c_long) -> None:
     for offset in claim_offsets(next_offset):
         os.pwrite(descriptor, RECORD, offset)
 
 
-def store_records(descriptor, next_offset, stored_offset):
+def store_records(descriptor: int, next_offset: Synchronized, stored_offset: ctypes.c_long) -> None:
     address = map_final_size(descriptor)
     for offset in claim_offsets(next_offset):
         os.posix_fallocate(descriptor, offset, RECORD_SIZE)
@@ -56,7 +60,9 @@ def store_records(descriptor, next_offset, stored_offset):
         stored_offset.value = offset
 
 
-def follow_records(descriptor, next_offset, stored_offset):
+def follow_records(
+    descriptor: int, next_offset: Synchronized, stored_offset: ctypes.c_long
+) -> None:
     address = map_final_size(descriptor)
     while next_offset.value < FILE_SIZE:
         if stored_offset.value > 0:
@@ -64,13 +70,13 @@ def follow_records(descriptor, next_offset, stored_offset):
         time.sleep(0.0001)
 
 
-def run_worker(function, path, *offsets):
+def run_worker(function: Callable[..., object], path: str, *offsets: object) -> None:
     with open(path, "r+b") as file:
         function(file.fileno(), *offsets)
         os.fsync(file.fileno())
 
 
-def count_zero_bytes(is_control):
+def count_zero_bytes(is_control: bool) -> int:
     jobs = [
         (store_records, 0),
         (store_records, 0),
@@ -108,7 +114,7 @@ def count_zero_bytes(is_control):
     return 0
 
 
-def main():
+def main() -> int:
     zero_count = count_zero_bytes("--control" in sys.argv)
     print(f"fsynced bytes that were replaced by zeros: expected=0 actual={zero_count}")
     return int(zero_count > 0)

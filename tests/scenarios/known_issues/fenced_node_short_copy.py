@@ -1,16 +1,19 @@
-"""Shows that sendfile() on a fenced node reports the end of a file before another node's fsynced append.
+"""Shows that sendfile() on a fenced node reports the end of a file before another node's fsynced
+append.
 
-Node 1 loses its peers and its disk after it has copied the first 1000 bytes. --control injects no fault.
+Node 1 loses its peers and its disk after it has copied the first 1000 bytes. --control injects no
+fault.
 """
 
 import multiprocessing
 import os
 import sys
+from multiprocessing.connection import Connection
 
 from fault_cluster import MIB, Cluster, exit_with_verdict, write_file
 
 
-def copy_on_request(path, connection):
+def copy_on_request(path: str, connection: Connection) -> None:
     source, target, size = os.open(path, os.O_RDONLY), os.memfd_create("copy"), 0
     size += os.sendfile(target, source, size, MIB)
     connection.send("opened")
@@ -23,7 +26,7 @@ def copy_on_request(path, connection):
         connection.send("error")
 
 
-def main():
+def main() -> int:
     with Cluster(3) as cluster:
         write_file(cluster.get_path(0, "log"), bytes(1000))
         connection, child_connection = multiprocessing.Pipe()

@@ -1,6 +1,8 @@
-"""A program that runs on a node that is paused for 8 s can be overwritten, and then uses the other executable's pages.
+"""A program that runs on a node that is paused for 8 s can be overwritten, and then uses the other
+executable's pages.
 
-The job must print its own constant or be killed. --control omits the pause, so the overwrite gets ETXTBSY.
+The job must print its own constant or be killed. --control omits the pause, so the overwrite gets
+ETXTBSY.
 """
 
 import contextlib
@@ -24,7 +26,7 @@ int main(void) { char byte; while (read(0, &byte, 1) == 1) write(1, version, 4);
 """
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(3) as cluster:
         for version in ("old", "new"):
             subprocess.run(
@@ -60,7 +62,8 @@ def run_test():
         cluster.wait_until_healthy()
         output = job.communicate(b"x", timeout=60)[0]
     print(
-        f"output of the running program: expected b'old\\n' or a signal, actual {output}, status {job.returncode}"
+        "output of the running program: expected b'old\\n' or a signal, "
+        f"actual {output}, status {job.returncode}"
     )
     return int(output != b"old\n" and job.returncode >= 0)
 

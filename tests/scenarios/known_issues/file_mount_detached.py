@@ -11,6 +11,7 @@ import multiprocessing
 import os
 import sys
 import time
+from multiprocessing.connection import Connection
 
 from fault_cluster import Cluster, exit_with_verdict, read_file, write_file
 
@@ -21,12 +22,12 @@ CLONE_NEWNS, MS_BIND, MS_REC, MS_SLAVE = 0x20000, 0x1000, 0x4000, 0x80000
 libc = ctypes.CDLL(None, use_errno=True)
 
 
-def check_call(result):
+def check_call(result: int) -> None:
     if result != 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
 
 
-def run_job(connection, private_path, shared_path):
+def run_job(connection: Connection, private_path: str, shared_path: str) -> None:
     check_call(libc.unshare(CLONE_NEWNS))
     check_call(libc.mount(None, b"/", None, MS_REC | MS_SLAVE, None))
     # Drop this namespace's copies of unrelated FUSE mounts, so that they can still be unmounted.
@@ -40,19 +41,19 @@ def run_job(connection, private_path, shared_path):
     connection.send(shared_path in open("/proc/self/mountinfo").read())
 
 
-def create_files(directory):
+def create_files(directory: str) -> None:
     os.mkdir(directory)
     for index in range(FILE_COUNT // 4):
         os.mknod(f"{directory}/{index}")
 
 
-def stat_files(directory):
+def stat_files(directory: str) -> None:
     os.setuid(4001)
     for index in range(FILE_COUNT // 4):
         os.stat(f"{directory}/{index % 25 if IS_CONTROL else index}")
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2, "16G", ("-o", f"cache_size={CACHE_SIZE}")) as cluster:
         os.chmod(cluster.directory, 0o755)
         private_path = f"{cluster.directory}/private.conf"

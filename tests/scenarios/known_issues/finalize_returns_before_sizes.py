@@ -17,11 +17,11 @@ from fault_cluster import Cluster, exit_with_verdict, read_file, run_rollfs, wri
 FILE_COUNT = 10000
 
 
-def run_test():
+def run_test() -> int:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with Cluster(2, "4G") as cluster, ThreadPoolExecutor(16) as executor:
         run_rollfs("upgrade", "rollback", cluster.get_path(0))
-        # The child must not inherit the descriptors: closing them would delay the end of the command.
+        # A child that inherited the descriptors would close them, and delay the command.
         start_reader, start_writer = os.pipe()
         if (operator := os.fork()) == 0:
             os.close(start_writer)

@@ -1,9 +1,10 @@
-"""If /proc does not show its callers, one remote chmod hangs a whole mount for as long as a job sleeps.
+"""If /proc does not show its callers, one remote chmod hangs a whole mount for as long as a job
+sleeps.
 
-A node is mounted in a new PID namespace that keeps the /proc of its parent (`unshare --pid --fork`).
-A job there looks up a top-level directory and then sleeps for 50 s. Another node changes the mode
-of that directory. Every path through the root of the mount then blocks until the job exits.
---control mounts without the PID namespace.
+A node is mounted in a new PID namespace that keeps the /proc of its parent (`unshare --pid
+--fork`). A job there looks up a top-level directory and then sleeps for 50 s. Another node changes
+the mode of that directory. Every path through the root of the mount then blocks until the job
+exits. --control mounts without the PID namespace.
 """
 
 import os
@@ -33,7 +34,7 @@ finally:
 """
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(1) as cluster:
         disk = next(line.split()[0] for line in open("/proc/mounts") if cluster.get_path(0) in line)
         mountpoint = f"{cluster.directory}/second"
@@ -54,7 +55,8 @@ def run_test():
         stall_seconds = get_time() - start_time
         job.wait(90)
     print(
-        f"read of an unrelated file: expected under {MAX_STALL_SECONDS} s, actual {stall_seconds:.1f} s"
+        f"read of an unrelated file: expected under {MAX_STALL_SECONDS} s, "
+        f"actual {stall_seconds:.1f} s"
     )
     return int(stall_seconds >= MAX_STALL_SECONDS)
 

@@ -11,6 +11,7 @@ import os
 import subprocess
 import sys
 import time
+from multiprocessing.synchronize import Barrier
 
 from fault_cluster import (
     Cluster,
@@ -22,13 +23,13 @@ IS_CONTROL = "--control" in sys.argv
 FORMER_OWNER, NEW_OWNER, THIRD_USER, CLONE_NEWUSER = 61001, 61002, 61003, 0x10000000
 
 
-def set_user(user_id):
+def set_user(user_id: int) -> None:
     os.setgroups([])
     os.setgid(user_id)
     os.setuid(user_id)
 
 
-def change_mode(path, barrier):
+def change_mode(path: str, barrier: Barrier) -> None:
     set_user(FORMER_OWNER)
     if not IS_CONTROL:
         assert ctypes.CDLL(None).unshare(CLONE_NEWUSER) == 0, "unshare(CLONE_NEWUSER) failed"
@@ -39,7 +40,7 @@ def change_mode(path, barrier):
         os.fchmod(descriptor, 0o666)
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster:
         path, barrier = cluster.get_path(0, "file"), multiprocessing.Barrier(2)
         write_file(path, b"")

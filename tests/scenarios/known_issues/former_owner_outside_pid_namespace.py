@@ -1,4 +1,5 @@
-"""After a remote chown, the former owner can fchmod the file if the daemon has its own PID namespace.
+"""After a remote chown, the former owner can fchmod the file if the daemon has its own PID
+namespace.
 
 --control runs the daemon in the PID namespace of the job.
 """
@@ -9,6 +10,8 @@ import os
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
+from multiprocessing.synchronize import Barrier
 
 from fault_cluster import (
     BINARY,
@@ -23,8 +26,8 @@ FORMER_OWNER, NEW_OWNER = 61001, 61002
 
 
 @contextlib.contextmanager
-def mount_node(cluster):
-    """Mounts another node, in its own PID namespace unless IS_CONTROL, and yields its mountpoint."""
+def mount_node(cluster: Cluster) -> Iterator[str]:
+    """Yields the mountpoint of a new node, which has its own PID namespace unless IS_CONTROL."""
     url = read_file(f"{cluster.directory}/logs/disk.log").split()[2].decode()
     mountpoint = f"{cluster.directory}/container"
     os.mkdir(mountpoint)
@@ -45,13 +48,13 @@ def mount_node(cluster):
         daemon.kill()
 
 
-def set_user(user_id):
+def set_user(user_id: int) -> None:
     os.setgroups([])
     os.setgid(user_id)
     os.setuid(user_id)
 
 
-def change_mode(path, barrier):
+def change_mode(path: str, barrier: Barrier) -> None:
     set_user(FORMER_OWNER)
     descriptor = os.open(path, os.O_RDONLY)
     barrier.wait(20)
@@ -60,7 +63,7 @@ def change_mode(path, barrier):
         os.fchmod(descriptor, 0o666)
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(1) as cluster, mount_node(cluster) as mountpoint:
         path, barrier = cluster.get_path(0, "file"), multiprocessing.Barrier(2)
         write_file(path, b"private")

@@ -1,8 +1,9 @@
-"""Writes to scratch files fail with ENOSPC on an almost empty volume after a fragmented file is removed.
+"""Writes to scratch files fail with ENOSPC on an almost empty volume after a fragmented file is
+removed.
 
 Two files grow in alternating appends of 4 KiB, and one is removed, which leaves free single blocks.
-With the default options, 32 threads then write 8 MiB each to an unlinked open file. All must succeed:
-over 90 GiB are free (SPC-1, SPC-6, ORP-1). The control does not remove the file.
+With the default options, 32 threads then write 8 MiB each to an unlinked open file. All must
+succeed: over 90 GiB are free (SPC-1, SPC-6, ORP-1). The control does not remove the file.
 """
 
 import contextlib
@@ -12,6 +13,7 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from typing import BinaryIO
 
 from fault_cluster import KIB, MIB, Cluster, exit_with_verdict, run_rollfs
 
@@ -21,7 +23,7 @@ WRITER_COUNT = 32
 SCRATCH_SIZE_MIB = 8
 
 
-def write_interleaved_files(cluster):
+def write_interleaved_files(cluster: Cluster) -> None:
     run_rollfs("tune", cluster.get_path(0), "-o", "writeback")  # Only shortens the set-up.
     with (
         open(cluster.get_path(0, "removed"), "wb", buffering=0) as removed,
@@ -34,7 +36,7 @@ def write_interleaved_files(cluster):
     run_rollfs("tune", cluster.get_path(0), "-o", "nowriteback")
 
 
-def write_scratch_file(file):
+def write_scratch_file(file: BinaryIO) -> str:
     try:
         for _ in range(SCRATCH_SIZE_MIB):
             file.write(b"s" * MIB)
@@ -43,7 +45,7 @@ def write_scratch_file(file):
         return errno.errorcode[error.errno]
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2, "100G") as cluster, contextlib.ExitStack() as stack:
         write_interleaved_files(cluster)
         if not IS_CONTROL:
@@ -60,7 +62,8 @@ def run_test():
         usage = os.statvfs(cluster.get_path(0))
     expected = {"ok": WRITER_COUNT}
     print(
-        f"with {usage.f_bavail * usage.f_frsize >> 30} GiB free: expected {expected}, actual {results}"
+        f"with {usage.f_bavail * usage.f_frsize >> 30} GiB free: expected {expected}, "
+        f"actual {results}"
     )
     return 0 if results == expected else 1
 

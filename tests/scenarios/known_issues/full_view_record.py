@@ -24,7 +24,7 @@ WORKER_COUNT, MOUNTS_PER_WORKER, MAX_FINAL_MOUNT_COUNT = 16, 125, 100
 IS_CONTROL = "--control" in sys.argv
 
 
-def cycle_mounts(cluster, url, worker, mount_count):
+def cycle_mounts(cluster: Cluster, url: str, worker: int, mount_count: int) -> int:
     """Mounts and unmounts until one mount is refused. Returns the number of successful mounts."""
     mountpoint = f"{cluster.directory}/transient-{worker}"
     os.mkdir(mountpoint)
@@ -44,7 +44,7 @@ def cycle_mounts(cluster, url, worker, mount_count):
     return mount_count
 
 
-def run_scenario(cluster):
+def run_scenario(cluster: Cluster) -> int:
     write_file(cluster.get_path(0, "frame"), b"fsynced")
     url = re.search(r"tcp://\S+", read_file(f"{cluster.directory}/logs/disk.log").decode())[0]
     with ThreadPoolExecutor(WORKER_COUNT) as pool:
@@ -66,7 +66,7 @@ def run_scenario(cluster):
     return mount_count, read_file(cluster.get_path(0, "frame"))
 
 
-def main():
+def main() -> int:
     try:
         with Cluster(1, "8G", ("--disk-latency", "0us")) as cluster:
             mount_count, actual = run_scenario(cluster)

@@ -1,4 +1,5 @@
-"""On a volume without a free inode, the listing of a scratch directory hangs while one of its names is pending.
+"""On a volume without a free inode, the listing of a scratch directory hangs while one of its names
+is pending.
 
 A job creates files with O_RDWR and has not used them yet. Other names then fill their buckets.
 --control creates the files with O_WRONLY, so that no name is pending.
@@ -10,6 +11,8 @@ import os
 import subprocess
 import sys
 import time
+from collections.abc import Callable
+from multiprocessing.synchronize import Event
 
 from fault_cluster import Cluster, exit_with_verdict, get_time
 
@@ -17,7 +20,7 @@ IS_CONTROL = "--control" in sys.argv
 TIMEOUT = 70
 
 
-def use_scratch_files(directory):
+def use_scratch_files(directory: str) -> None:
     for index in range(500):
         path = f"{directory}/{os.getpid()}-{index}"
         descriptor = os.open(path, os.O_CREAT | os.O_EXCL | os.O_RDWR)
@@ -25,7 +28,7 @@ def use_scratch_files(directory):
         os.close(descriptor)
 
 
-def hold_new_files(directory, event):
+def hold_new_files(directory: str, event: Event) -> None:
     for index in range(4):
         os.open(
             f"{directory}/{index}{'p' * 200}",
@@ -35,7 +38,7 @@ def hold_new_files(directory, event):
     time.sleep(200)
 
 
-def repeat_until_full(create_name, max_failure_count):
+def repeat_until_full(create_name: Callable[..., object], max_failure_count: int) -> None:
     index = failure_count = 0
     while failure_count < max_failure_count:
         try:
@@ -45,7 +48,7 @@ def repeat_until_full(create_name, max_failure_count):
             failure_count += 1
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2, "64M") as cluster:
         directories = [cluster.get_path(node, "scratch") for node in range(2)]
         os.mkdir(directories[0])
@@ -80,7 +83,8 @@ def run_test():
             os.unlink(cluster.get_path(0, f"files/{index}"))
         holder.kill()
     print(
-        f"listing: expected status 0 within 30 s, actual status {listing.returncode} after {duration:.1f} s {listing.stderr[-60:]}"
+        "listing: expected status 0 within 30 s, "
+        f"actual status {listing.returncode} after {duration:.1f} s {listing.stderr[-60:]}"
     )
     return int(listing.returncode != 0 or duration > 30)
 

@@ -1,6 +1,8 @@
-"""On a full volume, an overwrite fails with ENOSPC after writes to blocks that were reserved past the end of files.
+"""On a full volume, an overwrite fails with ENOSPC after writes to blocks that were reserved past
+the end of files.
 
-Each such write splits an extent in a full inode, and keeps a block of the reserve. --control omits those writes.
+Each such write splits an extent in a full inode, and keeps a block of the reserve. --control omits
+those writes.
 """
 
 import ctypes
@@ -22,7 +24,7 @@ RESERVED_OFFSET = 2 * WRITTEN_EXTENT_COUNT * BLOCK_SIZE
 libc = ctypes.CDLL(None, use_errno=True)
 
 
-def try_write(path, data, offset):
+def try_write(path: str, data: bytes, offset: int) -> bool:
     """Returns False after ENOSPC or a short write."""
     with open(path, "r+b", buffering=0) as file:
         try:
@@ -32,7 +34,7 @@ def try_write(path, data, offset):
             return False
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(1, "96M", ["--disk-latency", "0us"]) as cluster:
         paths, filler = (
             [cluster.get_path(0, f"file{index}") for index in range(FILE_COUNT)],
@@ -68,7 +70,8 @@ def run_test():
         except OSError as error:
             unlink_result = errno.errorcode[error.errno]
     print(
-        f"expected no ENOSPC, actual {failure_count} in writes to reserved blocks, overwrites of sizes {failed_sizes}, "
+        "expected no ENOSPC, "
+        f"actual {failure_count} in writes to reserved blocks, overwrites of sizes {failed_sizes}, "
         f"unlink: {unlink_result}"
     )
     return int(bool(failure_count or failed_sizes or unlink_result != "success"))

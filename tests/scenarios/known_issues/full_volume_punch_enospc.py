@@ -7,6 +7,7 @@ import contextlib
 import ctypes
 import errno
 import sys
+from collections.abc import Iterable
 
 from fault_cluster import (
     KIB,
@@ -21,7 +22,7 @@ BLOCK_SIZE, FILE_COUNT, BLOCKS_PER_FILE, PUNCH_HOLE, ZERO_RANGE = 4 * KIB, 400, 
 libc = ctypes.CDLL(None, use_errno=True)
 
 
-def try_fallocate(path, mode, blocks):
+def try_fallocate(path: str, mode: int, blocks: Iterable[int]) -> bool:
     with open(path, "r+b", buffering=0) as file:
         return all(
             libc.fallocate(
@@ -32,7 +33,7 @@ def try_fallocate(path, mode, blocks):
         )
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(1, "96M", ["--disk-latency", "0us"]) as cluster:
         paths, target = (
             [cluster.get_path(0, f"file{index}") for index in range(FILE_COUNT)],
@@ -55,7 +56,8 @@ def run_test():
             else errno.errorcode[ctypes.get_errno()]
         )
     print(
-        f"hole punch after {failure_count} failed FALLOC_FL_ZERO_RANGE calls: expected success, actual {result}"
+        f"hole punch after {failure_count} failed FALLOC_FL_ZERO_RANGE calls: expected success, "
+        f"actual {result}"
     )
     return int(result != "success")
 

@@ -1,4 +1,5 @@
-"""On a volume without a free inode, unlink blocks for 60 s and fails with ENOSPC once many unlinked files are open.
+"""On a volume without a free inode, unlink blocks for 60 s and fails with ENOSPC once many unlinked
+files are open.
 
 --control leaves inodes free.
 """
@@ -9,6 +10,7 @@ import os
 import signal
 import sys
 import time
+from multiprocessing.synchronize import Barrier
 
 from fault_cluster import Cluster, exit_with_verdict, get_time
 
@@ -16,7 +18,7 @@ IS_CONTROL = "--control" in sys.argv
 HOLDER_COUNT, FILES_PER_HOLDER, WORKER_COUNT = 39, 1000, 8
 
 
-def create_files(directory):
+def create_files(directory: str) -> bool:
     """Returns False if the volume has no further inode."""
     try:
         os.mkdir(directory)
@@ -28,14 +30,14 @@ def create_files(directory):
     return True
 
 
-def hold_files(directory, barrier):
+def hold_files(directory: str, barrier: Barrier) -> None:
     for index in range(FILES_PER_HOLDER):
         os.open(f"{directory}/{index}", os.O_RDONLY)
     barrier.wait(120)
     time.sleep(240)
 
 
-def unlink_file(path):
+def unlink_file(path: str) -> str | None:
     start_time = get_time()
     try:
         os.unlink(path)
@@ -44,7 +46,7 @@ def unlink_file(path):
     return None
 
 
-def run_test():
+def run_test() -> int:
     with (
         Cluster(2, "768M", ["--disk-latency", "0us", "--network-rtt", "0us"]) as cluster,
         multiprocessing.Pool(WORKER_COUNT, signal.signal, (signal.SIGTERM, signal.SIG_DFL)) as pool,

@@ -2,8 +2,8 @@
 
 A volume is copied, grown, used and emptied by mistake. The copy is written back to the enlarged
 device, repaired and grown again. The device still has bitmap sectors of the first growth, with the
-same volume identifier and higher versions, so the replay of a crashed node skips its bitmap updates.
---control zeroes the device beyond the copy during the restore.
+same volume identifier and higher versions, so the replay of a crashed node skips its bitmap
+updates. --control zeroes the device beyond the copy during the restore.
 """
 
 import os
@@ -19,7 +19,7 @@ IS_CONTROL = "--control" in sys.argv
 CHUNK_SIZE, ORIGINAL_SIZE, GROWN_SIZE, FILE_SIZE = 4 * MIB, 64 * MIB, 256 * MIB, MIB
 
 
-def restore_copy(copy_directory, image_directory):
+def restore_copy(copy_directory: str, image_directory: str) -> None:
     """Writes the copy to the start of the stopped stand-in's device, as dd(1) would."""
     for chunk in range((GROWN_SIZE if IS_CONTROL else ORIGINAL_SIZE) // CHUNK_SIZE):
         name, offset = f"stripe-{chunk % 31:02}", chunk // 31 * CHUNK_SIZE
@@ -30,7 +30,7 @@ def restore_copy(copy_directory, image_directory):
             os.pwrite(stripe.fileno(), data.ljust(CHUNK_SIZE, b"\0"), offset)
 
 
-def repair_image(image_directory):
+def repair_image(image_directory: str) -> None:
     server = subprocess.Popen(
         [
             BINARY,
@@ -52,18 +52,18 @@ def repair_image(image_directory):
         server.wait()
 
 
-def make_content(name):
+def make_content(name: str) -> bytes:
     return name.encode().ljust(16) * (FILE_SIZE // 16)
 
 
-def write_files(cluster, prefix, file_count):
+def write_files(cluster: Cluster, prefix: str, file_count: int) -> list[str]:
     names = [f"{prefix}-{index}" for index in range(file_count)]
     for name in names:
         write_file(cluster.get_path(0, name), make_content(name))
     return names
 
 
-def run_scenario():
+def run_scenario() -> int:
     with Cluster(2, ORIGINAL_SIZE) as cluster:
         directory, mountpoint = cluster.directory, cluster.get_path(0)
         write_files(cluster, "base", 40)

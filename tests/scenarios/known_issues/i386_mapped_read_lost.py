@@ -2,8 +2,9 @@
 
 The program reads 256 KiB from one file into a shared mapping of another file of the same mount,
 calls fsync(), and compares the target with the source. Another node polls the target with stat().
-The daemon decodes /proc/TID/syscall with the numbers of x86-64 only, so it does not find the buffer.
---control builds the same source as a 64-bit program. PROGRAM_NAME sets the name of the executable.
+The daemon decodes /proc/TID/syscall with the numbers of x86-64 only, so it does not find the
+buffer. --control builds the same source as a 64-bit program. PROGRAM_NAME sets the name of the
+executable.
 """
 
 import multiprocessing
@@ -37,7 +38,8 @@ static void check_result(long actual, long expected) {
   if (actual != expected) make_call(kExit, CALL_FAILURE, 0, 0);
 }
 int main(void) {
-  long source = make_call(kOpen, (long)"source", 0, 0), target = make_call(kOpen, (long)"target", 2, 0);
+  long source = make_call(kOpen, (long)"source", 0, 0);
+  long target = make_call(kOpen, (long)"target", 2, 0);
   long mapping = map_file(target), loss_count = 0;
   for (int round = 1; round <= ROUND_COUNT; ++round) {
     check_result(make_call(kRead, source, mapping, SIZE), SIZE);
@@ -53,13 +55,13 @@ int main(void) {
 """
 
 
-def poll_file(path):
+def poll_file(path: str) -> None:
     while True:
         os.stat(path)
         time.sleep(0.002)
 
 
-def run_test():
+def run_test() -> int:
     flags = (
         []
         if "--control" in sys.argv

@@ -1,10 +1,9 @@
 """A working directory from before the upgrade does not follow a rename after the finalize.
 
 Under the previous release (ROLLFS_1_1_1_BINARY), a job on node 0 enters shot/work, and the node
-then uses more files than its cache holds. The cluster is upgraded live and finalized. Node 1 renames
-shot to archive and creates a new shot/work. The job's working directory still has the old path,
-which now names a different directory.
---control upgrades the cluster before the job starts.
+then uses more files than its cache holds. The cluster is upgraded live and finalized. Node 1
+renames shot to archive and creates a new shot/work. The job's working directory still has the old
+path, which now names a different directory. --control upgrades the cluster before the job starts.
 """
 
 import os
@@ -17,13 +16,13 @@ from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs
 FILE_COUNT = 8000  # Exceeds the limit of cached locks for cache_size=8M.
 
 
-def upgrade_cluster(cluster):
+def upgrade_cluster(cluster: Cluster) -> None:
     for node in range(cluster.node_count):
         run_rollfs("upgrade", "node", cluster.get_path(node), "--binary", BINARY)
     run_rollfs("upgrade", "finalize", cluster.get_path(0))
 
 
-def run_test():
+def run_test() -> int:
     arguments = [
         "--binary",
         os.path.abspath(os.environ["ROLLFS_1_1_1_BINARY"]),

@@ -18,7 +18,7 @@ from fault_cluster import BINARY, MIB, Cluster, exit_with_verdict, read_file, ru
 IS_CONTROL = "--control" in sys.argv
 
 
-def access_image(cluster, offset, size, data=None):
+def access_image(cluster: Cluster, offset: int, size: int, data: bytes = None) -> bytes:
     """Reads `size` bytes of the stopped stand-in's device, after writing `data` if it is given."""
     chunk, chunk_offset = divmod(offset, 4 * MIB)
     with open(f"{cluster.directory}/image/stripe-{chunk % 31:02}", "r+b") as stripe:
@@ -27,7 +27,7 @@ def access_image(cluster, offset, size, data=None):
         return os.pread(stripe.fileno(), size, chunk // 31 * 4 * MIB + chunk_offset)
 
 
-def get_record_offset(cluster, number):
+def get_record_offset(cluster: Cluster, number: int) -> int:
     """Follows the layout of docs/disk-format.md for sectors of 512 bytes."""
     slot_count, log_size, table_size, _, record_count, block_count = struct.unpack(
         "<I5Q", access_image(cluster, 100, 44)
@@ -44,8 +44,8 @@ def get_record_offset(cluster, number):
     )
 
 
-def repair_twice(cluster, url, inode_offset):
-    """Returns the output of both runs. SIGINT ends the first one once it has rewritten the inode."""
+def repair_twice(cluster: Cluster, url: str, inode_offset: int) -> str:
+    """Returns the output of both runs. SIGINT ends the first once it has rewritten the inode."""
     damaged_inode = access_image(cluster, inode_offset, 512)
     first = subprocess.Popen(
         [BINARY, "fsck", url, "--repair"],
@@ -65,7 +65,7 @@ def repair_twice(cluster, url, inode_offset):
     return first_output + second.stdout + second.stderr
 
 
-def run_scenario():
+def run_scenario() -> int:
     with Cluster(1) as cluster:
         path = cluster.get_path(0, "cache.vdb")
         with open(path, "wb", buffering=0) as file:

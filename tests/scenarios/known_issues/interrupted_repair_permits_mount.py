@@ -1,9 +1,10 @@
-"""A repair that is interrupted in its first check leaves an inconsistent volume that nodes can mount.
+"""A repair that is interrupted in its first check leaves an inconsistent volume that nodes can
+mount.
 
-A crashed node's log has one damaged entry, so no node can mount. The repair applies the other entries
-and closes the log before it marks the superblock. After SIGINT in between, a mount succeeds, and the
-node allocates blocks twice, so new files overwrite an existing one.
---control lets the repair finish.
+A crashed node's log has one damaged entry, so no node can mount. The repair applies the other
+entries and closes the log before it marks the superblock. After SIGINT in between, a mount
+succeeds, and the node allocates blocks twice, so new files overwrite an existing one. --control
+lets the repair finish.
 """
 
 import os
@@ -12,6 +13,7 @@ import struct
 import subprocess
 import sys
 import time
+from typing import BinaryIO
 
 from fault_cluster import BINARY, MIB, Cluster, exit_with_verdict, read_file, run_rollfs, write_file
 
@@ -19,8 +21,10 @@ IS_CONTROL = "--control" in sys.argv
 LOG_OFFSET, BITMAP_TYPE, FILE_COUNT = 2 * MIB, 6, 200
 
 
-def list_bitmap_entries(stripe):
-    """Returns the ring positions of the entries of log 0 that update a bitmap (docs/disk-format.md)."""
+def list_bitmap_entries(stripe: BinaryIO) -> list:
+    """Returns the ring positions of the entries of log 0 that update a bitmap
+    (docs/disk-format.md).
+    """
     ring, position, bitmap_positions = os.pread(stripe, MIB - 4096, LOG_OFFSET + 4096), 0, []
     while entry_size := struct.unpack_from("<I", ring, position + 4)[0]:
         update_position = position + 52
@@ -32,8 +36,8 @@ def list_bitmap_entries(stripe):
     return bitmap_positions
 
 
-def write_until_refill(cluster, stripe):
-    """Writes until the node has refilled its block pool, and a later log entry confirms that one."""
+def write_until_refill(cluster: Cluster, stripe: BinaryIO) -> None:
+    """Writes until a later log entry confirms the refill of the block pool."""
     write_file(cluster.get_path(0, "first"), b"data")
     initial_count = len(list_bitmap_entries(stripe))
     while len(list_bitmap_entries(stripe)) == initial_count:
@@ -42,7 +46,7 @@ def write_until_refill(cluster, stripe):
         write_file(cluster.get_path(0, "large"), bytes(MIB), "ab")
 
 
-def repair_image(image_directory, stripe):
+def repair_image(image_directory: str, stripe: BinaryIO) -> int:
     """Returns the exit status. The latency of 50 ms stands for the check of a large volume."""
     server = subprocess.Popen(
         [
@@ -78,11 +82,11 @@ def repair_image(image_directory, stripe):
         server.wait()
 
 
-def make_content(index):
+def make_content(index: int) -> bytes:
     return f"frame-{index}".encode().ljust(16) * 16384
 
 
-def run_scenario():
+def run_scenario() -> int:
     with Cluster(1) as cluster:
         directory = cluster.directory
         process_group = os.getpgid(cluster.wait_until_healthy()[0]["pid"])
@@ -111,7 +115,8 @@ def run_scenario():
         f"repair status {repair_status}; final fsck:", cluster.fsck_result.stderr.strip() or "clean"
     )
     print(
-        f"expected a refused mount or 0 foreign bytes in the fsynced file, actual: mounted, {foreign_size}"
+        "expected a refused mount or 0 foreign bytes in the fsynced file, "
+        f"actual: mounted, {foreign_size}"
     )
     return 1 if foreign_size or cluster.fsck_result.returncode else 0
 

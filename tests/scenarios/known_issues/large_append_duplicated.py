@@ -1,4 +1,5 @@
-"""A fencing during a large O_APPEND write duplicates up to 1 MiB of it, and no call reports an error.
+"""A fencing during a large O_APPEND write duplicates up to 1 MiB of it, and no call reports an
+error.
 
 One process appends buffers of 8 MiB with the usual loop, which continues after a short count. Its
 node is paused until it is evicted, and then rejoins. Either a call must fail, or the file must have
@@ -10,6 +11,8 @@ import os
 import random
 import sys
 import time
+from multiprocessing.connection import Connection
+from multiprocessing.synchronize import Event
 
 from fault_cluster import MIB, Cluster, exit_with_verdict, get_time
 
@@ -20,7 +23,7 @@ ROUND_COUNT = 9
 TIMEOUT = 60
 
 
-def append_buffers(path, started, stop, connection):
+def append_buffers(path: str, started: Event, stop: Event, connection: Connection) -> None:
     acknowledged_size = 0
     try:
         descriptor = os.open(path, os.O_CREAT | os.O_WRONLY | os.O_APPEND)
@@ -37,7 +40,7 @@ def append_buffers(path, started, stop, connection):
         connection.send(None)
 
 
-def pause_until_evicted(cluster, node):
+def pause_until_evicted(cluster: Cluster, node: int) -> None:
     cluster.control_node(node, "pause")
     deadline = get_time() + TIMEOUT
     observer = (node + 1) % cluster.node_count
@@ -49,7 +52,7 @@ def pause_until_evicted(cluster, node):
         time.sleep(0.2)
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(3, "2G", ["--disk-latency", "20ms"]) as cluster:
         for round_index in range(ROUND_COUNT):
             node = round_index % cluster.node_count
@@ -76,7 +79,8 @@ def run_test():
             if acknowledged_size not in (None, file_size):
                 print(
                     f"round {round_index}: every write, fsync and close succeeded: expected "
-                    f"{acknowledged_size} bytes, actual {file_size} ({file_size - acknowledged_size:+})"
+                    f"{acknowledged_size} bytes, "
+                    f"actual {file_size} ({file_size - acknowledged_size:+})"
                 )
                 return 1
             os.unlink(path)

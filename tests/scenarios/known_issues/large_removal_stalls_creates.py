@@ -1,4 +1,5 @@
-"""After a node removes 16 TiB from a volume of 200 TiB, its creates and writes stall for many seconds.
+"""After a node removes 16 TiB from a volume of 200 TiB, its creates and writes stall for many
+seconds.
 
 The file is preallocated, which only shortens the set-up. After its removal, the same node creates
 small files, and none may take more than 5 s (SPC-6). The control does not remove the file.
@@ -16,7 +17,7 @@ PROBE_DURATION = 15
 MAX_STALL_DURATION = 5
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2, "200T") as cluster:
         with open(cluster.get_path(0, "large"), "wb") as file:
             os.posix_fallocate(file.fileno(), 0, FILE_SIZE)

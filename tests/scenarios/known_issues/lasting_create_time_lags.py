@@ -1,4 +1,5 @@
-"""After a lasting O_RDWR create among scratch files has returned, another node sees the old time of the directory.
+"""After a lasting O_RDWR create among scratch files has returned, another node sees the old time of
+the directory.
 
 --control creates the file with O_WRONLY.
 """
@@ -14,7 +15,7 @@ IS_CONTROL = "--control" in sys.argv
 TRIAL_COUNT = 5
 
 
-def use_scratch_files(directory, file_count):
+def use_scratch_files(directory: str, file_count: int) -> None:
     for index in range(file_count):
         path = f"{directory}/{os.getpid()}-{index}"
         descriptor = os.open(path, os.O_CREAT | os.O_EXCL | os.O_RDWR)
@@ -22,7 +23,7 @@ def use_scratch_files(directory, file_count):
         os.close(descriptor)
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster:
         directories, stale_count = [cluster.get_path(node, "scratch") for node in range(2)], 0
         os.mkdir(directories[0])

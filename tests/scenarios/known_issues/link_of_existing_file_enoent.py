@@ -1,26 +1,35 @@
 """Shows that link fails with ENOENT although its source exists throughout.
 
-Jobs on two nodes each add a private hard link to one cached file and remove it again. One process of
-each node calls stat on the file, and a third node refreshes its modification time, as the cleaner of
-an LRU cache needs. The control omits the stat calls.
+Jobs on two nodes each add a private hard link to one cached file and remove it again. One process
+of each node calls stat on the file, and a third node refreshes its modification time, as the
+cleaner of an LRU cache needs. The control omits the stat calls.
 """
 
 import multiprocessing
 import os
 import sys
 import time
+from collections.abc import Callable
+from multiprocessing.sharedctypes import Synchronized
+from multiprocessing.synchronize import Event
 
 from fault_cluster import Cluster, exit_with_verdict, write_file
 
 DURATION = 60
 
 
-def link_and_unlink(path):
+def link_and_unlink(path: str) -> None:
     os.link(path, f"{path}.{os.getpid()}")
     os.unlink(f"{path}.{os.getpid()}")
 
 
-def repeat_call(function, path, stop_event, link_count, failure_count):
+def repeat_call(
+    function: Callable[..., object],
+    path: str,
+    stop_event: Event,
+    link_count: Synchronized,
+    failure_count: Synchronized,
+) -> None:
     while not stop_event.is_set():
         try:
             function(path)
@@ -33,7 +42,7 @@ def repeat_call(function, path, stop_event, link_count, failure_count):
                 link_count.value += 1
 
 
-def run_test(is_control):
+def run_test(is_control: bool) -> tuple[int, int]:
     with Cluster(3) as cluster:
         write_file(cluster.get_path(0, "asset"), b"data")
         jobs = [(link_and_unlink, 0), (link_and_unlink, 1), (os.utime, 2)]
@@ -65,7 +74,7 @@ def run_test(is_control):
         return failure_count.value, link_count.value
 
 
-def main():
+def main() -> int:
     failure_count, link_count = run_test("--control" in sys.argv)
     print(
         f"ENOENT for an existing file: expected=0 actual={failure_count} of {link_count} link calls"

@@ -13,7 +13,7 @@ from fault_cluster import MIB, Cluster, exit_with_verdict, write_file
 ROUND_COUNT = 50
 
 
-def count_refusals(is_control):
+def count_refusals(is_control: bool) -> int:
     refusal_count = 0
     with Cluster(2) as cluster:
         for _ in range(ROUND_COUNT):
@@ -30,10 +30,11 @@ def count_refusals(is_control):
     return refusal_count
 
 
-def main():
+def main() -> int:
     refusal_count = count_refusals("--control" in sys.argv)
     print(
-        f"refused locks after the holder's last close: expected=0 actual={refusal_count} of {ROUND_COUNT}"
+        "refused locks after the holder's last close: expected=0 "
+        f"actual={refusal_count} of {ROUND_COUNT}"
     )
     return int(refusal_count > 0)
 

@@ -1,9 +1,9 @@
 """The repair of one damaged log entry silently replaces old, checkpointed data with another file's.
 
-docs/fsck.md limits the loss to "the last second of that node's changes". The repair skips the damaged
-entry, an append, and applies the later ones. The file then points at its previous block, which a
-temporary file has reused meanwhile. No line of the report names the file.
---control leaves the log intact.
+docs/fsck.md limits the loss to "the last second of that node's changes". The repair skips the
+damaged entry, an append, and applies the later ones. The file then points at its previous block,
+which a temporary file has reused meanwhile. No line of the report names the file. --control leaves
+the log intact.
 """
 
 import os
@@ -11,6 +11,7 @@ import signal
 import struct
 import sys
 import time
+from typing import BinaryIO
 
 from fault_cluster import MIB, Cluster, exit_with_verdict, read_file, run_rollfs, write_file
 
@@ -18,7 +19,7 @@ IS_CONTROL = "--control" in sys.argv
 RING_OFFSET, OLD_CONTENT = 2 * MIB + 4096, b"old line\n" * 100
 
 
-def find_log_end(stripe):
+def find_log_end(stripe: BinaryIO) -> int:
     """Returns the disk offset after the last entry of log 0, whose ring has not wrapped."""
     offset = RING_OFFSET
     while entry_size := struct.unpack("<I", os.pread(stripe, 4, offset + 4))[0]:
@@ -26,7 +27,7 @@ def find_log_end(stripe):
     return offset
 
 
-def run_scenario():
+def run_scenario() -> int:
     with Cluster(1) as cluster, open(f"{cluster.directory}/image/stripe-00", "r+b") as stripe:
         process_group = os.getpgid(cluster.wait_until_healthy()[0]["pid"])
         path = cluster.get_path(0, "ledger")

@@ -1,8 +1,10 @@
-"""Shows that a process that lost its file lock can still write once its parent has opened the lock file.
+"""Shows that a process that lost its file lock can still write once its parent has opened the lock
+file.
 
 A worker on node 0 holds a flock. Node 0 is paused, fenced and rejoins. Node 1 takes the lock and
-fsyncs the output. The worker's parent probes the lock, as a dispatcher does. The worker, which still
-believes that it holds the lock, then overwrites the output without an error. The control omits the probe.
+fsyncs the output. The worker's parent probes the lock, as a dispatcher does. The worker, which
+still believes that it holds the lock, then overwrites the output without an error. The control
+omits the probe.
 """
 
 import contextlib
@@ -27,12 +29,12 @@ except OSError as error:
 """
 
 
-def probe_lock(path):
+def probe_lock(path: str) -> None:
     with open(path, "rb") as file, contextlib.suppress(BlockingIOError):
         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-def run_test(is_control):
+def run_test(is_control: bool) -> tuple[str, bytes]:
     with Cluster(3) as cluster:
         write_file(cluster.get_path(1, "frame.lock"), b"")
         worker = subprocess.Popen(
@@ -61,7 +63,7 @@ def run_test(is_control):
             return worker_result, read_file(cluster.get_path(2, "frame"))
 
 
-def main():
+def main() -> int:
     worker_result, content = run_test("--control" in sys.argv)
     print(
         f"output while node 1 holds the lock: expected={b'current holder'} actual={content} "

@@ -1,7 +1,8 @@
 """A tree walk erases the pending EIO of lost stores, so fsync and rename publish a frame of zeros.
 
-A job stores to a mapping, the daemon crashes, and the job exits with status 0. The node then looks up
-other files. The next fsync or rename of the frame must fail (MAP-5). --control omits the lookups.
+A job stores to a mapping, the daemon crashes, and the job exits with status 0. The node then looks
+up other files. The next fsync or rename of the frame must fail (MAP-5). --control omits the
+lookups.
 """
 
 import errno
@@ -10,6 +11,7 @@ import multiprocessing
 import os
 import sys
 import time
+from multiprocessing.synchronize import Barrier
 
 from fault_cluster import MIB, Cluster, exit_with_verdict, read_file, write_file
 
@@ -17,7 +19,7 @@ IS_CONTROL = "--control" in sys.argv
 FILE_COUNT = 20_000
 
 
-def render_frame(path, barrier):
+def render_frame(path: str, barrier: Barrier) -> None:
     descriptor = os.open(path, os.O_RDWR)
     mapping = mmap.mmap(descriptor, MIB)
     mapping[:] = b"x" * MIB
@@ -26,7 +28,7 @@ def render_frame(path, barrier):
     os._exit(0)
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2, arguments=["--disk-latency", "100us", "-o", "cache_size=16M"]) as cluster:
         os.mkdir(cluster.get_path(0, "assets"))
         for index in range(FILE_COUNT):
@@ -52,7 +54,8 @@ def run_test():
             return 0
         byte_count = read_file(cluster.get_path(0, "frame")).count(b"x")
     print(
-        f"fsync and rename succeeded, exitcode={job.exitcode}: expected {MIB} stored bytes, actual {byte_count}"
+        f"fsync and rename succeeded, exitcode={job.exitcode}: expected {MIB} stored bytes, "
+        f"actual {byte_count}"
     )
     return int(job.exitcode == 0 and byte_count != MIB)
 

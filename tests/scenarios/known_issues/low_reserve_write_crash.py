@@ -1,8 +1,8 @@
 """On a full volume with a low reserve, a write to preallocated blocks aborts the daemon in a CHECK.
 
-Node 0 preallocates many ranges of one file, fills the volume, and uses FALLOC_FL_ZERO_RANGE on other
-files until that gives ENOSPC. Node 1 then writes to the preallocated ranges, from the last to the
-first. Each write must succeed (SPC-3). The control omits the FALLOC_FL_ZERO_RANGE calls.
+Node 0 preallocates many ranges of one file, fills the volume, and uses FALLOC_FL_ZERO_RANGE on
+other files until that gives ENOSPC. Node 1 then writes to the preallocated ranges, from the last to
+the first. Each write must succeed (SPC-3). The control omits the FALLOC_FL_ZERO_RANGE calls.
 """
 
 import contextlib
@@ -10,6 +10,7 @@ import ctypes
 import errno
 import os
 import sys
+from collections.abc import Iterator
 
 from fault_cluster import KIB, MIB, Cluster, exit_with_verdict, read_file, write_file
 
@@ -23,7 +24,7 @@ libc = ctypes.CDLL(None, use_errno=True)
 
 
 @contextlib.contextmanager
-def ignore_enospc():
+def ignore_enospc() -> Iterator[None]:
     try:
         yield
     except OSError as error:
@@ -31,7 +32,7 @@ def ignore_enospc():
             raise
 
 
-def zero_odd_blocks(path):
+def zero_odd_blocks(path: str) -> None:
     with open(path, "r+b", buffering=0) as file:
         for block in range(1, SMALL_FILE_BLOCK_COUNT, 2):
             if libc.fallocate(
@@ -43,7 +44,7 @@ def zero_odd_blocks(path):
                 raise OSError(ctypes.get_errno(), f"fallocate of block {block} in {path}")
 
 
-def prepare_volume(cluster):
+def prepare_volume(cluster: Cluster) -> None:
     with open(cluster.get_path(0, "preallocated"), "wb") as file:
         for index in range(1, RANGE_COUNT + 1):
             os.posix_fallocate(file.fileno(), index * MIB - 2 * BLOCK_SIZE, 4 * BLOCK_SIZE)
@@ -59,7 +60,7 @@ def prepare_volume(cluster):
             zero_odd_blocks(cluster.get_path(0, f"small{index}"))
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2, "96M", ["--disk-latency", "100us"]) as cluster:
         prepare_volume(cluster)
         write_count, error_name = 0, "no error"

@@ -1,8 +1,9 @@
-"""Shows that, under protocol 1.1, stores to a mapped header replace another node's fsynced append with zeros.
+"""Shows that, under protocol 1.1, stores to a mapped header replace another node's fsynced append
+with zeros.
 
-Both nodes run the given binary at protocol 1.1, as before `upgrade finalize`. Node 0 maps the header
-of a log. Node 1 appends to the same page and calls fsync. Node 0 then stores to the header, calls
-msync, stores again and calls stat. No calls overlap. The control stays at protocol 1.2.
+Both nodes run the given binary at protocol 1.1, as before `upgrade finalize`. Node 0 maps the
+header of a log. Node 1 appends to the same page and calls fsync. Node 0 then stores to the header,
+calls msync, stores again and calls stat. No calls overlap. The control stays at protocol 1.2.
 """
 
 import mmap
@@ -14,7 +15,7 @@ from fault_cluster import Cluster, exit_with_verdict, read_file, run_rollfs, wri
 HEADER, RECORD = b"h" * 100, b"A" * 1000
 
 
-def count_intact_bytes(is_control):
+def count_intact_bytes(is_control: bool) -> int:
     with Cluster(2) as cluster:
         if not is_control:
             run_rollfs("upgrade", "rollback", cluster.get_path(0), "--to", "1.1")
@@ -29,7 +30,7 @@ def count_intact_bytes(is_control):
         return read_file(remote_path).count(RECORD[0])
 
 
-def main():
+def main() -> int:
     intact_size = count_intact_bytes("--control" in sys.argv)
     print(f"intact bytes of the fsynced append: expected={len(RECORD)} actual={intact_size}")
     return int(intact_size != len(RECORD))

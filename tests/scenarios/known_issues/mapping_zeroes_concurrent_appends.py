@@ -9,44 +9,46 @@ import mmap
 import multiprocessing
 import os
 import sys
+from collections.abc import Callable, Iterable
+from multiprocessing.synchronize import Event
 
 from fault_cluster import Cluster, exit_with_verdict, read_file, write_file
 
 HEADER_SIZE, RECORD, RECORD_COUNT, ROUND_COUNT = 8, b"frame finished.\n", 500, 8
 
 
-def append_records(path):
+def append_records(path: str) -> None:
     with open(path, "ab", buffering=0) as log:
         for _ in range(RECORD_COUNT):
             log.write(RECORD)
         os.fsync(log.fileno())
 
 
-def update_header(path, stop_event):
+def update_header(path: str, stop_event: Event) -> None:
     with open(path, "r+b") as file, mmap.mmap(file.fileno(), HEADER_SIZE) as header:
         while not stop_event.wait(0.0002):
             header[0] = (header[0] + 1) % 256
 
 
-def touch_file(path, stop_event):
+def touch_file(path: str, stop_event: Event) -> None:
     while not stop_event.wait(0.002):
         os.utime(path)
 
 
-def start_process(function, *arguments):
+def start_process(function: Callable[..., object], *arguments: object) -> multiprocessing.Process:
     process = multiprocessing.Process(target=function, args=arguments, daemon=True)
     process.start()
     return process
 
 
-def join_processes(processes):
+def join_processes(processes: Iterable[multiprocessing.Process]) -> None:
     for process in processes:
         process.join(100)
         if process.exitcode != 0:
             raise RuntimeError(f"a worker has exitcode={process.exitcode}")
 
 
-def count_zero_bytes(is_control):
+def count_zero_bytes(is_control: bool) -> int:
     with Cluster(3) as cluster:
         for index in range(ROUND_COUNT):
             paths = [cluster.get_path(node, f"log-{index}") for node in range(3)]
@@ -67,7 +69,7 @@ def count_zero_bytes(is_control):
     return 0
 
 
-def main():
+def main() -> int:
     zero_count = count_zero_bytes("--control" in sys.argv)
     print(f"fsynced bytes that were replaced by zeros: expected=0 actual={zero_count}")
     return int(zero_count > 0)

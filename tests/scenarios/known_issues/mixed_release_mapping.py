@@ -1,4 +1,5 @@
-"""Shows that a read misses another node's store to a shared mapping while that node runs the previous release.
+"""Shows that a read misses another node's store to a shared mapping while that node runs the
+previous release.
 
 There is no fault. --control runs ROLLFS_BINARY on both nodes, also under protocol 1.1.
 """
@@ -10,7 +11,7 @@ import sys
 from fault_cluster import Cluster, exit_with_verdict, read_file, run_rollfs, write_file
 
 
-def main():
+def main() -> int:
     stale_count = 0
     with Cluster(2) as cluster:
         run_rollfs("upgrade", "rollback", cluster.get_path(0))

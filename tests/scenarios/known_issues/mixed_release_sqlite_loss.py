@@ -1,6 +1,7 @@
 """SQLite in WAL mode loses committed rows while one of two nodes runs the previous release.
 
-The writers take turns, and there is no fault. --control runs ROLLFS_BINARY on both nodes, also under protocol 1.1.
+The writers take turns, and there is no fault. --control runs ROLLFS_BINARY on both nodes, also
+under protocol 1.1.
 """
 
 import os
@@ -22,7 +23,7 @@ for line in sys.stdin:
 """
 
 
-def start_client(path):
+def start_client(path: str) -> subprocess.Popen:
     return subprocess.Popen(
         [sys.executable, "-c", WRITER_SOURCE, path],
         stdin=subprocess.PIPE,
@@ -31,12 +32,12 @@ def start_client(path):
     )
 
 
-def execute_statement(client, statement):
+def execute_statement(client: subprocess.Popen, statement: str) -> str:
     print(statement, file=client.stdin, flush=True)
     return client.stdout.readline().strip()
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster:
         run_rollfs("upgrade", "rollback", cluster.get_path(0))
         if not IS_CONTROL:

@@ -1,7 +1,7 @@
 """`mkfs --force` destroys a volume that live nodes use if it cannot accept the superblock.
 
-The check for live nodes runs only if the primary superblock is readable. Here it has one flipped bit,
-which the mounted nodes do not notice, and which `fsck --repair` would correct from the backup.
+The check for live nodes runs only if the primary superblock is readable. Here it has one flipped
+bit, which the mounted nodes do not notice, and which `fsck --repair` would correct from the backup.
 --control leaves the superblock intact.
 """
 
@@ -13,7 +13,7 @@ from fault_cluster import Cluster, exit_with_verdict, read_file, run_rollfs, wri
 IS_CONTROL = "--control" in sys.argv
 
 
-def run_scenario():
+def run_scenario() -> int:
     with Cluster(2) as cluster:
         url = read_file(f"{cluster.directory}/logs/disk.log").split()[2].decode()
         if not IS_CONTROL:

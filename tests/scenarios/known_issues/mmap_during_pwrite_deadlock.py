@@ -1,4 +1,5 @@
-"""Shows that a process deadlocks if one thread calls mmap(MAP_SHARED) during another thread's pwrite.
+"""Shows that a process deadlocks if one thread calls mmap(MAP_SHARED) during another thread's
+pwrite.
 
 One thread copies a mapped input file into a pre-sized output file with pwrite. A second thread maps
 the output read-only. Both then block without a timeout, on one healthy node. The control maps the
@@ -44,7 +45,7 @@ int main(int argument_count, char **arguments) {
 ROUND_COUNT, TIMEOUT = 5, 40
 
 
-def run_test(is_control):
+def run_test(is_control: bool) -> tuple[int, list[str]]:
     with tempfile.TemporaryDirectory() as build_directory, Cluster(1) as cluster:
         program = f"{build_directory}/copy"
         subprocess.run(
@@ -69,7 +70,7 @@ def run_test(is_control):
     return ROUND_COUNT, []
 
 
-def main():
+def main() -> int:
     finished_count, wait_channels = run_test("--control" in sys.argv)
     print(
         f"copies finished within timeout={TIMEOUT} s each: expected={ROUND_COUNT} "

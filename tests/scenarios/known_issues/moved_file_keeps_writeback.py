@@ -1,7 +1,7 @@
 """A crash loses returned writes of a file that another node has moved out of a writeback directory.
 
-All mounts have the default options, and no ancestor of the file has user.rollfs.writeback at the time of the writes.
---control renames the file on the node of the writer.
+All mounts have the default options, and no ancestor of the file has user.rollfs.writeback at the
+time of the writes. --control renames the file on the node of the writer.
 """
 
 import contextlib
@@ -20,7 +20,7 @@ IS_CONTROL = "--control" in sys.argv
 RECORD, RECORD_COUNT = b"record\n", 20
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster:
         process_group = os.getpgid(cluster.wait_until_healthy()[1]["pid"])
         for name in ("renders", "ledgers"):

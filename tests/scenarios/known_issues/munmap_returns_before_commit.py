@@ -37,7 +37,7 @@ int main(int argument_count, char **arguments) {
 """
 
 
-def count_lost_bytes(is_control):
+def count_lost_bytes(is_control: bool) -> int:
     with tempfile.TemporaryDirectory() as build_directory, Cluster(2) as cluster:
         program = f"{build_directory}/job"
         subprocess.run(
@@ -90,7 +90,7 @@ def count_lost_bytes(is_control):
     return 0
 
 
-def main():
+def main() -> int:
     lost_size = count_lost_bytes("--control" in sys.argv)
     print(f"bytes lost after munmap had returned: expected=0 actual={lost_size} of {FILE_SIZE}")
     return int(lost_size > 0)

@@ -8,6 +8,8 @@ import multiprocessing
 import os
 import sys
 import time
+from multiprocessing.queues import Queue
+from multiprocessing.synchronize import Barrier
 
 from fault_cluster import Cluster, exit_with_verdict, write_file
 
@@ -15,13 +17,13 @@ IS_CONTROL = "--control" in sys.argv
 NEW_OWNER = 61002
 
 
-def set_user(user_id):
+def set_user(user_id: int) -> None:
     os.setgroups([])
     os.setgid(user_id)
     os.setuid(user_id)
 
 
-def change_attributes(path, barrier, results):
+def change_attributes(path: str, barrier: Barrier, results: Queue) -> None:
     set_user(NEW_OWNER)
     descriptor, errors = os.open(path, os.O_RDONLY), {}
     barrier.wait(20)
@@ -38,7 +40,7 @@ def change_attributes(path, barrier, results):
     results.put(errors)
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster:
         barrier, results = multiprocessing.Barrier(2), multiprocessing.Queue()
         write_file(cluster.get_path(0, "file"), b"data")

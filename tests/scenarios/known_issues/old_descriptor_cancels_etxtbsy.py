@@ -16,13 +16,13 @@ import time
 from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs
 
 
-def stop_process(process):
+def stop_process(process: subprocess.Popen) -> None:
     process.kill()
     process.wait()
     time.sleep(0.5)  # The kernel sends RELEASE asynchronously.
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(
         2, arguments=["--binary", os.path.abspath(os.environ["ROLLFS_1_1_1_BINARY"])]
     ) as cluster:

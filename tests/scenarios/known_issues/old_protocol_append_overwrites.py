@@ -16,7 +16,7 @@ from fault_cluster import (
 )
 
 
-def main():
+def main() -> int:
     with Cluster(2) as cluster:
         if "--control" not in sys.argv:
             run_rollfs("upgrade", "rollback", cluster.get_path(0))

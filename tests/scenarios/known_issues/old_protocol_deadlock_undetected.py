@@ -7,6 +7,7 @@ import contextlib
 import fcntl
 import multiprocessing
 import sys
+from multiprocessing.synchronize import Barrier
 
 from fault_cluster import (
     Cluster,
@@ -20,7 +21,7 @@ IS_CONTROL = "--control" in sys.argv
 TIMEOUT = 40
 
 
-def lock_both_bytes(path, first_offset, barrier):
+def lock_both_bytes(path: str, first_offset: int, barrier: Barrier) -> None:
     with open(path, "r+b") as file:
         fcntl.lockf(file, fcntl.LOCK_EX, 1, first_offset)
         barrier.wait(30)
@@ -28,7 +29,7 @@ def lock_both_bytes(path, first_offset, barrier):
             fcntl.lockf(file, fcntl.LOCK_EX, 1, 1 - first_offset)
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster:
         if not IS_CONTROL:
             run_rollfs("upgrade", "rollback", cluster.get_path(0))

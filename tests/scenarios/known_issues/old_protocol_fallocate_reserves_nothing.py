@@ -6,6 +6,7 @@
 import errno
 import os
 import sys
+from typing import BinaryIO
 
 from fault_cluster import (
     KIB,
@@ -19,7 +20,7 @@ IS_CONTROL = "--control" in sys.argv
 SIZE = 8 * MIB
 
 
-def write_until_full(file, max_size):
+def write_until_full(file: BinaryIO, max_size: int) -> int:
     written_size = 0
     try:
         while written_size < max_size:
@@ -29,7 +30,7 @@ def write_until_full(file, max_size):
     return written_size
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2, "96M") as cluster:
         if not IS_CONTROL:
             run_rollfs("upgrade", "rollback", cluster.get_path(0))

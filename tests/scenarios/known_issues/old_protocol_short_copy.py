@@ -1,4 +1,5 @@
-"""Shows that under protocol 1.1 sendfile() reports the end of a file before another node's fsynced append.
+"""Shows that under protocol 1.1 sendfile() reports the end of a file before another node's fsynced
+append.
 
 There is no fault. --control stays at protocol 1.2.
 """
@@ -16,7 +17,7 @@ from fault_cluster import (
 )
 
 
-def main():
+def main() -> int:
     with Cluster(2) as cluster:
         if "--control" not in sys.argv:
             run_rollfs("upgrade", "rollback", cluster.get_path(0))

@@ -1,8 +1,9 @@
 """A file is never freed after a process was killed while it waited for a lookup of its old name.
 
-Node 1 has once seen "frame.part", which node 0 then renames. During a disk pause of 1.5 s, a stat of
-the old name waits on node 1, and its process gets SIGTERM. Node 0 later unlinks the file, which no
-process has open. Its blocks must be free within 60 s. With --control, the process gets no signal.
+Node 1 has once seen "frame.part", which node 0 then renames. During a disk pause of 1.5 s, a stat
+of the old name waits on node 1, and its process gets SIGTERM. Node 0 later unlinks the file, which
+no process has open. Its blocks must be free within 60 s. With --control, the process gets no
+signal.
 """
 
 import os
@@ -16,12 +17,12 @@ FILE_SIZE = 64 * MIB
 RECLAIM_TIMEOUT = 75
 
 
-def get_free_size(cluster):
+def get_free_size(cluster: Cluster) -> int:
     usage = os.statvfs(cluster.get_path(0))
     return usage.f_bfree * usage.f_frsize
 
 
-def main():
+def main() -> int:
     with Cluster(2) as cluster:
         initial_free_size = get_free_size(cluster)
         write_file(cluster.get_path(0, "frame.part"), b"x" * FILE_SIZE)

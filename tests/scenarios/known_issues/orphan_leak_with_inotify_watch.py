@@ -1,7 +1,7 @@
 """A file that no process has open is never freed if another node has an inotify watch on it.
 
-Node 1 watches a closed file, and node 0 unlinks it. Its blocks must be free within 60 s, as they are
-on a local filesystem. With --control, the node that has the watch unlinks the file itself.
+Node 1 watches a closed file, and node 0 unlinks it. Its blocks must be free within 60 s, as they
+are on a local filesystem. With --control, the node that has the watch unlinks the file itself.
 """
 
 import ctypes
@@ -23,12 +23,12 @@ RECLAIM_TIMEOUT = 75
 IN_MODIFY, IN_DELETE_SELF = 0x2, 0x400
 
 
-def get_free_size(cluster):
+def get_free_size(cluster: Cluster) -> int:
     usage = os.statvfs(cluster.get_path(0))
     return usage.f_bfree * usage.f_frsize
 
 
-def main():
+def main() -> int:
     libc = ctypes.CDLL(None, use_errno=True)
     with Cluster(2) as cluster:
         initial_free_size = get_free_size(cluster)

@@ -11,13 +11,14 @@ import os
 import signal
 import sys
 import time
+from multiprocessing.synchronize import Event
 
 from fault_cluster import Cluster, exit_with_verdict, run_rollfs
 
 FILE_COUNT, WORKER_COUNT = 500, 0 if "--control" in sys.argv else 64
 
 
-def run_job(directory, is_ready):
+def run_job(directory: str, is_ready: Event) -> None:
     os.setsid()
     with open("/proc/self/comm", "w") as command:
         command.write("render-worker")
@@ -32,7 +33,7 @@ def run_job(directory, is_ready):
     time.sleep(120)
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster:
         is_ready = multiprocessing.Event()
         job = multiprocessing.Process(target=run_job, args=(cluster.get_path(0), is_ready))

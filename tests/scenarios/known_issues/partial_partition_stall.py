@@ -7,6 +7,7 @@ evicted. The control also cuts the three off from the coordinator, so that they 
 """
 
 import contextlib
+import ctypes
 import multiprocessing
 import os
 import sys
@@ -25,7 +26,9 @@ IS_CONTROL = "--control" in sys.argv
 context = multiprocessing.get_context("fork")
 
 
-def create_directories(cluster, node, worker, is_stopping, longest_calls):
+def create_directories(
+    cluster: Cluster, node: int, worker: int, is_stopping: ctypes.c_int, longest_calls: ctypes.Array
+) -> None:
     directory = os.open(cluster.get_path(node, "shared"), os.O_RDONLY)
     index, sequence = node * WORKERS_PER_NODE + worker, 0
     while not is_stopping.value:
@@ -36,7 +39,7 @@ def create_directories(cluster, node, worker, is_stopping, longest_calls):
         time.sleep(1)
 
 
-def measure_stall(cluster):
+def measure_stall(cluster: Cluster) -> tuple[float, float, int]:
     statuses = cluster.wait_until_healthy()
     coordinator = next(node for node in range(NODE_COUNT) if statuses[node]["is_coordinator"])
     minority = [node for node in range(NODE_COUNT) if node != coordinator][:MINORITY_SIZE]
@@ -83,7 +86,7 @@ def measure_stall(cluster):
     return baseline, stall, log.count(" evicts node ")
 
 
-def main():
+def main() -> int:
     try:
         with Cluster(NODE_COUNT, "8G", ("--disk-latency", "5ms")) as cluster:
             baseline, stall, eviction_count = measure_stall(cluster)
@@ -92,7 +95,8 @@ def main():
         return 2
     print(
         f"longest mkdir on a healthy node: expected at most {STALL_LIMIT} s, actual {stall:.1f} s "
-        f"({baseline:.1f} s before the partition; {eviction_count} evictions of {MINORITY_SIZE} nodes)"
+        f"({baseline:.1f} s before the partition; {eviction_count} evictions of {MINORITY_SIZE} "
+        "nodes)"
     )
     return int(stall > STALL_LIMIT)
 

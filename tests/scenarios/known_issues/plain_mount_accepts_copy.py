@@ -1,4 +1,5 @@
-"""A plain mount accepts, and changes, the copy of a mounted volume once the coordinator of production has changed.
+"""A plain mount accepts, and changes, the copy of a mounted volume once the coordinator of
+production has changed.
 
 The copy is taken under a freeze. The coordinator is then restarted. --control omits that restart.
 """
@@ -12,13 +13,13 @@ from fault_cluster import BINARY, Cluster, exit_with_verdict, read_file, run_rol
 IS_CONTROL = "--control" in sys.argv
 
 
-def start_service(*arguments):
+def start_service(*arguments: str) -> subprocess.Popen:
     return subprocess.Popen(
         [BINARY, *arguments], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
     )
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster:
         coordinator = next(
             node
@@ -57,7 +58,8 @@ def run_test():
                 service.terminate()
                 service.communicate(timeout=70)
     print(
-        f"plain mount of the copy: expected a refusal, actual {last_line.strip()[-200:]!r}, content={content}"
+        "plain mount of the copy: expected a refusal, "
+        f"actual {last_line.strip()[-200:]!r}, content={content}"
     )
     return int(content is not None)
 

@@ -1,8 +1,9 @@
-"""Shows that a plain pread into a shared mapping loses its data while other processes stream a file.
+"""Shows that a plain pread into a shared mapping loses its data while other processes stream a
+file.
 
 A process of node 0 reads 512 KiB from one file into a shared mapping of another file on the same
-mount, and compares the mapping with the source. Node 1 calls stat on the mapped file meanwhile. Three
-unrelated processes of node 0 read a third file sequentially. The control omits those three.
+mount, and compares the mapping with the source. Node 1 calls stat on the mapped file meanwhile.
+Three unrelated processes of node 0 read a third file sequentially. The control omits those three.
 """
 
 import mmap
@@ -11,18 +12,19 @@ import os
 import random
 import sys
 import time
+from multiprocessing.synchronize import Event
 
 from fault_cluster import KIB, MIB, Cluster, exit_with_verdict, read_file, write_file
 
 READ_SIZE, CHUNK_COUNT, STREAM_COUNT, DURATION, STAT_INTERVAL = 512 * KIB, 7, 3, 60, 0.01
 
 
-def poll_attributes(path, stop_event):
+def poll_attributes(path: str, stop_event: Event) -> None:
     while not stop_event.wait(random.uniform(0, 2 * STAT_INTERVAL)):
         os.stat(path)
 
 
-def stream_file(path, stop_event):
+def stream_file(path: str, stop_event: Event) -> None:
     buffer = bytearray(MIB)
     with open(path, "rb", buffering=0) as file:
         while not stop_event.is_set():
@@ -30,7 +32,7 @@ def stream_file(path, stop_event):
                 file.seek(0)
 
 
-def count_wrong_reads(cluster):
+def count_wrong_reads(cluster: Cluster) -> tuple[int, int]:
     read_count = wrong_count = 0
     deadline = time.monotonic() + DURATION
     with (
@@ -55,7 +57,7 @@ def count_wrong_reads(cluster):
     return wrong_count, read_count
 
 
-def run_test(is_control):
+def run_test(is_control: bool) -> tuple[int, int]:
     with Cluster(2) as cluster:
         chunks = [bytes([index + 1]) * READ_SIZE for index in range(CHUNK_COUNT)]
         write_file(cluster.get_path(0, "input"), b"".join(chunks))
@@ -80,10 +82,11 @@ def run_test(is_control):
                 process.join(30)
 
 
-def main():
+def main() -> int:
     wrong_count, read_count = run_test("--control" in sys.argv)
     print(
-        f"successful reads whose data is missing from the mapping: expected=0 actual={wrong_count} of {read_count}"
+        "successful reads whose data is missing from the mapping: expected=0 "
+        f"actual={wrong_count} of {read_count}"
     )
     return int(wrong_count > 0)
 

@@ -11,6 +11,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from threading import Event
 
 from fault_cluster import MIB, Cluster, exit_with_verdict, run_rollfs
 
@@ -18,7 +19,7 @@ LOG_COUNT = 8
 RECORD = b"record\n"
 
 
-def count_short_copies(cluster, name, stop_event):
+def count_short_copies(cluster: Cluster, name: str, stop_event: Event) -> int:
     short_count = offset = 0
     with (
         open(cluster.get_path(1, name), "ab", buffering=0) as writer,
@@ -35,7 +36,7 @@ def count_short_copies(cluster, name, stop_event):
     return short_count
 
 
-def run_test():
+def run_test() -> int:
     is_control = "--control" in sys.argv
     with Cluster(3) as cluster, ThreadPoolExecutor(LOG_COUNT) as executor:
         with open(cluster.get_path(0, "preallocated"), "wb") as file:

@@ -12,7 +12,7 @@ IS_CONTROL = "--control" in sys.argv
 FAULT_COUNT = 3
 
 
-def run_scenario():
+def run_scenario() -> int:
     with Cluster(2) as cluster:
         status = cluster.wait_until_healthy()[1]
         for _ in range(FAULT_COUNT):
@@ -30,7 +30,8 @@ def run_scenario():
         int(line.split()[-1]) for line in metrics if line.startswith("rollfs_rejoins_total")
     )
     print(
-        f"expected {FAULT_COUNT} rejoins, actual rollfs_rejoins_total={actual}, rejoin_count={status['rejoin_count']}"
+        f"expected {FAULT_COUNT} rejoins, "
+        f"actual rollfs_rejoins_total={actual}, rejoin_count={status['rejoin_count']}"
     )
     return 0 if actual >= FAULT_COUNT else 1
 

@@ -28,7 +28,7 @@ STALL_LIMIT = 30
 REJOIN_TIMEOUT = 75
 
 
-def create_entries(cluster, worker_index):
+def create_entries(cluster: Cluster, worker_index: int) -> None:
     create_entry = os.mknod if "--control" in sys.argv else os.mkdir
     for parent_index in range(worker_index, PARENT_COUNT, WORKER_COUNT):
         path = cluster.get_path(1, str(parent_index))
@@ -39,7 +39,7 @@ def create_entries(cluster, worker_index):
         os.close(descriptor)
 
 
-def read_peak_resident_size(cluster):
+def read_peak_resident_size(cluster: Cluster) -> int:
     """Returns the largest VmHWM in bytes among the processes that serve the mount of node 1."""
     peak_size = 0
     for process_id in filter(str.isdigit, os.listdir("/proc")):
@@ -50,12 +50,12 @@ def read_peak_resident_size(cluster):
     return peak_size
 
 
-def stat_until_success(path):
+def stat_until_success(path: str) -> None:
     while not os.path.exists(path):
         time.sleep(0.1)
 
 
-def main():
+def main() -> int:
     context = multiprocessing.get_context("fork")
     with Cluster(3, size="16G") as cluster:
         workers = [

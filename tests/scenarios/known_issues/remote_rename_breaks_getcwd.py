@@ -1,7 +1,8 @@
-"""getcwd is wrong after another node's rename has returned, if a local unlink in the parent is waiting.
+"""getcwd is wrong after another node's rename has returned, if a local unlink in the parent is
+waiting.
 
-The unlink waits for a third node that is isolated for a few seconds, and another process uses the old name.
---control omits the unlink.
+The unlink waits for a third node that is isolated for a few seconds, and another process uses the
+old name. --control omits the unlink.
 """
 
 import errno
@@ -11,13 +12,14 @@ import subprocess
 import sys
 import threading
 import time
+from multiprocessing.connection import Connection
 
 from fault_cluster import Cluster, exit_with_verdict, write_file
 
 IS_CONTROL = "--control" in sys.argv
 
 
-def report_directory(path, connection):
+def report_directory(path: str, connection: Connection) -> None:
     os.chdir(path)
     while connection.recv():
         try:
@@ -26,13 +28,13 @@ def report_directory(path, connection):
             connection.send(errno.errorcode[error.errno])
 
 
-def get_directory(connection):
+def get_directory(connection: Connection) -> str:
     connection.send(True)
     assert connection.poll(60), "the job did not answer within 60 s"
     return connection.recv()
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(3) as cluster:
         os.makedirs(cluster.get_path(0, "shots/old"))
         write_file(cluster.get_path(0, "shots/file"), b"data")
@@ -67,7 +69,8 @@ def run_test():
         results.append(get_directory(connection))
         job.kill()
     print(
-        f"getcwd after the rename, 3 s later and after the fault: expected {['new'] * 3}, actual {results}"
+        f"getcwd after the rename, 3 s later and after the fault: expected {['new'] * 3}, "
+        f"actual {results}"
     )
     return int(results != ["new"] * 3)
 

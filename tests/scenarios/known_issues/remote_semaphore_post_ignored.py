@@ -20,7 +20,7 @@ IS_CONTROL = "--control" in sys.argv
 TIMEOUT = 35
 
 
-def call_semaphore(path, function_name, *arguments):
+def call_semaphore(path: str, function_name: str, *arguments: object) -> None:
     with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
         address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(mapping)))
         assert getattr(ctypes.CDLL(None), function_name)(address, *arguments) == 0, (
@@ -28,7 +28,7 @@ def call_semaphore(path, function_name, *arguments):
         )
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster:
         path = cluster.get_path(0, "semaphore")
         write_file(path, bytes(4 * KIB))

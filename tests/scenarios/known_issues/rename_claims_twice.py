@@ -1,7 +1,8 @@
-"""Shows that rename("queue/JOB", "running/JOB") succeeds on several nodes for one file, without any fault.
+"""Shows that rename("queue/JOB", "running/JOB") succeeds on several nodes for one file, without any
+fault.
 
-Four workers claim 500 jobs by that rename. Exactly one call per job may succeed, and the others must fail.
---control runs all workers on one node.
+Four workers claim 500 jobs by that rename. Exactly one call per job may succeed, and the others
+must fail. --control runs all workers on one node.
 """
 
 import errno
@@ -16,7 +17,7 @@ from fault_cluster import Cluster, exit_with_verdict, write_file
 JOB_COUNT, WORKER_COUNT = 500, 4
 
 
-def claim_jobs(root):
+def claim_jobs(root: str) -> list:
     claimed = []
     while names := sorted(os.listdir(f"{root}/queue")):
         try:
@@ -28,7 +29,7 @@ def claim_jobs(root):
     return claimed
 
 
-def main():
+def main() -> int:
     with Cluster(WORKER_COUNT) as cluster:
         for name in ("queue", "running"):
             os.mkdir(cluster.get_path(0, name))
@@ -45,7 +46,8 @@ def main():
             )
     duplicate_count = sum(count > 1 for count in claim_counts.values())
     print(
-        f"jobs of {JOB_COUNT} whose rename succeeded in more than one worker: expected=0 actual={duplicate_count}"
+        f"jobs of {JOB_COUNT} whose rename succeeded in more than one worker: expected=0 "
+        f"actual={duplicate_count}"
     )
     return int(duplicate_count > 0)
 

@@ -1,7 +1,9 @@
-"""Shows that the space of a replaced file that no process has open is not freed within 60 s, without any fault.
+"""Shows that the space of a replaced file that no process has open is not freed within 60 s,
+without any fault.
 
-Node 0 publishes 200 files of 1 MiB by renaming each to out/latest, while node 1 renames out/latest to archive/N.
-Node 0 then deletes all remaining files. --control serializes the renames of the two nodes with a mutex.
+Node 0 publishes 200 files of 1 MiB by renaming each to out/latest, while node 1 renames out/latest
+to archive/N. Node 0 then deletes all remaining files. --control serializes the renames of the two
+nodes with a mutex.
 """
 
 import contextlib
@@ -10,6 +12,7 @@ import os
 import random
 import sys
 import time
+from multiprocessing.synchronize import Event
 
 from fault_cluster import (
     MIB,
@@ -23,7 +26,7 @@ from fault_cluster import (
 FILE_COUNT = 200
 
 
-def archive_files(root, mutex, is_finished):
+def archive_files(root: str, mutex: contextlib.AbstractContextManager, is_finished: Event) -> None:
     index = 0
     while not is_finished.is_set():
         time.sleep(random.uniform(0, 0.004))
@@ -32,12 +35,12 @@ def archive_files(root, mutex, is_finished):
             index += 1
 
 
-def get_free_size(path):
+def get_free_size(path: str) -> int:
     status = os.statvfs(path)
     return status.f_bfree * status.f_frsize
 
 
-def main():
+def main() -> int:
     with Cluster(2) as cluster:
         root, is_finished = cluster.get_path(0), multiprocessing.Event()
         mutex = multiprocessing.Lock() if "--control" in sys.argv else contextlib.nullcontext()
@@ -68,7 +71,8 @@ def main():
             time.sleep(1)
         print(*run_rollfs("orphans", root).stdout.splitlines()[:4], sep="\n")
     print(
-        f"MiB allocated up to 70 s after the deletion of all files: expected=0 actual={max(0, leaked_size)}"
+        "MiB allocated up to 70 s after the deletion of all files: expected=0 "
+        f"actual={max(0, leaked_size)}"
     )
     return int(leaked_size > 0)
 

@@ -1,9 +1,9 @@
 """`fsck --repair` silently replaces a damaged inode with an old version from another node's log.
 
 Node 0 writes a file. Node 1 later rewrites it, fsyncs it and unmounts. After an outage the inode is
-damaged. The repair applies node 0's checkpointed log entry, exits with 0 and does not name the file,
-which now has its old size and the blocks of a deleted file.
---control unmounts node 0 instead of killing it, so that its log is closed.
+damaged. The repair applies node 0's checkpointed log entry, exits with 0 and does not name the
+file, which now has its old size and the blocks of a deleted file. --control unmounts node 0 instead
+of killing it, so that its log is closed.
 """
 
 import os
@@ -22,7 +22,7 @@ OLD_CONTENT, NEW_CONTENT, OTHER_CONTENT = (
 )
 
 
-def access_image(cluster, offset, size, data=None):
+def access_image(cluster: Cluster, offset: int, size: int, data: bytes = None) -> bytes:
     """Reads `size` bytes of the stopped stand-in's device, after writing `data` if it is given."""
     chunk, chunk_offset = divmod(offset, 4 * MIB)
     with open(f"{cluster.directory}/image/stripe-{chunk % 31:02}", "r+b") as stripe:
@@ -31,7 +31,7 @@ def access_image(cluster, offset, size, data=None):
         return os.pread(stripe.fileno(), size, chunk // 31 * 4 * MIB + chunk_offset)
 
 
-def get_record_offset(cluster, number):
+def get_record_offset(cluster: Cluster, number: int) -> int:
     """Follows the layout of docs/disk-format.md for sectors of 512 bytes."""
     slot_count, log_size, table_size, _, record_count, block_count = struct.unpack(
         "<I5Q", access_image(cluster, 100, 44)
@@ -48,7 +48,7 @@ def get_record_offset(cluster, number):
     )
 
 
-def repair_image(cluster):
+def repair_image(cluster: Cluster) -> subprocess.CompletedProcess[str]:
     server = subprocess.Popen(
         [
             BINARY,
@@ -70,7 +70,7 @@ def repair_image(cluster):
         server.wait()
 
 
-def run_scenario():
+def run_scenario() -> int:
     with Cluster(2) as cluster:
         write_file(cluster.get_path(0, "scene.usd"), OLD_CONTENT)
         inode_number = os.stat(cluster.get_path(0, "scene.usd")).st_ino
@@ -98,7 +98,8 @@ def run_scenario():
     )
     actual = "no file" if content is None else f"{len(content)} bytes of {content[:8]}"
     print(
-        f"expected {len(NEW_CONTENT)} bytes of {NEW_CONTENT[:8]} or a repair line that names the file, "
+        f"expected {len(NEW_CONTENT)} bytes of {NEW_CONTENT[:8]} or a repair line that names the "
+        "file, "
         f"actual {actual}, is_reported={is_reported}"
     )
     return 0 if content == NEW_CONTENT or is_reported else 1

@@ -27,7 +27,7 @@ IS_CONTROL = "--control" in sys.argv
 CHUNK_SIZE, ORIGINAL_SIZE, GROWN_SIZE, FILE_SIZE = 4 * MIB, 64 * MIB, 256 * MIB, MIB
 
 
-def restore_copy(copy_directory, image_directory):
+def restore_copy(copy_directory: str, image_directory: str) -> None:
     """Writes the copy to the start of the stopped stand-in's device, as dd(1) would."""
     for chunk in range((GROWN_SIZE if IS_CONTROL else ORIGINAL_SIZE) // CHUNK_SIZE):
         name, offset = f"stripe-{chunk % 31:02}", chunk // 31 * CHUNK_SIZE
@@ -38,7 +38,7 @@ def restore_copy(copy_directory, image_directory):
             os.pwrite(stripe.fileno(), data.ljust(CHUNK_SIZE, b"\0"), offset)
 
 
-def repair_image(image_directory):
+def repair_image(image_directory: str) -> None:
     server = subprocess.Popen(
         [
             BINARY,
@@ -60,18 +60,18 @@ def repair_image(image_directory):
         server.wait()
 
 
-def make_content(name):
+def make_content(name: str) -> bytes:
     return name.encode().ljust(16) * (FILE_SIZE // 16)
 
 
-def write_files(cluster, prefix, file_count):
+def write_files(cluster: Cluster, prefix: str, file_count: int) -> list[str]:
     names = [f"{prefix}-{index}" for index in range(file_count)]
     for name in names:
         write_file(cluster.get_path(0, name), make_content(name))
     return names
 
 
-def run_scenario():
+def run_scenario() -> int:
     with Cluster(1, ORIGINAL_SIZE) as cluster:
         directory, mountpoint = cluster.directory, cluster.get_path(0)
         os.mkdir(f"{mountpoint}/shots")
@@ -112,7 +112,8 @@ def run_scenario():
             b"private/key" in read_file(f"{mountpoint}/shots/{name}") for name in names
         )
     print(
-        f"expected 0 files in /shots, actual {len(names)}, of which {exposing_count} have data of /private"
+        "expected 0 files in /shots, "
+        f"actual {len(names)}, of which {exposing_count} have data of /private"
     )
     return 1 if names else 0
 

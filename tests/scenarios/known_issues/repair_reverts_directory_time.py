@@ -1,8 +1,8 @@
 """`fsck --repair` of an undamaged volume sets the modification time of a shared directory back.
 
 If a job has just created a file in a shared directory, the repair rebuilds that directory for its
-pending name. It keeps the time in the index, from the start of the sharing, and drops the times record.
---control recovers the volume by a mount, without the repair.
+pending name. It keeps the time in the index, from the start of the sharing, and drops the times
+record. --control recovers the volume by a mount, without the repair.
 """
 
 import contextlib
@@ -23,11 +23,11 @@ from fault_cluster import (
 IS_CONTROL = "--control" in sys.argv
 
 
-def create_file(cluster, node, name):
+def create_file(cluster: Cluster, node: int, name: str) -> int:
     return os.open(cluster.get_path(node, f"work/{name}"), os.O_RDWR | os.O_CREAT | os.O_EXCL)
 
 
-def create_scratch_files(cluster, duration):
+def create_scratch_files(cluster: Cluster, duration: float) -> None:
     deadline = get_time() + duration
     while get_time() < deadline:
         for node in range(2):
@@ -37,7 +37,7 @@ def create_scratch_files(cluster, duration):
             os.close(descriptor)
 
 
-def run_scenario():
+def run_scenario() -> int:
     with Cluster(2) as cluster:
         process_groups = [os.getpgid(status["pid"]) for status in cluster.wait_until_healthy()]
         os.mkdir(cluster.get_path(0, "work"))
@@ -62,7 +62,8 @@ def run_scenario():
         assert "frame" in os.listdir(cluster.get_path(0, "work"))
         difference = os.stat(cluster.get_path(0, "work")).st_mtime - earliest_time
     print(
-        f"expected a directory time of at least 0 s after the create of 'frame', actual {difference:.1f} s"
+        "expected a directory time of at least 0 s after the create of 'frame', "
+        f"actual {difference:.1f} s"
     )
     return 1 if difference < -1 else 0
 

@@ -15,6 +15,8 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Callable
+from typing import Any
 
 from fault_cluster import (
     BINARY,
@@ -29,7 +31,7 @@ NODE_COUNT, MAX_ATTEMPT_COUNT = 8, 3  # A volume of 1 GiB has 8 slots, so the sl
 REPLAYER_PAUSE = 3.8  # Below the silence timeout of 5 s.
 
 
-def wait_until(get_value, timeout=30):
+def wait_until(get_value: Callable[[], Any], timeout: float = 30) -> object:
     deadline = get_time() + timeout
     while not (value := get_value()):
         if get_time() > deadline:
@@ -38,7 +40,7 @@ def wait_until(get_value, timeout=30):
     return value
 
 
-def find_delegated_recovery(cluster, coordinator):
+def find_delegated_recovery(cluster: Cluster, coordinator: int) -> dict[str, Any] | None:
     status = cluster.get_status(coordinator) or {"recoveries": []}
     return next(
         (
@@ -50,7 +52,7 @@ def find_delegated_recovery(cluster, coordinator):
     )
 
 
-def run_scenario(cluster):
+def run_scenario(cluster: Cluster) -> int:
     statuses = cluster.wait_until_healthy()
     nodes_by_slot = {status["node_id"]: node for node, status in enumerate(statuses)}
     groups = [os.getpgid(status["pid"]) for status in statuses]
@@ -68,7 +70,7 @@ def run_scenario(cluster):
     os.killpg(groups[coordinator], signal.SIGCONT)
     slot, replayer = recovery["node_id"], nodes_by_slot[recovery["replayer_node_id"]]
 
-    def count_replays():
+    def count_replays() -> int:
         log = read_file(f"{cluster.directory}/logs/node-{replayer}.log")
         return log.count(f"replayed the log of slot {slot}:".encode())
 
@@ -101,7 +103,7 @@ def run_scenario(cluster):
         return errno.errorcode[error.errno], count_replays()
 
 
-def main():
+def main() -> int:
     result = None
     for _ in range(MAX_ATTEMPT_COUNT):
         try:

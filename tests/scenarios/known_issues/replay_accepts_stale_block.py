@@ -1,8 +1,10 @@
-"""After a power loss, replay maps a recycled block into a file whose pages end with their own CRC32C.
+"""After a power loss, replay maps a recycled block into a file whose pages end with their own
+CRC32C.
 
-Each node overwrites the pages of its own file. A page has 4,092 bytes and their CRC32C. The disk and
-all nodes lose power during one more write per node. After the replay, each page must have its fsynced
-or its new content (B1, B5, ATOM-1). In the control, the pages end with a CRC-32 of zlib instead.
+Each node overwrites the pages of its own file. A page has 4,092 bytes and their CRC32C. The disk
+and all nodes lose power during one more write per node. After the replay, each page must have its
+fsynced or its new content (B1, B5, ATOM-1). In the control, the pages end with a CRC-32 of zlib
+instead.
 """
 
 import contextlib
@@ -11,6 +13,7 @@ import os
 import sys
 import time
 import zlib
+from multiprocessing.synchronize import Barrier
 
 from fault_cluster import Cluster, exit_with_verdict, read_file
 
@@ -23,7 +26,7 @@ SYNCED_VERSION = 3
 TIMEOUT = 60
 
 
-def compute_crc32c(data):
+def compute_crc32c(data: bytes) -> int:
     checksum = 0xFFFFFFFF
     for byte in data:
         checksum ^= byte
@@ -32,7 +35,7 @@ def compute_crc32c(data):
     return checksum ^ 0xFFFFFFFF
 
 
-def make_page(index, version):
+def make_page(index: int, version: int) -> bytes:
     payload = f"page {index} version {version}".encode().ljust(PAGE_SIZE - 4)
     return payload + (zlib.crc32 if IS_CONTROL else compute_crc32c)(payload).to_bytes(4, "little")
 
@@ -43,7 +46,7 @@ PAGES = [
 ]
 
 
-def write_pages(path, barrier):
+def write_pages(path: str, barrier: Barrier) -> None:
     descriptor = os.open(path, os.O_CREAT | os.O_WRONLY)
     for version in range(SYNCED_VERSION + 1):
         for index, page in enumerate(PAGES[version]):
@@ -55,7 +58,7 @@ def write_pages(path, barrier):
         os.pwrite(descriptor, PAGES[SYNCED_VERSION + 1][0], 0)
 
 
-def list_wrong_pages():
+def list_wrong_pages() -> list[str]:
     with Cluster(NODE_COUNT, "8G") as cluster:
         barrier = multiprocessing.Barrier(NODE_COUNT + 1)
         for node in range(NODE_COUNT):
@@ -85,12 +88,13 @@ def list_wrong_pages():
     ]
 
 
-def run_test():
-    for round_index in range(ROUND_COUNT):
+def run_test() -> int:
+    for round_index in range(ROUND_COUNT):  # noqa: B007
         if wrong_pages := list_wrong_pages():
             break
     print(
-        f"round {round_index}: expected page 0 version {SYNCED_VERSION} or {SYNCED_VERSION + 1} at offset 0 "
+        f"round {round_index}: expected page 0 version {SYNCED_VERSION} or {SYNCED_VERSION + 1} at "
+        "offset 0 "
         f"of {NODE_COUNT} files, actual {wrong_pages or 'as expected'}"
     )
     return 1 if wrong_pages else 0

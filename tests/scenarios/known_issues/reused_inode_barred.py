@@ -14,6 +14,8 @@ import os
 import signal
 import sys
 import time
+from collections.abc import Callable
+from multiprocessing.synchronize import Event
 
 from fault_cluster import Cluster, exit_with_verdict, write_file
 
@@ -21,14 +23,14 @@ IS_CONTROL = "--control" in sys.argv
 MAX_FILE_COUNT = 200 if IS_CONTROL else 20000
 
 
-def hold_lock(path, is_locked):
+def hold_lock(path: str, is_locked: Event) -> None:
     os.setuid(4001)
     fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX)
     is_locked.set()
     time.sleep(240)
 
 
-def write_with_descriptor(path):
+def write_with_descriptor(path: str) -> None:
     os.setuid(4002)
     try:
         os.write(os.open(path, os.O_WRONLY), b"new")
@@ -36,12 +38,12 @@ def write_with_descriptor(path):
         os._exit(error.errno)
 
 
-def write_with_mapping(path):
+def write_with_mapping(path: str) -> None:
     os.setuid(4002)
     mmap.mmap(os.open(path, os.O_RDWR), 3)[:3] = b"new"
 
 
-def run_job(function, path):
+def run_job(function: Callable[..., object], path: str) -> str:
     job = multiprocessing.Process(target=function, args=(path,), daemon=True)
     job.start()
     job.join(40)
@@ -52,7 +54,7 @@ def run_job(function, path):
     return errno.errorcode.get(job.exitcode, "success")
 
 
-def run_test():
+def run_test() -> int:
     os.umask(0)
     with Cluster(3) as cluster:
         os.chmod(cluster.directory, 0o755)

@@ -1,4 +1,5 @@
-"""An io_uring read into a shared mapping loses its data despite fsync if its submission entry is reused.
+"""An io_uring read into a shared mapping loses its data despite fsync if its submission entry is
+reused.
 
 The ring has one entry, and a NOP follows each read. Another node polls the target with stat.
 --control uses a ring of 64 entries.
@@ -33,7 +34,7 @@ libc = ctypes.CDLL(None)
 
 
 class Ring:
-    def __init__(self):
+    def __init__(self) -> None:
         parameters = ctypes.create_string_buffer(120)
         self.descriptor, self.submission_count = (
             libc.syscall(SYS_IO_URING_SETUP, ENTRY_COUNT, parameters),
@@ -46,7 +47,7 @@ class Ring:
         self.queues = mmap.mmap(self.descriptor, self.array_offset + 4 * ENTRY_COUNT)
         self.entries = mmap.mmap(self.descriptor, 64 * ENTRY_COUNT, offset=IORING_OFF_SQES)
 
-    def submit_entry(self, entry, min_completion_count):
+    def submit_entry(self, entry: bytes, min_completion_count: int) -> None:
         index = self.submission_count % ENTRY_COUNT
         self.submission_count += 1
         self.entries[64 * index : 64 * index + 64] = entry.ljust(64, b"\0")
@@ -65,7 +66,7 @@ class Ring:
             == 1
         )
 
-    def read_range(self, source, offset, address):
+    def read_range(self, source: int, offset: int, address: int) -> int:
         self.submit_entry(
             struct.pack(
                 "BBHiQQIIQ", IORING_OP_READ, IOSQE_ASYNC, 0, source, offset, address, SIZE, 0, 1
@@ -83,13 +84,13 @@ class Ring:
         return results[1]
 
 
-def poll_file(path):
+def poll_file(path: str) -> None:
     while True:
         os.stat(path)
         time.sleep(0.002)
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2, arguments=["--disk-latency", "2ms"]) as cluster:
         write_file(
             cluster.get_path(1, "source"),

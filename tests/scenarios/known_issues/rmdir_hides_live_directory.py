@@ -1,8 +1,10 @@
-"""Shows that a directory with fsynced files becomes empty and unusable on one node, without any fault.
+"""Shows that a directory with fsynced files becomes empty and unusable on one node, without any
+fault.
 
-Node 1 has work/log open, and repeats rmdir("work") or rename("next", "work"), which fail while work has files. Node 0
-rotates the directory by rename("work", "done") and mkdir("work"), or by RENAME_EXCHANGE with an empty one. Node 1 then
-closes work/log, and must find done/frame. --control starts the calls of node 1 after the rotation.
+Node 1 has work/log open, and repeats rmdir("work") or rename("next", "work"), which fail while work
+has files. Node 0 rotates the directory by rename("work", "done") and mkdir("work"), or by
+RENAME_EXCHANGE with an empty one. Node 1 then closes work/log, and must find done/frame. --control
+starts the calls of node 1 after the rotation.
 """
 
 import contextlib
@@ -12,6 +14,7 @@ import sys
 import threading
 import time
 from collections import Counter
+from functools import partial
 
 from fault_cluster import (
     Cluster,
@@ -24,7 +27,7 @@ from fault_cluster import (
 ROUND_COUNT, AT_FDCWD, RENAME_EXCHANGE = 80, -100, 2
 
 
-def remove_when_empty(root, method):
+def remove_when_empty(root: str, method: str) -> None:
     deadline = get_time() + 10
     while get_time() < deadline:
         with contextlib.suppress(OSError):
@@ -35,7 +38,7 @@ def remove_when_empty(root, method):
             )
 
 
-def rotate_directory(root, method):
+def rotate_directory(root: str, method: str) -> None:
     if method == "rename+mkdir":
         os.rename(f"{root}/work", f"{root}/done")
         with contextlib.suppress(FileExistsError):
@@ -46,7 +49,7 @@ def rotate_directory(root, method):
         raise RuntimeError("renameat2 with RENAME_EXCHANGE failed")
 
 
-def main():
+def main() -> int:
     methods = [
         (rotation, removal)
         for rotation in ("rename+mkdir", "exchange")
@@ -64,7 +67,7 @@ def main():
             write_file(f"{writer_root}/work/frame", b"pixels")
             with open(f"{reader_root}/work/log", "wb"):
                 remover = threading.Thread(target=remove_when_empty, args=(reader_root, removal))
-                steps = [remover.start, lambda: rotate_directory(writer_root, rotation)]
+                steps = [remover.start, partial(rotate_directory, writer_root, rotation)]
                 for step in reversed(steps) if "--control" in sys.argv else steps:
                     step()
                     time.sleep(0.01)
@@ -81,7 +84,8 @@ def main():
                     print("listings of done on nodes 0 and 1:", *map(os.listdir, directories))
                 failures["/".join(methods[index % 4])] += 1
     print(
-        f"rounds of {ROUND_COUNT} with ENOENT for done/frame on node 1 after 10 s: expected=0 actual={failures.total()} {dict(failures)}"
+        f"rounds of {ROUND_COUNT} with ENOENT for done/frame on node 1 after 10 s: expected=0 "
+        f"actual={failures.total()} {dict(failures)}"
     )
     return int(bool(failures))
 

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from fault_cluster import Cluster, exit_with_verdict, get_time, run_rollfs
 
 
-def create_scratch_files(prefix):
+def create_scratch_files(prefix: str) -> None:
     deadline, index = get_time() + 2, 0
     while get_time() < deadline:
         index += 1
@@ -23,11 +23,11 @@ def create_scratch_files(prefix):
         time.sleep(0.005)
 
 
-def get_directory_times(cluster):
+def get_directory_times(cluster: Cluster) -> list[int]:
     return [os.stat(cluster.get_path(node, "scratch")).st_mtime_ns for node in range(2)]
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster, ThreadPoolExecutor() as executor:
         os.mkdir(cluster.get_path(0, "scratch"))
         list(
@@ -43,7 +43,7 @@ def run_test():
         time.sleep(85)
         changes = [
             (last - first) // 10**6
-            for first, last in zip(first_times, get_directory_times(cluster))
+            for first, last in zip(first_times, get_directory_times(cluster), strict=True)
         ]
     print(f"change of st_mtime on each node in ms: expected [0, 0], actual {changes}")
     return int(changes != [0, 0])

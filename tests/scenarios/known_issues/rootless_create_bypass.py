@@ -18,13 +18,13 @@ from fault_cluster import Cluster, exit_with_verdict, get_time
 CLONE_NEWUSER, DURATION_SECONDS, SECRET = 0x10000000, 20, b"private data of user 4001"
 
 
-def switch_user(user_id):
+def switch_user(user_id: int) -> None:
     os.setgroups([])
     os.setgid(user_id)
     os.setuid(user_id)
 
 
-def publish_files(directory, deadline):
+def publish_files(directory: str, deadline: float) -> int:
     switch_user(4001)
     count = 0
     while get_time() < deadline:
@@ -39,7 +39,7 @@ def publish_files(directory, deadline):
     return count
 
 
-def open_files(directory, deadline):
+def open_files(directory: str, deadline: float) -> int:
     switch_user(4002)
     if "--control" not in sys.argv and ctypes.CDLL(None).unshare(CLONE_NEWUSER) != 0:
         raise RuntimeError("unshare(CLONE_NEWUSER) failed")
@@ -55,7 +55,7 @@ def open_files(directory, deadline):
     return count
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster, multiprocessing.Pool(2) as pool:
         os.chmod(cluster.directory, 0o755)
         os.chmod(cluster.get_path(0), 0o1777)
@@ -68,7 +68,8 @@ def run_test():
     if file_count == 0:
         raise RuntimeError("user 4001 published no file")
     print(
-        f"opens of user 4001's 0600 files by user 4002: expected 0, actual {read_count} ({file_count} files)"
+        "opens of user 4001's 0600 files by user 4002: expected 0, "
+        f"actual {read_count} ({file_count} files)"
     )
     return int(read_count > 0)
 

@@ -1,7 +1,8 @@
-"""Shows that scattered stores to a sparse mapped file stall another node's stat for over 30 s, without a fault.
+"""Shows that scattered stores to a sparse mapped file stall another node's stat for over 30 s,
+without a fault.
 
-Node 0 stores one byte to each of up to 12,000 random pages (47 MiB) of a new sparse file. Node 1 then
-calls stat. The control stores to as many consecutive pages.
+Node 0 stores one byte to each of up to 12,000 random pages (47 MiB) of a new sparse file. Node 1
+then calls stat. The control stores to as many consecutive pages.
 """
 
 import mmap
@@ -15,7 +16,7 @@ FILE_SIZE, PAGE_SIZE, PAGE_COUNT = 384 * MIB, 4096, 12_000
 STORE_TIMEOUT, STALL_LIMIT = 70, 30
 
 
-def measure_stall(is_control):
+def measure_stall(is_control: bool) -> float:
     pages = (
         range(PAGE_COUNT)
         if is_control
@@ -25,7 +26,7 @@ def measure_stall(is_control):
         file.truncate(FILE_SIZE)
         with mmap.mmap(file.fileno(), FILE_SIZE) as mapping:
             start_time = get_time()
-            for store_count, page in enumerate(pages, 1):
+            for store_count, page in enumerate(pages, 1):  # noqa: B007
                 mapping[page * PAGE_SIZE] = 1
                 if get_time() - start_time > STORE_TIMEOUT:
                     break
@@ -35,10 +36,11 @@ def measure_stall(is_control):
             return get_time() - start_time
 
 
-def main():
+def main() -> int:
     stall_duration = measure_stall("--control" in sys.argv)
     print(
-        f"duration of stat on node 1: expected=at most {STALL_LIMIT} s actual={stall_duration:.1f} s"
+        f"duration of stat on node 1: expected=at most {STALL_LIMIT} s "
+        f"actual={stall_duration:.1f} s"
     )
     return int(stall_duration > STALL_LIMIT)
 

@@ -1,7 +1,8 @@
 """On a full volume, an overwrite inside the data of an unlinked open file fails with ENOSPC.
 
 A scratch file (create, unlink, write 1 MiB) is open while another node fills the volume. A pwrite
-of 4 KiB into the middle of its existing data must succeed (SPC-3, ORP-1). The control omits the unlink.
+of 4 KiB into the middle of its existing data must succeed (SPC-3, ORP-1). The control omits the
+unlink.
 """
 
 import errno
@@ -14,7 +15,7 @@ IS_CONTROL = "--control" in sys.argv
 OFFSETS = [512 * KIB, 256 * KIB, 8 * KIB]
 
 
-def fill_volume(path):
+def fill_volume(path: str) -> None:
     with open(path, "wb", buffering=0) as file:
         for size in (MIB, 64 * KIB, 4 * KIB):
             try:
@@ -25,7 +26,7 @@ def fill_volume(path):
                     raise
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2, "128M") as cluster:
         with open(cluster.get_path(0, "scratch"), "w+b", buffering=0) as scratch:
             if not IS_CONTROL:

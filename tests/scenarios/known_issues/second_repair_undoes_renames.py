@@ -1,4 +1,5 @@
-"""A repair without enough free space leaves stale buckets, and the next repair undoes later renames.
+"""A repair without enough free space leaves stale buckets, and the next repair undoes later
+renames.
 
 The script follows the advice of the first repair: "mount the volume, free some space and repair it
 again". In between, users rename directories and move files into a private directory. The second
@@ -24,7 +25,7 @@ from fault_cluster import (
 IS_CONTROL = "--control" in sys.argv
 
 
-def access_image(cluster, offset, size, data=None):
+def access_image(cluster: Cluster, offset: int, size: int, data: bytes = None) -> bytes:
     """Reads `size` bytes of the stopped stand-in's device, after writing `data` if it is given."""
     chunk, chunk_offset = divmod(offset, 4 * MIB)
     with open(f"{cluster.directory}/image/stripe-{chunk % 31:02}", "r+b") as stripe:
@@ -33,7 +34,7 @@ def access_image(cluster, offset, size, data=None):
         return os.pread(stripe.fileno(), size, chunk // 31 * 4 * MIB + chunk_offset)
 
 
-def get_record_offset(cluster, number):
+def get_record_offset(cluster: Cluster, number: int) -> int:
     """Follows the layout of docs/disk-format.md for sectors of 512 bytes."""
     slot_count, log_size, table_size, _, record_count, block_count = struct.unpack(
         "<I5Q", access_image(cluster, 100, 44)
@@ -50,7 +51,7 @@ def get_record_offset(cluster, number):
     )
 
 
-def repair_image(cluster):
+def repair_image(cluster: Cluster) -> subprocess.CompletedProcess[str]:
     server = subprocess.Popen(
         [
             BINARY,
@@ -74,7 +75,7 @@ def repair_image(cluster):
         server.wait()
 
 
-def list_paths(root):
+def list_paths(root: str) -> set[str]:
     return {
         f"{parent}/{name}"[len(root) :].rstrip("_")
         for parent, directories, files in os.walk(root)
@@ -82,11 +83,11 @@ def list_paths(root):
     }
 
 
-def make_frame_name(index):
+def make_frame_name(index: int) -> str:
     return f"frame-{index}".ljust(100, "_")
 
 
-def run_scenario():
+def run_scenario() -> int:
     with Cluster(1, "64M", ["--disk-latency", "0us"]) as cluster:
         root = cluster.get_path(0)
         for name, mode in [("shots", 0o755), ("filler", 0o755), ("private", 0o700)]:
@@ -119,10 +120,12 @@ def run_scenario():
 
     missing, extra = sorted(expected - actual), sorted(actual - expected)
     print(
-        f"repair statuses: {first_status}, {second_status}; missing: {missing[:2]}; extra: {extra[:1] + extra[-1:]}"
+        f"repair statuses: {first_status}, {second_status}; missing: {missing[:2]}; extra: "
+        f"{extra[:1] + extra[-1:]}"
     )
     print(
-        f"expected 0 missing and 0 extra paths, actual {len(missing)} missing and {len(extra)} extra"
+        "expected 0 missing and 0 extra paths, "
+        f"actual {len(missing)} missing and {len(extra)} extra"
     )
     return 1 if missing or extra else 0
 

@@ -1,4 +1,5 @@
-"""On a full volume, sendfile from a sparse file fails with ENOSPC, although it only reads the volume.
+"""On a full volume, sendfile from a sparse file fails with ENOSPC, although it only reads the
+volume.
 
 A process has the file open with O_RDWR and never maps it. A second, read-only descriptor copies it
 to memory with sendfile, as shutil.copyfile does. The control does not fill the volume.
@@ -14,7 +15,7 @@ IS_CONTROL = "--control" in sys.argv
 FILE_SIZE = MIB
 
 
-def fill_volume(path):
+def fill_volume(path: str) -> None:
     with open(path, "wb", buffering=0) as file:
         for size in (MIB, 64 * KIB, 4 * KIB):
             try:
@@ -25,7 +26,7 @@ def fill_volume(path):
                     raise
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2, "128M") as cluster:
         path = cluster.get_path(0, "sparse")
         with open(path, "w+b", buffering=0) as writer, open(path, "rb") as reader:

@@ -1,7 +1,9 @@
-"""Shows that sendfile() or lseek(SEEK_END) uses the old size after another node's shrinking ftruncate() has returned.
+"""Shows that sendfile() or lseek(SEEK_END) uses the old size after another node's shrinking
+ftruncate() has returned.
 
-Node 0 extends a file and shrinks it to 1001 bytes, and node 1 then reads its size. Meanwhile nodes 1 to 3 keep
-truncating it to 1001 bytes and calling fstat(). There is no fault. --control omits those concurrent calls.
+Node 0 extends a file and shrinks it to 1001 bytes, and node 1 then reads its size. Meanwhile nodes
+1 to 3 keep truncating it to 1001 bytes and calling fstat(). There is no fault. --control omits
+those concurrent calls.
 """
 
 import multiprocessing
@@ -10,20 +12,21 @@ import random
 import sys
 import time
 from collections import Counter
+from collections.abc import Callable
 
 from fault_cluster import MIB, Cluster, exit_with_verdict, get_time, write_file
 
 SMALL_SIZE, LARGE_SIZE = 1001, 60001
 
 
-def repeat_call(path, function):
+def repeat_call(path: str, function: Callable[..., object]) -> None:
     descriptor = os.open(path, os.O_WRONLY)
     while True:
         function(descriptor)
         time.sleep(random.uniform(0, 0.002))
 
 
-def main():
+def main() -> int:
     failures, round_count, is_control = Counter(), 0, "--control" in sys.argv
     with Cluster(4) as cluster:
         paths, target = (
@@ -57,7 +60,8 @@ def main():
             worker.kill()
             worker.join()
     print(
-        f"sizes other than {SMALL_SIZE} in {round_count} rounds: expected=0 actual={failures.total()} {dict(failures)}"
+        f"sizes other than {SMALL_SIZE} in {round_count} rounds: expected=0 "
+        f"actual={failures.total()} {dict(failures)}"
     )
     return int(bool(failures))
 

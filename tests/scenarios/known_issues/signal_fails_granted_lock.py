@@ -1,8 +1,9 @@
-"""Shows that a handled signal makes flock fail with EIO during a disk pause, and that the lock is held anyway.
+"""Shows that a handled signal makes flock fail with EIO during a disk pause, and that the lock is
+held anyway.
 
-The whole disk pauses for 6 s. A process of node 0 with an SA_RESTART timer calls flock on a free file.
-The call fails with EIO. Nobody is evicted, and afterward node 1 cannot get the lock that node 0 was
-refused. The control omits the timer.
+The whole disk pauses for 6 s. A process of node 0 with an SA_RESTART timer calls flock on a free
+file. The call fails with EIO. Nobody is evicted, and afterward node 1 cannot get the lock that node
+0 was refused. The control omits the timer.
 """
 
 import errno
@@ -10,11 +11,12 @@ import fcntl
 import signal
 import sys
 import time
+from typing import BinaryIO
 
 from fault_cluster import Cluster, exit_with_verdict, write_file
 
 
-def call_flock(file, operation):
+def call_flock(file: BinaryIO, operation: int) -> str:
     try:
         fcntl.flock(file, operation)
     except OSError as error:
@@ -22,7 +24,7 @@ def call_flock(file, operation):
     return "granted"
 
 
-def run_test(is_control):
+def run_test(is_control: bool) -> tuple[str, str]:
     signal.signal(signal.SIGALRM, lambda *_: None)
     signal.siginterrupt(signal.SIGALRM, False)
     with Cluster(2) as cluster:
@@ -43,7 +45,7 @@ def run_test(is_control):
             return local_result, call_flock(remote_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-def main():
+def main() -> int:
     results = run_test("--control" in sys.argv)
     expected_results = ("granted", "EAGAIN")
     print(f"flock on node 0, then on node 1: expected={expected_results} actual={results}")

@@ -1,8 +1,9 @@
-"""Many concurrent scratch writes on fragmented free space overflow the slot table and abort the daemon.
+"""Many concurrent scratch writes on fragmented free space overflow the slot table and abort the
+daemon.
 
 Two files grow in alternating appends of 4 KiB, and one is removed, which leaves free single blocks.
-With the default options, 400 threads then write 2 MiB each to an unlinked open file. The daemon must
-survive (B3, ORP-1). The control does not remove the file.
+With the default options, 400 threads then write 2 MiB each to an unlinked open file. The daemon
+must survive (B3, ORP-1). The control does not remove the file.
 """
 
 import contextlib
@@ -14,6 +15,8 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from threading import Barrier
+from typing import BinaryIO
 
 from fault_cluster import KIB, MIB, Cluster, exit_with_verdict, read_file, run_rollfs
 
@@ -24,7 +27,7 @@ SCRATCH_SIZE_MIB = 2
 ALIGNED_BUFFER = mmap.mmap(-1, MIB)
 
 
-def write_interleaved_files(cluster):
+def write_interleaved_files(cluster: Cluster) -> None:
     run_rollfs("tune", cluster.get_path(0), "-o", "writeback")  # Only shortens the set-up.
     with (
         open(cluster.get_path(0, "removed"), "wb", buffering=0) as removed,
@@ -37,7 +40,7 @@ def write_interleaved_files(cluster):
     run_rollfs("tune", cluster.get_path(0), "-o", "nowriteback")
 
 
-def write_scratch_file(file, barrier):
+def write_scratch_file(file: BinaryIO, barrier: Barrier) -> str:
     barrier.wait()
     try:
         for _ in range(SCRATCH_SIZE_MIB):
@@ -47,7 +50,7 @@ def write_scratch_file(file, barrier):
         return errno.errorcode[error.errno]
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2, "100G") as cluster, contextlib.ExitStack() as stack:
         write_interleaved_files(cluster)
         if not IS_CONTROL:

@@ -23,7 +23,7 @@ NODE_COUNT, REJOIN_TIMEOUT = 3, 150
 LATENCY = "500ms" if "--control" in sys.argv else "1500ms"
 
 
-def restart_disk(cluster):
+def restart_disk(cluster: Cluster) -> subprocess.Popen:
     log = read_file(f"{cluster.directory}/logs/disk.log").decode()
     os.kill(int(read_file(f"{cluster.directory}/run/disk.pid").split()[0]), signal.SIGTERM)
     for _ in range(20):
@@ -49,7 +49,7 @@ def restart_disk(cluster):
     raise RuntimeError("the disk server did not restart")
 
 
-def run_scenario(cluster):
+def run_scenario(cluster: Cluster) -> int:
     statuses = cluster.wait_until_healthy()
     victim = next(node for node in range(NODE_COUNT) if not statuses[node]["is_coordinator"])
     server = restart_disk(cluster)
@@ -70,7 +70,7 @@ def run_scenario(cluster):
         server.wait()
 
 
-def main():
+def main() -> int:
     try:
         with Cluster(NODE_COUNT) as cluster:
             state, duration = run_scenario(cluster)

@@ -1,9 +1,10 @@
-"""After a gateway's rejoin, each new SMB client that reads a formerly locked file can write nothing.
+"""After a gateway's rejoin, each new SMB client that reads a formerly locked file can write
+nothing.
 
-A process of node 0 holds a lock on scene.ma while the node is evicted and rejoins. Samba starts only
-afterward, with the share of docs/gateways.md. A new client reads scene.ma and uploads another file.
-smbd opens files with O_PATH first, which the daemon mistakes for a descriptor from before the loss.
-A new local process repeats those calls, so the script also works without smbd and smbclient.
+A process of node 0 holds a lock on scene.ma while the node is evicted and rejoins. Samba starts
+only afterward, with the share of docs/gateways.md. A new client reads scene.ma and uploads another
+file. smbd opens files with O_PATH first, which the daemon mistakes for a descriptor from before the
+loss. A new local process repeats those calls, so the script also works without smbd and smbclient.
 --control leaves out the lock.
 """
 
@@ -18,13 +19,14 @@ import socket
 import subprocess
 import sys
 import time
+from multiprocessing.synchronize import Event
 
 from fault_cluster import Cluster, exit_with_verdict, write_file
 
 IS_CONTROL = "--control" in sys.argv
 
 
-def hold_lock(path, is_ready):
+def hold_lock(path: str, is_ready: Event) -> None:
     descriptor = os.open(path, os.O_RDWR)
     if not IS_CONTROL:
         fcntl.lockf(descriptor, fcntl.LOCK_EX)
@@ -32,7 +34,7 @@ def hold_lock(path, is_ready):
     time.sleep(240)
 
 
-def reopen_and_write(directory):
+def reopen_and_write(directory: str) -> None:
     try:
         path_descriptor = os.open(f"{directory}/scene.ma", os.O_PATH)
         os.close(os.open(f"/proc/self/fd/{path_descriptor}", os.O_RDONLY))
@@ -42,7 +44,7 @@ def reopen_and_write(directory):
         os._exit(error.errno)
 
 
-def run_smb_client(state_directory, share_path):
+def run_smb_client(state_directory: str, share_path: str) -> str:
     os.mkdir(state_directory)
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
@@ -105,7 +107,7 @@ def run_smb_client(state_directory, share_path):
         server.wait()
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(3, arguments=("-o", "hard")) as cluster:
         os.chmod(cluster.directory, 0o755)
         os.chmod(cluster.get_path(0), 0o777)

@@ -1,8 +1,8 @@
 """A snapshot mount keeps serving while nodes write to its device, and returns another file's data.
 
 `-o snapshot` is given the original disk while the members have lost their path to it, so it sees no
-heartbeat for 5 s. The members then continue without a new view, which is all that the snapshot watches.
---control omits the outage of the members' path, so the snapshot mount is refused.
+heartbeat for 5 s. The members then continue without a new view, which is all that the snapshot
+watches. --control omits the outage of the members' path, so the snapshot mount is refused.
 """
 
 import os
@@ -16,12 +16,12 @@ IS_CONTROL = "--control" in sys.argv
 FILE_COUNT = 20
 
 
-def make_content(label):
+def make_content(label: str) -> bytes:
     return label.encode().ljust(16) * (MIB // 16)
 
 
-def read_snapshot(cluster, mountpoint):
-    """Returns the labels of foreign blocks in the files of the snapshot. A failed read is correct."""
+def read_snapshot(cluster: Cluster, mountpoint: str) -> dict:
+    """Returns the labels of foreign blocks in the snapshot. A failed read is correct."""
     for index in range(FILE_COUNT):
         os.stat(f"{mountpoint}/asset-{index}")
     cluster.inject_fault("heal")
@@ -43,7 +43,7 @@ def read_snapshot(cluster, mountpoint):
     return wrong_files
 
 
-def run_scenario():
+def run_scenario() -> int:
     with Cluster(2) as cluster:
         for index in range(FILE_COUNT):
             write_file(cluster.get_path(0, f"asset-{index}"), make_content(f"asset-{index}"))

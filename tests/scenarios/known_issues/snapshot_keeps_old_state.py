@@ -1,8 +1,9 @@
-"""A snapshot mount returns the old state without a time limit after its device was mounted for writing.
+"""A snapshot mount returns the old state without a time limit after its device was mounted for
+writing.
 
 docs/administration.md says that it "stops serving until that ends, and then shows the new state".
-It notices the change only in a disk read, and a cached tree needs none. The first uncached read fails.
---control mounts the snapshot after the writer has unmounted.
+It notices the change only in a disk read, and a cached tree needs none. The first uncached read
+fails. --control mounts the snapshot after the writer has unmounted.
 """
 
 import errno
@@ -17,18 +18,18 @@ IS_CONTROL = "--control" in sys.argv
 SETTLE_TIME = 40
 
 
-def change_volume(cluster):
+def change_volume(cluster: Cluster) -> None:
     cluster.control_node(0, "start")
     write_file(cluster.get_path(0, "scene"), b"new")
     write_file(cluster.get_path(0, "added"), b"new")
     cluster.control_node(0, "stop")
 
 
-def read_state(mountpoint):
+def read_state(mountpoint: str) -> tuple:
     return sorted(os.listdir(mountpoint)), read_file(f"{mountpoint}/scene")
 
 
-def run_scenario():
+def run_scenario() -> int:
     with Cluster(1) as cluster:
         write_file(cluster.get_path(0, "scene"), b"old")
         write_file(cluster.get_path(0, "uncached"), b"u" * 4 * MIB)
@@ -61,7 +62,8 @@ def run_scenario():
             daemon.wait(100)
     expected = (["added", "scene", "uncached"], b"new", 4 * MIB)
     print(
-        f"expected {expected} {SETTLE_TIME} s after the writer's unmount, actual {(*actual, uncached_result)}"
+        f"expected {expected} {SETTLE_TIME} s after the writer's unmount, "
+        f"actual {(*actual, uncached_result)}"
     )
     return 0 if (*actual, uncached_result) == expected else 1
 

@@ -17,14 +17,14 @@ CALL_TIMEOUT = 75
 context = multiprocessing.get_context("fork")
 
 
-def query_space(cluster):
+def query_space(cluster: Cluster) -> None:
     try:
         os.statvfs(cluster.get_path(2))
     except OSError as error:
         sys.exit(error.errno)
 
 
-def run_scenario(cluster):
+def run_scenario(cluster: Cluster) -> int:
     cluster.wait_until_healthy()
     cluster.control_node(2, "disconnect-disk")
     cluster.control_node(2, "isolate")
@@ -45,7 +45,7 @@ def run_scenario(cluster):
     return outcome, get_time() - start_time
 
 
-def main():
+def main() -> int:
     try:
         with Cluster(3) as cluster:
             outcome, duration = run_scenario(cluster)
@@ -53,7 +53,8 @@ def main():
         print(f"set-up failed: {error!r}")
         return 2
     print(
-        f"statfs on the evicted node: expected EIO after 30 s, actual {outcome} after {duration:.0f} s"
+        "statfs on the evicted node: expected EIO after 30 s, "
+        f"actual {outcome} after {duration:.0f} s"
     )
     return int(outcome != "EIO")
 

@@ -1,9 +1,9 @@
 """Shows that SQLite in WAL mode loses committed, fsynced transactions when one node dies.
 
-Node 1 keeps a connection open. Node 0 commits rows with synchronous=FULL, stays idle for 2 s without
-a transaction, and is killed. Node 1 then commits one row and closes the database. A new connection
-on node 2 lacks the rows of node 0, or finds the database corrupt if node 0 had run a checkpoint.
-The control kills only the writing process instead of its node.
+Node 1 keeps a connection open. Node 0 commits rows with synchronous=FULL, stays idle for 2 s
+without a transaction, and is killed. Node 1 then commits one row and closes the database. A new
+connection on node 2 lacks the rows of node 0, or finds the database corrupt if node 0 had run a
+checkpoint. The control kills only the writing process instead of its node.
 """
 
 import contextlib
@@ -27,13 +27,13 @@ sys.stdin.read()
 """
 
 
-def open_database(cluster, node):
+def open_database(cluster: Cluster, node: int) -> contextlib.closing[sqlite3.Connection]:
     return contextlib.closing(
         sqlite3.connect(cluster.get_path(node, "farm.db"), timeout=60, isolation_level=None)
     )
 
 
-def run_test(row_count, is_control):
+def run_test(row_count: int, is_control: bool) -> tuple[int, str]:
     with Cluster(3) as cluster:
         with open_database(cluster, 1) as survivor:
             survivor.execute("PRAGMA journal_mode=WAL")
@@ -71,11 +71,12 @@ def run_test(row_count, is_control):
                 return 0, str(error)
 
 
-def main():
+def main() -> int:
     results = [run_test(row_count, "--control" in sys.argv) for row_count in ROW_COUNTS]
     expected_results = [(row_count, "ok") for row_count in ROW_COUNTS]
     print(
-        f"committed rows of node 0 and integrity_check: expected={expected_results} actual={results}"
+        f"committed rows of node 0 and integrity_check: expected={expected_results} "
+        f"actual={results}"
     )
     return int(results != expected_results)
 

@@ -1,4 +1,5 @@
-"""Shows that a read on a healthy node stalls for over 30 s if a disk pause of 20 s overlaps the isolation of a node.
+"""Shows that a read on a healthy node stalls for over 30 s if a disk pause of 20 s overlaps the
+isolation of a node.
 
 --control omits the disk pause.
 """
@@ -10,7 +11,7 @@ import time
 from fault_cluster import Cluster, exit_with_verdict, get_time, read_file, write_file
 
 
-def main():
+def main() -> int:
     with Cluster(3) as cluster:
         write_file(cluster.get_path(2, "file"), b"data")
         cluster.control_node(2, "isolate")
@@ -28,7 +29,8 @@ def main():
         duration = get_time() - start
         cluster.inject_fault("heal")
     print(
-        f"stall of a read on a healthy node: expected<=30 s actual={duration:.1f} s (exitcode={reader.exitcode})"
+        "stall of a read on a healthy node: expected<=30 s "
+        f"actual={duration:.1f} s (exitcode={reader.exitcode})"
     )
     return int(duration > 30 or reader.exitcode != 0)
 

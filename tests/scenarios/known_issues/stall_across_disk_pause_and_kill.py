@@ -1,4 +1,5 @@
-"""A read on a healthy node stalls for over 30 s if the lock holder is killed during a disk pause of 28 s.
+"""A read on a healthy node stalls for over 30 s if the lock holder is killed during a disk pause of
+28 s.
 
 The wait for the killed node's lease starts only when the pause ends. --control omits the kill.
 """
@@ -13,7 +14,7 @@ IS_CONTROL = "--control" in sys.argv
 PAUSE_SECONDS = 28
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(4) as cluster:
         holder = next(
             node
@@ -32,7 +33,8 @@ def run_test():
         output = reader.communicate(timeout=120)[0]
         duration = get_time() - start_time
     print(
-        f"read on a healthy node: expected b'data' within 30 s, actual {output} after {duration:.1f} s"
+        "read on a healthy node: expected b'data' within 30 s, "
+        f"actual {output} after {duration:.1f} s"
     )
     return int(output != b"data" or duration > 30)
 

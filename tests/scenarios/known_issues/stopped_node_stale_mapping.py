@@ -1,4 +1,5 @@
-"""Shows that a mapping on a node whose daemon and supervisor are stopped returns data older than a remote fsync.
+"""Shows that a mapping on a node whose daemon and supervisor are stopped returns data older than a
+remote fsync.
 
 --control does not stop the node.
 """
@@ -7,18 +8,19 @@ import mmap
 import multiprocessing
 import os
 import sys
+from multiprocessing.connection import Connection
 
 from fault_cluster import Cluster, exit_with_verdict, write_file
 
 
-def load_on_request(path, connection):
+def load_on_request(path: str, connection: Connection) -> None:
     mapping = mmap.mmap(os.open(path, os.O_RDONLY), 0, prot=mmap.PROT_READ)
     connection.send(mapping[:3])
     connection.recv()
     connection.send(mapping[:3].decode())
 
 
-def main():
+def main() -> int:
     with Cluster(3) as cluster:
         write_file(cluster.get_path(0, "asset"), b"old")
         connection, child_connection = multiprocessing.Pipe()

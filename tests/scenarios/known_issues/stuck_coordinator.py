@@ -31,7 +31,7 @@ MAX_SEGMENT_SIZE = 0 if "--control" in sys.argv else 1460
 is_faulty = threading.Event()
 
 
-def forward_bytes(source, destination):
+def forward_bytes(source: socket.socket, destination: socket.socket) -> None:
     is_blocked = False
     with contextlib.suppress(OSError):
         destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -42,7 +42,7 @@ def forward_bytes(source, destination):
         destination.shutdown(socket.SHUT_RDWR)
 
 
-def run_proxy(listener, disk_port):
+def run_proxy(listener: socket.socket, disk_port: int) -> None:
     while True:
         with contextlib.suppress(OSError):
             sockets = (listener.accept()[0], socket.create_connection(("127.0.0.1", disk_port)))
@@ -50,7 +50,7 @@ def run_proxy(listener, disk_port):
                 threading.Thread(target=forward_bytes, args=pair, daemon=True).start()
 
 
-def mount_through_proxy(cluster):
+def mount_through_proxy(cluster: Cluster) -> subprocess.Popen:
     log = read_file(f"{cluster.directory}/logs/disk.log").decode()
     listener = socket.create_server(("127.0.0.1", 0))
     threading.Thread(
@@ -73,7 +73,7 @@ def mount_through_proxy(cluster):
     )
 
 
-def run_scenario(cluster):
+def run_scenario(cluster: Cluster) -> int:
     statuses = cluster.wait_until_healthy()
     first = next(node for node in range(NODE_COUNT) if statuses[node]["is_coordinator"])
     mount = mount_through_proxy(cluster)
@@ -104,7 +104,7 @@ def run_scenario(cluster):
         subprocess.run(["umount", "--force", "--lazy", cluster.get_path(NODE_COUNT)], timeout=30)
 
 
-def main():
+def main() -> int:
     try:
         with Cluster(NODE_COUNT, "4G") as cluster:
             content, duration = run_scenario(cluster)

@@ -12,7 +12,7 @@ import time
 from fault_cluster import Cluster, exit_with_verdict, get_time, write_file
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(3, arguments=("-o", "sync")) as cluster:
         os.mkdir(cluster.get_path(0, "job"))
         for name in "job/private", "job/pending":

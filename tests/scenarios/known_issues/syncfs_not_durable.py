@@ -1,7 +1,8 @@
 """syncfs returns success before changes are durable, so a node crash right after it loses them.
 
-Node 1 has the default options and changes a mode and names. Node 2 has `-o writeback` and overwrites a file.
-Each is killed when its syncfs has returned. --control calls fsync on the file and its directory instead.
+Node 1 has the default options and changes a mode and names. Node 2 has `-o writeback` and
+overwrites a file. Each is killed when its syncfs has returned. --control calls fsync on the file
+and its directory instead.
 """
 
 import contextlib
@@ -22,7 +23,7 @@ IS_CONTROL = "--control" in sys.argv
 libc = ctypes.CDLL(None)
 
 
-def change_and_kill(cluster, node):
+def change_and_kill(cluster: Cluster, node: int) -> list[str]:
     """Returns the changes that are missing on node 0 although the sync succeeded."""
     process_group, directory = (
         os.getpgid(cluster.wait_until_healthy()[node]["pid"]),
@@ -57,7 +58,7 @@ def change_and_kill(cluster, node):
     return [name for name, is_present in results.items() if is_synced and not is_present]
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(3, arguments=["--disk-latency", "5ms"]) as cluster:
         run_rollfs("tune", cluster.get_path(2), "-o", "writeback")
         losses = {"default": change_and_kill(cluster, 1), "writeback": change_and_kill(cluster, 2)}

@@ -14,6 +14,7 @@ import resource
 import subprocess
 import sys
 import time
+from multiprocessing.synchronize import Event
 
 from fault_cluster import (
     Cluster,
@@ -28,7 +29,7 @@ LIMIT_DURATION = 3
 context = multiprocessing.get_context("fork")
 
 
-def run_scenario(cluster):
+def run_scenario(cluster: Cluster) -> str:
     daemon_id = cluster.wait_until_healthy()[1]["pid"]
     process_ids = (daemon_id, os.getpgid(daemon_id))
     write_file(cluster.get_path(0, "asset"), b"data")
@@ -53,7 +54,7 @@ def run_scenario(cluster):
     return result.stdout or result.stderr.strip().split(": ")[-1]
 
 
-def run_in_namespace(is_unshared, is_mapped):
+def run_in_namespace(is_unshared: Event, is_mapped: Event) -> None:
     try:
         if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWUSER | CLONE_NEWNS):
             raise OSError(ctypes.get_errno(), "unshare")
@@ -70,7 +71,7 @@ def run_in_namespace(is_unshared, is_mapped):
     sys.exit(int(actual != "data"))
 
 
-def main():
+def main() -> int:
     is_unshared, is_mapped = context.Event(), context.Event()
     child = context.Process(target=run_in_namespace, args=(is_unshared, is_mapped))
     child.start()

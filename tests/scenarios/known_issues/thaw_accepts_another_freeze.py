@@ -1,7 +1,8 @@
-"""`thaw` succeeds after its own freeze has timed out, if another operator has frozen the volume since.
+"""`thaw` succeeds after its own freeze has timed out, if another operator has frozen the volume
+since.
 
-Operator A's freeze expires before its copy is taken, and the volume changes. Operator B then freezes.
-A's `thaw` exits with 0, so A takes its copy for a frozen one, and it also ends B's freeze.
+Operator A's freeze expires before its copy is taken, and the volume changes. Operator B then
+freezes. A's `thaw` exits with 0, so A takes its copy for a frozen one, and it also ends B's freeze.
 --control omits operator B.
 """
 
@@ -13,7 +14,7 @@ from fault_cluster import Cluster, exit_with_verdict, run_rollfs, write_file
 IS_CONTROL = "--control" in sys.argv
 
 
-def run_scenario():
+def run_scenario() -> int:
     with Cluster(2) as cluster:
         run_rollfs("freeze", cluster.get_path(0), "--timeout", "3s")
         write_file(cluster.get_path(1, "file"), b"changed")  # Waits for the timeout.

@@ -1,8 +1,9 @@
 """Shows that a file is truncated during a freeze if it has been mapped through an open descriptor.
 
-Node 0 loads one byte of a mapping, removes the mapping and keeps the descriptor. After `rollfs freeze`,
-another process opens the file with O_TRUNC to rewrite it. The truncation commits while the write
-waits, so the frozen volume has an empty file, and `thaw` succeeds. The control omits the mapping.
+Node 0 loads one byte of a mapping, removes the mapping and keeps the descriptor. After `rollfs
+freeze`, another process opens the file with O_TRUNC to rewrite it. The truncation commits while the
+write waits, so the frozen volume has an empty file, and `thaw` succeeds. The control omits the
+mapping.
 """
 
 import mmap
@@ -15,7 +16,7 @@ from fault_cluster import Cluster, exit_with_verdict, read_file, run_rollfs, wri
 FILE_SIZE = 8192
 
 
-def get_frozen_size(is_control):
+def get_frozen_size(is_control: bool) -> int:
     with Cluster(2) as cluster:
         path = cluster.get_path(0, "index")
         write_file(path, b"x" * FILE_SIZE)
@@ -32,7 +33,7 @@ def get_frozen_size(is_control):
         return frozen_size
 
 
-def main():
+def main() -> int:
     frozen_size = get_frozen_size("--control" in sys.argv)
     print(f"size on node 1 during the freeze: expected={FILE_SIZE} actual={frozen_size}")
     return int(frozen_size != FILE_SIZE)

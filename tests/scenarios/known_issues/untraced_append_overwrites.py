@@ -1,4 +1,5 @@
-"""If the daemon runs in its own PID namespace, RWF_APPEND overwrites another node's fsynced appends.
+"""If the daemon runs in its own PID namespace, RWF_APPEND overwrites another node's fsynced
+appends.
 
 Both writers keep the log open. --control runs the daemon in the PID namespace of the writers.
 """
@@ -8,6 +9,9 @@ import multiprocessing
 import os
 import subprocess
 import sys
+from collections.abc import Iterator
+from multiprocessing.queues import Queue
+from multiprocessing.synchronize import Barrier
 
 from fault_cluster import (
     BINARY,
@@ -22,8 +26,8 @@ RECORD_COUNT = 500
 
 
 @contextlib.contextmanager
-def mount_node(cluster):
-    """Mounts another node, in its own PID namespace unless IS_CONTROL, and yields its mountpoint."""
+def mount_node(cluster: Cluster) -> Iterator[str]:
+    """Yields the mountpoint of a new node, which has its own PID namespace unless IS_CONTROL."""
     url = read_file(f"{cluster.directory}/logs/disk.log").split()[2].decode()
     mountpoint = f"{cluster.directory}/container"
     os.mkdir(mountpoint)
@@ -44,7 +48,7 @@ def mount_node(cluster):
         daemon.kill()
 
 
-def append_records(path, uses_flag, barrier, results):
+def append_records(path: str, uses_flag: bool, barrier: Barrier, results: Queue) -> None:
     descriptor, records = os.open(path, os.O_WRONLY | (0 if uses_flag else os.O_APPEND)), []
     barrier.wait()
     if not uses_flag:
@@ -59,7 +63,7 @@ def append_records(path, uses_flag, barrier, results):
     results.put(records)
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(1) as cluster, mount_node(cluster) as mountpoint:
         path, barrier, results = (
             cluster.get_path(0, "log"),

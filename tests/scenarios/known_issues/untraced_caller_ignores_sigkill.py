@@ -1,4 +1,5 @@
-"""If the daemon has its own PID namespace, SIGKILL does not end a call that waits during a pause of the disk.
+"""If the daemon has its own PID namespace, SIGKILL does not end a call that waits during a pause of
+the disk.
 
 --control runs the daemon in the PID namespace of the caller.
 """
@@ -8,6 +9,7 @@ import os
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 
 from fault_cluster import (
     BINARY,
@@ -22,8 +24,8 @@ IS_CONTROL = "--control" in sys.argv
 
 
 @contextlib.contextmanager
-def mount_node(cluster):
-    """Mounts another node, in its own PID namespace unless IS_CONTROL, and yields its mountpoint."""
+def mount_node(cluster: Cluster) -> Iterator[str]:
+    """Yields the mountpoint of a new node, which has its own PID namespace unless IS_CONTROL."""
     url = read_file(f"{cluster.directory}/logs/disk.log").split()[2].decode()
     mountpoint = f"{cluster.directory}/container"
     os.mkdir(mountpoint)
@@ -44,7 +46,7 @@ def mount_node(cluster):
         daemon.kill()
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(1) as cluster, mount_node(cluster) as mountpoint:
         write_file(cluster.get_path(0, "file"), b"data")
         cluster.inject_fault("pause-disk", "--duration", "40s")

@@ -1,4 +1,5 @@
-"""If the daemon has its own PID namespace, user ID 0 without CAP_FSETID changes a file and keeps its set-ID bits.
+"""If the daemon has its own PID namespace, user ID 0 without CAP_FSETID changes a file and keeps
+its set-ID bits.
 
 --control runs the daemon in the PID namespace of the caller.
 """
@@ -7,6 +8,7 @@ import contextlib
 import os
 import subprocess
 import sys
+from collections.abc import Iterator
 
 from fault_cluster import (
     BINARY,
@@ -17,12 +19,15 @@ from fault_cluster import (
 )
 
 IS_CONTROL = "--control" in sys.argv
-SOURCE = "import os, sys; os.copy_file_range(os.open(sys.argv[1], os.O_RDONLY), os.open(sys.argv[2], os.O_WRONLY), 3)"
+SOURCE = """
+import os, sys
+os.copy_file_range(os.open(sys.argv[1], os.O_RDONLY), os.open(sys.argv[2], os.O_WRONLY), 3)
+"""
 
 
 @contextlib.contextmanager
-def mount_node(cluster):
-    """Mounts another node, in its own PID namespace unless IS_CONTROL, and yields its mountpoint."""
+def mount_node(cluster: Cluster) -> Iterator[str]:
+    """Yields the mountpoint of a new node, which has its own PID namespace unless IS_CONTROL."""
     url = read_file(f"{cluster.directory}/logs/disk.log").split()[2].decode()
     mountpoint = f"{cluster.directory}/container"
     os.mkdir(mountpoint)
@@ -43,7 +48,7 @@ def mount_node(cluster):
         daemon.kill()
 
 
-def run_test():
+def run_test() -> int:
     modes = {}
     with Cluster(1) as cluster, mount_node(cluster) as mountpoint:
         write_file(cluster.get_path(0, "source"), b"new")

@@ -1,7 +1,8 @@
-"""If the daemon runs in its own PID namespace, a read into a shared mapping loses its data despite fsync.
+"""If the daemon runs in its own PID namespace, a read into a shared mapping loses its data despite
+fsync.
 
-Source and target are on one mount. Another node polls the target with stat.
---control runs the daemon in the PID namespace of the reader.
+Source and target are on one mount. Another node polls the target with stat. --control runs the
+daemon in the PID namespace of the reader.
 """
 
 import contextlib
@@ -11,6 +12,7 @@ import os
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 
 from fault_cluster import (
     BINARY,
@@ -26,8 +28,8 @@ SIZE, READ_COUNT = MIB // 2, 250
 
 
 @contextlib.contextmanager
-def mount_node(cluster):
-    """Mounts another node, in its own PID namespace unless IS_CONTROL, and yields its mountpoint."""
+def mount_node(cluster: Cluster) -> Iterator[str]:
+    """Yields the mountpoint of a new node, which has its own PID namespace unless IS_CONTROL."""
     url = read_file(f"{cluster.directory}/logs/disk.log").split()[2].decode()
     mountpoint = f"{cluster.directory}/container"
     os.mkdir(mountpoint)
@@ -48,13 +50,15 @@ def mount_node(cluster):
         daemon.kill()
 
 
-def poll_file(path):
+def poll_file(path: str) -> None:
     while True:
         os.stat(path)
         time.sleep(0.002)
 
 
-def count_lost_reads(source_path, source_flags, target_path, remote_path):
+def count_lost_reads(
+    source_path: str, source_flags: int, target_path: str, remote_path: str
+) -> int:
     """Counts the reads that succeed, as does their fsync, but whose data is not in the target."""
     write_file(target_path, bytes(SIZE))
     poller = multiprocessing.Process(target=poll_file, args=(remote_path,), daemon=True)
@@ -78,7 +82,7 @@ def count_lost_reads(source_path, source_flags, target_path, remote_path):
     return loss_count
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(1) as cluster, mount_node(cluster) as mountpoint:
         write_file(
             cluster.get_path(0, "source"),

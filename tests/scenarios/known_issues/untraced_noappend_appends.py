@@ -1,4 +1,5 @@
-"""If the daemon runs in its own PID namespace, a write with RWF_NOAPPEND goes to the end of the file.
+"""If the daemon runs in its own PID namespace, a write with RWF_NOAPPEND goes to the end of the
+file.
 
 --control runs the daemon in the PID namespace of the writer.
 """
@@ -7,6 +8,7 @@ import contextlib
 import os
 import subprocess
 import sys
+from collections.abc import Iterator
 
 from fault_cluster import (
     BINARY,
@@ -20,8 +22,8 @@ RWF_NOAPPEND = 0x20
 
 
 @contextlib.contextmanager
-def mount_node(cluster):
-    """Mounts another node, in its own PID namespace unless IS_CONTROL, and yields its mountpoint."""
+def mount_node(cluster: Cluster) -> Iterator[str]:
+    """Yields the mountpoint of a new node, which has its own PID namespace unless IS_CONTROL."""
     url = read_file(f"{cluster.directory}/logs/disk.log").split()[2].decode()
     mountpoint = f"{cluster.directory}/container"
     os.mkdir(mountpoint)
@@ -42,7 +44,7 @@ def mount_node(cluster):
         daemon.kill()
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(1) as cluster, mount_node(cluster) as mountpoint:
         expected = b"NEW header, body"
         with open(f"{mountpoint}/log", "ab", buffering=0) as file:

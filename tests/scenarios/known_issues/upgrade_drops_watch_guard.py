@@ -16,7 +16,7 @@ RECORD_SIZE = 100
 FILE_COUNT = 15000  # Exceeds the limit of cached locks for cache_size=16M.
 
 
-def count_sendfile_bytes(descriptor):
+def count_sendfile_bytes(descriptor: int) -> int:
     target, size = os.memfd_create("copy"), 0
     while count := os.sendfile(target, descriptor, size, 1 << 20):
         size += count
@@ -24,7 +24,7 @@ def count_sendfile_bytes(descriptor):
     return size
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(3, "4G", arguments=["-o", "cache_size=16M"]) as cluster:
         write_file(cluster.get_path(1, "log"), b"A" * RECORD_SIZE)
         with open(cluster.get_path(0, "log"), "r+b", buffering=0) as log:

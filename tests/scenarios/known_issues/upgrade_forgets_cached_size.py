@@ -17,7 +17,7 @@ RWF_NOAPPEND = 0x20
 EXPECTED = (10, 20, b"HHxxxxxxxx")
 
 
-def run_test():
+def run_test() -> int:
     with (
         Cluster(2) as cluster,
         open(cluster.get_path(0, "log"), "ab", buffering=0) as log,

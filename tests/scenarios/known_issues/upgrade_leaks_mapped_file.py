@@ -16,12 +16,12 @@ FILE_SIZE_MIB = 32
 RECLAIM_TIMEOUT = 70
 
 
-def get_used_mib(path):
+def get_used_mib(path: str) -> int:
     usage = os.statvfs(path)
     return (usage.f_blocks - usage.f_bfree) * usage.f_frsize // MIB
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster:
         with open(cluster.get_path(0, "scratch"), "w+b", buffering=0) as scratch:
             os.unlink(scratch.name)
@@ -40,7 +40,8 @@ def run_test():
         elapsed_time = get_time() - close_time
         print(run_rollfs("orphans", cluster.get_path(1), check=False).stdout, end="")
     print(
-        f"used space {elapsed_time:.0f} s after the last close: expected 0 MiB, actual {used_mib} MiB"
+        f"used space {elapsed_time:.0f} s after the last close: expected 0 MiB, "
+        f"actual {used_mib} MiB"
     )
     return 1 if used_mib else 0
 

@@ -16,7 +16,7 @@ import time
 from fault_cluster import BINARY, Cluster, exit_with_verdict, read_file, run_rollfs
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(2) as cluster:
         descriptor = os.open(cluster.get_path(0, "true"), os.O_WRONLY | os.O_CREAT, 0o755)
         try:

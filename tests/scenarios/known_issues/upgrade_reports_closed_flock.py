@@ -10,11 +10,14 @@ import fcntl
 import multiprocessing
 import sys
 import time
+from collections.abc import Iterable
+from multiprocessing.sharedctypes import Synchronized
+from multiprocessing.synchronize import Event
 
 from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs
 
 
-def alternate_locks(paths, stop_event, refusal_count):
+def alternate_locks(paths: Iterable[str], stop_event: Event, refusal_count: Synchronized) -> None:
     while not stop_event.is_set():
         with open(paths[1], "ab") as second:
             with open(paths[0], "ab") as first:
@@ -26,7 +29,7 @@ def alternate_locks(paths, stop_event, refusal_count):
                     refusal_count.value += 1
 
 
-def run_test():
+def run_test() -> int:
     context = multiprocessing.get_context("fork")
     stop_event, refusal_count = context.Event(), context.Value("i")
     with Cluster(2) as cluster:

@@ -1,7 +1,8 @@
-"""After a live upgrade of a node that only bind mounts still use, a process that lost its lock can write.
+"""After a live upgrade of a node that only bind mounts still use, a process that lost its lock can
+write.
 
-A job holds a lock through a bind mount, as in a container. The original mountpoint is unmounted, and
-the node is upgraded live. The new daemon takes the device number of the directory beneath the
+A job holds a lock through a bind mount, as in a container. The original mountpoint is unmounted,
+and the node is upgraded live. The new daemon takes the device number of the directory beneath the
 mountpoint for its own. After an eviction, the job overwrites the data of the lock's next holder.
 --control leaves out the upgrade.
 """
@@ -13,11 +14,12 @@ import os
 import subprocess
 import sys
 import time
+from multiprocessing.connection import Connection
 
 from fault_cluster import BINARY, Cluster, exit_with_verdict, read_file, run_rollfs, write_file
 
 
-def run_job(connection, directory):
+def run_job(connection: Connection, directory: str) -> None:
     fcntl.flock(os.open(f"{directory}/lock", os.O_CREAT | os.O_RDWR), fcntl.LOCK_EX)
     connection.send("locked")
     connection.recv()
@@ -28,13 +30,13 @@ def run_job(connection, directory):
         connection.send(errno.errorcode[error.errno])
 
 
-def receive_result(connection):
+def receive_result(connection: Connection) -> object:
     if not connection.poll(40):
         raise RuntimeError("the job did not answer within timeout=40 s")
     return connection.recv()
 
 
-def run_scenario(cluster, bind_path):
+def run_scenario(cluster: Cluster, bind_path: str) -> int:
     write_file(cluster.get_path(1, "lock"), b"")
     connection, job_connection = multiprocessing.Pipe()
     job = multiprocessing.Process(target=run_job, args=(job_connection, bind_path), daemon=True)
@@ -57,7 +59,7 @@ def run_scenario(cluster, bind_path):
     return result
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(3) as cluster:
         bind_path = f"{cluster.directory}/container"
         os.mkdir(bind_path)

@@ -12,7 +12,7 @@ import sys
 from fault_cluster import Cluster, exit_with_verdict, read_file, run_rollfs, write_file
 
 
-def run_test():
+def run_test() -> int:
     release_binary = os.path.abspath(os.environ["ROLLFS_1_1_1_BINARY"])
     with Cluster(3) as cluster:
         node = [status["node_id"] for status in cluster.wait_until_healthy()].index(0)

@@ -1,7 +1,8 @@
-"""Shows that a plain write fails with EFAULT if its buffer is valid memory that the kernel cannot pin.
+"""Shows that a plain write fails with EFAULT if its buffer is valid memory that the kernel cannot
+pin.
 
-The buffer is the ring of a perf event, as in `perf record`, or else a memfd_secret mapping. The same
-write succeeds on tmpfs. The control copies the buffer to the heap first.
+The buffer is the ring of a perf event, as in `perf record`, or else a memfd_secret mapping. The
+same write succeeds on tmpfs. The control copies the buffer to the heap first.
 """
 
 import ctypes
@@ -17,7 +18,7 @@ SYS_PERF_EVENT_OPEN, SYS_MEMFD_SECRET, BUFFER_SIZE = 298, 447, 8192
 PERF_TYPE_SOFTWARE, PERF_ATTRIBUTE_SIZE = 1, 64
 
 
-def map_unpinnable_memory():
+def map_unpinnable_memory() -> mmap.mmap:
     libc = ctypes.CDLL(None)
     attributes = struct.pack("II", PERF_TYPE_SOFTWARE, PERF_ATTRIBUTE_SIZE).ljust(
         PERF_ATTRIBUTE_SIZE, b"\0"
@@ -29,7 +30,7 @@ def map_unpinnable_memory():
     return mmap.mmap(descriptor, BUFFER_SIZE)
 
 
-def run_test(is_control):
+def run_test(is_control: bool) -> str:
     with Cluster(1) as cluster, map_unpinnable_memory() as buffer:
         write_file(f"{cluster.directory}/local-output", buffer)
         try:
@@ -39,7 +40,7 @@ def run_test(is_control):
     return "success"
 
 
-def main():
+def main() -> int:
     result = run_test("--control" in sys.argv)
     print(f"write of size={BUFFER_SIZE} without O_DIRECT: expected=success actual={result}")
     return int(result != "success")

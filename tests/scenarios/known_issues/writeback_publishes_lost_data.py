@@ -1,8 +1,8 @@
 """In a writeback directory, close and rename succeed after a fencing has lost the file's data.
 
 Node 1 loses its disk path while a job writes a frame, is evicted, and rejoins. The job then closes
-the frame and publishes it by rename. Either one of its calls must fail, or the published frame must be
-complete (DUR-7, DUR-5). The control omits the loss of the disk path.
+the frame and publishes it by rename. Either one of its calls must fail, or the published frame must
+be complete (DUR-7, DUR-5). The control omits the loss of the disk path.
 """
 
 import errno
@@ -10,6 +10,7 @@ import multiprocessing
 import os
 import sys
 import time
+from multiprocessing.connection import Connection
 
 from fault_cluster import KIB, Cluster, exit_with_verdict, get_time, read_file
 
@@ -19,7 +20,7 @@ CHUNK_COUNT = 10
 TIMEOUT = 90
 
 
-def publish_frame(directory, connection):
+def publish_frame(directory: str, connection: Connection) -> None:
     descriptor = os.open(f"{directory}/frame.tmp", os.O_CREAT | os.O_WRONLY)
     os.write(descriptor, CHUNK)
     time.sleep(0.5)
@@ -37,13 +38,13 @@ def publish_frame(directory, connection):
         connection.send(errno.errorcode[error.errno])
 
 
-def receive_message(connection):
+def receive_message(connection: Connection) -> object:
     if not connection.poll(TIMEOUT):
         raise RuntimeError(f"no message from the job within TIMEOUT={TIMEOUT} s")
     return connection.recv()
 
 
-def wait_for_eviction(cluster):
+def wait_for_eviction(cluster: Cluster) -> None:
     deadline = get_time() + TIMEOUT
     while not (status := cluster.get_status(0)) or len(status["members"]) == cluster.node_count:
         if get_time() > deadline:
@@ -51,7 +52,7 @@ def wait_for_eviction(cluster):
         time.sleep(0.2)
 
 
-def run_test():
+def run_test() -> int:
     with Cluster(3) as cluster:
         directory = cluster.get_path(1, "renders")
         os.mkdir(directory)
