@@ -39,6 +39,15 @@ Result<Acl> Acl::decode(std::string_view value) {
   return acl;
 }
 
+Acl Acl::make_minimal(uint32_t mode) {
+  Acl acl;
+  for (const uint16_t tag : {ACL_USER_OBJ, ACL_GROUP_OBJ, ACL_OTHER}) {
+    acl.entries_.push_back({tag, 0, static_cast<uint32_t>(ACL_UNDEFINED_ID)});
+  }
+  acl.set_permissions(mode);
+  return acl;
+}
+
 std::string Acl::encode() const {
   Bytes bytes;
   append_packed(bytes, Le32{POSIX_ACL_XATTR_VERSION});

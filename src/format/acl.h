@@ -22,6 +22,8 @@ class Acl {
 
   // Fails with EINVAL if `value` is malformed, and with E2BIG if it has too many entries.
   static Result<Acl> decode(std::string_view value);
+  // Returns the ACL that is equivalent to `mode`.
+  static Acl make_minimal(uint32_t mode);
   [[nodiscard]] std::string encode() const;
 
   // True if get_permissions() expresses the whole ACL.

@@ -295,6 +295,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   Task<Result<Xattrs>> read_xattrs(InodeId id) override { return xattrs_.read_xattrs(id); }
 
+  Task<Result<AccessRules>> read_access_rules(InodeId id) override {
+    return xattrs_.read_access_rules(id);
+  }
+
   Task<Result<>> change_xattr(InodeId id, XattrChange change) override {
     return changes_.track_change(xattrs_.change_xattr(id, std::move(change)), id);
   }

@@ -11,6 +11,7 @@
 #include "base/snapshot.h"
 #include "base/units.h"
 #include "format/file_types.h"
+#include "fs/permissions.h"
 #include "runtime/task.h"
 
 namespace rollfs {
@@ -85,6 +86,7 @@ struct AttributeChanges {
   // unprivileged member of the group if it is null.
   bool clears_privileges = false;
   Caller* caller = nullptr;
+  OwnerCheck check_owner;
 };
 
 struct XattrChange {
@@ -94,6 +96,7 @@ struct XattrChange {
   bool must_exist = false;
   bool must_not_exist = false;
   bool clears_set_group_id = false;  // Applies only when the access ACL is set.
+  OwnerCheck check_owner;
 };
 
 struct WriteOptions {
@@ -278,6 +281,7 @@ class Filesystem {
   // True if the volume stores POSIX ACLs or is about to, which the caller must then enforce.
   [[nodiscard]] virtual bool has_acls() const = 0;
   virtual Task<Result<Xattrs>> read_xattrs(InodeId id) = 0;
+  virtual Task<Result<AccessRules>> read_access_rules(InodeId id) = 0;
   // The access ACL and the permission bits of the mode follow each other. A change of the data or
   // the owner of a file removes security.capability.
   virtual Task<Result<>> change_xattr(InodeId id, XattrChange change) = 0;

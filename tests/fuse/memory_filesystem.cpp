@@ -60,6 +60,7 @@ Task<Result<Attributes>> MemoryFilesystem::set_attributes(InodeId id, AttributeC
   co_await begin_call("set_attributes");
   File& file = get_referenced_file(id);
   Attributes& attributes = file.attributes;
+  CO_TRY(run_owner_check(changes.check_owner, attributes));
   attributes.mode &= changes.clears_privileges ? ~S_ISUID : ~0U;
   attributes.mode = (attributes.mode & S_IFMT) | changes.permissions.value_or(attributes.mode);
   attributes.user_id = changes.user_id.value_or(attributes.user_id);
@@ -76,7 +77,18 @@ Task<Result<Xattrs>> MemoryFilesystem::read_xattrs(InodeId id) {
   co_return get_referenced_file(id).xattrs;
 }
 
+Task<Result<AccessRules>> MemoryFilesystem::read_access_rules(InodeId id) {
+  co_await begin_call("read_access_rules");
+  const File& file = get_referenced_file(id);
+  AccessRules rules{{file.attributes.mode, file.attributes.user_id, file.attributes.group_id}};
+  if (const auto found = file.xattrs.find(kAccessAclXattr); found != file.xattrs.end()) {
+    rules.acl = CO_TRY(Acl::decode(found->second));
+  }
+  co_return rules;
+}
+
 Task<Result<>> MemoryFilesystem::change_xattr(InodeId id, XattrChange change) {
+  CO_TRY(run_owner_check(change.check_owner, get_referenced_file(id).attributes));
   Xattrs& xattrs = get_referenced_file(id).xattrs;
   xattrs.erase(change.name);
   if (change.value) {

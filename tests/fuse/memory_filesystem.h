@@ -34,6 +34,7 @@ class MemoryFilesystem final : public Filesystem {
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) override;
   [[nodiscard]] bool has_acls() const override { return has_acls_; }
   Task<Result<Xattrs>> read_xattrs(InodeId id) override;
+  Task<Result<AccessRules>> read_access_rules(InodeId id) override;
   Task<Result<>> change_xattr(InodeId id, XattrChange change) override;
   Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) override;
   Task<Result<Entry>> create_temporary_file(InodeId parent, NewFile file) override;

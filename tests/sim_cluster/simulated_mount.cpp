@@ -469,6 +469,11 @@ Task<Result<Xattrs>> SimulatedMount::read_xattrs(InodeId id) {
                               [id](Filesystem& filesystem) { return filesystem.read_xattrs(id); });
 }
 
+Task<Result<AccessRules>> SimulatedMount::read_access_rules(InodeId id) {
+  return forward_call<AccessRules>(
+      {.inodes = {id}}, [id](Filesystem& filesystem) { return filesystem.read_access_rules(id); });
+}
+
 Task<Result<>> SimulatedMount::change_xattr(InodeId id, XattrChange change) {
   return forward_change<void>({.inodes = {id}},
                               [id, change = std::move(change)](Filesystem& filesystem) {

@@ -146,6 +146,7 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
       id, changes.modification_time ? LockMode::kExclusive : LockMode::kProtectedRead,
       LockMode::kExclusive));
   Inode& inode = *file.inode;
+  const uint32_t forbidden_bits = CO_TRY(run_owner_check(changes.check_owner, inode.get_fields()));
   const bool sets_directory_time = inode.is_directory() && changes.modification_time;
   if (sets_directory_time) {
     CO_TRY(co_await sharing_.end_sharing(file.directory));
@@ -166,7 +167,7 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
     clear_privileges(fields, changes.caller);
   }
   if (changes.permissions) {
-    fields.mode = (fields.mode & S_IFMT) | (*changes.permissions & ~uint32_t{S_IFMT});
+    fields.mode = (fields.mode & S_IFMT) | (*changes.permissions & ~(S_IFMT | forbidden_bits));
     apply_mode_to_acl(inode);
     acl_reservation = {};
   }

@@ -38,12 +38,26 @@ Task<Result<Xattrs>> XattrOperations::read_xattrs(InodeId id) {
   co_return inode->xattrs.get_all();
 }
 
+Task<Result<AccessRules>> XattrOperations::read_access_rules(InodeId id) {
+  const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
+  AccessRules rules;
+  if (volume_.superblock.has_acls) {
+    CO_TRY(co_await inode->xattrs.load());
+    rules.acl = find_acl(*inode, kAccessAclXattr);
+  }
+  const InodeFields& fields = inode->get_fields();
+  rules.permissions = {fields.mode, fields.user_id, fields.group_id};
+  co_return rules;
+}
+
 Task<Result<>> XattrOperations::change_xattr(InodeId id, XattrChange change) {
   const bool is_acl = is_acl_name(change.name);
   if (!is_valid_xattr_name(change.name) || (is_acl && !volume_.superblock.has_acls)) {
     co_return make_error(EOPNOTSUPP);
   }
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  const uint32_t forbidden_bits = CO_TRY(run_owner_check(change.check_owner, inode->get_fields()));
+  change.clears_set_group_id |= (forbidden_bits & S_ISGID) != 0;
   CO_TRY(check_writeback_xattr(change, *inode));
   CO_TRY(co_await inode->xattrs.load());
   Xattrs xattrs = inode->xattrs.get_all();

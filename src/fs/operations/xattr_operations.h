@@ -12,6 +12,7 @@ class XattrOperations {
       : volume_(volume), space_(space), inodes_(inodes) {}
 
   Task<Result<Xattrs>> read_xattrs(InodeId id);
+  Task<Result<AccessRules>> read_access_rules(InodeId id);
   Task<Result<>> change_xattr(InodeId id, XattrChange change);
 
  private:

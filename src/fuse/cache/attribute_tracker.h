@@ -4,20 +4,13 @@
 #include <optional>
 
 #include "base/units.h"
+#include "fs/permissions.h"
 #include "fuse/protocol/channel.h"
 
 namespace rollfs {
 
 // Orders the requests and replies of a session. See ReplyTracker.
 using EventNumber = uint64_t;
-
-struct Permissions {
-  uint32_t mode = 0;  // 0 if unknown.
-  uint32_t user_id = 0;
-  uint32_t group_id = 0;
-
-  bool operator==(const Permissions&) const = default;
-};
 
 // The kernel starts the timeout of a reply before it stores the attributes, and stat() reads both
 // without a lock. So attributes get a timeout only once the kernel has stored the same values from

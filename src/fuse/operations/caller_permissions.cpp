@@ -7,6 +7,8 @@
 
 #include <algorithm>
 
+#include "fuse/process/user_namespace.h"
+
 namespace rollfs {
 namespace {
 
@@ -20,12 +22,12 @@ bool includes_bits(uint32_t bits, uint32_t required_bits) {
 
 }  // namespace
 
-std::optional<bool> CallerPermissions::may_access(const Permissions& file, const Acl* acl,
-                                                  uint32_t access_mask) {
+std::optional<bool> CallerPermissions::may_access(const AccessRules& rules, uint32_t access_mask) {
+  const Permissions& file = rules.permissions;
   const bool depends_on_groups =
       header_.uid != file.user_id &&
-      (acl != nullptr || (((file.mode >> kGroupShift) ^ file.mode) & access_mask) != 0);
-  if (!depends_on_groups && is_permitted_by_mode(file, acl, access_mask)) {
+      (rules.acl || (((file.mode >> kGroupShift) ^ file.mode) & access_mask) != 0);
+  if (!depends_on_groups && is_permitted_by_mode(rules, access_mask)) {
     return true;
   }
   if (!load_credentials()) {
@@ -33,12 +35,34 @@ std::optional<bool> CallerPermissions::may_access(const Permissions& file, const
   }
   const bool is_executable = S_ISDIR(file.mode) || (file.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
   const bool is_reading = S_ISDIR(file.mode) ? (access_mask & W_OK) == 0 : access_mask == R_OK;
-  return is_permitted_by_mode(file, acl, access_mask) ||
-         (is_reading && has_capability(CAP_DAC_READ_SEARCH) == true) ||
-         ((is_executable || (access_mask & X_OK) == 0) && has_capability(CAP_DAC_OVERRIDE) == true);
+  return is_permitted_by_mode(rules, access_mask) ||
+         (is_reading && has_capability(CAP_DAC_READ_SEARCH, file) == true) ||
+         ((is_executable || (access_mask & X_OK) == 0) &&
+          has_capability(CAP_DAC_OVERRIDE, file) == true);
 }
 
-std::optional<bool> CallerPermissions::has_capability(uint32_t capability) {
+std::optional<bool> CallerPermissions::has_capability(uint32_t capability,
+                                                      const Permissions& file) {
+  const std::optional<bool> is_effective = has_effective_capability(capability);
+  if (is_effective != true) {
+    return is_effective;
+  }
+  return is_user_mapped(header_.pid, file.user_id) && is_group_mapped(header_.pid, file.group_id);
+}
+
+std::optional<bool> CallerPermissions::may_act_as_owner(const Permissions& file) {
+  if (header_.uid == file.user_id) {
+    return true;
+  }
+  const std::optional<bool> is_effective = has_effective_capability(CAP_FOWNER);
+  return is_effective == true ? is_user_mapped(header_.pid, file.user_id) : is_effective;
+}
+
+bool CallerPermissions::has_global_capability(uint32_t capability) {
+  return has_effective_capability(capability) == true && is_in_initial_user_namespace(header_.pid);
+}
+
+std::optional<bool> CallerPermissions::has_effective_capability(uint32_t capability) {
   if (!load_credentials() || !credentials_) {
     return std::nullopt;
   }
@@ -55,8 +79,8 @@ std::optional<bool> CallerPermissions::is_in_group(uint32_t group_id) {
   return std::ranges::count(credentials_->supplementary_groups, group_id) > 0;
 }
 
-bool CallerPermissions::is_permitted_by_mode(const Permissions& file, const Acl* acl,
-                                             uint32_t access_mask) const {
+bool CallerPermissions::is_permitted_by_mode(const AccessRules& rules, uint32_t access_mask) const {
+  const auto& [file, acl] = rules;
   if (header_.uid == file.user_id) {
     return includes_bits(file.mode >> kOwnerShift, access_mask);
   }
@@ -64,7 +88,7 @@ bool CallerPermissions::is_permitted_by_mode(const Permissions& file, const Acl*
       credentials_ ? credentials_->supplementary_groups : std::vector<uint32_t>();
   groups.push_back(header_.gid);
   // As in the kernel, an ACL with an empty mask is ignored.
-  if (acl != nullptr && (file.mode & S_IRWXG) != 0) {
+  if (acl && (file.mode & S_IRWXG) != 0) {
     return acl->permits_non_owner(header_.uid, groups, file.group_id, access_mask);
   }
   const bool is_member = std::ranges::count(groups, file.group_id) > 0;

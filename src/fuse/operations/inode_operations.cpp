@@ -1,9 +1,12 @@
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include "fuse/operations/operations.h"
+#include "fuse/operations/owner_checks.h"
 #include "fuse/operations/request_caller.h"
 #include "fuse/process/internal_call.h"
+#include "fuse/process/system_call_matching.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
@@ -40,6 +43,15 @@ AttributeChanges decode_attribute_changes(const fuse_setattr_in& input) {
   return changes;
 }
 
+// chown(path, -1, -1) sends a SETATTR without flags, as does a write to a file with privileges.
+Task<std::optional<bool>> is_in_chown(WorkerThreads& workers, uint32_t thread_id) {
+  std::vector<int64_t> numbers{SYS_fchown, SYS_fchownat};
+#ifdef SYS_chown
+  numbers.insert(numbers.end(), {SYS_chown, SYS_lchown});
+#endif
+  return is_in_system_call(workers, thread_id, std::move(numbers));
+}
+
 // Returns the number of bytes copied, which is below `size` only at the end of `source`.
 Task<Result<size_t>> copy_chunk(Filesystem& filesystem, InodeId source, uint64_t source_offset,
                                 InodeId target, uint64_t target_offset, size_t size,
@@ -73,11 +85,17 @@ Task<Result<Reply>> Operations::set_attributes(Request& request) {
   if (needs_permission_check(request)) {
     CO_TRY(co_await check_permissions(request));
   }
-  const auto input = request.get_argument<fuse_setattr_in>();
+  auto input = request.get_argument<fuse_setattr_in>();
   const KernelInodeId inode = request.header.nodeid;
   const InodeId id = CO_TRY((input.valid & FATTR_FH) != 0 ? resolve_open_file(inode, input.fh)
                                                           : resolve_inode(inode));
+  if (input.valid == 0 && !table_.get_inode(inode).is_directory &&
+      co_await is_in_chown(workers_, request.header.pid) == true) {
+    input.valid = FATTR_KILL_SUIDGID;
+  }
   AttributeChanges changes = decode_attribute_changes(input);
+  changes.check_owner = std::bind_front(&OwnerChecker::check_attribute_change,
+                                        OwnerChecker(request.header, get_tracker(inode)), input);
   RequestCaller caller(request.header, /*is_known_unprivileged=*/changes.size.has_value());
   changes.caller = &caller;
   const Attributes attributes = CO_TRY(co_await filesystem_.set_attributes(id, changes));

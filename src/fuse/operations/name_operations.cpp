@@ -175,8 +175,8 @@ Task<Result<Reply>> Operations::remove_name(Request& request) {
                                                : filesystem_.unlink(parent, name, owner);
   };
   Result<> result = co_await remove(get_required_owner(request, request.header.nodeid));
-  if (is_refused(result) && may_ignore_sticky_bit(request, {request.header.nodeid, name})) {
-    result = co_await remove(std::nullopt);
+  if (is_refused(result)) {
+    result = co_await remove(get_privileged_owner(request, {request.header.nodeid, name}));
   }
   CO_TRY(protect_pinned_name(request, {request.header.nodeid, name}, std::move(result)));
   const KernelInode& removed = table_.get_inode(table_.remove_name({request.header.nodeid, name}));
@@ -205,9 +205,9 @@ Task<Result<Reply>> Operations::rename(Request& request) {
   };
   Result<> result = co_await move_name(
       {get_required_owner(request, source.parent), get_required_owner(request, target.parent)});
-  if (is_refused(result) &&
-      (may_ignore_sticky_bit(request, source) || may_ignore_sticky_bit(request, target))) {
-    result = co_await move_name({});
+  if (is_refused(result)) {
+    result = co_await move_name(
+        {get_privileged_owner(request, source), get_privileged_owner(request, target)});
   }
   CO_TRY(protect_pinned_name(request, source, std::move(result)));
 

@@ -20,10 +20,11 @@ class Operations {
     bool is_repeatable = false;
   };
 
-  Operations(EventLoop& loop, Filesystem& filesystem, InodeTable& table, NameInvalidator& names,
-             DirectoryMover& directory_mover, PageInvalidator& pages,
+  Operations(EventLoop& loop, WorkerThreads& workers, Filesystem& filesystem, InodeTable& table,
+             NameInvalidator& names, DirectoryMover& directory_mover, PageInvalidator& pages,
              KernelMetadataCache& metadata_cache, bool has_acls)
       : loop_(loop),
+        workers_(workers),
         filesystem_(filesystem),
         table_(table),
         names_(names),
@@ -92,24 +93,17 @@ class Operations {
   // True if check_permissions() must precede `request`, an OPEN, OPENDIR or SETATTR.
   [[nodiscard]] bool needs_permission_check(const Request& request) const;
   Task<Result<>> check_permissions(const Request& request);
-  // True if the kernel may have taken the caller for the owner of `inode` after another node's
-  // chown.
-  [[nodiscard]] bool may_have_outdated_owner(const Request& request, KernelInodeId inode) const;
-  // Fails with `error_code` unless the caller owns `file`, has `capability`, or has `access_mask`
-  // if that is not 0.
-  Task<Result<>> check_owner_or_access(const Request& request, Attributes file, uint32_t capability,
-                                       uint32_t access_mask = 0, int error_code = EPERM);
   Task<Result<>> check_link_source(const Request& request, KernelInodeId inode);
-  Task<Result<>> check_xattr_change(const Request& request, std::string_view name);
   // For a CREATE that has found `file`.
   Task<Result<>> check_existing_file(const Request& request, const Attributes& file);
-  // See CallerPermissions.
-  Task<Result<std::optional<bool>>> may_access(const Request& request, InodeId id, Permissions file,
-                                               uint32_t access_mask);
+  [[nodiscard]] const AttributeTracker& get_tracker(KernelInodeId inode) const {
+    return table_.get_inode(inode).metadata.attributes;
+  }
   // The sticky bit of `parent` limits the caller to the files of this owner.
   [[nodiscard]] RequiredOwner get_required_owner(const Request& request,
                                                  KernelInodeId parent) const;
-  [[nodiscard]] bool may_ignore_sticky_bit(const Request& request, NameView name) const;
+  // The same with the capabilities of the caller, which a user namespace limits to some owners.
+  [[nodiscard]] RequiredOwner get_privileged_owner(const Request& request, NameView name) const;
 
   // range_operations.cpp
   Task<Result<Reply>> seek(Request& request);
@@ -117,9 +111,11 @@ class Operations {
 
   // xattr_operations.cpp
   Task<Result<Reply>> get_xattr(Request& request);
+  Task<Result<std::string>> read_access_acl(const Request& request);
   Task<Result<Reply>> list_xattrs(Request& request);
   Task<Result<Reply>> set_xattr(Request& request);
   Task<Result<Reply>> remove_xattr(Request& request);
+  Task<Result<Reply>> change_xattr(const Request& request, XattrChange change);
 
   // operations.cpp
   // Fails with ESTALE if the file did not survive a rejoin.
@@ -133,6 +129,7 @@ class Operations {
   static Duration get_attribute_duration(const Attributes& attributes);
 
   EventLoop& loop_;
+  WorkerThreads& workers_;
   Filesystem& filesystem_;
   InodeTable& table_;
   NameInvalidator& names_;

@@ -7,21 +7,11 @@
 #include <fstream>
 
 #include "base/probe.h"
-#include "fuse/operations/caller_permissions.h"
 #include "fuse/operations/operations.h"
+#include "fuse/operations/owner_checks.h"
 
 namespace rollfs {
 namespace {
-
-// True if `input` needs the owner of the file, or a capability.
-bool is_owner_change(const fuse_setattr_in& input) {
-  const auto sets_time = [&](uint32_t time_flag, uint32_t now_flag) {
-    return (input.valid & (time_flag | now_flag)) == time_flag;
-  };
-  return (input.valid & (FATTR_MODE | FATTR_UID | FATTR_GID)) != 0 ||
-         ((input.valid & FATTR_SIZE) == 0 &&
-          (sets_time(FATTR_ATIME, FATTR_ATIME_NOW) || sets_time(FATTR_MTIME, FATTR_MTIME_NOW)));
-}
 
 // True for utimes() with the current time.
 bool is_touch(const fuse_setattr_in& input) {
@@ -32,95 +22,57 @@ bool is_touch(const fuse_setattr_in& input) {
 }  // namespace
 
 bool Operations::needs_permission_check(const Request& request) const {
-  const KernelInodeId inode = request.header.nodeid;
-  if (!table_.get_inode(inode).metadata.attributes.has_original_permissions()) {
-    return true;
-  }
+  const bool has_changed = !get_tracker(request.header.nodeid).has_original_permissions();
   if (request.header.opcode != FUSE_SETATTR) {
-    return false;
+    return has_changed;
   }
   const auto input = request.get_argument<fuse_setattr_in>();
-  return (is_owner_change(input) || is_touch(input)) && may_have_outdated_owner(request, inode);
+  return is_touch(input) || (has_changed && (input.valid & (FATTR_SIZE | FATTR_FH)) == FATTR_SIZE);
 }
 
-// inode_owner_or_capable() uses the stored owner without a GETATTR.
-bool Operations::may_have_outdated_owner(const Request& request, KernelInodeId inode) const {
-  const KernelInode& state = table_.get_inode(inode);
-  return request.header.uid != 0 &&
-         (!state.has_cached_attributes || !state.metadata.attributes.has_original_permissions());
-}
-
-Task<Result<>> Operations::check_owner_or_access(const Request& request, Attributes file,
-                                                 uint32_t capability, uint32_t access_mask,
-                                                 int error_code) {
-  if (file.user_id == request.header.uid ||
-      CallerPermissions(request.header).has_capability(capability) != false) {
+Task<Result<>> Operations::check_permissions(const Request& request) {
+  const KernelInodeId inode = request.header.nodeid;
+  const InodeId id = CO_TRY(resolve_inode(inode));
+  const bool has_stored_permissions = get_tracker(inode).has_stored_permissions();
+  // The last reply can be outdated: that of a truncation waits for other nodes without a lock.
+  const AccessRules rules = CO_TRY(co_await filesystem_.read_access_rules(id));
+  const bool is_open = request.header.opcode != FUSE_SETATTR;
+  const bool admits_owner = !is_open && is_touch(request.get_argument<fuse_setattr_in>());
+  if (admits_owner &&
+      OwnerChecker(request.header, get_tracker(inode)).may_act_as_owner(rules.permissions)) {
     co_return {};
   }
-  if (access_mask != 0) {
-    const std::optional<bool> is_permitted = CO_TRY(co_await may_access(
-        request, file.id, {file.mode, file.user_id, file.group_id}, access_mask));
-    if (is_permitted != false) {
-      co_return {};
-    }
+  const uint32_t access_mask =
+      is_open ? get_open_access_mask(request.get_argument<fuse_open_in>().flags) : W_OK;
+  const std::optional<bool> is_permitted =
+      CallerPermissions(request.header).may_access(rules, access_mask);
+  // Only the kernel can check unknown credentials. It fetches the permissions first, unless it
+  // takes the caller of a touch for the owner. After ESTALE it repeats the lookup and its check.
+  const bool is_kernel_check_valid = admits_owner
+                                         ? get_tracker(inode).get_permissions() == rules.permissions
+                                         : has_stored_permissions;
+  if (is_permitted.value_or(is_kernel_check_valid || request.header.uid == 0)) {
+    co_return {};
   }
   count_probe("fuse.outdated_permission_refused");
-  co_return make_error(error_code);
+  co_return make_error(is_permitted.has_value() || admits_owner ? EACCES : ESTALE);
 }
 
 // As may_linkat() in the kernel.
 Task<Result<>> Operations::check_link_source(const Request& request, KernelInodeId inode) {
-  if (!may_have_outdated_owner(request, inode)) {
-    co_return {};
-  }
   const InodeId id = CO_TRY(resolve_inode(inode));
-  const Attributes file = CO_TRY(co_await filesystem_.get_attributes(id));
+  const AccessRules rules = CO_TRY(co_await filesystem_.read_access_rules(id));
+  const Permissions& file = rules.permissions;
   const bool is_safe_source =
       S_ISREG(file.mode) && (file.mode & S_ISUID) == 0 && (~file.mode & (S_ISGID | S_IXGRP)) != 0;
-  const Result<> result =
-      co_await check_owner_or_access(request, file, CAP_FOWNER, is_safe_source ? R_OK | W_OK : 0);
-  co_return !result && std::ifstream("/proc/sys/fs/protected_hardlinks").get() != '1' ? Result<>()
-                                                                                      : result;
-}
-
-// As set_posix_acl() and xattr_permission() in the kernel, which refreshes the mode itself.
-Task<Result<>> Operations::check_xattr_change(const Request& request, std::string_view name) {
-  if (!may_have_outdated_owner(request, request.header.nodeid)) {
+  if (OwnerChecker(request.header, get_tracker(inode)).may_act_as_owner(file) ||
+      (is_safe_source && CallerPermissions(request.header)
+                             .may_access(rules, R_OK | W_OK)
+                             .value_or(get_tracker(inode).get_permissions() == file)) ||
+      std::ifstream("/proc/sys/fs/protected_hardlinks").get() == '0') {
     co_return {};
   }
-  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
-  const Attributes file = CO_TRY(co_await filesystem_.get_attributes(id));
-  if (is_acl_name(name) ||
-      (name.starts_with("user.") && S_ISDIR(file.mode) && (file.mode & S_ISVTX) != 0)) {
-    CO_TRY(co_await check_owner_or_access(request, file, CAP_FOWNER));
-  }
-  co_return {};
-}
-
-Task<Result<>> Operations::check_permissions(const Request& request) {
-  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
-  uint32_t access_mask = W_OK;
-  if (request.header.opcode != FUSE_SETATTR) {
-    access_mask = get_open_access_mask(request.get_argument<fuse_open_in>().flags);
-  } else if (const auto input = request.get_argument<fuse_setattr_in>();
-             is_owner_change(input) || is_touch(input)) {
-    const Attributes file = CO_TRY(co_await filesystem_.get_attributes(id));
-    const int capability = (input.valid & (FATTR_UID | FATTR_GID)) != 0 ? CAP_CHOWN : CAP_FOWNER;
-    co_return co_await (is_owner_change(input)
-                            ? check_owner_or_access(request, file, capability)
-                            : check_owner_or_access(request, file, capability, W_OK, EACCES));
-  } else if ((input.valid & (FATTR_SIZE | FATTR_FH)) != FATTR_SIZE) {
-    co_return {};
-  }
-  // The last reply can be outdated: that of a truncation waits for other nodes without a lock.
-  const Attributes file = CO_TRY(co_await filesystem_.get_attributes(id));
-  const std::optional<bool> is_permitted = CO_TRY(
-      co_await may_access(request, id, {file.mode, file.user_id, file.group_id}, access_mask));
-  if (is_permitted == false) {
-    count_probe("fuse.outdated_permission_refused");
-    co_return make_error(EACCES);
-  }
-  co_return {};
+  co_return make_error(EPERM);
 }
 
 // Another node created the name after the kernel's LOOKUP. The kernel checks no permission after a
@@ -129,8 +81,8 @@ Task<Result<>> Operations::check_existing_file(const Request& request, const Att
   std::optional<bool> is_permitted;
   if (S_ISREG(file.mode)) {
     const uint32_t flags = request.get_argument<fuse_create_in>().flags;
-    is_permitted = CO_TRY(co_await may_access(
-        request, file.id, {file.mode, file.user_id, file.group_id}, get_open_access_mask(flags)));
+    const AccessRules rules = CO_TRY(co_await filesystem_.read_access_rules(file.id));
+    is_permitted = CallerPermissions(request.header).may_access(rules, get_open_access_mask(flags));
   }
   if (!is_permitted) {
     count_probe("fuse.create_retried_by_kernel");
@@ -139,20 +91,8 @@ Task<Result<>> Operations::check_existing_file(const Request& request, const Att
   co_return *is_permitted ? Result<>() : make_error(EACCES);
 }
 
-Task<Result<std::optional<bool>>> Operations::may_access(const Request& request, InodeId id,
-                                                         Permissions file, uint32_t access_mask) {
-  std::optional<Acl> acl;
-  if (has_acls_ && request.header.uid != file.user_id) {
-    const Xattrs xattrs = CO_TRY(co_await filesystem_.read_xattrs(id));
-    if (const auto found = xattrs.find(kAccessAclXattr); found != xattrs.end()) {
-      acl = CO_TRY(Acl::decode(found->second));
-    }
-  }
-  co_return CallerPermissions(request.header).may_access(file, acl ? &*acl : nullptr, access_mask);
-}
-
 RequiredOwner Operations::get_required_owner(const Request& request, KernelInodeId parent) const {
-  const Permissions& directory = table_.get_inode(parent).metadata.attributes.get_permissions();
+  const Permissions& directory = get_tracker(parent).get_permissions();
   const uint32_t user_id = request.header.uid;
   if ((directory.mode & S_ISVTX) == 0 || directory.user_id == user_id) {
     return std::nullopt;
@@ -160,15 +100,17 @@ RequiredOwner Operations::get_required_owner(const Request& request, KernelInode
   return user_id;
 }
 
-bool Operations::may_ignore_sticky_bit(const Request& request, NameView name) const {
-  if (const std::optional<bool> has_capability =
-          CallerPermissions(request.header).has_capability(CAP_FOWNER)) {
-    return *has_capability;
+RequiredOwner Operations::get_privileged_owner(const Request& request, NameView name) const {
+  const RequiredOwner owner = get_required_owner(request, name.parent);
+  const AttributeTracker& tracker = get_tracker(table_.find_name(name));
+  const Permissions& file = tracker.get_permissions();
+  CallerPermissions caller(request.header);
+  const std::optional<bool> is_capable = caller.has_capability(CAP_FOWNER, file);
+  if (!owner || (is_capable ? caller.has_global_capability(CAP_FOWNER) : request.header.uid == 0)) {
+    return std::nullopt;
   }
-  // The kernel has permitted the call, which proves the capability if it saw another owner.
-  const KernelInodeId inode = table_.find_name(name);
-  const Permissions& file = table_.get_inode(inode).metadata.attributes.get_permissions();
-  return request.header.uid == 0 || (inode != 0 && file.user_id != request.header.uid);
+  // The kernel has permitted the call for the owner that it has stored.
+  return is_capable.value_or(tracker.has_original_permissions()) ? file.user_id : owner;
 }
 
 }  // namespace rollfs

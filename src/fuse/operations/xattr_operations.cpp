@@ -1,11 +1,16 @@
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 
 #include "format/acl.h"
 #include "format/xattrs.h"
 #include "fuse/operations/operations.h"
+#include "fuse/operations/owner_checks.h"
+#include "fuse/process/system_call_matching.h"
 
 namespace rollfs {
 namespace {
+
+constexpr int64_t kGetxattratNumber = 464;  // SYS_getxattrat, which older headers lack.
 
 // A `capacity` of 0 asks for the size of `text`.
 Result<Reply> make_xattr_reply(std::string_view text, uint32_t capacity) {
@@ -27,6 +32,10 @@ Task<Result<Reply>> Operations::get_xattr(Request& request) {
   if (!is_valid_xattr_name(name) || (is_acl_name(name) && !has_acls_)) {
     co_return make_error(EOPNOTSUPP);
   }
+  if (name == kAccessAclXattr) {
+    const std::string acl = CO_TRY(co_await read_access_acl(request));
+    co_return make_xattr_reply(acl, input.size);
+  }
   const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
   const Xattrs xattrs = CO_TRY(co_await filesystem_.read_xattrs(id));
   // The kernel caches an ACL, or its absence, until it next refreshes the attributes or they are
@@ -37,6 +46,36 @@ Task<Result<Reply>> Operations::get_xattr(Request& request) {
     co_return make_error(ENODATA);
   }
   co_return make_xattr_reply(found->second, input.size);
+}
+
+// acl_permission_check() reads the mode and the owner before it asks for the ACL. After ENODATA it
+// applies that mode, whose group bits can be the mask of an ACL that has since been removed.
+Task<Result<std::string>> Operations::read_access_acl(const Request& request) {
+  const KernelInodeId inode = request.header.nodeid;
+  const InodeId id = CO_TRY(resolve_inode(inode));
+  const AttributeTracker tracker = get_tracker(inode);
+  const Permissions& reported = tracker.get_permissions();
+  AccessRules rules = CO_TRY(co_await filesystem_.read_access_rules(id));
+  table_.get_inode(inode).has_cached_attributes = true;  // See get_xattr().
+  if (!tracker.has_stored_permissions() || reported != rules.permissions) {
+    const std::optional<bool> is_query =
+        co_await is_in_system_call(workers_, request.header.pid,
+                                   {SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, kGetxattratNumber});
+    metadata_cache_.invalidate_attributes(inode);
+    // No ACL can correct the owner or the group. The kernel repeats the path walk.
+    if (is_query == false && reported.mode != 0 &&
+        !reported.has_same_ownership(rules.permissions) &&
+        (rules.acl || reported.mode != rules.permissions.mode)) {
+      co_return make_error(ESTALE);
+    }
+    if (is_query != true && !rules.acl) {
+      rules.acl = Acl::make_minimal(rules.permissions.mode);
+    }
+  }
+  if (!rules.acl) {
+    co_return make_error(ENODATA);
+  }
+  co_return rules.acl->encode();
 }
 
 Task<Result<Reply>> Operations::list_xattrs(Request& request) {
@@ -63,17 +102,20 @@ Task<Result<Reply>> Operations::set_xattr(Request& request) {
       .must_exist = (input.flags & XATTR_REPLACE) != 0,
       .must_not_exist = (input.flags & XATTR_CREATE) != 0,
       .clears_set_group_id = (input.setxattr_flags & FUSE_SETXATTR_ACL_KILL_SGID) != 0};
-  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
-  CO_TRY(co_await check_xattr_change(request, change.name));
-  CO_TRY(co_await filesystem_.change_xattr(id, std::move(change)));
-  co_return Reply{};
+  return change_xattr(request, std::move(change));
 }
 
 Task<Result<Reply>> Operations::remove_xattr(Request& request) {
   XattrChange change{.name = std::string(ArgumentReader(request.arguments).read_string()),
                      .must_exist = true};
+  return change_xattr(request, std::move(change));
+}
+
+Task<Result<Reply>> Operations::change_xattr(const Request& request, XattrChange change) {
   const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
-  CO_TRY(co_await check_xattr_change(request, change.name));
+  change.check_owner = std::bind_front(
+      &OwnerChecker::check_xattr_change,
+      OwnerChecker(request.header, get_tracker(request.header.nodeid)), change.name);
   CO_TRY(co_await filesystem_.change_xattr(id, std::move(change)));
   co_return Reply{};
 }

@@ -21,13 +21,25 @@ constexpr Duration kBlockingPollInterval = 50us;
 // Only the thread of a request that has been answered meanwhile does not block.
 constexpr Duration kBlockingTimeout = 10s;
 
-// Requests name threads in the PID namespace of the daemon, which need not be that of /proc.
+std::optional<BlockedSystemCall> parse_system_call(const std::string& line) {
+  std::istringstream fields(line);
+  BlockedSystemCall call;
+  fields >> call.number >> std::hex;
+  for (uint64_t& argument : call.arguments) {
+    fields >> argument;
+  }
+  uint64_t stack_pointer = 0;
+  fields >> stack_pointer >> call.program_counter;
+  return fields ? std::optional(call) : std::nullopt;
+}
+
+}  // namespace
+
 bool is_own_pid_namespace_mounted() {
   std::error_code error;
   return std::filesystem::read_symlink("/proc/self", error) == std::to_string(::getpid());
 }
 
-// Returns an empty string on failure.
 std::string read_thread_file(uint32_t thread_id, std::string_view name) {
   std::ostringstream content;
   if (thread_id != 0 && is_own_pid_namespace_mounted()) {
@@ -35,8 +47,6 @@ std::string read_thread_file(uint32_t thread_id, std::string_view name) {
   }
   return std::move(content).str();
 }
-
-}  // namespace
 
 // The reply has made the thread runnable, and the allocation of an inode can make it reclaim.
 bool ProgressDetector::add_sample(const ThreadActivity& activity) {
@@ -125,15 +135,11 @@ std::optional<BlockedSystemCall> read_blocked_system_call(uint32_t thread_id) {
     std::this_thread::sleep_for(kBlockingPollInterval);
     line = read_thread_file(thread_id, "syscall");
   }
-  std::istringstream fields(line);
-  BlockedSystemCall call;
-  fields >> call.number >> std::hex;
-  for (uint64_t& argument : call.arguments) {
-    fields >> argument;
-  }
-  uint64_t stack_pointer = 0;
-  fields >> stack_pointer >> call.program_counter;
-  return fields ? std::optional(call) : std::nullopt;
+  return parse_system_call(line);
+}
+
+std::optional<BlockedSystemCall> try_read_blocked_system_call(uint32_t thread_id) {
+  return parse_system_call(read_thread_file(thread_id, "syscall"));
 }
 
 CallPhase read_call_phase(uint32_t thread_id) {

@@ -40,6 +40,11 @@ struct BlockedSystemCall {
   uint64_t program_counter = 0;
 };
 
+// Requests name threads in the PID namespace of the daemon, which need not be that of /proc.
+bool is_own_pid_namespace_mounted();
+// Returns /proc/TID/`name`, or an empty string if the thread is not visible.
+std::string read_thread_file(uint32_t thread_id, std::string_view name);
+
 // Returns /proc/TID/status, or an empty string if the thread is not visible. Unlike `stat` and
 // `maps`, it takes no lock that the thread can hold while it waits for a reply.
 std::string read_thread_status(uint32_t thread_id);
@@ -57,6 +62,9 @@ std::optional<ThreadCredentials> read_thread_credentials(uint32_t thread_id);
 // Also returns nothing if this process may not trace the thread. Waits until the thread blocks, so
 // the event loop must not call it.
 std::optional<BlockedSystemCall> read_blocked_system_call(uint32_t thread_id);
+// The same, but returns nothing for a thread that has not blocked yet. The event loop may call it
+// for the sender of an unanswered synchronous request other than FLUSH.
+std::optional<BlockedSystemCall> try_read_blocked_system_call(uint32_t thread_id);
 
 // What the thread of a GETATTR or LOOKUP is doing.
 enum class CallPhase : uint8_t {

@@ -95,7 +95,7 @@ void KernelSession::set_filesystem(Filesystem& filesystem) {
 }
 
 void KernelSession::create_operations() {
-  operations_.emplace(loop_, *filesystem_, table_, names_, directory_mover_, pages_,
+  operations_.emplace(loop_, workers_, *filesystem_, table_, names_, directory_mover_, pages_,
                       metadata_cache_, filesystem_->has_acls() && can_enforce_acls());
   scheduler_.attach_filesystem();
 }

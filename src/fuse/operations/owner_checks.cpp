@@ -1,0 +1,79 @@
+#include "fuse/operations/owner_checks.h"
+
+#include <linux/capability.h>
+#include <sys/stat.h>
+
+namespace rollfs {
+namespace {
+
+bool needs_owner(const fuse_setattr_in& input, const Permissions& file) {
+  const auto sets_time = [&](uint32_t time_flag, uint32_t now_flag) {
+    return (input.valid & (time_flag | now_flag)) == time_flag;
+  };
+  const bool clears_set_id_bits =
+      (input.valid & FATTR_KILL_SUIDGID) != 0 &&
+      ((file.mode & S_ISUID) != 0 || (~file.mode & (S_ISGID | S_IXGRP)) == 0);
+  return (input.valid & FATTR_MODE) != 0 ||
+         (clears_set_id_bits && (input.valid & (FATTR_SIZE | FATTR_UID | FATTR_GID)) == 0) ||
+         ((input.valid & FATTR_SIZE) == 0 &&
+          (sets_time(FATTR_ATIME, FATTR_ATIME_NOW) || sets_time(FATTR_MTIME, FATTR_MTIME_NOW)));
+}
+
+}  // namespace
+
+Result<uint32_t> OwnerChecker::check_attribute_change(const fuse_setattr_in& input,
+                                                      const Permissions& file) {
+  // The kernel does not check a chown() that only clears the set-ID bits.
+  has_original_permissions_ &= input.valid != FATTR_KILL_SUIDGID;
+  if ((needs_owner(input, file) && !may_act_as_owner(file)) ||
+      ((input.valid & (FATTR_UID | FATTR_GID)) != 0 && !may_change_ownership(input, file))) {
+    return make_error(EPERM);
+  }
+  const bool sets_set_group_id = (input.valid & FATTR_MODE) != 0 && (input.mode & S_ISGID) != 0;
+  return sets_set_group_id && (input.valid & FATTR_GID) == 0 ? get_forbidden_bits(file) : 0;
+}
+
+Result<uint32_t> OwnerChecker::check_xattr_change(std::string_view name, const Permissions& file) {
+  const bool is_sticky_directory = S_ISDIR(file.mode) && (file.mode & S_ISVTX) != 0;
+  if ((is_acl_name(name) || (name.starts_with("user.") && is_sticky_directory)) &&
+      !may_act_as_owner(file)) {
+    return make_error(EPERM);
+  }
+  return name == kAccessAclXattr && (file.mode & S_ISGID) != 0 ? get_forbidden_bits(file) : 0;
+}
+
+// Here and in has_capability(), only user ID 0 is privileged if the credentials are unknown.
+bool OwnerChecker::may_act_as_owner(const Permissions& file) {
+  return is_kernel_check_valid(file) || caller_.may_act_as_owner(file).value_or(user_id_ == 0);
+}
+
+bool OwnerChecker::has_capability(uint32_t capability, const Permissions& file) {
+  return caller_.has_capability(capability, file).value_or(user_id_ == 0);
+}
+
+// If the credentials are unknown, the check of the kernel counts if it was given the file's group.
+bool OwnerChecker::is_in_group(uint32_t group_id, const Permissions& file) {
+  return caller_.is_in_group(group_id).value_or(reported_permissions_.mode != 0 &&
+                                                reported_permissions_.group_id == file.group_id);
+}
+
+bool OwnerChecker::is_kernel_check_valid(const Permissions& file) const {
+  return has_original_permissions_ && reported_permissions_.has_same_ownership(file);
+}
+
+bool OwnerChecker::may_change_ownership(const fuse_setattr_in& input, const Permissions& file) {
+  const bool keeps_user = (input.valid & FATTR_UID) == 0 || input.uid == file.user_id;
+  const bool keeps_group = (input.valid & FATTR_GID) == 0 || input.gid == file.group_id;
+  return is_kernel_check_valid(file) ||
+         (user_id_ == file.user_id && keeps_user &&
+          (keeps_group || is_in_group(input.gid, file))) ||
+         has_capability(CAP_CHOWN, file);
+}
+
+uint32_t OwnerChecker::get_forbidden_bits(const Permissions& file) {
+  const bool may_set_group_id = is_kernel_check_valid(file) || is_in_group(file.group_id, file) ||
+                                has_capability(CAP_FSETID, file);
+  return may_set_group_id ? 0 : S_ISGID;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,39 @@
+// The checks of changes that only the owner of a file may make. The kernel makes them against the
+// owner and the group that it has stored, without a GETATTR, so the filesystem repeats them.
+#pragma once
+
+#include "fuse/cache/attribute_tracker.h"
+#include "fuse/operations/caller_permissions.h"
+
+namespace rollfs {
+
+// `file` has the current permissions. The results are those of an OwnerCheck.
+class OwnerChecker {
+ public:
+  OwnerChecker(const fuse_in_header& header, const AttributeTracker& tracker)
+      : user_id_(header.uid),
+        caller_(header),
+        reported_permissions_(tracker.get_permissions()),
+        has_original_permissions_(tracker.has_original_permissions()) {}
+
+  // As setattr_prepare() in the kernel.
+  Result<uint32_t> check_attribute_change(const fuse_setattr_in& input, const Permissions& file);
+  // As set_posix_acl() and xattr_permission(), which refreshes the mode itself.
+  Result<uint32_t> check_xattr_change(std::string_view name, const Permissions& file);
+  bool may_act_as_owner(const Permissions& file);
+
+ private:
+  // True if the kernel has never had another owner or group than those of `file`.
+  [[nodiscard]] bool is_kernel_check_valid(const Permissions& file) const;
+  bool may_change_ownership(const fuse_setattr_in& input, const Permissions& file);
+  bool has_capability(uint32_t capability, const Permissions& file);
+  bool is_in_group(uint32_t group_id, const Permissions& file);
+  uint32_t get_forbidden_bits(const Permissions& file);
+
+  uint32_t user_id_;
+  CallerPermissions caller_;
+  Permissions reported_permissions_;  // Of the last reply.
+  bool has_original_permissions_;
+};
+
+}  // namespace rollfs
