@@ -212,7 +212,7 @@ TEST_F(OperationsTest, SynchronizesOnRequestOnly) {
 TEST_F(OperationsTest, CopiesARangeInTheDaemon) {
   const std::string data = make_pattern((2 * kMiB) + 5, 2);
   create_remotely("source", data);
-  const FileDescriptor target = open_file("target", O_RDWR | O_CREAT);
+  const FileDescriptor target = open_file("target", O_WRONLY | O_CREAT);
   off64_t offset = 3;
   ASSERT_EQ(
       ::copy_file_range(open_file("source").get(), &offset, target.get(), nullptr, 8 * kMiB, 0),
@@ -222,7 +222,7 @@ TEST_F(OperationsTest, CopiesARangeInTheDaemon) {
 }
 
 // After a COPY_FILE_RANGE the kernel would discard a page that is faulted in during the call.
-TEST_F(OperationsTest, CopyIntoPartOfAMappablePageUsesWrites) {
+TEST_F(OperationsTest, CopyIntoAMappableFileUsesWrites) {
   create_remotely("source", "abc");
   const auto count_writes = [&](const std::string& name, int flags, off64_t offset) {
     create_remotely(name, "01234");
@@ -236,7 +236,7 @@ TEST_F(OperationsTest, CopyIntoPartOfAMappablePageUsesWrites) {
   EXPECT_EQ(read_remotely("head"), "abc34");
   EXPECT_EQ(count_writes("tail", O_RDWR, 5), 1);
   EXPECT_EQ(read_remotely("tail"), "01234abc");
-  EXPECT_EQ(count_writes("new page", O_RDWR, ::getpagesize()), 0);
+  EXPECT_EQ(count_writes("new page", O_RDWR, ::getpagesize()), 1);
   EXPECT_EQ(count_writes("not mappable", O_WRONLY, 1), 0);
 }
 

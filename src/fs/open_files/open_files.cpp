@@ -33,20 +33,28 @@ OpenFiles::OpenFiles(Volume& volume, Transport& transport, InodeCache& inodes,
       restore_tasks_(volume.get_loop()),
       request_tasks_(volume.get_loop()) {}
 
+void OpenFiles::restore_watches() {
+  for (const InodeId id : volume_.kernel_cache.list_open_files()) {
+    watches_.restore_guards(id.number);
+  }
+}
+
 void OpenFiles::start() {
   is_running_ = true;
   transport_.set_handler(Channel::kOpenFile, std::bind_front(&OpenFiles::receive_message, this));
+  restore_files();
 }
 
 void OpenFiles::stop() {
   is_running_ = false;
   restore_tasks_.cancel_all();
   request_tasks_.cancel_all();
+  queued_files_.clear();
   forget_files();
 }
 
 void OpenFiles::forget_files() {
-  queued_files_.clear();
+  unwatched_files_.clear();
   watches_.release_all();
   sizes_.stop_tracking_all();
 }
@@ -60,6 +68,7 @@ void OpenFiles::handle_view_change() {
     forget_files();
   } else if (is_running_ && !had_feature) {
     restore_files();
+    unwatched_files_ = queued_files_;
   } else if (is_running_ && has_finished_recovery(*previous_view, *volume_.view)) {
     // The failed node may have committed a size without publishing it.
     std::vector<InodeId> files = volume_.kernel_cache.list_open_files();
@@ -76,16 +85,13 @@ void OpenFiles::restore_files() { start_restoring(volume_.kernel_cache.list_open
 
 Task<> OpenFiles::restore_file(InodeId id) {
   start_restoring({id});  // Finishes the work after a timeout or an error.
-  if (volume_.has_feature(kOpenFileFeature) && is_open(id)) {
+  if (is_open(id)) {
     std::ignore =
         co_await run_with_timeout(volume_.get_loop(), kRejoinSizeTimeout, sizes_.refresh_size(id));
   }
 }
 
 void OpenFiles::start_restoring(const std::vector<InodeId>& files) {
-  if (!volume_.has_feature(kOpenFileFeature)) {
-    return;
-  }
   std::ranges::copy_if(files, std::inserter(queued_files_, queued_files_.end()),
                        [this](InodeId id) { return is_open(id); });
   while (restore_tasks_.get_task_count() < std::min(queued_files_.size(), kMaxRestoreTaskCount)) {
@@ -96,12 +102,15 @@ void OpenFiles::start_restoring(const std::vector<InodeId>& files) {
 Task<> OpenFiles::restore_queued_files() {
   while (!queued_files_.empty()) {
     const InodeId id = queued_files_.extract(queued_files_.begin()).value();
-    if (!is_open(id)) {
-      continue;
+    Result<> result;
+    if (is_open(id)) {
+      result = co_await sizes_.refresh_size(id);
     }
-    Result<> result = co_await sizes_.refresh_size(id);
-    if (result) {
+    if (result && volume_.has_feature(kOpenFileFeature)) {
       result = co_await uses_.restore_uses(id);
+    }
+    if (!queued_files_.contains(id)) {
+      unwatched_files_.erase(id);
     }
     // Calls on a freed or damaged file fail, so its size does not matter.
     if (!result && result.error().code != ESTALE && result.error().code != kErrorCorrupt) {

@@ -23,12 +23,16 @@ class OpenFiles {
   UseExclusion& get_uses() { return uses_; }
   DataPusher& get_pusher() { return pusher_; }
 
-  // Requests of other nodes wait for this call.
+  // Call it after a live upgrade, before the lock client can evict a lock.
+  void restore_watches();
+  // Requests of other nodes wait for this call. Restores the files that a predecessor had open.
   void start();
   // Follows the end of all references.
   void stop();
   // Follows each change of the view or of the usable protocol version.
   void handle_view_change();
+  // True from a switch to protocol 1.2 until each file that was open has been restored once.
+  [[nodiscard]] bool is_activating() const { return !unwatched_files_.empty(); }
   Task<> drain_requests() { return client_.drain_requests(); }
 
   // The part of the downconversion of a kInode lock that follows the commit.
@@ -61,6 +65,7 @@ class OpenFiles {
   bool had_feature_ = false;  // As of the last handle_view_change(), like `previous_view_`.
   std::shared_ptr<const View> previous_view_;
   std::set<InodeId> queued_files_;
+  std::set<InodeId> unwatched_files_;  // See is_activating().
   TaskScope restore_tasks_;
   TaskScope request_tasks_;
 };

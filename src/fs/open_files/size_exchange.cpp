@@ -118,9 +118,6 @@ Task<Result<uint64_t>> SizeExchange::read_and_record_size(InodeId id) {
 }
 
 Task<Result<std::optional<uint64_t>>> SizeExchange::read_size(InodeId id) {
-  if (!volume_.has_feature(kOpenFileFeature)) {
-    return std::optional<uint64_t>();
-  }
   if (latest_sizes_.contains(id.number)) {
     return and_then(read_and_record_size(id), [](uint64_t size) { return std::optional(size); });
   }

@@ -28,6 +28,14 @@ Task<Result<>> WatchSet::watch_lock(LockType type, InodeId id) {
   co_return {};
 }
 
+void WatchSet::restore_guards(RecordNumber number) {
+  for (const LockName name : list_watch_names(number)) {
+    if (LockGuard guard = volume_.locks.restore_guard(name, kWatchMode)) {
+      guards_[name] = std::move(guard);
+    }
+  }
+}
+
 void WatchSet::release_locks(RecordNumber number) {
   for (const LockName name : list_watch_names(number)) {
     guards_.erase(name);

@@ -13,7 +13,8 @@ class WatchSet {
   // Watches the lock of `type` until the last close of the open file `id`. Call it before that
   // lock is given up.
   Task<Result<>> watch_lock(LockType type, InodeId id);
-  // Also releases the watch locks that the predecessor in a live upgrade has acquired.
+  // Keeps the watch locks that the predecessor in a live upgrade has acquired from being evicted.
+  void restore_guards(RecordNumber number);
   void release_locks(RecordNumber number);
   [[nodiscard]] bool is_watching(RecordNumber number) const;
   void release_all();

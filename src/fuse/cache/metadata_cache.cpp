@@ -100,7 +100,9 @@ bool KernelMetadataCache::needs_size_update(const Request& request, const Reply&
     return true;
   }
   return request.header.opcode == FUSE_GETATTR &&
-         (sizes_.may_precede_extension(request) || sizes_.needs_update(inode, body->attr.size));
+         (sizes_.may_precede_extension(request) || sizes_.needs_update(inode, body->attr.size) ||
+          (sizes_.may_be_smaller(request, inode, body->attr.size) &&
+           table_.get_inode(inode).open_count > 0));
 }
 
 Task<bool> KernelMetadataCache::update_size(const Request& request, Reply& reply) {
@@ -111,7 +113,11 @@ Task<bool> KernelMetadataCache::update_size(const Request& request, Reply& reply
   }
   get_state(inode).attributes.record_discarded_reply();
   reply.max_attribute_duration = 0s;  // The lock of the file can be revoked meanwhile.
-  co_return co_await sizes_.try_raise_size(request, std::get<fuse_attr_out>(reply.body).attr.size);
+  const uint64_t size = std::get<fuse_attr_out>(reply.body).attr.size;
+  const uint64_t max_size = std::max(size, sizes_.get_state(inode).max_size);
+  const bool is_raised = co_await sizes_.try_raise_size(request, size);
+  reply.has_outdated_size = sizes_.get_state(inode).max_size > max_size;
+  co_return is_raised;
 }
 
 void KernelMetadataCache::send_reply(const Request& request, Reply& reply, KernelInodeId inode,
@@ -153,6 +159,12 @@ void KernelMetadataCache::record_attributes(const Request& request, Reply& reply
       // The kernel must not store the reply, which would let a path walk omit its GETATTR.
       reply.max_attribute_duration = 0s;
       channel_.invalidate_attributes(inode);
+    } else if (reply.has_outdated_size ||
+               (request.header.opcode == FUSE_LOOKUP && known_inode.open_count > 0 &&
+                (sizes_.may_be_smaller(request, inode, attributes->size) ||
+                 sizes_.get_state(inode).max_size > attributes->size))) {
+      reply.max_attribute_duration = 0s;
+      discard_attributes(inode);  // See ReplySizeGuard.
     } else if (!state.attributes.has_stored_attributes()) {
       reply.max_attribute_duration = 0s;
       defer_storing(request, *attributes, inode);
@@ -171,11 +183,15 @@ void KernelMetadataCache::defer_storing(const Request& request, const fuse_attr&
     state.attribute_expiry = {};  // The kernel needs these for appends and permission checks.
   } else if (request.header.opcode == FUSE_GETATTR && !request.is_size_query() &&
              (state.pending_timeout_count > 0 || loop_.get_time() < state.attribute_expiry)) {
-    count_probe("fuse.attribute_reply_discarded");
-    channel_.invalidate_attributes(inode);
-    record_invalidation(state);
-    state.attributes.record_discarded_reply();
+    discard_attributes(inode);
   }
+}
+
+void KernelMetadataCache::discard_attributes(KernelInodeId inode) {
+  count_probe("fuse.attribute_reply_discarded");
+  channel_.invalidate_attributes(inode);
+  record_invalidation(get_state(inode));
+  get_state(inode).attributes.record_discarded_reply();
 }
 
 // Sets the timeouts in `reply` and `tracked`, and starts the PauseGuard.

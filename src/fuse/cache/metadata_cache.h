@@ -78,6 +78,7 @@ class KernelMetadataCache {
   DirectoryUsage& get_usage(KernelInodeId directory);
 
   void record_attributes(const Request& request, Reply& reply, KernelInodeId inode);
+  void discard_attributes(KernelInodeId inode);
   void defer_storing(const Request& request, const fuse_attr& attributes, KernelInodeId inode);
   void choose_timeouts(const Request& request, Reply& reply, TimePoint lease_expiry,
                        TrackedReply& tracked);

@@ -19,6 +19,13 @@ constexpr Duration kJobPollInterval = 1ms;
 // Applies only if /proc does not show that a STORE is blocked.
 constexpr Duration kStoreTimeout = 5s;
 
+// A thread that waits for a page or a kernel lock is in the state D instead.
+bool is_sleeping_interruptibly(uint32_t thread_id) {
+  char state = 0;
+  find_status_field(read_thread_status(thread_id), "State") >> state;
+  return state != 'R' && state != 'D';
+}
+
 }  // namespace
 
 KernelInodeId find_resized_inode(const Request& request) {
@@ -68,6 +75,10 @@ void SizeUpdater::begin_request(const Request& request) {
     ++state.unanswered_locked_count;
     state.locking_thread_id = request.header.pid;
     state.is_truncating = request.is_truncation();
+    state.is_size_unstable = state.is_truncating || request.header.opcode == FUSE_FALLOCATE;
+    if (state.is_truncating) {
+      state.last_truncation_number = state.locked_request_count;
+    }
   }
 }
 
@@ -75,7 +86,7 @@ void SizeUpdater::end_request(const Request& request) {
   if (const KernelInodeId inode = find_resized_inode(request)) {
     CachedSize& state = inodes_[inode];
     state.unanswered_locked_count -= std::min(state.unanswered_locked_count, 1U);
-    state.is_truncating = false;
+    state.is_truncating = state.is_size_unstable = false;
   }
 }
 
@@ -84,7 +95,7 @@ void SizeUpdater::record_reply(const Request& request, const Reply& reply, Kerne
   if (const fuse_attr* attributes = find_attributes(reply)) {
     CachedSize& state = inodes_[inode];
     state.lower_min_size(attributes->size);
-    state.max_size = std::max(state.max_size, attributes->size);
+    state.raise_max_size(attributes->size);
     state.last_size = attributes->size;
     if (resized_inode != 0) {
       state.forced_size = attributes->size;
@@ -92,7 +103,11 @@ void SizeUpdater::record_reply(const Request& request, const Reply& reply, Kerne
     }
     // Unlike a SETATTR reply, a LINK reply can be discarded during a truncation.
     if (request.header.opcode == FUSE_SETATTR) {
-      state.min_size = state.max_size = state.min_append_offset = attributes->size;
+      state.min_size = attributes->size;
+      if (state.running_store_count == 0) {
+        state.max_size = state.refetched_max_size = attributes->size;
+      }
+      state.reset_append_offsets();
     }
   } else if (request.is_page_read()) {
     const auto read = request.get_argument<fuse_read_in>();
@@ -103,8 +118,22 @@ void SizeUpdater::record_reply(const Request& request, const Reply& reply, Kerne
     const uint64_t size = get_extended_size(request, reply);
     CachedSize& state = inodes_[resized_inode];
     state.raise_to(size);
-    state.min_append_offset = state.min_size;
+    state.reset_append_offsets();
+    if (request.may_append()) {
+      state.next_append_offset = size;
+    }
   }
+}
+
+bool SizeUpdater::may_be_smaller(const Request& request, KernelInodeId inode, uint64_t size) {
+  CachedSize& state = inodes_[inode];
+  const bool follows_locked_replies =
+      find_resized_inode(request) == inode || request.is_size_query() ||
+      (request.header.pid != 0 && request.header.pid == state.locking_thread_id);
+  if (follows_locked_replies && state.running_store_count == 0) {
+    state.confirm_size(state.min_size);
+  }
+  return state.confirmed_size < size;
 }
 
 void SizeUpdater::record_creation(KernelInodeId inode, uint32_t thread_id, uint64_t size) {
@@ -129,8 +158,33 @@ Task<bool> SizeUpdater::try_raise_size(const Request& request, uint64_t size) {
     co_return !co_await wait_for_locked_replies(inode);
   }
   count_probe("fuse.size_raised");
-  co_await run_update(inode, request.header.unique, size);
+  co_await run_update(inode, request.header.unique, store_size(inode, size));
   co_return true;
+}
+
+Task<> SizeUpdater::raise_before_reply(const Request& request, KernelInodeId inode,
+                                       std::function<uint64_t()> get_size) {
+  while (is_updating(inode) ||
+         (inodes_[inode].forced_size && inodes_[inode].confirmed_size < get_size())) {
+    if (is_updating(inode)) {
+      co_await wait_for_update(inode);
+    } else if (!co_await wait_for_locked_replies(inode)) {
+      inodes_[inode].forced_size.reset();
+    }
+  }
+  co_await run_update(inode, request.header.unique, store_latest_size(inode, std::move(get_size)));
+}
+
+// This ends although other nodes append, because their calls wait for the end of the update.
+Task<> SizeUpdater::store_latest_size(KernelInodeId inode, std::function<uint64_t()> get_size) {
+  while (inodes_[inode].running_store_count > 0 || inodes_[inode].confirmed_size < get_size()) {
+    if (inodes_[inode].running_store_count > 0) {
+      co_await update_finished_.wait();
+    } else {
+      count_probe("fuse.size_raised_before_reply");
+      co_await store_size(inode, get_size());
+    }
+  }
 }
 
 Task<bool> SizeUpdater::wait_for_locked_replies(KernelInodeId inode) {
@@ -148,8 +202,7 @@ Task<bool> SizeUpdater::wait_for_locked_replies(KernelInodeId inode) {
   const auto is_obsolete = [&, count = inodes_[inode].locked_request_count] {
     return inodes_[inode].locked_request_count != count;
   };
-  const std::shared_ptr<WorkerThreads::Job> barrier =
-      workers_.start_job([channel = channel_, inode] { channel.wait_for_inode_lock(inode); });
+  const std::shared_ptr<WorkerThreads::Job> barrier = start_lock_barrier(inode);
   if (!co_await wait_for_caller(inodes_[inode].locking_thread_id, barrier.get(), is_obsolete)) {
     co_return false;
   }
@@ -160,10 +213,27 @@ Task<bool> SizeUpdater::wait_for_locked_replies(KernelInodeId inode) {
   co_return true;
 }
 
+Task<bool> SizeUpdater::wait_for_page_truncation(KernelInodeId inode, uint32_t thread_id,
+                                                 bool holds_inode_lock,
+                                                 std::function<bool()> is_cancelled) {
+  const auto is_obsolete = [&] {
+    return is_cancelled() || (holds_inode_lock && inodes_[inode].unanswered_locked_count > 0);
+  };
+  const std::shared_ptr<WorkerThreads::Job> barrier =
+      holds_inode_lock ? start_lock_barrier(inode) : nullptr;
+  co_return co_await wait_for_caller(thread_id, barrier.get(), is_obsolete,
+                                     /*includes_page_waits=*/true);
+}
+
+std::shared_ptr<WorkerThreads::Job> SizeUpdater::start_lock_barrier(KernelInodeId inode) {
+  return workers_.start_job([channel = channel_, inode] { channel.wait_for_inode_lock(inode); });
+}
+
 // Returns true when the thread has processed its reply, which the end of `barrier` also proves.
 // Another thread can take the lock before that job, and can then wait for a request or a page.
 Task<bool> SizeUpdater::wait_for_caller(uint32_t thread_id, WorkerThreads::Job* barrier,
-                                        std::function<bool()> is_obsolete) {
+                                        std::function<bool()> is_obsolete,
+                                        bool includes_page_waits) {
   ProgressDetector progress;
   TimePoint deadline = loop_.get_time() + kCallerTimeout;
   while (!is_obsolete()) {
@@ -175,10 +245,12 @@ Task<bool> SizeUpdater::wait_for_caller(uint32_t thread_id, WorkerThreads::Job* 
     }
     if (const std::optional<ThreadActivity> sample =
             co_await sample_thread_activity(workers_, thread_id, deadline)) {
-      if (progress.add_sample(*sample)) {
+      if (!progress.add_sample(*sample)) {
+        deadline = loop_.get_time() + kCallerTimeout;
+      } else if (!includes_page_waits || sample->is_runnable ||
+                 is_sleeping_interruptibly(thread_id)) {
         break;
       }
-      deadline = loop_.get_time() + kCallerTimeout;
     }
     if (barrier == nullptr) {
       co_await sleep_for(loop_, kJobPollInterval);
@@ -187,13 +259,13 @@ Task<bool> SizeUpdater::wait_for_caller(uint32_t thread_id, WorkerThreads::Job* 
   co_return true;
 }
 
-Task<> SizeUpdater::run_update(KernelInodeId inode, uint64_t request_id, uint64_t size) {
+Task<> SizeUpdater::run_update(KernelInodeId inode, uint64_t request_id, Task<> update) {
   CHECK(std::exchange(inodes_[inode].updating_request_id, request_id) == 0);
   const ScopeExit finish_update([&] {
     inodes_[inode].updating_request_id = 0;
     update_finished_.notify_all();
   });
-  co_await store_size(inode, size);
+  co_await std::move(update);
 }
 
 // The kernel raises the size and then locks the last page, whose READ can be waiting for the
@@ -203,11 +275,16 @@ Task<> SizeUpdater::store_size(KernelInodeId inode, uint64_t size) {
     std::atomic<pid_t> thread_id = 0;
     std::atomic<bool> is_blocked = false;
   };
+  if (inodes_[inode].max_size > size) {
+    // A STORE that changes nothing does not make the kernel discard a reply with a smaller size.
+    channel_.invalidate_attributes(inode);
+  }
   inodes_[inode].raise_to(size);
   ++inodes_[inode].running_store_count;
   const ScopeExit finish_store([&] {
     uint32_t& count = inodes_[inode].running_store_count;
     count -= std::min(count, 1U);
+    update_finished_.notify_all();
   });
   const auto progress = std::make_shared<Progress>();
   const std::shared_ptr<WorkerThreads::Job> store =
@@ -225,6 +302,7 @@ Task<> SizeUpdater::store_size(KernelInodeId inode, uint64_t size) {
   // The kernel may have zeroed the last page beyond the old size. No reply may report the new size
   // while that page is cached, so this is part of the update.
   co_await drop_pages(inode);
+  inodes_[inode].confirm_size(size);
 }
 
 // The kernel withholds the write-backs of dirty pages during a local truncation, which can be

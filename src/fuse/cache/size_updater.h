@@ -1,5 +1,4 @@
-// Tracks the size that the kernel has cached for each file, and raises it before a GETATTR reply
-// needs it.
+// Tracks the size that the kernel has cached for each file, and raises it before a reply needs it.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -11,34 +10,65 @@
 namespace rollfs {
 
 // What is known about the cached size of one file, as of the time when all replies are processed.
+// The defaults apply to an inode of a previous daemon, whose size is unknown.
 struct CachedSize {
+  static constexpr uint64_t kUnknown = UINT64_MAX;
+
   uint64_t min_size = 0;
-  uint64_t max_size = 0;
-  uint64_t last_size = 0;  // The cached size if the kernel has discarded no reply.
-  // The lowest `min_size` since the last reply to a request that holds the lock of the inode.
+  uint64_t max_size = kUnknown;
+  uint64_t confirmed_size = 0;  // Like `min_size`, but without the effect of unprocessed replies.
+  uint64_t refetched_max_size = 0;  // Replaces `max_size` if the running refetch succeeds.
+  uint64_t last_size = 0;           // The cached size if the kernel has discarded no reply.
+  // The bounds of the size since the last reply to a request that holds the lock of the inode.
   uint64_t min_append_offset = 0;
+  uint64_t max_append_offset = kUnknown;
+  // The end of the last WRITE, if that can be part of an append of several requests.
+  std::optional<uint64_t> next_append_offset;
   // The size in a SETATTR, LINK or CREATE reply that may be unprocessed. The kernel stores it even
   // after an invalidation.
   std::optional<uint64_t> forced_size;
   bool is_forced_size_larger = false;  // Than `min_size` was before that reply.
   // The requests that have arrived with the lock of the inode, which the earlier ones had released.
   uint64_t locked_request_count = 0;
+  uint64_t last_truncation_number = 0;  // `locked_request_count` after the last truncation arrived.
   uint32_t unanswered_locked_count = 0;  // Above 1 for writes that share the lock.
   uint32_t locking_thread_id = 0;        // The sender of the last one.
   uint32_t running_store_count = 0;      // `min_size` already includes their sizes.
   uint32_t creating_thread_id = 0;       // Of a CREATE that may be unprocessed. It has no lock.
   bool is_truncating = false;
+  bool is_size_unstable = false;  // The kernel stores no attributes until the next locked reply.
   bool is_copying = false;  // The last locked request is a COPY_FILE_RANGE that may be unprocessed.
-  uint64_t updating_request_id = 0;  // Of the GETATTR whose update `min_size` includes, or 0.
+  uint64_t updating_request_id = 0;  // Of the request whose update `min_size` includes, or 0.
 
   void lower_min_size(uint64_t size) {
     min_size = std::min(min_size, size);
+    confirmed_size = std::min(confirmed_size, size);
     min_append_offset = std::min(min_append_offset, size);
+  }
+  void raise_max_size(uint64_t size) {
+    max_size = std::max(max_size, size);
+    refetched_max_size = std::max(refetched_max_size, size);
+    max_append_offset = std::max(max_append_offset, size);
   }
   void raise_to(uint64_t size) {
     min_size = std::max(min_size, size);
-    max_size = std::max(max_size, size);
+    raise_max_size(size);
     last_size = std::max(last_size, size);
+  }
+  // Call when the kernel has executed a STORE notification for `size`.
+  void confirm_size(uint64_t size) {
+    confirmed_size = std::max(confirmed_size, std::min(size, min_size));
+  }
+  // Call while a request holds the lock of the inode, so that no other append has an offset yet.
+  void reset_append_offsets() {
+    min_append_offset = running_store_count > 0 ? confirmed_size : min_size;
+    max_append_offset = max_size;
+    next_append_offset.reset();
+  }
+  // False if the kernel cannot have chosen `offset` for an append.
+  [[nodiscard]] bool may_be_append_offset(uint64_t offset) const {
+    return (offset >= min_append_offset && offset <= max_append_offset) ||
+           offset == next_append_offset;
   }
 };
 
@@ -59,8 +89,9 @@ class SizeUpdater {
 
   // Call for the reply from which the kernel creates `inode`.
   void add_inode(KernelInodeId inode, uint64_t size) {
-    inodes_[inode] = {
-        .min_size = size, .max_size = size, .last_size = size, .min_append_offset = size};
+    CachedSize& state = inodes_[inode] = {
+        .min_size = size, .max_size = size, .confirmed_size = size, .last_size = size};
+    state.reset_append_offsets();
   }
   // Call these when a request arrives, and when it is answered with any result.
   void begin_request(const Request& request);
@@ -81,6 +112,9 @@ class SizeUpdater {
     const CachedSize& state = inodes_[inode];
     return size > (state.running_store_count > 0 ? 0 : state.min_size);
   }
+  // True if the cached size of `inode` may be below `size` when the kernel processes the reply to
+  // `request`, which is not a page READ.
+  [[nodiscard]] bool may_be_smaller(const Request& request, KernelInodeId inode, uint64_t size);
   // True if the kernel may limit the reply to the GETATTR `request` to the size before an extending
   // truncation, which another node can have seen although its caller has yet to run.
   [[nodiscard]] bool may_precede_extension(const Request& request) {
@@ -92,6 +126,10 @@ class SizeUpdater {
   // kernel returns the reply to a stat(), but does not store it. Returns false if it had to wait
   // for the kernel instead, so that `size` may be outdated. No update of the file may be running.
   Task<bool> try_raise_size(const Request& request, uint64_t size);
+  // Returns when the cached size of `inode` is at least the result of `get_size`, and no STORE is
+  // running. Waits for no lock of the cluster.
+  Task<> raise_before_reply(const Request& request, KernelInodeId inode,
+                            std::function<uint64_t()> get_size);
 
   // A running update would undo a reply with a smaller size.
   [[nodiscard]] bool is_updating(KernelInodeId inode) {
@@ -101,16 +139,23 @@ class SizeUpdater {
   // Returns true when the kernel has processed the replies to the requests that held the lock of
   // `inode`, and to its CREATE. Returns false after a timeout if /proc does not show the caller.
   Task<bool> wait_for_locked_replies(KernelInodeId inode);
+  // Returns true when the thread `thread_id` has also zeroed and dropped the pages that its reply
+  // about `inode` makes it drop, or when `is_cancelled` returns true. Returns false after a
+  // timeout. That thread can wait for a page READ.
+  Task<bool> wait_for_page_truncation(KernelInodeId inode, uint32_t thread_id,
+                                      bool holds_inode_lock, std::function<bool()> is_cancelled);
 
   // Returns when the cached size of `inode` is at least `size`. Waits for no request.
   Task<> store_size(KernelInodeId inode, uint64_t size);
 
  private:
   Task<bool> wait_for_caller(uint32_t thread_id, WorkerThreads::Job* barrier,
-                             std::function<bool()> is_obsolete);
+                             std::function<bool()> is_obsolete, bool includes_page_waits = false);
+  std::shared_ptr<WorkerThreads::Job> start_lock_barrier(KernelInodeId inode);
   Task<> drop_pages(KernelInodeId inode);
   Task<> run_invalidation(KernelInodeId inode, std::shared_ptr<bool> is_finished);
-  Task<> run_update(KernelInodeId inode, uint64_t request_id, uint64_t size);
+  Task<> run_update(KernelInodeId inode, uint64_t request_id, Task<> update);
+  Task<> store_latest_size(KernelInodeId inode, std::function<uint64_t()> get_size);
 
   EventLoop& loop_;
   FuseChannel channel_;

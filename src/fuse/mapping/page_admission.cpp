@@ -1,4 +1,5 @@
 // The part of WritablePages that orders page READs and the other requests of a file.
+#include <linux/falloc.h>
 #include <unistd.h>
 
 #include "base/probe.h"
@@ -68,6 +69,45 @@ WritablePages::ChangeGuard::~ChangeGuard() {
   }
 }
 
+WritablePages::ReplyPin::ReplyPin(FileReference file) : file_(std::move(file)) {
+  ++file_->reply_pin_count;
+}
+
+WritablePages::ReplyPin::~ReplyPin() {
+  if (!file_ || --file_->reply_pin_count > 0) {
+    return;
+  }
+  WritablePages& owner = *file_.get_deleter().owner;
+  if (file_->needs_flush() || file_->pinned_read_count > 0) {
+    owner.start_flush(*file_);  // A recall can have ended meanwhile, and is not repeated.
+  } else {
+    owner.unpin_file(*file_);
+  }
+  file_->changed.notify_all();
+}
+
+KernelInodeId WritablePages::ReplyPin::get_inode() const { return file_->inode; }
+
+bool WritablePages::ReplyPin::has_page_reads() const {
+  return file_->pinned_read_count + file_->priority_read_count > 0;
+}
+
+Task<Result<>> WritablePages::pin_for_reply(const Request& request, KernelInodeId inode,
+                                            Access& access) {
+  const FileReference file = open_file(inode);
+  // The kernel's lock of the inode excludes the other changes, and a flush can wait for its holder.
+  const bool may_wait = find_resized_inode(request) != inode;
+  // Overlapping pins would never let another node have the file.
+  while (may_wait && (file->reply_pin_count > 0 || file->is_flushing)) {
+    co_await file->changed.wait();
+  }
+  access.reply_pin_.emplace(open_file(inode));
+  while (may_wait && change_counts_.contains(inode)) {
+    co_await file->changed.wait();
+  }
+  co_return co_await filesystem_->pin_file(services_.table.get_inode(inode).id);
+}
+
 WritablePages::Access::~Access() {
   if (file_) {
     end_pinned_read(*this);
@@ -84,7 +124,7 @@ bool WritablePages::try_begin_execution(const Request& request, Access& access) 
   const KernelInodeId changed_inode = find_changed_inode(request);
   if (request.is_page_read() || request.header.opcode == FUSE_COPY_FILE_RANGE ||
       services_.errors.has_lost_stores() || files_.contains(request.header.nodeid) ||
-      files_.contains(changed_inode)) {
+      files_.contains(changed_inode) || zeroes_pages(request)) {
     return false;
   }
   if (changed_inode != 0) {
@@ -98,17 +138,18 @@ Task<Result<>> WritablePages::prepare_execution(const Request& request, Access& 
   if (request.is_page_read()) {
     CO_TRY(co_await prepare_page_read(request, access));
   } else if (request.is_truncation()) {
-    // A flush can wait for this request. The stores that are kept lie below the new size, so they
-    // may follow it.
-    access.change_.emplace(*this, inode);
-    if (File* file = find_file(inode)) {
-      start_flush(*file);
-    }
+    co_await begin_truncation(inode, access);
   } else if (const KernelInodeId changed_inode = find_changed_inode(request)) {
-    if (request.header.opcode == FUSE_COPY_FILE_RANGE) {
-      CO_TRY(co_await check_copy(request));
+    // After a copy the kernel discards whole pages of the target, with the stores beside the range,
+    // also pages that it reads during the copy. EOPNOTSUPP makes it use READ and WRITE instead.
+    if (request.header.opcode == FUSE_COPY_FILE_RANGE &&
+        (has_writable_descriptor(changed_inode) || files_.contains(changed_inode))) {
+      co_return make_error(EOPNOTSUPP);
     }
     co_await begin_change(changed_inode, access.change_);
+    if (zeroes_pages(request)) {
+      CO_TRY(co_await pin_for_reply(request, inode, access));
+    }
   } else if (depends_on_stores(request)) {
     CO_TRY(co_await flush_file(inode));
   }
@@ -116,18 +157,26 @@ Task<Result<>> WritablePages::prepare_execution(const Request& request, Access& 
   co_return services_.errors.check_request(request);
 }
 
-// After a copy the kernel discards whole pages of the target, with the stores beside the range,
-// also pages that it reads during the copy. EOPNOTSUPP makes it use READ and WRITE instead.
-Task<Result<>> WritablePages::check_copy(const Request& request) {
-  const auto copy = request.get_argument<fuse_copy_file_range_in>();
-  const KernelInodeId inode = copy.nodeid_out;
-  bool may_lose_stores = false;
-  if (has_writable_descriptor(inode) && services_.table.get_inode(inode).has_reference) {
-    const Attributes target =
-        CO_TRY(co_await filesystem_->get_attributes(services_.table.get_inode(inode).id));
-    may_lose_stores = copy.off_out % ::getpagesize() != 0 || copy.off_out < target.size;
+// The kernel zeroes the range in its pages after the reply, when it could have newer data.
+bool WritablePages::zeroes_pages(const Request& request) const {
+  return request.header.opcode == FUSE_FALLOCATE &&
+         (request.get_argument<fuse_fallocate_in>().mode &
+          (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0 &&
+         has_writable_descriptor(request.header.nodeid) &&
+         services_.table.get_inode(request.header.nodeid).has_reference;
+}
+
+// A flush can wait for a truncation, and so can the thread of a ReplyPin if there are stores. The
+// stores that are kept lie below the new size, so they may follow the truncation.
+Task<> WritablePages::begin_truncation(KernelInodeId inode, Access& access) {
+  const FileReference file = files_.contains(inode) ? open_file(inode) : FileReference();
+  while (file && file->reply_pin_count > 0 && file->state == PageState::kNone) {
+    co_await file->changed.wait();
   }
-  co_return may_lose_stores || files_.contains(inode) ? make_error(EOPNOTSUPP) : Result<>();
+  access.change_.emplace(*this, inode);
+  if (file) {
+    start_flush(*file);
+  }
 }
 
 void WritablePages::end_execution(const Request& request, Access& access, bool has_succeeded) {
@@ -145,7 +194,7 @@ void WritablePages::end_execution(const Request& request, Access& access, bool h
 Task<> WritablePages::begin_change(KernelInodeId inode, std::optional<ChangeGuard>& guard) {
   if (files_.contains(inode)) {
     const FileReference file = open_file(inode);
-    while (file->priority_read_count > 0) {
+    while (file->priority_read_count > 0 || file->reply_pin_count > 0) {
       co_await file->changed.wait();
     }
   }
@@ -176,6 +225,10 @@ Task<Result<>> WritablePages::prepare_page_read(const Request& request, Access& 
     CO_TRY(co_await filesystem_->pin_file(id));
     access.pinned_version_ = version;
     ++file.pinned_read_count;
+    // A write-back zeroes the cached page beyond the kernel's size. See ReplySizeGuard.
+    const uint64_t size = CO_TRY(co_await filesystem_->get_attributes(id)).size;
+    const auto get_size = [&] { return file.version == version ? size : 0; };
+    co_await services_.sizes.raise_before_reply(request, inode, get_size);
     const Result<> result =
         co_await filesystem_->reserve_range(id, range.begin, range.end - range.begin);
     if (result || result.error().code != ENOSPC || file.state == PageState::kNone) {

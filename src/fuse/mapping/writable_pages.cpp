@@ -101,9 +101,19 @@ void WritablePages::release_idle_file(File& file) {
 
 void WritablePages::unpin_file(File& file) {
   ++file.version;
-  if (filesystem_ != nullptr) {
-    filesystem_->unpin_file(services_.table.get_inode(file.inode).id);
+  if (filesystem_ == nullptr) {
+    return;
   }
+  if (const InodeId id = services_.table.get_inode(file.inode).id; file.reply_pin_count > 0) {
+    filesystem_->release_range(id, 0, kMaxFileSize);
+  } else {
+    filesystem_->unpin_file(id);
+  }
+}
+
+bool WritablePages::has_pinned_pages(KernelInodeId inode) const {
+  const auto found = files_.find(inode);
+  return found != files_.end() && found->second.state == PageState::kWritable;
 }
 
 bool WritablePages::may_have_stores(KernelInodeId inode) const {
@@ -123,8 +133,9 @@ bool WritablePages::is_needed_for_flush(const Request& request) const {
 }
 
 bool WritablePages::is_idle() const {
-  return services_.writer.is_idle() &&
-         std::ranges::none_of(files_, [](const auto& entry) { return entry.second.needs_flush(); });
+  return services_.writer.is_idle() && std::ranges::none_of(files_, [](const auto& entry) {
+           return entry.second.needs_flush() || entry.second.reply_pin_count > 0;
+         });
 }
 
 void WritablePages::receive_write_back(const Request& request) {
@@ -197,11 +208,21 @@ Task<Result<>> WritablePages::flush_file(KernelInodeId inode) {
   co_return {};
 }
 
+Task<Result<>> WritablePages::flush_and_unpin_file(KernelInodeId inode) {
+  if (files_.contains(inode)) {
+    const FileReference file = open_file(inode);
+    while (file->reply_pin_count > 0) {
+      co_await file->changed.wait();
+    }
+  }
+  co_return co_await flush_file(inode);
+}
+
 Task<> WritablePages::flush_all() {
   std::vector<Task<Result<>>> flushes;
   flushes.reserve(files_.size());
   for (const auto& [inode, file] : files_) {
-    flushes.push_back(flush_file(inode));
+    flushes.push_back(flush_and_unpin_file(inode));
   }
   std::ignore = co_await run_all(services_.loop, std::move(flushes), kMaxConcurrentFlushCount);
 }

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
+#include "fuse/cache/size_updater.h"
 #include "fuse/mapping/page_writer.h"
 #include "fuse/mapping/write_back_barrier.h"
 
@@ -27,6 +28,7 @@ class WritablePages {
     WorkerThreads& workers;
     InodeTable& table;
     PageInvalidator& pages;
+    SizeUpdater& sizes;
     PageWriter& writer;
     InheritedTwins& twins;
     StoreErrors& errors;
@@ -40,6 +42,21 @@ class WritablePages {
     WritablePages* owner;
   };
   using FileReference = std::unique_ptr<File, FileReleaser>;
+
+  // While it exists, the file stays pinned and no local change of it starts, but page READs are
+  // served. It covers the time in which a reply makes the kernel zero or discard pages.
+  class ReplyPin {
+   public:
+    explicit ReplyPin(FileReference file);
+    ReplyPin(ReplyPin&&) noexcept = default;
+    ~ReplyPin();
+
+    [[nodiscard]] KernelInodeId get_inode() const;
+    [[nodiscard]] bool has_page_reads() const;
+
+   private:
+    FileReference file_;
+  };
 
   // While it exists, the file gets no writable page.
   class ChangeGuard {
@@ -61,10 +78,13 @@ class WritablePages {
     Access(Access&&) noexcept = default;
     ~Access();
 
+    [[nodiscard]] std::optional<ReplyPin>& get_reply_pin() { return reply_pin_; }
+
    private:
     friend class WritablePages;
 
     std::optional<ChangeGuard> change_;
+    std::optional<ReplyPin> reply_pin_;
     // The rest is for a page READ.
     FileReference file_;
     std::optional<uint64_t> pinned_version_;  // File::version, if this execution has pinned it.
@@ -98,14 +118,19 @@ class WritablePages {
   void record_page_read(const Request& request, size_t size);
   // Returns when the caller may change the data of `inode`, for as long as `guard` has a value.
   Task<> begin_change(KernelInodeId inode, std::optional<ChangeGuard>& guard);
+  // Gives `access` a ReplyPin of `inode`, for the reply to `request`.
+  Task<Result<>> pin_for_reply(const Request& request, KernelInodeId inode, Access& access);
 
   // Handles a WRITE with FUSE_WRITE_CACHE, and replies to it now or later. Needs no lease.
   void receive_write_back(const Request& request);
   // Starts a flush, once the threads that faulted have had time to use their pages.
   void recall_file(KernelInodeId inode);
-  // Flushes each file once.
+  // Flushes each file once, and waits for its ReplyPins.
   Task<> flush_all();
 
+  [[nodiscard]] bool has_writable_descriptor(KernelInodeId inode) const;
+  // True if `inode` has pages that were read under its current pin.
+  [[nodiscard]] bool has_pinned_pages(KernelInodeId inode) const;
   // While this is true, the attributes of `inode` can change without a request.
   [[nodiscard]] bool may_have_stores(KernelInodeId inode) const;
   // True if the kernel can have dropped a page whose write-back the session has yet to read.
@@ -143,6 +168,7 @@ class WritablePages {
     uint64_t data_end = 0;  // Stores from here on were past the end of the file.
     uint64_t version = 0;   // Raised by whatever makes the result of a running READ unusable.
     size_t pinned_read_count = 0;
+    size_t reply_pin_count = 0;
     size_t priority_read_count = 0;  // READs that have waited, and that new changes wait for.
     bool is_flushing = false;
     bool is_recalled = false;
@@ -156,10 +182,10 @@ class WritablePages {
   File* find_file(KernelInodeId inode);
   FileReference open_file(KernelInodeId inode);
   void release_idle_file(File& file);
-  [[nodiscard]] bool has_writable_descriptor(KernelInodeId inode) const;
 
   // page_admission.cpp
-  Task<Result<>> check_copy(const Request& request);
+  [[nodiscard]] bool zeroes_pages(const Request& request) const;
+  Task<> begin_truncation(KernelInodeId inode, Access& access);
   Task<Result<>> prepare_page_read(const Request& request, Access& access);
   Task<> wait_for_admission(Access& access);
   static void end_pinned_read(Access& access);
@@ -168,6 +194,7 @@ class WritablePages {
 
   void start_flush(File& file);
   Task<Result<>> flush_file(KernelInodeId inode);
+  Task<Result<>> flush_and_unpin_file(KernelInodeId inode);
   Task<> run_flush(FileReference file);
   Task<> run_recall(FileReference file);
   Task<> wait_for_first_reader(const File& file) const;

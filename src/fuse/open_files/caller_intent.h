@@ -21,8 +21,10 @@ class CallerIntent {
   // a failed asynchronous write that would have extended the file (fuse_do_truncate()).
   Task<bool> is_write_rollback(const Request& request);
   // True if the WRITE `request` is from a call whose RWF flags reverse O_APPEND. The kernel
-  // sends only the flags of the descriptor (fuse_write_flags()).
-  Task<bool> overrides_append_mode(const Request& request, RecordNumber inode_number);
+  // sends only the flags of the descriptor (fuse_write_flags()). Returns nothing if /proc does not
+  // show the call.
+  Task<std::optional<bool>> overrides_append_mode(const Request& request,
+                                                  RecordNumber inode_number);
 
  private:
   struct FailedWrite {

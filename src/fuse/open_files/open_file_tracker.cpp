@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "fuse/open_files/program_pages.h"
+#include "fuse/protocol/reply_body.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
@@ -21,7 +22,7 @@ uint32_t get_open_flags(const Request& request) {
 }  // namespace
 
 OpenFileTracker::OpenFileTracker(const SizeSynchronizer::Dependencies& dependencies,
-                                 std::function<bool()> is_draining)
+                                 WritablePages& writable_pages, std::function<bool()> is_draining)
     : loop_(dependencies.loop),
       channel_(dependencies.channel),
       workers_(dependencies.workers),
@@ -31,15 +32,12 @@ OpenFileTracker::OpenFileTracker(const SizeSynchronizer::Dependencies& dependenc
       is_draining_(std::move(is_draining)),
       descriptors_(table_),
       synchronizer_(dependencies, descriptors_),
-      intent_(dependencies.workers, sizes_, dependencies.device_number) {}
+      intent_(dependencies.workers, sizes_, dependencies.device_number),
+      size_guard_(dependencies, descriptors_, synchronizer_, writable_pages, is_draining_) {}
 
 void OpenFileTracker::set_filesystem(Filesystem* filesystem) {
   filesystem_ = filesystem;
-  if (filesystem == nullptr) {
-    for (const InodeId id : list_open_files()) {
-      remotely_resized_inodes_.insert(table_.find_inode(id));
-    }
-  }
+  size_guard_.set_filesystem(filesystem);
 }
 
 // sendfile() would report the end of a file without a request. It now needs a page, and fails. A
@@ -48,7 +46,8 @@ Task<> OpenFileTracker::stop() {
   std::vector<std::pair<KernelInodeId, uint64_t>> sizes;
   for (const InodeId id : list_open_files()) {
     const KernelInodeId inode = table_.find_inode(id);
-    sizes.emplace_back(inode, sizes_.get_state(inode).max_size + kFinalSizeIncrement);
+    const uint64_t max_size = std::min(sizes_.get_state(inode).max_size, kMaxFileSize);
+    sizes.emplace_back(inode, max_size + kFinalSizeIncrement);
   }
   const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job([channel = channel_, sizes] {
     for (const auto& [inode, size] : sizes) {
@@ -60,23 +59,36 @@ Task<> OpenFileTracker::stop() {
   is_stopped_ = true;
 }
 
-bool OpenFileTracker::needs_preparation(const Request& request) {
+bool OpenFileTracker::needs_preparation(Request& request) {
+  const KernelInodeId inode = request.header.nodeid;
+  if (request.header.opcode == FUSE_WRITE) {
+    const uint64_t offset = request.get_argument<fuse_write_in>().offset;
+    return request.is_append() || sizes_.get_state(inode).may_be_append_offset(offset);
+  }
   const bool is_relevant = request.header.opcode == FUSE_OPEN || request.is_truncation() ||
-                           may_override_append_mode(request) || is_opening_copy_target(request);
-  return is_relevant && table_.get_inode(request.header.nodeid).has_reference;
+                           is_opening_copy_target(request);
+  return is_relevant && table_.get_inode(inode).has_reference;
 }
 
-bool OpenFileTracker::may_override_append_mode(const Request& request) {
+Task<Result<>> OpenFileTracker::resolve_append_mode(Request& request) {
   const KernelInodeId inode = request.header.nodeid;
-  if (request.header.opcode != FUSE_WRITE) {
-    return false;
+  if (std::exchange(request.end_check, EndCheck::kNone) == EndCheck::kBlocking) {
+    // Nothing is written, and a repeated call is unambiguous unless the size changes again.
+    count_probe("fuse.ambiguous_write_refused");
+    CO_TRY(co_await refresh_size(inode, /*may_have_shrunk=*/true));
+    co_return make_error(EINTR);
   }
+  count_probe("fuse.append_mode_inspected");
   const auto write = request.get_argument<fuse_write_in>();
-  if ((write.flags & O_APPEND) != 0) {
-    return write.offset != sizes_.get_state(inode).max_size;  // An append has the cached size.
+  if (const std::optional<bool> is_overridden =
+          co_await intent_.overrides_append_mode(request, table_.get_inode(inode).id.number)) {
+    request.overrides_append_mode = *is_overridden;
+  } else if ((write.flags & O_APPEND) != 0) {
+    request.overrides_append_mode = !sizes_.get_state(inode).may_be_append_offset(write.offset);
+  } else {
+    request.end_check = EndCheck::kBlocking;
   }
-  return remotely_resized_inodes_.contains(inode) &&
-         write.offset >= sizes_.get_state(inode).min_append_offset;
+  co_return {};
 }
 
 // After a copy the kernel discards whole pages of the target, with their stores. WritablePages
@@ -118,15 +130,7 @@ Task<Result<>> OpenFileTracker::prepare_request(Request& request) {
   if (request.header.opcode == FUSE_OPEN) {
     return prepare_open(request);
   }
-  if (request.is_truncation()) {
-    return prepare_truncation(request);
-  }
-  const RecordNumber number = table_.get_inode(request.header.nodeid).id.number;
-  return then(intent_.overrides_append_mode(request, number),
-              [&request](bool overrides_append_mode) {
-                request.overrides_append_mode = overrides_append_mode;
-                return Result<>();
-              });
+  return request.is_truncation() ? prepare_truncation(request) : resolve_append_mode(request);
 }
 
 Task<Result<>> OpenFileTracker::prepare_open(Request& request) {
@@ -236,10 +240,10 @@ void OpenFileTracker::correct_reply(Request& request, Reply& reply) {
     } else if (get_file_use(get_open_flags(request)) == ExclusiveUse::kExecute) {
       enable_page_cache(reply);
     }
-  } else if (request.header.opcode == FUSE_SETATTR) {
+  } else if (request.header.opcode == FUSE_SETATTR || request.header.opcode == FUSE_LINK) {
     // The kernel stores this size even if an update has overtaken the reply.
-    uint64_t& size = std::get<fuse_attr_out>(reply.body).attr.size;
-    size = find_latest_size(request.header.nodeid).value_or(size);
+    uint64_t& size = find_attributes(reply)->size;
+    size = find_latest_size(find_resized_inode(request)).value_or(size);
   }
 }
 
@@ -258,6 +262,7 @@ void OpenFileTracker::record_reply(const Request& request, const Reply* reply) {
   if (reply == nullptr) {
     if (request.header.opcode == FUSE_WRITE) {
       intent_.record_failed_write(request);
+      sizes_.get_state(inode).reset_append_offsets();
     }
   } else if (const std::optional<uint64_t> size = find_latest_size(inode);
              size && *size < get_extended_size(request, *reply)) {
@@ -289,7 +294,6 @@ void OpenFileTracker::record_close(KernelInodeId inode) {
   }
   synchronizer_.record_close(inode);
   intent_.erase_inode(inode);
-  remotely_resized_inodes_.erase(inode);
   if (filesystem_ != nullptr) {
     filesystem_->record_close(table_.get_inode(inode).id);
   }
@@ -304,7 +308,6 @@ Task<> OpenFileTracker::update_size(InodeId id, uint64_t size, bool may_have_shr
   if (is_stopped_ || descriptors_.get_counts(inode).total == 0) {
     co_return;
   }
-  remotely_resized_inodes_.insert(inode);
   if (!sizes_.needs_update(inode, size)) {
     channel_.invalidate_attributes(inode);  // Discards the replies that have an earlier size.
   }

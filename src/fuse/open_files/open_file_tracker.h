@@ -1,18 +1,18 @@
 // Tells the filesystem which files are open, and applies what it learns about them to requests.
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 #include "fuse/open_files/caller_intent.h"
-#include "fuse/open_files/size_synchronizer.h"
+#include "fuse/open_files/reply_size_guard.h"
 
 namespace rollfs {
 
 class OpenFileTracker {
  public:
   // While `is_draining` returns true, no request starts, so none may wait for another.
-  OpenFileTracker(const SizeSynchronizer::Dependencies& dependencies,
+  OpenFileTracker(const SizeSynchronizer::Dependencies& dependencies, WritablePages& writable_pages,
                   std::function<bool()> is_draining);
+
+  ReplySizeGuard& get_size_guard() { return size_guard_; }
 
   // Call it once `filesystem` holds the references, or with null when it ends.
   void set_filesystem(Filesystem* filesystem);
@@ -22,10 +22,12 @@ class OpenFileTracker {
 
   // These follow one request. prepare_request() precedes its execution, and complete_request()
   // follows it, if the predicates say so. An error of the former is the result of the request.
-  [[nodiscard]] bool needs_preparation(const Request& request);
+  [[nodiscard]] bool needs_preparation(Request& request);
   Task<Result<>> prepare_request(Request& request);
   [[nodiscard]] bool needs_completion(Request& request, const Reply& reply, bool is_abandoned);
   Task<> complete_request(Request& request, Reply& reply, bool is_abandoned);
+  // Follows a WRITE that has failed with kErrorNotAtEnd. After a success it is executed again.
+  Task<Result<>> resolve_append_mode(Request& request);
   // Call it in the step that sends `reply`, after KernelInode::open_count includes its descriptor.
   void correct_reply(Request& request, Reply& reply);
   // Call it after the reply. `reply` is null for an error.
@@ -54,7 +56,6 @@ class OpenFileTracker {
  private:
   Task<Result<>> prepare_open(Request& request);
   Task<Result<>> prepare_truncation(const Request& request);
-  [[nodiscard]] bool may_override_append_mode(const Request& request);
   [[nodiscard]] bool is_opening_copy_target(const Request& request) const;
   [[nodiscard]] bool must_wait_for_copy(const Request& request);
   Task<> wait_for_copy(const Request& request);
@@ -77,8 +78,7 @@ class OpenFileTracker {
   DescriptorCounts descriptors_;
   SizeSynchronizer synchronizer_;
   CallerIntent intent_;
-  // The open files whose size another node has changed, or may have changed during a rejoin.
-  boost::unordered_flat_set<KernelInodeId> remotely_resized_inodes_;
+  ReplySizeGuard size_guard_;
 };
 
 }  // namespace rollfs

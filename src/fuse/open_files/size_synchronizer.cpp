@@ -43,6 +43,7 @@ bool SizeSynchronizer::try_raise_inline(KernelInodeId inode, uint64_t size) {
   count_probe("fuse.open_size_raised_inline");
   dependencies_.channel.raise_size(inode, size);
   cached.raise_to(size);
+  cached.confirm_size(size);
   return true;
 }
 
@@ -135,9 +136,9 @@ Task<bool> SizeSynchronizer::lower_size(KernelInodeId inode, Update& update) {
     const MountedFile file{dependencies_.device_number, dependencies_.table.get_node_id(inode),
                            dependencies_.table.get_inode(inode).id,
                            build_inode_path(dependencies_.table, inode)};
-    // The replies from now on raise it again.
-    const uint64_t max_size = std::exchange(sizes.get_state(inode).max_size, update.size);
-    sizes.get_state(inode).last_size = max_size;  // So that the daemon does not discard the reply.
+    CachedSize& state = sizes.get_state(inode);
+    state.refetched_max_size = update.size;  // The replies from now on raise it again.
+    state.last_size = state.max_size;        // So that the daemon does not discard the reply.
     const auto outcome = std::make_shared<RefetchOutcome>();
     const std::shared_ptr<WorkerThreads::Job> job =
         dependencies_.workers.start_job([file, outcome, channel = dependencies_.channel] {
@@ -147,11 +148,11 @@ Task<bool> SizeSynchronizer::lower_size(KernelInodeId inode, Update& update) {
     do {  // NOLINT(*-avoid-do-while)
       is_finished = co_await job->wait_until(dependencies_.loop.get_time() + kRefetchTimeSlice);
     } while (!is_finished && update.requested_number == number && !is_truncating());
+    CachedSize& cached = sizes.get_state(inode);
     if (is_finished && *outcome == RefetchOutcome::kStored) {
+      cached.max_size = cached.refetched_max_size;
       co_return true;
     }
-    CachedSize& cached = sizes.get_state(inode);
-    cached.max_size = std::max(cached.max_size, max_size);
     if (!is_finished) {
       co_return false;
     }

@@ -18,11 +18,11 @@ inline ByteSpan encode_body(const Reply& reply) {
 }
 
 // Returns null if `reply` carries no attributes.
-inline const fuse_attr* find_attributes(const Reply& reply) {
-  if (const auto* body = std::get_if<fuse_attr_out>(&reply.body)) {
+auto* find_attributes(std::convertible_to<Reply> auto& reply) {
+  if (auto* body = std::get_if<fuse_attr_out>(&reply.body)) {
     return &body->attr;
   }
-  const fuse_entry_out* entry = find_entry(reply);
+  auto* entry = find_entry(reply);
   return entry != nullptr && entry->nodeid != 0 ? &entry->attr : nullptr;
 }
 

@@ -1,10 +1,13 @@
 // A request of the kernel, and the reply to it.
 #pragma once
 
+#include <fcntl.h>
+
 #include <cstring>
 #include <variant>
 
 #include "base/units.h"
+#include "fs/end_check.h"
 #include "fuse/protocol/channel.h"
 
 namespace rollfs {
@@ -49,6 +52,7 @@ struct Request {
   // The call of this WRITE has RWF_APPEND or RWF_NOAPPEND, which reverses the descriptor's
   // O_APPEND.
   bool overrides_append_mode = false;
+  EndCheck end_check = EndCheck::kNone;  // Applies while those flags are unknown.
 
   // Returns the struct with which the arguments begin.
   template <typename T>
@@ -87,6 +91,12 @@ struct Request {
            (get_argument<fuse_write_in>().write_flags & FUSE_WRITE_CACHE) != 0;
   }
 
+  [[nodiscard]] bool is_append() const {
+    return header.opcode == FUSE_WRITE &&
+           ((get_argument<fuse_write_in>().flags & O_APPEND) != 0) != overrides_append_mode;
+  }
+  [[nodiscard]] bool may_append() const { return is_append() || end_check != EndCheck::kNone; }
+
   [[nodiscard]] bool is_truncation() const {
     return header.opcode == FUSE_SETATTR &&
            (get_argument<fuse_setattr_in>().valid & FATTR_SIZE) != 0;
@@ -114,6 +124,7 @@ struct Reply {
   // the lease sets.
   Duration max_name_duration{0};
   Duration max_attribute_duration{0};
+  bool has_outdated_size = false;  // The kernel must not store the attributes.
 };
 
 }  // namespace rollfs

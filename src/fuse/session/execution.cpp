@@ -6,6 +6,13 @@
 #include "runtime/continuation.h"
 
 namespace rollfs {
+namespace {
+
+bool has_failed_end_check(const Request& request, const Result<Reply>& reply) {
+  return request.end_check != EndCheck::kNone && !reply && reply.error().code == kErrorNotAtEnd;
+}
+
+}  // namespace
 
 Task<> KernelSession::run_request(PendingRequest& request) {
   return then(admit_request(request), [this, &request](const Result<>& admission) {
@@ -64,14 +71,23 @@ bool KernelSession::end_operation(PendingRequest& request, WritablePages::Access
 
 bool KernelSession::may_delay_reply(const PendingRequest& request, const Result<Reply>& reply) {
   return request.state != RequestState::kRunning || request.is_page_read() ||
+         has_failed_end_check(request, reply) ||
          (reply && (permissions_.needs_refresh(request, *reply) ||
                     metadata_cache_.needs_size_update(request, *reply) ||
+                    open_files_.get_size_guard().needs_preparation(request, *reply) ||
                     mapped_reads_.may_lose_data(request))) ||
          !has_lease();
 }
 
 Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages::Access& access,
                                          Result<Reply>& reply, bool needs_completion) {
+  if (has_failed_end_check(request, reply) && request.state == RequestState::kRunning) {
+    const Result<> resolution = co_await open_files_.resolve_append_mode(request);
+    if (resolution) {
+      co_return false;
+    }
+    reply = Failure(resolution.error());
+  }
   if (needs_completion) {
     co_await open_files_.complete_request(request, *reply,
                                           request.state == RequestState::kAbandoned);
@@ -83,6 +99,11 @@ Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages:
   if (reply && metadata_cache_.needs_size_update(request, *reply) &&
       !co_await metadata_cache_.update_size(request, *reply)) {
     co_return false;
+  }
+  ReplySizeGuard& size_guard = open_files_.get_size_guard();
+  if (reply && request.state == RequestState::kRunning &&
+      size_guard.needs_preparation(request, *reply)) {
+    co_await size_guard.prepare_reply(request, *reply, access);
   }
   if (reply && mapped_reads_.may_lose_data(request)) {
     const Result<> result = co_await mapped_reads_.write_data(*filesystem_, request, reply->data);
@@ -103,6 +124,7 @@ Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages:
     co_return false;
   }
   send_result(request, reply, is_current);
+  size_guard.record_reply(request, reply, access);
   co_return true;
 }
 

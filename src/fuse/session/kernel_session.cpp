@@ -23,7 +23,7 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
                    [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
       write_back_barrier_(loop_, channel, workers_, requests_),
       writable_pages_(
-          {loop_, workers_, table_, pages_, page_writer_, twins_, store_errors_,
+          {loop_, workers_, table_, pages_, sizes_, page_writer_, twins_, store_errors_,
            options_.forces_write_back_barrier || has_copied_write_backs() ? &write_back_barrier_
                                                                           : nullptr,
            [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }},
@@ -33,7 +33,7 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
       names_(loop_, channel, workers_, table_, options_.max_inode_count),
       sizes_(loop_, channel, workers_, pages_),
       open_files_({loop_, channel, workers_, table_, pages_, sizes_, options_.device_number},
-                  [this] { return mode_ != Mode::kServing; }),
+                  writable_pages_, [this] { return mode_ != Mode::kServing; }),
       metadata_cache_(loop_, channel, workers_, table_, sizes_, std::move(pause_guard)),
       permissions_({loop_, workers_, table_, requests_, options_.device_number}),
       directory_mover_({loop_, channel, workers_, table_, requests_,

@@ -1,5 +1,4 @@
-"""Shows that, under protocol 1.1, stores to a mapped header replace another node's fsynced append
-with zeros.
+"""Under protocol 1.1, stores to a mapped header keep another node's fsynced append.
 
 Both nodes run the given binary at protocol 1.1, as before `upgrade finalize`. Node 0 maps the
 header of a log. Node 1 appends to the same page and calls fsync. Node 0 then stores to the header,

@@ -1,5 +1,4 @@
-"""Shows that records vanish when two nodes extend one file, and one of them writes through a
-mapping.
+"""Two nodes that extend one file keep all records, although one writes through a mapping.
 
 Each worker claims the next disjoint record. Those of node 1 write it with pwrite. Those of node 0
 reserve it with posix_fallocate and store it to a shared mapping, which another process of that node

@@ -1,4 +1,4 @@
-"""Shows that acknowledged appends become zeros on a healthy cluster with the default options.
+"""Appends stay intact while another node stores to the mapped header and touches the file.
 
 Nodes 1 and 2 append records to a log with O_APPEND and fsync it. On node 0, one process increments
 a counter in the mapped header of the log, and another touches the file as a heartbeat. Nothing on

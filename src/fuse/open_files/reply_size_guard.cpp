@@ -1,0 +1,127 @@
+#include "fuse/open_files/reply_size_guard.h"
+
+#include <sys/stat.h>
+
+#include "base/probe.h"
+#include "fuse/protocol/reply_body.h"
+
+namespace rollfs {
+namespace {
+
+KernelInodeId get_reply_inode(const Request& request) {
+  return request.entry_inode != 0 ? request.entry_inode : request.header.nodeid;
+}
+
+}  // namespace
+
+bool ReplySizeGuard::needs_preparation(const Request& request, const Reply& reply) {
+  const uint32_t opcode = request.header.opcode;
+  if (opcode == FUSE_GETATTR) {
+    return !reply.has_outdated_size && needs_pin(request, reply);
+  }
+  if (opcode != FUSE_SETATTR && opcode != FUSE_FALLOCATE && opcode != FUSE_LINK &&
+      opcode != FUSE_CREATE) {
+    return false;
+  }
+  const KernelInodeId inode = get_reply_inode(request);
+  const OpenCounts counts = descriptors_.get_counts(inode);
+  return table_.get_inode(inode).open_count > 0 && counts.total > counts.write_only &&
+         (sizes_.may_be_smaller(request, inode, get_reply_size(request, reply)) ||
+          sizes_.get_state(inode).running_store_count > 0 || needs_pin(request, reply));
+}
+
+// OpenFileTracker::correct_reply() puts the latest size in a reply that the kernel cannot discard.
+uint64_t ReplySizeGuard::get_reply_size(const Request& request, const Reply& reply) const {
+  const fuse_attr* attributes = find_attributes(reply);
+  if (attributes == nullptr) {
+    return get_extended_size(request, reply);
+  }
+  const InodeId id = table_.get_inode(get_reply_inode(request)).id;
+  return request.header.opcode == FUSE_GETATTR
+             ? attributes->size
+             : filesystem_->find_latest_size(id).value_or(attributes->size);
+}
+
+bool ReplySizeGuard::needs_pin(const Request& request, const Reply& reply) {
+  const KernelInodeId inode = get_reply_inode(request);
+  return request.header.opcode != FUSE_FALLOCATE &&
+         writable_pages_.has_writable_descriptor(inode) &&
+         (get_reply_size(request, reply) < sizes_.get_state(inode).max_size ||
+          must_change_size(request));
+}
+
+// No flush ends during a truncation. Only a change of the size makes its caller drop the pages
+// before it returns, and a later store beyond the old end of such a page would be lost.
+bool ReplySizeGuard::must_change_size(const Request& request) const {
+  return request.is_truncation() && writable_pages_.has_pinned_pages(request.header.nodeid);
+}
+
+Task<> ReplySizeGuard::prepare_reply(const Request& request, Reply& reply,
+                                     WritablePages::Access& access) {
+  const KernelInodeId inode = get_reply_inode(request);
+  if (request.header.opcode == FUSE_GETATTR && sizes_.get_state(inode).is_size_unstable) {
+    reply.has_outdated_size = true;
+    co_return;
+  }
+  const uint64_t request_count = sizes_.get_state(inode).locked_request_count;
+  const auto get_size = [&] {
+    const CachedSize& cached = sizes_.get_state(inode);
+    // A ReplyPin does not delay the truncation of a file that has stores.
+    const bool is_outdated = cached.last_truncation_number > request_count;
+    return is_outdated || must_change_size(request) ? 0 : get_reply_size(request, reply);
+  };
+  reply.max_name_duration = reply.max_attribute_duration = 0s;  // Locks can be revoked meanwhile.
+  if (!needs_pin(request, reply)) {
+    co_await sizes_.raise_before_reply(request, inode, get_size);
+  }
+  if (needs_pin(request, reply)) {
+    std::ignore = co_await pin_and_refresh_reply(request, reply, access);
+    co_await sizes_.raise_before_reply(request, inode, get_size);
+  }
+}
+
+Task<Result<>> ReplySizeGuard::pin_and_refresh_reply(const Request& request, Reply& reply,
+                                                     WritablePages::Access& access) {
+  count_probe("fuse.reply_pinned");
+  const KernelInodeId inode = get_reply_inode(request);
+  const InodeId id = table_.get_inode(inode).id;
+  CO_TRY(co_await writable_pages_.pin_for_reply(request, inode, access));
+  CO_TRY(co_await filesystem_->watch_size(id));  // Updates the result of find_latest_size().
+  const Attributes current = CO_TRY(co_await filesystem_->get_attributes(id));
+  fuse_attr& attributes = *find_attributes(reply);
+  attributes.size = current.size;
+  attributes.blocks = current.allocated_size / S_BLKSIZE;
+  attributes.mtime = current.modification_time.seconds;
+  attributes.mtimensec = current.modification_time.nanoseconds;
+  attributes.ctime = current.change_time.seconds;
+  attributes.ctimensec = current.change_time.nanoseconds;
+  co_return {};
+}
+
+void ReplySizeGuard::record_reply(const Request& request, const Result<Reply>& reply,
+                                  WritablePages::Access& access) {
+  std::optional<WritablePages::ReplyPin>& pin = access.get_reply_pin();
+  if (!pin || !reply) {
+    return;
+  }
+  const KernelInodeId inode = pin->get_inode();
+  tasks_.spawn_inline(
+      hold_pin(std::move(*pin), request.header.pid, find_resized_inode(request) == inode));
+  // The kernel can discard this reply. Only a refetch spares the next one the pin.
+  if (request.header.opcode == FUSE_GETATTR && synchronizer_.get_update_number(inode) == 0) {
+    synchronizer_.start_update(inode, get_reply_size(request, *reply), /*may_have_shrunk=*/true);
+  }
+}
+
+// While the session drains, it answers no READ for which the thread could be waiting.
+Task<> ReplySizeGuard::hold_pin(WritablePages::ReplyPin pin, uint32_t thread_id,
+                                bool holds_inode_lock) {
+  bool is_finished = false;
+  while (!is_finished) {
+    is_finished = co_await sizes_.wait_for_page_truncation(pin.get_inode(), thread_id,
+                                                           holds_inode_lock, is_draining_);
+    is_finished |= !pin.has_page_reads();
+  }
+}
+
+}  // namespace rollfs

@@ -1,0 +1,59 @@
+// Keeps the size in a reply from making the kernel zero file data in its cached pages.
+#pragma once
+
+#include "fuse/mapping/writable_pages.h"
+#include "fuse/open_files/size_synchronizer.h"
+
+namespace rollfs {
+
+// A reply that changes the cached size makes its caller zero the pages from the smaller of the two
+// sizes on. The caller does so at any later time, and first waits for the READs of those pages. If
+// such a page has file data there, a store to it would commit the zeros. Therefore:
+//
+//  - No reply raises the size of a file that can have pages. A STORE notification does so before.
+//  - A reply that may lower the size of a file that can have stores is sent under a ReplyPin, so
+//    that the file has no data beyond that size until the caller has finished.
+//
+// KernelMetadataCache raises the size for a GETATTR, and makes the kernel discard the attributes of
+// a LOOKUP. WritablePages raises it for a page READ.
+class ReplySizeGuard {
+ public:
+  ReplySizeGuard(const SizeSynchronizer::Dependencies& dependencies,
+                 const DescriptorCounts& descriptors, SizeSynchronizer& synchronizer,
+                 WritablePages& writable_pages, std::function<bool()> is_draining)
+      : table_(dependencies.table),
+        sizes_(dependencies.sizes),
+        descriptors_(descriptors),
+        synchronizer_(synchronizer),
+        writable_pages_(writable_pages),
+        is_draining_(std::move(is_draining)),
+        tasks_(dependencies.loop) {}
+
+  void set_filesystem(Filesystem* filesystem) { filesystem_ = filesystem; }
+
+  [[nodiscard]] bool needs_preparation(const Request& request, const Reply& reply);
+  // The last step before `reply` is sent. It cannot fail, since a change has taken effect.
+  Task<> prepare_reply(const Request& request, Reply& reply, WritablePages::Access& access);
+  // Call it after the reply. Takes over the ReplyPin of `access`, if any.
+  void record_reply(const Request& request, const Result<Reply>& reply,
+                    WritablePages::Access& access);
+
+ private:
+  [[nodiscard]] uint64_t get_reply_size(const Request& request, const Reply& reply) const;
+  [[nodiscard]] bool needs_pin(const Request& request, const Reply& reply);
+  [[nodiscard]] bool must_change_size(const Request& request) const;
+  Task<Result<>> pin_and_refresh_reply(const Request& request, Reply& reply,
+                                       WritablePages::Access& access);
+  Task<> hold_pin(WritablePages::ReplyPin pin, uint32_t thread_id, bool holds_inode_lock);
+
+  InodeTable& table_;
+  SizeUpdater& sizes_;
+  const DescriptorCounts& descriptors_;
+  SizeSynchronizer& synchronizer_;
+  WritablePages& writable_pages_;
+  std::function<bool()> is_draining_;
+  Filesystem* filesystem_ = nullptr;
+  TaskScope tasks_;
+};
+
+}  // namespace rollfs
