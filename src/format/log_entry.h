@@ -39,7 +39,8 @@ struct SectorUpdate {
   bool operator==(const SectorUpdate&) const = default;
 };
 
-// Newly allocated blocks that were written concurrently with the entry that refers to them.
+// Newly allocated blocks that were written concurrently with the entry that refers to them. Only
+// releases before 1.2.1 write such entries.
 struct BlockChecksum {
   BlockNumber first_block = 0;
   uint32_t block_count = 0;

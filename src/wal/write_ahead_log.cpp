@@ -121,15 +121,15 @@ void WriteAheadLog::stage_blocks(BlockNumber first_block, const Buffer& data) {
     Buffer part = data.slice(position, std::min(data.size() - position, kMaxDataWriteSize));
     const BlockNumber block = first_block + (position / kBlockSize);
     const auto extends_last_write = [&] {
-      const BlockChecksum& last = staged_blocks_.back().checksum;
+      const StagedBlocks& last = staged_blocks_.back();
       return last.first_block + last.block_count == block &&
              last.block_count * kBlockSize + part.size() <= kMaxDataWriteSize;
     };
     if (staged_blocks_.empty() || !extends_last_write()) {
-      staged_blocks_.push_back({.checksum = {.first_block = block}});
+      staged_blocks_.push_back({.first_block = block});
     }
     StagedBlocks& staged = staged_blocks_.back();
-    staged.checksum.block_count += part.size() / kBlockSize;
+    staged.block_count += part.size() / kBlockSize;
     staged.data.push_back(std::move(part));
   }
   staged_size_ += data.size();
@@ -288,14 +288,7 @@ void WriteAheadLog::seal_transaction() {
     }
   }
   updated_sectors_.clear();
-  std::vector<Task<Result<>>> writes;
   std::vector<StagedBlocks> staged_blocks = std::exchange(staged_blocks_, {});
-  const bool has_checksums = checksummer_.try_compute_inline(staged_blocks, staged_size_);
-  for (const StagedBlocks& staged : staged_blocks) {
-    entry.blocks.push_back(staged.checksum);
-    writes.push_back(
-        disk_.write(staged.checksum.first_block * kBlockSize, staged.data, Durability::kDurable));
-  }
   change_count_ = 0;
   staged_size_ = 0;
   commit_deadline_.reset();
@@ -303,38 +296,38 @@ void WriteAheadLog::seal_transaction() {
   cancellation_deadline_.reset();
   ++seal_count_;
   commit_progress_.notify_all();
-  if (entry.updates.empty() && entry.blocks.empty()) {
+  if (entry.updates.empty() && staged_blocks.empty()) {
     return;
   }
 
   const uint64_t ring_size = get_log_ring_size(superblock_);
-  const Buffer encoded = Buffer::copy_from(encode_log_entry(entry, superblock_));
+  Buffer encoded = Buffer::copy_from(encode_log_entry(entry, superblock_));
   CHECK(head_position_ + encoded.size() - header_.tail_position <= ring_size);
-  if (has_checksums) {
-    add_ring_writes(head_position_, encoded, writes);
-  } else {
-    writes.push_back(checksum_and_write(entry, std::move(staged_blocks), head_position_));
-  }
   const bool was_empty = head_position_ == header_.tail_position;
-  head_position_ += encoded.size();
+  const uint64_t position = std::exchange(head_position_, head_position_ + encoded.size());
   ++next_sequence_;
   if (was_empty || head_position_ - header_.tail_position > ring_size / 4) {
     checkpointer_wakeup_.notify_all();
   }
-  tasks_.spawn(write_entry(entry.sequence, entry.durable_sequence, std::move(writes)));
+  tasks_.spawn(write_transaction({.sequence = entry.sequence,
+                                  .vouched_sequence = entry.durable_sequence,
+                                  .position = position,
+                                  .encoded_entry = std::move(encoded),
+                                  .staged_blocks = std::move(staged_blocks)}));
 }
 
-// The checksums do not affect the size of the entry.
-Task<Result<>> WriteAheadLog::checksum_and_write(LogEntry entry, std::vector<StagedBlocks> staged,
-                                                 uint64_t position) {
-  entry.blocks = co_await checksummer_.compute_on_worker(std::move(staged));
+Task<Result<>> WriteAheadLog::write_blocks(std::vector<StagedBlocks> staged_blocks) {
   std::vector<Task<Result<>>> writes;
-  add_ring_writes(position, Buffer::copy_from(encode_log_entry(entry, superblock_)), writes);
-  co_return co_await run_all(environment_.loop, std::move(writes));
+  writes.reserve(staged_blocks.size());
+  for (StagedBlocks& staged : staged_blocks) {
+    writes.push_back(
+        disk_.write(staged.first_block * kBlockSize, std::move(staged.data), Durability::kDurable));
+  }
+  return run_all(environment_.loop, std::move(writes));
 }
 
-void WriteAheadLog::add_ring_writes(uint64_t position, const Buffer& encoded_entry,
-                                    std::vector<Task<Result<>>>& writes) {
+Task<Result<>> WriteAheadLog::write_to_ring(uint64_t position, const Buffer& encoded_entry) {
+  std::vector<Task<Result<>>> writes;
   const uint64_t ring_size = get_log_ring_size(superblock_);
   for (size_t offset = 0; offset < encoded_entry.size();) {
     const uint64_t ring_position = (position + offset) % ring_size;
@@ -343,21 +336,26 @@ void WriteAheadLog::add_ring_writes(uint64_t position, const Buffer& encoded_ent
                                  {encoded_entry.slice(offset, size)}, Durability::kDurable));
     offset += size;
   }
+  return run_all(environment_.loop, std::move(writes));
 }
 
-Task<> WriteAheadLog::write_entry(uint64_t sequence, uint64_t vouched_sequence,
-                                  std::vector<Task<Result<>>> writes) {
-  Result<> result = co_await run_all(environment_.loop, std::move(writes));
+Task<> WriteAheadLog::write_transaction(SealedTransaction transaction) {
+  // The blocks precede the entry, because no checksum can prove that they have arrived: their
+  // previous content is user data, which can have the same checksum.
+  Result<> result = co_await write_blocks(std::move(transaction.staged_blocks));
+  if (result) {
+    result = co_await write_to_ring(transaction.position, transaction.encoded_entry);
+  }
   if (result) {
     // Replay stops at the first incomplete entry, so entries become durable in order.
-    result = co_await wait_until_durable(sequence - 1);
+    result = co_await wait_until_durable(transaction.sequence - 1);
   }
   if (!result) {
     fail(result.error());
     co_return;
   }
-  durable_sequence_ = sequence;
-  settled_sequence_ = std::max(settled_sequence_, vouched_sequence);
+  durable_sequence_ = transaction.sequence;
+  settled_sequence_ = std::max(settled_sequence_, transaction.vouched_sequence);
   commit_progress_.notify_all();
   committer_wakeup_.notify_all();
 }

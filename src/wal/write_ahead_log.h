@@ -8,7 +8,6 @@
 #include "format/log_entry.h"
 #include "runtime/environment.h"
 #include "runtime/task_scope.h"
-#include "wal/block_checksummer.h"
 #include "wal/metadata_device.h"
 
 namespace rollfs {
@@ -136,11 +135,26 @@ class WriteAheadLog {
 
   [[nodiscard]] uint64_t get_running_sequence() const { return next_sequence_; }
   [[nodiscard]] uint64_t get_durable_sequence() const { return durable_sequence_; }
-  // No replay verifies the blocks of a transaction up to this one, so the blocks that those
-  // transactions freed may be overwritten.
+  // The disk records that the transactions up to this one are durable. No replay discards them, so
+  // the blocks that they freed may be overwritten.
   [[nodiscard]] uint64_t get_settled_sequence() const { return settled_sequence_; }
 
  private:
+  // The consecutive blocks of one disk write.
+  struct StagedBlocks {
+    BlockNumber first_block = 0;
+    uint64_t block_count = 0;
+    BufferList data;
+  };
+
+  struct SealedTransaction {
+    uint64_t sequence = 0;
+    uint64_t vouched_sequence = 0;  // LogEntry::durable_sequence.
+    uint64_t position = 0;
+    Buffer encoded_entry;
+    std::vector<StagedBlocks> staged_blocks;
+  };
+
   [[nodiscard]] bool is_transaction_full() const;
   [[nodiscard]] bool can_seal() const;
   void schedule_commit();
@@ -150,12 +164,9 @@ class WriteAheadLog {
 
   Task<> run_committer();
   void seal_transaction();
-  Task<Result<>> checksum_and_write(LogEntry entry, std::vector<StagedBlocks> staged,
-                                    uint64_t position);
-  void add_ring_writes(uint64_t position, const Buffer& encoded_entry,
-                       std::vector<Task<Result<>>>& writes);
-  Task<> write_entry(uint64_t sequence, uint64_t vouched_sequence,
-                     std::vector<Task<Result<>>> writes);
+  Task<Result<>> write_blocks(std::vector<StagedBlocks> staged_blocks);
+  Task<Result<>> write_to_ring(uint64_t position, const Buffer& encoded_entry);
+  Task<> write_transaction(SealedTransaction transaction);
   Task<Result<>> commit_and_write_home(SectorPtr sector);
   Task<Result<>> wait_until_durable(uint64_t sequence);
 
@@ -187,7 +198,6 @@ class WriteAheadLog {
   bool is_commit_started_ = false;
   std::optional<TimePoint> cancellation_deadline_;
   uint64_t seal_count_ = 0;
-  BlockChecksummer checksummer_{environment_};
 
   // The sectors that are newer than their home, by offset.
   boost::unordered_flat_map<uint64_t, SectorPtr> unwritten_;

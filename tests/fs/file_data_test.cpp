@@ -250,12 +250,11 @@ TEST_F(BulkWriteTest, PaddedBufferIsCachedWithoutACopyAndKeepsTheRestOfItsLastBl
   EXPECT_TRUE(has_content(get_node(1).read_file("/file"), expected.replace(0, data.size(), data)));
 }
 
-TEST_F(BulkWriteTest, ReplayAcceptsTheChecksumsOfAStream) {
+TEST_F(BulkWriteTest, ReplayKeepsTheLastWriteOfAStream) {
   start_cluster({.node_count = 2});
   const InodeId file = require_value(get_node(0).create_file("/stream"));
   std::string data;
-  for (uint64_t count = 0; probes_.get_count("wal.checksummed_on_worker") < 3; ++count) {
-    ASSERT_LT(count, 100);
+  for (uint64_t count = 0; count < 100; ++count) {
     data.assign(kMiB, static_cast<char>(count));
     ASSERT_OK(get_node(0).write_data(file, 0, data));
   }

@@ -1,5 +1,6 @@
 #include "wal/log_fixture.h"
 
+#include "base/checksum.h"
 #include "wal/replay.h"
 
 namespace rollfs {
@@ -40,6 +41,9 @@ Buffer LogTest::make_block(uint64_t value) {
   while (bytes.size() < kBlockSize) {
     append_packed(bytes, Le64(value));
   }
+  // All blocks that end in their own checksum, as the pages of a database do, have one checksum.
+  bytes.resize(kBlockSize - sizeof(Le32));
+  append_packed(bytes, Le32(compute_checksum(bytes)));
   return Buffer::copy_from(bytes);
 }
 
