@@ -1,5 +1,6 @@
 // Runs the verifying workloads on real mounts of the FUSE floor.
 #include <filesystem>
+#include <fstream>
 
 #include "bench/farm.h"
 #include "bench/floor/floor_server.h"
@@ -36,6 +37,14 @@ TEST_F(FloorTest, RunsEveryClosedLoopWorkload) {
     EXPECT_OK(WorkloadRun::execute(workload, options).value().outcome) << workload.name;
   }
   EXPECT_TRUE(std::filesystem::is_empty(mountpoints_[1]));
+}
+
+TEST_F(FloorTest, ShowsTheSizeAfterAnAppendThroughAnotherMount) {
+  const std::string path = mountpoints_[0] + "/log";
+  std::ofstream(path).close();
+  ASSERT_EQ(std::filesystem::file_size(path), 0);
+  std::ofstream(mountpoints_[1] + "/log", std::ios::app) << "record";
+  EXPECT_EQ(std::filesystem::file_size(path), 6);
 }
 
 TEST_F(FloorTest, RunsTheFarm) {

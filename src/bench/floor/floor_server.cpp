@@ -12,9 +12,10 @@
 namespace rollfs {
 namespace {
 
-// Of the attributes in a reply to GETATTR or LOOKUP, and of the names of directories.
+// Of the names and attributes of directories. The attributes of a file are never cached, because
+// nothing would invalidate its size after a write through another mount.
 constexpr uint64_t kCacheTimeoutSeconds = 1;
-// Of the name and the attributes of a new file.
+// Of the name of a new file.
 constexpr uint32_t kNewFileTimeoutNanoseconds = 50'000'000;
 constexpr uint32_t kFileOpenFlags =
     FOPEN_DIRECT_IO | FOPEN_KEEP_CACHE | FOPEN_PARALLEL_DIRECT_WRITES | FOPEN_NOFLUSH;
@@ -78,7 +79,7 @@ class FloorConnection {
   Result<> handle_file_request(ArgumentReader& arguments) {
     switch (header_.opcode) {
       case FUSE_GETATTR:
-        return send_attributes(kCacheTimeoutSeconds);
+        return send_attributes(get_inode().is_directory() ? kCacheTimeoutSeconds : 0);
       case FUSE_SETATTR:
         if (const auto input = arguments.read<fuse_setattr_in>(); (input.valid & FATTR_SIZE) != 0) {
           TRY(get_inode().set_size(input.size));
@@ -110,13 +111,13 @@ class FloorConnection {
     switch (header_.opcode) {
       case FUSE_LOOKUP: {
         fuse_entry_out entry = add_lookup(TRY(get_inode().find_entry(arguments.read_string())));
-        entry.attr_valid = kCacheTimeoutSeconds;
+        entry.attr_valid = entry.entry_valid;
         return send_reply(as_message(entry));
       }
       case FUSE_CREATE: {
         const uint32_t mode = arguments.read<fuse_create_in>().mode;
         fuse_entry_out entry = TRY(create_entry(mode, arguments));
-        entry.entry_valid_nsec = entry.attr_valid_nsec = kNewFileTimeoutNanoseconds;
+        entry.entry_valid_nsec = kNewFileTimeoutNanoseconds;
         return send_reply(
             as_message(CreateReply{.entry = entry, .open = {.open_flags = kFileOpenFlags}}));
       }
