@@ -1,6 +1,8 @@
 // A mount whose daemon is killed, and replaced by its supervisor.
 #include <sys/file.h>
 #include <sys/mount.h>
+#include <sys/ptrace.h>
+#include <sys/wait.h>
 
 #include <future>
 
@@ -51,6 +53,17 @@ class DaemonCrashTest : public ClusterFixture {
           return get_status(0).at("orphan_count") == 0 && get_status(1).at("orphan_count") == 0;
         },
         kRecoveryTimeout);
+  }
+
+  // Returns 0 if the daemon of node 1 has only its main thread.
+  [[nodiscard]] pid_t find_worker_thread() const {
+    const auto process_id = get_status(1).at("pid").get<pid_t>();
+    for (const std::string& name : list_directory(fmt::format("/proc/{}/task", process_id))) {
+      if (const pid_t thread_id = std::stoi(name); thread_id != process_id) {
+        return thread_id;
+      }
+    }
+    return 0;
   }
 
   [[nodiscard]] RecoveryMemory::Pointer map_recovery_memory() const {
@@ -268,7 +281,8 @@ TEST_F(DaemonCrashTest, FreesAFileWhoseCountsTheCrashHasLeftTooHigh) {
 }
 
 // The thread waits for a write-back that the truncation withholds, and keeps the port that the
-// rejoin needs.
+// rejoin needs. SIGKILL ends that wait on Linux 7.3, so the test also stops the exit of one thread
+// until the truncation has returned.
 TEST_F(DaemonCrashTest, ReplacesADaemonWithAThreadThatIsBlockedInTheKernel) {
   if (!can_map_shared() || !is_kernel_at_least("6.16")) {
     GTEST_SKIP() << "an invalidation waits for a withheld write-back only since Linux 6.16";
@@ -286,10 +300,15 @@ TEST_F(DaemonCrashTest, ReplacesADaemonWithAThreadThatIsBlockedInTheKernel) {
       std::async(std::launch::async, [&] { return get_errno(::ftruncate(file.get(), 2)); });
   EXPECT_TRUE(wait_for_pending_requests(1));
   EXPECT_EQ(truncation.wait_for(kWaitObservationPeriod), std::future_status::timeout);
+  const pid_t thread_id = find_worker_thread();
+  ASSERT_SYSCALL(::ptrace(PTRACE_SEIZE, thread_id, nullptr, PTRACE_O_TRACEEXIT));
 
-  EXPECT_TRUE(apply_node_action(1, "crash"));
+  auto restart = std::async(std::launch::async, [&] { return apply_node_action(1, "crash"); });
 
   EXPECT_EQ(truncation.get(), EIO);
+  ASSERT_SYSCALL(::waitpid(thread_id, nullptr, __WALL));
+  ASSERT_SYSCALL(::ptrace(PTRACE_DETACH, thread_id, nullptr, nullptr));
+  EXPECT_TRUE(restart.get());
   ASSERT_TRUE(wait_for_members(1, kNodeCount));
   EXPECT_THAT(read_file(get_directory() / "logs/node-1.log"), HasSubstr("block the exit"));
   EXPECT_EQ(mapping.synchronize(), EIO);
