@@ -8,6 +8,7 @@
 #include "fs/volume.h"
 #include "membership/view_store.h"
 #include "membership/write_superblock.h"
+#include "node/stale_metadata.h"
 #include "node/superblock_refresh.h"
 #include "runtime/combinators.h"
 
@@ -106,6 +107,7 @@ Task<Result<GrowthResult>> VolumeGrowth::add_groups(bool is_extending) {
   if (grown.group_count > superblock.group_count) {
     // A member with a smaller device could not rejoin after the superblock has changed.
     CO_TRY(co_await wait_for_members(grown.volume_size, 0));
+    CO_TRY(co_await erase_stale_metadata(dependencies_.loop, disk, grown, superblock.group_count));
     std::vector<GroupIndex> added(grown.group_count - superblock.group_count);
     std::iota(added.begin(), added.end(), superblock.group_count);
     CO_TRY(co_await write_group_headers(grown, std::move(added),

@@ -33,6 +33,19 @@ class GrowthTest : public SeededFilesystemTest {
     EXPECT_TRUE(has_content(get_node((node_index + 1) % 3).read_file("/large"), data));
   }
 
+  [[nodiscard]] Superblock get_grown_layout() {
+    return plan_growth(cluster_->get_superblock(), kGrownSize);
+  }
+
+  // Writes a sector as the restore of a copy from before a growth leaves it.
+  void write_stale_sector(uint64_t offset, MetadataType type) {
+    const Superblock layout = get_grown_layout();
+    Bytes sector(layout.sector_size);
+    encode_metadata({type, 1000, Bytes(layout.get_payload_capacity())}, layout.volume_id, offset,
+                    sector);
+    cluster_->get_disk().write_image(offset, sector);
+  }
+
   FreeSpace initial_space_;
 };
 
@@ -82,6 +95,45 @@ TEST_P(GrowthTest, LogWithNewGroupsIsReplayed) {
   require_value(get_node(1).write_file("/large", data));
   kill_node(1);
   EXPECT_TRUE(has_content(get_node(2).read_file("/large"), data));
+}
+
+TEST_P(GrowthTest, ErasesStaleMetadataOfAddedGroups) {
+  start_small_cluster();
+  cluster_->get_disk().grow_disk(kGrownSize);
+  const Superblock layout = get_grown_layout();
+  const GroupIndex first_group = cluster_->get_superblock().group_count;
+  // The restore has overwritten the headers of the first two groups.
+  write_stale_sector(layout.get_group_offset(first_group + 2), MetadataType::kGroupHeader);
+  std::vector<uint64_t> offsets;
+  for (GroupIndex group = first_group; group <= first_group + 2; ++group) {
+    offsets.push_back(layout.get_bitmap_offset(group, UnitKind::kRecord, 0));
+    write_stale_sector(offsets.back(), MetadataType::kBitmap);
+    offsets.push_back(
+        layout.get_record_offset(layout.get_first_unit(group + 1, UnitKind::kRecord) - 1));
+    write_stale_sector(offsets.back(), MetadataType::kInode);
+  }
+  require_value(grow_volume(0));
+  for (const uint64_t offset : offsets) {
+    EXPECT_EQ(cluster_->get_disk().read_image(offset, layout.sector_size),
+              Bytes(layout.sector_size))
+        << "offset " << offset;
+  }
+}
+
+TEST_P(GrowthTest, ReplayReplacesStaleBitmapsThatAnEarlierReleaseKept) {
+  start_small_cluster();
+  cluster_->get_disk().grow_disk(kGrownSize);
+  const Superblock layout = get_grown_layout();
+  const GroupIndex first_group = cluster_->get_superblock().group_count;
+  require_value(grow_volume(0));
+  for (GroupIndex group = first_group; group < layout.group_count; ++group) {
+    write_stale_sector(layout.get_bitmap_offset(group, UnitKind::kBlock, 0), MetadataType::kBitmap);
+  }
+  const std::string data = generate_data(kLargeFileSize, 1);
+  require_value(get_node(1).write_file("/large", data));
+  kill_node(1);
+  require_value(get_node(2).write_file("/later", generate_data(kLargeFileSize, 2)));
+  EXPECT_TRUE(has_content(get_node(0).read_file("/large"), data));
 }
 
 TEST_P(GrowthTest, SuccessorOfLiveUpgradeKeepsNewGroupsAndAnswers) {

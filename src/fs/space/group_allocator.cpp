@@ -97,7 +97,14 @@ Task<Result<>> GroupAllocator::load_next_bitmaps(LockedGroup& group, UnitKind ki
   const uint64_t offset = superblock_.get_bitmap_offset(group.index, kind, sector_index);
   sectors.clear();
   if (sector_index >= summary.initialized_sector_count) {
-    sectors[sector_index] = std::make_shared<Sector>(offset, Metadata{});
+    // A growth by an earlier release can have left a stale bitmap here, which replay would prefer
+    // to a lower version.
+    const Result<Metadata> home = co_await volume_.get_device().read_sector(offset);
+    if (!home && home.error().code != kErrorCorrupt) {
+      co_return Failure(home.error());
+    }
+    sectors[sector_index] =
+        std::make_shared<Sector>(offset, Metadata{.version = home ? home->version : 0});
     ++summary.initialized_sector_count;
     co_return {};
   }
