@@ -13,7 +13,9 @@ class HoleReservation {
   [[nodiscard]] uint64_t count_reserved(const BlockLayout& layout) const {
     uint64_t count = 0;
     for (const BlockInterval& hole : layout.holes) {
-      count += boost::icl::length(blocks_ & to_interval(hole));
+      Blocks reserved;  // operator& would copy all of `blocks_`.
+      boost::icl::add_intersection(reserved, blocks_, to_interval(hole));
+      count += boost::icl::length(reserved);
     }
     return count;
   }

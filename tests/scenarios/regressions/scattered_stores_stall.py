@@ -1,5 +1,4 @@
-"""Shows that scattered stores to a sparse mapped file stall another node's stat for over 30 s,
-without a fault.
+"""Scattered stores to a sparse mapped file stall another node's stat for less than 30 s.
 
 Node 0 stores one byte to each of up to 12,000 random pages (47 MiB) of a new sparse file. Node 1
 then calls stat. The control stores to as many consecutive pages.
