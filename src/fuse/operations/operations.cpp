@@ -96,7 +96,9 @@ Result<InodeId> Operations::resolve_open_file(KernelInodeId inode, uint64_t file
 fuse_open_out Operations::make_open_reply(KernelInodeId inode) {
   // FOPEN_KEEP_CACHE is safe because PageInvalidator drops the pages on every change.
   // FOPEN_NOFLUSH is not: only FLUSH reports a close(), which ends the POSIX locks of its process.
-  constexpr uint32_t kFileFlags = FOPEN_DIRECT_IO | FOPEN_KEEP_CACHE | FOPEN_PARALLEL_DIRECT_WRITES;
+  // With FOPEN_PARALLEL_DIRECT_WRITES, mmap() would wait for a write with the address space locked,
+  // and deadlock if the buffer of that write needs a page fault.
+  constexpr uint32_t kFileFlags = FOPEN_DIRECT_IO | FOPEN_KEEP_CACHE;
   KernelInode& state = table_.get_inode(inode);
   const FileHandle handle{state.loss_count, state.next_handle_number++, /*reports_closes=*/1};
   return {.fh = encode_file_handle(handle), .open_flags = state.is_directory ? 0 : kFileFlags};

@@ -1,5 +1,4 @@
-"""Shows that a process deadlocks if one thread calls mmap(MAP_SHARED) during another thread's
-pwrite.
+"""mmap(MAP_SHARED) finishes during another thread's pwrite to the same file.
 
 One thread copies a mapped input file into a pre-sized output file with pwrite. A second thread maps
 the output read-only. Both then block without a timeout, on one healthy node. The control maps the
