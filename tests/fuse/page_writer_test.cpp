@@ -1,5 +1,6 @@
 #include <sys/wait.h>
 
+#include "fuse/mapping/write_back_barrier.h"
 #include "fuse/mounted_session.h"
 #include "fuse/process/thread_status.h"
 #include "support/shared_mapping.h"
@@ -43,6 +44,29 @@ TEST_F(PageWriterTest, RecalledFileStaysPinnedUntilItsStoresAreWritten) {
   EXPECT_GT(get_request_count(FUSE_NOTIFY_REPLY), 0);  // The marker of the barrier.
   call_on_loop([&] { filesystem_.get_file("file").data[1] = 'b'; });
   EXPECT_EQ(mapping.load_text(0, 4), "ab..");
+}
+
+// munmap() waits for the pages that are under write-back, as sync_file_range() does.
+TEST_F(PageWriterTest, FlushKeepsOnePageUnderWriteBackUntilItsSingleWrite) {
+  if (has_copied_write_backs()) {
+    GTEST_SKIP() << "requires Linux 6.16";
+  }
+  const std::string expected(64 * kKiB, 'a');
+  const InodeId id = create_remotely("file", std::string(expected.size(), '.'));
+  const FileDescriptor file = open_file("file");
+  const SharedMapping mapping(file, expected.size());
+  mapping.store_text(0, expected);
+  start_blocked_call("write", [&] { call_on_loop([&] { session_->recall_file(id); }); }).get();
+  auto data = std::async(std::launch::async, [&] {
+    EXPECT_EQ(::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT), 0);
+    return read_remotely("file");
+  });
+  EXPECT_EQ(data.wait_for(100ms), std::future_status::timeout);
+  unblock_calls();
+  EXPECT_TRUE(data.get() == expected);
+  if (get_probe_count("fuse.page_collection_timed_out") == 0) {
+    EXPECT_EQ(call_on_loop([&] { return filesystem_.get_call_count("write"); }), 1);
+  }
 }
 
 TEST_F(PageWriterTest, ReadOnlyMappingPinsNothing) {

@@ -83,15 +83,30 @@ Task<> PageInvalidator::drop_all_pages(KernelInodeId inode) {
 }
 
 Task<> PageInvalidator::invalidate_ranges(KernelInodeId inode, std::vector<FileRange> ranges) {
-  ++invalidation_counts_[inode];
+  ++invalidations_[inode].count;
   const ScopeExit finish_invalidation([&] {
-    if (--invalidation_counts_[inode] == 0) {
-      invalidation_counts_.erase(inode);
+    if (--invalidations_[inode].count == 0) {
+      invalidations_.erase(inode);
     }
     invalidation_finished_.notify_all();
   });
   co_await wait_until_resumed();
+  while (!co_await run_passes(inode, ranges)) {
+    while (withheld_ranges_.contains(inode)) {
+      co_await range_released_.wait();
+    }
+  }
+  co_await wait_until_resumed();
+}
+
+Task<bool> PageInvalidator::run_passes(KernelInodeId inode, const std::vector<FileRange>& ranges) {
+  ++invalidations_.at(inode).collecting_count;
+  const ScopeExit finish_collection([&] {
+    --invalidations_.at(inode).collecting_count;
+    pass_finished_.notify_all();
+  });
   handle_start_(inode);
+  bool is_complete = true;
   std::vector<FileRange> previous_ranges;
   std::shared_ptr<WorkerThreads::Job> pass;
   while (!pass || !co_await pass->wait_until(loop_.get_time() + kStallTimeout)) {
@@ -103,6 +118,7 @@ Task<> PageInvalidator::invalidate_ranges(KernelInodeId inode, std::vector<FileR
       count_probe("fuse.page_pass_superseded");
     }
     previous_ranges = std::move(unlocked_ranges);
+    is_complete = !withheld_ranges_.contains(inode);
     pass = workers_.start_job(
         [channel = channel_, inode, pass_ranges = intersect_ranges(ranges, previous_ranges)] {
           for (const FileRange& range : pass_ranges) {
@@ -110,7 +126,18 @@ Task<> PageInvalidator::invalidate_ranges(KernelInodeId inode, std::vector<FileR
           }
         });
   }
-  co_await wait_until_resumed();
+  co_return is_complete;
+}
+
+bool PageInvalidator::is_collecting(KernelInodeId inode) const {
+  const auto found = invalidations_.find(inode);
+  return found != invalidations_.end() && found->second.collecting_count > 0 &&
+         !found->second.is_stalled;
+}
+
+void PageInvalidator::release_range(KernelInodeId inode) {
+  withheld_ranges_.erase(inode);
+  range_released_.notify_all();
 }
 
 bool PageInvalidator::may_wait_for_truncation(KernelInodeId inode) {
@@ -134,6 +161,9 @@ std::vector<FileRange> PageInvalidator::list_unlocked_ranges(KernelInodeId inode
   const auto end = pending_reads_.lower_bound({inode + 1, 0});
   for (auto read = pending_reads_.lower_bound({inode, 0}); read != end; ++read) {
     locked_ranges.push_back(read->second);
+  }
+  if (const auto withheld = withheld_ranges_.find(inode); withheld != withheld_ranges_.end()) {
+    locked_ranges.push_back(withheld->second);
   }
   std::ranges::sort(locked_ranges);
   std::vector<FileRange> ranges;
@@ -169,7 +199,7 @@ Task<> PageInvalidator::wait_until_resumed() {
 
 void PageInvalidator::save_state(SnapshotWriter& writer) const {
   std::vector<KernelInodeId> inodes = queued_inodes_;
-  for (const auto& [inode, count] : invalidation_counts_) {
+  for (const auto& [inode, invalidations] : invalidations_) {
     inodes.push_back(inode);
   }
   writer.write(inodes);

@@ -20,6 +20,9 @@ namespace rollfs {
 // A pass also waits for the write-back of each dirty page, which the kernel withholds until a
 // truncation of the inode is answered. So neither a truncation nor the release of a lock that it
 // may need waits for such a pass, which then finishes in the background.
+//
+// PageWriter withholds the reply to one write-back until the others are collected and committed. A
+// pass skips that range too, and is repeated after the reply.
 class PageInvalidator {
  public:
   // `handle_start` is called when an invalidation of an inode starts. `may_have_stores` returns
@@ -42,10 +45,20 @@ class PageInvalidator {
 
   // While this is true, the data of `inode` must not be sent in reply to a page READ.
   [[nodiscard]] bool is_invalidating(KernelInodeId inode) const {
-    return invalidation_counts_.contains(inode);
+    return invalidations_.contains(inode);
   }
-  [[nodiscard]] bool is_invalidating_any() const { return !invalidation_counts_.empty(); }
+  [[nodiscard]] bool is_invalidating_any() const { return !invalidations_.empty(); }
   Task<> wait_for_invalidation(KernelInodeId inode);
+
+  // True while a pass runs that can cause further write-backs of `inode`.
+  [[nodiscard]] bool is_collecting(KernelInodeId inode) const;
+  // Makes is_collecting(), which is true, false until the invalidations of `inode` have finished.
+  void stop_collecting(KernelInodeId inode) { invalidations_.at(inode).is_stalled = true; }
+  // Resumes at `deadline`, or earlier if is_collecting() may have become false.
+  Suspension wait_for_pass(TimePoint deadline) { return pass_finished_.wait_until(deadline); }
+  // Call these before and after the reply to the write-back of `range` is withheld.
+  void withhold_range(KernelInodeId inode, FileRange range) { withheld_ranges_[inode] = range; }
+  void release_range(KernelInodeId inode);
 
   // Returns when the kernel has no page of `inode`; without suspending if it had none.
   Task<> invalidate_pages(KernelInodeId inode);
@@ -68,6 +81,14 @@ class PageInvalidator {
   void restore_state(SnapshotReader& reader);
 
  private:
+  struct Invalidations {
+    size_t count = 0;
+    size_t collecting_count = 0;  // Those that wait for a pass.
+    bool is_stalled = false;
+  };
+
+  // Returns false if it has skipped a withheld range.
+  Task<bool> run_passes(KernelInodeId inode, const std::vector<FileRange>& ranges);
   [[nodiscard]] std::vector<FileRange> list_unlocked_ranges(KernelInodeId inode) const;
   bool may_wait_for_truncation(KernelInodeId inode);
   Task<> invalidate_inode(KernelInodeId inode, std::shared_ptr<bool> is_finished);
@@ -83,7 +104,10 @@ class PageInvalidator {
   std::set<KernelInodeId> truncating_inodes_;  // The kernel sends one truncation at a time.
   // The page-aligned range of each unanswered page READ, by inode and request identifier.
   std::map<std::pair<KernelInodeId, uint64_t>, FileRange> pending_reads_;
-  std::map<KernelInodeId, size_t> invalidation_counts_;
+  std::map<KernelInodeId, FileRange> withheld_ranges_;
+  std::map<KernelInodeId, Invalidations> invalidations_;
+  WaitQueue pass_finished_;
+  WaitQueue range_released_;
   WaitQueue invalidation_finished_;
   std::vector<KernelInodeId> queued_inodes_;
   bool is_suspended_ = false;

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "base/probe.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -9,6 +10,14 @@ namespace {
 
 // Concurrent writes share a commit.
 constexpr size_t kMaxConcurrentWriteCount = 16;
+// While a thread waits in fuse_set_nowrite() for the withheld reply, as ftruncate() does, the
+// kernel sends no further write-back. No request shows that deadlock.
+constexpr Duration kCollectionTimeout = 250ms;
+constexpr Duration kCollectionPollInterval = 5ms;
+
+bool fits_one_commit(size_t page_count) {
+  return page_count * ::getpagesize() <= Filesystem::kMaxTransferSize;
+}
 
 }  // namespace
 
@@ -30,6 +39,7 @@ void PageWriter::detach_filesystem() {
   for (auto& [inode, queue] : std::exchange(queues_, {})) {
     errors_.record_lost_stores(inode, {EIO, "the node left the cluster"});
     finish_batch(inode, queue, queue.last_batch);
+    send_withheld_reply(inode, queue);
     forget_inode_(inode);
   }
 }
@@ -47,10 +57,14 @@ void PageWriter::queue_write_back(const Request& request, uint64_t end) {
     offset += size;
   }
   const auto queue = queues_.find(inode);
-  if (queue == queues_.end() || pages_.is_invalidating(inode)) {
-    channel_.send_reply(request.header.unique, as_message(fuse_write_out{.size = input.size}));
-  } else {
-    queue->second.replies.push_back({request.header.unique, input.size, queue->second.last_batch});
+  if (queue == queues_.end()) {
+    send_reply({request.header.unique, input.offset, input.size});
+    return;
+  }
+  queue->second.replies.push_back(
+      {request.header.unique, input.offset, input.size, queue->second.last_batch});
+  if (pages_.is_invalidating(inode)) {
+    send_early_replies(inode);
   }
 }
 
@@ -67,15 +81,45 @@ void PageWriter::queue_page(KernelInodeId inode, uint64_t offset, ByteSpan data)
 }
 
 void PageWriter::send_early_replies(KernelInodeId inode) {
-  if (const auto queue = queues_.find(inode); queue != queues_.end()) {
-    send_replies(queue->second, queue->second.last_batch);
+  const auto found = queues_.find(inode);
+  if (found == queues_.end()) {
+    return;
+  }
+  WriteQueue& queue = found->second;
+  if (!can_withhold_reply(inode, queue)) {
+    send_withheld_reply(inode, queue);
+  } else if (!pages_.is_collecting(inode)) {
+    return;
+  } else if (!queue.withheld_reply && !queue.replies.empty()) {
+    const DeferredReply& reply = queue.withheld_reply.emplace(queue.replies.front());
+    queue.replies.erase(queue.replies.begin());
+    pages_.withhold_range(inode,
+                          {reply.offset, round_up(reply.offset + reply.size, ::getpagesize())});
+  }
+  send_replies(queue, queue.last_batch);
+}
+
+// Without a lease, the pages become stale. A merge of twins needs the inode lock, whose release can
+// wait for the invalidation, and after a failure write_batches() waits for it.
+bool PageWriter::can_withhold_reply(KernelInodeId inode, const WriteQueue& queue) const {
+  return !twins_.contains(inode) && !queue.has_failed && has_lease_;
+}
+
+void PageWriter::send_reply(const DeferredReply& reply) {
+  channel_.send_reply(reply.request_id, as_message(fuse_write_out{.size = reply.size}));
+}
+
+void PageWriter::send_withheld_reply(KernelInodeId inode, WriteQueue& queue) {
+  if (const std::optional<DeferredReply> reply = std::exchange(queue.withheld_reply, {})) {
+    send_reply(*reply);
+    pages_.release_range(inode);
   }
 }
 
 void PageWriter::send_replies(WriteQueue& queue, uint64_t last_batch) {
   auto reply = queue.replies.begin();
   for (; reply != queue.replies.end() && reply->batch <= last_batch; ++reply) {
-    channel_.send_reply(reply->request_id, as_message(fuse_write_out{.size = reply->size}));
+    send_reply(*reply);
   }
   queue.replies.erase(queue.replies.begin(), reply);
 }
@@ -118,17 +162,38 @@ Task<> PageWriter::wait_for_inode(KernelInodeId inode) {
   }
 }
 
+// Returns when no invalidation adds to the queued pages, or they exceed one commit.
+Task<> PageWriter::collect_pages(KernelInodeId inode, const WriteQueue& queue) {
+  TimePoint deadline = loop_.get_time() + kCollectionTimeout;
+  for (size_t page_count = queue.pages.size();
+       pages_.is_collecting(inode) && fits_one_commit(queue.pages.size());) {
+    if (std::exchange(page_count, queue.pages.size()) != queue.pages.size()) {
+      deadline = loop_.get_time() + kCollectionTimeout;
+    } else if (loop_.get_time() >= deadline) {
+      count_probe("fuse.page_collection_timed_out");
+      pages_.stop_collecting(inode);
+      break;
+    }
+    co_await pages_.wait_for_pass(loop_.get_time() + kCollectionPollInterval);
+  }
+}
+
 Task<> PageWriter::write_batches(KernelInodeId inode) {
   WriteQueue& queue = queues_.at(inode);
+  co_await collect_pages(inode, queue);
   while (!queue.pages.empty()) {
     const Pages pages = std::exchange(queue.pages, {});
     queue.running_batch = queue.last_batch;
     if (const Result<> result = co_await write_pages(inode, pages); !result) {
+      queue.has_failed = true;
       errors_.record_lost_stores(inode, result.error());
       co_await pages_.invalidate_pages(inode);  // They still show the lost stores.
     }
     finish_batch(inode, queue, queue.running_batch);
+    co_await collect_pages(inode, queue);
   }
+  send_withheld_reply(inode, queue);
+  finish_batch(inode, queue, queue.last_batch);  // For those that came after the last batch.
   queues_.erase(inode);
   forget_inode_(inode);
 }

@@ -10,7 +10,9 @@ namespace rollfs {
 
 // The reply to a write-back waits for its write, which throttles the kernel and makes munmap()
 // durable. An invalidation, however, writes back one page at a time and waits for each reply, so
-// those replies are sent at once and many pages share a commit.
+// those replies are sent at once, and its pages are collected for one commit. Only the first reply
+// is withheld until that commit: munmap() sends no request, but waits for each page of the file
+// that is under write-back.
 class PageWriter {
  public:
   // `forget_inode` lowers a lookup count by one.
@@ -21,11 +23,12 @@ class PageWriter {
   void attach_filesystem(Filesystem& filesystem) { filesystem_ = &filesystem; }
   // Loses the queued pages.
   void detach_filesystem();
+  void set_lease_validity(bool has_lease) { has_lease_ = has_lease; }
 
   // Handles a WRITE with FUSE_WRITE_CACHE, and replies to it now or later. Ignores its data from
   // the file offset `end` on. Needs no lease.
   void queue_write_back(const Request& request, uint64_t end);
-  // Replies to the write-backs of `inode` without waiting for their writes.
+  // Sends the replies for which an invalidation of `inode` must not wait.
   void send_early_replies(KernelInodeId inode);
 
   // Replies to the FLUSH `request` once the queued pages of its file are written or lost.
@@ -41,6 +44,7 @@ class PageWriter {
 
   struct DeferredReply {
     uint64_t request_id = 0;
+    uint64_t offset = 0;
     uint32_t size = 0;
     uint64_t batch = 0;  // The batch that contains the pages of the request.
   };
@@ -57,13 +61,19 @@ class PageWriter {
     uint64_t running_batch = 0;  // Batch numbers increase across all inodes.
     uint64_t last_batch = 0;     // Equals `running_batch` unless `pages` has a batch of its own.
     std::vector<DeferredReply> replies;
+    std::optional<DeferredReply> withheld_reply;  // Waits for all batches.
     std::vector<DeferredClose> closes;
+    bool has_failed = false;
   };
 
   void queue_page(KernelInodeId inode, uint64_t offset, ByteSpan data);
+  [[nodiscard]] bool can_withhold_reply(KernelInodeId inode, const WriteQueue& queue) const;
+  void send_reply(const DeferredReply& reply);
+  void send_withheld_reply(KernelInodeId inode, WriteQueue& queue);
   void send_replies(WriteQueue& queue, uint64_t last_batch);
   void send_close_reply(KernelInodeId inode, const DeferredClose& close);
   void finish_batch(KernelInodeId inode, WriteQueue& queue, uint64_t batch);
+  Task<> collect_pages(KernelInodeId inode, const WriteQueue& queue);
   Task<> write_batches(KernelInodeId inode);
   Task<Result<>> write_pages(KernelInodeId inode, const Pages& pages);
   Task<Result<>> write_run(KernelInodeId inode, uint64_t offset, BufferList pages);
@@ -76,6 +86,7 @@ class PageWriter {
   StoreErrors& errors_;
   std::function<void(KernelInodeId)> forget_inode_;
   Filesystem* filesystem_ = nullptr;
+  bool has_lease_ = true;
 
   std::map<KernelInodeId, WriteQueue> queues_;
   uint64_t last_batch_ = 0;

@@ -116,8 +116,10 @@ Task<> KernelSession::monitor_lease() {
     if (const TimePoint now = loop_.get_time(); now < expiry) {
       co_await sleep_until(std::min(expiry, now + kLeasePollInterval));
     } else {
+      page_writer_.set_lease_validity(false);
       pages_.start_invalidating_all();
       co_await wait_for_lease();
+      page_writer_.set_lease_validity(true);
     }
   }
 }

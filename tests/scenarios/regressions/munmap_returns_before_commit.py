@@ -1,4 +1,4 @@
-"""Shows that munmap returns before the stores of the mapping are durable.
+"""The stores of a mapping are durable when munmap returns.
 
 A job on node 0 maps its output, closes the descriptor and fills the mapping. During an I/O pause of
 1.5 s, node 1 calls stat on the file. The job then calls munmap and exits with status 0. Node 0 is
