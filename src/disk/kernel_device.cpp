@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/snapshot.h"
+#include "disk/command_retry.h"
 #include "disk/device_file.h"
 #include "disk/direct_io.h"
 #include "disk/fencing_support.h"
@@ -14,30 +15,8 @@
 namespace rollfs {
 namespace {
 
-constexpr int kMaxAttemptCount = 10;
-// The delay doubles, so the bounded attempts span 511 ms.
-constexpr Duration kFirstRetryDelay = 1ms;
-constexpr Duration kMaxRetryDelay = 500ms;
+constexpr Duration kConfirmationRetryDelay = 500ms;
 constexpr Duration kLockRetryDelay = 50ms;
-
-// Awaits `start_command()` for as long as the device is unreachable, and a bounded number of times
-// after an I/O error.
-template <typename Function>
-auto retry_command(EventLoop& loop, Function start_command) -> decltype(start_command()) {
-  int io_error_count = 0;
-  for (Duration delay = kFirstRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
-    auto result = co_await start_command();
-    const int code = result ? 0 : result.error().code;
-    if (code == kErrorUnreachable || code == ETIMEDOUT || code == EAGAIN || code == EINTR) {
-      if (delay == kFirstRetryDelay) {
-        log_warning("waiting for the disk: {}", result.error().to_string());
-      }
-    } else if (code != EIO || ++io_error_count == kMaxAttemptCount) {
-      co_return result;
-    }
-    co_await sleep_for(loop, delay);
-  }
-}
 
 struct DeviceParts {
   SharedDescriptor read_descriptor;
@@ -61,8 +40,8 @@ class KernelDevice final : public BlockDevice {
 
   Task<Result<Buffer>> read(uint64_t offset, size_t size) override {
     CO_TRY(check_range(offset, size, kMaxTransferSize));
-    Result<Buffer> result = co_await retry_command(
-        loop_, [&] { return detect_outage(read_once(offset, size), offset); });
+    Result<Buffer> result =
+        co_await retry_command(loop_, [&] { return run_attempt(read_once(offset, size), offset); });
     if (!result) {
       co_return describe_failure(result.error(), "read", offset, size);
     }
@@ -197,25 +176,15 @@ class KernelDevice final : public BlockDevice {
     return gate_.run_read(parts_.io->read(parts_.read_descriptor, offset, size));
   }
 
-  // Linux fails every command with EIO while a device is offline, or a map has no path and does not
-  // queue. A read at the other end of the device tells that from an error of `command` alone.
   template <typename T>
-  Task<Result<T>> detect_outage(Task<Result<T>> command, uint64_t offset) {
+  Task<Result<T>> run_attempt(Task<Result<T>> command, uint64_t offset) {
     Result<T> result = co_await command;
-    if (result || result.error().code != EIO) {
+    if (result) {
       co_return result;
     }
-    const uint64_t size = get_size();
-    if (size == 0) {
-      co_return result;  // It has been deleted, and can return only as another device.
-    }
-    const uint64_t last_offset = (size / parts_.sector_size - 1) * parts_.sector_size;
-    const Result<Buffer> probe =
-        co_await read_once(offset < size / 2 ? last_offset : 0, parts_.sector_size);
-    if (!probe && (probe.error().code == EIO || probe.error().code == kErrorUnreachable)) {
-      co_return make_error(kErrorUnreachable, "the device fails every command");
-    }
-    co_return result;
+    co_return Failure(co_await detect_outage(
+        *this, result.error(), offset,
+        [this](uint64_t probe_offset) { return read_once(probe_offset, parts_.sector_size); }));
   }
 
   Task<Result<>> lock_host() {
@@ -245,7 +214,8 @@ class KernelDevice final : public BlockDevice {
       CO_TRY(co_await lock_host());
     }
     const Result<> result = co_await retry_command(
-        loop_, [&] { return detect_outage(gate_.run_write(start_write), offset); });
+        loop_, [&] { return run_attempt(gate_.run_write(start_write), offset); },
+        CommandRetry::kWriteDuration);
     co_return result ? result : describe_failure(result.error(), operation, offset, size);
   }
 
@@ -261,7 +231,7 @@ class KernelDevice final : public BlockDevice {
       if (result || result.error().code != kErrorUnreachable) {
         co_return result;
       }
-      co_await sleep_for(loop_, kMaxRetryDelay);
+      co_await sleep_for(loop_, kConfirmationRetryDelay);
     }
   }
 

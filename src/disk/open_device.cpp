@@ -4,6 +4,7 @@
 #include "base/scope_exit.h"
 #include "base/stream_detector.h"
 #include "disk/command_channel.h"
+#include "disk/command_retry.h"
 #include "disk/kernel_device.h"
 
 namespace rollfs {
@@ -12,9 +13,6 @@ namespace {
 constexpr uint64_t kMaxSmallTransferSize = 4 * kKiB;
 // The bytes that one thread transfers before the next one is worth its wakeup.
 constexpr uint64_t kLaneStride = kMiB;
-// The delay doubles, so the attempts span 511 ms.
-constexpr int kMaxAttemptCount = 10;
-constexpr Duration kFirstRetryDelay = 1ms;
 
 // Detects that a power loss came between a volatile write and the flush that should cover it.
 class UnflushedWrites {
@@ -197,18 +195,30 @@ class TcpBlockDevice final : public BlockDevice {
     pending_size_ += transfer_size;
     const ScopeExit end_transfer([&] { pending_size_ -= transfer_size; });
     CommandChannel& channel = select_channel(transfer_size);
-    Duration delay = kFirstRetryDelay;
-    for (int attempt = 1;; ++attempt, delay *= 2) {
+    CommandRetry retry(header.opcode == DiskOpcode::kRead ? 0s : CommandRetry::kWriteDuration);
+    while (true) {
       Reply reply = co_await channel.execute_command(header, payload);
       if (!reply.result && channel.is_unsupported()) {
         co_return co_await execute_command(header, std::move(payload));
       }
-      if (reply.result || reply.result.error().code != EIO || attempt == kMaxAttemptCount) {
+      if (reply.result || reply.result.error().code != EIO) {
+        co_return reply;
+      }
+      const std::optional<Duration> delay = retry.record_failure(
+          co_await detect_outage(*this, reply.result.error(), header.argument,
+                                 std::bind_front(&TcpBlockDevice::probe_sector, this)));
+      if (!delay) {
         co_return reply;
       }
       count_probe("disk.retry");
-      co_await sleep_for(loop_, delay);
+      co_await sleep_for(loop_, *delay);
     }
+  }
+
+  Task<Result<Buffer>> probe_sector(uint64_t offset) {
+    Reply reply = co_await small_channel_.execute_command(
+        {.opcode = DiskOpcode::kRead, .argument = offset, .size = get_sector_size()}, {});
+    co_return std::move(reply.result);
   }
 
   // The server recognizes only the latest change of an initiator as reissued, so at most one is

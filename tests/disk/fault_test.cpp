@@ -81,12 +81,29 @@ TEST_F(DiskFaultTest, CommandsWaitWhileTheDiskIsLost) {
   EXPECT_OK(wait_for_result(write));
 }
 
-TEST_F(DiskFaultTest, RetriesTransientErrorsABoundedNumberOfTimes) {
+TEST_F(DiskFaultTest, CommandsWaitWhileEveryCommandFails) {
   ASSERT_OK(run_on_second(control.set_error_rate(1, "first")));
-  EXPECT_EQ(get_error_code(run_on_first(write_filled(*first, 0, 512, 1))), EIO);
+  const PendingCommand write(first_process, write_filled(*first, 0, 512, 1));
+  simulator->run_for(60s);
+  EXPECT_FALSE(write.is_complete());
   EXPECT_OK(run_on_second(second->read(0, 512)));
-  EXPECT_EQ(run_on_second(control.get_statistics()).value().injected_error_count, 10);
+  EXPECT_LT(run_on_second(control.get_statistics()).value().injected_error_count, 400);
 
+  disk.set_error_rate(0, "first");
+  simulator->run_for(510ms);
+  ASSERT_TRUE(write.is_complete());
+  EXPECT_OK(write.get_result());
+}
+
+TEST_F(DiskFaultTest, CommandsSucceedWhileMostAttemptsFail) {
+  disk.set_error_rate(0.9, "first");
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_OK(run_on_first(write_filled(*first, 0, 512, 1)));
+    ASSERT_OK(run_on_first(first->read(0, 512)));
+  }
+}
+
+TEST_F(DiskFaultTest, RetriesTransientErrors) {
   disk.set_error_rate(0.2, "first");
   for (int count = 0; count < 100; ++count) {
     ASSERT_OK(run_on_first(write_filled(*first, 0, 512, 1)));

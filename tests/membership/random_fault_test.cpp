@@ -31,6 +31,7 @@ void inject_fault(TestCluster& cluster, Random& random, size_t node_count) {
     case 5:
       return disk.set_disk_lost(is_active, node.host);
     case 6:
+      node.disk_failure_percent = is_active ? 3 : 0;
       return disk.set_error_rate(is_active ? 0.7 : 0, node.host);
     case 7:
       return disk.inject_power_loss();
@@ -55,6 +56,7 @@ void repair_faults(TestCluster& cluster) {
     cluster.set_isolated(index, false);
     cluster.get_disk().set_disk_lost(false, node.host);
     cluster.get_disk().set_error_rate(0, node.host);
+    node.disk_failure_percent = 0;
   }
   cluster.run_for(50s);  // Longer than a disk pause, and than the timeout of a leave.
   for (const size_t index : cluster.get_all_indexes()) {

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "membership/volume_state.h"
+#include "sim_disk/failing_device.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {
@@ -77,6 +78,8 @@ Task<Result<>> TestCluster::join_incarnation(size_t index) {
   TestIncarnation& incarnation = *node.incarnation;
   incarnation.disk =
       CO_TRY(co_await open_block_device(environment, disk_.get_url(), {.label = node.host}));
+  incarnation.disk = std::make_unique<FailingDevice>(environment, std::move(incarnation.disk),
+                                                     node.disk_failure_percent);
   incarnation.messenger =
       CO_TRY(Messenger::create(environment, superblock_.secret, node.options.address));
   incarnation.membership.emplace(

@@ -39,6 +39,7 @@ struct TestNode {
   std::optional<Result<>> leave_result;
   bool is_leaving = false;
   bool is_fenced = false;
+  uint64_t disk_failure_percent = 0;  // See FailingDevice.
   WaitQueue fenced;
   TaskScope tasks{process.get_environment().loop};
 

@@ -1,9 +1,7 @@
-"""An outage of the whole disk that lasts 1.5 s and fails commands with EIO evicts every writing
-node.
+"""An outage of the whole disk that fails commands with EIO for 1.5 s evicts no node.
 
 Each node appends to its own file and holds an unlinked scratch file open. The calls must wait for
-the disk. Instead they fail, the nodes lose their membership, and the scratch files become unusable.
-The control pauses the disk for the same time.
+the disk. The control pauses the disk for the same time.
 """
 
 import errno

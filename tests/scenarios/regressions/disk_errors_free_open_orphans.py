@@ -1,5 +1,4 @@
-"""Shows that 2 s of I/O errors of the whole disk free the fsynced, unlinked files that running
-nodes have open.
+"""Open, unlinked files survive 2 s of I/O errors of the whole disk.
 
 Each node holds such a file and keeps writing another. No process or link fails. --control pauses
 the disk for 2 s instead.
