@@ -5,7 +5,23 @@
 namespace rollfs {
 namespace {
 
-using FragmentedRemovalTest = SmallVolumeTest;
+class FragmentedRemovalTest : public SmallVolumeTest {
+ protected:
+  // Leaves more single free blocks at the start of node 0's groups than half of a slot table lists.
+  void fragment_free_space() {
+    create_file({.disk = {.size = 2 * kGiB}});
+    SimulatedNode& node = get_node(0);
+    const InodeId removed = require_value(node.create_file("/removed"));
+    for (uint64_t index = 0; index < 40'000; ++index) {
+      ASSERT_OK(node.write_data(removed, index * kBlockSize, "x"));
+      ASSERT_OK(node.write_data(filler_, index * kBlockSize, "x"));
+    }
+    node.close_file(removed);
+    ASSERT_OK(node.unlink_file("/removed"));
+    cluster_->advance_clock(10s);
+  }
+};
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FragmentedRemovalTest, testing::Values(1));
 
 TEST_P(FragmentedRemovalTest, LeavesRoomInTheSlotTableForWrites) {
@@ -35,6 +51,20 @@ TEST_P(FragmentedRemovalTest, LeavesRoomInTheSlotTableForWrites) {
   }
   EXPECT_EQ(probes.get_count("fs.slot_table_congested"), 0);
   EXPECT_GE(get_free_space(0).block_count, free_count + (kFileCount * kExtentCount) - 1);
+}
+
+TEST_P(FragmentedRemovalTest, ScratchDataDoesNotCongestTheSlotTable) {
+  fragment_free_space();
+  SimulatedNode& node = get_node(0);
+  node.get_daemon().set_filesystem_options({.cache_size = 4 * kGiB});
+  const InodeId scratch = require_value(node.create_file("/scratch"));
+  ASSERT_OK(node.unlink_file("/scratch"));
+  const std::string data = generate_data(kMiB, 1);
+  for (int count = 0; count < 160; ++count) {
+    ASSERT_OK(node.append_data(scratch, data));
+  }
+  EXPECT_EQ(probes_.get_count("fs.slot_table_congested"), 0);
+  EXPECT_TRUE(has_content(node.read_data(scratch, 100 * kMiB, kMiB), data));
 }
 
 }  // namespace

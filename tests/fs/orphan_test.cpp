@@ -1,5 +1,6 @@
 // An unlinked file stays usable while any node references it, and is freed afterward.
 #include "fs/filesystem_fixture.h"
+#include "fs/space/grace_period.h"
 
 namespace rollfs {
 namespace {
@@ -24,6 +25,15 @@ class OrphanTest : public SeededFilesystemTest {
     EXPECT_TRUE(has_content(get_node(holder).read_data(file_, 0, kMiB), data_));
     EXPECT_EQ(require_value(get_node(holder).get_attributes(file_)).link_count, 0);
     EXPECT_LT(get_free_space(holder).block_count, empty_space_.block_count);
+  }
+
+  void rejoin_and_expect_file(size_t holder) {
+    cluster_->advance_clock(5s);
+    const uint64_t rejoin_count = get_node(holder).get_status().rejoin_count;
+    get_node(holder).set_paused(false);
+    ASSERT_TRUE(cluster_->wait_until(
+        [&] { return get_node(holder).get_status().rejoin_count > rejoin_count; }, 60s));
+    expect_file_intact(holder);
   }
 
   std::string data_ = generate_data(100'000, 1);
@@ -110,6 +120,7 @@ TEST_P(OrphanTest, FencedHolderGetsAnErrorAfterAnInterruptedReclaim) {
     ASSERT_OK(get_node(0).write_data(file_, (100 + 2 * index) * kBlockSize, "extent"));
   }
   ASSERT_OK(cluster_->fence_node(0));
+  cluster_->advance_clock(GracePeriod::kDuration);
   cluster_->get_disk().set_latency(30ms, 1ms);  // Reading the leaves spans several commits.
   ASSERT_OK(get_node(1).unlink_file("/file"));
   cluster_->advance_clock(300ms);
@@ -236,6 +247,47 @@ TEST_P(OrphanTest, LookupThatRacesWithAnUnlinkFailsOrGetsAUsableFile) {
   }
   EXPECT_GT(opened_count, 0);
   EXPECT_GT(probes_.get_count("fs.lookup_raced_with_unlink"), 0);
+}
+
+TEST_P(OrphanTest, SurvivesARejoinOfItsHolder) {
+  open_file_on({1});
+  ASSERT_OK(get_node(GetParam() % 3).unlink_file("/file"));
+  cluster_->advance_clock(kReclaimTimeout);
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_OK(cluster_->fence_node(1));
+    rejoin_and_expect_file(1);
+  }
+  get_node(1).close_file(file_);
+  EXPECT_TRUE(wait_for_free_space(0, empty_space_));
+}
+
+TEST_P(OrphanTest, SurvivesAnUnlinkDuringTheRejoinOfItsHolder) {
+  open_file_on({1});
+  ASSERT_OK(cluster_->fence_node(1));
+  ASSERT_OK(get_node(0).unlink_file("/file"));
+  rejoin_and_expect_file(1);
+  get_node(1).close_file(file_);
+  EXPECT_TRUE(wait_for_free_space(0, empty_space_));
+}
+
+TEST_P(OrphanTest, SurvivesAColdStartThatPrecedesTheRejoinOfItsHolder) {
+  open_file_on({1}, /*node_count=*/2);
+  ASSERT_OK(get_node(0).unlink_file("/file"));
+  expect_file_intact(1);
+  get_node(1).set_paused(true);
+  get_node(0).kill();
+  ASSERT_OK(get_node(0).start());
+  rejoin_and_expect_file(1);
+  get_node(1).close_file(file_);
+  EXPECT_TRUE(wait_for_free_space(0, empty_space_));
+}
+
+TEST_P(OrphanTest, GracePeriodDoesNotDelayAFileThatNoOtherNodeHasReferenced) {
+  open_file_on({});
+  kill_node(1);
+  ASSERT_OK(get_node(0).unlink_file("/file"));
+  cluster_->advance_clock(1s);
+  EXPECT_EQ(get_free_space(0), empty_space_);
 }
 
 }  // namespace

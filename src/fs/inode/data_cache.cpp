@@ -49,8 +49,8 @@ FileCache::Run FileCache::find_first(uint64_t begin, uint64_t end) {
                                     std::min(end, segment.get_end()) - first_block)};
 }
 
-FileCache::Run FileCache::find_first_dirty(uint64_t begin) const {
-  for (auto position = segments_.lower_bound(begin); position != segments_.end(); ++position) {
+FileCache::Run FileCache::find_first_dirty(uint64_t begin) {
+  for (auto position = find_overlap(begin); position != segments_.end(); ++position) {
     if (position->second.is_dirty) {
       return {position->first, position->second.data};
     }

@@ -81,7 +81,8 @@ class FileCache {
 
   // Returns the first cached blocks of the range, and marks them as recently used.
   Run find_first(uint64_t begin, uint64_t end);
-  [[nodiscard]] Run find_first_dirty(uint64_t begin) const;
+  // Returns the whole first dirty run that ends after `begin`.
+  Run find_first_dirty(uint64_t begin);
 
   [[nodiscard]] uint64_t get_dirty_block_count() const { return dirty_block_count_; }
   // False if `size` more dirty bytes would crowd out other files or the clean data.

@@ -21,6 +21,11 @@ Task<Result<>> load_for_write(Inode& inode, uint64_t begin, uint64_t end) {
   return inode.extents.load(begin - std::min<uint64_t>(begin, 1), end);
 }
 
+// Dirty data keeps its blocks in the pool, where each fragment takes an entry of the slot table.
+bool can_cache_data(const Inode& inode, SpaceManager& space, uint64_t size) {
+  return inode.data.can_add_dirty(size) && !space.get_blocks().has_fragmented_reservations();
+}
+
 uint64_t count_unreserved_holes(const Inode& inode, const BlockLayout& layout) {
   return layout.hole_count -
          (inode.hole_reservation ? inode.hole_reservation->count_reserved(layout) : 0);
@@ -70,7 +75,7 @@ bool FileData::try_append_in_cache(const LockedInode& inode, uint64_t offset, By
                                 !inode->hole_reservation && inode->xattrs.is_empty();
   if (!is_only_in_cache || offset != fields.size || offset % kBlockSize != 0 || options.is_store ||
       size == 0 || size > Filesystem::kMaxTransferSize || offset > kMaxFileSize - size ||
-      !inode->data.can_add_dirty(size) || inode.guard.get_watchers()) {
+      !can_cache_data(*inode, space_, size) || inode.guard.get_watchers()) {
     return false;
   }
   std::optional<Reservation> reservation =
@@ -101,7 +106,7 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
                                     SpacePriority priority,
                                     std::optional<InPlaceOverwrite>* overwrite) {
   const uint64_t end_block = first_block + (data.size() / kBlockSize);
-  bool stays_in_cache = is_private(inode) && inode.data.can_add_dirty(data.size());
+  bool stays_in_cache = is_private(inode) && can_cache_data(inode, space_, data.size());
   if (is_private(inode) && inode.has_durable_link) {
     count_probe("fs.unlink_committed_for_write");
     CO_TRY(co_await volume_.log.commit());
@@ -137,7 +142,8 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
   }
   Reservation reservation = CO_TRY(std::move(result));
   reservation.merge(take_reserved_holes(inode, layout));
-  if (stays_in_cache) {
+  // Other writes can have added fragments during the waits.
+  if (stays_in_cache && !space_.get_blocks().has_fragmented_reservations()) {
     insert_dirty_blocks(inode, first_block, std::move(data), std::move(reservation));
   } else {
     stage_blocks(inode, first_block, std::move(data), reservation);
@@ -210,6 +216,7 @@ Task<Result<>> FileData::fill_unwritten_extents(Inode& inode, uint64_t begin, ui
     for (uint64_t block = extent.key; block < extent_end; block += kChunkBlockCount) {
       count_probe("fs.unwritten_extent_filled");
       const uint64_t count = std::min(kChunkBlockCount, extent_end - block);
+      CO_TRY(co_await load_for_write(inode, block, block + count));
       Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kRemoval));
       stage_blocks(inode, block, Buffer::copy_from({}, count * kBlockSize), reservation);
       inode.extents.merge_nodes(block, block + count);

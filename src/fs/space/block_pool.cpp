@@ -6,6 +6,8 @@
 namespace rollfs {
 namespace {
 constexpr size_t kMaxWithdrawnRanges = 256;
+// Bounds the bitmap sectors of a batch, for which the refills of the pools wait.
+constexpr uint64_t kMaxWithdrawnBlockCount = 16 * kGiB / kBlockSize;
 }  // namespace
 
 void Reservation::shrink_to(uint64_t count) {
@@ -74,6 +76,9 @@ OwnedRange BlockPool::unindex_range(BlockNumber first) {
 // Prefers the goal, then the smallest range that suffices, then the largest range.
 BlockNumber BlockPool::choose_range(uint64_t count, BlockNumber goal) const {
   CHECK(!ranges_.empty());
+  if (has_fragmented_reservations()) {
+    return ranges_by_count_.begin()->second;  // Leaves the large ranges to cover the reservations.
+  }
   if (ranges_.contains(goal)) {
     return goal;
   }
@@ -156,7 +161,8 @@ void BlockPool::add(OwnedRange range) {
 std::vector<OwnedRange> BlockPool::withdraw(uint64_t keep_count, size_t max_fragment_count) {
   std::vector<OwnedRange> withdrawn;
   uint64_t available_count = get_available_count();
-  while (available_count > 0 && withdrawn.size() < kMaxWithdrawnRanges) {
+  const uint64_t min_count = available_count - std::min(available_count, kMaxWithdrawnBlockCount);
+  while (available_count > min_count && withdrawn.size() < kMaxWithdrawnRanges) {
     const bool is_fragmented = ranges_.size() > max_fragment_count;
     if (!is_fragmented && available_count <= keep_count) {
       break;

@@ -57,8 +57,14 @@ class BlockPool {
   // Returns the number of freed blocks that become available at the next checkpoint, or earlier.
   [[nodiscard]] uint64_t get_quarantined_count() const { return quarantined_count_; }
   [[nodiscard]] size_t get_fragment_count() const { return ranges_.size(); }
-  // Includes the quarantined ranges.
-  [[nodiscard]] size_t get_table_entry_count() const { return ranges_.size() + quarantine_.size(); }
+  // Returns how many entries of the slot table a checkpoint and withdraw() remove at least.
+  [[nodiscard]] size_t get_returnable_entry_count() const {
+    return ranges_.size() - get_reserved_entry_count() + quarantine_.size();
+  }
+  // True if further lasting reservations could congest the slot table.
+  [[nodiscard]] bool has_fragmented_reservations() const {
+    return get_reserved_entry_count() > kMaxReservedEntryCount;
+  }
 
   // The caller has either checked get_available_count(), or holds a larger reservation that it
   // destroys before it next suspends.
@@ -90,6 +96,12 @@ class BlockPool {
     uint64_t sequence = 0;  // Of the transaction that freed it.
   };
 
+  static constexpr size_t kMaxReservedEntryCount = 2048;
+
+  // An upper bound of the ranges that must stay in the pool to cover the reservations.
+  [[nodiscard]] size_t get_reserved_entry_count() const {
+    return std::min<size_t>(ranges_.size(), reserved_count_);
+  }
   static SlotEntry make_entry(BlockNumber first, uint64_t count);
   void index_range(const OwnedRange& range);
   OwnedRange unindex_range(BlockNumber first);

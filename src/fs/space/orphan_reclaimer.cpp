@@ -9,6 +9,8 @@ namespace rollfs {
 namespace {
 
 constexpr uint64_t kMaxBacklogCount = 1024;
+// Bounds the memory and the table entries of the files that are removed during a grace period.
+constexpr size_t kMaxDeferredCount = 8192;
 constexpr Duration kIdleReferenceDelay = 200ms;
 constexpr Duration kRetryInterval = 1s;
 
@@ -185,10 +187,10 @@ Task<> OrphanReclaimer::reclaim_with_retries(PendingOrphan pending, TablePositio
   const InodeId id = pending.id;
   ListedOrphan orphan{pending};
   pending_orphans_.push_back(orphan);
-  Result<> result = co_await reclaim(id, position, backlog);
+  Result<> result = co_await reclaim(pending, position, backlog);
   while (is_transient_failure(result)) {
     co_await sleep_for(volume_.get_loop(), kRetryInterval);
-    result = co_await reclaim(id, position, backlog);
+    result = co_await reclaim(pending, position, backlog);
   }
   if (result) {
     --orphan_count_;
@@ -197,10 +199,37 @@ Task<> OrphanReclaimer::reclaim_with_retries(PendingOrphan pending, TablePositio
   }
 }
 
-Task<Result<>> OrphanReclaimer::reclaim(InodeId id, TablePosition position, Backlog& backlog) {
-  // The grant proves that no node references the inode, and none can while the guard exists.
-  const LockGuard open_guard = CO_TRY(co_await volume_.lock(
-      LockType::kOpen, id.number, LockMode::kExclusive, LockQueueing::kYielding));
+Task<Result<LockGuard>> OrphanReclaimer::lock_unreferenced(PendingOrphan orphan, bool is_adopted) {
+  const LockName name = make_lock_name(LockType::kOpen, orphan.id.number);
+  GracePeriod& grace_period = space_.get_grace_period();
+  LockGuard guard = volume_.locks.acquire_if_cached(name, LockMode::kProtectedRead);
+  while (true) {
+    // No other node has referenced the inode since its creation, or since the previous iteration.
+    const bool was_exclusive = guard && guard.get_granted_mode() == LockMode::kExclusive;
+    guard = {};
+    // The grant proves that no member references the inode, and none can while the guard exists.
+    guard =
+        CO_TRY(co_await volume_.locks.acquire(name, LockMode::kExclusive, LockQueueing::kYielding));
+    const TimePoint now = volume_.get_loop().get_time();
+    if (was_exclusive || now >= grace_period.get_end_time(is_adopted) ||
+        (deferred_count_ >= kMaxDeferredCount && !is_adopted &&
+         orphan.start_time >= grace_period.get_start_time())) {
+      co_return guard;
+    }
+    ++deferred_count_;
+    const ScopeExit end_deferral([this] { --deferred_count_; });
+    guard = {};
+    guard = volume_.locks.acquire_if_cached(name, LockMode::kProtectedRead);
+    // Only a holder of the space lock learns that another node has run out of space.
+    CO_TRY(co_await space_.wait_for_admission(SpacePriority::kReclaim));
+    co_await grace_period.wait_until(grace_period.get_end_time(is_adopted));
+  }
+}
+
+Task<Result<>> OrphanReclaimer::reclaim(PendingOrphan orphan, TablePosition position,
+                                        Backlog& backlog) {
+  const LockGuard open_guard =
+      CO_TRY(co_await lock_unreferenced(orphan, /*is_adopted=*/&backlog == &adopted_backlog_));
   ++backlog.count;
   const ScopeExit finish([&] {
     --backlog.count;
@@ -213,7 +242,7 @@ Task<Result<>> OrphanReclaimer::reclaim(InodeId id, TablePosition position, Back
     const Semaphore::Permit poll_permit = co_await backlog.poll_permits.acquire_permit();
     co_await sleep_for(volume_.get_loop(), 0s);  // Lets the reactor poll for requests.
   }
-  co_return co_await free_inode(id, position);
+  co_return co_await free_inode(orphan.id, position);
 }
 
 Task<Result<>> OrphanReclaimer::free_inode(InodeId id, TablePosition position) {
@@ -291,6 +320,7 @@ Task<> OrphanReclaimer::stop(Duration timeout) {
   size_t task_count = tasks_.get_task_count();
   for (Duration idle_time{}; task_count > 0 && (idle_time < timeout ||
                                                 own_backlog_.count + adopted_backlog_.count > 0);) {
+    space_.get_grace_period().end_now();  // No member may remain to free the orphans.
     co_await sleep_for(volume_.get_loop(), kPollInterval);
     const size_t previous_count = std::exchange(task_count, tasks_.get_task_count());
     const bool restarts_timeout =
@@ -306,6 +336,11 @@ void OrphanReclaimer::save_state(SnapshotWriter& writer) const {
     ids.insert(id);
   }
   writer.write(ids);
+}
+
+void OrphanReclaimer::restore_state(SnapshotReader& reader) {
+  reader.read_into(restored_temporary_files_);
+  space_.get_grace_period().end_now();  // Otherwise each upgrade would start another one.
 }
 
 }  // namespace rollfs

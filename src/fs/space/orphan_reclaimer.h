@@ -42,7 +42,7 @@ class OrphanReclaimer {
 
   // The slot table does not tell the temporary files from the other orphans.
   void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader) { reader.read_into(restored_temporary_files_); }
+  void restore_state(SnapshotReader& reader);
 
  private:
   static constexpr size_t kMaxActiveCount = 128;
@@ -75,7 +75,9 @@ class OrphanReclaimer {
   Task<> reclaim_unless_linked(InodeId id, TablePosition position);
   void start_reclaim(InodeId id, TablePosition position, Backlog& backlog);
   Task<> reclaim_with_retries(PendingOrphan pending, TablePosition position, Backlog& backlog);
-  Task<Result<>> reclaim(InodeId id, TablePosition position, Backlog& backlog);
+  // Returns an EX guard of the open lock, once no failed node can restore a reference either.
+  Task<Result<LockGuard>> lock_unreferenced(PendingOrphan orphan, bool is_adopted);
+  Task<Result<>> reclaim(PendingOrphan orphan, TablePosition position, Backlog& backlog);
   Task<Result<>> free_inode(InodeId id, TablePosition position);
   Task<> resume_truncation(InodeId id, TablePosition position);
   Task<> run_idle_reference_scan();
@@ -88,6 +90,7 @@ class OrphanReclaimer {
   FileData& files_;
   DirectoryCache& directories_;
   uint64_t orphan_count_ = 0;
+  size_t deferred_count_ = 0;  // The orphans that wait for the end of a grace period.
   Backlog own_backlog_;
   Backlog adopted_backlog_;  // Separate, so that the orphans of a dead node delay no creation.
   WaitQueue backlog_shrunk_;

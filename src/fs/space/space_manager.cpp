@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "base/scope_exit.h"
 #include "runtime/cancellation.h"
 #include "runtime/combinators.h"
 #include "runtime/continuation.h"
@@ -15,6 +16,7 @@ namespace {
 constexpr uint64_t kMaxBatchesPerPool = 4;
 constexpr size_t kMaxFragmentCount = 1024;
 constexpr size_t kMaxFreedRangeCount = 4 * kMaxFragmentCount;
+constexpr size_t kMaxWaitingReservationCount = 4;
 
 // What an overwrite needs besides its data: the extent nodes of two steps, and room for a removal.
 constexpr uint64_t kOverwriteMetadataCount = 3 * SpaceManager::kMetadataBlockCount;
@@ -25,6 +27,12 @@ constexpr Duration kBorrowTimeout = 30s;
 constexpr Duration kBorrowRetryInterval = 50ms;
 constexpr Duration kFullHintDuration = 1s;
 constexpr Duration kUsageCheckInterval = 10s;
+// Orphans that nobody holds are freed within this time, also during a recovery.
+constexpr Duration kMaxCongestionDuration = 60s;
+// For this long after a grace period or an adoption, other nodes may still be freeing its space.
+constexpr Duration kReclaimDuration = 2s;
+constexpr Duration kAdoptionTimeout = 10s;
+constexpr Duration kRecoveryRetryInterval = 200ms;
 
 // How full the slot table may be, in eighths, and how long an operation waits for that. Creation
 // stops first, so that files can still be unlinked, and unlinking before the reclaim that makes
@@ -38,8 +46,11 @@ TableLimit get_table_limit(SpacePriority priority) {
   if (priority == SpacePriority::kGrowth) {
     return {4, 5s};
   }
-  // Orphans that nobody holds are freed within this time, also during a recovery.
-  return {priority == SpacePriority::kReclaim ? 6U : 5U, 60s};
+  return {priority == SpacePriority::kReclaim ? 6U : 5U, kMaxCongestionDuration};
+}
+
+size_t get_max_entry_count(const SlotTable& table, SpacePriority priority) {
+  return table.get_capacity() * get_table_limit(priority).eighths / 8;
 }
 
 uint64_t get_headroom(SpacePriority priority) {
@@ -51,6 +62,7 @@ size_t to_index(UnitKind kind) { return static_cast<size_t>(kind); }
 struct UsedUnits {
   int64_t block_count = 0;
   int64_t record_count = 0;
+  bool has_unadopted_slot = false;
 };
 
 Task<Result<UsedUnits>> read_used_units(const Volume& volume, const SlotTable& table) {
@@ -64,6 +76,8 @@ Task<Result<UsedUnits>> read_used_units(const Volume& volume, const SlotTable& t
     }
     used.block_count += header.used_block_count + static_cast<int64_t>(header.cached_block_count);
     used.record_count += header.used_record_count;
+    used.has_unadopted_slot |=
+        header.entry_count > 0 && volume.view->find_member_in_slot(slot) == nullptr;
   }
   co_return used;
 }
@@ -110,6 +124,12 @@ Task<Result<>> SpaceManager::stop() {
   co_return co_await return_all();
 }
 
+void SpaceManager::handle_conflict(LockName /*name*/, LockMode requested_mode) {
+  if (requested_mode == LockMode::kExclusive) {
+    grace_period_.end_now();
+  }
+}
+
 // A node that finds no free unit takes the space lock in EX, which empties every other pool.
 Task<Result<>> SpaceManager::prepare_downconversion(LockName /*name*/, LockMode /*granted_mode*/,
                                                     LockMode target_mode, LockValue& /*value*/) {
@@ -145,11 +165,25 @@ std::optional<Reservation> SpaceManager::try_reserve(uint64_t data_block_count,
 }
 
 Task<Result<Reservation>> SpaceManager::wait_and_reserve(uint64_t count, SpacePriority priority) {
-  if (needs_refill(count, priority)) {
-    const LockGuard space_guard =
-        CO_TRY(co_await refill(UnitKind::kBlock, count + get_headroom(priority), priority));
+  while (true) {
+    if (needs_refill(count, priority)) {
+      const LockGuard space_guard =
+          CO_TRY(co_await refill(UnitKind::kBlock, count + get_headroom(priority), priority));
+    }
+    // The fragments of many waiting reservations would fill the slot table. A few keep theirs, so
+    // that a return of the pool cannot starve all of them.
+    if (!blocks_.has_fragmented_reservations() ||
+        waiting_reservation_count_ < kMaxWaitingReservationCount) {
+      break;
+    }
+    CO_TRY(co_await wait_for_admission(priority));
+    if (!needs_refill(count, priority)) {
+      break;
+    }
   }
   Reservation reservation = blocks_.reserve(count);
+  ++waiting_reservation_count_;
+  const ScopeExit end_wait([this] { --waiting_reservation_count_; });
   CO_TRY(co_await wait_for_admission(priority));
   record_demand(UnitKind::kBlock, priority == SpacePriority::kGrowth);
   co_return reservation;
@@ -212,17 +246,25 @@ Task<Result<bool>> SpaceManager::is_reserve_low() {
 }
 
 Task<Result<>> SpaceManager::limit_fragments(bool is_repeated) {
-  if (!is_repeated && blocks_.get_table_entry_count() <= kMaxFreedRangeCount) {
+  if (!is_repeated && blocks_.get_returnable_entry_count() <= kMaxFreedRangeCount) {
     co_return {};
   }
-  const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
-  if (blocks_.get_table_entry_count() <= kMaxFreedRangeCount) {
-    co_return {};
+  const Mutex::Guard removal_guard = co_await removal_mutex_.lock();
+  for (size_t max_count = kMaxFreedRangeCount;; max_count = kMaxFragmentCount / 2) {
+    const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
+    if (blocks_.get_returnable_entry_count() <= max_count) {
+      co_return {};
+    }
+    const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
+    if (max_count == kMaxFreedRangeCount) {
+      CO_TRY(co_await volume_.log.checkpoint());  // Ends the quarantine.
+    }
+    const bool has_returned = CO_TRY(
+        co_await return_blocks(block_batch_size_ * kMaxBatchesPerPool, kMaxFragmentCount / 2));
+    if (!has_returned) {
+      co_return {};
+    }
   }
-  const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
-  CO_TRY(co_await volume_.log.checkpoint());  // Ends the quarantine.
-  co_return co_await return_surplus(block_batch_size_ * kMaxBatchesPerPool, SIZE_MAX,
-                                    kMaxFragmentCount / 2);
 }
 
 void SpaceManager::adopt_blocks(OwnedRange range) {
@@ -310,6 +352,40 @@ Task<Result<>> SpaceManager::return_reserve() {
 // space lock.
 Task<Result<LockGuard>> SpaceManager::refill(UnitKind kind, uint64_t count,
                                              SpacePriority priority) {
+  std::optional<TimePoint> deadline;
+  while (true) {
+    Result<LockGuard> guard = co_await try_refill(kind, count, priority);
+    if (guard || guard.error().code != ENOSPC) {
+      co_return guard;
+    }
+    if (!co_await wait_for_recovered_space(deadline)) {
+      co_return guard;
+    }
+  }
+}
+
+// The pool of a failed node is usable only after its adoption, and the space of orphans only after
+// the grace period.
+Task<bool> SpaceManager::wait_for_recovered_space(std::optional<TimePoint>& deadline) {
+  grace_period_.end_now();
+  const TimePoint end_time = grace_period_.get_end_time(/*is_adopted=*/true);
+  deadline = deadline.value_or(end_time + kReclaimDuration);
+  const TimePoint now = volume_.get_loop().get_time();
+  if (now < end_time + kAdoptionTimeout) {
+    const Result<UsedUnits> used = co_await read_used_units(volume_, table_);
+    if (used && used->has_unadopted_slot) {
+      deadline = now + kReclaimDuration;
+    }
+  }
+  if (now >= *deadline) {
+    co_return false;
+  }
+  co_await sleep_for(volume_.get_loop(), kRecoveryRetryInterval);
+  co_return true;
+}
+
+Task<Result<LockGuard>> SpaceManager::try_refill(UnitKind kind, uint64_t count,
+                                                 SpacePriority priority) {
   const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
   if (must_return_reserve(priority)) {
     CO_TRY(co_await return_reserve());
@@ -404,18 +480,16 @@ Task<Result<int64_t>> SpaceManager::read_free_block_count() {
       used.value_or(UsedUnits()).block_count;
 }
 
-Task<Result<>> SpaceManager::return_surplus(uint64_t keep_block_count, size_t keep_record_count,
-                                            size_t max_fragment_count) {
-  while (true) {
-    CO_TRY(co_await volume_.log.wait_for_capacity());
-    std::vector<OwnedRange> ranges = blocks_.withdraw(keep_block_count, max_fragment_count);
-    if (ranges.empty()) {
-      break;
-    }
-    CO_TRY(co_await groups_.release(UnitKind::kBlock, ranges));
-  }
+Task<Result<bool>> SpaceManager::return_blocks(uint64_t keep_count, size_t max_fragment_count) {
+  CO_TRY(co_await volume_.log.wait_for_capacity());
+  const std::vector<OwnedRange> ranges = blocks_.withdraw(keep_count, max_fragment_count);
+  CO_TRY(co_await groups_.release(UnitKind::kBlock, ranges));
+  co_return !ranges.empty();
+}
+
+Task<Result<>> SpaceManager::return_records(size_t keep_count) {
   // The next owner of a record continues from the version at home.
-  std::vector<OwnedRange> records = records_.withdraw(keep_record_count);
+  std::vector<OwnedRange> records = records_.withdraw(keep_count);
   std::vector<uint64_t> offsets;
   offsets.reserve(records.size());
   for (const OwnedRange& record : records) {
@@ -435,21 +509,28 @@ Task<Result<>> SpaceManager::return_all() {
   if (blocks_.get_quarantined_count() > 0) {
     CO_TRY(co_await volume_.log.checkpoint());
   }
-  CO_TRY(co_await return_surplus(0, 0, 0));
+  for (bool has_returned = true; has_returned;) {
+    has_returned = CO_TRY(co_await return_blocks(0, 0));
+  }
+  CO_TRY(co_await return_records(0));
   // Other nodes find free units through the group headers at home.
   co_return co_await volume_.log.checkpoint();
 }
 
 bool SpaceManager::is_table_congested(SpacePriority priority) const {
-  return table_.get_header().entry_count >
-         table_.get_capacity() * get_table_limit(priority).eighths / 8;
+  return table_.get_header().entry_count > get_max_entry_count(table_, priority);
 }
 
 Task<Result<>> SpaceManager::wait_for_table_capacity(SpacePriority priority) {
   count_probe("fs.slot_table_congested");
-  const TimePoint deadline = volume_.get_loop().get_time() + get_table_limit(priority).timeout;
+  const TimePoint start_time = volume_.get_loop().get_time();
   while (is_table_congested(priority)) {
-    if (volume_.get_loop().get_time() > deadline) {
+    // A congestion that a return of the pool will end is no reason for ENOSPC.
+    const bool is_transient =
+        table_.get_header().entry_count <=
+        get_max_entry_count(table_, priority) + blocks_.get_returnable_entry_count();
+    if (volume_.get_loop().get_time() - start_time >
+        (is_transient ? kMaxCongestionDuration : get_table_limit(priority).timeout)) {
       co_return make_error(ENOSPC, "the table of slot {} is full: {} unlinked files are still open",
                            volume_.slot, table_.get_header().entry_count);
     }
@@ -485,9 +566,9 @@ Task<Result<>> SpaceManager::balance_pools() {
     co_return co_await return_all();
   }
   if (has_surplus()) {
-    CO_TRY(co_await return_surplus(block_batch_size_ * kMaxBatchesPerPool / 2,
-                                   record_batch_size_ * kMaxBatchesPerPool / 2,
-                                   kMaxFragmentCount / 2));
+    CO_TRY(
+        co_await return_blocks(block_batch_size_ * kMaxBatchesPerPool / 2, kMaxFragmentCount / 2));
+    CO_TRY(co_await return_records(record_batch_size_ * kMaxBatchesPerPool / 2));
   }
   for (const UnitKind kind : {UnitKind::kBlock, UnitKind::kRecord}) {
     if (is_low(kind)) {
@@ -559,14 +640,19 @@ Task<Result<SpaceUsage>> SpaceManager::get_usage() {
 
 Task<Result<>> SpaceManager::check_free_space(uint64_t block_count) {
   SpaceUsage usage = CO_TRY(co_await get_usage());
-  if (usage.free_blocks / 2 < block_count) {
-    // The usage lags in both directions, until the recall makes every node publish it.
-    const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
-    const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kExclusive));
-    usage = CO_TRY(co_await get_usage());
-  }
-  if (usage.free_blocks < block_count) {
-    co_return make_error(ENOSPC);
+  for (std::optional<TimePoint> deadline; usage.free_blocks / 2 < block_count;) {
+    {
+      // The usage lags in both directions, until the recall makes every node publish it.
+      const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
+      const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kExclusive));
+      usage = CO_TRY(co_await get_usage());
+    }
+    if (usage.free_blocks >= block_count) {
+      break;
+    }
+    if (!co_await wait_for_recovered_space(deadline)) {
+      co_return make_error(ENOSPC);
+    }
   }
   co_return {};
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fs/space/block_pool.h"
+#include "fs/space/grace_period.h"
 #include "fs/space/group_allocator.h"
 #include "fs/space/record_pool.h"
 
@@ -58,6 +59,8 @@ class SpaceManager : private LockHooks {
 
   BlockPool& get_blocks() { return blocks_; }
   RecordPool& get_records() { return records_; }
+  // A recall of the pools ends it, so that the orphans give up their space too.
+  GracePeriod& get_grace_period() { return grace_period_; }
 
   // Call it when the last scratch file has been freed. The periodic commit and publication run
   // now if they are nearly due, since they would otherwise write the next such file to the disk.
@@ -78,6 +81,7 @@ class SpaceManager : private LockHooks {
   static constexpr Duration kPublishInterval = 100ms;
   static constexpr Duration kMaxIdleAdvance = 25ms;
 
+  void handle_conflict(LockName name, LockMode requested_mode) override;
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
   Task<Result<LockGuard>> lock_space(LockMode mode);
@@ -92,12 +96,17 @@ class SpaceManager : private LockHooks {
   [[nodiscard]] bool must_return_reserve(SpacePriority priority) const;
   Task<Result<>> return_reserve();
   Task<Result<LockGuard>> refill(UnitKind kind, uint64_t count, SpacePriority priority);
+  Task<Result<LockGuard>> try_refill(UnitKind kind, uint64_t count, SpacePriority priority);
+  // Follows an attempt that found too little space, and returns whether to repeat it. The first
+  // call sets `deadline`.
+  Task<bool> wait_for_recovered_space(std::optional<TimePoint>& deadline);
   Task<Result<bool>> claim_until_available(UnitKind kind, uint64_t count, bool may_use_reserve);
   Task<Result<uint64_t>> claim_blocks(uint64_t count, bool may_use_reserve);
   Task<Result<int64_t>> read_free_block_count();
 
-  Task<Result<>> return_surplus(uint64_t keep_block_count, size_t keep_record_count,
-                                size_t max_fragment_count);
+  // Returns one batch to the groups. Yields false if there was no surplus.
+  Task<Result<bool>> return_blocks(uint64_t keep_count, size_t max_fragment_count);
+  Task<Result<>> return_records(size_t keep_count);
   Task<Result<>> return_all();
   [[nodiscard]] bool is_table_congested(SpacePriority priority) const;
   Task<Result<>> wait_for_table_capacity(SpacePriority priority);
@@ -115,6 +124,7 @@ class SpaceManager : private LockHooks {
   GroupAllocator groups_;
   BlockPool blocks_;
   RecordPool records_;
+  GracePeriod grace_period_{volume_.get_loop()};
   uint64_t block_batch_size_;
   uint64_t record_batch_size_;
   std::array<bool, 2> is_in_demand_{};  // By UnitKind: the pool was used since its last refill.
@@ -123,6 +133,8 @@ class SpaceManager : private LockHooks {
   bool holds_group_reserve_ = false;  // The pool may contain blocks that kGrowth must not use.
   TimePoint full_hint_expiry_ = TimePoint::min();
   TimePoint next_usage_check_ = TimePoint::min();  // Until then the volume is far from full.
+  size_t waiting_reservation_count_ = 0;           // Of operations that wait for their admission.
+  Mutex removal_mutex_;  // Lets one removal at a time queue for `refill_mutex_`.
   Mutex refill_mutex_;
   WaitQueue maintenance_wakeup_;
   TimePoint publication_time_;

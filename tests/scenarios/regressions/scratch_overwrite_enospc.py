@@ -1,4 +1,4 @@
-"""On a full volume, an overwrite inside the data of an unlinked open file fails with ENOSPC.
+"""On a full volume, an overwrite inside the data of an unlinked open file succeeds.
 
 A scratch file (create, unlink, write 1 MiB) is open while another node fills the volume. A pwrite
 of 4 KiB into the middle of its existing data must succeed (SPC-3, ORP-1). The control omits the

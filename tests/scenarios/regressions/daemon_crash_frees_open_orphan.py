@@ -1,5 +1,4 @@
-"""Shows that a daemon crash frees an fsynced, unlinked file that a running process of that node has
-open.
+"""An fsynced, unlinked file that a process has open survives a crash of the daemon.
 
 The mount, the supervisor and the process survive, and the node rejoins within 5 s. --control omits
 the crash.

@@ -1,5 +1,4 @@
-"""After a node removes 16 TiB from a volume of 200 TiB, its creates and writes stall for many
-seconds.
+"""The removal of 16 TiB from a volume of 200 TiB does not stall the creates of its node.
 
 The file is preallocated, which only shortens the set-up. After its removal, the same node creates
 small files, and none may take more than 5 s (SPC-6). The control does not remove the file.

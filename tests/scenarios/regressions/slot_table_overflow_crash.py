@@ -1,26 +1,29 @@
-"""Writes to scratch files fail with ENOSPC on an almost empty volume after a fragmented file is
-removed.
+"""The daemon survives many concurrent scratch writes on fragmented free space.
 
 Two files grow in alternating appends of 4 KiB, and one is removed, which leaves free single blocks.
-With the default options, 32 threads then write 8 MiB each to an unlinked open file. All must
-succeed: over 90 GiB are free (SPC-1, SPC-6, ORP-1). The control does not remove the file.
+With the default options, 400 threads then write 2 MiB each to an unlinked open file. The daemon
+must survive (B3, ORP-1). The control does not remove the file.
 """
 
 import contextlib
 import errno
+import mmap
 import os
 import sys
+import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from threading import Barrier
 from typing import BinaryIO
 
-from fault_cluster import KIB, MIB, Cluster, exit_with_verdict, run_rollfs
+from fault_cluster import KIB, MIB, Cluster, exit_with_verdict, read_file, run_rollfs
 
 IS_CONTROL = "--control" in sys.argv
-APPEND_COUNT = 60_000
-WRITER_COUNT = 32
-SCRATCH_SIZE_MIB = 8
+APPEND_COUNT = 80_000
+WRITER_COUNT = 400
+SCRATCH_SIZE_MIB = 2
+ALIGNED_BUFFER = mmap.mmap(-1, MIB)
 
 
 def write_interleaved_files(cluster: Cluster) -> None:
@@ -36,10 +39,11 @@ def write_interleaved_files(cluster: Cluster) -> None:
     run_rollfs("tune", cluster.get_path(0), "-o", "nowriteback")
 
 
-def write_scratch_file(file: BinaryIO) -> str:
+def write_scratch_file(file: BinaryIO, barrier: Barrier) -> str:
+    barrier.wait()
     try:
         for _ in range(SCRATCH_SIZE_MIB):
-            file.write(b"s" * MIB)
+            file.write(ALIGNED_BUFFER)
         return "ok"
     except OSError as error:
         return errno.errorcode[error.errno]
@@ -50,22 +54,25 @@ def run_test() -> int:
         write_interleaved_files(cluster)
         if not IS_CONTROL:
             os.unlink(cluster.get_path(0, "removed"))
-        time.sleep(10)
+        time.sleep(8)
         files = [
             stack.enter_context(open(cluster.get_path(0, f"scratch{index}"), "w+b", buffering=0))
             for index in range(WRITER_COUNT)
         ]
         for file in files:
             os.unlink(file.name)
+        barrier = threading.Barrier(WRITER_COUNT)
         with ThreadPoolExecutor(WRITER_COUNT) as executor:
-            results = dict(Counter(executor.map(write_scratch_file, files)))
-        usage = os.statvfs(cluster.get_path(0))
-    expected = {"ok": WRITER_COUNT}
+            results = dict(
+                Counter(executor.map(lambda file: write_scratch_file(file, barrier), files))
+            )
+        log = read_file(f"{cluster.directory}/logs/node-0.log").decode()
+    print(*(line for line in log.splitlines() if " error: " in line), sep="\n")
+    crash_count = log.count("has crashed")
     print(
-        f"with {usage.f_bavail * usage.f_frsize >> 30} GiB free: expected {expected}, "
-        f"actual {results}"
+        f"expected 0 crashes of the daemon, actual {crash_count}; results of the writers: {results}"
     )
-    return 0 if results == expected else 1
+    return 1 if crash_count else 0
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""On a full volume with a low reserve, a write to preallocated blocks aborts the daemon in a CHECK.
+"""On a full volume with a low reserve, writes to preallocated blocks succeed.
 
 Node 0 preallocates many ranges of one file, fills the volume, and uses FALLOC_FL_ZERO_RANGE on
 other files until that gives ENOSPC. Node 1 then writes to the preallocated ranges, from the last to

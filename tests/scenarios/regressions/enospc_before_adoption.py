@@ -1,5 +1,4 @@
-"""After a node is killed, writes on healthy nodes fail with ENOSPC although statfs shows free
-space.
+"""After a node is killed, writes on healthy nodes can use the free space of its pool.
 
 Node 1 removes a file of 8 MiB from a full volume, and is killed 3 s later. Three other nodes then
 write 64 KiB each. The writes may stall, but must not fail (STALL-3, SPC-1). The control omits the
