@@ -9,6 +9,8 @@ class PowerLossTest : public LogTest {
  protected:
   static constexpr size_t kSectorCount = 24;
   static constexpr size_t kWriterCount = 6;
+  // The first blocks of each round have a previous content with the checksum of the new one.
+  static constexpr size_t kRecycledBlockCount = 256;
 
   PowerLossTest() : LogTest(GetParam() % 2 == 0 ? 4096 : 512) {}
 
@@ -67,6 +69,9 @@ TEST_P(PowerLossTest, ReplayYieldsAPrefixWithEveryAcknowledgedOperation) {
   for (size_t round = 0; round < 40; ++round) {
     const uint64_t first_operation = started_count_ + 1;
     round_salt_ = round << 32;
+    for (size_t index = first_operation; index < first_operation + kRecycledBlockCount; ++index) {
+      disk_.write_image(get_block_number(index) * kBlockSize, make_block(0).get_span());
+    }
     ASSERT_OK(open_log());
     run_writers(Duration(generate_below(40'000'000)));
     crash_node();
