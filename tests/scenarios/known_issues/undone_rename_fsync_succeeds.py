@@ -1,0 +1,53 @@
+"""Shows that fsync of a file succeeds after an eviction has undone its rename or its unlink.
+
+A node with `-o writeback` loses its disk, renames one open file and unlinks a second, is evicted
+and rejoins. --control calls fsync on the directory instead of the file.
+"""
+
+import errno
+import os
+import sys
+import time
+
+from fault_cluster import ControlledCluster, exit_with_verdict, run_rollfs, write_file
+
+NAMES = ("renamed", "unlinked")
+
+
+def try_fsync(descriptor: int) -> bool:
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        return False
+    return True
+
+
+def main() -> int:
+    with ControlledCluster(3, arguments=("-o", "writeback")) as cluster:
+        statuses = cluster.wait_until_healthy()
+        node = next(index for index in (1, 2) if not statuses[index]["is_coordinator"])
+        root, descriptors = cluster.get_path(node), {}
+        for name in NAMES:
+            write_file(f"{root}/{name}", b"frame")
+            path = root if "--control" in sys.argv else f"{root}/{name}"
+            descriptors[name] = os.open(path, os.O_RDONLY)
+        time.sleep(1.5)
+        cluster.control_node(node, "disconnect-disk")
+        os.rename(f"{root}/renamed", f"{root}/published")
+        os.unlink(f"{root}/unlinked")
+        arguments = ("node", "evict", cluster.get_path(0), statuses[node]["name"])
+        cluster.controller.apply(run_rollfs, arguments)
+        undone_names = sorted(set(os.listdir(cluster.get_path(0))) & set(NAMES))
+        cluster.control_node(node, "reconnect-disk")
+        cluster.wait_until_healthy()
+        unreported_names = [name for name in undone_names if try_fsync(descriptors[name])]
+        for descriptor in descriptors.values():
+            os.close(descriptor)
+    print(f"undone changes whose fsync succeeded: expected=[] actual={unreported_names}")
+    return int(bool(unreported_names))
+
+
+if __name__ == "__main__":
+    exit_with_verdict(main)
