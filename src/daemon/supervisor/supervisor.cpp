@@ -15,6 +15,7 @@
 #include "daemon/supervisor/restart_policy.h"
 #include "daemon/upgrade/handover_protocol.h"
 #include "fuse/process/process_watcher.h"
+#include "fuse/process/thread_status.h"
 #include "fuse/recovery/recovery_memory.h"
 #include "runtime/system_clock.h"
 
@@ -196,6 +197,9 @@ class Supervisor {
 
   // Returns only with an error.
   Result<> execute_daemon_binary() {
+    if (!is_own_pid_namespace_mounted()) {
+      return make_error(ESRCH, "/proc belongs to another PID namespace");
+    }
     const std::string executable = fmt::format("/proc/{}/exe", daemon_.process_id);
     std::error_code error;
     const std::string path = std::filesystem::read_symlink(executable, error);

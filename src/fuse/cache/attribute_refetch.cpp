@@ -9,20 +9,12 @@
 
 #include "base/file_descriptor.h"
 #include "fuse/process/internal_call.h"
+#include "fuse/process/process_files.h"
 #include "fuse/process/process_scan.h"
 #include "node/mount_table.h"
 
 namespace rollfs {
 namespace {
-
-// A `struct file_handle` as fuse_encode_fh() fills it.
-struct FuseFileHandle {
-  uint32_t size = 3 * sizeof(uint32_t);
-  int32_t type = 0x81;  // FILEID_INO64_GEN
-  uint32_t inode_high = 0;
-  uint32_t inode_low = 0;
-  uint32_t generation = 0;
-};
 
 // Reading the mount table costs more than a refetch, so each thread tries its last result first.
 std::optional<std::filesystem::path> find_mountpoint(dev_t device_number) {

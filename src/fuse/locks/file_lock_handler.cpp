@@ -167,8 +167,11 @@ void FileLockHandler::start_request(const Request& request) {
 void FileLockHandler::interrupt_request(uint64_t request_id) {
   for (LockCall& call : calls_) {
     if (call.header.unique == request_id && call.header.opcode == FUSE_SETLKW) {
-      // EINTR would promise that nothing has changed.
-      fail_call(call, call.has_changed_locks ? EIO : EINTR);
+      call.is_interrupted = true;
+      call.answered.notify_all();
+      if (!call.has_changed_locks) {  // EINTR promises that nothing has changed.
+        fail_call(call, EINTR);
+      }
       return;
     }
   }
@@ -200,9 +203,11 @@ Task<> FileLockHandler::supervise_call(fuse_in_header header, fuse_lk_in input) 
     call.execution.spawn_inline(execute_call(call));
   }
   while (!call.is_answered) {
-    co_await call.answered.wait_until(
-        header.opcode == FUSE_SETLKW ? TimePoint::max() : loop_.get_time() + kTimeoutCheckInterval);
-    if (!call.is_answered && scheduler_.has_timed_out(arrival_time)) {
+    const bool is_blocking = header.opcode == FUSE_SETLKW;
+    co_await call.answered.wait_until(is_blocking && !call.is_interrupted
+                                          ? TimePoint::max()
+                                          : loop_.get_time() + kTimeoutCheckInterval);
+    if (!call.is_answered && !is_blocking && scheduler_.has_timed_out(arrival_time)) {
       count_probe("fuse.lock_request_expired");
       fail_call(call, EIO);
     } else if (!call.is_answered && has_fatal_signal(static_cast<pid_t>(header.pid))) {
@@ -212,6 +217,9 @@ Task<> FileLockHandler::supervise_call(fuse_in_header header, fuse_lk_in input) 
 }
 
 Task<> FileLockHandler::execute_call(LockCall& call) {
+  if (call.input.lk.type != F_UNLCK) {
+    co_await scheduler_.wait_for_lease();
+  }
   const Result<std::optional<FileLock>> result = co_await perform_operation(call);
   co_await scheduler_.wait_for_lease();
   if (!result) {

@@ -71,8 +71,9 @@ class FileLockHandler {
     fuse_lk_in input{};
     TaskScope execution;  // Empty while no manager is attached.
     bool has_changed_locks = false;
+    bool is_interrupted = false;
     bool is_answered = false;
-    WaitQueue answered;
+    WaitQueue answered;  // Also notified by an interrupt.
   };
 
   Task<> supervise_call(fuse_in_header header, fuse_lk_in input);

@@ -9,10 +9,15 @@
 #include "fuse/process/process_files.h"
 #include "fuse/process/process_scan.h"
 #include "fuse/process/process_status.h"
+#include "fuse/protocol/file_handle.h"
 #include "runtime/worker_call.h"
 
 namespace rollfs {
 namespace {
+
+constexpr SnapshotSection kSuspectSection{"fuse.lost_lock_suspects"};
+
+bool has_exited(pid_t process_id) { return ::kill(process_id, 0) != 0 && errno == ESRCH; }
 
 bool can_change_volume(const Request& request) {
   switch (request.header.opcode) {
@@ -45,14 +50,44 @@ void LostLockBarrier::record_loss(KernelInodeId inode, uint64_t file_handle) {
 }
 
 Result<> LostLockBarrier::record_close(const Request& request) {
-  if (!descriptions_.contains({request.header.nodeid, request.get_argument<fuse_flush_in>().fh})) {
+  const KernelInodeId inode = request.header.nodeid;
+  if (!has_lost_lock(inode)) {
     return {};
   }
+  const uint64_t file_handle = request.get_argument<fuse_flush_in>().fh;
+  const bool is_lost = descriptions_.contains({inode, file_handle});
   remove_exited_processes();
   if (const auto ids = read_process_ids(static_cast<pid_t>(request.header.pid))) {
-    set_verdict(ids->process_id, Verdict::kBarred);
+    if (is_lost) {
+      set_verdict(ids->process_id, Verdict::kBarred);
+    }
+    classify_children(ids->process_id, decode_file_handle(file_handle).loss_count !=
+                                           table_.get_inode(inode).loss_count);
   }
-  return make_error(EIO);
+  return is_lost ? make_error(EIO) : Result<>();
+}
+
+// A process that exits closes its descriptors before its children get another parent.
+void LostLockBarrier::classify_children(pid_t process_id, bool has_old_descriptor) {
+  if (!suspects_) {
+    return;
+  }
+  for (const pid_t child_id : list_child_processes(process_id)) {
+    if (has_old_descriptor) {
+      suspects_->insert(child_id);
+    } else if (has_inherited_new_descriptor(child_id)) {
+      set_verdict(child_id, Verdict::kReopened);
+    }
+  }
+}
+
+void LostLockBarrier::update_suspects() {
+  if (suspects_) {
+    std::erase_if(*suspects_, has_exited);
+  } else {
+    const std::vector<pid_t> process_ids = list_processes();
+    suspects_.emplace(process_ids.begin(), process_ids.end());
+  }
 }
 
 void LostLockBarrier::record_release(KernelInodeId inode, uint64_t file_handle) {
@@ -114,6 +149,29 @@ std::set<RecordNumber> LostLockBarrier::list_lock_files() const {
   return numbers;
 }
 
+// A mapping keeps a description, and so its lock, after the last close().
+Task<std::optional<bool>> LostLockBarrier::uses_lock_file(pid_t thread_id) {
+  std::set<InodeId> files;
+  std::set<RecordNumber> allocated_numbers;  // /proc shows no generation for a mapping.
+  for (const auto& [inode, file_handle] : descriptions_) {
+    const InodeId id = table_.get_inode(inode).id;
+    files.insert(id);
+    if (table_.find_inode(id) == inode) {
+      allocated_numbers.insert(id.number);
+    }
+  }
+  return call_on_worker(workers_, [=, device = device_number_]() -> std::optional<bool> {
+    if (const std::optional<bool> is_open = has_open_file(thread_id, device, files);
+        is_open != false) {
+      return is_open;
+    }
+    return std::ranges::any_of(list_file_mappings(fmt::format("/proc/{}", thread_id), device),
+                               [&](const FileMapping& mapping) {
+                                 return allocated_numbers.contains(mapping.inode_number);
+                               });
+  });
+}
+
 // A caller that /proc does not show is barred for as long as a lost description is open.
 Task<LostLockBarrier::Verdict> LostLockBarrier::classify_caller(pid_t thread_id,
                                                                 bool is_reopening) {
@@ -122,18 +180,19 @@ Task<LostLockBarrier::Verdict> LostLockBarrier::classify_caller(pid_t thread_id,
   if (!ids) {
     co_return descriptions_.empty() ? Verdict::kAdmitted : Verdict::kBarred;
   }
+  if (!descriptions_.empty() && (is_reopening || !suspects_)) {
+    update_suspects();
+  }
   if (!verdicts_.contains(ids->process_id)) {
     if (descriptions_.empty()) {
       co_return Verdict::kAdmitted;
     }
-    const std::set<RecordNumber> numbers = list_lock_files();
-    const std::optional<bool> has_file = co_await call_on_worker(
-        workers_,
-        [=, device = device_number_] { return has_open_file(thread_id, device, numbers); });
+    const std::optional<bool> has_file = co_await uses_lock_file(thread_id);
     if (!has_file) {
       co_return Verdict::kBarred;
     }
-    const bool is_barred = *has_file && !has_inherited_new_descriptor(ids->parent_id);
+    const bool is_barred = *has_file && !has_inherited_new_descriptor(ids->process_id);
+    is_reopening |= *has_file;
     if (!verdicts_.contains(ids->process_id)) {  // Else another of its threads came first.
       set_verdict(ids->process_id, is_barred ? Verdict::kBarred : Verdict::kAdmitted);
     }
@@ -148,12 +207,15 @@ Task<LostLockBarrier::Verdict> LostLockBarrier::classify_caller(pid_t thread_id,
   co_return found->second;
 }
 
-// The nearest ancestor with a verdict decides.
-bool LostLockBarrier::has_inherited_new_descriptor(pid_t parent_id) const {
-  for (std::optional<ProcessIds> ids = read_process_ids(parent_id); ids;
+// The nearest of the process and its ancestors that has a verdict or is a suspect decides.
+bool LostLockBarrier::has_inherited_new_descriptor(pid_t process_id) const {
+  for (std::optional<ProcessIds> ids = read_process_ids(process_id); ids;
        ids = read_process_ids(ids->parent_id)) {
     if (const auto found = verdicts_.find(ids->process_id); found != verdicts_.end()) {
       return found->second == Verdict::kReopened;
+    }
+    if (!suspects_ || suspects_->contains(ids->process_id)) {
+      return false;
     }
   }
   return false;
@@ -182,6 +244,7 @@ void LostLockBarrier::remove_exited_processes() {
 
 void LostLockBarrier::remove_admitted_processes() {
   faulted_files_.clear();
+  suspects_.reset();
   std::erase_if(verdicts_, [](const auto& entry) { return entry.second != Verdict::kBarred; });
 }
 
@@ -193,6 +256,9 @@ bool LostLockBarrier::has_lost_lock(KernelInodeId inode) const {
 void LostLockBarrier::save_state(SnapshotWriter& writer) const {
   writer.write(descriptions_, verdicts_);
   processes_.save_state(writer);
+  if (suspects_) {
+    writer.write_section(kSuspectSection, [&] { writer.write(suspects_); });
+  }
 }
 
 Result<> LostLockBarrier::restore_state(SnapshotReader& reader) {
@@ -200,6 +266,7 @@ Result<> LostLockBarrier::restore_state(SnapshotReader& reader) {
   for (const auto& [inode, file_handle] : descriptions_) {
     reader.require(inode < table_.get_id_limit(), "the inode of a lost file lock is unknown");
   }
+  reader.read_section(kSuspectSection, [&] { reader.read_into(suspects_); });
   return processes_.restore_state(reader);
 }
 
@@ -220,8 +287,7 @@ void LostLockBarrier::recover_state() {
     descriptions_.emplace(entry.inode, entry.key);
   }
   for (const RecordedEntry& entry : record.list_entries(EntryKind::kBarredProcess)) {
-    if (const auto process_id = static_cast<pid_t>(entry.key);
-        ::kill(process_id, 0) == 0 || errno != ESRCH) {
+    if (const auto process_id = static_cast<pid_t>(entry.key); !has_exited(process_id)) {
       set_verdict(process_id, Verdict::kBarred);
     } else {
       record.erase_entry(EntryKind::kBarredProcess, 0, entry.key);

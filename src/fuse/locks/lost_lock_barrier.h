@@ -14,7 +14,8 @@ namespace rollfs {
 enum class LostLockVerdict : uint8_t {
   kBarred,
   kAdmitted,
-  // Admitted, and has since opened the file, so the descriptors that it passes on are new.
+  // Admitted, and has since opened or inherited the file, so the descriptors that it passes on are
+  // new.
   kReopened,
 };
 template <>
@@ -22,7 +23,7 @@ inline constexpr auto kLastEnumerator<LostLockVerdict> = LostLockVerdict::kReope
 
 // Such a process believes that it excludes others, whatever file it writes. A process is barred for
 // the rest of its life if it has closed a description whose lock was lost, or if it had that file
-// open at its first change or open() after the loss.
+// open at its first change or open() after the loss, unless it inherited a new descriptor.
 class LostLockBarrier {
  public:
   LostLockBarrier(dev_t device_number, InodeTable& table, WorkerThreads& workers,
@@ -53,8 +54,12 @@ class LostLockBarrier {
 
   Task<> signal_mapping_processes(KernelInodeId inode);
   [[nodiscard]] std::set<RecordNumber> list_lock_files() const;
+  // Yields nothing if the daemon may not trace the thread.
+  Task<std::optional<bool>> uses_lock_file(pid_t thread_id);
   Task<Verdict> classify_caller(pid_t thread_id, bool is_reopening);
-  [[nodiscard]] bool has_inherited_new_descriptor(pid_t parent_id) const;
+  [[nodiscard]] bool has_inherited_new_descriptor(pid_t process_id) const;
+  void classify_children(pid_t process_id, bool has_old_descriptor);
+  void update_suspects();
   void set_verdict(pid_t process_id, Verdict verdict);
   void remove_exited_processes();
   void remove_admitted_processes();
@@ -67,6 +72,10 @@ class LostLockBarrier {
   // The inode and file handle of each open description whose lock was lost.
   std::set<std::pair<KernelInodeId, uint64_t>> descriptions_;
   std::map<pid_t, Verdict> verdicts_;
+  // The processes whose descriptors of a lock file count as old, whatever their ancestors have
+  // opened: those from before the first classification since the loss, and the children of one that
+  // has closed an old descriptor. Has no value until that classification.
+  std::optional<std::set<pid_t>> suspects_;
   // The files before whose first page since the last loss all holders were classified.
   std::set<RecordNumber> faulted_files_;
 };

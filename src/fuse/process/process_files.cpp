@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
@@ -11,9 +12,30 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/file_descriptor.h"
 #include "base/log.h"
 
 namespace rollfs {
+
+std::vector<std::filesystem::path> list_proc_directory(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  return paths;
+}
+
+std::optional<uint32_t> read_fuse_generation(const std::filesystem::path& path) {
+  FuseFileHandle handle;
+  int mount_id = 0;
+  if (::name_to_handle_at(AT_FDCWD, path.c_str(), reinterpret_cast<file_handle*>(&handle),
+                          &mount_id, AT_SYMLINK_FOLLOW) != 0) {
+    return std::nullopt;
+  }
+  return handle.generation;
+}
 
 CachedStatus get_cached_status(const std::filesystem::path& path) {
   struct statx status{};
@@ -50,11 +72,13 @@ void signal_if_mapped(pid_t process_id, dev_t device, RecordNumber inode_number)
   const auto is_writable = [&](const FileMapping& mapping) {
     return mapping.inode_number == inode_number && mapping.is_shared_and_writable;
   };
-  if (process_id != ::getpid() &&
-      std::ranges::any_of(list_file_mappings(fmt::format("/proc/{}", process_id), device),
-                          is_writable)) {
+  const std::string directory = fmt::format("/proc/{}", process_id);
+  const FileDescriptor process(::open(directory.c_str(), O_DIRECTORY | O_CLOEXEC));
+  std::error_code error;
+  if (!std::filesystem::equivalent(directory, "/proc/self", error) &&
+      std::ranges::any_of(list_file_mappings(directory, device), is_writable)) {
     log_warning("sending SIGBUS to process {}, which maps inode {}", process_id, inode_number);
-    ::kill(process_id, SIGBUS);
+    ::syscall(SYS_pidfd_send_signal, process.get(), SIGBUS, nullptr, 0);
   }
 }
 

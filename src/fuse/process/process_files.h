@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,20 @@ struct FileMapping {
   std::string path;
 };
 
+// A `struct file_handle` as fuse_encode_fh() fills it.
+struct FuseFileHandle {
+  uint32_t size = 3 * sizeof(uint32_t);
+  int32_t type = 0x81;  // FILEID_INO64_GEN
+  uint32_t inode_high = 0;
+  uint32_t inode_low = 0;
+  uint32_t generation = 0;
+};
+
+// A process can exit at any time, which ends the listing.
+std::vector<std::filesystem::path> list_proc_directory(const std::filesystem::path& directory);
+
+// Follows the link `path` to a file of a FUSE mount. Returns nothing on failure.
+std::optional<uint32_t> read_fuse_generation(const std::filesystem::path& path);
 // Returns zeros on failure.
 CachedStatus get_cached_status(const std::filesystem::path& path);
 
@@ -36,6 +51,7 @@ CachedStatus get_cached_status(const std::filesystem::path& path);
 std::vector<FileMapping> list_file_mappings(const std::filesystem::path& process_directory,
                                             dev_t device);
 // Sends SIGBUS to the process if it has a writable shared mapping of the file. Waits likewise.
+// `process_id` is in the PID namespace of /proc.
 void signal_if_mapped(pid_t process_id, dev_t device, RecordNumber inode_number);
 
 }  // namespace rollfs

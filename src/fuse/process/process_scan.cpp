@@ -11,31 +11,21 @@
 
 #include "base/parse.h"
 #include "fuse/process/process_files.h"
+#include "fuse/process/process_status.h"
 
 namespace rollfs {
 namespace {
 
 using Path = std::filesystem::path;
 
-// A process can exit at any time, which ends the listing.
-std::vector<Path> list_directory(const Path& directory) {
-  std::vector<Path> paths;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
-       entry.increment(error)) {
-    paths.push_back(entry->path());
-  }
-  return paths;
-}
-
 // A thread can have a descriptor table of its own. kcmp(2) returns 0 if it has not.
 std::vector<Path> list_file_links(const Path& directory, pid_t process_id) {
   std::vector<Path> links = {directory / "cwd", directory / "exe"};
-  for (const Path& task : list_directory(directory / "task")) {
+  for (const Path& task : list_proc_directory(directory / "task")) {
     const pid_t thread_id = parse_integer<pid_t>(task.filename().native()).value_or(0);
     if (thread_id == process_id ||
         ::syscall(SYS_kcmp, process_id, thread_id, KCMP_FILES, 0, 0) > 0) {
-      std::ranges::move(list_directory(task / "fd"), std::back_inserter(links));
+      std::ranges::move(list_proc_directory(task / "fd"), std::back_inserter(links));
     }
   }
   return links;
@@ -67,14 +57,11 @@ std::vector<ProcessFileUse> find_file_uses(dev_t device,
                                            const std::set<RecordNumber>& inode_numbers) {
   constexpr std::string_view kDeletedSuffix = " (deleted)";
   std::vector<ProcessFileUse> uses;
-  for (const Path& directory : list_directory("/proc")) {
-    const std::optional<pid_t> process_id = parse_integer<pid_t>(directory.filename().native());
-    if (!process_id) {
-      continue;
-    }
-    for (auto& [number, use] : scan_process(directory, *process_id, device, inode_numbers)) {
+  for (const pid_t process_id : list_processes()) {
+    const Path directory = Path("/proc") / std::to_string(process_id);
+    for (auto& [number, use] : scan_process(directory, process_id, device, inode_numbers)) {
       use.inode_number = number;
-      use.process_id = *process_id;
+      use.process_id = process_id;
       std::getline(std::ifstream(directory / "comm"), use.command);
       if (use.path.ends_with(kDeletedSuffix)) {
         use.path.resize(use.path.size() - kDeletedSuffix.size());

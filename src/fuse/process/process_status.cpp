@@ -1,11 +1,27 @@
 #include "fuse/process/process_status.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <fstream>
+#include <iterator>
+
+#include "base/parse.h"
 #include "fuse/process/process_files.h"
 #include "fuse/process/thread_status.h"
 
 namespace rollfs {
+namespace {
+
+bool is_path_descriptor(pid_t thread_id, const std::string& descriptor) {
+  uint32_t flags = 0;
+  find_status_field(read_thread_file(thread_id, "fdinfo/" + descriptor), "flags") >> std::oct >>
+      flags;
+  return (flags & O_PATH) != 0;
+}
+
+}  // namespace
 
 std::optional<ProcessIds> read_process_ids(pid_t thread_id) {
   const std::string status = read_thread_status(thread_id);
@@ -17,13 +33,36 @@ std::optional<ProcessIds> read_process_ids(pid_t thread_id) {
   return std::nullopt;
 }
 
-std::optional<bool> has_open_file(pid_t thread_id, dev_t device,
-                                  const std::set<RecordNumber>& inode_numbers) {
+std::vector<pid_t> list_processes() {
+  std::vector<pid_t> process_ids;
+  for (const std::filesystem::path& directory : list_proc_directory("/proc")) {
+    if (const std::optional<pid_t> id = parse_integer<pid_t>(directory.filename().native())) {
+      process_ids.push_back(*id);
+    }
+  }
+  return process_ids;
+}
+
+std::vector<pid_t> list_child_processes(pid_t process_id) {
+  std::vector<pid_t> child_ids;
+  for (const auto& thread : list_proc_directory(fmt::format("/proc/{}/task", process_id))) {
+    std::ifstream children(thread / "children");
+    child_ids.insert(child_ids.end(), std::istream_iterator<pid_t>(children), {});
+  }
+  return child_ids;
+}
+
+std::optional<bool> has_open_file(pid_t thread_id, dev_t device, const std::set<InodeId>& files) {
   std::error_code error;
   for (std::filesystem::directory_iterator link(fmt::format("/proc/{}/fd", thread_id), error), end;
        !error && link != end; link.increment(error)) {
     const CachedStatus status = get_cached_status(link->path());
-    if (status.device == device && inode_numbers.contains(status.inode_number)) {
+    const auto is_target = [&](InodeId file) {
+      return file.number == status.inode_number &&
+             read_fuse_generation(link->path()).value_or(file.generation) == file.generation;
+    };
+    if (status.device == device && std::ranges::any_of(files, is_target) &&
+        !is_path_descriptor(thread_id, link->path().filename())) {
       return true;
     }
   }

@@ -5,6 +5,7 @@
 
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "format/file_types.h"
 
@@ -18,10 +19,12 @@ struct ProcessIds {
 // Returns nothing if the thread is not visible. Takes no lock that a blocked caller can hold.
 std::optional<ProcessIds> read_process_ids(pid_t thread_id);
 
-// True if the thread has a descriptor of one of `inode_numbers` on `device`. Returns nothing if the
-// caller may not trace it. Can release the last reference to a file of this mount, so the event
-// loop must not call it.
-std::optional<bool> has_open_file(pid_t thread_id, dev_t device,
-                                  const std::set<RecordNumber>& inode_numbers);
+std::vector<pid_t> list_processes();
+std::vector<pid_t> list_child_processes(pid_t process_id);
+
+// True if the thread has a descriptor without O_PATH of one of `files` on `device`. Returns nothing
+// if the caller may not trace it. Can release the last reference to a file of this mount, so the
+// event loop must not call it.
+std::optional<bool> has_open_file(pid_t thread_id, dev_t device, const std::set<InodeId>& files);
 
 }  // namespace rollfs

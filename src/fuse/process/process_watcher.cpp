@@ -7,7 +7,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <fstream>
+#include "fuse/process/thread_status.h"
 
 namespace rollfs {
 namespace {
@@ -41,7 +41,7 @@ Task<bool> is_setting_process_lock(EventLoop& loop, pid_t thread_id) {
     std::string call_number;
     uint64_t descriptor = 0;
     uint64_t command = 0;
-    std::ifstream(fmt::format("/proc/{}/syscall", thread_id)) >> call_number >> std::hex >>
+    std::istringstream(read_thread_file(thread_id, "syscall")) >> call_number >> std::hex >>
         descriptor >> command;
     if (call_number != "running") {
       co_return call_number == std::to_string(SYS_fcntl) &&
