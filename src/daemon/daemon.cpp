@@ -56,6 +56,21 @@ std::optional<Duration> get_request_timeout(const MountOptions& options) {
   return options.is_hard ? std::nullopt : SessionOptions().request_timeout;
 }
 
+// The socket is named after a path, at which another mount namespace can have another volume.
+Task<Result<nlohmann::json>> run_command_on_device(dev_t device_number,
+                                                   const ControlHandler& handler,
+                                                   ControlRequest request) {
+  if (const auto argument = request.message.find(kDeviceNumberArgument);
+      argument != request.message.end() && *argument != device_number) {
+    return Result<nlohmann::json>(make_error(
+        kWrongMountError,
+        "the path has device number {}, but the daemon that was mounted at it serves device {}; "
+        "use the original mountpoint of the volume",
+        argument->dump(), device_number));
+  }
+  return handler(std::move(request));
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
@@ -89,7 +104,7 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
                     .restart = restart},
                    *daemon->session_);
   daemon->inspection_.emplace(*daemon->reactor_, *daemon->node_, *daemon->session_,
-                              context.mountpoint);
+                              context.device_number);
   daemon->freezer_.emplace(
       environment.loop, *daemon->node_, *daemon->session_, *daemon->inspection_,
       options.is_snapshot ? ChangePolicy::kFail : ChangePolicy::kStart, daemon->is_upgrading_);
@@ -131,6 +146,9 @@ Result<> Daemon::create_control_server(FileDescriptor listener) {
   ControlHandler& handle_status = commands.at(std::string(kStatusCommand));
   handle_status = std::bind_front(&Daemon::report_status, this, handle_status);
   inspection_->add_commands(commands);
+  for (auto& [name, handler] : commands) {
+    handler = std::bind_front(run_command_on_device, device_number_, handler);
+  }
   control_server_ = TRY(ControlServer::create(*reactor_, std::move(listener), std::move(commands)));
   return {};
 }

@@ -5,7 +5,6 @@
 #include "fuse/cache/inode_paths.h"
 #include "node/control_protocol.h"
 #include "node/lock_queries.h"
-#include "node/mount_table.h"
 
 namespace rollfs {
 namespace {
@@ -34,12 +33,12 @@ Result<std::vector<T>> get_item_list(const Json& query, const std::string& name)
 }  // namespace
 
 InspectionService::InspectionService(Reactor& reactor, Node& node, FuseSession& session,
-                                     const std::filesystem::path& mountpoint)
+                                     dev_t device_number)
     : reactor_(reactor),
       loop_(reactor.get_environment().loop),
       node_(node),
       session_(session),
-      device_number_(get_device_number(mountpoint)) {
+      device_number_(device_number) {
   node_.set_inspection_handler(std::bind_front(&InspectionService::answer_peer, this));
 }
 

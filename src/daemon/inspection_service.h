@@ -18,8 +18,7 @@ class InspectionService {
 
   // `mountpoint` must be mounted. `reactor` must exist until the process ends, because a scan of
   // /proc is never waited for.
-  InspectionService(Reactor& reactor, Node& node, FuseSession& session,
-                    const std::filesystem::path& mountpoint);
+  InspectionService(Reactor& reactor, Node& node, FuseSession& session, dev_t device_number);
   InspectionService(const InspectionService&) = delete;
   InspectionService& operator=(const InspectionService&) = delete;
   ~InspectionService();

@@ -117,11 +117,27 @@ Result<Json> exchange_messages(const std::filesystem::path& mountpoint, const Js
   }
 }
 
+bool is_wrong_mount(const Result<Json>& result) {
+  return !result && result.error().code == kWrongMountError;
+}
+
 }  // namespace
 
 Result<Json> call_daemon(const std::filesystem::path& mountpoint, const Json& request,
                          Duration timeout) {
-  Result<Json> result = exchange_messages(mountpoint, request, timeout);
+  Json message = request;
+  if (const dev_t device_number = get_device_number(mountpoint);
+      message.is_object() && list_rollfs_devices().contains(device_number)) {
+    message[kDeviceNumberArgument] = device_number;
+  }
+  Result<Json> result = exchange_messages(mountpoint, message, timeout);
+  if (is_wrong_mount(result)) {
+    for (const std::filesystem::path& path : list_mountpoints_of(mountpoint)) {
+      if (is_wrong_mount(result)) {
+        result = exchange_messages(path, message, timeout);
+      }
+    }
+  }
   if (!result) {
     return add_context(result.error(), mountpoint.string());
   }

@@ -17,6 +17,9 @@ inline constexpr size_t kMaxControlMessageSize = 4 * kMiB;
 inline constexpr std::string_view kStatusCommand = "status";
 // A flag of the status request.
 inline constexpr std::string_view kOmitViewArgument = "omit_view";
+// Optional in any request: the device of the client's path. Another mount's daemon refuses it.
+inline constexpr std::string_view kDeviceNumberArgument = "device_number";
+inline constexpr int kWrongMountError = EXDEV;
 inline constexpr std::string_view kFilterPeersCommand = "filter_peers";
 // How the error for a command that the daemon lacks starts, in every release.
 inline constexpr std::string_view kUnknownCommandMessage = "unknown control command";

@@ -1,11 +1,15 @@
 #include "daemon/upgrade/successor.h"
 
+#include <sys/sysmacros.h>
+
+#include <fstream>
 #include <future>
 
 #include "base/heap.h"
 #include "base/log.h"
 #include "base/system_log.h"
 #include "daemon/daemon.h"
+#include "fuse/process/thread_status.h"
 #include "node/handover_format.h"
 #include "runtime/combinators.h"
 
@@ -28,10 +32,25 @@ constexpr size_t kMemoryPerLock = 280;
 // Covers the rest of the state, and the first requests.
 constexpr size_t kMinMemorySize = 16 * kMiB;
 
+// After an unmount, bind mounts can keep the connection in use. Linux 6.16 and later name it.
+Result<dev_t> find_mount_device(int fuse_descriptor, const std::filesystem::path& mountpoint) {
+  std::ostringstream description;
+  description << std::ifstream(fmt::format("/proc/self/fdinfo/{}", fuse_descriptor)).rdbuf();
+  if (uint32_t minor_number = 0;
+      find_status_field(description.str(), "fuse_connection") >> minor_number) {
+    return makedev(0, minor_number);
+  }
+  const dev_t device_number = get_device_number(mountpoint);
+  if (!list_rollfs_devices().contains(device_number)) {
+    return make_error(ENODEV, "the volume is no longer mounted at {}; bind it there first",
+                      mountpoint.string());
+  }
+  return device_number;
+}
+
 // A page fault in the executable would wait for the daemon itself.
-Result<> check_executable_location(const std::filesystem::path& mountpoint) {
-  const dev_t device_number = get_device_number("/proc/self/exe");
-  if (device_number != 0 && device_number == get_device_number(mountpoint)) {
+Result<> check_executable_location(dev_t device_number, const std::filesystem::path& mountpoint) {
+  if (get_device_number("/proc/self/exe") == device_number) {
     return make_error(EDEADLK, "the binary is stored in {}, which it is to serve",
                       mountpoint.string());
   }
@@ -84,16 +103,17 @@ class Successor {
     device_ = reader.read_descriptor();
     FileDescriptor memory_file = reader.read_descriptor();
     TRY(reader.check_complete());
-    TRY(check_executable_location(description_.mountpoint));
+    const dev_t device_number = TRY(find_mount_device(device_.get(), description_.mountpoint));
+    TRY(check_executable_location(device_number, description_.mountpoint));
     TRY(check_inherited_protocol(description_.protocol));
     if (description_.is_logging_to_syslog) {
       send_log_to_syslog();
     }
     shared_state_ = TRY(SharedState::map_file(std::move(memory_file)));
-    context_.emplace(DaemonContext{
-        FuseChannel(device_.get(), shared_state_->get_node_ids()), description_.mountpoint,
-        *shared_state_, SharedState::get_descriptor(shared_state_), description_.supervisor_id,
-        get_device_number(description_.mountpoint)});
+    context_.emplace(DaemonContext{FuseChannel(device_.get(), shared_state_->get_node_ids()),
+                                   description_.mountpoint, *shared_state_,
+                                   SharedState::get_descriptor(shared_state_),
+                                   description_.supervisor_id, device_number});
     daemon_ = TRY(Daemon::create(*context_, description_.configuration));
     return {};
   }
