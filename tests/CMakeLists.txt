@@ -60,4 +60,4 @@ target_compile_definitions(mount_test PRIVATE ROLLFS_WIRE_RECORDER="$<TARGET_FIL
 add_previous_release(mount_test 1.1.1)
 add_library(late_worker MODULE mount/late_worker/main.cpp)
 target_compile_definitions(mount_test PRIVATE ROLLFS_LATE_WORKER="$<TARGET_FILE:late_worker>")
-add_dependencies(mount_test late_worker wire_recorder)
+add_dependencies(mount_test late_worker wire_recorder release_1.2.0)

@@ -1,5 +1,5 @@
-// Clusters of this binary and the previous release, which the build compiles from its recorded
-// commit.
+// Clusters of this binary and release 1.1.1 or 1.2.0, which the build compiles from their recorded
+// commits.
 #include <sys/file.h>
 
 #include <list>
@@ -95,11 +95,28 @@ class MixedVersionTest : public ClusterFixture {
                              std::regex("replayed the log of slot [0-9]+: [1-9]"));
   }
 
-  const Release old_{ROLLFS_PREVIOUS_VERSION, ROLLFS_PREVIOUS_EXECUTABLE};
+  // Calls `check_upgraded_cluster` between the last upgrade and the first return.
+  void check_live_upgrade_and_return(
+      const std::function<void(const std::function<void()>& check_applications)>&
+          check_upgraded_cluster);
+  void check_unwritten_stores();
+  void check_mutual_replay();
+
+  Release old_{ROLLFS_PREVIOUS_VERSION, ROLLFS_PREVIOUS_EXECUTABLE};
   const Release new_{ROLLFS_VERSION, ROLLFS_EXECUTABLE};
 };
 
-TEST_F(MixedVersionTest, UpgradesAndReturnsWithoutUnmounting) {
+// Release 1.2.0 has the protocols of this binary.
+class SameProtocolReleaseTest : public MixedVersionTest {
+ protected:
+  SameProtocolReleaseTest() {
+    old_ = {"1.2.0", Path(old_.executable).replace_filename("rollfs-1.2.0")};
+  }
+};
+
+void MixedVersionTest::check_live_upgrade_and_return(
+    const std::function<void(const std::function<void()>& check_applications)>&
+        check_upgraded_cluster) {
   const std::string data = generate_data(1, 100'000);
   const FileDescriptor scratch = open_file(get_path(1, "scratch"), O_RDWR | O_CREAT);
   ASSERT_SYSCALL(::unlink(get_path(1, "scratch").c_str()));
@@ -124,10 +141,7 @@ TEST_F(MixedVersionTest, UpgradesAndReturnsWithoutUnmounting) {
     upgrade_node(index, new_);
     check_applications();
   }
-  change_version("finalize", "1.2");
-  EXPECT_TRUE(has_failed_with(run_live_upgrade(1, old_), R"(version 1\.2.* supports 1\.0, 1\.1)"));
-  check_applications();
-  change_version("rollback", "1.1");
+  check_upgraded_cluster(check_applications);
   for (size_t index = 0; index < kNodeCount; ++index) {
     upgrade_node(index, old_);
     check_applications();
@@ -137,6 +151,20 @@ TEST_F(MixedVersionTest, UpgradesAndReturnsWithoutUnmounting) {
     EXPECT_OK(load.stop());
     load.verify_durable_files(get_path(0));
   }
+}
+
+TEST_F(MixedVersionTest, UpgradesAndReturnsWithoutUnmounting) {
+  check_live_upgrade_and_return([&](const auto& check_applications) {
+    change_version("finalize", "1.2");
+    EXPECT_TRUE(
+        has_failed_with(run_live_upgrade(1, old_), R"(version 1\.2.* supports 1\.0, 1\.1)"));
+    check_applications();
+    change_version("rollback", "1.1");
+  });
+}
+
+TEST_F(SameProtocolReleaseTest, UpgradesAndReturnsWithoutUnmounting) {
+  check_live_upgrade_and_return([](const auto& check_applications) { check_applications(); });
 }
 
 TEST_F(MixedVersionTest, UpgradesAndReturnsByRemounting) {
@@ -231,7 +259,7 @@ TEST_F(MixedVersionTest, IsRefusedByAClusterAtTheRetiredProtocol) {
 }
 
 // Release 1.1.1 lets all nodes dirty the same page.
-TEST_F(MixedVersionTest, KeepsUnwrittenStoresAcrossUpgradesAndReturns) {
+void MixedVersionTest::check_unwritten_stores() {
   if (!can_map_shared()) {
     GTEST_SKIP() << "MAP_SHARED requires Linux 6.6";
   }
@@ -261,7 +289,13 @@ TEST_F(MixedVersionTest, KeepsUnwrittenStoresAcrossUpgradesAndReturns) {
   EXPECT_EQ(read_file(get_path(0, "file")), expected);
 }
 
-TEST_F(MixedVersionTest, ReplaysTheLogOfTheOtherRelease) {
+TEST_F(MixedVersionTest, KeepsUnwrittenStoresAcrossUpgradesAndReturns) { check_unwritten_stores(); }
+
+TEST_F(SameProtocolReleaseTest, KeepsUnwrittenStoresAcrossUpgradesAndReturns) {
+  check_unwritten_stores();
+}
+
+void MixedVersionTest::check_mutual_replay() {
   ASSERT_TRUE(apply_node_action(2, "stop"));
   remount_node(1, new_);
   for (const size_t victim : {0, 1}) {
@@ -279,6 +313,10 @@ TEST_F(MixedVersionTest, ReplaysTheLogOfTheOtherRelease) {
     EXPECT_TRUE(has_replayed_a_log(survivor));
   }
 }
+
+TEST_F(MixedVersionTest, ReplaysTheLogOfTheOtherRelease) { check_mutual_replay(); }
+
+TEST_F(SameProtocolReleaseTest, ReplaysTheLogOfTheOtherRelease) { check_mutual_replay(); }
 
 }  // namespace
 }  // namespace rollfs
