@@ -24,7 +24,7 @@ of 10 s between two nodes, 29 files were replaced despite the sticky bit, and 13
 An open is checked only if the permissions of the inode have changed since the kernel created it, or if a
 previous daemon described it. `/proc` is read only if the answer depends on groups or capabilities. If
 the thread is not visible, or the kernel acts with other credentials than its own (overlayfs, nfsd), the
-kernel's decision stands.
+kernel's decision stood, until [1.2.1](bugs/former_owner_outside_pid_namespace.md).
 
 A CREATE that finds another kind of file answers `ESTALE`, and keeps that file for the LOOKUP of the kernel's retry, so that
 no second CREATE follows.

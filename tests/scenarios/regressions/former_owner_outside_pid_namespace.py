@@ -1,14 +1,17 @@
-"""If the daemon has its own PID namespace, user ID 0 without CAP_FSETID changes a file and keeps
-its set-ID bits.
+"""After a remote chown, the former owner cannot fchmod the file from outside the daemon's PID
+namespace.
 
---control runs the daemon in the PID namespace of the caller.
+--control runs the daemon in the PID namespace of the job.
 """
 
 import contextlib
+import multiprocessing
 import os
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
+from multiprocessing.synchronize import Barrier
 
 from fault_cluster import (
     BINARY,
@@ -19,10 +22,7 @@ from fault_cluster import (
 )
 
 IS_CONTROL = "--control" in sys.argv
-SOURCE = """
-import os, sys
-os.copy_file_range(os.open(sys.argv[1], os.O_RDONLY), os.open(sys.argv[2], os.O_WRONLY), 3)
-"""
+FORMER_OWNER, NEW_OWNER = 61001, 61002
 
 
 @contextlib.contextmanager
@@ -48,23 +48,39 @@ def mount_node(cluster: Cluster) -> Iterator[str]:
         daemon.kill()
 
 
+def set_user(user_id: int) -> None:
+    os.setgroups([])
+    os.setgid(user_id)
+    os.setuid(user_id)
+
+
+def change_mode(path: str, barrier: Barrier) -> None:
+    set_user(FORMER_OWNER)
+    descriptor = os.open(path, os.O_RDONLY)
+    barrier.wait(20)
+    barrier.wait(20)
+    with contextlib.suppress(OSError):
+        os.fchmod(descriptor, 0o666)
+
+
 def run_test() -> int:
-    modes = {}
     with Cluster(1) as cluster, mount_node(cluster) as mountpoint:
-        write_file(cluster.get_path(0, "source"), b"new")
-        for name, command in (
-            ("copy_file_range", [sys.executable, "-c", SOURCE, f"{mountpoint}/source"]),
-            ("fallocate", ["fallocate", "--punch-hole", "-l", "2"]),
-        ):
-            write_file(cluster.get_path(0, name), b"old")
-            os.chmod(cluster.get_path(0, name), 0o6755)
-            subprocess.run(
-                ["setpriv", "--bounding-set=-fsetid", *command, f"{mountpoint}/{name}"], timeout=30
-            )
-            if read_file(cluster.get_path(0, name)) != b"old":
-                modes[name] = f"{os.stat(cluster.get_path(0, name)).st_mode & 0o7777:o}"
-    print(f"modes of the changed files: expected 755, actual {modes}")
-    return int(any(mode != "755" for mode in modes.values()))
+        path, barrier = cluster.get_path(0, "file"), multiprocessing.Barrier(2)
+        write_file(path, b"private")
+        os.chmod(path, 0o600)
+        os.chown(path, FORMER_OWNER, FORMER_OWNER)
+        job = multiprocessing.Process(
+            target=change_mode, args=(f"{mountpoint}/file", barrier), daemon=True
+        )
+        job.start()
+        barrier.wait(20)
+        os.chown(path, NEW_OWNER, NEW_OWNER)
+        time.sleep(3)
+        barrier.wait(20)
+        job.join(30)
+        mode = os.stat(path).st_mode & 0o777
+    print(f"mode after the former owner's fchmod: expected 600, actual {mode:o}")
+    return int(mode != 0o600)
 
 
 if __name__ == "__main__":

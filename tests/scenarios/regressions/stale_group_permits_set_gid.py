@@ -1,4 +1,4 @@
-"""After a remote chgrp, the owner makes a program set-group-ID for a group that it is not in.
+"""After a remote chgrp, the owner cannot make a program set-group-ID for a foreign group.
 
 The kernel decides with its cached group, and the daemon does not repeat that check.
 --control calls chgrp on the node of the descriptor.

@@ -1,4 +1,4 @@
-"""chown(path, -1, -1) keeps the set-ID bits that a local filesystem clears.
+"""chown(path, -1, -1) clears the set-ID bits, as on a local filesystem.
 
 The script compares the resulting mode with that of the same calls on tmpfs.
 --control passes the current owner instead of -1.

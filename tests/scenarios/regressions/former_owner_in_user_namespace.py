@@ -1,4 +1,4 @@
-"""After a remote chown, the former owner can fchmod the file if it has entered a user namespace.
+"""After a remote chown, the former owner cannot fchmod the file from a user namespace.
 
 The job needs no privilege. A third user then reads the new owner's private data on another node.
 --control omits the user namespace.
