@@ -276,10 +276,10 @@ void MixedVersionTest::check_unwritten_stores() {
       expected[offset++] = 'a';
     }
   };
-  for (const Release* release : {&new_, &old_}) {
+  for (const Release& release : {new_, old_}) {
     for (size_t index = 0; index < kNodeCount; ++index) {
       store_on_all_nodes();
-      upgrade_node(index, *release);
+      upgrade_node(index, release);
     }
   }
   store_on_all_nodes();
