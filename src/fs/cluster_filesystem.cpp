@@ -233,9 +233,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     if (fields.link_count == 0) {
       volume_.kernel_cache.drop_idle_references(id);
     } else if (S_ISDIR(fields.mode)) {
-      // DirectoryWatcher learns of a rename only through this lock.
-      volume_.locks.prefetch(make_lock_name(LockType::kDirectoryName, id.number),
-                             LockMode::kProtectedRead);
+      co_await watcher_.watch_name(id);
     }
     reference.pass_to_caller();
     co_await open_files_.restore_file(id);
@@ -321,20 +319,26 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return changes_.track_change(unlink_file(services_, parent, name, owner), parent);
   }
 
-  Task<Result<>> remove_directory(InodeId parent, std::string_view name,
-                                  RequiredOwner owner) override {
-    return changes_.track_change(remove_empty_directory(services_, {parent, name, owner}), parent);
+  Task<Result<>> remove_directory(InodeId parent, std::string_view name, RequiredOwner owner,
+                                  ExpectedInodes expected) override {
+    return changes_.track_change(
+        remove_empty_directory(services_, {parent, name, owner, std::move(expected)}), parent);
   }
 
   Task<Result<>> rename(InodeId source_parent, std::string_view source_name, InodeId target_parent,
-                        std::string_view target_name, RenameMode mode,
-                        RenameOwners owners) override {
-    Task<Result<>> change =
-        rename_entry(services_, {source_parent, source_name, owners.source},
-                     {target_parent, target_name, owners.target}, mode, volume_.is_writeback);
+                        std::string_view target_name, RenameMode mode, RenameOwners owners,
+                        RenameExpectations expected) override {
+    Task<Result<>> change = rename_entry(
+        services_, {source_parent, source_name, owners.source, std::move(expected.source)},
+        {target_parent, target_name, owners.target, std::move(expected.target)}, mode,
+        volume_.is_writeback);
     return volume_.is_writeback
                ? changes_.track_change(std::move(change), source_parent, target_parent)
                : std::move(change);
+  }
+
+  Task<Result<SubdirectoryFreeze>> freeze_subdirectories(std::set<InodeId> parents) override {
+    return watcher_.freeze_subdirectories(std::move(parents));
   }
 
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,

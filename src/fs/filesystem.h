@@ -1,7 +1,9 @@
 // The file operations of one node, independent of FUSE.
 #pragma once
 
+#include <algorithm>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -138,6 +140,23 @@ struct RenameOwners {
   RequiredOwner target;
 };
 
+// A change that would otherwise succeed fails with ESTALE unless its name has each of these inodes.
+using ExpectedInodes = std::vector<InodeId>;
+
+struct RenameExpectations {
+  ExpectedInodes source;
+  ExpectedInodes target;
+};
+
+// `actual` is InodeId{} for an absent name.
+inline Result<> check_expected_inodes(const ExpectedInodes& expected, InodeId actual) {
+  return std::ranges::count(expected, actual) == std::ssize(expected) ? Result<>()
+                                                                      : make_error(ESTALE);
+}
+
+// See Filesystem::freeze_subdirectories(). Destroy it before the filesystem.
+using SubdirectoryFreeze = std::shared_ptr<const void>;
+
 struct DirectoryEntry {
   std::string name;
   RecordNumber inode_number = 0;
@@ -180,6 +199,7 @@ class DirectoryLocator {
   virtual Task<Result<DirectoryLocation>> locate_directory(InodeId id, std::string likely_name) = 0;
   // Calls KernelCache::follow_directory() soon for the referenced directory, and after each later
   // rename. Keeps `pin`, from KernelCache::pin_name(), until the first of those calls.
+  // Directories with a pin wait in a queue.
   virtual void start_following(InodeId id, std::shared_ptr<void> pin) = 0;
 };
 
@@ -293,10 +313,17 @@ class Filesystem {
   virtual Task<Result<>> unlink(InodeId parent, std::string_view name,
                                 RequiredOwner owner = {}) = 0;
   virtual Task<Result<>> remove_directory(InodeId parent, std::string_view name,
-                                          RequiredOwner owner = {}) = 0;
+                                          RequiredOwner owner = {},
+                                          ExpectedInodes expected = {}) = 0;
   virtual Task<Result<>> rename(InodeId source_parent, std::string_view source_name,
                                 InodeId target_parent, std::string_view target_name,
-                                RenameMode mode, RenameOwners owners = {}) = 0;
+                                RenameMode mode, RenameOwners owners = {},
+                                RenameExpectations expected = {}) = 0;
+  // While the result exists, no other node renames or removes a subdirectory of `parents`, except
+  // one with release 1.1.1. Local calls continue.
+  virtual Task<Result<SubdirectoryFreeze>> freeze_subdirectories(std::set<InodeId> /*parents*/) {
+    co_return nullptr;
+  }
   // Returns at most `max_count` entries after `cookie`, including "." and "..". Cookie 0 starts
   // the listing, and an empty result ends it.
   virtual Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,

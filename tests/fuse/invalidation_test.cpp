@@ -1,11 +1,15 @@
 #include <spawn.h>
+#include <sys/inotify.h>
+#include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/sendfile.h>
 #include <sys/wait.h>
 
 #include <fstream>
 
+#include "fuse/cache/inode_pruning.h"
 #include "fuse/mounted_session.h"
+#include "fuse/process/process_files.h"
 
 namespace rollfs {
 namespace {
@@ -129,6 +133,42 @@ TEST_F(InvalidationTest, DropsIdleReferencesButNotOpenOnes) {
   EXPECT_TRUE(wait_on_loop([&] { return filesystem_.get_file_count() == 2; }));
   EXPECT_EQ(read_text(file), "data");
   file = {};
+  EXPECT_TRUE(wait_on_loop([&] { return filesystem_.get_file_count() == 1; }));
+}
+
+TEST_F(InvalidationTest, FreesOrphansThatNoInvalidationOfANameReleases) {
+  const std::array ids = {create_remotely("untracked"), create_remotely("watched"),
+                          create_remotely("overcounted")};
+  const FileDescriptor watches(::inotify_init1(IN_CLOEXEC));
+  ASSERT_GE(::inotify_add_watch(watches.get(), get_path("watched").c_str(), IN_MODIFY), 0);
+  for (const char* name : {"untracked", "watched", "overcounted"}) {
+    ASSERT_TRUE(open_file(name, O_PATH).is_valid());
+    call_on_loop([&] { filesystem_.remove_file(kRootInode, name); });
+  }
+  if (::geteuid() == 0) {  // Only a file handle reaches an inode without a dentry.
+    ASSERT_FALSE(open_file("watched", O_PATH).is_valid());
+  }
+  call_on_loop([&] {
+    InodeTable& table = session_->get_inode_table();
+    table.remove_names(table.find_inode(ids.front()));
+    ++table.get_inode(table.find_inode(ids.back())).lookup_count;
+    for (const InodeId id : ids) {
+      session_->drop_idle_references(id);
+    }
+  });
+  for (size_t count = ids.size(); count > 0; --count) {
+    EXPECT_TRUE(wait_on_loop([&] { return filesystem_.get_file_count() <= count; }));
+  }
+}
+
+TEST_F(InvalidationTest, FreesARemovedDirectoryWithAnInotifyWatch) {
+  const InodeId id = create_remotely("directory", "", S_IFDIR | 0777);
+  const FileDescriptor watches(::inotify_init1(IN_CLOEXEC));
+  ASSERT_GE(::inotify_add_watch(watches.get(), get_path("directory").c_str(), IN_CREATE), 0);
+  call_on_loop([&] {
+    filesystem_.remove_file(kRootInode, "directory");
+    session_->drop_idle_references(id);
+  });
   EXPECT_TRUE(wait_on_loop([&] { return filesystem_.get_file_count() == 1; }));
 }
 
@@ -270,6 +310,30 @@ TEST_F(InodeLimitTest, KeepsThePathOfAFileThatIsOpenedAfterItsSelection) {
   EXPECT_TRUE(wait_on_loop([&] { return filesystem_.get_reference_count() == 1; }));
   EXPECT_EQ(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file.get())),
             get_path("file"));
+}
+
+class FileMountTest : public InodeLimitTest {
+ protected:
+  // `prune` must make the kernel forget an idle file, but not a mountpoint.
+  void expect_mount_to_survive(const std::function<void()>& prune) {
+    create_remotely("covered", "secret");
+    if (::mount("/dev/null", get_path("covered").c_str(), nullptr, MS_BIND, nullptr) != 0) {
+      GTEST_SKIP() << "requires CAP_SYS_ADMIN";
+    }
+    EXPECT_EQ(::mknod(get_path("idle").c_str(), S_IFREG, 0), 0);
+    prune();
+    EXPECT_TRUE(wait_on_loop([&] { return filesystem_.get_file("idle").reference_count == 0; }));
+    EXPECT_EQ(read_text(open_file("covered")), "");
+    EXPECT_EQ(::umount2(get_path("covered").c_str(), MNT_DETACH), 0);
+  }
+};
+
+TEST_F(FileMountTest, SurvivesTheEvictionOfIdleInodes) {
+  expect_mount_to_survive([&] { call_on_loop([&] { session_->set_inode_limit(0); }); });
+}
+
+TEST_F(FileMountTest, SurvivesTheEvictionMethodOfOlderKernels) {
+  expect_mount_to_survive([&] { prune_all_dentries(get_cached_status(get_path("")).device); });
 }
 
 TEST_F(InodeLimitTest, LowerLimitReleasesInodesWithoutALookup) {

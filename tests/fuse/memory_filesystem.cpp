@@ -129,6 +129,11 @@ Task<Result<Entry>> MemoryFilesystem::link(InodeId id, InodeId parent, std::stri
 
 Task<Result<>> MemoryFilesystem::unlink(InodeId parent, std::string_view name,
                                         RequiredOwner owner) {
+  return remove_name(parent, name, owner, {});
+}
+
+Task<Result<>> MemoryFilesystem::remove_name(InodeId parent, std::string_view name,
+                                             RequiredOwner owner, ExpectedInodes expected) {
   co_await begin_call("unlink");
   const auto& entries = get_referenced_file(parent).entries;
   const auto found = entries.find(name);
@@ -141,18 +146,20 @@ Task<Result<>> MemoryFilesystem::unlink(InodeId parent, std::string_view name,
   if (!files_.at(found->second).entries.empty()) {
     co_return make_error(ENOTEMPTY);
   }
+  CO_TRY(check_expected_inodes(expected, found->second));
   remove_file(parent, name);
   co_return {};
 }
 
 Task<Result<>> MemoryFilesystem::remove_directory(InodeId parent, std::string_view name,
-                                                  RequiredOwner owner) {
-  return unlink(parent, name, owner);
+                                                  RequiredOwner owner, ExpectedInodes expected) {
+  return remove_name(parent, name, owner, std::move(expected));
 }
 
 Task<Result<>> MemoryFilesystem::rename(InodeId source_parent, std::string_view source_name,
                                         InodeId target_parent, std::string_view target_name,
-                                        RenameMode mode, RenameOwners owners) {
+                                        RenameMode mode, RenameOwners owners,
+                                        RenameExpectations expected) {
   co_await begin_call("rename");
   auto& sources = get_referenced_file(source_parent).entries;
   auto& targets = get_referenced_file(target_parent).entries;
@@ -163,7 +170,11 @@ Task<Result<>> MemoryFilesystem::rename(InodeId source_parent, std::string_view 
   if (owners.source && files_.at(source->second).attributes.user_id != *owners.source) {
     co_return make_error(EPERM);
   }
-  if (const auto target = targets.find(target_name); target != targets.end()) {
+  const auto target = targets.find(target_name);
+  CO_TRY(check_expected_inodes(expected.source, source->second));
+  CO_TRY(
+      check_expected_inodes(expected.target, target == targets.end() ? InodeId{} : target->second));
+  if (target != targets.end()) {
     if (owners.target && files_.at(target->second).attributes.user_id != *owners.target) {
       co_return make_error(EPERM);
     }

@@ -40,11 +40,11 @@ class MemoryFilesystem final : public Filesystem {
   Task<Result<Entry>> create_temporary_file(InodeId parent, NewFile file) override;
   Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name) override;
   Task<Result<>> unlink(InodeId parent, std::string_view name, RequiredOwner owner) override;
-  Task<Result<>> remove_directory(InodeId parent, std::string_view name,
-                                  RequiredOwner owner) override;
+  Task<Result<>> remove_directory(InodeId parent, std::string_view name, RequiredOwner owner,
+                                  ExpectedInodes expected) override;
   Task<Result<>> rename(InodeId source_parent, std::string_view source_name, InodeId target_parent,
-                        std::string_view target_name, RenameMode mode,
-                        RenameOwners owners) override;
+                        std::string_view target_name, RenameMode mode, RenameOwners owners,
+                        RenameExpectations expected) override;
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
                                                            size_t max_count) override;
   Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size) override;
@@ -88,6 +88,8 @@ class MemoryFilesystem final : public Filesystem {
   }
 
  private:
+  Task<Result<>> remove_name(InodeId parent, std::string_view name, RequiredOwner owner,
+                             ExpectedInodes expected);
   Task<> begin_call(std::string operation);
   File& get_referenced_file(InodeId id);
   void free_if_unused(InodeId id);

@@ -511,23 +511,25 @@ Task<Result<>> SimulatedMount::unlink(InodeId parent, std::string_view name, Req
 }
 
 Task<Result<>> SimulatedMount::remove_directory(InodeId parent, std::string_view name,
-                                                RequiredOwner owner) {
-  return forward_change<void>({.names = {{parent, std::string(name)}}},
-                              [parent, name = std::string(name), owner](Filesystem& filesystem) {
-                                return filesystem.remove_directory(parent, name, owner);
-                              });
+                                                RequiredOwner owner, ExpectedInodes expected) {
+  return forward_change<void>(
+      {.names = {{parent, std::string(name)}}},
+      [parent, name = std::string(name), owner, expected](Filesystem& filesystem) {
+        return filesystem.remove_directory(parent, name, owner, expected);
+      });
 }
 
 Task<Result<>> SimulatedMount::rename(InodeId source_parent, std::string_view source_name,
                                       InodeId target_parent, std::string_view target_name,
-                                      RenameMode mode, RenameOwners owners) {
+                                      RenameMode mode, RenameOwners owners,
+                                      RenameExpectations expected) {
   return forward_change<void>(
       {.names = {{source_parent, std::string(source_name)},
                  {target_parent, std::string(target_name)}}},
       [source_parent, source_name = std::string(source_name), target_parent,
-       target_name = std::string(target_name), mode, owners](Filesystem& filesystem) {
+       target_name = std::string(target_name), mode, owners, expected](Filesystem& filesystem) {
         return filesystem.rename(source_parent, source_name, target_parent, target_name, mode,
-                                 owners);
+                                 owners, expected);
       });
 }
 

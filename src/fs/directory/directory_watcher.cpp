@@ -4,6 +4,11 @@
 #include "base/scope_exit.h"
 
 namespace rollfs {
+namespace {
+
+constexpr size_t kMaxQueueFollowerCount = 64;
+
+}  // namespace
 
 DirectoryWatcher::DirectoryWatcher(Volume& volume, InodeCache& inodes, ReferenceTable& references,
                                    DirectoryCache& directories)
@@ -11,9 +16,43 @@ DirectoryWatcher::DirectoryWatcher(Volume& volume, InodeCache& inodes, Reference
       inodes_(inodes),
       references_(references),
       directories_(directories),
-      followers_(volume.get_loop()) {
+      followers_(volume.get_loop()),
+      queue_followers_(volume.get_loop()) {
   volume.set_hooks(LockType::kDirectoryName, *this);
   volume.kernel_cache.set_directory_locator(*this);
+}
+
+Task<Result<DirectoryWatcher::SubdirectoryGuards>> DirectoryWatcher::lock_subdirectories(
+    std::set<InodeId> parents, LockMode mode) {
+  SubdirectoryGuards guards;
+  for (const InodeId parent : parents) {
+    const auto frozen = frozen_parents_.find(parent);
+    if (frozen != frozen_parents_.end() && !frozen->second.expired()) {
+      guards.push_back(frozen->second.lock());
+    } else {
+      LockGuard guard = CO_TRY(co_await volume_.lock(LockType::kRename, parent.number + 1, mode));
+      guards.push_back(std::make_shared<LockGuard>(std::move(guard)));
+    }
+  }
+  co_return guards;
+}
+
+Task<Result<SubdirectoryFreeze>> DirectoryWatcher::freeze_subdirectories(
+    std::set<InodeId> parents) {
+  SubdirectoryGuards guards = CO_TRY(co_await lock_subdirectories(parents, LockMode::kExclusive));
+  std::erase_if(frozen_parents_, [](const auto& entry) { return entry.second.expired(); });
+  for (auto guard = guards.begin(); const InodeId parent : parents) {
+    frozen_parents_[parent] = *guard++;
+  }
+  co_return std::make_shared<SubdirectoryGuards>(std::move(guards));
+}
+
+Task<> DirectoryWatcher::watch_name(InodeId id) {
+  Result<LockGuard> guard =
+      co_await volume_.lock(LockType::kDirectoryName, id.number, LockMode::kProtectedRead);
+  if (guard) {
+    keep_name_guard(id, std::move(*guard));
+  }
 }
 
 Task<Result<LockGuard>> DirectoryWatcher::lock_name(RecordNumber number) {
@@ -31,6 +70,8 @@ Task<> DirectoryWatcher::wait_for_other_nodes(RecordNumber number) {
 void DirectoryWatcher::stop() {
   is_stopped_ = true;
   followers_.cancel_all();
+  queue_followers_.cancel_all();
+  queued_directories_.clear();
 }
 
 void DirectoryWatcher::handle_conflict(LockName name, LockMode /*requested_mode*/) {
@@ -43,13 +84,34 @@ Task<Result<>> DirectoryWatcher::prepare_downconversion(LockName name, LockMode 
   if (const std::optional<InodeId> id = references_.find(name.number);
       id && target_mode != LockMode::kProtectedRead) {
     co_await volume_.kernel_cache.revoke_name(*id);
-    start_following(*id, volume_.kernel_cache.pin_name(*id, /*is_renamer_waiting=*/true));
+    spawn_follower(*id, volume_.kernel_cache.pin_name(*id, /*is_renamer_waiting=*/true));
     co_await yield_to_loop();  // So that the new request leaves in one batch with the release.
   }
   co_return {};
 }
 
+// A rejoin pins every directory of the kernel at once, and each follower reads from the disk.
 void DirectoryWatcher::start_following(InodeId id, std::shared_ptr<void> pin) {
+  if (!pin) {
+    spawn_follower(id, nullptr);
+  } else if (!is_stopped_) {
+    queued_directories_.emplace_back(id, std::move(pin));
+    if (queue_followers_.get_task_count() < kMaxQueueFollowerCount) {
+      queue_followers_.spawn(follow_queued_directories());
+    }
+  }
+}
+
+Task<> DirectoryWatcher::follow_queued_directories() {
+  while (!queued_directories_.empty()) {
+    auto [id, pin] = std::move(queued_directories_.front());
+    queued_directories_.pop_front();
+    co_await follow_directory(id, std::move(pin));
+    co_await sleep_for(volume_.get_loop(), 0s);  // Lets the reactor poll.
+  }
+}
+
+void DirectoryWatcher::spawn_follower(InodeId id, std::shared_ptr<void> pin) {
   if (!is_stopped_) {
     followers_.spawn(follow_directory(id, std::move(pin)));
   }
@@ -63,9 +125,13 @@ Task<> DirectoryWatcher::follow_directory(InodeId id, [[maybe_unused]] std::shar
   }
   count_probe("fs.directory_followed");
   co_await volume_.kernel_cache.follow_directory(id);
-  // If the lock was evicted from the cache, it must not be again.
-  if (guard->get_conflicting_mode() == LockMode::kNull && !requested_names_.contains(id.number)) {
-    references_.set_name_guard(id.number, std::move(*guard));
+  keep_name_guard(id, std::move(*guard));
+}
+
+// The guard keeps the lock from being evicted from the cache, which would start another follower.
+void DirectoryWatcher::keep_name_guard(InodeId id, LockGuard guard) {
+  if (guard.get_conflicting_mode() == LockMode::kNull && !requested_names_.contains(id.number)) {
+    references_.set_name_guard(id.number, std::move(guard));
   }
 }
 

@@ -1,6 +1,8 @@
 // The kDirectoryName locks, through which a node learns that another has renamed a directory.
 #pragma once
 
+#include <deque>
+#include <map>
 #include <set>
 
 #include "fs/directory/directory_cache.h"
@@ -15,6 +17,15 @@ class DirectoryWatcher : private LockHooks, private DirectoryLocator {
   DirectoryWatcher(Volume& volume, InodeCache& inodes, ReferenceTable& references,
                    DirectoryCache& directories);
 
+  using SubdirectoryGuards = std::vector<std::shared_ptr<LockGuard>>;
+
+  // Each rename or removal of a subdirectory of `parents` holds these locks in PR, so EX excludes
+  // them all. Shares the guards of a freeze of this node.
+  Task<Result<SubdirectoryGuards>> lock_subdirectories(std::set<InodeId> parents, LockMode mode);
+  // See Filesystem::freeze_subdirectories().
+  Task<Result<SubdirectoryFreeze>> freeze_subdirectories(std::set<InodeId> parents);
+  // Takes the name lock of a referenced directory, and keeps it until another node needs it.
+  Task<> watch_name(InodeId id);
   // Locks the name of a directory for its rename or removal.
   Task<Result<LockGuard>> lock_name(RecordNumber number);
   // Call after a rename of the directory, without any lock.
@@ -32,6 +43,9 @@ class DirectoryWatcher : private LockHooks, private DirectoryLocator {
   Task<Result<DirectoryLocation>> locate_directory(InodeId id, std::string likely_name) override;
   void start_following(InodeId id, std::shared_ptr<void> pin) override;
 
+  void spawn_follower(InodeId id, std::shared_ptr<void> pin);
+  Task<> follow_queued_directories();
+  void keep_name_guard(InodeId id, LockGuard guard);
   Task<Result<bool>> has_entry(const LockedDirectory& parent, std::string_view name, InodeId id);
 
   Volume& volume_;
@@ -39,8 +53,11 @@ class DirectoryWatcher : private LockHooks, private DirectoryLocator {
   ReferenceTable& references_;
   DirectoryCache& directories_;
   std::multiset<RecordNumber> requested_names_;  // By lock_name().
+  std::map<InodeId, std::weak_ptr<LockGuard>> frozen_parents_;
+  std::deque<std::pair<InodeId, std::shared_ptr<void>>> queued_directories_;  // With their pins.
   bool is_stopped_ = false;
   TaskScope followers_;
+  TaskScope queue_followers_;
 };
 
 }  // namespace rollfs

@@ -40,11 +40,7 @@ Task<Result<>> NameLockSet::lock(std::span<LockedName> names) {
 Task<Result<>> NameLockSet::lock_subdirectories(std::span<LockedName> names, LockMode mode) {
   subdirectory_guards_.clear();
   const std::set<InodeId> parents = {names.front().parent, names.back().parent};
-  for (const InodeId parent : parents) {
-    LockGuard guard =
-        CO_TRY(co_await services_.volume.lock(LockType::kRename, parent.number + 1, mode));
-    subdirectory_guards_.push_back(std::move(guard));
-  }
+  subdirectory_guards_ = CO_TRY(co_await services_.watcher.lock_subdirectories(parents, mode));
   co_return {};
 }
 

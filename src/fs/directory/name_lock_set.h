@@ -68,7 +68,7 @@ class NameLockSet {
   const NamespaceServices& services_;
   uint32_t retry_count_ = 0;
   uint32_t directory_change_count_ = 0;
-  std::vector<LockGuard> subdirectory_guards_;
+  DirectoryWatcher::SubdirectoryGuards subdirectory_guards_;
   NameExclusion exclusion_{services_.pending_names};
   Guards guards_;
   std::set<InodeId> stale_ids_;  // An entry that is stale twice is damaged.

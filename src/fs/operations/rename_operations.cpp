@@ -48,6 +48,10 @@ void drop_old_link(const NamespaceServices& services, const LockedName& name) {
   services.orphans.drop_link(**name.inode, services.volume.get_timestamp());
 }
 
+Result<> check_entry(const LockedName& name, const ExpectedInodes& expected) {
+  return check_expected_inodes(expected, name.entry ? name.entry->inode : InodeId{});
+}
+
 Result<> check_rename(const LockedName& source, const LockedName& target, RenameMode mode) {
   if (!source.entry || (mode == RenameMode::kExchange && !target.entry) ||
       (*target.directory)->get_fields().is_removed) {
@@ -74,6 +78,7 @@ Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentA
   }
   CO_TRY(check_owner(**name.inode, target.owner));
   CO_TRY(co_await check_is_empty(services, *name.removed_directory));
+  CO_TRY(check_entry(name, target.expected_inodes));
   CO_TRY(co_await locks.lock_times());
   const Reservation reservation =
       CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
@@ -97,8 +102,12 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
     locks.unlock();
     CO_TRY(co_await services.sharing.ensure_bucket_capacity(to.parent, to.name, to.hash));
   }
+  Result<> expectation = check_entry(from, source.expected_inodes);
+  if (expectation) {
+    expectation = check_entry(to, target.expected_inodes);
+  }
   if (from.inode == to.inode) {
-    co_return {};  // POSIX: two links of one file stay as they are.
+    co_return expectation;  // POSIX: two links of one file stay as they are.
   }
   CO_TRY(check_owner(**from.inode, source.owner));
   if (to.entry) {
@@ -107,6 +116,7 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
   if (to.removed_directory != nullptr) {
     CO_TRY(co_await check_is_empty(services, *to.removed_directory));
   }
+  CO_TRY(std::move(expectation));
   CO_TRY(co_await locks.lock_times());
 
   const bool reuses_bucket = (*to.bucket)->has_local_change();

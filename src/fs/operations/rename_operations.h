@@ -9,6 +9,7 @@ struct ParentAndName {
   InodeId parent;
   std::string_view name;
   RequiredOwner owner;
+  ExpectedInodes expected_inodes;
 };
 
 Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentAndName target);

@@ -237,6 +237,9 @@ Task<Result<DirectoryLocation>> DirectoryMover::locate_directory(InodeId id) {
 }
 
 bool DirectoryMover::is_changing_directories() const {
+  if (change_token_.use_count() > 1) {
+    return true;
+  }
   const InodeTable& table = dependencies_.table;
   return std::ranges::any_of(dependencies_.requests, [&](const Request& request) {
     const uint32_t opcode = request.header.opcode;

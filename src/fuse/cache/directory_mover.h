@@ -32,12 +32,14 @@ class DirectoryMover {
   void set_locator(DirectoryLocator& locator) { locator_ = &locator; }
   // Call after a lookup whose name is not cacheable, since a rename can be in progress.
   void watch_directory(InodeId id);
-  // Call after a rejoin, before any request is served.
+  // Call after a rejoin or a handover, before any request is served.
   void watch_all_directories();
   // See KernelCache::follow_directory().
   Task<> move_directory(InodeId id);
   // True if a local call that holds the kernel's lock on a directory may wait for a name lock.
   [[nodiscard]] bool is_changing_directories() const;
+  // Makes that true while the result exists.
+  [[nodiscard]] std::shared_ptr<const void> begin_directory_change() const { return change_token_; }
   void stop() { moves_.cancel_all(); }
 
  private:
@@ -60,6 +62,7 @@ class DirectoryMover {
 
   Dependencies dependencies_;
   DirectoryLocator* locator_ = nullptr;
+  std::shared_ptr<const void> change_token_ = std::make_shared<bool>();
   TaskScope moves_;
 };
 

@@ -1,5 +1,14 @@
 #include "fuse/cache/inode_pruning.h"
 
+#include <fcntl.h>
+#include <linux/mount.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "base/file_descriptor.h"
+#include "fuse/process/process_files.h"
+#include "node/mount_table.h"
+
 namespace rollfs {
 namespace {
 
@@ -10,6 +19,19 @@ constexpr size_t kBatchInodeCount = 512;
 constexpr Duration kBatchDelay = 1ms;
 
 }  // namespace
+
+// A reconfiguration without parameters only calls shrink_dcache_sb() and writes dirty pages back.
+void prune_all_dentries(dev_t device_number) {
+  for (const std::filesystem::path& mountpoint : list_mountpoints(device_number)) {
+    const FileDescriptor root(::open(mountpoint.c_str(), O_PATH | O_CLOEXEC));
+    if (get_cached_status(fmt::format("/proc/self/fd/{}", root.get())).device == device_number) {
+      const FileDescriptor context(static_cast<int>(
+          ::syscall(SYS_fspick, root.get(), "", FSPICK_EMPTY_PATH | FSPICK_CLOEXEC)));
+      ::syscall(SYS_fsconfig, context.get(), FSCONFIG_CMD_RECONFIGURE, nullptr, nullptr, 0);
+      return;
+    }
+  }
+}
 
 Task<> prune_idle_inodes(EventLoop& loop, WorkerThreads& workers, FuseChannel channel,
                          const InodeTable& table) {

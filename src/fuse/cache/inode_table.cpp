@@ -82,7 +82,28 @@ void InodeTable::erase_inode(KernelInodeId inode) {
   }
   non_directory_count_ -= get_inode(inode).is_directory ? 0 : 1;
   get_inode(inode) = {};
-  unused_ids_.push_back(inode);
+  if (const auto reservation = reserved_ids_.find(inode); reservation != reserved_ids_.end()) {
+    reservation->second.is_erased = true;
+  } else {
+    unused_ids_.push_back(inode);
+  }
+}
+
+void InodeTable::reserve_ids(std::span<const KernelInodeId> inodes) {
+  for (const KernelInodeId inode : inodes) {
+    ++reserved_ids_[inode].count;
+  }
+}
+
+void InodeTable::release_ids(std::span<const KernelInodeId> inodes) {
+  for (const KernelInodeId inode : inodes) {
+    if (IdReservation& reservation = reserved_ids_.at(inode); --reservation.count == 0) {
+      if (reservation.is_erased) {
+        unused_ids_.push_back(inode);
+      }
+      reserved_ids_.erase(inode);
+    }
+  }
 }
 
 void InodeTable::mark_freed(KernelInodeId inode) {
@@ -117,6 +138,7 @@ InodeTable::NameEntry* InodeTable::insert_name(NameView name, KernelInodeId inod
   new_entry->text = name.text;
   new_entry->inode = static_cast<uint32_t>(inode);
   new_entry->slot = 0;
+  new_entry->share_expiry = {};
   const auto [entry, is_inserted] = inodes_by_name_.insert(std::move(new_entry));
   if (!is_inserted) {
     return nullptr;
@@ -165,6 +187,23 @@ std::vector<Name> InodeTable::list_names(KernelInodeId inode) const {
     names.push_back(*name);
   }
   return names;
+}
+
+void InodeTable::set_share_expiry(NameView name, TimePoint expiry) {
+  if (const auto found = inodes_by_name_.find(name); found != inodes_by_name_.end()) {
+    (*found)->share_expiry = expiry;
+  }
+}
+
+void InodeTable::set_all_share_expiries(TimePoint min_expiry) {
+  for (const std::unique_ptr<NameEntry>& entry : inodes_by_name_) {
+    entry->share_expiry = std::max(entry->share_expiry, min_expiry);
+  }
+}
+
+TimePoint InodeTable::find_share_expiry(NameView name) const {
+  const auto found = inodes_by_name_.find(name);
+  return found == inodes_by_name_.end() ? TimePoint() : (*found)->share_expiry;
 }
 
 void InodeTable::save_state(SnapshotWriter& writer) const {

@@ -31,7 +31,7 @@ struct Name {
   std::string text;
 
   static constexpr auto get_snapshot_fields() { return std::tuple(&Name::parent, &Name::text); }
-  bool operator==(const Name&) const = default;
+  auto operator<=>(const Name&) const = default;
   // NOLINTNEXTLINE(*-explicit-*): converts like std::string, for lookups without an allocation.
   operator NameView() const { return {parent, text}; }
 };
@@ -91,6 +91,9 @@ class InodeTable {
   // Raises the lookup count of `id`, which is inserted if necessary.
   Result<KernelInodeId> add_lookup(InodeId id, bool is_directory);
   void erase_inode(KernelInodeId inode);
+  // No other file gets a reserved identifier, even after its inode is erased. Calls can nest.
+  void reserve_ids(std::span<const KernelInodeId> inodes);
+  void release_ids(std::span<const KernelInodeId> inodes);
   // Makes find_inode() ignore `inode`, whose file no longer exists.
   void mark_freed(KernelInodeId inode);
   // Makes the descriptors fail that are open now.
@@ -104,6 +107,16 @@ class InodeTable {
   KernelInodeId remove_name(NameView name);
   void remove_names(KernelInodeId inode);
   [[nodiscard]] std::vector<Name> list_names(KernelInodeId inode) const;
+
+  // Until its share expiry, any thread may hold the dentry of a name. See ResolvedNames.
+  void set_share_expiry(NameView name, TimePoint expiry);
+  void set_all_share_expiries(TimePoint min_expiry);
+  // Returns TimePoint() if the table lacks `name`.
+  [[nodiscard]] TimePoint find_share_expiry(NameView name) const;
+  // `name` is an element of KernelInode::names.
+  static TimePoint get_share_expiry(const Name* name) {
+    return static_cast<const NameEntry*>(name)->share_expiry;  // NOLINT(*-static-cast-downcast)
+  }
 
   void save_state(SnapshotWriter& writer) const;
   // Replaces the content. After an error of `reader` the table must not be used.
@@ -126,6 +139,12 @@ class InodeTable {
   struct NameEntry : Name {
     uint32_t inode = 0;
     RecoveryRecord::NameSlot slot = 0;
+    TimePoint share_expiry;
+  };
+
+  struct IdReservation {
+    uint32_t count = 0;
+    bool is_erased = false;
   };
 
   static NameView get_key(NameView name) { return name; }
@@ -154,6 +173,7 @@ class InodeTable {
 
   std::deque<KernelInode> inodes_;  // Indexed by KernelInodeId.
   std::vector<KernelInodeId> unused_ids_;
+  boost::unordered_flat_map<KernelInodeId, IdReservation> reserved_ids_;
   boost::unordered_flat_map<InodeId, KernelInodeId, Hash> inodes_by_id_;
   NodeIdArray* node_ids_ = nullptr;
   boost::unordered_flat_map<FuseNodeId, KernelInodeId> inodes_by_node_id_;  // Also the freed ones.

@@ -1,5 +1,8 @@
 #include "fuse/cache/name_invalidator.h"
 
+#include "fuse/cache/inode_pruning.h"
+#include "runtime/worker_call.h"
+
 namespace rollfs {
 namespace {
 
@@ -10,18 +13,15 @@ constexpr size_t kMaxBatchCount = 4;
 constexpr size_t kLookupScanLength = 8;
 // The limit also falls while there is no lookup, when file data needs the memory.
 constexpr size_t kLimitChangeScanLength = 1024;
+constexpr Duration kFullPruningInterval = 1s;
 
 }  // namespace
 
-void NameInvalidator::release_inode(KernelInodeId inode) {
-  queue_inode(inode, /*is_kept_if_open=*/false);
-}
-
-void NameInvalidator::queue_inode(KernelInodeId inode, bool is_kept_if_open) {
+void NameInvalidator::release_inode(KernelInodeId inode, bool is_unlinked) {
   if (is_stopped_ || table_.get_inode(inode).names.empty()) {
     return;
   }
-  queued_inodes_.push_back({inode, table_.get_inode(inode).id, is_kept_if_open});
+  queued_inodes_.push_back({inode, table_.get_inode(inode).id, is_unlinked});
   if (!is_collecting_batch_ && background_tasks_.get_task_count() < kMaxBatchCount) {
     background_tasks_.spawn_inline(release_queued_inodes());
   }
@@ -35,22 +35,42 @@ void NameInvalidator::set_inode_limit(size_t count) {
 }
 
 bool NameInvalidator::is_over_inode_limit() const {
-  size_t released_count = queued_inodes_.size();
-  for (const std::vector<Name>& batch : running_batches_) {
-    released_count += batch.size();
-  }
-  return table_.get_non_directory_count() > inode_limit_ + released_count;
+  return !is_stopped_ && table_.get_non_directory_count() > inode_limit_ + evicted_inodes_.size();
 }
 
-// The CLOCK algorithm. Directories and open files are exempt, because the kernel reports the path
-// of an invalidated name as deleted, which breaks getcwd().
+// The CLOCK algorithm.
 void NameInvalidator::release_excess_inodes(size_t max_scan_length) {
   for (size_t step = 0; step < max_scan_length && is_over_inode_limit(); ++step) {
     eviction_cursor_ = (eviction_cursor_ + 1) % table_.get_id_limit();
     KernelInode& inode = table_.get_inode(eviction_cursor_);
     if (!std::exchange(inode.is_recently_used, false) && !inode.is_directory &&
-        inode.open_count == 0) {
-      queue_inode(eviction_cursor_, /*is_kept_if_open=*/true);
+        inode.open_count == 0 && inode.lookup_count > 0) {
+      evicted_inodes_.push_back(eviction_cursor_);
+    }
+  }
+  if (!evicted_inodes_.empty() && !is_stopped_ && evictions_.get_task_count() == 0) {
+    evictions_.spawn(prune_evicted_inodes());
+  }
+}
+
+// Only the kernel knows whether a dentry is a mountpoint, or has an O_PATH descriptor.
+Task<> NameInvalidator::prune_evicted_inodes() {
+  while (!evicted_inodes_.empty()) {
+    co_await sleep_for(loop_, kBatchDelay);
+    const auto count = std::ssize(evicted_inodes_);
+    const bool is_selective = co_await call_on_worker(
+        workers_, [channel = channel_, inodes = evicted_inodes_, device_number = device_number_] {
+          if (channel.prune_inodes(inodes) || !channel.is_connected()) {
+            return true;
+          }
+          prune_all_dentries(device_number);
+          return false;
+        });
+    if (is_selective) {
+      evicted_inodes_.erase(evicted_inodes_.begin(), evicted_inodes_.begin() + count);
+    } else {
+      co_await sleep_for(loop_, kFullPruningInterval);
+      evicted_inodes_.clear();
     }
   }
 }
@@ -58,6 +78,7 @@ void NameInvalidator::release_excess_inodes(size_t max_scan_length) {
 void NameInvalidator::stop() {
   is_stopped_ = true;
   background_tasks_.cancel_all();
+  evictions_.cancel_all();
 }
 
 Task<> NameInvalidator::release_queued_inodes() {
@@ -66,35 +87,45 @@ Task<> NameInvalidator::release_queued_inodes() {
     co_await sleep_for(loop_, kBatchDelay);
     is_collecting_batch_ = false;
     std::vector<Name> names;
-    for (const auto& [inode, id, is_kept_if_open] : std::exchange(queued_inodes_, {})) {
-      const KernelInode& state = table_.get_inode(inode);
-      if (state.id == id && (!is_kept_if_open || state.open_count == 0)) {
+    std::vector<KernelInodeId> unlinked_inodes;
+    for (const auto& [inode, id, is_unlinked] : std::exchange(queued_inodes_, {})) {
+      if (table_.get_inode(inode).id == id) {
         std::ranges::move(table_.list_names(inode), std::back_inserter(names));
+        unlinked_inodes.resize(names.size(), is_unlinked ? inode : 0);
         table_.remove_names(inode);
       }
     }
     if (!names.empty()) {
-      co_await invalidate_batch(running_batches_.insert(running_batches_.end(), std::move(names)));
+      co_await invalidate_batch(running_batches_.insert(running_batches_.end(), std::move(names)),
+                                std::move(unlinked_inodes));
     }
   }
 }
 
-Task<> NameInvalidator::invalidate_batch(BatchList::iterator batch) {
-  const std::shared_ptr<WorkerThreads::Job> job =
-      workers_.start_job([channel = channel_, names = *batch] {
-        for (const Name& name : names) {
-          channel.invalidate_name(name.parent, name.text);
+// If a new file under the same name reused an identifier, the kernel would take that for deleted.
+Task<> NameInvalidator::invalidate_batch(BatchList::iterator batch,
+                                         std::vector<KernelInodeId> unlinked_inodes) {
+  table_.reserve_ids(unlinked_inodes);
+  const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job(
+      [channel = channel_, names = *batch, unlinked_inodes, are_ids_reserved = are_ids_reserved_] {
+        for (size_t index = 0; index < names.size(); ++index) {
+          if (unlinked_inodes[index] != 0 && *are_ids_reserved) {
+            channel.delete_name(names[index].parent, names[index].text, unlinked_inodes[index]);
+          } else {
+            channel.invalidate_name(names[index].parent, names[index].text);
+          }
         }
       });
   co_await job->wait();
+  table_.release_ids(unlinked_inodes);
   running_batches_.erase(batch);
 }
 
 void NameInvalidator::save_state(SnapshotWriter& writer) const {
+  *std::exchange(are_ids_reserved_, std::make_shared<std::atomic<bool>>(true)) = false;
   std::vector<KernelInodeId> inodes;
   for (const QueuedInode& queued : queued_inodes_) {
-    // The format cannot express `is_kept_if_open`, and the successor enforces the limit itself.
-    if (table_.get_inode(queued.inode).id == queued.id && !queued.is_kept_if_open) {
+    if (table_.get_inode(queued.inode).id == queued.id) {
       inodes.push_back(queued.inode);
     }
   }
@@ -116,7 +147,7 @@ void NameInvalidator::restore_state(SnapshotReader& reader) {
 
 // release_inode() starts no task while kMaxBatchCount exist, so each one ends with the queue.
 Task<> NameInvalidator::resume_batch(BatchList::iterator batch) {
-  co_await invalidate_batch(batch);
+  co_await invalidate_batch(batch, std::vector<KernelInodeId>(batch->size()));
   co_await release_queued_inodes();
 }
 

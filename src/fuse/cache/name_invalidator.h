@@ -1,6 +1,8 @@
 // Removes names from the kernel's dentry cache, to make it release inodes.
 #pragma once
 
+#include <atomic>
+
 #include "fuse/cache/inode_table.h"
 #include "runtime/worker_threads.h"
 
@@ -11,21 +13,24 @@ namespace rollfs {
 class NameInvalidator {
  public:
   NameInvalidator(EventLoop& loop, FuseChannel channel, WorkerThreads& workers, InodeTable& table,
-                  size_t max_inode_count)
+                  size_t max_inode_count, dev_t device_number)
       : loop_(loop),
         channel_(channel),
         workers_(workers),
         table_(table),
         max_inode_count_(max_inode_count),
-        background_tasks_(loop) {}
+        device_number_(device_number),
+        background_tasks_(loop),
+        evictions_(loop) {}
 
   // Starts to invalidate the names of `inode`, so that the kernel forgets it once it is unused.
-  void release_inode(KernelInodeId inode);
-  // Call after each lookup. Releases a few idle non-directories if there are too many.
+  // That detaches the mounts on them.
+  void release_inode(KernelInodeId inode, bool is_unlinked = false);
+  // Call after each lookup. Prunes a few idle non-directories if there are too many.
   void enforce_inode_limit();
-  // Replaces `max_inode_count` with `count`, if that is less, and releases part of the excess.
+  // Replaces `max_inode_count` with `count`, if that is less, and prunes part of the excess.
   void set_inode_limit(size_t count);
-  // Starts no further job for release_inode().
+  // Starts no further job.
   void stop();
 
   void save_state(SnapshotWriter& writer) const;
@@ -38,14 +43,15 @@ class NameInvalidator {
   struct QueuedInode {
     KernelInodeId inode = 0;
     InodeId id;
-    bool is_kept_if_open = false;
+    bool is_unlinked = false;
   };
 
   [[nodiscard]] bool is_over_inode_limit() const;
   void release_excess_inodes(size_t max_scan_length);
-  void queue_inode(KernelInodeId inode, bool is_kept_if_open);
+  Task<> prune_evicted_inodes();
   Task<> release_queued_inodes();
-  Task<> invalidate_batch(BatchList::iterator batch);
+  // `unlinked_inodes` has the inode of each name if that has no link, else 0.
+  Task<> invalidate_batch(BatchList::iterator batch, std::vector<KernelInodeId> unlinked_inodes);
   Task<> resume_batch(BatchList::iterator batch);
 
   EventLoop& loop_;
@@ -53,13 +59,19 @@ class NameInvalidator {
   WorkerThreads& workers_;
   InodeTable& table_;
   size_t max_inode_count_;
+  dev_t device_number_;
   size_t inode_limit_ = max_inode_count_;
   KernelInodeId eviction_cursor_ = 0;
+  std::vector<KernelInodeId> evicted_inodes_;  // Including those that are being pruned.
   std::vector<QueuedInode> queued_inodes_;
   BatchList running_batches_;  // The table no longer has these names.
+  // Cleared for the running batches by save_state(), since a successor can reuse their identifiers.
+  mutable std::shared_ptr<std::atomic<bool>> are_ids_reserved_ =
+      std::make_shared<std::atomic<bool>>(true);
   bool is_collecting_batch_ = false;
   bool is_stopped_ = false;
   TaskScope background_tasks_;
+  TaskScope evictions_;
 };
 
 }  // namespace rollfs

@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kBlockingDelay = 5ms;
 constexpr Duration kMaxBlockingDelay = 100ms;
 constexpr Duration kDeadlockPollInterval = 1ms;
-// A name that is not in use is removed if its caller has not run by this time.
+// An absent name is removed if its caller has not run by this time. Any other can be a mountpoint.
 constexpr Duration kIdleNameRemovalDelay = 100ms;
 constexpr Duration kRemovalPollInterval = 10ms;
 
@@ -252,9 +252,7 @@ Task<> NameRevoker::expire_names(KernelInodeId parent, Revocation revocation) {
 // Returns when `reply` is processed, or its dentry is removed. A missing dentry proves nothing:
 // some kernels search before they lock the parent, and miss one that the caller has yet to insert.
 Task<> NameRevoker::wait_for_caller(TrackedReply reply, TimePoint start_time) {
-  const KernelInode& inode = table_.get_inode(reply.inode);
-  const bool may_be_used = inode.is_directory || inode.open_count > 0;
-  TimePoint deadline = may_be_used ? TimePoint::max() : start_time + kIdleNameRemovalDelay;
+  TimePoint deadline = reply.inode != 0 ? TimePoint::max() : start_time + kIdleNameRemovalDelay;
   const auto was_found = std::make_shared<bool>(false);
   std::shared_ptr<WorkerThreads::Job> removal;
   const std::vector replies = {reply};

@@ -7,22 +7,64 @@ constexpr Duration kRetryTimeout = 1s;
 
 }  // namespace
 
-void KernelRetries::begin_retry(uint32_t thread_id, NameView name,
+bool KernelRetries::is_retrying(uint32_t thread_id, NameView name) const {
+  const auto found = retries_.find(thread_id);
+  return found != retries_.end() &&
+         std::count(found->second.names.begin(), found->second.names.end(), name) > 0;
+}
+
+void KernelRetries::begin_retry(uint32_t thread_id, std::initializer_list<NameView> names,
                                 std::optional<InodeId> found_file) {
   end_retry(thread_id);
-  const TimePoint expiry = loop_.get_time() + kRetryTimeout;
-  retries_[thread_id] = {{name.parent, std::string(name.text)}, found_file, expiry};
-  expiries_.spawn(expire_retry(thread_id, expiry));
-  if (thread_id == 0) {
-    end_retry(thread_id);  // All callers outside the PID namespace share this identifier.
+  // All callers outside the PID namespace share the identifier 0.
+  if (found_file && thread_id == 0) {
+    filesystem_.drop_references(*found_file, 1);
+    found_file.reset();
+  }
+  Retry& retry = retries_[thread_id] = {.found_file = found_file};
+  for (const NameView name : names) {
+    retry.names.push_back({name.parent, std::string(name.text)});
+  }
+  start_timeout(thread_id);
+}
+
+Task<Result<>> KernelRetries::freeze_parents(uint32_t thread_id, std::set<InodeId> parents) {
+  Retry retry = std::move(retries_.extract(thread_id).mapped());
+  retry.freeze = CO_TRY(co_await filesystem_.freeze_subdirectories(parents));
+  retry.frozen_parents = std::move(parents);
+  retries_[thread_id] = std::move(retry);
+  start_timeout(thread_id);
+  co_return {};
+}
+
+void KernelRetries::prepare_change(uint32_t thread_id, const std::set<InodeId>& parents) {
+  if (const auto found = retries_.find(thread_id);
+      found != retries_.end() && !std::ranges::includes(found->second.frozen_parents, parents)) {
+    found->second.freeze = nullptr;
   }
 }
 
-std::optional<InodeId> KernelRetries::take_found_file(uint32_t thread_id, NameView name) {
+std::optional<InodeId> KernelRetries::record_lookup(uint32_t thread_id, NameView name,
+                                                    bool exists) {
   const auto found = retries_.find(thread_id);
-  return found != retries_.end() && name == found->second.name
-             ? std::exchange(found->second.found_file, std::nullopt)
-             : std::nullopt;
+  if (found == retries_.end()) {
+    return std::nullopt;
+  }
+  Retry& retry = found->second;
+  const bool is_retried_name = is_retrying(thread_id, name);
+  if (exists) {
+    if (is_retried_name && !retry.found_name) {
+      retry.found_name = {name.parent, std::string(name.text)};
+    }
+    return std::nullopt;
+  }
+  const std::optional<InodeId> file =
+      is_retried_name ? std::exchange(retry.found_file, std::nullopt) : std::nullopt;
+  // A rename continues if only its target is absent.
+  if (!retry.found_name || name == *retry.found_name || retry.found_file) {
+    end_retry(thread_id);
+  }
+  return file;
 }
 
 void KernelRetries::end_retry(uint32_t thread_id) {
@@ -37,6 +79,11 @@ void KernelRetries::end_all_retries() {
   while (!retries_.empty()) {
     end_retry(retries_.begin()->first);
   }
+}
+
+void KernelRetries::start_timeout(uint32_t thread_id) {
+  const TimePoint expiry = retries_.at(thread_id).expiry = loop_.get_time() + kRetryTimeout;
+  expiries_.spawn(expire_retry(thread_id, expiry));
 }
 
 Task<> KernelRetries::expire_retry(uint32_t thread_id, TimePoint expiry) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "fs/filesystem.h"
 #include "fuse/cache/inode_table.h"
@@ -17,20 +18,30 @@ class KernelRetries {
       : loop_(loop), filesystem_(filesystem), expiries_(loop) {}
 
   [[nodiscard]] bool is_retrying(uint32_t thread_id) const { return retries_.contains(thread_id); }
-  // Takes over one reference to `found_file`, which the call has found under `name`.
-  void begin_retry(uint32_t thread_id, NameView name, std::optional<InodeId> found_file = {});
-  // Returns that file with its reference, if the retry concerns `name`.
-  std::optional<InodeId> take_found_file(uint32_t thread_id, NameView name);
+  [[nodiscard]] bool is_retrying(uint32_t thread_id, NameView name) const;
+  // Takes over one reference to `found_file`, which the call has found under its only name.
+  void begin_retry(uint32_t thread_id, std::initializer_list<NameView> names,
+                   std::optional<InodeId> found_file = {});
+  // Follows begin_retry(). No other node moves a subdirectory of `parents` until the retry ends.
+  Task<Result<>> freeze_parents(uint32_t thread_id, std::set<InodeId> parents);
+  // Precedes a change in `parents`. Ends a freeze of only one, which would break the lock order.
+  void prepare_change(uint32_t thread_id, const std::set<InodeId>& parents);
+  // Ends a retry that fails because `name` is absent. Returns its found file with the reference.
+  std::optional<InodeId> record_lookup(uint32_t thread_id, NameView name, bool exists);
   void end_retry(uint32_t thread_id);
   void end_all_retries();
 
  private:
   struct Retry {
-    Name name;
+    std::vector<Name> names;
+    std::optional<Name> found_name;  // The first of `names` that the retry has found.
     std::optional<InodeId> found_file;
+    std::set<InodeId> frozen_parents;
+    SubdirectoryFreeze freeze;
     TimePoint expiry;
   };
 
+  void start_timeout(uint32_t thread_id);
   Task<> expire_retry(uint32_t thread_id, TimePoint expiry);
 
   EventLoop& loop_;

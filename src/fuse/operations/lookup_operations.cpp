@@ -14,35 +14,53 @@ Task<Result<Reply>> Operations::lookup(Request& request) {
 }
 
 Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view name,
-                                            bool ignores_pin) {
+                                            bool ignores_pin, InodeId checked_inode) {
   const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
   const TimePoint start_time = loop_.get_time();
   const NameView full_name{request.header.nodeid, name};
   NamePins& pins = metadata_cache_.get_name_pins();
   std::shared_ptr<NamePin> pin = pins.find_pin(full_name);
   Result<Entry> entry = co_await filesystem_.lookup(parent, name);
-  if (entry || entry.error().code == ENOENT) {
-    const auto id = entry ? std::optional(entry->attributes.id) : std::nullopt;
-    pin = pin ? pin : pins.find_pin(full_name);
-    if (pin && id != pin->directory && !ignores_pin) {
-      if (id) {
-        filesystem_.drop_references(*id, 1);
-      }
-      co_return co_await lookup_pinned_name(request, name, *pin, start_time, id);
+  // The kernel can keep its dentry after an error other than ENOENT, so the table keeps the name.
+  if (!entry && entry.error().code != ENOENT) {
+    co_return Failure(std::move(entry.error()));
+  }
+  const auto id = entry ? std::optional(entry->attributes.id) : std::nullopt;
+  const auto drop_entry = [&] {
+    if (id) {
+      filesystem_.drop_references(*id, 1);
     }
-    if (!entry) {
-      const std::optional<InodeId> file = retries_.take_found_file(request.header.pid, full_name);
-      retries_.end_retry(request.header.pid);
-      if (file) {
-        co_return co_await lookup_found_file(request, name, *file);
+  };
+  if (get_pending_request(request).state == RequestState::kAbandoned) {
+    drop_entry();
+    co_return make_error(EINTR);
+  }
+  pin = pin ? pin : pins.find_pin(full_name);
+  if (pin && id != pin->directory && !ignores_pin) {
+    drop_entry();
+    co_return co_await lookup_pinned_name(request, name, *pin, start_time, id);
+  }
+  if (id && id != checked_inode) {
+    if (std::vector<Name> other_names = list_other_names(request, full_name, *id);
+        !other_names.empty()) {
+      drop_entry();
+      const std::optional<Reply> reply = CO_TRY(co_await check_moved_inode(
+          request, full_name, entry->attributes, std::move(other_names)));
+      if (reply) {
+        co_return *reply;
       }
+      co_return co_await lookup_name(request, name, ignores_pin, *id);
     }
+  }
+  if (const std::optional<InodeId> file =
+          retries_.record_lookup(request.header.pid, full_name, id.has_value())) {
+    co_return co_await lookup_found_file(request, name, *file);
   }
   const Duration name_duration = metadata_cache_.choose_lookup_duration(
       request.header.nodeid, start_time, filesystem_.get_entries_stable_time(parent));
   if (!entry) {
-    table_.remove_name({request.header.nodeid, name});  // The kernel drops it on any error.
-    if (entry.error().code == ENOENT && name_duration > 0s) {
+    resolved_names_.record_lookup(request.header.pid, full_name, 0);
+    if (name_duration > 0s) {
       co_return Reply{.body = fuse_entry_out{.nodeid = 0}, .max_name_duration = name_duration};
     }
     co_return Failure(std::move(entry.error()));
@@ -50,7 +68,11 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
   Reply reply = CO_TRY(add_entry(request, name, *entry));
   if (!S_ISDIR(entry->attributes.mode)) {
     reply.max_name_duration = name_duration;
+    if (name_duration > 0s) {
+      resolved_names_.share_name(full_name);
+    }
   } else if (pins.record_actual_name(entry->attributes.id, full_name) ||
+             resolved_names_.has_displaced_inodes(full_name) ||
              !metadata_cache_.may_cache_subdirectory(request.header.nodeid, request.entry_inode)) {
     reply.max_name_duration = 0s;
   }
@@ -71,8 +93,15 @@ Task<Result<Reply>> Operations::lookup_pinned_name(Request& request, std::string
                                                    std::optional<InodeId> actual_inode) {
   const NameView full_name{request.header.nodeid, name};
   Result<Attributes> attributes = make_error(ENOENT);
-  if (co_await metadata_cache_.get_name_pins().must_resolve(pin, request, full_name, start_time,
-                                                            actual_inode)) {
+  // A rename may hold the dentry under its other name, from which this reply would move it.
+  bool may_move_held_dentry = false;
+  if (!list_other_names(request, full_name, pin.directory).empty()) {
+    const LookupCaller caller = co_await inspect_caller(request);
+    may_move_held_dentry = caller.is_renaming == true &&
+                           !caller.is_revalidating.value_or(table_.find_name(full_name) != 0);
+  }
+  if (!may_move_held_dentry && co_await metadata_cache_.get_name_pins().must_resolve(
+                                   pin, request, full_name, start_time, actual_inode)) {
     attributes = co_await filesystem_.get_attributes(pin.directory);
   }
   // A removal does not wait for the pin, and leaves nothing to protect.
@@ -83,8 +112,9 @@ Task<Result<Reply>> Operations::lookup_pinned_name(Request& request, std::string
   count_probe("fuse.pinned_name_resolved");
   request.entry_inode = CO_TRY(table_.add_lookup(pin.directory, /*is_directory=*/true));
   if (pin.local_move_time == TimePoint::max()) {
-    table_.set_name(full_name, request.entry_inode);
+    resolved_names_.record_lookup(request.header.pid, full_name, request.entry_inode);
   }
+  retries_.record_lookup(request.header.pid, full_name, /*exists=*/true);
   co_return Reply{.body = encode_entry(request.entry_inode, *attributes)};
 }
 

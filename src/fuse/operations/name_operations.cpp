@@ -17,6 +17,8 @@ NewFile make_new_file(const Request& request, uint32_t mode, uint32_t umask) {
 
 bool is_refused(const Result<>& result) { return !result && result.error().code == EPERM; }
 
+bool is_stale(const Result<>& result) { return !result && result.error().code == ESTALE; }
+
 Result<RenameMode> decode_rename_flags(uint32_t flags) {
   switch (flags) {
     case 0:
@@ -70,7 +72,7 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
     }
     if (!result) {
       if (result.error().code == ESTALE) {
-        retries_.begin_retry(request.header.pid, {request.header.nodeid, name},
+        retries_.begin_retry(request.header.pid, {{request.header.nodeid, name}},
                              entry.attributes.id);
       } else {
         filesystem_.drop_references(entry.attributes.id, 1);
@@ -93,6 +95,9 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
   }
   const Duration duration =
       entry.was_created ? metadata_cache_.choose_new_file_duration(request.header.nodeid) : 0s;
+  if (duration > 0s) {
+    resolved_names_.share_name({request.header.nodeid, name});
+  }
   co_return Reply{
       .body = body,
       .max_name_duration = duration,
@@ -156,30 +161,25 @@ std::shared_ptr<NamePin> Operations::pin_directory(NameView name) {
                             : nullptr;
 }
 
-// The kernel unhashes the dentry after ENOENT. The repeated call waits until that has moved.
-Result<> Operations::protect_pinned_name(const Request& request, NameView name, Result<> result) {
-  if (result || result.error().code != ENOENT || retries_.is_retrying(request.header.pid) ||
-      request.header.pid == 0 || metadata_cache_.get_name_pins().find_pin(name) == nullptr) {
-    retries_.end_retry(request.header.pid);
-    return result;
-  }
-  retries_.begin_retry(request.header.pid, name);
-  return make_error(ESTALE);
-}
-
 Task<Result<Reply>> Operations::remove_name(Request& request) {
   const std::string_view name = ArgumentReader(request.arguments).read_string();
   const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
+  const NameView full_name{request.header.nodeid, name};
+  const bool is_rmdir = request.header.opcode == FUSE_RMDIR;
+  RenameExpectations expected{resolved_names_.list_directories(request.header.pid, full_name)};
   const auto remove = [&](RequiredOwner owner) {
-    return request.header.opcode == FUSE_RMDIR ? filesystem_.remove_directory(parent, name, owner)
-                                               : filesystem_.unlink(parent, name, owner);
+    return is_rmdir ? filesystem_.remove_directory(parent, name, owner, expected.source)
+                    : filesystem_.unlink(parent, name, owner);
   };
-  Result<> result = co_await remove(get_required_owner(request, request.header.nodeid));
-  if (is_refused(result)) {
-    result = co_await remove(get_privileged_owner(request, {request.header.nodeid, name}));
-  }
-  CO_TRY(protect_pinned_name(request, {request.header.nodeid, name}, std::move(result)));
-  const KernelInode& removed = table_.get_inode(table_.remove_name({request.header.nodeid, name}));
+  Result<> result;
+  do {
+    result = co_await remove(get_required_owner(request, request.header.nodeid));
+    if (is_refused(result)) {
+      result = co_await remove(get_privileged_owner(request, full_name));
+    }
+  } while (is_stale(result) && co_await erase_removed_directories(expected));
+  CO_TRY(co_await end_name_change(request, full_name, full_name, std::move(result)));
+  const KernelInode& removed = table_.get_inode(resolved_names_.remove_name(full_name));
   if (removed.open_count > 0) {
     metadata_cache_.record_scratch_file(request.header.nodeid, removed.lookup_count > 1);
   }
@@ -200,26 +200,29 @@ Task<Result<Reply>> Operations::rename(Request& request) {
   std::shared_ptr<NamePin> source_pin = pin_directory(source);
   std::shared_ptr<NamePin> target_pin =
       mode == RenameMode::kExchange ? pin_directory(target) : nullptr;
+  retries_.prepare_change(request.header.pid, {source_parent, target_parent});
+  RenameExpectations expected{resolved_names_.list_directories(request.header.pid, source),
+                              resolved_names_.list_directories(request.header.pid, target)};
+  const std::shared_ptr<const void> change = expected.source.empty() && expected.target.empty()
+                                                 ? nullptr
+                                                 : directory_mover_.begin_directory_change();
   const auto move_name = [&](RenameOwners owners) {
-    return filesystem_.rename(source_parent, source.text, target_parent, target.text, mode, owners);
+    return filesystem_.rename(source_parent, source.text, target_parent, target.text, mode, owners,
+                              expected);
   };
-  Result<> result = co_await move_name(
-      {get_required_owner(request, source.parent), get_required_owner(request, target.parent)});
-  if (is_refused(result)) {
+  Result<> result;
+  do {
     result = co_await move_name(
-        {get_privileged_owner(request, source), get_privileged_owner(request, target)});
-  }
-  CO_TRY(protect_pinned_name(request, source, std::move(result)));
+        {get_required_owner(request, source.parent), get_required_owner(request, target.parent)});
+    if (is_refused(result)) {
+      result = co_await move_name(
+          {get_privileged_owner(request, source), get_privileged_owner(request, target)});
+    }
+  } while (is_stale(result) && co_await erase_removed_directories(expected));
+  CO_TRY(co_await end_name_change(request, source, target, std::move(result)));
 
-  // The kernel moves its dentries, with their timeouts.
-  const KernelInodeId source_inode = table_.remove_name(source);
-  const KernelInodeId target_inode = table_.remove_name(target);
-  if (source_inode != 0) {
-    table_.set_name(target, source_inode);
-  }
-  if (target_inode != 0 && mode == RenameMode::kExchange) {
-    table_.set_name(source, target_inode);
-  }
+  const auto [source_inode, target_inode] =
+      resolved_names_.move_name(source, target, mode == RenameMode::kExchange);
   if (source_pin) {
     metadata_cache_.get_name_pins().keep_until_moved(std::move(source_pin), target);
   }
@@ -259,7 +262,7 @@ Result<Reply> Operations::add_entry(Request& request, std::string_view name, con
   }
   request.entry_inode = TRY(inode);
   if (!name.empty()) {
-    table_.set_name({request.header.nodeid, name}, *inode);
+    resolved_names_.record_lookup(request.header.pid, {request.header.nodeid, name}, *inode);
   }
   return Reply{.body = encode_entry(*inode, attributes),
                .max_name_duration = entry.is_name_cacheable ? Duration::max() : 0s};

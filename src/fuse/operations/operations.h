@@ -7,6 +7,8 @@
 #include "fuse/cache/name_invalidator.h"
 #include "fuse/cache/page_invalidator.h"
 #include "fuse/operations/kernel_retries.h"
+#include "fuse/operations/resolved_names.h"
+#include "fuse/process/lookup_caller.h"
 #include "fuse/protocol/request.h"
 
 namespace rollfs {
@@ -49,18 +51,41 @@ class Operations {
 
   // lookup_operations.cpp
   Task<Result<Reply>> lookup(Request& request);
-  Task<Result<Reply>> lookup_name(Request& request, std::string_view name,
-                                  bool ignores_pin = false);
+  // `checked_inode` has passed check_moved_inode().
+  Task<Result<Reply>> lookup_name(Request& request, std::string_view name, bool ignores_pin = false,
+                                  InodeId checked_inode = {});
   // Both answer with a file that the name has had earlier in the call of `request`.
   Task<Result<Reply>> lookup_pinned_name(Request& request, std::string_view name, NamePin& pin,
                                          TimePoint start_time, std::optional<InodeId> actual_inode);
   Task<Result<Reply>> lookup_found_file(Request& request, std::string_view name, InodeId id);
 
+  // moved_inode_checks.cpp
+  // See ResolvedNames::list_other_names().
+  [[nodiscard]] std::vector<Name> list_other_names(const Request& request, NameView name,
+                                                   InodeId id) const;
+  Task<LookupCaller> inspect_caller(const Request& request);
+  // For a LOOKUP that has found `file`, which its thread may hold under `other_names`. Returns
+  // nothing if the kernel may get that file.
+  Task<Result<std::optional<Reply>>> check_moved_inode(Request& request, NameView name,
+                                                       Attributes file,
+                                                       std::vector<Name> other_names);
+  // True if `name` and `names` have referred to `file` at the same time.
+  Task<bool> has_all_links(Attributes file, NameView name, std::vector<Name> names);
+  // Returns an entry with a new inode that looks like `file`. Requests on it fail with ESTALE.
+  Result<Reply> add_substitute(Request& request, Attributes file);
+  // Erases the directories without a link, and returns true if there were any. What the kernel
+  // does to such a directory harms nothing.
+  Task<bool> erase_removed_directories(RenameExpectations& expected);
+  // `result` is that of a rename, or of a removal if both names are equal. Returns ESTALE if the
+  // kernel must resolve them again.
+  Task<Result<>> end_name_change(const Request& request, NameView source, NameView target,
+                                 Result<> result);
+  Task<Result<>> freeze_parents(uint32_t thread_id, KernelInodeId parent,
+                                KernelInodeId other_parent);
+
   // name_operations.cpp
   // Returns null unless the kernel has a directory under `name`.
   std::shared_ptr<NamePin> pin_directory(NameView name);
-  // `result` is that of the rename or the removal of `name`.
-  Result<> protect_pinned_name(const Request& request, NameView name, Result<> result);
   Task<Result<Reply>> create_and_open(Request& request);
   Task<Result<Reply>> create_temporary_file(Request& request);
   Task<Result<Reply>> create_special_file(Request& request);
@@ -137,6 +162,8 @@ class Operations {
   PageInvalidator& pages_;
   KernelMetadataCache& metadata_cache_;
   KernelRetries retries_{loop_, filesystem_};
+  ResolvedNames resolved_names_{loop_, table_};
+  uint32_t substitute_count_ = 0;
   bool has_acls_;  // The volume may have ACLs, and the kernel enforces them on this mount.
   // A LOOKUP reply does not always make the kernel drop the ACLs that it has cached.
   bool caches_lookup_attributes_ = EntryCachePolicy::supports_lookup_attributes() && !has_acls_;

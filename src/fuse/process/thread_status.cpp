@@ -81,8 +81,12 @@ std::istringstream find_status_field(std::string_view status, std::string_view k
   return std::istringstream(std::string(status.substr(begin, status.find('\n', begin) - begin)));
 }
 
+bool has_thread_exited(uint32_t thread_id) {
+  return ::sched_getscheduler(static_cast<pid_t>(thread_id)) < 0 && errno == ESRCH;
+}
+
 std::optional<ThreadActivity> read_thread_activity(uint32_t thread_id) {
-  if (::sched_getscheduler(static_cast<pid_t>(thread_id)) < 0 && errno == ESRCH) {
+  if (has_thread_exited(thread_id)) {
     return ThreadActivity{.has_exited = true};
   }
   // A worker that inspects its own earlier call would always find itself running.

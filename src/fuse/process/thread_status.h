@@ -51,6 +51,7 @@ std::string read_thread_status(uint32_t thread_id);
 // Returns the rest of the line of `status` that begins with `key`, or an empty stream.
 std::istringstream find_status_field(std::string_view status, std::string_view key);
 
+bool has_thread_exited(uint32_t thread_id);
 // False if the thread runs, or sleeps elsewhere. True for any sleep on a kernel without symbols.
 bool may_wait_for_page_lock(uint32_t thread_id);
 

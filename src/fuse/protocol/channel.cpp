@@ -28,6 +28,10 @@ iovec make_iovec(ByteSpan bytes) {
   return {const_cast<std::byte*>(bytes.data()), bytes.size()};
 }
 
+Buffer terminate_name(std::string_view name) {
+  return Buffer::copy_from(as_bytes(name), name.size() + 1);
+}
+
 }  // namespace
 
 Buffer concatenate_buffers(const BufferList& buffers) {
@@ -92,12 +96,21 @@ void FuseChannel::expire_name(KernelInodeId parent, std::string_view name) const
   send_name_invalidation(parent, name, FUSE_EXPIRE_ONLY);
 }
 
+void FuseChannel::delete_name(KernelInodeId parent, std::string_view name,
+                              KernelInodeId inode) const {
+  const fuse_notify_delete_out body{.parent = get_node_id(parent),
+                                    .child = get_node_id(inode),
+                                    .namelen = static_cast<uint32_t>(name.size())};
+  // It fails if the dentry has another inode or entries in use, but only after the invalidation.
+  std::ignore =
+      write_message({.error = FUSE_NOTIFY_DELETE}, as_message(body), {terminate_name(name)});
+}
+
 bool FuseChannel::send_name_invalidation(KernelInodeId parent, std::string_view name,
                                          uint32_t flags) const {
   const fuse_notify_inval_entry_out body{
       .parent = get_node_id(parent), .namelen = static_cast<uint32_t>(name.size()), .flags = flags};
-  const Buffer terminated_name = Buffer::copy_from(as_bytes(name), name.size() + 1);
-  return send_message({.error = FUSE_NOTIFY_INVAL_ENTRY}, as_message(body), {terminated_name});
+  return send_message({.error = FUSE_NOTIFY_INVAL_ENTRY}, as_message(body), {terminate_name(name)});
 }
 
 // The kernel extends the file before it copies the data of a FUSE_NOTIFY_STORE. The null address

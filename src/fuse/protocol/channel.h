@@ -63,6 +63,9 @@ class FuseChannel {
   // Ends the timeout of `name`, but keeps its dentry. Blocks like invalidate_name(), which it
   // equals unless supports_name_expiry().
   void expire_name(KernelInodeId parent, std::string_view name) const;
+  // As invalidate_name(). If the dentry has `inode`, also clears the cached link count of that,
+  // which ends its inotify watches.
+  void delete_name(KernelInodeId parent, std::string_view name, KernelInodeId inode) const;
   // Raises the cached size of the regular file `inode` to `size`, which is positive, and expires
   // its attributes if it was lower. Then blocks until a READ of the last page has been answered.
   void raise_size(KernelInodeId inode, uint64_t size) const;

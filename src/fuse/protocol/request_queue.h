@@ -21,6 +21,11 @@ struct PendingRequest : Request, ScheduledRequest {
   std::array<std::byte, 576> inline_storage;  // Holds the arguments unless `large_storage` does.
 };
 
+// For a request that is being executed.
+inline const PendingRequest& get_pending_request(const Request& request) {
+  return static_cast<const PendingRequest&>(request);  // NOLINT(*-static-cast-downcast)
+}
+
 // In order of arrival. Recycles its memory, and copies no large request such as a WRITE.
 class RequestQueue {
  public:

@@ -20,6 +20,14 @@ void CountReconciler::suspect_all_inodes() {
   }
 }
 
+void CountReconciler::suspect_inode(KernelInodeId inode) {
+  suspects_.resize(table_.get_id_limit());
+  suspects_[inode] = true;
+  if (!checks_.contains(inode)) {
+    schedule_check(inode);
+  }
+}
+
 void CountReconciler::record_forget(KernelInodeId inode) {
   if (is_suspect(inode)) {
     schedule_check(inode);

@@ -1,4 +1,4 @@
-// Finds the inodes whose counts a crash of the daemon has left too high.
+// Finds the inodes whose counts a crash or a live upgrade of the daemon has left too high.
 #pragma once
 
 #include <functional>
@@ -26,6 +26,8 @@ class CountReconciler {
 
   // Suspects every inode of the table, and drops the attributes that the kernel has of them.
   void suspect_all_inodes();
+  // For an inode of the table that the kernel has just been seen to lack.
+  void suspect_inode(KernelInodeId inode);
   [[nodiscard]] bool is_suspect(KernelInodeId inode) const {
     return inode < suspects_.size() && suspects_[inode];
   }

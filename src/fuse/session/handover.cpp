@@ -111,6 +111,7 @@ Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) 
   reader.restore_component(kNameExpirySection, metadata_cache_.get_name_revoker());
   TRY(reader.restore_component(kLostLockSection, lost_locks_));
   reader.restore_component(kSuspectSection, reconciler_);
+  orphans_.add_nameless_inodes();
   return reader.get_status();
 }
 

@@ -40,9 +40,7 @@ void KernelSession::set_directory_locator(DirectoryLocator& locator) {
   directory_mover_.set_locator(locator);
 }
 
-void KernelSession::drop_idle_references(InodeId id) {
-  names_.release_inode(table_.find_inode(id));
-}
+void KernelSession::drop_idle_references(InodeId id) { orphans_.add_orphan(id); }
 
 void KernelSession::set_inode_limit(size_t count) { names_.set_inode_limit(count); }
 

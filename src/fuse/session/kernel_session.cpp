@@ -30,7 +30,7 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
           options_.max_writable_page_size),
       mapped_reads_(options_.device_number, workers_, table_, pages_, writable_pages_,
                     [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
-      names_(loop_, channel, workers_, table_, options_.max_inode_count),
+      names_(loop_, channel, workers_, table_, options_.max_inode_count, options_.device_number),
       sizes_(loop_, channel, workers_, pages_),
       open_files_({loop_, channel, workers_, table_, pages_, sizes_, options_.device_number},
                   writable_pages_, [this] { return mode_ != Mode::kServing; }),

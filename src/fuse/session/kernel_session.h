@@ -5,6 +5,7 @@
 #include "fuse/cache/inode_references.h"
 #include "fuse/cache/metadata_cache.h"
 #include "fuse/cache/name_invalidator.h"
+#include "fuse/cache/orphan_monitor.h"
 #include "fuse/cache/permission_refresher.h"
 #include "fuse/locks/file_lock_handler.h"
 #include "fuse/mapping/mapped_read_writer.h"
@@ -148,7 +149,6 @@ class KernelSession final : public FuseSession, private RequestExecutor {
 
   // recovery.cpp
   void recover_inode(KernelInodeId inode);
-  void prune_nameless_inodes();
   Task<> run_resent_request(PendingRequest& request);
   void handle_forget(KernelInodeId inode, uint64_t count);
   bool try_release_forgotten_inode(KernelInodeId inode);
@@ -193,6 +193,9 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   RequestRecorder recorder_{loop_, table_, page_writer_};
   CountReconciler reconciler_{loop_, channel_, table_,
                               std::bind_front(&KernelSession::try_release_forgotten_inode, this)};
+  OrphanMonitor orphans_{{loop_, channel_, workers_, table_, names_, reconciler_,
+                          options_.device_number,
+                          [this] { return mode_ == Mode::kServing && scheduler_.can_serve(); }}};
   bool repeats_resent_requests_ = false;
   Filesystem* filesystem_ = nullptr;
   FileLockManager* file_lock_manager_ = nullptr;

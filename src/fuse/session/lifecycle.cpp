@@ -17,6 +17,7 @@ Task<> KernelSession::attach_filesystem(Filesystem& filesystem) {
 void KernelSession::resume_filesystem(Filesystem& filesystem) {
   CHECK(mode_ == Mode::kSuspended);
   set_filesystem(filesystem);
+  directory_mover_.watch_all_directories();
   create_operations();
 }
 

@@ -48,7 +48,7 @@ void KernelSession::recover_state(RecoveryMemory& memory, SnapshotReader& connec
   writable_pages_.inherit_pages(shared_state_.inodes_with_pages.list_inodes());
   mapped_reads_.import_files(shared_state_.inodes_with_pages);
   pages_.start_invalidating_all();
-  prune_nameless_inodes();
+  orphans_.add_nameless_inodes();
 }
 
 void KernelSession::recover_inode(KernelInodeId inode) {
@@ -68,18 +68,6 @@ void KernelSession::recover_inode(KernelInodeId inode) {
   order_stores();
   recorded.has_unwritten_data = recorded.has_unwritten_stores = false;
   recorded.has_uncommitted_changes = false;
-}
-
-// The table loses a name before its invalidation, which the crash may have prevented.
-void KernelSession::prune_nameless_inodes() {
-  std::vector<KernelInodeId> inodes;
-  for (KernelInodeId inode = FUSE_ROOT_ID + 1; inode < table_.get_id_limit(); ++inode) {
-    if (const KernelInode& state = table_.get_inode(inode);
-        state.lookup_count > 0 && state.names.empty()) {
-      inodes.push_back(inode);
-    }
-  }
-  workers_.start_job([channel = channel_, inodes] { std::ignore = channel.prune_inodes(inodes); });
 }
 
 // The crashed daemon may have applied a change. Its failure waits for the rejoin like a result, so

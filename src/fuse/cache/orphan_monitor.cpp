@@ -1,0 +1,88 @@
+#include "fuse/cache/orphan_monitor.h"
+
+#include "fuse/cache/attribute_refetch.h"
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kCheckInterval = 3s;
+
+}  // namespace
+
+void OrphanMonitor::add_orphan(InodeId id) {
+  dependencies_.names.release_inode(dependencies_.table.find_inode(id), /*is_unlinked=*/true);
+  nameless_inodes_.erase(id);
+  orphans_.insert(id);  // A running lookup may yet add it to the table.
+  start_checks();
+}
+
+void OrphanMonitor::add_nameless_inodes() {
+  const InodeTable& table = dependencies_.table;
+  for (KernelInodeId inode = FUSE_ROOT_ID + 1; inode < table.get_id_limit(); ++inode) {
+    if (const KernelInode& state = table.get_inode(inode);
+        state.lookup_count > 0 && state.names.empty()) {
+      nameless_inodes_.insert(state.id);
+    }
+  }
+  start_checks();
+}
+
+void OrphanMonitor::start_checks() {
+  if (tasks_.get_task_count() == 0) {
+    tasks_.spawn(run_checks());
+  }
+}
+
+// A FORGET follows the last close at once, so only a file that is closed at two checks needs help.
+Task<> OrphanMonitor::run_checks() {
+  for (std::set<InodeId> closed_ids; !orphans_.empty() || !nameless_inodes_.empty();) {
+    co_await sleep_for(dependencies_.loop, kCheckInterval);
+    const std::set<InodeId> previous_ids = std::exchange(closed_ids, list_closed_inodes());
+    std::vector<InodeId> ids;
+    std::ranges::set_intersection(previous_ids, closed_ids, std::back_inserter(ids));
+    if (!ids.empty() && dependencies_.is_serving()) {
+      co_await release_inodes(std::move(ids));
+    }
+  }
+}
+
+std::set<InodeId> OrphanMonitor::list_closed_inodes() {
+  const InodeTable& table = dependencies_.table;
+  std::erase_if(orphans_, [&](InodeId id) { return table.find_inode(id) == 0; });
+  std::erase_if(nameless_inodes_, [&](InodeId id) {
+    return table.find_inode(id) == 0 || !table.get_inode(table.find_inode(id)).names.empty();
+  });
+  std::set<InodeId> ids;
+  for (const std::set<InodeId>* monitored_ids : {&orphans_, &nameless_inodes_}) {
+    std::ranges::copy_if(*monitored_ids, std::inserter(ids, ids.end()), [&](InodeId id) {
+      return table.get_inode(table.find_inode(id)).open_count == 0;
+    });
+  }
+  return ids;
+}
+
+// The kernel ends the watches of an inode when it drops a dentry while the cached link count is 0.
+// A refetch stores that count, and opens and drops a dentry if there is none.
+Task<> OrphanMonitor::release_inodes(std::vector<InodeId> ids) {
+  const InodeTable& table = dependencies_.table;
+  std::vector<KernelInodeId> inodes;
+  std::vector<MountedFile> files;
+  for (const InodeId id : ids) {
+    const KernelInodeId inode = inodes.emplace_back(table.find_inode(id));
+    if (!table.get_inode(inode).names.empty()) {
+      dependencies_.names.release_inode(inode, /*is_unlinked=*/true);
+    } else if (!dependencies_.channel.invalidate_attributes(inode)) {
+      dependencies_.reconciler.suspect_inode(inode);
+    } else if (!table.get_inode(inode).is_directory) {
+      files.push_back({dependencies_.device_number, table.get_node_id(inode), id});
+    }
+  }
+  const std::shared_ptr<WorkerThreads::Job> job =
+      dependencies_.workers.start_job([channel = dependencies_.channel, inodes, files] {
+        std::ranges::for_each(files, refetch_permissions);
+        std::ignore = channel.prune_inodes(inodes);
+      });
+  co_await job->wait();
+}
+
+}  // namespace rollfs

@@ -1,0 +1,141 @@
+// Handles an inode that another node has moved between the requests of a rename() or rmdir(). If
+// both lookups of a rename find it, vfs_rename() takes the names for hard links and returns 0. And
+// the kernel applies the success of a change to the inodes that it has looked up.
+#include <sys/stat.h>
+
+#include "base/probe.h"
+#include "fuse/operations/operations.h"
+#include "fuse/process/internal_call.h"
+#include "runtime/worker_call.h"
+
+namespace rollfs {
+
+std::vector<Name> Operations::list_other_names(const Request& request, NameView name,
+                                               InodeId id) const {
+  std::vector<Name> names = resolved_names_.list_other_names(
+      request.header.pid, name, id, get_pending_request(request).arrival_time);
+  if (!names.empty() && is_internal_caller(request.header.pid)) {
+    names.clear();
+  }
+  return names;
+}
+
+Task<LookupCaller> Operations::inspect_caller(const Request& request) {
+  return call_on_worker(
+      workers_, [thread_id = request.header.pid] { return inspect_lookup_caller(thread_id); });
+}
+
+Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& request, NameView name,
+                                                                 Attributes file,
+                                                                 std::vector<Name> other_names) {
+  const uint32_t thread_id = request.header.pid;
+  const bool is_directory = S_ISDIR(file.mode);
+  const LookupCaller caller = co_await inspect_caller(request);
+  if (caller.is_renaming == false ||
+      (!is_directory && co_await has_all_links(file, name, other_names))) {
+    if (is_directory || file.link_count == 1) {
+      resolved_names_.exclude_names(thread_id, file.id, other_names);
+    }
+    co_return std::nullopt;
+  }
+  const KernelInodeId known_inode = table_.find_name(name);
+  // Some kernels ignore the error of a revalidation. Another inode makes all send a second LOOKUP.
+  if (caller.is_revalidating.value_or(known_inode != 0)) {
+    if (is_directory && (caller.is_revalidating || known_inode == table_.find_inode(file.id))) {
+      co_return std::nullopt;  // A directory has one dentry, and a revalidation does not move it.
+    }
+    resolved_names_.displace_name(name);
+    co_return CO_TRY(add_substitute(request, file));
+  }
+  resolved_names_.exclude_names(thread_id, file.id, other_names);
+  // The kernel retries only once. With a substitute it sends the RENAME, which uses the names.
+  if (!is_directory && retries_.is_retrying(thread_id, name)) {
+    retries_.end_retry(thread_id);
+    const Reply reply = CO_TRY(add_substitute(request, file));
+    resolved_names_.record_lookup(thread_id, name, request.entry_inode);
+    co_return reply;
+  }
+  count_probe("fuse.lookup_found_moved_inode");
+  retries_.begin_retry(thread_id, {name, other_names.front()});
+  if (is_directory) {
+    metadata_cache_.get_name_pins().record_actual_name(file.id, name);
+    if (caller.is_renaming) {
+      CO_TRY(co_await freeze_parents(thread_id, name.parent, other_names.front().parent));
+      resolved_names_.exclude_names(thread_id, file.id, list_other_names(request, {}, file.id));
+    }
+  }
+  co_return make_error(ESTALE);
+}
+
+// Each rename sets the change time, so the same time before and after proves that none intervened.
+Task<bool> Operations::has_all_links(Attributes file, NameView name, std::vector<Name> names) {
+  if (file.link_count < 2) {
+    co_return false;
+  }
+  names.push_back({name.parent, std::string(name.text)});
+  for (const Name& link : names) {
+    const Result<InodeId> parent = resolve_inode(link.parent);
+    if (!parent) {
+      continue;  // No call holds a dentry in a directory that the kernel has forgotten.
+    }
+    const Result<Entry> entry = co_await filesystem_.lookup(*parent, link.text);
+    if (!entry) {
+      co_return false;
+    }
+    filesystem_.drop_references(entry->attributes.id, 1);
+    if (entry->attributes.id != file.id || entry->attributes.change_time != file.change_time) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+Result<Reply> Operations::add_substitute(Request& request, Attributes file) {
+  constexpr uint32_t kGenerationCount = 1U << 24U;  // A persistent node identifier has 26 bits.
+  file.id.generation += 1 + (substitute_count_++ % kGenerationCount);
+  request.entry_inode = TRY(table_.add_lookup(file.id, S_ISDIR(file.mode)));
+  table_.mark_freed(request.entry_inode);
+  count_probe("fuse.inode_substituted");
+  return Reply{.body = encode_entry(request.entry_inode, file)};
+}
+
+Task<bool> Operations::erase_removed_directories(RenameExpectations& expected) {
+  size_t count = 0;
+  for (ExpectedInodes* ids : {&expected.source, &expected.target}) {
+    for (const InodeId id : ExpectedInodes(*ids)) {
+      const Result<Attributes> directory = co_await filesystem_.get_attributes(id);
+      if (directory ? directory->link_count == 0 : directory.error().code == ESTALE) {
+        count += std::erase(*ids, id);
+      }
+    }
+  }
+  co_return count > 0;
+}
+
+Task<Result<>> Operations::end_name_change(const Request& request, NameView source, NameView target,
+                                           Result<> result) {
+  const uint32_t thread_id = request.header.pid;
+  const int error_code = result ? 0 : result.error().code;
+  // The kernel unhashes the dentry after ENOENT. The repeated call waits until that has moved.
+  const bool protects_pinned_name = error_code == ENOENT && !retries_.is_retrying(thread_id) &&
+                                    thread_id != 0 &&
+                                    metadata_cache_.get_name_pins().find_pin(source) != nullptr;
+  if (error_code != ESTALE && !protects_pinned_name) {
+    retries_.end_retry(thread_id);
+    co_return result;
+  }
+  count_probe("fuse.name_change_retried_by_kernel");
+  retries_.begin_retry(thread_id, {source, target});
+  CO_TRY(co_await freeze_parents(thread_id, source.parent, target.parent));
+  co_return make_error(ESTALE);
+}
+
+Task<Result<>> Operations::freeze_parents(uint32_t thread_id, KernelInodeId parent,
+                                          KernelInodeId other_parent) {
+  const InodeId id = CO_TRY(resolve_inode(parent));
+  const std::shared_ptr<const void> change = directory_mover_.begin_directory_change();
+  co_return co_await retries_.freeze_parents(thread_id,
+                                             {id, resolve_inode(other_parent).value_or(id)});
+}
+
+}  // namespace rollfs

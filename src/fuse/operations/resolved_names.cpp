@@ -1,0 +1,180 @@
+#include "fuse/operations/resolved_names.h"
+
+#include "fuse/process/thread_status.h"
+
+namespace rollfs {
+namespace {
+
+// Twice the longest stall between two requests of one call.
+constexpr Duration kRetentionDuration = 60s;
+constexpr Duration kSweepInterval = 1s;
+
+Name copy_name(NameView name) { return {name.parent, std::string(name.text)}; }
+
+}  // namespace
+
+ResolvedNames::ResolvedNames(EventLoop& loop, InodeTable& table) : loop_(loop), table_(table) {
+  table.set_all_share_expiries(loop.get_time() + kRetentionDuration);
+}
+
+void ResolvedNames::record_lookup(uint32_t thread_id, NameView name, KernelInodeId inode) {
+  erase_expired_records();
+  const KernelInode& state = table_.get_inode(inode);
+  if (table_.find_name(name) != inode) {
+    displace_name(name);
+    if (state.is_directory && !state.names.empty()) {
+      displace_name(*state.names.front());
+    }
+  }
+  for (const InodeId id : list_retained_inodes(name)) {
+    retained_names_.at({id, copy_name(name)}).excluded_thread_ids.insert(thread_id);
+  }
+  if (inode == 0) {
+    last_lookups_.erase(thread_id);
+    return;
+  }
+  table_.set_name(name, inode);
+  last_lookups_[thread_id] = {copy_name(name), state.id};
+  // All callers outside the PID namespace share the identifier 0.
+  if (thread_id == 0 || state.is_directory) {
+    share_name(name);
+  }
+}
+
+void ResolvedNames::share_name(NameView name) {
+  const KernelInode& inode = table_.get_inode(table_.find_name(name));
+  // The kernel cannot move the only dentry of a directory during a rename, however old that is.
+  table_.set_share_expiry(
+      name, inode.is_directory ? TimePoint::max() : loop_.get_time() + kRetentionDuration);
+  erase_retained_name(inode.id, name);
+}
+
+KernelInodeId ResolvedNames::remove_name(NameView name) {
+  boost::unordered::erase_if(last_lookups_,
+                             [&](const auto& entry) { return name == entry.second.name; });
+  for (const InodeId id : list_retained_inodes(name)) {
+    erase_retained_name(id, name);
+  }
+  return table_.remove_name(name);
+}
+
+std::pair<KernelInodeId, KernelInodeId> ResolvedNames::move_name(NameView source, NameView target,
+                                                                 bool is_exchange) {
+  const TimePoint source_expiry = table_.find_share_expiry(source);
+  const TimePoint target_expiry = table_.find_share_expiry(target);
+  const KernelInodeId source_inode = remove_name(source);
+  const KernelInodeId target_inode = remove_name(target);
+  if (source_inode != 0) {
+    table_.set_name(target, source_inode);
+    table_.set_share_expiry(target, source_expiry);
+  }
+  if (target_inode != 0 && is_exchange) {
+    table_.set_name(source, target_inode);
+    table_.set_share_expiry(source, target_expiry);
+  }
+  return {source_inode, target_inode};
+}
+
+std::vector<InodeId> ResolvedNames::list_directories(uint32_t thread_id, NameView name) const {
+  std::vector<InodeId> ids = list_retained_inodes(name);
+  const KernelInode& current = table_.get_inode(table_.find_name(name));
+  std::erase_if(ids, [&](InodeId id) {
+    return id == current.id || !table_.get_inode(table_.find_inode(id)).is_directory ||
+           retained_names_.at({id, copy_name(name)}).excluded_thread_ids.contains(thread_id);
+  });
+  if (current.is_directory) {
+    ids.push_back(current.id);
+  }
+  return ids;
+}
+
+std::vector<Name> ResolvedNames::list_other_names(uint32_t thread_id, NameView name, InodeId id,
+                                                  TimePoint time) const {
+  std::vector<Name> names;
+  const KernelInodeId inode = table_.find_inode(id);
+  if (inode == 0) {
+    return names;
+  }
+  const auto add_name = [&](const Name& other) {
+    if (name != other && (names.empty() || names.front() != other)) {
+      names.push_back(other);
+    }
+  };
+  if (const auto last = last_lookups_.find(thread_id);
+      last != last_lookups_.end() && last->second.id == id) {
+    add_name(last->second.name);
+  }
+  for (const Name* other : table_.get_inode(inode).names) {
+    if (time < InodeTable::get_share_expiry(other) && name != *other &&
+        !retained_names_.contains({id, *other})) {
+      add_name(*other);
+    }
+  }
+  for (auto entry = retained_names_.lower_bound({id, {}});
+       entry != retained_names_.end() && entry->first.first == id; ++entry) {
+    if (!entry->second.excluded_thread_ids.contains(thread_id)) {
+      add_name(entry->first.second);
+    }
+  }
+  return names;
+}
+
+void ResolvedNames::exclude_names(uint32_t thread_id, InodeId id, const std::vector<Name>& names) {
+  last_lookups_.erase(thread_id);
+  for (const Name& name : names) {
+    if (retained_names_.contains({id, name}) ||
+        (table_.find_name(name) == table_.find_inode(id) && is_shared(name))) {
+      retain_name(id, name).excluded_thread_ids.insert(thread_id);
+    }
+  }
+}
+
+bool ResolvedNames::is_shared(NameView name) const {
+  return loop_.get_time() < table_.find_share_expiry(name);
+}
+
+ResolvedNames::SharedName& ResolvedNames::retain_name(InodeId id, const Name& name) {
+  retained_inodes_.emplace(name, id);
+  return retained_names_.try_emplace({id, name}, SharedName{loop_.get_time() + kRetentionDuration})
+      .first->second;
+}
+
+void ResolvedNames::erase_retained_name(InodeId id, NameView name) {
+  if (!retained_names_.empty() && retained_names_.erase({id, copy_name(name)}) > 0) {
+    retained_inodes_.erase({copy_name(name), id});
+  }
+}
+
+std::vector<InodeId> ResolvedNames::list_retained_inodes(NameView name) const {
+  std::vector<InodeId> ids;
+  for (auto entry = retained_inodes_.lower_bound({copy_name(name), {}});
+       entry != retained_inodes_.end() && name == entry->first; ++entry) {
+    ids.push_back(entry->second);
+  }
+  return ids;
+}
+
+void ResolvedNames::displace_name(NameView name) {
+  if (is_shared(name)) {
+    retain_name(table_.get_inode(table_.find_name(name)).id, copy_name(name)).expiry =
+        loop_.get_time() + kRetentionDuration;
+  }
+  table_.remove_name(name);
+}
+
+void ResolvedNames::erase_expired_records() {
+  const TimePoint now = loop_.get_time();
+  if (now < next_sweep_time_) {
+    return;
+  }
+  next_sweep_time_ = now + kSweepInterval;
+  boost::unordered::erase_if(last_lookups_,
+                             [](const auto& entry) { return has_thread_exited(entry.first); });
+  std::erase_if(retained_names_, [&](const auto& entry) {
+    const auto& [id, name] = entry.first;
+    return (now >= entry.second.expiry || table_.find_inode(id) == 0) &&
+           retained_inodes_.erase({name, id}) > 0;
+  });
+}
+
+}  // namespace rollfs

@@ -1,0 +1,72 @@
+// The dentries that a running rename() or rmdir() may hold.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "fuse/cache/inode_table.h"
+#include "runtime/event_loop.h"
+
+namespace rollfs {
+
+// Such a call resolves its names one after the other, and its request names no inode. The table
+// does not tell what it has found, since the lookups of other threads change the table meanwhile.
+// A thread holds a dentry from its own last LOOKUP, or a *shared* one, which needed no LOOKUP.
+// See journal/bugs/rename_claims_twice.md.
+class ResolvedNames {
+ public:
+  // The lookups that have filled `table` so far are unknown, so its names count as shared.
+  ResolvedNames(EventLoop& loop, InodeTable& table);
+
+  // Updates the table for a reply to `thread_id`. `inode` is 0 for an absent name.
+  void record_lookup(uint32_t thread_id, NameView name, KernelInodeId inode);
+  // Removes `name` from the table, although a running call may still hold its dentry.
+  void displace_name(NameView name);
+  // Call when the dentry that the table has for `name` gets a timeout.
+  void share_name(NameView name);
+  // Updates the table for a local change, whose lock on the parent excludes all other such calls.
+  // Returns the inode that the table had for `name`, or 0.
+  KernelInodeId remove_name(NameView name);
+  // The same for both names of a rename. The kernel moves its dentries with their timeouts.
+  std::pair<KernelInodeId, KernelInodeId> move_name(NameView source, NameView target,
+                                                    bool is_exchange);
+
+  // True if a thread that omits the LOOKUP of `name` could be taken to hold an earlier inode.
+  [[nodiscard]] bool has_displaced_inodes(NameView name) const {
+    return !list_retained_inodes(name).empty();
+  }
+  // Returns the directories that `thread_id` may hold under `name`.
+  [[nodiscard]] std::vector<InodeId> list_directories(uint32_t thread_id, NameView name) const;
+  // Returns the names except `name` under which `thread_id` may have held `id` at `time`.
+  [[nodiscard]] std::vector<Name> list_other_names(uint32_t thread_id, NameView name, InodeId id,
+                                                   TimePoint time) const;
+  // Records that `thread_id` holds `id` under none of `names`.
+  void exclude_names(uint32_t thread_id, InodeId id, const std::vector<Name>& names);
+
+ private:
+  struct Lookup {
+    Name name;
+    InodeId id;
+  };
+
+  // A shared name that the table has lost, or that some threads are known not to hold.
+  struct SharedName {
+    TimePoint expiry;
+    std::set<uint32_t> excluded_thread_ids;
+  };
+
+  [[nodiscard]] bool is_shared(NameView name) const;
+  SharedName& retain_name(InodeId id, const Name& name);
+  void erase_retained_name(InodeId id, NameView name);
+  [[nodiscard]] std::vector<InodeId> list_retained_inodes(NameView name) const;
+  void erase_expired_records();
+
+  EventLoop& loop_;
+  InodeTable& table_;
+  boost::unordered_flat_map<uint32_t, Lookup> last_lookups_;  // By thread.
+  std::map<std::pair<InodeId, Name>, SharedName> retained_names_;
+  std::set<std::pair<Name, InodeId>> retained_inodes_;  // The same keys, ordered by name.
+  TimePoint next_sweep_time_;
+};
+
+}  // namespace rollfs

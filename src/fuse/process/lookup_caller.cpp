@@ -1,0 +1,35 @@
+#include "fuse/process/lookup_caller.h"
+
+#include <sys/syscall.h>
+
+#include "fuse/process/thread_status.h"
+
+namespace rollfs {
+namespace {
+
+bool is_rename_call(int64_t number) {
+#ifdef SYS_rename
+  if (number == SYS_rename) {
+    return true;
+  }
+#endif
+  return number == SYS_renameat || number == SYS_renameat2;
+}
+
+}  // namespace
+
+LookupCaller inspect_lookup_caller(uint32_t thread_id) {
+  const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
+  const std::string stack = read_thread_file(thread_id, "stack");
+  const auto has_frame = [&](std::string_view part) {
+    return stack.find(part) != std::string::npos;
+  };
+  // The stack also shows the renames of io_uring, nfsd and 32-bit programs, which no number does.
+  if (has_frame(" fuse_")) {
+    return {.is_renaming = has_frame("rename") && !has_frame(" link_path_walk"),
+            .is_revalidating = has_frame(" fuse_dentry_revalidate")};
+  }
+  return call && is_rename_call(call->number) ? LookupCaller{.is_renaming = true} : LookupCaller{};
+}
+
+}  // namespace rollfs

@@ -1,0 +1,18 @@
+// What the thread of a LOOKUP does with the result.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+namespace rollfs {
+
+// A member has no value if /proc does not reveal it.
+struct LookupCaller {
+  std::optional<bool> is_renaming;      // The name is the source or the target of a rename.
+  std::optional<bool> is_revalidating;  // The kernel only compares the result with a dentry.
+};
+
+// Waits until the thread blocks, so the event loop must not call it.
+LookupCaller inspect_lookup_caller(uint32_t thread_id);
+
+}  // namespace rollfs
