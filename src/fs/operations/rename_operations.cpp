@@ -80,11 +80,15 @@ Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentA
   CO_TRY(co_await check_is_empty(services, *name.removed_directory));
   CO_TRY(check_entry(name, target.expected_inodes));
   CO_TRY(co_await locks.lock_times());
-  const Reservation reservation =
-      CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
-  assign_name(services, name, nullptr);
-  drop_old_link(services, name);
-  co_return {};
+  {
+    const Reservation reservation =
+        CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
+    assign_name(services, name, nullptr);
+    drop_old_link(services, name);
+  }
+  // The kernel marks the directory as dead, which it would stay if a rejoin undid the removal.
+  locks.unlock();
+  co_return co_await services.volume.log.commit();
 }
 
 Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName source,
@@ -130,7 +134,7 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
     }
   }
   // The guards keep local calls from seeing a rename that a crash would undo.
-  if (!is_writeback) {
+  if (!is_writeback || to.removed_directory != nullptr) {
     CO_TRY(co_await services.volume.log.commit());
   }
   if (!to.entry) {

@@ -12,6 +12,7 @@
 #include "base/scope_exit.h"
 #include "fuse/process/internal_call.h"
 #include "fuse/process/process_files.h"
+#include "node/mount_table.h"
 
 namespace rollfs {
 namespace {
@@ -23,6 +24,22 @@ constexpr Duration kRetryTimeout = 60s;
 // Each further attempt follows a concurrent rename of an ancestor.
 constexpr int kMaxAttemptCount = 3;
 
+// The mount can have left `original`, and a bind mount can show a subdirectory.
+std::string find_root_path(const std::string& original, dev_t device_number) {
+  const auto is_root = [&](const std::string& path) {
+    const auto status = get_cached_status(path);
+    return status.device == device_number && status.inode_number == kRootInode.number;
+  };
+  if (!is_root(original)) {
+    for (const std::filesystem::path& path : list_mountpoints(device_number)) {
+      if (is_root(path)) {
+        return path;
+      }
+    }
+  }
+  return original;
+}
+
 // Stays within the mount with `device_number`. Returns 0 or an errno: ESTALE if the kernel has
 // failed to get a lock that a move between parents only tries.
 int look_up_path(const std::string& mountpoint, dev_t device_number,
@@ -30,7 +47,7 @@ int look_up_path(const std::string& mountpoint, dev_t device_number,
   constexpr int kFlags = O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
   const InternalCall call;
   FileDescriptor parent;
-  FileDescriptor directory(::open(mountpoint.c_str(), kFlags));
+  FileDescriptor directory(::open(find_root_path(mountpoint, device_number).c_str(), kFlags));
   for (const std::string& name : names) {
     parent = std::move(directory);
     if (get_cached_status(fmt::format("/proc/self/fd/{}", parent.get())).device != device_number) {

@@ -18,10 +18,22 @@ constexpr Duration kFullPruningInterval = 1s;
 }  // namespace
 
 void NameInvalidator::release_inode(KernelInodeId inode, bool is_unlinked) {
+  table_.get_inode(inode).is_unlinked |= is_unlinked && inode != 0;
   if (is_stopped_ || table_.get_inode(inode).names.empty()) {
     return;
   }
-  queued_inodes_.push_back({inode, table_.get_inode(inode).id, is_unlinked});
+  queued_inodes_.push_back({inode, table_.get_inode(inode).id});
+  start_batch();
+}
+
+void NameInvalidator::release_name(NameView name) {
+  if (!is_stopped_) {
+    queued_names_.push_back({name.parent, std::string(name.text)});
+    start_batch();
+  }
+}
+
+void NameInvalidator::start_batch() {
   if (!is_collecting_batch_ && background_tasks_.get_task_count() < kMaxBatchCount) {
     background_tasks_.spawn_inline(release_queued_inodes());
   }
@@ -82,16 +94,21 @@ void NameInvalidator::stop() {
 }
 
 Task<> NameInvalidator::release_queued_inodes() {
-  while (!queued_inodes_.empty() && !is_collecting_batch_) {
+  while ((!queued_inodes_.empty() || !queued_names_.empty()) && !is_collecting_batch_) {
     is_collecting_batch_ = true;
     co_await sleep_for(loop_, kBatchDelay);
     is_collecting_batch_ = false;
-    std::vector<Name> names;
-    std::vector<KernelInodeId> unlinked_inodes;
-    for (const auto& [inode, id, is_unlinked] : std::exchange(queued_inodes_, {})) {
+    std::vector<Name> names = std::exchange(queued_names_, {});
+    std::erase_if(names,
+                  [&](const Name& name) { return !table_.get_inode(name.parent).is_unlinked; });
+    for (const Name& name : names) {
+      table_.remove_name(name);
+    }
+    std::vector<KernelInodeId> unlinked_inodes(names.size());
+    for (const auto& [inode, id] : std::exchange(queued_inodes_, {})) {
       if (table_.get_inode(inode).id == id) {
         std::ranges::move(table_.list_names(inode), std::back_inserter(names));
-        unlinked_inodes.resize(names.size(), is_unlinked ? inode : 0);
+        unlinked_inodes.resize(names.size(), table_.get_inode(inode).is_unlinked ? inode : 0);
         table_.remove_names(inode);
       }
     }

@@ -26,6 +26,8 @@ class NameInvalidator {
   // Starts to invalidate the names of `inode`, so that the kernel forgets it once it is unused.
   // That detaches the mounts on them.
   void release_inode(KernelInodeId inode, bool is_unlinked = false);
+  // The same for one name in a removed directory, whose dentry would keep that allocated.
+  void release_name(NameView name);
   // Call after each lookup. Prunes a few idle non-directories if there are too many.
   void enforce_inode_limit();
   // Replaces `max_inode_count` with `count`, if that is less, and prunes part of the excess.
@@ -43,12 +45,12 @@ class NameInvalidator {
   struct QueuedInode {
     KernelInodeId inode = 0;
     InodeId id;
-    bool is_unlinked = false;
   };
 
   [[nodiscard]] bool is_over_inode_limit() const;
   void release_excess_inodes(size_t max_scan_length);
   Task<> prune_evicted_inodes();
+  void start_batch();
   Task<> release_queued_inodes();
   // `unlinked_inodes` has the inode of each name if that has no link, else 0.
   Task<> invalidate_batch(BatchList::iterator batch, std::vector<KernelInodeId> unlinked_inodes);
@@ -64,6 +66,7 @@ class NameInvalidator {
   KernelInodeId eviction_cursor_ = 0;
   std::vector<KernelInodeId> evicted_inodes_;  // Including those that are being pruned.
   std::vector<QueuedInode> queued_inodes_;
+  std::vector<Name> queued_names_;
   BatchList running_batches_;  // The table no longer has these names.
   // Cleared for the running batches by save_state(), since a successor can reuse their identifiers.
   mutable std::shared_ptr<std::atomic<bool>> are_ids_reserved_ =

@@ -61,22 +61,42 @@ std::set<InodeId> OrphanMonitor::list_closed_inodes() {
   return ids;
 }
 
+// The dentry of a file that another node has moved stays in its old parent.
+std::vector<KernelInodeId> OrphanMonitor::release_entries(
+    const std::set<KernelInodeId>& directories) {
+  const InodeTable& table = dependencies_.table;
+  std::vector<KernelInodeId> inodes;
+  for (KernelInodeId inode = 0; inode < table.get_id_limit() && !directories.empty(); ++inode) {
+    for (const Name* name : table.get_inode(inode).names) {
+      if (directories.contains(name->parent) && table.get_inode(inode).open_count == 0) {
+        dependencies_.names.release_name(*name);
+        inodes.push_back(inode);
+      }
+    }
+  }
+  return inodes;
+}
+
 // The kernel ends the watches of an inode when it drops a dentry while the cached link count is 0.
 // A refetch stores that count, and opens and drops a dentry if there is none.
 Task<> OrphanMonitor::release_inodes(std::vector<InodeId> ids) {
   const InodeTable& table = dependencies_.table;
   std::vector<KernelInodeId> inodes;
   std::vector<MountedFile> files;
+  std::set<KernelInodeId> directories;
   for (const InodeId id : ids) {
     const KernelInodeId inode = inodes.emplace_back(table.find_inode(id));
     if (!table.get_inode(inode).names.empty()) {
       dependencies_.names.release_inode(inode, /*is_unlinked=*/true);
     } else if (!dependencies_.channel.invalidate_attributes(inode)) {
       dependencies_.reconciler.suspect_inode(inode);
-    } else if (!table.get_inode(inode).is_directory) {
+    } else if (table.get_inode(inode).is_directory) {
+      directories.insert(inode);
+    } else {
       files.push_back({dependencies_.device_number, table.get_node_id(inode), id});
     }
   }
+  std::ranges::copy(release_entries(directories), std::back_inserter(inodes));
   const std::shared_ptr<WorkerThreads::Job> job =
       dependencies_.workers.start_job([channel = dependencies_.channel, inodes, files] {
         std::ranges::for_each(files, refetch_permissions);

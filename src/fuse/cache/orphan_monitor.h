@@ -9,8 +9,8 @@
 namespace rollfs {
 
 // Invalidating its names normally suffices. This periodic check covers whatever else keeps the
-// reference of such a file: a dentry that the table lacks or has got later, an inotify watch, or a
-// lookup count that is too high.
+// reference of such a file: a dentry that the table lacks or has got later, one in a directory, an
+// inotify watch, or a lookup count that is too high.
 class OrphanMonitor {
  public:
   struct Dependencies {
@@ -37,6 +37,8 @@ class OrphanMonitor {
   Task<> run_checks();
   // Erases the inodes that need no further check, and returns the others that have no descriptor.
   std::set<InodeId> list_closed_inodes();
+  // Releases the names in `directories`, and returns their inodes.
+  std::vector<KernelInodeId> release_entries(const std::set<KernelInodeId>& directories);
   Task<> release_inodes(std::vector<InodeId> ids);
 
   Dependencies dependencies_;

@@ -1,5 +1,6 @@
 // What an NFS server needs of a mount: lookups without a name, and durable replies.
 #include "fuse/operations/operations.h"
+#include "runtime/worker_call.h"
 
 namespace rollfs {
 
@@ -24,6 +25,18 @@ Task<Result<Reply>> Operations::lookup_parent(Request& request) {
       co_return reply;
     }
   }
+}
+
+// The kernel resolves the handle of a cached inode without a LOOKUP.
+Task<Result<>> Operations::check_handle(const Request& request) {
+  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
+  const Attributes file = CO_TRY(co_await filesystem_.get_attributes(id));
+  if (file.link_count == 0 && table_.get_inode(request.header.nodeid).open_count == 0 &&
+      co_await call_on_worker(workers_,
+                              std::bind_front(is_opening_by_handle, request.header.pid))) {
+    co_return make_error(ESTALE);
+  }
+  co_return {};
 }
 
 Task<Result<Reply>> Operations::lookup_inode(Request& request, InodeId id) {

@@ -13,6 +13,21 @@ bool KernelRetries::is_retrying(uint32_t thread_id, NameView name) const {
          std::count(found->second.names.begin(), found->second.names.end(), name) > 0;
 }
 
+bool KernelRetries::is_retried_target(uint32_t thread_id, NameView name) const {
+  if (!is_retrying(thread_id, name)) {
+    return false;
+  }
+  const std::optional<Name>& source = retries_.at(thread_id).found_name;
+  return source && name != *source;
+}
+
+// The kernel may end the call without a further request.
+void KernelRetries::record_final_lookup(uint32_t thread_id, NameView name) {
+  if (is_retried_target(thread_id, name)) {
+    retries_.at(thread_id).names.clear();
+  }
+}
+
 void KernelRetries::begin_retry(uint32_t thread_id, std::initializer_list<NameView> names,
                                 std::optional<InodeId> found_file) {
   end_retry(thread_id);

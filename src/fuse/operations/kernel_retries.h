@@ -19,6 +19,11 @@ class KernelRetries {
 
   [[nodiscard]] bool is_retrying(uint32_t thread_id) const { return retries_.contains(thread_id); }
   [[nodiscard]] bool is_retrying(uint32_t thread_id, NameView name) const;
+  // True if the retry has found its source, so that a LOOKUP of `name` is that of its target.
+  [[nodiscard]] bool is_retried_target(uint32_t thread_id, NameView name) const;
+  [[nodiscard]] bool has_freeze(uint32_t thread_id) const {
+    return is_retrying(thread_id) && retries_.at(thread_id).freeze;
+  }
   // Takes over one reference to `found_file`, which the call has found under its only name.
   void begin_retry(uint32_t thread_id, std::initializer_list<NameView> names,
                    std::optional<InodeId> found_file = {});
@@ -28,6 +33,8 @@ class KernelRetries {
   void prepare_change(uint32_t thread_id, const std::set<InodeId>& parents);
   // Ends a retry that fails because `name` is absent. Returns its found file with the reference.
   std::optional<InodeId> record_lookup(uint32_t thread_id, NameView name, bool exists);
+  // Call when a LOOKUP of `name` is the last one for that name in its call.
+  void record_final_lookup(uint32_t thread_id, NameView name);
   void end_retry(uint32_t thread_id);
   void end_all_retries();
 

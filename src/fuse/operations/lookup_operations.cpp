@@ -36,7 +36,9 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
     co_return make_error(EINTR);
   }
   pin = pin ? pin : pins.find_pin(full_name);
-  if (pin && id != pin->directory && !ignores_pin) {
+  if (pin && id != pin->directory && !ignores_pin &&
+      !(retries_.has_freeze(request.header.pid) && id &&
+        retries_.is_retrying(request.header.pid, full_name))) {
     drop_entry();
     co_return co_await lookup_pinned_name(request, name, *pin, start_time, id);
   }
@@ -60,10 +62,17 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
       request.header.nodeid, start_time, filesystem_.get_entries_stable_time(parent));
   if (!entry) {
     resolved_names_.record_lookup(request.header.pid, full_name, 0);
+    if (table_.get_inode(request.header.nodeid).is_unlinked) {
+      names_.release_name(full_name);
+    }
     if (name_duration > 0s) {
       co_return Reply{.body = fuse_entry_out{.nodeid = 0}, .max_name_duration = name_duration};
     }
     co_return Failure(std::move(entry.error()));
+  }
+  if (const KernelInodeId known = table_.find_name(full_name);
+      known == 0 || table_.get_inode(known).id == id) {
+    retries_.record_final_lookup(request.header.pid, full_name);
   }
   Reply reply = CO_TRY(add_entry(request, name, *entry));
   if (!S_ISDIR(entry->attributes.mode)) {

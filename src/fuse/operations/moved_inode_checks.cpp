@@ -30,9 +30,14 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
                                                                  std::vector<Name> other_names) {
   const uint32_t thread_id = request.header.pid;
   const bool is_directory = S_ISDIR(file.mode);
+  if (is_directory && retries_.has_freeze(thread_id) &&
+      !resolved_names_.has_found_inode(thread_id, name, file.id)) {
+    co_return std::nullopt;  // A retry uses no cached name.
+  }
   const LookupCaller caller = co_await inspect_caller(request);
   if (caller.is_renaming == false ||
       (!is_directory && co_await has_all_links(file, name, other_names))) {
+    resolved_names_.forget_lookups(thread_id);
     if (is_directory || file.link_count == 1) {
       resolved_names_.exclude_names(thread_id, file.id, other_names);
     }
@@ -48,9 +53,16 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
     co_return CO_TRY(add_substitute(request, file));
   }
   resolved_names_.exclude_names(thread_id, file.id, other_names);
-  // The kernel retries only once. With a substitute it sends the RENAME, which uses the names.
+  // The kernel retries only once. With a substitute or an absent target it sends the RENAME, which
+  // uses the names.
   if (!is_directory && retries_.is_retrying(thread_id, name)) {
+    const bool needs_absent_target =
+        caller.refuses_existing_target && retries_.is_retried_target(thread_id, name);
     retries_.end_retry(thread_id);
+    if (needs_absent_target) {
+      resolved_names_.record_lookup(thread_id, name, 0);
+      co_return make_error(ENOENT);
+    }
     const Reply reply = CO_TRY(add_substitute(request, file));
     resolved_names_.record_lookup(thread_id, name, request.entry_inode);
     co_return reply;
@@ -61,7 +73,6 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
     metadata_cache_.get_name_pins().record_actual_name(file.id, name);
     if (caller.is_renaming) {
       CO_TRY(co_await freeze_parents(thread_id, name.parent, other_names.front().parent));
-      resolved_names_.exclude_names(thread_id, file.id, list_other_names(request, {}, file.id));
     }
   }
   co_return make_error(ESTALE);

@@ -251,11 +251,24 @@ Task<Result<Reply>> Operations::create_entry(Request& request, std::string_view 
                                              NewFile file) {
   const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
   const Entry entry = CO_TRY(co_await filesystem_.create(parent, name, std::move(file)));
+  if (S_ISDIR(entry.attributes.mode)) {
+    directory_mover_.watch_directory(entry.attributes.id);
+  }
   co_return add_entry(request, name, entry);
 }
 
 Result<Reply> Operations::add_entry(Request& request, std::string_view name, const Entry& entry) {
   const Attributes& attributes = entry.attributes;
+  // A crash has undone the removal. The kernel never revives a directory, so it gets a new inode.
+  if (const KernelInodeId old_inode = table_.find_inode(attributes.id); attributes.link_count > 0) {
+    KernelInode& state = table_.get_inode(old_inode);
+    if (std::exchange(state.is_unlinked, false) && state.is_directory) {
+      table_.mark_freed(old_inode);
+      if (std::exchange(state.has_reference, false)) {
+        filesystem_.drop_references(attributes.id, 1);
+      }
+    }
+  }
   const Result<KernelInodeId> inode = table_.add_lookup(attributes.id, S_ISDIR(attributes.mode));
   if (!inode || std::exchange(table_.get_inode(*inode).has_reference, true)) {
     filesystem_.drop_references(attributes.id, 1);

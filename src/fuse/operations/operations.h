@@ -48,6 +48,8 @@ class Operations {
   Task<Result<Reply>> lookup_handle(Request& request);
   Task<Result<Reply>> lookup_parent(Request& request);
   Task<Result<Reply>> lookup_inode(Request& request, InodeId id);
+  // For an OPEN or OPENDIR. Fails with ESTALE if it uses the handle of a file without a link.
+  Task<Result<>> check_handle(const Request& request);
 
   // lookup_operations.cpp
   Task<Result<Reply>> lookup(Request& request);

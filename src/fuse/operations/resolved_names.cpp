@@ -29,12 +29,15 @@ void ResolvedNames::record_lookup(uint32_t thread_id, NameView name, KernelInode
   for (const InodeId id : list_retained_inodes(name)) {
     retained_names_.at({id, copy_name(name)}).excluded_thread_ids.insert(thread_id);
   }
+  ThreadLookups& lookups = last_lookups_[thread_id];
+  if (name != lookups.last.name) {
+    lookups.previous = std::exchange(lookups.last, {copy_name(name)});
+  }
+  lookups.last.id = state.id;
   if (inode == 0) {
-    last_lookups_.erase(thread_id);
     return;
   }
   table_.set_name(name, inode);
-  last_lookups_[thread_id] = {copy_name(name), state.id};
   // All callers outside the PID namespace share the identifier 0.
   if (thread_id == 0 || state.is_directory) {
     share_name(name);
@@ -50,8 +53,13 @@ void ResolvedNames::share_name(NameView name) {
 }
 
 KernelInodeId ResolvedNames::remove_name(NameView name) {
-  boost::unordered::erase_if(last_lookups_,
-                             [&](const auto& entry) { return name == entry.second.name; });
+  for (auto& [thread_id, lookups] : last_lookups_) {
+    for (Lookup* lookup : {&lookups.last, &lookups.previous}) {
+      if (name == lookup->name) {
+        lookup->id = {};
+      }
+    }
+  }
   for (const InodeId id : list_retained_inodes(name)) {
     erase_retained_name(id, name);
   }
@@ -100,9 +108,8 @@ std::vector<Name> ResolvedNames::list_other_names(uint32_t thread_id, NameView n
       names.push_back(other);
     }
   };
-  if (const auto last = last_lookups_.find(thread_id);
-      last != last_lookups_.end() && last->second.id == id) {
-    add_name(last->second.name);
+  if (const Name* previous = find_previous_name(thread_id, name, id)) {
+    add_name(*previous);
   }
   for (const Name* other : table_.get_inode(inode).names) {
     if (time < InodeTable::get_share_expiry(other) && name != *other &&
@@ -120,13 +127,23 @@ std::vector<Name> ResolvedNames::list_other_names(uint32_t thread_id, NameView n
 }
 
 void ResolvedNames::exclude_names(uint32_t thread_id, InodeId id, const std::vector<Name>& names) {
-  last_lookups_.erase(thread_id);
+  forget_lookups(thread_id);
   for (const Name& name : names) {
     if (retained_names_.contains({id, name}) ||
         (table_.find_name(name) == table_.find_inode(id) && is_shared(name))) {
       retain_name(id, name).excluded_thread_ids.insert(thread_id);
     }
   }
+}
+
+const Name* ResolvedNames::find_previous_name(uint32_t thread_id, NameView name, InodeId id) const {
+  const auto found = last_lookups_.find(thread_id);
+  if (found == last_lookups_.end()) {
+    return nullptr;
+  }
+  const Lookup& lookup =
+      name == found->second.last.name ? found->second.previous : found->second.last;
+  return lookup.id == id ? &lookup.name : nullptr;
 }
 
 bool ResolvedNames::is_shared(NameView name) const {

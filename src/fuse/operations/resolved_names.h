@@ -11,8 +11,8 @@ namespace rollfs {
 
 // Such a call resolves its names one after the other, and its request names no inode. The table
 // does not tell what it has found, since the lookups of other threads change the table meanwhile.
-// A thread holds a dentry from its own last LOOKUP, or a *shared* one, which needed no LOOKUP.
-// See journal/bugs/rename_claims_twice.md.
+// A thread holds a dentry from its own LOOKUP of the previous name, or a *shared* one, which needed
+// no LOOKUP. See journal/bugs/rename_claims_twice.md.
 class ResolvedNames {
  public:
   // The lookups that have filled `table` so far are unknown, so its names count as shared.
@@ -37,16 +37,28 @@ class ResolvedNames {
   }
   // Returns the directories that `thread_id` may hold under `name`.
   [[nodiscard]] std::vector<InodeId> list_directories(uint32_t thread_id, NameView name) const;
+  // True if the last LOOKUP by `thread_id` of another name than `name` has found `id`.
+  [[nodiscard]] bool has_found_inode(uint32_t thread_id, NameView name, InodeId id) const {
+    return find_previous_name(thread_id, name, id) != nullptr;
+  }
   // Returns the names except `name` under which `thread_id` may have held `id` at `time`.
   [[nodiscard]] std::vector<Name> list_other_names(uint32_t thread_id, NameView name, InodeId id,
                                                    TimePoint time) const;
-  // Records that `thread_id` holds `id` under none of `names`.
+  // Records that `thread_id` holds no result of its earlier lookups.
+  void forget_lookups(uint32_t thread_id) { last_lookups_.erase(thread_id); }
+  // Also records that it holds `id` under none of `names`.
   void exclude_names(uint32_t thread_id, InodeId id, const std::vector<Name>& names);
 
  private:
   struct Lookup {
     Name name;
-    InodeId id;
+    InodeId id;  // InodeId{} for an absent name.
+  };
+
+  // A failed revalidation makes the kernel look the same name up again.
+  struct ThreadLookups {
+    Lookup last;
+    Lookup previous;  // Of another name.
   };
 
   // A shared name that the table has lost, or that some threads are known not to hold.
@@ -55,6 +67,7 @@ class ResolvedNames {
     std::set<uint32_t> excluded_thread_ids;
   };
 
+  [[nodiscard]] const Name* find_previous_name(uint32_t thread_id, NameView name, InodeId id) const;
   [[nodiscard]] bool is_shared(NameView name) const;
   SharedName& retain_name(InodeId id, const Name& name);
   void erase_retained_name(InodeId id, NameView name);
@@ -63,7 +76,7 @@ class ResolvedNames {
 
   EventLoop& loop_;
   InodeTable& table_;
-  boost::unordered_flat_map<uint32_t, Lookup> last_lookups_;  // By thread.
+  boost::unordered_flat_map<uint32_t, ThreadLookups> last_lookups_;  // By thread.
   std::map<std::pair<InodeId, Name>, SharedName> retained_names_;
   std::set<std::pair<Name, InodeId>> retained_inodes_;  // The same keys, ordered by name.
   TimePoint next_sweep_time_;

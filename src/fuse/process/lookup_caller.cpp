@@ -2,6 +2,9 @@
 
 #include <sys/syscall.h>
 
+#include <algorithm>
+#include <cstdio>
+
 #include "fuse/process/thread_status.h"
 
 namespace rollfs {
@@ -24,12 +27,25 @@ LookupCaller inspect_lookup_caller(uint32_t thread_id) {
   const auto has_frame = [&](std::string_view part) {
     return stack.find(part) != std::string::npos;
   };
+  const bool refuses_existing_target =
+      call && call->number == SYS_renameat2 && (call->arguments[4] & RENAME_NOREPLACE) != 0;
   // The stack also shows the renames of io_uring, nfsd and 32-bit programs, which no number does.
   if (has_frame(" fuse_")) {
     return {.is_renaming = has_frame("rename") && !has_frame(" link_path_walk"),
-            .is_revalidating = has_frame(" fuse_dentry_revalidate")};
+            .is_revalidating = has_frame(" fuse_dentry_revalidate"),
+            .refuses_existing_target = refuses_existing_target};
   }
-  return call && is_rename_call(call->number) ? LookupCaller{.is_renaming = true} : LookupCaller{};
+  return call && is_rename_call(call->number)
+             ? LookupCaller{.is_renaming = true, .refuses_existing_target = refuses_existing_target}
+             : LookupCaller{};
+}
+
+bool is_opening_by_handle(uint32_t thread_id) {
+  std::ignore = read_blocked_system_call(thread_id);
+  const std::string stack = read_thread_file(thread_id, "stack");
+  return std::ranges::any_of(
+      std::array{"open_by_handle_at", " do_handle_open", " nfsd"},
+      [&](const char* part) { return stack.find(part) != std::string::npos; });
 }
 
 }  // namespace rollfs

@@ -1,4 +1,4 @@
-// What the thread of a LOOKUP does with the result.
+// How a thread finds a file, and what it does with the result.
 #pragma once
 
 #include <cstdint>
@@ -8,11 +8,14 @@ namespace rollfs {
 
 // A member has no value if /proc does not reveal it.
 struct LookupCaller {
-  std::optional<bool> is_renaming;      // The name is the source or the target of a rename.
-  std::optional<bool> is_revalidating;  // The kernel only compares the result with a dentry.
+  std::optional<bool> is_renaming;       // The name is the source or the target of a rename.
+  std::optional<bool> is_revalidating;   // The kernel only compares the result with a dentry.
+  bool refuses_existing_target = false;  // RENAME_NOREPLACE
 };
 
 // Waits until the thread blocks, so the event loop must not call it.
 LookupCaller inspect_lookup_caller(uint32_t thread_id);
+// The same holds for this one. True if the thread has found its file by a handle.
+bool is_opening_by_handle(uint32_t thread_id);
 
 }  // namespace rollfs
