@@ -13,7 +13,6 @@ constexpr uint64_t kMinVolumeSize = 64 * kMiB;
 constexpr uint64_t kMaxVolumeSize = 4096 * kTiB;
 // Groups keep their size, and a node reads every header before it reports ENOSPC.
 constexpr uint64_t kMaxGrownGroupCount = uint64_t{1} << 18;
-constexpr uint64_t kMaxSlotCount = 2048;
 constexpr uint64_t kMaxSlotAreaSize = 4 * kMiB;
 constexpr uint64_t kFeatureAcls = 1;
 constexpr uint64_t kFeatureUnderRepair = 2;

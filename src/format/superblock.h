@@ -19,6 +19,7 @@ inline constexpr uint64_t kBlockSize = 4 * kKiB;
 inline constexpr uint64_t kSuperblockSize = kBlockSize;
 // The capacity of each of the two copies of the view record.
 inline constexpr uint64_t kViewCopySize = 512 * kKiB;
+inline constexpr uint64_t kMaxSlotCount = 2048;
 
 // A disk offset divided by kBlockSize.
 using BlockNumber = uint64_t;

@@ -1,7 +1,7 @@
 #include "fsck/exclusive_access.h"
 
 #include "base/log.h"
-#include "format/heartbeat.h"
+#include "membership/heartbeat_area.h"
 #include "membership/view_transition.h"
 #include "membership/volume_state.h"
 #include "rpc/protocol_version.h"
@@ -11,10 +11,14 @@ namespace rollfs {
 Task<Result<>> ExclusiveAccess::acquire(RepairReport& report) {
   RepairReport provisional_report;
   CO_TRY(co_await load_view(provisional_report));
-  const Bytes silent_heartbeats = CO_TRY(co_await wait_for_silence());
+  const std::vector<Heartbeat> silent_heartbeats =
+      CO_TRY(co_await read_all_heartbeats(disk_, superblock_));
+  // A damaged or stale view record does not list the live members.
+  CO_TRY(co_await wait_for_silence(environment_.loop, disk_, view_.timeouts));
   CO_TRY(co_await acquire_unused_disk(environment_, disk_, superblock_));
   CO_TRY(co_await load_view(report));
-  const Bytes heartbeats = CO_TRY(co_await read_heartbeats());
+  const std::vector<Heartbeat> heartbeats =
+      CO_TRY(co_await read_all_heartbeats(disk_, superblock_));
   include_heartbeats(heartbeats);
   view_.writer_key = 0;  // Otherwise a view without members would invite a cold start.
   CO_TRY(co_await commit_view());
@@ -48,41 +52,11 @@ Task<Result<>> ExclusiveAccess::load_view(RepairReport& report) {
   co_return {};
 }
 
-Task<Result<Bytes>> ExclusiveAccess::read_heartbeats() {
-  const uint64_t end = superblock_.get_heartbeat_offset(superblock_.slot_count);
-  Bytes sectors;
-  for (uint64_t offset = superblock_.get_heartbeat_offset(0); offset < end;
-       offset += BlockDevice::kMaxTransferSize) {
-    const Buffer buffer =
-        CO_TRY(co_await disk_.read(offset, std::min(end - offset, BlockDevice::kMaxTransferSize)));
-    append_bytes(sectors, buffer.get_span());
-  }
-  co_return sectors;
-}
-
-// Watches every slot, because a damaged or stale view record does not list the live members.
-Task<Result<Bytes>> ExclusiveAccess::wait_for_silence() {
-  const Timeouts& timeouts = view_.timeouts;
-  Bytes first_heartbeats = CO_TRY(co_await read_heartbeats());
-  for (Duration silence{}; silence < timeouts.silence; silence += timeouts.heartbeat_interval) {
-    co_await sleep_for(environment_.loop, timeouts.heartbeat_interval);
-    const Bytes heartbeats = CO_TRY(co_await read_heartbeats());
-    if (heartbeats != first_heartbeats) {
-      co_return make_error(EBUSY, "the volume is in use; unmount it on every node first");
-    }
-  }
-  co_return first_heartbeats;
-}
-
 // Restores what a lost view would have recorded.
-void ExclusiveAccess::include_heartbeats(ByteSpan heartbeats) {
-  const size_t sector_size = superblock_.sector_size;
-  for (SlotIndex slot = 0; slot < superblock_.slot_count; ++slot) {
-    const ByteSpan sector = heartbeats.subspan(slot * sector_size, sector_size);
-    if (const Result<Heartbeat> heartbeat = decode_heartbeat(sector, superblock_, slot)) {
-      view_.used_slot_count = std::max<SlotIndex>(view_.used_slot_count, slot + 1);
-      view_.epoch = std::max(view_.epoch, heartbeat->view_epoch);
-    }
+void ExclusiveAccess::include_heartbeats(const std::vector<Heartbeat>& heartbeats) {
+  for (const Heartbeat& heartbeat : heartbeats) {
+    view_.used_slot_count = std::max<SlotIndex>(view_.used_slot_count, heartbeat.id.slot + 1);
+    view_.epoch = std::max(view_.epoch, heartbeat.view_epoch);
   }
 }
 

@@ -1,6 +1,7 @@
 // Keeps nodes and other tools out of a volume while it is repaired.
 #pragma once
 
+#include "format/heartbeat.h"
 #include "fsck/repair.h"
 #include "membership/view_store.h"
 #include "runtime/task_scope.h"
@@ -26,9 +27,7 @@ class ExclusiveAccess {
 
  private:
   Task<Result<>> load_view(RepairReport& report);
-  Task<Result<Bytes>> read_heartbeats();
-  Task<Result<Bytes>> wait_for_silence();
-  void include_heartbeats(ByteSpan heartbeats);
+  void include_heartbeats(const std::vector<Heartbeat>& heartbeats);
   Task<Result<>> commit_view();
   Task<> run_keepalive();
 

@@ -80,8 +80,9 @@ class Joiner {
     }
     const std::optional<ReservationKey> holder = CO_TRY(co_await context_.disk.read_reservation());
     context_.monitor.drop_departed_nodes(*view_);
-    const bool is_inactive = CO_TRY(co_await verify_inactivity(
-        context_.loop, context_.disk, context_.store, context_.monitor, *view_, holder));
+    const bool is_inactive =
+        CO_TRY(co_await verify_inactivity(context_.loop, context_.disk, context_.superblock,
+                                          context_.store, context_.monitor, *view_, holder));
     if (!is_inactive) {
       co_return {};
     }
@@ -145,8 +146,9 @@ class Joiner {
     context_.monitor.drop_departed_nodes(*view_);
     // On a real device the new key inherits the reservation of the previous key of this host.
     if (holder != context_.key || !view_->is_clean_shutdown()) {
-      const bool is_inactive = CO_TRY(co_await verify_inactivity(
-          context_.loop, context_.disk, context_.store, context_.monitor, *view_, holder));
+      const bool is_inactive =
+          CO_TRY(co_await verify_inactivity(context_.loop, context_.disk, context_.superblock,
+                                            context_.store, context_.monitor, *view_, holder));
       if (!is_inactive) {
         if (needs_migration()) {
           CO_TRY(co_await refuse_running_cluster(holder));

@@ -1,6 +1,7 @@
 #include "membership/cold_start.h"
 
 #include "membership/fencing.h"
+#include "membership/lost_view.h"
 #include "membership/retry.h"
 #include "membership/shard_assignment.h"
 #include "membership/stale_keys.h"
@@ -75,7 +76,12 @@ Task<Result<NodeId>> run_cold_start(MembershipContext& context, Member candidate
                                     TimePoint deadline) {
   const ViewPointer stored_view = CO_TRY(co_await retry_operation(
       context.loop, [&] { return context.store.read_view_as_holder(); }, deadline));
-  View view = *stored_view;
+  View view = CO_TRY(co_await retry_operation(
+      context.loop,
+      [&] {
+        return include_lost_view(context.disk, context.superblock, *stored_view, context.key);
+      },
+      deadline));
   view.active_version =
       CO_TRY(choose_cold_start_version(view.active_version, candidate.supported_versions));
   if (view.active_version != stored_view->active_version) {

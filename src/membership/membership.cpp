@@ -76,6 +76,7 @@ class Membership::Incarnation {
     if (!reader.require(member != nullptr, "the node is not a member of its view")) {
       return reader.get_status();
     }
+    TRY(check_no_assigned_replay(view, id));
     context_.key = member->reservation_key;
     member_.emplace(context_, Admission{id, view.timeouts});
     member_->restore_state(std::make_shared<const View>(std::move(view)), reader);

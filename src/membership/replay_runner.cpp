@@ -44,4 +44,13 @@ Task<> run_assigned_replays(MembershipContext& context, LocalMember& member) {
   }
 }
 
+Result<> check_no_assigned_replay(const View& view, NodeId id) {
+  const auto recovery = std::ranges::find(view.recoveries, id, &PendingRecovery::replayer);
+  if (recovery != view.recoveries.end()) {
+    return make_error(EBUSY, "the node is replaying the log of slot {}; try again",
+                      recovery->id.slot);
+  }
+  return {};
+}
+
 }  // namespace rollfs

@@ -9,4 +9,8 @@ namespace rollfs {
 // the recovery. Runs until it is cancelled.
 Task<> run_assigned_replays(MembershipContext& context, LocalMember& member);
 
+// Fails with EBUSY if `view` assigns a replay to `id`. A successor would repeat that replay, even
+// if its predecessor has reported it and the slot has a new member.
+Result<> check_no_assigned_replay(const View& view, NodeId id);
+
 }  // namespace rollfs

@@ -44,6 +44,17 @@ Task<Result<ViewPointer>> ViewStore::read_view_as_holder() {
   co_return co_await read_newest_view();
 }
 
+Task<Result<bool>> ViewStore::has_intact_other_copy(uint64_t epoch) {
+  const std::vector<ViewRecordHeader> headers = CO_TRY(co_await read_headers());
+  for (const ViewRecordHeader& header : headers) {
+    if (get_view_record_offset(superblock_, header.epoch) !=
+        get_view_record_offset(superblock_, epoch)) {
+      co_return (co_await read_record(header)).has_value();
+    }
+  }
+  co_return false;
+}
+
 Task<Result<>> ViewStore::write_view(const View& view) {
   return disk_.write(get_view_record_offset(superblock_, view.epoch),
                      {Buffer::copy_from(encode_view_record(view, superblock_))},

@@ -25,6 +25,8 @@ class ViewStore {
   // For the reservation holder: makes the last write of its predecessor durable, and returns the
   // newest view.
   Task<Result<ViewPointer>> read_view_as_holder();
+  // False if the copy that does not hold the view of `epoch` is torn or damaged.
+  Task<Result<bool>> has_intact_other_copy(uint64_t epoch);
 
   // For the reservation holder. Every earlier view must be durable.
   Task<Result<>> write_view(const View& view);

@@ -12,6 +12,8 @@ namespace rollfs {
 namespace {
 
 constexpr size_t kMaxAdmissionSize = 4 * kKiB;  // A member and its registration.
+// Lets several hundred registered nodes rejoin or upgrade when no new name fits.
+constexpr size_t kRegistrationMargin = 64 * kKiB;
 
 SlotIndex find_lowest_free_slot(const View& view) {
   std::vector<bool> is_used(view.used_slot_count + 1);
@@ -33,10 +35,21 @@ void register_node(View& view, const Member& member) {
   node->supported_versions = member.supported_versions;
 }
 
-Result<> check_record_capacity(const View& view) {
-  if (get_max_view_record_size(view) + kMaxAdmissionSize > kViewCopySize) {
-    return make_error(ENOSPC, "the view record is full with {} members and {} registered nodes",
-                      view.members.size(), view.registered_nodes.size());
+// Only a new name must leave a margin, so that a registered node can always start the cluster and
+// forget the others. The size is in whole blocks, of which the first has room for one member.
+Result<> check_record_capacity(const View& view, const std::string& node_name) {
+  const bool is_registered =
+      std::ranges::binary_search(view.registered_nodes, node_name, {}, &RegisteredNode::name);
+  if (is_registered && view.members.empty()) {
+    return {};
+  }
+  const size_t required_size = is_registered ? kMaxAdmissionSize : kRegistrationMargin;
+  if (get_max_view_record_size(view) + required_size > kViewCopySize) {
+    return make_error(ENOSPC,
+                      "the view record is full with {} members and {} registered nodes; run "
+                      "`rollfs node forget` on a registered node, such as '{}'",
+                      view.members.size(), view.registered_nodes.size(),
+                      view.registered_nodes.front().name);
   }
   return {};
 }
@@ -58,7 +71,7 @@ Result<NodeId> admit_member(View& next, Member candidate, SlotIndex slot_count) 
                       "no slot is free: of {}, {} have members and {} await recovery", slot_count,
                       next.members.size(), next.recoveries.size());
   }
-  TRY(check_record_capacity(next));
+  TRY(check_record_capacity(next, candidate.node_name));
   const NodeId id{.slot = slot, .incarnation = next.epoch};
   candidate.id = id;
   candidate.is_suspect = false;
@@ -80,7 +93,7 @@ Result<> declare_software(View& next, const SoftwareDeclaration& declaration) {
                       format_versions(declaration.supported_versions),
                       format_version(next.active_version));
   }
-  TRY(check_record_capacity(next));
+  TRY(check_record_capacity(next, member->node_name));
   member->software_version = declaration.software_version;
   member->supported_versions = declaration.supported_versions;
   register_node(next, *member);

@@ -2,6 +2,7 @@
 
 #include "format/view_validation.h"
 #include "membership/fencing.h"
+#include "membership/heartbeat_area.h"
 #include "membership/inactivity.h"
 
 namespace rollfs {
@@ -19,7 +20,7 @@ Task<Result<VolumeActivity>> observe_volume(EventLoop& loop, BlockDevice& disk,
   const ViewPointer view = CO_TRY(co_await store.read_newest_view());
   const std::optional<ReservationKey> holder = CO_TRY(co_await disk.read_reservation());
   const bool is_inactive =
-      CO_TRY(co_await verify_inactivity(loop, disk, store, monitor, *view, holder));
+      CO_TRY(co_await verify_inactivity(loop, disk, superblock, store, monitor, *view, holder));
   co_return VolumeActivity{.is_in_use = !is_inactive, .holder = holder};
 }
 
@@ -34,12 +35,16 @@ Task<Result<std::optional<ReservationKey>>> read_inactive_holder(
     if (activity) {
       co_return activity->holder;
     }
-    // A volume without a readable view cannot be mounted, and may be replaced.
     if (activity.error().code != kErrorCorrupt) {
       co_return Failure(activity.error());
     }
   }
-  co_return co_await disk.read_reservation();
+  // Mounted nodes need neither the superblock nor the view record, but one has the reservation.
+  const std::optional<ReservationKey> holder = CO_TRY(co_await disk.read_reservation());
+  if (holder) {
+    CO_TRY(co_await wait_for_silence(loop, disk, Timeouts{}));
+  }
+  co_return holder;
 }
 
 }  // namespace

@@ -17,8 +17,8 @@ Task<Result<bool>> is_volume_in_use(Environment environment, BlockDevice& disk,
                                     const Superblock& superblock);
 
 // Registers a new key, takes the reservation and removes every other key, so that only `disk` can
-// write. `existing_volume` is the volume on the disk, if any; if that is in use, fails with EBUSY
-// and changes nothing. The caller never unregisters: the next mount preempts it.
+// write. `existing_volume` is the volume on the disk, if it is known. If the disk is in use, fails
+// with EBUSY and changes nothing. The caller never unregisters: the next mount preempts it.
 Task<Result<>> acquire_unused_disk(Environment environment, BlockDevice& disk,
                                    std::optional<Superblock> existing_volume);
 

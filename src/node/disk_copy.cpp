@@ -2,6 +2,7 @@
 
 #include "disk/overlay_device.h"
 #include "membership/admission.h"
+#include "membership/lost_view.h"
 #include "membership/read_superblock.h"
 #include "membership/view_store.h"
 #include "membership/view_transition.h"
@@ -43,6 +44,7 @@ Task<Result<DiskSession>> open_snapshot(Environment environment, DiskOpener open
         EBUSY,
         "the option 'snapshot' needs a copy of the disk, but a live node is changing this one");
   }
+  view = CO_TRY(co_await include_lost_view(*base.device, superblock, view, view.writer_key));
   auto disk = std::make_unique<OverlayDevice>(std::move(base.device), std::move(sentinel));
   CO_TRY(co_await replay_logs(environment, *disk, superblock, view));
   ++view.epoch;

@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "membership/read_superblock.h"
+#include "membership/replay_runner.h"
 #include "membership/view_store.h"
 #include "node/disk_copy.h"
 #include "node/handover_format.h"
@@ -141,7 +142,7 @@ class RejoiningNode final : public Node {
     }
     // The rollback command returns as soon as its own node has drained, which can precede this one.
     const TimePoint deadline = get_time() + kVersionChangeWaitTimeout;
-    while (get_status().is_changing_version && get_time() < deadline) {
+    while (state_ == NodeState::kServing && !check_handover_allowed() && get_time() < deadline) {
       co_await sleep_for(environment_.loop, kVersionChangePollInterval);
     }
     CO_TRY(check_handover_allowed());
@@ -438,7 +439,8 @@ class RejoiningNode final : public Node {
     if (incarnation_->get_membership().is_changing_version()) {
       return make_error(EBUSY, "the cluster is changing its protocol version");
     }
-    return {};
+    const Membership& membership = incarnation_->get_membership();
+    return check_no_assigned_replay(*membership.get_view(), membership.get_node_id());
   }
 
   void abort_node() {

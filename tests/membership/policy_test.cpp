@@ -1,6 +1,7 @@
 // The pure decision functions.
 #include <random>
 
+#include "format/view_codec.h"
 #include "membership/eviction_policy.h"
 #include "membership/shard_assignment.h"
 #include "membership/view_transition.h"
@@ -127,6 +128,20 @@ TEST(ViewTransitionTest, RefusesMemberThatOverflowsRecord) {
                       kSlotCount);
   }
   EXPECT_EQ(get_error_code(id), ENOSPC);
+}
+
+TEST(ViewTransitionTest, AdmitsRegisteredNameToRecordThatAnEarlierReleaseFilled) {
+  View view{.epoch = 1};
+  while (get_max_view_record_size(view) < kViewCopySize) {
+    view.registered_nodes.push_back(
+        {fmt::format("{:255}", view.registered_nodes.size()), {{0, 0}}});
+  }
+  Member candidate{
+      .host = std::string(255, 'h'), .supported_versions = {{0, 0}}, .node_name = "new"};
+  EXPECT_EQ(get_error_code(admit_member(view, candidate, kSlotCount)), ENOSPC);
+  candidate.node_name = view.registered_nodes.front().name;
+  ASSERT_OK(admit_member(view, candidate, kSlotCount));
+  EXPECT_LE(encode_view_record(view, {.sector_size = 512}).size(), kViewCopySize);
 }
 
 TEST(ViewTransitionTest, AssignsReplayerOnlyAfterVictimAndPredecessorHaveExpired) {

@@ -40,6 +40,18 @@ TEST_F(FormatVolumeTest, RefusesDiskWithDamagedSuperblockUnlessForced) {
   EXPECT_OK(format_disk({.is_forced = true}));
 }
 
+TEST_F(FormatVolumeTest, RefusesVolumeInUseWithoutItsViewRecordsOrSuperblock) {
+  ASSERT_OK(node_.start());
+  const Superblock& superblock = cluster_.get_superblock();
+  const uint64_t epoch = node_.get_status().view->epoch;
+  for (const uint64_t offset : {superblock.get_view_offset(epoch % 2),
+                                superblock.get_view_offset((epoch + 1) % 2), uint64_t{0}}) {
+    cluster_.get_disk().write_image(offset, Bytes(superblock.sector_size));
+    ASSERT_EQ(get_error_code(format_disk({.is_forced = true})), EBUSY) << "offset " << offset;
+  }
+  EXPECT_OK(node_.write_file("/file", "data"));
+}
+
 TEST_F(FormatVolumeTest, RefusesVolumeInUseEvenIfForced) {
   ASSERT_OK(node_.start());
   ASSERT_OK(node_.write_file("/file", "data"));

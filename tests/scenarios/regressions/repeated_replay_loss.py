@@ -52,7 +52,7 @@ def find_delegated_recovery(cluster: Cluster, coordinator: int) -> dict[str, Any
     )
 
 
-def run_scenario(cluster: Cluster) -> int:
+def run_scenario(cluster: Cluster) -> tuple:
     statuses = cluster.wait_until_healthy()
     nodes_by_slot = {status["node_id"]: node for node, status in enumerate(statuses)}
     groups = [os.getpgid(status["pid"]) for status in statuses]

@@ -44,7 +44,7 @@ def cycle_mounts(cluster: Cluster, url: str, worker: int, mount_count: int) -> i
     return mount_count
 
 
-def run_scenario(cluster: Cluster) -> int:
+def run_scenario(cluster: Cluster) -> tuple:
     write_file(cluster.get_path(0, "frame"), b"fsynced")
     url = re.search(r"tcp://\S+", read_file(f"{cluster.directory}/logs/disk.log").decode())[0]
     with ThreadPoolExecutor(WORKER_COUNT) as pool:

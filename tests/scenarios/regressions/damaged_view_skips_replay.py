@@ -44,7 +44,7 @@ def read_or_describe_error(path: str) -> str:
         return errno.errorcode[error.errno]
 
 
-def run_scenario(cluster: Cluster) -> int:
+def run_scenario(cluster: Cluster) -> list[str]:
     cluster.control_node(1, "stop")
     cluster.control_node(1, "start")
     statuses = cluster.wait_until_healthy()

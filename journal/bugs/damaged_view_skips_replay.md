@@ -1,0 +1,21 @@
+# A damaged view record passed for a torn one
+
+**Found by** independent testers of membership and of backup, both models.
+
+**Symptom.** After one damaged bit in the newest view and a crash of all nodes, the cold start skipped the log of the node that this view
+had admitted. Its fsynced files vanished. `mkfs --force` and `fsck` could take a mounted volume for unused.
+
+**Cause.** Every reader fell back to the previous view, which is right only if the newest one was never committed.
+
+**Fix.** If either record is invalid, the check for inactivity, the cold start and a snapshot mount read the heartbeats of all slots. One
+that names a later epoch proves the commit, and its node is watched, fenced and replayed. A node opens its log only after a durable
+heartbeat, so no log is missed. The epoch of the lost view is skipped, so no incarnation repeats. If the lost view may have been a
+finalize, the mount fails and asks for a repair. Replaying every open log without watching its heartbeat was rejected, since its node may
+be alive.
+
+Not covered: an election within the half second in which the winner has not yet received a view that is already damaged.
+
+**Cost.** A join that finds no coordinator reads the second view record too.
+
+**Test.** `LostViewTest`, `FormatVolumeTest.RefusesVolumeInUseWithoutItsViewRecordsOrSuperblock` and the scenario
+`damaged_view_skips_replay`.

@@ -1,0 +1,64 @@
+#include "membership/lost_view.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "membership/heartbeat_area.h"
+#include "rpc/protocol_version.h"
+
+namespace rollfs {
+namespace {
+
+// A slot that `view` lists is replayed in any case.
+void add_recovery_if_unlisted(View& view, NodeId id, ReservationKey key) {
+  const auto position = std::ranges::lower_bound(
+      view.recoveries, id.slot, {}, [](const PendingRecovery& entry) { return entry.id.slot; });
+  if (view.find_member_in_slot(id.slot) == nullptr &&
+      (position == view.recoveries.end() || position->id.slot != id.slot)) {
+    view.recoveries.insert(position, {.id = id, .reservation_key = key});
+    view.used_slot_count = std::max<SlotIndex>(view.used_slot_count, id.slot + 1);
+  }
+}
+
+}  // namespace
+
+Task<Result<std::vector<Heartbeat>>> read_heartbeats_of_lost_view(BlockDevice& disk,
+                                                                  const Superblock& superblock,
+                                                                  const View& view) {
+  if (CO_TRY(co_await ViewStore(disk, superblock).has_intact_other_copy(view.epoch))) {
+    co_return std::vector<Heartbeat>();
+  }
+  std::vector<Heartbeat> heartbeats = CO_TRY(co_await read_all_heartbeats(disk, superblock));
+  // An incarnation is the epoch of the admission.
+  std::erase_if(heartbeats, [&](const Heartbeat& heartbeat) {
+    return std::max(heartbeat.view_epoch, heartbeat.id.incarnation) <= view.epoch;
+  });
+  co_return heartbeats;
+}
+
+// A node opens its log only after its first heartbeat is durable.
+Task<Result<View>> include_lost_view(BlockDevice& disk, const Superblock& superblock, View view,
+                                     ReservationKey own_key) {
+  const std::vector<Heartbeat> heartbeats =
+      CO_TRY(co_await read_heartbeats_of_lost_view(disk, superblock, view));
+  if (heartbeats.empty()) {
+    co_return view;
+  }
+  const uint64_t lost_epoch = view.epoch + 1;
+  const ViewRecordHeader header = CO_TRY(co_await ViewStore(disk, superblock).read_newest_header());
+  if (view.active_version != get_supported_versions().back() &&
+      (header.epoch != lost_epoch || header.active_version != view.active_version)) {
+    co_return make_error(kErrorCorrupt,
+                         "the record of view {} is damaged, and may have changed the protocol "
+                         "version; run `rollfs fsck --repair`",
+                         lost_epoch);
+  }
+  log_error("the record of view {} is damaged; taking its members from the heartbeats", lost_epoch);
+  for (const Heartbeat& heartbeat : heartbeats) {
+    add_recovery_if_unlisted(view, heartbeat.id, own_key);
+  }
+  view.epoch = lost_epoch + 1;  // The next view overwrites the damaged copy.
+  co_return view;
+}
+
+}  // namespace rollfs
