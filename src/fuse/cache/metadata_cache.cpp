@@ -124,9 +124,10 @@ void KernelMetadataCache::send_reply(const Request& request, Reply& reply, Kerne
                                      TimePoint lease_expiry) {
   record_attributes(request, reply, inode);
   fuse_entry_out* entry = find_entry(reply);
-  TrackedReply tracked{.thread_id = request.header.pid,
-                       .inode = entry != nullptr && entry->nodeid == 0 ? 0 : inode,
-                       .opcode = request.header.opcode};
+  TrackedReply tracked{
+      .thread_id = are_threads_visible(request.header.uid) ? request.header.pid : 0,
+      .inode = entry != nullptr && entry->nodeid == 0 ? 0 : inode,
+      .opcode = request.header.opcode};
   tracked.has_attributes = tracked.inode != 0 && find_attributes(reply) != nullptr;
   if (reply.max_name_duration > 0s || reply.max_attribute_duration > 0s) {
     choose_timeouts(request, reply, lease_expiry, tracked);

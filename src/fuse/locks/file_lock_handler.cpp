@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "fuse/process/fatal_signal.h"
+#include "fuse/process/process_status.h"
 #include "fuse/protocol/file_handle.h"
 
 namespace rollfs {
@@ -43,12 +44,13 @@ fuse_lk_out encode_conflict(const std::optional<FileLock>& lock) {
 }  // namespace
 
 FileLockHandler::FileLockHandler(EventLoop& loop, FuseChannel channel, InodeTable& table,
-                                 LostLockBarrier& lost_locks, ProcessWatcher processes,
-                                 RequestScheduler& scheduler)
+                                 LostLockBarrier& lost_locks, CloseBarrier& close_barrier,
+                                 ProcessWatcher processes, RequestScheduler& scheduler)
     : loop_(loop),
       channel_(channel),
       table_(table),
       lost_locks_(lost_locks),
+      close_barrier_(close_barrier),
       processes_(std::move(processes)),
       scheduler_(scheduler),
       tasks_(loop) {
@@ -178,6 +180,12 @@ void FileLockHandler::interrupt_request(uint64_t request_id) {
 }
 
 void FileLockHandler::release_process_locks(KernelInodeId inode, uint64_t owner) {
+  for (LockCall& call : calls_) {
+    if (call.header.nodeid == inode && call.input.owner == owner) {
+      call.is_descriptor_closed |=
+          is_call_descriptor_closed(call.header.pid, table_.get_inode(inode).id.number);
+    }
+  }
   if (const auto entry = owners_.find({inode, FileLockKind::kFcntl, owner});
       entry != owners_.end()) {
     release_owner(entry);
@@ -192,6 +200,13 @@ void FileLockHandler::release_description_locks(KernelInodeId inode, uint64_t fi
       release_owner(entry);
     }
   }
+}
+
+// The kernel keeps an inode with a lock until its RELEASE is answered.
+Task<> FileLockHandler::wait_for_closes() {
+  return close_barrier_.wait_for_releases(
+      [this] { return owners_.empty() ? 0 : owners_.begin()->first.inode; },
+      std::bind_front(&FileLockHandler::has_owner, this));
 }
 
 // Owns the call until it is answered, and ends it after its timeout or a fatal signal.
@@ -218,6 +233,13 @@ Task<> FileLockHandler::supervise_call(fuse_in_header header, fuse_lk_in input) 
 
 Task<> FileLockHandler::execute_call(LockCall& call) {
   if (call.input.lk.type != F_UNLCK) {
+    const auto is_other_owner = [&](KernelInodeId inode, uint64_t file_handle) {
+      return inode == call.header.nodeid && file_handle != call.input.fh &&
+             has_owner(inode, file_handle);
+    };
+    if (close_barrier_.has_page_read(is_other_owner, TimePoint::max())) {
+      co_await wait_for_closes();
+    }
     co_await scheduler_.wait_for_lease();
   }
   const Result<std::optional<FileLock>> result = co_await perform_operation(call);
@@ -268,6 +290,11 @@ Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCal
   if (!is_unlock) {
     owners_[key] = call.input.fh;
     publish_owner(key, call.input.fh);
+    // fcntl_setlk() returns EBADF then, but no unlock reaches the daemon.
+    if (call.is_descriptor_closed) {
+      release_owner(owners_.find(key));
+      co_return make_error(EBADF);
+    }
   } else if (!holds_lock(key)) {
     withdraw_owner(key);
   }
@@ -354,6 +381,12 @@ void FileLockHandler::release_owner(OwnerTable::iterator entry) {
   manager_->release_owner(get_target(entry->first), entry->first.owner);
   withdraw_owner(entry->first);
   owners_.erase(entry);
+}
+
+bool FileLockHandler::has_owner(KernelInodeId inode, uint64_t file_handle) const {
+  return std::any_of(owners_.lower_bound({.inode = inode}),
+                     owners_.lower_bound({.inode = inode + 1}),
+                     [&](const auto& entry) { return entry.second == file_handle; });
 }
 
 bool FileLockHandler::holds_lock(OwnerKey key) const {

@@ -6,6 +6,7 @@
 #include "file_locks/file_lock_manager.h"
 #include "frontend/request_scheduler.h"
 #include "fuse/cache/inode_table.h"
+#include "fuse/locks/close_barrier.h"
 #include "fuse/locks/lost_lock_barrier.h"
 #include "fuse/process/process_watcher.h"
 #include "fuse/protocol/request.h"
@@ -19,8 +20,8 @@ class FileLockHandler {
  public:
   // The timeout of `scheduler` does not apply to blocking requests.
   FileLockHandler(EventLoop& loop, FuseChannel channel, InodeTable& table,
-                  LostLockBarrier& lost_locks, ProcessWatcher processes,
-                  RequestScheduler& scheduler);
+                  LostLockBarrier& lost_locks, CloseBarrier& close_barrier,
+                  ProcessWatcher processes, RequestScheduler& scheduler);
 
   // Starts the pending requests.
   void attach_manager(FileLockManager& manager);
@@ -49,10 +50,8 @@ class FileLockHandler {
   void release_process_locks(KernelInodeId inode, uint64_t owner);
   // The last descriptor of the open file description `file_handle` was closed.
   void release_description_locks(KernelInodeId inode, uint64_t file_handle);
-  // Returns any inode with a lock, which the kernel keeps until its RELEASE is answered, or 0.
-  [[nodiscard]] KernelInodeId find_locked_inode() const {
-    return owners_.empty() ? 0 : owners_.begin()->first.inode;
-  }
+  // Returns once the locks of the descriptions that were closed before the call are released.
+  Task<> wait_for_closes();
 
  private:
   struct OwnerKey {
@@ -71,6 +70,7 @@ class FileLockHandler {
     fuse_lk_in input{};
     TaskScope execution;  // Empty while no manager is attached.
     bool has_changed_locks = false;
+    bool is_descriptor_closed = false;  // By another thread, during the call.
     bool is_interrupted = false;
     bool is_answered = false;
     WaitQueue answered;  // Also notified by an interrupt.
@@ -93,6 +93,7 @@ class FileLockHandler {
   void publish_owner(OwnerKey key, uint64_t file_handle);
   void withdraw_owner(OwnerKey key);
 
+  [[nodiscard]] bool has_owner(KernelInodeId inode, uint64_t file_handle) const;
   [[nodiscard]] bool holds_lock(OwnerKey key) const;
   [[nodiscard]] FileLockTarget get_target(OwnerKey key) const;
 
@@ -100,6 +101,7 @@ class FileLockHandler {
   FuseChannel channel_;
   InodeTable& table_;
   LostLockBarrier& lost_locks_;
+  CloseBarrier& close_barrier_;
   ProcessWatcher processes_;
   RequestScheduler& scheduler_;
   FileLockManager* manager_ = nullptr;

@@ -248,6 +248,12 @@ void LostLockBarrier::remove_admitted_processes() {
   std::erase_if(verdicts_, [](const auto& entry) { return entry.second != Verdict::kBarred; });
 }
 
+bool LostLockBarrier::can_bar_processes() const {
+  return !descriptions_.empty() || std::ranges::any_of(verdicts_, [](const auto& entry) {
+    return entry.second == Verdict::kBarred && !has_exited(entry.first);
+  });
+}
+
 bool LostLockBarrier::has_lost_lock(KernelInodeId inode) const {
   const auto first = descriptions_.lower_bound({inode, 0});
   return first != descriptions_.end() && first->first == inode;

@@ -40,6 +40,8 @@ class LostLockBarrier {
 
   // While this is false, check_request() succeeds.
   [[nodiscard]] bool is_active() const { return !descriptions_.empty() || !verdicts_.empty(); }
+  // True while a lost description is open, or a barred process exists.
+  [[nodiscard]] bool can_bar_processes() const;
   // Fails with EIO if `request` lets a barred process change the volume.
   Task<Result<>> check_request(const Request& request);
 

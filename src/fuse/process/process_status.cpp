@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <fstream>
@@ -50,6 +51,18 @@ std::vector<pid_t> list_child_processes(pid_t process_id) {
     child_ids.insert(child_ids.end(), std::istream_iterator<pid_t>(children), {});
   }
   return child_ids;
+}
+
+bool is_call_descriptor_closed(uint32_t thread_id, RecordNumber inode_number) {
+  const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(thread_id);
+  if (!call) {
+    return false;
+  }
+  const std::string description =
+      read_thread_file(thread_id, fmt::format("fdinfo/{}", static_cast<int>(call->arguments[0])));
+  RecordNumber actual_number = inode_number;  // Linux 5.14 added the field.
+  find_status_field(description, "ino") >> actual_number;
+  return call->number == SYS_fcntl && (description.empty() || actual_number != inode_number);
 }
 
 std::optional<bool> has_open_file(pid_t thread_id, dev_t device, const std::set<InodeId>& files) {

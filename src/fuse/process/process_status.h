@@ -22,6 +22,10 @@ std::optional<ProcessIds> read_process_ids(pid_t thread_id);
 std::vector<pid_t> list_processes();
 std::vector<pid_t> list_child_processes(pid_t process_id);
 
+// True if the first argument of the call in which the thread waits for a reply is known to be no
+// descriptor of `inode_number`.
+bool is_call_descriptor_closed(uint32_t thread_id, RecordNumber inode_number);
+
 // True if the thread has a descriptor without O_PATH of one of `files` on `device`. Returns nothing
 // if the caller may not trace it. Can release the last reference to a file of this mount, so the
 // event loop must not call it.

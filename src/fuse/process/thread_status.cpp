@@ -40,6 +40,12 @@ bool is_own_pid_namespace_mounted() {
   return std::filesystem::read_symlink("/proc/self", error) == std::to_string(::getpid());
 }
 
+bool are_threads_visible(uint32_t user_id) {
+  static const bool shows_own_threads = is_own_pid_namespace_mounted();
+  static const bool shows_all_threads = !read_thread_status(1).empty();
+  return shows_all_threads || (shows_own_threads && user_id == ::geteuid());
+}
+
 std::string read_thread_file(uint32_t thread_id, std::string_view name) {
   std::ostringstream content;
   if (thread_id != 0 && is_own_pid_namespace_mounted()) {

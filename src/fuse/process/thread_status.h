@@ -42,6 +42,8 @@ struct BlockedSystemCall {
 
 // Requests name threads in the PID namespace of the daemon, which need not be that of /proc.
 bool is_own_pid_namespace_mounted();
+// False if /proc is that of another PID namespace, or has hidepid and the user is another one.
+bool are_threads_visible(uint32_t user_id);
 // Returns /proc/TID/`name`, or an empty string if the thread is not visible.
 std::string read_thread_file(uint32_t thread_id, std::string_view name);
 

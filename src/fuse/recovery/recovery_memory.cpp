@@ -9,7 +9,7 @@ namespace {
 
 // Raise it with each change of the layout or of the description.
 constexpr uint64_t kFileOffset = 528 * kMiB;
-constexpr uint64_t kLayoutVersion = 2;
+constexpr uint64_t kLayoutVersion = 3;
 constexpr uint64_t kFileSize = kFileOffset + sizeof(RecoveryMemory);
 
 static_assert(sizeof(SharedState) <= kFileOffset);

@@ -53,6 +53,7 @@ enum class EntryKind : uint32_t {
   kLostChange,      // 0, and the error code above the 32 bits of the handle limit.
   kLostStores,      // 0.
   kNotifiedHandle,  // The serial number of the handle.
+  kFailedAppend,    // That number above the 32 bits of the thread, and the lock owner.
 };
 
 // One item of the state that few inodes have.

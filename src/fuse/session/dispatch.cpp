@@ -52,8 +52,14 @@ Result<> KernelSession::dispatch_request(RequestIterator request) {
     mapped_reads_.record_write_back(request->header.nodeid);
   }
   metadata_cache_.observe_request(*request);
+  close_barrier_.observe_request(*request);
   if (opcode == FUSE_FLUSH) {
     close_descriptor(request);
+    return {};
+  }
+  if (failed_appends_.take_error(*request)) {
+    channel_.send_error(request->header.unique, EIO);
+    requests_.erase(request);
     return {};
   }
   if (Operations::find_handler(opcode).execute == nullptr || request->is_write_back()) {
@@ -121,6 +127,8 @@ void KernelSession::close_descriptor(RequestIterator request) {
   file_locks_.release_process_locks(inode, request->get_argument<fuse_flush_in>().lock_owner);
   if (const Result<> result = lost_locks_.record_close(*request); !result) {
     channel_.send_error(request->header.unique, result.error().code);
+  } else if (failed_appends_.take_error(*request)) {
+    channel_.send_error(request->header.unique, EIO);
   } else if (filesystem_ != nullptr &&
              filesystem_->has_unconfirmed_name(table_.get_inode(inode).id)) {
     submit_request(*request);  // Such a file is still empty, so it has no write-back to wait for.
@@ -135,6 +143,7 @@ void KernelSession::release_descriptor(const Request& request) {
   const KernelInodeId inode = request.header.nodeid;
   const auto input = request.get_argument<fuse_release_in>();
   file_locks_.release_description_locks(inode, input.fh);
+  failed_appends_.record_release(inode, input.fh);
   if (recorder_.record_release(request)) {
     --table_.get_inode(inode).open_count;
     open_files_.record_release(inode, input.flags);

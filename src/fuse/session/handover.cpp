@@ -66,6 +66,11 @@ Result<> KernelSession::save_state(SnapshotWriter& writer) const {
   if (mode_ != Mode::kSuspended) {
     return make_error(EBUSY, "the node has stopped serving");
   }
+  if (writer.get_format() < kLostLockSection.first_format && lost_locks_.can_bar_processes()) {
+    return make_error(
+        EPERM, "handover format {} cannot bar the processes that lost a file lock; end them first",
+        writer.get_format());
+  }
   table_.save_state(writer);
   writer.save_component(kProtocolSection, init_responder_);
   writer.save_component(kRequestSection, requests_);
@@ -77,6 +82,7 @@ Result<> KernelSession::save_state(SnapshotWriter& writer) const {
   writer.save_component(kDescriptorSection, open_files_);
   writer.save_component(kNameExpirySection, metadata_cache_.get_name_revoker());
   writer.save_component(kLostLockSection, lost_locks_);
+  failed_appends_.save_state(writer);
   if (reconciler_.has_suspects()) {
     writer.save_component(kSuspectSection, reconciler_);
   }
@@ -110,6 +116,7 @@ Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) 
   reader.restore_component(kDescriptorSection, open_files_);
   reader.restore_component(kNameExpirySection, metadata_cache_.get_name_revoker());
   TRY(reader.restore_component(kLostLockSection, lost_locks_));
+  failed_appends_.restore_state(reader);
   reader.restore_component(kSuspectSection, reconciler_);
   orphans_.add_nameless_inodes();
   return reader.get_status();

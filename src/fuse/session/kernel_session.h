@@ -16,6 +16,7 @@
 #include "fuse/protocol/request_queue.h"
 #include "fuse/protocol/request_reader.h"
 #include "fuse/recovery/count_reconciler.h"
+#include "fuse/recovery/failed_appends.h"
 #include "fuse/recovery/request_recorder.h"
 #include "fuse/session.h"
 #include "fuse/session/request_memory_limiter.h"
@@ -189,7 +190,9 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   DirectoryMover directory_mover_;
   InodeReferences references_;
   LostLockBarrier lost_locks_;
+  CloseBarrier close_barrier_{loop_, requests_, write_back_barrier_};
   FileLockHandler file_locks_;
+  FailedAppends failed_appends_{table_};
   RequestRecorder recorder_{loop_, table_, page_writer_};
   CountReconciler reconciler_{loop_, channel_, table_,
                               std::bind_front(&KernelSession::try_release_forgotten_inode, this)};

@@ -23,9 +23,7 @@ void KernelSession::resume_filesystem(Filesystem& filesystem) {
 
 void KernelSession::attach_file_locks(FileLockManager& file_locks) {
   file_lock_manager_ = &file_locks;
-  file_locks.set_close_barrier([this] {
-    return write_back_barrier_.wait_for_queued_requests(file_locks_.find_locked_inode());
-  });
+  file_locks.set_close_barrier([this] { return file_locks_.wait_for_closes(); });
   if (mode_ == Mode::kSuspended) {
     resume();
   } else {

@@ -22,6 +22,7 @@ void KernelSession::publish_state(RecoveryMemory& memory) {
   store_errors_.publish_state();
   lost_locks_.publish_state();
   file_locks_.publish_state();
+  failed_appends_.publish_state();
 }
 
 void KernelSession::describe_connection(SnapshotWriter& writer) const {
@@ -39,6 +40,7 @@ void KernelSession::recover_state(RecoveryMemory& memory, SnapshotReader& connec
   store_errors_.recover_state();
   lost_locks_.recover_state();
   file_locks_.recover_state();
+  failed_appends_.recover_state();
   for (KernelInodeId inode = FUSE_ROOT_ID; inode < table_.get_id_limit(); ++inode) {
     recover_inode(inode);
   }

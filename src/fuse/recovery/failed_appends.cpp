@@ -1,0 +1,111 @@
+#include "fuse/recovery/failed_appends.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include "fuse/process/thread_status.h"
+#include "fuse/protocol/file_handle.h"
+
+namespace rollfs {
+namespace {
+
+constexpr SnapshotSection kSection{"fuse.failed_appends"};
+
+// False if the WRITE `request` is known to have an offset, or to be the only one of its call.
+bool may_continue_append(const Request& request) {
+  const auto input = request.get_argument<fuse_write_in>();
+  // With O_DIRECT, the thread need not wait for the reply.
+  const std::optional<BlockedSystemCall> call =
+      (input.flags & O_DIRECT) == 0 ? try_read_blocked_system_call(request.header.pid)
+                                    : std::nullopt;
+  if (call && (call->number == SYS_write || call->number == SYS_pwrite64) &&
+      call->arguments[2] == input.size) {
+    return false;
+  }
+  return (input.flags & O_APPEND) != 0 || request.overrides_append_mode ||
+         (call && call->number == SYS_pwritev2 && (call->arguments[5] & RWF_APPEND) != 0);
+}
+
+}  // namespace
+
+std::optional<FailedAppends::Writer> FailedAppends::decode_writer(const Request& request) {
+  const auto make_writer = [&](uint64_t file_handle, uint64_t lock_owner) {
+    return Writer{request.header.nodeid, decode_file_handle(file_handle).serial_number,
+                  request.header.pid, lock_owner};
+  };
+  if (request.header.opcode == FUSE_WRITE && !request.is_write_back()) {
+    const auto input = request.get_argument<fuse_write_in>();
+    return make_writer(input.fh, input.lock_owner);
+  }
+  if (request.header.opcode == FUSE_FLUSH) {
+    const auto input = request.get_argument<fuse_flush_in>();
+    return make_writer(input.fh, input.lock_owner);
+  }
+  if (request.header.opcode == FUSE_FSYNC) {
+    return make_writer(request.get_argument<fuse_fsync_in>().fh, 0);
+  }
+  return std::nullopt;
+}
+
+bool FailedAppends::take_error(const Request& request) {
+  // A resent request can be the one whose failure the crashed daemon has recorded.
+  const std::optional<Writer> caller =
+      writers_.empty() || request.is_resent() ? std::nullopt : decode_writer(request);
+  if (caller && request.header.opcode == FUSE_WRITE && writers_.erase(*caller) > 0) {
+    table_.get_record().erase_entry(EntryKind::kFailedAppend, caller->inode,
+                                    caller->get_entry_key());
+    return true;
+  }
+  return caller && std::ranges::any_of(writers_, [&](const Writer& writer) {
+           return writer.inode == caller->inode && writer.handle_number == caller->handle_number &&
+                  (writer.lock_owner == caller->lock_owner || request.header.opcode == FUSE_FSYNC);
+         });
+}
+
+void FailedAppends::record_io_error(const Request& request) {
+  const std::optional<Writer> caller = decode_writer(request);
+  if (caller && request.header.opcode == FUSE_WRITE && may_continue_append(request)) {
+    writers_.insert(*caller);
+    publish_writer(*caller);
+  }
+}
+
+void FailedAppends::record_release(KernelInodeId inode, uint64_t file_handle) {
+  const uint32_t number = decode_file_handle(file_handle).serial_number;
+  const auto end = writers_.lower_bound({inode, number + 1});
+  for (auto writer = writers_.lower_bound({inode, number}); writer != end;
+       writer = writers_.erase(writer)) {
+    table_.get_record().erase_entry(EntryKind::kFailedAppend, inode, writer->get_entry_key());
+  }
+}
+
+void FailedAppends::save_state(SnapshotWriter& writer) const {
+  if (!writers_.empty()) {
+    writer.write_section(kSection, [&] { writer.write(writers_); });
+  }
+}
+
+void FailedAppends::restore_state(SnapshotReader& reader) {
+  reader.read_section(kSection, [&] { reader.read_into(writers_); });
+}
+
+void FailedAppends::publish_writer(const Writer& writer) {
+  table_.get_record().set_entry(EntryKind::kFailedAppend, writer.inode, writer.get_entry_key(),
+                                writer.lock_owner);
+}
+
+void FailedAppends::publish_state() {
+  for (const Writer& writer : writers_) {
+    publish_writer(writer);
+  }
+}
+
+void FailedAppends::recover_state() {
+  for (const RecordedEntry& entry : table_.get_record().list_entries(EntryKind::kFailedAppend)) {
+    writers_.insert({entry.inode, static_cast<uint32_t>(entry.key >> 32U),
+                     static_cast<uint32_t>(entry.key), entry.value});
+  }
+}
+
+}  // namespace rollfs
