@@ -112,13 +112,32 @@ TEST_P(OpenFileTest, SendsNothingForAFileThatOtherNodesOnlyReferenceOrHaveClosed
   EXPECT_EQ(count_requests() + probes_.get_count("fs.open_file_watched"), 0);
 
   ASSERT_OK(open_descriptor(1, kRead));
-  ASSERT_OK(get_node(0).write_data(id_, 0, "overwrite"));
-  EXPECT_EQ(count_requests(), 0);
+  for (int count = 0; count < 5; ++count) {
+    ASSERT_OK(get_node(0).write_data(id_, 0, "overwrite"));
+  }
+  EXPECT_EQ(count_requests(), 1);  // Only the first overwrite repeats the size.
   get_mount(1).close_descriptors(id_);
   for (int count = 0; count < 5; ++count) {
     ASSERT_OK(get_node(0).append_data(id_, kRecord));
   }
-  EXPECT_EQ(count_requests(), 1);
+  EXPECT_EQ(count_requests(), 2);
+}
+
+TEST_P(OpenFileTest, OverwriteOfAnUnpublishedExtensionPublishesTheSize) {
+  create_shared_file();
+  const size_t extender = clients_[0];
+  const size_t reader = clients_[1];
+  ASSERT_OK(open_descriptor(reader, kRead));
+  ASSERT_OK(get_node(extender).append_data(id_, kRecord));
+  cluster_->set_links_blocked({extender}, {reader}, true);
+  calls_.emplace_back(get_node(extender),
+                      get_mount(extender).write(id_, 90, as_bytes(kRecord), {}));
+  cluster_->advance_clock(100ms);
+  ASSERT_OK(get_node(clients_[2]).write_data(id_, 50, "overwrite"));
+  ASSERT_FALSE(calls_.front().is_finished());
+  EXPECT_EQ(get_cached_size(reader), 100);
+  cluster_->set_links_blocked({extender}, {reader}, false);
+  finish_calls();
 }
 
 TEST_P(OpenFileTest, NodesThatOnlyAppendLearnTheSizeFromTheirReplies) {
@@ -189,7 +208,7 @@ TEST_P(OpenFileTest, WatchesFilesThatWereOpenBeforeTheFinalization) {
     ASSERT_OK(get_node(0).truncate_file(id_, size - 50));
     EXPECT_EQ(count_requests(), request_count);
     ASSERT_OK(get_node(0).change_version(kProtocol12));
-    EXPECT_TRUE(cluster_->wait_until([&] { return get_cached_size(1) == size - 50; }, 1s));
+    EXPECT_EQ(get_cached_size(1), size - 50);
     ASSERT_OK(get_node(0).truncate_file(id_, size));
     EXPECT_EQ(get_cached_size(1), size);
     ASSERT_OK(get_node(0).change_version(kProtocol11));

@@ -61,7 +61,7 @@ void OpenFiles::forget_files() {
 
 void OpenFiles::handle_view_change() {
   client_.handle_view_change();
-  const bool has_feature = volume_.has_feature(kOpenFileFeature);
+  const bool has_feature = is_watching_enabled(volume_);
   const bool had_feature = std::exchange(had_feature_, has_feature);
   const std::shared_ptr<const View> previous_view = std::exchange(previous_view_, volume_.view);
   if (!has_feature) {
@@ -106,7 +106,7 @@ Task<> OpenFiles::restore_queued_files() {
     if (is_open(id)) {
       result = co_await sizes_.refresh_size(id);
     }
-    if (result && volume_.has_feature(kOpenFileFeature)) {
+    if (result && is_watching_enabled(volume_)) {
       result = co_await uses_.restore_uses(id);
     }
     if (!queued_files_.contains(id)) {
@@ -128,8 +128,11 @@ bool OpenFiles::is_open(InodeId id) const {
 
 Task<Result<>> OpenFiles::prepare_downconversion(RecordNumber number, LockMode target_mode) {
   const std::optional<InodeId> id = references_.find(number);
-  if (!id || !is_open(*id) ||
-      (target_mode == LockMode::kProtectedRead && !uses_.has_use_against_mode(*id))) {
+  if (!id || !is_open(*id)) {
+    sizes_.forget_published_size(number);
+    co_return {};
+  }
+  if (target_mode == LockMode::kProtectedRead && !uses_.has_use_against_mode(*id)) {
     co_return {};
   }
   sizes_.start_tracking(*id);

@@ -1,6 +1,7 @@
 #include "fs/open_files/size_exchange.h"
 
 #include "base/probe.h"
+#include "fs/open_files/watch_set.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
@@ -12,13 +13,20 @@ std::optional<SizeChange> SizeExchange::record_change(const LockedInode& inode,
   if (latest_sizes_.contains(id.number)) {
     record_size(id, size);
   }
-  WatcherList watchers = size.size != old_size ? inode.guard.get_watchers() : nullptr;
+  WatcherList watchers = inode.guard.get_watchers();
   if (!watchers) {
     return std::nullopt;
   }
+  // The call that has set the size may not have returned yet, but this one depends on it.
+  std::optional<uint64_t>& published_size = published_sizes_[id.number];
+  if (size.size == old_size && size.size == published_size) {
+    return std::nullopt;
+  }
+  published_size.reset();
   // Other nodes can read the new size while the call waits, so this kernel must not report the old.
   volume_.kernel_cache.invalidate_attributes(id);
   SizeChange change{{id, size, size.size < old_size}, std::move(watchers)};
+  change.is_repeated = size.size == old_size;
   if (!change.update.has_shrunk) {
     list_appenders_(id, change.skipped_nodes);
   }
@@ -26,11 +34,18 @@ std::optional<SizeChange> SizeExchange::record_change(const LockedInode& inode,
 }
 
 Task<> SizeExchange::publish_change(SizeChange change) {
-  if (!change.update.has_shrunk) {
+  if (change.is_repeated) {
+    change.skipped_nodes.clear();
+  } else if (!change.update.has_shrunk) {
     list_appenders_(change.update.file, change.skipped_nodes);
   }
+  const bool reaches_all_watchers = change.skipped_nodes.empty();
   co_await client_.send_request(change.update, std::move(change.watchers),
                                 std::move(change.skipped_nodes));
+  if (const auto found = published_sizes_.find(change.update.file.number);
+      found != published_sizes_.end() && reaches_all_watchers) {
+    found->second = change.update.size.size;
+  }
 }
 
 // A crash must not undo a size that another kernel has, so `writeback` does not defer this commit.
@@ -48,7 +63,7 @@ Task<Result<>> SizeExchange::commit_change(LockedInode inode, std::optional<Size
 }
 
 Task<Result<>> SizeExchange::republish_size(InodeId id) {
-  if (!volume_.has_feature(kOpenFileFeature)) {
+  if (!is_watching_enabled(volume_)) {
     co_return {};
   }
   count_probe("fs.size_republished");
@@ -58,7 +73,7 @@ Task<Result<>> SizeExchange::republish_size(InodeId id) {
 }
 
 void SizeExchange::start_tracking(InodeId id) {
-  if (!volume_.has_feature(kOpenFileFeature)) {
+  if (!is_watching_enabled(volume_)) {
     return;
   }
   latest_sizes_.try_emplace(id.number);
@@ -68,8 +83,7 @@ void SizeExchange::start_tracking(InodeId id) {
 }
 
 uint64_t SizeExchange::record_size(InodeId id, VersionedSize size) {
-  if (!volume_.has_feature(kOpenFileFeature) ||
-      volume_.kernel_cache.get_open_counts(id).total == 0) {
+  if (!is_watching_enabled(volume_) || volume_.kernel_cache.get_open_counts(id).total == 0) {
     return size.size;
   }
   std::optional<VersionedSize>& latest = latest_sizes_[id.number];
@@ -92,6 +106,9 @@ bool SizeExchange::try_record_newest_size(InodeId id, VersionedSize size) {
 // Takes no lock: a sender with dirty pages keeps the lock until its truncation has returned.
 Task<bool> SizeExchange::accept_update(SizeUpdate update) {
   const InodeId id = update.file;
+  if (update.has_shrunk) {
+    forget_published_size(id.number);
+  }
   if (update.is_from_server) {
     served_files_.insert(id.number);
   }

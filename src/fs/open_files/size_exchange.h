@@ -13,6 +13,7 @@ struct SizeChange {
   std::vector<NodeId> skipped_nodes;  // They learn a later size in time, from the write server.
   // A watcher needs the lock to lower its size, and a pin lasts until the truncation has returned.
   bool is_awaited = true;
+  bool is_repeated = false;  // Another call has set this size.
 };
 
 // A sender holds no lock while it waits, because the kernel of a watcher can need a page of the
@@ -54,8 +55,14 @@ class SizeExchange {
   void stop_tracking(InodeId id) {
     latest_sizes_.erase(id.number);
     served_files_.erase(id.number);
+    forget_published_size(id.number);
   }
-  void stop_tracking_all() { latest_sizes_.clear(); }
+  // Call it if another node can shrink the file without telling this one.
+  void forget_published_size(RecordNumber number) { published_sizes_.erase(number); }
+  void stop_tracking_all() {
+    latest_sizes_.clear();
+    published_sizes_.clear();
+  }
 
   // Only a hint: the open files whose size has lately come from a write server.
   ExpiringSet& get_served_files() { return served_files_; }
@@ -76,6 +83,8 @@ class SizeExchange {
   // Of the open files that another node may have changed. Lacks a value until the first update if
   // the inode was not cached.
   boost::unordered_flat_map<RecordNumber, std::optional<VersionedSize>> latest_sizes_;
+  // The size that all watchers have acknowledged to this node. Lacks a value until then.
+  boost::unordered_flat_map<RecordNumber, std::optional<uint64_t>> published_sizes_;
   ExpiringSet served_files_{volume_.get_loop(), kServedHintDuration};
   TaskScope publications_;  // Those that are not awaited.
 };

@@ -31,7 +31,7 @@ UseExclusion::UseExclusion(Volume& volume, InodeCache& inodes, ReferenceTable& r
 }
 
 Task<Result<>> UseExclusion::check_use(InodeId id, ExclusiveUse use) {
-  if (!volume_.has_feature(kOpenFileFeature)) {
+  if (!is_watching_enabled(volume_)) {
     co_return {};
   }
   LockGuard inode_guard =

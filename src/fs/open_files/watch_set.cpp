@@ -15,12 +15,12 @@ std::array<LockName, 2> list_watch_names(RecordNumber number) {
 
 Task<Result<>> WatchSet::watch_lock(LockType type, InodeId id) {
   const LockName name = make_watch_name(make_lock_name(type, id.number));
-  if (guards_.contains(name) || !volume_.has_feature(kOpenFileFeature)) {
+  if (guards_.contains(name) || !is_watching_enabled(volume_)) {
     co_return {};
   }
   count_probe("fs.open_file_watched");
   LockGuard guard = CO_TRY(co_await volume_.locks.acquire(name, kWatchMode));
-  if (volume_.kernel_cache.get_open_counts(id).total > 0 && volume_.has_feature(kOpenFileFeature)) {
+  if (volume_.kernel_cache.get_open_counts(id).total > 0 && is_watching_enabled(volume_)) {
     guards_[name] = std::move(guard);
   } else {
     volume_.locks.release_when_idle(name);

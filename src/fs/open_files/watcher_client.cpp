@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "fs/open_files/watch_set.h"
 
 namespace rollfs {
 namespace {
@@ -15,6 +16,10 @@ constexpr Duration kMaxResendInterval = 250ms;
 
 Task<bool> WatcherClient::send_request(OpenFileMessageBody request, WatcherList watchers,
                                        std::vector<NodeId> skipped_nodes) {
+  // After its vote for a rollback this node sends no request. The next view has the result.
+  while (watchers && is_watching_enabled(volume_) && !volume_.has_feature(kOpenFileFeature)) {
+    co_await view_changed_.wait();
+  }
   if (!watchers || !volume_.has_feature(kOpenFileFeature)) {
     co_return false;
   }
@@ -64,6 +69,7 @@ void WatcherClient::accept_reply(NodeId sender, uint64_t request_id, WatcherRepl
 }
 
 void WatcherClient::handle_view_change() {
+  view_changed_.notify_all();
   for (auto& [id, request] : pending_requests_) {
     remove_departed_nodes(request);
   }

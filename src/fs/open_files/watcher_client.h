@@ -38,6 +38,7 @@ class WatcherClient {
   Transport& transport_;
   std::map<uint64_t, PendingRequest> pending_requests_;
   WaitQueue drained_;
+  WaitQueue view_changed_;
 };
 
 }  // namespace rollfs

@@ -73,6 +73,14 @@ FileDescriptor open_through_process(const MountedFile& file, FuseChannel channel
   return {};
 }
 
+FileDescriptor open_file_in_use(const MountedFile& file, FuseChannel channel) {
+  FileDescriptor descriptor = open_path_descriptor(file);
+  if (!read_status(file, descriptor.get(), AT_STATX_DONT_SYNC)) {
+    return open_through_process(file, channel);
+  }
+  return descriptor;
+}
+
 RefetchOutcome refetch_attributes(const MountedFile& file, const FileDescriptor& descriptor,
                                   bool (*is_stored)(const struct statx& fetched,
                                                     const struct statx& cached)) {
@@ -86,13 +94,15 @@ RefetchOutcome refetch_attributes(const MountedFile& file, const FileDescriptor&
 
 }  // namespace
 
+std::optional<uint64_t> read_cached_size(const MountedFile& file, FuseChannel channel) {
+  const InternalCall call;
+  const auto status = read_status(file, open_file_in_use(file, channel).get(), AT_STATX_DONT_SYNC);
+  return status ? std::optional<uint64_t>(status->stx_size) : std::nullopt;
+}
+
 RefetchOutcome refetch_size(const MountedFile& file, FuseChannel channel) {
   const InternalCall call;
-  FileDescriptor descriptor = open_path_descriptor(file);
-  if (!read_status(file, descriptor.get(), AT_STATX_DONT_SYNC)) {
-    descriptor = open_through_process(file, channel);
-  }
-  return refetch_attributes(file, descriptor,
+  return refetch_attributes(file, open_file_in_use(file, channel),
                             [](const struct statx& fetched, const struct statx& cached) {
                               return cached.stx_size <= fetched.stx_size;
                             });

@@ -4,6 +4,7 @@
 
 #include <sys/types.h>
 
+#include <optional>
 #include <string>
 
 #include "format/file_types.h"
@@ -28,6 +29,8 @@ enum class RefetchOutcome : uint8_t {
 // These send requests to the mount, so the event loop must not call them.
 // A smaller size also counts as stored.
 RefetchOutcome refetch_size(const MountedFile& file, FuseChannel channel);
+// Sends no request about the file itself. Returns nothing if this process cannot open it.
+std::optional<uint64_t> read_cached_size(const MountedFile& file, FuseChannel channel);
 // For the mode, the owner and the group.
 RefetchOutcome refetch_permissions(const MountedFile& file);
 // Makes the kernel store all attributes, through a SETATTR of the access time that the daemon does

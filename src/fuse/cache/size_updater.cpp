@@ -16,6 +16,7 @@ namespace {
 // Applies only if /proc does not show the thread that has to process a reply.
 constexpr Duration kCallerTimeout = 1s;
 constexpr Duration kJobPollInterval = 1ms;
+constexpr Duration kNarrowingTimeout = 20ms;
 // Applies only if /proc does not show that a STORE is blocked.
 constexpr Duration kStoreTimeout = 5s;
 
@@ -63,13 +64,17 @@ uint64_t get_extended_size(const Request& request, const Reply& reply) {
 }
 
 void SizeUpdater::begin_request(const Request& request) {
-  if (const KernelInodeId inode = find_resized_inode(request)) {
+  if (request.is_size_query()) {
+    CachedSize& state = inodes_[request.header.nodeid];
+    state.has_size_query = true;
+    state.is_copying = false;
+  } else if (const KernelInodeId inode = find_resized_inode(request)) {
     CachedSize& state = inodes_[inode];
     if (state.creating_thread_id == 0 || state.creating_thread_id == request.header.pid) {
       state.creating_thread_id = 0;
       state.forced_size.reset();
     }
-    state.is_forced_size_larger = false;
+    state.is_forced_size_larger = state.is_forced_size_smaller = false;
     state.is_copying = request.header.opcode == FUSE_COPY_FILE_RANGE;
     ++state.locked_request_count;
     ++state.unanswered_locked_count;
@@ -83,7 +88,9 @@ void SizeUpdater::begin_request(const Request& request) {
 }
 
 void SizeUpdater::end_request(const Request& request) {
-  if (const KernelInodeId inode = find_resized_inode(request)) {
+  if (request.is_size_query()) {
+    inodes_[request.header.nodeid].has_size_query = false;
+  } else if (const KernelInodeId inode = find_resized_inode(request)) {
     CachedSize& state = inodes_[inode];
     state.unanswered_locked_count -= std::min(state.unanswered_locked_count, 1U);
     state.is_truncating = state.is_size_unstable = false;
@@ -100,6 +107,7 @@ void SizeUpdater::record_reply(const Request& request, const Reply& reply, Kerne
     if (resized_inode != 0) {
       state.forced_size = attributes->size;
       state.is_forced_size_larger = attributes->size > state.min_size;
+      state.is_forced_size_smaller = attributes->size < state.max_size;
     }
     // Unlike a SETATTR reply, a LINK reply can be discarded during a truncation.
     if (request.header.opcode == FUSE_SETATTR) {
@@ -168,8 +176,8 @@ Task<> SizeUpdater::raise_before_reply(const Request& request, KernelInodeId ino
          (inodes_[inode].forced_size && inodes_[inode].confirmed_size < get_size())) {
     if (is_updating(inode)) {
       co_await wait_for_update(inode);
-    } else if (!co_await wait_for_locked_replies(inode)) {
-      inodes_[inode].forced_size.reset();
+    } else {
+      co_await wait_for_forced_size(inode);
     }
   }
   co_await run_update(inode, request.header.unique, store_latest_size(inode, std::move(get_size)));
@@ -177,13 +185,45 @@ Task<> SizeUpdater::raise_before_reply(const Request& request, KernelInodeId ino
 
 // This ends although other nodes append, because their calls wait for the end of the update.
 Task<> SizeUpdater::store_latest_size(KernelInodeId inode, std::function<uint64_t()> get_size) {
-  while (inodes_[inode].running_store_count > 0 || inodes_[inode].confirmed_size < get_size()) {
-    if (inodes_[inode].running_store_count > 0) {
-      co_await update_finished_.wait();
-    } else {
-      count_probe("fuse.size_raised_before_reply");
-      co_await store_size(inode, get_size());
+  co_await wait_for_stores(inode);
+  while (inodes_[inode].confirmed_size < get_size()) {
+    count_probe("fuse.size_raised_before_reply");
+    co_await store_size(inode, get_size());
+    co_await wait_for_stores(inode);
+  }
+}
+
+Task<> SizeUpdater::wait_for_stores(KernelInodeId inode) {
+  while (inodes_[inode].running_store_count > 0) {
+    co_await update_finished_.wait();
+  }
+}
+
+Task<> SizeUpdater::wait_for_forced_size(KernelInodeId inode) {
+  if (inodes_[inode].forced_size && !co_await wait_for_locked_replies(inode)) {
+    inodes_[inode].forced_size.reset();
+  }
+}
+
+// An append holds the lock of the inode from the choice of its offset until its last reply.
+Task<> SizeUpdater::narrow_append_offsets(KernelInodeId inode) {
+  const CachedSize before = inodes_[inode];
+  if (before.is_locked() || before.has_waiting_barrier() ||
+      (before.min_append_offset >= before.confirmed_size &&
+       before.max_append_offset == before.max_size)) {
+    co_return;
+  }
+  const std::shared_ptr<WorkerThreads::Job> barrier = start_lock_barrier(inode);
+  const TimePoint deadline = loop_.get_time() + kNarrowingTimeout;
+  while (!co_await barrier->wait_until(loop_.get_time() + kJobPollInterval)) {
+    if (inodes_[inode].is_locked() || loop_.get_time() >= deadline) {
+      co_return;
     }
+  }
+  if (CachedSize& state = inodes_[inode];
+      state.locked_request_count == before.locked_request_count &&
+      state.min_size == before.confirmed_size && state.max_size == before.max_size) {
+    state.reset_append_offsets();
   }
 }
 
@@ -195,12 +235,13 @@ Task<bool> SizeUpdater::wait_for_locked_replies(KernelInodeId inode) {
       inodes_[inode].creating_thread_id = 0;
     }
   }
-  if (inodes_[inode].unanswered_locked_count > 0) {
-    inodes_[inode].forced_size.reset();
+  if (CachedSize& state = inodes_[inode];
+      state.is_locked() || state.processed_request_count == state.locked_request_count) {
+    state.forced_size.reset();
     co_return true;
   }
   const auto is_obsolete = [&, count = inodes_[inode].locked_request_count] {
-    return inodes_[inode].locked_request_count != count;
+    return inodes_[inode].locked_request_count != count || inodes_[inode].has_size_query;
   };
   const std::shared_ptr<WorkerThreads::Job> barrier = start_lock_barrier(inode);
   if (!co_await wait_for_caller(inodes_[inode].locking_thread_id, barrier.get(), is_obsolete)) {
@@ -209,6 +250,7 @@ Task<bool> SizeUpdater::wait_for_locked_replies(KernelInodeId inode) {
   if (CachedSize& state = inodes_[inode]; !is_obsolete() && state.creating_thread_id == 0) {
     state.forced_size.reset();
     state.is_copying = false;
+    state.processed_request_count = state.locked_request_count;
   }
   co_return true;
 }
@@ -217,7 +259,7 @@ Task<bool> SizeUpdater::wait_for_page_truncation(KernelInodeId inode, uint32_t t
                                                  bool holds_inode_lock,
                                                  std::function<bool()> is_cancelled) {
   const auto is_obsolete = [&] {
-    return is_cancelled() || (holds_inode_lock && inodes_[inode].unanswered_locked_count > 0);
+    return is_cancelled() || (holds_inode_lock && inodes_[inode].is_locked());
   };
   const std::shared_ptr<WorkerThreads::Job> barrier =
       holds_inode_lock ? start_lock_barrier(inode) : nullptr;
@@ -226,7 +268,13 @@ Task<bool> SizeUpdater::wait_for_page_truncation(KernelInodeId inode, uint32_t t
 }
 
 std::shared_ptr<WorkerThreads::Job> SizeUpdater::start_lock_barrier(KernelInodeId inode) {
-  return workers_.start_job([channel = channel_, inode] { channel.wait_for_inode_lock(inode); });
+  return inodes_[inode].lock_barrier = workers_.start_job([channel = channel_, inode] { channel.wait_for_inode_lock(inode); });
+}
+
+bool SizeUpdater::is_lock_holder_blocked(KernelInodeId inode) {
+  const CachedSize& state = inodes_[inode];
+  return state.has_waiting_barrier() && !state.is_locked() &&
+         (state.locking_thread_id == 0 || may_wait_for_page_lock(state.locking_thread_id));
 }
 
 // Returns true when the thread has processed its reply, which the end of `barrier` also proves.

@@ -27,14 +27,20 @@ struct CachedSize {
   // The size in a SETATTR, LINK or CREATE reply that may be unprocessed. The kernel stores it even
   // after an invalidation.
   std::optional<uint64_t> forced_size;
-  bool is_forced_size_larger = false;  // Than `min_size` was before that reply.
+  bool is_forced_size_smaller = false;  // Than `max_size` was before that reply.
+  bool is_forced_size_larger = false;   // Than `min_size` was before that reply.
   // The requests that have arrived with the lock of the inode, which the earlier ones had released.
   uint64_t locked_request_count = 0;
   uint64_t last_truncation_number = 0;  // `locked_request_count` after the last truncation arrived.
+  // `locked_request_count` when their replies were last known to be processed.
+  std::optional<uint64_t> processed_request_count;
+  std::shared_ptr<WorkerThreads::Job> lock_barrier;  // The last job that takes that lock.
   uint32_t unanswered_locked_count = 0;  // Above 1 for writes that share the lock.
   uint32_t locking_thread_id = 0;        // The sender of the last one.
   uint32_t running_store_count = 0;      // `min_size` already includes their sizes.
   uint32_t creating_thread_id = 0;       // Of a CREATE that may be unprocessed. It has no lock.
+  bool has_size_query = false;           // An unanswered lseek() holds that lock.
+  bool is_unreachable = false;           // The last refetch could not open the file.
   bool is_truncating = false;
   bool is_size_unstable = false;  // The kernel stores no attributes until the next locked reply.
   bool is_copying = false;  // The last locked request is a COPY_FILE_RANGE that may be unprocessed.
@@ -65,6 +71,8 @@ struct CachedSize {
     max_append_offset = max_size;
     next_append_offset.reset();
   }
+  [[nodiscard]] bool is_locked() const { return unanswered_locked_count > 0 || has_size_query; }
+  [[nodiscard]] bool has_waiting_barrier() const { return lock_barrier && !lock_barrier->is_finished(); }
   // False if the kernel cannot have chosen `offset` for an append.
   [[nodiscard]] bool may_be_append_offset(uint64_t offset) const {
     return (offset >= min_append_offset && offset <= max_append_offset) ||
@@ -131,6 +139,10 @@ class SizeUpdater {
   Task<> raise_before_reply(const Request& request, KernelInodeId inode,
                             std::function<uint64_t()> get_size);
 
+  // True if the caller of an answered request of `inode` still holds the lock of the inode, and
+  // waits for a page. The kernel stores no attributes until then.
+  [[nodiscard]] bool is_lock_holder_blocked(KernelInodeId inode);
+
   // A running update would undo a reply with a smaller size.
   [[nodiscard]] bool is_updating(KernelInodeId inode) {
     return inodes_[inode].updating_request_id != 0;
@@ -139,6 +151,11 @@ class SizeUpdater {
   // Returns true when the kernel has processed the replies to the requests that held the lock of
   // `inode`, and to its CREATE. Returns false after a timeout if /proc does not show the caller.
   Task<bool> wait_for_locked_replies(KernelInodeId inode);
+  // The same, but only if `forced_size` has a value, which it also loses after the timeout.
+  Task<> wait_for_forced_size(KernelInodeId inode);
+  Task<> wait_for_stores(KernelInodeId inode);
+  // Removes the earlier sizes from the append offsets, unless an append can still be using one.
+  Task<> narrow_append_offsets(KernelInodeId inode);
   // Returns true when the thread `thread_id` has also zeroed and dropped the pages that its reply
   // about `inode` makes it drop, or when `is_cancelled` returns true. Returns false after a
   // timeout. That thread can wait for a page READ.

@@ -3,7 +3,9 @@
 #include <unistd.h>
 
 #include "base/probe.h"
+#include "base/scope_exit.h"
 #include "fuse/mapping/writable_pages.h"
+#include "fuse/process/internal_call.h"
 
 namespace rollfs {
 namespace {
@@ -96,22 +98,34 @@ Task<Result<>> WritablePages::pin_for_reply(const Request& request, KernelInodeI
                                             Access& access) {
   const FileReference file = open_file(inode);
   // The kernel's lock of the inode excludes the other changes, and a flush can wait for its holder.
-  const bool may_wait = find_resized_inode(request) != inode;
-  // Overlapping pins would never let another node have the file.
-  while (may_wait && (file->reply_pin_count > 0 || file->is_flushing)) {
-    co_await file->changed.wait();
+  if (find_resized_inode(request) != inode) {
+    // Overlapping pins would never let another node have the file. But the thread of a pin can be
+    // waiting for a READ, and that for a refetch.
+    while ((file->reply_pin_count > 0 && !is_internal_caller(request.header.pid)) ||
+           file->is_flushing) {
+      co_await file->changed.wait();
+    }
+    // A forwarded write ends only if its server gets the lock, so the pin follows it.
+    ++file->priority_read_count;
+    const ScopeExit end_priority([&] {
+      --file->priority_read_count;
+      file->changed.notify_all();
+    });
+    while (change_counts_.contains(inode)) {
+      co_await file->changed.wait();
+    }
   }
   access.reply_pin_.emplace(open_file(inode));
-  while (may_wait && change_counts_.contains(inode)) {
-    co_await file->changed.wait();
-  }
   co_return co_await filesystem_->pin_file(services_.table.get_inode(inode).id);
 }
 
-WritablePages::Access::~Access() {
+WritablePages::Access::~Access() { end_page_read(); }
+
+void WritablePages::Access::end_page_read() {
   if (file_) {
     end_pinned_read(*this);
-    file_->priority_read_count -= has_priority_ ? 1 : 0;
+    file_->priority_read_count -= std::exchange(has_priority_, false) ? 1 : 0;
+    file_.reset();
   }
 }
 

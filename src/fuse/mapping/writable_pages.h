@@ -78,6 +78,8 @@ class WritablePages {
     Access(Access&&) noexcept = default;
     ~Access();
 
+    // Lets changes and other nodes precede the next execution of a page READ.
+    void end_page_read();
     [[nodiscard]] std::optional<ReplyPin>& get_reply_pin() { return reply_pin_; }
 
    private:

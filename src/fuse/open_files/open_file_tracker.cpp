@@ -247,15 +247,16 @@ void OpenFileTracker::correct_reply(Request& request, Reply& reply) {
   }
 }
 
-void OpenFileTracker::record_reply(const Request& request, const Reply* reply) {
+void OpenFileTracker::record_reply(const Request& request, const Reply* reply,
+                                   KernelInodeId reply_inode) {
   if (const auto* created = reply != nullptr ? std::get_if<CreateReply>(&reply->body) : nullptr) {
-    sizes_.record_creation(created->entry.nodeid, request.header.pid, created->entry.attr.size);
+    sizes_.record_creation(reply_inode, request.header.pid, created->entry.attr.size);
   }
+  sizes_.end_request(request);
   const KernelInodeId inode = find_resized_inode(request);
   if (inode == 0) {
     return;
   }
-  sizes_.end_request(request);
   const auto* attributes = reply != nullptr ? std::get_if<fuse_attr_out>(&reply->body) : nullptr;
   synchronizer_.record_locked_reply(
       inode, attributes != nullptr ? std::optional(attributes->attr.size) : std::nullopt);
@@ -293,6 +294,7 @@ void OpenFileTracker::record_close(KernelInodeId inode) {
     return;
   }
   synchronizer_.record_close(inode);
+  sizes_.get_state(inode).is_unreachable = false;
   intent_.erase_inode(inode);
   if (filesystem_ != nullptr) {
     filesystem_->record_close(table_.get_inode(inode).id);

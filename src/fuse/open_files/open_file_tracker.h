@@ -30,8 +30,8 @@ class OpenFileTracker {
   Task<Result<>> resolve_append_mode(Request& request);
   // Call it in the step that sends `reply`, after KernelInode::open_count includes its descriptor.
   void correct_reply(Request& request, Reply& reply);
-  // Call it after the reply. `reply` is null for an error.
-  void record_reply(const Request& request, const Reply* reply);
+  // Call it after the reply. `reply` is null for an error, and otherwise about `reply_inode`.
+  void record_reply(const Request& request, const Reply* reply, KernelInodeId reply_inode);
   // The kernel does not get the descriptor that `request` has opened, if any.
   void cancel_open(Request& request);
   // Call it once KernelInode::open_count no longer includes the descriptor.

@@ -3,16 +3,74 @@
 #include <sys/stat.h>
 
 #include "base/probe.h"
+#include "fuse/process/internal_call.h"
 #include "fuse/protocol/reply_body.h"
 
 namespace rollfs {
 namespace {
+
+constexpr Duration kUnstableSizePollInterval = 2ms;
+constexpr Duration kMaxAttemptDuration = 250ms;
+constexpr Duration kRefetchTimeout = 3s;
 
 KernelInodeId get_reply_inode(const Request& request) {
   return request.entry_inode != 0 ? request.entry_inode : request.header.nodeid;
 }
 
 }  // namespace
+
+bool ReplySizeGuard::needs_smaller_size(const Request& request, const Reply& reply) {
+  uint64_t end = 0;
+  if (request.is_size_query()) {
+    end = find_attributes(reply)->size;
+  } else if (request.is_page_read() &&
+             get_total_size(reply.data) < request.get_argument<fuse_read_in>().size) {
+    end = request.get_argument<fuse_read_in>().offset + get_total_size(reply.data);
+  } else {
+    return false;
+  }
+  const KernelInodeId inode = request.header.nodeid;
+  const CachedSize& cached = sizes_.get_state(inode);
+  // While the session drains, the request that keeps the size unstable may not start.
+  if (descriptors_.get_counts(inode).total == 0 || cached.is_unreachable ||
+      (cached.is_size_unstable && is_draining_())) {
+    return false;
+  }
+  // That caller's own change, which has set the cached size, returns only after the READ.
+  if (request.refetch_duration > 0s && sizes_.is_lock_holder_blocked(inode)) {
+    return false;
+  }
+  return end < cached.max_size ||
+         (cached.forced_size && cached.is_forced_size_smaller && !cached.is_locked());
+}
+
+Task<Result<>> ReplySizeGuard::lower_size(Request& request, WritablePages::Access& access) {
+  const KernelInodeId inode = request.header.nodeid;
+  if (request.refetch_duration >= kRefetchTimeout) {
+    co_return make_error(EIO, "the kernel has kept a cached size of up to {} bytes for {} s",
+                         sizes_.get_state(inode).max_size, kRefetchTimeout / 1s);
+  }
+  count_probe("fuse.size_lowered_before_reply");
+  access.end_page_read();
+  co_await sizes_.wait_for_forced_size(inode);
+  if (sizes_.get_state(inode).is_size_unstable) {
+    co_await sleep_for(loop_, kUnstableSizePollInterval);
+    co_return {};
+  }
+  const uint64_t size = CO_TRY(co_await read_attributes(inode)).size;
+  const TimePoint start_time = loop_.get_time();
+  synchronizer_.start_update(inode, size, /*may_have_shrunk=*/true);
+  co_await synchronizer_.wait_for_update(inode, synchronizer_.get_update_number(inode));
+  // A longer attempt has waited for the cluster.
+  request.refetch_duration += std::min(loop_.get_time() - start_time, kMaxAttemptDuration);
+  co_return {};
+}
+
+Task<Result<Attributes>> ReplySizeGuard::read_attributes(KernelInodeId inode) {
+  const InodeId id = table_.get_inode(inode).id;
+  CO_TRY(co_await filesystem_->watch_size(id));  // Updates the result of find_latest_size().
+  co_return co_await filesystem_->get_attributes(id);
+}
 
 bool ReplySizeGuard::needs_preparation(const Request& request, const Reply& reply) {
   const uint32_t opcode = request.header.opcode;
@@ -84,10 +142,8 @@ Task<Result<>> ReplySizeGuard::pin_and_refresh_reply(const Request& request, Rep
                                                      WritablePages::Access& access) {
   count_probe("fuse.reply_pinned");
   const KernelInodeId inode = get_reply_inode(request);
-  const InodeId id = table_.get_inode(inode).id;
   CO_TRY(co_await writable_pages_.pin_for_reply(request, inode, access));
-  CO_TRY(co_await filesystem_->watch_size(id));  // Updates the result of find_latest_size().
-  const Attributes current = CO_TRY(co_await filesystem_->get_attributes(id));
+  const Attributes current = CO_TRY(co_await read_attributes(inode));
   fuse_attr& attributes = *find_attributes(reply);
   attributes.size = current.size;
   attributes.blocks = current.allocated_size / S_BLKSIZE;
@@ -108,7 +164,8 @@ void ReplySizeGuard::record_reply(const Request& request, const Result<Reply>& r
   tasks_.spawn_inline(
       hold_pin(std::move(*pin), request.header.pid, find_resized_inode(request) == inode));
   // The kernel can discard this reply. Only a refetch spares the next one the pin.
-  if (request.header.opcode == FUSE_GETATTR && synchronizer_.get_update_number(inode) == 0) {
+  if (request.header.opcode == FUSE_GETATTR && !is_internal_caller(request.header.pid) &&
+      synchronizer_.get_update_number(inode) == 0) {
     synchronizer_.start_update(inode, get_reply_size(request, *reply), /*may_have_shrunk=*/true);
   }
 }

@@ -16,12 +16,16 @@ namespace rollfs {
 //
 // KernelMetadataCache raises the size for a GETATTR, and makes the kernel discard the attributes of
 // a LOOKUP. WritablePages raises it for a page READ.
+//
+// After a short page READ and after the GETATTR of an lseek(), the caller takes the cached size for
+// the end of the file, although the kernel can have ignored the reply. So a refetch precedes both.
 class ReplySizeGuard {
  public:
   ReplySizeGuard(const SizeSynchronizer::Dependencies& dependencies,
                  const DescriptorCounts& descriptors, SizeSynchronizer& synchronizer,
                  WritablePages& writable_pages, std::function<bool()> is_draining)
-      : table_(dependencies.table),
+      : loop_(dependencies.loop),
+        table_(dependencies.table),
         sizes_(dependencies.sizes),
         descriptors_(descriptors),
         synchronizer_(synchronizer),
@@ -30,6 +34,10 @@ class ReplySizeGuard {
         tasks_(dependencies.loop) {}
 
   void set_filesystem(Filesystem* filesystem) { filesystem_ = filesystem; }
+
+  [[nodiscard]] bool needs_smaller_size(const Request& request, const Reply& reply);
+  // Tries to lower the cached size. After a success, `request` is executed again.
+  Task<Result<>> lower_size(Request& request, WritablePages::Access& access);
 
   [[nodiscard]] bool needs_preparation(const Request& request, const Reply& reply);
   // The last step before `reply` is sent. It cannot fail, since a change has taken effect.
@@ -42,10 +50,12 @@ class ReplySizeGuard {
   [[nodiscard]] uint64_t get_reply_size(const Request& request, const Reply& reply) const;
   [[nodiscard]] bool needs_pin(const Request& request, const Reply& reply);
   [[nodiscard]] bool must_change_size(const Request& request) const;
+  Task<Result<Attributes>> read_attributes(KernelInodeId inode);
   Task<Result<>> pin_and_refresh_reply(const Request& request, Reply& reply,
                                        WritablePages::Access& access);
   Task<> hold_pin(WritablePages::ReplyPin pin, uint32_t thread_id, bool holds_inode_lock);
 
+  EventLoop& loop_;
   InodeTable& table_;
   SizeUpdater& sizes_;
   const DescriptorCounts& descriptors_;

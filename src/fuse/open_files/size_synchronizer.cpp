@@ -1,8 +1,9 @@
 #include "fuse/open_files/size_synchronizer.h"
 
+#include <atomic>
+
 #include "base/log.h"
 #include "base/probe.h"
-#include "fuse/cache/attribute_refetch.h"
 #include "fuse/cache/inode_paths.h"
 
 namespace rollfs {
@@ -12,6 +13,7 @@ namespace {
 constexpr int kMaxRefetchCount = 100;
 // How long a refetch delays later updates. Their sender can be the node whose lock it needs.
 constexpr Duration kRefetchTimeSlice = 20ms;
+constexpr Duration kMinProbeInterval = 1ms;
 constexpr Duration kInodeCreationPollInterval = 200us;
 
 }  // namespace
@@ -20,7 +22,7 @@ void SizeSynchronizer::start_update(KernelInodeId inode, uint64_t size, bool may
   const CachedSize& cached = dependencies_.sizes.get_state(inode);
   const bool needs_refetch = may_have_shrunk && cached.max_size > size;
   if (!needs_refetch && !updates_.contains(inode) && !dependencies_.sizes.is_updating(inode) &&
-      (size <= cached.min_size || try_raise_inline(inode, size))) {
+      (size <= cached.min_size || (try_raise_inline(inode, size) && cached.is_locked()))) {
     return;
   }
   std::shared_ptr<Update>& update = updates_[inode];
@@ -113,6 +115,9 @@ Task<> SizeSynchronizer::run_updates(KernelInodeId inode, std::shared_ptr<Update
       start_task(inode, update);
     }
     co_await raise_size(inode, *update);
+    if (descriptors_.get_counts(inode).writable > 0) {
+      co_await dependencies_.sizes.narrow_append_offsets(inode);
+    }
     update->completed_number = number;
     update->completed.notify_all();
   }
@@ -122,44 +127,35 @@ Task<> SizeSynchronizer::run_updates(KernelInodeId inode, std::shared_ptr<Update
   }
 }
 
-// Returns false if it has yielded to a later update.
+// Returns false if it must be repeated, which nobody may wait for.
 Task<bool> SizeSynchronizer::lower_size(KernelInodeId inode, Update& update) {
   SizeUpdater& sizes = dependencies_.sizes;
   const uint64_t number = update.requested_number;
-  const auto is_truncating = [&] { return sizes.get_state(inode).is_truncating; };
   for (int count = 0; count < kMaxRefetchCount; ++count) {
     co_await sizes.wait_for_locked_replies(inode);
-    if (!is_open(inode) || is_truncating()) {
+    co_await sizes.wait_for_stores(inode);
+    if (!is_open(inode) || sizes.get_state(inode).is_size_unstable) {
       break;
     }
-    count_probe("fuse.open_size_refetched");
-    const MountedFile file{dependencies_.device_number, dependencies_.table.get_node_id(inode),
-                           dependencies_.table.get_inode(inode).id,
-                           build_inode_path(dependencies_.table, inode)};
-    CachedSize& state = sizes.get_state(inode);
-    state.refetched_max_size = update.size;  // The replies from now on raise it again.
-    state.last_size = state.max_size;        // So that the daemon does not discard the reply.
-    const auto outcome = std::make_shared<RefetchOutcome>();
-    const std::shared_ptr<WorkerThreads::Job> job =
-        dependencies_.workers.start_job([file, outcome, channel = dependencies_.channel] {
-          *outcome = refetch_size(file, channel);
-        });
-    bool is_finished = false;
-    do {  // NOLINT(*-avoid-do-while)
-      is_finished = co_await job->wait_until(dependencies_.loop.get_time() + kRefetchTimeSlice);
-    } while (!is_finished && update.requested_number == number && !is_truncating());
-    CachedSize& cached = sizes.get_state(inode);
-    if (is_finished && *outcome == RefetchOutcome::kStored) {
-      cached.max_size = cached.refetched_max_size;
-      co_return true;
-    }
-    if (!is_finished) {
+    const std::optional<RefetchOutcome> outcome = co_await run_refetch(inode, update, number);
+    if (!outcome) {
       co_return false;
     }
-    if (*outcome == RefetchOutcome::kUnreachable) {
-      log_warning("cannot open inode {} through the mount to lower its cached size",
-                  file.id.number);
+    CachedSize& cached = sizes.get_state(inode);
+    cached.is_unreachable = outcome == RefetchOutcome::kUnreachable;
+    if (outcome == RefetchOutcome::kStored) {
+      cached.max_size = cached.refetched_max_size;
+      cached.lower_min_size(cached.max_size);
       co_return true;
+    }
+    if (cached.is_unreachable) {
+      log_warning("cannot open inode {} through the mount to lower its cached size",
+                  dependencies_.table.get_inode(inode).id.number);
+      co_return true;
+    }
+    if (sizes.is_lock_holder_blocked(inode)) {
+      co_await sleep_for(dependencies_.loop, kMinProbeInterval);
+      co_return false;
     }
     // That request may be waiting for this node, and no append can start before its reply.
     if (cached.unanswered_locked_count > 0) {
@@ -168,6 +164,53 @@ Task<bool> SizeSynchronizer::lower_size(KernelInodeId inode, Update& update) {
   }
   update.is_refetch_deferred = true;
   co_return true;
+}
+
+// Returns nothing if it has yielded to a truncation, or to an update after the one with `number`.
+// A stat() that has lowered the size waits for the page READs beyond it, which can be waiting for
+// this update. So a second worker reads the cached size meanwhile.
+Task<std::optional<RefetchOutcome>> SizeSynchronizer::run_refetch(KernelInodeId inode,
+                                                                  const Update& update,
+                                                                  uint64_t number) {
+  struct Progress {
+    RefetchOutcome outcome = RefetchOutcome::kDiscarded;
+    std::atomic<uint64_t> cached_size = CachedSize::kUnknown;
+  };
+  count_probe("fuse.open_size_refetched");
+  const auto& [loop, channel, workers, table, pages, sizes, device_number] = dependencies_;
+  const MountedFile file{device_number, table.get_node_id(inode), table.get_inode(inode).id,
+                         build_inode_path(table, inode)};
+  CachedSize& state = sizes.get_state(inode);
+  channel.invalidate_attributes(inode);    // Discards the earlier replies.
+  state.refetched_max_size = update.size;  // The later ones raise it again.
+  state.last_size = state.max_size;        // So that the daemon does not discard the reply.
+  const auto progress = std::make_shared<Progress>();
+  const std::shared_ptr<WorkerThreads::Job> refetch =
+      workers.start_job([file, progress, connection = channel] {
+        progress->outcome = refetch_size(file, connection);
+      });
+  const TimePoint slice_end = loop.get_time() + kRefetchTimeSlice;
+  std::shared_ptr<WorkerThreads::Job> probe;
+  for (Duration interval = kMinProbeInterval;
+       !co_await refetch->wait_until(loop.get_time() + interval);
+       interval = std::min(2 * interval, kRefetchTimeSlice)) {
+    if (!probe) {
+      probe = workers.start_job([file, progress, connection = channel] {
+        progress->cached_size = read_cached_size(file, connection).value_or(CachedSize::kUnknown);
+      });
+    }
+    if (co_await probe->wait_until(loop.get_time() + interval)) {
+      probe.reset();
+    }
+    if (progress->cached_size <= sizes.get_state(inode).refetched_max_size) {
+      co_return RefetchOutcome::kStored;
+    }
+    if (loop.get_time() >= slice_end &&
+        (update.requested_number != number || sizes.get_state(inode).is_truncating)) {
+      co_return std::nullopt;
+    }
+  }
+  co_return progress->outcome;
 }
 
 Task<> SizeSynchronizer::raise_size(KernelInodeId inode, Update& update) {

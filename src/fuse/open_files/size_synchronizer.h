@@ -1,6 +1,7 @@
 // Keeps the size that the kernel has cached for an open file equal to the real one.
 #pragma once
 
+#include "fuse/cache/attribute_refetch.h"
 #include "fuse/cache/size_updater.h"
 #include "fuse/open_files/descriptor_counts.h"
 
@@ -53,6 +54,8 @@ class SizeSynchronizer {
   void start_task(KernelInodeId inode, const std::shared_ptr<Update>& update);
   Task<> run_updates(KernelInodeId inode, std::shared_ptr<Update> update);
   Task<bool> lower_size(KernelInodeId inode, Update& update);
+  Task<std::optional<RefetchOutcome>> run_refetch(KernelInodeId inode, const Update& update,
+                                                  uint64_t number);
   Task<> raise_size(KernelInodeId inode, Update& update);
   [[nodiscard]] bool is_open(KernelInodeId inode) const {
     return descriptors_.get_counts(inode).total > 0;

@@ -52,6 +52,7 @@ struct Request {
   // The call of this WRITE has RWF_APPEND or RWF_NOAPPEND, which reverses the descriptor's
   // O_APPEND.
   bool overrides_append_mode = false;
+  Duration refetch_duration{0};  // Of the finished attempts of ReplySizeGuard::lower_size().
   EndCheck end_check = EndCheck::kNone;  // Applies while those flags are unknown.
 
   // Returns the struct with which the arguments begin.

@@ -71,7 +71,7 @@ bool KernelSession::end_operation(PendingRequest& request, WritablePages::Access
 
 bool KernelSession::may_delay_reply(const PendingRequest& request, const Result<Reply>& reply) {
   return request.state != RequestState::kRunning || request.is_page_read() ||
-         has_failed_end_check(request, reply) ||
+         request.is_size_query() || has_failed_end_check(request, reply) ||
          (reply && (permissions_.needs_refresh(request, *reply) ||
                     metadata_cache_.needs_size_update(request, *reply) ||
                     open_files_.get_size_guard().needs_preparation(request, *reply) ||
@@ -96,11 +96,18 @@ Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages:
     co_await permissions_.refresh_permissions(request, *reply);
     co_return false;
   }
+  ReplySizeGuard& size_guard = open_files_.get_size_guard();
+  if (reply && size_guard.needs_smaller_size(request, *reply)) {
+    const Result<> result = co_await size_guard.lower_size(request, access);
+    if (result) {
+      co_return false;
+    }
+    reply = Failure(result.error());
+  }
   if (reply && metadata_cache_.needs_size_update(request, *reply) &&
       !co_await metadata_cache_.update_size(request, *reply)) {
     co_return false;
   }
-  ReplySizeGuard& size_guard = open_files_.get_size_guard();
   if (reply && request.state == RequestState::kRunning &&
       size_guard.needs_preparation(request, *reply)) {
     co_await size_guard.prepare_reply(request, *reply, access);
@@ -199,7 +206,7 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
     metadata_cache_.send_reply(request, *result, inode,
                                is_current ? backend_->get_lease_expiry() : TimePoint());
   }
-  open_files_.record_reply(request, &*result);
+  open_files_.record_reply(request, &*result, inode);
   if (entry_inode != 0) {
     shared_state_.inodes_with_pages.extend(entry_inode);
     names_.enforce_inode_limit();
@@ -208,7 +215,7 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
 
 void KernelSession::send_error(const Request& request, int error_code) {
   pages_.end_request(request);
-  open_files_.record_reply(request, nullptr);
+  open_files_.record_reply(request, nullptr, /*reply_inode=*/0);
   // The kernel takes ENOSYS to mean that the operation, even FSYNC, never needs to be sent.
   // Applications know no errno for damage other than EIO.
   const bool is_io_error = error_code == ENOSYS || error_code == kErrorCorrupt;

@@ -1,5 +1,4 @@
-"""Shows that sendfile() or lseek(SEEK_END) uses the old size after another node's shrinking
-ftruncate() has returned.
+"""sendfile() and lseek(SEEK_END) use the new size once another node's ftruncate() has returned.
 
 Node 0 extends a file and shrinks it to 1001 bytes, and node 1 then reads its size. Meanwhile nodes
 1 to 3 keep truncating it to 1001 bytes and calling fstat(). There is no fault. --control omits

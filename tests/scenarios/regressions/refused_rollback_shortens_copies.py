@@ -1,4 +1,4 @@
-"""A rollback that is refused still suspends the exchange of sizes under protocol 1.2.
+"""A rollback that is refused does not suspend the exchange of sizes.
 
 One fallocate forbids the rollback, so protocol 1.2 stays active throughout. For each of 8 logs, a
 thread appends and fsyncs a record on node 1, and then copies it with sendfile through a descriptor

@@ -1,4 +1,4 @@
-"""With `-o export`, the daemon leaks memory for every file that is created, without a bound.
+"""A gateway keeps no memory for the files that it has created and removed.
 
 Eight processes create and remove one file each, 130,000 times in all, on a gateway mount with
 cache_size=16M. The volume is empty afterward. The growth of the daemon's resident size must stay
