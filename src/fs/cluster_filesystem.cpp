@@ -48,6 +48,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   Task<Result<>> start() override {
     CHECK(volume_.view != nullptr);
+    open_files_.restore_watches();
     CO_TRY(co_await log_.open());
     CO_TRY(co_await adopter_.start());
     space_.start();
@@ -147,6 +148,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
         return false;
     }
   }
+
+  [[nodiscard]] bool is_activating_version() const override { return open_files_.is_activating(); }
 
   [[nodiscard]] bool is_serving_writes() const override { return !write_server_.is_idle(); }
 

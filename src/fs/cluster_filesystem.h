@@ -72,6 +72,8 @@ class ClusterFilesystem : public Filesystem {
   // True if the lock covers a record that the kernel does not reference, so that releasing it
   // invalidates nothing there.
   [[nodiscard]] virtual bool is_lock_disposable(LockName name) const = 0;
+  // True until the features of a new protocol version apply to the files that were already open.
+  [[nodiscard]] virtual bool is_activating_version() const = 0;
   // While this is true, save_state() would lose forwarded writes.
   [[nodiscard]] virtual bool is_serving_writes() const = 0;
   // The same for pending names, of which flush_all() leaves none.

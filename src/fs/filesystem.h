@@ -13,6 +13,7 @@
 #include "base/snapshot.h"
 #include "base/units.h"
 #include "format/file_types.h"
+#include "fs/end_check.h"
 #include "fs/permissions.h"
 #include "runtime/task.h"
 
@@ -102,7 +103,8 @@ struct XattrChange {
 };
 
 struct WriteOptions {
-  bool is_append = false;          // Writes at the end of the file instead of at the offset.
+  bool is_append = false;  // Writes at the end of the file instead of at the offset.
+  EndCheck end_check = EndCheck::kNone;
   bool clears_privileges = false;  // This and the next: as in AttributeChanges.
   Caller* caller = nullptr;
   InodeId directory;  // Contains the file, if known. It or an ancestor can select `writeback`.

@@ -43,6 +43,8 @@ struct MembershipCallbacks {
   // `target` lacks, and keeps it so until the next `on_view`, which also cancels the task. An error
   // refuses the change; EPERM makes that final. May be null.
   std::function<Task<Result<>>(ProtocolVersion target)> prepare_version_change;
+  // While this returns true after a switch of the version, the change is not complete. May be null.
+  std::function<bool()> is_activating_version;
 };
 
 // Long enough for the coordinator to fail, and for its successor to recover it.

@@ -48,7 +48,9 @@ void Incarnation::create_membership() {
           .recover_slot = std::bind_front(&Incarnation::recover_slot, this),
           .on_view = [this](const std::shared_ptr<const View>& view) { apply_view(view); },
           .on_fenced = [this](const Error& cause) { record_failure(cause); },
-          .prepare_version_change = std::bind_front(&Incarnation::prepare_version_change, this)});
+          .prepare_version_change = std::bind_front(&Incarnation::prepare_version_change, this),
+          .is_activating_version =
+              [this] { return filesystem_ && filesystem_->is_activating_version(); }});
 }
 
 // A node that has yet to finish its join may not know the groups that the log refers to.

@@ -20,6 +20,11 @@ Task<Result<>> wait_for_lock(const Volume& volume, InodeId id) {
   co_return {};
 }
 
+bool has_exclusive_lock(const Volume& volume, InodeId id) {
+  return static_cast<bool>(volume.locks.acquire_if_cached(
+      make_lock_name(LockType::kInode, id.number), LockMode::kExclusive));
+}
+
 }  // namespace
 
 WriteForwarder::WriteForwarder(const NamespaceServices& services, Transport& transport,
@@ -35,7 +40,13 @@ WriteForwarder::WriteForwarder(const NamespaceServices& services, Transport& tra
 
 Task<Result<>> WriteForwarder::write(InodeId id, uint64_t offset, ByteSpan data,
                                      const WriteOptions& options) {
-  if (data.empty() || data.size() > kMaxForwardedSize || options.is_store) {
+  // A server that writes for other nodes does so for this one too, without the check.
+  if (options.end_check == EndCheck::kNonBlocking &&
+      (!has_exclusive_lock(volume_, id) || server_.is_serving(id))) {
+    return make_error(kErrorNotAtEnd);
+  }
+  if (data.empty() || data.size() > kMaxForwardedSize || options.is_store ||
+      options.end_check != EndCheck::kNone) {
     return files_.write(id, offset, data, options);
   }
   const bool is_contended =
@@ -65,8 +76,7 @@ bool WriteForwarder::has_better_writer(InodeId id) const {
   if (find_server(id).slot == volume_.slot) {
     return server_.is_serving(id);
   }
-  return !volume_.locks.acquire_if_cached(make_lock_name(LockType::kInode, id.number),
-                                          LockMode::kExclusive);
+  return !has_exclusive_lock(volume_, id);
 }
 
 Task<Result<>> WriteForwarder::forward_write(InodeId id, uint64_t offset, ByteSpan data,

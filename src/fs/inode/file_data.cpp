@@ -288,6 +288,9 @@ Task<Result<>> FileData::write(InodeId id, uint64_t offset, ByteSpan data, Write
   return and_then(inodes_.lock(id, LockMode::kExclusive),
                   [this, offset, data,
                    moved = std::move(options)](LockedInode inode) mutable -> Task<Result<>> {
+                    if (moved.end_check != EndCheck::kNone && offset != inode->get_fields().size) {
+                      return make_error(kErrorNotAtEnd);
+                    }
                     if (!try_append_in_cache(inode, offset, data, moved)) {
                       return write_locked(std::move(inode), offset, data, std::move(moved));
                     }

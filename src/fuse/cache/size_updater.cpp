@@ -268,7 +268,8 @@ Task<bool> SizeUpdater::wait_for_page_truncation(KernelInodeId inode, uint32_t t
 }
 
 std::shared_ptr<WorkerThreads::Job> SizeUpdater::start_lock_barrier(KernelInodeId inode) {
-  return inodes_[inode].lock_barrier = workers_.start_job([channel = channel_, inode] { channel.wait_for_inode_lock(inode); });
+  return inodes_[inode].lock_barrier = workers_.start_job(
+             [channel = channel_, inode] { channel.wait_for_inode_lock(inode); });
 }
 
 bool SizeUpdater::is_lock_holder_blocked(KernelInodeId inode) {

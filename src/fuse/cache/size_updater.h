@@ -35,12 +35,12 @@ struct CachedSize {
   // `locked_request_count` when their replies were last known to be processed.
   std::optional<uint64_t> processed_request_count;
   std::shared_ptr<WorkerThreads::Job> lock_barrier;  // The last job that takes that lock.
-  uint32_t unanswered_locked_count = 0;  // Above 1 for writes that share the lock.
-  uint32_t locking_thread_id = 0;        // The sender of the last one.
-  uint32_t running_store_count = 0;      // `min_size` already includes their sizes.
-  uint32_t creating_thread_id = 0;       // Of a CREATE that may be unprocessed. It has no lock.
-  bool has_size_query = false;           // An unanswered lseek() holds that lock.
-  bool is_unreachable = false;           // The last refetch could not open the file.
+  uint32_t unanswered_locked_count = 0;              // Above 1 for writes that share the lock.
+  uint32_t locking_thread_id = 0;                    // The sender of the last one.
+  uint32_t running_store_count = 0;                  // `min_size` already includes their sizes.
+  uint32_t creating_thread_id = 0;  // Of a CREATE that may be unprocessed. It has no lock.
+  bool has_size_query = false;      // An unanswered lseek() holds that lock.
+  bool is_unreachable = false;      // The last refetch could not open the file.
   bool is_truncating = false;
   bool is_size_unstable = false;  // The kernel stores no attributes until the next locked reply.
   bool is_copying = false;  // The last locked request is a COPY_FILE_RANGE that may be unprocessed.
@@ -72,7 +72,9 @@ struct CachedSize {
     next_append_offset.reset();
   }
   [[nodiscard]] bool is_locked() const { return unanswered_locked_count > 0 || has_size_query; }
-  [[nodiscard]] bool has_waiting_barrier() const { return lock_barrier && !lock_barrier->is_finished(); }
+  [[nodiscard]] bool has_waiting_barrier() const {
+    return lock_barrier && !lock_barrier->is_finished();
+  }
   // False if the kernel cannot have chosen `offset` for an append.
   [[nodiscard]] bool may_be_append_offset(uint64_t offset) const {
     return (offset >= min_append_offset && offset <= max_append_offset) ||

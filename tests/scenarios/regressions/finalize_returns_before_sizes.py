@@ -1,4 +1,4 @@
-"""`upgrade finalize` returns before the open files have their sizes, so an append overwrites data.
+"""`upgrade finalize` returns only when the open files have their sizes.
 
 Under protocol 1.1, node 0 has many files open, and node 1 appends and fsyncs a record to each.
 After the finalize has returned, node 1 appends another record to one of them. A write with

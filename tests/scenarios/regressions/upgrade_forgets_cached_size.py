@@ -1,4 +1,4 @@
-"""After a live upgrade, the daemon takes the kernel's cached size of each open file for 0.
+"""After a live upgrade, the daemon treats the kernel's cached size of each open file as unknown.
 
 Node 0 has two files open with O_APPEND and is upgraded live under protocol 1.2.
 1. Node 1 truncates the first, as a log rotation does. Node 0 never lowers its cached size, so the

@@ -1,4 +1,4 @@
-"""After a live upgrade, a node stops watching its open files once its lock cache turns over.
+"""After a live upgrade, a node keeps watching its open files when its lock cache turns over.
 
 Node 0 keeps a log open while node 1 appends to it. Node 0 is upgraded live under protocol 1.2, and
 then uses more files than its cache holds. Node 2 appends a record and calls fsync. On node 0,
