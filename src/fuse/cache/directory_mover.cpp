@@ -10,6 +10,7 @@
 #include "base/file_descriptor.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "format/directory.h"
 #include "fuse/process/internal_call.h"
 #include "fuse/process/process_files.h"
 #include "node/mount_table.h"
@@ -21,6 +22,8 @@ constexpr Duration kMoveTimeout = NamePins::kMoveTimeout;
 constexpr Duration kPollInterval = 2ms;
 // Exceeds the longest stall of a call that holds the lock of the old parent.
 constexpr Duration kRetryTimeout = 60s;
+// Exceeds the eviction of an isolated node, and ends a deadlock within the promised 30 s.
+constexpr Duration kStalledCallTimeout = 25s;
 // Each further attempt follows a concurrent rename of an ancestor.
 constexpr int kMaxAttemptCount = 3;
 
@@ -94,8 +97,10 @@ Task<> DirectoryMover::move_directory(InodeId id) {
       dependencies_.pins.lift_pin(*pin);
       co_return;
     }
-    for (const TimePoint deadline = loop.get_time() + kMoveTimeout; pin->target;) {
+    const TimePoint start_time = loop.get_time();
+    for (TimePoint deadline = start_time + kMoveTimeout; pin->target;) {
       co_await pin->move_finished.wait_until(loop.get_time() + kPollInterval);
+      extend_deadline(*pin, start_time, deadline);
       if (loop.get_time() >= deadline || is_changing_directories()) {
         break;
       }
@@ -126,7 +131,8 @@ Task<Result<>> DirectoryMover::start_move(std::shared_ptr<NamePin> pin) {
   set_outdated_name(id, true);
   pin->path = std::move(path);
   if (!std::exchange(pin->target, std::move(target))) {
-    moves_.spawn(run_move({pin, dependencies_.loop.get_time() + kMoveTimeout}));
+    const TimePoint now = dependencies_.loop.get_time();
+    moves_.spawn(run_move({pin, now, now + kMoveTimeout}));
   }
   co_return {};
 }
@@ -183,6 +189,7 @@ Task<int> DirectoryMover::run_lookup(Move& move, Name name) {
   NamePin& pin = *move.pin;
   std::vector<std::string> path = pin.path;
   path.push_back(name.text);
+  pin.lookup_name = name;
   // The thread that moves the dentry back holds the lock of that parent until it has.
   const std::vector<KernelInodeId> locked_parents =
       std::exchange(pin.may_have_moved_back, false) ? pin.parents : std::vector<KernelInodeId>();
@@ -212,6 +219,7 @@ Task<int> DirectoryMover::run_lookup(Move& move, Name name) {
 
 Task<> DirectoryMover::wait_one_interval(Move& move, WorkerThreads::Job* job) const {
   const TimePoint now = dependencies_.loop.get_time();
+  extend_deadline(*move.pin, move.start_time, move.deadline);
   if (now >= move.deadline) {
     dependencies_.pins.lift_pin(*move.pin);
   }
@@ -219,6 +227,28 @@ Task<> DirectoryMover::wait_one_interval(Move& move, WorkerThreads::Job* job) co
     co_await job->wait_until(now + kPollInterval);
   } else {
     co_await sleep_until(now + kPollInterval);
+  }
+}
+
+void DirectoryMover::extend_deadline(const NamePin& pin, TimePoint start_time,
+                                     TimePoint& deadline) const {
+  const auto may_hold_lock = [&](const PendingRequest& request) {
+    const fuse_in_header& header = request.header;
+    // A GETATTR can wait for the pin, and the LOOKUP of a file handle for the move.
+    if (request.state != RequestState::kRunning || header.opcode == FUSE_GETATTR ||
+        request.arrival_time > start_time + (kMoveTimeout / 2) ||
+        (header.opcode == FUSE_LOOKUP &&
+         !is_valid_name(ArgumentReader(request.arguments).read_string()))) {
+      return false;
+    }
+    return header.opcode == FUSE_RENAME || header.opcode == FUSE_RENAME2 ||
+           std::ranges::count(pin.parents, header.nodeid) > 0 ||
+           (pin.target && pin.target->parent == header.nodeid);
+  };
+  if (const TimePoint now = dependencies_.loop.get_time();
+      now < start_time + kStalledCallTimeout &&
+      std::ranges::any_of(dependencies_.requests, may_hold_lock)) {
+    deadline = std::max(deadline, now + (kMoveTimeout / 2));
   }
 }
 

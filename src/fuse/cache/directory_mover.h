@@ -45,6 +45,7 @@ class DirectoryMover {
  private:
   struct Move {
     std::shared_ptr<NamePin> pin;
+    TimePoint start_time;
     TimePoint deadline;  // The pin is lifted then.
   };
 
@@ -58,6 +59,8 @@ class DirectoryMover {
   Task<bool> move_dentry(Move& move, Name name);
   Task<int> run_lookup(Move& move, Name name);
   Task<> wait_one_interval(Move& move, WorkerThreads::Job* job = nullptr) const;
+  // Postpones `deadline` while a call from around `start_time` may hold a lock that the move needs.
+  void extend_deadline(const NamePin& pin, TimePoint start_time, TimePoint& deadline) const;
   [[nodiscard]] bool has_pending_lookup(const NamePin& pin, NameView ignored_name) const;
 
   Dependencies dependencies_;

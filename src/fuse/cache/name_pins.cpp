@@ -107,7 +107,7 @@ Task<bool> NamePins::must_resolve(NamePin& pin, const Request& request, NameView
   if (start_time > pin.local_move_time) {
     co_return !actual_pin && co_await inspect_caller(request) == CallPhase::kRevalidation;
   }
-  pin.may_have_moved_back |= pin.names.back() != name;
+  pin.may_have_moved_back |= pin.names.back() != name && pin.lookup_name != name;
   co_return true;
 }
 

@@ -26,6 +26,7 @@ struct NamePin {
   // The state of DirectoryMover.
   std::optional<Name> target;     // Set while the dentry is being moved.
   std::vector<std::string> path;  // Of the parent of `target`, from the root.
+  Name lookup_name;               // `target`, or a temporary name on the way there.
   bool may_have_moved_back = false;
   WaitQueue move_finished;
 };

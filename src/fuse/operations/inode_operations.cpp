@@ -113,7 +113,10 @@ Task<Result<Reply>> Operations::read_symlink(Request& request) {
 }
 
 Task<Result<Reply>> Operations::open(Request& request) {
-  return and_then(needs_permission_check(request) ? check_permissions(request) : Result<>(),
+  const auto check_caller = [this, &request]() -> Task<Result<>> {
+    return needs_permission_check(request) ? check_permissions(request) : Result<>();
+  };
+  return and_then(and_then(table_.is_exported() ? check_handle(request) : Result<>(), check_caller),
                   [this, inode = request.header.nodeid]() -> Result<Reply> {
                     const InodeId id = TRY(resolve_inode(inode));
                     filesystem_.record_open(id);

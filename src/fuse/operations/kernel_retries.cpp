@@ -21,13 +21,6 @@ bool KernelRetries::is_retried_target(uint32_t thread_id, NameView name) const {
   return source && name != *source;
 }
 
-// The kernel may end the call without a further request.
-void KernelRetries::record_final_lookup(uint32_t thread_id, NameView name) {
-  if (is_retried_target(thread_id, name)) {
-    retries_.at(thread_id).names.clear();
-  }
-}
-
 void KernelRetries::begin_retry(uint32_t thread_id, std::initializer_list<NameView> names,
                                 std::optional<InodeId> found_file) {
   end_retry(thread_id);
@@ -59,8 +52,8 @@ void KernelRetries::prepare_change(uint32_t thread_id, const std::set<InodeId>& 
   }
 }
 
-std::optional<InodeId> KernelRetries::record_lookup(uint32_t thread_id, NameView name,
-                                                    bool exists) {
+std::optional<InodeId> KernelRetries::record_lookup(uint32_t thread_id, NameView name, bool exists,
+                                                    bool is_revalidation) {
   const auto found = retries_.find(thread_id);
   if (found == retries_.end()) {
     return std::nullopt;
@@ -70,13 +63,16 @@ std::optional<InodeId> KernelRetries::record_lookup(uint32_t thread_id, NameView
   if (exists) {
     if (is_retried_name && !retry.found_name) {
       retry.found_name = {name.parent, std::string(name.text)};
+    } else if (is_retried_target(thread_id, name) && !is_revalidation) {
+      retry.names.clear();  // The kernel may end the call without a further request.
     }
     return std::nullopt;
   }
   const std::optional<InodeId> file =
       is_retried_name ? std::exchange(retry.found_file, std::nullopt) : std::nullopt;
   // A rename continues if only its target is absent.
-  if (!retry.found_name || name == *retry.found_name || retry.found_file) {
+  if (file || retry.found_file ||
+      (!is_revalidation && (!retry.found_name || name == *retry.found_name))) {
     end_retry(thread_id);
   }
   return file;

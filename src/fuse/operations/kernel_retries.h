@@ -32,9 +32,9 @@ class KernelRetries {
   // Precedes a change in `parents`. Ends a freeze of only one, which would break the lock order.
   void prepare_change(uint32_t thread_id, const std::set<InodeId>& parents);
   // Ends a retry that fails because `name` is absent. Returns its found file with the reference.
-  std::optional<InodeId> record_lookup(uint32_t thread_id, NameView name, bool exists);
-  // Call when a LOOKUP of `name` is the last one for that name in its call.
-  void record_final_lookup(uint32_t thread_id, NameView name);
+  // A revalidation can be followed by another LOOKUP of `name`.
+  std::optional<InodeId> record_lookup(uint32_t thread_id, NameView name, bool exists,
+                                       bool is_revalidation);
   void end_retry(uint32_t thread_id);
   void end_all_retries();
 

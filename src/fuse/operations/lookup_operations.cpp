@@ -20,6 +20,8 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
   const NameView full_name{request.header.nodeid, name};
   NamePins& pins = metadata_cache_.get_name_pins();
   std::shared_ptr<NamePin> pin = pins.find_pin(full_name);
+  const bool is_revalidation = retries_.is_retrying(request.header.pid, full_name) &&
+                               (co_await inspect_caller(request)).is_revalidating == true;
   Result<Entry> entry = co_await filesystem_.lookup(parent, name);
   // The kernel can keep its dentry after an error other than ENOENT, so the table keeps the name.
   if (!entry && entry.error().code != ENOENT) {
@@ -55,7 +57,7 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
     }
   }
   if (const std::optional<InodeId> file =
-          retries_.record_lookup(request.header.pid, full_name, id.has_value())) {
+          retries_.record_lookup(request.header.pid, full_name, id.has_value(), is_revalidation)) {
     co_return co_await lookup_found_file(request, name, *file);
   }
   const Duration name_duration = metadata_cache_.choose_lookup_duration(
@@ -69,10 +71,6 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
       co_return Reply{.body = fuse_entry_out{.nodeid = 0}, .max_name_duration = name_duration};
     }
     co_return Failure(std::move(entry.error()));
-  }
-  if (const KernelInodeId known = table_.find_name(full_name);
-      known == 0 || table_.get_inode(known).id == id) {
-    retries_.record_final_lookup(request.header.pid, full_name);
   }
   Reply reply = CO_TRY(add_entry(request, name, *entry));
   if (!S_ISDIR(entry->attributes.mode)) {
@@ -123,7 +121,7 @@ Task<Result<Reply>> Operations::lookup_pinned_name(Request& request, std::string
   if (pin.local_move_time == TimePoint::max()) {
     resolved_names_.record_lookup(request.header.pid, full_name, request.entry_inode);
   }
-  retries_.record_lookup(request.header.pid, full_name, /*exists=*/true);
+  retries_.record_lookup(request.header.pid, full_name, /*exists=*/true, /*is_revalidation=*/true);
   co_return Reply{.body = encode_entry(request.entry_inode, *attributes)};
 }
 
