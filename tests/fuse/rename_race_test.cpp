@@ -103,6 +103,21 @@ TEST_F(RenameRaceTest, ExchangeTakesEffectAlthoughBothAttemptsAreOvertaken) {
   EXPECT_EQ(get_probe_count("fuse.inode_substituted"), 1);
 }
 
+TEST_F(RenameRaceTest, TargetThatAppearsAfterTheSourceHasGoneCausesNoEexist) {
+  if (std::ifstream("/proc/self/stack").get() == EOF) {
+    GTEST_SKIP() << "requires root, and a kernel with CONFIG_STACKTRACE";
+  }
+  create_remotely("source");
+  schedule_changes("lookup", {{1, [this] { filesystem_.block_calls("lookup"); }}});
+  auto result = std::async(std::launch::async,
+                           [&] { return rename_file("source", "target", RENAME_NOREPLACE); });
+  EXPECT_TRUE(wait_on_loop([&] { return filesystem_.get_blocked_call_count() > 0; }));
+  call_on_loop([&] { move_entry("source", "other"); });
+  create_remotely("target");
+  unblock_calls();
+  EXPECT_EQ(result.get(), ENOENT);
+}
+
 TEST_F(RenameRaceTest, TwoLinksOfOneFileStayAsTheyAre) {
   const FileDescriptor file = open_file("file", O_RDWR | O_CREAT);
   ASSERT_EQ(::link(get_path("file").c_str(), get_path("link").c_str()), 0);

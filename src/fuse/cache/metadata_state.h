@@ -18,6 +18,13 @@ inline TimePoint get_kernel_expiry(TimePoint start_time, Duration timeout) {
 
 struct DirectoryState;
 
+// A successful UNLINK or replacing RENAME, for which the kernel decrements its cached link count.
+struct LinkRemoval {
+  uint64_t request_id = 0;  // 0 if there is none, or if the cached count has since been checked.
+  uint32_t thread_id = 0;
+  bool is_processed = false;
+};
+
 // Not part of the handover state. The defaults suit an inode that a previous daemon has described.
 struct MetadataState {
   AttributeTracker attributes;
@@ -26,6 +33,7 @@ struct MetadataState {
   // The replies with an attribute timeout since the last invalidation that may be unprocessed.
   uint32_t pending_timeout_count = 1;
   uint32_t invalidation_count = 0;
+  LinkRemoval link_removal;
   bool has_outdated_name = false;  // The dentry of this directory has not followed a rename.
   std::shared_ptr<DirectoryState> directory;  // See get_directory_state().
 };

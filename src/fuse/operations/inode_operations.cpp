@@ -113,6 +113,7 @@ Task<Result<Reply>> Operations::read_symlink(Request& request) {
 }
 
 Task<Result<Reply>> Operations::open(Request& request) {
+  end_lookups(request);
   const auto check_caller = [this, &request]() -> Task<Result<>> {
     return needs_permission_check(request) ? check_permissions(request) : Result<>();
   };

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "fuse/operations/operations.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 
@@ -22,7 +23,9 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
   std::shared_ptr<NamePin> pin = pins.find_pin(full_name);
   const bool is_revalidation = retries_.is_retrying(request.header.pid, full_name) &&
                                (co_await inspect_caller(request)).is_revalidating == true;
-  Result<Entry> entry = co_await filesystem_.lookup(parent, name);
+  Task<Result<Entry>> task = start_task(loop_, filesystem_.lookup(parent, name));
+  const bool has_waited = !task.is_ready();
+  Result<Entry> entry = co_await task;
   // The kernel can keep its dentry after an error other than ENOENT, so the table keeps the name.
   if (!entry && entry.error().code != ENOENT) {
     co_return Failure(std::move(entry.error()));
@@ -45,8 +48,18 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
     co_return co_await lookup_pinned_name(request, name, *pin, start_time, id);
   }
   if (id && id != checked_inode) {
-    if (std::vector<Name> other_names = list_other_names(request, full_name, *id);
-        !other_names.empty()) {
+    std::vector<Name> other_names = list_other_names(request, full_name, *id);
+    if (const std::optional<Name> source =
+            resolved_names_.find_possible_source(request.header.pid, full_name, has_waited);
+        source && other_names.empty()) {
+      if (!co_await has_lost_source(request, *source)) {
+        Result<Reply> reply = co_await lookup_name(request, name, ignores_pin, *id);
+        drop_entry();
+        co_return reply;
+      }
+      other_names.push_back(*source);
+    }
+    if (!other_names.empty()) {
       drop_entry();
       const std::optional<Reply> reply = CO_TRY(co_await check_moved_inode(
           request, full_name, entry->attributes, std::move(other_names)));

@@ -20,6 +20,12 @@ std::vector<Name> Operations::list_other_names(const Request& request, NameView 
   return names;
 }
 
+void Operations::end_lookups(const Request& request) {
+  if (request.header.pid != 0) {
+    resolved_names_.forget_lookups(request.header.pid);
+  }
+}
+
 Task<LookupCaller> Operations::inspect_caller(const Request& request) {
   return call_on_worker(
       workers_, [thread_id = request.header.pid] { return inspect_lookup_caller(thread_id); });
@@ -76,6 +82,23 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
     }
   }
   co_return make_error(ESTALE);
+}
+
+Task<bool> Operations::has_lost_source(const Request& request, Name source) {
+  const LookupCaller caller = co_await inspect_caller(request);
+  const Result<InodeId> parent = resolve_inode(source.parent);
+  if (caller.is_renaming == false) {
+    resolved_names_.forget_lookups(request.header.pid);
+    co_return false;
+  }
+  if (!caller.refuses_existing_target || caller.is_revalidating != false || !parent) {
+    co_return false;
+  }
+  const Result<Entry> entry = co_await filesystem_.lookup(*parent, source.text);
+  if (entry) {
+    filesystem_.drop_references(entry->attributes.id, 1);
+  }
+  co_return !entry && entry.error().code == ENOENT;
 }
 
 // Each rename sets the change time, so the same time before and after proves that none intervened.

@@ -19,6 +19,12 @@ bool is_refused(const Result<>& result) { return !result && result.error().code 
 
 bool is_stale(const Result<>& result) { return !result && result.error().code == ESTALE; }
 
+void record_link_removal(InodeTable& table, KernelInodeId inode, const Request& request) {
+  if (inode != 0 && !table.get_inode(inode).is_directory) {
+    table.get_inode(inode).metadata.link_removal = {request.header.unique, request.header.pid};
+  }
+}
+
 Result<RenameMode> decode_rename_flags(uint32_t flags) {
   switch (flags) {
     case 0:
@@ -81,6 +87,7 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
     }
   }
   const Reply reply = CO_TRY(add_entry(request, name, entry));
+  end_lookups(request);
   CreateReply body{std::get<fuse_entry_out>(reply.body), make_open_reply(request.entry_inode)};
   if (!entry.was_created && (input.flags & O_TRUNC) != 0) {
     RequestCaller caller(request.header, /*is_known_unprivileged=*/true);
@@ -179,7 +186,9 @@ Task<Result<Reply>> Operations::remove_name(Request& request) {
     }
   } while (is_stale(result) && co_await erase_removed_directories(expected));
   CO_TRY(co_await end_name_change(request, full_name, full_name, std::move(result)));
-  const KernelInode& removed = table_.get_inode(resolved_names_.remove_name(full_name));
+  const KernelInodeId inode = resolved_names_.remove_name(full_name);
+  record_link_removal(table_, inode, request);
+  const KernelInode& removed = table_.get_inode(inode);
   if (removed.open_count > 0) {
     metadata_cache_.record_scratch_file(request.header.nodeid, removed.lookup_count > 1);
   }
@@ -223,6 +232,9 @@ Task<Result<Reply>> Operations::rename(Request& request) {
 
   const auto [source_inode, target_inode] =
       resolved_names_.move_name(source, target, mode == RenameMode::kExchange);
+  if (mode == RenameMode::kReplace) {
+    record_link_removal(table_, target_inode, request);
+  }
   if (source_pin) {
     metadata_cache_.get_name_pins().keep_until_moved(std::move(source_pin), target);
   }

@@ -65,12 +65,17 @@ class Operations {
   // See ResolvedNames::list_other_names().
   [[nodiscard]] std::vector<Name> list_other_names(const Request& request, NameView name,
                                                    InodeId id) const;
+  // For a request that shows the earlier lookups of its thread to be those of no rename.
+  void end_lookups(const Request& request);
   Task<LookupCaller> inspect_caller(const Request& request);
   // For a LOOKUP that has found `file`, which its thread may hold under `other_names`. Returns
   // nothing if the kernel may get that file.
   Task<Result<std::optional<Reply>>> check_moved_inode(Request& request, NameView name,
                                                        Attributes file,
                                                        std::vector<Name> other_names);
+  // True if `request` is the last LOOKUP of a RENAME_NOREPLACE whose `source` is gone. The kernel
+  // would return EEXIST, although the target may have appeared only later.
+  Task<bool> has_lost_source(const Request& request, Name source);
   // True if `name` and `names` have referred to `file` at the same time.
   Task<bool> has_all_links(Attributes file, NameView name, std::vector<Name> names);
   // Returns an entry with a new inode that looks like `file`. Requests on it fail with ESTALE.

@@ -30,7 +30,8 @@ void ResolvedNames::record_lookup(uint32_t thread_id, NameView name, KernelInode
     retained_names_.at({id, copy_name(name)}).excluded_thread_ids.insert(thread_id);
   }
   ThreadLookups& lookups = last_lookups_[thread_id];
-  if (name != lookups.last.name) {
+  lookups.is_last_repeated = name == lookups.last.name;
+  if (!lookups.is_last_repeated) {
     lookups.previous = std::exchange(lookups.last, {copy_name(name)});
   }
   lookups.last.id = state.id;
@@ -134,6 +135,22 @@ void ResolvedNames::exclude_names(uint32_t thread_id, InodeId id, const std::vec
       retain_name(id, name).excluded_thread_ids.insert(thread_id);
     }
   }
+}
+
+std::optional<Name> ResolvedNames::find_possible_source(uint32_t thread_id, NameView name,
+                                                        bool has_waited) const {
+  const auto found = last_lookups_.find(thread_id);
+  if (found == last_lookups_.end() || thread_id == 0) {
+    return std::nullopt;
+  }
+  const auto& [last, previous, is_last_repeated] = found->second;
+  const bool is_repeated = name == last.name;
+  const Lookup& lookup = is_repeated ? previous : last;
+  if ((!has_waited && (!is_repeated || is_last_repeated)) || lookup.id == InodeId{} ||
+      lookup.id == table_.get_inode(name.parent).id) {
+    return std::nullopt;
+  }
+  return lookup.name;
 }
 
 const Name* ResolvedNames::find_previous_name(uint32_t thread_id, NameView name, InodeId id) const {

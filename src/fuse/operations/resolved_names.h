@@ -41,6 +41,10 @@ class ResolvedNames {
   [[nodiscard]] bool has_found_inode(uint32_t thread_id, NameView name, InodeId id) const {
     return find_previous_name(thread_id, name, id) != nullptr;
   }
+  // Returns the existing name that `thread_id` has looked up before `name`, unless it is that of
+  // the parent. Without `has_waited`, only if it is looking `name` up a second time.
+  [[nodiscard]] std::optional<Name> find_possible_source(uint32_t thread_id, NameView name,
+                                                         bool has_waited) const;
   // Returns the names except `name` under which `thread_id` may have held `id` at `time`.
   [[nodiscard]] std::vector<Name> list_other_names(uint32_t thread_id, NameView name, InodeId id,
                                                    TimePoint time) const;
@@ -59,6 +63,7 @@ class ResolvedNames {
   struct ThreadLookups {
     Lookup last;
     Lookup previous;  // Of another name.
+    bool is_last_repeated = false;
   };
 
   // A shared name that the table has lost, or that some threads are known not to hold.
