@@ -1,11 +1,13 @@
 #include "fuse/cache/orphan_monitor.h"
 
 #include "fuse/cache/attribute_refetch.h"
+#include "fuse/cache/inode_pruning.h"
 
 namespace rollfs {
 namespace {
 
 constexpr Duration kCheckInterval = 3s;
+constexpr Duration kFullPruningInterval = 30s;
 
 }  // namespace
 
@@ -97,10 +99,17 @@ Task<> OrphanMonitor::release_inodes(std::vector<InodeId> ids) {
     }
   }
   std::ranges::copy(release_entries(directories), std::back_inserter(inodes));
-  const std::shared_ptr<WorkerThreads::Job> job =
-      dependencies_.workers.start_job([channel = dependencies_.channel, inodes, files] {
+  const TimePoint now = dependencies_.loop.get_time();
+  const bool may_prune_all = !files.empty() && now >= next_full_pruning_time_;
+  if (may_prune_all) {
+    next_full_pruning_time_ = now + kFullPruningInterval;
+  }
+  const std::shared_ptr<WorkerThreads::Job> job = dependencies_.workers.start_job(
+      [channel = dependencies_.channel, inodes, files, may_prune_all] {
         std::ranges::for_each(files, refetch_permissions);
-        std::ignore = channel.prune_inodes(inodes);
+        if (!channel.prune_inodes(inodes) && may_prune_all) {
+          prune_all_dentries(files.front().device_number);
+        }
       });
   co_await job->wait();
 }

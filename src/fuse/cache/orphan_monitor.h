@@ -44,6 +44,7 @@ class OrphanMonitor {
   Dependencies dependencies_;
   std::set<InodeId> orphans_;
   std::set<InodeId> nameless_inodes_;  // These may have links.
+  TimePoint next_full_pruning_time_;
   TaskScope tasks_;
 };
 

@@ -1,4 +1,4 @@
-"""A working directory from before the upgrade does not follow a rename after the finalize.
+"""A working directory from before the upgrade follows a rename after the finalize.
 
 Under the previous release (ROLLFS_1_1_1_BINARY), a job on node 0 enters shot/work, and the node
 then uses more files than its cache holds. The cluster is upgraded live and finalized. Node 1

@@ -1,4 +1,4 @@
-"""Shows that open fails with ESTALE below a directory whose rename has returned on another node.
+"""A directory that this node has made can be used after another node's rename has returned.
 
 Node 0 makes directories in incoming/. Node 1 writes a frame in each and moves it to done/. Node 0
 then reads the frame, while four of its processes publish unrelated files by rename. --control

@@ -1,5 +1,4 @@
-"""getcwd is wrong after another node's rename has returned, if a local unlink in the parent is
-waiting.
+"""getcwd follows another node's rename, even if a local unlink in the parent is waiting.
 
 The unlink waits for a third node that is isolated for a few seconds, and another process uses the
 old name. --control omits the unlink.

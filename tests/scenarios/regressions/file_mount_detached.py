@@ -1,4 +1,4 @@
-"""A tree walk detaches the bind mounts that cover files of the volume, in every mount namespace.
+"""The eviction of idle inodes leaves the bind mounts on files attached.
 
 A job in its own mount namespace binds a private file over a file of the volume, as container
 runtimes do for /etc/hosts or a configuration file. An unprivileged process then calls stat() on

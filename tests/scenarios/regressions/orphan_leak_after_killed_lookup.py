@@ -1,4 +1,4 @@
-"""A file is never freed after a process was killed while it waited for a lookup of its old name.
+"""A file is freed although a process was killed in a lookup of its old name.
 
 Node 1 has once seen "frame.part", which node 0 then renames. During a disk pause of 1.5 s, a stat
 of the old name waits on node 1, and its process gets SIGTERM. Node 0 later unlinks the file, which

@@ -1,5 +1,4 @@
-"""Shows that rename() of a directory fails with ESTALE while other nodes rename it, without any
-fault.
+"""rename() of a directory does not fail with ESTALE while other nodes rename it.
 
 Four workers move one directory among three parents, for up to 150 s. --control runs all workers on
 one node, for 20 s.

@@ -1,4 +1,4 @@
-"""A gateway opens a file by its handle after another node's unlink has returned.
+"""A gateway does not open a file by its handle after another node's unlink has returned.
 
 --control unlinks on the gateway itself.
 """

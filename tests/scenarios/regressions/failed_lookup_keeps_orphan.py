@@ -1,4 +1,4 @@
-"""A file whose stat() failed during a disk outage of one node is not freed after its removal.
+"""A file whose stat() failed during a disk outage of one node is freed after its removal.
 
 Node 0 has looked up some files and never opened them. Its disk commands fail for over 30 s, so a
 second stat() of each gives EIO. After its rejoin, node 1 removes the files. They stay orphans,

@@ -1,4 +1,4 @@
-"""A file that no process has open is never freed if another node has an inotify watch on it.
+"""An inotify watch does not keep a file allocated that another node has unlinked.
 
 Node 1 watches a closed file, and node 0 unlinks it. Its blocks must be free within 60 s, as they
 are on a local filesystem. With --control, the node that has the watch unlinks the file itself.

@@ -1,5 +1,4 @@
-"""Shows that rename("queue/JOB", "running/JOB") succeeds on several nodes for one file, without any
-fault.
+"""Of the nodes that rename one file to one target, exactly one succeeds.
 
 Four workers claim 500 jobs by that rename. Exactly one call per job may succeed, and the others
 must fail. --control runs all workers on one node.

@@ -1,5 +1,4 @@
-"""Shows that a directory with fsynced files becomes empty and unusable on one node, without any
-fault.
+"""A directory that another node rotates during a local rmdir or rename keeps its files.
 
 Node 1 has work/log open, and repeats rmdir("work") or rename("next", "work"), which fail while work
 has files. Node 0 rotates the directory by rename("work", "done") and mkdir("work"), or by

@@ -1,4 +1,4 @@
-"""The rename of a directory into one that another node has removed gives ESTALE, not ENOENT.
+"""The rename of a directory into one that another node has removed gives ENOENT.
 
 --control removes the target directory on the node that renames.
 """

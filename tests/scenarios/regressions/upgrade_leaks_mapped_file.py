@@ -1,4 +1,4 @@
-"""A file that is open with O_RDWR and mapped during a live upgrade is never freed afterward.
+"""A file that is mapped through an O_RDWR descriptor during a live upgrade is freed later.
 
 Node 0 maps an unlinked scratch file of 32 MiB, and is upgraded live. The file is then unmapped and
 closed, and its space must be free within 60 s (B3, ORP-2). The control omits the upgrade.

@@ -1,4 +1,4 @@
-"""After `mount --move`, working directories and mounts do not follow another node's rename.
+"""After mount --move, working directories and mounts follow another node's rename.
 
 --control leaves the mount at its first mountpoint.
 """

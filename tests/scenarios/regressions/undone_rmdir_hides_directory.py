@@ -1,4 +1,4 @@
-"""Shows that a directory stays empty on one node after a rejoin has undone that node's rmdir.
+"""A directory is usable on a node whose rmdir of it an eviction has interrupted.
 
 Usage: undone_rmdir_hides_directory.py ROLLFS_BINARY [--control] [--writeback]
 

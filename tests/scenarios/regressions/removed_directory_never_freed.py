@@ -1,4 +1,4 @@
-"""A removed directory is never freed if a file was moved out of it while open on another node.
+"""A removed directory is freed once a file that was moved out of it is closed.
 
 --control closes the file before it is moved.
 """

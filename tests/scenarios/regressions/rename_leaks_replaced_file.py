@@ -1,5 +1,4 @@
-"""Shows that the space of a replaced file that no process has open is not freed within 60 s,
-without any fault.
+"""A file that is replaced during another node's rename of its name is freed within 60 s.
 
 Node 0 publishes 200 files of 1 MiB by renaming each to out/latest, while node 1 renames out/latest
 to archive/N. Node 0 then deletes all remaining files. --control serializes the renames of the two

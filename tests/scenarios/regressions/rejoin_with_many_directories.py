@@ -1,4 +1,4 @@
-"""A node whose kernel knows many directories floods itself at a rejoin, and loses its lease again.
+"""A node whose kernel knows many directories rejoins in time, and within its memory limit.
 
 Node 1 creates 64,000 directories, and its daemon is killed once. The cluster is otherwise idle.
 A stat on node 1 must succeed within 30 s, the node must not be evicted a second time, and the new
