@@ -335,6 +335,9 @@ Task<> SizeUpdater::store_size(KernelInodeId inode, uint64_t size) {
     count -= std::min(count, 1U);
     update_finished_.notify_all();
   });
+  // An append on this node drops the pages only after it has released its lock. The old last page
+  // has zeros in place of the new data.
+  co_await drop_pages(inode);
   const auto progress = std::make_shared<Progress>();
   const std::shared_ptr<WorkerThreads::Job> store =
       workers_.start_job([channel = channel_, inode, size, progress] {

@@ -63,7 +63,10 @@ bool OpenFileTracker::needs_preparation(Request& request) {
   const KernelInodeId inode = request.header.nodeid;
   if (request.header.opcode == FUSE_WRITE) {
     const uint64_t offset = request.get_argument<fuse_write_in>().offset;
-    return request.is_append() || sizes_.get_state(inode).may_be_append_offset(offset);
+    if (request.is_append() || sizes_.get_state(inode).may_be_append_offset(offset)) {
+      request.end_check = EndCheck::kNonBlocking;
+    }
+    return false;
   }
   const bool is_relevant = request.header.opcode == FUSE_OPEN || request.is_truncation() ||
                            is_opening_copy_target(request);
@@ -130,7 +133,7 @@ Task<Result<>> OpenFileTracker::prepare_request(Request& request) {
   if (request.header.opcode == FUSE_OPEN) {
     return prepare_open(request);
   }
-  return request.is_truncation() ? prepare_truncation(request) : resolve_append_mode(request);
+  return prepare_truncation(request);
 }
 
 Task<Result<>> OpenFileTracker::prepare_open(Request& request) {

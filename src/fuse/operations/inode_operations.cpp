@@ -152,7 +152,8 @@ Task<Result<Reply>> Operations::write(Request& request) {
   RequestCaller caller(request.header, /*is_known_unprivileged=*/true);
   // The kernel derives the offset of an append from its cached size, which may be stale.
   const WriteOptions options{
-      .is_append = ((input.flags & O_APPEND) != 0) != request.overrides_append_mode,
+      .is_append = request.is_append(),
+      .end_check = request.end_check,
       .clears_privileges = (input.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0,
       .caller = &caller,
       .directory = find_directory(inode),

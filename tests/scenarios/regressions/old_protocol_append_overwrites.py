@@ -1,4 +1,4 @@
-"""Shows that under protocol 1.1 an RWF_APPEND write overwrites the fsynced append of another node.
+"""Under protocol 1.1, an RWF_APPEND write follows the fsynced append of another node.
 
 Two nodes append in turn, without concurrency or faults. --control stays at protocol 1.2.
 """

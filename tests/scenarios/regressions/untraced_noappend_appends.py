@@ -1,5 +1,4 @@
-"""If the daemon runs in its own PID namespace, a write with RWF_NOAPPEND goes to the end of the
-file.
+"""If the daemon runs in its own PID namespace, a write with RWF_NOAPPEND keeps its offset.
 
 --control runs the daemon in the PID namespace of the writer.
 """

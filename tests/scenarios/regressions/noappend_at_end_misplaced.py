@@ -1,4 +1,4 @@
-"""A write with RWF_NOAPPEND at the end of a file is misplaced if another node extends the file.
+"""An RWF_NOAPPEND write at the cached size keeps its offset while another node extends the file.
 
 Two nodes write alternating records at fixed offsets. --control omits O_APPEND from the opens.
 """

@@ -1,5 +1,4 @@
-"""Shows that concurrent RWF_APPEND writes of several nodes overwrite fsynced records under protocol
-1.2.
+"""Concurrent RWF_APPEND writes of several nodes keep all fsynced records.
 
 Each worker opens the log, appends one record, fsyncs and closes. There is no fault. --control uses
 O_APPEND instead.

@@ -1,5 +1,4 @@
-"""If the daemon runs in its own PID namespace, RWF_APPEND overwrites another node's fsynced
-appends.
+"""If the daemon runs in its own PID namespace, RWF_APPEND overwrites no append of another node.
 
 Both writers keep the log open. --control runs the daemon in the PID namespace of the writers.
 """
