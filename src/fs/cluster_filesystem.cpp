@@ -362,6 +362,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
         id, [=, this] { return forwarder_.write(id, offset, data, options); });
   }
 
+  Task<Result<bool>> try_write_stores(InodeId id, std::span<const PageRun> runs) override {
+    CO_TRY(co_await confirm_name(id));
+    co_return co_await files_.try_write_stores(id, runs);
+  }
+
   Task<Result<uint64_t>> seek(InodeId id, uint64_t offset, SeekTarget target) override {
     return files_.seek(id, offset, target);
   }

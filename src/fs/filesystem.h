@@ -108,7 +108,8 @@ struct WriteOptions {
   bool clears_privileges = false;  // This and the next: as in AttributeChanges.
   Caller* caller = nullptr;
   InodeId directory;  // Contains the file, if known. It or an ancestor can select `writeback`.
-  // The data comes from a mapping. It is cut off at the end of the file, and never forwarded.
+  // The data comes from a mapping. It is cut off at the end of the file, never forwarded, and
+  // committed even with `writeback`.
   bool is_store = false;
   // If not empty, holds the data, optionally with zeros up to a multiple of the block size. The
   // filesystem may overwrite those, and keep it instead of making a copy.
@@ -116,6 +117,12 @@ struct WriteOptions {
   // If not null, set to true before the write is sent to another node. Such a write can take effect
   // after its call is cancelled.
   bool* was_forwarded = nullptr;
+};
+
+// Consecutive dirty pages of a mapping.
+struct PageRun {
+  uint64_t offset = 0;
+  BufferList pages;
 };
 
 enum class SeekTarget : uint8_t { kData, kHole };
@@ -339,6 +346,11 @@ class Filesystem {
   // Atomic: writes all of `data` or nothing.
   virtual Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data,
                                WriteOptions options) = 0;
+  // Commits `runs` atomically, as if by one write() with `is_store`. They total at most
+  // kMaxTransferSize. Returns false and has no effect if it cannot, as on a full volume.
+  virtual Task<Result<bool>> try_write_stores(InodeId /*id*/, std::span<const PageRun> /*runs*/) {
+    co_return false;
+  }
   // Returns the first offset from `offset` on that is in `target`. The end of the file is a hole.
   // Fails with ENXIO if `offset` is not below the size, or if there is no further data.
   virtual Task<Result<uint64_t>> seek(InodeId id, uint64_t offset, SeekTarget target) = 0;

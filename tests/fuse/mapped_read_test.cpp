@@ -102,9 +102,9 @@ TEST_F(MappedReadTest, ReadHasNoDestinationOnAnotherFilesystem) {
   EXPECT_EQ(::fstat(other.get(), &attributes), 0);
   BlockedTransfer read{.thread_id = thread_id, .inode_number = attributes.st_ino, .size = 6};
   read.device_number = attributes.st_dev;
-  EXPECT_EQ(find_read_destinations(read, 6).size(), 1);
+  EXPECT_THAT(find_read_destinations(read, 6), testing::Optional(testing::SizeIs(1)));
   read.device_number = get_device_number(get_path(""));
-  EXPECT_EQ(find_read_destinations(read, 6).size(), 0);
+  EXPECT_THAT(find_read_destinations(read, 6), testing::Optional(testing::IsEmpty()));
   unblock_calls();
   EXPECT_EQ(size.get(), 6);
 }

@@ -29,6 +29,19 @@ class PageWriterTest : public MountedSession {
   [[nodiscard]] SessionOptions get_options() const override {
     return {.max_writable_page_size = kWritablePageSize, .forces_write_back_barrier = true};
   }
+
+  void rejoin_cluster(const std::vector<InodeId>& lost_files) {
+    call_on_loop([&] {
+      session_->detach_filesystem(lost_files);
+      filesystem_.reset_references();
+    });
+    await_on_loop([&] { return session_->attach_filesystem(filesystem_); });
+  }
+
+  int rename_file(const std::string& source, const std::string& target, unsigned flags = 0) {
+    return get_errno(
+        ::renameat2(AT_FDCWD, get_path(source).c_str(), AT_FDCWD, get_path(target).c_str(), flags));
+  }
 };
 
 TEST_F(PageWriterTest, RecalledFileStaysPinnedUntilItsStoresAreWritten) {
@@ -170,16 +183,44 @@ TEST_F(PageWriterTest, RejoinReportsLostStoresOnceToEachDescriptor) {
   const FileDescriptor other_file = open_file("file");
   const SharedMapping mapping(open_file("file"), 4);
   mapping.store_text(0, "a");
-  call_on_loop([&] {
-    session_->detach_filesystem({});
-    filesystem_.reset_references();
-  });
-  await_on_loop([&] { return session_->attach_filesystem(filesystem_); });
+  rejoin_cluster({});
   EXPECT_EQ(mapping.synchronize(), EIO);
   EXPECT_EQ(mapping.synchronize(), 0);
   EXPECT_EQ(get_errno(::fsync(other_file.get())), EIO);
   EXPECT_EQ(get_errno(::fsync(open_file("file").get())), 0);
   EXPECT_EQ(read_remotely("file"), "....");
+}
+
+TEST_F(PageWriterTest, RenameAndLinkFollowTheStores) {
+  create_remotely("file", "..");
+  const SharedMapping mapping(open_file("file"), 2);
+  mapping.store_text(0, "r");
+  ASSERT_EQ(rename_file("file", "frame"), 0);
+  EXPECT_EQ(read_remotely("frame"), "r.");
+  mapping.store_text(1, "l");
+  ASSERT_EQ(::link(get_path("frame").c_str(), get_path("link").c_str()), 0);
+  EXPECT_EQ(read_remotely("link"), "rl");
+}
+
+TEST_F(PageWriterTest, LostWritesFailEachPublicationUntilAnFsyncOrATruncation) {
+  const std::vector ids{create_remotely("open"), create_remotely("unknown_to_kernel"),
+                        create_remotely("rewritten")};
+  create_remotely("intact");
+  const FileDescriptor file = open_file("open");
+  rejoin_cluster(ids);
+  EXPECT_EQ(get_errno(::close(::dup(file.get()))), EIO);
+  for (const std::string name : {"open", "unknown_to_kernel", "rewritten"}) {
+    EXPECT_EQ(rename_file(name, "frame"), EIO) << name;
+    EXPECT_EQ(rename_file("intact", name, RENAME_EXCHANGE), EIO) << name;
+    EXPECT_EQ(get_errno(::link(get_path(name).c_str(), get_path("link").c_str())), EIO) << name;
+    if (name == "rewritten") {
+      EXPECT_EQ(::truncate(get_path(name).c_str(), 0), 0);
+    } else {
+      EXPECT_EQ(get_errno(::fsync(open_file(name).get())), EIO) << name;
+    }
+    EXPECT_EQ(get_errno(::fsync(open_file(name).get())), 0) << name;
+    EXPECT_EQ(rename_file(name, name + ".done"), 0) << name;
+  }
 }
 
 TEST_F(PageWriterTest, ReadsIntoAMappingLargerThanTheLimitOfWritablePages) {

@@ -1,4 +1,4 @@
-// Sustained large reads and writes, whose copies leave the event loop.
+// Sustained large reads and writes.
 #include "fuse/mounted_session.h"
 
 namespace rollfs {
@@ -27,22 +27,14 @@ class StreamTest : public MountedSession {
     }
   }
 
-  bool has_reader_threads() {
-    const uint64_t stop_count = get_probe_count("fuse.reader_threads_stopped");
-    return get_probe_count("fuse.reader_threads_started") > stop_count;
-  }
-
   std::atomic<uint64_t> round_count_ = 0;
   std::vector<std::jthread> threads_;
 };
 
-TEST_F(StreamTest, ThreadsCopyTheDataAndEndWithTheStream) {
+TEST_F(StreamTest, ConcurrentStreamsKeepTheirData) {
   start_streams();
-  EXPECT_TRUE(wait_until([&] {
-    return has_reader_threads() && get_probe_count("fuse.read_reply_sent_by_worker") > 100;
-  }));
+  EXPECT_TRUE(wait_until([&] { return round_count_ > 256; }));
   threads_.clear();
-  EXPECT_TRUE(wait_until([&] { return !has_reader_threads(); }));
   EXPECT_EQ(write_text(open_file("small", O_WRONLY | O_CREAT), "data"), 0);
 }
 

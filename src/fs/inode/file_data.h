@@ -57,6 +57,9 @@ class FileData : private LockHooks {
   Task<Result<>> reserve_range(InodeId id, uint64_t offset, uint64_t size);
   void release_range(InodeId id, uint64_t offset, uint64_t size);
 
+  // See Filesystem. Defined in file_stores.cpp.
+  Task<Result<bool>> try_write_stores(InodeId id, std::span<const PageRun> runs);
+
   // Makes the results of stage_write() durable.
   Task<Result<>> commit_write(Inode& inode);
   WriteContention& get_contention() { return contention_; }

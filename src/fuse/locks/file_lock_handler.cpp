@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "base/scope_exit.h"
 #include "fuse/process/fatal_signal.h"
 #include "fuse/process/process_status.h"
 #include "fuse/protocol/file_handle.h"
@@ -45,7 +46,8 @@ fuse_lk_out encode_conflict(const std::optional<FileLock>& lock) {
 
 FileLockHandler::FileLockHandler(EventLoop& loop, FuseChannel channel, InodeTable& table,
                                  LostLockBarrier& lost_locks, CloseBarrier& close_barrier,
-                                 ProcessWatcher processes, RequestScheduler& scheduler)
+                                 ProcessWatcher processes, RequestScheduler& scheduler,
+                                 MappingHooks mappings)
     : loop_(loop),
       channel_(channel),
       table_(table),
@@ -53,6 +55,7 @@ FileLockHandler::FileLockHandler(EventLoop& loop, FuseChannel channel, InodeTabl
       close_barrier_(close_barrier),
       processes_(std::move(processes)),
       scheduler_(scheduler),
+      mappings_(std::move(mappings)),
       tasks_(loop) {
   tasks_.spawn(monitor_processes());
 }
@@ -168,7 +171,8 @@ void FileLockHandler::start_request(const Request& request) {
 
 void FileLockHandler::interrupt_request(uint64_t request_id) {
   for (LockCall& call : calls_) {
-    if (call.header.unique == request_id && call.header.opcode == FUSE_SETLKW) {
+    if (call.header.unique == request_id && call.header.opcode == FUSE_SETLKW &&
+        !call.is_committing_stores) {
       call.is_interrupted = true;
       call.answered.notify_all();
       if (!call.has_changed_locks) {  // EINTR promises that nothing has changed.
@@ -274,6 +278,15 @@ Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCal
   if (is_test) {
     co_return co_await manager_->find_conflict(get_target(key), lock);
   }
+  if (lowers_lock(key, lock)) {
+    call.is_committing_stores = true;
+    const ScopeExit finish_commit([&] { call.is_committing_stores = false; });
+    CO_TRY(co_await mappings_.commit_stores(key.inode));
+  }
+  if (lock.mode == FileLockMode::kExclusive && key.kind == FileLockKind::kFcntl &&
+      mappings_.may_be_mapped(key.inode)) {
+    CO_TRY(co_await check_mapping_coherence(key, lock));
+  }
   if (!is_unlock && key.kind == FileLockKind::kFcntl) {
     inode.needs_flush = true;
     co_await watch_owner(call, key);
@@ -299,6 +312,20 @@ Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCal
     withdraw_owner(key);
   }
   co_return std::nullopt;
+}
+
+// Each user of SQLite's index holds a shared lock on a byte beside those that writers lock. Other
+// nodes cannot see the stores of release 1.1, so a writer here would overwrite its transactions.
+Task<Result<>> FileLockHandler::check_mapping_coherence(OwnerKey key, FileLock request) {
+  const std::vector<FileLock> locks =
+      CO_TRY(co_await manager_->list_locks_of_older_members(get_target(key), "1.2.0"));
+  if (std::ranges::none_of(locks, [&](const FileLock& held) {
+        return held.mode == FileLockMode::kShared && !held.range.overlaps(request.range);
+      })) {
+    co_return {};
+  }
+  count_probe("fuse.lock_beside_incoherent_mapping_refused");
+  co_return make_error(ENOLCK);
 }
 
 void FileLockHandler::fail_call(LockCall& call, int error_code) {
@@ -387,6 +414,13 @@ bool FileLockHandler::has_owner(KernelInodeId inode, uint64_t file_handle) const
   return std::any_of(owners_.lower_bound({.inode = inode}),
                      owners_.lower_bound({.inode = inode + 1}),
                      [&](const auto& entry) { return entry.second == file_handle; });
+}
+
+bool FileLockHandler::lowers_lock(OwnerKey key, const FileLock& request) const {
+  return std::ranges::any_of(manager_->get_locks(get_target(key)), [&](const FileLock& held) {
+    return held.owner == key.owner && held.range.overlaps(request.range) &&
+           held.mode > request.mode;
+  });
 }
 
 bool FileLockHandler::holds_lock(OwnerKey key) const {

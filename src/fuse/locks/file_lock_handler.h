@@ -18,10 +18,16 @@ namespace rollfs {
 // the session, and this class replies to them itself.
 class FileLockHandler {
  public:
+  struct MappingHooks {
+    // Precedes an unlock, which programs take for the end of a transaction in a shared mapping.
+    std::function<Task<Result<>>(KernelInodeId)> commit_stores;
+    std::function<bool(KernelInodeId)> may_be_mapped;
+  };
+
   // The timeout of `scheduler` does not apply to blocking requests.
   FileLockHandler(EventLoop& loop, FuseChannel channel, InodeTable& table,
                   LostLockBarrier& lost_locks, CloseBarrier& close_barrier,
-                  ProcessWatcher processes, RequestScheduler& scheduler);
+                  ProcessWatcher processes, RequestScheduler& scheduler, MappingHooks mappings);
 
   // Starts the pending requests.
   void attach_manager(FileLockManager& manager);
@@ -52,6 +58,11 @@ class FileLockHandler {
   void release_description_locks(KernelInodeId inode, uint64_t file_handle);
   // Returns once the locks of the descriptions that were closed before the call are released.
   Task<> wait_for_closes();
+  // True if a lock on `inode` was set through a descriptor that is still open.
+  [[nodiscard]] bool has_lock_owner(KernelInodeId inode) const {
+    const auto owner = owners_.lower_bound({.inode = inode});
+    return owner != owners_.end() && owner->first.inode == inode;
+  }
 
  private:
   struct OwnerKey {
@@ -72,6 +83,7 @@ class FileLockHandler {
     bool has_changed_locks = false;
     bool is_descriptor_closed = false;  // By another thread, during the call.
     bool is_interrupted = false;
+    bool is_committing_stores = false;  // Programs expect no EINTR from an unlock.
     bool is_answered = false;
     WaitQueue answered;  // Also notified by an interrupt.
   };
@@ -82,6 +94,7 @@ class FileLockHandler {
   void fail_call(LockCall& call, int error_code);
   static void finish_call(LockCall& call);
 
+  Task<Result<>> check_mapping_coherence(OwnerKey key, FileLock request);
   Task<bool> can_deadlock(const LockCall& call);
 
   Task<> watch_owner(const LockCall& call, OwnerKey key);
@@ -94,6 +107,7 @@ class FileLockHandler {
   void withdraw_owner(OwnerKey key);
 
   [[nodiscard]] bool has_owner(KernelInodeId inode, uint64_t file_handle) const;
+  [[nodiscard]] bool lowers_lock(OwnerKey key, const FileLock& request) const;
   [[nodiscard]] bool holds_lock(OwnerKey key) const;
   [[nodiscard]] FileLockTarget get_target(OwnerKey key) const;
 
@@ -104,6 +118,7 @@ class FileLockHandler {
   CloseBarrier& close_barrier_;
   ProcessWatcher processes_;
   RequestScheduler& scheduler_;
+  MappingHooks mappings_;
   FileLockManager* manager_ = nullptr;
   bool is_stopped_ = false;
 

@@ -9,11 +9,16 @@ namespace {
 
 constexpr size_t kMaxSafeThreadCount = 65536;
 
+bool is_direct_read(const Request& request) {
+  return request.header.opcode == FUSE_READ && !request.is_page_read();
+}
+
 }  // namespace
 
 void MappedReadWriter::record_write_back(KernelInodeId inode) {
   if (const KernelInode& state = table_.get_inode(inode); state.read_write_count > 0) {
     mapped_files_[state.id.number] = inode;
+    dropped_pages_.record_write_back(inode);
     safe_threads_.clear();
   }
 }
@@ -21,15 +26,44 @@ void MappedReadWriter::record_write_back(KernelInodeId inode) {
 void MappedReadWriter::record_release(KernelInodeId inode) {
   if (const KernelInode& state = table_.get_inode(inode); state.read_write_count == 0) {
     mapped_files_.erase(state.id.number);
+    dropped_pages_.erase_file(inode);
   }
 }
 
 void MappedReadWriter::record_reply(const Request& request) {
+  const KernelInodeId inode = request.header.nodeid;
+  const uint32_t thread_id = request.header.pid;
+  if (request.is_page_read()) {
+    dropped_pages_.record_page_read(inode, thread_id);
+  } else if (request.header.opcode == FUSE_FSYNC && !mapped_files_.empty() &&
+             std::ranges::none_of(requests_, is_direct_read)) {
+    dropped_pages_.reset_file(inode);
+  }
+  // All threads outside the PID namespace of the daemon have the identifier 0.
+  if (!is_direct_read(request) || thread_id == 0) {
+    return;
+  }
+  if (read_ends_.size() == kMaxSafeThreadCount) {
+    read_ends_.clear();
+    safe_threads_.clear();
+  }
+  const auto read = request.get_argument<fuse_read_in>();
+  read_ends_[thread_id] = {inode, read.offset + read.size};
   if (may_lose_data(request)) {
-    if (safe_threads_.size() == kMaxSafeThreadCount) {
-      safe_threads_.clear();
-    }
-    safe_threads_.insert(request.header.pid);
+    safe_threads_.insert(thread_id);
+  }
+}
+
+bool MappedReadWriter::may_be_continuation(const Request& request) const {
+  const auto end = read_ends_.find(request.header.pid);
+  return end != read_ends_.end() &&
+         end->second ==
+             std::pair(request.header.nodeid, request.get_argument<fuse_read_in>().offset);
+}
+
+void MappedReadWriter::record_untraced_read() {
+  for (const auto& [number, inode] : mapped_files_) {
+    dropped_pages_.record_unlocated_read(inode);
   }
 }
 
@@ -48,7 +82,10 @@ void MappedReadWriter::import_files(const InodeBitmap& inodes_with_pages) {
 }
 
 bool MappedReadWriter::may_lose_data(const Request& request) const {
-  return request.header.opcode == FUSE_READ && !request.is_page_read() &&
+  if (request.header.opcode == FUSE_FSYNC) {
+    return dropped_pages_.is_scanning(request.header.nodeid);
+  }
+  return is_direct_read(request) &&
          (follows_write_back(request) || writable_pages_.may_have_unread_write_backs());
 }
 
@@ -66,8 +103,17 @@ KernelInodeId MappedReadWriter::find_affected_file(RecordNumber number) const {
 
 Task<Result<>> MappedReadWriter::write_data(Filesystem& filesystem, const PendingRequest& request,
                                             const BufferList& data) {
-  std::vector<ReadDestination> destinations =
+  if (request.header.opcode == FUSE_FSYNC) {
+    co_await dropped_pages_.wait_for_scans(request.header.nodeid);
+    co_return {};
+  }
+  std::optional<std::vector<ReadDestination>> found =
       co_await find_destinations(request, get_total_size(data));
+  if (!found) {
+    record_untraced_read();
+    co_return {};
+  }
+  std::vector<ReadDestination>& destinations = *found;
   // The thread of an abandoned request has left its read().
   while (request.state == RequestState::kRunning) {
     const auto destination = std::ranges::find_if(destinations, [&](const ReadDestination& part) {
@@ -76,12 +122,20 @@ Task<Result<>> MappedReadWriter::write_data(Filesystem& filesystem, const Pendin
     if (destination == destinations.end()) {
       break;
     }
-    if (!destination->is_certain) {
+    if (destination->certainty != Certainty::kCertain) {
       if (!follows_write_back(request)) {
         break;
       }
+      // After a failed continuation, io_uring would fill the rest of the buffer with wrong data.
+      if (destination->certainty == Certainty::kUnknownCall ||
+          (destination->certainty == Certainty::kUnknownSubmission &&
+           may_be_continuation(request))) {
+        dropped_pages_.record_unlocated_read(find_affected_file(destination->inode_number));
+        destinations.erase(destination);
+        continue;
+      }
       count_probe("fuse.mapped_read_refused");
-      record_reply(request);
+      safe_threads_.insert(request.header.pid);
       co_return make_error(EAGAIN);
     }
     count_probe("fuse.mapped_read_written");
@@ -94,8 +148,11 @@ Task<Result<>> MappedReadWriter::write_data(Filesystem& filesystem, const Pendin
   co_return {};
 }
 
-Task<std::vector<ReadDestination>> MappedReadWriter::find_destinations(const Request& request,
-                                                                       size_t size) {
+Task<std::optional<std::vector<ReadDestination>>> MappedReadWriter::find_destinations(
+    const Request& request, size_t size) {
+  if (request.header.pid == 0) {
+    return std::optional<std::vector<ReadDestination>>();
+  }
   const BlockedTransfer read{.thread_id = static_cast<pid_t>(request.header.pid),
                              .device_number = device_number_,
                              .inode_number = table_.get_inode(request.header.nodeid).id.number,

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 
+#include "fuse/mapping/dropped_page_monitor.h"
 #include "fuse/mapping/read_destination.h"
 #include "fuse/mapping/writable_pages.h"
 #include "fuse/protocol/request_queue.h"
@@ -15,17 +16,21 @@ namespace rollfs {
 // page, so a write-back precedes such a loss. After a write-back, the next READ of each thread
 // therefore locates its buffer, and writes the parts that lie in a mapping to the mapped file.
 // If the location is ambiguous it fails with EAGAIN, on which io_uring pins the buffer again.
+// Where that is not possible, DroppedPageMonitor reports the loss.
 class MappedReadWriter {
  public:
   // `forget_inode` lowers a lookup count by one.
   MappedReadWriter(dev_t device_number, WorkerThreads& workers, InodeTable& table,
                    PageInvalidator& pages, WritablePages& writable_pages,
+                   DroppedPageMonitor& dropped_pages, RequestQueue& requests,
                    std::function<void(KernelInodeId)> forget_inode)
       : device_number_(device_number),
         workers_(workers),
         table_(table),
         pages_(pages),
         writable_pages_(writable_pages),
+        dropped_pages_(dropped_pages),
+        requests_(requests),
         forget_inode_(std::move(forget_inode)) {}
 
   void record_write_back(KernelInodeId inode);
@@ -46,8 +51,11 @@ class MappedReadWriter {
 
  private:
   [[nodiscard]] bool follows_write_back(const Request& request) const;
+  [[nodiscard]] bool may_be_continuation(const Request& request) const;
+  void record_untraced_read();
   [[nodiscard]] KernelInodeId find_affected_file(RecordNumber number) const;
-  Task<std::vector<ReadDestination>> find_destinations(const Request& request, size_t size);
+  Task<std::optional<std::vector<ReadDestination>>> find_destinations(const Request& request,
+                                                                      size_t size);
   Task<Result<>> write_to_file(Filesystem& filesystem, KernelInodeId inode, uint64_t offset,
                                ByteSpan data);
 
@@ -56,11 +64,15 @@ class MappedReadWriter {
   InodeTable& table_;
   PageInvalidator& pages_;
   WritablePages& writable_pages_;
+  DroppedPageMonitor& dropped_pages_;
+  RequestQueue& requests_;
   std::function<void(KernelInodeId)> forget_inode_;
   // The files that had a write-back and may still be mapped, by inode number.
   std::map<RecordNumber, KernelInodeId> mapped_files_;
   // The threads that got the reply to a READ after the last write-back.
   boost::unordered_flat_set<uint32_t> safe_threads_;
+  // The file and the end offset of the last direct READ of each thread.
+  boost::unordered_flat_map<uint32_t, std::pair<KernelInodeId, uint64_t>> read_ends_;
 };
 
 }  // namespace rollfs

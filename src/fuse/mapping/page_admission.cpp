@@ -137,8 +137,9 @@ void WritablePages::end_pinned_read(Access& access) {
 bool WritablePages::try_begin_execution(const Request& request, Access& access) {
   const KernelInodeId changed_inode = find_changed_inode(request);
   if (request.is_page_read() || request.header.opcode == FUSE_COPY_FILE_RANGE ||
-      services_.errors.has_lost_stores() || files_.contains(request.header.nodeid) ||
-      files_.contains(changed_inode) || zeroes_pages(request)) {
+      services_.errors.has_lost_stores() || must_follow_stores(request) ||
+      files_.contains(request.header.nodeid) || files_.contains(changed_inode) ||
+      zeroes_pages(request)) {
     return false;
   }
   if (changed_inode != 0) {
@@ -149,6 +150,9 @@ bool WritablePages::try_begin_execution(const Request& request, Access& access) 
 
 Task<Result<>> WritablePages::prepare_execution(const Request& request, Access& access) {
   const KernelInodeId inode = request.header.nodeid;
+  if (must_follow_stores(request)) {
+    CO_TRY(co_await commit_earlier_stores(request));
+  }
   if (request.is_page_read()) {
     CO_TRY(co_await prepare_page_read(request, access));
   } else if (request.is_truncation()) {

@@ -199,29 +199,42 @@ Task<> PageWriter::write_batches(KernelInodeId inode) {
 }
 
 Task<Result<>> PageWriter::write_pages(KernelInodeId inode, const Pages& pages) {
-  std::vector<Task<Result<>>> writes;
+  std::vector<PageRun> runs;
   for (auto page = pages.begin(); page != pages.end();) {
-    const uint64_t offset = page->first;
-    BufferList run;
-    for (size_t size = 0;
-         page != pages.end() && page->first == offset + size && size < Filesystem::kMaxTransferSize;
+    PageRun& run = runs.emplace_back(PageRun{.offset = page->first});
+    for (size_t size = 0; page != pages.end() && page->first == run.offset + size &&
+                          size < Filesystem::kMaxTransferSize;
          ++page) {
-      run.push_back(page->second);
+      run.pages.push_back(page->second);
       size += page->second.size();
     }
-    writes.push_back(write_run(inode, offset, std::move(run)));
   }
-  return run_all(loop_, std::move(writes), kMaxConcurrentWriteCount);
+  if (runs.size() > 1 && fits_one_commit(pages.size()) && !twins_.contains(inode)) {
+    const bool is_written =
+        CO_TRY(co_await filesystem_->try_write_stores(table_.get_inode(inode).id, runs));
+    if (is_written) {
+      co_return {};
+    }
+  }
+  // The first run can hold a header that refers to the others, so it is committed last.
+  if (runs.size() > 1 && runs[0].offset + get_total_size(runs[0].pages) < runs[1].offset) {
+    std::ranges::rotate(runs, runs.begin() + 1);
+  }
+  std::vector<Task<Result<>>> writes;
+  writes.reserve(runs.size());
+  for (PageRun& run : runs) {
+    writes.push_back(write_run(inode, std::move(run)));
+  }
+  co_return co_await run_all(loop_, std::move(writes), kMaxConcurrentWriteCount);
 }
 
-// The pages are contiguous.
-Task<Result<>> PageWriter::write_run(KernelInodeId inode, uint64_t offset, BufferList pages) {
+Task<Result<>> PageWriter::write_run(KernelInodeId inode, PageRun run) {
   const InodeId id = table_.get_inode(inode).id;
-  const Buffer data = concatenate_buffers(pages);
+  const Buffer data = concatenate_buffers(run.pages);
   if (twins_.contains(inode)) {
-    co_return co_await twins_.merge_pages(*filesystem_, id, inode, offset, data.get_span());
+    co_return co_await twins_.merge_pages(*filesystem_, id, inode, run.offset, data.get_span());
   }
-  co_return co_await filesystem_->write(id, offset, data.get_span(),
+  co_return co_await filesystem_->write(id, run.offset, data.get_span(),
                                         {.is_store = true, .shared_data = data});
 }
 

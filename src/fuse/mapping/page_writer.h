@@ -76,7 +76,7 @@ class PageWriter {
   Task<> collect_pages(KernelInodeId inode, const WriteQueue& queue);
   Task<> write_batches(KernelInodeId inode);
   Task<Result<>> write_pages(KernelInodeId inode, const Pages& pages);
-  Task<Result<>> write_run(KernelInodeId inode, uint64_t offset, BufferList pages);
+  Task<Result<>> write_run(KernelInodeId inode, PageRun run);
 
   EventLoop& loop_;
   FuseChannel channel_;

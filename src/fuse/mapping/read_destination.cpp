@@ -1,6 +1,7 @@
 #include "fuse/mapping/read_destination.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,6 +13,7 @@
 #include "base/units.h"
 #include "fs/filesystem.h"
 #include "fuse/process/process_files.h"
+#include "fuse/process/thread_status.h"
 
 namespace rollfs {
 namespace {
@@ -100,21 +102,50 @@ std::vector<MemoryRange> list_memory_ranges(const std::vector<FileTransfer>& tra
   return ranges;
 }
 
+// For a READ that matches no transfer.
+std::optional<std::vector<ReadDestination>> list_possible_destinations(const BlockedTransfer& read,
+                                                                       const Path& directory) {
+  const std::string status = read_thread_status(read.thread_id);
+  std::vector<ReadDestination> destinations;
+  const std::optional<BlockedSystemCall> call = read_blocked_system_call(read.thread_id);
+  const bool is_ring_worker = is_io_uring_worker(read.thread_id);
+  const bool is_kernel_thread =
+      !status.empty() && find_status_field(status, "VmSize").view().empty();
+  if (is_kernel_thread || (call && !is_ring_worker && uses_kernel_buffers(*call))) {
+    return destinations;
+  }
+  if (read_thread_file(read.thread_id, "auxv").empty()) {  // As accessible as the mappings.
+    return std::nullopt;
+  }
+  const Certainty certainty = is_ring_worker || (call && call->number == SYS_io_uring_enter)
+                                  ? Certainty::kUnknownSubmission
+                                  : Certainty::kUnknownCall;
+  for (const FileMapping& mapping : list_file_mappings(directory, read.device_number)) {
+    if (mapping.is_shared_and_writable) {
+      destinations.push_back({.inode_number = mapping.inode_number, .certainty = certainty});
+    }
+  }
+  return destinations;
+}
+
 }  // namespace
 
-std::vector<ReadDestination> find_read_destinations(const BlockedTransfer& read,
-                                                    uint64_t data_size) {
+std::optional<std::vector<ReadDestination>> find_read_destinations(const BlockedTransfer& read,
+                                                                   uint64_t data_size) {
   const Path directory = Path("/proc") / std::to_string(read.thread_id);
   std::vector<FileTransfer> transfers = list_file_transfers(read, TransferDirection::kRead);
   const bool is_certain = select_transfers(transfers, read);
+  if (transfers.empty()) {
+    return list_possible_destinations(read, directory);
+  }
   std::vector<MemoryRange> ranges = list_memory_ranges(transfers, read.offset, data_size);
   std::erase_if(ranges, [&](const MemoryRange& range) {
     return is_private_memory(directory, range.begin, range.end - range.begin);
   });
-  if (ranges.empty()) {
-    return {};
-  }
   std::vector<ReadDestination> destinations;
+  if (ranges.empty()) {
+    return destinations;
+  }
   for (const FileMapping& mapping : list_file_mappings(directory, read.device_number)) {
     for (const MemoryRange& range : ranges) {
       const uint64_t begin = std::max(mapping.begin_address, range.begin);
@@ -125,7 +156,7 @@ std::vector<ReadDestination> find_read_destinations(const BlockedTransfer& read,
              .size = end - begin,
              .inode_number = mapping.inode_number,
              .file_offset = mapping.file_offset + (begin - mapping.begin_address),
-             .is_certain = is_certain});
+             .certainty = is_certain ? Certainty::kCertain : Certainty::kAmbiguous});
       }
     }
   }

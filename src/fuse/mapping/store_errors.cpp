@@ -8,6 +8,9 @@ namespace rollfs {
 namespace {
 
 constexpr SnapshotSection kStoreInodeSection{.tag = "fuse.inodes_with_lost_stores"};
+constexpr SnapshotSection kUnreportedLossSection{.tag = "fuse.unreported_losses"};
+// In the value of EntryKind::kUnreportedLoss.
+constexpr uint64_t kIncludesDataFlag = 1U << 31U;
 // Stands for a call without a descriptor. Serial numbers have 31 bits.
 constexpr uint32_t kNoHandle = UINT32_MAX;
 
@@ -15,18 +18,68 @@ constexpr uint32_t kNoHandle = UINT32_MAX;
 
 void StoreErrors::record_lost_stores(KernelInodeId inode, const Error& error) {
   count_probe("fuse.mapped_stores_lost");
-  if (inodes_with_lost_stores_.insert(inode).second || !losses_[inode].notified_handles.empty()) {
-    const RecordNumber number = table_.get_inode(inode).id.number;
-    log_warning("stores to a mapping of inode {} are lost: {}", number, error.to_string());
-    signaler_.add_file(number);
+  const InodeId id = table_.get_inode(inode).id;
+  if (signaled_inodes_.insert(inode).second || !losses_[inode].notified_handles.empty()) {
+    log_warning("stores to a mapping of inode {} are lost: {}", id.number, error.to_string());
+    signaler_.add_file(id.number);
   }
-  record_lost_change(inode, error.code == ENOSPC ? ENOSPC : EIO);
+  record_loss(id, inode, {error.code == ENOSPC ? ENOSPC : EIO, /*includes_data=*/true});
 }
 
-void StoreErrors::record_lost_change(KernelInodeId inode, int error_code) {
-  losses_[inode] = {.error_code = error_code,
-                    .handle_limit = table_.get_inode(inode).next_handle_number};
-  publish_loss(inode);
+void StoreErrors::record_loss(InodeId id, KernelInodeId inode, UnreportedLoss loss) {
+  if (inode != 0) {
+    if (loss.includes_data) {
+      inodes_with_lost_stores_.insert(inode);
+    }
+    losses_[inode] = {.error_code = loss.error_code,
+                      .handle_limit = table_.get_inode(inode).next_handle_number};
+    publish_loss(inode);
+  }
+  if (inode == table_.find_inode(id)) {  // Else the file is freed.
+    add_unreported_loss(id, loss);
+  }
+}
+
+void StoreErrors::add_unreported_loss(InodeId id, UnreportedLoss loss) {
+  loss.includes_data |= !check_publication(id);
+  unreported_losses_.erase(unreported_losses_.lower_bound({id.number, 0}),
+                           unreported_losses_.lower_bound({id.number + 1, 0}));
+  unreported_losses_[id] = loss;
+  publish_unreported_loss(id);
+}
+
+void StoreErrors::publish_unreported_loss(InodeId id) {
+  const UnreportedLoss& loss = unreported_losses_.at(id);
+  table_.get_record().set_entry(EntryKind::kUnreportedLoss, 0, id.number,
+                                (uint64_t{id.generation} << 32U) |
+                                    (loss.includes_data ? kIncludesDataFlag : 0) |
+                                    static_cast<uint64_t>(loss.error_code));
+}
+
+void StoreErrors::clear_unreported_loss(KernelInodeId inode) {
+  const InodeId id = table_.get_inode(inode).id;
+  if (unreported_losses_.erase(id) == 0) {
+    return;
+  }
+  table_.get_record().erase_entry(EntryKind::kUnreportedLoss, 0, id.number);
+  if (const auto loss = losses_.find(inode);
+      loss != losses_.end() && loss->second.notified_handles.empty()) {
+    notify_handle(inode, kNoHandle);
+  }
+}
+
+void StoreErrors::clear_lost_data(KernelInodeId inode) {
+  if (!check_publication(table_.get_inode(inode).id)) {
+    clear_unreported_loss(inode);
+  }
+}
+
+void StoreErrors::clear_losses_of_freed_files() {
+  for (const auto& [inode, loss] : losses_) {
+    if (table_.find_inode(table_.get_inode(inode).id) == 0) {
+      clear_unreported_loss(inode);
+    }
+  }
 }
 
 void StoreErrors::erase_inode(KernelInodeId inode) {
@@ -34,6 +87,7 @@ void StoreErrors::erase_inode(KernelInodeId inode) {
     return;
   }
   inodes_with_lost_stores_.erase(inode);
+  signaled_inodes_.erase(inode);
   for (const EntryKind kind :
        {EntryKind::kLostStores, EntryKind::kNotifiedHandle, EntryKind::kLostChange}) {
     table_.get_record().erase_entries(kind, inode);
@@ -61,38 +115,24 @@ bool StoreErrors::notify_handle(KernelInodeId inode, uint32_t handle) {
 }
 
 Result<> StoreErrors::take_error(KernelInodeId inode, uint64_t file_handle) {
-  const auto found = losses_.find(inode);
-  if (found == losses_.end()) {
-    return {};
-  }
-  const Loss& loss = found->second;
+  Result<> result;
   const uint32_t handle = decode_file_handle(file_handle).serial_number;
-  // As on a local filesystem, a later descriptor gets an error that no other has got.
-  if ((handle < loss.handle_limit || loss.notified_handles.empty()) &&
-      notify_handle(inode, handle)) {
-    return make_error(loss.error_code);
+  if (const auto loss = losses_.find(inode);
+      loss != losses_.end() && handle < loss->second.handle_limit && notify_handle(inode, handle)) {
+    result = make_error(loss->second.error_code);
   }
-  return {};
+  if (const auto loss = unreported_losses_.find(table_.get_inode(inode).id);
+      loss != unreported_losses_.end()) {
+    result = make_error(loss->second.error_code);
+    clear_unreported_loss(inode);
+  }
+  return result;
 }
 
-Result<> StoreErrors::check_request(const Request& request) {
-  ArgumentReader arguments(request.arguments);
-  switch (request.header.opcode) {
-    case FUSE_READ:
-      return request.is_page_read()
-                 ? check_descriptor(request.header.nodeid, arguments.read<fuse_read_in>().fh)
-                 : Result<>();
-    case FUSE_LINK:
-      return check_publication(arguments.read<fuse_link_in>().oldnodeid);
-    case FUSE_RENAME:
-      arguments.read<fuse_rename_in>();
-      return check_rename({request.header.nodeid, arguments.read_string()});
-    case FUSE_RENAME2:
-      arguments.read<fuse_rename2_in>();
-      return check_rename({request.header.nodeid, arguments.read_string()});
-    default:
-      return {};
-  }
+Result<> StoreErrors::check_request(const Request& request) const {
+  return request.is_page_read()
+             ? check_descriptor(request.header.nodeid, request.get_argument<fuse_read_in>().fh)
+             : Result<>();
 }
 
 Result<> StoreErrors::check_descriptor(KernelInodeId inode, uint64_t file_handle) const {
@@ -107,20 +147,10 @@ Result<> StoreErrors::check_descriptor(KernelInodeId inode, uint64_t file_handle
   return {};
 }
 
-Result<> StoreErrors::check_publication(KernelInodeId inode) {
-  if (!inodes_with_lost_stores_.contains(inode) || !losses_.at(inode).notified_handles.empty()) {
-    return {};
-  }
-  notify_handle(inode, kNoHandle);
-  return make_error(losses_.at(inode).error_code);
-}
-
-Result<> StoreErrors::check_rename(NameView source) {
-  for (const KernelInodeId inode : inodes_with_lost_stores_) {
-    if (std::ranges::any_of(table_.get_inode(inode).names,
-                            [&](const Name* name) { return NameView(*name) == source; })) {
-      return check_publication(inode);
-    }
+Result<> StoreErrors::check_publication(InodeId id) const {
+  const auto loss = unreported_losses_.find(id);
+  if (loss != unreported_losses_.end() && loss->second.includes_data) {
+    return make_error(loss->second.error_code);
   }
   return {};
 }
@@ -128,6 +158,9 @@ Result<> StoreErrors::check_rename(NameView source) {
 void StoreErrors::save_state(SnapshotWriter& writer) const {
   writer.write(losses_);
   writer.write_section(kStoreInodeSection, [&] { writer.write(inodes_with_lost_stores_); });
+  if (has_unreported_loss()) {
+    writer.write_section(kUnreportedLossSection, [&] { writer.write(unreported_losses_); });
+  }
 }
 
 void StoreErrors::restore_state(SnapshotReader& reader) {
@@ -137,11 +170,23 @@ void StoreErrors::restore_state(SnapshotReader& reader) {
     reader.require(losses_.contains(inode) && inode < table_.get_id_limit(),
                    "an inode with lost stores is unknown or has no error");
   }
+  reader.read_section(kUnreportedLossSection, [&] { reader.read_into(unreported_losses_); });
+  // Releases 1.1.1 and 1.2.0 do not write that section.
+  for (const auto& [inode, loss] : losses_) {
+    if (loss.notified_handles.empty() && inode < table_.get_id_limit()) {
+      unreported_losses_.try_emplace(
+          table_.get_inode(inode).id,
+          UnreportedLoss{loss.error_code, inodes_with_lost_stores_.contains(inode)});
+    }
+  }
 }
 
 void StoreErrors::publish_state() {
   for (const auto& [inode, loss] : losses_) {
     publish_loss(inode);
+  }
+  for (const auto& [id, loss] : unreported_losses_) {
+    publish_unreported_loss(id);
   }
 }
 
@@ -156,6 +201,11 @@ void StoreErrors::recover_state() {
   }
   for (const RecordedEntry& entry : record.list_entries(EntryKind::kLostStores)) {
     inodes_with_lost_stores_.insert(entry.inode);
+  }
+  for (const RecordedEntry& entry : record.list_entries(EntryKind::kUnreportedLoss)) {
+    unreported_losses_[{entry.key, static_cast<uint32_t>(entry.value >> 32U)}] = {
+        .error_code = static_cast<int>(entry.value & (kIncludesDataFlag - 1)),
+        .includes_data = (entry.value & kIncludesDataFlag) != 0};
   }
   // The crash can have interrupted the erasure of an inode.
   for (const auto& [inode, loss] : std::map(losses_)) {

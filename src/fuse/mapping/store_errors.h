@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "fs/filesystem.h"
 #include "fuse/cache/inode_table.h"
 #include "fuse/mapping/lost_store_signaler.h"
 #include "fuse/protocol/request.h"
@@ -18,22 +19,34 @@ class StoreErrors {
       : table_(table), signaler_(loop, workers, device_number) {}
 
   void record_lost_stores(KernelInodeId inode, const Error& error);
+  // Records the loss of acknowledged writes, which is reported like one of stores.
+  void record_lost_writes(InodeId id) { record_loss(id, table_.find_inode(id), {EIO, true}); }
+  // Records a loss of data that only the next FSYNC, and until then RENAME and LINK, report.
+  void record_possible_loss(InodeId id) { add_unreported_loss(id, {EIO, true}); }
   // Records the loss of a change that only fsync reports.
-  void record_lost_change(KernelInodeId inode, int error_code);
-  // Call it when the kernel has forgotten `inode`.
+  void record_lost_change(InodeId id) { record_loss(id, table_.find_inode(id), {EIO, false}); }
+  // Call it when the kernel has forgotten `inode`. An unreported loss stays.
   void erase_inode(KernelInodeId inode);
+  // Ends an unreported loss of data. Call it when `inode` has been truncated to size 0.
+  void clear_lost_data(KernelInodeId inode);
+  // Ends the unreported losses of the files that a rejoin has found freed, whose InodeId can recur.
+  void clear_losses_of_freed_files();
 
   // While this is false, check_request() succeeds.
   [[nodiscard]] bool has_lost_stores() const { return !inodes_with_lost_stores_.empty(); }
-  // For FSYNC. Returns the error of the last loss, once to each descriptor that was open then.
+  // While this is false, check_publication() succeeds.
+  [[nodiscard]] bool has_unreported_loss() const { return !unreported_losses_.empty(); }
+  // For FSYNC. Returns the error of the last loss, once to each descriptor that was open then, and
+  // to a later one if no other has got it.
   Result<> take_error(KernelInodeId inode, uint64_t file_handle);
   // For FLUSH and page READs. Fails until take_error() has reported the lost stores to a descriptor
   // that was open then. A close() must not consume the error: each child process closes the
   // descriptor too, at its exec(), and ignores the result.
   [[nodiscard]] Result<> check_descriptor(KernelInodeId inode, uint64_t file_handle) const;
   // Applies check_descriptor() to a page READ, whose failure raises SIGBUS.
-  // Fails the RENAME or LINK that would publish a file whose loss no FSYNC has reported.
-  Result<> check_request(const Request& request);
+  [[nodiscard]] Result<> check_request(const Request& request) const;
+  // For RENAME and LINK. Fails if the file has lost data, and no FSYNC has reported that.
+  [[nodiscard]] Result<> check_publication(InodeId id) const;
 
   void save_state(SnapshotWriter& writer) const;
   void restore_state(SnapshotReader& reader);
@@ -52,15 +65,29 @@ class StoreErrors {
     }
   };
 
+  struct UnreportedLoss {
+    int error_code = 0;
+    bool includes_data = false;
+
+    static constexpr auto get_snapshot_fields() {
+      return std::tuple(&UnreportedLoss::error_code, &UnreportedLoss::includes_data);
+    }
+  };
+
+  // `inode` is 0 if the kernel does not know `id`.
+  void record_loss(InodeId id, KernelInodeId inode, UnreportedLoss loss);
+  void add_unreported_loss(InodeId id, UnreportedLoss loss);
+  void clear_unreported_loss(KernelInodeId inode);
+  void publish_unreported_loss(InodeId id);
   void publish_loss(KernelInodeId inode);
   // Returns false if `handle` has already got the error of `inode`.
   bool notify_handle(KernelInodeId inode, uint32_t handle);
-  Result<> check_publication(KernelInodeId inode);
-  Result<> check_rename(NameView source);
 
   InodeTable& table_;
   std::map<KernelInodeId, Loss> losses_;
-  std::set<KernelInodeId> inodes_with_lost_stores_;  // A subset of the keys of `losses_`.
+  std::set<KernelInodeId> inodes_with_lost_stores_;      // A subset of the keys of `losses_`.
+  std::set<KernelInodeId> signaled_inodes_;              // The same.
+  std::map<InodeId, UnreportedLoss> unreported_losses_;  // At most one for each inode number.
   LostStoreSignaler signaler_;
 };
 

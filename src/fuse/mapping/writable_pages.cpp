@@ -80,6 +80,9 @@ WritablePages::FileReference WritablePages::open_file(KernelInodeId inode) {
   if (is_new) {
     file.inode = inode;
     ++services_.table.get_inode(inode).lookup_count;
+    if (periodic_flush_.get_task_count() == 0) {
+      periodic_flush_.spawn(flush_shared_memory_periodically());
+    }
   }
   ++file.reference_count;
   return {&file, {this}};
@@ -148,6 +151,9 @@ void WritablePages::receive_write_back(const Request& request) {
   uint64_t end = 0;
   if (state == PageState::kWritable) {
     end = file->data_end;
+    if (is_shared_memory(*file)) {
+      start_flush(*file);  // Collects the other dirty pages for the same commit.
+    }
   } else if (state == PageState::kInherited) {
     end = FileRange::kEndOfFile;
   } else {

@@ -32,8 +32,9 @@ class WritablePages {
     PageWriter& writer;
     InheritedTwins& twins;
     StoreErrors& errors;
-    WriteBackBarrier* barrier;                        // Null if the kernel needs none.
-    std::function<void(KernelInodeId)> forget_inode;  // Lowers a lookup count by one.
+    WriteBackBarrier* barrier;                          // Null if the kernel needs none.
+    std::function<void(KernelInodeId)> forget_inode;    // Lowers a lookup count by one.
+    std::function<bool(KernelInodeId)> has_lock_owner;  // See FileLockHandler.
   };
 
   // Keeps a file in `files_`.
@@ -127,6 +128,8 @@ class WritablePages {
   void receive_write_back(const Request& request);
   // Starts a flush, once the threads that faulted have had time to use their pages.
   void recall_file(KernelInodeId inode);
+  // Returns when the earlier stores to `inode` are durable or lost. Never fails.
+  Task<Result<>> flush_file(KernelInodeId inode);
   // Flushes each file once, and waits for its ReplyPins.
   Task<> flush_all();
 
@@ -139,7 +142,9 @@ class WritablePages {
   [[nodiscard]] bool may_have_unread_write_backs() const {
     return services_.barrier != nullptr && size_ > 0;
   }
-  // Returns the file `number` if it has had writable pages and may still be mapped, or else 0.
+  // True if the file has had writable pages and may still be mapped.
+  [[nodiscard]] bool may_be_mapped(KernelInodeId inode) const { return files_.contains(inode); }
+  // Returns the file `number` if may_be_mapped() holds for it, or else 0.
   [[nodiscard]] KernelInodeId find_inode(RecordNumber number) const;
   // True if a flush could wait for `request`.
   [[nodiscard]] bool is_needed_for_flush(const Request& request) const;
@@ -194,8 +199,14 @@ class WritablePages {
   Task<> evict_old_pages();
   Task<> evict_ranges(FileReference file, uint64_t end_position);
 
+  // store_ordering.cpp
+  [[nodiscard]] bool is_shared_memory(const File& file) const;
+  [[nodiscard]] bool must_follow_stores(const Request& request) const;
+  Task<Result<>> commit_earlier_stores(const Request& request);
+  Task<Result<>> check_renamed_file(NameView name);
+  Task<> flush_shared_memory_periodically();
+
   void start_flush(File& file);
-  Task<Result<>> flush_file(KernelInodeId inode);
   Task<Result<>> flush_and_unpin_file(KernelInodeId inode);
   Task<> run_flush(FileReference file);
   Task<> run_recall(FileReference file);
@@ -214,6 +225,7 @@ class WritablePages {
   bool is_destroyed_ = false;
   Mutex eviction_mutex_;
   TaskScope tasks_;
+  TaskScope periodic_flush_{services_.loop};
 };
 
 }  // namespace rollfs

@@ -49,6 +49,7 @@ struct Submission {
   bool is_exact = true;
   bool is_being_submitted = true;
   bool is_only_request = false;
+  bool is_i386 = false;
 };
 
 // The start of the kernel's `struct io_rings`.
@@ -70,11 +71,21 @@ std::vector<T> read_array(pid_t thread_id, uint64_t address, size_t count) {
   return elements;
 }
 
+// Reads pointers and sizes.
+std::vector<uint64_t> read_words(pid_t thread_id, uint64_t address, size_t count, bool is_i386) {
+  if (!is_i386) {
+    return read_array<uint64_t>(thread_id, address, count);
+  }
+  const std::vector<uint32_t> words = read_array<uint32_t>(thread_id, address, count);
+  return {words.begin(), words.end()};
+}
+
 std::vector<Submission> list_aio_submissions(pid_t thread_id, const BlockedSystemCall& call,
                                              const Opcodes& opcodes) {
   std::vector<Submission> submissions;
-  for (const uint64_t address : read_array<uint64_t>(thread_id, call.arguments[2],
-                                                     std::min(call.arguments[1], kMaxBatchSize))) {
+  for (const uint64_t address :
+       read_words(thread_id, call.arguments[2], std::min(call.arguments[1], kMaxBatchSize),
+                  call.is_i386)) {
     for (const iocb& block : read_array<iocb>(thread_id, address, 1)) {
       const bool is_vector = block.aio_lio_opcode == opcodes.aio_vector;
       if (is_vector || block.aio_lio_opcode == opcodes.aio) {
@@ -157,15 +168,17 @@ std::vector<Submission> list_ring_submissions(pid_t thread_id, const Path& direc
 }
 
 std::vector<iovec> list_buffers(pid_t thread_id, const Submission& submission) {
-  std::vector<iovec> buffers =
+  const std::vector<uint64_t> words =
       submission.is_vector
-          ? read_array<iovec>(thread_id, submission.address,
-                              std::min<uint64_t>(submission.count, IOV_MAX))
-          // NOLINTNEXTLINE(performance-no-int-to-ptr): an address in another process.
-          : std::vector{iovec{reinterpret_cast<void*>(submission.address), submission.count}};
-  // The process can change the sizes after the kernel has checked them. No call transfers more.
-  for (iovec& buffer : buffers) {
-    buffer.iov_len = std::min<size_t>(buffer.iov_len, INT_MAX);
+          ? read_words(thread_id, submission.address,
+                       2 * std::min<uint64_t>(submission.count, IOV_MAX), submission.is_i386)
+          : std::vector{submission.address, submission.count};
+  std::vector<iovec> buffers;
+  for (size_t index = 0; index < words.size(); index += 2) {
+    // The process can change the sizes after the kernel has checked them. No call transfers more.
+    const size_t size = std::min<size_t>(words[index + 1], INT_MAX);
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): an address in another process.
+    buffers.push_back({reinterpret_cast<void*>(words[index]), size});
   }
   return buffers;
 }
@@ -202,13 +215,13 @@ std::vector<FileTransfer> resolve_submissions(const BlockedTransfer& request, co
   return transfers;
 }
 
+}  // namespace
+
 bool uses_kernel_buffers(const BlockedSystemCall& call) {
   constexpr std::array<int64_t, 5> kNumbers{SYS_sendfile, SYS_splice, SYS_copy_file_range,
                                             SYS_execve, SYS_execveat};
   return std::ranges::count(kNumbers, call.number) > 0;
 }
-
-}  // namespace
 
 uint64_t FileTransfer::get_size() const {
   uint64_t size = 0;
@@ -227,15 +240,17 @@ std::vector<FileTransfer> list_file_transfers(const BlockedTransfer& request,
   const pid_t thread_id = request.thread_id;
   const Opcodes& opcodes = direction == TransferDirection::kRead ? kReadOpcodes : kWriteOpcodes;
   const Path directory = Path("/proc") / std::to_string(thread_id);
-  const std::string status = read_thread_status(thread_id);
-  if (status.empty()) {
+  if (read_thread_status(thread_id).empty()) {
     return {};
   }
   // A thread of io_uring shows the system call of the thread that has created it.
   if (const std::optional<BlockedSystemCall> call =
-          status.starts_with("Name:\tiou-") ? std::nullopt : read_blocked_system_call(thread_id)) {
-    std::vector<FileTransfer> transfers =
-        resolve_submissions(request, directory, list_call_submissions(thread_id, *call, opcodes));
+          is_io_uring_worker(thread_id) ? std::nullopt : read_blocked_system_call(thread_id)) {
+    std::vector<Submission> submissions = list_call_submissions(thread_id, *call, opcodes);
+    for (Submission& submission : submissions) {
+      submission.is_i386 = call->is_i386;
+    }
+    std::vector<FileTransfer> transfers = resolve_submissions(request, directory, submissions);
     if (!transfers.empty() || uses_kernel_buffers(*call)) {
       return transfers;
     }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "format/file_types.h"
+#include "fuse/process/thread_status.h"
 
 namespace rollfs {
 
@@ -34,6 +35,9 @@ struct FileTransfer {
   bool is_being_submitted = true;  // If false, it may have finished long ago.
   bool is_only_request = false;    // The newest entry of a ring that has one request in flight.
 };
+
+// True if the call reads files into the memory of the kernel.
+bool uses_kernel_buffers(const BlockedSystemCall& call);
 
 // Returns the transfers of the file of `request` that its thread may be executing. There can be
 // several: a batch of io_submit(), or the submission queues of the process, which keep finished

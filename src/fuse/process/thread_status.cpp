@@ -11,17 +11,20 @@
 #include <sstream>
 #include <thread>
 
+#include "fuse/process/i386_calls.h"
+
 namespace rollfs {
 namespace {
 
 constexpr uint64_t kMemoryReclaimFlag = 0x800;  // PF_MEMALLOC
+constexpr uint64_t kIoWorkerFlag = 0x10;        // PF_IO_WORKER
 // Proves over 10 ms on a CPU despite rounding. Processing a reply takes microseconds.
 constexpr Duration kSufficientCpuTime = 30ms;
 constexpr Duration kBlockingPollInterval = 50us;
 // Only the thread of a request that has been answered meanwhile does not block.
 constexpr Duration kBlockingTimeout = 10s;
 
-std::optional<BlockedSystemCall> parse_system_call(const std::string& line) {
+std::optional<BlockedSystemCall> parse_system_call(uint32_t thread_id, const std::string& line) {
   std::istringstream fields(line);
   BlockedSystemCall call;
   fields >> call.number >> std::hex;
@@ -30,7 +33,7 @@ std::optional<BlockedSystemCall> parse_system_call(const std::string& line) {
   }
   uint64_t stack_pointer = 0;
   fields >> stack_pointer >> call.program_counter;
-  return fields ? std::optional(call) : std::nullopt;
+  return fields ? std::optional(translate_i386_call(thread_id, call)) : std::nullopt;
 }
 
 }  // namespace
@@ -64,6 +67,10 @@ bool ProgressDetector::add_sample(const ThreadActivity& activity) {
   first_cpu_time_ = first_cpu_time;
   return activity.has_exited || !activity.is_runnable ||
          activity.cpu_time - first_cpu_time >= kSufficientCpuTime;
+}
+
+bool is_io_uring_worker(uint32_t thread_id) {
+  return read_thread_activity(thread_id).value_or(ThreadActivity()).is_io_uring_worker;
 }
 
 bool may_wait_for_page_lock(uint32_t thread_id) {
@@ -120,6 +127,7 @@ std::optional<ThreadActivity> read_thread_activity(uint32_t thread_id) {
   return ThreadActivity{
       .is_runnable = state == 'R',
       .is_reclaiming_memory = (flags & kMemoryReclaimFlag) != 0,
+      .is_io_uring_worker = (flags & kIoWorkerFlag) != 0,
       .cpu_time = Duration(1s) / ::sysconf(_SC_CLK_TCK) * (user_ticks + system_ticks)};
 }
 
@@ -145,11 +153,11 @@ std::optional<BlockedSystemCall> read_blocked_system_call(uint32_t thread_id) {
     std::this_thread::sleep_for(kBlockingPollInterval);
     line = read_thread_file(thread_id, "syscall");
   }
-  return parse_system_call(line);
+  return parse_system_call(thread_id, line);
 }
 
 std::optional<BlockedSystemCall> try_read_blocked_system_call(uint32_t thread_id) {
-  return parse_system_call(read_thread_file(thread_id, "syscall"));
+  return parse_system_call(thread_id, read_thread_file(thread_id, "syscall"));
 }
 
 CallPhase read_call_phase(uint32_t thread_id) {

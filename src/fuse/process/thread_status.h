@@ -15,6 +15,7 @@ struct ThreadActivity {
   bool has_exited = false;
   bool is_runnable = true;
   bool is_reclaiming_memory = false;
+  bool is_io_uring_worker = false;
   Duration cpu_time{0};  // Rounded down to 20 ms at worst.
 };
 
@@ -38,6 +39,7 @@ struct BlockedSystemCall {
   int64_t number = 0;
   std::array<uint64_t, 6> arguments{};
   uint64_t program_counter = 0;
+  bool is_i386 = false;  // The number is translated, but pointers and sizes in memory have 32 bits.
 };
 
 // Requests name threads in the PID namespace of the daemon, which need not be that of /proc.
@@ -54,6 +56,8 @@ std::string read_thread_status(uint32_t thread_id);
 std::istringstream find_status_field(std::string_view status, std::string_view key);
 
 bool has_thread_exited(uint32_t thread_id);
+// Waits like read_thread_activity().
+bool is_io_uring_worker(uint32_t thread_id);
 // False if the thread runs, or sleeps elsewhere. True for any sleep on a kernel without symbols.
 bool may_wait_for_page_lock(uint32_t thread_id);
 

@@ -1,7 +1,6 @@
 #include "fuse/protocol/request_queue.h"
 
 #include "fs/filesystem.h"
-#include "fuse/protocol/request_reader.h"
 
 namespace rollfs {
 namespace {
@@ -10,6 +9,15 @@ namespace {
 constexpr size_t kBufferSize = Filesystem::kMaxTransferSize + (4 * kKiB);
 constexpr size_t kMaxSpareBufferCount = 8;
 constexpr size_t kMaxSpareRequestCount = 64;
+
+// Returns a buffer in which the data of a WRITE starts at a page, so that direct I/O needs no copy.
+Buffer allocate_request_buffer() {
+  constexpr size_t kAlignment = 4 * kKiB;
+  const Buffer buffer = Buffer::allocate(kBufferSize + kAlignment);
+  const auto address = reinterpret_cast<uintptr_t>(buffer.get_span().data()) +
+                       sizeof(fuse_in_header) + sizeof(fuse_write_in);
+  return buffer.slice(round_up(address, kAlignment) - address, kBufferSize);
+}
 
 size_t get_read_size(const Request& request) {
   switch (request.header.opcode) {
@@ -25,11 +33,11 @@ size_t get_read_size(const Request& request) {
 
 }  // namespace
 
-Result<RequestQueue::Iterator> RequestQueue::read_request(RequestReader& reader) {
+Result<RequestQueue::Iterator> RequestQueue::read_request(FuseChannel channel) {
   if (spare_buffers_.empty()) {
-    spare_buffers_.push_back(allocate_request_buffer(kBufferSize));
+    spare_buffers_.push_back(allocate_request_buffer());
   }
-  const size_t size = TRY(reader.read_request(spare_buffers_.back()));
+  const size_t size = TRY(channel.read_request(spare_buffers_.back().get_mutable_span()));
   if (size == 0) {
     return end();
   }

@@ -11,8 +11,6 @@
 
 namespace rollfs {
 
-class RequestReader;
-
 struct PendingRequest : Request, ScheduledRequest {
   bool is_interrupted = false;             // Its thread has received a signal.
   bool has_refreshed_permissions = false;  // See PermissionRefresher.
@@ -32,7 +30,7 @@ class RequestQueue {
   using Iterator = std::list<PendingRequest>::iterator;
 
   // Appends the next request of the kernel. Returns end() if there is none.
-  Result<Iterator> read_request(RequestReader& reader);
+  Result<Iterator> read_request(FuseChannel channel);
   void erase(Iterator request);
 
   [[nodiscard]] size_t get_memory_size() const { return memory_size_; }

@@ -53,6 +53,8 @@ enum class EntryKind : uint32_t {
   kLostChange,      // 0, and the error code above the 32 bits of the handle limit.
   kLostStores,      // 0.
   kNotifiedHandle,  // The serial number of the handle.
+  kUnreportedLoss,  // The inode number, and the generation above the 32 bits of the error. The
+                    // inode is 0.
   kFailedAppend,    // That number above the 32 bits of the thread, and the lock owner.
 };
 

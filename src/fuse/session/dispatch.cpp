@@ -13,16 +13,16 @@ constexpr Duration kTimeSlice = 200us;
 Task<Result<>> KernelSession::receive_requests() {
   std::optional<TimePoint> slice_end;
   while (true) {
-    if (memory_limiter_.check_full() && reader_.try_stop_threads()) {
+    if (memory_limiter_.check_full()) {
       co_await memory_limiter_.wait_for_memory();
     }
     if (mode_ == Mode::kSuspended) {
       co_await wait_until_resumed();
     }
-    const RequestIterator request = CO_TRY(requests_.read_request(reader_));
+    const RequestIterator request = CO_TRY(requests_.read_request(channel_));
     if (request == requests_.end()) {
       slice_end.reset();
-      co_await reader_.wait_for_request();
+      co_await channel_watch_->readable.wait();
       continue;
     }
     const TimePoint now = loop_.get_time();

@@ -1,4 +1,6 @@
 // Executes a request and sends its reply. A request that need not wait takes no coroutine here.
+#include <fcntl.h>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "fuse/open_files/program_pages.h"
@@ -21,6 +23,11 @@ Task<> KernelSession::run_request(PendingRequest& request) {
 }
 
 Task<Result<>> KernelSession::admit_request(PendingRequest& request) {
+  // Root can remount a snapshot read-write, and write-backs bypass the change policy.
+  if (request.header.opcode == FUSE_OPEN && scheduler_.get_change_policy() == ChangePolicy::kFail &&
+      (request.get_argument<fuse_open_in>().flags & O_ACCMODE) != O_RDONLY) {
+    return make_error(EROFS);
+  }
   return and_then(lost_locks_.is_active() ? lost_locks_.check_request(request) : Result<>(),
                   [this, &request]() -> Task<Result<>> {
                     if (!open_files_.needs_preparation(request)) {
@@ -160,7 +167,11 @@ Task<> KernelSession::repeat_execution(PendingRequest& request, WritablePages::A
 
 void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, bool is_current) {
   metadata_cache_.invalidate_changed_attributes(request);
-  if (result && (request.header.opcode == FUSE_FSYNC || request.header.opcode == FUSE_FSYNCDIR)) {
+  if (result && request.is_truncation() && request.get_argument<fuse_setattr_in>().size == 0) {
+    store_errors_.clear_lost_data(request.header.nodeid);
+  }
+  if ((result || result.error().code == EIO) &&
+      (request.header.opcode == FUSE_FSYNC || request.header.opcode == FUSE_FSYNCDIR)) {
     const uint64_t file_handle = request.get_argument<fuse_fsync_in>().fh;
     if (const Result<> stores = store_errors_.take_error(request.header.nodeid, file_handle);
         !stores) {
@@ -198,14 +209,10 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
     enable_page_cache(*result);
   }
   pages_.end_request(request);
-  const bool is_sent =
-      !mapped_reads_.may_lose_data(request) && read_replies_.try_send_reply(request, *result);
   mapped_reads_.record_reply(request);
   recorder_.record_reply(request, entry_inode);
-  if (!is_sent) {
-    metadata_cache_.send_reply(request, *result, inode,
-                               is_current ? backend_->get_lease_expiry() : TimePoint());
-  }
+  metadata_cache_.send_reply(request, *result, inode,
+                             is_current ? backend_->get_lease_expiry() : TimePoint());
   open_files_.record_reply(request, &*result, inode);
   if (entry_inode != 0) {
     shared_state_.inodes_with_pages.extend(entry_inode);

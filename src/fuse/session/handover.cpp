@@ -33,10 +33,7 @@ Task<Result<>> KernelSession::suspend() {
     scheduler_.set_paused(true);
   }
   while (mode_ == Mode::kDraining &&
-         (scheduler_.has_running_requests() || !writable_pages_.is_idle() ||
-          !reader_.try_stop_threads() || !read_replies_.is_idle())) {
-    co_await reader_.stop_threads();
-    co_await read_replies_.wait_until_idle();
+         (scheduler_.has_running_requests() || !writable_pages_.is_idle())) {
     co_await scheduler_.join();
     co_await writable_pages_.flush_all();
   }

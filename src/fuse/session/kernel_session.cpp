@@ -10,13 +10,15 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
       channel_(channel),
       shared_state_(shared_state),
       options_(std::move(options)),
-      reader_(reactor, channel, std::move(watch)),
-      read_replies_(reactor, channel),
+      channel_watch_(std::move(watch)),
       init_responder_(channel),
       workers_(reactor),
       pages_(
           loop_, channel, workers_, shared_state.inodes_with_pages,
-          [this](KernelInodeId inode) { page_writer_.send_early_replies(inode); },
+          [this](KernelInodeId inode) {
+            page_writer_.send_early_replies(inode);
+            dropped_pages_.record_invalidation(inode);
+          },
           [this](KernelInodeId inode) { return writable_pages_.may_have_stores(inode); }),
       store_errors_(loop_, workers_, table_, options_.device_number),
       page_writer_(loop_, channel, table_, pages_, twins_, store_errors_,
@@ -26,9 +28,12 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
           {loop_, workers_, table_, pages_, sizes_, page_writer_, twins_, store_errors_,
            options_.forces_write_back_barrier || has_copied_write_backs() ? &write_back_barrier_
                                                                           : nullptr,
-           [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }},
+           [this](KernelInodeId inode) { references_.forget_inode(inode, 1); },
+           [this](KernelInodeId inode) { return file_locks_.has_lock_owner(inode); }},
           options_.max_writable_page_size),
+      dropped_pages_(loop_, options_.device_number, workers_, table_, pages_, store_errors_),
       mapped_reads_(options_.device_number, workers_, table_, pages_, writable_pages_,
+                    dropped_pages_, requests_,
                     [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
       names_(loop_, channel, workers_, table_, options_.max_inode_count, options_.device_number),
       sizes_(loop_, channel, workers_, pages_),
@@ -42,7 +47,9 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
       references_(loop_, table_, names_, [this](KernelInodeId inode) { erase_inode_state(inode); }),
       lost_locks_(options_.device_number, table_, workers_, std::move(lost_lock_holders)),
       file_locks_(loop_, channel, table_, lost_locks_, close_barrier_, std::move(lock_owners),
-                  scheduler_),
+                  scheduler_,
+                  {std::bind_front(&WritablePages::flush_file, &writable_pages_),
+                   std::bind_front(&WritablePages::may_be_mapped, &writable_pages_)}),
       scheduler_(loop_, *this, {.timeout = options_.request_timeout}),
       memory_limiter_({.loop = loop_,
                        .channel = channel,

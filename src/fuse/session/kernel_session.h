@@ -12,9 +12,7 @@
 #include "fuse/open_files/open_file_tracker.h"
 #include "fuse/operations/operations.h"
 #include "fuse/protocol/init_responder.h"
-#include "fuse/protocol/read_reply_sender.h"
 #include "fuse/protocol/request_queue.h"
-#include "fuse/protocol/request_reader.h"
 #include "fuse/recovery/count_reconciler.h"
 #include "fuse/recovery/failed_appends.h"
 #include "fuse/recovery/request_recorder.h"
@@ -142,6 +140,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   Task<> wait_for_lease() { return scheduler_.wait_for_lease(); }
 
   // lifecycle.cpp
+  Task<> wait_for_running_changes();
   void set_filesystem(Filesystem& filesystem);
   void create_operations();
 
@@ -162,8 +161,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   FuseChannel channel_;
   SharedState& shared_state_;
   SessionOptions options_;
-  RequestReader reader_;
-  ReadReplySender read_replies_;
+  std::unique_ptr<DescriptorWatch> channel_watch_;
   MountBackend* backend_ = nullptr;
 
   InitResponder init_responder_;
@@ -172,6 +170,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   std::array<uint64_t, FUSE_TMPFILE + 1> request_counts_{};
   RequestStatistics statistics_;
   Mode mode_ = Mode::kServing;
+  size_t change_drain_count_ = 0;  // The calls of drain_changes() that have yet to flush.
   WaitQueue resumed_;
 
   WorkerThreads workers_;
@@ -181,6 +180,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   PageWriter page_writer_;
   WriteBackBarrier write_back_barrier_;
   WritablePages writable_pages_;
+  DroppedPageMonitor dropped_pages_;
   MappedReadWriter mapped_reads_;
   NameInvalidator names_;
   SizeUpdater sizes_;

@@ -9,6 +9,7 @@ Task<> KernelSession::attach_filesystem(Filesystem& filesystem) {
   init_responder_.send_reply(filesystem.has_acls());
   co_await references_.restore_references();
   if (filesystem_ != nullptr) {  // Else the session has stopped meanwhile.
+    store_errors_.clear_losses_of_freed_files();
     directory_mover_.watch_all_directories();
     create_operations();
   }
@@ -40,6 +41,9 @@ void KernelSession::detach_filesystem(const std::vector<InodeId>& lost_files) {
   open_files_.set_filesystem(nullptr);
   recorder_.set_filesystem(nullptr);
   references_.detach_filesystem(lost_files);
+  for (const InodeId id : lost_files) {
+    store_errors_.record_lost_writes(id);
+  }
   metadata_cache_.revoke_all();
   scheduler_.reset_requests();
   writable_pages_.detach_filesystem();
@@ -49,10 +53,8 @@ void KernelSession::detach_filesystem(const std::vector<InodeId>& lost_files) {
 
 void KernelSession::record_lost_changes(const std::vector<InodeId>& inodes) {
   for (const InodeId id : inodes) {
-    if (const KernelInodeId inode = table_.find_inode(id)) {
-      count_probe("fuse.metadata_change_lost");
-      store_errors_.record_lost_change(inode, EIO);
-    }
+    count_probe("fuse.metadata_change_lost");
+    store_errors_.record_lost_change(id);
   }
 }
 
@@ -62,11 +64,21 @@ bool KernelSession::can_enforce_acls() const {
 }
 
 Task<> KernelSession::drain_changes() {
+  {
+    ++change_drain_count_;
+    const ScopeExit finish_drain([this] { --change_drain_count_; });
+    scheduler_.set_change_policy(scheduler_.get_change_policy());  // Starts waiting truncations.
+    co_await wait_for_running_changes();
+    co_await writable_pages_.flush_all();
+  }
+  co_await wait_for_running_changes();
+}
+
+Task<> KernelSession::wait_for_running_changes() {
   constexpr Duration kPollInterval = 2ms;
   while (scheduler_.has_running_changes()) {
     co_await sleep_for(loop_, kPollInterval);
   }
-  co_await writable_pages_.flush_all();
 }
 
 Task<> KernelSession::stop() {

@@ -61,11 +61,12 @@ void KernelSession::recover_inode(KernelInodeId inode) {
   }
   if (recorded.has_unwritten_data) {
     table_.record_loss(inode);
+    store_errors_.record_lost_writes(recorded.id);
   }
   if (recorded.has_unwritten_stores) {
     store_errors_.record_lost_stores(inode, {EIO, "the daemon crashed"});
   } else if (recorded.has_uncommitted_changes) {
-    store_errors_.record_lost_change(inode, EIO);
+    store_errors_.record_lost_change(recorded.id);
   }
   order_stores();
   recorded.has_unwritten_data = recorded.has_unwritten_stores = false;

@@ -61,9 +61,12 @@ void KernelSession::discard_result(ScheduledRequest& request) {
 }
 
 bool KernelSession::must_start_during_pause(ScheduledRequest& request) {
+  // Once a freeze is in force, a truncation waits for the thaw, and with it a flush of its file.
+  const bool is_draining = mode_ == Mode::kDraining || change_drain_count_ > 0;
   // A running request can wait for a call that a worker makes through the mount.
-  return mode_ != Mode::kSuspended && (writable_pages_.is_needed_for_flush(to_pending(request)) ||
-                                       is_internal_caller(to_pending(request).header.pid));
+  return mode_ != Mode::kSuspended &&
+         ((is_draining && writable_pages_.is_needed_for_flush(to_pending(request))) ||
+          is_internal_caller(to_pending(request).header.pid));
 }
 
 void KernelSession::release_request(ScheduledRequest& request) {

@@ -1,4 +1,4 @@
-"""Shows that a file is truncated during a freeze if it has been mapped through an open descriptor.
+"""A truncation waits during a freeze, also if the file has been mapped.
 
 Node 0 loads one byte of a mapping, removes the mapping and keeps the descriptor. After `rollfs
 freeze`, another process opens the file with O_TRUNC to rewrite it. The truncation commits while the

@@ -1,4 +1,4 @@
-"""Shows that SQLite in WAL mode loses committed, fsynced transactions when one node dies.
+"""SQLite in WAL mode keeps its committed transactions when one node dies.
 
 Node 1 keeps a connection open. Node 0 commits rows with synchronous=FULL, stays idle for 2 s
 without a transaction, and is killed. Node 1 then commits one row and closes the database. A new

@@ -1,10 +1,8 @@
-"""A 32-bit program's read() into a shared mapping succeeds but loses its data, also after fsync().
+"""A 32-bit program's read() into a shared mapping keeps its data.
 
 The program reads 256 KiB from one file into a shared mapping of another file of the same mount,
 calls fsync(), and compares the target with the source. Another node polls the target with stat().
-The daemon decodes /proc/TID/syscall with the numbers of x86-64 only, so it does not find the
-buffer. --control builds the same source as a 64-bit program. PROGRAM_NAME sets the name of the
-executable.
+--control builds the same source as a 64-bit program. PROGRAM_NAME sets the name of the executable.
 """
 
 import multiprocessing

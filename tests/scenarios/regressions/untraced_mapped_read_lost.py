@@ -1,5 +1,5 @@
-"""If the daemon runs in its own PID namespace, a read into a shared mapping loses its data despite
-fsync.
+"""A read into a shared mapping by a caller outside the daemon's PID namespace keeps its data, or
+msync fails.
 
 Source and target are on one mount. Another node polls the target with stat. --control runs the
 daemon in the PID namespace of the reader.

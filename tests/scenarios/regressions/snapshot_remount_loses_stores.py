@@ -1,4 +1,4 @@
-"""A snapshot that is remounted read-write acknowledges msync and fsync of stores, and loses them.
+"""A snapshot that is remounted read-write accepts no store.
 --control omits the remount.
 """
 

@@ -1,4 +1,4 @@
-"""After a live upgrade, fsync succeeds for a create and a chmod that a fencing has undone.
+"""After a live upgrade, fsync fails for a create and a chmod that a fencing has undone.
 --control omits the upgrade.
 """
 

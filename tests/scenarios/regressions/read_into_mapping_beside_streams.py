@@ -1,5 +1,4 @@
-"""Shows that a plain pread into a shared mapping loses its data while other processes stream a
-file.
+"""A pread into a shared mapping keeps its data while other processes stream a file.
 
 A process of node 0 reads 512 KiB from one file into a shared mapping of another file on the same
 mount, and compares the mapping with the source. Node 1 calls stat on the mapped file meanwhile.

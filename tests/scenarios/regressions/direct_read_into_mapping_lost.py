@@ -1,4 +1,4 @@
-"""An O_DIRECT read from a local disk into a shared mapping loses its data despite msync and fsync.
+"""An O_DIRECT read from a local disk into a shared mapping keeps its data, or msync fails.
 
 Another node polls the target with stat. /var/tmp must be on a local disk.
 --control omits O_DIRECT.

@@ -1,4 +1,4 @@
-"""In a writeback directory, close and rename succeed after a fencing has lost the file's data.
+"""In a writeback directory, close or rename fails after a fencing has lost the file's data.
 
 Node 1 loses its disk path while a job writes a frame, is evicted, and rejoins. The job then closes
 the frame and publishes it by rename. Either one of its calls must fail, or the published frame must

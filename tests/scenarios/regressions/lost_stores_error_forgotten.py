@@ -1,4 +1,4 @@
-"""A tree walk erases the pending EIO of lost stores, so fsync and rename publish a frame of zeros.
+"""The pending EIO of lost stores survives a tree walk.
 
 A job stores to a mapping, the daemon crashes, and the job exits with status 0. The node then looks
 up other files. The next fsync or rename of the frame must fail (MAP-5). --control omits the

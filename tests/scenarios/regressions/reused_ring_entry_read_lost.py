@@ -1,5 +1,5 @@
-"""An io_uring read into a shared mapping loses its data despite fsync if its submission entry is
-reused.
+"""An io_uring read into a shared mapping whose submission entry is reused keeps its data, or a call
+fails.
 
 The ring has one entry, and a NOP follows each read. Another node polls the target with stat.
 --control uses a ring of 64 entries.

@@ -1,0 +1,65 @@
+// The part of FileData that writes the scattered dirty pages of a mapping in one transaction.
+#include "base/probe.h"
+#include "fs/inode/file_data.h"
+#include "fs/operations/xattr_operations.h"
+
+namespace rollfs {
+namespace {
+
+// The extent nodes that one run can make dirty or add.
+constexpr uint64_t kNodeCountPerRun = 8;
+
+}  // namespace
+
+Task<Result<bool>> FileData::try_write_stores(InodeId id, std::span<const PageRun> runs) {
+  LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  if (is_private(*inode) || space_.is_probably_full()) {
+    co_return false;
+  }
+  CO_TRY(co_await finish_truncation(*inode));
+  CO_TRY(co_await write_back(*inode));
+  std::map<uint64_t, Buffer> pages;  // In whole blocks, by their first block.
+  uint64_t block_count = runs.size() * kNodeCountPerRun;
+  const uint64_t file_size = inode->get_fields().size;
+  for (const PageRun& run : runs) {
+    uint64_t offset = run.offset;
+    for (auto page = run.pages.begin(); page != run.pages.end() && offset < file_size; ++page) {
+      const ByteSpan data = page->get_span().first(std::min(page->size(), file_size - offset));
+      const uint64_t begin = offset / kBlockSize;
+      const uint64_t end = divide_rounding_up(offset + data.size(), kBlockSize);
+      Buffer blocks = CO_TRY(co_await extend_to_blocks(*inode, offset, data));
+      pages.emplace(begin, std::move(blocks));
+      CO_TRY(co_await inode->extents.load(begin - std::min<uint64_t>(begin, 1), end));
+      block_count += end - begin;
+      offset += data.size();
+    }
+  }
+  if (pages.empty()) {
+    co_return true;
+  }
+  if (!inode->xattrs.is_empty()) {
+    CO_TRY(co_await remove_capabilities(*inode, space_));
+  }
+  if (inode->zeroing_sequence > volume_.log.get_settled_sequence()) {
+    CO_TRY(co_await volume_.log.checkpoint());  // Unwritten blocks are written in place.
+  }
+  {
+    Result<Reservation> reservation = co_await space_.reserve(block_count, SpacePriority::kGrowth);
+    if (!reservation) {
+      co_return reservation.error().code == ENOSPC ? Result<bool>(false)
+                                                   : Failure(reservation.error());
+    }
+    count_probe("fs.scattered_stores_written");
+    for (auto& [begin, blocks] : pages) {
+      release_blocks(*inode, begin, begin + (blocks.size() / kBlockSize));
+      stage_blocks(*inode, begin, std::move(blocks), *reservation);
+    }
+    record_write(*inode, file_size, {});
+  }
+  inode->record_pending_commit();
+  inode.guard = {};
+  CO_TRY(co_await commit_write(*inode));
+  co_return true;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,68 @@
+// Reports a possible loss if a read whose buffer is unknown may have filled dropped pages.
+#pragma once
+
+#include "fuse/cache/page_invalidator.h"
+#include "fuse/mapping/store_errors.h"
+
+namespace rollfs {
+
+// MappedReadWriter cannot save the data of a caller that the daemon may not trace, nor that of a
+// direct read from another filesystem, which sends no request. Such a read can lose data only if a
+// page that it has dirtied by pinning it is dropped. The report also hits reads into other memory,
+// so it fails only the next FSYNC of the mapped file, and until then its RENAME and LINK.
+class DroppedPageMonitor {
+ public:
+  DroppedPageMonitor(EventLoop& loop, dev_t device_number, WorkerThreads& workers,
+                     InodeTable& table, PageInvalidator& pages, StoreErrors& errors)
+      : device_number_(device_number),
+        workers_(workers),
+        table_(table),
+        pages_(pages),
+        errors_(errors),
+        tasks_(loop) {}
+
+  void record_page_read(KernelInodeId inode, uint32_t thread_id);
+  void record_write_back(KernelInodeId inode);
+  void record_invalidation(KernelInodeId inode);
+  // Call it if no read can have pinned a page of `inode` that has been written back.
+  void reset_file(KernelInodeId inode);
+  // Call it when `inode` has no writable mapping left.
+  void erase_file(KernelInodeId inode) { files_.erase(inode); }
+
+  // A READ is being answered whose buffer may be in a mapping of `inode`.
+  void record_unlocated_read(KernelInodeId inode);
+
+  // True while the processes that map `inode` are searched for direct reads.
+  [[nodiscard]] bool is_scanning(KernelInodeId inode) const { return scans_.contains(inode); }
+  // Returns when the scans for the pages that were dropped so far have ended.
+  Task<> wait_for_scans(KernelInodeId inode);
+
+ private:
+  struct File {
+    std::set<pid_t> process_ids;  // Those that have read a page.
+    uint32_t last_thread_id = 0;
+    bool has_write_back = false;
+    bool has_dropped_page = false;  // Of those that were written back.
+  };
+
+  struct Scans {
+    uint64_t last_drop_number = 0;
+    uint64_t scanned_drop_number = 0;
+  };
+
+  void report_possible_loss(InodeId id, std::string_view reason);
+  Task<> scan_processes(KernelInodeId inode, InodeId id, std::set<pid_t> process_ids);
+
+  dev_t device_number_;
+  WorkerThreads& workers_;
+  InodeTable& table_;
+  PageInvalidator& pages_;
+  StoreErrors& errors_;
+  std::map<KernelInodeId, File> files_;
+  std::map<KernelInodeId, Scans> scans_;
+  uint64_t last_drop_number_ = 0;
+  WaitQueue scan_finished_;
+  TaskScope tasks_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,107 @@
+// The part of WritablePages that makes stores durable before the calls that publish them.
+#include <fcntl.h>
+
+#include <cstdio>
+
+#include "fuse/mapping/writable_pages.h"
+
+namespace rollfs {
+namespace {
+
+constexpr uint64_t kMaxSharedMemorySize = 4 * kMiB;
+constexpr Duration kSharedMemoryFlushInterval = 100ms;
+
+bool is_synchronization(const Request& request) {
+  return request.header.opcode == FUSE_FSYNC ||
+         (request.header.opcode == FUSE_WRITE &&
+          (request.get_argument<fuse_write_in>().flags & O_DSYNC) != 0);
+}
+
+// Returns the present names of the files to which `request` gives a new one.
+std::vector<NameView> list_renamed_names(const Request& request) {
+  if (request.header.opcode != FUSE_RENAME && request.header.opcode != FUSE_RENAME2) {
+    return {};
+  }
+  ArgumentReader arguments(request.arguments);
+  const fuse_rename2_in input =
+      request.header.opcode == FUSE_RENAME2
+          ? arguments.read<fuse_rename2_in>()
+          : fuse_rename2_in{.newdir = arguments.read<fuse_rename_in>().newdir};
+  std::vector<NameView> names{{request.header.nodeid, arguments.read_string()}};
+  if ((input.flags & RENAME_EXCHANGE) != 0) {
+    names.push_back({input.newdir, arguments.read_string()});
+  }
+  return names;
+}
+
+}  // namespace
+
+// Processes coordinate through a small file that they map and lock, such as the WAL index of SQLite
+// or the lock file of LMDB. They never synchronize it, because a local crash ends all of its users.
+// Here those on other nodes continue with its durable content, which must be recent and consistent.
+// A flush yields a consistent state, since a thread blocks at its first access to a dropped page.
+bool WritablePages::is_shared_memory(const File& file) const {
+  return file.state == PageState::kWritable && file.data_end <= kMaxSharedMemorySize &&
+         services_.has_lock_owner(file.inode);
+}
+
+// The last store of a transaction need not be followed by any system call.
+Task<> WritablePages::flush_shared_memory_periodically() {
+  while (!files_.empty()) {
+    co_await sleep_for(services_.loop, kSharedMemoryFlushInterval);
+    for (const auto& [inode, file] : files_) {
+      if (is_shared_memory(file)) {
+        recall_file(inode);
+      }
+    }
+  }
+}
+
+bool WritablePages::must_follow_stores(const Request& request) const {
+  return (!files_.empty() || services_.errors.has_unreported_loss()) &&
+         (is_synchronization(request) || request.header.opcode == FUSE_LINK ||
+          !list_renamed_names(request).empty());
+}
+
+Task<Result<>> WritablePages::commit_earlier_stores(const Request& request) {
+  if (is_synchronization(request)) {
+    // The other nodes must not find a durable transaction beside an unlocked mutex that predates
+    // it.
+    std::vector<KernelInodeId> inodes;
+    for (const auto& [inode, file] : files_) {
+      if (is_shared_memory(file)) {
+        inodes.push_back(inode);
+      }
+    }
+    for (const KernelInodeId inode : inodes) {
+      CO_TRY(co_await flush_file(inode));
+    }
+  } else if (request.header.opcode == FUSE_LINK) {
+    const KernelInodeId inode = request.get_argument<fuse_link_in>().oldnodeid;
+    CO_TRY(co_await flush_file(inode));
+    CO_TRY(services_.errors.check_publication(services_.table.get_inode(inode).id));
+  }
+  const std::vector<NameView> names = list_renamed_names(request);
+  for (const NameView name : names) {
+    CO_TRY(co_await flush_file(services_.table.find_name(name)));
+    CO_TRY(co_await check_renamed_file(name));
+  }
+  co_return {};
+}
+
+// The name in the table can be missing or outdated.
+Task<Result<>> WritablePages::check_renamed_file(NameView name) {
+  const KernelInode& parent = services_.table.get_inode(name.parent);
+  if (!services_.errors.has_unreported_loss() ||
+      (!parent.has_reference && name.parent != FUSE_ROOT_ID)) {
+    co_return {};
+  }
+  const Result<Entry> entry = co_await filesystem_->lookup(parent.id, name.text);
+  if (!entry) {
+    co_return entry.error().code == ENOENT ? Result<>() : Failure(entry.error());
+  }
+  filesystem_->drop_references(entry->attributes.id, 1);
+  co_return services_.errors.check_publication(entry->attributes.id);
+}
+
+}  // namespace rollfs
