@@ -43,6 +43,7 @@ class Incarnation {
   // Runs `task`, and cancels it with the cause if the incarnation is fenced, or its log or a
   // downconversion fails.
   Task<Result<>> run_until_failure(Task<Result<>> task);
+  void record_failure(const Error& cause);
 
   // See NodeHandover. resume_disk() also follows a failed or cancelled suspend().
   Task<Result<>> prepare_handover();
@@ -76,7 +77,6 @@ class Incarnation {
   void apply_view(const std::shared_ptr<const View>& view);
   Task<Result<>> recover_slot(SlotIndex slot);
   Task<Result<>> prepare_version_change(ProtocolVersion target);
-  void record_failure(const Error& cause);
 
   Dependencies dependencies_;
   SuspendableDevice disk_;

@@ -28,6 +28,7 @@ constexpr Duration kStableDuration = 60s;
 // Nodes that start at the same time can fence each other before one of them coordinates.
 constexpr int kMaxFencedStartCount = 5;
 constexpr Duration kSuperblockTimeout = 60s;
+constexpr Duration kAclPollInterval = 250ms;
 constexpr Duration kStopTimeout = 60s;
 constexpr Duration kVersionChangeWaitTimeout = 5s;
 constexpr Duration kVersionChangePollInterval = 20ms;
@@ -121,7 +122,7 @@ class RejoiningNode final : public Node {
 
   Task<Result<>> refresh_disk_features() override {
     CO_TRY(check_is_serving());
-    co_return co_await run_in_incarnation(incarnation_->get_disk_features().refresh_flags());
+    co_return co_await run_in_incarnation(refresh_and_check_flags());
   }
 
   Task<Result<>> flush_data() override {
@@ -283,6 +284,24 @@ class RejoiningNode final : public Node {
     return {};
   }
 
+  Task<Result<>> refresh_and_check_flags() {
+    CO_TRY(co_await incarnation_->get_disk_features().refresh_flags());
+    if (const Result<> result = check_acl_support(incarnation_->get_superblock()); !result) {
+      incarnation_->record_failure(result.error());
+    }
+    co_return {};
+  }
+
+  // `rollfs enable-acls` misses a node that joins between its check of the members and its write.
+  Task<> monitor_acl_support() {
+    while (!frontend_.can_enforce_acls()) {
+      co_await sleep_for(environment_.loop, kAclPollInterval);
+      if (incarnation_->get_superblock().may_have_acls()) {
+        std::ignore = co_await refresh_and_check_flags();
+      }
+    }
+  }
+
   Task<> run_incarnations() {
     if (options_.restart) {
       co_await sleep_until(options_.restart->join_time);
@@ -370,6 +389,7 @@ class RejoiningNode final : public Node {
       count_probe("node.handover_completed");
       frontend_.resume_filesystem(incarnation_->get_filesystem());
       start_serving();
+      scope.spawn_inline(monitor_acl_support());
     } else {
       CO_TRY(co_await incarnation_->join());
       CO_TRY(check_acl_support(incarnation_->get_superblock()));
@@ -390,6 +410,7 @@ class RejoiningNode final : public Node {
       ++rejoin_count_;
     }
     start_serving();
+    co_await monitor_acl_support();
   }
 
   void start_serving() {

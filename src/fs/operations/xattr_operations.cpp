@@ -41,7 +41,7 @@ Task<Result<Xattrs>> XattrOperations::read_xattrs(InodeId id) {
 Task<Result<AccessRules>> XattrOperations::read_access_rules(InodeId id) {
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
   AccessRules rules;
-  if (volume_.superblock.has_acls) {
+  if (volume_.superblock.may_have_acls()) {
     CO_TRY(co_await inode->xattrs.load());
     rules.acl = find_acl(*inode, kAccessAclXattr);
   }

@@ -22,7 +22,9 @@ bool is_touch(const fuse_setattr_in& input) {
 }  // namespace
 
 bool Operations::needs_permission_check(const Request& request) const {
-  const bool has_changed = !get_tracker(request.header.nodeid).has_original_permissions();
+  // The kernel ignores the ACLs of a volume that has got them since the mount.
+  const bool has_changed = !get_tracker(request.header.nodeid).has_original_permissions() ||
+                           (!has_acls_ && filesystem_.has_acls());
   if (request.header.opcode != FUSE_SETATTR) {
     return has_changed;
   }
