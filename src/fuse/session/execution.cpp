@@ -228,6 +228,9 @@ void KernelSession::send_error(const Request& request, int error_code) {
   const bool is_io_error = error_code == ENOSYS || error_code == kErrorCorrupt;
   const int reported_code = is_io_error ? EIO : error_code;
   statistics_.record_error(reported_code);
+  if (reported_code == EIO) {
+    failed_appends_.record_io_error(request);
+  }
   channel_.send_error(request.header.unique, reported_code);
 }
 
