@@ -250,6 +250,8 @@ class KernelCache {
   virtual Task<> update_size(InodeId /*id*/, uint64_t /*size*/, bool /*may_have_shrunk*/) {
     co_return;
   }
+  // The same for the owner and the group.
+  virtual Task<> update_ownership(InodeId /*id*/) { co_return; }
 };
 
 // Every InodeId argument is kRootInode or is referenced by the caller. A referenced inode stays

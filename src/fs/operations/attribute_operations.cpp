@@ -171,6 +171,8 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
     apply_mode_to_acl(inode);
     acl_reservation = {};
   }
+  const bool has_new_ownership = changes.user_id.value_or(fields.user_id) != fields.user_id ||
+                                 changes.group_id.value_or(fields.group_id) != fields.group_id;
   fields.user_id = changes.user_id.value_or(fields.user_id);
   fields.group_id = changes.group_id.value_or(fields.group_id);
   fields.access_time = resolve_time(changes.access_time.value_or(fields.access_time), now);
@@ -196,7 +198,10 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
     CO_TRY(co_await volume_.log.commit());
   }
   const Attributes attributes = report_attributes(file);
-  if (std::optional<SizeChange> change = files_.get_sizes().record_change(file.inode, old_size)) {
+  if (std::optional<SizeChange> change =
+          has_new_ownership && S_ISREG(attributes.mode)
+              ? files_.get_sizes().record_ownership_change(file.inode)
+              : files_.get_sizes().record_change(file.inode, old_size)) {
     change->is_awaited = !change->update.has_shrunk || !files_.is_pinned(id);
     CO_TRY(co_await files_.get_sizes().commit_change(std::move(file.inode), std::move(change)));
   }

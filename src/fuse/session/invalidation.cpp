@@ -1,4 +1,5 @@
 // Forwards the KernelCache calls of the filesystem.
+#include "fuse/cache/inode_paths.h"
 #include "fuse/session/kernel_session.h"
 
 namespace rollfs {
@@ -54,6 +55,26 @@ std::vector<InodeId> KernelSession::list_open_files() const {
 
 Task<> KernelSession::update_size(InodeId id, uint64_t size, bool may_have_shrunk) {
   return open_files_.update_size(id, size, may_have_shrunk);
+}
+
+// The sender holds its kernel's lock on the inode, for which a local truncation can be waiting, and
+// the kernel stores no attributes during that. So the wait has a timeout.
+Task<> KernelSession::update_ownership(InodeId id) {
+  constexpr Duration kTimeout = 1s;
+  constexpr Duration kRetryDelay = 1ms;
+  const TimePoint deadline = loop_.get_time() + kTimeout;
+  while (open_files_.get_open_counts(id).total > 0 && !scheduler_.is_stopped() &&
+         loop_.get_time() < deadline) {
+    const KernelInodeId inode = table_.find_inode(id);
+    const MountedFile file{options_.device_number, table_.get_node_id(inode), id,
+                           build_inode_path(table_, inode)};
+    const auto outcome = std::make_shared<RefetchOutcome>();
+    const auto job = workers_.start_job([file, outcome] { *outcome = refetch_permissions(file); });
+    if (!co_await job->wait_until(deadline) || *outcome != RefetchOutcome::kDiscarded) {
+      break;
+    }
+    co_await sleep_for(loop_, kRetryDelay);
+  }
 }
 
 void KernelSession::erase_inode_state(KernelInodeId inode) {

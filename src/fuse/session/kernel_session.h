@@ -87,6 +87,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   [[nodiscard]] OpenCounts get_open_counts(InodeId id) const override;
   [[nodiscard]] std::vector<InodeId> list_open_files() const override;
   Task<> update_size(InodeId id, uint64_t size, bool may_have_shrunk) override;
+  Task<> update_ownership(InodeId id) override;
 
  private:
   using RequestIterator = RequestQueue::Iterator;
