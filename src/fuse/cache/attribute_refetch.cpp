@@ -114,7 +114,8 @@ RefetchOutcome refetch_permissions(const MountedFile& file) {
                             [](const struct statx& fetched, const struct statx& cached) {
                               return cached.stx_mode == fetched.stx_mode &&
                                      cached.stx_uid == fetched.stx_uid &&
-                                     cached.stx_gid == fetched.stx_gid;
+                                     cached.stx_gid == fetched.stx_gid &&
+                                     (cached.stx_nlink > 0 || fetched.stx_nlink == 0);
                             });
 }
 

@@ -31,7 +31,7 @@ enum class RefetchOutcome : uint8_t {
 RefetchOutcome refetch_size(const MountedFile& file, FuseChannel channel);
 // Sends no request about the file itself. Returns nothing if this process cannot open it.
 std::optional<uint64_t> read_cached_size(const MountedFile& file, FuseChannel channel);
-// For the mode, the owner and the group.
+// For the mode, the owner and the group, and a link count above 0, without which link() fails.
 RefetchOutcome refetch_permissions(const MountedFile& file);
 // Makes the kernel store all attributes, through a SETATTR of the access time that the daemon does
 // not execute. Waits for the kernel's lock on the inode. Only the owner and root can reach a file

@@ -26,6 +26,9 @@ constexpr Duration kRetryTimeout = 60s;
 constexpr Duration kStalledCallTimeout = 25s;
 // Each further attempt follows a concurrent rename of an ancestor.
 constexpr int kMaxAttemptCount = 3;
+constexpr int kMaxFailedMoveCount = 8;
+// Moves whose paths cross can undo each other without end, so later lookups extend no deadline.
+constexpr int kMaxUntimedLookupCount = 16;
 
 // The mount can have left `original`, and a bind mount can show a subdirectory.
 std::string find_root_path(const std::string& original, dev_t device_number) {
@@ -147,7 +150,7 @@ Task<> DirectoryMover::run_move(Move move) {
         occupant == nullptr || occupant == &pin) {
       const bool is_moved = co_await move_dentry(move, target);
       if (pin.target == target) {
-        set_outdated_name(pin.directory, !is_moved);
+        finish_move(pin.directory, target, is_moved);
         pin.target.reset();
       }
     } else if (occupant->target && pins.find_pin(*occupant->target) == move.pin) {
@@ -160,6 +163,21 @@ Task<> DirectoryMover::run_move(Move move) {
     }
   }
   pin.move_finished.notify_all();
+}
+
+void DirectoryMover::finish_move(InodeId id, const Name& target, bool was_found) {
+  const Name* name = find_name(id);
+  const bool is_moved = was_found && name != nullptr && name->text == target.text &&
+                        (target.parent == 0 || name->parent == target.parent);
+  set_outdated_name(id, !is_moved);
+  // The reference proves that the filesystem of `locator_` still exists.
+  KernelInode& inode = dependencies_.table.get_inode(dependencies_.table.find_inode(id));
+  if (!is_moved && inode.has_reference &&
+      ++inode.metadata.failed_move_count < kMaxFailedMoveCount) {
+    watch_directory(id);
+  } else {
+    inode.metadata.failed_move_count = 0;
+  }
 }
 
 // A lookup of a pinned name moves the dentry back if it follows the move. Only the calls from
@@ -204,9 +222,13 @@ Task<int> DirectoryMover::run_lookup(Move& move, Name name) {
         progress->error_code = look_up_path(mountpoint, device_number, path);
         progress->thread_id = 0;
       });
+  const bool is_timed = ++move.lookup_count > kMaxUntimedLookupCount;
   while (!job->is_finished()) {
     const TimePoint start_time = dependencies_.loop.get_time();
     co_await wait_one_interval(move, job.get());
+    if (is_timed) {
+      continue;
+    }
     const uint32_t thread_id = progress->thread_id;
     if (thread_id == 0 || std::ranges::any_of(dependencies_.requests, [&](const Request& request) {
           return request.header.pid == thread_id;

@@ -47,6 +47,7 @@ class DirectoryMover {
     std::shared_ptr<NamePin> pin;
     TimePoint start_time;
     TimePoint deadline;  // The pin is lifted then.
+    int lookup_count = 0;
   };
 
   // Returns null if the kernel has no name for `id`.
@@ -56,6 +57,8 @@ class DirectoryMover {
   Task<Result<DirectoryLocation>> locate_directory(InodeId id);
   Task<Result<>> start_move(std::shared_ptr<NamePin> pin);
   Task<> run_move(Move move);
+  // A rename of an ancestor can make the lookup of `target` fail, or find another directory.
+  void finish_move(InodeId id, const Name& target, bool was_found);
   Task<bool> move_dentry(Move& move, Name name);
   Task<int> run_lookup(Move& move, Name name);
   Task<> wait_one_interval(Move& move, WorkerThreads::Job* job = nullptr) const;

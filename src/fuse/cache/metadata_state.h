@@ -34,6 +34,7 @@ struct MetadataState {
   uint32_t pending_timeout_count = 1;
   uint32_t invalidation_count = 0;
   LinkRemoval link_removal;
+  uint8_t failed_move_count = 0;   // Consecutive ones. See DirectoryMover.
   bool has_outdated_name = false;  // The dentry of this directory has not followed a rename.
   std::shared_ptr<DirectoryState> directory;  // See get_directory_state().
 };

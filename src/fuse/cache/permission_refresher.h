@@ -16,6 +16,9 @@ namespace rollfs {
 // So a GETATTR with new permissions waits while a worker repeats stat() through the mount until
 // the kernel has them. If those are discarded too, a second worker queues a SETATTR, which alone
 // would deadlock with a caller that holds the lock of the inode. See journal/permission-checks.md.
+//
+// link() also checks the cached link count, which the kernel decrements after an UNLINK. So a reply
+// with the new count waits until it has, and the next LOOKUP waits for a refresh.
 class PermissionRefresher {
  public:
   struct Dependencies {
@@ -44,8 +47,16 @@ class PermissionRefresher {
   };
 
   static RefetchOutcome repeat_refetch(const MountedFile& file, Refresh& refresh);
+  [[nodiscard]] bool has_new_permissions(const PendingRequest& request, const Reply& reply) const;
+  // Returns the inode of `reply` if its LinkRemoval delays that, else 0.
+  [[nodiscard]] KernelInodeId find_link_removal(const PendingRequest& request,
+                                                const Reply& reply) const;
+  Task<> wait_until_processed(LinkRemoval removal);
+  Task<> refresh_link_count(PendingRequest& request, KernelInodeId inode);
+  // Without `may_use_path`, only a daemon with CAP_DAC_READ_SEARCH reaches the inode.
+  void start_refresh(KernelInodeId inode, bool may_use_path);
   Task<> wait_for_refresh(KernelInodeId inode);
-  Task<> run_refresh(KernelInodeId inode, std::shared_ptr<Refresh> refresh);
+  Task<> run_refresh(KernelInodeId inode, bool may_use_path, std::shared_ptr<Refresh> refresh);
   [[nodiscard]] Task<bool> is_worker_blocked(const Refresh& refresh) const;
   [[nodiscard]] bool has_running_request(const Refresh& refresh) const;
 

@@ -58,10 +58,14 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
     resolved_names_.displace_name(name);
     co_return CO_TRY(add_substitute(request, file));
   }
-  resolved_names_.exclude_names(thread_id, file.id, other_names);
+  const bool is_second_conflict = !is_directory && retries_.is_retrying(thread_id, name);
+  // The names must stay if this may be a revalidation after all, which a substitute does not end.
+  if (!is_second_conflict || caller.is_revalidating) {
+    resolved_names_.exclude_names(thread_id, file.id, other_names);
+  }
   // The kernel retries only once. With a substitute or an absent target it sends the RENAME, which
   // uses the names.
-  if (!is_directory && retries_.is_retrying(thread_id, name)) {
+  if (is_second_conflict) {
     const bool needs_absent_target =
         caller.refuses_existing_target && retries_.is_retried_target(thread_id, name);
     retries_.end_retry(thread_id);

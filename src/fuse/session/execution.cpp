@@ -101,6 +101,7 @@ Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages:
   }
   if (reply && permissions_.needs_refresh(request, *reply)) {
     co_await permissions_.refresh_permissions(request, *reply);
+    undo_lookup(request);
     co_return false;
   }
   ReplySizeGuard& size_guard = open_files_.get_size_guard();

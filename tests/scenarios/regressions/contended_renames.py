@@ -2,7 +2,7 @@
 
 Two workers on each node move one file or directory back and forth, or exchange two. The successes
 must explain the final state, and no call may fail with ESTALE, except as in
-known_issues/directory_exchange_estale.py.
+known_issues/directory_exchange_estale.py. The daemons must be able to read /proc/PID/stack.
 """
 
 import ctypes

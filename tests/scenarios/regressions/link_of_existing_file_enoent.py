@@ -1,4 +1,4 @@
-"""Shows that link fails with ENOENT although its source exists throughout.
+"""link() succeeds while other calls remove other links of its source, and stat it.
 
 Jobs on two nodes each add a private hard link to one cached file and remove it again. One process
 of each node calls stat on the file, and a third node refreshes its modification time, as the

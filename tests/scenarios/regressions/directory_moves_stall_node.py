@@ -1,4 +1,4 @@
-"""Shows that concurrent renames of nested directories block every path through their parent.
+"""Concurrent renames of nested directories do not block the paths through their parent for long.
 
 Nine processes on three nodes make and exchange directories in one tree for 50 s. A call normally
 takes milliseconds, and NamePins::kMoveTimeout is 1 s. --control runs all of them on one node.
