@@ -9,8 +9,8 @@ had admitted. Its fsynced files vanished. `mkfs --force` and `fsck` could take a
 
 **Fix.** If either record is invalid, the check for inactivity, the cold start and a snapshot mount read the heartbeats of all slots. One
 that names a later epoch proves the commit, and its node is watched, fenced and replayed. A node opens its log only after a durable
-heartbeat, so no log is missed. The epoch of the lost view is skipped, so no incarnation repeats. If the lost view may have been a
-finalize, the mount fails and asks for a repair. Replaying every open log without watching its heartbeat was rejected, since its node may
+heartbeat, so no log is missed. The epoch of the lost view is skipped, so no incarnation repeats. If its [protocol version](damaged_view_changes_version.md)
+is unknown, the mount fails and asks for a repair. Replaying every open log without watching its heartbeat was rejected, since its node may
 be alive.
 
 Not covered: an election within the half second in which the winner has not yet received a view that is already damaged.

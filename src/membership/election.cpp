@@ -75,7 +75,8 @@ class CoordinatorWatcher {
       co_return false;
     }
     // A member that has been evicted without noticing must not depose the coordinator.
-    const ViewPointer newest_view = CO_TRY(co_await context_.store.read_newest_view());
+    const ViewPointer newest_view =
+        member_.select_newer_view(CO_TRY(co_await context_.store.read_newest_view()));
     if (newest_view->find_member(member_.get_id()) == nullptr) {
       member_.accept_removal(*newest_view);
       co_return false;
@@ -104,7 +105,8 @@ class CoordinatorWatcher {
       co_return {};
     }
     // The holder may have been admitted in a view that this member has missed.
-    const ViewPointer view = CO_TRY(co_await context_.store.read_newest_view());
+    const ViewPointer view =
+        member_.select_newer_view(CO_TRY(co_await context_.store.read_newest_view()));
     if (const Member* member = view->find_member_with_key(holder.value_or(0))) {
       watched_ = member->id;
     }

@@ -32,6 +32,10 @@ class LocalMember {
   void start_leaving();
   // Ends the membership, with success if this node has left cleanly. Only the first call counts.
   void end_membership(Result<> outcome);
+  // The record of the installed view can be damaged, so that the disk has only an older one.
+  [[nodiscard]] ViewPointer select_newer_view(const ViewPointer& stored_view) const {
+    return stored_view->epoch < view_->epoch ? view_ : stored_view;
+  }
   // Ends the membership because `view` omits this node.
   void accept_removal(const View& view);
 

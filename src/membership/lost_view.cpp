@@ -4,7 +4,6 @@
 
 #include "base/log.h"
 #include "membership/heartbeat_area.h"
-#include "rpc/protocol_version.h"
 
 namespace rollfs {
 namespace {
@@ -46,8 +45,12 @@ Task<Result<View>> include_lost_view(BlockDevice& disk, const Superblock& superb
   }
   const uint64_t lost_epoch = view.epoch + 1;
   const ViewRecordHeader header = CO_TRY(co_await ViewStore(disk, superblock).read_newest_header());
-  if (view.active_version != get_supported_versions().back() &&
-      (header.epoch != lost_epoch || header.active_version != view.active_version)) {
+  const auto was_admitted = [&](const Heartbeat& entry) {
+    return entry.id.incarnation == lost_epoch;
+  };
+  if (header.epoch == lost_epoch) {
+    view.active_version = header.active_version;
+  } else if (std::ranges::none_of(heartbeats, was_admitted)) {  // A version change admits nobody.
     co_return make_error(kErrorCorrupt,
                          "the record of view {} is damaged, and may have changed the protocol "
                          "version; run `rollfs fsck --repair`",

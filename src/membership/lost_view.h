@@ -12,9 +12,9 @@ Task<Result<std::vector<Heartbeat>>> read_heartbeats_of_lost_view(BlockDevice& d
                                                                   const Superblock& superblock,
                                                                   const View& view);
 
-// For an unused volume. If a view after `view` is lost, returns `view` with an unused epoch and
-// with a recovery for each node that the lost one has admitted. `own_key` stands in for their keys.
-// Fails with kErrorCorrupt if the lost view may have raised the protocol version.
+// For an unused volume. If a view after `view` is lost, returns `view` with an unused epoch, the
+// lost one's version and a recovery for each node that it has admitted. `own_key` stands in for
+// their keys. Fails with kErrorCorrupt if the protocol version of the lost view is unknown.
 Task<Result<View>> include_lost_view(BlockDevice& disk, const Superblock& superblock, View view,
                                      ReservationKey own_key);
 

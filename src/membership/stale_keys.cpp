@@ -35,7 +35,7 @@ std::vector<NodeId> list_possible_predecessors(const View& view, const Heartbeat
 
 Task<Result<>> fence_deposed_holders(MembershipContext& context, LocalMember& member) {
   while (true) {
-    View view = *CO_TRY(co_await context.store.read_view_as_holder());
+    View view = *member.select_newer_view(CO_TRY(co_await context.store.read_view_as_holder()));
     const std::vector<ReservationKey> keys = CO_TRY(co_await context.disk.read_keys());
     const std::set<ReservationKey> registered_keys(keys.begin(), keys.end());
     uint64_t epoch = 0;

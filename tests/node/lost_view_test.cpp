@@ -9,24 +9,24 @@ namespace {
 
 constexpr uint64_t kBodyOffset = 48;
 
-// The damaged view is the admission of node 1. Returns the identifier of that node.
-NodeId crash_with_damaged_view(SimulatedCluster& cluster, uint64_t offset_in_record) {
-  EXPECT_OK(cluster.start_all_nodes());
-  EXPECT_OK(cluster.get_node(1).write_file("/file", "data"));
-  const NodeStatus status = cluster.get_node(1).get_status();
-  EXPECT_EQ(status.id->incarnation, status.view->epoch);
+void crash_with_damaged_view(SimulatedCluster& cluster, uint64_t offset_in_record) {
+  const uint64_t epoch = cluster.get_node(1).get_status().view->epoch;
   cluster.kill_all_nodes();
-  const uint64_t offset = get_view_record_offset(cluster.get_superblock(), status.view->epoch);
+  const uint64_t offset = get_view_record_offset(cluster.get_superblock(), epoch);
   cluster.get_disk().write_image(offset + offset_in_record, as_bytes("damage"));
-  return *status.id;
 }
 
 TEST(LostViewTest, ReplaysTheLogOfTheNodeThatItAdmittedAndSkipsItsEpoch) {
   for (const auto& [protocol, offset] : {std::pair(kProtocol12, uint64_t{0}),
                                          {kProtocol12, kBodyOffset},
+                                         {kProtocol11, 0},
                                          {kProtocol11, kBodyOffset}}) {
     SimulatedCluster cluster({.node_count = 2, .initial_protocol = protocol});
-    const NodeId lost_id = crash_with_damaged_view(cluster, offset);
+    ASSERT_OK(cluster.start_all_nodes());
+    ASSERT_OK(cluster.get_node(1).write_file("/file", "data"));
+    const NodeId lost_id = *cluster.get_node(1).get_status().id;
+    ASSERT_EQ(lost_id.incarnation, cluster.get_node(1).get_status().view->epoch);
+    crash_with_damaged_view(cluster, offset);
     SimulatedNode& node = cluster.get_node(0);
     ASSERT_OK(node.start());
     EXPECT_EQ(node.read_file("/file"), "data");
@@ -35,10 +35,24 @@ TEST(LostViewTest, ReplaysTheLogOfTheNodeThatItAdmittedAndSkipsItsEpoch) {
   }
 }
 
-TEST(LostViewTest, FailsIfItMayHaveBeenAFinalize) {
-  SimulatedCluster cluster({.node_count = 2, .initial_protocol = kProtocol11});
-  crash_with_damaged_view(cluster, 0);
-  EXPECT_EQ(get_error_code(cluster.get_node(0).start()), kErrorCorrupt);
+TEST(LostViewTest, KeepsItsProtocolVersionOrFailsWithoutItsHeader) {
+  for (const auto& [initial_version, version] :
+       {std::pair(kProtocol11, kProtocol12), {kProtocol12, kProtocol11}}) {
+    for (const uint64_t offset : {uint64_t{0}, kBodyOffset}) {
+      SimulatedCluster cluster({.node_count = 2, .initial_protocol = initial_version});
+      ASSERT_OK(cluster.start_all_nodes());
+      SimulatedNode& node = cluster.get_node(0);
+      ASSERT_OK(node.change_version(version));
+      cluster.advance_clock(2s);
+      crash_with_damaged_view(cluster, offset);
+      if (offset == 0) {
+        EXPECT_EQ(get_error_code(node.start()), kErrorCorrupt);
+      } else {
+        ASSERT_OK(node.start());
+        EXPECT_EQ(node.get_status().view->active_version, version);
+      }
+    }
+  }
 }
 
 }  // namespace
