@@ -275,6 +275,14 @@ TEST_P(HandoverFormatTest, ReproducesFormat1ThroughEveryFormat) {
   }
 }
 
+TEST_P(HandoverFormatTest, ReproducesFormat2OfRelease120) {
+  cluster_.kill_all_nodes();
+  const Bytes golden = read_golden_node_state(2);
+  const Result<Bytes> reencoded = reencode_node_state(node_, 2, golden);
+  ASSERT_OK(reencoded);
+  EXPECT_TRUE(*reencoded == golden);
+}
+
 TEST_P(HandoverFormatTest, RejectsTruncatedState) {
   cluster_.kill_all_nodes();
   for (const uint32_t format : kHandoverFormats) {
