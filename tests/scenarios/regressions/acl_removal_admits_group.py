@@ -1,6 +1,5 @@
 """While another node removes an ACL, a user whom neither state admits cannot open the file.
 
-Without the fix:
 Before: user::rw, user:4001:rw, group::---, mask::rw, other::--- (mode 0660). After `setfacl -b`:
 mode 0600. User 4002 is a member of the owning group, and has no access in either state. It retries
 open(O_RDWR) on node 1 while root runs the equivalent of `setfacl -b` once per file on node 0.

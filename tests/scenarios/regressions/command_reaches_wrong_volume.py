@@ -1,6 +1,5 @@
 """In a container, an administrative command acts on the volume at its path.
 
-Without the fix:
 Two volumes are mounted on a host. A mount namespace binds the test volume at the path at which the
 host has production. `rollfs freeze PATH` in that namespace reports success, but freezes production
 and leaves the test volume writable. --control binds the test volume at an unused path.

@@ -1,6 +1,5 @@
 """A process that lost its file lock cannot write, even after its parent has opened the lock file.
 
-Without the fix:
 A worker on node 0 holds a flock. Node 0 is paused, fenced and rejoins. Node 1 takes the lock and
 fsyncs the output. The worker's parent probes the lock, as a dispatcher does. The worker, which
 still believes that it holds the lock, then overwrites the output without an error. The control

@@ -1,6 +1,5 @@
 """After a lost file lock, a new file with the lock file's inode number bars no process.
 
-Without the fix:
 User 4001 holds flock() on a lock file of node 0. Node 0 is paused until it is evicted. Node 1 takes
 the lock and removes the lock file, and later files reuse its inode number. After the rejoin, new
 processes of user 4002, which never opened the lock file, write to each of those files.

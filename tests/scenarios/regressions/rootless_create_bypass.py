@@ -1,6 +1,5 @@
 """A job in a rootless container cannot open another user's 0600 file with O_CREAT.
 
-Without the fix:
 User 4001 on node 0 repeatedly publishes a private file in a sticky directory. User 4002 on node 1,
 in a user namespace of its own, calls open(O_CREAT | O_RDWR) on the same name. If the CREATE finds
 the file, only the daemon checks the permission, and it honors the CAP_DAC_OVERRIDE of that

@@ -1,6 +1,5 @@
 """A handled signal during a disk pause does not fail flock.
 
-Without the fix:
 The whole disk pauses for 6 s. A process of node 0 with an SA_RESTART timer calls flock on a free
 file. The call fails with EIO. Nobody is evicted, and afterward node 1 cannot get the lock that node
 0 was refused. The control omits the timer.

@@ -1,7 +1,6 @@
 """After a lost file lock, a new process that opens the file with O_PATH first, as smbd does, can
 write.
 
-Without the fix:
 A process of node 0 holds a lock on scene.ma while the node is evicted and rejoins. Samba starts
 only afterward, with the share of docs/gateways.md. A new client reads scene.ma and uploads another
 file. smbd opens files with O_PATH first, which the daemon mistakes for a descriptor from before the

@@ -1,7 +1,6 @@
 """After a live upgrade of a node that only bind mounts use, a process that lost its lock cannot
 write.
 
-Without the fix:
 A job holds a lock through a bind mount, as in a container. The original mountpoint is unmounted,
 and the node is upgraded live. The new daemon takes the device number of the directory beneath the
 mountpoint for its own. After an eviction, the job overwrites the data of the lock's next holder.

@@ -1,5 +1,4 @@
-"""If /proc does not show its callers, one remote chmod hangs a whole mount for as long as a job
-sleeps.
+"""If /proc does not show the callers, a remote chmod does not hang the mount.
 
 A node is mounted in a new PID namespace that keeps the /proc of its parent (`unshare --pid
 --fork`). A job there looks up a top-level directory and then sleeps for 50 s. Another node changes

@@ -1,5 +1,4 @@
-"""After a live return to the previous release, a process that lost its flock overwrites the new
-holder's fsynced data.
+"""A live return to 1.1.1 does not let a process that lost its flock write.
 
 A refusal of that return is accepted. --control replaces the daemon with ROLLFS_BINARY instead.
 """

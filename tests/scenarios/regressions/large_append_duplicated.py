@@ -1,5 +1,4 @@
-"""A fencing during a large O_APPEND write duplicates up to 1 MiB of it, and no call reports an
-error.
+"""A fencing during a large O_APPEND write duplicates no data without an error.
 
 One process appends buffers of 8 MiB with the usual loop, which continues after a short count. Its
 node is paused until it is evicted, and then rejoins. Either a call must fail, or the file must have

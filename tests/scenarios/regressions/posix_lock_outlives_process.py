@@ -1,4 +1,4 @@
-"""A POSIX lock whose fcntl failed with EBADF is held, even after its process has exited.
+"""A POSIX lock whose fcntl fails with EBADF is not held.
 
 A thread of a child waits for the lock, and the child closes that inherited descriptor meanwhile.
 The same calls on tmpfs give the expected result. --control closes after the wait has ended.

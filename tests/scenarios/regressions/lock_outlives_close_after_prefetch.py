@@ -1,4 +1,4 @@
-"""Shows that a flock is still held after its last close if the file was prefetched.
+"""A flock ends with its last close, even if the file was prefetched.
 
 Node 0 locks a file, calls posix_fadvise(POSIX_FADV_WILLNEED) and closes its only descriptor. A
 non-blocking flock on node 1 then fails with EWOULDBLOCK. The control omits the prefetch.

@@ -1,6 +1,4 @@
-"""A node that rejoins during `enable-acls` stays a member, and admits a user whom an ACL excludes.
---control lets the node rejoin before the command.
-"""
+"""A node that rejoins during `enable-acls` admits no user whom an ACL excludes."""
 
 import os
 import struct

@@ -1,4 +1,4 @@
-"""While another node changes an ACL, a user whom both ACLs permit to read gets EACCES.
+"""While another node changes an ACL, a user whom both ACLs permit to read can open the file.
 
 --control applies both ACLs, but never during an open.
 """

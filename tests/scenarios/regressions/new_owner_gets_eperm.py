@@ -1,4 +1,4 @@
-"""3 s after a remote chown, the new owner's fchmod, fchown and futimens fail with EPERM.
+"""After a remote chown, the new owner's fchmod, fchown and futimens succeed.
 
 --control calls chown on the node of the descriptor.
 """

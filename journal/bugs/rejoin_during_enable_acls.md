@@ -1,0 +1,17 @@
+# A node that rejoined during enable-acls ignored ACLs
+
+**Found by:** An independent tester of the operator's tools, a model.
+
+**Symptom:** The node stayed a member, and an excluded user read the file.
+
+**Cause:** The command checks the members before its write, and a node checked the superblock only at its
+join.
+
+**Fix:** A mount without ACLs ends its incarnation when a refresh shows that they are enabled. While they are
+being enabled, it refreshes every 250 ms, and the daemon checks each `open`. With the poll alone, the node
+still served after the command had returned. If the command is killed after its write, other checks of
+directories can ignore an ACL until that refresh.
+
+**Cost:** By count: four reads per second on such a node, until it is remounted.
+
+**Test:** `tests/scenarios/regressions/rejoin_during_enable_acls.py`.
