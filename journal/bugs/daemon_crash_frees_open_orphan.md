@@ -13,8 +13,13 @@ orphans the same period. A file that no other node has referenced is exempt. A r
 upgrade of the responsible node ends the period; making `ENOSPC` wait for it was rejected, since a call could then stall
 for over 30 s. Data that was only in the cache of the crashed daemon is still lost, with `EIO`.
 
-**Cost.** After a failure, `df` shows the space of removed files up to 25 s later. The time is not stored, so each
-failure of the responsible node within the period starts it again.
+The first version kept no state, so each failure of an adopter restarted the wait, beyond the promised 60 s. Bit 3 of
+the inode's flags now records it, and a restored reference clears it. Earlier releases ignore and drop the bit.
+
+**Cost.** After a failure, `df` shows the space of removed files up to 25 s later. One more inode update per such
+orphan, and one commit to restore its reference.
 
 **Test.** `tests/scenarios/regressions/daemon_crash_frees_open_orphan.py`, `OrphanTest.Survives*`, `RecoveredSpaceTest`.
 `OrphanTest.FencedHolderGetsAnErrorAfterAnInterruptedReclaim` now waits for the period before its unlink.
+For the bit: `OrphanTest.IsFreedInTimeThroughRepeatedFailuresOfItsAdopters` and
+`tests/scenarios/regressions/deferred_orphan_in_old_release.py`.

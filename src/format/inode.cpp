@@ -10,6 +10,7 @@ namespace {
 constexpr uint32_t kFlagExtentsPastEnd = 1;
 constexpr uint32_t kFlagBeingFreed = 2;
 constexpr uint32_t kFlagHoleKeepsBlocks = 4;
+constexpr uint32_t kFlagReclaimDeferred = 8;
 
 struct DiskInode {
   Le32 generation;
@@ -72,6 +73,7 @@ Bytes encode_inode(const InodeFields& fields, const ExtentNode& root) {
           .device_number = fields.device_number,
           .flags = (fields.has_extents_past_end ? kFlagExtentsPastEnd : 0) |
                    (fields.is_being_freed ? kFlagBeingFreed : 0) |
+                   (fields.is_reclaim_deferred ? kFlagReclaimDeferred : 0) |
                    (fields.hole_keeps_blocks ? kFlagHoleKeepsBlocks : 0),
           .size = fields.size,
           .block_count = fields.block_count,
@@ -100,6 +102,7 @@ Result<InodeRecord> decode_inode(const Metadata& metadata, const Superblock& sup
       .device_number = encoded.device_number,
       .has_extents_past_end = (encoded.flags & kFlagExtentsPastEnd) != 0,
       .is_being_freed = (encoded.flags & kFlagBeingFreed) != 0,
+      .is_reclaim_deferred = (encoded.flags & kFlagReclaimDeferred) != 0,
       .size = encoded.size,
       .block_count = encoded.block_count,
       .access_time = decode_timestamp(encoded.access_time),

@@ -290,5 +290,35 @@ TEST_P(OrphanTest, GracePeriodDoesNotDelayAFileThatNoOtherNodeHasReferenced) {
   EXPECT_EQ(get_free_space(0), empty_space_);
 }
 
+TEST_P(OrphanTest, IsFreedByOverlappingUnmountsOfAllNodes) {
+  open_file_on({0}, /*node_count=*/2);
+  ASSERT_OK(get_node(1).unlink_file("/file"));
+  cluster_->advance_clock(2s);
+  PendingCall first(get_node(1), get_node(1).get_daemon().stop());
+  cluster_->advance_clock(600ms);
+  cluster_->get_disk().pause_commands(2s, get_node(1).get_host());
+  cluster_->advance_clock(1s);
+  ASSERT_OK(get_node(0).stop());
+  ASSERT_OK(first.wait_for_result());
+  EXPECT_EQ(probes_.get_count("fs.orphan_adopted"), 1);
+}
+
+TEST_P(OrphanTest, IsFreedInTimeThroughRepeatedFailuresOfItsAdopters) {
+  open_file_on({1});
+  ASSERT_OK(get_node(1).unlink_file("/file"));
+  expect_file_intact(1);
+  for (int round = 0; round < 3; ++round) {
+    for (size_t index = 0; index < 3; ++index) {
+      if (get_node(index).get_status().filesystem.orphan_count > 0) {
+        kill_node(index);
+        ASSERT_OK(get_node(index).start());
+        break;
+      }
+    }
+    cluster_->advance_clock(14s);
+  }
+  EXPECT_EQ(get_free_space(0), empty_space_);
+}
+
 }  // namespace
 }  // namespace rollfs

@@ -60,5 +60,15 @@ TEST_P(RemovalReserveTest, VolumeCanBeEmptiedAfterPunchesHaveRunOutOfSpace) {
   EXPECT_TRUE(wait_for_free_space(0, empty_space_));
 }
 
+TEST_P(RemovalReserveTest, TruncationWithinABlockSucceedsAfterPunchesHaveRunOutOfSpace) {
+  fill_volume();
+  SimulatedNode& node = get_node(0);
+  for (uint64_t index = 0; punch_small_holes(node, index); ++index) {
+  }
+  const InodeId id = require_value(node.open_file(fmt::format("/files/{}", file_count_ - 1)));
+  EXPECT_OK(node.truncate_file(id, (kFileBlockCount * kBlockSize) - 1));
+  EXPECT_OK(node.truncate_file(id, 1));
+}
+
 }  // namespace
 }  // namespace rollfs

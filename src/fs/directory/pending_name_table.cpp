@@ -129,11 +129,12 @@ void PendingNameTable::free_record(TablePosition position, const SectorPtr& sect
 }
 
 void PendingNameTable::free_records() {
-  CHECK(records_by_key_.empty());
   for (const Record& record : records_) {
-    free_record(record.position, record.sector);
+    if (record.names.empty()) {
+      free_record(record.position, record.sector);
+    }
   }
-  records_.clear();
+  records_.remove_if([](const Record& record) { return record.names.empty(); });
   update_header();
 }
 

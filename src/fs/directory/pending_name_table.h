@@ -22,7 +22,12 @@ struct AbandonedRecord {
 class PendingNameTable {
  public:
   PendingNameTable(Volume& volume, SlotTable& table, SpaceManager& space)
-      : volume_(volume), table_(table), space_(space) {}
+      : volume_(volume), table_(table), space_(space) {
+    space.set_recall_handler([this] {
+      growth_time_ = volume_.get_loop().get_time() + kGrowthDelay;
+      free_records();
+    });
+  }
 
   // Returns null if there is no such name. Any change of the table invalidates the pointer.
   [[nodiscard]] const PendingName* find(NameKey key) const;
@@ -32,7 +37,9 @@ class PendingNameTable {
   [[nodiscard]] bool has_capacity_for(std::string_view name) {
     return find_record_for(name) != nullptr;
   }
-  [[nodiscard]] bool can_grow() const { return records_.size() < kMaxRecordCount; }
+  [[nodiscard]] bool can_grow() const {
+    return records_.size() < kMaxRecordCount && volume_.get_loop().get_time() >= growth_time_;
+  }
   void add_record(RecordClaim claim);
   // Requires capacity, and that no name has the same key.
   void insert(PendingName name);
@@ -42,11 +49,13 @@ class PendingNameTable {
   Task<Result<std::vector<AbandonedRecord>>> read_records(const SlotTable& source) const;
   // Moves those records from `source`, which can be the table of this node.
   void adopt_records(SlotTable& source, std::vector<AbandonedRecord> records);
-  // Returns the records to the pool. Requires that they are empty.
+  // Returns the empty records to the pool.
   void free_records();
 
  private:
   static constexpr size_t kMaxRecordCount = 32;
+  // Follows a recall. Otherwise a create would add the last free record again and again.
+  static constexpr Duration kGrowthDelay = 10s;
 
   struct Record : Serializable {
     Record(WriteAheadLog& record_log, TablePosition table_position, SectorPtr home)
@@ -70,6 +79,7 @@ class PendingNameTable {
   SlotTable& table_;
   SpaceManager& space_;
   std::list<Record> records_;
+  TimePoint growth_time_ = TimePoint::min();
   boost::unordered_flat_map<NameKey, Record*> records_by_key_;
 };
 

@@ -38,6 +38,24 @@ bool is_continued_by(const Extent& extent, const Extent& next) {
          extent.is_unwritten == next.is_unwritten;
 }
 
+// The first append to an unwritten extent splits it. A leaf keeps one entry free for that, unless
+// such a split has used it, so that appends to preallocated blocks need no further node.
+bool fits_in_node(const ExtentNode& node, size_t capacity) {
+  const std::vector<Extent>& extents = node.extents;
+  if (extents.size() != capacity) {
+    return extents.size() < capacity;
+  }
+  const auto can_split = [](const Extent& extent) {
+    return extent.is_unwritten && extent.length > 1;
+  };
+  const auto is_split = [](const Extent& extent, const Extent& next) {
+    return !extent.is_unwritten &&
+           is_continued_by({extent.key, extent.length, extent.value, true}, next);
+  };
+  return std::ranges::none_of(extents, can_split) ||
+         std::ranges::adjacent_find(extents, is_split) != extents.end();
+}
+
 template <typename T>
 std::vector<T> take_tail(std::vector<T>& elements, size_t first_index) {
   const auto first = elements.begin() + static_cast<ptrdiff_t>(first_index);
@@ -170,6 +188,16 @@ Extents ExtentTree::find(uint64_t begin, uint64_t end) const {
   Extents found;
   find_in(root_, begin, end, found);
   return found;
+}
+
+bool ExtentTree::has_leaf_capacity(uint64_t key, size_t count) const {
+  const Node* node = &root_;
+  while (node->content.level > 0) {
+    node = node->children[find_index(node->content, key)].get();
+    CHECK(node != nullptr);
+  }
+  return node->content.extents.size() + count <
+         (node == &root_ ? get_root_capacity() : get_extent_capacity(kBlockSize - kEnvelopeSize));
 }
 
 void ExtentTree::find_in(const Node& node, uint64_t begin, uint64_t end, Extents& found) {
@@ -309,7 +337,7 @@ void ExtentTree::normalize_child(Node& parent, size_t index) {
   }
   parent.content.extents[index] = {child.content.extents.front().key, 1, 0};
   const size_t capacity = get_extent_capacity(kBlockSize - kEnvelopeSize);
-  while (child.content.extents.size() > capacity) {
+  while (!fits_in_node(child.content, capacity)) {
     const size_t size = child.content.extents.size();
     const size_t first_moved = size - std::min(size / 2, capacity);
     auto sibling = std::make_unique<Node>(
@@ -324,10 +352,14 @@ void ExtentTree::normalize_child(Node& parent, size_t index) {
   }
 }
 
+size_t ExtentTree::get_root_capacity() const {
+  return kind_ == TreeKind::kFile ? get_inode_root_capacity(volume_.superblock)
+                                  : get_index_root_capacity(volume_.superblock);
+}
+
 void ExtentTree::normalize_root() {
-  const size_t capacity = kind_ == TreeKind::kFile ? get_inode_root_capacity(volume_.superblock)
-                                                   : get_index_root_capacity(volume_.superblock);
-  if (root_.content.extents.size() > capacity) {
+  const size_t capacity = get_root_capacity();
+  if (!fits_in_node(root_.content, capacity)) {
     auto child = std::make_unique<Node>(std::move(root_));
     root_ = Node({static_cast<uint16_t>(child->content.level + 1), {Extent{}}});
     mark_changed(*child);
@@ -335,7 +367,7 @@ void ExtentTree::normalize_root() {
     normalize_child(root_, 0);
   }
   while (root_.children.size() == 1 && root_.children.front() &&
-         root_.children.front()->content.extents.size() <= capacity) {
+         fits_in_node(root_.children.front()->content, capacity)) {
     const std::unique_ptr<Node> child = std::move(root_.children.front());
     mark_changed(*child);
     root_.content = std::move(child->content);

@@ -16,6 +16,8 @@ using Extents = boost::container::small_vector<Extent, 4>;
 class ExtentTree {
  public:
   static constexpr uint64_t kEndKey = std::numeric_limits<uint64_t>::max();
+  // Each block can become an extent, of which a leaf has about 100 after a split.
+  static constexpr uint64_t kMinBlocksPerNode = 64;
 
   ExtentTree(Volume& volume, BlockPool& blocks, TreeKind kind, ExtentNode root);
 
@@ -31,6 +33,10 @@ class ExtentTree {
 
   // Returns the whole extents that overlap the range.
   [[nodiscard]] Extents find(uint64_t begin, uint64_t end) const;
+  // 0 if the root is the only leaf.
+  [[nodiscard]] uint16_t get_root_level() const { return root_.content.level; }
+  // True if the loaded leaf of `key` can take `count` more extents without a further node.
+  [[nodiscard]] bool has_leaf_capacity(uint64_t key, size_t count) const;
   // Replaces the mappings of the range with `inserted`, which lie within it, and returns the old
   // ones. Requires a reservation from SpaceManager::reserve(), and the owner to become dirty.
   Extents replace(uint64_t begin, uint64_t end, const Extents& inserted);
@@ -72,6 +78,7 @@ class ExtentTree {
   void merge_in(Node& node, uint64_t begin, uint64_t end);
   void try_merge_with_next(Node& parent, size_t index);
   void normalize_child(Node& parent, size_t index);
+  [[nodiscard]] size_t get_root_capacity() const;
   void normalize_root();
   void serialize_children(Node& node);
 

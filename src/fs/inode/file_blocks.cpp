@@ -37,6 +37,13 @@ Task<Result<>> FileData::reserve_blocks(Inode& inode, uint64_t begin, uint64_t e
   CO_TRY(co_await finish_truncation(inode));
   CO_TRY(co_await inode.extents.load(begin, end));
   const BlockLayout layout = inspect_blocks(inode.extents, begin, end);
+  // The write-backs of a recall release the reservations, before they congest the slot table.
+  if (reserved_hole_count_ > BlockPool::kMaxReservedEntryCount &&
+      space_.get_blocks().has_fragmented_reservations()) {
+    for (const auto& [id, pin] : pins_) {
+      volume_.kernel_cache.recall_file(id);
+    }
+  }
   if (!inode.hole_reservation) {
     inode.hole_reservation = std::make_shared<HoleReservation>();
   }
@@ -147,6 +154,9 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
     insert_dirty_blocks(inode, first_block, std::move(data), std::move(reservation));
   } else {
     stage_blocks(inode, first_block, std::move(data), reservation);
+    // With more extents, the remaining dirty blocks can need more nodes.
+    inode.dirty_reservation.merge(std::move(reservation));
+    update_dirty_reservation(inode);
   }
   co_return {};
 }

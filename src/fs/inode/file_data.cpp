@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "fs/inode/privileges.h"
+#include "fs/inode/removal_priority.h"
 #include "fs/operations/xattr_operations.h"
 #include "fs/policy/hint.h"
 #include "runtime/combinators.h"
@@ -24,6 +25,18 @@ void trim_buffers(BufferList& buffers, size_t head_size, size_t size) {
     buffer = buffer.slice(std::exchange(head_size, 0), kept_size);
     size -= kept_size;
   }
+}
+
+// Returns an upper bound of the extent nodes that the write-back of `inode` adds. Each dirty block
+// can become an extent, and can split one existing leaf.
+uint64_t count_write_back_nodes(const Inode& inode, const Superblock& superblock) {
+  const uint64_t dirty_count = inode.data.get_dirty_block_count();
+  const uint64_t mapped_count = inode.get_fields().block_count;
+  if (dirty_count == 0 || dirty_count + mapped_count <= get_inode_root_capacity(superblock)) {
+    return 0;
+  }
+  return 1 + (dirty_count / ExtentTree::kMinBlocksPerNode) +
+         std::min(2 * dirty_count, mapped_count / ExtentTree::kMinBlocksPerNode);
 }
 
 Result<> check_has_data(const Inode& inode) {
@@ -407,7 +420,8 @@ Task<Result<>> FileData::commit_write(Inode& inode) {
 }
 
 void FileData::update_dirty_reservation(Inode& inode) {
-  inode.dirty_reservation.shrink_to(inode.data.get_dirty_block_count());
+  inode.dirty_reservation.shrink_to(inode.data.get_dirty_block_count() +
+                                    count_write_back_nodes(inode, volume_.superblock));
   const uint64_t count = cache_.get_dirty_block_count() + reserved_hole_count_;
   if (table_.get_header().cached_block_count != count) {
     table_.modify_header().cached_block_count = count;
@@ -479,8 +493,9 @@ Task<Result<>> FileData::resize(Inode& inode, uint64_t size) {
     last_block = CO_TRY(co_await copy_with_zeros(inode, size, round_up(size, kBlockSize) - size));
   }
   if (!last_block.empty()) {
-    CO_TRY(co_await put_blocks(inode, size / kBlockSize, std::move(last_block),
-                               SpacePriority::kPartialRemoval));
+    const SpacePriority priority = CO_TRY(co_await choose_removal_priority(
+        inode, size, round_up(inode.get_fields().size, kBlockSize), /*keeps_blocks=*/false));
+    CO_TRY(co_await put_blocks(inode, size / kBlockSize, std::move(last_block), priority));
   } else {
     CO_TRY(co_await space_.wait_for_admission(SpacePriority::kRemoval));
   }
@@ -538,7 +553,13 @@ Task<Result<>> FileData::free_extents_past_end(Inode& inode) {
     CO_TRY(co_await space_.limit_fragments(/*is_repeated=*/begin != ExtentTree::kEndKey));
     const uint64_t leaf_begin = CO_TRY(co_await inode.extents.load_last_leaf());
     begin = std::max(leaf_begin, end_block);
-    const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
+    // A step that changes only the inode needs no block, so it can refill an exhausted reserve.
+    Reservation reservation;
+    if (inode.extents.get_root_level() <= (begin == leaf_begin ? 1 : 0)) {
+      CO_TRY(co_await space_.wait_for_admission(SpacePriority::kReclaim));
+    } else {
+      reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
+    }
     free_blocks(replace_extents(inode, begin, ExtentTree::kEndKey, {}));
   }
   inode.modify_fields().has_extents_past_end = false;

@@ -5,6 +5,7 @@
 #include "fs/inode/block_layout.h"
 #include "fs/inode/file_data.h"
 #include "fs/inode/privileges.h"
+#include "fs/inode/removal_priority.h"
 #include "fs/operations/xattr_operations.h"
 
 namespace rollfs {
@@ -13,6 +14,8 @@ namespace {
 // What one step of a preallocation allocates at most, which bounds its transaction.
 constexpr uint64_t kMaxAllocationBlockCount = kGiB / kBlockSize;
 constexpr size_t kMaxAllocationExtentCount = 64;
+// A zeroed range adds at most its two rewritten blocks, its inner blocks and a tail.
+constexpr size_t kMaxSplitExtentCount = 4;
 
 // Returns the first block from `block` on that has a written extent, or ExtentTree::kEndKey.
 Task<Result<uint64_t>> find_data_block(ExtentTree& tree, uint64_t block) {
@@ -172,6 +175,25 @@ Task<Result<>> FileData::allocate_unwritten(Inode& inode, uint64_t begin, uint64
   co_return {};
 }
 
+// Only an operation that can add an extent node without freeing a block consumes the reserve.
+Task<Result<SpacePriority>> choose_removal_priority(Inode& inode, uint64_t begin, uint64_t end,
+                                                    bool keeps_blocks) {
+  if (!keeps_blocks) {
+    const Extents freed = CO_TRY(co_await load_overlapping_extents(
+        inode.extents, divide_rounding_up(begin, kBlockSize), end / kBlockSize));
+    if (!freed.empty()) {
+      co_return SpacePriority::kRemoval;
+    }
+  }
+  for (const uint64_t block : {begin / kBlockSize, (end - 1) / kBlockSize}) {
+    CO_TRY(co_await inode.extents.load(block, block + 1));
+    if (!inode.extents.has_leaf_capacity(block, kMaxSplitExtentCount)) {
+      co_return SpacePriority::kPartialRemoval;
+    }
+  }
+  co_return SpacePriority::kRemoval;
+}
+
 // Makes the bytes [begin, end) read as zeros, in its last step: it rewrites the partly covered
 // blocks, and records the others as the unfinished hole of the inode.
 Task<Result<>> FileData::start_hole(Inode& inode, uint64_t begin, uint64_t end, bool keeps_blocks) {
@@ -187,8 +209,9 @@ Task<Result<>> FileData::start_hole(Inode& inode, uint64_t begin, uint64_t end, 
       edges.push_back({block, std::move(data)});
     }
   }
-  Reservation reservation =
-      CO_TRY(co_await space_.reserve(edges.size(), SpacePriority::kPartialRemoval));
+  const SpacePriority priority =
+      CO_TRY(co_await choose_removal_priority(inode, begin, end, keeps_blocks));
+  Reservation reservation = CO_TRY(co_await space_.reserve(edges.size(), priority));
 
   for (FileCache::Run& edge : edges) {
     stage_blocks(inode, edge.first_block, std::move(edge.data), reservation);

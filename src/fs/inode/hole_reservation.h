@@ -49,11 +49,8 @@ class HoleReservation {
  private:
   using Blocks = boost::icl::interval_set<uint64_t>;
 
-  // Each block can become an extent, of which a leaf has about 100 after a split.
-  static constexpr uint64_t kBlocksPerNode = 64;
-
   static uint64_t add_node_count(uint64_t block_count) {
-    return block_count + divide_rounding_up(block_count, kBlocksPerNode);
+    return block_count + divide_rounding_up(block_count, ExtentTree::kMinBlocksPerNode);
   }
   static Blocks::interval_type to_interval(BlockInterval interval) {
     return Blocks::interval_type::right_open(interval.begin, interval.end);

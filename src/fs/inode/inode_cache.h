@@ -65,7 +65,7 @@ class Inode : public Serializable {
   XattrStore xattrs;
   FileCache data;
   SequentialRead sequential_read;
-  Reservation dirty_reservation;                      // One block for each dirty block of `data`.
+  Reservation dirty_reservation;                      // For the dirty blocks and their nodes.
   std::shared_ptr<HoleReservation> hole_reservation;  // Null until the first reserve_blocks().
   // The last transaction that made written blocks unwritten. Until it has settled, a replay can
   // need their content.

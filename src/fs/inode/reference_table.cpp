@@ -42,6 +42,12 @@ Task<Result<InodeReference>> ReferenceTable::acquire_first(InodeId id) {
     count_probe("fs.reference_to_partly_freed_inode");
     co_return make_error(ESTALE);
   }
+  if (fields.is_reclaim_deferred) {
+    const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+    CO_TRY(co_await volume_.log.wait_for_capacity());
+    inode->modify_fields().is_reclaim_deferred = false;
+    CO_TRY(co_await volume_.log.commit());  // The next failure of this node must find it cleared.
+  }
   if (is_miss) {
     inodes_.get_range_reader().record_miss(id.number, fields);
   }

@@ -48,6 +48,8 @@ using BlockRanges = boost::container::small_vector<BlockRange, 2>;
 
 class BlockPool {
  public:
+  static constexpr size_t kMaxReservedEntryCount = 2048;
+
   BlockPool(WriteAheadLog& log, SlotTable& table) : log_(log), table_(table) {}
 
   // Returns the number of blocks that are reusable now and not reserved.
@@ -95,8 +97,6 @@ class BlockPool {
     OwnedRange range;
     uint64_t sequence = 0;  // Of the transaction that freed it.
   };
-
-  static constexpr size_t kMaxReservedEntryCount = 2048;
 
   // An upper bound of the ranges that must stay in the pool to cover the reservations.
   [[nodiscard]] size_t get_reserved_entry_count() const {

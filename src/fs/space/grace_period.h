@@ -11,8 +11,8 @@ namespace rollfs {
 
 class GracePeriod {
  public:
-  // Exceeds the longest backoff of a rejoin after a crash. Two periods fit in the 60 s within which
-  // an orphan is freed.
+  // Exceeds the longest backoff of a rejoin after a crash. With the 30 s of a further recovery, it
+  // fits in the 60 s within which an orphan is freed.
   static constexpr Duration kDuration = 25s;
 
   explicit GracePeriod(EventLoop& loop)

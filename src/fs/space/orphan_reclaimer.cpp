@@ -203,27 +203,51 @@ Task<Result<LockGuard>> OrphanReclaimer::lock_unreferenced(PendingOrphan orphan,
   const LockName name = make_lock_name(LockType::kOpen, orphan.id.number);
   GracePeriod& grace_period = space_.get_grace_period();
   LockGuard guard = volume_.locks.acquire_if_cached(name, LockMode::kProtectedRead);
+  // No other node has referenced such an inode since its creation.
+  const bool is_private = guard && guard.get_granted_mode() == LockMode::kExclusive;
+  guard = {};
   while (true) {
-    // No other node has referenced the inode since its creation, or since the previous iteration.
-    const bool was_exclusive = guard && guard.get_granted_mode() == LockMode::kExclusive;
-    guard = {};
     // The grant proves that no member references the inode, and none can while the guard exists.
     guard =
         CO_TRY(co_await volume_.locks.acquire(name, LockMode::kExclusive, LockQueueing::kYielding));
-    const TimePoint now = volume_.get_loop().get_time();
-    if (was_exclusive || now >= grace_period.get_end_time(is_adopted) ||
+    if (is_private || volume_.get_loop().get_time() >= grace_period.get_end_time(is_adopted) ||
         (deferred_count_ >= kMaxDeferredCount && !is_adopted &&
          orphan.start_time >= grace_period.get_start_time())) {
       co_return guard;
     }
     ++deferred_count_;
     const ScopeExit end_deferral([this] { --deferred_count_; });
+    const bool is_first_deferral = CO_TRY(co_await record_deferral(orphan.id));
+    if (!is_first_deferral) {
+      co_return guard;
+    }
     guard = {};
-    guard = volume_.locks.acquire_if_cached(name, LockMode::kProtectedRead);
-    // Only a holder of the space lock learns that another node has run out of space.
-    CO_TRY(co_await space_.wait_for_admission(SpacePriority::kReclaim));
     co_await grace_period.wait_until(grace_period.get_end_time(is_adopted));
   }
+}
+
+// The flag is durable, so that repeated failures of the responsible node do not add up their
+// periods.
+Task<Result<bool>> OrphanReclaimer::record_deferral(InodeId id) {
+  const Semaphore::Permit permit = co_await acquire_permit(adopted_backlog_);
+  const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  const InodeFields& fields = inode->get_fields();
+  if (fields.is_reclaim_deferred || fields.is_being_freed || fields.link_count != 0) {
+    co_return false;
+  }
+  // Also takes the space lock, whose holders learn that another node has run out of space.
+  CO_TRY(co_await space_.wait_for_admission(SpacePriority::kReclaim));
+  inode->modify_fields().is_reclaim_deferred = true;
+  co_return true;
+}
+
+Task<Semaphore::Permit> OrphanReclaimer::acquire_permit(Backlog& backlog) const {
+  Semaphore::Permit permit = co_await backlog.permits.acquire_permit();
+  if (orphan_count_ > kMaxActiveCount) {
+    const Semaphore::Permit poll_permit = co_await backlog.poll_permits.acquire_permit();
+    co_await sleep_for(volume_.get_loop(), 0s);  // Lets the reactor poll for requests.
+  }
+  co_return permit;
 }
 
 Task<Result<>> OrphanReclaimer::reclaim(PendingOrphan orphan, TablePosition position,
@@ -237,11 +261,7 @@ Task<Result<>> OrphanReclaimer::reclaim(PendingOrphan orphan, TablePosition posi
       backlog_shrunk_.notify_all();
     }
   });
-  const Semaphore::Permit permit = co_await backlog.permits.acquire_permit();
-  if (orphan_count_ > kMaxActiveCount) {
-    const Semaphore::Permit poll_permit = co_await backlog.poll_permits.acquire_permit();
-    co_await sleep_for(volume_.get_loop(), 0s);  // Lets the reactor poll for requests.
-  }
+  const Semaphore::Permit permit = co_await acquire_permit(backlog);
   co_return co_await free_inode(orphan.id, position);
 }
 
@@ -318,8 +338,9 @@ Task<> OrphanReclaimer::stop(Duration timeout) {
   // Other nodes can keep closing one orphan at a time.
   const TimePoint last_restart_time = volume_.get_loop().get_time() + (kMaxTimeoutCount * timeout);
   size_t task_count = tasks_.get_task_count();
-  for (Duration idle_time{}; task_count > 0 && (idle_time < timeout ||
-                                                own_backlog_.count + adopted_backlog_.count > 0);) {
+  for (Duration idle_time{};
+       task_count > 0 && (idle_time < timeout ||
+                          own_backlog_.count + adopted_backlog_.count + deferred_count_ > 0);) {
     space_.get_grace_period().end_now();  // No member may remain to free the orphans.
     co_await sleep_for(volume_.get_loop(), kPollInterval);
     const size_t previous_count = std::exchange(task_count, tasks_.get_task_count());

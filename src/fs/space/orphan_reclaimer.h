@@ -77,6 +77,9 @@ class OrphanReclaimer {
   Task<> reclaim_with_retries(PendingOrphan pending, TablePosition position, Backlog& backlog);
   // Returns an EX guard of the open lock, once no failed node can restore a reference either.
   Task<Result<LockGuard>> lock_unreferenced(PendingOrphan orphan, bool is_adopted);
+  // Returns false if the reclaim of `id` must not wait again.
+  Task<Result<bool>> record_deferral(InodeId id);
+  Task<Semaphore::Permit> acquire_permit(Backlog& backlog) const;
   Task<Result<>> reclaim(PendingOrphan orphan, TablePosition position, Backlog& backlog);
   Task<Result<>> free_inode(InodeId id, TablePosition position);
   Task<> resume_truncation(InodeId id, TablePosition position);

@@ -2,12 +2,18 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "runtime/combinators.h"
 
 namespace rollfs {
 namespace {
 
 constexpr size_t kEntriesPerTransaction = 256;
 constexpr Duration kRetryInterval = 250ms;
+// No slot has this number. A stopping member holds the lock in PR from before its last attempt to
+// free its orphans until it has released its slot. The next one to stop waits for that with EX.
+constexpr uint64_t kStopLockNumber = uint64_t{1} << 16U;
+constexpr Duration kStopLockTimeout = 20s;
+constexpr Duration kReleasePollInterval = 10ms;
 
 }  // namespace
 
@@ -22,9 +28,18 @@ SlotAdopter::SlotAdopter(Volume& volume, SlotTable& table, SpaceManager& space,
   volume.set_hooks(LockType::kSlot, *this);
 }
 
-Task<Result<>> SlotAdopter::prepare_downconversion(LockName /*name*/, LockMode /*granted_mode*/,
+Task<Result<>> SlotAdopter::prepare_downconversion(LockName name, LockMode /*granted_mode*/,
                                                    LockMode /*target_mode*/, LockValue& /*value*/) {
-  return volume_.log.checkpoint();
+  if (name.number != kStopLockNumber) {
+    co_return co_await volume_.log.checkpoint();
+  }
+  // The next holder tries the lock of this slot only once.
+  while (!own_slot_guard_ &&
+         volume_.locks.inspect_lock(make_lock_name(LockType::kSlot, volume_.slot))
+             .holders.contains({volume_.slot, volume_.incarnation})) {
+    co_await sleep_for(volume_.get_loop(), kReleasePollInterval);
+  }
+  co_return {};
 }
 
 Task<Result<>> SlotAdopter::start() {
@@ -77,6 +92,17 @@ std::vector<SlotIndex> SlotAdopter::list_assigned_slots() const {
   return slots;
 }
 
+size_t SlotAdopter::count_excess_orphans() {
+  const std::set<RecordNumber> candidates = std::exchange(excess_orphans_, {});
+  for (const TablePosition position : table_.list_positions()) {
+    const SlotEntry& entry = table_.get_entry(position);
+    if (entry.kind == SlotEntryKind::kOrphan && candidates.contains(entry.number)) {
+      excess_orphans_.insert(entry.number);
+    }
+  }
+  return excess_orphans_.size();
+}
+
 // Moves the entries into this node's table, so that the slot is free for the next member at once.
 Task<Result<>> SlotAdopter::adopt_slot(SlotIndex slot) {
   const SectorPtr sector =
@@ -105,7 +131,9 @@ Task<Result<>> SlotAdopter::adopt_slot(SlotIndex slot) {
   for (size_t begin = 0; begin < positions.size(); begin += kEntriesPerTransaction) {
     CO_TRY(co_await space_.wait_for_admission(SpacePriority::kReclaim));
     // Adopted orphans must stay below the half of the table at which this node's own calls fail.
-    if (table_.get_header().entry_count > table_.get_capacity() * 7 / 16) {
+    // Close to it, a batch therefore waits for the reclaim of the previous one.
+    const bool is_excess = table_.get_header().entry_count > table_.get_capacity() * 7 / 16;
+    if (is_excess && count_excess_orphans() >= kEntriesPerTransaction) {
       count_probe("fs.adoption_deferred");
       co_return make_error(ENOSPC, "the table of slot {} has no room for {} entries of slot {}",
                            volume_.slot, positions.size() - begin, slot);
@@ -115,6 +143,9 @@ Task<Result<>> SlotAdopter::adopt_slot(SlotIndex slot) {
       SlotEntry entry = source.get_entry(positions[index]);
       if (entry.kind == SlotEntryKind::kExtension) {
         entry.kind = SlotEntryKind::kFreeRecord;
+      }
+      if (is_excess && entry.kind == SlotEntryKind::kOrphan) {
+        excess_orphans_.insert(entry.number);
       }
       take_entry(table_.insert(entry));
       source.erase(positions[index]);
@@ -167,11 +198,43 @@ Task<Result<>> SlotAdopter::check_no_extensions() {
   co_return {};
 }
 
+Task<Result<>> SlotAdopter::adopt_unlocked_slots() {
+  const auto acquire_stop_lock = [this](LockMode mode) {
+    return run_with_timeout(volume_.get_loop(), kStopLockTimeout,
+                            volume_.lock(LockType::kSlot, kStopLockNumber, mode));
+  };
+  Result<> first_error;
+  if (const Result<LockGuard> guard = co_await acquire_stop_lock(LockMode::kExclusive); !guard) {
+    first_error = Failure(guard.error());
+  }
+  for (SlotIndex slot = 0; slot < volume_.view->used_slot_count; ++slot) {
+    const bool is_recovering = std::ranges::any_of(
+        volume_.view->recoveries,
+        [slot](const PendingRecovery& recovery) { return recovery.id.slot == slot; });
+    if (slot == volume_.slot || is_recovering) {
+      continue;
+    }
+    const Result<> result = co_await adopt_slot(slot);
+    if (first_error && !result && result.error().code != EAGAIN) {
+      first_error = result;
+    }
+  }
+  if (orphans_.get_orphan_count() > 0) {
+    stop_guard_ = CO_TRY(co_await acquire_stop_lock(LockMode::kProtectedRead));
+  }
+  co_return first_error;
+}
+
+void SlotAdopter::release_own_slot() {
+  own_slot_guard_ = {};
+  stop_guard_ = {};
+}
+
 Task<> SlotAdopter::stop() {
   co_await extender_.stop();
   const Mutex::Guard guard = co_await scan_mutex_.lock();
   tasks_.cancel_all();
-  if (const Result<> result = co_await adopt_assigned_slots(); !result) {
+  if (const Result<> result = co_await adopt_unlocked_slots(); !result) {
     log_info("leaving a slot table to the next member: {}", result.error().to_string());
   }
 }

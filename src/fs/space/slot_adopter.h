@@ -17,10 +17,11 @@ class SlotAdopter : private LockHooks {
   void handle_view_change();
   // Fails if this node's table has extensions, or one that is not adopted yet may have them.
   Task<Result<>> check_no_extensions();
-  // Makes a last attempt at the adoptions that are due.
+  // Also adopts the tables of the members that have stopped, whose orphans this node may have kept
+  // open. Requires that it has dropped its references.
   Task<> stop();
   // Call when the table no longer changes.
-  void release_own_slot() { own_slot_guard_ = {}; }
+  void release_own_slot();
 
  private:
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
@@ -28,8 +29,11 @@ class SlotAdopter : private LockHooks {
 
   void take_entry(TablePosition position);
   [[nodiscard]] std::vector<SlotIndex> list_assigned_slots() const;
+  // Removes the freed orphans from `excess_orphans_`, and returns the number of the others.
+  size_t count_excess_orphans();
   Task<Result<>> adopt_slot(SlotIndex slot);
   Task<Result<>> adopt_assigned_slots();
+  Task<Result<>> adopt_unlocked_slots();
   Task<> run();
 
   Volume& volume_;
@@ -39,6 +43,8 @@ class SlotAdopter : private LockHooks {
   PendingNames& pending_names_;
   TableExtender extender_{volume_, table_, space_};
   LockGuard own_slot_guard_;
+  LockGuard stop_guard_;
+  std::set<RecordNumber> excess_orphans_;  // Adopted while this node's table was nearly congested.
   bool is_scan_due_ = true;
   Mutex scan_mutex_;  // Keeps stop() from cancelling a scan.
   WaitQueue view_changed_;

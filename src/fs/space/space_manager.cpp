@@ -22,7 +22,7 @@ constexpr size_t kMaxWaitingReservationCount = 4;
 constexpr uint64_t kOverwriteMetadataCount = 3 * SpaceManager::kMetadataBlockCount;
 constexpr uint64_t kMaxOverwriteCount =
     (Filesystem::kMaxTransferSize / kBlockSize) + 1 + kOverwriteMetadataCount;
-// Blocks of the reserve can be in the table of a failed node until a survivor has adopted it.
+// Other operations can hold blocks of the reserve, and so can the table of a failed node.
 constexpr Duration kBorrowTimeout = 30s;
 constexpr Duration kBorrowRetryInterval = 50ms;
 constexpr Duration kFullHintDuration = 1s;
@@ -137,6 +137,8 @@ Task<Result<>> SpaceManager::prepare_downconversion(LockName /*name*/, LockMode 
     co_return {};
   }
   holds_space_lock_ = false;
+  CO_TRY(co_await volume_.log.wait_for_capacity());
+  recall_handler_();
   co_return co_await return_all();
 }
 
@@ -220,20 +222,8 @@ Task<Result<Reservation>> SpaceManager::reserve_up_to(uint64_t max_data_block_co
 
 Task<Result<BorrowedBlocks>> SpaceManager::borrow_blocks(uint64_t data_block_count) {
   const uint64_t count = data_block_count + kOverwriteMetadataCount;
-  const TimePoint deadline = volume_.get_loop().get_time() + kBorrowTimeout;
-  Result<LockGuard> guard = co_await refill(UnitKind::kBlock, count, SpacePriority::kRemoval);
-  while (!guard && guard.error().code == ENOSPC && volume_.get_loop().get_time() < deadline) {
-    const int64_t free_count = CO_TRY(co_await read_free_block_count());
-    if (std::cmp_less(free_count + static_cast<int64_t>(get_total_reserve(volume_.superblock)),
-                      count)) {
-      break;
-    }
-    count_probe("fs.reserve_awaited");
-    co_await sleep_for(volume_.get_loop(), kBorrowRetryInterval);
-    guard = co_await refill(UnitKind::kBlock, count, SpacePriority::kRemoval);
-  }
   BorrowedBlocks borrowed;
-  borrowed.space_guard = CO_TRY(std::move(guard));
+  borrowed.space_guard = CO_TRY(co_await refill(UnitKind::kBlock, count, SpacePriority::kRemoval));
   borrowed.reservation = blocks_.reserve(count - kMetadataBlockCount);
   CO_TRY(co_await wait_for_admission(SpacePriority::kRemoval));
   co_return borrowed;
@@ -352,11 +342,21 @@ Task<Result<>> SpaceManager::return_reserve() {
 // space lock.
 Task<Result<LockGuard>> SpaceManager::refill(UnitKind kind, uint64_t count,
                                              SpacePriority priority) {
+  const TimePoint borrow_deadline = volume_.get_loop().get_time() + kBorrowTimeout;
   std::optional<TimePoint> deadline;
   while (true) {
     Result<LockGuard> guard = co_await try_refill(kind, count, priority);
     if (guard || guard.error().code != ENOSPC) {
       co_return guard;
+    }
+    if (priority >= SpacePriority::kRemoval && volume_.get_loop().get_time() < borrow_deadline) {
+      const int64_t free_count = CO_TRY(co_await read_free_block_count());
+      if (std::cmp_greater_equal(
+              free_count + static_cast<int64_t>(get_total_reserve(volume_.superblock)), count)) {
+        count_probe("fs.reserve_awaited");
+        co_await sleep_for(volume_.get_loop(), kBorrowRetryInterval);
+        continue;
+      }
     }
     if (!co_await wait_for_recovered_space(deadline)) {
       co_return guard;
@@ -395,6 +395,8 @@ Task<Result<LockGuard>> SpaceManager::try_refill(UnitKind kind, uint64_t count,
     LockGuard space_guard = CO_TRY(co_await lock_space(mode));
     if (mode == LockMode::kExclusive) {
       count_probe("fs.space_recalled");
+      CO_TRY(co_await volume_.log.wait_for_capacity());
+      recall_handler_();
     }
     bool is_available = CO_TRY(
         co_await claim_until_available(kind, count, may_use_reserve && holds_group_reserve_));

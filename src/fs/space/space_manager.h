@@ -54,6 +54,9 @@ class SpaceManager : private LockHooks {
   // Refills the pool once for all `count` records.
   Task<Result<std::vector<RecordClaim>>> claim_records(size_t count);
 
+  // Precedes each recall of the pools. `handler` moves unused units from elsewhere into them.
+  void set_recall_handler(std::function<void()> handler) { recall_handler_ = std::move(handler); }
+
   // Adds blocks that the slot table lists, and that another incarnation has claimed.
   void adopt_blocks(OwnedRange range);
 
@@ -125,6 +128,7 @@ class SpaceManager : private LockHooks {
   BlockPool blocks_;
   RecordPool records_;
   GracePeriod grace_period_{volume_.get_loop()};
+  std::function<void()> recall_handler_;
   uint64_t block_batch_size_;
   uint64_t record_batch_size_;
   std::array<bool, 2> is_in_demand_{};  // By UnitKind: the pool was used since its last refill.

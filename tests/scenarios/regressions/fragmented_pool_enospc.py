@@ -14,25 +14,13 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from typing import BinaryIO
 
-from fault_cluster import KIB, MIB, Cluster, exit_with_verdict, run_rollfs
+from fault_cluster import MIB, Cluster, exit_with_verdict
+from fragmentation import write_interleaved_files
 
 IS_CONTROL = "--control" in sys.argv
 APPEND_COUNT = 60_000
 WRITER_COUNT = 32
 SCRATCH_SIZE_MIB = 8
-
-
-def write_interleaved_files(cluster: Cluster) -> None:
-    run_rollfs("tune", cluster.get_path(0), "-o", "writeback")  # Only shortens the set-up.
-    with (
-        open(cluster.get_path(0, "removed"), "wb", buffering=0) as removed,
-        open(cluster.get_path(0, "kept"), "wb", buffering=0) as kept,
-    ):
-        for _ in range(APPEND_COUNT):
-            removed.write(b"r" * 4 * KIB)
-            kept.write(b"k" * 4 * KIB)
-        os.fsync(kept.fileno())
-    run_rollfs("tune", cluster.get_path(0), "-o", "nowriteback")
 
 
 def write_scratch_file(file: BinaryIO) -> str:
@@ -46,7 +34,7 @@ def write_scratch_file(file: BinaryIO) -> str:
 
 def run_test() -> int:
     with Cluster(2, "100G") as cluster, contextlib.ExitStack() as stack:
-        write_interleaved_files(cluster)
+        write_interleaved_files(cluster, APPEND_COUNT)
         if not IS_CONTROL:
             os.unlink(cluster.get_path(0, "removed"))
         time.sleep(10)

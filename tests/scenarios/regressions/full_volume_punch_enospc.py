@@ -1,4 +1,4 @@
-"""On a full volume, FALLOC_FL_ZERO_RANGE and then FALLOC_FL_PUNCH_HOLE fail with ENOSPC.
+"""FALLOC_FL_PUNCH_HOLE succeeds on a full volume after FALLOC_FL_ZERO_RANGE has failed.
 
 Only the failure of the hole punch counts. --control does not fill the volume.
 """

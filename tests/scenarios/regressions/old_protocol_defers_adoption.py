@@ -1,6 +1,4 @@
-"""Under protocol 1.1, a dead node's orphan is not freed while its adopter holds 28,000 others.
---control uses protocol 1.2.
-"""
+"""Under protocol 1.1, a dead node's orphan is freed while its adopter holds 28,000 others."""
 
 import contextlib
 import os

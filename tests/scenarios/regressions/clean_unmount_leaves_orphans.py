@@ -1,4 +1,4 @@
-"""An orphan survives the clean, overlapping unmounts of all nodes, and fsck then fails.
+"""The clean, overlapping unmounts of all nodes leave no orphan.
 
 Node 1 unlinks a file that node 0 has open, and is stopped; its disk path pauses for 2 s meanwhile.
 Node 0 is stopped 1.7 s after node 1. --control closes the file before the stops.

@@ -1,4 +1,4 @@
-"""Shows that a cache eviction on a full volume destroys the open scratch files of a healthy node.
+"""Open scratch files survive a cache eviction on a full volume.
 
 Node 0 has 720 unlinked sparse files with cached data. The volume fills, and `rollfs tune` lowers
 cache_size. --control leaves the volume with free space.

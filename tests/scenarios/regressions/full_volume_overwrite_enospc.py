@@ -1,5 +1,4 @@
-"""On a full volume, an overwrite fails with ENOSPC after writes to blocks that were reserved past
-the end of files.
+"""Overwrites succeed on a full volume after writes to blocks reserved past the end of files.
 
 Each such write splits an extent in a full inode, and keeps a block of the reserve. --control omits
 those writes.

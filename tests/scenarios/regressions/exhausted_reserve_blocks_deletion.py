@@ -1,4 +1,4 @@
-"""Shows that fsync of scratch files can leave a full volume on which nothing can be deleted.
+"""Files can be deleted after the fsync of sparse scratch files on a full volume.
 
 Node 0 writes 649 unlinked sparse files. The volume fills, and the files are synced and closed.
 Node 1 then tries to unlink the filler for 20 s. --control syncs before the volume fills.

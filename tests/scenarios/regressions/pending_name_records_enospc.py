@@ -1,4 +1,4 @@
-"""Shows that creates fail with ENOSPC while idle nodes keep free inodes for pending names.
+"""Creates can use the free inodes that idle nodes have kept for pending names.
 
 Each of four nodes creates, unlinks and closes 32 scratch files in a shared directory. Node 0 then
 creates files until ENOSPC. --control opens with O_WRONLY, so that no name is pending.

@@ -1,0 +1,18 @@
+# An orphan survived the overlapping unmounts of all nodes
+
+**Found by.** An independent tester, a model.
+
+**Symptom.** `fsck` reported "orphan remains after a clean shutdown".
+
+**Cause.** The responsible node gave up on the orphan while another node held it. That one then stopped its adopter
+before the first slot was vacant.
+
+**Fix.** A stopping member adopts every slot whose lock is free, also those of members. It first waits for the members
+that are between their last attempt and the release of their slot; they hold slot lock 65,536 in PR. Earlier releases
+master that lock like any other, but do not take it.
+
+**Cost.** Per unmount, one header read and at most one lock request per used slot, and a wait of at most 20 s for each
+of two lock requests.
+
+**Test.** `tests/scenarios/regressions/clean_unmount_leaves_orphans.py`,
+`OrphanTest.IsFreedByOverlappingUnmountsOfAllNodes`.

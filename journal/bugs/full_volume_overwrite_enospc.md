@@ -1,0 +1,15 @@
+# Appends to preallocated blocks used up the reserve
+
+**Found by.** An independent tester, a model.
+
+**Symptom.** After 600 appends to files with full inodes, even an overwrite of 4 KiB gave `ENOSPC`.
+
+**Cause.** Each append split an unwritten extent, and the new extent node came from the reserve. Extents past the end
+cannot be filled with zeros instead.
+
+**Fix.** A leaf with an unwritten extent keeps one entry free, so `fallocate` allocates the node. Leaves that an earlier
+release has filled, and writes that skip a MiB past the end, can still take nodes from the reserve.
+
+**Cost.** Such a leaf splits one extent earlier.
+
+**Test.** `tests/scenarios/regressions/full_volume_overwrite_enospc.py`.
