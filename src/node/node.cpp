@@ -430,10 +430,18 @@ class RejoiningNode final : public Node {
   void end_incarnation() {
     std::ranges::for_each(incarnation_scopes_, &TaskScope::cancel_all);
     if (incarnation_ && incarnation_->is_admitted()) {
-      if (is_frontend_attached_) {
-        frontend_.record_lost_changes(incarnation_->get_filesystem().list_uncommitted_inodes());
+      const ClusterFilesystem& filesystem = incarnation_->get_filesystem();
+      const std::vector<InodeId> lost_files = filesystem.list_files_with_unwritten_data();
+      std::vector<InodeId> changed_inodes = filesystem.list_uncommitted_inodes();
+      if (options_.mount.filesystem.is_writeback &&
+          (!lost_files.empty() || !changed_inodes.empty())) {
+        changed_inodes.push_back(
+            kRootInode);  // `sync MOUNTPOINT` confirms all data of such a node.
       }
-      detach_frontend(incarnation_->get_filesystem().list_files_with_unwritten_data());
+      if (is_frontend_attached_) {
+        frontend_.record_lost_changes(changed_inodes);
+      }
+      detach_frontend(lost_files);
       earlier_lock_message_count_ = get_status().locks.messages_sent;
       previous_key_ = incarnation_->get_membership().get_reservation_key();
     }

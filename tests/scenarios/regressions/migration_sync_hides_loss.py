@@ -1,4 +1,4 @@
-"""`tune -o nowriteback && sync MOUNTPOINT` succeeds although an eviction has lost writeback data.
+"""`tune -o nowriteback && sync MOUNTPOINT` fails after an eviction has lost writeback data.
 --control restores the disk path without the eviction.
 """
 
