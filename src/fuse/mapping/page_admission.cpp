@@ -5,7 +5,9 @@
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "fuse/mapping/writable_pages.h"
+#include "fuse/process/file_transfers.h"
 #include "fuse/process/internal_call.h"
+#include "fuse/process/process_scan.h"
 
 namespace rollfs {
 namespace {
@@ -249,11 +251,31 @@ Task<Result<>> WritablePages::prepare_page_read(const Request& request, Access& 
     co_await services_.sizes.raise_before_reply(request, inode, get_size);
     const Result<> result =
         co_await filesystem_->reserve_range(id, range.begin, range.end - range.begin);
-    if (result || result.error().code != ENOSPC || file.state == PageState::kNone) {
+    if (result || result.error().code != ENOSPC) {
+      co_return result;
+    }
+    if (co_await is_copy_of_unmapped_file(request)) {
+      co_return {};  // No store can reach these pages, since mmap() drops them.
+    }
+    if (file.state == PageState::kNone) {
       co_return result;
     }
     start_flush(file);  // Frees the reservations of the pages that are clean.
   }
+}
+
+Task<bool> WritablePages::is_copy_of_unmapped_file(const Request& request) {
+  // The scan can wait for an mmap() that waits for the pages of `request`.
+  constexpr Duration kScanTimeout = 5s;
+  const auto is_unmapped = std::make_shared<bool>(false);
+  const std::shared_ptr<WorkerThreads::Job> scan = services_.workers.start_job(
+      [is_unmapped, thread_id = request.header.pid, device = services_.device_number,
+       number = services_.table.get_inode(request.header.nodeid).id.number] {
+        const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
+        *is_unmapped =
+            call && uses_kernel_buffers(*call) && !may_be_mapped_by_any_process(device, number);
+      });
+  co_return co_await scan->wait_until(services_.loop.get_time() + kScanTimeout) && *is_unmapped;
 }
 
 Task<> WritablePages::wait_for_admission(Access& access) {

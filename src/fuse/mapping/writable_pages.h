@@ -35,6 +35,7 @@ class WritablePages {
     WriteBackBarrier* barrier;                          // Null if the kernel needs none.
     std::function<void(KernelInodeId)> forget_inode;    // Lowers a lookup count by one.
     std::function<bool(KernelInodeId)> has_lock_owner;  // See FileLockHandler.
+    dev_t device_number;
   };
 
   // Keeps a file in `files_`.
@@ -194,6 +195,7 @@ class WritablePages {
   [[nodiscard]] bool zeroes_pages(const Request& request) const;
   Task<> begin_truncation(KernelInodeId inode, Access& access);
   Task<Result<>> prepare_page_read(const Request& request, Access& access);
+  Task<bool> is_copy_of_unmapped_file(const Request& request);
   Task<> wait_for_admission(Access& access);
   static void end_pinned_read(Access& access);
   Task<> evict_old_pages();

@@ -72,4 +72,12 @@ std::vector<ProcessFileUse> find_file_uses(dev_t device,
   return uses;
 }
 
+bool may_be_mapped_by_any_process(dev_t device, RecordNumber inode_number) {
+  return ::geteuid() != 0 ||
+         std::ranges::any_of(list_proc_directory("/proc"), [&](const Path& directory) {
+           return std::ranges::count(list_file_mappings(directory, device), inode_number,
+                                     &FileMapping::inode_number) > 0;
+         });
+}
+
 }  // namespace rollfs

@@ -29,4 +29,7 @@ struct ProcessFileUse {
 std::vector<ProcessFileUse> find_file_uses(dev_t device,
                                            const std::set<RecordNumber>& inode_numbers);
 
+// False if no process has any mapping of the file, which only root can know. Waits likewise.
+bool may_be_mapped_by_any_process(dev_t device, RecordNumber inode_number);
+
 }  // namespace rollfs

@@ -29,7 +29,8 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
            options_.forces_write_back_barrier || has_copied_write_backs() ? &write_back_barrier_
                                                                           : nullptr,
            [this](KernelInodeId inode) { references_.forget_inode(inode, 1); },
-           [this](KernelInodeId inode) { return file_locks_.has_lock_owner(inode); }},
+           [this](KernelInodeId inode) { return file_locks_.has_lock_owner(inode); },
+           options_.device_number},
           options_.max_writable_page_size),
       dropped_pages_(loop_, options_.device_number, workers_, table_, pages_, store_errors_),
       mapped_reads_(options_.device_number, workers_, table_, pages_, writable_pages_,

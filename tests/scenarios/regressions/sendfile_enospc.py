@@ -1,5 +1,4 @@
-"""On a full volume, sendfile from a sparse file fails with ENOSPC, although it only reads the
-volume.
+"""On a full volume, sendfile copies a sparse file that no process maps.
 
 A process has the file open with O_RDWR and never maps it. A second, read-only descriptor copies it
 to memory with sendfile, as shutil.copyfile does. The control does not fill the volume.
