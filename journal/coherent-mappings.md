@@ -77,5 +77,4 @@ per dirty page, one commit and one READ. Before Linux 6.16, a flush adds one req
   fallback commits 64 KiB at a time. The first `O_RDWR` open waits for a running copy instead.
 - The barrier's timeout stays. Nothing shows who holds the inode lock, or whether `fuse_set_nowrite` is in force. `WritebackTmp` in
   `/proc/meminfo` counts withheld pages, but for all mounts and with per-CPU lag.
-- A process that checks neither `close` nor `fsync` misses a loss, and the error ends with the kernel's inode. A local filesystem is no
-  stronger: it keeps `wb_err` in the `address_space`, and only `fsync` reports it.
+- A process that checks none of `close`, `fsync`, `rename` and `link` misses a loss ([later fix](bugs/lost_stores_error_forgotten.md)).

@@ -1,6 +1,6 @@
 # mmap deadlocked with another thread's pwrite
 
-**Found by.** An independent tester of shared mappings, a model.
+**Found by.** An independent tester, a model.
 
 **Symptom.** A process hung for ever if one thread called `mmap(MAP_SHARED)` while another was in a `pwrite`
 of that file whose buffer needed a page fault.

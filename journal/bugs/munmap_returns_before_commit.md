@@ -1,6 +1,6 @@
 # munmap returned before the stores were durable
 
-**Found by.** An independent tester of shared mappings, a model.
+**Found by.** An independent tester, a model.
 
 **Symptom.** Another node's `stat` dropped the dirty pages. `munmap` then returned in 2 ms, the node died, and
 the file had zeros.

@@ -1,6 +1,6 @@
 # Scattered stores stalled another node's stat for 60 s
 
-**Found by.** An independent tester of shared mappings, a model.
+**Found by.** An independent tester, a model.
 
 **Symptom.** Stores to 12,000 random pages of a sparse file took 64 to 70 s, and another node's `stat` 60 s.
 

@@ -1,6 +1,7 @@
 // MAP_SHARED across nodes.
 #include "support/shared_mapping.h"
 
+#include <sys/file.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -149,6 +150,25 @@ TEST_F(SharedMappingTest, SynchronizedStoresSurviveAKill) {
   ASSERT_TRUE(apply_node_action(1, "kill"));
   EXPECT_EQ(read_prefix(0, 7), "durable");
   EXPECT_NE(mapping.synchronize(), 0);
+}
+
+// The page lies beyond the size up to which a locked file is flushed periodically.
+TEST_F(SharedMappingTest, StoresBeforeAnUnlockOrADowngradeSurviveAKill) {
+  constexpr size_t kOffset = 5 * kMiB;
+  for (const auto& [index, operation] : {std::pair(1, LOCK_UN), std::pair(2, LOCK_SH)}) {
+    const FileDescriptor file = open_on_node(index);
+    write_at(file, kOffset, "old");
+    const SharedMapping mapping(file, kOffset + 3);
+    ASSERT_SYSCALL(::flock(file.get(), LOCK_EX));
+    const pid_t daemon_group = ::getpgid(get_status(index).at("pid"));
+    ASSERT_GT(daemon_group, 1);
+    ASSERT_NE(daemon_group, ::getpgrp());
+    mapping.store_text(kOffset, "new");
+    ASSERT_SYSCALL(::flock(file.get(), operation));
+    // A child process would write the page back when it closes its copy of the descriptor.
+    ASSERT_SYSCALL(::kill(-daemon_group, SIGKILL));
+    EXPECT_EQ(read_at(open_on_node(0, O_RDONLY), kOffset, 3), "new") << "operation=" << operation;
+  }
 }
 
 TEST_F(SharedMappingTest, TerminationWritesDirtyPages) {

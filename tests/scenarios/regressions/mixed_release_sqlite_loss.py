@@ -1,4 +1,4 @@
-"""SQLite in WAL mode loses committed rows while one of two nodes runs the previous release.
+"""SQLite in WAL mode keeps its committed rows while one of two nodes runs release 1.1.1.
 
 The writers take turns, and there is no fault. --control runs ROLLFS_BINARY on both nodes, also
 under protocol 1.1.
