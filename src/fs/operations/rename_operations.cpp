@@ -80,15 +80,11 @@ Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentA
   CO_TRY(co_await check_is_empty(services, *name.removed_directory));
   CO_TRY(check_entry(name, target.expected_inodes));
   CO_TRY(co_await locks.lock_times());
-  {
-    const Reservation reservation =
-        CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
-    assign_name(services, name, nullptr);
-    drop_old_link(services, name);
-  }
-  // The kernel marks the directory as dead, which it would stay if a rejoin undid the removal.
-  locks.unlock();
-  co_return co_await services.volume.log.commit();
+  const Reservation reservation =
+      CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
+  assign_name(services, name, nullptr);
+  drop_old_link(services, name);
+  co_return {};
 }
 
 Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName source,

@@ -186,6 +186,10 @@ Task<Result<Reply>> Operations::remove_name(Request& request) {
     }
   } while (is_stale(result) && co_await erase_removed_directories(expected));
   CO_TRY(co_await end_name_change(request, full_name, full_name, std::move(result)));
+  // The kernel marks the directory as dead, which it would stay if a rejoin undid the removal.
+  if (is_rmdir) {
+    CO_TRY(co_await filesystem_.synchronize(parent));
+  }
   const KernelInodeId inode = resolved_names_.remove_name(full_name);
   record_link_removal(table_, inode, request);
   const KernelInode& removed = table_.get_inode(inode);
