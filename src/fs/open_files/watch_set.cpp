@@ -30,7 +30,7 @@ Task<Result<>> WatchSet::watch_lock(LockType type, InodeId id) {
 
 void WatchSet::restore_guards(RecordNumber number) {
   for (const LockName name : list_watch_names(number)) {
-    if (LockGuard guard = volume_.locks.restore_guard(name, kWatchMode)) {
+    if (LockGuard guard = volume_.locks.acquire_if_cached(name, kWatchMode)) {
       guards_[name] = std::move(guard);
     }
   }
