@@ -1,6 +1,7 @@
 #include "file_locks/file_lock_manager.h"
 
 #include <algorithm>
+#include <list>
 #include <map>
 
 #include "base/check.h"
@@ -89,7 +90,7 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
     }
   }
 
-  void set_close_barrier(std::function<Task<>()> barrier) override {
+  void set_close_barrier(std::function<Task<>(FileLockTarget)> barrier) override {
     close_barrier_ = std::move(barrier);
   }
 
@@ -446,22 +447,27 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
     return {};
   }
 
+  // The barrier of one file must not delay the queries of another.
   Task<> answer_queries() {
+    TaskScope answers(loop_);
+    started_query_count_ = 0;
     while (true) {
-      while (queries_.empty()) {
+      while (queries_.size() == started_query_count_) {
         co_await query_queued_.wait();
       }
-      const size_t count = queries_.size();
-      if (close_barrier_ && std::ranges::any_of(queries_, [&](const QueuedQuery& queued) {
-            return !get_locks(get_file_lock_target(queued.table_number)).empty();
-          })) {
-        co_await close_barrier_();
-      }
-      for (size_t index = 0; index < count; ++index) {
-        answer_query(queries_[index]);
-      }
-      queries_.erase(queries_.begin(), queries_.begin() + static_cast<ptrdiff_t>(count));
+      const auto new_count = static_cast<ptrdiff_t>(queries_.size() - started_query_count_++);
+      answers.spawn_inline(answer_after_barrier(std::prev(queries_.end(), new_count)));
     }
+  }
+
+  Task<> answer_after_barrier(std::list<QueuedQuery>::iterator query) {
+    const FileLockTarget target = get_file_lock_target(query->table_number);
+    if (close_barrier_ && !get_locks(target).empty()) {
+      co_await close_barrier_(target);
+    }
+    answer_query(*query);
+    queries_.erase(query);
+    --started_query_count_;
   }
 
   void answer_query(const QueuedQuery& queued) {
@@ -525,8 +531,9 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
   NodeId self_;
   std::shared_ptr<const View> view_;
   std::map<uint64_t, LockedFile> files_;  // By table number.
-  std::vector<QueuedQuery> queries_;      // Unanswered.
-  std::function<Task<>()> close_barrier_;
+  std::list<QueuedQuery> queries_;        // Unanswered.
+  std::function<Task<>(FileLockTarget)> close_barrier_;
+  size_t started_query_count_ = 0;  // The first ones of `queries_` have a task.
   WaitQueue query_queued_;
   uint64_t last_query_id_ = 0;
   IntrusiveList<ListedRequest> requests_;  // The running calls of set_lock().

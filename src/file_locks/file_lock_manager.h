@@ -53,7 +53,7 @@ class FileLockManager {
   virtual void apply_view(std::shared_ptr<const View> view) = 0;
   // The kernel reports the last close of a descriptor asynchronously. `barrier` returns once the
   // locks of the closes that preceded its call are released. Queries of other nodes wait for it.
-  virtual void set_close_barrier(std::function<Task<>()> barrier) = 0;
+  virtual void set_close_barrier(std::function<Task<>(FileLockTarget)> barrier) = 0;
   // Releases every lock, before LockManager::release_all().
   virtual void release_all() = 0;
 

@@ -23,9 +23,13 @@ size_t hash_attributes(const fuse_attr& attributes) {
 AttributeTracker::AttributeTracker(const fuse_attr& attributes)
     : attribute_hash_(hash_attributes(attributes)),
       permissions_(extract_permissions(attributes)),
-      has_original_permissions_(true) {}
+      has_original_permissions_(true),
+      has_known_ownership_(true) {}
 
-void AttributeTracker::record_reply(const fuse_attr& attributes, EventNumber reply) {
+void AttributeTracker::record_reply(const fuse_attr& attributes, EventNumber reply,
+                                    bool is_forced) {
+  has_known_ownership_ &=
+      is_forced || permissions_.has_same_ownership(extract_permissions(attributes));
   const bool is_inherited_directory = permissions_.mode == 0 && S_ISDIR(attributes.mode);
   const size_t hash = hash_attributes(attributes);
   if (std::exchange(attribute_hash_, hash) != hash && !is_inherited_directory) {
@@ -35,6 +39,7 @@ void AttributeTracker::record_reply(const fuse_attr& attributes, EventNumber rep
     permission_change_ = reply;
     has_original_permissions_ = false;
     ++permission_change_count_;
+    changed_mode_bits_ |= permissions_.mode ^ attributes.mode;
   }
   permissions_ = extract_permissions(attributes);
 }

@@ -25,8 +25,8 @@ class AttributeTracker {
   // For the reply from which the kernel creates the inode.
   explicit AttributeTracker(const fuse_attr& attributes);
 
-  // Call for each later reply with attributes.
-  void record_reply(const fuse_attr& attributes, EventNumber reply);
+  // Call for each later reply with attributes. `is_forced` marks that to a SETATTR.
+  void record_reply(const fuse_attr& attributes, EventNumber reply, bool is_forced = false);
   // Call when the kernel has processed such a reply, whose request it created after `event`. It
   // discards the reply to a request that is older than the invalidation before a change.
   void record_processed_reply(EventNumber event);
@@ -41,6 +41,11 @@ class AttributeTracker {
   [[nodiscard]] const Permissions& get_permissions() const { return permissions_; }
   // True if the kernel has never been given other permissions than get_permissions().
   [[nodiscard]] bool has_original_permissions() const { return has_original_permissions_; }
+  // True if only SETATTR replies have changed the owner or the group. The kernel stores those under
+  // the lock that its next check of the owner needs.
+  [[nodiscard]] bool has_known_ownership() const { return has_known_ownership_; }
+  // Returns the bits of the mode that have differed between any replies.
+  [[nodiscard]] uint32_t get_changed_mode_bits() const { return changed_mode_bits_; }
   [[nodiscard]] uint32_t get_permission_change_count() const { return permission_change_count_; }
   // True if the kernel has stored the attributes of the last recorded reply.
   [[nodiscard]] bool has_stored_attributes() const { return !attribute_change_; }
@@ -56,6 +61,8 @@ class AttributeTracker {
   size_t attribute_hash_ = 0;
   Permissions permissions_;
   bool has_original_permissions_ = false;
+  bool has_known_ownership_ = false;
+  uint16_t changed_mode_bits_ = 0;
   uint32_t permission_change_count_ = 0;
   // The first replies with the current values, until the kernel has stored them.
   std::optional<EventNumber> attribute_change_;

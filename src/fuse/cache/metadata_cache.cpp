@@ -155,7 +155,8 @@ void KernelMetadataCache::record_attributes(const Request& request, Reply& reply
     return;
   }
   if (attributes != nullptr) {
-    state.attributes.record_reply(*attributes, replies_.get_next_event());
+    state.attributes.record_reply(*attributes, replies_.get_next_event(),
+                                  request.header.opcode == FUSE_SETATTR);
     if (is_blocked(inode)) {
       // The kernel must not store the reply, which would let a path walk omit its GETATTR.
       reply.max_attribute_duration = 0s;

@@ -64,6 +64,7 @@ void FileLockHandler::attach_manager(FileLockManager& manager) {
   manager_ = &manager;
   release_exited_processes();
   for (LockCall& call : calls_) {
+    check_descriptor(call);  // An earlier daemon may have received the FLUSH.
     call.execution.spawn(execute_call(call));
   }
 }
@@ -186,8 +187,7 @@ void FileLockHandler::interrupt_request(uint64_t request_id) {
 void FileLockHandler::release_process_locks(KernelInodeId inode, uint64_t owner) {
   for (LockCall& call : calls_) {
     if (call.header.nodeid == inode && call.input.owner == owner) {
-      call.is_descriptor_closed |=
-          is_call_descriptor_closed(call.header.pid, table_.get_inode(inode).id.number);
+      check_descriptor(call);
     }
   }
   if (const auto entry = owners_.find({inode, FileLockKind::kFcntl, owner});
@@ -207,10 +207,13 @@ void FileLockHandler::release_description_locks(KernelInodeId inode, uint64_t fi
 }
 
 // The kernel keeps an inode with a lock until its RELEASE is answered.
-Task<> FileLockHandler::wait_for_closes() {
+Task<> FileLockHandler::wait_for_closes(FileLockTarget target) {
   return close_barrier_.wait_for_releases(
       [this] { return owners_.empty() ? 0 : owners_.begin()->first.inode; },
-      std::bind_front(&FileLockHandler::has_owner, this));
+      [this, target](KernelInodeId inode, uint64_t file_handle) {
+        return table_.get_inode(inode).id.number == target.inode_number &&
+               has_owner(inode, file_handle);
+      });
 }
 
 // Owns the call until it is answered, and ends it after its timeout or a fatal signal.
@@ -242,7 +245,7 @@ Task<> FileLockHandler::execute_call(LockCall& call) {
              has_owner(inode, file_handle);
     };
     if (close_barrier_.has_page_read(is_other_owner, TimePoint::max())) {
-      co_await wait_for_closes();
+      co_await wait_for_closes(get_target({call.header.nodeid, get_lock_kind(call.input)}));
     }
     co_await scheduler_.wait_for_lease();
   }
@@ -326,6 +329,11 @@ Task<Result<>> FileLockHandler::check_mapping_coherence(OwnerKey key, FileLock r
   }
   count_probe("fuse.lock_beside_incoherent_mapping_refused");
   co_return make_error(ENOLCK);
+}
+
+void FileLockHandler::check_descriptor(LockCall& call) const {
+  call.is_descriptor_closed |=
+      is_call_descriptor_closed(call.header.pid, table_.get_inode(call.header.nodeid).id.number);
 }
 
 void FileLockHandler::fail_call(LockCall& call, int error_code) {

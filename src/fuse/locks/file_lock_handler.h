@@ -56,8 +56,9 @@ class FileLockHandler {
   void release_process_locks(KernelInodeId inode, uint64_t owner);
   // The last descriptor of the open file description `file_handle` was closed.
   void release_description_locks(KernelInodeId inode, uint64_t file_handle);
-  // Returns once the locks of the descriptions that were closed before the call are released.
-  Task<> wait_for_closes();
+  // Returns once the locks on `target` of the descriptions that were closed before the call are
+  // released.
+  Task<> wait_for_closes(FileLockTarget target);
   // True if a lock on `inode` was set through a descriptor that is still open.
   [[nodiscard]] bool has_lock_owner(KernelInodeId inode) const {
     const auto owner = owners_.lower_bound({.inode = inode});
@@ -91,6 +92,7 @@ class FileLockHandler {
   Task<> supervise_call(fuse_in_header header, fuse_lk_in input);
   Task<> execute_call(LockCall& call);
   Task<Result<std::optional<FileLock>>> perform_operation(LockCall& call);
+  void check_descriptor(LockCall& call) const;
   void fail_call(LockCall& call, int error_code);
   static void finish_call(LockCall& call);
 

@@ -150,7 +150,8 @@ std::set<RecordNumber> LostLockBarrier::list_lock_files() const {
 }
 
 // A mapping keeps a description, and so its lock, after the last close().
-Task<std::optional<bool>> LostLockBarrier::uses_lock_file(pid_t thread_id) {
+Task<std::optional<bool>> LostLockBarrier::uses_lock_file(pid_t thread_id,
+                                                          pid_t exempt_process_id) {
   std::set<InodeId> files;
   std::set<RecordNumber> allocated_numbers;  // /proc shows no generation for a mapping.
   for (const auto& [inode, file_handle] : descriptions_) {
@@ -161,7 +162,8 @@ Task<std::optional<bool>> LostLockBarrier::uses_lock_file(pid_t thread_id) {
     }
   }
   return call_on_worker(workers_, [=, device = device_number_]() -> std::optional<bool> {
-    if (const std::optional<bool> is_open = has_open_file(thread_id, device, files);
+    if (const std::optional<bool> is_open =
+            has_open_file(thread_id, device, files, exempt_process_id);
         is_open != false) {
       return is_open;
     }
@@ -187,12 +189,17 @@ Task<LostLockBarrier::Verdict> LostLockBarrier::classify_caller(pid_t thread_id,
     if (descriptions_.empty()) {
       co_return Verdict::kAdmitted;
     }
-    const std::optional<bool> has_file = co_await uses_lock_file(thread_id);
+    // After an upgrade from 1.2.0, the children of a new holder are suspects too.
+    const auto parent = verdicts_.find(ids->parent_id);
+    const bool has_parent_reopened =
+        parent != verdicts_.end() && parent->second == Verdict::kReopened;
+    const std::optional<bool> has_file =
+        co_await uses_lock_file(thread_id, has_parent_reopened ? ids->parent_id : 0);
     if (!has_file) {
       co_return Verdict::kBarred;
     }
     const bool is_barred = *has_file && !has_inherited_new_descriptor(ids->process_id);
-    is_reopening |= *has_file;
+    is_reopening |= *has_file || has_parent_reopened;
     if (!verdicts_.contains(ids->process_id)) {  // Else another of its threads came first.
       set_verdict(ids->process_id, is_barred ? Verdict::kBarred : Verdict::kAdmitted);
     }

@@ -57,7 +57,7 @@ class LostLockBarrier {
   Task<> signal_mapping_processes(KernelInodeId inode);
   [[nodiscard]] std::set<RecordNumber> list_lock_files() const;
   // Yields nothing if the daemon may not trace the thread.
-  Task<std::optional<bool>> uses_lock_file(pid_t thread_id);
+  Task<std::optional<bool>> uses_lock_file(pid_t thread_id, pid_t exempt_process_id);
   Task<Verdict> classify_caller(pid_t thread_id, bool is_reopening);
   [[nodiscard]] bool has_inherited_new_descriptor(pid_t process_id) const;
   void classify_children(pid_t process_id, bool has_old_descriptor);

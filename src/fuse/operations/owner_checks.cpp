@@ -6,15 +6,11 @@
 namespace rollfs {
 namespace {
 
-bool needs_owner(const fuse_setattr_in& input, const Permissions& file) {
+bool needs_owner(const fuse_setattr_in& input) {
   const auto sets_time = [&](uint32_t time_flag, uint32_t now_flag) {
     return (input.valid & (time_flag | now_flag)) == time_flag;
   };
-  const bool clears_set_id_bits =
-      (input.valid & FATTR_KILL_SUIDGID) != 0 &&
-      ((file.mode & S_ISUID) != 0 || (~file.mode & (S_ISGID | S_IXGRP)) == 0);
   return (input.valid & FATTR_MODE) != 0 ||
-         (clears_set_id_bits && (input.valid & (FATTR_SIZE | FATTR_UID | FATTR_GID)) == 0) ||
          ((input.valid & FATTR_SIZE) == 0 &&
           (sets_time(FATTR_ATIME, FATTR_ATIME_NOW) || sets_time(FATTR_MTIME, FATTR_MTIME_NOW)));
 }
@@ -24,8 +20,13 @@ bool needs_owner(const fuse_setattr_in& input, const Permissions& file) {
 Result<uint32_t> OwnerChecker::check_attribute_change(const fuse_setattr_in& input,
                                                       const Permissions& file) {
   // The kernel does not check a chown() that only clears the set-ID bits.
-  has_original_permissions_ &= input.valid != FATTR_KILL_SUIDGID;
-  if ((needs_owner(input, file) && !may_act_as_owner(file)) ||
+  const bool clears_set_id_bits =
+      input.valid == FATTR_KILL_SUIDGID &&
+      ((file.mode & S_ISUID) != 0 ||
+       ((file.mode & S_ISGID) != 0 &&
+        ((file.mode & S_IXGRP) != 0 || caller_.is_in_group(file.group_id) != true)));
+  has_known_ownership_ &= !clears_set_id_bits;
+  if (((clears_set_id_bits || needs_owner(input)) && !may_act_as_owner(file)) ||
       ((input.valid & (FATTR_UID | FATTR_GID)) != 0 && !may_change_ownership(input, file))) {
     return make_error(EPERM);
   }
@@ -58,7 +59,7 @@ bool OwnerChecker::is_in_group(uint32_t group_id, const Permissions& file) {
 }
 
 bool OwnerChecker::is_kernel_check_valid(const Permissions& file) const {
-  return has_original_permissions_ && reported_permissions_.has_same_ownership(file);
+  return has_known_ownership_ && reported_permissions_.has_same_ownership(file);
 }
 
 bool OwnerChecker::may_change_ownership(const fuse_setattr_in& input, const Permissions& file) {

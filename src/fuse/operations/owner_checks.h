@@ -14,7 +14,7 @@ class OwnerChecker {
       : user_id_(header.uid),
         caller_(header),
         reported_permissions_(tracker.get_permissions()),
-        has_original_permissions_(tracker.has_original_permissions()) {}
+        has_known_ownership_(tracker.has_known_ownership()) {}
 
   // As setattr_prepare() in the kernel.
   Result<uint32_t> check_attribute_change(const fuse_setattr_in& input, const Permissions& file);
@@ -23,7 +23,7 @@ class OwnerChecker {
   bool may_act_as_owner(const Permissions& file);
 
  private:
-  // True if the kernel has never had another owner or group than those of `file`.
+  // True if the kernel has certainly checked the owner and the group of `file`.
   [[nodiscard]] bool is_kernel_check_valid(const Permissions& file) const;
   bool may_change_ownership(const fuse_setattr_in& input, const Permissions& file);
   bool has_capability(uint32_t capability, const Permissions& file);
@@ -33,7 +33,7 @@ class OwnerChecker {
   uint32_t user_id_;
   CallerPermissions caller_;
   Permissions reported_permissions_;  // Of the last reply.
-  bool has_original_permissions_;
+  bool has_known_ownership_;
 };
 
 }  // namespace rollfs

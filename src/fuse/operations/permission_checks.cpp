@@ -50,9 +50,12 @@ Task<Result<>> Operations::check_permissions(const Request& request) {
       CallerPermissions(request.header).may_access(rules, access_mask);
   // Only the kernel can check unknown credentials. It fetches the permissions first, unless it
   // takes the caller of a touch for the owner. After ESTALE it repeats the lookup and its check.
-  const bool is_kernel_check_valid = admits_owner
-                                         ? get_tracker(inode).get_permissions() == rules.permissions
-                                         : has_stored_permissions;
+  const AttributeTracker& tracker = get_tracker(inode);
+  const bool is_change_irrelevant =
+      tracker.has_known_ownership() &&
+      (tracker.get_changed_mode_bits() & (access_mask * (S_IXUSR | S_IXGRP | S_IXOTH))) == 0;
+  const bool is_kernel_check_valid = admits_owner ? tracker.get_permissions() == rules.permissions
+                                                  : has_stored_permissions || is_change_irrelevant;
   if (is_permitted.value_or(is_kernel_check_valid || request.header.uid == 0)) {
     co_return {};
   }

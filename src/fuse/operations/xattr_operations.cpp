@@ -1,16 +1,51 @@
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <sys/xattr.h>
 
 #include "format/acl.h"
 #include "format/xattrs.h"
 #include "fuse/operations/operations.h"
 #include "fuse/operations/owner_checks.h"
-#include "fuse/process/system_call_matching.h"
+#include "runtime/worker_call.h"
 
 namespace rollfs {
 namespace {
 
 constexpr int64_t kGetxattratNumber = 464;  // SYS_getxattrat, which older headers lack.
+
+// True if the thread's call returns the access ACL, and false if the kernel needs that for a
+// permission check. Returns nothing if it is unknown. The event loop must not call it.
+std::optional<bool> is_querying_acl(uint32_t thread_id) {
+  const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
+  if (!call) {
+    return std::nullopt;
+  }
+  if (call->number != SYS_getxattr && call->number != SYS_lgetxattr &&
+      call->number != SYS_fgetxattr && call->number != kGetxattratNumber) {
+    return false;
+  }
+  std::string name(kAccessAclXattr.size(), '\0');
+  const iovec local{name.data(), name.size()};
+  const iovec remote{
+      std::bit_cast<void*>(call->arguments[call->number == kGetxattratNumber ? 3 : 1]),
+      name.size()};
+  ::process_vm_readv(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0);
+  return name == kAccessAclXattr && read_call_phase(thread_id) != CallPhase::kPathWalk;
+}
+
+// Returns an ACL that gives the caller its access under `rules`, whatever the owner and the group.
+// After ESTALE, the kernel repeats the path walk.
+Result<Acl> make_caller_acl(const Request& request, const AccessRules& rules) {
+  CallerPermissions caller(request.header);
+  uint32_t access_mask = 0;
+  for (const uint32_t bit : {R_OK, W_OK, X_OK}) {
+    access_mask |= caller.may_access(rules, bit) != false ? bit : 0;
+  }
+  if (caller.may_access(rules, access_mask) != true) {
+    return make_error(ESTALE);
+  }
+  return Acl::make_minimal(access_mask * (S_IXUSR | S_IXGRP | S_IXOTH));
+}
 
 // A `capacity` of 0 asks for the size of `text`.
 Result<Reply> make_xattr_reply(std::string_view text, uint32_t capacity) {
@@ -58,15 +93,17 @@ Task<Result<std::string>> Operations::read_access_acl(const Request& request) {
   AccessRules rules = CO_TRY(co_await filesystem_.read_access_rules(id));
   table_.get_inode(inode).has_cached_attributes = true;  // See get_xattr().
   if (!tracker.has_stored_permissions() || reported != rules.permissions) {
-    const std::optional<bool> is_query =
-        co_await is_in_system_call(workers_, request.header.pid,
-                                   {SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, kGetxattratNumber});
+    const std::optional<bool> is_query = co_await call_on_worker(
+        workers_, [thread_id = request.header.pid] { return is_querying_acl(thread_id); });
     metadata_cache_.invalidate_attributes(inode);
-    // No ACL can correct the owner or the group. The kernel repeats the path walk.
     if (is_query == false && reported.mode != 0 &&
         !reported.has_same_ownership(rules.permissions) &&
         (rules.acl || reported.mode != rules.permissions.mode)) {
-      co_return make_error(ESTALE);
+      // A call of a filesystem above this one, or of a 32-bit program, can return the ACL.
+      const bool is_check = co_await call_on_worker(workers_, [thread_id = request.header.pid] {
+        return read_thread_file(thread_id, "stack").find(" fuse_permission") != std::string::npos;
+      });
+      rules.acl = CO_TRY(is_check ? make_caller_acl(request, rules) : make_error(ESTALE));
     }
     if (is_query != true && !rules.acl) {
       rules.acl = Acl::make_minimal(rules.permissions.mode);

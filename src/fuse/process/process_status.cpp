@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/kcmp.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
@@ -20,6 +22,18 @@ bool is_path_descriptor(pid_t thread_id, const std::string& descriptor) {
   find_status_field(read_thread_file(thread_id, "fdinfo/" + descriptor), "flags") >> std::oct >>
       flags;
   return (flags & O_PATH) != 0;
+}
+
+bool is_description_shared(pid_t thread_id, const std::string& descriptor, pid_t other_id) {
+  const auto to_number = [](const std::string& name) {
+    return parse_integer<int>(name).value_or(-1);
+  };
+  return std::ranges::any_of(list_proc_directory(fmt::format("/proc/{}/fd", other_id)),
+                             [&](const std::filesystem::path& link) {
+                               return ::syscall(SYS_kcmp, thread_id, other_id, KCMP_FILE,
+                                                to_number(descriptor),
+                                                to_number(link.filename())) == 0;
+                             });
 }
 
 }  // namespace
@@ -62,10 +76,13 @@ bool is_call_descriptor_closed(uint32_t thread_id, RecordNumber inode_number) {
       read_thread_file(thread_id, fmt::format("fdinfo/{}", static_cast<int>(call->arguments[0])));
   RecordNumber actual_number = inode_number;  // Linux 5.14 added the field.
   find_status_field(description, "ino") >> actual_number;
-  return call->number == SYS_fcntl && (description.empty() || actual_number != inode_number);
+  return call->number == SYS_fcntl &&
+         (call->arguments[1] == F_SETLK || call->arguments[1] == F_SETLKW) &&
+         (description.empty() || actual_number != inode_number);
 }
 
-std::optional<bool> has_open_file(pid_t thread_id, dev_t device, const std::set<InodeId>& files) {
+std::optional<bool> has_open_file(pid_t thread_id, dev_t device, const std::set<InodeId>& files,
+                                  pid_t exempt_process_id) {
   std::error_code error;
   for (std::filesystem::directory_iterator link(fmt::format("/proc/{}/fd", thread_id), error), end;
        !error && link != end; link.increment(error)) {
@@ -75,7 +92,8 @@ std::optional<bool> has_open_file(pid_t thread_id, dev_t device, const std::set<
              read_fuse_generation(link->path()).value_or(file.generation) == file.generation;
     };
     if (status.device == device && std::ranges::any_of(files, is_target) &&
-        !is_path_descriptor(thread_id, link->path().filename())) {
+        !is_path_descriptor(thread_id, link->path().filename()) &&
+        !is_description_shared(thread_id, link->path().filename(), exempt_process_id)) {
       return true;
     }
   }

@@ -28,7 +28,8 @@ bool is_call_descriptor_closed(uint32_t thread_id, RecordNumber inode_number);
 
 // True if the thread has a descriptor without O_PATH of one of `files` on `device`. Returns nothing
 // if the caller may not trace it. Can release the last reference to a file of this mount, so the
-// event loop must not call it.
-std::optional<bool> has_open_file(pid_t thread_id, dev_t device, const std::set<InodeId>& files);
+// event loop must not call it. Ignores the descriptions of `exempt_process_id`, unless that is 0.
+std::optional<bool> has_open_file(pid_t thread_id, dev_t device, const std::set<InodeId>& files,
+                                  pid_t exempt_process_id);
 
 }  // namespace rollfs

@@ -24,7 +24,7 @@ void KernelSession::resume_filesystem(Filesystem& filesystem) {
 
 void KernelSession::attach_file_locks(FileLockManager& file_locks) {
   file_lock_manager_ = &file_locks;
-  file_locks.set_close_barrier([this] { return file_locks_.wait_for_closes(); });
+  file_locks.set_close_barrier(std::bind_front(&FileLockHandler::wait_for_closes, &file_locks_));
   if (mode_ == Mode::kSuspended) {
     resume();
   } else {
