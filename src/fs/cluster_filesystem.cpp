@@ -358,8 +358,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options) override {
     budget_.record_operation();
-    return scratch_.confirm_name_before(
-        id, [=, this] { return forwarder_.write(id, offset, data, options); });
+    return and_then(resolver_.check_name(id, options.directory, options.name), [=, this] {
+      return scratch_.confirm_name_before(
+          id, [=, this] { return forwarder_.write(id, offset, data, options); });
+    });
   }
 
   Task<Result<bool>> try_write_stores(InodeId id, std::span<const PageRun> runs) override {

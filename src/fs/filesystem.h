@@ -107,7 +107,8 @@ struct WriteOptions {
   EndCheck end_check = EndCheck::kNone;
   bool clears_privileges = false;  // This and the next: as in AttributeChanges.
   Caller* caller = nullptr;
-  InodeId directory;  // Contains the file, if known. It or an ancestor can select `writeback`.
+  InodeId directory;      // Contains the file, if known. It or an ancestor can select `writeback`.
+  std::string_view name;  // In `directory`. Another node may have renamed the file since.
   // The data comes from a mapping. It is cut off at the end of the file, never forwarded, and
   // committed even with `writeback`.
   bool is_store = false;

@@ -141,7 +141,7 @@ bool FileData::is_private(const Inode& inode) const {
 
 bool FileData::requires_commit(Inode& inode, InodeId directory) {
   if (!volume_.is_writeback && (!is_private(inode) || inode.has_durable_link) &&
-      (inode.get_fields().link_count > 1 || !writeback_directories_.is_writeback(directory))) {
+      !writeback_directories_.contains_file(inode, directory)) {
     return true;
   }
   inode.deferred_sequence = volume_.log.get_running_sequence();

@@ -235,6 +235,7 @@ std::shared_ptr<Inode> InodeCache::create(RecordClaim claim, const InodeFields& 
   auto inode = std::make_shared<Inode>(volume_, blocks_, cache_, number, claim.consume(),
                                        InodeRecord{fields, {}});
   inode->xattrs.replace(std::move(xattrs));
+  inode->name_state = NameState::kCurrent;
   volume_.log.mark_dirty(*inode);
   if (S_ISREG(fields.mode) && fields.link_count > 0) {
     volume_.log.expect_cancellation();

@@ -14,6 +14,10 @@
 
 namespace rollfs {
 
+// Whether the name under which this node knows a file still exists. A rename by another node takes
+// the inode lock, which drops this state with the cached inode.
+enum class NameState : uint8_t { kUnknown, kCheckRequested, kCurrent, kOutdated };
+
 // Stands for a file whose inode is damaged, so that the kernel can look its name up and unlink it.
 // No record has number 0. It needs no reference, and every call on it fails with kErrorCorrupt.
 inline InodeId make_placeholder_id(RecordNumber number) {
@@ -81,7 +85,8 @@ class Inode : public Serializable {
   TimePoint handoff_time;
   std::optional<TimePoint> first_read_time;
   bool is_read_modify_write = false;  // A write has closely followed the first read.
-  bool was_appended = false;          // By the last write.
+  NameState name_state = NameState::kUnknown;
+  bool was_appended = false;  // By the last write.
 
  private:
   friend class InodeCache;

@@ -18,6 +18,16 @@ Result<> check_writeback_xattr(const XattrChange& change, const Inode& inode) {
   return change.value == "0" || change.value == "1" ? Result<>() : make_error(EINVAL);
 }
 
+bool WritebackDirectories::contains_file(Inode& file, InodeId directory) {
+  if (file.get_fields().link_count > 1 || !is_writeback(directory)) {
+    return false;
+  }
+  if (file.name_state == NameState::kUnknown) {
+    file.name_state = NameState::kCheckRequested;
+  }
+  return file.name_state == NameState::kCurrent;
+}
+
 bool WritebackDirectories::is_writeback(InodeId directory) {
   for (int depth = 0; depth < kMaxDepth && directory != InodeId{}; ++depth) {
     const std::shared_ptr<Inode> inode = inodes_.find(directory.number);

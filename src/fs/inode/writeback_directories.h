@@ -15,11 +15,13 @@ class WritebackDirectories {
  public:
   WritebackDirectories(EventLoop& loop, InodeCache& inodes) : inodes_(inodes), tasks_(loop) {}
 
-  // Uses only cached inodes, so that no write waits for the lock of a directory. If one is missing,
-  // returns false and starts to load it.
-  bool is_writeback(InodeId directory);
+  // True if `file` is known to be in `directory` only, and that selects `writeback`. Requests a
+  // check of the name if that alone is missing.
+  bool contains_file(Inode& file, InodeId directory);
 
  private:
+  // Uses only cached inodes. If one is missing, returns false and starts to load it.
+  bool is_writeback(InodeId directory);
   Task<> load_directory(InodeId directory);
 
   InodeCache& inodes_;

@@ -139,9 +139,9 @@ Task<Result<Reply>> Operations::read(Request& request) {
   return read_data();
 }
 
-InodeId Operations::find_directory(KernelInodeId inode) const {
+Name Operations::find_only_name(KernelInodeId inode) const {
   const auto& names = table_.get_inode(inode).names;
-  return names.size() == 1 ? table_.get_inode(names.front()->parent).id : InodeId{};
+  return names.size() == 1 ? *names.front() : Name{};
 }
 
 Task<Result<Reply>> Operations::write(Request& request) {
@@ -150,13 +150,15 @@ Task<Result<Reply>> Operations::write(Request& request) {
   const KernelInodeId inode = request.header.nodeid;
   const InodeId id = CO_TRY(resolve_open_file(inode, input.fh));
   RequestCaller caller(request.header, /*is_known_unprivileged=*/true);
+  const Name name = find_only_name(inode);
   // The kernel derives the offset of an append from its cached size, which may be stale.
   const WriteOptions options{
       .is_append = request.is_append(),
       .end_check = request.end_check,
       .clears_privileges = (input.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0,
       .caller = &caller,
-      .directory = find_directory(inode),
+      .directory = table_.get_inode(name.parent).id,
+      .name = name.text,
       .shared_data = request.share_arguments(arguments.get_remaining())};
   CO_TRY(co_await filesystem_.write(id, input.offset, arguments.get_remaining(), options));
   // A direct write bypasses the page cache, and not every kernel invalidates it.

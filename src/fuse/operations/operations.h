@@ -155,7 +155,8 @@ class Operations {
   // Also fails with EIO if writes were lost since `file_handle` was opened.
   Result<InodeId> resolve_open_file(KernelInodeId inode, uint64_t file_handle);
   // Returns the directory of the only name that the kernel has for `inode`, or InodeId{}.
-  [[nodiscard]] InodeId find_directory(KernelInodeId inode) const;
+  // Returns a name with the parent 0 unless the kernel knows exactly one.
+  [[nodiscard]] Name find_only_name(KernelInodeId inode) const;
   fuse_open_out make_open_reply(KernelInodeId inode);
   static fuse_attr encode_attributes(const Attributes& attributes);
   static Duration get_attribute_duration(const Attributes& attributes);

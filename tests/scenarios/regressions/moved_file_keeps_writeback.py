@@ -1,4 +1,4 @@
-"""A crash loses returned writes of a file that another node has moved out of a writeback directory.
+"""Writes are durable after another node has moved their file out of a writeback directory.
 
 All mounts have the default options, and no ancestor of the file has user.rollfs.writeback at the
 time of the writes. --control renames the file on the node of the writer.
