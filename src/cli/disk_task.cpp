@@ -8,7 +8,7 @@ namespace {
 
 Task<Result<>> open_and_run(Environment environment, std::string disk_url, DiskTask task) {
   const std::unique_ptr<BlockDevice> disk =
-      CO_TRY(co_await open_block_device(environment, disk_url, {}));
+      CO_TRY(co_await open_block_device(environment, disk_url, {.waits_for_repair = false}));
   const Result<> result = co_await task(environment, *disk);
   co_return result ? result : add_context(result.error(), disk_url);
 }

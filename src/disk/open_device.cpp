@@ -62,8 +62,9 @@ class UnflushedWrites {
 class TcpBlockDevice final : public BlockDevice {
  public:
   TcpBlockDevice(Environment environment, const DiskEndpoint& endpoint,
-                 const DiskClientIdentity& identity, DiskConnection first)
+                 const DiskClientIdentity& identity, DiskConnection first, bool waits_for_repair)
       : loop_(environment.loop),
+        waits_for_repair_(waits_for_repair),
         description_(first.description),
         small_channel_(environment, endpoint, identity, description_, std::move(first.connection)),
         bulk_channel_(environment, endpoint, {identity.initiator, DiskLane::kBulk, identity.label},
@@ -195,7 +196,9 @@ class TcpBlockDevice final : public BlockDevice {
     pending_size_ += transfer_size;
     const ScopeExit end_transfer([&] { pending_size_ -= transfer_size; });
     CommandChannel& channel = select_channel(transfer_size);
-    CommandRetry retry(header.opcode == DiskOpcode::kRead ? 0s : CommandRetry::kWriteDuration);
+    CommandRetry retry(header.opcode == DiskOpcode::kRead || !waits_for_repair_
+                           ? 0s
+                           : CommandRetry::kWriteDuration);
     while (true) {
       Reply reply = co_await channel.execute_command(header, payload);
       if (!reply.result && channel.is_unsupported()) {
@@ -204,9 +207,12 @@ class TcpBlockDevice final : public BlockDevice {
       if (reply.result || reply.result.error().code != EIO) {
         co_return reply;
       }
-      const std::optional<Duration> delay = retry.record_failure(
-          co_await detect_outage(*this, reply.result.error(), header.argument,
-                                 std::bind_front(&TcpBlockDevice::probe_sector, this)));
+      Error error = reply.result.error();
+      if (waits_for_repair_) {
+        error = co_await detect_outage(*this, error, header.argument,
+                                       std::bind_front(&TcpBlockDevice::probe_sector, this));
+      }
+      const std::optional<Duration> delay = retry.record_failure(error);
       if (!delay) {
         co_return reply;
       }
@@ -238,6 +244,7 @@ class TcpBlockDevice final : public BlockDevice {
   }
 
   EventLoop& loop_;
+  bool waits_for_repair_;
   DiskDescription description_;
   CommandChannel small_channel_;
   CommandChannel bulk_channel_;
@@ -261,7 +268,8 @@ Task<Result<std::unique_ptr<BlockDevice>>> open_block_device(Environment environ
   DiskClientIdentity identity{.lane = DiskLane::kSmall, .label = std::move(options.label)};
   environment.random.fill_bytes(identity.initiator);
   DiskConnection first = CO_TRY(co_await connect_to_disk(environment, endpoint, identity));
-  co_return std::make_unique<TcpBlockDevice>(environment, endpoint, identity, std::move(first));
+  co_return std::make_unique<TcpBlockDevice>(environment, endpoint, identity, std::move(first),
+                                             options.waits_for_repair);
 }
 
 }  // namespace rollfs

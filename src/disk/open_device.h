@@ -15,6 +15,8 @@ struct DeviceOptions {
   // The file with the access key of the server. If empty, ROLLFS_DISK_KEY_FILE names it; if that
   // is unset too, the server must not require a key.
   std::string key_file;
+  // If false, EIO from the stand-in is final after 10 attempts, also if every command fails.
+  bool waits_for_repair = true;
 };
 
 inline bool is_disk_url(std::string_view location) {

@@ -103,7 +103,15 @@ TEST_F(DiskFaultTest, CommandsSucceedWhileMostAttemptsFail) {
   }
 }
 
-TEST_F(DiskFaultTest, RetriesTransientErrors) {
+TEST_F(DiskFaultTest, RetriesTransientErrorsABoundedNumberOfTimes) {
+  first = run_on_first(open_block_device(first_process.get_environment(), disk.get_url(),
+                                         {.label = "first", .waits_for_repair = false}))
+              .value();
+  ASSERT_OK(run_on_second(control.set_error_rate(1, "first")));
+  EXPECT_EQ(get_error_code(run_on_first(write_filled(*first, 0, 512, 1))), EIO);
+  EXPECT_OK(run_on_second(second->read(0, 512)));
+  EXPECT_EQ(run_on_second(control.get_statistics()).value().injected_error_count, 10);
+
   disk.set_error_rate(0.2, "first");
   for (int count = 0; count < 100; ++count) {
     ASSERT_OK(run_on_first(write_filled(*first, 0, 512, 1)));

@@ -199,7 +199,8 @@ Task<> OrphanReclaimer::reclaim_with_retries(PendingOrphan pending, TablePositio
   }
 }
 
-Task<Result<LockGuard>> OrphanReclaimer::lock_unreferenced(PendingOrphan orphan, bool is_adopted) {
+Task<Result<LockGuard>> OrphanReclaimer::lock_unreferenced(PendingOrphan orphan, bool is_adopted,
+                                                           GracePeriod::Deferral& deferral) {
   const LockName name = make_lock_name(LockType::kOpen, orphan.id.number);
   GracePeriod& grace_period = space_.get_grace_period();
   LockGuard guard = volume_.locks.acquire_if_cached(name, LockMode::kProtectedRead);
@@ -210,7 +211,7 @@ Task<Result<LockGuard>> OrphanReclaimer::lock_unreferenced(PendingOrphan orphan,
     // The grant proves that no member references the inode, and none can while the guard exists.
     guard =
         CO_TRY(co_await volume_.locks.acquire(name, LockMode::kExclusive, LockQueueing::kYielding));
-    if (is_private || volume_.get_loop().get_time() >= grace_period.get_end_time(is_adopted) ||
+    if (is_private || !grace_period.is_active(is_adopted) ||
         (deferred_count_ >= kMaxDeferredCount && !is_adopted &&
          orphan.start_time >= grace_period.get_start_time())) {
       co_return guard;
@@ -222,7 +223,7 @@ Task<Result<LockGuard>> OrphanReclaimer::lock_unreferenced(PendingOrphan orphan,
       co_return guard;
     }
     guard = {};
-    co_await grace_period.wait_until(grace_period.get_end_time(is_adopted));
+    co_await grace_period.defer_orphan(deferral, is_adopted);
   }
 }
 
@@ -252,8 +253,9 @@ Task<Semaphore::Permit> OrphanReclaimer::acquire_permit(Backlog& backlog) const 
 
 Task<Result<>> OrphanReclaimer::reclaim(PendingOrphan orphan, TablePosition position,
                                         Backlog& backlog) {
-  const LockGuard open_guard =
-      CO_TRY(co_await lock_unreferenced(orphan, /*is_adopted=*/&backlog == &adopted_backlog_));
+  GracePeriod::Deferral deferral;
+  const LockGuard open_guard = CO_TRY(
+      co_await lock_unreferenced(orphan, /*is_adopted=*/&backlog == &adopted_backlog_, deferral));
   ++backlog.count;
   const ScopeExit finish([&] {
     --backlog.count;

@@ -76,7 +76,8 @@ class OrphanReclaimer {
   void start_reclaim(InodeId id, TablePosition position, Backlog& backlog);
   Task<> reclaim_with_retries(PendingOrphan pending, TablePosition position, Backlog& backlog);
   // Returns an EX guard of the open lock, once no failed node can restore a reference either.
-  Task<Result<LockGuard>> lock_unreferenced(PendingOrphan orphan, bool is_adopted);
+  Task<Result<LockGuard>> lock_unreferenced(PendingOrphan orphan, bool is_adopted,
+                                            GracePeriod::Deferral& deferral);
   // Returns false if the reclaim of `id` must not wait again.
   Task<Result<bool>> record_deferral(InodeId id);
   Task<Semaphore::Permit> acquire_permit(Backlog& backlog) const;

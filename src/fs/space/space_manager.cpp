@@ -136,6 +136,8 @@ Task<Result<>> SpaceManager::prepare_downconversion(LockName /*name*/, LockMode 
   if (target_mode == LockMode::kProtectedRead) {
     co_return {};
   }
+  // Releases before 1.2.1 do not repeat a recall.
+  co_await grace_period_.wait_for_reclaims(kReclaimDuration);
   holds_space_lock_ = false;
   CO_TRY(co_await volume_.log.wait_for_capacity());
   recall_handler_();
@@ -368,9 +370,9 @@ Task<Result<LockGuard>> SpaceManager::refill(UnitKind kind, uint64_t count,
 // the grace period.
 Task<bool> SpaceManager::wait_for_recovered_space(std::optional<TimePoint>& deadline) {
   grace_period_.end_now();
-  const TimePoint end_time = grace_period_.get_end_time(/*is_adopted=*/true);
-  deadline = deadline.value_or(end_time + kReclaimDuration);
   const TimePoint now = volume_.get_loop().get_time();
+  const TimePoint end_time = now + grace_period_.get_remaining_time(/*is_adopted=*/true);
+  deadline = deadline.value_or(end_time + kReclaimDuration);
   if (now < end_time + kAdoptionTimeout) {
     const Result<UsedUnits> used = co_await read_used_units(volume_, table_);
     if (used && used->has_unadopted_slot) {
@@ -642,6 +644,9 @@ Task<Result<SpaceUsage>> SpaceManager::get_usage() {
 
 Task<Result<>> SpaceManager::check_free_space(uint64_t block_count) {
   SpaceUsage usage = CO_TRY(co_await get_usage());
+  if (usage.free_blocks >= block_count && grace_period_.is_active(/*is_adopted=*/false)) {
+    co_return {};  // The recall would end the period.
+  }
   for (std::optional<TimePoint> deadline; usage.free_blocks / 2 < block_count;) {
     {
       // The usage lags in both directions, until the recall makes every node publish it.

@@ -127,7 +127,7 @@ class SpaceManager : private LockHooks {
   GroupAllocator groups_;
   BlockPool blocks_;
   RecordPool records_;
-  GracePeriod grace_period_{volume_.get_loop()};
+  GracePeriod grace_period_{volume_};
   std::function<void()> recall_handler_;
   uint64_t block_batch_size_;
   uint64_t record_batch_size_;

@@ -1,4 +1,4 @@
-"""An orphan of a killed node is not freed within 60 s if its adopter fails in the grace period.
+"""An orphan of a killed node is freed within 60 s, also if its adopter fails meanwhile.
 
 The holder's node is killed. 24 s later, the node that adopted the orphan loses its disk. The space
 must be free 60 s after the eviction of the holder (B3, ORP-2). The control omits the second fault.

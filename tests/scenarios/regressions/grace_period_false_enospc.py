@@ -1,4 +1,4 @@
-"""The grace period makes fallocate on a node of release 1.2.0 fail with ENOSPC on an empty volume.
+"""fallocate on a node of release 1.2.0 can use the space of orphans in their grace period.
 
 An idle node is killed. Node 0 removes the only file, which no process has open. 5 s later, node 1
 preallocates the same size, which must succeed (STALL-3, SPC-1). The control omits the kill.

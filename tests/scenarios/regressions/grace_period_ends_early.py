@@ -1,4 +1,4 @@
-"""A daemon crash still frees an open, fsynced, unlinked file in two cases.
+"""An open, unlinked file survives a daemon crash beside a large fallocate or a disk pause.
 
 Between the replay and the rejoin, either another node preallocates 60% of an empty volume, or the
 whole disk pauses for 26 s. The control only crashes the daemon.
