@@ -134,11 +134,12 @@ TEST_F(ReadForwardingTest, LargeReadTakesTheLock) {
 TEST_F(ReadForwardingTest, UncommittedChangeOfTheServerIsNotReported) {
   create_served_log();
   cluster_->get_disk().pause_commands(500ms, get_node(server_).get_host());
-  ASSERT_OK(get_node(server_).run_task(get_mount(server_).set_attributes(id_, {.user_id = 7})));
+  ASSERT_OK(
+      get_node(server_).run_task(get_mount(server_).set_attributes(id_, {.permissions = 0604})));
   PendingCall<Attributes> stat_call(get_node(reader_), get_mount(reader_).get_attributes(id_));
   cluster_->advance_clock(400ms);
   EXPECT_FALSE(stat_call.is_finished());
-  EXPECT_EQ(require_value(stat_call.wait_for_result()).user_id, 7);
+  EXPECT_EQ(require_value(stat_call.wait_for_result()).mode, S_IFREG | 0604);
 }
 
 TEST_F(ReadForwardingTest, ServerWithWritablePagesRefuses) {
