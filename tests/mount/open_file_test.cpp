@@ -238,7 +238,12 @@ TEST_F(OpenFileTest, RejoinedNodeHasTheSizesBeforeItServes) {
   ASSERT_TRUE(apply_node_action(2, "resume"));
   struct statfs usage{};
   ASSERT_SYSCALL(::statfs(get_path(2).c_str(), &usage));  // Waits for the rejoin.
-  EXPECT_EQ(std::ranges::count(readers, 6, get_cached_size), kFileCount);
+  EXPECT_GE(get_cached_size(*std::ranges::min_element(readers, {}, get_cached_size)), 6);
+  const FileDescriptor target(::memfd_create("copy", MFD_CLOEXEC));
+  for (const FileDescriptor& reader : readers) {
+    EXPECT_EQ(::sendfile(target.get(), reader.get(), nullptr, kMiB), 6);
+    EXPECT_EQ(get_cached_size(reader), 6);
+  }
 }
 
 TEST_F(OpenFileTest, RunningProgramAndOpenWriterExcludeEachOther) {

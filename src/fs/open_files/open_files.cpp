@@ -84,11 +84,11 @@ void OpenFiles::handle_view_change() {
 void OpenFiles::restore_files() { start_restoring(volume_.kernel_cache.list_open_files()); }
 
 Task<> OpenFiles::restore_file(InodeId id) {
-  start_restoring({id});  // Finishes the work after a timeout or an error.
   if (is_open(id)) {
-    std::ignore =
-        co_await run_with_timeout(volume_.get_loop(), kRejoinSizeTimeout, sizes_.refresh_size(id));
+    std::ignore = co_await run_with_timeout(volume_.get_loop(), kRejoinSizeTimeout,
+                                            sizes_.refresh_size(id, /*may_have_shrunk=*/false));
   }
+  start_restoring({id});  // Only a node that serves requests can lower a size.
 }
 
 void OpenFiles::start_restoring(const std::vector<InodeId>& files) {
@@ -104,7 +104,7 @@ Task<> OpenFiles::restore_queued_files() {
     const InodeId id = queued_files_.extract(queued_files_.begin()).value();
     Result<> result;
     if (is_open(id)) {
-      result = co_await sizes_.refresh_size(id);
+      result = co_await sizes_.refresh_size(id, /*may_have_shrunk=*/true);
     }
     if (result && is_watching_enabled(volume_)) {
       result = co_await uses_.restore_uses(id);

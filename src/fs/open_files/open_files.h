@@ -40,8 +40,7 @@ class OpenFiles {
   void record_close(InodeId id);
   // Starts to read the sizes and to take the locks of all open files.
   void restore_files();
-  // The same for one file after a rejoin. Returns when the kernel has its size, so that no later
-  // call uses the old one, unless the kernel needs a reply for that.
+  // The same for one file after a rejoin. Returns when the cached size is at least the real one.
   Task<> restore_file(InodeId id);
   // Returns at once.
   void start_restoring(const std::vector<InodeId>& files);

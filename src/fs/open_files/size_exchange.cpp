@@ -125,10 +125,10 @@ Task<bool> SizeExchange::accept_update(SizeUpdate update) {
   co_return has_version;
 }
 
-Task<Result<>> SizeExchange::refresh_size(InodeId id) {
+Task<Result<>> SizeExchange::refresh_size(InodeId id, bool may_have_shrunk) {
   count_probe("fs.size_refreshed");
   const uint64_t size = CO_TRY(co_await read_and_record_size(id));
-  co_await volume_.kernel_cache.update_size(id, size, /*may_have_shrunk=*/true);
+  co_await volume_.kernel_cache.update_size(id, size, may_have_shrunk);
   co_return {};
 }
 

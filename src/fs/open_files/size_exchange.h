@@ -53,7 +53,7 @@ class SizeExchange {
   // version to compare with, as after a live upgrade, so that refresh_size() must follow.
   Task<bool> accept_update(SizeUpdate update);
   // Returns when the kernel has the size that is read under the lock.
-  Task<Result<>> refresh_size(InodeId id);
+  Task<Result<>> refresh_size(InodeId id, bool may_have_shrunk);
   Task<Result<std::optional<uint64_t>>> read_size(InodeId id);
   [[nodiscard]] std::optional<uint64_t> find_latest_size(InodeId id) const;
   void stop_tracking(InodeId id) {

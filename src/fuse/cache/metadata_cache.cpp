@@ -164,7 +164,7 @@ void KernelMetadataCache::record_attributes(const Request& request, Reply& reply
     } else if (reply.has_outdated_size ||
                (request.header.opcode == FUSE_LOOKUP && known_inode.open_count > 0 &&
                 (sizes_.may_be_smaller(request, inode, attributes->size) ||
-                 sizes_.get_state(inode).max_size > attributes->size))) {
+                 sizes_.get_state(inode).may_exceed(attributes->size)))) {
       reply.max_attribute_duration = 0s;
       discard_attributes(inode);  // See ReplySizeGuard.
     } else if (!state.attributes.has_stored_attributes()) {

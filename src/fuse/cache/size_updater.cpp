@@ -67,6 +67,9 @@ void SizeUpdater::begin_request(const Request& request) {
   if (request.is_size_query()) {
     CachedSize& state = inodes_[request.header.nodeid];
     state.has_size_query = true;
+    state.processed_request_count.reset();
+    state.extended_size = 0;
+    state.locking_thread_id = request.header.pid;
     state.is_copying = false;
   } else if (const KernelInodeId inode = find_resized_inode(request)) {
     CachedSize& state = inodes_[inode];
@@ -94,6 +97,8 @@ void SizeUpdater::end_request(const Request& request) {
     CachedSize& state = inodes_[inode];
     state.unanswered_locked_count -= std::min(state.unanswered_locked_count, 1U);
     state.is_truncating = state.is_size_unstable = false;
+    state.lock_barrier.reset();
+    state.extended_size = 0;
   }
 }
 
@@ -126,6 +131,7 @@ void SizeUpdater::record_reply(const Request& request, const Reply& reply, Kerne
     const uint64_t size = get_extended_size(request, reply);
     CachedSize& state = inodes_[resized_inode];
     state.raise_to(size);
+    state.extended_size = size;
     state.reset_append_offsets();
     if (request.may_append()) {
       state.next_append_offset = size;
@@ -197,6 +203,21 @@ Task<> SizeUpdater::wait_for_stores(KernelInodeId inode) {
   while (inodes_[inode].running_store_count > 0) {
     co_await update_finished_.wait();
   }
+}
+
+Task<bool> SizeUpdater::wait_for_extension(KernelInodeId inode, uint64_t size) {
+  while (inodes_[inode].extended_size > size && !inodes_[inode].is_locked()) {
+    const std::shared_ptr<WorkerThreads::Job> barrier =
+        inodes_[inode].lock_barrier ? inodes_[inode].lock_barrier : start_lock_barrier(inode);
+    if (barrier->is_finished()) {
+      break;
+    }
+    if (!co_await barrier->wait_until(loop_.get_time() + kJobPollInterval) &&
+        is_lock_holder_blocked(inode)) {
+      co_return false;
+    }
+  }
+  co_return true;
 }
 
 Task<> SizeUpdater::wait_for_forced_size(KernelInodeId inode) {

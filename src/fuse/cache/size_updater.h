@@ -34,7 +34,8 @@ struct CachedSize {
   uint64_t last_truncation_number = 0;  // `locked_request_count` after the last truncation arrived.
   // `locked_request_count` when their replies were last known to be processed.
   std::optional<uint64_t> processed_request_count;
-  std::shared_ptr<WorkerThreads::Job> lock_barrier;  // The last job that takes that lock.
+  std::shared_ptr<WorkerThreads::Job> lock_barrier;  // Takes that lock after the last such reply.
+  uint64_t extended_size = 0;                        // To which that reply raises the size.
   uint32_t unanswered_locked_count = 0;              // Above 1 for writes that share the lock.
   uint32_t locking_thread_id = 0;                    // The sender of the last one.
   uint32_t running_store_count = 0;                  // `min_size` already includes their sizes.
@@ -70,6 +71,10 @@ struct CachedSize {
     min_append_offset = running_store_count > 0 ? confirmed_size : min_size;
     max_append_offset = max_size;
     next_append_offset.reset();
+  }
+  // Unlike `max_size`, this allows for an unprocessed reply that lowers the size.
+  [[nodiscard]] bool may_exceed(uint64_t size) const {
+    return max_size > size || (forced_size && is_forced_size_smaller && !is_locked());
   }
   [[nodiscard]] bool is_locked() const { return unanswered_locked_count > 0 || has_size_query; }
   [[nodiscard]] bool has_waiting_barrier() const {
@@ -155,6 +160,9 @@ class SizeUpdater {
   Task<bool> wait_for_locked_replies(KernelInodeId inode);
   // The same, but only if `forced_size` has a value, which it also loses after the timeout.
   Task<> wait_for_forced_size(KernelInodeId inode);
+  // Follows wait_for_locked_replies(). Returns false if the caller of the last of those replies can
+  // still raise the size above `size`: a write drops its pages first.
+  Task<bool> wait_for_extension(KernelInodeId inode, uint64_t size);
   Task<> wait_for_stores(KernelInodeId inode);
   // Removes the earlier sizes from the append offsets, unless an append can still be using one.
   Task<> narrow_append_offsets(KernelInodeId inode);

@@ -33,7 +33,8 @@ OpenFileTracker::OpenFileTracker(const SizeSynchronizer::Dependencies& dependenc
       descriptors_(table_),
       synchronizer_(dependencies, descriptors_),
       intent_(dependencies.workers, sizes_, dependencies.device_number),
-      size_guard_(dependencies, descriptors_, synchronizer_, writable_pages, is_draining_) {}
+      size_guard_(dependencies, descriptors_, synchronizer_, writable_pages, is_draining_),
+      inflater_(dependencies, descriptors_, synchronizer_) {}
 
 void OpenFileTracker::set_filesystem(Filesystem* filesystem) {
   filesystem_ = filesystem;

@@ -3,6 +3,7 @@
 
 #include "fuse/open_files/caller_intent.h"
 #include "fuse/open_files/reply_size_guard.h"
+#include "fuse/open_files/size_inflater.h"
 
 namespace rollfs {
 
@@ -13,6 +14,7 @@ class OpenFileTracker {
                   std::function<bool()> is_draining);
 
   ReplySizeGuard& get_size_guard() { return size_guard_; }
+  SizeInflater& get_size_inflater() { return inflater_; }
 
   // Call it once `filesystem` holds the references, or with null when it ends.
   void set_filesystem(Filesystem* filesystem);
@@ -79,6 +81,7 @@ class OpenFileTracker {
   SizeSynchronizer synchronizer_;
   CallerIntent intent_;
   ReplySizeGuard size_guard_;
+  SizeInflater inflater_;
 };
 
 }  // namespace rollfs

@@ -40,8 +40,7 @@ bool ReplySizeGuard::needs_smaller_size(const Request& request, const Reply& rep
   if (request.refetch_duration > 0s && sizes_.is_lock_holder_blocked(inode)) {
     return false;
   }
-  return end < cached.max_size ||
-         (cached.forced_size && cached.is_forced_size_smaller && !cached.is_locked());
+  return cached.may_exceed(end);
 }
 
 Task<Result<>> ReplySizeGuard::lower_size(Request& request, WritablePages::Access& access) {
@@ -104,7 +103,7 @@ bool ReplySizeGuard::needs_pin(const Request& request, const Reply& reply) {
   const KernelInodeId inode = get_reply_inode(request);
   return request.header.opcode != FUSE_FALLOCATE &&
          writable_pages_.has_writable_descriptor(inode) &&
-         (get_reply_size(request, reply) < sizes_.get_state(inode).max_size ||
+         (sizes_.get_state(inode).may_exceed(get_reply_size(request, reply)) ||
           must_change_size(request));
 }
 
@@ -143,6 +142,7 @@ Task<Result<>> ReplySizeGuard::pin_and_refresh_reply(const Request& request, Rep
   count_probe("fuse.reply_pinned");
   const KernelInodeId inode = get_reply_inode(request);
   CO_TRY(co_await writable_pages_.pin_for_reply(request, inode, access));
+  co_await sizes_.wait_for_forced_size(inode);  // That reply would raise the size again.
   const Attributes current = CO_TRY(co_await read_attributes(inode));
   fuse_attr& attributes = *find_attributes(reply);
   attributes.size = current.size;

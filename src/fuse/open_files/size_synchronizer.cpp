@@ -34,6 +34,11 @@ void SizeSynchronizer::start_update(KernelInodeId inode, uint64_t size, bool may
   start_task(inode, std::shared_ptr(update));
 }
 
+void SizeSynchronizer::start_refetch(KernelInodeId inode) {
+  const auto found = updates_.find(inode);
+  start_update(inode, found != updates_.end() ? found->second->size : 0, /*may_have_shrunk=*/true);
+}
+
 // A STORE waits for the lock of a page, which only a readable descriptor can hold for long.
 bool SizeSynchronizer::try_raise_inline(KernelInodeId inode, uint64_t size) {
   const OpenCounts counts = descriptors_.get_counts(inode);
@@ -134,6 +139,9 @@ Task<bool> SizeSynchronizer::lower_size(KernelInodeId inode, Update& update) {
   for (int count = 0; count < kMaxRefetchCount; ++count) {
     co_await sizes.wait_for_locked_replies(inode);
     co_await sizes.wait_for_stores(inode);
+    if (!co_await sizes.wait_for_extension(inode, update.size)) {
+      co_return false;
+    }
     if (!is_open(inode) || sizes.get_state(inode).is_size_unstable) {
       break;
     }

@@ -27,6 +27,8 @@ class SizeSynchronizer {
 
   // Starts to bring the cached size of the open file `inode` to `size`.
   void start_update(KernelInodeId inode, uint64_t size, bool may_have_shrunk);
+  // The same for an unknown size, which the GETATTR of the refetch supplies.
+  void start_refetch(KernelInodeId inode);
   // Returns the number of the last update of `inode`, or 0 if all are complete.
   [[nodiscard]] uint64_t get_update_number(KernelInodeId inode) const;
   // Returns true when that update is complete, or false at `deadline`.

@@ -121,7 +121,9 @@ Task<> KernelSession::monitor_lease() {
     } else {
       page_writer_.set_lease_validity(false);
       pages_.start_invalidating_all();
+      open_files_.get_size_inflater().handle_lease_expiry();
       co_await wait_for_lease();
+      open_files_.get_size_inflater().handle_lease_renewal();
       page_writer_.set_lease_validity(true);
     }
   }

@@ -1,5 +1,4 @@
-"""Shows that sendfile() on a fenced node reports the end of a file before another node's fsynced
-append.
+"""sendfile() on a fenced node does not report the end of a file before another node's append.
 
 Node 1 loses its peers and its disk after it has copied the first 1000 bytes. --control injects no
 fault.
