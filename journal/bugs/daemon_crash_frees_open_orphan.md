@@ -23,3 +23,4 @@ orphan, and one commit to restore its reference.
 `OrphanTest.FencedHolderGetsAnErrorAfterAnInterruptedReclaim` now waits for the period before its unlink.
 For the bit: `OrphanTest.IsFreedInTimeThroughRepeatedFailuresOfItsAdopters` and
 `tests/scenarios/regressions/deferred_orphan_in_old_release.py`.
+For repeated and simultaneous crashes: `tests/scenarios/regressions/repeated_crashes_keep_orphans.py`.

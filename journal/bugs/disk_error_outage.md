@@ -12,6 +12,7 @@ backend for block devices told an outage from the error of one command.
 each such failure restarts the count of attempts. Other failed writes are repeated for 10 s. The delays of an outage
 grow by an eighth instead of doubling, so a device that fails nine of ten commands stays usable.
 The first version made `fsck` wait forever on such a stand-in; offline commands keep the 10 attempts.
+Block devices now also repeat `ENOSPC`, `EREMOTEIO` and `EILSEQ`.
 
 **Cost.** One read per failed command. A node whose writes alone fail leaves after 10 s instead of 0.5 s; one whose
 commands all fail is evicted after 15 s, as after the loss of its disk.

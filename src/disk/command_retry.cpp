@@ -27,7 +27,9 @@ std::optional<Duration> CommandRetry::record_failure(const Error& error) {
     error_duration_ = {};
     return delay;
   }
-  if (code != EIO || error_duration_ >= std::max(kMinErrorDuration, min_duration_)) {
+  // The last three are an exhausted thin pool, a target failure and a protection error.
+  const bool is_io_error = code == EIO || code == ENOSPC || code == EREMOTEIO || code == EILSEQ;
+  if (!is_io_error || error_duration_ >= std::max(kMinErrorDuration, min_duration_)) {
     return std::nullopt;
   }
   const Duration delay = std::min(error_duration_ + kFirstDelay, kMaxDelay);

@@ -19,7 +19,7 @@ class CommandRetry {
   explicit CommandRetry(Duration min_duration) : min_duration_(min_duration) {}
 
   // Returns the delay before the next attempt, or nothing if `error` is final. An unreachable
-  // device is never final. EIO is, after 10 consecutive attempts and `min_duration`.
+  // device is never final. An I/O error is, after 10 consecutive attempts and `min_duration`.
   std::optional<Duration> record_failure(const Error& error);
 
  private:

@@ -32,5 +32,12 @@ TEST(CommandRetryTest, WriteIsRepeatedForTenSecondsUnlessFenced) {
             10s);
 }
 
+TEST(CommandRetryTest, RepeatsTheOtherErrorsOfAnArray) {
+  for (const int code : {ENOSPC, EREMOTEIO, EILSEQ}) {
+    CommandRetry retry(0s);
+    EXPECT_EQ(list_delays(retry, code).size(), 9) << code;
+  }
+}
+
 }  // namespace
 }  // namespace rollfs
