@@ -34,23 +34,23 @@ nlohmann::ordered_json to_json(const RepairReport& report) {
   nlohmann::ordered_json object = to_json(report.after);
   object["found_problem_count"] = report.before.problem_count;
   object["found_problems"] = report.before.problems;
-  object["repair_count"] = report.action_count;
+  object["repair_count"] = report.actions.size();
   object["repairs"] = report.actions;
   return object;
 }
 
 template <typename Report>
-void print_report(const Report& report, bool prints_json) {
+void print_report(const Report& report, const std::string& text, bool prints_json) {
   // A problem may quote a file name that is not UTF-8.
   fmt::print("{}\n", prints_json ? to_json(report).dump(2, ' ', /*ensure_ascii=*/false,
                                                         nlohmann::json::error_handler_t::replace)
-                                 : boost::trim_copy(report.to_string()));
+                                 : boost::trim_copy(text));
 }
 
 Task<Result<>> run_check(Environment environment, BlockDevice& disk, bool prints_json) {
   const FsckReport report = CO_TRY(
       co_await check_volume(environment, disk, make_progress_printer(environment.loop, 10s)));
-  print_report(report, prints_json);
+  print_report(report, report.to_string(), prints_json);
   if (!report.is_clean()) {
     co_return make_error(kErrorCorrupt,
                          "fsck found {} problems, which --repair corrects; the first is: {}",
@@ -59,14 +59,23 @@ Task<Result<>> run_check(Environment environment, BlockDevice& disk, bool prints
   co_return {};
 }
 
+Result<> write_line(std::FILE* stream, std::string_view line) {
+  if (std::fwrite(line.data(), line.size(), 1, stream) != 1 || std::fflush(stream) != 0) {
+    return make_error(errno, "cannot print the report of the repair; run it again");
+  }
+  return {};
+}
+
 Task<Result<>> run_repair(Environment environment, BlockDevice& disk, bool prints_json) {
-  const RepairReport report = CO_TRY(
-      co_await repair_volume(environment, disk, make_progress_printer(environment.loop, 0s)));
-  print_report(report, prints_json);
+  const RepairReport report =
+      CO_TRY(co_await repair_volume(environment, disk, make_progress_printer(environment.loop, 0s),
+                                    std::bind_front(write_line, prints_json ? stderr : stdout)));
+  print_report(report, report.format_summary(), prints_json);
   if (!report.after.is_clean()) {
-    co_return make_error(
-        kErrorCorrupt, "{} problems remain; mount the volume, free some space and repair it again",
-        report.after.problem_count);
+    co_return make_error(kErrorCorrupt,
+                         "{} problems remain; mount the volume, remove some files that the report "
+                         "does not name, and repair it again",
+                         report.after.problem_count);
   }
   co_return {};
 }

@@ -36,6 +36,11 @@ class Owner {
   uint64_t value_;
 };
 
+struct UnitRange {
+  uint64_t first = 0;
+  uint64_t count = 0;
+};
+
 // Ranges rather than a bitmap: one bit per block of a 200 TB volume would take 6 GiB.
 struct Claim {
   uint32_t first_index = 0;  // Within the group.

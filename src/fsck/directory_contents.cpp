@@ -6,6 +6,7 @@
 
 #include "fsck/bucket_reader.h"
 #include "fsck/extent_walk.h"
+#include "fsck/repair_passes.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -20,7 +21,13 @@ class DirectorySalvage {
 
   Task<Result<DirectoryContents>> run() {
     CO_TRY(record_damage(co_await read_index()));
-    add_unindexed_buckets();
+    std::vector<RecordNumber> unindexed_records = list_unindexed_buckets();
+    if (!has_intact_index_) {
+      for (const RecordNumber record : std::exchange(unindexed_records, {})) {
+        add_damage(fmt::format("its index lacks bucket {}", record));
+        buckets_.push_back({0, kHashKeyCount, record});
+      }
+    }
     // By position, so that the outcome does not depend on the order in which the reads complete.
     std::vector<std::vector<BucketEntry>> entries(buckets_.size());
     std::vector<Task<Result<>>> reads;
@@ -29,13 +36,25 @@ class DirectorySalvage {
       reads.push_back(tolerate_damage(read_bucket(buckets_[index], entries[index])));
     }
     CO_TRY(co_await run_all(context_.loop, std::move(reads), kMaxConcurrentBucketCount));
-    entries.push_back(list_pending_names());
+    std::vector<BucketEntry> pending_names = list_pending_names();
     for (std::vector<BucketEntry>& bucket_entries : entries) {
       for (BucketEntry& entry : std::exchange(bucket_entries, {})) {
         if (S_ISDIR(entry.file_type) && context_.find_inode(entry.inode.number) == nullptr) {
           CO_TRY(co_await recreate_if_damaged(entry.inode));
         }
         add_entry(std::move(entry));
+      }
+    }
+    const auto stored_count = std::ssize(contents_.entries);
+    for (BucketEntry& entry : pending_names) {
+      add_entry(std::move(entry));
+    }
+    contents_.pending_entries.assign(contents_.entries.begin() + stored_count,
+                                     contents_.entries.end());
+    for (const RecordNumber record : unindexed_records) {
+      const Result<> result = co_await read_unindexed_bucket(record);
+      if (!result && result.error().code != kErrorCorrupt) {
+        co_return Failure(result.error());
       }
     }
     sort_entries(contents_.entries);
@@ -88,7 +107,8 @@ class DirectorySalvage {
     if (tree.damage) {
       co_return Failure(std::move(*tree.damage));
     }
-    if (index.fields.is_removed || !partitions_hash_keys(buckets_)) {
+    has_intact_index_ = !index.fields.is_removed && partitions_hash_keys(buckets_);
+    if (!has_intact_index_) {
       add_damage("its index is inconsistent");
     }
     if (index.fields.times_record == 0) {
@@ -97,22 +117,43 @@ class DirectorySalvage {
     const Metadata times_sector =
         CO_TRY(co_await context_.reader.read_record(index.fields.times_record));
     const DirectoryTimesRecord times = CO_TRY(decode_directory_times(times_sector));
-    co_return adopt_record(index.fields.times_record, times.directory);
+    CO_TRY(adopt_record(index.fields.times_record, times.directory));
+    if (index.fields.is_shared && times.modification_time > index.fields.change_time) {
+      index.fields.modification_time = times.modification_time;
+      contents_.fields = index.fields;
+    }
+    co_return {};
   }
 
-  void add_unindexed_buckets() {
+  std::vector<RecordNumber> list_unindexed_buckets() {
     std::set<RecordNumber> indexed;
     for (const Extent& bucket : buckets_) {
       if (!indexed.insert(bucket.value).second) {
         add_damage(fmt::format("its index lists bucket {} twice", bucket.value));
       }
     }
+    std::vector<RecordNumber> records;
     for (auto [bucket, end] = context_.buckets.equal_range(number_); bucket != end; ++bucket) {
       if (!indexed.contains(bucket->second)) {
-        add_damage(fmt::format("its index lacks bucket {}", bucket->second));
-        buckets_.push_back({0, kHashKeyCount, bucket->second});
+        records.push_back(bucket->second);
       }
     }
+    return records;
+  }
+
+  // An interrupted repair leaves buckets in unused records.
+  Task<Result<>> read_unindexed_bucket(RecordNumber record) {
+    const bool is_in_use = CO_TRY(co_await is_record_in_use(context_, record));
+    if (!is_in_use) {
+      co_return {};
+    }
+    const Metadata sector = CO_TRY(co_await context_.reader.read_record(record));
+    const BucketRecord bucket = CO_TRY(decode_bucket(sector, context_.superblock));
+    std::vector<BucketEntry> entries = CO_TRY(co_await read_bucket_entries(context_, bucket));
+    std::erase_if(entries,
+                  [this](const BucketEntry& entry) { return !names_.insert(entry.name).second; });
+    contents_.unindexed_buckets.push_back({record, bucket.block, std::move(entries)});
+    co_return {};
   }
 
   // The repair empties the slot tables that list them.
@@ -164,13 +205,14 @@ class DirectorySalvage {
       add_damage(fmt::format("the entry '{}' has the wrong file type", entry.name));
     }
     // A second entry of a name is from a misplaced or unindexed bucket, which is damage already.
-    if (!contents_.damage || names_.insert(entry.name).second) {
+    if (names_.insert(entry.name).second) {
       contents_.entries.push_back(std::move(entry));
     }
   }
 
   RepairContext& context_;
   RecordNumber number_;
+  bool has_intact_index_ = false;
   std::vector<Extent> buckets_;
   boost::unordered_flat_set<std::string> names_;
   DirectoryContents contents_;

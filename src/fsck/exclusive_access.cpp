@@ -4,6 +4,7 @@
 #include "membership/heartbeat_area.h"
 #include "membership/view_transition.h"
 #include "membership/volume_state.h"
+#include "membership/write_superblock.h"
 #include "rpc/protocol_version.h"
 
 namespace rollfs {
@@ -17,6 +18,8 @@ Task<Result<>> ExclusiveAccess::acquire(RepairReport& report) {
   CO_TRY(co_await wait_for_silence(environment_.loop, disk_, view_.timeouts));
   CO_TRY(co_await acquire_unused_disk(environment_, disk_, superblock_));
   CO_TRY(co_await load_view(report));
+  CO_TRY(report.output_status);
+  CO_TRY(co_await write_superblock(disk_, superblock_));
   const std::vector<Heartbeat> heartbeats =
       CO_TRY(co_await read_all_heartbeats(disk_, superblock_));
   include_heartbeats(heartbeats);

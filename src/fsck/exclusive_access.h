@@ -19,8 +19,9 @@ class ExclusiveAccess {
         store_(disk, superblock),
         tasks_(environment.loop) {}
 
-  // Fences every former member, and replaces a damaged view record. Fails with EBUSY, having
-  // changed nothing, if the volume is in use.
+  // Fences every former member, writes the superblock, which must have `is_under_repair`, and
+  // replaces a damaged view record. Fails with EBUSY, having changed nothing, if the volume is in
+  // use.
   Task<Result<>> acquire(RepairReport& report);
   // Records a clean shutdown. Every log must be closed.
   Task<Result<>> release();

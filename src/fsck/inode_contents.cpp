@@ -68,7 +68,7 @@ void match_fields_to_extents(InodeContents& contents) {
 }
 
 Task<Result<>> salvage_xattrs(const CheckContext& context, InodeContents& contents) {
-  contents.metadata_blocks.push_back(contents.fields.xattr_block);
+  contents.stored_blocks.push_back({contents.fields.xattr_block, 1});
   const Result<Xattrs> xattrs = co_await read_xattr_block(context, contents.fields.xattr_block);
   if (!xattrs) {
     contents.corrections.push_back("lost its extended attributes: " + xattrs.error().to_string());
@@ -101,9 +101,13 @@ uint64_t find_data_end(const std::vector<Extent>& extents) {
 Task<Result<InodeContents>> salvage_inode_contents(const CheckContext& context, InodeRecord inode) {
   TreeContents tree =
       CO_TRY(co_await read_tree_contents(context, std::move(inode.root), TreeKind::kFile));
-  InodeContents contents{.fields = inode.fields,
-                         .extents = std::move(tree.extents),
-                         .metadata_blocks = std::move(tree.node_blocks)};
+  InodeContents contents{.fields = inode.fields, .extents = std::move(tree.extents)};
+  for (const BlockNumber block : tree.node_blocks) {
+    contents.stored_blocks.push_back({block, 1});
+  }
+  for (const Extent& extent : contents.extents) {
+    contents.stored_blocks.push_back({extent.value, extent.length});
+  }
   if (tree.damage) {
     contents.corrections.push_back("lost data, which now reads as zeros: " +
                                    tree.damage->to_string());

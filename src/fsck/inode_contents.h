@@ -10,8 +10,8 @@ struct InodeContents {
   InodeFields fields;
   std::vector<Extent> extents;
   Xattrs xattrs;
-  std::vector<BlockNumber> metadata_blocks;  // The extent nodes and the attribute block.
-  std::vector<std::string> corrections;      // How this differs from the disk.
+  std::vector<UnitRange> stored_blocks;  // All that the inode on the disk refers to.
+  std::vector<std::string> corrections;  // How this differs from the disk.
 };
 
 bool has_symlink_target(const InodeFields& fields, const std::vector<Extent>& extents);

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "format/xattrs.h"
-#include "fsck/directory_contents.h"
 
 namespace rollfs {
 namespace {
@@ -33,27 +32,55 @@ ExtentPrefix find_uniform_prefix(const Extent& extent,
 
 }  // namespace
 
-Task<Result<>> InodeWriter::write_inode(const InodeRewrite& rewrite) {
+Task<Result<>> InodeWriter::prepare_inode(const InodeRewrite& rewrite) {
   InodeContents contents = CO_TRY(co_await read_contents(rewrite));
+  DirectoryContents directory;
+  if (S_ISDIR(contents.fields.mode)) {
+    directory = CO_TRY(co_await salvage_directory_contents(context_, number_));
+  }
+  const RepairAllocator initial_allocator = allocator_;
+  const Result<> result = stage_inode(rewrite, std::move(contents), std::move(directory));
+  if (!result) {
+    allocator_ = initial_allocator;
+  }
+  co_return result;
+}
+
+// The blocks precede the records, because a later repair can read a bucket that no index lists.
+Task<Result<>> InodeWriter::write_inode() {
+  for (const auto& [source, target] : std::exchange(staged_copies_, {})) {
+    const Buffer data =
+        CO_TRY(co_await context_.disk.read(source * kBlockSize, target.count * kBlockSize));
+    CO_TRY(co_await context_.disk.write(target.first * kBlockSize, {data}, Durability::kDurable));
+  }
+  for (const auto& [block, data] : std::exchange(staged_blocks_, {})) {
+    CO_TRY(co_await context_.disk.write(block * kBlockSize, {data}, Durability::kDurable));
+  }
+  CO_TRY(co_await context_.write_sectors(std::move(staged_records_)));
+  co_return co_await context_.write_sectors({std::move(staged_inode_)});
+}
+
+Result<> InodeWriter::stage_inode(const InodeRewrite& rewrite, InodeContents contents,
+                                  DirectoryContents directory) {
   InodeFields& fields = contents.fields;
   fields.link_count = context_.find_inode(number_)->entry_count;
   if (S_ISDIR(fields.mode)) {
     if (const InodeId parent = context_.links.at(number_).parent; parent.number != 0) {
       fields.parent = parent;
     }
-    fields.index_record = CO_TRY(co_await write_directory(rewrite));
+    fields.index_record = TRY(stage_directory(rewrite, std::move(directory)));
   }
   fields.xattr_block = 0;
   if (!contents.xattrs.empty()) {
-    fields.xattr_block = CO_TRY(co_await write_new_block(encode_xattrs(contents.xattrs)));
+    fields.xattr_block = TRY(stage_block(encode_xattrs(contents.xattrs)));
   }
   std::vector<Extent> extents =
-      CO_TRY(co_await unshare_extents(std::move(contents.extents), rewrite.shared_blocks));
+      TRY(unshare_extents(std::move(contents.extents), rewrite.shared_blocks));
   const ExtentNode root =
-      CO_TRY(co_await write_tree(std::move(extents), get_inode_root_capacity(context_.superblock)));
+      TRY(stage_tree(std::move(extents), get_inode_root_capacity(context_.superblock)));
   units_.emplace_back(UnitKind::kRecord, UnitRange{number_, 1});
-  co_return co_await context_.write_sectors(
-      {context_.make_record(number_, MetadataType::kInode, encode_inode(fields, root))});
+  staged_inode_ = context_.make_record(number_, MetadataType::kInode, encode_inode(fields, root));
+  return {};
 }
 
 Task<Result<InodeContents>> InodeWriter::read_contents(const InodeRewrite& rewrite) {
@@ -65,7 +92,7 @@ Task<Result<InodeContents>> InodeWriter::read_contents(const InodeRewrite& rewri
   co_return co_await salvage_inode_contents(context_, std::move(inode));
 }
 
-Task<Result<std::vector<Extent>>> InodeWriter::unshare_extents(
+Result<std::vector<Extent>> InodeWriter::unshare_extents(
     std::vector<Extent> extents, const std::vector<UnitRange>& shared_blocks) {
   std::vector<Extent> unshared;
   for (Extent& extent : extents) {
@@ -73,12 +100,9 @@ Task<Result<std::vector<Extent>>> InodeWriter::unshare_extents(
       const ExtentPrefix prefix = find_uniform_prefix(extent, shared_blocks);
       UnitRange blocks{extent.value, prefix.block_count};
       if (prefix.is_shared) {
-        blocks = CO_TRY(allocator_.allocate_units(UnitKind::kBlock,
-                                                  std::min(blocks.count, kMaxCopiedBlockCount)));
-        const Buffer data = CO_TRY(
-            co_await context_.disk.read(extent.value * kBlockSize, blocks.count * kBlockSize));
-        CO_TRY(
-            co_await context_.disk.write(blocks.first * kBlockSize, {data}, Durability::kDurable));
+        blocks = TRY(allocator_.allocate_units(UnitKind::kBlock,
+                                               std::min(blocks.count, kMaxCopiedBlockCount)));
+        staged_copies_.push_back({extent.value, blocks});
       }
       const auto count = static_cast<uint32_t>(blocks.count);
       units_.emplace_back(UnitKind::kBlock, blocks);
@@ -86,12 +110,12 @@ Task<Result<std::vector<Extent>>> InodeWriter::unshare_extents(
       extent = extent.clip_to(extent.key + count, UINT64_MAX);
     }
   }
-  co_return unshared;
+  return unshared;
 }
 
 // Returns the index record.
-Task<Result<RecordNumber>> InodeWriter::write_directory(const InodeRewrite& rewrite) {
-  DirectoryContents contents = CO_TRY(co_await salvage_directory_contents(context_, number_));
+Result<RecordNumber> InodeWriter::stage_directory(const InodeRewrite& rewrite,
+                                                  DirectoryContents contents) {
   std::vector<BucketEntry>& entries = contents.entries;
   std::erase_if(entries, [this](const BucketEntry& entry) {
     const auto link = context_.links.find(entry.inode.number);
@@ -102,52 +126,50 @@ Task<Result<RecordNumber>> InodeWriter::write_directory(const InodeRewrite& rewr
   sort_entries(entries);
 
   std::vector<Extent> buckets;
-  CO_TRY(co_await write_buckets(entries, 0, kHashKeyCount, buckets));
+  TRY(stage_buckets(entries, 0, kHashKeyCount, buckets));
   const ExtentNode root =
-      CO_TRY(co_await write_tree(std::move(buckets), get_index_root_capacity(context_.superblock)));
+      TRY(stage_tree(std::move(buckets), get_index_root_capacity(context_.superblock)));
   const Timestamp now = context_.get_timestamp();
   const DirectoryIndexFields fields{
       .directory = number_,
       .subdirectory_count = count_subdirectories(entries),
       .modification_time = contents.fields ? contents.fields->modification_time : now,
       .change_time = now};
-  co_return co_await write_new_record(MetadataType::kDirectoryIndex,
-                                      encode_directory_index(fields, root));
+  return stage_record(MetadataType::kDirectoryIndex, encode_directory_index(fields, root));
 }
 
 // Splits the key range in halves until the entries of each part fit a bucket.
-Task<Result<>> InodeWriter::write_buckets(std::span<const BucketEntry> entries, uint64_t first_key,
-                                          uint32_t key_count, std::vector<Extent>& buckets) {
+Result<> InodeWriter::stage_buckets(std::span<const BucketEntry> entries, uint64_t first_key,
+                                    uint32_t key_count, std::vector<Extent>& buckets) {
   size_t encoded_size = 0;
   for (const BucketEntry& entry : entries) {
     encoded_size += get_encoded_entry_size(entry.name);
   }
   if (encoded_size > kMaxBucketSize) {
     if (key_count == 1) {
-      co_return make_error(ENOSPC, "too many names have the hash key {}", first_key);
+      return make_error(ENOSPC, "too many names have the hash key {}", first_key);
     }
     const uint32_t half = key_count / 2;
     const auto middle = std::ranges::partition_point(entries, [&](const BucketEntry& entry) {
       return get_hash_key(entry.hash) < first_key + half;
     });
-    CO_TRY(co_await write_buckets({entries.begin(), middle}, first_key, half, buckets));
-    co_return co_await write_buckets({middle, entries.end()}, first_key + half, half, buckets);
+    TRY(stage_buckets({entries.begin(), middle}, first_key, half, buckets));
+    return stage_buckets({middle, entries.end()}, first_key + half, half, buckets);
   }
   BucketRecord bucket{.directory = number_,
                       .inline_entries = encode_bucket_entries({entries.begin(), entries.end()})};
   if (encoded_size > get_bucket_inline_capacity(context_.superblock)) {
-    bucket.block = CO_TRY(co_await write_new_block(
-        {MetadataType::kBucketBlock, 0, std::exchange(bucket.inline_entries, {})}));
+    bucket.block =
+        TRY(stage_block({MetadataType::kBucketBlock, 0, std::exchange(bucket.inline_entries, {})}));
   }
   const RecordNumber record =
-      CO_TRY(co_await write_new_record(MetadataType::kDirectoryBucket, encode_bucket(bucket)));
+      TRY(stage_record(MetadataType::kDirectoryBucket, encode_bucket(bucket)));
   buckets.push_back({first_key, key_count, record});
-  co_return {};
+  return {};
 }
 
 // Returns the root.
-Task<Result<ExtentNode>> InodeWriter::write_tree(std::vector<Extent> extents,
-                                                 size_t root_capacity) {
+Result<ExtentNode> InodeWriter::stage_tree(std::vector<Extent> extents, size_t root_capacity) {
   const size_t node_capacity = get_extent_capacity(kBlockSize - kEnvelopeSize);
   ExtentNode root{.extents = std::move(extents)};
   for (; root.extents.size() > root_capacity; ++root.level) {
@@ -157,28 +179,25 @@ Task<Result<ExtentNode>> InodeWriter::write_tree(std::vector<Extent> extents,
       rest = rest.subspan(part.size());
       Metadata node{.type = MetadataType::kExtentNode};
       append_extent_node(node.payload, {root.level, {part.begin(), part.end()}});
-      const BlockNumber block = CO_TRY(co_await write_new_block(std::move(node)));
+      const BlockNumber block = TRY(stage_block(node));
       root.extents.push_back({part.front().key, 1, block});
     }
   }
-  co_return root;
+  return root;
 }
 
-Task<Result<BlockNumber>> InodeWriter::write_new_block(Metadata metadata) {
-  const UnitRange range = CO_TRY(allocator_.allocate_units(UnitKind::kBlock, 1));
+Result<BlockNumber> InodeWriter::stage_block(const Metadata& metadata) {
+  const UnitRange range = TRY(allocator_.allocate_units(UnitKind::kBlock, 1));
   units_.emplace_back(UnitKind::kBlock, range);
-  CO_TRY(co_await context_.disk.write(range.first * kBlockSize,
-                                      {context_.device.encode_block(range.first, metadata)},
-                                      Durability::kDurable));
-  co_return range.first;
+  staged_blocks_.emplace_back(range.first, context_.device.encode_block(range.first, metadata));
+  return range.first;
 }
 
-Task<Result<RecordNumber>> InodeWriter::write_new_record(MetadataType type, Bytes payload) {
-  const UnitRange range = CO_TRY(allocator_.allocate_units(UnitKind::kRecord, 1));
+Result<RecordNumber> InodeWriter::stage_record(MetadataType type, Bytes payload) {
+  const UnitRange range = TRY(allocator_.allocate_units(UnitKind::kRecord, 1));
   units_.emplace_back(UnitKind::kRecord, range);
-  CO_TRY(co_await context_.write_sectors(
-      {context_.make_record(range.first, type, std::move(payload))}));
-  co_return range.first;
+  staged_records_.push_back(context_.make_record(range.first, type, std::move(payload)));
+  return range.first;
 }
 
 }  // namespace rollfs

@@ -16,6 +16,11 @@ Task<Result<EntriesByName>> read_entries(RepairContext& context, RecordNumber di
   for (const BucketEntry& entry : contents.entries) {
     entries.emplace(entry.name, entry);
   }
+  if (const auto rewrite = context.rewrites.find(directory); rewrite != context.rewrites.end()) {
+    for (const BucketEntry& entry : rewrite->second.added_entries) {
+      entries.emplace(entry.name, entry);
+    }
+  }
   co_return entries;
 }
 
@@ -66,7 +71,7 @@ Task<Result<InodeId>> find_or_add_directory(RepairContext& context, RepairAlloca
   }
   // The record of a discarded inode is free, but its summary remains.
   UnitRange record = CO_TRY(allocator.allocate_units(UnitKind::kRecord, 1));
-  while (context.find_inode(record.first) != nullptr || context.buckets.contains(record.first)) {
+  while (context.find_inode(record.first) != nullptr) {
     record = CO_TRY(allocator.allocate_units(UnitKind::kRecord, 1));
   }
   const InodeId id{record.first, static_cast<uint32_t>(context.random.generate_integer())};

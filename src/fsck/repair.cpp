@@ -1,5 +1,7 @@
 #include "fsck/repair.h"
 
+#include <cctype>
+
 #include "fsck/exclusive_access.h"
 #include "fsck/passes.h"
 #include "fsck/repair_passes.h"
@@ -10,63 +12,90 @@ namespace rollfs {
 namespace {
 
 Task<Result<>> rebuild_metadata(RepairContext& context) {
+  CO_TRY(co_await read_unused_units(context));
   CO_TRY(co_await scan_records(context));
   CO_TRY(co_await connect_namespace(context));
+  CO_TRY(co_await find_owners_of_unused_blocks(context));
   CO_TRY(co_await rewrite_inodes(context));
   CO_TRY(co_await rebuild_groups(context));
   co_return co_await rebuild_slots(context);
 }
 
+// A file name can contain a line feed.
+std::string format_line(std::string_view prefix, std::string_view text) {
+  std::string line = fmt::format("{}: ", prefix);
+  for (const char character : text) {
+    const auto code = static_cast<unsigned char>(character);
+    line += std::iscntrl(code) != 0 || character == '\\' ? fmt::format("\\x{:02x}", code)
+                                                         : std::string(1, character);
+  }
+  return line + '\n';
+}
+
 }  // namespace
 
-void RepairReport::add_action(std::string action) {
-  if (++action_count <= kMaxListedActionCount) {
-    actions.push_back(std::move(action));
+void RepairReport::print_line(std::string_view prefix, std::string_view text) {
+  if (handle_line && output_status) {
+    output_status = handle_line(format_line(prefix, text));
   }
+}
+
+void RepairReport::add_action(std::string action) {
+  print_line("repair", action);
+  actions.push_back(std::move(action));
+}
+
+std::string RepairReport::format_summary() const {
+  return fmt::format("found {} problems and made {} repairs\n{}", before.problem_count,
+                     actions.size(), after.to_string());
 }
 
 std::string RepairReport::to_string() const {
   std::string text;
   for (const std::string& problem : before.problems) {
-    text += fmt::format("found: {}\n", problem);
+    text += format_line("found", problem);
   }
   for (const std::string& action : actions) {
-    text += fmt::format("repair: {}\n", action);
+    text += format_line("repair", action);
   }
-  return text + fmt::format("found {} problems and made {} repairs\n{}", before.problem_count,
-                            action_count, after.to_string());
+  return text + format_summary();
 }
 
 Task<Result<RepairReport>> repair_volume(Environment environment, BlockDevice& disk,
-                                         ProgressHandler handle_progress) {
-  RepairReport report;
+                                         ProgressHandler handle_progress,
+                                         ReportLineHandler handle_line) {
+  RepairReport report{.handle_line = std::move(handle_line)};
   Superblock superblock = CO_TRY(co_await recover_superblock(disk, report));
+  const bool was_interrupted = std::exchange(superblock.is_under_repair, true);
   ExclusiveAccess access(environment, disk, superblock);
   CO_TRY(co_await access.acquire(report));
+  bool has_damaged_log = false;
   {
     RepairContext context(environment, disk, superblock, handle_progress, report);
-    CO_TRY(co_await salvage_logs(context));
+    has_damaged_log = CO_TRY(co_await salvage_logs(context));
   }
 
   // Without members, an orphan is a problem, and so the repair frees it.
   const View empty_view;
   report.before = report.after = CO_TRY(
       co_await run_check_passes(environment.loop, disk, superblock, empty_view, handle_progress));
-  if (!report.before.is_clean() || superblock.is_under_repair) {
-    superblock.is_under_repair = true;
-    superblock.has_unwritten_extents = true;  // Until the second check has counted them.
-    CO_TRY(co_await write_superblock(disk, superblock));
+  for (const std::string& problem : report.before.problems) {
+    report.print_line("found", problem);
+  }
+  if (!report.before.is_clean() || was_interrupted || has_damaged_log) {
     {
       RepairContext context(environment, disk, superblock, handle_progress, report);
       CO_TRY(co_await rebuild_metadata(context));
     }
-    report.after = CO_TRY(
-        co_await run_check_passes(environment.loop, disk, superblock, empty_view, handle_progress));
+    Superblock provisional = superblock;
+    provisional.has_unwritten_extents = true;  // This check counts them.
+    report.after = CO_TRY(co_await run_check_passes(environment.loop, disk, provisional, empty_view,
+                                                    handle_progress));
   }
+  CO_TRY(report.output_status);
   superblock.is_under_repair = false;
-  if (report.after.is_clean()) {
-    superblock.has_unwritten_extents = report.after.preallocated_file_count > 0;
-  }
+  superblock.has_unwritten_extents = report.after.preallocated_file_count > 0 ||
+                                     (superblock.has_unwritten_extents && !report.after.is_clean());
   CO_TRY(co_await write_superblock(disk, superblock));
   CO_TRY(co_await access.release());
   co_return report;

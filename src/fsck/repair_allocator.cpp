@@ -3,10 +3,10 @@
 namespace rollfs {
 
 Result<UnitRange> RepairAllocator::allocate_units(UnitKind kind, uint64_t max_count) {
-  const Superblock& superblock = context_.superblock;
+  const Superblock& superblock = context_->superblock;
   Cursor& cursor = cursors_.at(static_cast<size_t>(kind));
   while (cursor.group < superblock.group_count) {
-    const std::vector<Claim>& claims = context_.groups[cursor.group].get_claims(kind);
+    const std::vector<Claim>& claims = context_->groups[cursor.group].get_claims(kind);
     const bool has_claim = cursor.claim_index < claims.size();
     const uint64_t gap_end =
         has_claim ? claims[cursor.claim_index].first_index : superblock.get_units_per_group(kind);

@@ -5,10 +5,11 @@
 
 namespace rollfs {
 
-// The claims must be sorted, and must not change while this is used.
+// The claims must be sorted, and must not change while this is used. Assigning an earlier copy
+// undoes the allocations since then.
 class RepairAllocator {
  public:
-  explicit RepairAllocator(RepairContext& context) : context_(context) {}
+  explicit RepairAllocator(RepairContext& context) : context_(&context) {}
 
   // Returns between 1 and `max_count` units, or fails with ENOSPC.
   Result<UnitRange> allocate_units(UnitKind kind, uint64_t max_count);
@@ -20,7 +21,7 @@ class RepairAllocator {
     size_t claim_index = 0;
   };
 
-  RepairContext& context_;
+  RepairContext* context_;
   std::array<Cursor, 2> cursors_{{{.unit_index = 1}, {}}};  // By UnitKind. Record 0 is reserved.
 };
 

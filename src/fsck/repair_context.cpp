@@ -60,6 +60,7 @@ SectorUpdate RepairContext::make_update(uint64_t offset, MetadataType type, Byte
 }
 
 Task<Result<>> RepairContext::write_sectors(std::vector<SectorUpdate> sectors) const {
+  CO_TRY(result.output_status);
   co_return co_await device.write_sectors(loop, sectors);
 }
 

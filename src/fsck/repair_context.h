@@ -1,20 +1,17 @@
 // What the passes of a repair share.
 #pragma once
 
+#include <boost/icl/interval_set.hpp>
 #include <map>
 #include <set>
 
 #include "format/directory.h"
+#include "format/slot.h"
 #include "fsck/check_context.h"
 #include "fsck/repair.h"
 #include "wal/metadata_device.h"
 
 namespace rollfs {
-
-struct UnitRange {
-  uint64_t first = 0;
-  uint64_t count = 0;
-};
 
 // The one entry of a directory that the repair keeps.
 struct DirectoryLink {
@@ -61,6 +58,7 @@ struct RepairContext : CheckContext {
                                          Bytes payload) const {
     return make_update(superblock.get_record_offset(number), type, std::move(payload));
   }
+  // Fails if a line of the report could not be printed.
   [[nodiscard]] Task<Result<>> write_sectors(std::vector<SectorUpdate> sectors) const;
   [[nodiscard]] Task<Result<>> erase_records(const std::vector<RecordNumber>& records) const;
 
@@ -75,7 +73,12 @@ struct RepairContext : CheckContext {
   std::map<RecordNumber, DirectoryLink> links;
   std::map<RecordNumber, std::string> file_paths;  // Of damaged files.
   std::map<RecordNumber, InodeRewrite> rewrites;
-  std::vector<InodeId> unreachable_inodes;  // They go to lost+found.
+  std::vector<InodeId> unreachable_inodes;              // They go to lost+found.
+  boost::icl::interval_set<BlockNumber> unused_blocks;  // According to the stored slot tables.
+  // They map blocks that the volume records as unused, which other files may have overwritten.
+  std::set<RecordNumber> unused_block_owners;
+  // The pending names and unfinished truncations of the inodes whose rewrite did not fit.
+  std::vector<SlotEntry> slot_entries;
 };
 
 // Passes an I/O error on, and turns damage into an empty value.

@@ -4,19 +4,16 @@
 namespace rollfs {
 namespace {
 
-Task<Result<>> salvage_log(RepairContext& context, SlotIndex slot) {
+Task<Result<>> salvage_log(RepairContext& context, SlotIndex slot, bool& has_damaged_log) {
   const Superblock& superblock = context.superblock;
   auto updates = co_await read_unapplied_updates(context.loop, context.disk, superblock, slot);
-  if (!updates && updates.error().code != kErrorCorrupt) {
-    co_return Failure(updates.error());
-  }
-  if (!updates) {
+  if (!updates && updates.error().code == kErrorCorrupt) {
+    has_damaged_log = true;
     context.add_action(
         "log of slot {}: replayed its intact entries; recent changes may be lost: {}", slot,
         updates.error().to_string());
+    updates = co_await salvage_unapplied_updates(context.loop, context.disk, superblock, slot);
   }
-  // Unlike a replay, this also restores the sectors that are damaged at home.
-  updates = co_await salvage_unapplied_updates(context.loop, context.disk, superblock, slot);
   std::vector<SectorUpdate> sectors = CO_TRY(std::move(updates));
   CO_TRY(co_await context.write_sectors(std::move(sectors)));
   co_return co_await context.device.write_sector(
@@ -37,7 +34,7 @@ Task<Result<>> list_slot_unless_closed(RepairContext& context, SlotIndex slot,
 
 }  // namespace
 
-Task<Result<>> salvage_logs(RepairContext& context) {
+Task<Result<bool>> salvage_logs(RepairContext& context) {
   constexpr size_t kMaxConcurrentHeaderCount = 128;
   std::set<SlotIndex> slots;
   std::vector<Task<Result<>>> reads;
@@ -46,13 +43,15 @@ Task<Result<>> salvage_logs(RepairContext& context) {
     reads.push_back(list_slot_unless_closed(context, slot, slots));
   }
   CO_TRY(co_await context.run_phase("reading logs", std::move(reads), kMaxConcurrentHeaderCount));
+  bool has_damaged_log = false;
   std::vector<Task<Result<>>> replays;
   replays.reserve(slots.size());
   for (const SlotIndex slot : slots) {
-    replays.push_back(salvage_log(context, slot));
+    replays.push_back(salvage_log(context, slot, has_damaged_log));
   }
-  // One at a time: if the home of a sector is damaged, several logs can have a newer version.
-  co_return co_await context.run_phase("replaying logs", std::move(replays), 1);
+  // One at a time: if the home of a sector is stale, several logs can have a newer version.
+  CO_TRY(co_await context.run_phase("replaying logs", std::move(replays), 1));
+  co_return has_damaged_log;
 }
 
 }  // namespace rollfs

@@ -76,7 +76,12 @@ class NamespaceConnector {
 
   // An entry that the parent pointer contradicts counts only if no other one turns up.
   Task<Result<>> walk_pending_directories() {
-    while (!pending_.empty() || !deferred_entries_.empty()) {
+    while (!pending_.empty() || !deferred_entries_.empty() || !unindexed_buckets_.empty()) {
+      if (pending_.empty() && deferred_entries_.empty()) {
+        restore_missing_names(unindexed_buckets_.front().first, unindexed_buckets_.front().second);
+        unindexed_buckets_.pop_front();
+        continue;
+      }
       if (pending_.empty()) {
         resolve_deferred_entry(std::move(deferred_entries_.front()));
         deferred_entries_.pop_front();
@@ -103,6 +108,31 @@ class NamespaceConnector {
     }
   }
 
+  // The bucket may precede a rename, so an entry counts only if its inode lacks a name.
+  void restore_missing_names(InodeId directory, const UnindexedBucket& bucket) {
+    bool is_needed = false;
+    for (const BucketEntry& entry : bucket.entries) {
+      const InodeSummary* inode = context_.find_inode(entry.inode.number);
+      if (inode != nullptr && inode->generation == entry.inode.generation &&
+          inode->file_type == entry.file_type && inode->entry_count < inode->link_count) {
+        context_.rewrites[directory.number].added_entries.push_back(entry);
+        add_entry(directory, entry);
+        is_needed = true;
+      }
+    }
+    if (!is_needed) {
+      return;
+    }
+    context_.add_correction(
+        directory.number,
+        fmt::format("rebuilt the directory: its index lacks bucket {}", bucket.record));
+    const Owner owner = Owner::from_inode(directory.number);
+    context_.claim_units(UnitKind::kRecord, bucket.record, 1, owner);
+    if (bucket.block != 0) {
+      context_.claim_units(UnitKind::kBlock, bucket.block, 1, owner);
+    }
+  }
+
   Task<Result<>> visit_directory(InodeId id) {
     const DirectoryContents contents =
         CO_TRY(co_await salvage_directory_contents(context_, id.number));
@@ -121,6 +151,9 @@ class NamespaceConnector {
     for (const BucketEntry& entry : contents.entries) {
       add_entry(id, entry);
     }
+    for (const UnindexedBucket& bucket : contents.unindexed_buckets) {
+      unindexed_buckets_.emplace_back(id, bucket);
+    }
     co_return {};
   }
 
@@ -128,9 +161,6 @@ class NamespaceConnector {
     const RecordNumber number = entry.inode.number;
     if (!S_ISDIR(entry.file_type)) {
       ++context_.find_inode(number)->entry_count;
-      if (context_.rewrites.contains(number)) {
-        context_.file_paths.emplace(number, context_.get_path(parent.number, entry.name));
-      }
     } else if (context_.directories.at(number).parent == parent &&
                !context_.links.contains(number)) {
       link_directory(entry.inode, {parent, entry.name});
@@ -174,6 +204,7 @@ class NamespaceConnector {
   RepairContext& context_;
   std::deque<InodeId> pending_;
   std::deque<DeferredEntry> deferred_entries_;
+  std::deque<std::pair<InodeId, UnindexedBucket>> unindexed_buckets_;  // By directory.
 };
 
 }  // namespace

@@ -6,7 +6,13 @@
 namespace rollfs {
 
 // Writes home what is intact of every log that is open or has a damaged header, and closes it.
-Task<Result<>> salvage_logs(RepairContext& context);
+// Returns true if one was damaged.
+Task<Result<bool>> salvage_logs(RepairContext& context);
+
+// Reads which units the slot tables list as unused, or as those of orphans. Read-only.
+Task<Result<>> read_unused_units(RepairContext& context);
+// False if the bitmap or a slot table has `record` as unused. Damage to them counts as used.
+Task<Result<bool>> is_record_in_use(const RepairContext& context, RecordNumber record);
 
 // Finds the inodes and buckets by their content, whatever the bitmaps say. Read-only.
 Task<Result<>> scan_records(RepairContext& context);
@@ -16,14 +22,18 @@ Task<Result<>> inspect_inode(RepairContext& context, RecordNumber number, InodeR
 // Decides which entries stay, and which inodes go to lost+found or are freed. Read-only.
 Task<Result<>> connect_namespace(RepairContext& context);
 
-// Creates lost+found, and writes every inode in `context.rewrites` with new metadata in unclaimed
-// units. The write of the inode record switches from the old metadata to the new.
+// Fills `context.unused_block_owners`, from the bitmaps and the result of read_unused_units().
+// Sorts the claims. Read-only.
+Task<Result<>> find_owners_of_unused_blocks(RepairContext& context);
+
+// Creates lost+found, and reports and writes every inode in `context.rewrites`, with new metadata
+// in unclaimed units. The write of the inode record switches from the old metadata to the new.
 Task<Result<>> rewrite_inodes(RepairContext& context);
 
 // Makes the bitmaps and the group headers match the claims.
 Task<Result<>> rebuild_groups(RepairContext& context);
 
-// Empties every slot table, and gives slot 0 the usage of the volume.
+// Empties every slot table, and gives slot 0 the usage of the volume and `context.slot_entries`.
 Task<Result<>> rebuild_slots(RepairContext& context);
 
 }  // namespace rollfs

@@ -60,8 +60,10 @@ void add_record(RepairContext& context, RecordNumber number, const Metadata& sec
       context.buckets.emplace(bucket->directory, number);
     }
   }
-  if (sector.type == MetadataType::kPendingNames && !sector.payload.empty()) {
+  if (sector.type == MetadataType::kPendingNames && !sector.payload.empty() &&
+      number != kRootInode.number) {
     context.pending_name_records.push_back(number);
+    context.claim_units(UnitKind::kRecord, number, 1, Owner::from_slot(0));
     for (PendingName& name :
          decode_pending_names(sector, context.superblock).value_or(std::vector<PendingName>())) {
       context.pending_names.emplace(name.parent, std::move(name.entry));
@@ -110,11 +112,12 @@ Task<Result<>> scan_group(RepairContext& context, GroupIndex group) {
 }  // namespace
 
 Task<Result<>> inspect_inode(RepairContext& context, RecordNumber number, InodeRecord inode) {
+  if (inode.fields.has_extents_past_end || inode.fields.has_unfinished_hole()) {
+    context.slots.truncations.emplace(number, inode.fields.generation);
+  }
   InodeContents contents = CO_TRY(co_await salvage_inode_contents(context, std::move(inode)));
-  const Owner owner = Owner::from_inode(number);
-  context.claim_blocks(contents.metadata_blocks, owner);
-  for (const Extent& extent : contents.extents) {
-    context.claim_units(UnitKind::kBlock, extent.value, extent.length, owner);
+  for (const UnitRange blocks : contents.stored_blocks) {
+    context.claim_units(UnitKind::kBlock, blocks.first, blocks.count, Owner::from_inode(number));
   }
   for (std::string& correction : contents.corrections) {
     context.add_correction(number, std::move(correction));

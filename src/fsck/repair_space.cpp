@@ -104,14 +104,15 @@ int64_t count_claimed_units(RepairContext& context, UnitKind kind) {
   int64_t count = 0;
   for (GroupState& group : context.groups) {
     for (const Claim& claim : group.get_claims(kind)) {
-      count += claim.count;
+      count += claim.owner.is_inode() ? claim.count : 0;
     }
   }
   return count;
 }
 
 // Zeros make the table unwritten again: see count_written_sectors().
-Task<Result<>> reset_slot(RepairContext& context, SlotIndex slot, SlotHeader header) {
+Task<Result<>> reset_slot(RepairContext& context, SlotIndex slot, SlotHeader header,
+                          std::span<const SlotEntry> entries) {
   const Superblock& superblock = context.superblock;
   const uint64_t offset = superblock.get_slot_table_offset(slot);
   const uint64_t written_count = CO_TRY(co_await context.reader.find_written_end(
@@ -121,6 +122,24 @@ Task<Result<>> reset_slot(RepairContext& context, SlotIndex slot, SlotHeader hea
         offset, {Buffer::copy_from({}, written_count * superblock.sector_size)},
         Durability::kDurable));
   }
+  std::vector<SectorUpdate> sectors;
+  while (!entries.empty()) {
+    const auto part =
+        entries.first(std::min(entries.size(), get_entries_per_slot_sector(superblock)));
+    entries = entries.subspan(part.size());
+    const uint64_t position = uint64_t{header.initialized_sector_count++} * superblock.sector_size;
+    if (position >= superblock.slot_table_size) {
+      co_return make_error(EOVERFLOW, "{} entries do not fit the table of slot {}",
+                           context.slot_entries.size(), slot);
+    }
+    sectors.push_back(
+        context.make_update(offset + position, MetadataType::kSlotTable, encode_slot_sector(part)));
+    header.entry_count += part.size();
+    if (std::ranges::count(part, SlotEntryKind::kPendingNames, &SlotEntry::kind) > 0) {
+      header.pending_name_incarnation = UINT64_MAX;  // No member has it.
+    }
+  }
+  CO_TRY(co_await context.write_sectors(std::move(sectors)));
   co_return co_await context.write_sectors(
       {context.make_update(superblock.get_slot_header_offset(slot), MetadataType::kSlotHeader,
                            encode_slot_header(header))});
@@ -147,7 +166,8 @@ Task<Result<>> rebuild_slots(RepairContext& context) {
   std::vector<Task<Result<>>> tasks;
   tasks.reserve(context.superblock.slot_count);
   for (SlotIndex slot = 0; slot < context.superblock.slot_count; ++slot) {
-    tasks.push_back(reset_slot(context, slot, slot == 0 ? usage : SlotHeader{}));
+    tasks.push_back(slot == 0 ? reset_slot(context, slot, usage, context.slot_entries)
+                              : reset_slot(context, slot, {}, {}));
   }
   return context.run_phase("rebuilding slots", std::move(tasks), kMaxConcurrentTaskCount);
 }

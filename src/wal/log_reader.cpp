@@ -184,8 +184,7 @@ Task<Result<bool>> has_intact_blocks(EventLoop& loop, BlockDevice& disk, const L
 
 Task<Result<std::vector<SectorUpdate>>> select_updates(EventLoop& loop, BlockDevice& disk,
                                                        const Superblock& superblock,
-                                                       std::vector<LogEntry> entries,
-                                                       bool replaces_damaged_sectors) {
+                                                       std::vector<LogEntry> entries) {
   const HomeVersions versions =
       CO_TRY(co_await read_home_versions(loop, MetadataDevice(disk, superblock), entries));
   const uint64_t durable_sequence = find_durable_sequence(entries, versions);
@@ -207,7 +206,7 @@ Task<Result<std::vector<SectorUpdate>>> select_updates(EventLoop& loop, BlockDev
   std::vector<SectorUpdate> updates;
   for (auto& [offset, metadata] : latest) {
     const std::optional<uint64_t> home_version = versions.at(offset);
-    if (home_version ? metadata.version > *home_version : replaces_damaged_sectors) {
+    if (home_version && metadata.version > *home_version) {
       updates.push_back({offset, std::move(metadata)});
     } else if (home_version > metadata.version) {
       count_probe("wal.update_superseded");
@@ -229,8 +228,7 @@ Task<Result<std::vector<SectorUpdate>>> read_unapplied_updates(EventLoop& loop, 
   }
   std::vector<LogEntry> entries =
       CO_TRY(co_await read_entries(disk, superblock, slot, header, scan));
-  co_return co_await select_updates(loop, disk, superblock, std::move(entries),
-                                    /*replaces_damaged_sectors=*/false);
+  co_return co_await select_updates(loop, disk, superblock, std::move(entries));
 }
 
 Task<Result<std::vector<SectorUpdate>>> salvage_unapplied_updates(EventLoop& loop,
@@ -242,14 +240,14 @@ Task<Result<std::vector<SectorUpdate>>> salvage_unapplied_updates(EventLoop& loo
   if (!sector && sector.error().code != kErrorCorrupt) {
     co_return Failure(sector.error());
   }
-  std::optional<uint64_t> log_id;
-  if (const Result<LogHeader> header = decode_log_header(sector.value_or(Metadata{}), superblock)) {
-    log_id = header->log_id;
-  }
+  const Result<LogHeader> header = decode_log_header(sector.value_or(Metadata{}), superblock);
   const Bytes ring = CO_TRY(co_await read_ring(disk, superblock, slot, {}));
-  co_return co_await select_updates(loop, disk, superblock,
-                                    salvage_entries(ring, log_id, superblock),
-                                    /*replaces_damaged_sectors=*/true);
+  std::vector<LogEntry> entries =
+      salvage_entries(ring, header ? std::optional(header->log_id) : std::nullopt, superblock);
+  std::erase_if(entries, [&](const LogEntry& entry) {
+    return header && entry.sequence < header->tail_sequence;
+  });
+  co_return co_await select_updates(loop, disk, superblock, std::move(entries));
 }
 
 }  // namespace rollfs

@@ -24,8 +24,8 @@ Task<Result<std::vector<SectorUpdate>>> read_unapplied_updates(EventLoop& loop, 
                                                                SlotIndex slot,
                                                                LogScan scan = LogScan::kWholeRing);
 
-// As read_unapplied_updates(), for a repair. It skips damaged entries, works without a valid log
-// header, and also returns the updates of sectors that are damaged at home.
+// As read_unapplied_updates(), for a repair. It skips damaged entries, and works without a valid
+// log header.
 Task<Result<std::vector<SectorUpdate>>> salvage_unapplied_updates(EventLoop& loop,
                                                                   BlockDevice& disk,
                                                                   const Superblock& superblock,

@@ -1,4 +1,5 @@
 // Random damage to the metadata, followed by a repair.
+#include "fsck/interrupted_repair.h"
 #include "fsck/sample_volume.h"
 #include "fsck/volume_editor.h"
 #include "support/probe_counter.h"
@@ -24,8 +25,8 @@ Result<> repair_before_mounting(SampleVolume& volume, uint64_t seed) {
     return Failure(report.error());
   }
   for (uint64_t count = seed % 3; count > 0; --count) {
-    volume.interrupt_repair(1 +
-                            volume.get_cluster().get_simulator().get_random().generate_below(60));
+    interrupt_repair(volume.get_cluster(),
+                     1 + volume.get_cluster().get_simulator().get_random().generate_below(60));
   }
   return repair_and_verify(volume, /*verifies_files=*/true);
 }

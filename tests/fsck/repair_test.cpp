@@ -28,10 +28,12 @@ class RepairTest : public testing::Test {
     require_value(node_.stop());
   }
 
-  Result<RepairReport> repair(ProgressHandler handle_progress = {}) {
+  Result<RepairReport> repair(ProgressHandler handle_progress = {},
+                              ReportLineHandler handle_line = {}) {
     const auto device = disk_.open_device(process_);
     return cluster_.get_simulator().run_task(
-        process_, repair_volume(process_.get_environment(), *device, std::move(handle_progress)));
+        process_, repair_volume(process_.get_environment(), *device, std::move(handle_progress),
+                                std::move(handle_line)));
   }
 
   RepairReport repair_and_mount() {
@@ -70,7 +72,7 @@ TEST_F(RepairTest, ChangesNoMetadataOfCleanVolume) {
   const uint64_t offset = superblock_.get_slot_header_offset(0);
   const uint64_t size = superblock_.volume_size - offset;
   const Bytes image = disk_.read_image(offset, size);
-  EXPECT_EQ(require_value(repair()).action_count, 0);
+  EXPECT_EQ(require_value(repair()).actions.size(), 0);
   EXPECT_TRUE(disk_.read_image(offset, size) == image);
 }
 
@@ -98,7 +100,9 @@ TEST_F(RepairTest, KeepsNodesOutUntilItEnds) {
                    result, finished));
   ASSERT_TRUE(cluster_.wait_until([&] { return has_started; }, 60s));
 
-  const Result<> mount = node_.start();  // It has read the superblock before the first change.
+  EXPECT_EQ(get_error_code(node_.start()), kErrorCorrupt);
+  disk_.write_image(0, encode_superblock(superblock_));  // As if the node had read it unmarked.
+  const Result<> mount = node_.start();
   EXPECT_TRUE(result.has_value()) << "the node did not wait for the repair";
   EXPECT_OK(mount);
   EXPECT_TRUE(require_value(result.value()).after.is_clean());
@@ -132,6 +136,59 @@ TEST_F(RepairTest, RemovesNameOfLostFileAndReportsItsPath) {
   EXPECT_THAT(repair_and_mount().actions, Contains(HasSubstr("/parent/child/file (inode")));
   EXPECT_THAT(require_value(node_.list_directory("/parent/child")), ElementsAre());
   EXPECT_THAT(require_value(node_.list_directory("/")), ElementsAre("other", "parent"));
+}
+
+TEST_F(RepairTest, ChangesNoFileThatItCannotReport) {
+  damage_record(file_);
+  const auto reject_action = [](std::string_view line) {
+    return line.starts_with("repair:") ? make_error(ENOSPC, "the output is full") : Result<>();
+  };
+  EXPECT_EQ(get_error_code(repair({}, reject_action)), ENOSPC);
+  EXPECT_EQ(get_error_code(node_.start()), kErrorCorrupt);
+  EXPECT_THAT(repair_and_mount().actions, Contains(HasSubstr("/parent/child/file (inode")));
+}
+
+TEST_F(RepairTest, EscapesLineFeedInPath) {
+  require_value(node_.start());
+  require_value(node_.rename_file("/other", "/first\nsecond"));
+  require_value(node_.stop());
+  damage_record(other_);
+  EXPECT_THAT(repair_and_mount().to_string(), HasSubstr("repair: /first\\x0asecond (inode"));
+}
+
+TEST_F(RepairTest, NamesFilesWhoseBlocksAreMarkedFree) {
+  editor_.flip_allocation_bit(UnitKind::kBlock, editor_.read_inode(file_).root.extents[0].value);
+  editor_.add_slot_entry(
+      0, {SlotEntryKind::kFreeBlocks, editor_.read_inode(other_).root.extents[0].value, 1});
+  EXPECT_THAT(repair_and_mount().actions,
+              testing::UnorderedElementsAre(HasSubstr("/parent/child/file (inode"),
+                                            HasSubstr("/other (inode"), HasSubstr("rebuilt")));
+}
+
+TEST_F(RepairTest, TakesOnlyMissingNamesFromUnindexedBucket) {
+  const auto copy_bucket = [&](RecordNumber directory, RecordNumber target) {
+    const RecordNumber source = editor_.read_index(directory).root.extents[0].value;
+    editor_.write_metadata(
+        superblock_.get_record_offset(target), superblock_.sector_size,
+        {MetadataType::kDirectoryBucket, 1, encode_bucket(editor_.read_bucket(source))});
+    editor_.flip_allocation_bit(UnitKind::kRecord, target);
+  };
+  copy_bucket(kRootInode.number, superblock_.records_per_group - 1);
+  copy_bucket(child_, superblock_.records_per_group - 2);
+  require_value(node_.start());
+  require_value(node_.rename_file("/other", "/parent/moved"));
+  require_value(node_.stop());
+  editor_.edit_entries(child_, [](std::vector<BucketEntry>& entries) { entries.clear(); });
+  repair_and_mount();
+  EXPECT_THAT(require_value(node_.list_directory("/")), ElementsAre("parent"));
+  EXPECT_EQ(require_value(node_.read_file("/parent/child/file")), "file");
+}
+
+TEST_F(RepairTest, AcceptsBackupSuperblockOfInterruptedAclChange) {
+  Superblock backup = superblock_;
+  backup.is_enabling_acls = true;
+  disk_.write_image(superblock_.get_backup_offset().value_or(0), encode_superblock(backup));
+  EXPECT_THAT(repair_and_mount().actions, ElementsAre());
 }
 
 TEST_F(RepairTest, KeepsNamesIfDirectoryInodesAndIndexesAreLost) {

@@ -251,21 +251,6 @@ Result<> SampleVolume::stop_node(size_t index) {
   return check_returned(result);
 }
 
-void SampleVolume::interrupt_repair(uint64_t write_count) {
-  SimulatedProcess& process = cluster_.get_tool_process();
-  SimulatedDisk& disk = cluster_.get_disk();
-  const auto device = disk.open_device(process);
-  const uint64_t last_count = disk.get_statistics().write_count + write_count;
-  std::optional<Result<RepairReport>> result;
-  WaitQueue finished;
-  TaskScope scope(process.get_environment().loop);
-  scope.spawn(store_result(repair_volume(process.get_environment(), *device), result, finished));
-  cluster_.get_simulator().run_until(
-      [&] { return result || disk.get_statistics().write_count >= last_count; }, 120s);
-  scope.cancel_all();
-  disk.inject_power_loss();
-}
-
 Result<RepairReport> SampleVolume::repair() {
   SimulatedProcess& process = cluster_.get_tool_process();
   const auto device = cluster_.get_disk().open_device(process);

@@ -42,8 +42,6 @@ class SampleVolume {
 
   // Reads all files, and changes those in /scratch. Any call may fail, but must return.
   Result<> use_damaged_volume();
-  // Interrupts a repair with a power loss after `write_count` disk writes.
-  void interrupt_repair(uint64_t write_count);
   Result<RepairReport> repair();
   // Requires a clean volume on which every file is readable and a crash loses nothing.
   Result<> verify_usable();
