@@ -70,22 +70,59 @@ bool is_end_of_log(ByteSpan bytes, uint64_t log_id, uint64_t next_sequence) {
          (peek_log_id(bytes) != log_id || peek_log_sequence(bytes) < next_sequence);
 }
 
-Task<Result<std::vector<LogEntry>>> read_entries(BlockDevice& disk, const Superblock& superblock,
-                                                 SlotIndex slot, LogHeader header, LogScan scan) {
-  if (scan == LogScan::kTailWindow) {
+// Returns the size in the ring of the intact entry `sequence` at the start of `bytes`, or 0.
+Result<size_t> measure_entry(ByteSpan bytes, uint64_t log_id, uint64_t sequence,
+                             const Superblock& superblock) {
+  const std::optional<DecodedLogEntry> decoded = TRY(decode_log_entry(bytes, log_id, superblock));
+  return decoded && decoded->entry.sequence == sequence ? decoded->encoded_size : 0;
+}
+
+// Replaces the torn or damaged entries in the rotated `ring` by their copies, and returns those.
+Result<std::vector<RingWrite>> restore_entries(MutableByteSpan ring, const LogHeader& header,
+                                               const Superblock& superblock) {
+  std::vector<RingWrite> restored_entries;
+  const uint64_t distance = get_log_copy_distance(superblock);
+  for (uint64_t position = 0, sequence = header.tail_sequence; position < distance; ++sequence) {
+    size_t size = TRY(measure_entry(ring.subspan(position), header.log_id, sequence, superblock));
+    if (size == 0) {
+      const ByteSpan copy = ring.subspan(position + distance);
+      size = TRY(measure_entry(copy, header.log_id, sequence, superblock));
+      if (size == 0) {
+        break;
+      }
+      const Buffer entry = Buffer::copy_from(copy.first(size));
+      std::ranges::copy(entry.get_span(), ring.subspan(position).begin());
+      restored_entries.push_back({header.tail_position + position, entry});
+    }
+    position += size;
+  }
+  return restored_entries;
+}
+
+// Returns nothing if an entry is damaged, or if the entries or their copies continue.
+Task<Result<std::optional<std::vector<LogEntry>>>> read_tail_window(BlockDevice& disk,
+                                                                    const Superblock& superblock,
+                                                                    SlotIndex slot,
+                                                                    LogHeader header) {
+  const auto read_part = [&](uint64_t distance, uint64_t max_size) {
     const uint64_t ring_size = get_log_ring_size(superblock);
-    const uint64_t position = header.tail_position % ring_size;
-    const Buffer window =
-        CO_TRY(co_await disk.read(get_log_ring_offset(superblock, slot) + position,
-                                  std::min(kTailWindowSize, ring_size - position)));
-    ParsedEntries parsed = CO_TRY(parse_entries(window.get_span(), header, superblock));
-    if (is_end_of_log(window.get_span().subspan(parsed.size), header.log_id,
-                      header.tail_sequence + parsed.entries.size())) {
-      co_return std::move(parsed.entries);
+    const uint64_t position = (header.tail_position + distance) % ring_size;
+    return disk.read(get_log_ring_offset(superblock, slot) + position,
+                     std::min(max_size, ring_size - position));
+  };
+  const Buffer window = CO_TRY(co_await read_part(0, kTailWindowSize));
+  Result<ParsedEntries> parsed = parse_entries(window.get_span(), header, superblock);
+  if (!parsed) {
+    co_return std::nullopt;
+  }
+  const Buffer copy = CO_TRY(
+      co_await read_part(parsed->size + get_log_copy_distance(superblock), superblock.sector_size));
+  for (const ByteSpan next : {window.get_span().subspan(parsed->size), copy.get_span()}) {
+    if (!is_end_of_log(next, header.log_id, header.tail_sequence + parsed->entries.size())) {
+      co_return std::nullopt;
     }
   }
-  const Bytes ring = CO_TRY(co_await read_ring(disk, superblock, slot, header));
-  co_return CO_TRY(parse_entries(ring, header, superblock)).entries;
+  co_return std::move(parsed->entries);
 }
 
 // Returns the intact entries anywhere in `ring`, in order, up to a gap that may be a torn write.
@@ -217,18 +254,32 @@ Task<Result<std::vector<SectorUpdate>>> select_updates(EventLoop& loop, BlockDev
 
 }  // namespace
 
-Task<Result<std::vector<SectorUpdate>>> read_unapplied_updates(EventLoop& loop, BlockDevice& disk,
-                                                               const Superblock& superblock,
-                                                               SlotIndex slot, LogScan scan) {
+Task<Result<ReplayPlan>> plan_replay(EventLoop& loop, BlockDevice& disk,
+                                     const Superblock& superblock, SlotIndex slot, LogScan scan) {
   const MetadataDevice device(disk, superblock);
   const Metadata sector = CO_TRY(co_await device.read_sector(superblock.get_log_offset(slot)));
   const LogHeader header = CO_TRY(decode_log_header(sector, superblock));
+  ReplayPlan plan;
   if (header.log_id == LogHeader::kClosed) {
-    co_return std::vector<SectorUpdate>();
+    co_return plan;
   }
-  std::vector<LogEntry> entries =
-      CO_TRY(co_await read_entries(disk, superblock, slot, header, scan));
-  co_return co_await select_updates(loop, disk, superblock, std::move(entries));
+  std::optional<std::vector<LogEntry>> entries;
+  if (scan == LogScan::kTailWindow) {
+    entries = CO_TRY(co_await read_tail_window(disk, superblock, slot, header));
+  }
+  if (!entries) {
+    Bytes ring = CO_TRY(co_await read_ring(disk, superblock, slot, header));
+    plan.restored_entries = CO_TRY(restore_entries(ring, header, superblock));
+    entries = CO_TRY(parse_entries(ring, header, superblock)).entries;
+  }
+  plan.updates = CO_TRY(co_await select_updates(loop, disk, superblock, std::move(*entries)));
+  co_return plan;
+}
+
+Task<Result<std::vector<SectorUpdate>>> read_unapplied_updates(EventLoop& loop, BlockDevice& disk,
+                                                               const Superblock& superblock,
+                                                               SlotIndex slot) {
+  co_return CO_TRY(co_await plan_replay(loop, disk, superblock, slot, LogScan::kWholeRing)).updates;
 }
 
 Task<Result<std::vector<SectorUpdate>>> salvage_unapplied_updates(EventLoop& loop,

@@ -5,6 +5,8 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "runtime/combinators.h"
+#include "wal/log_reader.h"
+#include "wal/log_ring.h"
 
 namespace rollfs {
 namespace {
@@ -42,7 +44,14 @@ Task<Result<>> WriteAheadLog::open() {
     co_return Failure(previous.error());
   }
   if (!previous) {
-    // The slot was free, so its log is empty.
+    const std::vector<SectorUpdate> updates =
+        CO_TRY(co_await salvage_unapplied_updates(environment_.loop, disk_, superblock_, slot_));
+    if (!updates.empty()) {
+      co_return make_error(kErrorCorrupt,
+                           "the log of slot {} has a damaged header and {} unapplied updates; run "
+                           "`rollfs fsck --repair`",
+                           slot_, updates.size());
+    }
     log_warning("overwriting the log header of slot {}: {}", slot_, previous.error().to_string());
   } else if (previous->log_id != LogHeader::kClosed) {
     co_return make_error(kErrorCorrupt, "the log of slot {} was neither closed nor replayed",
@@ -246,11 +255,11 @@ Task<Result<>> WriteAheadLog::wait_until_durable(uint64_t sequence) {
   co_return get_status();
 }
 
-// has_capacity() keeps an entry well below half of the ring. Because space is checked before
+// has_capacity() keeps an entry below a quarter of the ring, so half remains for the copies. Because space is checked before
 // sealing, a checkpoint never waits for an entry that waits for the checkpoint.
 bool WriteAheadLog::can_seal() const {
   return next_sequence_ - durable_sequence_ <= kMaxEntriesInFlight &&
-         head_position_ - header_.tail_position <= get_log_ring_size(superblock_) / 2;
+         head_position_ - header_.tail_position <= get_log_ring_size(superblock_) / 4;
 }
 
 Task<> WriteAheadLog::run_committer() {
@@ -306,12 +315,13 @@ void WriteAheadLog::seal_transaction() {
   const bool was_empty = head_position_ == header_.tail_position;
   const uint64_t position = std::exchange(head_position_, head_position_ + encoded.size());
   ++next_sequence_;
-  if (was_empty || head_position_ - header_.tail_position > ring_size / 4) {
+  if (was_empty || head_position_ - header_.tail_position > ring_size / 8) {
     checkpointer_wakeup_.notify_all();
   }
   tasks_.spawn(write_transaction({.sequence = entry.sequence,
                                   .vouched_sequence = entry.durable_sequence,
                                   .position = position,
+.has_copy = head_position_ - header_.tail_position <= get_log_copy_distance(superblock_),
                                   .encoded_entry = std::move(encoded),
                                   .staged_blocks = std::move(staged_blocks)}));
 }
@@ -326,25 +336,20 @@ Task<Result<>> WriteAheadLog::write_blocks(std::vector<StagedBlocks> staged_bloc
   return run_all(environment_.loop, std::move(writes));
 }
 
-Task<Result<>> WriteAheadLog::write_to_ring(uint64_t position, const Buffer& encoded_entry) {
-  std::vector<Task<Result<>>> writes;
-  const uint64_t ring_size = get_log_ring_size(superblock_);
-  for (size_t offset = 0; offset < encoded_entry.size();) {
-    const uint64_t ring_position = (position + offset) % ring_size;
-    const size_t size = std::min(encoded_entry.size() - offset, ring_size - ring_position);
-    writes.push_back(disk_.write(get_log_ring_offset(superblock_, slot_) + ring_position,
-                                 {encoded_entry.slice(offset, size)}, Durability::kDurable));
-    offset += size;
-  }
-  return run_all(environment_.loop, std::move(writes));
-}
-
 Task<> WriteAheadLog::write_transaction(SealedTransaction transaction) {
   // The blocks precede the entry, because no checksum can prove that they have arrived: their
   // previous content is user data, which can have the same checksum.
   Result<> result = co_await write_blocks(std::move(transaction.staged_blocks));
+  std::vector<RingWrite> writes{{transaction.position, transaction.encoded_entry}};
+  if (transaction.has_copy) {
+    writes.push_back(
+        {transaction.position + get_log_copy_distance(superblock_), transaction.encoded_entry});
+  } else if (result) {
+    // The entry can overlap the copy of an earlier one, whose write must not arrive later.
+    result = co_await wait_until_durable(transaction.sequence - 1);
+  }
   if (result) {
-    result = co_await write_to_ring(transaction.position, transaction.encoded_entry);
+    result = co_await write_to_ring(environment_.loop, disk_, superblock_, slot_, writes);
   }
   if (result) {
     // Replay stops at the first incomplete entry, so entries become durable in order.
@@ -512,7 +517,7 @@ Task<Result<>> WriteAheadLog::checkpoint() {
 Task<> WriteAheadLog::run_checkpointer() {
   const auto is_urgent = [this] {
     return header_.tail_sequence <= checkpoint_target_ ||
-           head_position_ - header_.tail_position > get_log_ring_size(superblock_) / 4;
+           head_position_ - header_.tail_position > get_log_ring_size(superblock_) / 8;
   };
   while (!failure_) {
     while (head_position_ == header_.tail_position) {
@@ -532,7 +537,7 @@ Task<Result<>> WriteAheadLog::write_checkpoint() {
   const auto sectors = std::views::values(unwritten_);
   CO_TRY(co_await write_all_home({sectors.begin(), sectors.end()}));
   CO_TRY(co_await wait_until_durable(header.tail_sequence - 1));
-  if (head_position_ - header_.tail_position > get_log_ring_size(superblock_) / 2) {
+  if (head_position_ - header_.tail_position > get_log_ring_size(superblock_) / 4) {
     count_probe("wal.log_full");
   }
   CO_TRY(co_await write_header(header));

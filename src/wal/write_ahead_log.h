@@ -151,6 +151,7 @@ class WriteAheadLog {
     uint64_t sequence = 0;
     uint64_t vouched_sequence = 0;  // LogEntry::durable_sequence.
     uint64_t position = 0;
+    bool has_copy = false;
     Buffer encoded_entry;
     std::vector<StagedBlocks> staged_blocks;
   };
@@ -165,7 +166,6 @@ class WriteAheadLog {
   Task<> run_committer();
   void seal_transaction();
   Task<Result<>> write_blocks(std::vector<StagedBlocks> staged_blocks);
-  Task<Result<>> write_to_ring(uint64_t position, const Buffer& encoded_entry);
   Task<> write_transaction(SealedTransaction transaction);
   Task<Result<>> commit_and_write_home(SectorPtr sector);
   Task<Result<>> wait_until_durable(uint64_t sequence);

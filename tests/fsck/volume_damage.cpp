@@ -6,6 +6,7 @@
 #include "format/inode.h"
 #include "format/log_entry.h"
 #include "format/slot.h"
+#include "wal/log_ring.h"
 
 namespace rollfs {
 namespace {
@@ -164,6 +165,11 @@ class DamageGenerator {
       return false;
     }
     disk_.write_image(target.offset, bytes);
+    if (type == "log_entry") {  // Otherwise the replay would restore it from its copy.
+      const uint64_t ring_offset = get_log_ring_offset(superblock_, target.slot);
+      const uint64_t position = target.offset - ring_offset + get_log_copy_distance(superblock_);
+      disk_.write_image(ring_offset + (position % get_log_ring_size(superblock_)), bytes);
+    }
     count_probe(fmt::format("damage.{}.{}", type, kind));
     const bool has_valid_envelope =
         decode_metadata(bytes, superblock_.volume_id, target.offset).has_value();

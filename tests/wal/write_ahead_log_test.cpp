@@ -1,5 +1,6 @@
 // Commits, checkpoints and the ring, checked by replaying after a crash.
 #include "wal/log_fixture.h"
+#include "wal/replay.h"
 
 namespace rollfs {
 namespace {
@@ -101,8 +102,8 @@ TEST_P(WriteAheadLogTest, FlushOfSeveralSectorsCommitsAndWritesAdjacentOnesWithO
   const uint64_t initial_write_count = disk_.get_statistics().write_count;
   ASSERT_OK(run_task(log_->flush_sectors(
       {sectors[1]->get_offset(), sectors[3]->get_offset(), sectors[0]->get_offset()})));
-  // The log entry and one range.
-  EXPECT_EQ(disk_.get_statistics().write_count - initial_write_count, 2);
+  // The log entry, its copy and one range.
+  EXPECT_EQ(disk_.get_statistics().write_count - initial_write_count, 3);
   EXPECT_EQ(read_home(0), make_metadata(1, "0"));
   EXPECT_EQ(read_home(1), make_metadata(1, "1"));
   EXPECT_EQ(read_home(2), Metadata{});
@@ -196,6 +197,56 @@ TEST_P(WriteAheadLogTest, OpensOnlyAClosedOrReplayedLog) {
   EXPECT_EQ(get_error_code(open_log()), kErrorCorrupt);
   ASSERT_OK(replay());
   EXPECT_OK(open_log());
+}
+
+TEST_P(WriteAheadLogTest, OpensALogWithADamagedHeaderOnlyIfItsUpdatesAreAtHome) {
+  update_sector(load_sector(0), "at home");
+  ASSERT_OK(run_task(log_->close()));
+  damage_byte(superblock_.get_log_offset(kSlot) + kEnvelopeSize);
+  ASSERT_OK(open_log());
+  update_sector(load_sector(0), "logged");
+  ASSERT_OK(commit());
+  crash_node();
+  damage_byte(superblock_.get_log_offset(kSlot) + kEnvelopeSize);
+  EXPECT_EQ(get_error_code(open_log()), kErrorCorrupt);
+}
+
+TEST_P(WriteAheadLogTest, ReplayRestoresEachErasedEntryFromItsCopy) {
+  constexpr size_t kEntryCount = 3;
+  for (size_t round = 0; round < 2 * kEntryCount; ++round) {
+    for (size_t index = 0; index < kEntryCount; ++index) {
+      update_sector(load_sector(index), std::to_string(round));
+      ASSERT_OK(commit());
+    }
+    crash_node();
+    const uint64_t offset = get_log_ring_offset(superblock_, kSlot) + (round % kEntryCount * 512);
+    const Bytes entry = disk_.read_image(offset, 512);
+    disk_.write_image(offset, Bytes(512));
+    ASSERT_OK(run_task(replay_log(process_.get_environment(), *device_, superblock_, kSlot,
+                                  round < kEntryCount ? LogScan::kWholeRing : LogScan::kTailWindow)));
+    for (size_t index = 0; index < kEntryCount; ++index) {
+      EXPECT_EQ(read_home(index), make_metadata(round + 1, std::to_string(round)));
+    }
+    EXPECT_EQ(disk_.read_image(offset, 512), entry);
+    ASSERT_OK(open_log());
+  }
+}
+
+TEST_P(WriteAheadLogTest, EntryWithoutRoomForACopyOverwritesNoOtherEntry) {
+  const std::vector<SectorPtr> sectors = require_value(run_task(
+      log_->load_sectors(get_sector_offset(0), get_log_ring_size(superblock_) * 2 / 3 / 512)));
+  const std::string text(480, 'x');
+  update_sector(sectors.front(), text);
+  ASSERT_OK(commit());
+  for (const SectorPtr& sector : sectors) {
+    update_sector(sector, text);
+  }
+  ASSERT_OK(commit());
+  crash_node();
+  ASSERT_OK(replay());
+  for (size_t index = 0; index < sectors.size(); ++index) {
+    ASSERT_EQ(read_home(index), make_metadata(1, text));
+  }
 }
 
 TEST_P(WriteAheadLogTest, FencedLogReportsOneFailureAndAcknowledgesNothing) {

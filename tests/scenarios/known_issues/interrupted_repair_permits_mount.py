@@ -19,6 +19,7 @@ from fault_cluster import BINARY, MIB, Cluster, exit_with_verdict, read_file, ru
 
 IS_CONTROL = "--control" in sys.argv
 LOG_OFFSET, BITMAP_TYPE, FILE_COUNT = 2 * MIB, 6, 200
+LOG_COPY_DISTANCE = (MIB - 4096) // 2
 
 
 def list_bitmap_entries(stripe: BinaryIO) -> list:
@@ -95,7 +96,8 @@ def run_scenario() -> int:
             os.killpg(process_group, signal.SIGKILL)
             run_rollfs("cluster", "down", directory)
             position = list_bitmap_entries(stripe.fileno())[-1]
-            os.pwrite(stripe.fileno(), b"damaged!", LOG_OFFSET + 4096 + position + 100)
+            for offset in (position, position + LOG_COPY_DISTANCE):
+                os.pwrite(stripe.fileno(), b"damaged!", LOG_OFFSET + 4096 + offset + 100)
             assert "bad checksum" in run_rollfs("cluster", "fsck", directory, check=False).stdout
             repair_status = repair_image(f"{directory}/image", stripe.fileno())
 

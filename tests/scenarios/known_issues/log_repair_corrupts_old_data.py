@@ -17,6 +17,7 @@ from fault_cluster import MIB, Cluster, exit_with_verdict, read_file, run_rollfs
 
 IS_CONTROL = "--control" in sys.argv
 RING_OFFSET, OLD_CONTENT = 2 * MIB + 4096, b"old line\n" * 100
+LOG_COPY_DISTANCE = (MIB - 4096) // 2
 
 
 def find_log_end(stripe: BinaryIO) -> int:
@@ -44,7 +45,8 @@ def run_scenario() -> int:
         os.killpg(process_group, signal.SIGKILL)
         time.sleep(1)
         if not IS_CONTROL:
-            os.pwrite(stripe.fileno(), b"damaged!", append_offset + 100)
+            for offset in (append_offset, append_offset + LOG_COPY_DISTANCE):
+                os.pwrite(stripe.fileno(), b"damaged!", offset + 100)
         url = read_file(f"{cluster.directory}/logs/disk.log").split()[2].decode()
         report = run_rollfs("fsck", url, "--repair").stdout
         cluster.control_node(0, "start")
