@@ -1,14 +1,33 @@
 #include "disk/overlay_device.h"
 
+#include "runtime/combinators.h"
+
 namespace rollfs {
+
+Task<Result<>> OverlayDevice::compare_sentinel(const Sentinel& sentinel) {
+  const Buffer content = CO_TRY(co_await base_->read(sentinel.offset, sentinel.content.size()));
+  if (!std::ranges::equal(content.get_span(), sentinel.content.get_span())) {
+    status_ = make_error(kErrorFenced, "the disk has changed since it was opened as a snapshot");
+  }
+  co_return {};
+}
+
+Task<Result<>> OverlayDevice::compare_sentinels() {
+  std::vector<Task<Result<>>> reads;
+  reads.reserve(detection_.sentinels.size());
+  for (const Sentinel& sentinel : detection_.sentinels) {
+    reads.push_back(compare_sentinel(sentinel));
+  }
+  return run_all(loop_, std::move(reads));
+}
 
 Task<Result<Buffer>> OverlayDevice::read(uint64_t offset, size_t size) {
   const Buffer stored = CO_TRY(co_await base_->read(offset, size));
-  const Buffer sentinel = CO_TRY(co_await base_->read(sentinel_.offset, sentinel_.content.size()));
-  if (!std::ranges::equal(sentinel.get_span(), sentinel_.content.get_span())) {
-    status_ = make_error(kErrorFenced, "the disk has changed since it was opened as a snapshot");
+  CO_TRY(co_await compare_sentinels());
+  if (!status_) {
+    co_await sleep_for(loop_, detection_.read_failure_delay);
+    co_return Failure(status_.error());
   }
-  CO_TRY(status_);
   const auto first = sectors_.lower_bound(offset);
   const auto last = sectors_.lower_bound(offset + size);
   if (first == last) {
@@ -23,6 +42,9 @@ Task<Result<Buffer>> OverlayDevice::read(uint64_t offset, size_t size) {
 }
 
 Task<Result<>> OverlayDevice::write(uint64_t offset, BufferList data, Durability /*durability*/) {
+  if (offset < detection_.verified_write_end) {
+    CO_TRY(co_await compare_sentinels());
+  }
   CO_TRY(status_);
   Bytes bytes;
   for (const Buffer& buffer : data) {

@@ -5,20 +5,30 @@
 #include <memory>
 
 #include "disk/block_device.h"
+#include "runtime/event_loop.h"
 
 namespace rollfs {
 
-// Once a read finds that the base has changed, it and every later transfer fail with kErrorFenced.
+// Once a transfer finds that the base has changed, it and every later one fail with kErrorFenced.
 class OverlayDevice final : public BlockDevice {
  public:
-  // A sector of the base that any writer changes first. It is read again after each read.
+  // A range of the base, and its expected content.
   struct Sentinel {
     uint64_t offset = 0;
     Buffer content;
   };
 
-  OverlayDevice(std::unique_ptr<BlockDevice> base, Sentinel sentinel)
-      : base_(std::move(base)), sentinel_(std::move(sentinel)) {}
+  struct ChangeDetection {
+    // Any writer changes one of them first. They are read again after each read.
+    std::vector<Sentinel> sentinels;
+    // They are also read before each write below this offset.
+    uint64_t verified_write_end = 0;
+    // A read delays its kErrorFenced by this, so that a user that writes periodically can cancel it.
+    Duration read_failure_delay{};
+  };
+
+  OverlayDevice(EventLoop& loop, std::unique_ptr<BlockDevice> base, ChangeDetection detection)
+      : loop_(loop), base_(std::move(base)), detection_(std::move(detection)) {}
 
   [[nodiscard]] uint64_t get_size() const override { return base_->get_size(); }
   [[nodiscard]] uint32_t get_sector_size() const override { return base_->get_sector_size(); }
@@ -41,8 +51,13 @@ class OverlayDevice final : public BlockDevice {
   void restore_initiator(SnapshotReader& /*reader*/) override { CHECK(false); }
 
  private:
+  Task<Result<>> compare_sentinel(const Sentinel& sentinel);
+  // Sets `status_` if one has changed. Fails only on an I/O error.
+  Task<Result<>> compare_sentinels();
+
+  EventLoop& loop_;
   std::unique_ptr<BlockDevice> base_;
-  Sentinel sentinel_;
+  ChangeDetection detection_;
   std::map<uint64_t, Bytes> sectors_;  // By offset.
   std::optional<ReservationKey> key_;
   bool is_reserved_ = false;

@@ -28,15 +28,37 @@ Task<Result<>> replay_logs(Environment environment, BlockDevice& disk, const Sup
   return run_all(environment.loop, std::move(replays), kMaxConcurrentReplayCount);
 }
 
+// A joining node and a repair write the next view before they change a file. A member, also one that
+// was only silent, writes its heartbeat. A later copy of a mounted disk has later heartbeats.
+Task<Result<std::vector<OverlayDevice::Sentinel>>> read_sentinels(BlockDevice& disk,
+                                                                  const Superblock& superblock,
+                                                                  const View& view) {
+  std::vector<OverlayDevice::Sentinel> sentinels;
+  const uint64_t view_offset = get_view_record_offset(superblock, view.epoch + 1);
+  const Buffer view_sector = CO_TRY(co_await disk.read(view_offset, superblock.sector_size));
+  sentinels.push_back({view_offset, view_sector});
+  const uint64_t end =
+      superblock.get_heartbeat_offset(view.members.empty() ? 0 : view.members.back().id.slot + 1);
+  for (uint64_t offset = superblock.get_heartbeat_offset(0); offset < end;
+       offset += BlockDevice::kMaxTransferSize) {
+    const Buffer heartbeats =
+        CO_TRY(co_await disk.read(offset, std::min(end - offset, BlockDevice::kMaxTransferSize)));
+    sentinels.push_back({offset, heartbeats});
+  }
+  co_return sentinels;
+}
+
 }  // namespace
 
 Task<Result<DiskSession>> open_snapshot(Environment environment, DiskOpener open_disk) {
   DiskSession base = CO_TRY(co_await open_disk());
   Superblock superblock = CO_TRY(co_await read_superblock(*base.device));
   View view = CO_TRY(co_await read_current_view(*base.device, superblock));
-  // A node and a repair each write the next view before they change a file.
-  OverlayDevice::Sentinel sentinel{.offset = get_view_record_offset(superblock, view.epoch + 1)};
-  sentinel.content = CO_TRY(co_await base.device->read(sentinel.offset, superblock.sector_size));
+  // The next heartbeat of the snapshot's node fails, so it rejoins and repeats its pending calls.
+  OverlayDevice::ChangeDetection detection{
+      .verified_write_end = superblock.get_heartbeat_offset(superblock.slot_count),
+      .read_failure_delay = view.timeouts.silence};
+  detection.sentinels = CO_TRY(co_await read_sentinels(*base.device, superblock, view));
   const bool is_in_use = CO_TRY(co_await is_volume_in_use(environment, *base.device, superblock));
   const View later_view = CO_TRY(co_await read_current_view(*base.device, superblock));
   if (is_in_use || later_view.epoch != view.epoch) {
@@ -45,7 +67,7 @@ Task<Result<DiskSession>> open_snapshot(Environment environment, DiskOpener open
         "the option 'snapshot' needs a copy of the disk, but a live node is changing this one");
   }
   view = CO_TRY(co_await include_lost_view(*base.device, superblock, view, view.writer_key));
-  auto disk = std::make_unique<OverlayDevice>(std::move(base.device), std::move(sentinel));
+  auto disk = std::make_unique<OverlayDevice>(environment.loop, std::move(base.device), std::move(detection));
   CO_TRY(co_await replay_logs(environment, *disk, superblock, view));
   ++view.epoch;
   record_clean_shutdown(view);

@@ -202,10 +202,10 @@ TEST_F(BackupTest, SnapshotNeedsADiskThatNoNodeChanges) {
   ASSERT_TRUE(apply_node_action(0, "start"));
   write_file(get_path(0, "file"), "changed");
   ASSERT_TRUE(apply_node_action(0, "stop"));
-  // The read that finds the change may fail. The node then opens the disk again.
+  // The read that finds the change waits until the node has opened the disk again.
   std::array<char, 16> buffer{};
-  EXPECT_NE(::read(open_file(get_path(1, "file"), O_RDONLY).get(), buffer.data(), buffer.size()),
-            3);
+  EXPECT_EQ(::read(open_file(get_path(1, "file"), O_RDONLY).get(), buffer.data(), buffer.size()),
+            7);
   ASSERT_TRUE(wait_until([&] { return get_status(1).at("rejoin_count") == 1; }, kRecoveryTimeout));
   EXPECT_EQ(read_file(get_path(1, "file")), "changed");
 }
