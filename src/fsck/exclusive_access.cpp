@@ -16,9 +16,15 @@ Task<Result<>> ExclusiveAccess::acquire(RepairReport& report) {
       CO_TRY(co_await read_all_heartbeats(disk_, superblock_));
   // A damaged or stale view record does not list the live members.
   CO_TRY(co_await wait_for_silence(environment_.loop, disk_, view_.timeouts));
+  const std::optional<ReservationKey> holder = CO_TRY(co_await disk_.read_reservation());
   CO_TRY(co_await acquire_unused_disk(environment_, disk_, superblock_));
   CO_TRY(co_await load_view(report));
   CO_TRY(report.output_status);
+  // The nodes of a copy must not answer those of the original. Only the original can have nodes that
+  // have read the secret and wait to join, and there the writer of the view has the reservation.
+  if (view_.writer_key != 0 && holder != view_.writer_key) {
+    environment_.random.fill_bytes(superblock_.secret);
+  }
   CO_TRY(co_await write_superblock(disk_, superblock_));
   const std::vector<Heartbeat> heartbeats =
       CO_TRY(co_await read_all_heartbeats(disk_, superblock_));

@@ -12,7 +12,7 @@ namespace rollfs {
 // it stalls for the silence timeout, a node may take over; every write then fails.
 class ExclusiveAccess {
  public:
-  ExclusiveAccess(Environment environment, BlockDevice& disk, const Superblock& superblock)
+  ExclusiveAccess(Environment environment, BlockDevice& disk, Superblock& superblock)
       : environment_(environment),
         disk_(disk),
         superblock_(superblock),
@@ -22,6 +22,7 @@ class ExclusiveAccess {
   // Fences every former member, writes the superblock, which must have `is_under_repair`, and
   // replaces a damaged view record. Fails with EBUSY, having changed nothing, if the volume is in
   // use.
+  // Gives the superblock a new secret if the disk is a copy.
   Task<Result<>> acquire(RepairReport& report);
   // Records a clean shutdown. Every log must be closed.
   Task<Result<>> release();
@@ -34,7 +35,7 @@ class ExclusiveAccess {
 
   Environment environment_;
   BlockDevice& disk_;
-  const Superblock& superblock_;
+  Superblock& superblock_;
   ViewStore store_;
   View view_;
   bool is_releasing_ = false;

@@ -114,6 +114,7 @@ Task<Result<>> scan_group(CheckContext& context, GroupIndex group) {
   const Bitmap bitmap =
       CO_TRY(co_await Bitmap::read(context.reader, superblock, group, UnitKind::kRecord,
                                    header.get_summary(UnitKind::kRecord).initialized_sector_count));
+  context.groups[group].is_scanned = true;
 
   const RecordNumber first_record = superblock.get_first_unit(group, UnitKind::kRecord);
   const uint64_t index_limit = std::min(bitmap.get_size(), superblock.records_per_group);
@@ -153,7 +154,9 @@ Task<Result<>> scan_inodes(CheckContext& context) {
   std::vector<Task<Result<>>> tasks;
   tasks.reserve(context.superblock.group_count);
   for (GroupIndex group = 0; group < context.superblock.group_count; ++group) {
-    tasks.push_back(context.report_damage("group", group, scan_group(context, group)));
+if (!context.groups[group].is_scanned) {
+tasks.push_back(context.report_damage("group", group, scan_group(context, group)));
+}
   }
   return context.run_phase("checking inodes", std::move(tasks), kMaxConcurrentGroupCount);
 }

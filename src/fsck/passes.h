@@ -21,7 +21,7 @@ Task<Result<>> load_logs(CheckContext& context, const View& view);
 Task<Result<>> check_slots(CheckContext& context);
 
 // Reads the group headers and all allocated records sequentially. Summarizes each inode, and checks
-// and claims the blocks of each file.
+// and claims the blocks of each file. A further call retries the unreadable groups.
 Task<Result<>> scan_inodes(CheckContext& context);
 
 // Walks the directories from the root and the orphans, compares the entries with the inodes, and

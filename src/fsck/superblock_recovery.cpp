@@ -32,6 +32,7 @@ bool differ_only_in_mutable_fields(const Superblock& primary, Superblock backup)
   backup.has_unwritten_extents = primary.has_unwritten_extents;
   backup.has_acls = primary.has_acls || (backup.has_acls && !primary.is_enabling_acls);
   backup.is_enabling_acls = primary.is_enabling_acls;
+  backup.secret = primary.secret;
   backup.volume_size = primary.volume_size;
   backup.group_count = primary.group_count;
   return primary == backup;

@@ -86,6 +86,7 @@ class UsageCollector final : public ScanObserver {
 };
 
 // A walk misses the entries that a split moves between its reads of an index and of a bucket.
+// A scan misses a group whose header reaches home before a new sector of its bitmap.
 Task<Result<>> repeat_walk(CheckContext& context) {
   for (GroupState& group : context.groups) {
     for (InodeSummary& inode : group.inodes) {
@@ -94,6 +95,7 @@ Task<Result<>> repeat_walk(CheckContext& context) {
   }
   const View view = CO_TRY(co_await read_current_view(context.disk, context.superblock));
   CO_TRY(co_await load_logs(context, view));
+  CO_TRY(co_await scan_inodes(context));
   co_return co_await check_namespace(context);
 }
 
@@ -107,8 +109,17 @@ Task<Result<UsageReport>> scan_usage(EventLoop& loop, BlockDevice& disk,
   CheckContext context(loop, disk, superblock, std::move(handle_progress));
   context.observer = &collector;
   CO_TRY(co_await scan_volume(context, view));
-  for (int count = 1; count < kMaxWalkCount && collector.awaits_names(); ++count) {
+  const auto find_unscanned_group = [&] {
+    return std::ranges::find(context.groups, false, &GroupState::is_scanned);
+  };
+  for (int count = 1; count < kMaxWalkCount &&
+       (collector.awaits_names() || find_unscanned_group() != context.groups.end()); ++count) {
     CO_TRY(co_await repeat_walk(context));
+  }
+  if (const auto group = find_unscanned_group(); group != context.groups.end()) {
+    co_return make_error(kErrorCorrupt,
+                         "the header or the record bitmap of group {} is damaged; run `rollfs fsck`",
+                         group - context.groups.begin());
   }
   co_return collector.take_report();
 }

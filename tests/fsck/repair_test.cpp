@@ -264,6 +264,27 @@ TEST_F(RepairTest, LeavesVolumeMountableIfCopiesDoNotFit) {
             "ffff");
 }
 
+TEST_F(RepairTest, LeavesTruncationThatDoesNotFitToTheNextMount) {
+  require_value(node_.start());
+  const InodeId filler = require_value(node_.create_file("/filler"));
+  while (node_.append_data(filler, std::string(kMiB, 'f'))) {
+  }
+  require_value(node_.stop());
+  // The rewrite of /filler needs a copy of nearly all its blocks. Its last extent is past its end.
+  editor_.edit_inode(filler.number, [](InodeRecord& inode) {
+    ASSERT_EQ(inode.root.level, 0);
+    inode.fields.size = inode.root.extents.back().key * kBlockSize;
+    inode.fields.has_extents_past_end = true;
+  });
+  editor_.edit_inode(other_, [&](InodeRecord& inode) {
+    inode.root = editor_.read_inode(filler.number).root;
+    inode.root.extents.pop_back();
+  });
+  const RepairReport report = require_value(repair());
+  EXPECT_THAT(report.actions, Contains(testing::ContainsRegex("^/filler .*not repaired")));
+  EXPECT_THAT(report.after.problems, testing::Each(HasSubstr("belongs to both")));
+}
+
 TEST_F(RepairTest, RestoresSuperblockAndViewRecord) {
   erase_sector(0);
   EXPECT_THAT(repair_and_mount().actions, ElementsAre(HasSubstr("restored the superblock")));
