@@ -6,9 +6,8 @@
 
 **Cause.** The repair stored the flag of unwritten extents provisionally, and corrected it only after a clean check.
 
-**Fix.** The provisional value stays in memory. The repair also accepts the backup superblock that an interrupted `enable-acls` leaves,
-which it used to refuse.
+**Fix.** The provisional value stays in memory.
 
 **Cost.** None.
 
-**Test.** The scenario `failed_repair_excludes_release` and `RepairTest.AcceptsBackupSuperblockOfInterruptedAclChange`.
+**Test.** The scenario `failed_repair_excludes_release`.

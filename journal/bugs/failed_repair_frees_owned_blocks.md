@@ -12,4 +12,4 @@ table of slot 0, so the first mount finishes it.
 
 **Cost.** The repair cannot use those blocks itself.
 
-**Test.** The scenario `failed_repair_frees_owned_blocks`.
+**Test.** `RepairTest.LeavesTruncationThatDoesNotFitToTheNextMount` and the scenario `failed_repair_frees_owned_blocks`.

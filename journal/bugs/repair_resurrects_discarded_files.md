@@ -15,6 +15,8 @@ stale header. Rejected: a discard, which need not zero, and a scan of every adde
 
 Two cases remain. A volume that an earlier release has already grown in this way keeps its stale records. And a copy that is longer than
 its volume by more than a group can end within the record table of the very last stale group.
+In both, the repair now ignores the stale buckets of a live directory with an intact index, because their records are free. It moves the
+discarded files to `/lost+found` and names them. It cannot drop them: a live file looks the same after a stale bitmap and a damaged bucket.
 
 **Cost.** One read per added group, and the metadata area of one group: about 400 MB on a volume of 200 TB. After a restore, that area
 of each stale group.

@@ -113,9 +113,7 @@ struct CheckContext {
 
   template <typename... Arguments>
   void add_problem(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    if (++report.problem_count <= FsckReport::kMaxListedProblemCount) {
-      report.problems.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
-    }
+    report.add_problem(fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
   // Runs `task`, and turns kErrorCorrupt into a problem of "<subject> <number>".

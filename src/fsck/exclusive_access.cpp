@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "membership/heartbeat_area.h"
+#include "membership/lost_view.h"
 #include "membership/view_transition.h"
 #include "membership/volume_state.h"
 #include "membership/write_superblock.h"
@@ -50,6 +51,15 @@ Task<Result<>> ExclusiveAccess::load_view(RepairReport& report) {
   const Result<ViewPointer> view = co_await store_.read_newest_view();
   if (view) {
     view_ = **view;
+    const bool is_lost =
+        !CO_TRY(co_await read_heartbeats_of_lost_view(disk_, superblock_, view_)).empty();
+    if (header && header->epoch > view_.epoch) {
+      view_.active_version = header->active_version;
+    }
+    if (is_lost || view_.active_version != (*view)->active_version) {
+      report.add_action(fmt::format("replaced the damaged record of view {}, with protocol version {}",
+                                    view_.epoch + 1, format_version(view_.active_version)));
+    }
   } else if (view.error().code == kErrorCorrupt) {
     view_ = {.epoch = header ? header->epoch : 0,
              .active_version = header ? header->active_version : versions.front()};

@@ -4,10 +4,17 @@
 
 #include "base/parse.h"
 #include "fsck/passes.h"
+#include "membership/lost_view.h"
 #include "membership/read_superblock.h"
 #include "membership/volume_state.h"
 
 namespace rollfs {
+
+void FsckReport::add_problem(std::string problem) {
+  if (++problem_count <= kMaxListedProblemCount) {
+    problems.push_back(std::move(problem));
+  }
+}
 
 std::string FsckReport::to_string() const {
   std::string text;
@@ -64,6 +71,11 @@ Task<Result<FsckReport>> check_volume(Environment environment, BlockDevice& disk
 
   FsckReport report = CO_TRY(co_await run_check_passes(environment.loop, disk, superblock, view,
                                                        std::move(handle_progress)));
+  const std::vector<Heartbeat> later_heartbeats =
+      CO_TRY(co_await read_heartbeats_of_lost_view(disk, superblock, view));
+  if (!later_heartbeats.empty()) {
+    report.add_problem(fmt::format("the record of view {} is damaged", view.epoch + 1));
+  }
   const View final_view = CO_TRY(co_await read_current_view(disk, superblock));
   if (final_view.epoch != view.epoch) {
     co_return make_error(EBUSY, "the volume was in use during the check: view {} became view {}",

@@ -39,6 +39,7 @@ struct FsckReport {
   uint64_t leaked_block_count = 0;
   uint64_t leaked_record_count = 0;
 
+  void add_problem(std::string problem);
   [[nodiscard]] bool is_clean() const { return problem_count == 0; }
   // Returns the problems and the counts, one per line.
   [[nodiscard]] std::string to_string() const;

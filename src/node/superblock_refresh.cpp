@@ -15,6 +15,9 @@ Result<> check_volume_id(const Superblock& stored, VolumeId expected_id) {
 Task<Result<>> refresh_superblock(BlockDevice& disk, Superblock& superblock) {
   const Superblock stored = CO_TRY(co_await read_superblock(disk));
   CO_TRY(check_volume_id(stored, superblock.volume_id));
+  if (stored.secret != superblock.secret) {
+    co_return make_error(kErrorFenced, "a repair has replaced the secret of the volume");
+  }
   superblock.group_count = std::max(superblock.group_count, stored.group_count);
   superblock.volume_size = std::max(superblock.volume_size, stored.volume_size);
   superblock.has_unwritten_extents |= stored.has_unwritten_extents;
