@@ -23,7 +23,8 @@ class OverlayDevice final : public BlockDevice {
     std::vector<Sentinel> sentinels;
     // They are also read before each write below this offset.
     uint64_t verified_write_end = 0;
-    // A read delays its kErrorFenced by this, so that a user that writes periodically can cancel it.
+    // A read delays its kErrorFenced by this, so that a user that writes periodically can cancel
+    // it.
     Duration read_failure_delay{};
   };
 

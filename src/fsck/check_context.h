@@ -69,9 +69,9 @@ struct DirectorySummary {
 };
 
 struct GroupState {
-  std::optional<GroupHeader> header;         // Empty if it is damaged.
-  bool is_scanned = false;  // scan_inodes() could read its header and record bitmap.
-  std::vector<InodeSummary> inodes;          // Sorted by index.
+  std::optional<GroupHeader> header;  // Empty if it is damaged.
+  bool is_scanned = false;            // scan_inodes() could read its header and record bitmap.
+  std::vector<InodeSummary> inodes;   // Sorted by index.
   std::array<std::vector<Claim>, 2> claims;  // By UnitKind.
 
   std::vector<Claim>& get_claims(UnitKind kind) { return claims.at(static_cast<size_t>(kind)); }

@@ -21,8 +21,9 @@ Task<Result<>> ExclusiveAccess::acquire(RepairReport& report) {
   CO_TRY(co_await acquire_unused_disk(environment_, disk_, superblock_));
   CO_TRY(co_await load_view(report));
   CO_TRY(report.output_status);
-  // The nodes of a copy must not answer those of the original. Only the original can have nodes that
-  // have read the secret and wait to join, and there the writer of the view has the reservation.
+  // The nodes of a copy must not answer those of the original. Only the original can have nodes
+  // that have read the secret and wait to join, and there the writer of the view has the
+  // reservation.
   if (view_.writer_key != 0 && holder != view_.writer_key) {
     environment_.random.fill_bytes(superblock_.secret);
   }
@@ -57,8 +58,9 @@ Task<Result<>> ExclusiveAccess::load_view(RepairReport& report) {
       view_.active_version = header->active_version;
     }
     if (is_lost || view_.active_version != (*view)->active_version) {
-      report.add_action(fmt::format("replaced the damaged record of view {}, with protocol version {}",
-                                    view_.epoch + 1, format_version(view_.active_version)));
+      report.add_action(
+          fmt::format("replaced the damaged record of view {}, with protocol version {}",
+                      view_.epoch + 1, format_version(view_.active_version)));
     }
   } else if (view.error().code == kErrorCorrupt) {
     view_ = {.epoch = header ? header->epoch : 0,

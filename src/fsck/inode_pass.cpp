@@ -154,9 +154,9 @@ Task<Result<>> scan_inodes(CheckContext& context) {
   std::vector<Task<Result<>>> tasks;
   tasks.reserve(context.superblock.group_count);
   for (GroupIndex group = 0; group < context.superblock.group_count; ++group) {
-if (!context.groups[group].is_scanned) {
-tasks.push_back(context.report_damage("group", group, scan_group(context, group)));
-}
+    if (!context.groups[group].is_scanned) {
+      tasks.push_back(context.report_damage("group", group, scan_group(context, group)));
+    }
   }
   return context.run_phase("checking inodes", std::move(tasks), kMaxConcurrentGroupCount);
 }

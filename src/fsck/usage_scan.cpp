@@ -113,13 +113,14 @@ Task<Result<UsageReport>> scan_usage(EventLoop& loop, BlockDevice& disk,
     return std::ranges::find(context.groups, false, &GroupState::is_scanned);
   };
   for (int count = 1; count < kMaxWalkCount &&
-       (collector.awaits_names() || find_unscanned_group() != context.groups.end()); ++count) {
+                      (collector.awaits_names() || find_unscanned_group() != context.groups.end());
+       ++count) {
     CO_TRY(co_await repeat_walk(context));
   }
   if (const auto group = find_unscanned_group(); group != context.groups.end()) {
-    co_return make_error(kErrorCorrupt,
-                         "the header or the record bitmap of group {} is damaged; run `rollfs fsck`",
-                         group - context.groups.begin());
+    co_return make_error(
+        kErrorCorrupt, "the header or the record bitmap of group {} is damaged; run `rollfs fsck`",
+        group - context.groups.begin());
   }
   co_return collector.take_report();
 }

@@ -28,8 +28,8 @@ Task<Result<>> replay_logs(Environment environment, BlockDevice& disk, const Sup
   return run_all(environment.loop, std::move(replays), kMaxConcurrentReplayCount);
 }
 
-// A joining node and a repair write the next view before they change a file. A member, also one that
-// was only silent, writes its heartbeat. A later copy of a mounted disk has later heartbeats.
+// A joining node and a repair write the next view before they change a file. A member, also one
+// that was only silent, writes its heartbeat. A later copy of a mounted disk has later heartbeats.
 Task<Result<std::vector<OverlayDevice::Sentinel>>> read_sentinels(BlockDevice& disk,
                                                                   const Superblock& superblock,
                                                                   const View& view) {
@@ -67,7 +67,8 @@ Task<Result<DiskSession>> open_snapshot(Environment environment, DiskOpener open
         "the option 'snapshot' needs a copy of the disk, but a live node is changing this one");
   }
   view = CO_TRY(co_await include_lost_view(*base.device, superblock, view, view.writer_key));
-  auto disk = std::make_unique<OverlayDevice>(environment.loop, std::move(base.device), std::move(detection));
+  auto disk = std::make_unique<OverlayDevice>(environment.loop, std::move(base.device),
+                                              std::move(detection));
   CO_TRY(co_await replay_logs(environment, *disk, superblock, view));
   ++view.epoch;
   record_clean_shutdown(view);

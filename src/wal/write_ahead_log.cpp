@@ -255,8 +255,9 @@ Task<Result<>> WriteAheadLog::wait_until_durable(uint64_t sequence) {
   co_return get_status();
 }
 
-// has_capacity() keeps an entry below a quarter of the ring, so half remains for the copies. Because space is checked before
-// sealing, a checkpoint never waits for an entry that waits for the checkpoint.
+// has_capacity() keeps an entry below a quarter of the ring, so half remains for the copies.
+// Because space is checked before sealing, a checkpoint never waits for an entry that waits for the
+// checkpoint.
 bool WriteAheadLog::can_seal() const {
   return next_sequence_ - durable_sequence_ <= kMaxEntriesInFlight &&
          head_position_ - header_.tail_position <= get_log_ring_size(superblock_) / 4;
@@ -318,12 +319,13 @@ void WriteAheadLog::seal_transaction() {
   if (was_empty || head_position_ - header_.tail_position > ring_size / 8) {
     checkpointer_wakeup_.notify_all();
   }
-  tasks_.spawn(write_transaction({.sequence = entry.sequence,
-                                  .vouched_sequence = entry.durable_sequence,
-                                  .position = position,
-.has_copy = head_position_ - header_.tail_position <= get_log_copy_distance(superblock_),
-                                  .encoded_entry = std::move(encoded),
-                                  .staged_blocks = std::move(staged_blocks)}));
+  tasks_.spawn(write_transaction(
+      {.sequence = entry.sequence,
+       .vouched_sequence = entry.durable_sequence,
+       .position = position,
+       .has_copy = head_position_ - header_.tail_position <= get_log_copy_distance(superblock_),
+       .encoded_entry = std::move(encoded),
+       .staged_blocks = std::move(staged_blocks)}));
 }
 
 Task<Result<>> WriteAheadLog::write_blocks(std::vector<StagedBlocks> staged_blocks) {

@@ -222,8 +222,9 @@ TEST_P(WriteAheadLogTest, ReplayRestoresEachErasedEntryFromItsCopy) {
     const uint64_t offset = get_log_ring_offset(superblock_, kSlot) + (round % kEntryCount * 512);
     const Bytes entry = disk_.read_image(offset, 512);
     disk_.write_image(offset, Bytes(512));
-    ASSERT_OK(run_task(replay_log(process_.get_environment(), *device_, superblock_, kSlot,
-                                  round < kEntryCount ? LogScan::kWholeRing : LogScan::kTailWindow)));
+    ASSERT_OK(
+        run_task(replay_log(process_.get_environment(), *device_, superblock_, kSlot,
+                            round < kEntryCount ? LogScan::kWholeRing : LogScan::kTailWindow)));
     for (size_t index = 0; index < kEntryCount; ++index) {
       EXPECT_EQ(read_home(index), make_metadata(round + 1, std::to_string(round)));
     }

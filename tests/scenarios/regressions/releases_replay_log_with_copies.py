@@ -1,7 +1,7 @@
 """The earlier releases replay and repair a log whose entries have copies.
 
-The ring has wrapped, and the node is killed under load. The last entry is torn, and only its copy
-is complete. In the variant "salvage", the header of the log is damaged too.
+The node is killed under load. Its ring has wrapped and is nearly full. The last entry is torn, and
+only its copy is complete. In the variant "salvage", the header of the log is damaged too.
 """
 
 import contextlib
@@ -21,9 +21,13 @@ RING_OFFSET = LOG_OFFSET + 4096
 WRITER_COUNT = 8
 
 
-def read_log_header(stripe: int) -> tuple[int, ...]:
-    """Returns the identifier, the tail position and the tail sequence of log 0."""
-    return struct.unpack("<3Q", os.pread(stripe, 24, LOG_OFFSET + 32))
+def read_log_header(stripe: int) -> bytes:
+    return os.pread(stripe, SECTOR_SIZE, LOG_OFFSET)
+
+
+def decode_log_header(header: bytes) -> tuple[int, ...]:
+    """Returns the identifier, the tail position and the tail sequence."""
+    return struct.unpack_from("<3Q", header, 32)
 
 
 def write_files(prefix: str, durable_paths: list[str]) -> None:
@@ -42,23 +46,38 @@ def compute_crc32c(data: bytes) -> int:
     return checksum ^ 0xFFFFFFFF
 
 
-def append_torn_entry(stripe: int) -> None:
-    """Writes an entry without updates after the last one: torn in place, and whole as a copy."""
-    log_id, position, sequence = read_log_header(stripe)
+def append_torn_entry(stripe: int) -> int:
+    """Appends an empty entry, torn in place and whole as a copy, and returns its position."""
+    log_id, position, sequence = decode_log_header(read_log_header(stripe))
     ring = os.pread(stripe, RING_SIZE, RING_OFFSET)
     while struct.unpack_from("<2Q", ring, position % RING_SIZE + 16) == (log_id, sequence):
         size = struct.unpack_from("<I", ring, position % RING_SIZE + 4)[0]
         position, sequence = position + -(-size // SECTOR_SIZE) * SECTOR_SIZE, sequence + 1
     volume_id = os.pread(stripe, 8, 32)
-    body = struct.pack("<I8s3Q2H2I", 52, volume_id, log_id, sequence, 0, 1, 2, 0, 0)
+    body = struct.pack("<I8s3Q2H2I", 52, volume_id, log_id, sequence, 0, 1, 1, 0, 0)
     entry = struct.pack("<I", compute_crc32c(body)) + body
     os.pwrite(stripe, entry[:-1] + b"\xff", RING_OFFSET + position % RING_SIZE)
     os.pwrite(stripe, entry, RING_OFFSET + (position + RING_SIZE // 2) % RING_SIZE)
+    return position
+
+
+def rewind_tail(stripe: int, headers: list[bytes], head_position: int) -> None:
+    """Restores the oldest of `headers` whose entries remain, as if the checkpoints had stalled."""
+    header = next(
+        header
+        for header in headers
+        if head_position - decode_log_header(header)[1] < RING_SIZE // 2
+        and struct.pack("<I", compute_crc32c(header[4:])) == header[:4]
+    )
+    os.pwrite(stripe, header, LOG_OFFSET)
 
 
 def count_violations(release: str, variant: str) -> int:
     durable_paths: list[str] = []
-    with Cluster(1) as cluster, open(f"{cluster.directory}/image/stripe-00", "r+b") as stripe:
+    with (
+        Cluster(1, "1G", ["-o", "max_protocol=1.1"]) as cluster,
+        open(f"{cluster.directory}/image/stripe-00", "r+b") as stripe,
+    ):
         process_group = os.getpgid(cluster.wait_until_healthy()[0]["pid"])
         os.mkdir(cluster.get_path(0, "files"))
         with ThreadPoolExecutor(WRITER_COUNT) as pool:
@@ -66,12 +85,15 @@ def count_violations(release: str, variant: str) -> int:
                 pool.submit(write_files, cluster.get_path(0, f"files/{index}"), durable_paths)
                 for index in range(WRITER_COUNT)
             ]
-            while read_log_header(stripe.fileno())[1] < RING_SIZE:
+            headers = [read_log_header(stripe.fileno())]
+            while decode_log_header(headers[-1])[1] < RING_SIZE:
                 assert not all(writer.done() for writer in writers), "the writers have failed"
-                time.sleep(0.1)
+                time.sleep(0.01)
+                headers.append(read_log_header(stripe.fileno()))
             os.killpg(process_group, signal.SIGKILL)
         time.sleep(1)  # The disk completes the commands of the killed node.
-        append_torn_entry(stripe.fileno())
+        headers.append(read_log_header(stripe.fileno()))
+        rewind_tail(stripe.fileno(), headers, append_torn_entry(stripe.fileno()))
         if variant == "salvage":
             os.pwrite(stripe.fileno(), b"damaged!", LOG_OFFSET + 40)
         if variant != "replay":
