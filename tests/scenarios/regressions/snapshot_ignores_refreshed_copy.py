@@ -1,4 +1,4 @@
-"""A snapshot mount returns another file's data after the next backup has refreshed its device.
+"""A snapshot mount never returns another file's data after its device gets a newer copy.
 --control restarts the production node between the two copies, which changes the view.
 """
 

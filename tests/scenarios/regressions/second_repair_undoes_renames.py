@@ -1,5 +1,4 @@
-"""A repair without enough free space leaves stale buckets, and the next repair undoes later
-renames.
+"""A second repair keeps the renames made after one that ran out of space.
 
 The script follows the advice of the first repair: "mount the volume, free some space and repair it
 again". In between, users rename directories and move files into a private directory. The second

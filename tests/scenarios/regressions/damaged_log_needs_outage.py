@@ -1,5 +1,4 @@
-"""One damaged bit in a crashed node's log makes its intact files unreadable until every node has
-unmounted.
+"""The files of a crashed node stay readable with one damaged bit in a log entry.
 
 The damaged entry belongs to another file. --control leaves the log intact.
 """

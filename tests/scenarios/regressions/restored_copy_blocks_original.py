@@ -1,17 +1,17 @@
-"""After a node crashes during `enable-acls`, `fsck --repair` refuses the volume.
---control kills the node after both superblocks are written.
+"""A crashed volume mounts while its former coordinator has mounted a restored copy.
+--control mounts the restored copy with another `listen` port.
 """
 
 import contextlib
 import os
 import signal
-import subprocess
 import sys
 import time
 
-from fault_cluster import BINARY, MIB, Cluster, exit_with_verdict, read_file, run_rollfs
+from fault_cluster import MIB, Cluster, exit_with_verdict, read_file, run_rollfs
 
 IS_CONTROL = "--control" in sys.argv
+CHUNK_SIZE = 4 * MIB
 
 
 def kill_nodes(process_groups: list[int], descriptors: list[int]) -> None:
@@ -38,21 +38,19 @@ def access_image(cluster: Cluster, offset: int, size: int, data: bytes = b"") ->
 
 
 def run_scenario() -> int:
-    with Cluster(1, "64M", ["--disk-latency", "100ms"]) as cluster:
-        process_group = os.getpgid(cluster.wait_until_healthy()[0]["pid"])
-        flags_offset = 16 if IS_CONTROL else 2 * MIB - 4096 + 16
-        command = subprocess.Popen(
-            [BINARY, "enable-acls", cluster.get_path(0)], stderr=subprocess.DEVNULL
-        )
-        deadline = time.monotonic() + 30
-        while not access_image(cluster, flags_offset, 1)[0] & 8:
-            assert time.monotonic() < deadline, "enable-acls did not write the superblock"
-        kill_nodes([process_group], [])
-        command.wait()
-        assert IS_CONTROL or not access_image(cluster, 16, 1)[0] & 8, "the kill came too late"
-        result = run_rollfs("fsck", get_disk_url(cluster), "--repair", check=False)
-    print(f"expected repair status 0, actual {result.returncode} {result.stderr[-160:].strip()}")
-    return 1 if result.returncode else 0
+    with Cluster(2, "64M") as original, Cluster(1, "64M") as restored:
+        statuses = original.wait_until_healthy()
+        address = next(status["address"] for status in statuses if status["is_coordinator"])
+        kill_nodes([os.getpgid(status["pid"]) for status in statuses], [])
+        restored.control_node(0, "stop")
+        for offset in range(0, 64 * MIB, CHUNK_SIZE):
+            chunk = access_image(original, offset, CHUNK_SIZE)
+            access_image(restored, offset, 0, chunk.ljust(CHUNK_SIZE, b"\0"))
+        run_rollfs("fsck", get_disk_url(restored), "--repair")
+        restored.control_node(0, "start", *([] if IS_CONTROL else ["-o", f"listen={address}"]))
+        mount = original.control_node(1, "start", check=False)
+    print(f"expected mount status 0, actual {mount.returncode} {mount.stderr.splitlines()[-1:]}")
+    return 1 if mount.returncode else 0
 
 
 if __name__ == "__main__":

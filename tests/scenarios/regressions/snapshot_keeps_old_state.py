@@ -1,5 +1,4 @@
-"""A snapshot mount returns the old state without a time limit after its device was mounted for
-writing.
+"""A snapshot mount shows the new state after its device was mounted for writing.
 
 docs/administration.md says that it "stops serving until that ends, and then shows the new state".
 It notices the change only in a disk read, and a cached tree needs none. The first uncached read

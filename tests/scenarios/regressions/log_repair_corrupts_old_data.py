@@ -1,4 +1,4 @@
-"""The repair of one damaged log entry silently replaces old, checkpointed data with another file's.
+"""The repair of a damaged log names a file whose old blocks have another file's data.
 
 docs/fsck.md limits the loss to "the last second of that node's changes". The repair skips the
 damaged entry, an append, and applies the later ones. The file then points at its previous block,

@@ -1,4 +1,4 @@
-"""After a repair that lacks space, the previous release cannot mount a volume at protocol 1.1.
+"""After a repair that lacks space, release 1.1.1 can mount a volume at protocol 1.1.
 Needs ROLLFS_1_1_1_BINARY. --control leaves enough free inodes for the repair.
 """
 

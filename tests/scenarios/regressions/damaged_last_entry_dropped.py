@@ -1,4 +1,4 @@
-"""One damaged bit in the last log entry of a crashed node silently undoes an fsynced write.
+"""One damaged bit in the last log entry of a crashed node undoes no fsynced write.
 
 The read on the surviving node must return the data or fail (FSCK-1, FSCK-3). --control leaves the
 log intact.

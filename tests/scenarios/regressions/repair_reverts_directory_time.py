@@ -1,4 +1,4 @@
-"""`fsck --repair` of an undamaged volume sets the modification time of a shared directory back.
+"""`fsck --repair` keeps the modification time of a shared directory.
 
 If a job has just created a file in a shared directory, the repair rebuilds that directory for its
 pending name. It keeps the time in the index, from the start of the sharing, and drops the times

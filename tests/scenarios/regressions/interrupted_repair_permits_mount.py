@@ -1,5 +1,4 @@
-"""A repair that is interrupted in its first check leaves an inconsistent volume that nodes can
-mount.
+"""No node mounts a volume whose repair was interrupted after the salvage of a log.
 
 A crashed node's log has one damaged entry, so no node can mount. The repair applies the other
 entries and closes the log before it marks the superblock. After SIGINT in between, a mount

@@ -1,4 +1,4 @@
-"""An interrupted `fsck --repair` zeroes part of a file, and no run names that file.
+"""`fsck --repair` names a file before it zeroes a part of it.
 
 The repair prints its `repair:` lines only when it ends. If it is interrupted after it has rewritten
 an inode with a damaged extent node, the second run finds the file intact. The operator restores the

@@ -1,4 +1,4 @@
-"""`fsck --repair` removes files that its report does not name, once it has listed 100,000 repairs.
+"""`fsck --repair` names every file that it removes, also beyond 100,000.
 --control damages 1,000 inodes instead of 101,000.
 """
 

@@ -1,4 +1,4 @@
-"""One damaged bit in the newest view undoes a completed rollback or finalize.
+"""One damaged bit in the newest view undoes no completed rollback or finalize.
 
 All nodes are killed after the version change. If the cold start is refused, the advised repair
 runs. The intact header of the record names the active version, which must not change (VER-1). The

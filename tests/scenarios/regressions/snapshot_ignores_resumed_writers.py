@@ -1,4 +1,4 @@
-"""A snapshot mount keeps serving while nodes write to its device, and returns another file's data.
+"""A snapshot mount stops serving when silent members resume writing to its device.
 
 `-o snapshot` is given the original disk while the members have lost their path to it, so it sees no
 heartbeat for 5 s. The members then continue without a new view, which is all that the snapshot

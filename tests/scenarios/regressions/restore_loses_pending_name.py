@@ -1,4 +1,4 @@
-"""The restore of an undamaged copy with few free inodes loses a name and damages the volume.
+"""The restore of an undamaged copy with few free inodes keeps a pending name.
 --control leaves enough free inodes for a second copy of the directory's buckets.
 """
 

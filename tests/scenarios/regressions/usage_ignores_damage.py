@@ -1,4 +1,4 @@
-"""`usage` omits the intact files of a group with a damaged header, and exits with 0 silently.
+"""`usage` counts the files of a group with a damaged header, or fails.
 --control omits the damage.
 """
 

@@ -1,4 +1,4 @@
-"""`fsck --repair` silently replaces a damaged inode with an old version from another node's log.
+"""`fsck --repair` never silently replaces a damaged inode with an old version from a log.
 
 Node 0 writes a file. Node 1 later rewrites it, fsyncs it and unmounts. After an outage the inode is
 damaged. The repair applies node 0's checkpointed log entry, exits with 0 and does not name the

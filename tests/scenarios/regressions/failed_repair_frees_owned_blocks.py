@@ -1,4 +1,4 @@
-"""A repair without space reuses blocks that a file still maps; later writes destroy their data.
+"""A repair without space reuses no block that a file still maps.
 
 A node crashes during a truncation. The repair has no block left to rewrite that file, and advises
 to mount the volume and free some space. Removing the file then frees blocks of other owners.
