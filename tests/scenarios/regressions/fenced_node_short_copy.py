@@ -12,8 +12,8 @@ from multiprocessing.connection import Connection
 from fault_cluster import MIB, Cluster, exit_with_verdict, write_file
 
 
-def copy_on_request(path: str, connection: Connection) -> None:
-    source, target, size = os.open(path, os.O_RDONLY), os.memfd_create("copy"), 0
+def copy_on_request(path: str, flags: int, connection: Connection) -> None:
+    source, target, size = os.open(path, flags), os.memfd_create("copy"), 0
     size += os.sendfile(target, source, size, MIB)
     connection.send("opened")
     connection.recv()
@@ -25,12 +25,14 @@ def copy_on_request(path: str, connection: Connection) -> None:
         connection.send("error")
 
 
-def main() -> int:
+def main(flags: int = os.O_RDONLY) -> int:
     with Cluster(3) as cluster:
         write_file(cluster.get_path(0, "log"), bytes(1000))
         connection, child_connection = multiprocessing.Pipe()
         reader = multiprocessing.Process(
-            target=copy_on_request, args=(cluster.get_path(1, "log"), child_connection), daemon=True
+            target=copy_on_request,
+            args=(cluster.get_path(1, "log"), flags, child_connection),
+            daemon=True,
         )
         reader.start()
         child_connection.close()
