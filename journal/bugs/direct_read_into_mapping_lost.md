@@ -11,7 +11,8 @@ pages of the file. If one maps it and has a readable `O_DIRECT` descriptor of an
 a possible loss](untraced_mapped_read_lost.md). Delaying the drop while a thread is in such a read was
 rejected: the read can start and end between two inspections, and AIO has no thread.
 
-This is an error, not the right result. The loss stays silent if `mmap` drops the pages, if the source is
+This is an error, not the right result. The loss stays silent if `mmap` drops only one dirty
+page, if the source is
 another FUSE mount without `O_DIRECT`, if the process is not visible or has read no page itself, or if it
 closes the descriptor before the inspection.
 

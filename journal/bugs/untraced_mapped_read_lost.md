@@ -13,7 +13,8 @@ and until then `rename` and `link`. If the caller's mappings are visible, only t
 
 This is an error, not the right result, and the mapping shows old bytes until then. Failing the READ itself
 was rejected: all such callers have the identifier 0, so every read on the node would fail while any process
-used SQLite. A drop by `mmap` is not detected, because its write-backs look like those of `msync`.
+used SQLite. A drop by `mmap` is detected only by its separate
+write-backs of two adjacent pages.
 
 **Cost.** The error also hits a job that only stores to its mapping and reads into other memory, once a `stat`
 has dropped its pages. A daemon that runs as root in the PID namespace of the host avoids it.

@@ -13,7 +13,7 @@ and `link` now fail until an `fsync` has returned the error or the file is trunc
 second attempt succeeded. They look the name up in the filesystem, cover the target of `RENAME_EXCHANGE`, and
 first flush the file's stores.
 
-Other nodes do not learn of the loss, and the rename of a parent directory is not checked.
+Other nodes do not learn of the loss.
 
 **Cost.** One more lookup for each `rename` while the node has an unreported loss (counted). After a crash of
 the daemon, data that became durable in the last 100 ms can be reported too.

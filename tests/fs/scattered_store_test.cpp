@@ -40,5 +40,15 @@ TEST_P(ScatteredStoreTest, CrashAtAnyTimeKeepsAllPagesOrNone) {
   }
 }
 
+TEST_P(ScatteredStoreTest, SingleRunIsCommittedDespiteWriteback) {
+  create_file({.disk = {.size = 64 * kMiB}, .mount = {.filesystem = {.is_writeback = true}}});
+  ASSERT_OK(write_range(0, 0, 5));
+  model_ = "store";
+  Filesystem& filesystem = get_node(0).get_mount().get_filesystem();
+  ASSERT_OK(get_node(0).run_task(filesystem.write(file_, 0, as_bytes(model_), {.is_store = true})));
+  crash_and_restart_cluster();
+  EXPECT_TRUE(matches_model(1));
+}
+
 }  // namespace
 }  // namespace rollfs

@@ -327,8 +327,9 @@ Task<Result<>> FileData::write_locked(LockedInode inode, uint64_t offset, ByteSp
     CO_TRY(co_await finish_overwrite(*inode, std::move(*overwrite)));
   }
   std::optional<SizeChange> size_change = get_sizes().record_change(inode, old_size);
-  if (!has_changed ||
-      (!size_change && !requires_commit(*inode, options.directory) && !cache_.is_over_capacity())) {
+  const bool is_shared_store = options.is_store && !is_private(*inode);
+  if (!has_changed || (!size_change && !is_shared_store &&
+                       !requires_commit(*inode, options.directory) && !cache_.is_over_capacity())) {
     co_return {};
   }
   const WatcherList watchers = inode.guard.get_watchers();

@@ -1,8 +1,11 @@
 #include "fuse/locks/file_lock_handler.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 
 #include "base/log.h"
 #include "base/probe.h"
@@ -250,9 +253,12 @@ Task<> FileLockHandler::execute_call(LockCall& call) {
     co_await scheduler_.wait_for_lease();
   }
   const Result<std::optional<FileLock>> result = co_await perform_operation(call);
+  if (!result && call.input.lk.type == F_UNLCK) {
+    std::ignore = co_await mappings_.commit_stores(call.header.nodeid);  // Detects their loss.
+  }
   co_await scheduler_.wait_for_lease();
   if (!result) {
-    channel_.send_error(call.header.unique, result.error().code);
+    send_error(call, result.error().code);
   } else if (call.header.opcode == FUSE_GETLK) {
     const fuse_lk_out output = encode_conflict(*result);
     channel_.send_reply(call.header.unique, as_message(output));
@@ -336,9 +342,20 @@ void FileLockHandler::check_descriptor(LockCall& call) const {
       is_call_descriptor_closed(call.header.pid, table_.get_inode(call.header.nodeid).id.number);
 }
 
+// SQLite ignores the result of an unlock, and would confirm a transaction whose stores are lost.
+void FileLockHandler::send_error(const LockCall& call, int error_code) const {
+  if (call.input.lk.type == F_UNLCK && error_code == EIO && call.header.pid != 0 &&
+      mappings_.may_have_lost_stores(call.header.nodeid, call.input.fh)) {
+    log_warning("sending SIGBUS to thread {}, which unlocks inode {} after a loss of stores",
+                call.header.pid, table_.get_inode(call.header.nodeid).id.number);
+    ::syscall(SYS_tkill, call.header.pid, SIGBUS);
+  }
+  channel_.send_error(call.header.unique, error_code);
+}
+
 void FileLockHandler::fail_call(LockCall& call, int error_code) {
   call.execution.cancel_all();
-  channel_.send_error(call.header.unique, error_code);
+  send_error(call, error_code);
   finish_call(call);
 }
 
@@ -422,6 +439,12 @@ bool FileLockHandler::has_owner(KernelInodeId inode, uint64_t file_handle) const
   return std::any_of(owners_.lower_bound({.inode = inode}),
                      owners_.lower_bound({.inode = inode + 1}),
                      [&](const auto& entry) { return entry.second == file_handle; });
+}
+
+bool FileLockHandler::has_range_lock(KernelInodeId inode) const {
+  return manager_ != nullptr &&
+         std::ranges::any_of(manager_->get_locks(get_target({inode, FileLockKind::kFcntl})),
+                             [](const FileLock& lock) { return lock.range.last < kMaxLockOffset; });
 }
 
 bool FileLockHandler::lowers_lock(OwnerKey key, const FileLock& request) const {

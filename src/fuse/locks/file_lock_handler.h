@@ -22,6 +22,7 @@ class FileLockHandler {
     // Precedes an unlock, which programs take for the end of a transaction in a shared mapping.
     std::function<Task<Result<>>(KernelInodeId)> commit_stores;
     std::function<bool(KernelInodeId)> may_be_mapped;
+    std::function<bool(KernelInodeId, uint64_t file_handle)> may_have_lost_stores;
   };
 
   // The timeout of `scheduler` does not apply to blocking requests.
@@ -59,11 +60,8 @@ class FileLockHandler {
   // Returns once the locks on `target` of the descriptions that were closed before the call are
   // released.
   Task<> wait_for_closes(FileLockTarget target);
-  // True if a lock on `inode` was set through a descriptor that is still open.
-  [[nodiscard]] bool has_lock_owner(KernelInodeId inode) const {
-    const auto owner = owners_.lower_bound({.inode = inode});
-    return owner != owners_.end() && owner->first.inode == inode;
-  }
+  // True if a process holds a lock on a bounded range of `inode`.
+  [[nodiscard]] bool has_range_lock(KernelInodeId inode) const;
 
  private:
   struct OwnerKey {
@@ -93,6 +91,7 @@ class FileLockHandler {
   Task<> execute_call(LockCall& call);
   Task<Result<std::optional<FileLock>>> perform_operation(LockCall& call);
   void check_descriptor(LockCall& call) const;
+  void send_error(const LockCall& call, int error_code) const;
   void fail_call(LockCall& call, int error_code);
   static void finish_call(LockCall& call);
 

@@ -1,9 +1,12 @@
 #include "fuse/mapping/dropped_page_monitor.h"
 
 #include <fcntl.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "fuse/process/file_transfers.h"
 #include "fuse/process/process_files.h"
 #include "fuse/process/thread_status.h"
 #include "runtime/worker_call.h"
@@ -23,22 +26,70 @@ bool allows_direct_reads(pid_t process_id, const Path& link, dev_t own_device) {
          get_cached_status(link).device != own_device;
 }
 
+// Returns the number of bytes that the process has requested from storage.
+uint64_t read_storage_counter(pid_t process_id) {
+  uint64_t size = 0;
+  find_status_field(read_thread_file(process_id, "../../io"), "read_bytes") >> size;
+  return size;
+}
+
+bool is_fuse_device(pid_t thread_id, dev_t device) {
+  const std::string mounts = read_thread_file(thread_id, "mountinfo");
+  const size_t type =
+      mounts.find(" - ", mounts.find(fmt::format(" {}:{} ", major(device), minor(device))));
+  return type != std::string::npos && std::string_view(mounts).substr(type).starts_with(" - fuse");
+}
+
+// FOPEN_DIRECT_IO pins the buffer without O_DIRECT.
+bool is_reading_from_other_mount(pid_t thread_id, dev_t own_device,
+                                 const std::vector<FileMapping>& mappings) {
+  const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(thread_id);
+  if (!call) {
+    return false;
+  }
+  const Path link = fmt::format("/proc/{}/fd/{}", thread_id, call->arguments[0]);
+  const CachedStatus source = get_cached_status(link);
+  if (source.device == 0 || source.device == own_device ||
+      (!is_fuse_device(thread_id, source.device) &&
+       !allows_direct_reads(thread_id, link, own_device))) {
+    return false;
+  }
+  const auto is_mapped = [&](const iovec& buffer) {
+    const auto address = reinterpret_cast<uint64_t>(buffer.iov_base);
+    return std::ranges::any_of(mappings, [&](const FileMapping& mapping) {
+      return address < mapping.end_address && mapping.begin_address < address + buffer.iov_len;
+    });
+  };
+  return std::ranges::any_of(list_file_transfers({thread_id, source.device, source.inode_number},
+                                                 TransferDirection::kRead),
+                             [&](const FileTransfer& transfer) {
+                               return std::ranges::any_of(transfer.buffers, is_mapped);
+                             });
+}
+
 // A read can end before any inspection of its thread, and an asynchronous one has no thread. Its
-// descriptor lasts longer.
-ProcessUse classify_process(pid_t process_id, dev_t device, RecordNumber inode_number) {
+// descriptor and its effect on the counter last longer.
+ProcessUse classify_process(pid_t process_id, uint64_t first_counter, dev_t device,
+                            RecordNumber inode_number) {
   const Path directory = Path("/proc") / std::to_string(process_id);
-  const std::vector<Path> links = list_proc_directory(directory / "fd");
-  if (links.empty()) {
+  const std::vector<Path> threads = list_proc_directory(directory / "task");
+  if (threads.empty()) {
     return ProcessUse::kExited;
   }
+  std::vector<FileMapping> mappings = list_file_mappings(directory, device);
+  std::erase_if(mappings, [&](const FileMapping& mapping) {
+    return mapping.inode_number != inode_number || !mapping.is_shared_and_writable;
+  });
+  const auto is_reading = [&](const Path& thread) {
+    return is_reading_from_other_mount(std::stoi(thread.filename()), device, mappings);
+  };
   const auto is_direct = [&](const Path& link) {
     return allows_direct_reads(process_id, link, device);
   };
-  const auto is_destination = [&](const FileMapping& mapping) {
-    return mapping.inode_number == inode_number && mapping.is_shared_and_writable;
-  };
-  return std::ranges::any_of(links, is_direct) &&
-                 std::ranges::any_of(list_file_mappings(directory, device), is_destination)
+  return !mappings.empty() &&
+                 (std::ranges::any_of(threads, is_reading) ||
+                  (read_storage_counter(process_id) != first_counter &&
+                   std::ranges::any_of(list_proc_directory(directory / "fd"), is_direct)))
              ? ProcessUse::kDirectReader
              : ProcessUse::kHarmless;
 }
@@ -53,32 +104,40 @@ void DroppedPageMonitor::record_page_read(KernelInodeId inode, uint32_t thread_i
   if (pid_t process_id = 0;
       std::exchange(file.last_thread_id, thread_id) != thread_id &&
       find_status_field(read_thread_status(thread_id), "Tgid") >> process_id) {
-    file.process_ids.insert(process_id);
+    const auto counter = std::make_shared<std::atomic<uint64_t>>(0);
+    if (file.processes.emplace(process_id, counter).second) {
+      workers_.start_job([counter, process_id] { *counter = read_storage_counter(process_id); });
+    }
   }
 }
 
-void DroppedPageMonitor::record_write_back(KernelInodeId inode) {
-  files_[inode].has_write_back = true;
-  if (pages_.is_invalidating(inode)) {
+void DroppedPageMonitor::record_write_back(KernelInodeId inode, FileRange range) {
+  // mmap() drops pages too, and then writes adjacent ones separately, unlike other write-backs.
+  const uint64_t page_size = ::getpagesize();
+  const std::optional<FileRange> previous = std::exchange(files_[inode].last_write_back, range);
+  if (pages_.is_invalidating(inode) ||
+      (range.end - range.begin <= page_size &&
+       previous == FileRange{range.begin - page_size, range.begin})) {
     record_invalidation(inode);
   }
 }
 
 void DroppedPageMonitor::record_invalidation(KernelInodeId inode) {
   const auto file = files_.find(inode);
-  if (file == files_.end() || !file->second.has_write_back) {
+  if (file == files_.end() || !file->second.last_write_back) {
     return;
   }
   file->second.has_dropped_page = true;
   if (!is_scanning(inode)) {
-    tasks_.spawn(scan_processes(inode, table_.get_inode(inode).id, file->second.process_ids));
+    tasks_.spawn(scan_processes(inode, table_.get_inode(inode).id, file->second.processes));
   }
   scans_[inode].last_drop_number = ++last_drop_number_;
 }
 
 void DroppedPageMonitor::reset_file(KernelInodeId inode) {
   if (const auto file = files_.find(inode); file != files_.end()) {
-    file->second.has_write_back = file->second.has_dropped_page = false;
+    file->second.last_write_back.reset();
+    file->second.has_dropped_page = false;
   }
 }
 
@@ -104,24 +163,22 @@ Task<> DroppedPageMonitor::wait_for_scans(KernelInodeId inode) {
   }
 }
 
-Task<> DroppedPageMonitor::scan_processes(KernelInodeId inode, InodeId id,
-                                          std::set<pid_t> process_ids) {
+Task<> DroppedPageMonitor::scan_processes(KernelInodeId inode, InodeId id, ReadCounters processes) {
   for (Scans& scans = scans_.at(inode); scans.scanned_drop_number < scans.last_drop_number;) {
     const uint64_t drop_number = scans.last_drop_number;
     if (files_.contains(inode)) {
-      process_ids = files_.at(inode).process_ids;
+      processes = files_.at(inode).processes;
     }
-    for (const pid_t process_id : process_ids) {
+    for (const auto& [process_id, counter] : processes) {
       const ProcessUse use =
-          co_await call_on_worker(workers_, [process_id, device = device_number_, id] {
-            return classify_process(process_id, device, id.number);
+          co_await call_on_worker(workers_, [process_id, counter, device = device_number_, id] {
+            return classify_process(process_id, *counter, device, id.number);
           });
       if (use == ProcessUse::kDirectReader) {
         report_possible_loss(
-            id, fmt::format("process {} has a file of another filesystem open with O_DIRECT",
-                            process_id));
+            id, fmt::format("process {} makes direct reads from another filesystem", process_id));
       } else if (use == ProcessUse::kExited && files_.contains(inode)) {
-        files_.at(inode).process_ids.erase(process_id);
+        files_.at(inode).processes.erase(process_id);
         files_.at(inode).last_thread_id = 0;
       }
     }

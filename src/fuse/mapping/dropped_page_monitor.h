@@ -1,6 +1,8 @@
 // Reports a possible loss if a read whose buffer is unknown may have filled dropped pages.
 #pragma once
 
+#include <atomic>
+
 #include "fuse/cache/page_invalidator.h"
 #include "fuse/mapping/store_errors.h"
 
@@ -22,7 +24,7 @@ class DroppedPageMonitor {
         tasks_(loop) {}
 
   void record_page_read(KernelInodeId inode, uint32_t thread_id);
-  void record_write_back(KernelInodeId inode);
+  void record_write_back(KernelInodeId inode, FileRange range);
   void record_invalidation(KernelInodeId inode);
   // Call it if no read can have pinned a page of `inode` that has been written back.
   void reset_file(KernelInodeId inode);
@@ -38,10 +40,13 @@ class DroppedPageMonitor {
   Task<> wait_for_scans(KernelInodeId inode);
 
  private:
+  // By process, its `read_bytes` just after its first page READ. A worker sets it.
+  using ReadCounters = std::map<pid_t, std::shared_ptr<std::atomic<uint64_t>>>;
+
   struct File {
-    std::set<pid_t> process_ids;  // Those that have read a page.
+    ReadCounters processes;  // Those that have read a page.
     uint32_t last_thread_id = 0;
-    bool has_write_back = false;
+    std::optional<FileRange> last_write_back;
     bool has_dropped_page = false;  // Of those that were written back.
   };
 
@@ -51,7 +56,7 @@ class DroppedPageMonitor {
   };
 
   void report_possible_loss(InodeId id, std::string_view reason);
-  Task<> scan_processes(KernelInodeId inode, InodeId id, std::set<pid_t> process_ids);
+  Task<> scan_processes(KernelInodeId inode, InodeId id, ReadCounters processes);
 
   dev_t device_number_;
   WorkerThreads& workers_;

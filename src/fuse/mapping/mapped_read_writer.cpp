@@ -15,10 +15,15 @@ bool is_direct_read(const Request& request) {
 
 }  // namespace
 
-void MappedReadWriter::record_write_back(KernelInodeId inode) {
+void MappedReadWriter::record_write_back(const Request& request) {
+  const auto write = request.get_argument<fuse_write_in>();
+  record_written_range(request.header.nodeid, {write.offset, write.offset + write.size});
+}
+
+void MappedReadWriter::record_written_range(KernelInodeId inode, FileRange range) {
   if (const KernelInode& state = table_.get_inode(inode); state.read_write_count > 0) {
     mapped_files_[state.id.number] = inode;
-    dropped_pages_.record_write_back(inode);
+    dropped_pages_.record_write_back(inode, range);
     safe_threads_.clear();
   }
 }
@@ -76,7 +81,7 @@ void MappedReadWriter::export_files(InodeBitmap& inodes_with_pages) const {
 void MappedReadWriter::import_files(const InodeBitmap& inodes_with_pages) {
   for (const KernelInodeId inode : inodes_with_pages.list_inodes()) {
     if (inode < table_.get_id_limit()) {
-      record_write_back(inode);
+      record_written_range(inode, FileRange());
     }
   }
 }

@@ -33,7 +33,7 @@ class MappedReadWriter {
         requests_(requests),
         forget_inode_(std::move(forget_inode)) {}
 
-  void record_write_back(KernelInodeId inode);
+  void record_write_back(const Request& request);
   // Call after a descriptor of `inode` has been released.
   void record_release(KernelInodeId inode);
   // Call when `request` is answered.
@@ -50,6 +50,7 @@ class MappedReadWriter {
                             const BufferList& data);
 
  private:
+  void record_written_range(KernelInodeId inode, FileRange range);
   [[nodiscard]] bool follows_write_back(const Request& request) const;
   [[nodiscard]] bool may_be_continuation(const Request& request) const;
   void record_untraced_read();

@@ -155,6 +155,21 @@ Result<> StoreErrors::check_publication(InodeId id) const {
   return {};
 }
 
+Result<> StoreErrors::check_descendants(InodeId directory) const {
+  std::set<KernelInodeId> visited_inodes;  // Outdated names can form a cycle.
+  for (const auto& [id, loss] : unreported_losses_) {
+    KernelInodeId inode = loss.includes_data ? table_.find_inode(id) : 0;
+    while (!table_.get_inode(inode).names.empty() && visited_inodes.insert(inode).second) {
+      inode = table_.get_inode(inode).names.front()->parent;
+      if (table_.get_inode(inode).id == directory) {
+        return make_error(loss.error_code, "inode {} below the renamed directory has lost data",
+                          id.number);
+      }
+    }
+  }
+  return {};
+}
+
 void StoreErrors::save_state(SnapshotWriter& writer) const {
   writer.write(losses_);
   writer.write_section(kStoreInodeSection, [&] { writer.write(inodes_with_lost_stores_); });

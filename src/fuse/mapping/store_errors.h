@@ -47,6 +47,8 @@ class StoreErrors {
   [[nodiscard]] Result<> check_request(const Request& request) const;
   // For RENAME and LINK. Fails if the file has lost data, and no FSYNC has reported that.
   [[nodiscard]] Result<> check_publication(InodeId id) const;
+  // The same for the files below `directory` whose names the kernel knows.
+  [[nodiscard]] Result<> check_descendants(InodeId directory) const;
 
   void save_state(SnapshotWriter& writer) const;
   void restore_state(SnapshotReader& reader);

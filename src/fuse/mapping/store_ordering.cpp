@@ -36,13 +36,14 @@ std::vector<NameView> list_renamed_names(const Request& request) {
 
 }  // namespace
 
-// Processes coordinate through a small file that they map and lock, such as the WAL index of SQLite
-// or the lock file of LMDB. They never synchronize it, because a local crash ends all of its users.
-// Here those on other nodes continue with its durable content, which must be recent and consistent.
-// A flush yields a consistent state, since a thread blocks at its first access to a dropped page.
+// Processes coordinate through a small file that they map and lock by ranges, such as the WAL index
+// of SQLite or the lock file of LMDB. They never synchronize it, because a local crash ends all of
+// its users. Here those on other nodes continue with its durable content, which must be recent and
+// consistent. A flush yields a consistent state, since a thread blocks at its first access to a
+// dropped page.
 bool WritablePages::is_shared_memory(const File& file) const {
   return file.state == PageState::kWritable && file.data_end <= kMaxSharedMemorySize &&
-         services_.has_lock_owner(file.inode);
+         services_.has_range_lock(file.inode);
 }
 
 // The last store of a transaction need not be followed by any system call.
@@ -55,6 +56,11 @@ Task<> WritablePages::flush_shared_memory_periodically() {
       }
     }
   }
+}
+
+bool WritablePages::may_have_lost_stores(KernelInodeId inode, uint64_t file_handle) const {
+  return may_be_mapped(inode) && (services_.writer.is_writing(inode) ||
+                                  !services_.errors.check_descriptor(inode, file_handle));
 }
 
 bool WritablePages::must_follow_stores(const Request& request) const {
@@ -101,6 +107,7 @@ Task<Result<>> WritablePages::check_renamed_file(NameView name) {
     co_return entry.error().code == ENOENT ? Result<>() : Failure(entry.error());
   }
   filesystem_->drop_references(entry->attributes.id, 1);
+  CO_TRY(services_.errors.check_descendants(entry->attributes.id));
   co_return services_.errors.check_publication(entry->attributes.id);
 }
 

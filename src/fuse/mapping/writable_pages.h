@@ -34,7 +34,7 @@ class WritablePages {
     StoreErrors& errors;
     WriteBackBarrier* barrier;                          // Null if the kernel needs none.
     std::function<void(KernelInodeId)> forget_inode;    // Lowers a lookup count by one.
-    std::function<bool(KernelInodeId)> has_lock_owner;  // See FileLockHandler.
+    std::function<bool(KernelInodeId)> has_range_lock;  // See FileLockHandler.
     dev_t device_number;
   };
 
@@ -145,6 +145,8 @@ class WritablePages {
   }
   // True if the file has had writable pages and may still be mapped.
   [[nodiscard]] bool may_be_mapped(KernelInodeId inode) const { return files_.contains(inode); }
+  // True if stores that the descriptor covers are lost, or are written back and not yet durable.
+  [[nodiscard]] bool may_have_lost_stores(KernelInodeId inode, uint64_t file_handle) const;
   // Returns the file `number` if may_be_mapped() holds for it, or else 0.
   [[nodiscard]] KernelInodeId find_inode(RecordNumber number) const;
   // True if a flush could wait for `request`.

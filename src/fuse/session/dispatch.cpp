@@ -49,7 +49,7 @@ Result<> KernelSession::dispatch_request(RequestIterator request) {
   }
   if (request->is_write_back()) {
     recorder_.record_write_back(request->header.nodeid);
-    mapped_reads_.record_write_back(request->header.nodeid);
+    mapped_reads_.record_write_back(*request);
   }
   metadata_cache_.observe_request(*request);
   close_barrier_.observe_request(*request);

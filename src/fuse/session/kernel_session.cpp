@@ -29,7 +29,7 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
            options_.forces_write_back_barrier || has_copied_write_backs() ? &write_back_barrier_
                                                                           : nullptr,
            [this](KernelInodeId inode) { references_.forget_inode(inode, 1); },
-           [this](KernelInodeId inode) { return file_locks_.has_lock_owner(inode); },
+           [this](KernelInodeId inode) { return file_locks_.has_range_lock(inode); },
            options_.device_number},
           options_.max_writable_page_size),
       dropped_pages_(loop_, options_.device_number, workers_, table_, pages_, store_errors_),
@@ -50,7 +50,8 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
       file_locks_(loop_, channel, table_, lost_locks_, close_barrier_, std::move(lock_owners),
                   scheduler_,
                   {std::bind_front(&WritablePages::flush_file, &writable_pages_),
-                   std::bind_front(&WritablePages::may_be_mapped, &writable_pages_)}),
+                   std::bind_front(&WritablePages::may_be_mapped, &writable_pages_),
+                   std::bind_front(&WritablePages::may_have_lost_stores, &writable_pages_)}),
       scheduler_(loop_, *this, {.timeout = options_.request_timeout}),
       memory_limiter_({.loop = loop_,
                        .channel = channel,
