@@ -256,15 +256,16 @@ void DirectoryMover::extend_deadline(const NamePin& pin, TimePoint start_time,
                                      TimePoint& deadline) const {
   const auto may_hold_lock = [&](const PendingRequest& request) {
     const fuse_in_header& header = request.header;
-    // A GETATTR can wait for the pin, and the LOOKUP of a file handle for the move.
+    // A GETATTR can wait for the pin, and the LOOKUP of a file handle for the move. So can a change
+    // of a directory, through the move of another node.
     if (request.state != RequestState::kRunning || header.opcode == FUSE_GETATTR ||
-        request.arrival_time > start_time + (kMoveTimeout / 2) ||
+        header.opcode == FUSE_RENAME || header.opcode == FUSE_RENAME2 ||
+        header.opcode == FUSE_RMDIR || request.arrival_time > start_time + (kMoveTimeout / 2) ||
         (header.opcode == FUSE_LOOKUP &&
          !is_valid_name(ArgumentReader(request.arguments).read_string()))) {
       return false;
     }
-    return header.opcode == FUSE_RENAME || header.opcode == FUSE_RENAME2 ||
-           std::ranges::count(pin.parents, header.nodeid) > 0 ||
+    return std::ranges::count(pin.parents, header.nodeid) > 0 ||
            (pin.target && pin.target->parent == header.nodeid);
   };
   if (const TimePoint now = dependencies_.loop.get_time();
@@ -317,7 +318,9 @@ bool DirectoryMover::is_changing_directories() const {
     }
     const size_t size = opcode == FUSE_RENAME ? sizeof(fuse_rename_in) : sizeof(fuse_rename2_in);
     const std::string_view source = ArgumentReader(request.arguments.subspan(size)).read_string();
-    return table.get_inode(table.find_name({request.header.nodeid, source})).is_directory;
+    // The table loses the name of a removed directory, which may have a new one by now.
+    const KernelInodeId inode = table.find_name({request.header.nodeid, source});
+    return inode == 0 || table.get_inode(inode).is_directory;
   });
 }
 

@@ -33,6 +33,8 @@ struct MetadataState {
   // The replies with an attribute timeout since the last invalidation that may be unprocessed.
   uint32_t pending_timeout_count = 1;
   uint32_t invalidation_count = 0;
+  // The hash of the last name that a reply gave it, if that was its only link. Else 0.
+  uint32_t only_name_hash = 0;
   LinkRemoval link_removal;
   uint8_t failed_move_count = 0;   // Consecutive ones. See DirectoryMover.
   bool has_outdated_name = false;  // The dentry of this directory has not followed a rename.

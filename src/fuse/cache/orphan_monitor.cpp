@@ -14,7 +14,7 @@ constexpr Duration kFullPruningInterval = 30s;
 void OrphanMonitor::add_orphan(InodeId id) {
   dependencies_.names.release_inode(dependencies_.table.find_inode(id), /*is_unlinked=*/true);
   nameless_inodes_.erase(id);
-  orphans_.insert(id);  // A running lookup may yet add it to the table.
+  orphans_.insert(id);
   start_checks();
 }
 
@@ -50,7 +50,9 @@ Task<> OrphanMonitor::run_checks() {
 
 std::set<InodeId> OrphanMonitor::list_closed_inodes() {
   const InodeTable& table = dependencies_.table;
-  std::erase_if(orphans_, [&](InodeId id) { return table.find_inode(id) == 0; });
+  // A lookup clears `is_unlinked` if a failure has undone the removal.
+  std::erase_if(orphans_,
+                [&](InodeId id) { return !table.get_inode(table.find_inode(id)).is_unlinked; });
   std::erase_if(nameless_inodes_, [&](InodeId id) {
     return table.find_inode(id) == 0 || !table.get_inode(table.find_inode(id)).names.empty();
   });

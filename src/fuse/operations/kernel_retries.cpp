@@ -4,6 +4,7 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kRetryTimeout = 1s;
+constexpr Duration kExtendedRetryTimeout = 60s;
 
 }  // namespace
 
@@ -29,11 +30,11 @@ void KernelRetries::begin_retry(uint32_t thread_id, std::initializer_list<NameVi
     filesystem_.drop_references(*found_file, 1);
     found_file.reset();
   }
-  Retry& retry = retries_[thread_id] = {.found_file = found_file};
+  Retry& retry = retries_[thread_id] = {.found_file = found_file, .start_time = loop_.get_time()};
   for (const NameView name : names) {
     retry.names.push_back({name.parent, std::string(name.text)});
   }
-  start_timeout(thread_id);
+  start_timeout(thread_id, kRetryTimeout);
 }
 
 Task<Result<>> KernelRetries::freeze_parents(uint32_t thread_id, std::set<InodeId> parents) {
@@ -41,7 +42,7 @@ Task<Result<>> KernelRetries::freeze_parents(uint32_t thread_id, std::set<InodeI
   retry.freeze = CO_TRY(co_await filesystem_.freeze_subdirectories(parents));
   retry.frozen_parents = std::move(parents);
   retries_[thread_id] = std::move(retry);
-  start_timeout(thread_id);
+  start_timeout(thread_id, kRetryTimeout);
   co_return {};
 }
 
@@ -92,8 +93,12 @@ void KernelRetries::end_all_retries() {
   }
 }
 
-void KernelRetries::start_timeout(uint32_t thread_id) {
-  const TimePoint expiry = retries_.at(thread_id).expiry = loop_.get_time() + kRetryTimeout;
+void KernelRetries::extend_timeout(uint32_t thread_id) {
+  start_timeout(thread_id, kExtendedRetryTimeout);
+}
+
+void KernelRetries::start_timeout(uint32_t thread_id, Duration timeout) {
+  const TimePoint expiry = retries_.at(thread_id).expiry = loop_.get_time() + timeout;
   expiries_.spawn(expire_retry(thread_id, expiry));
 }
 

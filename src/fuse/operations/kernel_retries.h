@@ -19,14 +19,23 @@ class KernelRetries {
 
   [[nodiscard]] bool is_retrying(uint32_t thread_id) const { return retries_.contains(thread_id); }
   [[nodiscard]] bool is_retrying(uint32_t thread_id, NameView name) const;
+  [[nodiscard]] bool expects_lookups(uint32_t thread_id) const {
+    return is_retrying(thread_id) && !retries_.at(thread_id).names.empty();
+  }
   // True if the retry has found its source, so that a LOOKUP of `name` is that of its target.
   [[nodiscard]] bool is_retried_target(uint32_t thread_id, NameView name) const;
+  // The thread must be retrying.
+  [[nodiscard]] TimePoint get_start_time(uint32_t thread_id) const {
+    return retries_.at(thread_id).start_time;
+  }
   [[nodiscard]] bool has_freeze(uint32_t thread_id) const {
     return is_retrying(thread_id) && retries_.at(thread_id).freeze;
   }
   // Takes over one reference to `found_file`, which the call has found under its only name.
   void begin_retry(uint32_t thread_id, std::initializer_list<NameView> names,
                    std::optional<InodeId> found_file = {});
+  // Follows begin_retry() for a known rename, whose retry can wait long for the kernel's locks.
+  void extend_timeout(uint32_t thread_id);
   // Follows begin_retry(). No other node moves a subdirectory of `parents` until the retry ends.
   Task<Result<>> freeze_parents(uint32_t thread_id, std::set<InodeId> parents);
   // Precedes a change in `parents`. Ends a freeze of only one, which would break the lock order.
@@ -45,10 +54,11 @@ class KernelRetries {
     std::optional<InodeId> found_file;
     std::set<InodeId> frozen_parents;
     SubdirectoryFreeze freeze;
+    TimePoint start_time;
     TimePoint expiry;
   };
 
-  void start_timeout(uint32_t thread_id);
+  void start_timeout(uint32_t thread_id, Duration timeout);
   Task<> expire_retry(uint32_t thread_id, TimePoint expiry);
 
   EventLoop& loop_;

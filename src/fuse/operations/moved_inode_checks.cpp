@@ -49,16 +49,32 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
     }
     co_return std::nullopt;
   }
+  // An unknown call may have used its retry for another moved inode on its path. A retry holds only
+  // names that have been looked up since it began.
+  if (!caller.is_renaming && retries_.is_retrying(thread_id)) {
+    const TimePoint time = retries_.get_start_time(thread_id) + ResolvedNames::kRetentionDuration;
+    if (resolved_names_.list_other_names(thread_id, name, file.id, time).empty()) {
+      co_return std::nullopt;
+    }
+  }
   const KernelInodeId known_inode = table_.find_name(name);
   // Some kernels ignore the error of a revalidation. Another inode makes all send a second LOOKUP.
   if (caller.is_revalidating.value_or(known_inode != 0)) {
-    if (is_directory && (caller.is_revalidating || known_inode == table_.find_inode(file.id))) {
+    const bool has_same_inode = known_inode == table_.find_inode(file.id);
+    if (is_directory && (caller.is_revalidating || has_same_inode)) {
       co_return std::nullopt;  // A directory has one dentry, and a revalidation does not move it.
+    }
+    // A substitute would detach the mounts on a dentry that has probably been valid throughout.
+    if (has_same_inode && !resolved_names_.is_outdated(name) &&
+        !(caller.is_renaming && resolved_names_.has_found_inode(thread_id, name, file.id))) {
+      co_return std::nullopt;
     }
     resolved_names_.displace_name(name);
     co_return CO_TRY(add_substitute(request, file));
   }
-  const bool is_second_conflict = !is_directory && retries_.is_retrying(thread_id, name);
+  const bool is_second_conflict =
+      !is_directory && (caller.is_renaming ? retries_.expects_lookups(thread_id)
+                                           : retries_.is_retrying(thread_id, name));
   // The names must stay if this may be a revalidation after all, which a substitute does not end.
   if (!is_second_conflict || caller.is_revalidating) {
     resolved_names_.exclude_names(thread_id, file.id, other_names);
@@ -84,6 +100,8 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
     if (caller.is_renaming) {
       CO_TRY(co_await freeze_parents(thread_id, name.parent, other_names.front().parent));
     }
+  } else if (caller.is_renaming) {
+    retries_.extend_timeout(thread_id);
   }
   co_return make_error(ESTALE);
 }

@@ -291,7 +291,8 @@ Result<Reply> Operations::add_entry(Request& request, std::string_view name, con
   }
   request.entry_inode = TRY(inode);
   if (!name.empty()) {
-    resolved_names_.record_lookup(request.header.pid, {request.header.nodeid, name}, *inode);
+    resolved_names_.record_lookup(request.header.pid, {request.header.nodeid, name}, *inode,
+                                  attributes.link_count == 1);
   }
   return Reply{.body = encode_entry(*inode, attributes),
                .max_name_duration = entry.is_name_cacheable ? Duration::max() : 0s};

@@ -1,15 +1,20 @@
 #include "fuse/operations/resolved_names.h"
 
+#include <boost/container_hash/hash.hpp>
+
 #include "fuse/process/thread_status.h"
 
 namespace rollfs {
 namespace {
 
-// Twice the longest stall between two requests of one call.
-constexpr Duration kRetentionDuration = 60s;
 constexpr Duration kSweepInterval = 1s;
 
 Name copy_name(NameView name) { return {name.parent, std::string(name.text)}; }
+
+// Never returns 0.
+uint32_t hash_name(NameView name) {
+  return static_cast<uint32_t>(boost::hash_value(std::pair(name.parent, name.text))) | 1U;
+}
 
 }  // namespace
 
@@ -17,9 +22,10 @@ ResolvedNames::ResolvedNames(EventLoop& loop, InodeTable& table) : loop_(loop), 
   table.set_all_share_expiries(loop.get_time() + kRetentionDuration);
 }
 
-void ResolvedNames::record_lookup(uint32_t thread_id, NameView name, KernelInodeId inode) {
+void ResolvedNames::record_lookup(uint32_t thread_id, NameView name, KernelInodeId inode,
+                                  bool is_only_link) {
   erase_expired_records();
-  const KernelInode& state = table_.get_inode(inode);
+  KernelInode& state = table_.get_inode(inode);
   if (table_.find_name(name) != inode) {
     displace_name(name);
     if (state.is_directory && !state.names.empty()) {
@@ -39,6 +45,7 @@ void ResolvedNames::record_lookup(uint32_t thread_id, NameView name, KernelInode
     return;
   }
   table_.set_name(name, inode);
+  state.metadata.only_name_hash = is_only_link ? hash_name(name) : 0;
   // All callers outside the PID namespace share the identifier 0.
   if (thread_id == 0 || state.is_directory) {
     share_name(name);
@@ -64,7 +71,14 @@ KernelInodeId ResolvedNames::remove_name(NameView name) {
   for (const InodeId id : list_retained_inodes(name)) {
     erase_retained_name(id, name);
   }
-  return table_.remove_name(name);
+  const KernelInodeId inode = table_.remove_name(name);
+  table_.get_inode(inode).metadata.only_name_hash = 0;
+  return inode;
+}
+
+bool ResolvedNames::is_outdated(NameView name) const {
+  const uint32_t hash = table_.get_inode(table_.find_name(name)).metadata.only_name_hash;
+  return hash != 0 && hash != hash_name(name);
 }
 
 std::pair<KernelInodeId, KernelInodeId> ResolvedNames::move_name(NameView source, NameView target,
@@ -120,7 +134,7 @@ std::vector<Name> ResolvedNames::list_other_names(uint32_t thread_id, NameView n
   }
   for (auto entry = retained_names_.lower_bound({id, {}});
        entry != retained_names_.end() && entry->first.first == id; ++entry) {
-    if (!entry->second.excluded_thread_ids.contains(thread_id)) {
+    if (time < entry->second.expiry && !entry->second.excluded_thread_ids.contains(thread_id)) {
       add_name(entry->first.second);
     }
   }

@@ -15,11 +15,15 @@ namespace rollfs {
 // no LOOKUP. See journal/bugs/rename_claims_twice.md.
 class ResolvedNames {
  public:
+  // How long a name stays shared. Twice the longest stall between two requests of one call.
+  static constexpr Duration kRetentionDuration = 60s;
+
   // The lookups that have filled `table` so far are unknown, so its names count as shared.
   ResolvedNames(EventLoop& loop, InodeTable& table);
 
   // Updates the table for a reply to `thread_id`. `inode` is 0 for an absent name.
-  void record_lookup(uint32_t thread_id, NameView name, KernelInodeId inode);
+  void record_lookup(uint32_t thread_id, NameView name, KernelInodeId inode,
+                     bool is_only_link = false);
   // Removes `name` from the table, although a running call may still hold its dentry.
   void displace_name(NameView name);
   // Call when the dentry that the table has for `name` gets a timeout.
@@ -35,6 +39,8 @@ class ResolvedNames {
   [[nodiscard]] bool has_displaced_inodes(NameView name) const {
     return !list_retained_inodes(name).empty();
   }
+  // True if the file that the table has for `name` was last seen with another name as its only one.
+  [[nodiscard]] bool is_outdated(NameView name) const;
   // Returns the directories that `thread_id` may hold under `name`.
   [[nodiscard]] std::vector<InodeId> list_directories(uint32_t thread_id, NameView name) const;
   // True if the last LOOKUP by `thread_id` of another name than `name` has found `id`.

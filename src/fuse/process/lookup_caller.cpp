@@ -19,6 +19,12 @@ bool is_rename_call(int64_t number) {
   return number == SYS_renameat || number == SYS_renameat2;
 }
 
+// No other ABI has a rename under one of these numbers.
+bool is_common_path_call(int64_t number) {
+  constexpr std::array kNumbers{SYS_openat, SYS_statx, SYS_newfstatat, SYS_faccessat, SYS_execve};
+  return std::ranges::count(kNumbers, number) > 0;
+}
+
 }  // namespace
 
 LookupCaller inspect_lookup_caller(uint32_t thread_id) {
@@ -34,6 +40,9 @@ LookupCaller inspect_lookup_caller(uint32_t thread_id) {
     return {.is_renaming = has_frame("rename") && !has_frame(" link_path_walk"),
             .is_revalidating = has_frame(" fuse_dentry_revalidate"),
             .refuses_existing_target = refuses_existing_target};
+  }
+  if (call && is_common_path_call(call->number)) {
+    return {.is_renaming = false};
   }
   return call && is_rename_call(call->number)
              ? LookupCaller{.is_renaming = true, .refuses_existing_target = refuses_existing_target}
