@@ -3,13 +3,10 @@
 With --control, the node does not look the old names up.
 """
 
-import contextlib
 import os
-import subprocess
 import sys
-from collections.abc import Iterator
 
-from fault_cluster import BINARY, Cluster, exit_with_verdict, read_file, write_file
+from fault_cluster import Cluster, exit_with_verdict, read_file, write_file
 from regressions.untraced_stat_detaches_mount import mount_node
 
 
