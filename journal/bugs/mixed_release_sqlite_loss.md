@@ -8,8 +8,9 @@ turns.
 **Cause.** Release 1.1.1 publishes its stores only after it has released the inode lock, so the other writer
 read an old index.
 
-**Fix.** An exclusive `fcntl` lock on a mapped file fails with `ENOLCK` while a member before 1.2.0 holds a
-shared lock on other bytes of it, as each SQLite connection does. SQLite reports `SQLITE_BUSY`. This is an
+**Fix.** An exclusive `fcntl` lock within bytes 120 to 127 of
+a mapped file fails with `ENOLCK` while a member before 1.2.0 holds a
+shared lock on byte 128, as each SQLite connection does. SQLite reports `SQLITE_BUSY`. This is an
 error, not the right result: in the scenario, the 100 inserts of the new node fail. Its readers can still
 [miss recent commits](mixed_release_mapping.md), and writers on 1.2.0 or a second node of 1.1.1 still lose
 rows.

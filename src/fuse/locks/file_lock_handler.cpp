@@ -326,10 +326,15 @@ Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCal
 // Each user of SQLite's index holds a shared lock on a byte beside those that writers lock. Other
 // nodes cannot see the stores of release 1.1, so a writer here would overwrite its transactions.
 Task<Result<>> FileLockHandler::check_mapping_coherence(OwnerKey key, FileLock request) {
+  constexpr LockRange kTransactionBytes{120, 127};
+  constexpr LockRange kConnectionByte{128, 128};
+  if (kTransactionBytes.extend_to(request.range) != kTransactionBytes) {
+    co_return {};
+  }
   const std::vector<FileLock> locks =
       CO_TRY(co_await manager_->list_locks_of_older_members(get_target(key), "1.2.0"));
   if (std::ranges::none_of(locks, [&](const FileLock& held) {
-        return held.mode == FileLockMode::kShared && !held.range.overlaps(request.range);
+        return held.mode == FileLockMode::kShared && held.range == kConnectionByte;
       })) {
     co_return {};
   }
