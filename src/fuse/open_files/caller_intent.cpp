@@ -10,11 +10,13 @@ namespace rollfs {
 namespace {
 
 constexpr uint32_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, which older headers lack.
+// The kernel sends a smaller contiguous buffer in one request.
+constexpr uint64_t kMinSplitSize = kMiB - (4 * kKiB);
 
 // False if the thread is known to write without RWF flags: in sendfile(), for example, or as nfsd.
 bool may_pass_write_flags(pid_t thread_id) {
   const std::string status = read_thread_status(thread_id);
-  if (status.empty() || status.starts_with("Name:\tiou-")) {
+  if (status.empty() || is_io_uring_worker(thread_id)) {
     return true;
   }
   if (find_status_field(status, "VmSize").view().empty()) {
@@ -25,34 +27,75 @@ bool may_pass_write_flags(pid_t thread_id) {
          call->number == SYS_io_uring_enter;
 }
 
-std::optional<bool> find_append_override(const BlockedTransfer& write, bool has_append_mode) {
-  const std::vector<FileTransfer> transfers = list_file_transfers(write, TransferDirection::kWrite);
-  // The offset of an append is the cached size, which no finished transfer contains.
-  const uint32_t positioning_flags = has_append_mode ? kNoAppendFlag : 0;
-  if (std::ranges::any_of(transfers, [&](const FileTransfer& transfer) {
-        return (transfer.flags & (RWF_APPEND | positioning_flags)) == positioning_flags &&
-               transfer.contains(write);
-      })) {
-    return has_append_mode;
+struct InspectedWrite {
+  BlockedTransfer request;
+  Bytes data;
+  bool has_append_mode = false;
+};
+
+bool is_append(const FileTransfer& transfer, bool has_append_mode) {
+  return (transfer.flags & RWF_APPEND) != 0 ||
+         (has_append_mode && (transfer.flags & kNoAppendFlag) == 0);
+}
+
+// A submission queue keeps finished entries, also of other registered files. Only the buffer of a
+// running entry must still have the data.
+bool may_be_source(const FileTransfer& transfer, const InspectedWrite& write) {
+  const BlockedTransfer& request = write.request;
+  const bool is_positioned = !is_append(transfer, write.has_append_mode);
+  if (transfer.may_have_reused_vector) {
+    return !is_positioned || transfer.offset == request.offset || transfer.contains(request);
   }
-  if (std::ranges::any_of(transfers, [&](const FileTransfer& transfer) {
-        const bool is_append = has_append_mode ? (transfer.flags & kNoAppendFlag) == 0
-                                               : (transfer.flags & RWF_APPEND) != 0;
-        return is_append && transfer.is_exact && transfer.get_size() >= write.size;
-      })) {
-    return !has_append_mode;
+  if (is_positioned ? !transfer.contains(request) : transfer.get_size() < request.size) {
+    return false;
   }
-  return may_pass_write_flags(write.thread_id) ? std::nullopt : std::optional(false);
+  if (transfer.buffers.size() != 1) {
+    return true;
+  }
+  if (!is_positioned && transfer.get_size() > request.size) {
+    return transfer.is_being_submitted || transfer.get_size() > kMinSplitSize;
+  }
+  const auto address = reinterpret_cast<uint64_t>(transfer.buffers.front().iov_base);
+  return transfer.is_being_submitted ||
+         has_data_in_memory(request.thread_id,
+                            address + (is_positioned ? request.offset - transfer.offset : 0),
+                            write.data);
+}
+
+std::optional<bool> find_append_override(const InspectedWrite& write) {
+  bool may_append = false;
+  bool may_be_positioned = false;
+  for (const FileTransfer& transfer :
+       list_file_transfers(write.request, TransferDirection::kWrite)) {
+    bool& is_possible = is_append(transfer, write.has_append_mode) ? may_append : may_be_positioned;
+    is_possible = is_possible || may_be_source(transfer, write);
+  }
+  if (may_append != may_be_positioned) {
+    return may_append != write.has_append_mode;
+  }
+  return may_pass_write_flags(write.request.thread_id) ? std::nullopt : std::optional(false);
+}
+
+// Returns nothing if /proc does not show whether a truncation of the thread undoes a write.
+std::optional<bool> find_write_rollback(pid_t thread_id) {
+  if (is_io_uring_worker(thread_id)) {
+    return has_ring_truncation(thread_id) ? std::nullopt : std::optional(true);
+  }
+  const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
+  if (call && (call->number == SYS_io_submit || call->number == SYS_io_uring_enter ||
+               call->number == SYS_ftruncate)) {
+    return call->number != SYS_ftruncate;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
 
 void CallerIntent::record_failed_write(const Request& request) {
-  if (const auto write = request.get_argument<fuse_write_in>(); (write.flags & O_DIRECT) != 0) {
-    const CachedSize& cached = sizes_.get_state(request.header.nodeid);
-    failed_writes_[request.header.nodeid] = {request.header.pid, write.fh, cached.min_append_offset,
-                                             cached.locked_request_count};
-  }
+  const CachedSize& cached = sizes_.get_state(request.header.nodeid);
+  failed_writes_[request.header.nodeid] = {
+      request.header.pid, request.get_argument<fuse_write_in>().fh, cached.min_append_offset,
+      cached.max_append_offset, cached.locked_request_count};
 }
 
 Task<bool> CallerIntent::is_write_rollback(const Request& request) {
@@ -62,29 +105,27 @@ Task<bool> CallerIntent::is_write_rollback(const Request& request) {
   const bool follows_failed_write =
       found != failed_writes_.end() && found->second.thread_id == request.header.pid &&
       found->second.file_handle == input.fh && input.size >= found->second.min_size &&
-      input.size <= sizes_.get_state(inode).max_size &&
+      input.size <= found->second.max_size &&
       sizes_.get_state(inode).locked_request_count == found->second.locked_request_count + 1;
   // A write that fails with EFAULT sends no request.
-  const std::optional<BlockedSystemCall> call = co_await read_call(request);
-  if (call && (call->number == SYS_io_submit || call->number == SYS_ftruncate)) {
-    co_return call->number == SYS_io_submit;
-  }
-  co_return follows_failed_write;
+  const std::optional<bool> is_rollback =
+      co_await call_on_worker(workers_, [thread_id = static_cast<pid_t>(request.header.pid)] {
+        return find_write_rollback(thread_id);
+      });
+  co_return is_rollback.value_or(follows_failed_write);
 }
 
 Task<std::optional<bool>> CallerIntent::overrides_append_mode(const Request& request,
                                                               RecordNumber inode_number) {
-  const auto input = request.get_argument<fuse_write_in>();
-  const BlockedTransfer write{static_cast<pid_t>(request.header.pid), device_number_, inode_number,
-                              input.offset, input.size};
-  return call_on_worker(workers_, [write, has_append_mode = (input.flags & O_APPEND) != 0] {
-    return find_append_override(write, has_append_mode);
-  });
-}
-
-Task<std::optional<BlockedSystemCall>> CallerIntent::read_call(const Request& request) {
-  return call_on_worker(
-      workers_, [thread_id = request.header.pid] { return read_blocked_system_call(thread_id); });
+  ArgumentReader arguments(request.arguments);
+  const auto input = arguments.read<fuse_write_in>();
+  const ByteSpan data = arguments.get_remaining();
+  InspectedWrite write{{static_cast<pid_t>(request.header.pid), device_number_, inode_number,
+                        input.offset, input.size},
+                       Bytes(data.begin(), data.end()),
+                       (input.flags & O_APPEND) != 0};
+  return call_on_worker(workers_,
+                        [moved = std::move(write)] { return find_append_override(moved); });
 }
 
 }  // namespace rollfs

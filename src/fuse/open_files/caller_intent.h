@@ -30,16 +30,16 @@ class CallerIntent {
   struct FailedWrite {
     uint32_t thread_id = 0;
     uint64_t file_handle = 0;
-    uint64_t min_size = 0;  // Of the cached size since the write began.
+    // The bounds of the cached size since the write began.
+    uint64_t min_size = 0;
+    uint64_t max_size = 0;
     uint64_t locked_request_count = 0;
   };
-
-  Task<std::optional<BlockedSystemCall>> read_call(const Request& request);
 
   WorkerThreads& workers_;
   SizeUpdater& sizes_;
   dev_t device_number_;
-  boost::unordered_flat_map<KernelInodeId, FailedWrite> failed_writes_;  // The last with O_DIRECT.
+  boost::unordered_flat_map<KernelInodeId, FailedWrite> failed_writes_;  // The last of each file.
 };
 
 }  // namespace rollfs

@@ -209,7 +209,8 @@ std::vector<FileTransfer> resolve_submissions(const BlockedTransfer& request, co
       transfers.push_back({submission.offset == kCurrentPosition ? *position : submission.offset,
                            submission.flags, list_buffers(request.thread_id, submission),
                            submission.is_exact, submission.is_being_submitted,
-                           submission.is_only_request});
+                           submission.is_only_request,
+                           submission.is_vector && !submission.is_being_submitted});
     }
   }
   return transfers;
@@ -221,6 +222,18 @@ bool uses_kernel_buffers(const BlockedSystemCall& call) {
   constexpr std::array<int64_t, 5> kNumbers{SYS_sendfile, SYS_splice, SYS_copy_file_range,
                                             SYS_execve, SYS_execveat};
   return std::ranges::count(kNumbers, call.number) > 0;
+}
+
+bool has_data_in_memory(pid_t thread_id, uint64_t address, ByteSpan data) {
+  return std::ranges::equal(read_array<std::byte>(thread_id, address, data.size()), data);
+}
+
+bool has_ring_truncation(pid_t thread_id) {
+  constexpr int kTruncateOpcode = 55;  // IORING_OP_FTRUNCATE, which older headers lack.
+  Opcodes opcodes{};
+  opcodes.ring = opcodes.ring_fixed = opcodes.ring_vector = kTruncateOpcode;
+  return !list_ring_submissions(thread_id, Path("/proc") / std::to_string(thread_id), opcodes)
+              .empty();
 }
 
 uint64_t FileTransfer::get_size() const {

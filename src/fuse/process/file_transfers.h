@@ -6,6 +6,7 @@
 
 #include <vector>
 
+#include "base/buffer.h"
 #include "format/file_types.h"
 #include "fuse/process/thread_status.h"
 
@@ -34,6 +35,7 @@ struct FileTransfer {
   bool is_exact = true;
   bool is_being_submitted = true;  // If false, it may have finished long ago.
   bool is_only_request = false;    // The newest entry of a ring that has one request in flight.
+  bool may_have_reused_vector = false;
 };
 
 // True if the call reads files into the memory of the kernel.
@@ -47,5 +49,10 @@ bool uses_kernel_buffers(const BlockedSystemCall& call);
 // Blocks like list_file_mappings().
 std::vector<FileTransfer> list_file_transfers(const BlockedTransfer& request,
                                               TransferDirection direction);
+
+// True if the memory of the thread has `data` at `address`. Blocks like list_file_transfers().
+bool has_data_in_memory(pid_t thread_id, uint64_t address, ByteSpan data);
+// True if a submission queue of the thread's process has an IORING_OP_FTRUNCATE. Blocks too.
+bool has_ring_truncation(pid_t thread_id);
 
 }  // namespace rollfs

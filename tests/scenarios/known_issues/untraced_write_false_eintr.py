@@ -1,0 +1,53 @@
+"""Shows that if the daemon runs in its own PID namespace, a plain pwrite can fail with EINTR.
+
+Two nodes write alternate records of one file at fixed offsets. No signal is sent.
+--control runs the daemon in the PID namespace of the writers. --old-protocol uses protocol 1.1.
+"""
+
+import ctypes
+import errno
+import multiprocessing
+import os
+import sys
+import time
+from collections import Counter
+
+from fault_cluster import Cluster, exit_with_verdict, run_rollfs, write_file
+from regressions.untraced_noappend_appends import mount_node
+
+RECORD_COUNT, RECORD_SIZE, MAX_ATTEMPT_COUNT = 1000, 16, 50
+libc = ctypes.CDLL(None, use_errno=True)
+barrier = multiprocessing.Barrier(2)
+
+
+def write_records(path: str, first_index: int) -> Counter[str]:
+    """Calls pwrite through ctypes, because os.pwrite repeats a call after EINTR."""
+    descriptor, errors = os.open(path, os.O_WRONLY), Counter()
+    for index in range(first_index, RECORD_COUNT, 2):
+        barrier.wait(60)
+        time.sleep(0 if first_index else index % 20 / 20000)
+        offset = ctypes.c_long(index * RECORD_SIZE)
+        for _ in range(MAX_ATTEMPT_COUNT):
+            if libc.pwrite(descriptor, b"%015d\n" % index, RECORD_SIZE, offset) == RECORD_SIZE:
+                break
+            errors[errno.errorcode[ctypes.get_errno()]] += 1
+        else:
+            errors[f"unwritten after {MAX_ATTEMPT_COUNT} attempts"] += 1
+    os.close(descriptor)
+    return errors
+
+
+def main() -> int:
+    with Cluster(1) as cluster, mount_node(cluster) as mountpoint:
+        if "--old-protocol" in sys.argv:
+            run_rollfs("upgrade", "rollback", cluster.get_path(0))
+        write_file(path := cluster.get_path(0, "table"), b"")
+        with multiprocessing.get_context("fork").Pool(2) as pool:
+            results = pool.starmap(write_records, [(f"{mountpoint}/table", 0), (path, 1)])
+    errors = results[0] + results[1]
+    print(f"errors of {RECORD_COUNT} plain writes: expected none, actual {dict(errors)}")
+    return int(bool(errors))
+
+
+if __name__ == "__main__":
+    exit_with_verdict(main)
