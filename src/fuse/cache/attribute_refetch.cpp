@@ -108,6 +108,12 @@ RefetchOutcome refetch_size(const MountedFile& file, FuseChannel channel) {
                             });
 }
 
+FileDescriptor open_mounted_file(const MountedFile& file) {
+  FileDescriptor descriptor = open_path_descriptor(file);
+  return read_status(file, descriptor.get(), AT_STATX_DONT_SYNC) ? std::move(descriptor)
+                                                                 : FileDescriptor();
+}
+
 RefetchOutcome refetch_permissions(const MountedFile& file) {
   const InternalCall call;
   return refetch_attributes(file, open_path_descriptor(file),

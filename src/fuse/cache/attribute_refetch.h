@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "base/file_descriptor.h"
 #include "format/file_types.h"
 #include "fuse/protocol/channel.h"
 #include "fuse/protocol/node_id.h"
@@ -31,6 +32,8 @@ enum class RefetchOutcome : uint8_t {
 RefetchOutcome refetch_size(const MountedFile& file, FuseChannel channel);
 // Sends no request about the file itself. Returns nothing if this process cannot open it.
 std::optional<uint64_t> read_cached_size(const MountedFile& file, FuseChannel channel);
+// Returns an O_PATH descriptor, or an invalid one. The caller has an InternalCall.
+FileDescriptor open_mounted_file(const MountedFile& file);
 // For the mode, the owner and the group, and a link count above 0, without which link() fails.
 RefetchOutcome refetch_permissions(const MountedFile& file);
 // Makes the kernel store all attributes, through a SETATTR of the access time that the daemon does

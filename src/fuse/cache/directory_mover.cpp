@@ -11,6 +11,7 @@
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "format/directory.h"
+#include "fuse/cache/attribute_refetch.h"
 #include "fuse/process/internal_call.h"
 #include "fuse/process/process_files.h"
 #include "node/mount_table.h"
@@ -26,6 +27,7 @@ constexpr Duration kRetryTimeout = 60s;
 constexpr Duration kStalledCallTimeout = 25s;
 // Each further attempt follows a concurrent rename of an ancestor.
 constexpr int kMaxAttemptCount = 3;
+constexpr int kMaxSearchCount = 64;
 constexpr int kMaxFailedMoveCount = 8;
 // Moves whose paths cross can undo each other without end, so later lookups extend no deadline.
 constexpr int kMaxUntimedLookupCount = 16;
@@ -48,12 +50,20 @@ std::string find_root_path(const std::string& original, dev_t device_number) {
 
 // Stays within the mount with `device_number`. Returns 0 or an errno: ESTALE if the kernel has
 // failed to get a lock that a move between parents only tries.
-int look_up_path(const std::string& mountpoint, dev_t device_number,
-                 const std::vector<std::string>& names) {
+int look_up_path(const std::string& mountpoint, const MountedFile& last_parent,
+                 std::span<const std::string> names) {
+  const dev_t device_number = last_parent.device_number;
   constexpr int kFlags = O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
   const InternalCall call;
   FileDescriptor parent;
-  FileDescriptor directory(::open(find_root_path(mountpoint, device_number).c_str(), kFlags));
+  // Unlike the path, a handle is not outdated by the rename of an ancestor.
+  FileDescriptor directory =
+      last_parent.id == InodeId{} ? FileDescriptor() : open_mounted_file(last_parent);
+  if (directory.is_valid()) {
+    names = names.last(1);
+  } else {
+    directory = FileDescriptor(::open(find_root_path(mountpoint, device_number).c_str(), kFlags));
+  }
   for (const std::string& name : names) {
     parent = std::move(directory);
     if (get_cached_status(fmt::format("/proc/self/fd/{}", parent.get())).device != device_number) {
@@ -127,7 +137,13 @@ Task<Result<>> DirectoryMover::start_move(std::shared_ptr<NamePin> pin) {
   // A concurrent rename of an ancestor can make this path wrong, or even cyclic.
   std::vector<std::string> path;
   for (std::set<InodeId> visited = {kRootInode}; visited.insert(location.parent).second;) {
-    location = CO_TRY(co_await locate_directory(location.parent));
+    // An ancestor can leave its parent between the read of its inode and the search there.
+    Result<DirectoryLocation> ancestor = make_error(ENOENT);
+    for (int count = 0; count < kMaxSearchCount && !ancestor && ancestor.error().code == ENOENT;
+         ++count) {
+      ancestor = co_await locate_directory(location.parent);
+    }
+    location = CO_TRY(std::move(ancestor));
     path.insert(path.begin(), location.name);
   }
   count_probe("fuse.directory_moved");
@@ -211,15 +227,18 @@ Task<int> DirectoryMover::run_lookup(Move& move, Name name) {
   // The thread that moves the dentry back holds the lock of that parent until it has.
   const std::vector<KernelInodeId> locked_parents =
       std::exchange(pin.may_have_moved_back, false) ? pin.parents : std::vector<KernelInodeId>();
+  const InodeTable& table = dependencies_.table;
+  const MountedFile last_parent{dependencies_.device_number, table.get_node_id(name.parent),
+                                table.get_inode(name.parent).id};
   const auto progress = std::make_shared<Progress>();
   const std::shared_ptr<WorkerThreads::Job> job = dependencies_.workers.start_job(
-      [channel = dependencies_.channel, mountpoint = dependencies_.mountpoint,
-       device_number = dependencies_.device_number, path, locked_parents, progress] {
+      [channel = dependencies_.channel, mountpoint = dependencies_.mountpoint, last_parent, path,
+       locked_parents, progress] {
         progress->thread_id = static_cast<uint32_t>(::gettid());
         for (const KernelInodeId parent : locked_parents) {
           channel.wait_for_inode_lock(parent);
         }
-        progress->error_code = look_up_path(mountpoint, device_number, path);
+        progress->error_code = look_up_path(mountpoint, last_parent, path);
         progress->thread_id = 0;
       });
   const bool is_timed = ++move.lookup_count > kMaxUntimedLookupCount;
