@@ -10,6 +10,8 @@ before the first slot was vacant.
 **Fix.** A stopping member adopts every slot whose lock is free, also those of members. It first waits for the members
 that are between their last attempt and the release of their slot; they hold slot lock 65,536 in PR. Earlier releases
 master that lock like any other, but do not take it.
+With the first version, two of about 1,160 simulation seeds (2080 and 3030) freed records twice, because a return of the
+pools outlasted the release of the slot lock. `SpaceManager::stop` now waits for such a return.
 
 **Cost.** Per unmount, one header read and at most one lock request per used slot, and a wait of at most 20 s for each
 of two lock requests.

@@ -121,6 +121,9 @@ Task<Result<>> SpaceManager::stop() {
   // Maintenance holds the mutex while ranges are in transit between a pool and a group.
   const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
   tasks_.cancel_all();
+  // Another node can adopt the table next, so no downconversion may be left with units to return.
+  const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
+  CO_TRY(co_await volume_.log.checkpoint());  // Ends the reservations of changed nodes and buckets.
   co_return co_await return_all();
 }
 
