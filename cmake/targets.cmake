@@ -68,6 +68,6 @@ function(add_scenarios directory)
     add_test(NAME ${directory}.${name}
              COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/run.sh ${ARGN} ${CMAKE_BINARY_DIR} ${script})
     set_tests_properties(${directory}.${name}
-                         PROPERTIES TIMEOUT 700 LABELS scenario PROCESSORS 3 SKIP_RETURN_CODE 77)
+                         PROPERTIES TIMEOUT 700 LABELS scenario PROCESSORS 2 SKIP_RETURN_CODE 77)
   endforeach()
 endfunction()
