@@ -12,6 +12,7 @@ that are between their last attempt and the release of their slot; they hold slo
 master that lock like any other, but do not take it.
 With the first version, two of about 1,160 simulation seeds (2080 and 3030) freed records twice, because a return of the
 pools outlasted the release of the slot lock. `SpaceManager::stop` now waits for such a return.
+Earlier releases do not, so the adopter also waits until the member's log is closed.
 
 **Cost.** Per unmount, one header read and at most one lock request per used slot, and a wait of at most 20 s for each
 of two lock requests.

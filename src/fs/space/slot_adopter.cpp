@@ -14,6 +14,18 @@ constexpr Duration kRetryInterval = 250ms;
 constexpr uint64_t kStopLockNumber = uint64_t{1} << 16U;
 constexpr Duration kStopLockTimeout = 20s;
 constexpr Duration kReleasePollInterval = 10ms;
+constexpr Duration kLogCloseTimeout = 10s;
+
+Task<Result<>> wait_for_closed_log(const Volume& volume, SlotIndex slot) {
+  while (true) {
+    const Metadata sector =
+        CO_TRY(co_await volume.get_device().read_sector(volume.superblock.get_log_offset(slot)));
+    if (CO_TRY(decode_log_header(sector, volume.superblock)).log_id == LogHeader::kClosed) {
+      co_return {};
+    }
+    co_await sleep_for(volume.get_loop(), kReleasePollInterval);
+  }
+}
 
 }  // namespace
 
@@ -105,6 +117,7 @@ size_t SlotAdopter::count_excess_orphans() {
 
 // Moves the entries into this node's table, so that the slot is free for the next member at once.
 Task<Result<>> SlotAdopter::adopt_slot(SlotIndex slot) {
+  const bool was_occupied = volume_.view->find_member_in_slot(slot) != nullptr;
   const SectorPtr sector =
       CO_TRY(co_await volume_.log.load_sector(volume_.superblock.get_slot_header_offset(slot)));
   const SlotHeader header = CO_TRY(decode_slot_header(sector->get_content(), volume_.superblock));
@@ -115,6 +128,11 @@ Task<Result<>> SlotAdopter::adopt_slot(SlotIndex slot) {
   const LockGuard guard = CO_TRY(
       co_await volume_.lock(LockType::kSlot, slot, LockMode::kExclusive, LockQueueing::kTry));
   volume_.locks.release_when_idle(make_lock_name(LockType::kSlot, slot));
+  // A stopping member can change its table after it has released that lock.
+  if (was_occupied) {
+    CO_TRY(co_await run_with_timeout(volume_.get_loop(), kLogCloseTimeout,
+                                     wait_for_closed_log(volume_, slot)));
+  }
   SlotTable source(volume_, slot);
   const Result<> loaded = co_await source.load();
   if (!loaded && loaded.error().code == kErrorCorrupt &&
