@@ -85,7 +85,8 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
   std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
   reactor->enable_polling();
   std::unique_ptr<Daemon> daemon(new Daemon(context, std::move(configuration), std::move(reactor)));
-  if (auto memory = RecoveryMemory::map_file(context.shared_state_descriptor)) {
+  if (auto memory =
+          RecoveryMemory::map_file(context.shared_state_descriptor, find_recovery_copy(context))) {
     daemon->recovery_memory_ = std::move(*memory);
   } else {
     log_warning("a crash of the daemon will end the mount: {}", memory.error().to_string());

@@ -37,6 +37,8 @@ class Daemon {
   Result<> create_control_server(FileDescriptor listener);
   // From now on another daemon can continue the mount after a crash. run() calls it too.
   void enable_restart();
+  // For a successor before the commit: enables its restart, and keeps that of the predecessor.
+  void publish_spare_copy();
   // Ends that for good, unless `step` fails. `step` lets another daemon serve.
   Result<> run_without_restart(const std::function<Result<>()>& step);
 
@@ -62,6 +64,8 @@ class Daemon {
   // Adds the state of the daemon to the result of `handle_node_status`.
   Task<Result<nlohmann::json>> report_status(ControlHandler handle_node_status,
                                              ControlRequest request);
+  static uint32_t find_recovery_copy(const DaemonContext& context);
+  void publish_state(uint32_t handover_count);
   // Stores what the next daemon needs after a crash, apart from the state of the session.
   Result<> store_description(const DaemonConfiguration& configuration);
   Task<Result<>> wait_for_termination_signal();

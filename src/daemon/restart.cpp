@@ -14,13 +14,36 @@ constexpr Duration kListenerRetryDelay = 1s;
 
 }  // namespace
 
-void Daemon::enable_restart() {
+uint32_t Daemon::find_recovery_copy(const DaemonContext& context) {
+  return RecoveryMemory::find_active_copy(context.shared_state_descriptor,
+                                          context.shared_state.daemon.load().handover_count);
+}
+
+void Daemon::enable_restart() { publish_state(context_.shared_state.daemon.load().handover_count); }
+
+void Daemon::publish_spare_copy() {
+  if (!recovery_memory_) {
+    return;
+  }
+  Result<RecoveryMemory::Pointer> spare_copy =
+      RecoveryMemory::map_file(context_.shared_state_descriptor, 1 - find_recovery_copy(context_));
+  if (!spare_copy) {
+    log_warning("a crash at the commit of the upgrade will end the mount: {}",
+                spare_copy.error().to_string());
+    return;
+  }
+  (*spare_copy)->last_request_id = recovery_memory_->last_request_id;
+  recovery_memory_ = std::move(*spare_copy);
+  publish_state(context_.shared_state.daemon.load().handover_count + 1);
+}
+
+void Daemon::publish_state(uint32_t handover_count) {
   if (!recovery_memory_ || std::exchange(is_state_published_, true)) {
     return;
   }
   session_->publish_state(*recovery_memory_);
   if (const Result<> result = store_description(configuration_)) {
-    recovery_memory_->set_valid(context_.shared_state.daemon.load().handover_count);
+    recovery_memory_->set_valid(handover_count);
   } else {
     log_warning("a crash of the daemon will end the mount: {}", result.error().to_string());
   }
@@ -46,7 +69,8 @@ Result<> Daemon::run_without_restart(const std::function<Result<>()>& step) {
 }
 
 Result<> Daemon::run_after_crash(const DaemonContext& context, const DaemonRestart& restart) {
-  RecoveryMemory::Pointer memory = TRY(RecoveryMemory::map_file(context.shared_state_descriptor));
+  RecoveryMemory::Pointer memory =
+      TRY(RecoveryMemory::map_file(context.shared_state_descriptor, find_recovery_copy(context)));
   SnapshotReader reader(kFirstSectionedFormat, {.bytes = memory->load_description()});
   memory.reset();  // It would count against RLIMIT_MEMLOCK.
   auto configuration = reader.read<DaemonConfiguration>();

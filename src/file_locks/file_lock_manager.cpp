@@ -94,6 +94,11 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
     close_barrier_ = std::move(barrier);
   }
 
+  void set_queries_paused(bool is_paused) override {
+    are_queries_paused_ = is_paused;
+    queries_resumed_.notify_all();
+  }
+
   void release_all() override {
     for (auto& [table_number, file] : files_) {
       CHECK(file.call_count == 0);
@@ -462,6 +467,9 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
 
   Task<> answer_after_barrier(std::list<QueuedQuery>::iterator query) {
     const FileLockTarget target = get_file_lock_target(query->table_number);
+    while (are_queries_paused_ && !get_locks(target).empty()) {
+      co_await queries_resumed_.wait();
+    }
     if (close_barrier_ && !get_locks(target).empty()) {
       co_await close_barrier_(target);
     }
@@ -535,6 +543,8 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
   std::function<Task<>(FileLockTarget)> close_barrier_;
   size_t started_query_count_ = 0;  // The first ones of `queries_` have a task.
   WaitQueue query_queued_;
+  bool are_queries_paused_ = false;
+  WaitQueue queries_resumed_;
   uint64_t last_query_id_ = 0;
   IntrusiveList<ListedRequest> requests_;  // The running calls of set_lock().
   uint64_t message_count_ = 0;

@@ -54,6 +54,8 @@ class FileLockManager {
   // The kernel reports the last close of a descriptor asynchronously. `barrier` returns once the
   // locks of the closes that preceded its call are released. Queries of other nodes wait for it.
   virtual void set_close_barrier(std::function<Task<>(FileLockTarget)> barrier) = 0;
+  // While `is_paused` is true, the queries of other nodes about locked files wait.
+  virtual void set_queries_paused(bool is_paused) = 0;
   // Releases every lock, before LockManager::release_all().
   virtual void release_all() = 0;
 

@@ -199,6 +199,7 @@ Result<> Incarnation::restore_state(SnapshotReader& reader, ConnectionsByAddress
   locks_->restore_state(view, reader);
   file_locks_->apply_view(view);
   reader.restore_component(kFileLockSection, *file_locks_);
+  file_locks_->set_queries_paused(true);  // The frontend cannot read the queued closes yet.
   disk_features_->apply_view(*view);
   filesystem_->apply_view(view);
   filesystem_->restore_state(reader);

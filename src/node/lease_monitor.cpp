@@ -78,4 +78,15 @@ bool is_acknowledged_by_peers(Incarnation& incarnation) {
   return acknowledging_count > silent_count;
 }
 
+Task<> fail_when_isolated(EventLoop& loop, Incarnation& incarnation) {
+  TaskScope scope(loop);
+  scope.spawn(probe_witnesses(loop, incarnation));
+  do {
+    co_await sleep_for(loop, kLeasePollInterval);
+  } while (loop.get_time() < incarnation.get_lease_expiry() ||
+           is_acknowledged_by_peers(incarnation));
+  incarnation.record_failure(
+      {ETIMEDOUT, "the node has lost its lease and its peers during a live upgrade"});
+}
+
 }  // namespace rollfs

@@ -14,4 +14,7 @@ Task<Result<>> monitor_lease(EventLoop& loop, Incarnation& incarnation, WaitQueu
 // monitor_lease() has seen a lapse for some seconds.
 bool is_acknowledged_by_peers(Incarnation& incarnation);
 
+// Records a failure of `incarnation` once it has neither a lease nor acknowledging peers.
+Task<> fail_when_isolated(EventLoop& loop, Incarnation& incarnation);
+
 }  // namespace rollfs

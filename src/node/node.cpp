@@ -385,7 +385,10 @@ class RejoiningNode final : public Node {
   Task<Result<>> serve_frontend() {
     TaskScope scope(environment_.loop);
     if (is_restored_) {
+      // A suspended frontend times no request out, but a detached one does.
+      scope.spawn(fail_when_isolated(environment_.loop, *incarnation_));
       CO_TRY(co_await incarnation_->continue_restored());
+      scope.cancel_all();
       count_probe("node.handover_completed");
       frontend_.resume_filesystem(incarnation_->get_filesystem());
       start_serving();
@@ -415,6 +418,7 @@ class RejoiningNode final : public Node {
 
   void start_serving() {
     frontend_.attach_file_locks(incarnation_->get_file_locks());
+    incarnation_->get_file_locks().set_queries_paused(false);
     is_restored_ = false;
     has_served_ = true;
     serving_since_ = get_time();

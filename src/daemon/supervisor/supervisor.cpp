@@ -145,7 +145,9 @@ class Supervisor {
 
   // Returns RecoveryMemory::last_request_id.
   [[nodiscard]] Result<uint64_t> check_recovery_memory() const {
-    const RecoveryMemory::Pointer memory = TRY(RecoveryMemory::map_file(state_descriptor_));
+    const RecoveryMemory::Pointer memory = TRY(RecoveryMemory::map_file(
+        state_descriptor_,
+        RecoveryMemory::find_active_copy(state_descriptor_, daemon_.handover_count)));
     if (!memory->is_valid(daemon_.handover_count)) {
       return make_error(EIO, "it has left no state that rollfs {} can continue", ROLLFS_VERSION);
     }

@@ -55,6 +55,8 @@ class Predecessor {
 
   // Returns only with an error.
   Task<Result<>> run(std::string binary) {
+    CO_TRY(RecoveryMemory::invalidate_spare_copy(
+        context_.shared_state_descriptor, context_.shared_state.daemon.load().handover_count));
     successor_ = CO_TRY(co_await run_with_timeout(
         loop_, kPreflightTimeout,
         SuccessorProcess::start(daemon_.get_workers(), std::move(binary), context_.mountpoint)));

@@ -88,6 +88,7 @@ class Successor {
     TRY(daemon_->get_reactor().run(channel_.wait_until_readable(daemon_->get_reactor())));
     // The event loop must not run from here until the commit.
     TRY(restore_state());
+    daemon_->publish_spare_copy();
     TRY(send_message(HandoverMessageType::kAcceptance));
     TRY(receive_message(HandoverMessageType::kCommit));
     shared_state_->record_handover(predecessor_, ::getpid(), description_.format);

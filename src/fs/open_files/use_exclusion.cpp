@@ -85,8 +85,11 @@ bool UseExclusion::has_use(InodeId id, ExclusiveUse use) const {
 
 bool UseExclusion::has_use_against_mode(InodeId id) const {
   const std::shared_ptr<Inode> inode = inodes_.find(id.number);
-  return inode && has_use(id, is_executable(inode->get_fields()) ? ExclusiveUse::kWrite
-                                                                 : ExclusiveUse::kExecute);
+  if (!inode) {
+    return has_use(id, ExclusiveUse::kWrite) || has_use(id, ExclusiveUse::kExecute);
+  }
+  return has_use(
+      id, is_executable(inode->get_fields()) ? ExclusiveUse::kWrite : ExclusiveUse::kExecute);
 }
 
 Task<Result<>> UseExclusion::prepare_downconversion(LockName name, LockMode /*granted_mode*/,

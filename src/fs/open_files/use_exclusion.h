@@ -22,6 +22,7 @@ class UseExclusion : private LockHooks {
   Task<bool> answer_query(UseQuery query);
   // True if this node writes an executable file or executes one that no longer is. It must then
   // watch the kInode lock before it lowers it to PR, since it may have changed the mode itself.
+  // Either use counts if the inode is not cached, as after a live upgrade.
   [[nodiscard]] bool has_use_against_mode(InodeId id) const;
 
  private:

@@ -16,6 +16,8 @@ namespace rollfs {
 namespace {
 
 constexpr SnapshotSection kSuspectSection{"fuse.lost_lock_suspects"};
+// Makes release 1.2.0 refuse the state, because it admits some processes that lost a lock.
+constexpr SnapshotSection kBarrierSection{"fuse.barred_processes", SectionKind::kCritical};
 
 bool has_exited(pid_t process_id) { return ::kill(process_id, 0) != 0 && errno == ESRCH; }
 
@@ -269,6 +271,9 @@ bool LostLockBarrier::has_lost_lock(KernelInodeId inode) const {
 void LostLockBarrier::save_state(SnapshotWriter& writer) const {
   writer.write(descriptions_, verdicts_);
   processes_.save_state(writer);
+  if (can_bar_processes()) {
+    writer.write_section(kBarrierSection, [&] { writer.write(true); });
+  }
   if (suspects_) {
     writer.write_section(kSuspectSection, [&] { writer.write(suspects_); });
   }
@@ -280,6 +285,7 @@ Result<> LostLockBarrier::restore_state(SnapshotReader& reader) {
     reader.require(inode < table_.get_id_limit(), "the inode of a lost file lock is unknown");
   }
   reader.read_section(kSuspectSection, [&] { reader.read_into(suspects_); });
+  reader.read_section(kBarrierSection, [&] { reader.read<bool>(); });
   return processes_.restore_state(reader);
 }
 

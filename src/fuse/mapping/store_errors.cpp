@@ -8,7 +8,7 @@ namespace rollfs {
 namespace {
 
 constexpr SnapshotSection kStoreInodeSection{.tag = "fuse.inodes_with_lost_stores"};
-constexpr SnapshotSection kUnreportedLossSection{.tag = "fuse.unreported_losses"};
+constexpr SnapshotSection kUnreportedLossSection{"fuse.unreported_losses", SectionKind::kCritical};
 // In the value of EntryKind::kUnreportedLoss.
 constexpr uint64_t kIncludesDataFlag = 1U << 31U;
 // Stands for a call without a descriptor. Serial numbers have 31 bits.

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "fuse/protocol/file_handle.h"
+
 namespace rollfs {
 namespace {
 
@@ -29,6 +31,11 @@ std::optional<ExclusiveUse> get_file_use(uint32_t flags) {
     return ExclusiveUse::kWrite;
   }
   return (flags & kExecuteFlag) != 0 ? std::optional(ExclusiveUse::kExecute) : std::nullopt;
+}
+
+// The releases that count descriptors are those that set FileHandle::reports_closes.
+uint32_t get_counted_flags(const fuse_release_in& release) {
+  return decode_file_handle(release.fh).reports_closes != 0 ? release.flags : O_RDONLY;
 }
 
 void DescriptorCounts::begin_open(KernelInodeId inode, uint32_t flags) {

@@ -1,6 +1,8 @@
 // Counts the open file descriptions of each regular file by what they can do.
 #pragma once
 
+#include <linux/fuse.h>
+
 #include "fs/filesystem.h"
 #include "fuse/cache/inode_table.h"
 
@@ -8,6 +10,8 @@ namespace rollfs {
 
 // Returns the use that excludes others, if the open `flags` have one.
 std::optional<ExclusiveUse> get_file_use(uint32_t flags);
+// Returns the open flags under which the descriptor of `release` was counted.
+uint32_t get_counted_flags(const fuse_release_in& release);
 
 // A descriptor that release 1.1.1 has opened counts only in OpenCounts::total.
 class DescriptorCounts {

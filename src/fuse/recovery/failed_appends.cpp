@@ -10,7 +10,7 @@
 namespace rollfs {
 namespace {
 
-constexpr SnapshotSection kSection{"fuse.failed_appends"};
+constexpr SnapshotSection kSection{"fuse.failed_appends", SectionKind::kCritical};
 
 // False if the WRITE `request` is known to have an offset, or to be the only one of its call.
 bool may_continue_append(const Request& request) {

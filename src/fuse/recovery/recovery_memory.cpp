@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 namespace rollfs {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 // Raise it with each change of the layout or of the description.
 constexpr uint64_t kFileOffset = 528 * kMiB;
 constexpr uint64_t kLayoutVersion = 3;
-constexpr uint64_t kFileSize = kFileOffset + sizeof(RecoveryMemory);
+constexpr uint64_t kCopyStride = ((sizeof(RecoveryMemory) / kMiB) + 1) * kMiB;
 
 static_assert(sizeof(SharedState) <= kFileOffset);
 static_assert(offsetof(RecoveryMemory, validity_tag) == 0);
@@ -21,31 +22,59 @@ uint64_t make_validity_tag(uint32_t handover_count) {
   return (kLayoutVersion << 32U) | handover_count;
 }
 
+off_t get_copy_offset(uint32_t copy_index) {
+  return static_cast<off_t>(kFileOffset + (copy_index * kCopyStride));
+}
+
+// Needs no mapping, which would count against the resource limits.
+bool is_copy_valid(int descriptor, uint32_t copy_index, uint32_t handover_count) {
+  uint64_t tag = 0;
+  return ::pread(descriptor, &tag, sizeof(tag), get_copy_offset(copy_index)) > 0 &&
+         tag == make_validity_tag(handover_count);
+}
+
 }  // namespace
 
 void RecoveryMemory::Unmapper::operator()(RecoveryMemory* memory) const {
   ::munmap(memory, sizeof(RecoveryMemory));
 }
 
-Result<RecoveryMemory::Pointer> RecoveryMemory::map_file(int shared_state_descriptor) {
+Result<RecoveryMemory::Pointer> RecoveryMemory::map_file(int shared_state_descriptor,
+                                                         uint32_t copy_index) {
+  const uint64_t file_size = get_copy_offset(copy_index) + sizeof(RecoveryMemory);
   // ftruncate() would raise SIGXFSZ.
-  if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < kFileSize) {
+  if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < file_size) {
     return make_error(EFBIG, "RLIMIT_FSIZE is {} bytes, but the sparse shared memory has {}",
-                      limit.rlim_cur, kFileSize);
+                      limit.rlim_cur, file_size);
   }
   struct stat status{};
   if (::fstat(shared_state_descriptor, &status) != 0 ||
-      (std::cmp_less(status.st_size, kFileSize) &&
-       ::ftruncate(shared_state_descriptor, kFileSize) != 0)) {
-    return make_system_error("cannot extend the sparse shared memory to {} bytes", kFileSize);
+      (std::cmp_less(status.st_size, file_size) &&
+       ::ftruncate(shared_state_descriptor, static_cast<off_t>(file_size)) != 0)) {
+    return make_system_error("cannot extend the sparse shared memory to {} bytes", file_size);
   }
   void* memory = ::mmap(nullptr, sizeof(RecoveryMemory), PROT_READ | PROT_WRITE, MAP_SHARED,
-                        shared_state_descriptor, kFileOffset);
+                        shared_state_descriptor, get_copy_offset(copy_index));
   if (memory == MAP_FAILED) {
     return make_system_error("cannot map {} bytes of sparse shared memory", sizeof(RecoveryMemory));
   }
   ::madvise(memory, sizeof(RecoveryMemory), MADV_DONTDUMP);  // A dump would allocate every page.
   return Pointer(static_cast<RecoveryMemory*>(memory));
+}
+
+uint32_t RecoveryMemory::find_active_copy(int shared_state_descriptor, uint32_t handover_count) {
+  return is_copy_valid(shared_state_descriptor, 1, handover_count) ? 1 : 0;
+}
+
+Result<> RecoveryMemory::invalidate_spare_copy(int shared_state_descriptor,
+                                               uint32_t handover_count) {
+  const uint32_t spare_index = 1 - find_active_copy(shared_state_descriptor, handover_count);
+  const uint64_t tag = 0;
+  if (is_copy_valid(shared_state_descriptor, spare_index, handover_count + 1) &&
+      ::pwrite(shared_state_descriptor, &tag, sizeof(tag), get_copy_offset(spare_index)) < 0) {
+    return make_system_error("cannot invalidate copy {} of the recovery memory", spare_index);
+  }
+  return {};
 }
 
 bool RecoveryMemory::is_valid(uint32_t handover_count) const {

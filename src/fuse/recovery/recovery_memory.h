@@ -67,7 +67,8 @@ struct RecordedEntry {
 };
 
 // Follows the SharedState in its file, so every release passes it on in a live upgrade. It is not
-// part of the handover format: each successor writes it anew.
+// part of the handover format: each successor writes it anew. The file has two copies, so that a
+// successor can complete the spare one before the commit. Release 1.2.0 uses only copy 0.
 struct RecoveryMemory {
   struct Unmapper {
     void operator()(RecoveryMemory* memory) const;
@@ -84,7 +85,11 @@ struct RecoveryMemory {
   static constexpr uint32_t kEntryCapacity = 1U << 24U;
 
   // Extends the file of a SharedState if necessary.
-  static Result<Pointer> map_file(int shared_state_descriptor);
+  static Result<Pointer> map_file(int shared_state_descriptor, uint32_t copy_index = 0);
+  // Returns the index of the copy that the daemon with `handover_count` uses.
+  static uint32_t find_active_copy(int shared_state_descriptor, uint32_t handover_count);
+  // Discards what the successor of a failed upgrade has written.
+  static Result<> invalidate_spare_copy(int shared_state_descriptor, uint32_t handover_count);
 
   // True if the daemon with `handover_count` has completed the content, in this layout.
   [[nodiscard]] bool is_valid(uint32_t handover_count) const;

@@ -146,7 +146,7 @@ void KernelSession::release_descriptor(const Request& request) {
   failed_appends_.record_release(inode, input.fh);
   if (recorder_.record_release(request)) {
     --table_.get_inode(inode).open_count;
-    open_files_.record_release(inode, input.flags);
+    open_files_.record_release(inode, get_counted_flags(input));
     writable_pages_.remove_descriptor(inode, input.flags);
     mapped_reads_.record_release(inode);
   }

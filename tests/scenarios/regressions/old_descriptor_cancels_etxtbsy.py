@@ -1,8 +1,8 @@
-"""The exit of a job from before the upgrade removes the ETXTBSY protection of a newer job.
+"""The exit of a job from before the upgrade leaves the ETXTBSY protection of a newer job.
 
 Node 0 runs a program from the volume under the previous release (ROLLFS_1_1_1_BINARY). The
 cluster is upgraded live and finalized. Node 0 starts the program again, and the first process
-exits. Node 1 can then open the program for writing and truncate it, although it still runs.
+exits. Node 1 must not be able to truncate the program, because it still runs.
 --control ends the first process before the second starts.
 """
 

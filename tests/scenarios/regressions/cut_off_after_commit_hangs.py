@@ -1,4 +1,4 @@
-"""Calls never time out on a node that is cut off just after the commit of its live upgrade.
+"""Calls time out on a node that is cut off just after the commit of its live upgrade.
 
 A node loses its peers, is upgraded live, and loses the disk as soon as the old daemon has exited,
 while the new one replays its log. The node is evicted. On this soft mount, a call must fail with

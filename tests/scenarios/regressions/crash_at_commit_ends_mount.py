@@ -1,4 +1,4 @@
-"""The mount ends permanently if the new daemon of a live upgrade dies right after the commit.
+"""The mount continues if the new daemon of a live upgrade dies right after the commit.
 
 A wrapper relays the handover socket unchanged, and kills the new daemon when the old one commits.
 --control kills the new daemon 3 s after the commit instead.

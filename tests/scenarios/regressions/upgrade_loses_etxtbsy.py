@@ -1,4 +1,4 @@
-"""After a live upgrade, another node can execute a program that is still open for writing.
+"""After a live upgrade, no node can execute a program that is still open for writing.
 
 Node 0 creates a program with mode 0755, as cp or a linker does, and keeps it open for writing
 during its live upgrade under protocol 1.2. execve on node 1 then succeeds instead of failing with

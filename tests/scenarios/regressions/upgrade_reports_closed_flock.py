@@ -1,4 +1,4 @@
-"""During a live upgrade, a flock whose last close has returned still excludes another node.
+"""During a live upgrade, a flock whose last close has returned excludes no other node.
 
 Each of 12 processes has a lock file of its own. It takes the lock on node 0, closes the descriptor,
 and then requests the lock on node 1 with LOCK_NB, which must succeed. Node 0 is upgraded live up to

@@ -1,0 +1,27 @@
+# Audit of the state in a live upgrade
+
+A handover must carry or rebuild each piece of state, or be refused. A model compared the members of `KernelSession` and of the
+filesystem with their `save_state` and `restore_state`. Only the rows with a link were run; the others were read.
+
+| State | Result |
+|---|---|
+| Protocol, inode table, waiting requests, invalidations, file locks, references, orphans | Carried in both formats |
+| Writable pages, unwritten data, pending names, forwarded writes | Drained, or the handover is refused |
+| Watches, sizes, followed directories, nameless inodes | Rebuilt |
+| Modes of open files | Was lost: [fixed](bugs/upgrade_loses_etxtbsy.md) |
+| Descriptors of 1.1.1 | Were subtracted without being counted: [fixed](bugs/old_descriptor_cancels_etxtbsy.md) |
+| Close barrier | Was missing during the pause: [fixed](bugs/upgrade_reports_closed_flock.md) |
+| Lost locks, unreported losses | Were dropped by a return to a release: [refused](bugs/downgrade_drops_pending_errors.md) |
+| Failed appends | The same; now refused |
+| Recovery memory | Was invalid around the commit: [fixed](bugs/crash_at_commit_ends_mount.md) |
+
+## Open, from reading alone
+
+- A descriptor that stays open from 1.2 through 1.1.1 and back is not counted, but its close lowers the counts for `ETXTBSY`.
+- `RequestRecorder::record_release` lowers the recorded counts for a descriptor of 1.1.1, which matters after a later crash.
+- A return to 1.1.1 is accepted once one descriptor has reported a loss of stores. The others keep the error for `fsync`, but
+  format 1 omits `fuse.inodes_with_lost_stores`. It also omits the counts that a crash has made suspect.
+
+## Not carried, and not examined
+
+`DroppedPageMonitor`, `SizeInflater`, `ResolvedNames`, `GracePeriod`, and the excess orphans of `SlotAdopter`.
