@@ -115,6 +115,7 @@ void DroppedPageMonitor::record_write_back(KernelInodeId inode, FileRange range)
   // mmap() drops pages too, and then writes adjacent ones separately, unlike other write-backs.
   const uint64_t page_size = ::getpagesize();
   const std::optional<FileRange> previous = std::exchange(files_[inode].last_write_back, range);
+  files_[inode].has_write_back = true;
   if (pages_.is_invalidating(inode) ||
       (range.end - range.begin <= page_size &&
        previous == FileRange{range.begin - page_size, range.begin})) {
@@ -124,7 +125,7 @@ void DroppedPageMonitor::record_write_back(KernelInodeId inode, FileRange range)
 
 void DroppedPageMonitor::record_invalidation(KernelInodeId inode) {
   const auto file = files_.find(inode);
-  if (file == files_.end() || !file->second.last_write_back) {
+  if (file == files_.end() || !file->second.has_write_back) {
     return;
   }
   file->second.has_dropped_page = true;
@@ -134,10 +135,11 @@ void DroppedPageMonitor::record_invalidation(KernelInodeId inode) {
   scans_[inode].last_drop_number = ++last_drop_number_;
 }
 
-void DroppedPageMonitor::reset_file(KernelInodeId inode) {
+void DroppedPageMonitor::record_synchronization(KernelInodeId inode, bool has_pending_read) {
   if (const auto file = files_.find(inode); file != files_.end()) {
     file->second.last_write_back.reset();
-    file->second.has_dropped_page = false;
+    file->second.has_write_back &= has_pending_read;
+    file->second.has_dropped_page &= has_pending_read;
   }
 }
 

@@ -26,8 +26,8 @@ class DroppedPageMonitor {
   void record_page_read(KernelInodeId inode, uint32_t thread_id);
   void record_write_back(KernelInodeId inode, FileRange range);
   void record_invalidation(KernelInodeId inode);
-  // Call it if no read can have pinned a page of `inode` that has been written back.
-  void reset_file(KernelInodeId inode);
+  // Call it for each FSYNC. A pending read can have pinned a page that has been written back.
+  void record_synchronization(KernelInodeId inode, bool has_pending_read);
   // Call it when `inode` has no writable mapping left.
   void erase_file(KernelInodeId inode) { files_.erase(inode); }
 
@@ -46,7 +46,8 @@ class DroppedPageMonitor {
   struct File {
     ReadCounters processes;  // Those that have read a page.
     uint32_t last_thread_id = 0;
-    std::optional<FileRange> last_write_back;
+    std::optional<FileRange> last_write_back;  // Since the last FSYNC.
+    bool has_write_back = false;
     bool has_dropped_page = false;  // Of those that were written back.
   };
 

@@ -40,9 +40,8 @@ void MappedReadWriter::record_reply(const Request& request) {
   const uint32_t thread_id = request.header.pid;
   if (request.is_page_read()) {
     dropped_pages_.record_page_read(inode, thread_id);
-  } else if (request.header.opcode == FUSE_FSYNC && !mapped_files_.empty() &&
-             std::ranges::none_of(requests_, is_direct_read)) {
-    dropped_pages_.reset_file(inode);
+  } else if (request.header.opcode == FUSE_FSYNC && !mapped_files_.empty()) {
+    dropped_pages_.record_synchronization(inode, std::ranges::any_of(requests_, is_direct_read));
   }
   // All threads outside the PID namespace of the daemon have the identifier 0.
   if (!is_direct_read(request) || thread_id == 0) {

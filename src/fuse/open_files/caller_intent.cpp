@@ -107,6 +107,11 @@ Task<bool> CallerIntent::is_write_rollback(const Request& request) {
       found->second.file_handle == input.fh && input.size >= found->second.min_size &&
       input.size <= found->second.max_size &&
       sizes_.get_state(inode).locked_request_count == found->second.locked_request_count + 1;
+  // A rollback reads the cached size under the lock of the inode, like an append. The bounds can
+  // be too high after a failed WRITE: the kernel ignores the later WRITEs of the same call.
+  if (found == failed_writes_.end() && !sizes_.get_state(inode).may_be_append_offset(input.size)) {
+    co_return false;
+  }
   // A write that fails with EFAULT sends no request.
   const std::optional<bool> is_rollback =
       co_await call_on_worker(workers_, [thread_id = static_cast<pid_t>(request.header.pid)] {

@@ -143,6 +143,9 @@ Task<Result<>> OpenFileTracker::prepare_open(Request& request) {
   return and_then(use ? filesystem_->check_use(table_.get_inode(inode).id, *use) : Result<>(),
                   [this, &request, inode, use] {
                     begin_open(request, inode);
+                    if (use == ExclusiveUse::kWrite && inflater_.is_inflated(inode)) {
+                      return replace_inflated_size(inode);
+                    }
                     // Only an append can be misled by a size that is too large.
                     return refresh_size(inode, use == ExclusiveUse::kWrite);
                   });
@@ -171,6 +174,20 @@ Task<Result<>> OpenFileTracker::refresh_size(KernelInodeId inode, bool may_have_
                     return then(must_wait ? wait_in_request(inode) : Task<>(),
                                 [] { return Result<>(); });
                   });
+}
+
+// An update counts as complete if its refetch has yielded to a later one.
+Task<Result<>> OpenFileTracker::replace_inflated_size(KernelInodeId inode) {
+  CO_TRY(co_await refresh_size(inode, /*may_have_shrunk=*/true));
+  while (inflater_.is_inflated(inode) && !sizes_.get_state(inode).is_unreachable &&
+         !is_draining_()) {
+    if (synchronizer_.get_update_number(inode) == 0) {
+      synchronizer_.start_refetch(inode);
+    }
+    co_await sleep_for(loop_, kDrainPollInterval);
+  }
+  co_await wait_in_request(inode);
+  co_return {};
 }
 
 Task<> OpenFileTracker::wait_in_request(KernelInodeId inode) {
@@ -273,6 +290,10 @@ void OpenFileTracker::record_reply(const Request& request, const Reply* reply,
              size && *size < get_extended_size(request, *reply)) {
     // Another node has shrunk the file during the request.
     synchronizer_.start_update(inode, *size, /*may_have_shrunk=*/true);
+    // The next append can take its offset before that refetch, and then restores the old size.
+    if (request.may_append()) {
+      synchronizer_.start_forced_update(inode);
+    }
   }
 }
 

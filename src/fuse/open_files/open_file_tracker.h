@@ -66,6 +66,7 @@ class OpenFileTracker {
   void record_close(KernelInodeId inode);
   [[nodiscard]] std::optional<uint64_t> find_latest_size(KernelInodeId inode) const;
   Task<Result<>> refresh_size(KernelInodeId inode, bool may_have_shrunk);
+  Task<Result<>> replace_inflated_size(KernelInodeId inode);
   Task<> wait_in_request(KernelInodeId inode);
 
   EventLoop& loop_;

@@ -8,6 +8,12 @@ namespace {
 // Each takes a thread.
 constexpr size_t kMaxInflationTaskCount = 32;
 
+// Keeps the low 32 bits, from which the kernel answers FIONREAD without a request.
+uint64_t get_inflated_size(uint64_t size) {
+  constexpr uint64_t kModulus = uint64_t{1} << 32U;
+  return kMaxFileSize + kModulus + (size % kModulus);
+}
+
 }  // namespace
 
 void SizeInflater::handle_lease_expiry() {
@@ -24,6 +30,11 @@ void SizeInflater::handle_lease_renewal() {
   has_lease_ = true;
   queued_inodes_.clear();
   tasks_.spawn(restore_sizes());
+}
+
+bool SizeInflater::is_inflated(KernelInodeId inode) const {
+  const uint64_t max_size = dependencies_.sizes.get_state(inode).max_size;
+  return max_size > kMaxFileSize && max_size != CachedSize::kUnknown;
 }
 
 bool SizeInflater::needs_inflation(KernelInodeId inode) const {
@@ -43,7 +54,9 @@ Task<> SizeInflater::inflate_queued_sizes() {
       count_probe("fuse.open_size_inflated");
       inflated_inodes_.insert(inode);
       dependencies_.table.get_inode(inode).metadata.attributes.record_discarded_reply();
-      co_await dependencies_.sizes.store_size(inode, kMaxFileSize);
+      CachedSize& cached = dependencies_.sizes.get_state(inode);
+      cached.max_size = get_inflated_size(UINT32_MAX);  // Also replaces CachedSize::kUnknown.
+      co_await dependencies_.sizes.store_size(inode, get_inflated_size(cached.min_size));
     }
   }
 }
@@ -53,8 +66,7 @@ Task<> SizeInflater::inflate_queued_sizes() {
 Task<> SizeInflater::restore_sizes() {
   while (has_lease_ && !inflated_inodes_.empty()) {
     const KernelInodeId inode = inflated_inodes_.extract(inflated_inodes_.begin()).value();
-    if (descriptors_.get_counts(inode).total > 0 &&
-        dependencies_.sizes.get_state(inode).max_size >= kMaxFileSize) {
+    if (descriptors_.get_counts(inode).total > 0 && is_inflated(inode)) {
       synchronizer_.start_refetch(inode);
       co_await synchronizer_.wait_for_update(inode, synchronizer_.get_update_number(inode));
     }

@@ -8,7 +8,7 @@
 namespace rollfs {
 
 // sendfile(), splice(), copy_file_range() and AIO reads end at the cached size without a request.
-// With the largest size they send one, which waits for the lease. A file with a writable descriptor
+// Above kMaxFileSize they send one, which waits for the lease. A file with a writable descriptor
 // keeps its size: an append would get it as its position, or exceed RLIMIT_FSIZE.
 class SizeInflater {
  public:
@@ -21,6 +21,7 @@ class SizeInflater {
 
   void handle_lease_expiry();
   void handle_lease_renewal();
+  [[nodiscard]] bool is_inflated(KernelInodeId inode) const;
 
  private:
   Task<> inflate_queued_sizes();

@@ -39,6 +39,26 @@ void SizeSynchronizer::start_refetch(KernelInodeId inode) {
   start_update(inode, found != updates_.end() ? found->second->size : 0, /*may_have_shrunk=*/true);
 }
 
+void SizeSynchronizer::start_forced_update(KernelInodeId inode) {
+  if (forced_inodes_.insert(inode).second) {
+    tasks_.spawn_inline(run_forced_update(inode, make_mounted_file(inode)));
+  }
+}
+
+Task<> SizeSynchronizer::run_forced_update(KernelInodeId inode, MountedFile file) {
+  count_probe("fuse.open_size_forced");
+  const std::shared_ptr<WorkerThreads::Job> job =
+      dependencies_.workers.start_job([file] { force_attributes(file); });
+  co_await job->wait();
+  forced_inodes_.erase(inode);
+}
+
+MountedFile SizeSynchronizer::make_mounted_file(KernelInodeId inode) const {
+  InodeTable& table = dependencies_.table;
+  return {dependencies_.device_number, table.get_node_id(inode), table.get_inode(inode).id,
+          build_inode_path(table, inode)};
+}
+
 // A STORE waits for the lock of a page, which only a readable descriptor can hold for long.
 bool SizeSynchronizer::try_raise_inline(KernelInodeId inode, uint64_t size) {
   const OpenCounts counts = descriptors_.get_counts(inode);
@@ -186,8 +206,7 @@ Task<std::optional<RefetchOutcome>> SizeSynchronizer::run_refetch(KernelInodeId 
   };
   count_probe("fuse.open_size_refetched");
   const auto& [loop, channel, workers, table, pages, sizes, device_number] = dependencies_;
-  const MountedFile file{device_number, table.get_node_id(inode), table.get_inode(inode).id,
-                         build_inode_path(table, inode)};
+  const MountedFile file = make_mounted_file(inode);
   CachedSize& state = sizes.get_state(inode);
   channel.invalidate_attributes(inode);    // Discards the earlier replies.
   state.refetched_max_size = update.size;  // The later ones raise it again.

@@ -1,6 +1,8 @@
 // Keeps the size that the kernel has cached for an open file equal to the real one.
 #pragma once
 
+#include <set>
+
 #include "fuse/cache/attribute_refetch.h"
 #include "fuse/cache/size_updater.h"
 #include "fuse/open_files/descriptor_counts.h"
@@ -29,6 +31,9 @@ class SizeSynchronizer {
   void start_update(KernelInodeId inode, uint64_t size, bool may_have_shrunk);
   // The same for an unknown size, which the GETATTR of the refetch supplies.
   void start_refetch(KernelInodeId inode);
+  // Starts to make the kernel store the real size under the lock of `inode`. Nobody may wait for
+  // it.
+  void start_forced_update(KernelInodeId inode);
   // Returns the number of the last update of `inode`, or 0 if all are complete.
   [[nodiscard]] uint64_t get_update_number(KernelInodeId inode) const;
   // Returns true when that update is complete, or false at `deadline`.
@@ -59,6 +64,8 @@ class SizeSynchronizer {
   Task<std::optional<RefetchOutcome>> run_refetch(KernelInodeId inode, const Update& update,
                                                   uint64_t number);
   Task<> raise_size(KernelInodeId inode, Update& update);
+  Task<> run_forced_update(KernelInodeId inode, MountedFile file);
+  [[nodiscard]] MountedFile make_mounted_file(KernelInodeId inode) const;
   [[nodiscard]] bool is_open(KernelInodeId inode) const {
     return descriptors_.get_counts(inode).total > 0;
   }
@@ -67,6 +74,7 @@ class SizeSynchronizer {
   const DescriptorCounts& descriptors_;
   // Of the open files with a running or a deferred update.
   boost::unordered_flat_map<KernelInodeId, std::shared_ptr<Update>> updates_;
+  std::set<KernelInodeId> forced_inodes_;  // Those with a running forced update.
   uint64_t last_update_number_ = 0;
   TaskScope tasks_;
 };
