@@ -1,25 +1,71 @@
 # Open faults
 
-Every known fault, miss and unfinished piece of work, with the worst first in each group. Remove an entry with its fix.
+The open bugs, misses and unfinished work, with the worst first in each group. Remove or narrow an entry only with its fix.
 
-## Wrong answers, losses and hangs
+No open bug has a proof that a fix is impossible: where the kernel forces a limit, a slower way or an explicit error has not been ruled out.
+
+## Bugs with a scenario
+
+The [known issues](../README.md#known-issues) give their triggers and effects.
+
+| State of the fix | Scenarios |
+|---|---|
+| **Failed:** an attempt was built and removed | [`old_protocol_short_copy`](bugs/old_protocol_short_copy.md), [`damaged_slot_hides_names`](bugs/damaged_slot_hides_names.md), [`directory_exchange_estale`](bugs/directory_rename_estale.md) |
+| **Not reached:** the rest of a bug that is partly fixed | [`sqlite_unlock_loses_commit`](bugs/sqlite_unlock_loses_commit.md), [`merged_lock_hides_old_sqlite`](bugs/mixed_release_sqlite_loss.md), [`untraced_noappend_at_old_size`](bugs/untraced_noappend_appends.md), [`fenced_writer_short_copy`](bugs/fenced_node_short_copy.md), `snapshot_ignores_older_copy`, `snapshot_reopens_during_refresh`, [`untraced_contended_renames`](bugs/rename_claims_twice.md), [`moved_file_keeps_old_parent`](bugs/removed_directory_never_freed.md) |
+| **Not reached:** caused, wholly or partly, by a fix in 1.2.1 | [`lmdb_hides_last_commit`](bugs/lmdb_hides_last_commit.md), `truncation_splits_old_root`, `truncation_starves_page_reads`, `closed_log_header_blocks_mount`, `append_gets_inflated_size`, `fionread_reports_false_end`, `ring_truncation_false_eagain`, `sequential_msync_false_eio`, `moved_lost_file_blocks_rename`, [`untraced_write_false_eintr`](bugs/untraced_append_overwrites.md), [`new_job_barred_after_loss`](bugs/new_job_barred_after_loss.md), [`rewritten_file_rename_eio`](bugs/rewritten_file_rename_eio.md), [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md) |
+| **Not reached:** designs were examined, and none was built | [`mixed_release_mapping`](bugs/mixed_release_mapping.md), [`plain_mount_accepts_copy`](bugs/plain_mount_accepts_copy.md), [`append_position`](bugs/append_position.md), [`full_volume_unlink_enospc`](bugs/full_volume_unlink_enospc.md), [`untraced_caller_ignores_sigkill`](bugs/untraced_caller_ignores_sigkill.md) |
+| **Not reached:** the kernel does not consult a running daemon | `syncfs_not_durable`, `stopped_node_stale_mapping`, `directory_flock_not_exclusive`, `remote_semaphore_post_ignored`, `write_from_unpinnable_memory`, `renamed_program_reported_deleted`, `close_blocks_on_paused_node` |
+| **Not reached:** durability | `failure_undoes_chmod`, `sync_mount_loses_changes`, `remote_directory_fsync_loses_names`, `undone_rename_fsync_succeeds`, `synchronous_copy_lost`, `export_writeback_loses_changes` |
+| **Not reached:** failures and limits | `fenced_program_overwritten`, `busy_stop_hangs`, `task_limit_crash`, `crash_under_ulimit_ends_mount`, `stuck_coordinator`, `partial_partition_stall`, `stall_across_disk_pause`, `stall_across_disk_pause_and_kill`, `slow_disk_join_livelock`, `soft_mount_waits_forever`, `full_volume_listing_hangs` |
+| **Not reached:** upgrades and protocol 1.1 | `old_descriptor_cancels_etxtbsy`, `upgrade_loses_etxtbsy`, `crash_at_commit_ends_mount`, `cut_off_after_commit_hangs`, `copies_starve_upgrade`, `upgrade_reports_closed_flock`, `old_protocol_fallocate_reserves_nothing`, `old_protocol_deadlock_undetected`, `fallocate_blocks_rollback`, `rollback_blocked_by_few_orphans`, `rollback_rewinds_directory_time`, `view_notice_after_rollback` |
+| **Not reached:** freezes, monitoring and times | `release_node_ignores_freeze`, `thaw_accepts_another_freeze`, `evicted_node_stays_frozen`, `orphans_answer_too_large`, `rejoin_count_ignores_crashes`, `lasting_create_time_lags` |
+
+## Bugs without a scenario
+
+A fix was **not reached** for any of these, nor for the [stalls](#stalls) and the faults of [older kernels](#platforms-and-measurements).
 
 ### Lost or misplaced data
 
-- A direct read from another mount into a shared mapping loses its data silently if the pages are dropped meanwhile: 61 of 180 reads beside
-  remote `stat` calls. The [promises](../docs/promises.md#weaker-than-a-local-filesystem) give the kernel source that forces it.
-- A read into a shared mapping can lose its data if io_uring has reused its submission entry, or keeps its rings in the program's own
-  memory; beyond its first MiB also with several reads of that range or of registered files in flight, or with a vector on a worker.
-  The first two cases also hide `RWF_NOAPPEND` ([mapped reads](mapped-reads.md), with the cases that the kernel forces).
+- A read into a shared mapping still loses its data if the pages are dropped meanwhile, and the read is [direct](bugs/direct_read_into_mapping_lost.md),
+  from [another FUSE mount](bugs/other_mount_read_lost.md) or [untraced](bugs/untraced_mapped_read_lost.md). Those entries say when the loss stays silent,
+  and when its `EIO` is false.
+- An io_uring read into a shared mapping whose [submission is not found](mapped-reads.md) gives an error instead of its data. A concurrent read of
+  that range can be [taken for it](bugs/reused_ring_entry_read_lost.md). A write whose submission is not found counts as untraced.
+- An io_uring write that gives `EFAULT` can still [truncate the file](bugs/failed_ring_write_truncates.md).
+- A loss of writes or stores is [unknown to other nodes](bugs/directory_rename_publishes_loss.md), and to the rename of a directory once the kernel has forgotten the
+  file. An unmount drops its record, and a [return to an earlier release](bugs/lost_stores_error_forgotten.md) can. A process that exits without checking `close`
+  learns nothing of it.
+- A caller that `/proc` does not show, or that stays in state D, [counts as finished](bugs/mapping_zeroes_concurrent_appends.md) after 1 s, and any caller at a live upgrade,
+  although it may yet zero pages.
+- After a crash of the daemon, a [shortened `RWF_APPEND`](bugs/large_append_duplicated.md) from io_uring or an untraced caller gets no error, so data can be duplicated.
+- That crash loses [unsynced scratch data](bugs/daemon_crash_frees_open_orphan.md), with `EIO`. The node's open orphans are freed if the grace period ends
+  early, or [their adopter fails](bugs/grace_period_delays_reclaim.md) before the rejoin.
+- [`munmap` does not wait](bugs/munmap_returns_before_commit.md) before Linux 6.16, or once the lease has lapsed. Over 1 MiB of stores, or those on a full volume,
+  [do not commit atomically](bugs/sqlite_wal_loses_commits.md).
+- Beside a node of 1.1.1, SQLite writers get [an error](bugs/mixed_release_sqlite_loss.md) instead of a commit.
 - Before Linux 6.16, the write-back barrier gives up after 250 ms if the holder of the kernel's inode lock may be waiting for
   it. If that thread was only starved, its write-backs are lost, and reported ([mappings](coherent-mappings.md#limits-that-remain)).
-- The cached size stays too large for a moment after a shrink by a node with writable pages, or one that overlaps another change.
-  Appended data goes to the right offset, but the position after it is wrong.
-- A return to 1.1.1 lifts the barrier against processes that lost a file lock. A child that such a process forks later can store to a
-  page that another process has faulted in, until its own first change ([file locks](file-locks.md)).
+- A return from 1.2.0 to 1.1.1 [lifts the barrier](bugs/downgrade_lifts_lost_lock_barrier.md) against processes that lost a file lock. In any release, a child that such a
+  process forks later can store to a page that another process has faulted in, until its own first change ([file locks](file-locks.md)).
+
+### Damage and repair
+
+- A [damaged last log entry](bugs/damaged_last_entry_dropped.md) without an intact copy is dropped silently. A damaged log header, or another entry without a copy,
+  [needs an outage](bugs/damaged_log_needs_outage.md) of all nodes.
+- A stale bitmap with a valid checksum lets new files overwrite old ones ([fsck](../docs/fsck.md)). A repair without space [leaves both owners](bugs/second_repair_undoes_renames.md).
+- A repair can miss [an overwritten block](bugs/log_repair_corrupts_old_data.md), and any replay can put [an old version](bugs/repair_restores_stale_inode.md) over a destroyed sector.
+- After a restore and a growth, [stale records can remain](bugs/repair_resurrects_discarded_files.md), which a repair moves to `/lost+found`.
+- An election can [use the previous view](bugs/damaged_view_skips_replay.md) in the half second after a damaged one.
+- A snapshot notices [a resumed writer](bugs/snapshot_ignores_resumed_writers.md) only at its heartbeat, and [an unordered refresh](bugs/snapshot_ignores_refreshed_copy.md) late.
+- A restored copy that includes the reservation [keeps the secret](bugs/restored_copy_blocks_original.md), so it can block the original.
 
 ### Failures and rejoins
 
+- A chaos run of 1.2.0 on 32 cores (`SEED=4108 DURATION_S=600`) had 36 stalls of 30 to 65 s in page faults and `open` on healthy nodes, after
+  only a clean stop and start of one node. Not traced.
+- When `scripts/measure-scale.sh` killed 50 of 1,000 nodes of 1.2.0, a survivor stalled for 35.2 s (one run).
+- After a pause of its whole machine, a fenced node can answer from its caches for up to 1 s. `san-test.sh multipath` got one old size on Linux 6.1,
+  50 ms after a pause of 9 s. The cause is inferred ([late callers](late-callers.md#what-the-kernel-forces)).
 - A 30-minute chaos run of 64 mounts on 8 cores failed: ten calls took 30 to 36 s across a pause of the whole disk for 23 s and a kill
   ([results](verification-1.2.md#results)).
 - `san-test.sh iscsi` failed once on Debian's kernel on a busy host: a second mount of the device timed out instead of being refused. Not traced.
@@ -28,17 +74,39 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 - After a lazy unmount, or without privileges and a path, each remote shrink of an open file scans all descriptors in `/proc`, and the shrinking call waits.
 - LIO deadlocks if a coordinator is deposed while its preemption waits for a slow write. From reading only, it also does not wait
   for a write whose session is closing, or that its own host is aborting ([fencing](san-fencing.md#an-interrupted-preemption)).
+  Such a write can land after the replay and corrupt the volume. `disk check` cannot show that another array aborts its commands.
 - Two hosts with one initiator name are not refused if they join at the same time, or, with different session identifiers, beyond about
   800 registrations. A replay waits for such a node only while it writes heartbeats.
 - Calls wait instead of failing if most of the sampled members have lost the disk and were evicted together. They fail
   during an outage of the whole disk if half of those members are also unreachable.
 - While the disk does not answer, a killed daemon stays, with its sockets open, so peers notice its death only by its silence.
+- From reading: a medium error in a vacant heartbeat sector or a view header stops evictions, joins and cold starts. A silently dead path
+  can depose the coordinator, and a transport error during the registration of a path fences a healthy node.
+- A fatal signal does not end the wait for a kernel lock behind another call. While the request memory is full, a killed process whose request
+  is unread waits too, and the 30 s of a request start only when it is read. That limit yields for a blocked invalidation, a killed caller, and a stall
+  of 20 s; the daemon can then hold as much as the callers' own buffers ([scheduling](request-scheduling.md)).
+- The mount ends after 30 crashes of its daemon in a row.
+- A node that lags behind the view drops lock messages above 256 MiB, which would hang their calls. Whether it can get there is unknown.
+- Not traced: a [stall of the whole cluster](capacity-1.2.md) on 1.1.1 without a fault, and [two nodes fenced](large-volumes.md#the-unclean-stop) in a clean stop.
 
 ### Names and permissions
 
-- After another node's `chown`, the kernel refuses the new owner's `fchmod`, `fchown` and `futimens` with `EPERM` until a `stat` or a lookup
-  of the file, and for up to 1 s also by a cached name of a regular file. A fix must refresh every kernel that knows the file before
-  `chown` returns ([permissions](permission-checks.md#owners)).
+- Peer traffic can be read and forged after the handshake, a host without the secret can delay joins, and a leaked secret cannot be
+  replaced ([security](../docs/security.md#trust-model)).
+- With unknown credentials, user ID 0 [passes as a former owner](bugs/former_owner_outside_pid_namespace.md) without capabilities, and other users are
+  [refused despite theirs](bugs/untraced_capable_caller_refused.md). Only the primary group is known, and a remote `chown` of a file with an ACL can give [`ESTALE`](bugs/remote_chown_gives_estale.md).
+- `chown(path, -1, -1)` of an untraced or 32-bit caller [keeps the set-ID bits](bugs/chown_keeps_set_id.md).
+- The checks of `link`, `truncate` and a touch [precede the inode lock](bugs/former_owner_in_user_namespace.md). Without root, the path walk of `getxattr` is
+  [unprotected](bugs/acl_removal_exposes_xattr.md) during the removal of an ACL. After a killed `enable-acls`, a node can [ignore directories' ACLs](bugs/rejoin_during_enable_acls.md) for 250 ms.
+- The barrier after a lost lock [admits a child](bugs/lost_lock_holder_admitted.md) that a subreaper with a new descriptor adopts.
+- A POSIX lock can [outlive its process](bugs/posix_lock_outlives_process.md) if the descriptor is closed during the wait, and the caller is untraced or reopens it.
+- After another node's `chown`, the new owner [gets `EPERM`](bugs/new_owner_gets_eperm.md) until a `stat` or a lookup, except for an open regular file under protocol 1.2.
+- `stat`, `access` and the refusal of an `open` can use [old attributes](../docs/mount.md#outdated-attributes) on a healthy node, also if a daemon without root cannot reach the file.
+  A name or attribute can be 1 s old if a caller stalls in the kernel after its reply ([late callers](late-callers.md)).
+- In races, the `rename` of a file with several links can [succeed without an effect](bugs/untraced_stat_detaches_mount.md), `RENAME_NOREPLACE` can give a
+  [false `EEXIST`](bugs/rename_claims_twice.md) and `link` a [false `ENOENT`](bugs/link_of_existing_file_enoent.md), and the [wrong file's watches](bugs/rmdir_hides_live_directory.md) can end.
+- The handle of an uncached directory can give `ESTALE` if it is renamed remotely while a local rename is pending, or its lookup takes over 1 s
+  ([handles](file-handles.md#pitfalls)). With `O_PATH`, a handle [finds a removed file](bugs/handle_opens_removed_file.md) for about 5 ms.
 - A starved thread delays another node's change of a file whose first LOOKUP or CREATE reply it has yet to process. Avoiding
   that costs a request per scratch file ([late callers](late-callers.md#what-the-kernel-forces)).
 - `open` with `O_CREAT` can fail with `ESTALE` after two races in one call, if its caller is outside the daemon's PID namespace or
@@ -46,11 +114,14 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 - A thread that is preempted between finding a dentry and sending its LOOKUP, for the whole local move of that directory, still detaches
   the mounts below it. A directory that is renamed during a live upgrade of this node, or to a path that a local mount covers, keeps its old path
   until its new name is looked up ([renames](remote-renames.md#what-remains)).
+- A lookup of the old name also detaches them, and breaks `getcwd`, once a local call has held either parent for [1 s, or 25 s](bugs/remote_rename_breaks_getcwd.md) if it waits for the cluster,
+  or after 1 s of [repeated moves](bugs/directory_moves_stall_node.md). Without root, a move needs a searchable path and a [mount of the root](bugs/subdirectory_mount_breaks_getcwd.md).
 
 ### Sizes and times
 
-- An open file's size can lag if an overwrite returns before another node's extension of that range does.
-- Under protocol 1.1 no size is sent, and `ETXTBSY` and `EDEADLK` are local. Descriptors that 1.1.1 opened do not count for `ETXTBSY`.
+- If a remote shrink overlaps a local write or truncation, `sendfile` can return [zeros beyond the end](bugs/shrink_leaves_old_size.md) for a few milliseconds.
+  A page read or `lseek` gives `EIO` if the kernel keeps the old size for 3 s.
+- Under protocol 1.1, `ETXTBSY` is local. Descriptors that 1.1.1 opened do not count for it. `EDEADLK` [misses 32-bit callers](bugs/i386_mapped_read_lost.md).
 - If `/proc` does not show the thread, a size update assumes that a caller has run after 1 s, and a STORE after 5 s.
 - A lasting file that is created with `O_RDWR` among scratch files shows in the times of its shared directory on other
   nodes only when its first write or its close returns, or after 200 ms; after up to 1 s while unlinks are queued there or a
@@ -61,12 +132,14 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 ### Space
 
-- On a full volume, hole punches and `FALLOC_FL_ZERO_RANGE` fail with `ENOSPC` once their extent nodes have nearly used up the
-  reserve. Stores to mapped holes and appends to preallocated blocks can then take the rest, one block per full node, and large overwrites
+- On a full volume with a low reserve, a hole punch or `FALLOC_FL_ZERO_RANGE` that frees no block and can split a leaf [gives `ENOSPC`](bugs/full_volume_punch_enospc.md).
+  Stores to mapped holes and [some writes to preallocated blocks](bugs/full_volume_overwrite_enospc.md) can take the rest, and large overwrites then
   fail too. A volume that 1.1.1 has filled has only that release's smaller reserve ([preallocation](preallocation.md#a-low-reserve)).
-- `unlink` fails after 60 s at the limit of the slot table under protocol 1.1, or if no inode is free to extend it.
+- There, `sendfile` of a sparse file that is open with `O_RDWR` [gives `ENOSPC`](bugs/sendfile_enospc.md) if the file is mapped, the caller untraced or the daemon not root.
+- Under protocol 1.1, `unlink` fails after 60 s at the limit of the slot table, and a dead node's orphans [can wait](bugs/old_protocol_defers_adoption.md) for a loaded adopter.
   The offline fsck of 1.1.1 takes an extended table for damage ([orphans](orphan-limits.md)).
-- Under protocol 1.1, `fallocate` reserves nothing.
+- An `inotify` watch can [keep a removed directory allocated](bugs/orphan_leak_with_inotify_watch.md), and without root a file.
+- `statfs` omits the blocks that are reserved for mapped holes until they are written.
 
 ## Missed targets
 
@@ -75,6 +148,9 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 - Release 1.1 exceeded P5's 30 s on saturated CPUs: by 1,000 nodes that read and append to the same files, and, with up to 40 s, by 64
   nodes that append to 16 logs without forwarding after a failure. For 1.2, the first was only [simulated](read-forwarding.md).
   Nodes that reopen a log for each append and never read it still take its lock in turn.
+- No timer enforces the 30 s. A stuck lock holder that keeps its heartbeat is never evicted, nor is a node whose link failures each last under 2.5 s.
+  A failed replay is retried with the locks held, a failure during a recovery adds its own timeout, and an outage of the whole disk stalls
+  calls for its length ([repeated failures](repeated-failures.md)). Shared file locks can starve an exclusive one.
 - A call waits for the SCSI timeout of 30 s if a command that it needs is lost. Under protocol 1.1, a lost heartbeat stalls its node for 27 s ([fencing](san-fencing.md)).
 - Until its recovery, a lost node blocks the writers of all 32 records of a range that it has read, also a create that reuses one. A
   lasting change or a listing of a directory that it used waits too, with the calls behind it on that node. After the loss of two nodes at once,
@@ -85,6 +161,8 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
   Directories move at about 85/s in the whole cluster ([readers](readers-beside-writers.md)).
 
 ### Slower than 1.1.1
+
+These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1 [cost more](../CHANGELOG.md#slower).
 
 - Sequential reads of 4 KiB run at 64% of 1.1.1, with a wide range. The cause is not known ([figures](../docs/benchmarks.md#other-workloads)).
 - Appends to one file from 64 nodes run at about three quarters of 1.1.1, 12,000 to 19,000 per second on 8 cores, since each size must
@@ -127,8 +205,6 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 ## Not built
 
-- **Recognition of every copy of a disk.** A plain mount accepts a copy that has kept its reservations, as one of the stand-in does, unless the
-  coordinator in its view is still that of production. It then changes the copy, but not production ([backup](backup.md)).
 - **A freeze of stores to shared mappings**, and of the reclaim of orphans. Both continue, so a copy needs one instant also under a freeze.
 - **ACLs without a remount.** The kernel fixes `FUSE_POSIX_ACL` at INIT ([settings](live-settings.md)).
 - **Quotas, data checksums, and change notification across nodes.**
@@ -147,7 +223,7 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 - In the [restart of a daemon](daemon-restart.md) on a kernel without RESEND,
   calls in flight fail at once, so a forwarded write can follow its `EIO` by up to 3 s,
   a failed LOOKUP detaches the mounts below its name, and a request older than 65,536 others gets `ECONNABORTED`, or hangs
-  the mount if a thread of the dead daemon waits for it. Before Linux 6.18, a name whose invalidation the crash prevented keeps
+  the mount if a thread of the dead daemon waits for it. Before Linux 6.18 and without root, a name whose invalidation the crash prevented keeps
   its file until the kernel needs memory. A barred process's identifier can be reused between the crash and the restart.
   The failure of resent requests after a second crash has no test. `top` cannot tell a lost node from an unmounted one.
 - Name revocation has not run on a kernel without `FUSE_EXPIRE_ONLY`. After a live upgrade from 1.1.1, a kernel before 6.2 that has
@@ -156,7 +232,7 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
 
 ### Gaps in the tests
 
-- No test covers the order of requests among the reader threads, the growth of the prefetch window, or the lease and version checks of
+- No test covers the growth of the prefetch window, or the lease and version checks of
   forwarded reads. Streams have run neither under ThreadSanitizer nor on a block device.
 - Two reproducers [cannot pass as written](verification-1.2.md#two-reproducers-that-cannot-pass-as-written).
   The test suite and the fuzzers have not run under sanitizers for 1.2.
@@ -172,8 +248,10 @@ Every known fault, miss and unfinished piece of work, with the worst first in ea
   `LockCachingTest.LookupOfABusySharedDirectoryRevokesOnlyItsTimes` allows 4 messages after a lasting change, instead of 0.
 - `SlotTableTest.ConcurrentCreatorsFailAtTheLimitOfProtocol11` also passes without the fix of the livelock at that limit
   ([orphans](orphan-limits.md)).
-- Handover format 2 has golden bytes only for its framing. At the release, write a sample of the node
-  state (`DISABLED_WritesTheGoldenBytes`) and one of the mount state, and test that both stay readable.
+- Handover format 2 has no golden sample of the mount state.
+- Three fixes for a [foreign `/proc`](bugs/foreign_proc_hang.md) have no test. The fallbacks for older kernels in the [eviction of names](bugs/file_mount_detached.md) and in the
+  [device check of an upgrade](bugs/upgrade_wrong_device.md) have not run on one.
+- The simulator does not hold overlapping faults to 30 s. The history check [exempts](../docs/bench.md#limits) reads after an abort, and a refused `open` beside a local `truncate`.
 - `bench history` forks three children per mount from its large process, which is not measured with 1,000 mounts. It checks
   no atomic instruction, change time or scratch file's directory time, and no load on a node whose lease has lapsed.
   With 1.1.1 in the cluster, the scripts skip its five newest workloads for the whole run ([history](history-checker.md)).
