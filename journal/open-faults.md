@@ -12,12 +12,12 @@ The [known issues](../README.md#known-issues) give their triggers and effects.
 |---|---|
 | **Failed:** an attempt was built and removed | [`old_protocol_short_copy`](bugs/old_protocol_short_copy.md), [`damaged_slot_hides_names`](bugs/damaged_slot_hides_names.md), [`directory_exchange_estale`](bugs/directory_rename_estale.md) |
 | **Not reached:** the rest of a bug that is partly fixed | [`sqlite_unlock_loses_commit`](bugs/sqlite_unlock_loses_commit.md), [`merged_lock_hides_old_sqlite`](bugs/mixed_release_sqlite_loss.md), [`untraced_noappend_at_old_size`](bugs/untraced_noappend_appends.md), [`fenced_writer_short_copy`](bugs/fenced_node_short_copy.md), `snapshot_ignores_older_copy`, `snapshot_reopens_during_refresh`, [`untraced_contended_renames`](bugs/rename_claims_twice.md), [`moved_file_keeps_old_parent`](bugs/removed_directory_never_freed.md) |
-| **Not reached:** caused, wholly or partly, by a fix in 1.2.1 | [`lmdb_hides_last_commit`](bugs/lmdb_hides_last_commit.md), `truncation_splits_old_root`, `truncation_starves_page_reads`, `closed_log_header_blocks_mount`, `append_gets_inflated_size`, `fionread_reports_false_end`, `ring_truncation_false_eagain`, `sequential_msync_false_eio`, `moved_lost_file_blocks_rename`, [`untraced_write_false_eintr`](bugs/untraced_append_overwrites.md), [`new_job_barred_after_loss`](bugs/new_job_barred_after_loss.md), [`rewritten_file_rename_eio`](bugs/rewritten_file_rename_eio.md), [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md) |
+| **Not reached:** caused, wholly or partly, by a fix in 1.2.1 | [`lmdb_hides_last_commit`](bugs/lmdb_hides_last_commit.md), `truncation_splits_old_root`, `closed_log_header_blocks_mount`, `moved_lost_file_blocks_rename`, [`untraced_write_false_eintr`](bugs/untraced_append_overwrites.md), [`new_job_barred_after_loss`](bugs/new_job_barred_after_loss.md), [`rewritten_file_rename_eio`](bugs/rewritten_file_rename_eio.md), [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md) |
 | **Not reached:** designs were examined, and none was built | [`mixed_release_mapping`](bugs/mixed_release_mapping.md), [`plain_mount_accepts_copy`](bugs/plain_mount_accepts_copy.md), [`append_position`](bugs/append_position.md), [`full_volume_unlink_enospc`](bugs/full_volume_unlink_enospc.md), [`untraced_caller_ignores_sigkill`](bugs/untraced_caller_ignores_sigkill.md) |
 | **Not reached:** the kernel does not consult a running daemon | `syncfs_not_durable`, `stopped_node_stale_mapping`, `directory_flock_not_exclusive`, `remote_semaphore_post_ignored`, `write_from_unpinnable_memory`, `renamed_program_reported_deleted`, `close_blocks_on_paused_node` |
 | **Not reached:** durability | `failure_undoes_chmod`, `sync_mount_loses_changes`, `remote_directory_fsync_loses_names`, `undone_rename_fsync_succeeds`, `synchronous_copy_lost`, `export_writeback_loses_changes` |
 | **Not reached:** failures and limits | `fenced_program_overwritten`, `busy_stop_hangs`, `task_limit_crash`, `crash_under_ulimit_ends_mount`, `stuck_coordinator`, `partial_partition_stall`, `stall_across_disk_pause`, `stall_across_disk_pause_and_kill`, `slow_disk_join_livelock`, `soft_mount_waits_forever`, `full_volume_listing_hangs` |
-| **Not reached:** upgrades and protocol 1.1 | `old_descriptor_cancels_etxtbsy`, `upgrade_loses_etxtbsy`, `crash_at_commit_ends_mount`, `cut_off_after_commit_hangs`, `copies_starve_upgrade`, `upgrade_reports_closed_flock`, `old_protocol_fallocate_reserves_nothing`, `old_protocol_deadlock_undetected`, `fallocate_blocks_rollback`, `rollback_blocked_by_few_orphans`, `rollback_rewinds_directory_time`, `view_notice_after_rollback` |
+| **Not reached:** upgrades and protocol 1.1 | `copies_starve_upgrade`, `old_protocol_fallocate_reserves_nothing`, `old_protocol_deadlock_undetected`, `fallocate_blocks_rollback`, `rollback_blocked_by_few_orphans`, `rollback_rewinds_directory_time`, `view_notice_after_rollback` |
 | **Not reached:** freezes, monitoring and times | `release_node_ignores_freeze`, `thaw_accepts_another_freeze`, `evicted_node_stays_frozen`, `orphans_answer_too_large`, `rejoin_count_ignores_crashes`, `lasting_create_time_lags` |
 
 ## Bugs without a scenario
@@ -33,7 +33,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   that range can be [taken for it](bugs/reused_ring_entry_read_lost.md). A write whose submission is not found counts as untraced.
 - An io_uring write that gives `EFAULT` can still [truncate the file](bugs/failed_ring_write_truncates.md).
 - A loss of writes or stores is [unknown to other nodes](bugs/directory_rename_publishes_loss.md), and to the rename of a directory once the kernel has forgotten the
-  file. An unmount drops its record, and a [return to an earlier release](bugs/lost_stores_error_forgotten.md) can. A process that exits without checking `close`
+  file. An unmount drops its record, and a return to 1.1.1 [part of it](handover-audit.md). A process that exits without checking `close`
   learns nothing of it.
 - A caller that `/proc` does not show, or that stays in state D, [counts as finished](bugs/mapping_zeroes_concurrent_appends.md) after 1 s, and any caller at a live upgrade,
   although it may yet zero pages.
@@ -45,7 +45,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - Beside a node of 1.1.1, SQLite writers get [an error](bugs/mixed_release_sqlite_loss.md) instead of a commit.
 - Before Linux 6.16, the write-back barrier gives up after 250 ms if the holder of the kernel's inode lock may be waiting for
   it. If that thread was only starved, its write-backs are lost, and reported ([mappings](coherent-mappings.md#limits-that-remain)).
-- A return from 1.2.0 to 1.1.1 [lifts the barrier](bugs/downgrade_lifts_lost_lock_barrier.md) against processes that lost a file lock. In any release, a child that such a
+- A return from 1.2.0 to 1.1.1 [lifts the barrier](bugs/downgrade_lifts_lost_lock_barrier.md) against processes that lost a file lock. In 1.2.1 too, a child that such a
   process forks later can store to a page that another process has faulted in, until its own first change ([file locks](file-locks.md)).
 
 ### Damage and repair
@@ -85,7 +85,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - A fatal signal does not end the wait for a kernel lock behind another call. While the request memory is full, a killed process whose request
   is unread waits too, and the 30 s of a request start only when it is read. That limit yields for a blocked invalidation, a killed caller, and a stall
   of 20 s; the daemon can then hold as much as the callers' own buffers ([scheduling](request-scheduling.md)).
-- The mount ends after 30 crashes of its daemon in a row.
+- The mount ends after 30 crashes of its daemon in a row, and after [some crashes](bugs/crash_at_commit_ends_mount.md) at the commit of a live upgrade.
 - A node that lags behind the view drops lock messages above 256 MiB, which would hang their calls. Whether it can get there is unknown.
 - Not traced: a [stall of the whole cluster](capacity-1.2.md) on 1.1.1 without a fault, and [two nodes fenced](large-volumes.md#the-unclean-stop) in a clean stop.
 
@@ -120,8 +120,12 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 ### Sizes and times
 
 - If a remote shrink overlaps a local write or truncation, `sendfile` can return [zeros beyond the end](bugs/shrink_leaves_old_size.md) for a few milliseconds.
-  A page read or `lseek` gives `EIO` if the kernel keeps the old size for 3 s.
-- Under protocol 1.1, `ETXTBSY` is local. Descriptors that 1.1.1 opened do not count for it. `EDEADLK` [misses 32-bit callers](bugs/i386_mapped_read_lost.md).
+  A page read or `lseek` gives `EIO` if the kernel keeps the old size for 3 s, as [beside appends](bugs/truncation_starves_page_reads.md) on a daemon without root.
+- After a lapse of the lease, an append can [start at the inflated size](bugs/append_gets_inflated_size.md) if its `open` overlaps a drain, or the daemon cannot reach the file.
+  During the lapse, `FIONREAD` [omits remote appends](bugs/fionread_reports_false_end.md).
+- A valid truncation to the cached size gives `EAGAIN` if its io_uring [entry is gone](bugs/ring_truncation_false_eagain.md), or once after an untraced caller's failed write.
+- Under protocol 1.1, `ETXTBSY` is local. Descriptors that 1.1.1 opened do not count for it, and their close can [cancel another's count](handover-audit.md).
+  `EDEADLK` [misses 32-bit callers](bugs/i386_mapped_read_lost.md).
 - If `/proc` does not show the thread, a size update assumes that a caller has run after 1 s, and a STORE after 5 s.
 - A lasting file that is created with `O_RDWR` among scratch files shows in the times of its shared directory on other
   nodes only when its first write or its close returns, or after 200 ms; after up to 1 s while unlinks are queued there or a
@@ -248,7 +252,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
   `LockCachingTest.LookupOfABusySharedDirectoryRevokesOnlyItsTimes` allows 4 messages after a lasting change, instead of 0.
 - `SlotTableTest.ConcurrentCreatorsFailAtTheLimitOfProtocol11` also passes without the fix of the livelock at that limit
   ([orphans](orphan-limits.md)).
-- Handover format 2 has no golden sample of the mount state.
+- Handover format 2 has no golden sample of the mount state. The audit of the handover left [five classes](handover-audit.md#not-carried-and-not-examined) unexamined.
 - Three fixes for a [foreign `/proc`](bugs/foreign_proc_hang.md) have no test. The fallbacks for older kernels in the [eviction of names](bugs/file_mount_detached.md) and in the
   [device check of an upgrade](bugs/upgrade_wrong_device.md) have not run on one.
 - The simulator does not hold overlapping faults to 30 s. The history check [exempts](../docs/bench.md#limits) reads after an abort, and a refused `open` beside a local `truncate`.
