@@ -239,6 +239,14 @@ TEST_F(OpenFileTest, RejoinedNodeHasTheSizesBeforeItServes) {
   struct statfs usage{};
   ASSERT_SYSCALL(::statfs(get_path(2).c_str(), &usage));  // Waits for the rejoin.
   EXPECT_GE(get_cached_size(*std::ranges::min_element(readers, {}, get_cached_size)), 6);
+  while (readers.size() > kFileCount / 2) {
+    const FileDescriptor writer =
+        open_file(get_path(2, std::to_string(readers.size() - 1)), O_WRONLY | O_APPEND);
+    EXPECT_EQ(get_cached_size(writer), 6);
+    EXPECT_EQ(::write(writer.get(), "!", 1), 1);
+    EXPECT_EQ(::lseek(writer.get(), 0, SEEK_CUR), 7);
+    readers.pop_back();
+  }
   const FileDescriptor target(::memfd_create("copy", MFD_CLOEXEC));
   for (const FileDescriptor& reader : readers) {
     EXPECT_EQ(::sendfile(target.get(), reader.get(), nullptr, kMiB), 6);

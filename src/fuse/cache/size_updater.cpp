@@ -133,6 +133,9 @@ void SizeUpdater::record_reply(const Request& request, const Reply& reply, Kerne
     state.raise_to(size);
     state.extended_size = size;
     state.reset_append_offsets();
+    if (request.header.opcode == FUSE_WRITE) {
+      state.last_write_size = request.get_argument<fuse_write_in>().size;
+    }
     if (request.may_append()) {
       state.next_append_offset = size;
     }

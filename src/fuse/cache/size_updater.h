@@ -24,6 +24,7 @@ struct CachedSize {
   uint64_t max_append_offset = kUnknown;
   // The end of the last WRITE, if that can be part of an append of several requests.
   std::optional<uint64_t> next_append_offset;
+  std::optional<uint32_t> last_write_size;  // Of the last successful WRITE of a program, or 0.
   // The size in a SETATTR, LINK or CREATE reply that may be unprocessed. The kernel stores it even
   // after an invalidation.
   std::optional<uint64_t> forced_size;
@@ -104,8 +105,11 @@ class SizeUpdater {
 
   // Call for the reply from which the kernel creates `inode`.
   void add_inode(KernelInodeId inode, uint64_t size) {
-    CachedSize& state = inodes_[inode] = {
-        .min_size = size, .max_size = size, .confirmed_size = size, .last_size = size};
+    CachedSize& state = inodes_[inode] = {.min_size = size,
+                                          .max_size = size,
+                                          .confirmed_size = size,
+                                          .last_size = size,
+                                          .last_write_size = 0};
     state.reset_append_offsets();
   }
   // Call these when a request arrives, and when it is answered with any result.

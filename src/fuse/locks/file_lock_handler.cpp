@@ -327,14 +327,16 @@ Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCal
 // nodes cannot see the stores of release 1.1, so a writer here would overwrite its transactions.
 Task<Result<>> FileLockHandler::check_mapping_coherence(OwnerKey key, FileLock request) {
   constexpr LockRange kTransactionBytes{120, 127};
-  constexpr LockRange kConnectionByte{128, 128};
+  constexpr uint64_t kConnectionByte = 128;
   if (kTransactionBytes.extend_to(request.range) != kTransactionBytes) {
     co_return {};
   }
   const std::vector<FileLock> locks =
       CO_TRY(co_await manager_->list_locks_of_older_members(get_target(key), "1.2.0"));
   if (std::ranges::none_of(locks, [&](const FileLock& held) {
-        return held.mode == FileLockMode::kShared && held.range == kConnectionByte;
+        // Adjacent shared locks of one owner merge.
+        return held.mode == FileLockMode::kShared && held.range.first >= kTransactionBytes.first &&
+               held.range.last == kConnectionByte;
       })) {
     co_return {};
   }

@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "fuse/process/internal_call.h"
 #include "fuse/process/process_files.h"
 #include "fuse/process/process_scan.h"
 #include "fuse/process/process_status.h"
@@ -23,6 +24,8 @@ bool has_exited(pid_t process_id) { return ::kill(process_id, 0) != 0 && errno =
 
 bool can_change_volume(const Request& request) {
   switch (request.header.opcode) {
+    case FUSE_SETATTR:  // See force_attributes().
+      return !is_internal_caller(request.header.pid);
     case FUSE_READ:  // A page fault precedes each first store to a shared mapping.
       return request.is_page_read() &&
              (request.get_argument<fuse_read_in>().flags & O_ACCMODE) == O_RDWR;

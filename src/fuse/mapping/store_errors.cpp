@@ -155,19 +155,24 @@ Result<> StoreErrors::check_publication(InodeId id) const {
   return {};
 }
 
-Result<> StoreErrors::check_descendants(InodeId directory) const {
-  std::set<KernelInodeId> visited_inodes;  // Outdated names can form a cycle.
+std::vector<StoreErrors::LostDescendant> StoreErrors::list_lost_descendants(
+    InodeId directory) const {
+  std::vector<LostDescendant> descendants;
   for (const auto& [id, loss] : unreported_losses_) {
+    std::set<KernelInodeId> visited_inodes;  // Outdated names can form a cycle.
+    std::vector<std::string> path;
     KernelInodeId inode = loss.includes_data ? table_.find_inode(id) : 0;
     while (!table_.get_inode(inode).names.empty() && visited_inodes.insert(inode).second) {
-      inode = table_.get_inode(inode).names.front()->parent;
+      const Name& name = *table_.get_inode(inode).names.front();
+      path.insert(path.begin(), name.text);
+      inode = name.parent;
       if (table_.get_inode(inode).id == directory) {
-        return make_error(loss.error_code, "inode {} below the renamed directory has lost data",
-                          id.number);
+        descendants.push_back({id, loss.error_code, path});
+        break;
       }
     }
   }
-  return {};
+  return descendants;
 }
 
 void StoreErrors::save_state(SnapshotWriter& writer) const {

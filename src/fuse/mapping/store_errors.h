@@ -15,6 +15,12 @@ namespace rollfs {
 // write(), and to nobody if the program only unmaps the file. Later requests fail instead.
 class StoreErrors {
  public:
+  struct LostDescendant {
+    InodeId id;
+    int error_code = 0;
+    std::vector<std::string> path;  // Another node can have changed these names.
+  };
+
   StoreErrors(EventLoop& loop, WorkerThreads& workers, InodeTable& table, dev_t device_number)
       : table_(table), signaler_(loop, workers, device_number) {}
 
@@ -47,8 +53,8 @@ class StoreErrors {
   [[nodiscard]] Result<> check_request(const Request& request) const;
   // For RENAME and LINK. Fails if the file has lost data, and no FSYNC has reported that.
   [[nodiscard]] Result<> check_publication(InodeId id) const;
-  // The same for the files below `directory` whose names the kernel knows.
-  [[nodiscard]] Result<> check_descendants(InodeId directory) const;
+  // Returns the files that fail check_publication(), and that the kernel knows below `directory`.
+  [[nodiscard]] std::vector<LostDescendant> list_lost_descendants(InodeId directory) const;
 
   void save_state(SnapshotWriter& writer) const;
   void restore_state(SnapshotReader& reader);

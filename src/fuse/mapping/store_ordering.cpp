@@ -34,6 +34,37 @@ std::vector<NameView> list_renamed_names(const Request& request) {
   return names;
 }
 
+// True if `path` leads from `start`, which must be referenced, to `target`.
+Task<Result<bool>> is_path_to_inode(Filesystem& filesystem, InodeId start,
+                                    std::span<const std::string> path, InodeId target) {
+  if (path.empty()) {
+    co_return start == target;
+  }
+  const Result<Entry> entry = co_await filesystem.lookup(start, path.front());
+  if (!entry) {
+    const bool is_missing = entry.error().code == ENOENT || entry.error().code == ENOTDIR;
+    co_return is_missing ? Result<bool>(false) : Failure(entry.error());
+  }
+  const InodeId child = entry->attributes.id;
+  Result<bool> result = co_await is_path_to_inode(filesystem, child, path.subspan(1), target);
+  filesystem.drop_references(child, 1);
+  co_return result;
+}
+
+Task<Result<>> check_descendants(Filesystem& filesystem, const StoreErrors& errors,
+                                 InodeId directory) {
+  const std::vector<StoreErrors::LostDescendant> files = errors.list_lost_descendants(directory);
+  for (const StoreErrors::LostDescendant& file : files) {
+    const bool is_descendant =
+        CO_TRY(co_await is_path_to_inode(filesystem, directory, file.path, file.id));
+    if (is_descendant) {
+      co_return make_error(file.error_code, "inode {} below the renamed directory has lost data",
+                           file.id.number);
+    }
+  }
+  co_return {};
+}
+
 }  // namespace
 
 // Processes coordinate through a small file that they map and lock by ranges, such as the WAL index
@@ -106,9 +137,10 @@ Task<Result<>> WritablePages::check_renamed_file(NameView name) {
   if (!entry) {
     co_return entry.error().code == ENOENT ? Result<>() : Failure(entry.error());
   }
-  filesystem_->drop_references(entry->attributes.id, 1);
-  CO_TRY(services_.errors.check_descendants(entry->attributes.id));
-  co_return services_.errors.check_publication(entry->attributes.id);
+  const InodeId id = entry->attributes.id;
+  const Result<> result = co_await check_descendants(*filesystem_, services_.errors, id);
+  filesystem_->drop_references(id, 1);
+  co_return result ? services_.errors.check_publication(id) : result;
 }
 
 }  // namespace rollfs

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include "fuse/process/thread_status.h"
 #include "fuse/protocol/file_handle.h"
@@ -12,8 +13,14 @@ namespace {
 
 constexpr SnapshotSection kSection{"fuse.failed_appends", SectionKind::kCritical};
 
-// False if the WRITE `request` is known to have an offset, or to be the only one of its call.
-bool may_continue_append(const Request& request) {
+// The kernel splits a call only when a WRITE is full. Each buffer can add two partial pages.
+bool may_be_full_write(uint64_t size, uint64_t buffer_count) {
+  constexpr uint64_t kMinPageLimit = 32;  // FUSE_DEFAULT_MAX_PAGES_PER_REQ
+  return (size / ::getpagesize()) + (2 * buffer_count) >= kMinPageLimit;
+}
+
+// False if the WRITE `request` is known to have an offset, or to be the first one of its call.
+bool may_continue_append(const Request& request, std::optional<uint32_t> last_write_size) {
   const auto input = request.get_argument<fuse_write_in>();
   // With O_DIRECT, the thread need not wait for the reply.
   const std::optional<BlockedSystemCall> call =
@@ -21,6 +28,11 @@ bool may_continue_append(const Request& request) {
                                     : std::nullopt;
   if (call && (call->number == SYS_write || call->number == SYS_pwrite64) &&
       call->arguments[2] == input.size) {
+    return false;
+  }
+  if (call && last_write_size &&
+      (call->number == SYS_writev || call->number == SYS_pwritev || call->number == SYS_pwritev2) &&
+      !may_be_full_write(*last_write_size, call->arguments[2])) {
     return false;
   }
   return (input.flags & O_APPEND) != 0 || request.overrides_append_mode ||
@@ -65,7 +77,8 @@ bool FailedAppends::take_error(const Request& request) {
 
 void FailedAppends::record_io_error(const Request& request) {
   const std::optional<Writer> caller = decode_writer(request);
-  if (caller && request.header.opcode == FUSE_WRITE && may_continue_append(request)) {
+  if (caller && request.header.opcode == FUSE_WRITE &&
+      may_continue_append(request, sizes_.get_state(caller->inode).last_write_size)) {
     writers_.insert(*caller);
     publish_writer(*caller);
   }

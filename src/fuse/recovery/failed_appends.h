@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "fuse/cache/inode_table.h"
+#include "fuse/cache/size_updater.h"
 #include "fuse/protocol/request.h"
 
 namespace rollfs {
@@ -14,7 +15,7 @@ namespace rollfs {
 // that description, until a write() of the same thread has failed.
 class FailedAppends {
  public:
-  explicit FailedAppends(InodeTable& table) : table_(table) {}
+  FailedAppends(InodeTable& table, SizeUpdater& sizes) : table_(table), sizes_(sizes) {}
 
   // True if `request` must fail with EIO.
   bool take_error(const Request& request);
@@ -50,6 +51,7 @@ class FailedAppends {
   void publish_writer(const Writer& writer);
 
   InodeTable& table_;
+  SizeUpdater& sizes_;
   std::set<Writer> writers_;
 };
 

@@ -193,7 +193,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   LostLockBarrier lost_locks_;
   CloseBarrier close_barrier_{loop_, requests_, write_back_barrier_};
   FileLockHandler file_locks_;
-  FailedAppends failed_appends_{table_};
+  FailedAppends failed_appends_{table_, sizes_};
   RequestRecorder recorder_{loop_, table_, page_writer_};
   CountReconciler reconciler_{loop_, channel_, table_,
                               std::bind_front(&KernelSession::try_release_forgotten_inode, this)};
