@@ -1,0 +1,15 @@
+# An untraced read into one mapped page is lost silently
+
+**Found by.** The model that fixed [untraced_mapped_read_lost](untraced_mapped_read_lost.md), from the source.
+Another model reproduced it.
+
+**Symptom.** With a second `mmap` during each read, 5 of 5 were lost after `msync` and `fsync` had succeeded.
+
+**Cause.** `mmap` drops the pinned page without a request. `DroppedPageMonitor` infers that only from separate
+write-backs of two adjacent pages.
+
+**Fix.** Not reached.
+
+**Cost.** None.
+
+**Test.** `known_issues/single_page_read_lost.py`.

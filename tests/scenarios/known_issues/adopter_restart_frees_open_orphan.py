@@ -1,0 +1,57 @@
+"""An open, fsynced, unlinked file is freed during its daemon's restart if the adopter is upgraded.
+
+--unmount unmounts and mounts the adopter instead, and --crash crashes its daemon. --control leaves
+the adopter running.
+"""
+
+import errno
+import os
+import signal
+import sys
+import time
+
+from fault_cluster import BINARY, ControlledCluster, exit_with_verdict, run_rollfs
+from node_log import wait_for_log_line
+
+
+def restart_adopter(cluster: ControlledCluster) -> None:
+    if "--unmount" in sys.argv:
+        cluster.control_node(0, "stop")
+        cluster.control_node(0, "start")
+    elif "--crash" in sys.argv:
+        cluster.control_node(0, "crash")
+        wait_for_log_line(cluster, 0, b"has rejoined")
+    else:
+        arguments = ("upgrade", "node", cluster.get_path(0), "--binary", BINARY)
+        cluster.controller.apply(run_rollfs, arguments)
+
+
+def main() -> int:
+    with ControlledCluster(2) as cluster:
+        process_id = cluster.wait_until_healthy()[1]["pid"]
+        descriptor = os.open(cluster.get_path(1, "scratch"), os.O_RDWR | os.O_CREAT)
+        os.unlink(cluster.get_path(1, "scratch"))
+        os.write(descriptor, b"data")
+        os.fsync(descriptor)
+        # The stop makes the replay and the trigger precede the restart also on a busy machine.
+        os.kill(process_id, signal.SIGSTOP)
+        try:
+            wait_for_log_line(cluster, 0, b"is recovered")
+            time.sleep(1)
+            if "--control" not in sys.argv:
+                restart_adopter(cluster)
+            time.sleep(2)
+        finally:
+            os.kill(process_id, signal.SIGKILL)
+        wait_for_log_line(cluster, 1, b"has rejoined")
+        try:
+            with open(descriptor, "rb", buffering=0):
+                result = os.pread(descriptor, 10, 0).decode()
+        except OSError as error:
+            result = errno.errorcode[error.errno]
+    print(f"pread of the open, unlinked file: expected data, actual {result}")
+    return int(result != "data")
+
+
+if __name__ == "__main__":
+    exit_with_verdict(main)
