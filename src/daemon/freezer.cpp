@@ -28,20 +28,24 @@ Freezer::Freezer(EventLoop& loop, Node& node, FuseSession& session, InspectionSe
   update_policy();
 }
 
-// After an error the node stays thawed, which `rollfs thaw` reports. Release 1.1.1 lacks the query.
+// After an error the node keeps its state. Release 1.1.1 lacks the query.
 Task<> Freezer::follow_coordinator() {
   const NodeStatus status = node_.get_status();
   if (status.is_coordinator) {
     co_return;
   }
-  const uint64_t thaw_count = thaw_count_;
+  const uint64_t command_count = command_count_;
   const Json query = {{"name", kFreezeStateQuery}};
   const Result<Json> state =
       co_await inspection_.query_member(status.view->coordinator.slot, query);
-  const uint64_t remaining_ms =
-      state ? get_control_argument<uint64_t>(*state, "remaining_ms").value_or(0) : 0;
-  if (remaining_ms > 0 && thaw_count == thaw_count_) {
+  if (!state || command_count != command_count_) {
+    co_return;
+  }
+  const uint64_t remaining_ms = get_control_argument<uint64_t>(*state, "remaining_ms").value_or(0);
+  if (remaining_ms > 0) {
     std::ignore = start_freeze(remaining_ms);
+  } else {
+    cancel_freeze();
   }
 }
 
@@ -51,18 +55,15 @@ Duration Freezer::get_remaining_time() const {
 
 Task<Result<Json>> Freezer::answer_freeze(Json query) {
   const auto timeout_ms = CO_TRY(get_control_argument<uint64_t>(query, "timeout_ms"));
+  ++command_count_;
   CO_TRY(start_freeze(timeout_ms));
   co_return co_await answer_state(std::move(query));
 }
 
 Task<Result<Json>> Freezer::answer_thaw(Json query) {
   Result<Json> previous_state = co_await answer_state(std::move(query));
-  ++thaw_count_;
-  if (is_active()) {
-    log_info("thawed");
-    expiry_task_.cancel_all();
-    end_freeze();
-  }
+  ++command_count_;
+  cancel_freeze();
   co_return previous_state;
 }
 
@@ -87,6 +88,14 @@ Result<> Freezer::start_freeze(uint64_t timeout_ms) {
   deadline_ = std::max(deadline, deadline_.value_or(deadline));
   update_policy();
   return {};
+}
+
+void Freezer::cancel_freeze() {
+  if (is_active()) {
+    log_info("thawed");
+    expiry_task_.cancel_all();
+    end_freeze();
+  }
 }
 
 void Freezer::end_freeze() {

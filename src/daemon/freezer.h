@@ -22,11 +22,12 @@ class Freezer {
   Task<Result<Json>> answer_freeze(Json query);
   Task<Result<Json>> answer_thaw(Json query);
   Task<Result<Json>> answer_state(Json query);
-  // Freezes a node that joins a frozen cluster.
+  // Freezes or thaws a node that joins, to match the cluster.
   Task<> follow_coordinator();
 
   // Also moves the deadline of a running freeze, but only to a later time.
   Result<> start_freeze(uint64_t timeout_ms);
+  void cancel_freeze();
   void end_freeze();
   Task<> flush_changes();
   Task<> expire_freeze();
@@ -40,7 +41,7 @@ class Freezer {
   const bool& is_upgrading_;
   std::optional<TimePoint> deadline_;
   bool is_flushed_ = false;
-  uint64_t thaw_count_ = 0;
+  uint64_t command_count_ = 0;  // Of the freeze and thaw queries.
   TaskScope flush_task_{loop_};
   TaskScope expiry_task_{loop_};
 };

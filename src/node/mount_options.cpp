@@ -149,6 +149,7 @@ Result<MountOptions> parse_mount_options(std::string_view text) {
   }
   // mount(8) passes `rw` unless it is given `ro`.
   options.mount_flags |= options.is_snapshot ? MS_RDONLY : 0;
+  options.filesystem.is_writeback &= !options.is_exported;  // NFS requires durable replies.
   return options;
 }
 

@@ -47,6 +47,7 @@ void OpenFiles::start() {
 
 void OpenFiles::stop() {
   is_running_ = false;
+  watches_.stop();
   restore_tasks_.cancel_all();
   request_tasks_.cancel_all();
   queued_files_.clear();

@@ -20,7 +20,8 @@ Task<Result<>> WatchSet::watch_lock(LockType type, InodeId id) {
   }
   count_probe("fs.open_file_watched");
   LockGuard guard = CO_TRY(co_await volume_.locks.acquire(name, kWatchMode));
-  if (volume_.kernel_cache.get_open_counts(id).total > 0 && is_watching_enabled(volume_)) {
+  if (!is_stopped_ && volume_.kernel_cache.get_open_counts(id).total > 0 &&
+      is_watching_enabled(volume_)) {
     guards_[name] = std::move(guard);
   } else {
     volume_.locks.release_when_idle(name);

@@ -23,10 +23,13 @@ class WatchSet {
   void release_locks(RecordNumber number);
   [[nodiscard]] bool is_watching(RecordNumber number) const;
   void release_all();
+  // Makes pending and later calls of watch_lock() keep no guard.
+  void stop() { is_stopped_ = true; }
 
  private:
   Volume& volume_;
   LockMap<LockGuard> guards_;  // By the name of the watch lock.
+  bool is_stopped_ = false;
 };
 
 }  // namespace rollfs

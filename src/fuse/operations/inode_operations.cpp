@@ -193,6 +193,10 @@ Task<Result<Reply>> Operations::copy_range(Request& request) {
     co_await sleep_for(loop_, 0s);  // Lets the reactor poll its sockets.
   }
   co_await pages_.invalidate_pages(input.nodeid_out);
+  // The request does not show O_SYNC, and the kernel sends no FSYNC after it.
+  if (filesystem_.has_unwritten_data(target)) {
+    CO_TRY(co_await filesystem_.synchronize(target));
+  }
   co_return Reply{.body = fuse_write_out{.size = static_cast<uint32_t>(copied_size)}};
 }
 

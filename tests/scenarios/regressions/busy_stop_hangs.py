@@ -1,4 +1,4 @@
-"""A node that is stopped while another node changes its open files hangs for 60 s and is evicted.
+"""A node that is stopped while another node changes its open files must leave cleanly.
 
 A process on node 0 has files open, and node 1 touches one after the other. The daemon of node 0
 gets SIGTERM, and must leave cleanly, also with a busy mount (MNT-4). In the control,

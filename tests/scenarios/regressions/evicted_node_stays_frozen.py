@@ -1,4 +1,4 @@
-"""A node that is evicted during a freeze stays frozen after a successful `thaw`.
+"""A node that is evicted during a freeze must be thawed when it rejoins a thawed cluster.
 
 `thaw` addresses only the members. The evicted node rejoins a thawed cluster, keeps its own deadline
 of up to 600 s, and its writes wait until then. The next `freeze` is refused meanwhile.

@@ -1,4 +1,4 @@
-"""With `-o export,writeback`, a crash of the gateway undoes a returned rename and truncation.
+"""With `-o export,writeback`, a returned rename and truncation must survive a crash.
 
 --control omits `writeback`.
 """

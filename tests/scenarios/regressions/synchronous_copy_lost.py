@@ -1,4 +1,4 @@
-"""With `writeback`, a crash loses data that copy_file_range wrote to an O_SYNC descriptor.
+"""With `writeback`, a copy_file_range to an O_SYNC descriptor must survive a crash.
 
 --control writes the same data to that descriptor with pwrite.
 """

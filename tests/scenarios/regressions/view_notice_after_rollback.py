@@ -1,4 +1,4 @@
-"""After a completed rollback, lock masters still send a message type of protocol 1.2.
+"""After a completed rollback, lock masters must send no message type of protocol 1.2.
 
 A node unmounts under protocol 1.2. The cluster is rolled back to 1.1, and that node mounts with
 the previous release (ROLLFS_1_1_1_BINARY). Each master sends it a ViewNotice, lock message type
