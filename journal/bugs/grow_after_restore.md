@@ -12,6 +12,7 @@ and replay preferred the stale sector with its higher version.
 it first uses a bitmap sector, which protects a volume that an earlier release has grown. Writing an empty sector instead was rejected:
 a cancelled write can land after a later one.
 
-**Cost.** One read for each 15 MiB that is allocated for the first time in the life of a volume.
+**Cost.** One read for each 2 GB that is allocated for the first time in the life of a volume. The first version read each sector by
+itself, so that a `fallocate` of 16 TiB had not finished after 11 minutes.
 
 **Test.** `GrowthTest.ReplayReplacesStaleBitmapsThatAnEarlierReleaseKept` and the scenario `grow_after_restore`.

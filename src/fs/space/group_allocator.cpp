@@ -8,6 +8,7 @@
 namespace rollfs {
 namespace {
 
+constexpr uint64_t kBitmapReadAheadSize = 64 * kKiB;
 constexpr GroupIndex kProbeBatchSize = 128;
 constexpr uint64_t kMaxBitmapReadCount = 128;
 
@@ -88,6 +89,24 @@ Task<Result<>> GroupAllocator::load_bitmap(const LockedGroup& group, UnitKind ki
   co_return check_bitmap(sector->get_content(), superblock_);
 }
 
+// A growth by an earlier release can have left a stale bitmap in an uninitialized sector, which
+// replay would prefer to a lower version. Nothing writes such a sector, so it is read ahead.
+Task<Result<uint64_t>> GroupAllocator::read_stale_version(GroupIndex group, UnitKind kind,
+                                                          uint64_t sector_index) {
+  const uint64_t offset = superblock_.get_bitmap_offset(group, kind, sector_index);
+  ReadAheadWindow& window = uninitialized_bitmaps_.at(static_cast<size_t>(kind));
+  if (offset < window.offset || offset >= window.offset + window.content.size()) {
+    const uint64_t remaining_size =
+        (superblock_.get_bitmap_sector_count(kind) - sector_index) * superblock_.sector_size;
+    Buffer content =
+        CO_TRY(co_await volume_.disk.read(offset, std::min(remaining_size, kBitmapReadAheadSize)));
+    window = {offset, std::move(content)};
+  }
+  const ByteSpan sector =
+      window.content.get_span().subspan(offset - window.offset, superblock_.sector_size);
+  co_return decode_metadata(sector, superblock_.volume_id, offset).value_or(Metadata{}).version;
+}
+
 // Loads the first free sector of the bitmap, and in the same read as many further ones as
 // `unit_count` units need at least.
 Task<Result<>> GroupAllocator::load_next_bitmaps(LockedGroup& group, UnitKind kind,
@@ -97,14 +116,8 @@ Task<Result<>> GroupAllocator::load_next_bitmaps(LockedGroup& group, UnitKind ki
   const uint64_t offset = superblock_.get_bitmap_offset(group.index, kind, sector_index);
   sectors.clear();
   if (sector_index >= summary.initialized_sector_count) {
-    // A growth by an earlier release can have left a stale bitmap here, which replay would prefer
-    // to a lower version.
-    const Result<Metadata> home = co_await volume_.get_device().read_sector(offset);
-    if (!home && home.error().code != kErrorCorrupt) {
-      co_return Failure(home.error());
-    }
-    sectors[sector_index] =
-        std::make_shared<Sector>(offset, Metadata{.version = home ? home->version : 0});
+    const uint64_t version = CO_TRY(co_await read_stale_version(group.index, kind, sector_index));
+    sectors[sector_index] = std::make_shared<Sector>(offset, Metadata{.version = version});
     ++summary.initialized_sector_count;
     co_return {};
   }

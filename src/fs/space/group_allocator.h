@@ -36,6 +36,11 @@ class GroupAllocator : private LockHooks {
   static constexpr uint64_t kMaxReleaseCount = uint64_t{1} << 18;
 
  private:
+  struct ReadAheadWindow {
+    uint64_t offset = 0;
+    Buffer content;
+  };
+
   struct LockedGroup {
     LockGuard guard;
     GroupIndex index = 0;
@@ -51,6 +56,7 @@ class GroupAllocator : private LockHooks {
   Task<Result<LockedGroup>> lock_group(GroupIndex index);
   Task<Result<>> load_bitmap(const LockedGroup& group, UnitKind kind, uint64_t sector_index,
                              SectorPtr& sector);
+  Task<Result<uint64_t>> read_stale_version(GroupIndex group, UnitKind kind, uint64_t sector_index);
   Task<Result<>> load_next_bitmaps(LockedGroup& group, UnitKind kind, uint64_t unit_count,
                                    BitmapSectors& sectors);
   void update_bitmap(LockedGroup& group, const SectorPtr& sector, Bytes bitmap);
@@ -71,6 +77,7 @@ class GroupAllocator : private LockHooks {
   GroupIndex home_group_;                 // Tried first, so that freed space is reused.
   std::array<GroupIndex, 2> last_group_;  // By UnitKind: the group of the last claim.
   std::map<GroupIndex, std::set<uint64_t>> updated_offsets_;
+  std::array<ReadAheadWindow, 2> uninitialized_bitmaps_;  // By UnitKind.
 };
 
 }  // namespace rollfs
