@@ -17,6 +17,7 @@ from collections import Counter
 from fault_cluster import Cluster, exit_with_verdict, get_time
 
 NODE_COUNT, WORKER_COUNT, DURATION = 3, 6, 3
+MAX_ESTALE_SHARE = 0.2
 AT_FDCWD, RENAME_NOREPLACE, RENAME_EXCHANGE = -100, 1, 2
 
 
@@ -57,7 +58,8 @@ def check_case(
     has_moved = os.path.exists(paths[0][1]) and os.stat(paths[0][1]).st_ino == inode_number
     balance = counts["forward"] - counts["backward"]
     if flags == RENAME_EXCHANGE:
-        if kind == "directory" and not is_strict:
+        is_known_issue = (kind, target_parent) == ("directory", "other") and not is_strict
+        if is_known_issue and counts["ESTALE"] <= MAX_ESTALE_SHARE * counts.total():
             del counts["ESTALE"]
         is_correct = balance % 2 == has_moved and counts.keys() <= {"forward", "backward"}
     else:
