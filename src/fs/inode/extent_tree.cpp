@@ -40,7 +40,7 @@ bool is_continued_by(const Extent& extent, const Extent& next) {
 
 // The first append to an unwritten extent splits it. A leaf keeps one entry free for that, unless
 // such a split has used it, so that appends to preallocated blocks need no further node.
-bool fits_in_node(const ExtentNode& node, size_t capacity) {
+bool fits_with_spare_entry(const ExtentNode& node, size_t capacity) {
   const std::vector<Extent>& extents = node.extents;
   if (extents.size() != capacity) {
     return extents.size() < capacity;
@@ -196,8 +196,16 @@ bool ExtentTree::has_leaf_capacity(uint64_t key, size_t count) const {
     node = node->children[find_index(node->content, key)].get();
     CHECK(node != nullptr);
   }
-  return node->content.extents.size() + count <
-         (node == &root_ ? get_root_capacity() : get_extent_capacity(kBlockSize - kEnvelopeSize));
+  return node->content.extents.size() + count < get_capacity(*node);
+}
+
+size_t ExtentTree::get_capacity(const Node& node) const {
+  return &node == &root_ ? get_root_capacity() : get_extent_capacity(kBlockSize - kEnvelopeSize);
+}
+
+bool ExtentTree::fits_in_node(const ExtentNode& node, size_t capacity) const {
+  return keeps_spare_entries_ ? fits_with_spare_entry(node, capacity)
+                              : node.extents.size() <= capacity;
 }
 
 void ExtentTree::find_in(const Node& node, uint64_t begin, uint64_t end, Extents& found) {
@@ -232,6 +240,7 @@ Extents ExtentTree::replace(uint64_t begin, uint64_t end, const Extents& inserte
 void ExtentTree::replace_in(Node& node, uint64_t begin, uint64_t end, const Extents& inserted,
                             Extents& removed) {
   if (node.content.level == 0) {
+    keeps_spare_entries_ &= fits_with_spare_entry(node.content, get_capacity(node));
     replace_in_leaf(node.content, begin, end, inserted, removed);
     return;
   }

@@ -79,12 +79,17 @@ class ExtentTree {
   void try_merge_with_next(Node& parent, size_t index);
   void normalize_child(Node& parent, size_t index);
   [[nodiscard]] size_t get_root_capacity() const;
+  [[nodiscard]] size_t get_capacity(const Node& node) const;
+  [[nodiscard]] bool fits_in_node(const ExtentNode& node, size_t capacity) const;
   void normalize_root();
   void serialize_children(Node& node);
 
   Volume& volume_;
   BlockPool& blocks_;
   TreeKind kind_;
+  // False once a change has met a leaf that a release before 1.2.1 filled without a spare entry.
+  // Truncations and overwrites have no block to split such a leaf.
+  bool keeps_spare_entries_ = true;
   Node root_;
 };
 
