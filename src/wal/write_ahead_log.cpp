@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "format/slot.h"
 #include "runtime/combinators.h"
 #include "wal/log_reader.h"
 #include "wal/log_ring.h"
@@ -22,6 +23,30 @@ constexpr uint64_t kMinDelayedStagedSize = 512 * kKiB;
 constexpr Duration kMaxCancellationDelay = 1ms;
 // Sectors reach home this soon, so that a later downconversion usually has nothing to write.
 constexpr Duration kCheckpointInterval = 1s;
+
+// For a log without a valid header. A repair resets the versions of the slot tables, after which
+// applied updates appear newer than their homes. Only the initialized sectors of the table of
+// `slot` are certain to have comparable versions.
+Task<Result<size_t>> count_unapplied_updates(EventLoop& loop, BlockDevice& disk,
+                                             const Superblock& superblock, SlotIndex slot) {
+  const std::vector<SectorUpdate> updates =
+      CO_TRY(co_await salvage_unapplied_updates(loop, disk, superblock, slot));
+  if (updates.empty()) {
+    co_return 0;
+  }
+  const MetadataDevice device(disk, superblock);
+  const Metadata sector =
+      CO_TRY(co_await device.read_sector(superblock.get_slot_header_offset(slot)));
+  const SlotHeader header = CO_TRY(decode_slot_header(sector, superblock));
+  co_return std::ranges::count_if(updates, [&](const SectorUpdate& update) {
+    const uint64_t table_offset = superblock.get_slot_table_offset(slot);
+    const bool is_in_table = update.offset >= superblock.get_log_offset(0) &&
+                             update.offset < superblock.get_group_offset(0);
+    return !is_in_table || (update.offset >= table_offset &&
+                            (update.offset - table_offset) / superblock.sector_size <
+                                header.initialized_sector_count);
+  });
+}
 
 }  // namespace
 
@@ -44,13 +69,13 @@ Task<Result<>> WriteAheadLog::open() {
     co_return Failure(previous.error());
   }
   if (!previous) {
-    const std::vector<SectorUpdate> updates =
-        CO_TRY(co_await salvage_unapplied_updates(environment_.loop, disk_, superblock_, slot_));
-    if (!updates.empty()) {
+    const size_t update_count =
+        CO_TRY(co_await count_unapplied_updates(environment_.loop, disk_, superblock_, slot_));
+    if (update_count > 0) {
       co_return make_error(kErrorCorrupt,
                            "the log of slot {} has a damaged header and {} unapplied updates; run "
                            "`rollfs fsck --repair`",
-                           slot_, updates.size());
+                           slot_, update_count);
     }
     log_warning("overwriting the log header of slot {}: {}", slot_, previous.error().to_string());
   } else if (previous->log_id != LogHeader::kClosed) {
