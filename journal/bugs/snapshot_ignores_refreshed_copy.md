@@ -8,6 +8,7 @@
 
 **Fix.** It [watches the heartbeats too](snapshot_ignores_resumed_writers.md), which differ between any two copies of a mounted volume.
 They are in the first 10 MiB. A refresh that is neither atomic nor in ascending order is noticed only when it reaches them.
+The snapshot then [fails until it is mounted again](snapshot_reopens_during_refresh.md).
 
 **Cost.** See there.
 

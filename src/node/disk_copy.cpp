@@ -30,13 +30,16 @@ Task<Result<>> replay_logs(Environment environment, BlockDevice& disk, const Sup
 
 // A joining node and a repair write the next view before they change a file. A member, also one
 // that was only silent, writes its heartbeat. A later copy of a mounted disk has later heartbeats.
+// A copy from the previous view differs in the record of the current one.
 Task<Result<std::vector<OverlayDevice::Sentinel>>> read_sentinels(BlockDevice& disk,
                                                                   const Superblock& superblock,
                                                                   const View& view) {
   std::vector<OverlayDevice::Sentinel> sentinels;
-  const uint64_t view_offset = get_view_record_offset(superblock, view.epoch + 1);
-  const Buffer view_sector = CO_TRY(co_await disk.read(view_offset, superblock.sector_size));
-  sentinels.push_back({view_offset, view_sector});
+  for (const uint64_t epoch : {view.epoch, view.epoch + 1}) {
+    const uint64_t view_offset = get_view_record_offset(superblock, epoch);
+    const Buffer view_sector = CO_TRY(co_await disk.read(view_offset, superblock.sector_size));
+    sentinels.push_back({view_offset, view_sector});
+  }
   const uint64_t end =
       superblock.get_heartbeat_offset(view.members.empty() ? 0 : view.members.back().id.slot + 1);
   for (uint64_t offset = superblock.get_heartbeat_offset(0); offset < end;
@@ -48,9 +51,35 @@ Task<Result<std::vector<OverlayDevice::Sentinel>>> read_sentinels(BlockDevice& d
   co_return sentinels;
 }
 
-}  // namespace
+// The state of a disk at the last successful open_snapshot().
+struct OpenedState {
+  uint64_t epoch = 0;
+  std::vector<OverlayDevice::Sentinel> sentinels;  // Empty once they have changed.
+};
 
-Task<Result<DiskSession>> open_snapshot(Environment environment, DiskOpener open_disk) {
+// Fails unless the disk is unchanged, or the writer of its later `view` has reserved this very
+// disk. Any other change is a copy onto the disk, and no sector shows whether that has ended.
+Task<Result<>> check_reopening(BlockDevice& disk, const View& view,
+                               std::span<const OverlayDevice::Sentinel> sentinels,
+                               OpenedState& previous) {
+  if (std::ranges::equal(sentinels, previous.sentinels, [](const auto& left, const auto& right) {
+        return left.offset == right.offset &&
+               std::ranges::equal(left.content.get_span(), right.content.get_span());
+      })) {
+    co_return {};
+  }
+  previous.sentinels.clear();
+  const std::optional<ReservationKey> holder = CO_TRY(co_await disk.read_reservation());
+  if (view.epoch <= previous.epoch || holder != view.writer_key) {
+    co_return make_error(ESTALE,
+                         "the disk of the snapshot was overwritten with another copy; "
+                         "mount it again when that is complete");
+  }
+  co_return {};
+}
+
+Task<Result<DiskSession>> open_snapshot(Environment environment, DiskOpener open_disk,
+                                        std::shared_ptr<std::optional<OpenedState>> last_state) {
   DiskSession base = CO_TRY(co_await open_disk());
   Superblock superblock = CO_TRY(co_await read_superblock(*base.device));
   View view = CO_TRY(co_await read_current_view(*base.device, superblock));
@@ -66,6 +95,10 @@ Task<Result<DiskSession>> open_snapshot(Environment environment, DiskOpener open
         EBUSY,
         "the option 'snapshot' needs a copy of the disk, but a live node is changing this one");
   }
+  if (std::optional<OpenedState>& previous = *last_state) {
+    CO_TRY(co_await check_reopening(*base.device, view, detection.sentinels, *previous));
+  }
+  OpenedState state{view.epoch, detection.sentinels};
   view = CO_TRY(co_await include_lost_view(*base.device, superblock, view, view.writer_key));
   auto disk = std::make_unique<OverlayDevice>(environment.loop, std::move(base.device),
                                               std::move(detection));
@@ -75,7 +108,15 @@ Task<Result<DiskSession>> open_snapshot(Environment environment, DiskOpener open
   CO_TRY(co_await ViewStore(*disk, superblock).write_view(view));
   environment.random.fill_bytes(superblock.secret);
   CO_TRY(co_await write_superblock(*disk, superblock));
+  *last_state = std::move(state);
   co_return DiskSession{std::move(disk), "127.0.0.1"};
+}
+
+}  // namespace
+
+DiskOpener make_snapshot_opener(Environment environment, DiskOpener open_disk) {
+  return std::bind_front(open_snapshot, environment, std::move(open_disk),
+                         std::make_shared<std::optional<OpenedState>>());
 }
 
 Task<Result<>> refuse_unreserved_copy(Environment environment, BlockDevice& disk,

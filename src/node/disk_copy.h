@@ -5,11 +5,12 @@
 
 namespace rollfs {
 
-// Opens a copy as a volume that was shut down cleanly and has a secret of its own, so that its node
-// knows no peer and accepts none. The replay of the logs and all later writes stay in memory. Fails
-// with EBUSY if nodes use the disk. If one starts to, the device fails from its next read or
-// heartbeat on.
-Task<Result<DiskSession>> open_snapshot(Environment environment, DiskOpener open_disk);
+// The result opens a copy as a volume that was shut down cleanly and has a secret of its own, so
+// that its node knows no peer and accepts none. The replay of the logs and all later writes stay in
+// memory. Fails with EBUSY if nodes use the disk. If one starts to, the device fails from its next
+// read or heartbeat on. Opening it again fails with ESTALE if another copy has overwritten the
+// disk.
+DiskOpener make_snapshot_opener(Environment environment, DiskOpener open_disk);
 
 // Read-only. Fails with EXDEV if the view lists members, none of which is active or has reserved
 // this disk. A reservation survives a power loss, but an array does not copy it.

@@ -27,7 +27,7 @@ struct MountOptions {
   bool is_hard = false;             // hard: calls wait for a rejoin instead of failing with EIO
   bool allows_other_users = false;  // allow_other
   bool is_exported = false;         // export
-  bool is_snapshot = false;         // snapshot: see open_snapshot()
+  bool is_snapshot = false;         // snapshot: see make_snapshot_opener()
   // MS_* flags of mount(2), from ro, nosuid, nodev, noexec, sync, noatime and their opposites.
   uint64_t mount_flags = 0;
 };

@@ -53,7 +53,7 @@ class RejoiningNode final : public Node {
         peer_network_(create_impaired_network(environment, 2 * options_.mount.network_delay)),
         tasks_(environment.loop) {
     if (options_.mount.is_snapshot) {
-      options_.open_disk = std::bind_front(open_snapshot, environment, options_.open_disk);
+      options_.open_disk = make_snapshot_opener(environment, options_.open_disk);
       // The address may be copied from the production mount of this host.
       options_.mount.listen_address = configured_listen_address_ = std::nullopt;
     }

@@ -1,9 +1,10 @@
-"""A snapshot shows the new state after a slow, ascending copy onto its device has ended.
+"""After a slow copy onto its device, a snapshot gives EIO, and a new mount has the new state.
 
 The copy takes 15 s, and one read runs meanwhile. --control copies without a delay.
 """
 
 import contextlib
+import errno
 import os
 import subprocess
 import sys
@@ -84,9 +85,17 @@ def main() -> int:
             run_rollfs("thaw", production.get_path(0))
             time.sleep(12)
             content = read_distinct_bytes(f"{mountpoint}/public")
+            error_code = 0
+            try:
+                os.listdir(mountpoint)
+            except OSError as error:
+                error_code = error.errno or 0
+        with mount_snapshot(backup) as mountpoint:
             names = os.listdir(mountpoint)
-    print(f"expected names ['secret'] and no 'public', actual {names}, bytes {content[:9]}")
-    return int(names != ["secret"] or content != b"")
+            actual = (content, error_code, names, read_distinct_bytes(f"{mountpoint}/secret"))
+    expected = (b"", errno.EIO, ["secret"], b"s")
+    print(f"expected (old bytes, listing error, new names, new bytes) {expected}, actual {actual}")
+    return int(actual != expected)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,17 @@
+# A snapshot reopened its device in the middle of a copy
+
+**Found by.** An independent reviewer of the fixes, a model.
+
+**Symptom.** After a slow copy onto its device, a snapshot listed a deleted file, with blocks of another one.
+
+**Cause.** All sentinels are at the start of the device. The node adopted the new ones while the rest was still old.
+
+**Fix.** No sector shows that a copy has ended. So the node reopens a changed device only if that has a later view whose
+writer holds its reservation, as after a mount for writing. A daemon that restarts after a crash has no earlier state
+to compare with, and trusts the device as a new mount does.
+
+**Cost.** After any copy onto its device, also an atomic one, a snapshot gives `EIO` until it is mounted again. The manual
+used to promise the new state instead.
+
+**Test.** `tests/scenarios/regressions/snapshot_reopens_during_refresh.py`. The reviewer's version expected the new
+state without a new mount.
