@@ -1,7 +1,6 @@
 # A restart of the adopter frees an open orphan
 
-**Found by.** The model that fixed [daemon_crash_frees_open_orphan](daemon_crash_frees_open_orphan.md), from the
-source. Another model reproduced it.
+**Found by.** The model that fixed [daemon_crash_frees_open_orphan](daemon_crash_frees_open_orphan.md) noted it. Another model reproduced it.
 
 **Symptom.** `pread` of an fsynced, unlinked file gave `ESTALE` after its daemon's restart, if the adopter was
 upgraded, unmounted or crashed meanwhile.

@@ -1,6 +1,6 @@
 # The death of a node tears a set of stores
 
-**Found by.** The model that fixed [sqlite_wal_loses_commits](sqlite_wal_loses_commits.md), from the source.
+**Found by.** The model that fixed [sqlite_wal_loses_commits](sqlite_wal_loses_commits.md) noted it.
 Another model reproduced it.
 
 **Symptom.** Files had later stores without earlier ones, after a kill during an unlock with 2 MiB of dirty

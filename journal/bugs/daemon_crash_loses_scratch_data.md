@@ -1,7 +1,6 @@
 # A daemon crash loses the unsynced scratch data of running processes
 
-**Found by.** The model that fixed [daemon_crash_frees_open_orphan](daemon_crash_frees_open_orphan.md), from the
-source. Another model reproduced it.
+**Found by.** The model that fixed [daemon_crash_frees_open_orphan](daemon_crash_frees_open_orphan.md) noted it. Another model reproduced it.
 
 **Symptom.** `pread` of an open, unlinked file gave `EIO` after the rejoin.
 

@@ -1,6 +1,6 @@
 # A read from another filesystem that ends just after a drop is lost silently
 
-**Found by.** The model that fixed [other_mount_read_lost](other_mount_read_lost.md), from the source. Another
+**Found by.** The model that fixed [other_mount_read_lost](other_mount_read_lost.md) noted it. Another
 model reproduced it.
 
 **Symptom.** Reads from a second volume, or from an `O_DIRECT` descriptor that was closed at once, were missing

@@ -1,6 +1,6 @@
 # A daemon crash duplicates part of an RWF_APPEND
 
-**Found by.** The model that fixed [large_append_duplicated](large_append_duplicated.md), from the source.
+**Found by.** The model that fixed [large_append_duplicated](large_append_duplicated.md) noted it.
 Another model reproduced it.
 
 **Symptom.** After a short count from io_uring or to an untraced caller, every call succeeded, and the file had

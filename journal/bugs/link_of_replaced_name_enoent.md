@@ -1,7 +1,6 @@
 # link of a name that another node keeps replacing gives ENOENT
 
-**Found by.** The model that fixed [link_of_existing_file_enoent](link_of_existing_file_enoent.md), from the
-source. Another model reproduced it.
+**Found by.** The model that fixed [link_of_existing_file_enoent](link_of_existing_file_enoent.md) noted it. Another model reproduced it.
 
 **Symptom.** 10 of 131 calls failed, although the name always existed.
 

@@ -1,7 +1,6 @@
 # munmap does not wait after a lapse of the lease
 
-**Found by.** The model that fixed [munmap_returns_before_commit](munmap_returns_before_commit.md), from the
-source. Another model reproduced it.
+**Found by.** The model that fixed [munmap_returns_before_commit](munmap_returns_before_commit.md) noted it. Another model reproduced it.
 
 **Symptom.** A job unmapped its output and exited with status 0 while its node had no disk path. After the
 node's death, all 65,536 bytes were zeros.

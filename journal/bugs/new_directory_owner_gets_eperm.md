@@ -1,6 +1,6 @@
 # The new owner gets EPERM on a directory or O_PATH descriptor
 
-**Found by.** The model that fixed [new_owner_gets_eperm](new_owner_gets_eperm.md), from the source. Another
+**Found by.** The model that fixed [new_owner_gets_eperm](new_owner_gets_eperm.md) noted it. Another
 model reproduced it.
 
 **Symptom.** `chmod` through either descriptor failed 2 s after a remote `chown`.

@@ -1,7 +1,6 @@
 # A POSIX lock stays after a dup2 during its wait
 
-**Found by.** The model that fixed [posix_lock_outlives_process](posix_lock_outlives_process.md), from the
-source. Another model reproduced it.
+**Found by.** The model that fixed [posix_lock_outlives_process](posix_lock_outlives_process.md) noted it. Another model reproduced it.
 
 **Symptom.** `F_SETLKW` failed with `EBADF`, but the lock excluded another node.
 

@@ -1,7 +1,6 @@
 # An untraced io_uring write that fails with EFAULT truncates the file
 
-**Found by.** The model that fixed [failed_ring_write_truncates](failed_ring_write_truncates.md), from the
-source. Another model reproduced it.
+**Found by.** The model that fixed [failed_ring_write_truncates](failed_ring_write_truncates.md) noted it. Another model reproduced it.
 
 **Symptom.** Under protocol 1.1, 7,000 bytes that another node had fsynced became 0.
 

@@ -1,7 +1,6 @@
 # An untraced caller with user ID 0 passes as a former owner
 
-**Found by.** The model that fixed [former_owner_outside_pid_namespace](former_owner_outside_pid_namespace.md),
-from the source. Another model reproduced it.
+**Found by.** The model that fixed [former_owner_outside_pid_namespace](former_owner_outside_pid_namespace.md) noted it. Another model reproduced it.
 
 **Symptom.** After a remote `chown`, a process without any capability changed the directory's mode from 700 to
 777.

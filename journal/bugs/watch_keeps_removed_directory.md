@@ -1,7 +1,6 @@
 # An inotify watch keeps a removed directory
 
-**Found by.** The model that fixed [orphan_leak_with_inotify_watch](orphan_leak_with_inotify_watch.md), from the
-source. Another model reproduced it.
+**Found by.** The model that fixed [orphan_leak_with_inotify_watch](orphan_leak_with_inotify_watch.md) noted it. Another model reproduced it.
 
 **Symptom.** 10 of 10 directories were still allocated 30 s after their removal. Without the watch they were
 freed within 8 s.
