@@ -11,14 +11,16 @@ The [known issues](../README.md#known-issues) give their triggers and effects.
 | State of the fix | Scenarios |
 |---|---|
 | **Failed:** an attempt was built and removed | [`old_protocol_short_copy`](bugs/old_protocol_short_copy.md), [`damaged_slot_hides_names`](bugs/damaged_slot_hides_names.md), [`directory_exchange_estale`](bugs/directory_rename_estale.md) |
-| **Not reached:** the rest of a bug that is partly fixed | [`sqlite_unlock_loses_commit`](bugs/sqlite_unlock_loses_commit.md), [`merged_lock_hides_old_sqlite`](bugs/mixed_release_sqlite_loss.md), [`untraced_noappend_at_old_size`](bugs/untraced_noappend_appends.md), [`fenced_writer_short_copy`](bugs/fenced_node_short_copy.md), `snapshot_ignores_older_copy`, `snapshot_reopens_during_refresh`, [`untraced_contended_renames`](bugs/rename_claims_twice.md), [`moved_file_keeps_old_parent`](bugs/removed_directory_never_freed.md) |
-| **Not reached:** caused, wholly or partly, by a fix in 1.2.1 | [`lmdb_hides_last_commit`](bugs/lmdb_hides_last_commit.md), `truncation_splits_old_root`, `closed_log_header_blocks_mount`, `moved_lost_file_blocks_rename`, [`untraced_write_false_eintr`](bugs/untraced_append_overwrites.md), [`new_job_barred_after_loss`](bugs/new_job_barred_after_loss.md), [`rewritten_file_rename_eio`](bugs/rewritten_file_rename_eio.md), [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md) |
+| **Not reached:** the rest of a bug that is partly fixed | [`sqlite_unlock_loses_commit`](bugs/sqlite_unlock_loses_commit.md), [`untraced_noappend_at_old_size`](bugs/untraced_noappend_appends.md), [`fenced_writer_short_copy`](bugs/fenced_node_short_copy.md), [`untraced_contended_renames`](bugs/rename_claims_twice.md), [`moved_file_keeps_old_parent`](bugs/removed_directory_never_freed.md) |
+| **Not reached:** losses that those fixes leave | [`munmap_after_lease_lapse`](bugs/munmap_after_lease_lapse.md), [`crash_tears_stores`](bugs/crash_tears_stores.md), [`daemon_crash_loses_scratch_data`](bugs/daemon_crash_loses_scratch_data.md), [`flagged_append_duplicated`](bugs/flagged_append_duplicated.md), [`remote_rename_publishes_loss`](bugs/remote_rename_publishes_loss.md), [`finished_foreign_read_lost`](bugs/finished_foreign_read_lost.md), [`single_page_read_lost`](bugs/single_page_read_lost.md), [`read_into_mapping_fails`](bugs/read_into_mapping_fails.md), [`untraced_efault_write_truncates`](bugs/untraced_efault_write_truncates.md), [`adopter_restart_frees_open_orphan`](bugs/adopter_restart_frees_open_orphan.md) |
+| **Not reached:** other gaps that they leave | [`untraced_root_acts_as_owner`](bugs/untraced_root_acts_as_owner.md), [`new_directory_owner_gets_eperm`](bugs/new_directory_owner_gets_eperm.md), [`subdirectory_mount_detaches_mounts`](bugs/subdirectory_mount_breaks_getcwd.md), [`link_of_replaced_name_enoent`](bugs/link_of_replaced_name_enoent.md), [`posix_lock_leaks_after_dup2`](bugs/posix_lock_leaks_after_dup2.md), [`watch_keeps_removed_directory`](bugs/watch_keeps_removed_directory.md) |
+| **Not reached:** caused, wholly or partly, by a fix in 1.2.1 | [`lmdb_hides_last_commit`](bugs/lmdb_hides_last_commit.md), [`untraced_write_false_eintr`](bugs/untraced_append_overwrites.md), [`new_job_barred_after_loss`](bugs/new_job_barred_after_loss.md), [`rewritten_file_rename_eio`](bugs/rewritten_file_rename_eio.md), [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md) |
 | **Not reached:** designs were examined, and none was built | [`mixed_release_mapping`](bugs/mixed_release_mapping.md), [`plain_mount_accepts_copy`](bugs/plain_mount_accepts_copy.md), [`append_position`](bugs/append_position.md), [`full_volume_unlink_enospc`](bugs/full_volume_unlink_enospc.md), [`untraced_caller_ignores_sigkill`](bugs/untraced_caller_ignores_sigkill.md) |
 | **Not reached:** the kernel does not consult a running daemon | `syncfs_not_durable`, `stopped_node_stale_mapping`, `directory_flock_not_exclusive`, `remote_semaphore_post_ignored`, `write_from_unpinnable_memory`, `renamed_program_reported_deleted`, `close_blocks_on_paused_node` |
-| **Not reached:** durability | `failure_undoes_chmod`, `sync_mount_loses_changes`, `remote_directory_fsync_loses_names`, `undone_rename_fsync_succeeds`, `synchronous_copy_lost`, `export_writeback_loses_changes` |
-| **Not reached:** failures and limits | `fenced_program_overwritten`, `busy_stop_hangs`, `task_limit_crash`, `crash_under_ulimit_ends_mount`, `stuck_coordinator`, `partial_partition_stall`, `stall_across_disk_pause`, `stall_across_disk_pause_and_kill`, `slow_disk_join_livelock`, `soft_mount_waits_forever`, `full_volume_listing_hangs` |
-| **Not reached:** upgrades and protocol 1.1 | `copies_starve_upgrade`, `old_protocol_fallocate_reserves_nothing`, `old_protocol_deadlock_undetected`, `fallocate_blocks_rollback`, `rollback_blocked_by_few_orphans`, `rollback_rewinds_directory_time`, `view_notice_after_rollback` |
-| **Not reached:** freezes, monitoring and times | `release_node_ignores_freeze`, `thaw_accepts_another_freeze`, `evicted_node_stays_frozen`, `orphans_answer_too_large`, `rejoin_count_ignores_crashes`, `lasting_create_time_lags` |
+| **Not reached:** durability | `failure_undoes_chmod`, `sync_mount_loses_changes`, `remote_directory_fsync_loses_names`, `undone_rename_fsync_succeeds` |
+| **Not reached:** failures and limits | `fenced_program_overwritten`, `task_limit_crash`, `crash_under_ulimit_ends_mount`, `stuck_coordinator`, `partial_partition_stall`, `stall_across_disk_pause`, `stall_across_disk_pause_and_kill`, `slow_disk_join_livelock`, `soft_mount_waits_forever`, `full_volume_listing_hangs` |
+| **Not reached:** upgrades and protocol 1.1 | `copies_starve_upgrade`, `old_protocol_fallocate_reserves_nothing`, `old_protocol_deadlock_undetected`, `fallocate_blocks_rollback`, `rollback_blocked_by_few_orphans`, `rollback_rewinds_directory_time` |
+| **Not reached:** freezes, monitoring and times | `release_node_ignores_freeze`, `thaw_accepts_another_freeze`, `orphans_answer_too_large`, `rejoin_count_ignores_crashes`, `lasting_create_time_lags` |
 
 ## Bugs without a scenario
 
@@ -26,22 +28,16 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Lost or misplaced data
 
-- A read into a shared mapping still loses its data if the pages are dropped meanwhile, and the read is [direct](bugs/direct_read_into_mapping_lost.md),
-  from [another FUSE mount](bugs/other_mount_read_lost.md) or [untraced](bugs/untraced_mapped_read_lost.md). Those entries say when the loss stays silent,
-  and when its `EIO` is false.
-- An io_uring read into a shared mapping whose [submission is not found](mapped-reads.md) gives an error instead of its data. A concurrent read of
-  that range can be [taken for it](bugs/reused_ring_entry_read_lost.md). A write whose submission is not found counts as untraced.
-- An io_uring write that gives `EFAULT` can still [truncate the file](bugs/failed_ring_write_truncates.md).
-- A loss of writes or stores is [unknown to other nodes](bugs/directory_rename_publishes_loss.md), and to the rename of a directory once the kernel has forgotten the
-  file. An unmount drops its record, and a return to 1.1.1 [part of it](handover-audit.md). A process that exits without checking `close`
-  learns nothing of it.
+- An io_uring read into a shared mapping whose [submission is not found](mapped-reads.md) loses its data silently if a concurrent read of
+  that range is [taken for it](bugs/reused_ring_entry_read_lost.md). A write whose submission is not found counts as untraced.
+- `msync`, `fsync` and `rename` can give a false `EIO` beside [untraced](bugs/untraced_read_false_eio.md) or [direct](bugs/direct_descriptor_false_eio.md) reads into other memory.
+- A traced io_uring write that gives `EFAULT` can still [truncate the file](bugs/failed_ring_write_truncates.md) if a ring has an `IORING_OP_FTRUNCATE`.
+- The [rename of a directory](bugs/directory_rename_publishes_loss.md) publishes a file with lost writes once the kernel has forgotten it, or another node has [renamed it](bugs/moved_lost_file_blocks_rename.md).
+  An unmount drops the record of a loss, and a return to 1.1.1 [part of it](handover-audit.md). A process that exits without checking `close` learns nothing of it.
 - A caller that `/proc` does not show, or that stays in state D, [counts as finished](bugs/mapping_zeroes_concurrent_appends.md) after 1 s, and any caller at a live upgrade,
   although it may yet zero pages.
-- After a crash of the daemon, a [shortened `RWF_APPEND`](bugs/large_append_duplicated.md) from io_uring or an untraced caller gets no error, so data can be duplicated.
-- That crash loses [unsynced scratch data](bugs/daemon_crash_frees_open_orphan.md), with `EIO`. The node's open orphans are freed if the grace period ends
-  early, or [their adopter fails](bugs/grace_period_delays_reclaim.md) before the rejoin.
-- [`munmap` does not wait](bugs/munmap_returns_before_commit.md) before Linux 6.16, or once the lease has lapsed. Over 1 MiB of stores, or those on a full volume,
-  [do not commit atomically](bugs/sqlite_wal_loses_commits.md).
+- A space shortage ends the [grace period](bugs/daemon_crash_frees_open_orphan.md) too, which frees the open orphans of a restarting daemon.
+- [`munmap` never waits](bugs/munmap_returns_before_commit.md) before Linux 6.16. On a full volume, even few stores [do not commit atomically](bugs/sqlite_wal_loses_commits.md).
 - Beside a node of 1.1.1, SQLite writers get [an error](bugs/mixed_release_sqlite_loss.md) instead of a commit.
 - Before Linux 6.16, the write-back barrier gives up after 250 ms if the holder of the kernel's inode lock may be waiting for
   it. If that thread was only starved, its write-backs are lost, and reported ([mappings](coherent-mappings.md#limits-that-remain)).
@@ -57,6 +53,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - After a restore and a growth, [stale records can remain](bugs/repair_resurrects_discarded_files.md), which a repair moves to `/lost+found`.
 - An election can [use the previous view](bugs/damaged_view_skips_replay.md) in the half second after a damaged one.
 - A snapshot notices [a resumed writer](bugs/snapshot_ignores_resumed_writers.md) only at its heartbeat, and [an unordered refresh](bugs/snapshot_ignores_refreshed_copy.md) late.
+  After a crash, its daemon [trusts a half-copied device](bugs/snapshot_reopens_during_refresh.md).
 - A restored copy that includes the reservation [keeps the secret](bugs/restored_copy_blocks_original.md), so it can block the original.
 
 ### Failures and rejoins
@@ -86,6 +83,8 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   is unread waits too, and the 30 s of a request start only when it is read. That limit yields for a blocked invalidation, a killed caller, and a stall
   of 20 s; the daemon can then hold as much as the callers' own buffers ([scheduling](request-scheduling.md)).
 - The mount ends after 30 crashes of its daemon in a row, and after [some crashes](bugs/crash_at_commit_ends_mount.md) at the commit of a live upgrade.
+- A node that rejoins as the coordinator, or gets no answer from it, [misses a thaw](bugs/evicted_node_stays_frozen.md).
+- After an append has returned `EIO`, the [next write can fail too](bugs/failed_writev_fails_next_write.md).
 - A node that lags behind the view drops lock messages above 256 MiB, which would hang their calls. Whether it can get there is unknown.
 - Not traced: a [stall of the whole cluster](capacity-1.2.md) on 1.1.1 without a fault, and [two nodes fenced](large-volumes.md#the-unclean-stop) in a clean stop.
 
@@ -99,7 +98,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - The checks of `link`, `truncate` and a touch [precede the inode lock](bugs/former_owner_in_user_namespace.md). Without root, the path walk of `getxattr` is
   [unprotected](bugs/acl_removal_exposes_xattr.md) during the removal of an ACL. After a killed `enable-acls`, a node can [ignore directories' ACLs](bugs/rejoin_during_enable_acls.md) for 250 ms.
 - The barrier after a lost lock [admits a child](bugs/lost_lock_holder_admitted.md) that a subreaper with a new descriptor adopts.
-- A POSIX lock can [outlive its process](bugs/posix_lock_outlives_process.md) if the descriptor is closed during the wait, and the caller is untraced or reopens it.
+- A POSIX lock can [outlive its process](bugs/posix_lock_outlives_process.md) if the descriptor is closed during the wait, and the caller is untraced.
 - After another node's `chown`, the new owner [gets `EPERM`](bugs/new_owner_gets_eperm.md) until a `stat` or a lookup, except for an open regular file under protocol 1.2.
 - `stat`, `access` and the refusal of an `open` can use [old attributes](../docs/mount.md#outdated-attributes) on a healthy node, also if a daemon without root cannot reach the file.
   A name or attribute can be 1 s old if a caller stalls in the kernel after its reply ([late callers](late-callers.md)).
@@ -142,7 +141,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - There, `sendfile` of a sparse file that is open with `O_RDWR` [gives `ENOSPC`](bugs/sendfile_enospc.md) if the file is mapped, the caller untraced or the daemon not root.
 - Under protocol 1.1, `unlink` fails after 60 s at the limit of the slot table, and a dead node's orphans [can wait](bugs/old_protocol_defers_adoption.md) for a loaded adopter.
   The offline fsck of 1.1.1 takes an extended table for damage ([orphans](orphan-limits.md)).
-- An `inotify` watch can [keep a removed directory allocated](bugs/orphan_leak_with_inotify_watch.md), and without root a file.
+- Without root, an `inotify` watch can [keep a removed file allocated](bugs/orphan_leak_with_inotify_watch.md).
 - `statfs` omits the blocks that are reserved for mapped holes until they are written.
 
 ## Missed targets
