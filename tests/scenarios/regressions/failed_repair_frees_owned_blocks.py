@@ -78,10 +78,12 @@ def crash_during_truncation(cluster: Cluster, path: str) -> None:
     process_group = os.getpgid(cluster.wait_until_healthy()[0]["pid"])
     flags_offset = get_record_offset(cluster, os.stat(path).st_ino) + 56
     job = subprocess.Popen(["truncate", "-s", "400K", path], stderr=subprocess.DEVNULL)
-    while not access_image(cluster, flags_offset, 1)[0] & 1:
-        assert job.poll() is None, "the unfinished truncation never reached the disk"
+    while not access_image(cluster, flags_offset, 1)[0] & 1 and job.poll() is None:
+        pass
     os.killpg(process_group, signal.SIGKILL)
     job.wait()
+    # The flag stays on the disk until the next checkpoint, also if the job has ended meanwhile.
+    assert access_image(cluster, flags_offset, 1)[0] & 1, "the disk has no unfinished truncation"
 
 
 def is_complete(directory: str) -> bool:
@@ -101,8 +103,9 @@ def run_scenario() -> int:
         crash_during_truncation(cluster, f"{root}/cache")
         damage_record(cluster, damaged_inode)
         url = re.findall(r"tcp://\S+", read_file(f"{cluster.directory}/logs/disk.log").decode())[-1]
-        report = run_rollfs("fsck", url, "--repair", check=False).stdout
-        print(*re.findall(r"repair: /cache.*", report))
+        report = run_rollfs("fsck", url, "--repair", check=False)
+        print(*re.findall(r"repair: /cache.*", report.stdout))
+        print(f"repair: status={report.returncode}, stderr={report.stderr.splitlines()[-1:]}")
 
         cluster.control_node(0, "start")
         size = write_until_full(f"{root}/frame", b"p")
