@@ -6,7 +6,6 @@
 #include "fs/operations/xattr_operations.h"
 #include "fs/policy/cache_budget.h"
 #include "fs/space/slot_adopter.h"
-#include "fs/uncommitted_changes.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -188,7 +187,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   [[nodiscard]] std::vector<InodeId> list_uncommitted_inodes() const override {
-    return changes_.list_inodes();
+    return volume_.uncommitted_changes.list_inodes();
+  }
+
+  [[nodiscard]] bool has_uncommitted_inodes() const override {
+    return !volume_.uncommitted_changes.is_empty();
   }
 
   [[nodiscard]] FilesystemStatistics get_statistics() const override {
@@ -286,10 +289,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) override {
-    Task<Result<Attributes>> change = scratch_.confirm_name_before(
+    return scratch_.confirm_name_before(
         id, [=, this] { return attributes_.set_attributes(id, changes); });
-    const bool is_durable_on_return = changes.size && !volume_.is_writeback;
-    return is_durable_on_return ? std::move(change) : changes_.track_change(std::move(change), id);
   }
 
   [[nodiscard]] bool has_acls() const override { return volume_.superblock.may_have_acls(); }
@@ -301,12 +302,12 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<>> change_xattr(InodeId id, XattrChange change) override {
-    return changes_.track_change(xattrs_.change_xattr(id, std::move(change)), id);
+    return xattrs_.change_xattr(id, std::move(change));
   }
 
   Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) override {
     budget_.record_operation();
-    return changes_.track_change(create_file(services_, parent, name, std::move(file)), parent);
+    return create_file(services_, parent, name, std::move(file));
   }
 
   Task<Result<Entry>> create_temporary_file(InodeId parent, NewFile file) override {
@@ -314,30 +315,25 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name) override {
-    return changes_.track_change(link_file(services_, id, parent, name), parent, id);
+    return link_file(services_, id, parent, name);
   }
 
   Task<Result<>> unlink(InodeId parent, std::string_view name, RequiredOwner owner) override {
     prefetcher_.record_unlink(parent.number);
-    return changes_.track_change(unlink_file(services_, parent, name, owner), parent);
+    return unlink_file(services_, parent, name, owner);
   }
 
   Task<Result<>> remove_directory(InodeId parent, std::string_view name, RequiredOwner owner,
                                   ExpectedInodes expected) override {
-    return changes_.track_change(
-        remove_empty_directory(services_, {parent, name, owner, std::move(expected)}), parent);
+    return remove_empty_directory(services_, {parent, name, owner, std::move(expected)});
   }
 
   Task<Result<>> rename(InodeId source_parent, std::string_view source_name, InodeId target_parent,
                         std::string_view target_name, RenameMode mode, RenameOwners owners,
                         RenameExpectations expected) override {
-    Task<Result<>> change = rename_entry(
+    return rename_entry(
         services_, {source_parent, source_name, owners.source, std::move(expected.source)},
-        {target_parent, target_name, owners.target, std::move(expected.target)}, mode,
-        volume_.is_writeback);
-    return volume_.is_writeback
-               ? changes_.track_change(std::move(change), source_parent, target_parent)
-               : std::move(change);
+        {target_parent, target_name, owners.target, std::move(expected.target)}, mode);
   }
 
   Task<Result<SubdirectoryFreeze>> freeze_subdirectories(std::set<InodeId> parents) override {
@@ -392,6 +388,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return scratch_.confirm_name_before(id, [=, this] { return files_.synchronize(id); });
   }
 
+  Task<Result<>> synchronize_entries(InodeId directory) override {
+    return resolver_.lock_all_entries(directory);
+  }
+
   Task<Result<SpaceUsage>> get_space_usage() override { return space_.get_usage(); }
 
  private:
@@ -411,7 +411,6 @@ class AssembledFilesystem final : public ClusterFilesystem {
       restored_space_guard_;  // Until start() has loaded the pools, which its release returns.
   WriteAheadLog log_;
   Volume volume_;
-  UncommittedChanges changes_{volume_.get_loop(), log_};
   SlotTable table_{volume_, volume_.slot};
   SpaceManager space_{volume_, table_};
   DataCache cache_;

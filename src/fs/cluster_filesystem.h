@@ -14,7 +14,7 @@ namespace rollfs {
 
 struct FilesystemOptions {
   uint64_t cache_size = 256 * kMiB;
-  // Write, truncate and rename return before their commit.
+  // Changes of data, names and attributes return before their commit.
   bool is_writeback = false;
   // Only for simulations: how often a decision that affects only speed is inverted.
   uint32_t hint_inversion_percent = 0;

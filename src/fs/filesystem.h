@@ -371,10 +371,13 @@ class Filesystem {
   virtual void release_range(InodeId /*id*/, uint64_t /*offset*/, uint64_t /*size*/) {}
   // Makes the file or directory durable, with every earlier namespace change of this node.
   virtual Task<Result<>> synchronize(InodeId id) = 0;
+  // Makes other nodes commit their changes of the entries of `directory`.
+  virtual Task<Result<>> synchronize_entries(InodeId /*directory*/) { co_return {}; }
   // True if the file loses acknowledged writes if this incarnation ends now.
   [[nodiscard]] virtual bool has_unwritten_data(InodeId /*id*/) const { return false; }
   // Returns the inodes that may lose acknowledged changes of their entries or attributes then.
   [[nodiscard]] virtual std::vector<InodeId> list_uncommitted_inodes() const { return {}; }
+  [[nodiscard]] virtual bool has_uncommitted_inodes() const { return false; }
 
   virtual Task<Result<SpaceUsage>> get_space_usage() = 0;
 };

@@ -3,6 +3,7 @@
 
 #include "dlm/lock_manager.h"
 #include "fs/filesystem.h"
+#include "fs/uncommitted_changes.h"
 #include "rpc/protocol_version.h"
 #include "wal/write_ahead_log.h"
 
@@ -56,6 +57,19 @@ struct Volume {
   // The active version, or the target of a rollback for which this node has prepared.
   ProtocolVersion usable_version;
   bool is_changing_version = false;  // From the preparation of a change until the next view.
+  UncommittedChanges uncommitted_changes{log};
+
+  // Commits a change of the names or attributes of `ids`, or only records it if `is_writeback`.
+  // The caller keeps its locks, so that its result is still current afterward.
+  [[nodiscard]] Task<Result<>> complete_change(std::initializer_list<InodeId> ids) {
+    if (!is_writeback) {
+      return log.commit();
+    }
+    for (const InodeId id : ids) {
+      uncommitted_changes.record_change(id);
+    }
+    return Result<>();
+  }
 
   // The result can change at any suspension.
   [[nodiscard]] bool has_feature(ProtocolFeature feature) const {

@@ -149,7 +149,9 @@ Result<MountOptions> parse_mount_options(std::string_view text) {
   }
   // mount(8) passes `rw` unless it is given `ro`.
   options.mount_flags |= options.is_snapshot ? MS_RDONLY : 0;
-  options.filesystem.is_writeback &= !options.is_exported;  // NFS requires durable replies.
+  // Both options promise durable replies.
+  options.filesystem.is_writeback &=
+      !options.is_exported && (options.mount_flags & MS_SYNCHRONOUS) == 0;
   return options;
 }
 

@@ -237,6 +237,15 @@ Task<Result<LockedDirectory>> NameResolver::lock_for_listing(InodeId id, uint64_
   }
 }
 
+Task<Result<>> NameResolver::lock_all_entries(InodeId id) {
+  const LockedDirectory directory = CO_TRY(co_await lock_for_listing(id, /*cookie=*/0));
+  if (!directory->get_fields().is_shared) {
+    co_return {};
+  }
+  const std::function<bool(const Bucket&)> skip_bucket = [](const Bucket&) { return true; };
+  co_return co_await directories_.visit_buckets(directory, 0, skip_bucket);
+}
+
 Task<Result<std::vector<DirectoryEntry>>> NameResolver::read_directory(InodeId id, uint64_t cookie,
                                                                        size_t max_count) {
   const LockedDirectory directory = CO_TRY(co_await lock_for_listing(id, cookie));

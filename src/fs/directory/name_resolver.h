@@ -35,6 +35,8 @@ class NameResolver {
   Task<Result<Entry>> resolve_locked_entry(LockedEntry locked);
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
                                                            size_t max_count);
+  // Briefly takes each lock of the entries of `id` in PR, for which their writers commit.
+  Task<Result<>> lock_all_entries(InodeId id);
 
  private:
   struct FoundEntry {

@@ -194,6 +194,9 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
       CO_TRY(co_await volume_.log.commit());
     }
   }
+  if (!changes.size || volume_.is_writeback) {
+    CO_TRY(co_await volume_.complete_change({id}));
+  }
   if (inode.has_pending_commit()) {
     CO_TRY(co_await volume_.log.commit());
   }

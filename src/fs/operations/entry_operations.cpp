@@ -233,6 +233,8 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
   services.scratch.record_creation(id, file, parent, vacant.hash,
                                    insert_name(services, vacant, *inode));
   pass_first_reference(services, id, std::move(prepared.open_guard));
+  reservation = {};
+  CO_TRY(co_await services.volume.complete_change({parent}));
   co_return Entry{.attributes = AttributeOperations::make_attributes(
                       *inode, is_directory ? services.directories.find(id.number).get() : nullptr),
                   .was_created = true};
@@ -321,7 +323,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
     co_return make_error(link_count == 0 ? ENOENT : EMLINK);
   }
   CO_TRY(co_await services.times.lock_for_lasting_change(vacant.directory));
-  const Reservation reservation =
+  Reservation reservation =
       CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
 
   InodeFields& fields = inode->modify_fields();
@@ -330,6 +332,8 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
   }
   fields.change_time = services.volume.get_timestamp();
   insert_name(services, vacant, *inode);
+  reservation = {};
+  CO_TRY(co_await services.volume.complete_change({parent, id}));
   reference.pass_to_caller();
   co_return Entry{.attributes = AttributeOperations::make_attributes(*inode, nullptr)};
 }
@@ -378,7 +382,8 @@ Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent, st
     log_warning("unlinked a damaged file, whose space only a repair can free: {}",
                 inode.error().to_string());
   }
-  co_return {};
+  reservation = {};
+  co_return co_await services.volume.complete_change({parent, id});
 }
 
 }  // namespace rollfs

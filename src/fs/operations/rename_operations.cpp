@@ -80,15 +80,16 @@ Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentA
   CO_TRY(co_await check_is_empty(services, *name.removed_directory));
   CO_TRY(check_entry(name, target.expected_inodes));
   CO_TRY(co_await locks.lock_times());
-  const Reservation reservation =
+  Reservation reservation =
       CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
   assign_name(services, name, nullptr);
   drop_old_link(services, name);
-  co_return {};
+  reservation = {};
+  co_return co_await services.volume.complete_change({target.parent});
 }
 
 Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName source,
-                            ParentAndName target, RenameMode mode, bool is_writeback) {
+                            ParentAndName target, RenameMode mode) {
   std::array names = {LockedName{source.parent, source.name},
                       LockedName{target.parent, target.name, mode != RenameMode::kExchange}};
   const auto& [from, to] = names;
@@ -130,13 +131,16 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
     }
   }
   // The guards keep local calls from seeing a rename that a crash would undo.
-  if (!is_writeback || to.removed_directory != nullptr) {
+  if (to.removed_directory != nullptr) {
     CO_TRY(co_await services.volume.log.commit());
+  } else {
+    CO_TRY(co_await services.volume.complete_change(
+        {from.parent, to.parent, from.entry->inode, (to.entry ? to : from).entry->inode}));
   }
   if (!to.entry) {
     (*to.directory)->creation_credit = Directory::kCreationCredit;
     // Where nodes publish files, the next name in this bucket is probably that of another node.
-    if (!reuses_bucket && !is_writeback) {
+    if (!reuses_bucket && !services.volume.is_writeback) {
       services.buckets.release(std::move(*to.bucket));
     }
   }

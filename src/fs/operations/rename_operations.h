@@ -14,6 +14,6 @@ struct ParentAndName {
 
 Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentAndName target);
 Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName source,
-                            ParentAndName target, RenameMode mode, bool is_writeback);
+                            ParentAndName target, RenameMode mode);
 
 }  // namespace rollfs

@@ -73,7 +73,7 @@ Task<Result<>> XattrOperations::change_xattr(InodeId id, XattrChange change) {
     xattrs.emplace(std::move(change.name), std::move(*change.value));
   }
   CO_TRY(check_xattrs_size(xattrs));
-  const Reservation reservation = CO_TRY(co_await space_.reserve(0, priority));
+  Reservation reservation = CO_TRY(co_await space_.reserve(0, priority));
 
   InodeFields& fields = inode->modify_fields();
   fields.mode = mode;
@@ -82,7 +82,8 @@ Task<Result<>> XattrOperations::change_xattr(InodeId id, XattrChange change) {
   if (fields.link_count > 0) {
     volume_.log.start_commit();
   }
-  co_return {};
+  reservation = {};
+  co_return co_await volume_.complete_change({id});
 }
 
 Task<Result<>> remove_capabilities(Inode& inode, SpaceManager& space) {

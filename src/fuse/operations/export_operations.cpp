@@ -1,4 +1,4 @@
-// What an NFS server needs of a mount: lookups without a name, and durable replies.
+// What an NFS server needs of a mount: lookups without a name.
 #include "fuse/operations/operations.h"
 #include "runtime/worker_call.h"
 
@@ -42,34 +42,6 @@ Task<Result<>> Operations::check_handle(const Request& request) {
 Task<Result<Reply>> Operations::lookup_inode(Request& request, InodeId id) {
   const Entry entry = CO_TRY(co_await filesystem_.lookup_inode(id));
   co_return add_entry(request, {}, entry);
-}
-
-bool Operations::returns_before_commit(const Request& request) {
-  switch (request.header.opcode) {
-    case FUSE_CREATE:
-    case FUSE_MKNOD:
-    case FUSE_MKDIR:
-    case FUSE_SYMLINK:
-    case FUSE_LINK:
-    case FUSE_UNLINK:
-    case FUSE_RMDIR:
-    case FUSE_SETXATTR:
-    case FUSE_REMOVEXATTR:
-      return true;
-    case FUSE_SETATTR:
-      return !request.is_truncation();
-    default:
-      return false;
-  }
-}
-
-Task<Result<Reply>> Operations::execute_and_commit(Request& request) {
-  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
-  Reply reply = CO_TRY(co_await (this->*find_handler(request.header.opcode).execute)(request));
-  CO_TRY(co_await filesystem_.synchronize(id));
-  // The result is no longer current.
-  reply.max_name_duration = reply.max_attribute_duration = 0s;
-  co_return reply;
 }
 
 }  // namespace rollfs

@@ -203,6 +203,9 @@ Task<Result<Reply>> Operations::copy_range(Request& request) {
 Task<Result<Reply>> Operations::synchronize(Request& request) {
   const auto input = request.get_argument<fuse_fsync_in>();
   const InodeId id = CO_TRY(resolve_open_file(request.header.nodeid, input.fh));
+  if (request.header.opcode == FUSE_FSYNCDIR) {
+    CO_TRY(co_await filesystem_.synchronize_entries(id));
+  }
   CO_TRY(co_await filesystem_.synchronize(id));
   co_return Reply{};
 }

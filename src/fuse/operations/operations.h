@@ -37,9 +37,6 @@ class Operations {
 
   // `execute` is null if `opcode` is not an operation of the filesystem.
   static Handler find_handler(uint32_t opcode);
-  // True for a change that is not durable when its handler returns, even without `-o writeback`.
-  static bool returns_before_commit(const Request& request);
-  Task<Result<Reply>> execute_and_commit(Request& request);
   // Drops the references that a successor would not know of.
   void end_all_retries() { retries_.end_all_retries(); }
 

@@ -49,6 +49,8 @@ struct Request {
   // the kernel does not get that reply.
   KernelInodeId entry_inode = 0;
   KernelInodeId opened_inode = 0;  // The same for a descriptor that OpenFileTracker counts.
+  // The inodes that have lost a name through this UNLINK or RENAME, or 0.
+  std::array<KernelInodeId, 2> unlinked_inodes{};
   // The call of this WRITE has RWF_APPEND or RWF_NOAPPEND, which reverses the descriptor's
   // O_APPEND.
   bool overrides_append_mode = false;

@@ -24,10 +24,12 @@ void RequestRecorder::record_write_back(KernelInodeId inode) {
 }
 
 void RequestRecorder::record_reply(const Request& request, KernelInodeId entry_inode) {
-  constexpr auto kUncommitted = &RecordedInode::has_uncommitted_changes;
   const KernelInodeId inode = request.header.nodeid;
   if (entry_inode != 0) {
     table_.publish_inode(entry_inode);
+  }
+  for (const KernelInodeId unlinked_inode : request.unlinked_inodes) {
+    record_metadata_change(unlinked_inode);
   }
   switch (request.header.opcode) {
     case FUSE_OPEN:
@@ -43,7 +45,7 @@ void RequestRecorder::record_reply(const Request& request, KernelInodeId entry_i
       if ((flags & O_TRUNC) != 0) {
         record_data_change(entry_inode);
       }
-      mark_inode(inode, kUncommitted);
+      record_metadata_change(inode);
       break;
     }
     case FUSE_WRITE:
@@ -55,15 +57,15 @@ void RequestRecorder::record_reply(const Request& request, KernelInodeId entry_i
       break;
     case FUSE_SETATTR:
       record_data_change(inode);
-      mark_inode(inode, kUncommitted);
+      record_metadata_change(inode);
       break;
     case FUSE_LINK:
-      mark_inode(entry_inode, kUncommitted);
-      mark_inode(inode, kUncommitted);
+      record_metadata_change(entry_inode);
+      record_metadata_change(inode);
       break;
     case FUSE_RENAME:
     case FUSE_RENAME2:
-      mark_inode(request.get_argument<fuse_rename_in>().newdir, kUncommitted);
+      record_metadata_change(request.get_argument<fuse_rename_in>().newdir);
       [[fallthrough]];
     case FUSE_MKNOD:
     case FUSE_MKDIR:
@@ -72,7 +74,7 @@ void RequestRecorder::record_reply(const Request& request, KernelInodeId entry_i
     case FUSE_RMDIR:
     case FUSE_SETXATTR:
     case FUSE_REMOVEXATTR:
-      mark_inode(inode, kUncommitted);
+      record_metadata_change(inode);
       break;
     case FUSE_FSYNC:
     case FUSE_FSYNCDIR:
@@ -112,6 +114,12 @@ void RequestRecorder::record_data_change(KernelInodeId inode) {
   if (!table_.get_record().get_inode(inode).has_unwritten_data &&
       filesystem_->has_unwritten_data(table_.get_inode(inode).id)) {
     mark_inode(inode, &RecordedInode::has_unwritten_data);
+  }
+}
+
+void RequestRecorder::record_metadata_change(KernelInodeId inode) {
+  if (inode != 0 && filesystem_->has_uncommitted_inodes()) {
+    mark_inode(inode, &RecordedInode::has_uncommitted_changes);
   }
 }
 

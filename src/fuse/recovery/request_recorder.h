@@ -31,6 +31,7 @@ class RequestRecorder {
  private:
   void record_open(KernelInodeId inode, uint32_t flags);
   void record_data_change(KernelInodeId inode);
+  void record_metadata_change(KernelInodeId inode);
   void mark_inode(KernelInodeId inode, bool RecordedInode::* mark);
   Task<> check_marked_inodes();
   void remove_outdated_marks(std::span<const KernelInodeId> inodes);

@@ -63,9 +63,6 @@ Task<> KernelSession::start_execution(PendingRequest& request) {
 }
 
 Task<Result<Reply>> KernelSession::call_operation(PendingRequest& request) {
-  if (table_.is_exported() && Operations::returns_before_commit(request)) {
-    return operations_->execute_and_commit(request);
-  }
   return (*operations_.*Operations::find_handler(request.header.opcode).execute)(request);
 }
 
