@@ -80,8 +80,7 @@ Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentA
   CO_TRY(co_await check_is_empty(services, *name.removed_directory));
   CO_TRY(check_entry(name, target.expected_inodes));
   CO_TRY(co_await locks.lock_times());
-  Reservation reservation =
-      CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
+  Reservation reservation = CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
   assign_name(services, name, nullptr);
   drop_old_link(services, name);
   reservation = {};

@@ -192,6 +192,7 @@ Task<Result<Reply>> Operations::remove_name(Request& request) {
   }
   const KernelInodeId inode = resolved_names_.remove_name(full_name);
   record_link_removal(table_, inode, request);
+  request.unlinked_inodes = {inode};
   const KernelInode& removed = table_.get_inode(inode);
   if (removed.open_count > 0) {
     metadata_cache_.record_scratch_file(request.header.nodeid, removed.lookup_count > 1);
@@ -236,6 +237,7 @@ Task<Result<Reply>> Operations::rename(Request& request) {
 
   const auto [source_inode, target_inode] =
       resolved_names_.move_name(source, target, mode == RenameMode::kExchange);
+  request.unlinked_inodes = {source_inode, target_inode};
   if (mode == RenameMode::kReplace) {
     record_link_removal(table_, target_inode, request);
   }
