@@ -323,8 +323,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
     co_return make_error(link_count == 0 ? ENOENT : EMLINK);
   }
   CO_TRY(co_await services.times.lock_for_lasting_change(vacant.directory));
-  Reservation reservation =
-      CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
+  Reservation reservation = CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
 
   InodeFields& fields = inode->modify_fields();
   if (fields.link_count++ == 0) {
@@ -383,7 +382,11 @@ Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent, st
                 inode.error().to_string());
   }
   reservation = {};
-  co_return co_await services.volume.complete_change({parent, id});
+  CO_TRY(co_await services.volume.complete_change({parent, id}));
+  if (inode && !services.volume.is_writeback) {
+    (*inode)->has_durable_link = (*inode)->get_fields().link_count > 0;
+  }
+  co_return {};
 }
 
 }  // namespace rollfs
