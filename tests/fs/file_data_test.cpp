@@ -183,7 +183,7 @@ TEST_P(FileDataTest, CacheStaysWithinItsSize) {
 using BulkWriteTest = FilesystemTest;
 
 TEST_F(BulkWriteTest, WaitingLargeWritesLeaveRoomForSmallCalls) {
-  start_cluster({.node_count = 1});
+  start_cluster({.node_count = 1, .mount = {.filesystem = {.is_writeback = true}}});
   SimulatedNode& node = get_node(0);
   const std::string data = generate_data(kMiB / 4, 1);
   std::vector<InodeId> files;
@@ -210,7 +210,7 @@ TEST_F(BulkWriteTest, WaitingLargeWritesLeaveRoomForSmallCalls) {
 }
 
 TEST_F(BulkWriteTest, CommitOfALargeWriteDoesNotSeparateACreateFromItsUnlink) {
-  start_cluster({.node_count = 1});
+  start_cluster({.node_count = 1, .mount = {.filesystem = {.is_writeback = true}}});
   SimulatedNode& node = get_node(0);
   const std::string data = generate_data(kMiB, 1);
   const InodeId stream = require_value(node.create_file("/stream"));

@@ -17,7 +17,9 @@ constexpr NewFile make_scratch_file() { return {.mode = S_IFREG, .is_opened_for_
 class PendingNameTest : public SeededFilesystemTest {
  protected:
   void SetUp() override {
-    start_cluster({.node_count = kNodeCount, .seed = GetParam()});
+    start_cluster({.node_count = kNodeCount,
+                   .seed = GetParam(),
+                   .mount = {.filesystem = {.is_writeback = is_writeback_}}});
     prepare_directory();
   }
 
@@ -65,11 +67,18 @@ class PendingNameTest : public SeededFilesystemTest {
 
   InodeId directory_;
   size_t scratch_file_count_ = 0;
+  bool is_writeback_ = false;
+};
+
+class WritebackPendingNameTest : public PendingNameTest {
+ protected:
+  WritebackPendingNameTest() { is_writeback_ = true; }
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PendingNameTest, testing::Range<uint64_t>(1, 6));
+INSTANTIATE_TEST_SUITE_P(Seeds, WritebackPendingNameTest, testing::Range<uint64_t>(1, 6));
 
-TEST_P(PendingNameTest, OverlappingScratchFilesNeitherWaitForEachOtherNorUseTheDisk) {
+TEST_P(WritebackPendingNameTest, OverlappingScratchFilesNeitherWaitForEachOtherNorUseTheDisk) {
   const uint64_t written_size = get_written_size();
   const InodeId file = create_pending_name();
   for (const size_t index : {0, 2, 3, 4}) {
@@ -243,7 +252,7 @@ TEST_P(PendingNameTest, RemovalThatAnotherNodeHasSeenSurvivesACrash) {
 }
 
 // The owner has yet to release the lock, and the file still has a link.
-TEST_P(PendingNameTest, LookupIgnoresTheValueOfARemovedName) {
+TEST_P(WritebackPendingNameTest, LookupIgnoresTheValueOfARemovedName) {
   create_pending_name();
   ASSERT_OK(get_node(1).link_file("/shared/file", "/link"));
   ASSERT_OK(find_file(2));

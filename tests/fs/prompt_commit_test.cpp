@@ -1,4 +1,4 @@
-// Which changes are committed at once, although their calls do not wait for that.
+// Which changes are committed at once, although their calls do not wait under `writeback`.
 #include "fs/filesystem_fixture.h"
 
 namespace rollfs {
@@ -7,7 +7,7 @@ namespace {
 class PromptCommitTest : public FilesystemTest {
  protected:
   void SetUp() override {
-    start_cluster({.node_count = 1});
+    start_cluster({.node_count = 1, .mount = {.filesystem = {.is_writeback = true}}});
     require_value(get_node(0).write_file("/file", ""));
     file_ = require_value(get_node(0).open_file("/file"));
   }

@@ -134,8 +134,9 @@ TEST_F(ReadForwardingTest, LargeReadTakesTheLock) {
 TEST_F(ReadForwardingTest, UncommittedChangeOfTheServerIsNotReported) {
   create_served_log();
   cluster_->get_disk().pause_commands(500ms, get_node(server_).get_host());
-  ASSERT_OK(
-      get_node(server_).run_task(get_mount(server_).set_attributes(id_, {.permissions = 0604})));
+  const PendingCall<Attributes> chmod_call(
+      get_node(server_), get_mount(server_).set_attributes(id_, {.permissions = 0604}));
+  cluster_->advance_clock(10ms);
   PendingCall<Attributes> stat_call(get_node(reader_), get_mount(reader_).get_attributes(id_));
   cluster_->advance_clock(400ms);
   EXPECT_FALSE(stat_call.is_finished());

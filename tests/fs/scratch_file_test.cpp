@@ -35,8 +35,17 @@ class ScratchFileTest : public FilesystemTest {
   size_t scratch_count_ = 0;
 };
 
-TEST_F(ScratchFileTest, CostsNoLockMessageAndNoDataWriteInAPrivateDirectory) {
-  start_cluster();
+// The parameter is `is_writeback`.
+class ScratchFileCostTest : public ScratchFileTest, public testing::WithParamInterface<bool> {
+ protected:
+  // The log entries of one create and one unlink, each of which is written twice.
+  static constexpr size_t kMaxLogSizePerFile = 5 * kKiB;
+};
+
+INSTANTIATE_TEST_SUITE_P(Writeback, ScratchFileCostTest, testing::Bool());
+
+TEST_P(ScratchFileCostTest, CostsNoLockMessageAndNoDataWriteInAPrivateDirectory) {
+  start_cluster({.mount = {.filesystem = {.is_writeback = GetParam()}}});
   ASSERT_OK(get_node(1).create_directory("/private"));
   const InodeId directory = require_value(get_node(1).open_file("/private"));
   for (size_t index = 0; index < 100; ++index) {
@@ -51,14 +60,15 @@ TEST_F(ScratchFileTest, CostsNoLockMessageAndNoDataWriteInAPrivateDirectory) {
   }
   cluster_->advance_clock(2s);
   EXPECT_EQ(count_lock_messages(), message_count);
-  // Only heartbeats and the timestamps of the directory: less than the data of one file.
-  EXPECT_LT(get_written_size() - written_size, data_.size());
+  // With `writeback`, only heartbeats and the directory's times: less than the data of one file.
+  EXPECT_LT(get_written_size() - written_size,
+            GetParam() ? data_.size() : 500 * kMaxLogSizePerFile);
 }
 
-TEST_F(ScratchFileTest, CostsAtMostFiveLockMessagesInASharedDirectory) {
+TEST_P(ScratchFileCostTest, CostsAtMostFiveLockMessagesInASharedDirectory) {
   constexpr size_t kNodeCount = 8;
   constexpr size_t kFileCount = 800;
-  start_cluster({.node_count = kNodeCount});
+  start_cluster({.node_count = kNodeCount, .mount = {.filesystem = {.is_writeback = GetParam()}}});
   ASSERT_OK(get_node(0).create_directory("/shared"));
   InodeId directory;
   for (size_t index = 0; index < kNodeCount; ++index) {
@@ -75,7 +85,8 @@ TEST_F(ScratchFileTest, CostsAtMostFiveLockMessagesInASharedDirectory) {
     use_scratch_file(index % kNodeCount, directory);
   }
   EXPECT_LE(count_lock_messages() - message_count, 5 * kFileCount);
-  EXPECT_LT(get_written_size() - written_size, kFileCount * 512);
+  EXPECT_LT(get_written_size() - written_size,
+            kFileCount * (GetParam() ? 512 : kMaxLogSizePerFile));
 }
 
 TEST_F(ScratchFileTest, LeavesNoEmptyBucketInTheCacheUnderProtocol11) {

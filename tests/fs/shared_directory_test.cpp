@@ -11,7 +11,9 @@ class SharedDirectoryTest : public SeededFilesystemTest {
  protected:
   // Node 0 masters no lock, so its death invalidates no lock value that it has given back.
   void SetUp() override {
-    start_cluster({.node_count = 4, .seed = GetParam()});
+    start_cluster({.node_count = 4,
+                   .seed = GetParam(),
+                   .mount = {.filesystem = {.is_writeback = is_writeback_}}});
     require_value(get_node(0).stop());
     get_node(0).get_options().mount.master = MasterPreference::kNever;
     require_value(get_node(0).start());
@@ -30,9 +32,16 @@ class SharedDirectoryTest : public SeededFilesystemTest {
 
   FreeSpace empty_space_;
   InodeId directory_;
+  bool is_writeback_ = false;
+};
+
+class WritebackSharedDirectoryTest : public SharedDirectoryTest {
+ protected:
+  WritebackSharedDirectoryTest() { is_writeback_ = true; }
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SharedDirectoryTest, testing::Range<uint64_t>(1, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, WritebackSharedDirectoryTest, testing::Range<uint64_t>(1, 4));
 
 Task<Result<>> create_files(Filesystem& filesystem, InodeId directory,
                             std::vector<std::string> names) {
@@ -146,7 +155,7 @@ TEST_P(SharedDirectoryTest, BucketValueCarriesOneShortName) {
   }
 }
 
-TEST_P(SharedDirectoryTest, BucketValueOfAnUncommittedEpochNeverBecomesCurrent) {
+TEST_P(WritebackSharedDirectoryTest, BucketValueOfAnUncommittedEpochNeverBecomesCurrent) {
   // Fills the pools of node 0, so that the changes below need no commit.
   ASSERT_OK(get_node(0).create_directory("/shared/lost"));
   ASSERT_OK(get_node(0).remove_directory("/shared/lost"));

@@ -14,7 +14,7 @@ class TreeWalkTest : public FilesystemTest {
   using Visitor = std::function<void(InodeId parent, const DirectoryEntry&)>;
 
   void SetUp() override {
-    start_cluster();
+    start_cluster({.mount = {.filesystem = {.is_writeback = is_writeback_}}});
     for (size_t directory = 0; directory < kDirectoryCount; ++directory) {
       ASSERT_OK(get_node(0).create_directory(fmt::format("/{}", directory)));
       for (size_t file = 0; file < kFilesPerDirectory; ++file) {
@@ -54,6 +54,12 @@ class TreeWalkTest : public FilesystemTest {
     }
     return stall_count;
   }
+  bool is_writeback_ = false;
+};
+
+class WritebackTreeWalkTest : public TreeWalkTest {
+ protected:
+  WritebackTreeWalkTest() { is_writeback_ = true; }
 };
 
 TEST_F(TreeWalkTest, StatFindsItsInodesLoadedAndLoadsNoData) {
@@ -71,7 +77,7 @@ TEST_F(TreeWalkTest, ReadFindsItsDataLoaded) {
   EXPECT_LT(stall_count, kDirectoryCount);
 }
 
-TEST_F(TreeWalkTest, UnlinkFindsItsLocksCached) {
+TEST_F(WritebackTreeWalkTest, UnlinkFindsItsLocksCached) {
   const size_t stall_count = walk_tree([&](InodeId parent, const DirectoryEntry& file) {
     const InodeId id = look_up_entry(parent, file);
     EXPECT_OK(get_node(1).run_task(get_mount().unlink(parent, file.name)));

@@ -7,7 +7,7 @@ namespace {
 class UsagePublicationTest : public FilesystemTest {
  protected:
   void SetUp() override {
-    start_cluster();
+    start_cluster({.mount = {.filesystem = {.is_writeback = is_writeback_}}});
     pass_short_lived_file();
     cluster_->advance_clock(3s);
   }
@@ -36,9 +36,15 @@ class UsagePublicationTest : public FilesystemTest {
   uint64_t count_free_inodes(size_t index) {
     return require_value(get_node(index).get_space_usage()).free_inodes;
   }
+  bool is_writeback_ = false;
 };
 
-TEST_F(UsagePublicationTest, ShortLivedFilesCauseNoHomeWriteBeforeTheCheckpoint) {
+class WritebackUsagePublicationTest : public UsagePublicationTest {
+ protected:
+  WritebackUsagePublicationTest() { is_writeback_ = true; }
+};
+
+TEST_F(WritebackUsagePublicationTest, ShortLivedFilesCauseNoHomeWriteBeforeTheCheckpoint) {
   const uint64_t version = read_home_version();
   for (int count = 0; count < 50; ++count) {
     pass_short_lived_file();

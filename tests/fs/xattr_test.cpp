@@ -10,7 +10,9 @@ namespace {
 class XattrTest : public FilesystemTest {
  protected:
   void create_file(bool has_acls = true) {
-    start_cluster({.node_count = 2, .has_acls = has_acls});
+    start_cluster({.node_count = 2,
+                   .mount = {.filesystem = {.is_writeback = is_writeback_}},
+                   .has_acls = has_acls});
     empty_space_ = get_free_space(0);
     file_ = require_value(get_node(0).create_file("/file"));
     require_value(get_node(1).open_file("/file"));
@@ -42,6 +44,12 @@ class XattrTest : public FilesystemTest {
   const std::string default_acl_{kDefaultAclXattr};
   InodeId file_;
   FreeSpace empty_space_;
+  bool is_writeback_ = false;
+};
+
+class WritebackXattrTest : public XattrTest {
+ protected:
+  WritebackXattrTest() { is_writeback_ = true; }
 };
 
 TEST_F(XattrTest, ChangesAreCoherentAndConditional) {
@@ -58,7 +66,7 @@ TEST_F(XattrTest, ChangesAreCoherentAndConditional) {
   EXPECT_GT(require_value(get_node(1).get_attributes(file_)).change_time, change_time);
 }
 
-TEST_F(XattrTest, FillsOneBlockThatIsFreedWithTheFile) {
+TEST_F(WritebackXattrTest, FillsOneBlockThatIsFreedWithTheFile) {
   create_file();
   const std::string value = generate_data(4055, 1);
   ASSERT_OK(change_xattr(file_, {"user.a", value}));
