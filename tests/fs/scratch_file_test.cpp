@@ -103,15 +103,16 @@ TEST_F(ScratchFileTest, LeavesNoEmptyBucketInTheCacheUnderProtocol11) {
   EXPECT_EQ(probes.get_count("fs.empty_bucket_evicted"), 1);
 }
 
-TEST_F(ScratchFileTest, UnlinkIsDurableBeforeAWriteStaysInTheCache) {
-  start_cluster();
+TEST_P(ScratchFileCostTest, UnlinkIsDurableBeforeAWriteStaysInTheCache) {
+  start_cluster({.mount = {.filesystem = {.is_writeback = GetParam()}}});
   const FreeSpace empty_space = get_free_space(0);
   const InodeId file = require_value(get_node(0).create_file("/scratch"));
   ASSERT_OK(get_node(0).write_data(file, 0, "old"));
+  ASSERT_OK(get_node(0).synchronize_file(file));
   ASSERT_OK(get_node(0).unlink_file("/scratch"));
   const uint64_t written_size = get_written_size();
   ASSERT_OK(get_node(0).write_data(file, 0, data_));
-  EXPECT_EQ(probes_.get_count("fs.unlink_committed_for_write"), 1);
+  EXPECT_EQ(probes_.get_count("fs.unlink_committed_for_write"), GetParam() ? 1 : 0);
   EXPECT_LT(get_written_size() - written_size, data_.size());
 
   kill_node(0);

@@ -15,7 +15,7 @@ OBSERVATION_DURATION = 10  # Exceeds two checks of OrphanMonitor.
 
 
 def main() -> int:
-    with ControlledCluster(3) as cluster:
+    with ControlledCluster(3, arguments=("-o", "writeback")) as cluster:
         path, private_path = cluster.get_path(1, "config"), f"{cluster.directory}/private"
         write_file(path, b"shared")
         write_file(private_path, b"private")

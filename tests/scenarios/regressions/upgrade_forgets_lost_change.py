@@ -24,7 +24,7 @@ def try_fsync(path: str) -> bool:
 
 
 def run_scenario() -> int:
-    with ControlledCluster(2) as cluster:
+    with ControlledCluster(2, arguments=("-o", "writeback")) as cluster:
         root = cluster.get_path(1)
         node_name = cluster.wait_until_healthy()[1]["name"]
         os.mkdir(f"{root}/shots")

@@ -1,4 +1,4 @@
-"""Shows that fsync of a directory does not make another node's returned changes in it durable.
+"""fsync of a directory makes another node's returned changes in it durable.
 
 Usage: remote_directory_fsync_loses_names.py ROLLFS_BINARY [--control] [--writeback]
 

@@ -1,4 +1,4 @@
-"""Shows that fsync of a file succeeds after an eviction has undone its rename or its unlink.
+"""fsync of a file fails after an eviction has undone its rename or its unlink.
 
 A node with `-o writeback` loses its disk, renames one open file and unlinks a second, is evicted
 and rejoins. --control calls fsync on the directory instead of the file.

@@ -1,4 +1,4 @@
-"""Shows that other nodes see the old mode after a chmod() has returned, if its node then fails.
+"""Other nodes see the new mode after a chmod() has returned, even if its node then fails.
 
 Node 1 loses its disk just before the chmod(), and is killed after it. --control only kills it, 1 s
 after the chmod().

@@ -1,7 +1,7 @@
-"""On a mount with `-o sync`, a crash loses a create, a chmod and an unlink that have returned.
+"""On a mount with `-o sync`, a returned create, chmod and unlink survive a crash.
 
-Node 0 is mounted with `sync`. While its disk commands are delayed, it makes three changes, each of
-which returns at once, and is then killed. Node 1 sees none of them.
+Node 0 is mounted with `sync`. While its disk commands are delayed, it makes three changes, and is
+then killed. Node 1 must see all of them.
 --control calls fsync() on the directory after the changes.
 """
 
