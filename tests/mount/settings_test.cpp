@@ -69,6 +69,10 @@ TEST_F(SettingsTest, KeepsOptionsThroughACrashAndUpgrades) {
   expect_new_options();
   ASSERT_TRUE(apply_node_action(0, "crash"));
   expect_new_options();
+  // The crash can have lost deferred changes, and the return is refused until that is reported.
+  for (const Path& path : {get_path(0, "file"), get_path(0)}) {
+    EXPECT_THAT(get_errno(::fsync(open_file(path, O_RDONLY).get())), testing::AnyOf(0, EIO));
+  }
   ASSERT_TRUE(has_succeeded(run_on_mount(0, "upgrade node --binary " ROLLFS_PREVIOUS_EXECUTABLE)));
   EXPECT_TRUE(defers_commits(0, "file"));
   EXPECT_TRUE(has_failed_with(run_on_mount(0, "freeze"), R"(with rollfs 1\.1.*unknown query)"));
