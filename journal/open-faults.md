@@ -84,6 +84,8 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - The mount ends after 30 crashes of its daemon in a row, and after [some crashes](bugs/crash_at_commit_ends_mount.md) at the commit of a live upgrade.
 - A node that rejoins as the coordinator, or gets no answer from it, [misses a thaw](bugs/evicted_node_stays_frozen.md).
 - After an append has returned `EIO`, the [next write can fail too](bugs/failed_writev_fails_next_write.md).
+- Repeated remote truncations [block a stop, stall appends and block a restart](../README.md#hangs-stalls-and-outages), and the unreported loss of a removed file
+  refuses a live return. All but the first come from fixes in 1.2.1.
 - A node that lags behind the view drops lock messages above 256 MiB, which would hang their calls. Whether it can get there is unknown.
 - Not traced: a [stall of the whole cluster](capacity-1.2.md) on 1.1.1 without a fault, and [two nodes fenced](large-volumes.md#the-unclean-stop) in a clean stop.
 
