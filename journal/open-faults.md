@@ -14,10 +14,10 @@ The [known issues](../README.md#known-issues) give their triggers and effects.
 | **Not reached:** the rest of a bug that is partly fixed | [`sqlite_unlock_loses_commit`](bugs/sqlite_unlock_loses_commit.md), [`untraced_noappend_at_old_size`](bugs/untraced_noappend_appends.md), [`fenced_writer_short_copy`](bugs/fenced_node_short_copy.md), [`untraced_contended_renames`](bugs/rename_claims_twice.md), [`moved_file_keeps_old_parent`](bugs/removed_directory_never_freed.md) |
 | **Not reached:** losses that those fixes leave | [`munmap_after_lease_lapse`](bugs/munmap_after_lease_lapse.md), [`crash_tears_stores`](bugs/crash_tears_stores.md), [`daemon_crash_loses_scratch_data`](bugs/daemon_crash_loses_scratch_data.md), [`flagged_append_duplicated`](bugs/flagged_append_duplicated.md), [`remote_rename_publishes_loss`](bugs/remote_rename_publishes_loss.md), [`finished_foreign_read_lost`](bugs/finished_foreign_read_lost.md), [`single_page_read_lost`](bugs/single_page_read_lost.md), [`read_into_mapping_fails`](bugs/read_into_mapping_fails.md), [`untraced_efault_write_truncates`](bugs/untraced_efault_write_truncates.md), [`adopter_restart_frees_open_orphan`](bugs/adopter_restart_frees_open_orphan.md) |
 | **Not reached:** other gaps that they leave | [`untraced_root_acts_as_owner`](bugs/untraced_root_acts_as_owner.md), [`new_directory_owner_gets_eperm`](bugs/new_directory_owner_gets_eperm.md), [`subdirectory_mount_detaches_mounts`](bugs/subdirectory_mount_breaks_getcwd.md), [`link_of_replaced_name_enoent`](bugs/link_of_replaced_name_enoent.md), [`posix_lock_leaks_after_dup2`](bugs/posix_lock_leaks_after_dup2.md), [`watch_keeps_removed_directory`](bugs/watch_keeps_removed_directory.md) |
-| **Not reached:** caused, wholly or partly, by a fix in 1.2.1 | [`lmdb_hides_last_commit`](bugs/lmdb_hides_last_commit.md), [`untraced_write_false_eintr`](bugs/untraced_append_overwrites.md), [`new_job_barred_after_loss`](bugs/new_job_barred_after_loss.md), [`rewritten_file_rename_eio`](bugs/rewritten_file_rename_eio.md), [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md) |
+| **Not reached:** caused, wholly or partly, by a fix in 1.2.1 | [`lmdb_hides_last_commit`](bugs/lmdb_hides_last_commit.md), [`untraced_write_false_eintr`](bugs/untraced_append_overwrites.md), [`new_job_barred_after_loss`](bugs/new_job_barred_after_loss.md), [`rewritten_file_rename_eio`](bugs/rewritten_file_rename_eio.md), [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md), `removed_file_blocks_downgrade` |
 | **Not reached:** designs were examined, and none was built | [`mixed_release_mapping`](bugs/mixed_release_mapping.md), [`plain_mount_accepts_copy`](bugs/plain_mount_accepts_copy.md), [`append_position`](bugs/append_position.md), [`full_volume_unlink_enospc`](bugs/full_volume_unlink_enospc.md), [`untraced_caller_ignores_sigkill`](bugs/untraced_caller_ignores_sigkill.md) |
 | **Not reached:** the kernel does not consult a running daemon | `syncfs_not_durable`, `stopped_node_stale_mapping`, `directory_flock_not_exclusive`, `remote_semaphore_post_ignored`, `write_from_unpinnable_memory`, `renamed_program_reported_deleted`, `close_blocks_on_paused_node` |
-| **Not reached:** failures and limits | `fenced_program_overwritten`, `task_limit_crash`, `crash_under_ulimit_ends_mount`, `stuck_coordinator`, `partial_partition_stall`, `stall_across_disk_pause`, `stall_across_disk_pause_and_kill`, `slow_disk_join_livelock`, `soft_mount_waits_forever`, `full_volume_listing_hangs` |
+| **Not reached:** failures and limits | `fenced_program_overwritten`, `task_limit_crash`, `crash_under_ulimit_ends_mount`, `stuck_coordinator`, `partial_partition_stall`, `stall_across_disk_pause`, `stall_across_disk_pause_and_kill`, `slow_disk_join_livelock`, `soft_mount_waits_forever`, `truncations_block_stop`, `full_volume_listing_hangs` |
 | **Not reached:** upgrades and protocol 1.1 | `copies_starve_upgrade`, `old_protocol_fallocate_reserves_nothing`, `old_protocol_deadlock_undetected`, `fallocate_blocks_rollback`, `rollback_blocked_by_few_orphans`, `rollback_rewinds_directory_time` |
 | **Not reached:** freezes, monitoring and times | `release_node_ignores_freeze`, `thaw_accepts_another_freeze`, `orphans_answer_too_large`, `rejoin_count_ignores_crashes`, `lasting_create_time_lags` |
 
@@ -84,8 +84,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - The mount ends after 30 crashes of its daemon in a row, and after [some crashes](bugs/crash_at_commit_ends_mount.md) at the commit of a live upgrade.
 - A node that rejoins as the coordinator, or gets no answer from it, [misses a thaw](bugs/evicted_node_stays_frozen.md).
 - After an append has returned `EIO`, the [next write can fail too](bugs/failed_writev_fails_next_write.md).
-- Repeated remote truncations [block a stop, stall appends and block a restart](../README.md#hangs-stalls-and-outages), and the unreported loss of a removed file
-  refuses a live return. All but the first come from fixes in 1.2.1.
+- Under repeated remote truncations, a fix in 1.2.1 [stalls appends and blocks a restart](../README.md#hangs-stalls-and-outages).
 - A node that lags behind the view drops lock messages above 256 MiB, which would hang their calls. Whether it can get there is unknown.
 - Not traced: a [stall of the whole cluster](capacity-1.2.md) on 1.1.1 without a fault, and [two nodes fenced](large-volumes.md#the-unclean-stop) in a clean stop.
 
