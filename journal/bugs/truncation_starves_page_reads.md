@@ -8,10 +8,12 @@ of [shrink_leaves_old_size](shrink_leaves_old_size.md).
 **Cause:** An append takes the cached size as its offset, and its reply raises the size to that offset again.
 Overlapping appends thus undid every refetch, for which short page READs wait.
 
-**Fix:** After such an append, a worker sends a SETATTR that changes nothing. It holds the lock of the inode, so its
+**Fix:** If a refetch for a page READ leaves the size too large, a worker sends a SETATTR that changes nothing.
+Sending it after every such append [stalled the appends](truncation_stalls_appends.md).
+It holds the lock of the inode, so its
 size is stored between two appends. Delaying WRITEs would not help, since they already have their offsets. A daemon
 without root can do this only for files that its user owns.
 
-**Cost:** By count: at most one SETATTR per append that starts beyond the real size.
+**Cost:** By count: at most one SETATTR per repeated refetch for a page READ.
 
 **Test:** `tests/scenarios/regressions/truncation_starves_page_reads.py`.

@@ -290,10 +290,6 @@ void OpenFileTracker::record_reply(const Request& request, const Reply* reply,
              size && *size < get_extended_size(request, *reply)) {
     // Another node has shrunk the file during the request.
     synchronizer_.start_update(inode, *size, /*may_have_shrunk=*/true);
-    // The next append can take its offset before that refetch, and then restores the old size.
-    if (request.may_append()) {
-      synchronizer_.start_forced_update(inode);
-    }
   }
 }
 

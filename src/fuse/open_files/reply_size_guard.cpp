@@ -57,6 +57,11 @@ Task<Result<>> ReplySizeGuard::lower_size(Request& request, WritablePages::Acces
     co_return {};
   }
   const uint64_t size = CO_TRY(co_await read_attributes(inode)).size;
+  // An append that has taken its offset before a refetch restores the old size.
+  if (request.is_page_read() && request.refetch_duration > 0s &&
+      sizes_.get_state(inode).max_size > size) {
+    synchronizer_.start_forced_update(inode);
+  }
   const TimePoint start_time = loop_.get_time();
   synchronizer_.start_update(inode, size, /*may_have_shrunk=*/true);
   co_await synchronizer_.wait_for_update(inode, synchronizer_.get_update_number(inode));
