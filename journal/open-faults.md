@@ -84,7 +84,8 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - The mount ends after 30 crashes of its daemon in a row, and after [some crashes](bugs/crash_at_commit_ends_mount.md) at the commit of a live upgrade.
 - A node that rejoins as the coordinator, or gets no answer from it, [misses a thaw](bugs/evicted_node_stays_frozen.md).
 - After an append has returned `EIO`, the [next write can fail too](bugs/failed_writev_fails_next_write.md).
-- Under repeated remote truncations, a fix in 1.2.1 [stalls appends and blocks a restart](../README.md#hangs-stalls-and-outages).
+- `truncation_stalls_appends`: the [remaining stalls](bugs/truncation_stalls_appends.md) of about 1 s come from a fix of 1.2.1, and are not traced. Not reached.
+- With 35% of the CPUs taken by the host, the main job fell behind, and scratch files finished up to 32 s late ([cost](cost-1.2.1.md)). Not reached.
 - A node that lags behind the view drops lock messages above 256 MiB, which would hang their calls. Whether it can get there is unknown.
 - Not traced: a [stall of the whole cluster](capacity-1.2.md) on 1.1.1 without a fault, and [two nodes fenced](large-volumes.md#the-unclean-stop) in a clean stop.
 

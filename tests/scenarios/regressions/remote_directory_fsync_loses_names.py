@@ -1,7 +1,5 @@
 """fsync of a directory makes another node's returned changes in it durable.
 
-Usage: remote_directory_fsync_loses_names.py ROLLFS_BINARY [--control] [--writeback]
-
 Node 1 creates and unlinks a name while its disk path is paused for 2 s. Node 0 then calls fsync
 on the directory, and node 1 is killed. --control calls fsync on node 1.
 """
@@ -13,8 +11,7 @@ import time
 from fault_cluster import ControlledCluster, exit_with_verdict, write_file
 
 
-def main() -> int:
-    options = ("-o", "writeback") if "--writeback" in sys.argv else ()
+def check_options(options: tuple[str, ...]) -> int:
     with ControlledCluster(2, arguments=options) as cluster:
         os.mkdir(cluster.get_path(1, "job"))
         sync_node = 1 if "--control" in sys.argv else 0
@@ -37,4 +34,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    exit_with_verdict(main)
+    exit_with_verdict(lambda: max(map(check_options, ((), ("-o", "writeback")))))

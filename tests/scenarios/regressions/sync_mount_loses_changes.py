@@ -12,8 +12,8 @@ import time
 from fault_cluster import Cluster, exit_with_verdict, get_time, write_file
 
 
-def run_test() -> int:
-    with Cluster(3, arguments=("-o", "sync")) as cluster:
+def check_options(options: str) -> int:
+    with Cluster(3, arguments=("-o", options)) as cluster:
         os.mkdir(cluster.get_path(0, "job"))
         for name in "job/private", "job/pending":
             write_file(cluster.get_path(0, name), b"data")
@@ -44,4 +44,4 @@ def run_test() -> int:
 
 
 if __name__ == "__main__":
-    exit_with_verdict(run_test)
+    exit_with_verdict(lambda: max(map(check_options, ("sync", "sync,writeback"))))

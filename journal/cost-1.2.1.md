@@ -1,0 +1,34 @@
+# What the fixes of 1.2.1 cost, and which checks have run
+
+Each file in [bugs](bugs) has the cost of its own fix. [Benchmarks](../docs/benchmarks.md#release-121) has the method and the last
+comparison of the main job. Two earlier ones had almost no steal, so they separate the costs better:
+
+| Three runs each | Scratch p50, ms | Scratch p99, ms | CPU of a run, s |
+|---|---|---|---|
+| 1.2.0 | 1.7, 1.4, 1.5 | 40, 31, 53 | 1,083, 911, 892 |
+| `4a417f3`: most fixes, without durable metadata | 1.5, 1.6, 1.5 | 40, 118, 44 | 931, 938, 945 |
+| 1.2.0 | 2.0, 1.7, 1.5 | 74, 44, 89 | 1,196, 981, 948 |
+| The first version of [durable metadata](bugs/failure_undoes_chmod.md) | 3.6, 4.4, 4.2 | 123, 242, 266 | 1,075, 1,168, 1,134 |
+
+All twelve held the rate without an error. So nearly the whole cost is the commit of each create and unlink. The p99 of a frame rose from
+1.0-1.4 s to 1.4-1.5 s with `4a417f3`, probably because a commit now writes its blocks first.
+
+In the last comparison, the host took 35% of the CPUs during one run of 1.2.1, which then reached under half the rate. No run of 1.2.0 had
+that much steal, so it does not show whether 1.2.1 degrades sooner. It was not repeated.
+
+Single runs of the first version of durable metadata on a busy machine, by an independent tester, a model:
+
+| Case | 1.2.0 | Durable metadata |
+|---|---|---|
+| Scratch files/s of 2 nodes in one directory | 2,347 | 781 |
+| Median `fsync` of a shared directory with 100,000 entries | 0.1 ms | 10 ms |
+| `fsync` of a directory while a peer is paused | 0.5 ms | 5 s |
+
+## Checks
+
+- Of the 30 older reproducers, 29 passed on `5aaba9b`, before durable metadata. `bulk_write_latency`, which measures speed, failed as on 1.2.0.
+- Independent testers, all models, tried to break each group of fixes, and found regressions in most. Nobody has tried `6b61f2a`, and
+  some later corrections were only read.
+- Many new C++ tests have not been run without their fixes. The scenarios were seen to fail by their finders.
+- No test covers the wait for a stopping member's closed log (`cbca819`).
+- Not run on 1.2.1: the chaos runs, the loss of 50 of 1,000 nodes, the sanitizers, the fuzzers and `make test-package`.
