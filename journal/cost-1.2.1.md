@@ -27,8 +27,8 @@ Single runs of the first version of durable metadata on a busy machine, by an in
 ## Checks
 
 - Of the 30 older reproducers, 29 passed on `5aaba9b`, before durable metadata. `bulk_write_latency`, which measures speed, failed as on 1.2.0.
-- Independent testers, all models, tried to break each group of fixes, and found regressions in most. Nobody has tried `6b61f2a`, and
-  some later corrections were only read.
+- Independent testers, all models, tried to break each group of fixes, and found regressions in most. Some
+  later corrections were only read.
 - Many new C++ tests have not been run without their fixes. The scenarios were seen to fail by their finders.
 - No test covers the wait for a stopping member's closed log (`cbca819`).
 - Not run on 1.2.1: the chaos runs, the loss of 50 of 1,000 nodes, the sanitizers, the fuzzers and `make test-package`.

@@ -85,6 +85,8 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - A node that rejoins as the coordinator, or gets no answer from it, [misses a thaw](bugs/evicted_node_stays_frozen.md).
 - After an append has returned `EIO`, the [next write can fail too](bugs/failed_writev_fails_next_write.md).
 - `truncation_stalls_appends`: the [remaining stalls](bugs/truncation_stalls_appends.md) of about 1 s come from a fix of 1.2.1, and are not traced. Not reached.
+- `detached_mount_truncation_sigbus` comes from a fix of 1.2.1: by reading, `force_attributes()` lacks the fallback to `/proc`. Not reached.
+- `mapped_load_blocks_restart`: threads of the crashed daemon wait for page locks and keep its port. Not reached.
 - With 35% of the CPUs taken by the host, the main job fell behind, and scratch files finished up to 32 s late ([cost](cost-1.2.1.md)). Not reached.
 - A node that lags behind the view drops lock messages above 256 MiB, which would hang their calls. Whether it can get there is unknown.
 - Not traced: a [stall of the whole cluster](capacity-1.2.md) on 1.1.1 without a fault, and [two nodes fenced](large-volumes.md#the-unclean-stop) in a clean stop.
