@@ -67,6 +67,7 @@ class KernelMetadataCache {
   [[nodiscard]] TimePoint get_cache_expiry() const;
   Task<> restrict_caching();
   void lift_caching_restriction() { is_restricted_ = false; }
+  [[nodiscard]] bool is_handover_pending() const { return is_restricted_; }
   // Call when this daemon takes over, since the last replies of the previous one have timeouts.
   void inherit_replies();
 

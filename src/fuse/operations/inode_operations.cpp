@@ -187,7 +187,8 @@ Task<Result<Reply>> Operations::copy_range(Request& request) {
       co_return Failure(chunk_size.error());
     }
     copied_size += chunk_size.value_or(0);
-    if (chunk_size.value_or(0) < size) {
+    // A handover needs a moment without a running request.
+    if (chunk_size.value_or(0) < size || metadata_cache_.is_handover_pending()) {
       break;
     }
     co_await sleep_for(loop_, 0s);  // Lets the reactor poll its sockets.

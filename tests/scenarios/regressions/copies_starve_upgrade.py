@@ -1,4 +1,4 @@
-"""`upgrade node` fails after 60 s on a healthy node whose jobs keep copying large files.
+"""`upgrade node` succeeds on a node whose jobs keep copying large files.
 --control copies 1 MiB per call instead of the 64 MiB that cp(1) gets.
 """
 
