@@ -4,8 +4,9 @@
 #include <algorithm>
 #include <atomic>
 #include <functional>
-#include <thread>
 #include <vector>
+
+#include "base/threads.h"
 
 namespace rollfs {
 
@@ -14,13 +15,19 @@ namespace rollfs {
 inline void run_on_threads(size_t count, size_t max_thread_count,
                            const std::function<void(size_t index)>& function) {
   std::atomic<size_t> next_index = 0;
+  const auto run_calls = [&] {
+    for (size_t index = next_index++; index < count; index = next_index++) {
+      function(index);
+    }
+  };
   std::vector<std::jthread> threads;
   while (threads.size() < std::min(count, max_thread_count)) {
-    threads.emplace_back([&] {
-      for (size_t index = next_index++; index < count; index = next_index++) {
-        function(index);
-      }
-    });
+    Result<std::jthread> thread = try_start_thread(run_calls);
+    if (!thread) {
+      run_calls();
+      return;
+    }
+    threads.push_back(std::move(*thread));
   }
 }
 

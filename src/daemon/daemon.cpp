@@ -98,12 +98,13 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
                                              context.shared_state, session_options));
   const Environment environment = daemon->reactor_->get_environment();
   const std::string& disk_location = daemon->configuration_.disk_location;
-  daemon->node_ =
-      Node::create(environment,
-                   {.open_disk = make_disk_opener(environment, disk_location, options.name),
-                    .mount = options,
-                    .restart = restart},
-                   *daemon->session_);
+  daemon->node_ = Node::create(
+      environment,
+      {.open_disk = make_disk_opener(environment, disk_location, options.name),
+       .mount = options,
+       .restart = restart,
+       .record_rejoin_count = std::bind_front(&Daemon::record_rejoin_count, daemon.get())},
+      *daemon->session_);
   daemon->inspection_.emplace(*daemon->reactor_, *daemon->node_, *daemon->session_,
                               context.device_number);
   daemon->freezer_.emplace(

@@ -67,6 +67,7 @@ class Daemon {
   static uint32_t find_recovery_copy(const DaemonContext& context);
   void publish_state(uint32_t handover_count);
   // Stores what the next daemon needs after a crash, apart from the state of the session.
+  void record_rejoin_count(uint64_t rejoin_count);
   Result<> store_description(const DaemonConfiguration& configuration);
   Task<Result<>> wait_for_termination_signal();
   Task<Result<>> stop_session();

@@ -1,10 +1,10 @@
 #include "daemon/inspection_service.h"
 
-#include <thread>
-
+#include "base/threads.h"
 #include "fuse/cache/inode_paths.h"
 #include "node/control_protocol.h"
 #include "node/lock_queries.h"
+#include "runtime/system_clock.h"
 
 namespace rollfs {
 namespace {
@@ -12,6 +12,10 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Duration kProcessScanTimeout = 2s;
+// A scan visits no further process after this time, and returns what it has found.
+constexpr Duration kMaxProcessScanDuration = 1500ms;
+// For the processes and paths in one answer. A call carries at most 1 MiB.
+constexpr size_t kMaxFileUsesSize = 768 * kKiB;
 constexpr Duration kPeerTimeout = 3s;
 
 Bytes encode_json(const Json& value) {
@@ -28,6 +32,30 @@ Result<std::vector<T>> get_item_list(const Json& query, const std::string& name)
                       kMaxInspectionItemCount);
   }
   return items;
+}
+
+// Each file gets its first process before any gets its second. Marks the files that omit one.
+void add_file_uses(const std::vector<ProcessFileUse>& uses, std::map<RecordNumber, Json>& files) {
+  std::map<RecordNumber, size_t> use_counts;
+  std::multimap<size_t, const ProcessFileUse*> uses_by_rank;
+  for (const ProcessFileUse& use : uses) {
+    uses_by_rank.emplace(use_counts[use.inode_number]++, &use);
+  }
+  size_t encoded_size = 0;
+  for (const auto& [rank, use] : uses_by_rank) {
+    Json& file = files[use->inode_number];
+    if (use->size) {
+      file["last_seen_size"] = *use->size;
+    }
+    Json process{{"pid", use->process_id}, {"command", use->command}};
+    encoded_size += encode_json(process).size() + (rank == 0 ? encode_json(use->path).size() : 0);
+    if (encoded_size > kMaxFileUsesSize) {
+      file["is_truncated"] = true;
+      continue;
+    }
+    file["processes"].push_back(std::move(process));
+    file.emplace("path", use->path);
+  }
 }
 
 }  // namespace
@@ -184,13 +212,11 @@ Task<Result<Json>> InspectionService::report_open_files(Json query) {
     }
   }
   if (!referenced_numbers.empty()) {
-    const std::vector<ProcessFileUse> uses = CO_TRY(co_await scan_processes(referenced_numbers));
-    for (const ProcessFileUse& use : uses) {
-      Json& file = files[use.inode_number];
-      file["processes"].push_back({{"pid", use.process_id}, {"command", use.command}});
-      file["path"] = use.path;
-      if (use.size) {
-        file["last_seen_size"] = *use.size;
+    const std::shared_ptr<ProcessScan> scan = CO_TRY(co_await scan_processes(referenced_numbers));
+    add_file_uses(scan->uses, files);
+    if (scan->is_truncated) {
+      for (const RecordNumber number : referenced_numbers) {
+        files[number]["is_truncated"] = true;
       }
     }
   }
@@ -198,27 +224,34 @@ Task<Result<Json>> InspectionService::report_open_files(Json query) {
 }
 
 // At most one thread exists, however long it is blocked.
-Task<Result<std::vector<ProcessFileUse>>> InspectionService::scan_processes(
+Task<Result<std::shared_ptr<InspectionService::ProcessScan>>> InspectionService::scan_processes(
     std::set<RecordNumber> inode_numbers) {
   const TimePoint deadline = loop_.get_time() + kProcessScanTimeout;
+  const TimePoint stop_time = loop_.get_time() + kMaxProcessScanDuration;
   std::shared_ptr<ProcessScan> scan;
   while (!scan || !scan->is_finished) {
     if (!last_scan_ || last_scan_->is_finished) {
-      last_scan_ = scan = std::make_shared<ProcessScan>();
-      std::thread([&reactor = reactor_, scan, inode_numbers, device = device_number_] {
-        scan->uses = find_file_uses(device, inode_numbers);
-        reactor.post([scan] {
-          scan->is_finished = true;
-          scan->finished.notify_all();
-        });
-      }).detach();
+      scan = std::make_shared<ProcessScan>();
+      Result<std::jthread> thread = try_start_thread(
+          [&reactor = reactor_, scan, inode_numbers, stop_time, device = device_number_] {
+            scan->uses = find_file_uses(device, inode_numbers, [&] {
+              scan->is_truncated = SystemClock().get_time() >= stop_time;
+              return scan->is_truncated;
+            });
+            reactor.post([scan] {
+              scan->is_finished = true;
+              scan->finished.notify_all();
+            });
+          });
+      CO_TRY(std::move(thread)).detach();
+      last_scan_ = scan;
     }
     const std::shared_ptr<ProcessScan> running_scan = last_scan_;
     if (!co_await running_scan->finished.wait_until(deadline)) {
       co_return make_error(ETIMEDOUT, "reading /proc takes over {} s", kProcessScanTimeout / 1s);
     }
   }
-  co_return std::move(scan->uses);
+  co_return scan;
 }
 
 Result<Incarnation*> InspectionService::get_incarnation() {

@@ -34,6 +34,7 @@ class InspectionService {
 
   struct ProcessScan {
     std::vector<ProcessFileUse> uses;
+    bool is_truncated = false;
     bool is_finished = false;
     WaitQueue finished;
   };
@@ -46,7 +47,7 @@ class InspectionService {
   Result<Json> report_lock_states(const Json& query);
   Result<Json> report_orphans();
   Task<Result<Json>> report_open_files(Json query);
-  Task<Result<std::vector<ProcessFileUse>>> scan_processes(std::set<RecordNumber> inode_numbers);
+  Task<Result<std::shared_ptr<ProcessScan>>> scan_processes(std::set<RecordNumber> inode_numbers);
   // The result is valid until the caller next suspends.
   Result<Incarnation*> get_incarnation();
 

@@ -42,10 +42,17 @@ void Daemon::publish_state(uint32_t handover_count) {
     return;
   }
   session_->publish_state(*recovery_memory_);
+  record_rejoin_count(node_->get_status().rejoin_count);
   if (const Result<> result = store_description(configuration_)) {
     recovery_memory_->set_valid(handover_count);
   } else {
     log_warning("a crash of the daemon will end the mount: {}", result.error().to_string());
+  }
+}
+
+void Daemon::record_rejoin_count(uint64_t rejoin_count) {
+  if (is_state_published_) {
+    recovery_memory_->rejoin_count = rejoin_count;
   }
 }
 
@@ -72,9 +79,10 @@ Result<> Daemon::run_after_crash(const DaemonContext& context, const DaemonResta
   RecoveryMemory::Pointer memory =
       TRY(RecoveryMemory::map_file(context.shared_state_descriptor, find_recovery_copy(context)));
   SnapshotReader reader(kFirstSectionedFormat, {.bytes = memory->load_description()});
+  const uint64_t rejoin_count = memory->rejoin_count;
   memory.reset();  // It would count against RLIMIT_MEMLOCK.
   auto configuration = reader.read<DaemonConfiguration>();
-  const NodeRestart node_restart{reader.read<VolumeId>(), restart.join_time};
+  const NodeRestart node_restart{reader.read<VolumeId>(), restart.join_time, rejoin_count};
   TRY(reader.get_status());
   // The session can start threads that block, so the daemon is never destroyed.
   Daemon* daemon = TRY(create(context, std::move(configuration), node_restart)).release();

@@ -9,10 +9,10 @@
 #include <csignal>
 #include <mutex>
 #include <span>
-#include <thread>
 
 #include "base/check.h"
 #include "base/file_descriptor.h"
+#include "base/threads.h"
 
 namespace rollfs {
 
@@ -74,14 +74,15 @@ Result<std::unique_ptr<AioContext>> AioContext::create(size_t capacity) {
   if (::syscall(SYS_io_setup, capacity, &state->context) != 0) {
     return make_system_error("cannot set up AIO for {} commands (check fs.aio-max-nr)", capacity);
   }
-  std::unique_ptr<AioContext> context(new AioContext(*state));
-  std::thread([state = std::move(state)] {
+  State& shared_state = *state;
+  Result<std::jthread> thread = try_start_thread([state = std::move(state)] {
     sigset_t signals;  // The process may block its own only later, to read them from a signalfd.
     ::sigfillset(&signals);
     CHECK(::pthread_sigmask(SIG_BLOCK, &signals, nullptr) == 0);
     state->submit_until_closed();
-  }).detach();
-  return context;
+  });
+  TRY(std::move(thread)).detach();
+  return std::unique_ptr<AioContext>(new AioContext(shared_state));
 }
 
 AioContext::~AioContext() {

@@ -47,7 +47,7 @@ Json list_cluster_orphans(ClusterQuery& cluster) {
     }
   }
   std::ranges::sort(orphans, std::greater(), get_age);
-  const bool is_truncated = orphan_count > kMaxInspectionItemCount;
+  bool is_truncated = orphan_count > kMaxInspectionItemCount;
   orphans.resize(std::min(orphans.size(), kMaxInspectionItemCount));
 
   std::map<uint64_t, Json*> orphans_by_inode;
@@ -60,6 +60,7 @@ Json list_cluster_orphans(ClusterQuery& cluster) {
        cluster.query_members({{"name", kOpenFilesQuery}, {"inodes", inode_numbers}})) {
     for (const Json& entry : files) {
       merge_file(cluster.describe_node(slot), entry.at(1), *orphans_by_inode.at(entry.at(0)));
+      is_truncated |= entry.at(1).value("is_truncated", false);
     }
   }
   std::ranges::sort(orphans, std::greater(), get_age);

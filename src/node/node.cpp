@@ -60,6 +60,7 @@ class RejoiningNode final : public Node {
     if (options_.restart) {
       has_served_ = true;
       volume_id_ = options_.restart->volume_id;
+      rejoin_count_ = options_.restart->rejoin_count;
       last_error_ = Error{ECONNABORTED, "the daemon crashed"};
     }
   }
@@ -411,6 +412,9 @@ class RejoiningNode final : public Node {
       count_probe("node.rejoined");
       log_info("node '{}' has rejoined", options_.mount.name);
       ++rejoin_count_;
+      if (options_.record_rejoin_count) {
+        options_.record_rejoin_count(rejoin_count_);
+      }
     }
     start_serving();
     co_await monitor_acl_support();

@@ -28,6 +28,7 @@ DiskOpener make_disk_opener(Environment environment, std::string location, std::
 struct NodeRestart {
   VolumeId volume_id = 0;
   TimePoint join_time;
+  uint64_t rejoin_count = 0;
 };
 
 struct NodeOptions {
@@ -35,6 +36,8 @@ struct NodeOptions {
   MountOptions mount;
   LockManagerOptions locks;
   std::optional<NodeRestart> restart;
+  // Called with each new NodeStatus::rejoin_count, if not null.
+  std::function<void(uint64_t)> record_rejoin_count;
   // Replaces the protocol versions of this binary, if not empty. Only tests set it.
   std::vector<ProtocolVersion> supported_versions;
 

@@ -14,6 +14,7 @@ namespace rollfs {
 class BlockingWorker {
  public:
   static Result<std::unique_ptr<BlockingWorker>> create(Reactor& reactor);
+  explicit BlockingWorker(EventLoop& loop) : loop_(loop) {}
 
   // Starts `function` once the previous one has returned and been destroyed.
   template <typename T>
@@ -33,7 +34,10 @@ class BlockingWorker {
   };
 
   Task<> run_job(std::function<void()> job);
+  // Returns false at a task limit.
+  bool start_job(const std::shared_ptr<std::function<void()>>& job);
 
+  EventLoop& loop_;
   std::shared_ptr<SharedState> state_ = std::make_shared<SharedState>();
   std::unique_ptr<DescriptorWatch> finish_watch_;
   Mutex mutex_;

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/threads.h"
 #include "runtime/cpu_binding_policy.h"
 #include "runtime/poll_policy.h"
 
@@ -100,7 +101,11 @@ void CpuBinding::set_bound(bool is_bound) {
 }
 
 std::jthread start_cpu_binder(CpuIndexChooser choose_index) {
-  return std::jthread(manage_binding, ::gettid(), std::move(choose_index));
+  return try_start_thread([thread_id = ::gettid(), choose_index = std::move(choose_index)](
+                              const std::stop_token& stop_token) {
+           manage_binding(stop_token, thread_id, choose_index);
+         })
+      .value_or(std::jthread());
 }
 
 }  // namespace rollfs

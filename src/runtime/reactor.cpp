@@ -2,7 +2,6 @@
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
-#include <sys/resource.h>
 #include <sys/timerfd.h>
 
 #include <array>
@@ -10,6 +9,7 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "base/resource_limits.h"
 #include "base/work_counters.h"
 #include "runtime/combinators.h"
 #include "runtime/poll_policy.h"
@@ -187,19 +187,11 @@ class EpollReactor final : public Reactor {
   TaskScope tasks_{loop_};
 };
 
-// A lock master has a connection to every node, which exceeds the usual soft limit of 1,024.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    ::setrlimit(RLIMIT_NOFILE, &limit);
-  }
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Reactor>> Reactor::create() {
-  raise_descriptor_limit();
+  // A lock master has a connection to every node, which exceeds the usual soft limit of 1,024.
+  raise_soft_limit(RLIMIT_NOFILE);
   FileDescriptor epoll(::epoll_create1(EPOLL_CLOEXEC));
   if (!epoll.is_valid()) {
     return make_system_error("epoll_create1");

@@ -1,6 +1,7 @@
 #include "runtime/worker_threads.h"
 
 #include "base/probe.h"
+#include "base/threads.h"
 
 namespace rollfs {
 
@@ -17,12 +18,20 @@ Task<bool> WorkerThreads::Job::wait_until(TimePoint deadline) {
   co_return is_finished_;
 }
 
+WorkerThreads::WorkerThreads(Reactor& reactor)
+    : reactor_(reactor), stall_monitor_(reactor.get_environment().loop) {
+  const std::scoped_lock lock(mutex_);
+  add_thread();
+}
+
 WorkerThreads::~WorkerThreads() {
   {
-    const std::scoped_lock lock(mutex_);
+    std::unique_lock lock(mutex_);
     is_stopping_ = true;
     while (lacks_thread()) {
-      add_thread();
+      if (!add_thread()) {
+        job_queued_.wait_for(lock, kTaskCreationRetryDelay);
+      }
     }
   }
   job_queued_.notify_all();
@@ -38,7 +47,8 @@ std::shared_ptr<WorkerThreads::Job> WorkerThreads::start_job(std::function<void(
   queue_.push_back({job, std::move(function)});
   if (lacks_thread() && threads_.size() < kBaseThreadCount) {
     add_thread();
-  } else if (lacks_thread() && stall_monitor_.get_task_count() == 0) {
+  }
+  if (lacks_thread() && stall_monitor_.get_task_count() == 0) {
     stall_monitor_.spawn(monitor_stalls());
   }
   lock.unlock();
@@ -59,11 +69,17 @@ size_t WorkerThreads::get_thread_count() {
   return threads_.size();
 }
 
-void WorkerThreads::add_thread() {
+bool WorkerThreads::add_thread() {
+  const auto entry = threads_.emplace(threads_.end());
+  Result<std::jthread> thread = try_start_thread([this, entry] { run_jobs(entry); });
+  if (!thread) {
+    threads_.erase(entry);
+    return false;
+  }
   count_probe("runtime.worker_thread_created");
+  *entry = std::move(*thread);
   ++idle_thread_count_;
-  const auto thread = threads_.emplace(threads_.end());
-  *thread = std::jthread([this, thread] { run_jobs(thread); });
+  return true;
 }
 
 void WorkerThreads::run_jobs(ThreadList::iterator thread) {

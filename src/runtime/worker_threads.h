@@ -16,7 +16,8 @@ namespace rollfs {
 
 // A pool of at most kBaseThreadCount threads. A job may stay blocked until a later one has
 // finished, so the pool grows by one thread whenever a job has waited kStallTimeout without any
-// job starting. It shrinks again as the blocked jobs finish.
+// job starting. It shrinks again as the blocked jobs finish. At a task limit, jobs wait for the
+// existing threads, of which the first starts in advance.
 class WorkerThreads {
  public:
   static constexpr size_t kBaseThreadCount = 16;
@@ -36,8 +37,7 @@ class WorkerThreads {
     WaitQueue finished_;
   };
 
-  explicit WorkerThreads(Reactor& reactor)
-      : reactor_(reactor), stall_monitor_(reactor.get_environment().loop) {}
+  explicit WorkerThreads(Reactor& reactor);
   WorkerThreads(const WorkerThreads&) = delete;
   WorkerThreads& operator=(const WorkerThreads&) = delete;
   // Blocks until every job has run.
@@ -63,7 +63,7 @@ class WorkerThreads {
 
   // These require `mutex_`.
   [[nodiscard]] bool lacks_thread() const { return queue_.size() > idle_thread_count_; }
-  void add_thread();
+  bool add_thread();  // Returns false at a task limit.
 
   void run_jobs(ThreadList::iterator thread);
   Task<> monitor_stalls();

@@ -2,8 +2,6 @@
 
 #include <unistd.h>
 
-#include <thread>
-
 #include "base/log.h"
 
 namespace rollfs {
@@ -72,7 +70,7 @@ std::shared_future<void> CacheInvalidator::start_thread(std::function<void()> fu
   std::erase_if(completions_, is_finished);
   std::packaged_task<void()> task(std::move(function));
   completions_.emplace_back(task.get_future());
-  std::thread(std::move(task)).detach();
+  launcher_.start_task(std::move(task));
   return completions_.back();
 }
 

@@ -3,6 +3,7 @@
 
 #include <future>
 
+#include "daemon/supervisor/thread_launcher.h"
 #include "fuse/cache/shared_state.h"
 
 namespace rollfs {
@@ -32,6 +33,7 @@ class CacheInvalidator {
   PageInvalidation start_page_invalidation(KernelInodeId inode, FileRange range);
   void split_blocked_ranges(std::vector<PageInvalidation> invalidations);
 
+  ThreadLauncher launcher_;
   FuseChannel channel_;
   const InodeBitmap& inodes_with_pages_;
   std::vector<std::shared_future<void>> completions_;  // May include finished threads.

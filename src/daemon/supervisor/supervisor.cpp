@@ -7,10 +7,11 @@
 
 #include <fstream>
 #include <set>
-#include <thread>
 
 #include "base/log.h"
+#include "base/resource_limits.h"
 #include "base/system_log.h"
+#include "base/threads.h"
 #include "daemon/supervisor/cache_invalidator.h"
 #include "daemon/supervisor/restart_policy.h"
 #include "daemon/upgrade/handover_protocol.h"
@@ -36,6 +37,13 @@ constexpr const char* kNoResendVariable = "ROLLFS_TEST_WITHOUT_RESEND";
 void raise_priority() {
   ::setpriority(PRIO_PROCESS, 0, kNiceValue);
   std::ofstream("/proc/self/oom_score_adj") << "-1000";
+}
+
+// The sparse shared memory counts against these limits with its full size.
+void raise_size_limits() {
+  for (const auto resource : {RLIMIT_AS, RLIMIT_FSIZE}) {
+    raise_soft_limit(resource);
+  }
 }
 
 // Runs `run_daemon` in a child process, which becomes the daemon of `state`.
@@ -76,7 +84,7 @@ class Supervisor {
   Result<> run(const sigset_t& signals) {
     watch_daemon(signals);
     while (has_daemon_crashed()) {
-      if (const Result<> result = restart_daemon(); !result) {
+      if (const Result<> result = restart_daemon(signals); !result) {
         log_error("the daemon is not restarted: {}", result.error().to_string());
         break;
       }
@@ -102,10 +110,7 @@ class Supervisor {
       if (is_ready_) {
         replace_outdated_binary();
       }
-      const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
-      const int signal = ::sigtimedwait(&signals, nullptr, &timeout_spec);
-      if (signal > 0 && signal != SIGCHLD && signal != kReadySignal) {
-        state_.is_leaving = true;
+      if (wait_for_termination_signal(signals, timeout)) {
         ::kill(daemon_.process_id, SIGTERM);
       }
       if (state_.is_serving && !std::exchange(is_ready_, true)) {
@@ -114,12 +119,23 @@ class Supervisor {
     }
   }
 
+  // Returns false after `timeout`, or at another one of `signals`.
+  bool wait_for_termination_signal(const sigset_t& signals, Duration timeout) {
+    const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+    const int signal = ::sigtimedwait(&signals, nullptr, &timeout_spec);
+    if (signal <= 0 || signal == SIGCHLD || signal == kReadySignal) {
+      return false;
+    }
+    state_.is_leaving = true;
+    return true;
+  }
+
   [[nodiscard]] bool has_daemon_crashed() const {
     return is_ready_ && !state_.is_leaving && state_.exit_message.front() == '\0' &&
            callbacks_.restart_daemon && mount_.get_channel().is_connected();
   }
 
-  Result<> restart_daemon() {
+  Result<> restart_daemon(const sigset_t& signals) {
     const uint64_t last_request_id = TRY(check_recovery_memory());
     const TimePoint now = SystemClock().get_time();
     const auto schedule = restart_policy_.record_crash(now, state_.lease_expiry);
@@ -137,10 +153,21 @@ class Supervisor {
     crashed_process_ids_.insert(daemon_.process_id);
     const DaemonRestart restart{schedule->join_time,
                                 {crashed_process_ids_.begin(), crashed_process_ids_.end()}};
-    // The other threads of this process only write to /dev/fuse, so the child can use any library.
-    return fork_daemon(mount_, state_pointer_, [&](const DaemonContext& context) {
-      return callbacks_.restart_daemon(context, restart);
-    });
+    for (bool has_warned = false;; has_warned = true) {
+      // The other threads only write to /dev/fuse, so the child can use any library.
+      Result<> result = fork_daemon(mount_, state_pointer_, [&](const DaemonContext& context) {
+        return callbacks_.restart_daemon(context, restart);
+      });
+      if (result || !mount_.get_channel().is_connected()) {
+        return result;
+      }
+      if (!has_warned) {
+        log_warning("{}; retrying", result.error().to_string());
+      }
+      if (wait_for_termination_signal(signals, std::min(check_lease(), kTaskCreationRetryDelay))) {
+        return result;
+      }
+    }
   }
 
   // Returns RecoveryMemory::last_request_id.
@@ -303,15 +330,22 @@ sigset_t block_process_signals() {
   CHECK(::sigprocmask(SIG_BLOCK, &signals, nullptr) == 0);
   std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard the exit status.
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
   return signals;
 }
 
 Result<> run_supervisor(const KernelMountOptions& options, const SupervisorCallbacks& callbacks) {
   const sigset_t signals = block_process_signals();
   raise_priority();
+  raise_size_limits();
   CHECK(::prctl(PR_SET_CHILD_SUBREAPER, 1UL) == 0);  // To inherit the successors of the daemon.
 
   const SharedState::Pointer state = TRY(SharedState::create(options.is_exported));
+  if (const auto memory = RecoveryMemory::map_file(SharedState::get_descriptor(state)); !memory) {
+    return add_context(
+        memory.error(),
+        "the mount would not survive a crash of its daemon; raise `ulimit -f` and `ulimit -v`");
+  }
   const KernelMount mount = TRY(KernelMount::create(options));
   if (Result<> result = fork_daemon(mount, state, callbacks.run_daemon); !result) {
     TRY(mount.unmount());
@@ -322,6 +356,7 @@ Result<> run_supervisor(const KernelMountOptions& options, const SupervisorCallb
 
 Result<> resume_supervisor(FileDescriptor socket, const SupervisorCallbacks& callbacks) {
   const sigset_t signals = block_process_signals();
+  raise_size_limits();
   HandoverChannel channel(std::move(socket));
   Snapshot content = TRY(receive_content(channel, HandoverMessageType::kSupervisorState, 0s));
   channel = HandoverChannel({});

@@ -203,8 +203,9 @@ class Predecessor {
   // Returns only with an error.
   Result<> transfer_state() {
     SnapshotWriter& mount_writer = writers_->mount;
-    std::future<Result<>> mount_result = std::async(
-        std::launch::async, [&] { return daemon_.get_session().save_state(mount_writer); });
+    std::future<Result<>> mount_result =
+        std::async(std::launch::async | std::launch::deferred,
+                   [&] { return daemon_.get_session().save_state(mount_writer); });
     SnapshotWriter& node_writer = writers_->node;
     TRY(daemon_.get_node().save_state(node_writer));
     TRY(send_content(HandoverMessageType::kNodeState, node_writer));

@@ -8,6 +8,7 @@
 #include "base/heap.h"
 #include "base/log.h"
 #include "base/system_log.h"
+#include "base/threads.h"
 #include "daemon/daemon.h"
 #include "fuse/process/thread_status.h"
 #include "node/handover_format.h"
@@ -127,7 +128,8 @@ class Successor {
 
   // The thread that decodes the table gets the heap of `table_thread`, which has ended by then.
   void prefault_memory() const {
-    const std::jthread table_thread(prefault_heap, description_.inode_count * kMemoryPerInode);
+    const Result<std::jthread> table_thread =
+        try_start_thread([this] { prefault_heap(description_.inode_count * kMemoryPerInode); });
     prefault_heap(std::max(kMinMemorySize, description_.lock_count * kMemoryPerLock));
   }
 
@@ -136,11 +138,12 @@ class Successor {
     Snapshot node_content = TRY(receive_message(HandoverMessageType::kNodeState));
     std::optional<SnapshotReader> mount_reader;
     InodeTable table;
-    std::future<Result<>> table_result = std::async(std::launch::async, [&]() -> Result<> {
-      Snapshot content = TRY(receive_message(HandoverMessageType::kMountState));
-      table.restore_state(mount_reader.emplace(description_.format, std::move(content)));
-      return mount_reader->get_status();
-    });
+    std::future<Result<>> table_result =
+        std::async(std::launch::async | std::launch::deferred, [&]() -> Result<> {
+          Snapshot content = TRY(receive_message(HandoverMessageType::kMountState));
+          table.restore_state(mount_reader.emplace(description_.format, std::move(content)));
+          return mount_reader->get_status();
+        });
     SnapshotReader node_reader(description_.format, std::move(node_content));
     TRY(daemon_->get_node().restore_state(node_reader));
     TRY(node_reader.check_complete());

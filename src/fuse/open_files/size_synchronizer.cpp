@@ -3,10 +3,10 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <thread>
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "base/threads.h"
 #include "fuse/cache/inode_paths.h"
 
 namespace rollfs {
@@ -22,7 +22,7 @@ constexpr Duration kInodeCreationPollInterval = 200us;
 // SIGKILL does not end a wait for the lock of the inode, whose holder can be waiting for the next
 // daemon. That one needs the sockets and the disk, so the thread must not keep them open.
 void force_attributes_on_isolated_thread(const MountedFile& file) {
-  const std::jthread thread([&file] {
+  const std::jthread thread = start_thread_with_retry([&file] {
     std::ignore = ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE);
     force_attributes(file);
   });

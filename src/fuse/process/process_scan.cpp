@@ -54,10 +54,14 @@ std::map<RecordNumber, ProcessFileUse> scan_process(const Path& directory, pid_t
 }  // namespace
 
 std::vector<ProcessFileUse> find_file_uses(dev_t device,
-                                           const std::set<RecordNumber>& inode_numbers) {
+                                           const std::set<RecordNumber>& inode_numbers,
+                                           const std::function<bool()>& should_stop) {
   constexpr std::string_view kDeletedSuffix = " (deleted)";
   std::vector<ProcessFileUse> uses;
   for (const pid_t process_id : list_processes()) {
+    if (should_stop && should_stop()) {
+      break;
+    }
     const Path directory = Path("/proc") / std::to_string(process_id);
     for (auto& [number, use] : scan_process(directory, process_id, device, inode_numbers)) {
       use.inode_number = number;

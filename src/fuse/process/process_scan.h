@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
@@ -22,12 +23,14 @@ struct ProcessFileUse {
 };
 
 // Returns one entry for each process and each of `inode_numbers` on `device` that it has open, has
-// mapped, or uses as its working directory. Omits the processes that the caller may not trace.
+// mapped, or uses as its working directory. Omits the processes that the caller may not trace,
+// and those that remain when `should_stop` returns true.
 //
 // Sends no request to any filesystem, but waits while a process changes its mappings, which can in
 // turn wait for a page fault on this mount. So the event loop must not call it.
 std::vector<ProcessFileUse> find_file_uses(dev_t device,
-                                           const std::set<RecordNumber>& inode_numbers);
+                                           const std::set<RecordNumber>& inode_numbers,
+                                           const std::function<bool()>& should_stop = nullptr);
 
 // False if no process has any mapping of the file, which only root can know. Waits likewise.
 bool may_be_mapped_by_any_process(dev_t device, RecordNumber inode_number);

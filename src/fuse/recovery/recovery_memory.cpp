@@ -8,9 +8,9 @@
 namespace rollfs {
 namespace {
 
-// Raise it with each change of the layout or of the description.
 constexpr uint64_t kFileOffset = 528 * kMiB;
-constexpr uint64_t kLayoutVersion = 3;
+// Raise it with each change of the layout or of the description.
+constexpr uint64_t kLayoutVersion = 4;
 constexpr uint64_t kCopyStride = ((sizeof(RecoveryMemory) / kMiB) + 1) * kMiB;
 
 static_assert(sizeof(SharedState) <= kFileOffset);

@@ -103,6 +103,7 @@ struct RecoveryMemory {
   std::atomic<uint64_t> validity_tag;  // At this offset in every layout.
   uint64_t last_request_id;            // The highest that was read.
   int64_t repeated_request_count;      // The resent requests that are running.
+  uint64_t rejoin_count;
   std::atomic<uint64_t> description_index;
   std::array<Description, 2> descriptions;
   uint64_t inode_limit;  // Only the elements of `inodes` below it are initialized.

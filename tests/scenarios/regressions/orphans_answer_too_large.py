@@ -1,8 +1,7 @@
-"""One job with forked workers makes `rollfs orphans` omit every holder of its node.
+"""`rollfs orphans` lists the holders of a node on which a job has forked many workers.
 
-A job on node 0 opens 500 scratch files, unlinks them and forks 64 workers. The node's answer then
-exceeds the 1 MiB of a call. On node 1, the command reports the healthy node as not answering, and
-lists the orphans without a holder, size or path. --control forks no worker.
+A job on node 0 opens 500 scratch files, unlinks them and forks 64 workers, so a complete answer
+exceeds the 1 MiB of a call. --control forks no worker.
 """
 
 import json

@@ -1,4 +1,4 @@
-"""A task limit that is reached for 3 s crashes the daemon and ends the mount permanently.
+"""A mount survives a task limit that is reached for 3 s.
 
 RLIMIT_NPROC stands for TasksMax, pids.max or threads-max. While node 1 cannot create a task, dd
 writes 64 MiB on it. That write may fail. After the limit is lifted, node 1 must still serve a
@@ -14,6 +14,7 @@ import resource
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from multiprocessing.synchronize import Event
 
 from fault_cluster import (
@@ -54,7 +55,9 @@ def run_scenario(cluster: Cluster) -> str:
     return result.stdout or result.stderr.strip().split(": ")[-1]
 
 
-def run_in_namespace(is_unshared: Event, is_mapped: Event) -> None:
+def run_in_namespace(
+    scenario: Callable[[Cluster], str], is_unshared: Event, is_mapped: Event
+) -> None:
     try:
         if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWUSER | CLONE_NEWNS):
             raise OSError(ctypes.get_errno(), "unshare")
@@ -63,7 +66,7 @@ def run_in_namespace(is_unshared: Event, is_mapped: Event) -> None:
         os.setresgid(0, 0, 0)
         os.setresuid(0, 0, 0)
         with Cluster(2) as cluster:
-            actual = run_scenario(cluster)
+            actual = scenario(cluster)
     except Exception as error:
         print(f"set-up failed: {error!r}")
         sys.exit(2)
@@ -71,9 +74,9 @@ def run_in_namespace(is_unshared: Event, is_mapped: Event) -> None:
     sys.exit(int(actual != "data"))
 
 
-def main() -> int:
+def main(scenario: Callable[[Cluster], str] = run_scenario) -> int:
     is_unshared, is_mapped = context.Event(), context.Event()
-    child = context.Process(target=run_in_namespace, args=(is_unshared, is_mapped))
+    child = context.Process(target=run_in_namespace, args=(scenario, is_unshared, is_mapped))
     child.start()
     if is_unshared.wait(30):
         for name in ("uid_map", "gid_map"):

@@ -1,4 +1,4 @@
-"""Under `ulimit -f` of 4 GiB, one crash of the daemon ends the mount permanently.
+"""Under `ulimit -f` of 4 GiB, a crash of the daemon does not end the mount.
 
 A refusal of the mount is accepted. --control sets no limit.
 """

@@ -1,6 +1,5 @@
-"""`rejoin_count` and `rollfs_rejoins_total` stay at 1 however often the daemon crashes and rejoins.
+"""`rejoin_count` and `rollfs_rejoins_total` count each crash of the daemon.
 
-The example alert RollfsNodeEvictedRepeatedly, increase(rollfs_rejoins_total[30m]) > 2, never fires.
 --control evicts the node instead of crashing its daemon.
 """
 
