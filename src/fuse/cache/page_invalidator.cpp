@@ -57,13 +57,13 @@ Task<> PageInvalidator::wait_for_invalidation(KernelInodeId inode) {
   }
 }
 
-Task<> PageInvalidator::invalidate_pages(KernelInodeId inode) {
+Task<> PageInvalidator::invalidate_pages(KernelInodeId inode, bool waits_for_withheld_range) {
   if (!has_pages(inode)) {
     co_return;
   }
   const auto is_finished = std::make_shared<bool>(false);
   inode_tasks_.spawn_inline(invalidate_inode(inode, is_finished));
-  while (!*is_finished) {
+  while (!*is_finished && (waits_for_withheld_range || has_unwithheld_pages(inode))) {
     if (may_wait_for_truncation(inode)) {
       count_probe("fuse.page_pass_deferred_by_truncation");
       co_return;
@@ -92,6 +92,7 @@ Task<> PageInvalidator::invalidate_ranges(KernelInodeId inode, std::vector<FileR
   });
   co_await wait_until_resumed();
   while (!co_await run_passes(inode, ranges)) {
+    invalidation_finished_.notify_all();  // For has_unwithheld_pages().
     while (withheld_ranges_.contains(inode)) {
       co_await range_released_.wait();
     }
@@ -140,6 +141,23 @@ void PageInvalidator::release_range(KernelInodeId inode) {
   range_released_.notify_all();
 }
 
+bool PageInvalidator::lock_withheld_range(KernelInodeId inode) {
+  const auto withheld = withheld_ranges_.find(inode);
+  if (withheld == withheld_ranges_.end()) {
+    return false;
+  }
+  workers_.start_job([channel = channel_, inode, range = withheld->second] {
+    channel.invalidate_pages(inode, range);
+  });
+  return true;
+}
+
+bool PageInvalidator::has_unwithheld_pages(KernelInodeId inode) const {
+  const auto found = invalidations_.find(inode);
+  return has_pages(inode) && (!withheld_ranges_.contains(inode) || found == invalidations_.end() ||
+                              found->second.collecting_count > 0);
+}
+
 bool PageInvalidator::may_wait_for_truncation(KernelInodeId inode) {
   return truncating_inodes_.contains(inode) && may_have_stores_(inode);
 }
@@ -182,7 +200,7 @@ Task<> PageInvalidator::invalidate_queued_inodes() {
   while (!queued_inodes_.empty()) {
     const KernelInodeId inode = queued_inodes_.back();
     queued_inodes_.pop_back();
-    co_await invalidate_pages(inode);
+    co_await invalidate_pages(inode, /*waits_for_withheld_range=*/false);
   }
 }
 

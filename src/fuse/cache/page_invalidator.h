@@ -59,9 +59,13 @@ class PageInvalidator {
   // Call these before and after the reply to the write-back of `range` is withheld.
   void withhold_range(KernelInodeId inode, FileRange range) { withheld_ranges_[inode] = range; }
   void release_range(KernelInodeId inode);
+  // Unmaps the withheld pages of `inode`, and locks them until the reply. False if there are none.
+  bool lock_withheld_range(KernelInodeId inode);
+  // False if the kernel has no page of `inode`, or its invalidations only wait for a withheld one.
+  [[nodiscard]] bool has_unwithheld_pages(KernelInodeId inode) const;
 
   // Returns when the kernel has no page of `inode`; without suspending if it had none.
-  Task<> invalidate_pages(KernelInodeId inode);
+  Task<> invalidate_pages(KernelInodeId inode, bool waits_for_withheld_range = true);
   // The following two also wait for a truncation if necessary. `ranges` are sorted.
   Task<> drop_all_pages(KernelInodeId inode);
   Task<> invalidate_ranges(KernelInodeId inode, std::vector<FileRange> ranges);

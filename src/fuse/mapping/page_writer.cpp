@@ -99,10 +99,16 @@ void PageWriter::send_early_replies(KernelInodeId inode) {
   send_replies(queue, queue.last_batch);
 }
 
-// Without a lease, the pages become stale. A merge of twins needs the inode lock, whose release can
-// wait for the invalidation, and after a failure write_batches() waits for it.
+void PageWriter::stop_withholding(KernelInodeId inode) {
+  if (const auto queue = queues_.find(inode); queue != queues_.end()) {
+    queue->second.may_withhold_reply = false;
+    send_early_replies(inode);
+  }
+}
+
+// A merge of twins needs the inode lock, whose release can wait for the invalidation.
 bool PageWriter::can_withhold_reply(KernelInodeId inode, const WriteQueue& queue) const {
-  return !twins_.contains(inode) && !queue.has_failed && has_lease_;
+  return !twins_.contains(inode) && queue.may_withhold_reply;
 }
 
 void PageWriter::send_reply(const DeferredReply& reply) {
@@ -185,7 +191,7 @@ Task<> PageWriter::write_batches(KernelInodeId inode) {
     const Pages pages = std::exchange(queue.pages, {});
     queue.running_batch = queue.last_batch;
     if (const Result<> result = co_await write_pages(inode, pages); !result) {
-      queue.has_failed = true;
+      queue.may_withhold_reply = false;
       errors_.record_lost_stores(inode, result.error());
       co_await pages_.invalidate_pages(inode);  // They still show the lost stores.
     }

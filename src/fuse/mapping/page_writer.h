@@ -23,13 +23,14 @@ class PageWriter {
   void attach_filesystem(Filesystem& filesystem) { filesystem_ = &filesystem; }
   // Loses the queued pages.
   void detach_filesystem();
-  void set_lease_validity(bool has_lease) { has_lease_ = has_lease; }
 
   // Handles a WRITE with FUSE_WRITE_CACHE, and replies to it now or later. Ignores its data from
   // the file offset `end` on. Needs no lease.
   void queue_write_back(const Request& request, uint64_t end);
   // Sends the replies for which an invalidation of `inode` must not wait.
   void send_early_replies(KernelInodeId inode);
+  // Makes invalidations of `inode` wait for none of its present write-backs.
+  void stop_withholding(KernelInodeId inode);
 
   // Replies to the FLUSH `request` once the queued pages of its file are written or lost.
   void finish_close(const Request& request);
@@ -63,7 +64,7 @@ class PageWriter {
     std::vector<DeferredReply> replies;
     std::optional<DeferredReply> withheld_reply;  // Waits for all batches.
     std::vector<DeferredClose> closes;
-    bool has_failed = false;
+    bool may_withhold_reply = true;
   };
 
   void queue_page(KernelInodeId inode, uint64_t offset, ByteSpan data);
@@ -86,7 +87,6 @@ class PageWriter {
   StoreErrors& errors_;
   std::function<void(KernelInodeId)> forget_inode_;
   Filesystem* filesystem_ = nullptr;
-  bool has_lease_ = true;
 
   std::map<KernelInodeId, WriteQueue> queues_;
   uint64_t last_batch_ = 0;

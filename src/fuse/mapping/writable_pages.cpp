@@ -32,6 +32,7 @@ void WritablePages::attach_filesystem(Filesystem& filesystem) {
 
 void WritablePages::detach_filesystem() {
   filesystem_ = nullptr;
+  signal_blocked_processes();
   services_.writer.detach_filesystem();
   services_.twins.clear();
   for (auto& [inode, file] : files_) {

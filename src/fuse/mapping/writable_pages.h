@@ -105,6 +105,8 @@ class WritablePages {
   void attach_filesystem(Filesystem& filesystem);
   // Loses the stores in the pages that the kernel has now.
   void detach_filesystem();
+  // At a lapse, the caller then starts to invalidate all pages.
+  void set_lease_validity(bool has_lease);
   // Takes over those of `inodes` of which a previous daemon may have left writable pages.
   void inherit_pages(const std::vector<KernelInodeId>& inodes);
 
@@ -210,6 +212,11 @@ class WritablePages {
   Task<Result<>> check_renamed_file(NameView name);
   Task<> flush_shared_memory_periodically();
 
+  // lease_lapse.cpp
+  Task<> supervise_withheld_page(FileReference file);
+  Task<bool> wait_for_other_pages(const File& file) const;
+  void signal_blocked_processes();
+
   void start_flush(File& file);
   Task<Result<>> flush_and_unpin_file(KernelInodeId inode);
   Task<> run_flush(FileReference file);
@@ -228,7 +235,10 @@ class WritablePages {
   uint64_t size_ = 0;                                               // Of all File::ranges.
   bool is_destroyed_ = false;
   Mutex eviction_mutex_;
+  // While the node has no lease: the processes whose munmap() of each file would wait.
+  std::map<KernelInodeId, std::vector<pid_t>> blocked_processes_;
   TaskScope tasks_;
+  TaskScope lapse_tasks_{services_.loop};
   TaskScope periodic_flush_{services_.loop};
 };
 

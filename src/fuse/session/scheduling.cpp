@@ -119,12 +119,12 @@ Task<> KernelSession::monitor_lease() {
     if (const TimePoint now = loop_.get_time(); now < expiry) {
       co_await sleep_until(std::min(expiry, now + kLeasePollInterval));
     } else {
-      page_writer_.set_lease_validity(false);
+      writable_pages_.set_lease_validity(false);
       pages_.start_invalidating_all();
       open_files_.get_size_inflater().handle_lease_expiry();
       co_await wait_for_lease();
       open_files_.get_size_inflater().handle_lease_renewal();
-      page_writer_.set_lease_validity(true);
+      writable_pages_.set_lease_validity(true);
     }
   }
 }

@@ -1,7 +1,8 @@
-"""After a lapse of the lease, munmap returns although the stores are not durable.
+"""After a lapse of the lease, munmap does not return while the stores are not durable.
 
-A job fills a mapping, and its node loses the disk path. The job calls munmap and exits with status
-0. The node is then killed, and another node reads zeros. --control keeps the disk path.
+A job fills a mapping, and its node loses the disk path. The job calls munmap, and the node is then
+killed. If the job has exited with status 0, another node must read its stores.
+--control keeps the disk path.
 """
 
 import multiprocessing

@@ -1,0 +1,114 @@
+// The part of WritablePages that keeps munmap() waiting while the node has no lease.
+//
+// One page of each file with uncommitted stores stays under write-back. It is locked, so no mapping
+// can use it when it becomes stale, but sendfile() could. That call needs a descriptor, and none
+// can be opened without a lease. So the page is released if one exists, whose close() waits
+// instead.
+#include <sys/syscall.h>
+
+#include <csignal>
+
+#include "base/log.h"
+#include "fuse/mapping/writable_pages.h"
+#include "fuse/process/process_files.h"
+#include "fuse/process/process_scan.h"
+#include "fuse/process/thread_status.h"
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kPollInterval = 20ms;
+constexpr Duration kPassTimeout = 1s;  // Without a write-back.
+constexpr Duration kScanTimeout = 10s;
+
+// Returns the processes that can have stored to the file, or nothing if any has a descriptor of it.
+std::optional<std::vector<pid_t>> find_mapping_processes(dev_t device, RecordNumber number) {
+  const auto is_writable = [&](const FileMapping& mapping) {
+    return mapping.inode_number == number && mapping.is_shared_and_writable;
+  };
+  std::vector<pid_t> process_ids;
+  for (const ProcessFileUse& use : find_file_uses(device, {number})) {
+    if (use.size) {
+      return std::nullopt;
+    }
+    if (std::ranges::any_of(list_file_mappings(fmt::format("/proc/{}", use.process_id), device),
+                            is_writable) &&
+        use.process_id != ::getpid()) {
+      process_ids.push_back(use.process_id);
+    }
+  }
+  return process_ids;
+}
+
+}  // namespace
+
+void WritablePages::set_lease_validity(bool has_lease) {
+  lapse_tasks_.cancel_all();
+  blocked_processes_.clear();
+  for (const auto& [inode, file] : files_) {
+    if (!has_lease && file.state == PageState::kWritable) {
+      lapse_tasks_.spawn(supervise_withheld_page(open_file(inode)));
+    }
+  }
+}
+
+Task<> WritablePages::supervise_withheld_page(FileReference file) {
+  const KernelInodeId inode = file->inode;
+  // A kernel that needs the barrier copies its write-backs, so munmap() waits for none.
+  if (!co_await wait_for_other_pages(*file) || services_.barrier != nullptr) {
+    services_.writer.stop_withholding(inode);
+  }
+  if (!services_.pages.lock_withheld_range(inode)) {
+    co_return;
+  }
+  blocked_processes_.try_emplace(inode);
+  const auto process_ids = std::make_shared<std::optional<std::vector<pid_t>>>();
+  const std::shared_ptr<WorkerThreads::Job> scan =
+      services_.workers.start_job([process_ids, device = services_.device_number,
+                                   number = services_.table.get_inode(inode).id.number] {
+        *process_ids = find_mapping_processes(device, number);
+      });
+  if (co_await scan->wait_until(services_.loop.get_time() + kScanTimeout) && *process_ids) {
+    blocked_processes_[inode] = **process_ids;
+  } else {
+    services_.writer.stop_withholding(inode);
+  }
+}
+
+// Returns false if the invalidation of the pages that are not withheld is blocked.
+Task<bool> WritablePages::wait_for_other_pages(const File& file) const {
+  TimePoint deadline = services_.loop.get_time() + kPassTimeout;
+  for (uint64_t count = file.write_back_count; services_.pages.has_unwithheld_pages(file.inode);) {
+    if (std::exchange(count, file.write_back_count) != file.write_back_count ||
+        !services_.writer.is_writing(file.inode)) {
+      deadline = services_.loop.get_time() + kPassTimeout;
+    } else if (services_.loop.get_time() >= deadline) {
+      co_return false;
+    }
+    co_await sleep_for(services_.loop, kPollInterval);
+  }
+  co_return true;
+}
+
+// LostStoreSignaler would miss them: /proc does not show a mapping whose munmap() has begun.
+void WritablePages::signal_blocked_processes() {
+  lapse_tasks_.cancel_all();
+  for (auto& [inode, process_ids] : std::exchange(blocked_processes_, {})) {
+    const File* file = find_file(inode);
+    if (file == nullptr || !services_.writer.is_writing(inode)) {
+      continue;
+    }
+    // Its munmap() can have begun before the scan.
+    const auto thread_id = static_cast<pid_t>(file->first_reader_id);
+    if (const auto call = read_blocked_system_call(thread_id); call && call->number == SYS_munmap) {
+      process_ids.push_back(thread_id);
+    }
+    for (const pid_t process_id : process_ids) {
+      log_warning("sending SIGBUS to process {}, whose stores to inode {} are lost", process_id,
+                  services_.table.get_inode(inode).id.number);
+      ::kill(process_id, SIGBUS);
+    }
+  }
+}
+
+}  // namespace rollfs
