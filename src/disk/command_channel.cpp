@@ -41,7 +41,11 @@ Task<CommandChannel::Reply> CommandChannel::execute_command(DiskRequestHeader he
                                                             BufferList payload) {
   header.request_id = ++last_request_id_;
   Command command{.header = header, .payload = std::move(payload)};
+  if (waiting_command_count_++ == 0) {
+    stall_start_time_ = environment_.loop.get_time();
+  }
   const ScopeExit detach_command([&] {
+    --waiting_command_count_;
     if (const auto sent = unanswered_.find(header.request_id); sent != unanswered_.end()) {
       sent->second.command = nullptr;
     }
@@ -90,7 +94,7 @@ void CommandChannel::complete_command(DiskResponse response) {
     sent.command->reply = Reply{std::move(response.result), description_.power_cycle_id};
     sent.command->completed.notify_all();
   }
-  last_progress_time_ = environment_.loop.get_time();
+  stall_start_time_ = last_progress_time_ = environment_.loop.get_time();
   stall_timeout_ = kMinStallTimeout;
   command_retired_.notify_all();
 }

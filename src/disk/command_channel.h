@@ -31,6 +31,11 @@ class CommandChannel {
   // without effect, and there must be no further one.
   [[nodiscard]] bool is_unsupported() const { return is_unsupported_; }
 
+  // True if commands have been waiting since before `time`, and none has completed since.
+  [[nodiscard]] bool is_stalled_since(TimePoint time) const {
+    return waiting_command_count_ > 0 && stall_start_time_ < time;
+  }
+
   // As of the latest connection.
   [[nodiscard]] const DiskDescription& get_description() const { return description_; }
 
@@ -79,6 +84,8 @@ class CommandChannel {
   boost::container::flat_map<uint64_t, SentCommand> unanswered_;
   uint64_t unanswered_size_ = 0;
   TimePoint last_progress_time_;
+  size_t waiting_command_count_ = 0;
+  TimePoint stall_start_time_;  // Unlike `last_progress_time_`, a reconnection keeps it.
   Duration stall_timeout_;
   WaitQueue command_queued_;
   WaitQueue command_retired_;

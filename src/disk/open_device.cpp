@@ -13,6 +13,9 @@ namespace {
 constexpr uint64_t kMaxSmallTransferSize = 4 * kKiB;
 // The bytes that one thread transfers before the next one is worth its wakeup.
 constexpr uint64_t kLaneStride = kMiB;
+// A lane has failed if the disk answers a small command that was issued this much later.
+constexpr Duration kMaxLaneLag = 3s;
+constexpr Duration kFailedLanePollInterval = 20ms;
 
 // Detects that a power loss came between a volatile write and the flush that should cover it.
 class UnflushedWrites {
@@ -186,6 +189,14 @@ class TcpBlockDevice final : public BlockDevice {
     return channel->is_unsupported() ? bulk_channel_ : *channel;
   }
 
+  [[nodiscard]] bool has_failed_lane() const {
+    const TimePoint time = answered_issue_time_ - kMaxLaneLag;
+    return bulk_channel_.is_stalled_since(time) ||
+           std::ranges::any_of(stream_channels_, [&](const auto& channel) {
+             return channel && channel->is_stalled_since(time);
+           });
+  }
+
   // Retries EIO.
   Task<Reply> execute_command(DiskRequestHeader header, BufferList payload) {
     const uint64_t transfer_size = get_transfer_size(header);
@@ -200,7 +211,15 @@ class TcpBlockDevice final : public BlockDevice {
                            ? 0s
                            : CommandRetry::kWriteDuration);
     while (true) {
+      // The lanes fail together, so that heartbeats do not keep a node that cannot transfer data.
+      while (&channel == &small_channel_ && has_failed_lane()) {
+        co_await sleep_for(loop_, kFailedLanePollInterval);
+      }
+      const TimePoint issue_time = loop_.get_time();
       Reply reply = co_await channel.execute_command(header, payload);
+      if (&channel == &small_channel_) {
+        answered_issue_time_ = std::max(answered_issue_time_, issue_time);
+      }
       if (!reply.result && channel.is_unsupported()) {
         co_return co_await execute_command(header, std::move(payload));
       }
@@ -251,7 +270,8 @@ class TcpBlockDevice final : public BlockDevice {
   std::array<std::unique_ptr<CommandChannel>, kStreamLaneCount> stream_channels_;
   StreamDetector stream_detector_;
   uint64_t stream_size_ = 0;
-  uint64_t pending_size_ = 0;  // Of all transfers.
+  uint64_t pending_size_ = 0;      // Of all transfers.
+  TimePoint answered_issue_time_;  // Of the newest small command that has completed.
   Mutex reservation_mutex_;
   UnflushedWrites unflushed_writes_;
 };

@@ -19,12 +19,38 @@ Task<Result<bool>> HeartbeatMonitor::read_heartbeats(std::vector<NodeId> ids) {
     const size_t sector_count =
         std::min<size_t>(ids.back().slot - first_slot + 1, max_sector_count);
     const TimePoint read_time = loop_.get_time();
-    const Buffer sectors = CO_TRY(co_await disk_.read(superblock_.get_heartbeat_offset(first_slot),
-                                                      sector_count * sector_size));
+    const Result<Buffer> sectors = co_await disk_.read(superblock_.get_heartbeat_offset(first_slot),
+                                                       sector_count * sector_size);
+    if (!sectors) {
+      has_changed |= CO_TRY(co_await read_sectors_separately({id, ids.end()}));
+      break;
+    }
     for (; id != ids.end() && id->slot < first_slot + sector_count; ++id) {
       const size_t offset = (id->slot - first_slot) * sector_size;
-      has_changed |= record_sector(*id, sectors.get_span().subspan(offset, sector_size), read_time);
+      has_changed |=
+          record_sector(*id, sectors->get_span().subspan(offset, sector_size), read_time);
     }
+  }
+  co_return has_changed;
+}
+
+// Nobody rewrites the sector of a vacant slot or of a dead member, so a medium error there stays.
+Task<Result<bool>> HeartbeatMonitor::read_sectors_separately(std::vector<NodeId> ids) {
+  bool has_changed = false;
+  for (const NodeId id : ids) {
+    const TimePoint read_time = loop_.get_time();
+    const Result<Buffer> sector =
+        co_await disk_.read(superblock_.get_heartbeat_offset(id.slot), superblock_.sector_size);
+    if (sector) {
+      has_changed |= record_sector(id, sector->get_span(), read_time);
+      continue;
+    }
+    CO_TRY(
+        co_await disk_.read(0, superblock_.sector_size));  // The observer's disk may be at fault.
+    if (!observations_.contains(id)) {
+      observations_[id] = {.change_time = loop_.get_time(), .change_clock_value = silence_clock_};
+    }
+    observations_[id].is_unreadable = true;
   }
   co_return has_changed;
 }
@@ -41,6 +67,7 @@ bool HeartbeatMonitor::record_sector(NodeId id, ByteSpan sector, TimePoint read_
   const auto [entry, is_first] = observations_.try_emplace(id, current);
   if (is_first || entry->second.heartbeat == current.heartbeat) {
     Observation& previous = entry->second;
+    previous.is_unreadable = false;
     if (now - std::exchange(previous.read_time, read_time) > kMaxObservationGap) {
       previous.renewal_bound = std::max(previous.renewal_bound, now - kMaxObservationGap);
     }
@@ -107,8 +134,10 @@ uint16_t HeartbeatMonitor::get_short_sequence(NodeId id) const {
 }
 
 TimePoint HeartbeatMonitor::get_last_renewal_bound(NodeId id) const {
-  // An undecodable sector proves nothing about the writes that preceded it.
-  return find_heartbeat(id) != nullptr ? observations_.at(id).renewal_bound : loop_.get_time();
+  // An undecodable or unreadable sector proves nothing about the writes that preceded it.
+  return find_heartbeat(id) != nullptr && !observations_.at(id).is_unreadable
+             ? observations_.at(id).renewal_bound
+             : loop_.get_time();
 }
 
 }  // namespace rollfs

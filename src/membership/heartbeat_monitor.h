@@ -25,7 +25,7 @@ class HeartbeatMonitor {
       : loop_(loop), disk_(disk), superblock_(superblock), clock_update_time_(loop.get_time()) {}
 
   // Reads the sectors of `ids` and everything between them. Returns true if one of them differs
-  // from an earlier observation.
+  // from an earlier observation. A sector that stays unreadable counts as unchanged.
   Task<Result<bool>> read_heartbeats(std::vector<NodeId> ids);
   // Call it after evidence that the disk works. Advances the silence clock by the time since the
   // last call, but by at most three heartbeat intervals.
@@ -51,6 +51,7 @@ class HeartbeatMonitor {
     Duration change_clock_value;  // `silence_clock_` at `change_time`.
     TimePoint read_time;          // When the last read was issued.
     TimePoint renewal_bound;
+    bool is_unreadable = false;  // At the last read.
   };
 
   struct InheritedSilence {
@@ -59,6 +60,7 @@ class HeartbeatMonitor {
   };
 
   [[nodiscard]] uint16_t get_short_sequence(NodeId id) const;
+  Task<Result<bool>> read_sectors_separately(std::vector<NodeId> ids);
   // Returns true if `sector` differs from an earlier observation.
   bool record_sector(NodeId id, ByteSpan sector, TimePoint read_time);
 

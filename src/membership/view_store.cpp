@@ -5,6 +5,19 @@
 #include "base/probe.h"
 
 namespace rollfs {
+namespace {
+
+// The kernel reports a medium error as ENODATA. That copy is damaged, whereas another error says
+// nothing about it.
+Task<Result<Buffer>> read_copy(BlockDevice& disk, uint64_t offset, size_t size) {
+  Result<Buffer> content = co_await disk.read(offset, size);
+  if (!content && content.error().code == ENODATA) {
+    co_return Buffer::copy_from(Bytes(size));
+  }
+  co_return content;
+}
+
+}  // namespace
 
 Task<Result<ViewRecordHeader>> ViewStore::read_newest_header() {
   const std::vector<ViewRecordHeader> headers = CO_TRY(co_await read_headers());
@@ -49,7 +62,7 @@ Task<Result<bool>> ViewStore::has_intact_other_copy(uint64_t epoch) {
   for (const ViewRecordHeader& header : headers) {
     if (get_view_record_offset(superblock_, header.epoch) !=
         get_view_record_offset(superblock_, epoch)) {
-      co_return (co_await read_record(header)).has_value();
+      co_return header.epoch < epoch && (co_await read_record(header)).has_value();
     }
   }
   co_return false;
@@ -65,7 +78,7 @@ Task<Result<std::vector<ViewRecordHeader>>> ViewStore::read_headers() {
   std::vector<ViewRecordHeader> headers;
   for (const size_t copy_index : {0, 1}) {
     const uint64_t offset = superblock_.get_view_offset(copy_index);
-    const Buffer sector = CO_TRY(co_await disk_.read(offset, superblock_.sector_size));
+    const Buffer sector = CO_TRY(co_await read_copy(disk_, offset, superblock_.sector_size));
     if (const auto header = decode_view_record_header(sector.get_span(), superblock_, offset)) {
       headers.push_back(*header);
     }
@@ -81,8 +94,8 @@ Task<Result<ViewPointer>> ViewStore::read_record(ViewRecordHeader header) {
   if (ViewPointer view = cached_view_.lock(); view && header == cached_header_) {
     co_return view;
   }
-  const Buffer record = CO_TRY(
-      co_await disk_.read(get_view_record_offset(superblock_, header.epoch), header.record_size));
+  const Buffer record = CO_TRY(co_await read_copy(
+      disk_, get_view_record_offset(superblock_, header.epoch), header.record_size));
   View decoded = CO_TRY(decode_view_record(record.get_span(), header, superblock_));
   ViewPointer view = std::make_shared<const View>(std::move(decoded));
   cached_header_ = header;

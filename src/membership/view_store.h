@@ -25,7 +25,7 @@ class ViewStore {
   // For the reservation holder: makes the last write of its predecessor durable, and returns the
   // newest view.
   Task<Result<ViewPointer>> read_view_as_holder();
-  // False if the copy that does not hold the view of `epoch` is torn or damaged.
+  // False if the copy that does not hold the view of `epoch` is torn, damaged or newer.
   Task<Result<bool>> has_intact_other_copy(uint64_t epoch);
 
   // For the reservation holder. Every earlier view must be durable.

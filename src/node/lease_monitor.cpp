@@ -64,15 +64,17 @@ Task<Result<>> monitor_lease(EventLoop& loop, Incarnation& incarnation, WaitQueu
 bool is_acknowledged_by_peers(Incarnation& incarnation) {
   const Membership& membership = incarnation.get_membership();
   const std::vector<LinkFailure> failures = incarnation.get_messenger().get_link_failures();
+  const Duration silence = membership.get_view()->timeouts.silence;
   size_t acknowledging_count = 1;  // This node.
   size_t silent_count = 0;
   for (const NodeId witness : list_witnesses(membership)) {
     const auto failure = std::ranges::find(failures, witness, &LinkFailure::peer);
-    if (failure != failures.end() && failure->is_process_dead) {
+    // A witness that had dropped this node before its process ended still counts.
+    if (failure != failures.end() && failure->is_process_dead &&
+        failure->duration_before_refusal < silence) {
       continue;
     }
-    const bool is_silent =
-        failure != failures.end() && failure->duration >= membership.get_view()->timeouts.silence;
+    const bool is_silent = failure != failures.end() && failure->duration >= silence;
     ++(is_silent ? silent_count : acknowledging_count);
   }
   return acknowledging_count > silent_count;

@@ -24,6 +24,7 @@ struct LinkFailure {
   Duration duration{};
   // The address of the peer refuses connections, or another incarnation answers there.
   bool is_process_dead = false;
+  Duration duration_before_refusal{};  // `duration` when `is_process_dead` became true.
 };
 
 // Connects to a member when first needed. A handler or callback may call any method, except that

@@ -286,6 +286,9 @@ Task<Result<>> Session::connect_and_serve() {
   Result<std::unique_ptr<Connection>> connection =
       co_await run_with_timeout(context_.environment.loop, kHandshakeTimeout, open_connection());
   if (!connection) {
+    if (!is_process_dead_) {
+      duration_before_refusal_ = get_link_failure().value_or(LinkFailure{}).duration;
+    }
     is_process_dead_ = connection.error().code == ECONNREFUSED;
     responsive_tick_count_ = 0;
     co_return Failure(std::move(connection.error()));
@@ -377,7 +380,8 @@ std::optional<LinkFailure> Session::get_link_failure() const {
   }
   return LinkFailure{.peer = peer_.id,
                      .duration = static_cast<int64_t>(tick_count) * kTickInterval,
-                     .is_process_dead = is_process_dead_};
+                     .is_process_dead = is_process_dead_,
+                     .duration_before_refusal = duration_before_refusal_};
 }
 
 void Session::save_state(SnapshotWriter& writer) const {

@@ -101,6 +101,7 @@ class Session final : private SessionScheduler::Client, private FrameHandler {
   bool is_abandoned_ = false;  // Messages were dropped, so the stream can never continue.
   bool is_initiator_ = false;  // This node is opening, or has opened, the connection.
   bool is_process_dead_ = false;
+  Duration duration_before_refusal_{};
   bool is_acknowledgement_due_ = false;  // At the next tick.
   bool is_acknowledgement_urgent_ = false;
 

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "membership/volume_state.h"
+#include "sim_cluster/bad_sector_device.h"
 #include "sim_disk/failing_device.h"
 #include "support/result_matchers.h"
 
@@ -80,6 +81,8 @@ Task<Result<>> TestCluster::join_incarnation(size_t index) {
       CO_TRY(co_await open_block_device(environment, disk_.get_url(), {.label = node.host}));
   incarnation.disk = std::make_unique<FailingDevice>(environment, std::move(incarnation.disk),
                                                      node.disk_failure_percent);
+  incarnation.disk = std::make_unique<BadSectorDevice>(std::move(incarnation.disk),
+                                                       medium_error_offsets_, ENODATA);
   incarnation.messenger =
       CO_TRY(Messenger::create(environment, superblock_.secret, node.options.address));
   incarnation.membership.emplace(

@@ -116,6 +116,7 @@ class TestCluster {
   void set_replay_duration(Duration duration) { replay_duration_ = duration; }
   // While `code` is not 0, replays fail with it.
   void set_replay_error(int code) { replay_error_ = code; }
+  void set_medium_errors(std::set<uint64_t> offsets) { medium_error_offsets_ = std::move(offsets); }
 
  private:
   // The last incarnation that received a view with a slot.
@@ -144,6 +145,7 @@ class TestCluster {
   Superblock superblock_;
   Duration replay_duration_ = 50ms;
   int replay_error_ = 0;
+  std::set<uint64_t> medium_error_offsets_;
   std::map<uint64_t, std::shared_ptr<const View>> views_;
   std::map<SlotIndex, SlotOwner> slot_owners_;
   std::deque<ReplayRecord> replays_;

@@ -1,4 +1,4 @@
-"""A coordinator whose large disk transfers hang is never deposed, so no failure is ever recovered.
+"""A coordinator whose large disk transfers hang is deposed, so that failures are recovered.
 
 A proxy on the coordinator's disk path acts as an MTU mismatch: a connection hangs at its first
 transfer above 1,460 bytes. The heartbeat of 512 bytes still passes. Another node is then killed,

@@ -1,4 +1,4 @@
-"""Calls on an evicted soft mount never time out once its former peers have been remounted.
+"""Calls on an evicted soft mount time out even after its former peers have been remounted.
 
 Node 2 loses the disk and its peers, and is evicted. Only its peer network returns. Nodes 0 and 1
 are then remounted one at a time. A call on node 2 must fail with EIO after 30 s. The control omits
