@@ -2,7 +2,9 @@
 
 #include "base/log.h"
 #include "node/control_protocol.h"
+#include "node/incarnation.h"
 #include "node/inspection_protocol.h"
+#include "runtime/combinators.h"
 
 namespace rollfs {
 namespace {
@@ -10,6 +12,12 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Duration kFlushRetryDelay = 100ms;
+constexpr Duration kMemberCheckInterval = 20ms;
+constexpr Duration kQueryRetryDelay = 100ms;
+constexpr Duration kCoordinatorTimeout = 10s;
+
+// No earlier release speaks a protocol of this one.
+bool ignores_freeze(const Member& member) { return member.software_version.starts_with("1.1."); }
 
 }  // namespace
 
@@ -28,24 +36,48 @@ Freezer::Freezer(EventLoop& loop, Node& node, FuseSession& session, InspectionSe
   update_policy();
 }
 
-// After an error the node keeps its state. Release 1.1.1 lacks the query.
+// After an error the node keeps its state.
 Task<> Freezer::follow_coordinator() {
-  const NodeStatus status = node_.get_status();
-  if (status.is_coordinator) {
-    co_return;
-  }
+  restrict_admission();
   const uint64_t command_count = command_count_;
-  const Json query = {{"name", kFreezeStateQuery}};
   const Result<Json> state =
-      co_await inspection_.query_member(status.view->coordinator.slot, query);
+      co_await run_with_timeout(loop_, kCoordinatorTimeout, query_coordinator());
   if (!state || command_count != command_count_) {
     co_return;
   }
+  was_interrupted_ = get_control_argument<bool>(*state, "was_interrupted").value_or(false);
   const uint64_t remaining_ms = get_control_argument<uint64_t>(*state, "remaining_ms").value_or(0);
   if (remaining_ms > 0) {
     std::ignore = start_freeze(remaining_ms);
   } else {
     cancel_freeze();
+  }
+}
+
+Task<Result<Json>> Freezer::query_coordinator() {
+  const Json query = {{"name", kFreezeStateQuery}};
+  while (true) {
+    const NodeStatus status = node_.get_status();
+    const Member* coordinator = status.view->find_member(status.view->coordinator);
+    if (status.is_coordinator || coordinator == nullptr || ignores_freeze(*coordinator)) {
+      co_return make_error(EOPNOTSUPP);
+    }
+    if (Result<Json> state = co_await inspection_.query_member(coordinator->id.slot, query)) {
+      co_return state;
+    }
+    co_await sleep_for(loop_, kQueryRetryDelay);
+  }
+}
+
+void Freezer::restrict_admission() {
+  if (Incarnation* incarnation = node_.find_incarnation()) {
+    incarnation->get_membership().set_admission_check([this](const Member& candidate) -> Result<> {
+      if (is_active() && ignores_freeze(candidate)) {
+        return make_error(EBUSY, "the volume is frozen, which release {} ignores",
+                          candidate.software_version);
+      }
+      return {};
+    });
   }
 }
 
@@ -64,11 +96,14 @@ Task<Result<Json>> Freezer::answer_thaw(Json query) {
   Result<Json> previous_state = co_await answer_state(std::move(query));
   ++command_count_;
   cancel_freeze();
+  was_interrupted_ = false;
   co_return previous_state;
 }
 
 Task<Result<Json>> Freezer::answer_state(Json /*query*/) {
-  co_return Json{{"is_frozen", is_flushed_}, {"remaining_ms", get_remaining_time() / 1ms}};
+  co_return Json{{"is_frozen", is_flushed_},
+                 {"remaining_ms", get_remaining_time() / 1ms},
+                 {"was_interrupted", was_interrupted_}};
 }
 
 Result<> Freezer::start_freeze(uint64_t timeout_ms) {
@@ -81,6 +116,7 @@ Result<> Freezer::start_freeze(uint64_t timeout_ms) {
   }
   if (!is_active()) {
     log_info("freezing for at most {} ms", timeout_ms);
+    restrict_admission();
     flush_task_.spawn(flush_changes());
     expiry_task_.spawn(expire_freeze());
   }
@@ -115,8 +151,14 @@ Task<> Freezer::flush_changes() {
 
 Task<> Freezer::expire_freeze() {
   while (get_remaining_time() > Duration{}) {
-    co_await sleep_for(loop_, get_remaining_time());
+    // A coordinator of release 1.2.0 admits such a member.
+    if (Incarnation* incarnation = node_.find_incarnation()) {
+      was_interrupted_ |=
+          std::ranges::any_of(incarnation->get_membership().get_view()->members, ignores_freeze);
+    }
+    co_await sleep_for(loop_, std::min(get_remaining_time(), kMemberCheckInterval));
   }
+  was_interrupted_ = true;
   log_warning("the freeze has reached its timeout without a thaw");
   end_freeze();
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "membership/cold_start.h"
+#include "membership/copy_detection.h"
 #include "membership/fencing.h"
 #include "membership/inactivity.h"
 #include "membership/initiator_check.h"
@@ -44,6 +45,7 @@ class Joiner {
 
   Task<Result<Admission>> run() {
     CO_TRY(co_await read_compatible_view());
+    const uint64_t checked_epoch = view_->epoch;
     CO_TRY(co_await check_distinct_initiator(context_, *view_));
     CO_TRY(co_await register_key());
     const Result<NodeId> id = co_await repeat_attempts();
@@ -51,7 +53,7 @@ class Joiner {
       co_await withdraw_key();
       co_return Failure(id.error());
     }
-    co_return Admission{*id, view_->timeouts};
+    co_return Admission{*id, view_->timeouts, checked_epoch};
   }
 
  private:
@@ -64,13 +66,14 @@ class Joiner {
   // if it has admitted it, so that one is never registered again.
   Task<Result<NodeId>> replace_lost_key() {
     count_probe("membership.join_key_replaced");
+    CO_TRY(co_await check_replacement_of_key(context_, view_->timeouts));
     candidate_.reservation_key = context_.key =
         generate_reservation_key(context_.environment.random);
     CO_TRY(co_await register_key());
     co_return make_error(EAGAIN, "another node has preempted the reservation key");
   }
 
-  // The coordinator at `address` has just read the keys of its disk, and lacks that of this node.
+  // The member at `address` has just read the keys of its disk, and lacks that of this node.
   Task<Result<>> refuse_copy(Address address) {
     const std::vector<ReservationKey> keys = CO_TRY(co_await context_.disk.read_keys());
     if (std::ranges::find(keys, context_.key) == keys.end() ||
@@ -86,8 +89,7 @@ class Joiner {
     if (!is_inactive) {
       co_return {};
     }
-    co_return make_copy_error(
-        fmt::format("the coordinator at {} does not use it", address.to_string()));
+    co_return make_copy_error(fmt::format("the member at {} does not use it", address.to_string()));
   }
 
   Task<Result<>> read_compatible_view() {
@@ -112,7 +114,7 @@ class Joiner {
       const TimePoint now = context_.loop.get_time();
       // After EPROTONOSUPPORT, the next view decides: the active version has just changed.
       if (code == ENOSPC || code == kErrorFenced || code == kErrorCorrupt || code == EXDEV ||
-          (code == EUSERS && now >= slot_deadline) ||
+          code == EADDRINUSE || (code == EUSERS && now >= slot_deadline) ||
           (code == EPROTONOSUPPORT && needs_migration())) {
         co_return id;
       }
@@ -155,6 +157,11 @@ class Joiner {
         }
         co_return Failure(error);
       }
+      if (const std::optional<Address> address =
+              co_await find_member_of_other_disk(context_, *view_, encode_join_request())) {
+        CO_TRY(co_await refuse_copy(*address));
+        co_return co_await replace_lost_key();
+      }
     }
     const bool is_holder = CO_TRY(co_await retry_operation(
         context_.loop, [&] { return acquire_reservation(context_.disk, context_.key, holder); },
@@ -192,11 +199,15 @@ class Joiner {
     co_return check_version_support(header.active_version, candidate_.supported_versions);
   }
 
+  [[nodiscard]] Bytes encode_join_request() const {
+    return encode_membership_message(JoinRequest{candidate_, context_.options.previous_key},
+                                     view_->active_version);
+  }
+
   Task<Result<NodeId>> call_coordinator(Address address) {
     const ProtocolVersion version = view_->active_version;
-    const JoinRequest request{candidate_, context_.options.previous_key};
     const Bytes bytes = CO_TRY(co_await context_.messenger.call(
-        std::move(address), encode_membership_message(request, version), view_->timeouts.lease));
+        std::move(address), encode_join_request(), view_->timeouts.lease));
     const MembershipMessage message = CO_TRY(decode_membership_message(bytes, version));
     const auto* response = std::get_if<JoinResponse>(&message);
     if (response == nullptr || response->id.slot >= context_.superblock.slot_count) {

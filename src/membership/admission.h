@@ -8,6 +8,7 @@ namespace rollfs {
 struct Admission {
   NodeId id;  // The view with the epoch `id.incarnation` is committed.
   Timeouts timeouts;
+  uint64_t checked_epoch = 0;  // Of the view that check_distinct_initiator() has examined.
 };
 
 // Checks the version, registers the key, and is admitted by the coordinator or by a cold start.

@@ -218,6 +218,9 @@ Result<NodeId> Coordinator::admit_candidate(View& next, const Member& candidate,
     count_probe("membership.join_during_version_change");
     return make_error(EBUSY, "the cluster is changing its protocol version");
   }
+  if (context_.check_admission) {
+    TRY(context_.check_admission(candidate));
+  }
   const Duration delay =
       backoff_.get_remaining_delay(candidate.node_name, context_.loop.get_time());
   if (delay > Duration{}) {

@@ -3,8 +3,10 @@
 #include "base/log.h"
 #include "base/scope_exit.h"
 #include "membership/coordinator.h"
+#include "membership/copy_detection.h"
 #include "membership/election.h"
 #include "membership/fencing.h"
+#include "membership/initiator_check.h"
 #include "membership/replay_runner.h"
 #include "membership/request_client.h"
 #include "rpc/protocol_version.h"
@@ -38,6 +40,13 @@ class Membership::Incarnation {
       if (!co_await member_->wait_for_change(deadline)) {
         member_->end_membership(make_error(
             ETIMEDOUT, "admitted to slot {}, but the disk does not respond", admission.id.slot));
+      }
+    }
+    if (!member_->get_outcome()) {
+      if (Result<> result =
+              co_await check_concurrent_joins(context_, *member_->get_view(), admission);
+          !result) {
+        member_->end_membership(std::move(result));
       }
     }
     has_joined_ = !member_->get_outcome();
@@ -117,6 +126,8 @@ class Membership::Incarnation {
     return version_changer_ && version_changer_->is_in_progress();
   }
 
+  void set_admission_check(AdmissionCheck check) { context_.check_admission = std::move(check); }
+
   [[nodiscard]] ReservationKey get_key() const { return context_.key; }
   // Null until the admission.
   [[nodiscard]] const LocalMember* get_member() const { return member_ ? &*member_ : nullptr; }
@@ -154,6 +165,7 @@ class Membership::Incarnation {
     version_changer_.reset();
     if (std::exchange(has_handler_, false)) {
       context_.messenger.set_handler(Channel::kMembership, nullptr);
+      context_.messenger.set_call_handler(nullptr);
     }
   }
 
@@ -166,6 +178,7 @@ class Membership::Incarnation {
     context_.messenger.set_handler(Channel::kMembership, [this](NodeId sender, ByteSpan bytes) {
       return handle_message(sender, bytes);
     });
+    context_.messenger.set_call_handler(std::bind_front(answer_call_as_member, std::ref(context_)));
     member_tasks_.spawn(run_assigned_replays(context_, *member_));
     member_tasks_.spawn(declare_own_software(context_, *member_));
     Result<> result = co_await wait_for_election(context_, *member_);
@@ -246,6 +259,10 @@ Task<Result<>> Membership::leave() { return incarnation_->leave(); }
 
 Task<Result<>> Membership::submit_request(ClusterRequest request) {
   return incarnation_->submit_request(std::move(request));
+}
+
+void Membership::set_admission_check(AdmissionCheck check) {
+  incarnation_->set_admission_check(std::move(check));
 }
 
 bool Membership::is_changing_version() const { return incarnation_->is_changing_version(); }

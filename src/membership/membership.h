@@ -47,6 +47,9 @@ struct MembershipCallbacks {
   std::function<bool()> is_activating_version;
 };
 
+// An error refuses `candidate`, which repeats its request after EBUSY.
+using AdmissionCheck = std::function<Result<>(const Member& candidate)>;
+
 // Long enough for the coordinator to fail, and for its successor to recover it.
 inline Duration get_cluster_request_timeout(const Timeouts& timeouts) {
   return 3 * timeouts.partial_failure;
@@ -81,6 +84,8 @@ class Membership {
   // True while the active version is about to change, or messages of the previous one may be in
   // transit. A live handover must not happen meanwhile.
   [[nodiscard]] bool is_changing_version() const;
+  // Applies while this member is the coordinator.
+  void set_admission_check(AdmissionCheck check);
 
   // Requires a successful join(). A coordinator saves nothing more than another member.
   void save_state(SnapshotWriter& writer) const;

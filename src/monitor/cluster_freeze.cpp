@@ -50,6 +50,14 @@ Result<> thaw_members(const std::filesystem::path& mountpoint) {
     return make_error(ETIME, "these nodes were not frozen, or their freeze had timed out: {}",
                       names);
   }
+  for (const auto& [slot, answer] : answers) {
+    if (answer.value("was_interrupted", false)) {  // Release 1.2.0 lacks the field.
+      return make_error(ETIME,
+                        "node {} reports that, since the previous thaw, a freeze timed out or a "
+                        "node of release 1.1 joined",
+                        slot);
+    }
+  }
   return {};
 }
 

@@ -12,7 +12,8 @@ namespace rollfs {
 // `timeout` after the start of the call. Thaws them after a failure.
 Result<size_t> freeze_cluster(const std::filesystem::path& mountpoint, Duration timeout);
 
-// Thaws every member that answers. Fails unless all members were still frozen.
+// Thaws every member that answers. Fails unless all members were still frozen, and no freeze has
+// been interrupted since the previous thaw.
 Result<> thaw_cluster(const std::filesystem::path& mountpoint);
 
 }  // namespace rollfs

@@ -1,5 +1,8 @@
 #include "membership/initiator_check.h"
 
+#include <set>
+
+#include "disk/open_device.h"
 #include "sim_disk/forwarding_device.h"
 #include "support/result_matchers.h"
 #include "test_cluster.h"
@@ -35,6 +38,79 @@ TEST(InitiatorCheckTest, RefusesTheInitiatorOfALiveMemberOnly) {
   cluster.kill_node(1);
   cluster.run_for(100ms);
   EXPECT_OK(cluster.run_tool(check_distinct_initiator(context, view)));
+}
+
+// One of several sessions with one initiator name, which have registered `initiator_keys`.
+class SessionDevice final : public ForwardingDevice {
+ public:
+  SessionDevice(std::set<ReservationKey>& initiator_keys, std::unique_ptr<BlockDevice> session)
+      : ForwardingDevice(*session), initiator_keys_(initiator_keys), session_(std::move(session)) {}
+
+  Task<Result<>> register_key(ReservationKey key) override {
+    initiator_keys_.insert(key);
+    return ForwardingDevice::register_key(key);
+  }
+
+  Task<Result<std::vector<ReservationKey>>> select_host_keys(
+      std::vector<ReservationKey> keys) override {
+    const std::vector<ReservationKey> registered_keys = CO_TRY(co_await read_keys());
+    std::erase_if(keys, [&](ReservationKey key) {
+      return !initiator_keys_.contains(key) || std::ranges::count(registered_keys, key) == 0;
+    });
+    co_return keys;
+  }
+
+ private:
+  std::set<ReservationKey>& initiator_keys_;
+  std::unique_ptr<BlockDevice> session_;
+};
+
+Task<> run_clone(TestCluster& cluster, TestNode& node, std::set<ReservationKey>& initiator_keys,
+                 std::vector<int>& join_errors) {
+  const Environment environment = node.process.get_environment();
+  SessionDevice disk(
+      initiator_keys,
+      (co_await open_block_device(environment, cluster.get_disk().get_url(), {})).value());
+  const Superblock& superblock = cluster.get_superblock();
+  const auto messenger =
+      Messenger::create(environment, superblock.secret, node.options.address).value();
+  Membership membership(environment, disk, superblock, *messenger, node.options,
+                        {.recover_slot = [](SlotIndex /*slot*/) -> Task<Result<>> { co_return {}; },
+                         .on_view = [](const auto& /*view*/) {}});
+  const Result<> result = co_await membership.join();
+  join_errors.push_back(get_error_code(result));
+  co_await sleep_for(environment.loop, result ? 60s : 0s);
+}
+
+TEST(InitiatorCheckTest, RefusesOneOfTwoHostsThatJoinAtTheSameTime) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    std::set<ReservationKey> initiator_keys;
+    std::vector<int> join_errors;
+    TestCluster cluster({.node_count = 4, .seed = seed});
+    ASSERT_OK(cluster.join_node(0));
+    for (const size_t index : {1, 2}) {
+      TestNode& node = cluster.get_node(index);
+      node.tasks.spawn(run_clone(cluster, node, initiator_keys, join_errors));
+    }
+    EXPECT_OK(cluster.join_node(3));
+    cluster.run_for(30s);
+    EXPECT_THAT(join_errors, testing::UnorderedElementsAre(0, EADDRINUSE));
+    EXPECT_EQ(cluster.read_view().members.size(), 3);
+  }
+}
+
+TEST(InitiatorCheckTest, DoesNotTakeBackARegistrationFromAHostThatIsJoining) {
+  TestCluster cluster({.node_count = 2});
+  ASSERT_OK(cluster.join_node(0));
+  cluster.set_isolated(1, true);
+  cluster.start_node(1);
+  cluster.run_for(100ms);
+  ClonedDevice disk(cluster.get_tool_disk(),
+                    cluster.get_node(1).get_membership().get_reservation_key());
+  MembershipContext context = cluster.create_tool_context(disk);
+  ASSERT_EQ(cluster.read_view().members.size(), 1);
+  cluster.set_isolated(1, false);
+  EXPECT_EQ(get_error_code(cluster.run_tool(check_replacement_of_key(context, {}))), EADDRINUSE);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-"""A node of the previous release mounts during a freeze and writes, and `thaw` still succeeds.
+"""A node of release 1.1.1 that mounts during a freeze changes nothing before the thaw.
 Needs ROLLFS_1_1_1_BINARY. --control mounts ROLLFS_BINARY instead.
 """
 

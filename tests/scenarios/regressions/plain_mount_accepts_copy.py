@@ -1,5 +1,4 @@
-"""A plain mount accepts, and changes, the copy of a mounted volume once the coordinator of
-production has changed.
+"""A plain mount refuses the copy of a mounted volume after a change of its coordinator.
 
 The copy is taken under a freeze. The coordinator is then restarted. --control omits that restart.
 """

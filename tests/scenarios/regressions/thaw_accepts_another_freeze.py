@@ -1,8 +1,7 @@
-"""`thaw` succeeds after its own freeze has timed out, if another operator has frozen the volume
-since.
+"""`thaw` fails after its freeze has timed out, also if another operator has begun a freeze.
 
 Operator A's freeze expires before its copy is taken, and the volume changes. Operator B then
-freezes. A's `thaw` exits with 0, so A takes its copy for a frozen one, and it also ends B's freeze.
+freezes, and A thaws.
 --control omits operator B.
 """
 
