@@ -36,6 +36,9 @@ void AttributeTracker::record_reply(const fuse_attr& attributes, EventNumber rep
     attribute_change_ = reply;
   }
   if (has_new_permissions(attributes)) {
+    changes_ownership_ = !has_stored_ownership() ||
+                         (permissions_.mode != 0 &&
+                          !permissions_.has_same_ownership(extract_permissions(attributes)));
     permission_change_ = reply;
     has_original_permissions_ = false;
     ++permission_change_count_;

@@ -50,6 +50,9 @@ class AttributeTracker {
   // True if the kernel has stored the attributes of the last recorded reply.
   [[nodiscard]] bool has_stored_attributes() const { return !attribute_change_; }
   [[nodiscard]] bool has_stored_permissions() const { return !permission_change_; }
+  [[nodiscard]] bool has_stored_ownership() const {
+    return !permission_change_ || !changes_ownership_;
+  }
   // True if it has stored the mode, owner and group of `attributes`.
   [[nodiscard]] bool has_stored_permissions(const fuse_attr& attributes) const {
     return has_stored_permissions() && !has_new_permissions(attributes);
@@ -62,6 +65,7 @@ class AttributeTracker {
   Permissions permissions_;
   bool has_original_permissions_ = false;
   bool has_known_ownership_ = false;
+  bool changes_ownership_ = false;  // A reply since the kernel last stored the permissions does.
   uint16_t changed_mode_bits_ = 0;
   uint32_t permission_change_count_ = 0;
   // The first replies with the current values, until the kernel has stored them.

@@ -96,12 +96,16 @@ Task<Result<std::string>> Operations::read_access_acl(const Request& request) {
     const std::optional<bool> is_query = co_await call_on_worker(
         workers_, [thread_id = request.header.pid] { return is_querying_acl(thread_id); });
     metadata_cache_.invalidate_attributes(inode);
-    if (is_query == false && reported.mode != 0 &&
-        !reported.has_same_ownership(rules.permissions) &&
+    const bool has_new_ownership =
+        reported.mode != 0 && !reported.has_same_ownership(rules.permissions);
+    // The kernel would apply the entries of the owner and the group to their predecessors.
+    if (is_query != true && (has_new_ownership || !tracker.has_stored_ownership()) &&
         (rules.acl || reported.mode != rules.permissions.mode)) {
       // A call of a filesystem above this one, or of a 32-bit program, can return the ACL.
       const bool is_check = co_await call_on_worker(workers_, [thread_id = request.header.pid] {
-        return read_thread_file(thread_id, "stack").find(" fuse_permission") != std::string::npos;
+        const std::string stack = read_thread_file(thread_id, "stack");
+        return stack.find(" fuse_permission") != std::string::npos ||
+               stack.find(" generic_permission") != std::string::npos;
       });
       rules.acl = CO_TRY(is_check ? make_caller_acl(request, rules) : make_error(ESTALE));
     }
