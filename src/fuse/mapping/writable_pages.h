@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "fuse/cache/size_updater.h"
+#include "fuse/mapping/futex_restarter.h"
 #include "fuse/mapping/page_writer.h"
 #include "fuse/mapping/write_back_barrier.h"
 
@@ -131,6 +132,8 @@ class WritablePages {
   void receive_write_back(const Request& request);
   // Starts a flush, once the threads that faulted have had time to use their pages.
   void recall_file(KernelInodeId inode);
+  // Call it before another node can change `inode`.
+  void record_sharing(KernelInodeId inode);
   // Returns when the earlier stores to `inode` are durable or lost. Never fails.
   Task<Result<>> flush_file(KernelInodeId inode);
   // Flushes each file once, and waits for its ReplyPins.
@@ -184,6 +187,7 @@ class WritablePages {
     size_t priority_read_count = 0;  // READs that have waited, and that new changes wait for.
     bool is_flushing = false;
     bool is_recalled = false;
+    bool may_be_shared = false;  // With another node.
     uint64_t write_back_count = 0;
     uint64_t flush_count = 0;      // Finished flushes.
     uint32_t first_reader_id = 0;  // The thread that got the first page since the last flush.
@@ -194,6 +198,7 @@ class WritablePages {
   File* find_file(KernelInodeId inode);
   FileReference open_file(KernelInodeId inode);
   void release_idle_file(File& file);
+  [[nodiscard]] std::set<RecordNumber> list_shared_files() const;
 
   // page_admission.cpp
   [[nodiscard]] bool zeroes_pages(const Request& request) const;
@@ -237,6 +242,8 @@ class WritablePages {
   Mutex eviction_mutex_;
   // While the node has no lease: the processes whose munmap() of each file would wait.
   std::map<KernelInodeId, std::vector<pid_t>> blocked_processes_;
+  FutexRestarter futexes_{services_.loop, services_.workers, services_.device_number,
+                          [this] { return list_shared_files(); }};
   TaskScope tasks_;
   TaskScope lapse_tasks_{services_.loop};
   TaskScope periodic_flush_{services_.loop};

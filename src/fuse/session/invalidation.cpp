@@ -9,6 +9,7 @@ void KernelSession::invalidate_attributes(InodeId id) {
 }
 
 Task<> KernelSession::invalidate_pages(InodeId id) {
+  writable_pages_.record_sharing(table_.find_inode(id));
   return pages_.invalidate_pages(table_.find_inode(id));
 }
 

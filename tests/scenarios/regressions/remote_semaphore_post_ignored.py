@@ -1,4 +1,4 @@
-"""A process-shared semaphore in a shared mapping never wakes a waiter on another node.
+"""A process-shared semaphore in a shared mapping wakes a waiter on another node.
 
 --control posts from the node of the waiter.
 """

@@ -1,0 +1,104 @@
+#include "fuse/mapping/futex_restarter.h"
+
+#include <sys/ptrace.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include "base/parse.h"
+#include "fuse/process/process_files.h"
+#include "fuse/process/process_status.h"
+#include "fuse/process/thread_status.h"
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kPollInterval = 250ms;
+constexpr uint64_t kPollCountPerScan = 20;
+
+using ProcessMappings = std::map<pid_t, std::vector<FileMapping>>;
+
+ProcessMappings find_writable_mappings(dev_t device, const std::set<RecordNumber>& inode_numbers) {
+  ProcessMappings processes;
+  for (const pid_t process_id : list_processes()) {
+    for (FileMapping& mapping : list_file_mappings(fmt::format("/proc/{}", process_id), device)) {
+      if (mapping.is_shared_and_writable && inode_numbers.contains(mapping.inode_number)) {
+        processes[process_id].push_back(std::move(mapping));
+      }
+    }
+  }
+  return processes;
+}
+
+// A wait with a timeout continues as restart_syscall(), with the same arguments.
+bool is_waiting_in_mappings(pid_t thread_id, const std::vector<FileMapping>& mappings) {
+  const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(thread_id);
+  return call && (call->number == SYS_futex || call->number == SYS_restart_syscall) &&
+         std::ranges::any_of(mappings, [address = call->arguments[0]](const FileMapping& mapping) {
+           return mapping.begin_address <= address && address < mapping.end_address;
+         });
+}
+
+// Otherwise it may be in a page fault, and would not stop before that ends.
+bool is_in_interruptible_sleep(pid_t thread_id) {
+  char state = 0;
+  find_status_field(read_thread_status(thread_id), "State") >> state;
+  return state == 'S';
+}
+
+void restart_system_call(pid_t thread_id) {
+  if (::ptrace(PTRACE_SEIZE, thread_id, nullptr, nullptr) != 0) {
+    return;
+  }
+  ::ptrace(PTRACE_INTERRUPT, thread_id, nullptr, nullptr);
+  int status = 0;
+  // A thread that is killed meanwhile stays a zombie until its tracer has waited for it.
+  while (TEMP_FAILURE_RETRY(::waitpid(thread_id, &status, __WALL)) == thread_id &&
+         WIFSTOPPED(status)) {
+    // A stop without an event is the delivery of a signal, which must proceed.
+    const bool is_event = (static_cast<unsigned>(status) >> 16U) != 0;
+    if (::ptrace(PTRACE_DETACH, thread_id, nullptr, intptr_t{is_event ? 0 : WSTOPSIG(status)}) ==
+        0) {
+      return;
+    }
+  }
+}
+
+void restart_waits(const ProcessMappings& processes) {
+  for (const auto& [process_id, mappings] : processes) {
+    for (const auto& task : list_proc_directory(fmt::format("/proc/{}/task", process_id))) {
+      const pid_t thread_id = parse_integer<pid_t>(task.filename().native()).value_or(0);
+      if (is_waiting_in_mappings(thread_id, mappings) && is_in_interruptible_sleep(thread_id)) {
+        restart_system_call(thread_id);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void FutexRestarter::start_polling() {
+  if (tasks_.get_task_count() == 0) {
+    tasks_.spawn(poll_processes());
+  }
+}
+
+Task<> FutexRestarter::poll_processes() {
+  const auto processes = std::make_shared<ProcessMappings>();
+  for (uint64_t poll_count = 0;; ++poll_count) {
+    co_await sleep_for(loop_, kPollInterval);
+    std::set<RecordNumber> inode_numbers = list_files_();
+    if (inode_numbers.empty()) {
+      co_return;
+    }
+    const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job(
+        [processes, poll_count, device = device_number_, numbers = std::move(inode_numbers)] {
+          if (poll_count % kPollCountPerScan == 0) {
+            *processes = find_writable_mappings(device, numbers);
+          }
+          restart_waits(*processes);
+        });
+    co_await job->wait();
+  }
+}
+
+}  // namespace rollfs
