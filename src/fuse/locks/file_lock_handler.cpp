@@ -78,7 +78,7 @@ void FileLockHandler::detach_manager() {
     call.has_changed_locks = false;
   }
   for (const auto& [key, file_handle] : std::exchange(owners_, {})) {
-    if (manager_ == nullptr || holds_lock(key)) {
+    if (confirmed_owners_.contains(key) && (manager_ == nullptr || holds_lock(key))) {
       record_loss(key.inode, file_handle);
     }
     withdraw_owner(key);
@@ -108,10 +108,12 @@ void FileLockHandler::recover_state() {
 }
 
 void FileLockHandler::publish_owner(OwnerKey key, uint64_t file_handle) {
+  confirmed_owners_.insert(key);
   table_.get_record().set_entry(get_entry_kind(key.kind), key.inode, key.owner, file_handle);
 }
 
 void FileLockHandler::withdraw_owner(OwnerKey key) {
+  confirmed_owners_.erase(key);
   table_.get_record().erase_entry(get_entry_kind(key.kind), key.inode, key.owner);
 }
 
@@ -128,6 +130,7 @@ void FileLockHandler::suspend() {
   }
   // Without a manager, detach_manager() takes each owner for a lost lock.
   std::erase_if(owners_, [&](const auto& entry) { return !holds_lock(entry.first); });
+  std::erase_if(confirmed_owners_, [&](OwnerKey key) { return !owners_.contains(key); });
   manager_ = nullptr;
 }
 
@@ -151,6 +154,7 @@ Result<> FileLockHandler::restore_state(SnapshotReader& reader) {
                        reader.read<uint64_t>()};
     reader.require(key.inode < table_.get_id_limit(), "a locked inode is unknown");
     reader.read_into(owners_[key]);
+    confirmed_owners_.insert(key);
   }
   reader.read_into(watched_owners_);
   for (size_t count = reader.read_count(); count > 0; --count) {
@@ -263,6 +267,11 @@ Task<> FileLockHandler::execute_call(LockCall& call) {
     const fuse_lk_out output = encode_conflict(*result);
     channel_.send_reply(call.header.unique, as_message(output));
   } else {
+    const OwnerKey key{call.header.nodeid, get_lock_kind(call.input),
+                       decode_lock(call.input).owner};
+    if (call.input.lk.type != F_UNLCK && owners_.contains(key)) {
+      publish_owner(key, owners_.at(key));
+    }
     channel_.send_reply(call.header.unique, {});
   }
   finish_call(call);
@@ -311,7 +320,6 @@ Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCal
   call.has_changed_locks = true;
   if (!is_unlock) {
     owners_[key] = call.input.fh;
-    publish_owner(key, call.input.fh);
     // fcntl_setlk() returns EBADF then, but no unlock reaches the daemon.
     if (call.is_descriptor_closed) {
       release_owner(owners_.find(key));

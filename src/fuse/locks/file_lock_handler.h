@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "file_locks/file_lock_manager.h"
 #include "frontend/request_scheduler.h"
@@ -124,6 +125,7 @@ class FileLockHandler {
   bool is_stopped_ = false;
 
   OwnerTable owners_;
+  std::set<OwnerKey> confirmed_owners_;       // Those that a reply has told of a lock.
   std::map<uint64_t, pid_t> watched_owners_;  // The owners that are watched processes.
   IntrusiveList<LockCall> calls_;             // Those that are not answered.
   TaskScope tasks_;
