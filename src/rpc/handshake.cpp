@@ -4,13 +4,15 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "rpc/wire_format.h"
+#include "rpc/authenticated_connection.h"
 
 namespace rollfs {
 namespace {
 
-// Makes the proof of one end useless as a proof of the other.
-enum class Role : char { kClient = 'C', kServer = 'S' };
+constexpr FrameVersion kHighestFrameVersion = FrameVersion::kPoly1305;
+
+// Makes the two proofs and the two frame keys independent of each other.
+enum class Role : char { kClient = 'C', kServer = 'S', kClientKey = 'c', kServerKey = 's' };
 
 struct Transcript {
   Role role;
@@ -40,6 +42,36 @@ Result<> verify_proof(const Proof& proof, const Secret& secret, const Transcript
   return {};
 }
 
+// Both proofs cover both nonces, so a change of `frame_version` on the path fails the handshake.
+Nonce generate_nonce(Random& random, FrameVersion frame_version) {
+  Nonce nonce{};
+  random.fill_bytes(std::as_writable_bytes(std::span(&nonce, 1)));
+  if (frame_version != FrameVersion::kUnauthenticated) {
+    nonce.marker = kFrameVersionMarker;
+    nonce.frame_version = frame_version;
+  }
+  return nonce;
+}
+
+FrameVersion get_frame_version(const Nonce& nonce) {
+  return nonce.marker == kFrameVersionMarker ? nonce.frame_version : FrameVersion::kUnauthenticated;
+}
+
+// `transcript` has the role of this end.
+std::unique_ptr<Connection> finish_handshake(std::unique_ptr<Connection> connection,
+                                             const Secret& secret, const Transcript& transcript) {
+  const auto& [role, greeting, nonce] = transcript;
+  if (get_frame_version(nonce) != FrameVersion::kUnauthenticated) {
+    const FrameKeys::Key client_key = compute_proof(secret, {Role::kClientKey, greeting, nonce});
+    const FrameKeys::Key server_key = compute_proof(secret, {Role::kServerKey, greeting, nonce});
+    connection = create_authenticated_connection(
+        std::move(connection), role == Role::kClient ? FrameKeys{client_key, server_key}
+                                                     : FrameKeys{server_key, client_key});
+  }
+  connection->set_frame_size_limit(kMaxPeerFrameSize);
+  return connection;
+}
+
 template <Packed T>
 Task<Result<T>> receive_packed(Connection& connection, const char* name) {
   const Buffer frame = CO_TRY(co_await connection.receive());
@@ -52,34 +84,37 @@ Task<Result<std::unique_ptr<Connection>>> connect_to_peer(Environment environmen
                                                           Address address) {
   std::unique_ptr<Connection> connection =
       CO_TRY(co_await environment.network.connect(std::move(address)));
-  ClientGreeting client;
-  environment.random.fill_bytes(client.nonce);
+  const ClientGreeting client{.nonce = generate_nonce(environment.random, kHighestFrameVersion)};
   connection->send({encode_peer_frame(client)});
 
   const auto server =
       CO_TRY(co_await receive_packed<ServerGreeting>(*connection, "server greeting"));
   CO_TRY(verify_proof(server.proof, secret, {Role::kServer, client, server.nonce}));
-  connection->send(
-      {encode_peer_frame(compute_proof(secret, {Role::kClient, client, server.nonce}))});
-  connection->set_frame_size_limit(kMaxPeerFrameSize);
-  co_return connection;
+  if (get_frame_version(server.nonce) > kHighestFrameVersion) {
+    co_return make_error(EPROTO, "server chose frame version {}, expected at most {}",
+                         static_cast<int>(server.nonce.frame_version),
+                         static_cast<int>(kHighestFrameVersion));
+  }
+  const Transcript transcript{Role::kClient, client, server.nonce};
+  connection->send({encode_peer_frame(compute_proof(secret, transcript))});
+  co_return finish_handshake(std::move(connection), secret, transcript);
 }
 
-Task<Result<>> authenticate_peer(Connection& accepted, Random& random, Secret secret) {
-  const auto client = CO_TRY(co_await receive_packed<ClientGreeting>(accepted, "client greeting"));
+Task<Result<std::unique_ptr<Connection>>> authenticate_peer(std::unique_ptr<Connection> accepted,
+                                                            Random& random, Secret secret) {
+  const auto client = CO_TRY(co_await receive_packed<ClientGreeting>(*accepted, "client greeting"));
   if (client.magic != kPeerMagic) {
     co_return make_error(EPROTO, "client greeting does not start with {}",
                          as_text(as_bytes(kPeerMagic)));
   }
-  ServerGreeting server;
-  random.fill_bytes(server.nonce);
+  ServerGreeting server{.nonce = generate_nonce(random, std::min(get_frame_version(client.nonce),
+                                                                 kHighestFrameVersion))};
   server.proof = compute_proof(secret, {Role::kServer, client, server.nonce});
-  accepted.send({encode_peer_frame(server)});
+  accepted->send({encode_peer_frame(server)});
 
-  const auto proof = CO_TRY(co_await receive_packed<Proof>(accepted, "client proof"));
+  const auto proof = CO_TRY(co_await receive_packed<Proof>(*accepted, "client proof"));
   CO_TRY(verify_proof(proof, secret, {Role::kClient, client, server.nonce}));
-  accepted.set_frame_size_limit(kMaxPeerFrameSize);
-  co_return {};
+  co_return finish_handshake(std::move(accepted), secret, {Role::kServer, client, server.nonce});
 }
 
 void log_connection_error(std::string_view description, const Error& error) {

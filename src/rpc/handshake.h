@@ -10,10 +10,12 @@ namespace rollfs {
 inline constexpr Duration kHandshakeTimeout = 5s;
 
 // Both fail with EACCES if the other end has another secret, and with EPROTO or EMSGSIZE if it
-// speaks another protocol. On success the frame size limit is kMaxPeerFrameSize.
+// speaks another protocol. The result has the frame size limit kMaxPeerFrameSize, and
+// authenticates its frames unless the other end predates that.
 Task<Result<std::unique_ptr<Connection>>> connect_to_peer(Environment environment, Secret secret,
                                                           Address address);
-Task<Result<>> authenticate_peer(Connection& accepted, Random& random, Secret secret);
+Task<Result<std::unique_ptr<Connection>>> authenticate_peer(std::unique_ptr<Connection> accepted,
+                                                            Random& random, Secret secret);
 
 // Logs why a connection ended: a warning, counted by the probe "rpc.invalid_input", if the other
 // end violated the protocol.

@@ -207,14 +207,16 @@ class NetworkMessenger final : public Messenger {
     }
   }
 
-  Task<Result<Buffer>> receive_request(Connection& connection) {
-    CO_TRY(co_await authenticate_peer(connection, context_.environment.random, context_.secret));
-    co_return co_await connection.receive();
+  // Replaces `connection` with the authenticated one.
+  Task<Result<Buffer>> receive_request(std::unique_ptr<Connection>& connection) {
+    connection = CO_TRY(co_await authenticate_peer(std::move(connection),
+                                                   context_.environment.random, context_.secret));
+    co_return co_await connection->receive();
   }
 
   Task<Result<>> dispatch_request(std::unique_ptr<Connection> connection) {
     const Buffer frame =
-        CO_TRY(co_await run_with_timeout(loop_, kHandshakeTimeout, receive_request(*connection)));
+        CO_TRY(co_await run_with_timeout(loop_, kHandshakeTimeout, receive_request(connection)));
     ByteReader reader(frame.get_span());
     const auto type = reader.read<RequestType>();
     if (type == RequestType::kSession) {

@@ -10,8 +10,20 @@
 
 namespace rollfs {
 
-using Nonce = std::array<std::byte, 32>;
 using Proof = std::array<std::byte, 32>;
+using FrameTag = std::array<std::byte, 16>;
+
+// The protection of the frames that follow the handshake. Each connection negotiates it.
+enum class FrameVersion : uint8_t { kUnauthenticated = 0, kPoly1305 = 1 };
+
+inline constexpr std::array<char, 7> kFrameVersionMarker = {'R', 'O', 'L', 'L', 'M', 'A', 'C'};
+
+// Unless it has kFrameVersionMarker, all of it is random, which means kUnauthenticated.
+struct Nonce {
+  std::array<std::byte, 24> random_bytes;
+  std::array<char, 7> marker;
+  FrameVersion frame_version;  // The highest one of the client, or the choice of the server.
+};
 
 // The last character is the version of the handshake, which precedes any version negotiation.
 inline constexpr std::array<char, 8> kPeerMagic = {'R', 'O', 'L', 'L', 'R', 'P', 'C', '1'};

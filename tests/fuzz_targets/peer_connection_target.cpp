@@ -58,7 +58,7 @@ class PeerConnectionRun {
     messenger_->probe_peer(kPeer.id);
     auto connection = CO_TRY(co_await listener->accept());
     if (has_secret) {
-      CO_TRY(co_await authenticate_peer(*connection, environment.random, kSecret));
+      co_return co_await authenticate_peer(std::move(connection), environment.random, kSecret);
     }
     co_return connection;
   }

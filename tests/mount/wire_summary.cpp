@@ -7,6 +7,17 @@
 namespace rollfs {
 namespace {
 
+// Returns the frames after the one at `index`, whose payload has `payload_size` bytes.
+std::vector<ByteSpan> list_later_payloads(std::span<const ByteSpan> frames, size_t index,
+                                          size_t payload_size) {
+  const size_t tag_size = frames[index].size() - payload_size;
+  std::vector<ByteSpan> payloads;
+  for (const ByteSpan frame : frames.subspan(index + 1)) {
+    payloads.push_back(frame.first(frame.size() - tag_size));
+  }
+  return payloads;
+}
+
 // Returns nothing for a connection to the disk, or for a call.
 std::vector<ByteSpan> list_batches(ByteSpan stream) {
   std::vector<ByteSpan> frames;
@@ -17,10 +28,10 @@ std::vector<ByteSpan> list_batches(ByteSpan stream) {
   }
   if (frames.size() > 3 && frames[0].size() == sizeof(ClientGreeting) &&
       ByteReader(frames[2]).read<RequestType>() == RequestType::kSession) {
-    return {frames.begin() + 3, frames.end()};
+    return list_later_payloads(frames, 2, sizeof(SessionRequest));
   }
   if (frames.size() > 2 && frames[0].size() == sizeof(ServerGreeting)) {
-    return {frames.begin() + 2, frames.end()};
+    return list_later_payloads(frames, 1, sizeof(SessionResponse));
   }
   return {};
 }

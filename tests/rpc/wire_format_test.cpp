@@ -14,6 +14,9 @@ const std::string kNonce(64, 'a');
 const std::string kClientGreeting = "524f4c4c52504331" + kNonce;
 const std::string kServerProof = "e5bd1b72afbd8b19528cdeaa5d77d67468b7e943cd7a5e4e88b293057851f8ce";
 const std::string kClientProof = "4d06ee44e2f8da3494933dfca9a76f782112af302ece749b7962cce4f0fef19e";
+// With kNonce, the test plays a release without frame tags. This one has frame version 1.
+const std::string kVersionedNonce = std::string(48, 'a') + "524f4c4c4d4143 01";
+const std::string kVersionedGreeting = "524f4c4c52504331" + kVersionedNonce;
 const std::string kSessionRequest = "01 0100 0b00000000000000 0000 0a00000000000000";
 const std::string kFirstBatchHeader = "0100 0000 0100000000000000 0000000000000000";
 const std::string kMessageHi = "01 02000000 6869";
@@ -107,12 +110,34 @@ TEST_F(WireFormatTest, InitiatorSendsGoldenBytesAndOneBatchPerIteration) {
   nodes_[0].send_text(nodes_[1], "hi");
   nodes_[0].send_text(nodes_[1], "", Channel::kMembership);
   connection_ = run_task(listener->accept()).value();
-  expect_frame(kClientGreeting);
-  send_frame(kNonce + kServerProof);
-  expect_frame(kClientProof);
+  expect_frame(kVersionedGreeting);
+  send_frame(kNonce + "3e3c94ddef72e1e0491ca878f23db34f222d5f67d348d101b977a9fe3692f494");
+  expect_frame("81d8f049689858ea9529d87698e51b3bd4b1d7a1fb542c355e5f161495cf4177");
   expect_frame("01 0000 0a00000000000000 0100 0b00000000000000");
   send_frame("00");
   expect_frame(kFirstBatchHeader + kMessageHi + "00 00000000");
+}
+
+// The tags were computed with OpenSSL.
+TEST_F(WireFormatTest, AppendsGoldenTagsUnderFrameVersion1) {
+  open_connection();
+  send_frame(kVersionedGreeting);
+  expect_frame(kVersionedNonce +
+               "dfe627f03ad7e73d9b3a6b6e87b5f835ad92f19da7ff34a72dac3873973a7db3");
+  send_frame("e88e8af427ab56fea2f90abf5a6afdcbbffb07f735fe80fb9c26dc41d3841290");
+  send_frame(kSessionRequest + "50e3d082ee7666ec9f5fb3a46537258a");
+  expect_frame("00 159619dc29e2dab0748d04d167071f01");
+  send_frame(kFirstBatchHeader + kMessageHi + "aed7a845bf5177d5d460a21c7efee191");
+  expect_frame("0100 0000 0000000000000000 0100000000000000 d8d577b2e4fc160a0ec1e656e5b83f9c");
+  EXPECT_THAT(std::exchange(nodes_[0].received, {})[1], ElementsAre("hi"));
+  expect_rejection("0100 0000 0200000000000000 0000000000000000" + kMessageHi);
+}
+
+TEST_F(WireFormatTest, ChoosesItsHighestFrameVersionForANewerClient) {
+  open_connection();
+  send_frame(kVersionedGreeting.substr(0, kVersionedGreeting.size() - 1) + "2");
+  expect_frame(kVersionedNonce +
+               "fa5301d255013af3ff2d8b87442352276a6b7e15838175b8208ef0db5a7e425e");
 }
 
 TEST_F(WireFormatTest, AcknowledgesAloneOrWithReply) {
