@@ -75,7 +75,7 @@ refuses if that member's heartbeat changes within 5 s. One command settles that 
 
 With another session identifier the registrations are separate, but LIO keeps one write permission per name
 (`DEF_PR_REG_ACTIVE`). READ FULL STATUS shows those keys. Comparing the key lists before and after the registration would be
-simpler, but evicts the original and misses this case.
+simpler, but evicts the original and misses this case. [Concurrent joins](bugs/cloned_hosts_join_together.md) need two more checks.
 
 ## Force unit access (`volatile-cache`)
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <thread>
 
 #include "base/log.h"
 
@@ -12,18 +13,66 @@ Failure make_no_path_error() {
   return make_error(kErrorUnreachable, "no path to the device is usable");
 }
 
-// A preemption removes `key` from all paths at once. So if `witness` still has it after `path` was
-// registered, no preemption has been undone. That holds only if the two registrations are separate,
-// which a different key proves first: NVMe paths, for example, share one.
-Result<> extend_registration(ReservationPort& witness, ReservationPort& path, ReservationKey key) {
-  for (const ReservationKey path_key : {std::max<ReservationKey>(~key, 1), key}) {
-    TRY(path.register_key(path_key));
-    if (Result<> result = witness.confirm_registration(key); !result) {
-      std::ignore = path.unregister_key(path_key);  // Otherwise the coordinator removes it.
+using PathList = std::vector<const ReservationPath*>;
+
+// The host issues no other command meanwhile, so the timeout is well below the lease.
+Result<> retry_until_answered(const std::function<Result<>()>& command) {
+  constexpr Duration kRetryTimeout = 1s;
+  constexpr Duration kRetryDelay = 20ms;
+  const auto deadline = std::chrono::steady_clock::now() + kRetryTimeout;
+  while (true) {
+    Result<> result = command();
+    if (result || result.error().code == kErrorFenced ||
+        std::chrono::steady_clock::now() >= deadline) {
       return result;
     }
+    std::this_thread::sleep_for(kRetryDelay);
   }
-  return {};
+}
+
+// Returns one of `paths` that is registered with `key`.
+Result<const ReservationPath*> find_witness(const PathList& paths, ReservationKey key) {
+  const ReservationPath* witness = nullptr;
+  const Result<> outcome = retry_until_answered([&] {
+    Result<> failure = make_error(kErrorFenced);
+    for (const ReservationPath* path : paths) {
+      Result<> result = path->port->confirm_registration(key);
+      if (result) {
+        witness = path;
+        return result;
+      }
+      if (result.error().code != kErrorFenced) {
+        failure = std::move(result);
+      }
+    }
+    return failure;
+  });
+  if (!outcome) {
+    return make_error(kErrorFenced, "no reachable path is registered with key {:#x}", key);
+  }
+  return witness;
+}
+
+// A preemption removes `key` from all paths at once. So if a witness still has it after the
+// `new_paths` were registered, no preemption has been undone, whatever became of those commands.
+Result<> extend_registration(const PathList& witnesses, const PathList& new_paths,
+                             ReservationKey key) {
+  for (const ReservationPath* path : new_paths) {
+    if (const Result<> result =
+            retry_until_answered([&] { return path->port->register_key(key); })) {
+      log_info("registered the path {}", path->name);
+    } else {
+      log_warning("cannot register the path {}: {}", path->name, result.error().to_string());
+    }
+  }
+  const Result<const ReservationPath*> witness = find_witness(witnesses, key);
+  if (witness) {
+    return {};
+  }
+  for (const ReservationPath* path : new_paths) {
+    std::ignore = path->port->unregister_key(key);  // Otherwise the coordinator removes it.
+  }
+  return Failure(witness.error());
 }
 
 class MultipathPort final : public ReservationPort {
@@ -50,32 +99,30 @@ class MultipathPort final : public ReservationPort {
 
   Result<> confirm_registration(ReservationKey key) override {
     const std::vector<ReservationPath> paths = TRY(list_paths_in_order());
-    ReservationPort* witness = nullptr;
-    std::vector<const ReservationPath*> new_paths;
+    // Otherwise a write has conflicted, possibly on a path that was unreachable earlier.
+    const bool follows_preemption = std::exchange(has_preempted_, false);
+    PathList witnesses;
+    PathList new_paths;
+    PathList silent_paths;
     for (const ReservationPath& path : paths) {
-      if (path.is_failed && witness != nullptr) {
-        break;
+      if (!witnesses.empty() &&
+          (path.is_failed || (follows_preemption && unreachable_names_.contains(path.name)))) {
+        continue;
       }
-      if (const Result<> result = path.port->confirm_registration(key); result) {
-        witness = path.port.get();
-      } else if (result.error().code == kErrorFenced) {
-        new_paths.push_back(&path);
+      if (const Result<> result = confirm_on_path(path, key); result) {
+        witnesses.push_back(&path);
+      } else {
+        (result.error().code == kErrorFenced ? new_paths : silent_paths).push_back(&path);
       }
     }
-    if (witness == nullptr && new_paths.empty()) {
-      return make_no_path_error();
+    if (new_paths.empty()) {
+      return witnesses.empty() ? make_no_path_error() : Result<>();
     }
-    if (witness == nullptr) {
-      return make_error(kErrorFenced, "no reachable path is registered with key {:#x}", key);
-    }
-    for (const ReservationPath* path : new_paths) {
-      if (const Result<> result = extend_registration(*witness, *path->port, key); !result) {
-        return make_error(kErrorFenced, "cannot register the path {}: {}", path->name,
-                          result.error().to_string());
-      }
-      log_info("registered the path {}", path->name);
-    }
-    return {};
+    // NVMe paths share one registration. A witness that has the key after the conflicts proves
+    // that its registration is separate from those of `new_paths`.
+    const ReservationPath* witness =
+        TRY(find_witness(witnesses.empty() ? silent_paths : witnesses, key));
+    return extend_registration(witnesses.empty() ? PathList{witness} : witnesses, new_paths, key);
   }
 
   Result<> unregister_key(ReservationKey key) override {
@@ -87,6 +134,7 @@ class MultipathPort final : public ReservationPort {
   }
 
   Result<> preempt_and_abort(ReservationKey key, ReservationKey victim) override {
+    has_preempted_ = true;
     return call_any_path(&ReservationPort::preempt_and_abort, key, victim);
   }
 
@@ -112,6 +160,24 @@ class MultipathPort final : public ReservationPort {
     return paths;
   }
 
+  // Returns false if `result` shows that `path` is unreachable.
+  bool record_reachability(const ReservationPath& path, const auto& result) {
+    if (!result && result.error().code == kErrorUnreachable) {
+      unreachable_names_.insert(path.name);
+      return false;
+    }
+    unreachable_names_.erase(path.name);
+    return true;
+  }
+
+  // A query comes first, because it finds a dead path within a much shorter timeout.
+  Result<> confirm_on_path(const ReservationPath& path, ReservationKey key) {
+    if (!record_reachability(path, path.port->read_reservation())) {
+      return make_no_path_error();
+    }
+    return path.port->confirm_registration(key);
+  }
+
   // A conflict says nothing about the other paths: this one may be unregistered, or may not be the
   // one that holds the reservation. It is the result only if no path succeeds.
   template <typename T, typename... Keys>
@@ -123,11 +189,7 @@ class MultipathPort final : public ReservationPort {
         break;
       }
       Result<T> result = std::invoke(method, *path.port, keys...);
-      if (!result && result.error().code == kErrorUnreachable) {
-        unreachable_names_.insert(path.name);
-      } else {
-        unreachable_names_.erase(path.name);
-      }
+      record_reachability(path, result);
       if (result) {
         return result;
       }
@@ -166,6 +228,7 @@ class MultipathPort final : public ReservationPort {
 
   PathLister list_paths_;
   std::set<std::string> unreachable_names_;
+  bool has_preempted_ = false;  // Since the last confirm_registration().
 };
 
 }  // namespace

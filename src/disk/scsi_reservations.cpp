@@ -31,6 +31,7 @@ constexpr uint8_t kSenseRecoveredError = 0x1;
 constexpr uint8_t kSenseNotReady = 0x2;
 constexpr uint8_t kSenseIllegalRequest = 0x5;
 constexpr uint8_t kSenseUnitAttention = 0x6;
+constexpr uint8_t kCodeUnitNotSupported = 0x25;
 constexpr uint8_t kCodeInsufficientResources = 0x55;
 
 constexpr uint8_t kTypeRegistrantsOnly = 5;
@@ -38,6 +39,8 @@ constexpr size_t kInitialKeyListSize = 4 * kKiB;
 constexpr size_t kMaxAllocationLength = 0xfff8;
 // LIO writes up to 32 bytes beyond a full status that it truncates, so this does not end a page.
 constexpr size_t kFullStatusSize = 62 * kKiB;
+// With an iSCSI name of 223 bytes and a session identifier, rounded up.
+constexpr size_t kMaxStatusDescriptorSize = 512;
 
 enum class InAction : uint8_t {
   kReadKeys = 0,
@@ -158,6 +161,9 @@ int get_error_code(Sense sense) {
   if (sense.key == kSenseNotReady) {
     return kErrorUnreachable;  // For example, the port is unavailable or changes its ALUA state.
   }
+  if (sense.key == kSenseIllegalRequest && sense.code == kCodeUnitNotSupported) {
+    return kErrorUnreachable;  // The array is remapping the logical unit.
+  }
   const bool is_rejected =
       sense.key == kSenseIllegalRequest && sense.code != kCodeInsufficientResources;
   return is_rejected ? EOPNOTSUPP : EIO;
@@ -277,7 +283,15 @@ class ScsiPort final : public ReservationPort {
       return Failure(data.error());
     }
     ByteSpan list = ByteSpan(*data).subspan(sizeof(ListHeader));
-    list = list.first(std::min<size_t>(list.size(), ByteReader(*data).read<ListHeader>().length));
+    const size_t list_size = ByteReader(*data).read<ListHeader>().length;
+    // LIO reports only the length of the descriptors that fit.
+    if (list_size + kMaxStatusDescriptorSize > list.size()) {
+      return make_error(EOVERFLOW,
+                        "cannot rule out another host with the initiator name {}: the "
+                        "registrations exceed the {} bytes of READ FULL STATUS; use fewer paths",
+                        name, kFullStatusSize);
+    }
+    list = list.first(list_size);
     while (list.size() >= sizeof(StatusDescriptor)) {
       const auto descriptor = ByteReader(list).read<StatusDescriptor>();
       list = list.subspan(sizeof(descriptor));

@@ -98,12 +98,17 @@ struct PreemptedHost {
     if (command_count++ == preemption_index) {
       std::ranges::replace(keys, kKey, 0);
     }
+    const int index = command_count - 1;
+    const bool is_lost = index >= outage_index && index - outage_index < outage_length;
+    if (is_lost && !loses_only_replies) {
+      return make_error(kErrorUnreachable);
+    }
     ReservationKey& current_key = keys[shares_registration ? 0 : path];
     if (current_key != expected_key.value_or(current_key)) {
-      return make_error(kErrorFenced);
+      return make_error(is_lost ? kErrorUnreachable : kErrorFenced);
     }
     current_key = key;
-    return {};
+    return is_lost ? make_error(kErrorUnreachable) : Result<>();
   }
 
   std::vector<ReservationPath> list_paths() {
@@ -126,6 +131,9 @@ struct PreemptedHost {
 
   bool shares_registration = false;
   int preemption_index = 0;
+  int outage_index = 0;  // Of the first of `outage_length` commands with a transport error.
+  int outage_length = 0;
+  bool loses_only_replies = false;
   int command_count = 0;
   std::array<ReservationKey, 3> keys{kKey};
 };
@@ -146,6 +154,60 @@ TEST(NewPathTest, RegistrationNeverUndoesAPreemption) {
       EXPECT_THAT(host.keys, testing::Each(0)) << index;
     }
   }
+}
+
+// Repeats the confirmation as the kernel device does.
+Result<> confirm_until_answered(PreemptedHost& host) {
+  const auto port = create_multipath_port([&] { return host.list_paths(); });
+  Result<> result = make_error(kErrorUnreachable);
+  while (get_error_code(result) == kErrorUnreachable) {
+    result = port->confirm_registration(PreemptedHost::kKey);
+  }
+  return result;
+}
+
+TEST(NewPathTest, TransportErrorsNeitherFenceTheHostNorHideAPreemption) {
+  constexpr int kMaxCommandCount = 10;
+  for (const bool loses_only_replies : {false, true}) {
+    for (int outage_index = 0; outage_index < kMaxCommandCount; ++outage_index) {
+      for (int index = 0; index <= kMaxCommandCount; ++index) {
+        PreemptedHost host{.preemption_index = index < kMaxCommandCount ? index : INT_MAX,
+                           .outage_index = outage_index,
+                           .outage_length = 2,
+                           .loses_only_replies = loses_only_replies};
+        const Result<> result = confirm_until_answered(host);
+        SCOPED_TRACE(fmt::format("outage_index={} preemption_index={}", outage_index, index));
+        if (host.command_count <= host.preemption_index) {
+          EXPECT_OK(result);
+        } else if (result) {
+          EXPECT_THAT(host.keys, testing::Each(0));
+        }
+      }
+    }
+  }
+}
+
+TEST(NewPathTest, ASilentlyDeadPathDelaysOnlyOnePreemptionAndOnlyByAQuery) {
+  int query_count = 0;
+  const auto port = create_multipath_port([&] {
+    auto dead_path = std::make_unique<NiceReservationPort>();
+    EXPECT_CALL(*dead_path, confirm_registration).Times(0);
+    ON_CALL(*dead_path, read_reservation).WillByDefault([&] {
+      ++query_count;
+      return make_error(kErrorUnreachable);
+    });
+    std::vector<ReservationPath> paths;
+    paths.push_back({"sda", std::make_unique<NiceReservationPort>()});
+    paths.push_back({"sdb", std::move(dead_path)});
+    return paths;
+  });
+  for (const ReservationKey victim : {2, 3, 4}) {
+    EXPECT_OK(port->preempt_and_abort(1, victim));
+    EXPECT_OK(port->confirm_registration(1));
+  }
+  EXPECT_EQ(query_count, 1);
+  EXPECT_OK(port->confirm_registration(1));  // As after the conflict of a write.
+  EXPECT_EQ(query_count, 2);
 }
 
 class DeviceTopologyTest : public testing::Test {

@@ -71,10 +71,23 @@ TEST_F(ScsiPortTest, FindsTheKeysOfOtherSessionsOfItsInitiator) {
   }
   data_ = parse_hex("00000001 000000b0" + list);
   EXPECT_THAT(port_->select_host_keys({1, 2, 3}).value(), ElementsAre(2, 3));
-  data_ = parse_hex(fmt::format("00000001 ffffffff {:016x} {:024} ffffffff", 1, 0));
+  data_ = parse_hex(fmt::format("00000001 00000100 {:016x} {:024} ffffffff", 1, 0));
   EXPECT_THAT(port_->select_host_keys({1, 2, 3}).value(), ElementsAre());
+  data_ = parse_hex("00000001 ffffffff");
+  EXPECT_EQ(get_error_code(port_->select_host_keys({1, 2, 3})), EOVERFLOW);
   add_sense("72 05 24 00");
   EXPECT_THAT(port_->select_host_keys({1, 2, 3}).value(), ElementsAre());
+}
+
+// As core_scsi3_pri_read_full_status() does, the length omits the descriptors that do not fit.
+TEST_F(ScsiPortTest, DoesNotTrustAFullStatusThatLioHasTruncated) {
+  initiator_name_ = "iqn.a";
+  const std::string descriptor = fmt::format("{:016x} {:024} 00000038 {:0112}", 1, 0, 0);
+  for (const auto& [count, code] : {std::pair(780, 0), {793, EOVERFLOW}}) {
+    data_ = parse_hex(fmt::format("00000001 {:08x} {}", count * 80,
+                                  fmt::join(std::vector(count, descriptor), "")));
+    EXPECT_EQ(get_error_code(port_->select_host_keys({2})), code);
+  }
 }
 
 TEST_F(ScsiPortTest, EncodesReservationChanges) {
@@ -114,6 +127,7 @@ TEST_F(ScsiPortTest, ClassifiesFailures) {
   EXPECT_EQ(get_error_code(port_->reserve(1)), EIO);
   for (const auto& [sense, code] : {std::pair("72 05 24 00", EOPNOTSUPP),
                                     {"72 05 55 04", EIO},
+                                    {"72 05 25 00", kErrorUnreachable},
                                     {"72 02 04 0a", kErrorUnreachable},
                                     {"72 01 00 00", 0},
                                     {"", EIO}}) {
