@@ -7,7 +7,7 @@
 **Cause:** `Freezer::follow_coordinator` only started or extended a freeze.
 
 **Fix:** It also ends the freeze if the coordinator is thawed, unless a freeze or thaw query has arrived meanwhile. A
-node that rejoins as the coordinator, or gets no answer, still waits for its timeout or for another `thaw`.
+node that rejoins as the coordinator, or gets no answer for 10 s, still waits for its timeout or for another `thaw`.
 
 **Cost:** None: the query was already sent.
 

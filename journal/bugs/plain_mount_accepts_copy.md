@@ -1,4 +1,4 @@
-# A plain mount accepts a copy once the coordinator has changed
+# A plain mount accepted a copy once the coordinator had changed
 
 **Found by** an independent tester of the known faults, a model.
 
@@ -6,10 +6,12 @@
 
 **Cause.** The only proof of a copy is the answer of the coordinator that the copy's view names.
 
-**Fix.** None yet; two were considered, and neither was built. Asking the other members helps only if one of them now coordinates at
-its old address, since only a coordinator answers a join. An identity of the device in the superblock needs a change of the format.
-Mount copies with `-o snapshot`, or repair them first.
+**Fix.** Before a cold start, the node also sends its join request to up to 64 other members of the view. Every member now gives the
+coordinator's answer if its disk lacks the candidate's key, in any protocol version that it supports. No message is new.
 
-**Cost.** None.
+A copy with the reservations is still accepted if no member of 1.2.1, and no coordinator, listens at a listed address. It then equals the
+original after a crash in all that a node reads. An identity of the device in the superblock would also refuse a migrated or replicated array.
 
-**Test.** The scenario `known_issues/plain_mount_accepts_copy`, an expected failure.
+**Cost.** A cold start after a crash waits up to 1 s for hosts that are down. A member reads the keys for each join request that it gets.
+
+**Test.** The scenario `plain_mount_accepts_copy`.
