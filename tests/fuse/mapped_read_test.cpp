@@ -110,40 +110,6 @@ TEST_F(MappedReadTest, ReadHasNoDestinationOnAnotherFilesystem) {
   EXPECT_EQ(size.get(), 6);
 }
 
-TEST_F(MappedReadTest, DropOfDirtyPagesFailsMsyncOnlyAfterADirectRead) {
-  const std::string data(16 * kKiB, 's');
-  const InodeId id = create_remotely("target", data);
-  const FileDescriptor target = open_file("target");
-  const SharedMapping mapping(target, data.size());
-  mapping.store_text(0, data);
-  await_on_loop([&] { return session_->invalidate_pages(id); });
-  EXPECT_EQ(mapping.synchronize(), 0);
-
-  const FileDescriptor source(::open("/proc/self/exe", O_RDONLY | O_DIRECT | O_CLOEXEC));
-  const auto count_read_blocks = [] {
-    rusage usage{};
-    ::getrusage(RUSAGE_SELF, &usage);
-    return usage.ru_inblock;  // NOLINT(*-union-access)
-  };
-  const int64_t block_count = count_read_blocks();
-  if (::read(source.get(), mapping.get_address(), data.size()) <= 0 ||
-      count_read_blocks() == block_count) {
-    GTEST_SKIP() << "the test program is not on a disk with O_DIRECT";
-  }
-  mapping.store_text(0, data);
-  EXPECT_EQ(mapping.synchronize(), 0);
-  mapping.store_text(0, data);
-  // mmap() waits for the write-back with the address space locked, which the session shares.
-  const pid_t child = ::fork();
-  if (child == 0) {
-    const SharedMapping other_mapping(target, data.size());
-    ::_exit(0);
-  }
-  EXPECT_EQ(::waitpid(child, nullptr, 0), child);
-  EXPECT_EQ(mapping.synchronize(), EIO);
-  EXPECT_EQ(mapping.synchronize(), 0);
-}
-
 TEST_F(MappedReadTest, AioReadSurvivesAnInvalidation) {
   create_remotely("source", "abcdef");
   check_read_during_invalidation([](const FileDescriptor& source, char* buffer) {
@@ -244,6 +210,41 @@ TEST_F(CopiedWriteBackTest, ReadIntoAMappingReachesTheFileBeforeItsReply) {
   mapping.store_text(0, "s");
   EXPECT_EQ(::read(source.get(), mapping.get_address() + 1, 2), 2);
   EXPECT_EQ(read_remotely("target"), "sab");
+}
+
+// No page is watched on such a kernel.
+TEST_F(CopiedWriteBackTest, DropOfDirtyPagesFailsMsyncOnlyAfterADirectRead) {
+  const std::string data(16 * kKiB, 's');
+  const InodeId id = create_remotely("target", data);
+  const FileDescriptor target = open_file("target");
+  const SharedMapping mapping(target, data.size());
+  mapping.store_text(0, data);
+  await_on_loop([&] { return session_->invalidate_pages(id); });
+  EXPECT_EQ(mapping.synchronize(), 0);
+
+  const FileDescriptor source(::open("/proc/self/exe", O_RDONLY | O_DIRECT | O_CLOEXEC));
+  const auto count_read_blocks = [] {
+    rusage usage{};
+    ::getrusage(RUSAGE_SELF, &usage);
+    return usage.ru_inblock;  // NOLINT(*-union-access)
+  };
+  const int64_t block_count = count_read_blocks();
+  if (::read(source.get(), mapping.get_address(), data.size()) <= 0 ||
+      count_read_blocks() == block_count) {
+    GTEST_SKIP() << "the test program is not on a disk with O_DIRECT";
+  }
+  mapping.store_text(0, data);
+  EXPECT_EQ(mapping.synchronize(), 0);
+  mapping.store_text(0, data);
+  // mmap() waits for the write-back with the address space locked, which the session shares.
+  const pid_t child = ::fork();
+  if (child == 0) {
+    const SharedMapping other_mapping(target, data.size());
+    ::_exit(0);
+  }
+  EXPECT_EQ(::waitpid(child, nullptr, 0), child);
+  EXPECT_EQ(mapping.synchronize(), EIO);
+  EXPECT_EQ(mapping.synchronize(), 0);
 }
 
 }  // namespace

@@ -129,8 +129,23 @@ void DroppedPageMonitor::record_invalidation(KernelInodeId inode) {
     return;
   }
   file->second.has_dropped_page = true;
+  start_scan(inode, file->second);
+}
+
+void DroppedPageMonitor::record_unwatched_page(KernelInodeId inode) {
+  if (const auto file = files_.find(inode); file != files_.end() && file->second.has_write_back &&
+                                            !std::exchange(file->second.has_unwatched_page, true)) {
+    count_probe("fuse.page_unwatched");
+    start_scan(inode, file->second);
+  }
+}
+
+void DroppedPageMonitor::start_scan(KernelInodeId inode, const File& file) {
+  if (!file.has_dropped_page || !file.has_unwatched_page) {
+    return;
+  }
   if (!is_scanning(inode)) {
-    tasks_.spawn(scan_processes(inode, table_.get_inode(inode).id, file->second.processes));
+    tasks_.spawn(scan_processes(inode, table_.get_inode(inode).id, file.processes));
   }
   scans_[inode].last_drop_number = ++last_drop_number_;
 }
@@ -140,11 +155,12 @@ void DroppedPageMonitor::record_synchronization(KernelInodeId inode, bool has_pe
     file->second.last_write_back.reset();
     file->second.has_write_back &= has_pending_read;
     file->second.has_dropped_page &= has_pending_read;
+    file->second.has_unwatched_page &= has_pending_read;
   }
 }
 
 void DroppedPageMonitor::record_unlocated_read(KernelInodeId inode) {
-  if (const auto file = files_.find(inode); file != files_.end() && file->second.has_dropped_page) {
+  if (has_unwatched_page(inode) && files_.at(inode).has_dropped_page) {
     report_possible_loss(table_.get_inode(inode).id, "the buffer of a read is unknown");
   }
 }

@@ -8,10 +8,11 @@
 
 namespace rollfs {
 
-// MappedReadWriter cannot save the data of a caller that the daemon may not trace, nor that of a
-// direct read from another filesystem, which sends no request. Such a read can lose data only if a
-// page that it has dirtied by pinning it is dropped. The report also hits reads into other memory,
-// so it fails only the next FSYNC of the mapped file, and until then its RENAME and LINK.
+// Covers the pages that PageWatcher does not watch. MappedReadWriter cannot save the data of a
+// caller that the daemon may not trace, nor that of a direct read from another filesystem, which
+// sends no request. Such a read can lose data only if a page that it has dirtied by pinning it is
+// dropped. The report also hits reads into other memory, so it fails only the next FSYNC of the
+// mapped file, and until then its RENAME and LINK.
 class DroppedPageMonitor {
  public:
   DroppedPageMonitor(EventLoop& loop, dev_t device_number, WorkerThreads& workers,
@@ -26,6 +27,11 @@ class DroppedPageMonitor {
   void record_page_read(KernelInodeId inode, uint32_t thread_id);
   void record_write_back(KernelInodeId inode, FileRange range);
   void record_invalidation(KernelInodeId inode);
+  // A page of `inode` that was written back is not watched, although it can still be pinned.
+  void record_unwatched_page(KernelInodeId inode);
+  [[nodiscard]] bool has_unwatched_page(KernelInodeId inode) const {
+    return files_.contains(inode) && files_.at(inode).has_unwatched_page;
+  }
   // Call it for each FSYNC. A pending read can have pinned a page that has been written back.
   void record_synchronization(KernelInodeId inode, bool has_pending_read);
   // Call it when `inode` has no writable mapping left.
@@ -33,6 +39,7 @@ class DroppedPageMonitor {
 
   // A READ is being answered whose buffer may be in a mapping of `inode`.
   void record_unlocated_read(KernelInodeId inode);
+  void report_possible_loss(InodeId id, std::string_view reason);
 
   // True while the processes that map `inode` are searched for direct reads.
   [[nodiscard]] bool is_scanning(KernelInodeId inode) const { return scans_.contains(inode); }
@@ -48,7 +55,8 @@ class DroppedPageMonitor {
     uint32_t last_thread_id = 0;
     std::optional<FileRange> last_write_back;  // Since the last FSYNC.
     bool has_write_back = false;
-    bool has_dropped_page = false;  // Of those that were written back.
+    bool has_dropped_page = false;    // Of those that were written back.
+    bool has_unwatched_page = false;  // The same.
   };
 
   struct Scans {
@@ -56,7 +64,7 @@ class DroppedPageMonitor {
     uint64_t scanned_drop_number = 0;
   };
 
-  void report_possible_loss(InodeId id, std::string_view reason);
+  void start_scan(KernelInodeId inode, const File& file);
   Task<> scan_processes(KernelInodeId inode, InodeId id, ReadCounters processes);
 
   dev_t device_number_;

@@ -32,6 +32,7 @@ void MappedReadWriter::record_release(KernelInodeId inode) {
   if (const KernelInode& state = table_.get_inode(inode); state.read_write_count == 0) {
     mapped_files_.erase(state.id.number);
     dropped_pages_.erase_file(inode);
+    watcher_.release_file(inode);
   }
 }
 
@@ -40,6 +41,7 @@ void MappedReadWriter::record_reply(const Request& request) {
   const uint32_t thread_id = request.header.pid;
   if (request.is_page_read()) {
     dropped_pages_.record_page_read(inode, thread_id);
+    watcher_.record_page_read(request);
   } else if (request.header.opcode == FUSE_FSYNC && !mapped_files_.empty()) {
     dropped_pages_.record_synchronization(inode, std::ranges::any_of(requests_, is_direct_read));
   }
@@ -81,6 +83,7 @@ void MappedReadWriter::import_files(const InodeBitmap& inodes_with_pages) {
   for (const KernelInodeId inode : inodes_with_pages.list_inodes()) {
     if (inode < table_.get_id_limit()) {
       record_written_range(inode, FileRange());
+      dropped_pages_.record_unwatched_page(inode);
     }
   }
 }
@@ -130,11 +133,12 @@ Task<Result<>> MappedReadWriter::write_data(Filesystem& filesystem, const Pendin
       if (!follows_write_back(request)) {
         break;
       }
+      const KernelInodeId inode = find_affected_file(destination->inode_number);
       // After a failed continuation, io_uring would fill the rest of the buffer with wrong data.
       if (destination->certainty == Certainty::kUnknownCall ||
           (destination->certainty == Certainty::kUnknownSubmission &&
-           may_be_continuation(request))) {
-        dropped_pages_.record_unlocated_read(find_affected_file(destination->inode_number));
+           (!dropped_pages_.has_unwatched_page(inode) || may_be_continuation(request)))) {
+        dropped_pages_.record_unlocated_read(inode);
         destinations.erase(destination);
         continue;
       }
@@ -176,6 +180,7 @@ Task<Result<>> MappedReadWriter::write_to_file(Filesystem& filesystem, KernelIno
   const ScopeExit release_inode([&] { forget_inode_(inode); });
   std::optional<WritablePages::ChangeGuard> guard;
   co_await writable_pages_.begin_change(inode, guard);
+  watcher_.ignore_range(inode, {offset, offset + data.size()});
   CO_TRY(co_await filesystem.write(id, offset, data, {.is_store = true}));
   co_await pages_.invalidate_pages(inode);
   co_return {};

@@ -4,7 +4,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 
-#include "fuse/mapping/dropped_page_monitor.h"
+#include "fuse/mapping/page_watcher.h"
 #include "fuse/mapping/read_destination.h"
 #include "fuse/mapping/writable_pages.h"
 #include "fuse/protocol/request_queue.h"
@@ -16,13 +16,13 @@ namespace rollfs {
 // page, so a write-back precedes such a loss. After a write-back, the next READ of each thread
 // therefore locates its buffer, and writes the parts that lie in a mapping to the mapped file.
 // If the location is ambiguous it fails with EAGAIN, on which io_uring pins the buffer again.
-// Where that is not possible, DroppedPageMonitor reports the loss.
+// Where that is not possible, PageWatcher saves the data after the reply.
 class MappedReadWriter {
  public:
   // `forget_inode` lowers a lookup count by one.
   MappedReadWriter(dev_t device_number, WorkerThreads& workers, InodeTable& table,
                    PageInvalidator& pages, WritablePages& writable_pages,
-                   DroppedPageMonitor& dropped_pages, RequestQueue& requests,
+                   DroppedPageMonitor& dropped_pages, PageWatcher& watcher, RequestQueue& requests,
                    std::function<void(KernelInodeId)> forget_inode)
       : device_number_(device_number),
         workers_(workers),
@@ -30,6 +30,7 @@ class MappedReadWriter {
         pages_(pages),
         writable_pages_(writable_pages),
         dropped_pages_(dropped_pages),
+        watcher_(watcher),
         requests_(requests),
         forget_inode_(std::move(forget_inode)) {}
 
@@ -66,6 +67,7 @@ class MappedReadWriter {
   PageInvalidator& pages_;
   WritablePages& writable_pages_;
   DroppedPageMonitor& dropped_pages_;
+  PageWatcher& watcher_;
   RequestQueue& requests_;
   std::function<void(KernelInodeId)> forget_inode_;
   // The files that had a write-back and may still be mapped, by inode number.

@@ -1,8 +1,7 @@
 // The part of WritablePages that makes stores durable before the calls that publish them.
 #include <fcntl.h>
 
-#include <cstdio>
-
+#include "fuse/mapping/renamed_names.h"
 #include "fuse/mapping/writable_pages.h"
 
 namespace rollfs {
@@ -15,23 +14,6 @@ bool is_synchronization(const Request& request) {
   return request.header.opcode == FUSE_FSYNC ||
          (request.header.opcode == FUSE_WRITE &&
           (request.get_argument<fuse_write_in>().flags & O_DSYNC) != 0);
-}
-
-// Returns the present names of the files to which `request` gives a new one.
-std::vector<NameView> list_renamed_names(const Request& request) {
-  if (request.header.opcode != FUSE_RENAME && request.header.opcode != FUSE_RENAME2) {
-    return {};
-  }
-  ArgumentReader arguments(request.arguments);
-  const fuse_rename2_in input =
-      request.header.opcode == FUSE_RENAME2
-          ? arguments.read<fuse_rename2_in>()
-          : fuse_rename2_in{.newdir = arguments.read<fuse_rename_in>().newdir};
-  std::vector<NameView> names{{request.header.nodeid, arguments.read_string()}};
-  if ((input.flags & RENAME_EXCHANGE) != 0) {
-    names.push_back({input.newdir, arguments.read_string()});
-  }
-  return names;
 }
 
 // True if `path` leads from `start`, which must be referenced, to `target`.

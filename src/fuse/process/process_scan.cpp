@@ -39,8 +39,11 @@ std::map<RecordNumber, ProcessFileUse> scan_process(const Path& directory, pid_t
     const CachedStatus status = get_cached_status(link);
     if (status.device == device && inode_numbers.contains(status.inode_number)) {
       std::error_code error;
-      uses[status.inode_number] = {
-          .path = std::filesystem::read_symlink(link, error), .size = status.size, .link = link};
+      std::string path = std::filesystem::read_symlink(link, error);
+      // A descriptor of PageSplicer refers to the root of a detached mount.
+      if (process_id != ::getpid() || (path != "/" && path != "/ (deleted)")) {
+        uses[status.inode_number] = {.path = std::move(path), .size = status.size, .link = link};
+      }
     }
   }
   for (FileMapping& mapping : list_file_mappings(directory, device)) {

@@ -47,6 +47,10 @@ Result<> KernelSession::dispatch_request(RequestIterator request) {
     requests_.erase(request);
     return {};
   }
+  if (page_splicer_.try_answer_request(*request)) {
+    requests_.erase(request);
+    return {};
+  }
   if (request->is_write_back()) {
     recorder_.record_write_back(request->header.nodeid);
     mapped_reads_.record_write_back(*request);
@@ -94,7 +98,7 @@ Result<> KernelSession::handle_session_request(const Request& request) {
       }
       break;
     case FUSE_WRITE:
-      writable_pages_.receive_write_back(request);
+      page_watcher_.receive_write_back(request);
       break;
     case FUSE_NOTIFY_REPLY:
       if (!RequestMemoryLimiter::is_time_marker(request)) {
@@ -134,7 +138,7 @@ void KernelSession::close_descriptor(RequestIterator request) {
     submit_request(*request);  // Such a file is still empty, so it has no write-back to wait for.
     return;
   } else {
-    page_writer_.finish_close(*request);
+    page_watcher_.finish_close(*request);
   }
   requests_.erase(request);
 }

@@ -28,13 +28,18 @@ Task<Result<>> KernelSession::admit_request(PendingRequest& request) {
       (request.get_argument<fuse_open_in>().flags & O_ACCMODE) != O_RDONLY) {
     return make_error(EROFS);
   }
-  return and_then(lost_locks_.is_active() ? lost_locks_.check_request(request) : Result<>(),
-                  [this, &request]() -> Task<Result<>> {
-                    if (!open_files_.needs_preparation(request)) {
-                      return Result<>();
-                    }
-                    return start_task(loop_, open_files_.prepare_request(request));
-                  });
+  const auto merge_pages = [this, &request]() -> Task<Result<>> {
+    return page_watcher_.has_pages() ? page_watcher_.prepare_request(request) : Result<>();
+  };
+  return and_then(
+      and_then(lost_locks_.is_active() ? lost_locks_.check_request(request) : Result<>(),
+               merge_pages),
+      [this, &request]() -> Task<Result<>> {
+        if (!open_files_.needs_preparation(request)) {
+          return Result<>();
+        }
+        return start_task(loop_, open_files_.prepare_request(request));
+      });
 }
 
 Task<> KernelSession::reject_request(PendingRequest& request, int error_code) {
@@ -165,6 +170,10 @@ Task<> KernelSession::repeat_execution(PendingRequest& request, WritablePages::A
 
 void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, bool is_current) {
   metadata_cache_.invalidate_changed_attributes(request);
+  if (result && request.is_truncation()) {  // The kernel zeroes the rest of the last page.
+    page_watcher_.ignore_range(request.header.nodeid,
+                               {.begin = request.get_argument<fuse_setattr_in>().size});
+  }
   if (result && request.is_truncation() && request.get_argument<fuse_setattr_in>().size == 0) {
     store_errors_.clear_lost_data(request.header.nodeid);
   }

@@ -32,10 +32,11 @@ Task<Result<>> KernelSession::suspend() {
     mode_ = Mode::kDraining;
     scheduler_.set_paused(true);
   }
-  while (mode_ == Mode::kDraining &&
-         (scheduler_.has_running_requests() || !writable_pages_.is_idle())) {
+  while (mode_ == Mode::kDraining && (scheduler_.has_running_requests() ||
+                                      !writable_pages_.is_idle() || !page_watcher_.is_idle())) {
     co_await scheduler_.join();
     co_await writable_pages_.flush_all();
+    co_await page_watcher_.release_all_files();
   }
   if (mode_ != Mode::kDraining) {
     co_return make_error(EBUSY, "the node is not serving");

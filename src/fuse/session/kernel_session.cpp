@@ -1,6 +1,13 @@
 #include "fuse/session/kernel_session.h"
 
 namespace rollfs {
+namespace {
+
+bool needs_write_back_barrier(const SessionOptions& options) {
+  return options.forces_write_back_barrier || has_copied_write_backs();
+}
+
+}  // namespace
 
 KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState& shared_state,
                              SessionOptions options, std::unique_ptr<DescriptorWatch> watch,
@@ -18,23 +25,26 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
           [this](KernelInodeId inode) {
             page_writer_.send_early_replies(inode);
             dropped_pages_.record_invalidation(inode);
+            page_watcher_.record_invalidation(inode);
           },
           [this](KernelInodeId inode) { return writable_pages_.may_have_stores(inode); }),
       store_errors_(loop_, workers_, table_, options_.device_number),
       page_writer_(loop_, channel, table_, pages_, twins_, store_errors_,
                    [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
       write_back_barrier_(loop_, channel, workers_, requests_),
-      writable_pages_(
-          {loop_, workers_, table_, pages_, sizes_, page_writer_, twins_, store_errors_,
-           options_.forces_write_back_barrier || has_copied_write_backs() ? &write_back_barrier_
-                                                                          : nullptr,
-           [this](KernelInodeId inode) { references_.forget_inode(inode, 1); },
-           [this](KernelInodeId inode) { return file_locks_.has_range_lock(inode); },
-           options_.device_number},
-          options_.max_writable_page_size),
+      writable_pages_({loop_, workers_, table_, pages_, sizes_, page_writer_, twins_, store_errors_,
+                       needs_write_back_barrier(options_) ? &write_back_barrier_ : nullptr,
+                       [this](KernelInodeId inode) { references_.forget_inode(inode, 1); },
+                       [this](KernelInodeId inode) { return file_locks_.has_range_lock(inode); },
+                       options_.device_number},
+                      options_.max_writable_page_size),
       dropped_pages_(loop_, options_.device_number, workers_, table_, pages_, store_errors_),
+      page_watcher_({loop_, table_, requests_,
+                     needs_write_back_barrier(options_) ? nullptr : &page_splicer_, pages_,
+                     writable_pages_, page_writer_, dropped_pages_,
+                     [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }}),
       mapped_reads_(options_.device_number, workers_, table_, pages_, writable_pages_,
-                    dropped_pages_, requests_,
+                    dropped_pages_, page_watcher_, requests_,
                     [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
       names_(loop_, channel, workers_, table_, options_.max_inode_count, options_.device_number),
       sizes_(loop_, channel, workers_, pages_),
@@ -49,7 +59,7 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
       lost_locks_(options_.device_number, table_, workers_, std::move(lost_lock_holders)),
       file_locks_(loop_, channel, table_, lost_locks_, close_barrier_, std::move(lock_owners),
                   scheduler_,
-                  {std::bind_front(&WritablePages::flush_file, &writable_pages_),
+                  {std::bind_front(&PageWatcher::flush_file, &page_watcher_),
                    std::bind_front(&WritablePages::may_be_mapped, &writable_pages_),
                    std::bind_front(&WritablePages::may_have_lost_stores, &writable_pages_)}),
       scheduler_(loop_, *this, {.timeout = options_.request_timeout}),

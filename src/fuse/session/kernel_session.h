@@ -182,6 +182,8 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   WriteBackBarrier write_back_barrier_;
   WritablePages writable_pages_;
   DroppedPageMonitor dropped_pages_;
+  PageSplicer page_splicer_{loop_, channel_, workers_, table_, options_.device_number};
+  PageWatcher page_watcher_;
   MappedReadWriter mapped_reads_;
   NameInvalidator names_;
   SizeUpdater sizes_;

@@ -46,6 +46,7 @@ void KernelSession::detach_filesystem(const std::vector<InodeId>& lost_files) {
   }
   metadata_cache_.revoke_all();
   scheduler_.reset_requests();
+  page_watcher_.detach_filesystem();
   writable_pages_.detach_filesystem();
   resume();
   pages_.start_invalidating_all();
@@ -87,6 +88,7 @@ Task<> KernelSession::stop() {
   scheduler_.stop();
   co_await scheduler_.join();
   co_await writable_pages_.flush_all();
+  co_await page_watcher_.release_all_files();
   detach_filesystem({});
   names_.stop();
   directory_mover_.stop();
@@ -103,6 +105,7 @@ void KernelSession::set_filesystem(Filesystem& filesystem) {
   recorder_.set_filesystem(&filesystem);
   references_.attach_filesystem(filesystem);
   writable_pages_.attach_filesystem(filesystem);
+  page_watcher_.attach_filesystem(filesystem);
 }
 
 void KernelSession::create_operations() {

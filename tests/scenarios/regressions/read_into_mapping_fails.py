@@ -1,4 +1,4 @@
-"""On healthy nodes, a read into a shared mapping or its msync fails instead of keeping the data.
+"""On healthy nodes, a read into a shared mapping and its msync succeed and keep the data.
 
 Another node polls the target with stat. The reads come from an untraced caller, from an O_DIRECT
 descriptor in /var/tmp, which must be on a local disk, and from an io_uring entry that is

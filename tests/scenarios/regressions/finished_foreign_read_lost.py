@@ -1,4 +1,4 @@
-"""A read from another filesystem into a mapping is lost silently if it ends just after a drop.
+"""A read from another filesystem into a mapping keeps its data if it ends just after a drop.
 
 The source is a second rollfs volume, and another node polls the target with stat. --direct reads
 from /var/tmp, which must be on a local disk, and closes its O_DIRECT descriptor after each read.

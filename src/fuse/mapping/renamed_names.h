@@ -1,0 +1,12 @@
+// Decodes the names of a RENAME request.
+#pragma once
+
+#include "fuse/cache/inode_table.h"
+#include "fuse/protocol/request.h"
+
+namespace rollfs {
+
+// Returns the present names of the files to which `request` gives a new one.
+std::vector<NameView> list_renamed_names(const Request& request);
+
+}  // namespace rollfs
