@@ -7,6 +7,7 @@
 #include "membership/fencing.h"
 #include "membership/inactivity.h"
 #include "membership/initiator_check.h"
+#include "membership/join_calls.h"
 #include "membership/messages.h"
 #include "membership/retry.h"
 #include "membership/stale_keys.h"
@@ -206,8 +207,11 @@ class Joiner {
 
   Task<Result<NodeId>> call_coordinator(Address address) {
     const ProtocolVersion version = view_->active_version;
-    const Bytes bytes = CO_TRY(co_await context_.messenger.call(
-        std::move(address), encode_join_request(), view_->timeouts.lease));
+    if (context_.options.previous_key != 0) {
+      CO_TRY(co_await check_member_links(context_, *view_));
+    }
+    const Bytes bytes = CO_TRY(co_await call_with_disk_timeout(
+        context_, std::move(address), encode_join_request(), view_->timeouts.lease));
     const MembershipMessage message = CO_TRY(decode_membership_message(bytes, version));
     const auto* response = std::get_if<JoinResponse>(&message);
     if (response == nullptr || response->id.slot >= context_.superblock.slot_count) {

@@ -1,7 +1,6 @@
-"""With a disk latency of 1.5 s, a crashed daemon never rejoins, although the others keep serving.
+"""With a disk latency of 1.5 s, a crashed daemon rejoins.
 
-Each join call times out after 3 s, before the coordinator's disk commands end. The node sees
-neither its admission nor the refusals after the eviction that follows. The control has 500 ms.
+The control has 500 ms.
 """
 
 import os

@@ -1,8 +1,7 @@
-"""One partial partition stalls calls on the majority side for more than 30 s.
+"""One partial partition stalls calls on the majority side for at most 30 s.
 
-Three of nine nodes lose their links to five others, and all still reach the coordinator. It evicts
-the three, admits them again as lock masters although the links still fail, and evicts them again.
-The stalls of three such rounds join up. Each timed call is one mkdirat() on a node that is never
+Three of nine nodes lose their links to five others, and all still reach the coordinator.
+Each timed call is one mkdirat() on a node that is never
 evicted. The control also cuts the three off from the coordinator, so that they cannot rejoin.
 """
 
