@@ -53,8 +53,10 @@ measure_node_loss() (
   stop_and_check_cluster || fail "fsck failed; see $2/fsck.json"
   ((history_status == 0)) || fail "$(tail -n 1 "$2/history.log")"
   jq -c -e ".mounts | del(.[$victims]) | select(all(.errors == []))
-    | {survivor_count: length, longest_stall_ms: map(.longest_stall_ms) | max}" "$2/farm.json" ||
-    fail "a call failed on a surviving node; see $2/farm.json"
+    | {survivor_count: length, longest_stall_ms: map(.longest_stall_ms) | max}" "$2/farm.json" |
+    tee "$2/survivors.json" || fail "a call failed on a surviving node; see $2/farm.json"
+  jq -e '.longest_stall_ms <= 30000' "$2/survivors.json" >/dev/null ||
+    fail "a call on a surviving node stalled for over 30 s; see $2/farm.json"
 )
 
 for node_count in ${NODE_COUNTS-1 4 16 64 256 1000}; do
