@@ -65,7 +65,9 @@ Result<> run_version_change(std::string_view command, const UpgradeArguments& ar
   if (arguments.target) {
     request["target"] = *arguments.target;
   }
-  const Json result = TRY(call_daemon(arguments.mountpoint, request, kClusterCommandTimeout));
+  // A rollback can read all inodes, and fill every preallocated range.
+  const Duration timeout = command == kRollbackCommand ? 24h : kClusterCommandTimeout;
+  const Json result = TRY(call_daemon(arguments.mountpoint, request, timeout));
   const std::string previous = format_cell(result.at("previous_version"));
   const std::string active = format_cell(result.at("active_version"));
   if (previous == active) {

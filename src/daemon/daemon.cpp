@@ -91,6 +91,12 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
   } else {
     log_warning("a crash of the daemon will end the mount: {}", memory.error().to_string());
   }
+  const Result<MutableByteSpan> scratch_memory =
+      map_scratch_memory(context.shared_state_descriptor);
+  if (!scratch_memory) {
+    log_warning("writes to unlinked files will not be cached: {}",
+                scratch_memory.error().to_string());
+  }
   SessionOptions session_options{.device_number = daemon->device_number_,
                                  .mountpoint = context.mountpoint};
   session_options.request_timeout = get_request_timeout(options);
@@ -103,7 +109,8 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
       {.open_disk = make_disk_opener(environment, disk_location, options.name),
        .mount = options,
        .restart = restart,
-       .record_rejoin_count = std::bind_front(&Daemon::record_rejoin_count, daemon.get())},
+       .record_rejoin_count = std::bind_front(&Daemon::record_rejoin_count, daemon.get()),
+       .scratch_memory = scratch_memory.value_or(MutableByteSpan())},
       *daemon->session_);
   daemon->inspection_.emplace(*daemon->reactor_, *daemon->node_, *daemon->session_,
                               context.device_number);

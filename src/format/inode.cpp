@@ -11,6 +11,7 @@ constexpr uint32_t kFlagExtentsPastEnd = 1;
 constexpr uint32_t kFlagBeingFreed = 2;
 constexpr uint32_t kFlagHoleKeepsBlocks = 4;
 constexpr uint32_t kFlagReclaimDeferred = 8;
+constexpr uint32_t kReclaimTimeShift = 16;  // In the flags.
 
 struct DiskInode {
   Le32 generation;
@@ -73,7 +74,10 @@ Bytes encode_inode(const InodeFields& fields, const ExtentNode& root) {
           .device_number = fields.device_number,
           .flags = (fields.has_extents_past_end ? kFlagExtentsPastEnd : 0) |
                    (fields.is_being_freed ? kFlagBeingFreed : 0) |
-                   (fields.is_reclaim_deferred ? kFlagReclaimDeferred : 0) |
+                   (fields.reclaim_time
+                        ? kFlagReclaimDeferred |
+                              (uint32_t{fields.reclaim_time->count()} << kReclaimTimeShift)
+                        : 0) |
                    (fields.hole_keeps_blocks ? kFlagHoleKeepsBlocks : 0),
           .size = fields.size,
           .block_count = fields.block_count,
@@ -102,7 +106,6 @@ Result<InodeRecord> decode_inode(const Metadata& metadata, const Superblock& sup
       .device_number = encoded.device_number,
       .has_extents_past_end = (encoded.flags & kFlagExtentsPastEnd) != 0,
       .is_being_freed = (encoded.flags & kFlagBeingFreed) != 0,
-      .is_reclaim_deferred = (encoded.flags & kFlagReclaimDeferred) != 0,
       .size = encoded.size,
       .block_count = encoded.block_count,
       .access_time = decode_timestamp(encoded.access_time),
@@ -110,6 +113,9 @@ Result<InodeRecord> decode_inode(const Metadata& metadata, const Superblock& sup
       .change_time = decode_timestamp(encoded.change_time),
       .xattr_block = encoded.xattr_block,
   };
+  if ((encoded.flags & kFlagReclaimDeferred) != 0) {
+    fields.reclaim_time = WrappingTime(encoded.flags.value() >> kReclaimTimeShift);
+  }
   if (S_ISREG(fields.mode)) {
     fields.hole_begin = encoded.index_record_or_hole_begin;
     fields.hole_end = encoded.parent_number_or_hole_end;

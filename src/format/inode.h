@@ -5,6 +5,9 @@
 
 namespace rollfs {
 
+// The low bits of a time since 1970. It repeats after 109 minutes.
+using WrappingTime = std::chrono::duration<uint16_t, std::deci>;
+
 struct InodeFields {
   uint32_t generation = 0;
   uint32_t mode = 0;
@@ -18,8 +21,8 @@ struct InodeFields {
   bool has_extents_past_end = false;
   // An orphan whose reclaim has begun. Parts of it may be gone, so no node may reference it again.
   bool is_being_freed = false;
-  // An orphan whose reclaim has waited for a failed node, and that no node has referenced since.
-  bool is_reclaim_deferred = false;
+  // Until when this orphan waits for a failed node, if it has begun to since its last reference.
+  std::optional<WrappingTime> reclaim_time;
   uint64_t size = 0;         // The bytes from `size` to the end of its block are zero.
   uint64_t block_count = 0;  // The sum of the lengths of the leaf extents.
   Timestamp access_time;

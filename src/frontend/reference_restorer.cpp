@@ -19,10 +19,18 @@ ReferenceRestorer::ReferenceRestorer(EventLoop& loop, Filesystem& filesystem, Kn
       filesystem_(filesystem),
       inodes_(inodes),
       queued_ids_(inodes.list_unreferenced_inodes()),
+      unfinished_count_(queued_ids_.size() + 1),
       retries_(loop),
       first_attempts_(loop) {
   while (!queued_ids_.empty() && first_attempts_.get_task_count() < kMaxConcurrentReferenceCount) {
     first_attempts_.spawn_inline(restore_queued_references());
+  }
+  record_completion();
+}
+
+void ReferenceRestorer::record_completion() {
+  if (--unfinished_count_ == 0) {
+    filesystem_.finish_restoration();
   }
 }
 
@@ -49,7 +57,9 @@ Task<> ReferenceRestorer::restore_queued_references() {
   while (!queued_ids_.empty()) {
     const InodeId id = queued_ids_.back();
     queued_ids_.pop_back();
-    if (!co_await try_restore_reference(id)) {
+    if (co_await try_restore_reference(id)) {
+      record_completion();
+    } else {
       // A lock request fails only if the incarnation ends.
       Result<ReclaimBlocker> blocker = co_await filesystem_.block_reclaim(id);
       ++retry_count_;
@@ -64,6 +74,7 @@ Task<> ReferenceRestorer::retry_reference(InodeId id, [[maybe_unused]] ReclaimBl
        delay = std::min(2 * delay, kMaxRetryDelay)) {
     co_await sleep_for(loop_, delay);
   }
+  record_completion();
   --retry_count_;
   retry_finished_.notify_all();
 }

@@ -39,6 +39,7 @@ class ReferenceRestorer {
   }
 
  private:
+  void record_completion();
   Task<> restore_queued_references();
   // Yields false if the attempt must be repeated.
   Task<bool> try_restore_reference(InodeId id);
@@ -48,6 +49,7 @@ class ReferenceRestorer {
   Filesystem& filesystem_;
   KnownInodes& inodes_;
   std::vector<InodeId> queued_ids_;
+  size_t unfinished_count_;  // One for each inode, and one for the constructor.
   WaitQueue retry_finished_;
   size_t retry_count_ = 0;
   TaskScope retries_;

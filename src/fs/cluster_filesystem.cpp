@@ -23,7 +23,8 @@ constexpr SnapshotSection kOrphanSection = make_base_section("fs.orphans");
 class AssembledFilesystem final : public ClusterFilesystem {
  public:
   AssembledFilesystem(Dependencies dependencies, FilesystemOptions options)
-      : log_(dependencies.environment, dependencies.disk, dependencies.superblock,
+      : scratch_memory_(dependencies.scratch_memory),
+        log_(dependencies.environment, dependencies.disk, dependencies.superblock,
              dependencies.slot, std::move(dependencies.handle_failure)),
         volume_{dependencies.environment,
                 dependencies.disk,
@@ -47,6 +48,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   Task<Result<>> start() override {
     CHECK(volume_.view != nullptr);
+    files_.get_journal().attach_memory(scratch_memory_);  // A predecessor uses it until now.
     open_files_.restore_watches();
     CO_TRY(co_await log_.open());
     CO_TRY(co_await adopter_.start());
@@ -82,12 +84,17 @@ class AssembledFilesystem final : public ClusterFilesystem {
     if (!has_feature(target, kRangeLockFeature)) {
       co_await volume_.locks.get_ranges().wait_until_none_is_implied();
     }
+    if (!has_feature(target, kUnwrittenExtentsFeature)) {
+      co_await files_.wait_for_preallocations();
+    }
     if (!has_feature(target, kTableExtensionFeature)) {
       CO_TRY(co_await adopter_.check_no_extensions());
     }
     CO_TRY(co_await pending_.insert_all_names());
     co_return co_await log_.checkpoint();
   }
+
+  Task<Result<>> convert_unwritten_extents() override { return files_.convert_unwritten_extents(); }
 
   Task<Result<>> stop() override {
     is_running_ = false;
@@ -122,8 +129,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
   Task<Result<>> flush_data() override {
     co_await write_server_.pause_until(volume_.get_loop().get_time() + kHandoverPause);
     std::vector<Task<Result<>>> flushes;
-    for (const InodeId id : list_files_with_unwritten_data()) {
-      flushes.push_back(synchronize_unless_freed(id));
+    for (const std::shared_ptr<Inode>& inode : inodes_.list_inodes_with_unwritten_data()) {
+      flushes.push_back(synchronize_unless_freed(inode->get_id()));
     }
     flushes.push_back(times_.publish_own_changes());
     CO_TRY(co_await run_all(volume_.get_loop(), std::move(flushes)));
@@ -152,6 +159,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   [[nodiscard]] bool is_serving_writes() const override { return !write_server_.is_idle(); }
 
+  [[nodiscard]] bool has_cached_writes() const override {
+    return !inodes_.list_inodes_with_unwritten_data().empty();
+  }
+
   [[nodiscard]] bool has_pending_names() const override { return !pending_.is_empty(); }
 
   Task<Result<>> flush_all() override {
@@ -164,11 +175,15 @@ class AssembledFilesystem final : public ClusterFilesystem {
   void save_state(SnapshotWriter& writer) const override {
     writer.save_component(kReferenceSection, references_);
     writer.save_component(kOrphanSection, orphans_);
+    space_.get_grace_period().save_state(writer);
+    adopter_.save_state(writer);
   }
 
   void restore_state(SnapshotReader& reader) override {
     reader.restore_component(kReferenceSection, references_);
     reader.restore_component(kOrphanSection, orphans_);
+    space_.get_grace_period().restore_state(reader);
+    adopter_.restore_state(reader);
     restored_space_guard_ =
         volume_.locks.restore_guard(make_lock_name(LockType::kSpace), LockMode::kProtectedRead);
   }
@@ -176,7 +191,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
   [[nodiscard]] std::vector<InodeId> list_files_with_unwritten_data() const override {
     std::vector<InodeId> ids;
     for (const std::shared_ptr<Inode>& inode : inodes_.list_inodes_with_unwritten_data()) {
-      ids.push_back(inode->get_id());
+      if (inodes_.has_unwritten_data(*inode)) {
+        ids.push_back(inode->get_id());
+      }
     }
     return ids;
   }
@@ -237,6 +254,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     InodeReference reference = CO_TRY(co_await references_.acquire(id));
     const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
     if (fields.link_count == 0) {
+      CO_TRY(co_await files_.restore_cached_data(id));
       volume_.kernel_cache.drop_idle_references(id);
     } else if (S_ISDIR(fields.mode)) {
       co_await watcher_.watch_name(id);
@@ -245,6 +263,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
     co_await open_files_.restore_file(id);
     co_return {};
   }
+
+  void finish_restoration() override { files_.get_journal().erase_inherited_files(); }
 
   Task<Result<ReclaimBlocker>> block_reclaim(InodeId id) override {
     LockGuard guard =
@@ -409,6 +429,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   bool is_running_ = false;
   LockGuard
       restored_space_guard_;  // Until start() has loaded the pools, which its release returns.
+  MutableByteSpan scratch_memory_;
   WriteAheadLog log_;
   Volume volume_;
   SlotTable table_{volume_, volume_.slot};

@@ -44,6 +44,7 @@ class ClusterFilesystem : public Filesystem {
     std::function<void(const Error&)> handle_failure;
     std::function<TimePoint()> get_lease_expiry;
     std::function<Task<Result<bool>>()> enable_unwritten_extents;  // See Volume.
+    MutableByteSpan scratch_memory;                                // See ScratchJournal.
   };
 
   static std::unique_ptr<ClusterFilesystem> create_instance(Dependencies dependencies,
@@ -56,6 +57,9 @@ class ClusterFilesystem : public Filesystem {
   // Until the next view, uses no feature that `target` lacks. Returns once the log has no entry of
   // a version above it. Fails with EBUSY before start() has returned, and from stop() on.
   virtual Task<Result<>> prepare_version_change(ProtocolVersion target) = 0;
+  // Fills the unwritten extents of all files with zeros, and frees those past the end. Requires an
+  // active protocol under which no member creates any.
+  virtual Task<Result<>> convert_unwritten_extents() = 0;
   // Drops all references, returns unused space, writes all metadata home and releases every lock.
   // No call may be pending.
   virtual Task<Result<>> stop() = 0;
@@ -76,9 +80,11 @@ class ClusterFilesystem : public Filesystem {
   [[nodiscard]] virtual bool is_activating_version() const = 0;
   // While this is true, save_state() would lose forwarded writes.
   [[nodiscard]] virtual bool is_serving_writes() const = 0;
+  // The same for data that is not durable.
+  [[nodiscard]] virtual bool has_cached_writes() const = 0;
   // The same for pending names, of which flush_all() leaves none.
   [[nodiscard]] virtual bool has_pending_names() const = 0;
-  // Saves what the disk does not have after flush_all(): the references and the temporary files.
+  // Saves what the disk does not have after flush_all(), such as the references.
   virtual void save_state(SnapshotWriter& writer) const = 0;
   // Follows LockManager::restore_state() in the same step. Replay the log before start(), and
   // before any lock is released.

@@ -133,7 +133,7 @@ struct RangeChange {
   uint64_t offset = 0;
   uint64_t size = 0;
   // Gives the holes of the range blocks, so that no write to it fails with ENOSPC. Before protocol
-  // 1.2 it only checks that they fit the free space.
+  // 1.2 it writes zeros, and fails with EOPNOTSUPP past the end of the file or for over 1 GiB.
   bool allocates_space = false;
   bool zeroes_data = false;   // Also frees the blocks within the range, unless it allocates space.
   bool extends_file = false;  // Raises the size to the end of the range.
@@ -283,6 +283,8 @@ class Filesystem {
   virtual std::optional<TimePoint> get_entries_stable_time(InodeId /*directory*/) { return {}; }
   // Adds a reference without a name, after a rejoin. Fails with ESTALE if the file was freed.
   virtual Task<Result<>> add_reference(InodeId id) = 0;
+  // Follows the last add_reference() of a rejoin. Drops the cached data of the other files.
+  virtual void finish_restoration() {}
   // Protects `id` between the attempts of add_reference(). Needs no reference and no disk.
   virtual Task<Result<ReclaimBlocker>> block_reclaim(InodeId /*id*/) { co_return nullptr; }
   virtual void drop_references(InodeId id, uint64_t count) = 0;

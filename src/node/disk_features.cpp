@@ -18,8 +18,9 @@ Task<Result<LockGuard>> DiskFeatures::lock_superblock() {
 
 Task<Result<bool>> DiskFeatures::enable_unwritten_extents() {
   const Mutex::Guard guard = co_await mutex_.lock();
-  if (is_flag_durable_ || !has_feature(usable_version_, kUnwrittenExtentsFeature)) {
-    co_return is_flag_durable_;
+  const bool is_usable = has_feature(usable_version_, kUnwrittenExtentsFeature);
+  if (is_flag_durable_ || !is_usable) {
+    co_return is_usable;
   }
   const LockGuard lock = CO_TRY(co_await lock_superblock());
   if (!std::exchange(superblock_.has_unwritten_extents, true)) {
@@ -29,6 +30,30 @@ Task<Result<bool>> DiskFeatures::enable_unwritten_extents() {
   CO_TRY(co_await write_superblock(disk_, superblock_));
   is_flag_durable_ = true;
   co_return true;
+}
+
+Task<Result<>> DiskFeatures::disable_unwritten_extents(
+    std::function<Task<Result<>>()> convert_extents) {
+  const uint64_t finalize_count = finalize_count_;
+  if (has_feature(active_version_, kUnwrittenExtentsFeature)) {
+    co_return {};
+  }
+  const bool was_finalizing = has_prepared_finalize_;
+  CO_TRY(co_await refresh_flags());
+  if (!superblock_.has_unwritten_extents) {
+    co_return {};
+  }
+  log_info("converting the unwritten extents of all files");
+  CO_TRY(co_await convert_extents());
+  const Mutex::Guard guard = co_await mutex_.lock();
+  const LockGuard lock = CO_TRY(co_await lock_superblock());
+  if (was_finalizing || finalize_count != finalize_count_) {
+    co_return make_error(EAGAIN, "a finalize has overlapped the conversion");
+  }
+  Superblock changed = superblock_;
+  changed.has_unwritten_extents = false;
+  CO_TRY(co_await write_superblock(disk_, changed));
+  co_return co_await refresh_flags();
 }
 
 Task<Result<>> DiskFeatures::advance_acls(AclStage stage) {
@@ -49,26 +74,28 @@ Task<Result<>> DiskFeatures::advance_acls(AclStage stage) {
   co_return co_await refresh_flags();
 }
 
+void DiskFeatures::apply_view(const View& view) {
+  active_version_ = usable_version_ = view.active_version;
+  has_prepared_finalize_ = false;
+}
+
 Task<Result<>> DiskFeatures::prepare_version_change(ProtocolVersion target) {
+  if (has_feature(target, kUnwrittenExtentsFeature)) {
+    has_prepared_finalize_ = true;
+    ++finalize_count_;
+  }
   usable_version_ = std::min(usable_version_, target);
   if (has_feature(target, kUnwrittenExtentsFeature) && has_feature(target, kAclEnablingFeature)) {
     co_return {};
   }
   const Mutex::Guard guard = co_await mutex_.lock();
+  is_flag_durable_ = false;  // Any node can clear it after the rollback.
   CO_TRY(co_await refresh_flags());
   if (superblock_.is_enabling_acls) {
     co_return make_error(EPERM,
                          "ACLs are being enabled, which releases of protocol {} cannot follow; "
                          "finish `rollfs enable-acls` first",
                          format_version(target));
-  }
-  if (superblock_.has_unwritten_extents) {
-    co_return make_error(
-        EPERM,
-        "fallocate has created unwritten extents, which releases of protocol {} cannot read; "
-        "remove or rewrite the preallocated files, and run `rollfs fsck --repair` to clear the "
-        "flag",
-        format_version(target));
   }
   co_return {};
 }

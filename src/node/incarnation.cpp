@@ -113,7 +113,8 @@ void Incarnation::create_upper_layers() {
        .slot = id.slot,
        .handle_failure = handle_failure,
        .get_lease_expiry = [this] { return get_lease_expiry(); },
-       .enable_unwritten_extents = [this] { return disk_features_->enable_unwritten_extents(); }},
+       .enable_unwritten_extents = [this] { return disk_features_->enable_unwritten_extents(); },
+       .scratch_memory = dependencies_.options.scratch_memory},
       dependencies_.options.mount.filesystem);
   growth_.emplace(VolumeGrowth::Dependencies{dependencies_.environment.loop, disk_,
                                              dependencies_.superblock, *messenger_, *membership_,
@@ -147,7 +148,23 @@ Task<Result<>> Incarnation::leave() {
   co_return co_await membership_->leave();
 }
 
+Task<Result<>> Incarnation::disable_unwritten_extents() {
+  const Result<> result = co_await disk_features_->disable_unwritten_extents(
+      std::bind_front(&ClusterFilesystem::convert_unwritten_extents, filesystem_.get()));
+  if (!result) {
+    co_return add_context(
+        result.error(),
+        fmt::format("protocol {0} is active, but its releases cannot open the volume until "
+                    "`rollfs upgrade rollback --to {0}` has converted the unwritten extents",
+                    format_version(membership_->get_view()->active_version)));
+  }
+  co_return {};
+}
+
 Task<Result<>> Incarnation::prepare_handover() {
+  if (get_superblock().has_unwritten_extents) {  // A rollback may have cleared it.
+    CO_TRY(co_await disk_features_->refresh_flags());
+  }
   co_await locks_->shrink_state(
       [this](LockName name) { return filesystem_->is_lock_disposable(name); });
   co_return co_await filesystem_->flush_data();
@@ -163,8 +180,8 @@ Result<> Incarnation::save_state(SnapshotWriter& writer) const {
   if (failure_) {
     return Failure(*failure_);
   }
-  if (const size_t count = filesystem_->list_files_with_unwritten_data().size(); count > 0) {
-    return make_error(EBUSY, "{} files have changed since the suspension", count);
+  if (filesystem_->has_cached_writes()) {
+    return make_error(EBUSY, "files have changed since the suspension");
   }
   if (filesystem_->has_pending_names()) {
     return make_error(EBUSY, "the names of a failed node were adopted since the suspension");

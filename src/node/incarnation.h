@@ -45,6 +45,9 @@ class Incarnation {
   Task<Result<>> run_until_failure(Task<Result<>> task);
   void record_failure(const Error& cause);
 
+  // Completes a rollback. See DiskFeatures.
+  Task<Result<>> disable_unwritten_extents();
+
   // See NodeHandover. resume_disk() also follows a failed or cancelled suspend().
   Task<Result<>> prepare_handover();
   Task<Result<>> suspend();

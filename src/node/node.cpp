@@ -108,7 +108,15 @@ class RejoiningNode final : public Node {
 
   Task<Result<>> submit_cluster_request(ClusterRequest request) override {
     CO_TRY(check_is_serving());
-    co_return co_await incarnation_->get_membership().submit_request(std::move(request));
+    const auto* const change = std::get_if<VersionChangeRequest>(&request);
+    const bool converts_extents =
+        change != nullptr && !has_feature(change->target, kUnwrittenExtentsFeature);
+    CO_TRY(co_await incarnation_->get_membership().submit_request(std::move(request)));
+    if (!converts_extents) {
+      co_return {};
+    }
+    CO_TRY(check_is_serving());
+    co_return co_await run_in_incarnation(incarnation_->disable_unwritten_extents());
   }
 
   Task<Result<GrowthResult>> grow_volume() override {

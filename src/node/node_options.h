@@ -38,6 +38,7 @@ struct NodeOptions {
   std::optional<NodeRestart> restart;
   // Called with each new NodeStatus::rejoin_count, if not null.
   std::function<void(uint64_t)> record_rejoin_count;
+  MutableByteSpan scratch_memory;  // See ScratchJournal. Lasts as long as the mount.
   // Replaces the protocol versions of this binary, if not empty. Only tests set it.
   std::vector<ProtocolVersion> supported_versions;
 

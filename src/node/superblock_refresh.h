@@ -9,7 +9,7 @@ namespace rollfs {
 // Fails with ESTALE unless `stored` belongs to the volume `expected_id`.
 Result<> check_volume_id(const Superblock& stored, VolumeId expected_id);
 
-// Adopts the groups and features that have been added since `superblock` was read. Fails as
+// Adopts the groups and features that have changed since `superblock` was read. Fails as
 // read_superblock() does, or with ESTALE if the disk holds another volume.
 Task<Result<>> refresh_superblock(BlockDevice& disk, Superblock& superblock);
 

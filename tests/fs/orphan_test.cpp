@@ -282,6 +282,57 @@ TEST_P(OrphanTest, SurvivesAColdStartThatPrecedesTheRejoinOfItsHolder) {
   EXPECT_TRUE(wait_for_free_space(0, empty_space_));
 }
 
+TEST_P(OrphanTest, SurvivesRestartsOfItsAdopter) {
+  open_file_on({1}, /*node_count=*/2);
+  ASSERT_OK(get_node(1).unlink_file("/file"));
+  ASSERT_OK(cluster_->fence_node(1));
+  for (uint64_t step = GetParam(); step < GetParam() + 3; ++step) {
+    cluster_->advance_clock(500ms);
+    if (step % 2 == 0) {
+      get_node(0).kill();
+    }
+    ASSERT_OK(step % 2 == 0 ? get_node(0).start() : get_node(0).upgrade());
+  }
+  rejoin_and_expect_file(1);
+  get_node(1).close_file(file_);
+  EXPECT_TRUE(wait_for_free_space(0, empty_space_));
+}
+
+TEST_P(OrphanTest, SurvivesTheUnmountOfTheLastMemberDuringTheRejoinOfItsHolder) {
+  open_file_on({1}, /*node_count=*/2);
+  ASSERT_OK(get_node(GetParam() % 2).unlink_file("/file"));
+  ASSERT_OK(cluster_->fence_node(1));
+  {
+    PendingCall unmount(get_node(0), get_node(0).get_daemon().stop());
+    rejoin_and_expect_file(1);
+    ASSERT_OK(unmount.wait_for_result());
+  }
+  get_node(0).kill();
+  expect_file_intact(1);
+}
+
+TEST_P(OrphanTest, SurvivesAnUnlinkAfterAnUpgradeDuringTheRejoinOfItsHolder) {
+  open_file_on({1});
+  ASSERT_OK(cluster_->fence_node(1));
+  ASSERT_OK(get_node(0).upgrade());
+  ASSERT_OK(get_node(0).unlink_file("/file"));
+  rejoin_and_expect_file(1);
+  get_node(1).close_file(file_);
+  EXPECT_TRUE(wait_for_free_space(0, empty_space_));
+}
+
+TEST_P(OrphanTest, SurvivesALackOfSpaceDuringTheRejoinOfItsHolder) {
+  open_file_on({1});
+  ASSERT_OK(get_node(GetParam() % 3).unlink_file("/file"));
+  ASSERT_OK(cluster_->fence_node(1));
+  SimulatedNode& node = get_node(0);
+  const InodeId other = require_value(node.create_file("/other"));
+  EXPECT_EQ(get_error_code(node.run_task(
+                node.get_mount().change_range(other, {.size = 8 * kGiB, .allocates_space = true}))),
+            ENOSPC);
+  rejoin_and_expect_file(1);
+}
+
 TEST_P(OrphanTest, GracePeriodDoesNotDelayAFileThatNoOtherNodeHasReferenced) {
   open_file_on({});
   kill_node(1);

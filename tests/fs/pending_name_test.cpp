@@ -325,6 +325,51 @@ TEST_P(SmallVolumePendingNameTest, ListingSplitsBucketsOnAFullVolume) {
   EXPECT_OK(get_node(2).unlink_file("/filler"));
 }
 
+// With seed 2, the adopter inserts the names.
+TEST_P(SmallVolumePendingNameTest, ListingSplitsBucketsWithoutAFreeInode) {
+  constexpr size_t kNameCount = 30;
+  for (size_t index = 0; index < kNameCount; ++index) {
+    create_pending_name(fmt::format("{:0{}}", index, kMaxNameLength));
+  }
+  Filesystem& mount = get_node(0).get_mount();
+  while (get_node(0).run_task(mount.create_temporary_file(kRootInode, make_scratch_file()))) {
+  }
+  const ProbeCounter probes;
+  if (GetParam() == 2) {
+    get_node(1).kill();
+  }
+  PendingCall listing(get_node(2), get_node(2).get_mount().read_directory(directory_, 0, 100));
+  ASSERT_TRUE(cluster_->wait_until([&] { return listing.is_finished(); }, 30s));
+  EXPECT_EQ(require_value(listing.wait_for_result()).size(), kNameCount + 2);
+  EXPECT_GT(probes.get_count("fs.bucket_split"), 0);
+}
+
+// Odd seeds damage the header of the slot, and even ones its table.
+TEST_P(PendingNameTest, DamagedSlotGivesAnErrorInsteadOfAnAbsentName) {
+  ASSERT_OK(get_node(0).write_file("/shared/intact", "data"));
+  const InodeId file = create_committed_name();
+  cluster_->advance_clock(10s);  // Ends with a checkpoint.
+  const SlotIndex slot = get_node(1).get_status().id->slot;
+  get_node(1).kill();
+  const Superblock& superblock = cluster_->get_superblock();
+  const uint64_t offset = GetParam() % 2 == 1 ? superblock.get_slot_header_offset(slot)
+                                              : superblock.get_slot_table_offset(slot);
+  cluster_->get_disk().write_image(offset + 40, Bytes(8, std::byte{0x5a}));
+  ASSERT_OK(cluster_->wait_until_stable());
+  EXPECT_OK(find_file(2, "intact"));
+  EXPECT_EQ(get_error_code(find_file(2)), kErrorCorrupt);
+  EXPECT_EQ(get_error_code(get_node(3).list_directory("/shared")), kErrorCorrupt);
+  EXPECT_OK(get_node(3).write_file("/other", "data"));
+
+  ASSERT_OK(cluster_->stop_all_nodes());
+  SimulatedProcess& process = cluster_->get_tool_process();
+  const auto device = cluster_->get_disk().open_device(process);
+  ASSERT_OK(cluster_->get_simulator().run_task(process,
+                                               repair_volume(process.get_environment(), *device)));
+  ASSERT_OK(cluster_->start_all_nodes());
+  EXPECT_EQ(require_value(find_file(2)), file);
+}
+
 // Node 4 masters nothing, so a creator of which it is no backup proceeds without it.
 TEST_P(PendingNameTest, NodeThatLacksTheViewOfAFinalizeSeesAPendingName) {
   SimulatedNode& observer = get_node(4);

@@ -1,6 +1,5 @@
 // fallocate() reserves: its blocks count as used, survive a crash, and take writes from any node.
 #include "fs/space_fixture.h"
-#include "fsck/repair.h"
 #include "rpc/protocol_version.h"
 
 namespace rollfs {
@@ -10,6 +9,11 @@ class PreallocationTest : public SmallVolumeTest {
  protected:
   Result<uint64_t> seek(uint64_t offset, SeekTarget target) {
     return get_node(2).run_task(get_node(2).get_mount().seek(file_, offset, target));
+  }
+
+  bool has_unwritten_extent_flag() {
+    return require_value(decode_superblock(cluster_->get_disk().read_image(0, kSuperblockSize)))
+        .has_unwritten_extents;
   }
 };
 
@@ -176,52 +180,70 @@ TEST_P(PreallocationTest, HugeRangeWritesOnlyItsBitmaps) {
   EXPECT_EQ(get_allocated_size(0), 0);
 }
 
-TEST_P(PreallocationTest, OlderProtocolOnlyChecksTheSpaceAndAllowsARollback) {
+TEST_P(PreallocationTest, OlderProtocolWritesZerosOrFails) {
   create_file({.disk = {.size = 64 * kMiB}, .initial_protocol = kProtocol11});
   EXPECT_EQ(get_error_code(preallocate(0, 64 * kMiB)), ENOSPC);
   ASSERT_OK(preallocate(0, kMiB));
-  EXPECT_EQ(get_allocated_size(1), 0);
+  EXPECT_EQ(get_error_code(preallocate(0, 2 * kMiB, /*extends_file=*/false)), EOPNOTSUPP);
+  ASSERT_OK(write_range(0, 5000, 100'000));
+  ASSERT_OK(change_range(
+      0, {.offset = 7000, .size = 50'000, .allocates_space = true, .zeroes_data = true}));
+  EXPECT_EQ(get_allocated_size(1), kMiB);
+  EXPECT_TRUE(matches_model(1));
+  fill_volume(2);
+  EXPECT_OK(write_range(1, 0, kMiB));
   ASSERT_OK(get_node(1).change_version(kProtocol12));
   ASSERT_OK(cluster_->wait_until_stable());
   EXPECT_OK(get_node(1).change_version(kProtocol11));
 }
 
-TEST_P(PreallocationTest, RollbackIsRefusedUntilARepairFindsNoUnwrittenExtent) {
+TEST_P(PreallocationTest, RollbackConvertsTheUnwrittenExtents) {
   create_file();
-  ASSERT_OK(preallocate(0, kMiB));
-  const auto repair_and_roll_back = [&] {
-    require_value(cluster_->stop_all_nodes());
-    SimulatedProcess& process = cluster_->get_tool_process();
-    const auto device = cluster_->get_disk().open_device(process);
-    require_value(cluster_->get_simulator().run_task(
-        process, repair_volume(process.get_environment(), *device)));
-    require_value(cluster_->start_all_nodes());
-    return get_node(1).change_version(kProtocol11);
-  };
-  const Result<> refusal = get_node(2).change_version(kProtocol11);
-  ASSERT_EQ(get_error_code(refusal), EPERM);
-  EXPECT_THAT(refusal.error().to_string(), testing::HasSubstr("unwritten extents"));
-  ASSERT_OK(cluster_->wait_until_stable());
-  ASSERT_OK(preallocate(1, 2 * kMiB));
-  EXPECT_EQ(get_allocated_size(0), 2 * kMiB);
-
-  EXPECT_EQ(get_error_code(repair_and_roll_back()), EPERM);
-  ASSERT_OK(get_node(0).write_file("/file", "rewritten"));
-  EXPECT_OK(repair_and_roll_back());
+  for (uint64_t round = 1; round <= 2; ++round) {
+    ASSERT_OK(preallocate(0, round * 20 * kMiB));
+    ASSERT_OK(preallocate(1, model_.size() + kMiB, /*extends_file=*/false));
+    for (size_t index = 1; index < 100; ++index) {  // Gives the tree a second level.
+      ASSERT_OK(write_range(0, model_.size() - (index * 3 * kBlockSize), 100));
+    }
+    ASSERT_TRUE(has_unwritten_extent_flag());
+    ASSERT_OK(get_node(2).change_version(kProtocol11));
+    EXPECT_FALSE(has_unwritten_extent_flag());
+    EXPECT_EQ(get_allocated_size(0), model_.size());
+    EXPECT_TRUE(matches_model(1));
+    ASSERT_OK(cluster_->wait_until_stable());
+    ASSERT_OK(get_node(2).change_version(kProtocol12));
+    ASSERT_OK(cluster_->wait_until_stable());
+  }
 }
 
-TEST_P(PreallocationTest, RollbackAndFirstPreallocationExcludeEachOther) {
+TEST_P(PreallocationTest, FinalizeDuringTheConversionKeepsTheFlag) {
+  create_file();
+  ASSERT_OK(preallocate(0, 40 * kMiB));
+  cluster_->get_disk().set_latency(200ms, 1ms);
+  PendingCall<void> rollback(get_node(1), get_node(1).run_version_change(kProtocol11));
+  ASSERT_TRUE(cluster_->wait_until(
+      [&] { return get_node(2).get_status().view->active_version == kProtocol11; }, 30s));
+  cluster_->advance_clock(1s);
+  ASSERT_OK(get_node(2).change_version(kProtocol12));
+  cluster_->get_disk().set_latency(200us, 200us);
+  EXPECT_EQ(get_error_code(rollback.wait_for_result()), EAGAIN);
+  EXPECT_TRUE(has_unwritten_extent_flag());
+}
+
+TEST_P(PreallocationTest, RollbackConvertsAConcurrentPreallocation) {
   for (Duration delay{}; delay < 4ms; delay += 250us) {
     create_file();
     {
       PendingCall<void> rollback(get_node(1), get_node(1).run_version_change(kProtocol11), delay);
       PendingCall<void> call(
           get_node(2),
-          get_node(2).get_mount().change_range(file_, {.size = kMiB, .allocates_space = true}),
+          get_node(2).get_mount().change_range(
+              file_, {.size = kMiB, .allocates_space = true, .extends_file = true}),
           2ms);
       ASSERT_OK(call.wait_for_result());
-      const bool is_rolled_back = rollback.wait_for_result().has_value();
-      EXPECT_EQ(get_allocated_size(0), is_rolled_back ? 0 : kMiB);
+      ASSERT_OK(rollback.wait_for_result());
+      EXPECT_FALSE(has_unwritten_extent_flag());
+      EXPECT_EQ(get_allocated_size(0), kMiB);
     }
     ASSERT_OK(cluster_->run_fsck());
   }

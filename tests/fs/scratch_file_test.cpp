@@ -31,6 +31,12 @@ class ScratchFileTest : public FilesystemTest {
     cluster_->advance_clock(1ms);
   }
 
+  void fence_and_rejoin(size_t node_index) {
+    require_value(cluster_->fence_node(node_index));
+    get_node(node_index).set_paused(false);
+    require_value(cluster_->wait_until_stable());
+  }
+
   std::string data_ = generate_data(40'000, 1);
   size_t scratch_count_ = 0;
 };
@@ -162,14 +168,48 @@ TEST_F(ScratchFileTest, CachedDataCountsAsUsedSpaceUntilItsNodeDies) {
   EXPECT_TRUE(wait_for_free_space(1, empty_space));
 }
 
-TEST_F(ScratchFileTest, DescriptorFailsAfterFencingDiscardedTheCachedData) {
+TEST_F(ScratchFileTest, CachedDataAndItsTimeSurviveFencing) {
   start_cluster();
   const InodeId file = create_unlinked_file(0);
   ASSERT_OK(get_node(0).write_data(file, 0, data_));
-  ASSERT_OK(cluster_->fence_node(0));
-  get_node(0).set_paused(false);
-  ASSERT_OK(cluster_->wait_until_stable());
-  EXPECT_EQ(get_error_code(get_node(0).read_data(file, 0, kMiB)), EIO);
+  const Timestamp time = require_value(get_node(0).get_attributes(file)).modification_time;
+  fence_and_rejoin(0);
+  EXPECT_EQ(probes_.get_count("fs.cached_data_restored"), 1);
+  EXPECT_TRUE(has_content(get_node(0).read_data(file, 0, kMiB), data_));
+  EXPECT_EQ(require_value(get_node(0).get_attributes(file)).modification_time, time);
+}
+
+// With this cache, the larger writes bypass it and overlap cached ones.
+TEST_F(ScratchFileTest, EverySequenceOfChangesSurvivesFencing) {
+  constexpr uint64_t kMaxSize = 150'000;
+  start_cluster({.mount = {.filesystem = {.cache_size = kMiB}}});
+  SimulatedNode& node = get_node(0);
+  Random& random = cluster_->get_simulator().get_random();
+  for (uint64_t round = 0; round < 30; ++round) {
+    const InodeId file = create_unlinked_file(0);
+    std::string model;
+    for (uint64_t step = 0; step < 12; ++step) {
+      const uint64_t choice = random.generate_below(10);
+      const uint64_t offset = random.generate_below(kMaxSize);
+      const uint64_t size = 1 + random.generate_below(choice < 4 ? kMaxSize : 10'000);
+      model.resize(choice == 0 ? offset : std::max(model.size(), offset + size));
+      if (choice == 0) {
+        ASSERT_OK(node.run_task(node.get_mount().set_attributes(file, {.size = offset})));
+      } else if (choice == 1) {
+        ASSERT_OK(node.run_task(node.get_mount().change_range(
+            file, {.offset = offset, .size = size, .zeroes_data = true, .extends_file = true})));
+        model.replace(offset, size, size, '\0');
+      } else {
+        model.replace(offset, size, generate_data(size, step));
+        ASSERT_OK(node.write_data(file, offset, model.substr(offset, size)));
+      }
+    }
+    fence_and_rejoin(0);
+    ASSERT_TRUE(has_content(node.read_data(file, 0, kMiB), model)) << "round " << round;
+    node.close_file(file);
+    cluster_->advance_clock(6min);  // Ends the backoff of the rejoin.
+  }
+  EXPECT_GT(probes_.get_count("fs.cached_data_restored"), 10);
 }
 
 TEST_F(ScratchFileTest, CreationIsThrottledWhileTheReclaimLags) {

@@ -53,6 +53,31 @@ TEST_F(SlotTableTest, OrphansAreFreedAfterAnAdoptionThatExceedsTheTable) {
   EXPECT_TRUE(wait_for_free_space(0, empty_space));
 }
 
+TEST_F(SlotTableTest, ShrinksAndGrowsAgainAroundTheRemainingOrphans) {
+  start_cluster({.node_count = 2, .disk = {.size = 2 * kGiB}});
+  const FreeSpace empty_space = get_free_space(0);
+  std::vector<InodeId> remaining_files;
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_OK(get_node(1).change_version(kProtocol12));
+    size_t index = 0;
+    for (const InodeId file : create_open_orphans(0, kOverflowCount)) {
+      if (++index % 100 == 0) {
+        remaining_files.push_back(file);
+      } else {
+        get_node(0).close_file(file);
+      }
+    }
+    cluster_->advance_clock(30s);
+    ASSERT_OK(get_node(1).change_version(kProtocol11));
+  }
+  for (size_t index = 0; index < remaining_files.size(); index += 2) {
+    get_node(0).close_file(remaining_files[index]);
+  }
+  cluster_->advance_clock(1s);
+  kill_node(0);
+  EXPECT_TRUE(wait_for_free_space(1, empty_space));
+}
+
 TEST_F(SlotTableTest, GrowsWithItsOrphansAndPreventsARollbackMeanwhile) {
   start_cluster({.node_count = 2, .disk = {.size = 2 * kGiB}});
   const FreeSpace empty_space = get_free_space(0);

@@ -174,7 +174,7 @@ TEST_F(DaemonCrashTest, NeverAppliesAnAppendTwice) {
   EXPECT_FALSE(acknowledged.empty());
 }
 
-TEST_F(DaemonCrashTest, FailsOnlyTheDescriptorsWithUnwrittenData) {
+TEST_F(DaemonCrashTest, KeepsTheDataOfUnlinkedFiles) {
   ASSERT_TRUE(start_cluster(kNodeCount));
   // Node 0 keeps this unlinked file from being freed.
   const FileDescriptor durable = open_file(get_path(1, "durable"), O_RDWR | O_CREAT);
@@ -190,7 +190,7 @@ TEST_F(DaemonCrashTest, FailsOnlyTheDescriptorsWithUnwrittenData) {
   ASSERT_NO_FATAL_FAILURE(crash_daemon());
 
   EXPECT_EQ(read_all(durable), "data");
-  EXPECT_EQ(get_read_error(scratch), EIO);
+  EXPECT_EQ(read_all(scratch), "new");
 }
 
 TEST_F(DaemonCrashTest, ReportsLostStoresAcrossTwoCrashes) {

@@ -184,6 +184,7 @@ std::map<IncarnationIndex, IncarnationSummary> summarize_incarnations(
 
 bool is_modeled(const Operation& operation) {
   return operation.kind < kSynchronize && operation.error_code != ENOSPC &&
+         operation.error_code != EOPNOTSUPP &&
          std::ranges::count(kSharedLogs, operation.token) == 0 &&
          (operation.is_outcome_known || !operation.is_read_only());
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "disk/open_device.h"
+#include "fs/inode/scratch_journal.h"
 
 namespace rollfs {
 namespace {
@@ -77,6 +78,10 @@ Task<Result<>> SimulatedNode::run_start() {
   CHECK(!is_running());
   mount_ = std::make_unique<SimulatedMount>(get_loop(), process_.get_environment().random,
                                             mount_options_);
+  // calloc() does not touch the pages.
+  scratch_memory_.reset(std::calloc(1, ScratchJournal::kDefaultMemorySize), std::free);
+  options_.scratch_memory = {static_cast<std::byte*>(scratch_memory_.get()),
+                             ScratchJournal::kDefaultMemorySize};
   node_ = Node::create(process_.get_environment(), options_, *mount_);
   mount_->set_backend(*node_);
   Result<> result = co_await node_->start();

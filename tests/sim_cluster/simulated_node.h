@@ -109,6 +109,7 @@ class SimulatedNode {
   WriteDelay write_delay_;
   uint64_t device_size_limit_ = UINT64_MAX;
   HandoverStep handover_step_ = HandoverStep::kNone;
+  std::shared_ptr<void> scratch_memory_;  // Ends with the mount.
   std::unique_ptr<SimulatedMount> mount_;
   std::unique_ptr<Node> node_;
 };

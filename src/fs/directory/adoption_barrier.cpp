@@ -45,8 +45,7 @@ Task<Result<>> AdoptionBarrier::wait_until_open() {
   co_return {};
 }
 
-// The headers are read without their locks: a replay has written them home. Nobody can adopt the
-// names of a damaged one.
+// The headers are read without their locks: a replay has written them home.
 Task<Result<>> AdoptionBarrier::check_slots(const View& view, SlotIndex begin, SlotIndex end,
                                             std::set<SlotIndex>& slots) const {
   const Result<std::vector<Metadata>> sectors = co_await volume_.get_device().read_sectors(
@@ -60,10 +59,15 @@ Task<Result<>> AdoptionBarrier::check_slots(const View& view, SlotIndex begin, S
     co_return co_await check_slots(view, middle, end, slots);
   }
   for (SlotIndex slot = begin; slot < end; ++slot) {
-    const SlotHeader header =
-        decode_slot_header(sectors ? (*sectors)[slot - begin] : Metadata(), volume_.superblock)
-            .value_or(SlotHeader());
-    const NodeId owner{.slot = slot, .incarnation = header.pending_name_incarnation};
+    const Result<SlotHeader> header =
+        decode_slot_header(sectors ? (*sectors)[slot - begin] : Metadata(), volume_.superblock);
+    // A member has read its header, and writes it again.
+    if (header ? header->pending_name_incarnation == kUnreadableNames
+               : slots.contains(slot) && view.find_member_in_slot(slot) == nullptr) {
+      co_return make_error(kErrorCorrupt, "the pending names of slot {} are unreadable; run fsck",
+                           slot);
+    }
+    const NodeId owner{.slot = slot, .incarnation = header ? header->pending_name_incarnation : 0};
     if (owner.incarnation == 0 || view.find_member(owner) != nullptr ||
         view.find_recovery(owner) != nullptr) {
       slots.erase(slot);

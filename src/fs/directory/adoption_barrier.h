@@ -10,6 +10,9 @@ namespace rollfs {
 
 class AdoptionBarrier {
  public:
+  // As SlotHeader::pending_name_incarnation: damage hides the names until a repair.
+  static constexpr uint64_t kUnreadableNames = UINT64_MAX - 1;
+
   explicit AdoptionBarrier(const Volume& volume) : volume_(volume) {}
 
   // `previous_view` is null for the first view.
@@ -19,7 +22,7 @@ class AdoptionBarrier {
   [[nodiscard]] bool is_open() const {
     return unchecked_slots_.empty() && !volume_.locks.awaits_view();
   }
-  // The caller holds no lock.
+  // The caller holds no lock. Fails with kErrorCorrupt if only a repair can open the barrier.
   Task<Result<>> wait_until_open();
 
  private:

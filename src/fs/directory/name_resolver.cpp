@@ -194,7 +194,11 @@ Task<Result<LockedEntry>> NameResolver::lock_entry(InodeId parent, std::string_v
                              LockMode::kProtectedRead);
     }
     locked.unlock();
-    CO_TRY(co_await exclusion.acquire_locks());
+    const Result<> result = co_await exclusion.acquire_locks();
+    if (!result && result.error().code == kErrorCorrupt && expects_create) {
+      continue;  // Unreadable pending names do not concern a name that is in its bucket.
+    }
+    CO_TRY(result);
     if (const std::optional<NameValue> value = exclusion.find_value(parent, name);
         value && accepts_pending_name) {
       volume_.locks.release_when_idle(make_lock_name(LockType::kName, make_name_key(parent, hash)));

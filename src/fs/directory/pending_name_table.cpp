@@ -1,7 +1,5 @@
 #include "fs/directory/pending_name_table.h"
 
-#include "base/log.h"
-
 namespace rollfs {
 namespace {
 
@@ -88,15 +86,7 @@ Task<Result<std::vector<AbandonedRecord>>> PendingNameTable::read_records(
     if (entry.kind != SlotEntryKind::kPendingNames) {
       continue;
     }
-    const Result<> result =
-        co_await read_record(volume_, entry.number, records.emplace_back(position));
-    if (!result && result.error().code != kErrorCorrupt) {
-      co_return Failure(result.error());
-    }
-    if (!result) {
-      log_error("the pending names in record {} are lost; run fsck: {}", entry.number,
-                result.error().to_string());
-    }
+    CO_TRY(co_await read_record(volume_, entry.number, records.emplace_back(position)));
   }
   co_return records;
 }
@@ -120,9 +110,8 @@ void PendingNameTable::adopt_records(SlotTable& source, std::vector<AbandonedRec
 }
 
 void PendingNameTable::free_record(TablePosition position, const SectorPtr& sector) {
-  if (sector) {  // A repair would restore the last names of the record.
-    volume_.log.update_sector(sector, MetadataType::kFreeRecord, {});
-  }
+  // A repair would restore the last names of the record.
+  volume_.log.update_sector(sector, MetadataType::kFreeRecord, {});
   const RecordNumber number = table_.get_entry(position).number;
   table_.replace(position, {SlotEntryKind::kFreeRecord, number});
   space_.get_records().add({number, 1, position});

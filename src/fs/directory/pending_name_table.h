@@ -15,31 +15,26 @@ inline NameKey make_name_key(const PendingName& name) {
 // A kPendingNames entry of a table that an earlier member has left.
 struct AbandonedRecord {
   TablePosition position = 0;
-  SectorPtr sector;  // Null if the record is damaged.
+  SectorPtr sector;
   std::vector<PendingName> names;
 };
 
 class PendingNameTable {
  public:
   PendingNameTable(Volume& volume, SlotTable& table, SpaceManager& space)
-      : volume_(volume), table_(table), space_(space) {
-    space.set_recall_handler([this] {
-      growth_time_ = volume_.get_loop().get_time() + kGrowthDelay;
-      free_records();
-    });
-  }
+      : volume_(volume), table_(table), space_(space) {}
 
   // Returns null if there is no such name. Any change of the table invalidates the pointer.
   [[nodiscard]] const PendingName* find(NameKey key) const;
   // Returns the keys of the names in `parent`, or of all names.
   [[nodiscard]] std::vector<NameKey> list_keys(std::optional<RecordNumber> parent = {}) const;
 
+  [[nodiscard]] size_t get_name_count() const { return records_by_key_.size(); }
+
   [[nodiscard]] bool has_capacity_for(std::string_view name) {
     return find_record_for(name) != nullptr;
   }
-  [[nodiscard]] bool can_grow() const {
-    return records_.size() < kMaxRecordCount && volume_.get_loop().get_time() >= growth_time_;
-  }
+  [[nodiscard]] bool can_grow() const { return records_.size() < kMaxRecordCount; }
   void add_record(RecordClaim claim);
   // Requires capacity, and that no name has the same key.
   void insert(PendingName name);
@@ -54,8 +49,6 @@ class PendingNameTable {
 
  private:
   static constexpr size_t kMaxRecordCount = 32;
-  // Follows a recall. Otherwise a create would add the last free record again and again.
-  static constexpr Duration kGrowthDelay = 10s;
 
   struct Record : Serializable {
     Record(WriteAheadLog& record_log, TablePosition table_position, SectorPtr home)
@@ -79,7 +72,6 @@ class PendingNameTable {
   SlotTable& table_;
   SpaceManager& space_;
   std::list<Record> records_;
-  TimePoint growth_time_ = TimePoint::min();
   boost::unordered_flat_map<NameKey, Record*> records_by_key_;
 };
 

@@ -27,6 +27,26 @@ PendingNames::PendingNames(Volume& volume, SlotTable& table, SpaceManager& space
       tasks_(volume.get_loop()) {
   volume.set_hooks(LockType::kPendingNames, *this);
   volume.set_hooks(LockType::kName, *this);
+  space.set_recall_handler([this] { handle_recall(); });
+}
+
+void PendingNames::handle_recall() {
+  next_claim_time_ = volume_.get_loop().get_time() + kClaimDelay;
+  free_unused_records();
+}
+
+void PendingNames::free_unused_records() {
+  table_.free_records();
+  while (has_unused_spare_record()) {
+    spare_records_.pop_back();
+  }
+}
+
+void PendingNames::claim_spare_records() {
+  RecordPool& records = space_.get_records();
+  while (spare_records_.size() < table_.get_name_count() && records.get_count() > 0) {
+    spare_records_.push_back(std::move(records.claim_last(1).front()));
+  }
 }
 
 std::optional<InodeId> PendingNames::find(InodeId parent, uint64_t hash,
@@ -52,22 +72,25 @@ Task<std::optional<InodeId>> PendingNames::verify_value(NameValue value) {
 }
 
 bool PendingNames::accepts_name(std::string_view name) {
-  return is_enabled() && (table_.can_grow() || table_.has_capacity_for(name));
+  return can_add(name) || (is_enabled() && volume_.get_loop().get_time() >= next_claim_time_ &&
+                           (table_.can_grow() || table_.has_capacity_for(name)));
 }
 
 bool PendingNames::can_add(std::string_view name) {
-  return is_enabled() && table_.has_capacity_for(name);
+  return is_enabled() && table_.has_capacity_for(name) && has_unused_spare_record();
 }
 
 Task<Result<>> PendingNames::add_capacity(std::string_view name) {
-  if (table_.has_capacity_for(name)) {
+  if (can_add(name) || !accepts_name(name)) {
     return Result<>();
   }
   return and_then(space_.claim_record(), [this, name](RecordClaim claim) {
     if (is_enabled() && !table_.has_capacity_for(name)) {
       table_.add_record(std::move(claim));
+    } else if (is_enabled()) {
+      spare_records_.push_back(std::move(claim));
     }
-    return Result<>();
+    return add_capacity(name);
   });
 }
 
@@ -179,7 +202,7 @@ Task<Result<>> PendingNames::insert_name(NameKey key) {
       bucket = {};
       directory = {};
       CO_TRY(co_await sharing_.ensure_bucket_capacity(name.parent, entry.name, entry.hash,
-                                                      SpacePriority::kReclaim));
+                                                      SpacePriority::kReclaim, &spare_records_));
       continue;
     }
     const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
@@ -257,6 +280,7 @@ Task<Result<>> PendingNames::adopt_names(SlotTable& source) {
   }
   CO_TRY(co_await volume_.log.wait_for_capacity());
   table_.adopt_records(source, records);
+  claim_spare_records();
   source.serialize_all();
   CO_TRY(co_await source.flush_header());  // Opens the AdoptionBarrier of each node.
   for (const AbandonedRecord& record : records) {
@@ -271,7 +295,7 @@ Task<Result<>> PendingNames::insert_all_names() {
   while (!table_.list_keys().empty()) {
     CO_TRY(co_await insert_names(table_.list_keys()));
   }
-  table_.free_records();
+  free_unused_records();
   co_return {};
 }
 

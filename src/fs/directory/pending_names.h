@@ -39,6 +39,8 @@ class PendingNames : private LockHooks {
   void handle_view_change(const View* previous_view) { barrier_.handle_view_change(previous_view); }
   // Takes over the names in `source`, which is the table of an earlier member of any slot.
   Task<Result<>> adopt_names(SlotTable& source);
+  // Takes spare records for the adopted names, as far as the pool has any.
+  void claim_spare_records();
   // Moves all names to their buckets, and frees their records.
   Task<Result<>> insert_all_names();
   // The same, and returns when the background work has finished.
@@ -51,6 +53,8 @@ class PendingNames : private LockHooks {
 
   // After a pending name, this many lookups on the node expect that a create follows.
   static constexpr uint32_t kCreationCredit = 64;
+  // Follows a recall. Otherwise a create would claim the last free record again and again.
+  static constexpr Duration kClaimDelay = 10s;
 
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
@@ -61,6 +65,11 @@ class PendingNames : private LockHooks {
   [[nodiscard]] bool is_enabled() const {
     return volume_.has_feature(kNameLockFeature) && !volume_.is_changing_version;
   }
+  [[nodiscard]] bool has_unused_spare_record() const {
+    return spare_records_.size() > table_.get_name_count();
+  }
+  void handle_recall();
+  void free_unused_records();
   void remove_name(NameKey key);
   Task<> release_after_commit(NameKey key, WriteAheadLog::CommitMark mark);
   // These take the index lock.
@@ -74,6 +83,9 @@ class PendingNames : private LockHooks {
   InodeCache& inodes_;
   DirectorySharing& sharing_;
   PendingNameTable table_;
+  // One for each name, since other names can fill its bucket and use up all other records.
+  std::vector<RecordClaim> spare_records_;
+  TimePoint next_claim_time_ = TimePoint::min();
   AdoptionBarrier barrier_{volume_};
   // The names that have left the table, but that a crash would restore.
   boost::unordered_flat_map<NameKey, WriteAheadLog::CommitMark> uncommitted_removals_;

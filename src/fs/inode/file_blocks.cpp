@@ -21,9 +21,8 @@ Task<Result<>> load_for_write(Inode& inode, uint64_t begin, uint64_t end) {
   return inode.extents.load(begin - std::min<uint64_t>(begin, 1), end);
 }
 
-// Dirty data keeps its blocks in the pool, where each fragment takes an entry of the slot table.
-bool can_cache_data(const Inode& inode, SpaceManager& space, uint64_t size) {
-  return inode.data.can_add_dirty(size) && !space.get_blocks().has_fragmented_reservations();
+bool has_journaled_block(const Inode& inode, uint64_t begin, uint64_t end) {
+  return inode.journaled_blocks.lower_bound(begin) != inode.journaled_blocks.lower_bound(end);
 }
 
 uint64_t count_unreserved_holes(const Inode& inode, const BlockLayout& layout) {
@@ -72,6 +71,13 @@ Reservation FileData::take_reserved_holes(Inode& inode, const BlockLayout& layou
   return taken;
 }
 
+// Dirty data keeps its blocks in the pool, where each fragment takes an entry of the slot table. It
+// must not survive a crash that undoes an earlier write.
+bool FileData::can_cache_data(const Inode& inode, uint64_t size) {
+  return inode.data.can_add_dirty(size) && !space_.get_blocks().has_fragmented_reservations() &&
+         !inode.has_pending_commit() && journal_.can_add(inode.journaled_blocks, size / kBlockSize);
+}
+
 bool FileData::try_append_in_cache(const LockedInode& inode, uint64_t offset, ByteSpan data,
                                    const WriteOptions& options) {
   const InodeFields& fields = inode->get_fields();
@@ -82,7 +88,7 @@ bool FileData::try_append_in_cache(const LockedInode& inode, uint64_t offset, By
                                 !inode->hole_reservation && inode->xattrs.is_empty();
   if (!is_only_in_cache || offset != fields.size || offset % kBlockSize != 0 || options.is_store ||
       size == 0 || size > Filesystem::kMaxTransferSize || offset > kMaxFileSize - size ||
-      !can_cache_data(*inode, space_, size) || inode.guard.get_watchers()) {
+      !can_cache_data(*inode, size) || inode.guard.get_watchers()) {
     return false;
   }
   std::optional<Reservation> reservation =
@@ -95,25 +101,26 @@ bool FileData::try_append_in_cache(const LockedInode& inode, uint64_t offset, By
   insert_dirty_blocks(*inode, offset / kBlockSize, std::move(blocks), std::move(*reservation));
   record_write(*inode, offset + data.size(), options);
   const bool has_watchers = get_sizes().record_change(inode, offset).has_value();
-  const bool needs_commit = requires_commit(*inode);
-  CHECK(!has_watchers && !needs_commit);
+  CHECK(!has_watchers);
   return true;
 }
 
 void FileData::insert_dirty_blocks(Inode& inode, uint64_t first_block, Buffer data,
                                    Reservation reservation) {
+  journal_.add_blocks(inode.get_id(), first_block, data.get_span());
   inode.data.insert_dirty(first_block, std::move(data));
   inode.dirty_reservation.merge(std::move(reservation));
   update_dirty_reservation(inode);
 }
 
-// Replaces whole blocks in its last step. The data stays in the cache if no crash can expose the
-// file, and joins the running transaction otherwise.
+// Replaces whole blocks in its last step. The data of a local write, which has an `overwrite`,
+// stays in the cache if no crash can expose the file. Other data joins the running transaction.
 Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer data,
                                     SpacePriority priority,
                                     std::optional<InPlaceOverwrite>* overwrite) {
   const uint64_t end_block = first_block + (data.size() / kBlockSize);
-  bool stays_in_cache = is_private(inode) && can_cache_data(inode, space_, data.size());
+  bool stays_in_cache =
+      overwrite != nullptr && is_private(inode) && can_cache_data(inode, data.size());
   if (is_private(inode) && inode.has_durable_link) {
     count_probe("fs.unlink_committed_for_write");
     CO_TRY(co_await volume_.log.commit());
@@ -143,14 +150,20 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
     *overwrite = CO_TRY(co_await overwrite_on_full_volume(inode, first_block, std::move(data)));
     co_return {};
   }
+  // Other writes can have filled the cache during the waits.
+  stays_in_cache = stays_in_cache && can_cache_data(inode, data.size());
+  if (result && !stays_in_cache && has_journaled_block(inode, first_block, end_block)) {
+    result = Reservation();
+    CO_TRY(co_await write_back(inode));
+    co_return co_await put_blocks(inode, first_block, std::move(data), priority, overwrite);
+  }
   if (result && count_unreserved_holes(inode, layout) > growth_count) {
     result = Reservation();  // release_blocks() has run during the wait.
     co_return co_await put_blocks(inode, first_block, std::move(data), priority, overwrite);
   }
   Reservation reservation = CO_TRY(std::move(result));
   reservation.merge(take_reserved_holes(inode, layout));
-  // Other writes can have added fragments during the waits.
-  if (stays_in_cache && !space_.get_blocks().has_fragmented_reservations()) {
+  if (stays_in_cache) {
     insert_dirty_blocks(inode, first_block, std::move(data), std::move(reservation));
   } else {
     stage_blocks(inode, first_block, std::move(data), reservation);
@@ -170,8 +183,7 @@ Task<Result<InPlaceOverwrite>> FileData::overwrite_on_full_volume(Inode& inode,
                                                                   uint64_t first_block,
                                                                   Buffer data) {
   const uint64_t end_block = first_block + (data.size() / kBlockSize);
-  if (const FileCache::Run run = inode.data.find_first_dirty(first_block);
-      !run.data.empty() && run.first_block < end_block) {
+  if (has_journaled_block(inode, first_block, end_block)) {
     CO_TRY(co_await write_back(inode));
   }
   const uint64_t chunk_begin = first_block / kChunkBlockCount * kChunkBlockCount;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "base/probe.h"
 #include "fs/inode/privileges.h"
 #include "fs/inode/removal_priority.h"
@@ -140,8 +141,7 @@ bool FileData::is_private(const Inode& inode) const {
 }
 
 bool FileData::requires_commit(Inode& inode, InodeId directory) {
-  if (!volume_.is_writeback && (!is_private(inode) || inode.has_durable_link) &&
-      !writeback_directories_.contains_file(inode, directory)) {
+  if (!volume_.is_writeback && !writeback_directories_.contains_file(inode, directory)) {
     return true;
   }
   inode.deferred_sequence = volume_.log.get_running_sequence();
@@ -328,8 +328,11 @@ Task<Result<>> FileData::write_locked(LockedInode inode, uint64_t offset, ByteSp
   }
   std::optional<SizeChange> size_change = get_sizes().record_change(inode, old_size);
   const bool is_shared_store = options.is_store && !is_private(*inode);
+  const bool is_journaled =
+      inode->journaled_blocks.contains((options.is_append ? old_size : offset) / kBlockSize);
   if (!has_changed || (!size_change && !is_shared_store &&
-                       !requires_commit(*inode, options.directory) && !cache_.is_over_capacity())) {
+                       (is_journaled || !requires_commit(*inode, options.directory)) &&
+                       !cache_.is_over_capacity())) {
     co_return {};
   }
   const WatcherList watchers = inode.guard.get_watchers();
@@ -402,6 +405,7 @@ void FileData::record_write(Inode& inode, uint64_t end_offset, const WriteOption
   if (options.clears_privileges) {
     clear_privileges_after_write(fields, options.caller);
   }
+  journal_.publish_write(inode.journaled_blocks, fields);
   inode.last_write_time = volume_.get_loop().get_time();
   inode.is_read_modify_write |=
       inode.first_read_time && inode.last_write_time < *inode.first_read_time + kMaxModifyDuration;
@@ -435,6 +439,8 @@ void FileData::write_initial_data(Inode& inode, ByteSpan data, Reservation& rese
 }
 
 void FileData::discard_cached_data(Inode& inode, uint64_t first_block) {
+  CHECK(first_block == 0 || inode.journaled_blocks.empty());
+  journal_.erase_blocks(inode.journaled_blocks);
   inode.data.erase(first_block, ExtentTree::kEndKey);
   update_dirty_reservation(inode);
 }
@@ -449,7 +455,10 @@ Task<Result<>> FileData::write_back(Inode& inode) {
                                        block));
     const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
     stage_blocks(inode, run.first_block, std::move(run.data), inode.dirty_reservation);
-    inode.deferred_sequence = volume_.log.get_running_sequence();
+  }
+  if (!inode.journaled_blocks.empty()) {
+    CO_TRY(co_await volume_.log.commit());
+    journal_.erase_blocks(inode.journaled_blocks);
   }
   co_return {};
 }
@@ -458,7 +467,7 @@ Task<Result<>> FileData::synchronize(InodeId id) {
   // A node that gives up the lock commits its changes. Those of this node are in its transaction.
   CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
   if (const std::shared_ptr<Inode> cached = inodes_.find(id.number);
-      cached && cached->data.get_dirty_block_count() > 0) {
+      cached && !cached->journaled_blocks.empty()) {
     const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
     CO_TRY(co_await write_back(*inode));
   }
@@ -484,6 +493,7 @@ Task<Result<>> FileData::resize(Inode& inode, uint64_t size) {
   }
   CO_TRY(co_await finish_truncation(inode));
   const bool is_shrinking = size < inode.get_fields().size;
+  CO_TRY(co_await write_back(inode));
   bool has_blocks_past_end = is_shrinking;
   Buffer last_block;
   if (size == inode.get_fields().size) {
@@ -522,6 +532,13 @@ Task<Result<>> FileData::finish_truncation(Inode& inode) {
   const bool is_unfinished = fields.has_extents_past_end || fields.has_unfinished_hole() ||
                              truncations_.contains(inode.get_id().number);
   return is_unfinished ? free_unmapped_extents(inode) : Result<>();
+}
+
+Task<> FileData::try_finish_truncation(Inode& inode) {
+  if (const Result<> result = co_await finish_truncation(inode); !result) {
+    log_warning("cannot free the removed blocks of inode {} yet: {}", inode.get_id().number,
+                result.error().to_string());
+  }
 }
 
 Task<Result<>> FileData::free_unmapped_extents(Inode& inode) {

@@ -47,6 +47,9 @@ class FileData : private LockHooks {
   Task<Result<>> synchronize(InodeId id);
   // Drops the data that exists only in the cache, of an orphan that this node no longer references.
   Task<Result<>> discard_dirty_data(InodeId id);
+  // Follows the first reference of an incarnation to `id`. Defined in file_restoration.cpp.
+  Task<Result<>> restore_cached_data(InodeId id);
+  ScratchJournal& get_journal() { return journal_; }
   // Locks the inode in EX, and makes its extents map all of its data and nothing else.
   Task<Result<LockedInode>> lock_with_exact_extents(InodeId id);
 
@@ -59,6 +62,11 @@ class FileData : private LockHooks {
 
   // See Filesystem. Defined in file_stores.cpp.
   Task<Result<bool>> try_write_stores(InodeId id, std::span<const PageRun> runs);
+
+  // See ClusterFilesystem. Defined in file_zeros.cpp.
+  Task<Result<>> convert_unwritten_extents();
+  // Returns when no call is running that has been permitted to create unwritten extents.
+  Task<> wait_for_preallocations();
 
   // Makes the results of stage_write() durable.
   Task<Result<>> commit_write(Inode& inode);
@@ -79,11 +87,13 @@ class FileData : private LockHooks {
   Task<Result<>> reserve_blocks(Inode& inode, uint64_t begin, uint64_t end);
   void release_blocks(Inode& inode, uint64_t begin, uint64_t end);  // Needs no guard.
   // Sets the size in its last step, so the caller can change other fields atomically with it. The
-  // caller then calls finish_truncation().
+  // caller then calls try_finish_truncation().
   Task<Result<>> resize(Inode& inode, uint64_t size);
   // Frees the extents past the end of the file and in its unfinished hole, in transactions of
   // bounded size.
   Task<Result<>> finish_truncation(Inode& inode);
+  // The same, after a change that has taken effect. A failure leaves the rest to the next change.
+  Task<> try_finish_truncation(Inode& inode);
   // Sets the size to 0 and frees every extent. For an orphan, which the slot table already lists.
   Task<Result<>> remove_all_data(Inode& inode);
   // Writes the content of a new, empty inode. `reservation` covers its blocks.
@@ -123,11 +133,13 @@ class FileData : private LockHooks {
   Task<Result<Buffer>> extend_to_blocks(Inode& inode, uint64_t offset, ByteSpan data);
   void discard_cached_data(Inode& inode, uint64_t first_block);
   void update_dirty_reservation(Inode& inode);
+  // Makes the dirty blocks durable. Precedes each change of them that bypasses the journal.
   Task<Result<>> write_back(Inode& inode);
   Task<Result<>> free_extents_past_end(Inode& inode);
   void list_truncation(InodeId id);
 
   // file_blocks.cpp
+  bool can_cache_data(const Inode& inode, uint64_t size);
   // Writes to a file that exists only in the cache. Returns false if that needs a read or a wait.
   bool try_append_in_cache(const LockedInode& inode, uint64_t offset, ByteSpan data,
                            const WriteOptions& options);
@@ -154,6 +166,12 @@ class FileData : private LockHooks {
   Task<Result<Buffer>> copy_with_zeros(Inode& inode, uint64_t offset, size_t size);
   Task<Result<>> finish_hole(Inode& inode);
 
+  // file_zeros.cpp
+  Task<Result<>> write_zeros(Inode& inode, uint64_t begin, uint64_t end, SpacePriority priority);
+  Task<Result<>> fill_holes(Inode& inode, uint64_t begin, uint64_t end);
+  Task<Result<>> convert_file_if_intact(InodeId id);
+  Task<Result<>> convert_file(InodeId id);
+
   Volume& volume_;
   SlotTable& table_;
   SpaceManager& space_;
@@ -167,6 +185,9 @@ class FileData : private LockHooks {
   boost::unordered_flat_map<RecordNumber, TablePosition> truncations_;
   std::map<InodeId, LockPin> pins_;
   uint64_t reserved_hole_count_ = 0;  // In blocks, of all files.
+  size_t preallocation_count_ = 0;
+  WaitQueue preallocation_finished_;
+  ScratchJournal journal_;
   ReadAhead read_ahead_;
   WriteContention contention_{volume_.get_loop()};
   WritebackDirectories writeback_directories_{volume_.get_loop(), inodes_};

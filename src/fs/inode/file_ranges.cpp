@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "base/scope_exit.h"
 #include "fs/inode/block_layout.h"
 #include "fs/inode/file_data.h"
 #include "fs/inode/privileges.h"
@@ -14,6 +15,8 @@ namespace {
 // What one step of a preallocation allocates at most, which bounds its transaction.
 constexpr uint64_t kMaxAllocationBlockCount = kGiB / kBlockSize;
 constexpr size_t kMaxAllocationExtentCount = 64;
+// Bounds the time for which a preallocation without unwritten extents keeps the inode locked.
+constexpr uint64_t kMaxZeroFillBlockCount = kGiB / kBlockSize;
 // A zeroed range adds at most its two rewritten blocks, its inner blocks and a tail.
 constexpr size_t kMaxSplitExtentCount = 4;
 
@@ -100,6 +103,13 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   }
   const uint64_t end = change.offset + change.size;
   CO_TRY(co_await finish_truncation(*inode));
+  const size_t added_count =
+      change.allocates_space && volume_.has_feature(kUnwrittenExtentsFeature) ? 1 : 0;
+  preallocation_count_ += added_count;
+  const ScopeExit end_preallocation([&] {
+    preallocation_count_ -= added_count;
+    preallocation_finished_.notify_all();
+  });
   bool is_allocated = false;
   if (change.allocates_space) {
     is_allocated = CO_TRY(co_await preallocate(*inode, change));
@@ -119,7 +129,12 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   fields.modification_time = fields.change_time = volume_.get_timestamp();
   clear_privileges_after_write(fields, change.caller);
 
-  CO_TRY(co_await finish_truncation(*inode));
+  co_await try_finish_truncation(*inode);
+  Result<> result;  // The new size is published in any case.
+  if (change.allocates_space && !is_allocated) {
+    result = co_await fill_holes(*inode, change.offset / kBlockSize,
+                                 divide_rounding_up(end, kBlockSize));
+  }
   std::optional<SizeChange> size_change = get_sizes().record_change(inode, old_size);
   if (size_change || requires_commit(*inode) || cache_.is_over_capacity()) {
     inode->record_pending_commit();
@@ -130,13 +145,14 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   if (size_change) {
     co_await get_sizes().publish_change(std::move(*size_change));
   }
-  co_return {};
+  co_return result;
 }
 
 // Gives the holes of the range unwritten extents. Returns false, after only a check of the free
 // space, while some member may be unable to read those. Like ext4 and XFS, it keeps what it has
 // allocated if other calls exhaust the space meanwhile.
 Task<Result<bool>> FileData::preallocate(Inode& inode, const RangeChange& change) {
+  const bool has_feature = volume_.has_feature(kUnwrittenExtentsFeature);
   CO_TRY(co_await write_back(inode));
   const uint64_t begin = change.offset / kBlockSize;
   const uint64_t end = divide_rounding_up(change.offset + change.size, kBlockSize);
@@ -147,8 +163,16 @@ Task<Result<bool>> FileData::preallocate(Inode& inode, const RangeChange& change
   } else if (!change.zeroes_data) {
     co_return true;
   }
-  const bool is_enabled = CO_TRY(co_await volume_.enable_unwritten_extents());
+  bool is_enabled = false;
+  if (has_feature) {
+    is_enabled = CO_TRY(co_await volume_.enable_unwritten_extents());
+  }
   if (!is_enabled) {
+    // No written extent may lie past the end. posix_fallocate() writes the zeros after this error.
+    if ((!change.extends_file && end > divide_rounding_up(inode.get_fields().size, kBlockSize)) ||
+        (change.zeroes_data ? end - begin : layout.hole_count) > kMaxZeroFillBlockCount) {
+      co_return make_error(EOPNOTSUPP);
+    }
     co_return false;
   }
   for (const BlockInterval& hole : layout.holes) {

@@ -259,14 +259,13 @@ std::shared_ptr<Inode> InodeCache::find(RecordNumber number) const {
 }
 
 bool InodeCache::has_unwritten_data(const Inode& inode) const {
-  return inode.data.get_dirty_block_count() > 0 ||
-         inode.deferred_sequence > volume_.log.get_durable_sequence();
+  return inode.deferred_sequence > volume_.log.get_durable_sequence();
 }
 
 std::vector<std::shared_ptr<Inode>> InodeCache::list_inodes_with_unwritten_data() const {
   std::vector<std::shared_ptr<Inode>> inodes;
   for (const auto& [number, inode] : inodes_) {
-    if (has_unwritten_data(*inode)) {
+    if (has_unwritten_data(*inode) || !inode->journaled_blocks.empty()) {
       inodes.push_back(inode);
     }
   }

@@ -8,6 +8,7 @@
 #include "fs/inode/extent_tree.h"
 #include "fs/inode/inode_value.h"
 #include "fs/inode/range_reader.h"
+#include "fs/inode/scratch_journal.h"
 #include "fs/inode/xattr_store.h"
 #include "fs/policy/expiring_set.h"
 #include "fs/space/record_pool.h"
@@ -68,6 +69,7 @@ class Inode : public Serializable {
   ExtentTree extents;
   XattrStore xattrs;
   FileCache data;
+  ScratchJournal::FileBlocks journaled_blocks;  // The dirty blocks, until they are durable.
   SequentialRead sequential_read;
   Reservation dirty_reservation;                      // For the dirty blocks and their nodes.
   std::shared_ptr<HoleReservation> hole_reservation;  // Null until the first reserve_blocks().
@@ -137,8 +139,9 @@ class InodeCache {
   [[nodiscard]] bool contains(RecordNumber number) const { return inodes_.contains(number); }
   // Call it when this node gives up the kInode lock.
   void evict(RecordNumber number);
-  // True if a change of the data has returned and is not durable.
+  // True if a change of the data has returned, and is neither durable nor in the ScratchJournal.
   [[nodiscard]] bool has_unwritten_data(const Inode& inode) const;
+  // Also lists those with data in the ScratchJournal.
   [[nodiscard]] std::vector<std::shared_ptr<Inode>> list_inodes_with_unwritten_data() const;
   [[nodiscard]] size_t get_count() const { return inodes_.size(); }
   [[nodiscard]] RangeReader& get_range_reader() { return range_reader_; }

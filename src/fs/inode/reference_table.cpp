@@ -42,10 +42,15 @@ Task<Result<InodeReference>> ReferenceTable::acquire_first(InodeId id) {
     count_probe("fs.reference_to_partly_freed_inode");
     co_return make_error(ESTALE);
   }
-  if (fields.is_reclaim_deferred) {
+  if (fields.link_count == 0) {
+    // An EX grant to the local reclaimer does not exclude a holder that has yet to rejoin.
+    volume_.locks.try_downconvert(make_lock_name(LockType::kOpen, id.number),
+                                  LockMode::kProtectedRead);
+  }
+  if (fields.reclaim_time) {
     const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
     CO_TRY(co_await volume_.log.wait_for_capacity());
-    inode->modify_fields().is_reclaim_deferred = false;
+    inode->modify_fields().reclaim_time.reset();
     CO_TRY(co_await volume_.log.commit());  // The next failure of this node must find it cleared.
   }
   if (is_miss) {

@@ -189,7 +189,7 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
   }
 
   if (changes.size) {
-    CO_TRY(co_await files_.finish_truncation(inode));
+    co_await files_.try_finish_truncation(inode);
     if (files_.requires_commit(inode)) {
       CO_TRY(co_await volume_.log.commit());
     }

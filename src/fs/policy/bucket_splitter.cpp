@@ -113,8 +113,12 @@ Task<Result<>> BucketSplitter::split_for_queued_writers(const LockedDirectory& d
 }
 
 Task<Result<>> BucketSplitter::split_full_bucket(const LockedDirectory& directory, uint64_t key,
-                                                 SpacePriority priority) {
+                                                 SpacePriority priority,
+                                                 std::vector<RecordClaim>* spare_records) {
   const Extent range = CO_TRY(co_await DirectoryCache::find_bucket(directory, key));
+  if (spare_records != nullptr && !spare_records->empty()) {
+    spare_records->pop_back();  // Returns it to the pool, for the next claim.
+  }
   RecordClaim claim = CO_TRY(co_await space_.claim_record());
   CO_TRY(co_await directories_.split_bucket(directory, key, {&claim, 1}, ClaimContent::kArbitrary,
                                             priority));

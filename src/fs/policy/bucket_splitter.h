@@ -23,9 +23,10 @@ class BucketSplitter {
   Task<Result<>> split_wide_buckets(InodeId id, uint32_t max_width);
   // The first split of a directory for which writers are queued. Requires the index lock in EX.
   Task<Result<>> split_for_queued_writers(const LockedDirectory& directory);
-  // Halves the bucket that contains `key`. Requires the index lock in EX.
+  // Halves the bucket that contains `key`. Requires the index lock in EX. Takes one of
+  // `spare_records` if that is neither null nor empty.
   Task<Result<>> split_full_bucket(const LockedDirectory& directory, uint64_t key,
-                                   SpacePriority priority);
+                                   SpacePriority priority, std::vector<RecordClaim>* spare_records);
 
  private:
   // The buckets of the hash keys [begin, end) are to be at most `max_width` wide.

@@ -201,7 +201,8 @@ Task<Result<>> DirectorySharing::start_sharing(const LockedDirectory& directory)
 }
 
 Task<Result<>> DirectorySharing::ensure_bucket_capacity(InodeId parent, std::string_view name,
-                                                        uint64_t hash, SpacePriority priority) {
+                                                        uint64_t hash, SpacePriority priority,
+                                                        std::vector<RecordClaim>* spare_records) {
   const LockedDirectory directory =
       CO_TRY(co_await directories_.lock(parent, LockMode::kExclusive));
   while (true) {
@@ -210,7 +211,8 @@ Task<Result<>> DirectorySharing::ensure_bucket_capacity(InodeId parent, std::str
     if (bucket->has_capacity_for(name)) {
       co_return {};
     }
-    CO_TRY(co_await splitter_.split_full_bucket(directory, get_hash_key(hash), priority));
+    CO_TRY(co_await splitter_.split_full_bucket(directory, get_hash_key(hash), priority,
+                                                spare_records));
   }
 }
 

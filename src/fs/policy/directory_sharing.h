@@ -21,7 +21,8 @@ class DirectorySharing {
                                                   uint32_t retry_count);
   // Splits until the bucket of `name` has room for it. Takes the index lock.
   Task<Result<>> ensure_bucket_capacity(InodeId parent, std::string_view name, uint64_t hash,
-                                        SpacePriority priority = SpacePriority::kGrowth);
+                                        SpacePriority priority = SpacePriority::kGrowth,
+                                        std::vector<RecordClaim>* spare_records = nullptr);
   // Call it in the step that changes the entry `name_hash` of `bucket`. May start a split.
   void score_change(const LockedDirectory& directory, const Bucket& bucket, uint64_t name_hash);
   // True if `directory` is shared, and some node has recently used a scratch file there.

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
+
 namespace rollfs {
 namespace {
 
 constexpr Duration kProbeInterval = 500ms;
 constexpr Duration kReclaimPollInterval = 5ms;
+constexpr SnapshotSection kSection{"fs.grace_period"};
 
 // A skipped view can have held the whole recovery of a departed member.
 bool may_have_recovered(const View& previous, const View& view) {
@@ -21,41 +24,76 @@ bool may_have_recovered(const View& previous, const View& view) {
 
 void GracePeriod::apply_view(std::shared_ptr<const View> view) {
   if (!view->recoveries.empty() || (view_ && may_have_recovered(*view_, *view))) {
-    if (!is_active(/*is_adopted=*/false)) {
-      start_time_ = volume_.get_loop().get_time();
+    start_time_ = is_active(GraceKind::kFailure) ? start_time_ : volume_.get_loop().get_time();
+    for (Period& period : periods_) {
+      period.end_time = get_time() + kDuration;
     }
-    end_time_ = adoption_end_time_ = get_time() + kDuration;
     start_disk_probes();
   }
   view_ = std::move(view);
 }
 
-void GracePeriod::end_now() {
-  end_time_ = std::min(end_time_, get_time());
-  adoption_end_time_ = std::min(adoption_end_time_, get_time());
-  ended_.notify_all();
+void GracePeriod::end_now(GraceKind kind) {
+  Period& period = get_period(kind);
+  period.end_time = std::min(period.end_time, get_time());
+  period.ended.notify_all();
 }
 
-Duration GracePeriod::get_remaining_time(bool is_adopted) const {
-  return (is_adopted ? adoption_end_time_ : end_time_) - get_time();
+void GracePeriod::handle_space_shortage() {
+  end_now(GraceKind::kRemoval);
+  end_now(GraceKind::kStart);
 }
 
-Task<> GracePeriod::defer_orphan(Deferral& deferral, bool is_adopted) {
-  if (!deferral.is_linked()) {
-    deferrals_.push_back(deferral);
+Duration GracePeriod::get_remaining_time(GraceKind kind) const {
+  return periods_.at(static_cast<size_t>(kind)).end_time - get_time();
+}
+
+Duration GracePeriod::get_time_since_end() const {
+  Duration duration = -get_remaining_time(GraceKind::kStart);
+  for (const GraceKind kind : {GraceKind::kFailure, GraceKind::kRemoval}) {
+    if (!is_active(kind)) {
+      duration = std::min(duration, -get_remaining_time(kind));
+    }
   }
+  return duration;
+}
+
+Task<> GracePeriod::defer_orphan(Deferral& deferral, GraceKind kind, Duration duration) {
+  deferral.unlink();
+  ++waiting_count_;
+  const ScopeExit end_wait([this] { --waiting_count_; });
   start_disk_probes();
-  const TimePoint end_time = is_adopted ? adoption_end_time_ : end_time_;
+  const TimePoint end_time = get_time() + duration;
   for (bool has_ended = false; !has_ended && get_time() < end_time;) {
-    has_ended = co_await ended_.wait_until(volume_.get_loop().get_time() +
-                                           std::max(end_time - get_time(), kProbeInterval));
+    has_ended = co_await get_period(kind).ended.wait_until(
+        volume_.get_loop().get_time() + std::max(end_time - get_time(), kProbeInterval));
   }
+  ended_deferrals_.push_back(deferral);
 }
 
 Task<> GracePeriod::wait_for_reclaims(Duration timeout) {
-  while (!deferrals_.empty() && !is_active(/*is_adopted=*/true) &&
-         get_time() < adoption_end_time_ + timeout) {
+  if (waiting_count_ > 0) {
+    co_await sleep_for(volume_.get_loop(), kReclaimPollInterval);  // Lets the notified ones resume.
+  }
+  while (!ended_deferrals_.empty() && !is_active(GraceKind::kStart) &&
+         get_time_since_end() < timeout) {
     co_await sleep_for(volume_.get_loop(), kReclaimPollInterval);
+  }
+}
+
+void GracePeriod::save_state(SnapshotWriter& writer) const {
+  if (is_active(GraceKind::kFailure)) {
+    writer.write_section(kSection, [&] { writer.write(get_remaining_time(GraceKind::kFailure)); });
+  }
+}
+
+// Also ends the period of kStart, which each upgrade would otherwise start again.
+void GracePeriod::restore_state(SnapshotReader& reader) {
+  Duration remaining_time = std::max<Duration>(get_remaining_time(GraceKind::kFailure), 0s);
+  reader.read_section(kSection, [&] { reader.read_into(remaining_time); });
+  start_time_ = volume_.get_loop().get_time();
+  for (Period& period : periods_) {
+    period.end_time = get_time() + std::clamp<Duration>(remaining_time, 0s, kDuration);
   }
 }
 
@@ -71,7 +109,7 @@ void GracePeriod::start_disk_probes() {
 
 Task<> GracePeriod::run_disk_probes() {
   EventLoop& loop = volume_.get_loop();
-  while (is_active(/*is_adopted=*/true)) {
+  while (waiting_count_ > 0 || is_active(GraceKind::kFailure)) {
     stall_start_time_ = loop.get_time() + kProbeInterval;
     std::ignore = co_await volume_.disk.read(0, volume_.superblock.sector_size);
     stall_duration_ += std::max<Duration>(loop.get_time() - stall_start_time_, 0s);

@@ -8,37 +8,54 @@
 
 namespace rollfs {
 
+// Why an orphan waits. Each kind has its own end.
+enum class GraceKind : uint8_t {
+  kFailure,  // It may have been an orphan at the failure.
+  kRemoval,  // It was removed during the period. A lack of space ends this wait.
+  // It was adopted soon after the start of this incarnation, which has not seen the earlier
+  // failures. A lack of space or an unmount ends this wait.
+  kStart,
+};
+
 class GracePeriod {
  public:
   // Exceeds the longest backoff of a rejoin after a crash. With the 30 s of a further recovery, it
   // fits in the 60 s within which an orphan is freed.
   static constexpr Duration kDuration = 25s;
 
-  // Exists from the deferral of an orphan until it is freed.
+  // Exists until its orphan is freed.
   struct Deferral : ListHook {};
 
   explicit GracePeriod(const Volume& volume) : volume_(volume), tasks_(volume.get_loop()) {}
 
   // Starts or extends the period if `view` shows a failure.
   void apply_view(std::shared_ptr<const View> view);
-  void end_now();
+  void end_now(GraceKind kind);
+  void handle_space_shortage();
 
   // Is negative after the end, and stands still while the disk does not answer, since no node can
-  // join then. An adopted orphan also has a period from the start of this incarnation, which has
-  // not seen the earlier failures.
-  [[nodiscard]] Duration get_remaining_time(bool is_adopted) const;
-  [[nodiscard]] bool is_active(bool is_adopted) const {
-    return get_remaining_time(is_adopted) > 0s;
-  }
+  // join then.
+  [[nodiscard]] Duration get_remaining_time(GraceKind kind) const;
+  [[nodiscard]] bool is_active(GraceKind kind) const { return get_remaining_time(kind) > 0s; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
+  // Returns how long ago the last wait of any kind has ended. Requires that kStart has.
+  [[nodiscard]] Duration get_time_since_end() const;
 
-  // Returns at the present end of the period, even if a further failure extends it.
-  Task<> defer_orphan(Deferral& deferral, bool is_adopted);
-  // After the end of a period, waits until its orphans are freed, or until `timeout` after that
-  // end.
+  // Returns after `duration`, or after end_now() for `kind`.
+  Task<> defer_orphan(Deferral& deferral, GraceKind kind, Duration duration);
+  // Waits until the orphans whose wait has ended are freed, or until `timeout` after that end.
   Task<> wait_for_reclaims(Duration timeout);
 
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader);
+
  private:
+  struct Period {
+    TimePoint end_time;  // In the scale of get_time().
+    WaitQueue ended;
+  };
+
+  Period& get_period(GraceKind kind) { return periods_.at(static_cast<size_t>(kind)); }
   // The time of the event loop, less the stalls of the disk.
   [[nodiscard]] TimePoint get_time() const;
   void start_disk_probes();
@@ -49,10 +66,9 @@ class GracePeriod {
   Duration stall_duration_{};
   TimePoint stall_start_time_ = TimePoint::max();  // When the pending probe counts as stalled.
   TimePoint start_time_;
-  TimePoint end_time_ = get_time();  // This and the next are in the scale of get_time().
-  TimePoint adoption_end_time_ = get_time() + kDuration;
-  WaitQueue ended_;
-  IntrusiveList<Deferral> deferrals_;
+  std::array<Period, 3> periods_{{{get_time()}, {get_time()}, {get_time() + kDuration}}};
+  size_t waiting_count_ = 0;
+  IntrusiveList<Deferral> ended_deferrals_;
   TaskScope tasks_;
 };
 

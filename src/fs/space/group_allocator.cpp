@@ -254,22 +254,34 @@ uint64_t GroupAllocator::claim_from_sector(LockedGroup& group, const SectorPtr& 
   return claimed_count;
 }
 
-Task<Result<>> GroupAllocator::release(UnitKind kind, const std::vector<OwnedRange>& ranges) {
-  std::map<GroupIndex, std::vector<OwnedRange>> ranges_by_group;
+Task<Result<>> GroupAllocator::release(UnitKind kind, const std::vector<OwnedRange>& ranges,
+                                       std::function<void(OwnedRange)> restore_range) {
+  std::map<GroupIndex, std::deque<OwnedRange>> ranges_by_group;
   for (const OwnedRange& range : ranges) {
     ranges_by_group[superblock_.get_group_of(kind, range.first)].push_back(range);
   }
   std::vector<Task<Result<>>> releases;
   releases.reserve(ranges_by_group.size());
   for (auto& [index, group_ranges] : ranges_by_group) {
-    releases.push_back(
-        run_unless_damaged(index, release_to_group(index, kind, std::move(group_ranges))));
+    releases.push_back(release_unless_damaged(index, kind, group_ranges));
   }
-  return run_all(volume_.get_loop(), std::move(releases), /*max_concurrency=*/16);
+  const Result<> result =
+      co_await run_all(volume_.get_loop(), std::move(releases), /*max_concurrency=*/16);
+  for (const auto& [index, group_ranges] : ranges_by_group) {
+    std::ranges::for_each(group_ranges, restore_range);
+  }
+  co_return result;
+}
+
+Task<Result<>> GroupAllocator::release_unless_damaged(GroupIndex index, UnitKind kind,
+                                                      std::deque<OwnedRange>& ranges) {
+  CO_TRY(co_await run_unless_damaged(index, release_to_group(index, kind, ranges)));
+  ranges.clear();
+  co_return {};
 }
 
 Task<Result<>> GroupAllocator::release_to_group(GroupIndex index, UnitKind kind,
-                                                std::vector<OwnedRange> ranges) {
+                                                std::deque<OwnedRange>& ranges) {
   LockedGroup group = CO_TRY(co_await lock_group(index));
   const uint64_t first_unit = superblock_.get_first_unit(index, kind);
   const uint64_t bits_per_sector = superblock_.get_bits_per_bitmap_sector();
@@ -285,9 +297,9 @@ Task<Result<>> GroupAllocator::release_to_group(GroupIndex index, UnitKind kind,
     }
   }
   CO_TRY(co_await run_all(volume_.get_loop(), std::move(loads)));
-  for (const OwnedRange& range : ranges) {
+  for (; !ranges.empty(); ranges.pop_front()) {
     CO_TRY(co_await volume_.log.wait_for_capacity());
-    CO_TRY(release_range(group, kind, sectors, range));
+    CO_TRY(release_range(group, kind, sectors, ranges.front()));
   }
   if (index != home_group_) {
     volume_.locks.release_when_idle(make_lock_name(LockType::kGroup, index));

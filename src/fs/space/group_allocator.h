@@ -1,6 +1,7 @@
 // Moves unused records and blocks between the allocation groups and this node's slot table.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <set>
@@ -30,8 +31,10 @@ class GroupAllocator : private LockHooks {
   // which is 0 if no group header on the disk shows a free unit.
   Task<Result<uint64_t>> claim(Request request);
   // Clears the bits of `ranges` and erases their entries. Each range has at most kMaxReleaseCount
-  // units. The ranges of a damaged group stay in the slot table.
-  Task<Result<>> release(UnitKind kind, const std::vector<OwnedRange>& ranges);
+  // units. The ranges of a damaged group stay in the slot table. So do those of a group that cannot
+  // be read, which `restore_range` receives.
+  Task<Result<>> release(UnitKind kind, const std::vector<OwnedRange>& ranges,
+                         std::function<void(OwnedRange)> restore_range);
 
   static constexpr uint64_t kMaxReleaseCount = uint64_t{1} << 18;
 
@@ -67,7 +70,10 @@ class GroupAllocator : private LockHooks {
   Task<Result<uint64_t>> claim_from_group(GroupIndex index, const Request& request);
   uint64_t claim_from_sector(LockedGroup& group, const SectorPtr& sector, const Request& request,
                              uint64_t max_count);
-  Task<Result<>> release_to_group(GroupIndex index, UnitKind kind, std::vector<OwnedRange> ranges);
+  // These two remove each range from `ranges` that the pool must not get back.
+  Task<Result<>> release_unless_damaged(GroupIndex index, UnitKind kind,
+                                        std::deque<OwnedRange>& ranges);
+  Task<Result<>> release_to_group(GroupIndex index, UnitKind kind, std::deque<OwnedRange>& ranges);
   Result<> release_range(LockedGroup& group, UnitKind kind, const BitmapSectors& sectors,
                          const OwnedRange& range);
 

@@ -14,6 +14,16 @@ constexpr size_t kMaxDeferredCount = 8192;
 constexpr Duration kIdleReferenceDelay = 200ms;
 constexpr Duration kRetryInterval = 1s;
 
+WrappingTime to_wrapping_time(WallTime time) {
+  return std::chrono::duration_cast<WrappingTime>(time.time_since_epoch());
+}
+
+// The clock of the node that has set `reclaim_time` can be ahead.
+Duration get_wait_duration(WrappingTime reclaim_time, WallTime now) {
+  const Duration duration = reclaim_time - to_wrapping_time(now);
+  return duration > 2 * GracePeriod::kDuration ? 0s : std::min(duration, GracePeriod::kDuration);
+}
+
 bool is_transient_failure(const Result<>& result) {
   return !result && result.error().code != kErrorCorrupt && result.error().code != ESTALE;
 }
@@ -204,42 +214,63 @@ Task<Result<LockGuard>> OrphanReclaimer::lock_unreferenced(PendingOrphan orphan,
   const LockName name = make_lock_name(LockType::kOpen, orphan.id.number);
   GracePeriod& grace_period = space_.get_grace_period();
   LockGuard guard = volume_.locks.acquire_if_cached(name, LockMode::kProtectedRead);
-  // No other node has referenced such an inode since its creation.
-  const bool is_private = guard && guard.get_granted_mode() == LockMode::kExclusive;
+  // No other node has referenced such an inode since its creation. A predecessor in a live upgrade
+  // can have obtained the lock for a deferral instead.
+  const bool is_private = !is_adopted && guard && guard.get_granted_mode() == LockMode::kExclusive;
   guard = {};
-  while (true) {
+  for (std::optional<WrappingTime> awaited_time;;) {
     // The grant proves that no member references the inode, and none can while the guard exists.
     guard =
         CO_TRY(co_await volume_.locks.acquire(name, LockMode::kExclusive, LockQueueing::kYielding));
-    if (is_private || !grace_period.is_active(is_adopted) ||
-        (deferred_count_ >= kMaxDeferredCount && !is_adopted &&
-         orphan.start_time >= grace_period.get_start_time())) {
+    const GraceKind kind = choose_grace_kind(orphan, is_adopted);
+    if (is_private || (!is_adopted && !grace_period.is_active(kind)) ||
+        (deferred_count_ >= kMaxDeferredCount && kind == GraceKind::kRemoval)) {
       co_return guard;
     }
     ++deferred_count_;
     const ScopeExit end_deferral([this] { --deferred_count_; });
-    const bool is_first_deferral = CO_TRY(co_await record_deferral(orphan.id));
-    if (!is_first_deferral) {
+    const RecordedDeferral recorded = CO_TRY(co_await record_deferral(orphan.id, kind));
+    if (!recorded.reclaim_time || recorded.reclaim_time == awaited_time) {
+      co_return guard;
+    }
+    awaited_time = recorded.reclaim_time;
+    const Duration duration = get_wait_duration(*awaited_time, volume_.get_loop().get_wall_time());
+    if (duration == 0s) {
       co_return guard;
     }
     guard = {};
-    co_await grace_period.defer_orphan(deferral, is_adopted);
+    co_await grace_period.defer_orphan(deferral, recorded.kind, duration);
   }
 }
 
-// The flag is durable, so that repeated failures of the responsible node do not add up their
-// periods.
-Task<Result<bool>> OrphanReclaimer::record_deferral(InodeId id) {
+GraceKind OrphanReclaimer::choose_grace_kind(const PendingOrphan& orphan, bool is_adopted) const {
+  const GracePeriod& grace_period = space_.get_grace_period();
+  if (is_adopted) {
+    return grace_period.is_active(GraceKind::kFailure) ? GraceKind::kFailure : GraceKind::kStart;
+  }
+  return orphan.start_time < grace_period.get_start_time() ? GraceKind::kFailure
+                                                           : GraceKind::kRemoval;
+}
+
+// The time is durable, so that a failure or an upgrade of the responsible node neither
+// ends the wait nor restarts it.
+Task<Result<OrphanReclaimer::RecordedDeferral>> OrphanReclaimer::record_deferral(InodeId id,
+                                                                                 GraceKind kind) {
   const Semaphore::Permit permit = co_await acquire_permit(adopted_backlog_);
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   const InodeFields& fields = inode->get_fields();
-  if (fields.is_reclaim_deferred || fields.is_being_freed || fields.link_count != 0) {
-    co_return false;
+  if (fields.is_being_freed || fields.link_count != 0) {
+    co_return RecordedDeferral();
   }
   // Also takes the space lock, whose holders learn that another node has run out of space.
   CO_TRY(co_await space_.wait_for_admission(SpacePriority::kReclaim));
-  inode->modify_fields().is_reclaim_deferred = true;
-  co_return true;
+  const Duration remaining_time = space_.get_grace_period().get_remaining_time(kind);
+  if (fields.reclaim_time || remaining_time <= 0s) {
+    co_return RecordedDeferral{fields.reclaim_time};
+  }
+  inode->modify_fields().reclaim_time =
+      to_wrapping_time(volume_.get_loop().get_wall_time() + remaining_time);
+  co_return RecordedDeferral{fields.reclaim_time, kind};
 }
 
 Task<Semaphore::Permit> OrphanReclaimer::acquire_permit(Backlog& backlog) const {
@@ -339,11 +370,17 @@ Task<> OrphanReclaimer::stop(Duration timeout) {
   }
   // Other nodes can keep closing one orphan at a time.
   const TimePoint last_restart_time = volume_.get_loop().get_time() + (kMaxTimeoutCount * timeout);
+  const TimePoint grace_deadline = volume_.get_loop().get_time() + GracePeriod::kDuration;
   size_t task_count = tasks_.get_task_count();
   for (Duration idle_time{};
        task_count > 0 && (idle_time < timeout ||
                           own_backlog_.count + adopted_backlog_.count + deferred_count_ > 0);) {
-    space_.get_grace_period().end_now();  // No member may remain to free the orphans.
+    GracePeriod& grace_period = space_.get_grace_period();
+    grace_period.end_now(GraceKind::kStart);
+    if (volume_.get_loop().get_time() >= grace_deadline) {
+      grace_period.end_now(GraceKind::kFailure);
+      grace_period.end_now(GraceKind::kRemoval);
+    }
     co_await sleep_for(volume_.get_loop(), kPollInterval);
     const size_t previous_count = std::exchange(task_count, tasks_.get_task_count());
     const bool restarts_timeout =
@@ -363,7 +400,6 @@ void OrphanReclaimer::save_state(SnapshotWriter& writer) const {
 
 void OrphanReclaimer::restore_state(SnapshotReader& reader) {
   reader.read_into(restored_temporary_files_);
-  space_.get_grace_period().end_now();  // Otherwise each upgrade would start another one.
 }
 
 }  // namespace rollfs

@@ -35,6 +35,7 @@ class OrphanReclaimer {
   // Delays the creation of a file while the unreferenced orphans of this node's calls queue up.
   Task<> throttle_creation();
   // Returns when every orphan is freed, or none was freed for `timeout`. Then cancels the rest.
+  // Waits for the grace period after a failure, since no member may remain to free its orphans.
   Task<> stop(Duration timeout);
 
   [[nodiscard]] uint64_t get_orphan_count() const { return orphan_count_; }
@@ -55,6 +56,11 @@ class OrphanReclaimer {
     uint64_t count = 0;
     Semaphore permits{kMaxActiveCount};  // Each one allows one orphan to be freed.
     Semaphore poll_permits{kMaxCountPerPoll};
+  };
+
+  struct RecordedDeferral {
+    std::optional<WrappingTime> reclaim_time;
+    GraceKind kind = GraceKind::kFailure;
   };
 
   struct TemporaryFile {
@@ -78,8 +84,9 @@ class OrphanReclaimer {
   // Returns an EX guard of the open lock, once no failed node can restore a reference either.
   Task<Result<LockGuard>> lock_unreferenced(PendingOrphan orphan, bool is_adopted,
                                             GracePeriod::Deferral& deferral);
-  // Returns false if the reclaim of `id` must not wait again.
-  Task<Result<bool>> record_deferral(InodeId id);
+  [[nodiscard]] GraceKind choose_grace_kind(const PendingOrphan& orphan, bool is_adopted) const;
+  // Sets InodeFields::reclaim_time to the end of the period of `kind`, unless it has a value.
+  Task<Result<RecordedDeferral>> record_deferral(InodeId id, GraceKind kind);
   Task<Semaphore::Permit> acquire_permit(Backlog& backlog) const;
   Task<Result<>> reclaim(PendingOrphan orphan, TablePosition position, Backlog& backlog);
   Task<Result<>> free_inode(InodeId id, TablePosition position);

@@ -15,6 +15,7 @@ constexpr uint64_t kStopLockNumber = uint64_t{1} << 16U;
 constexpr Duration kStopLockTimeout = 20s;
 constexpr Duration kReleasePollInterval = 10ms;
 constexpr Duration kLogCloseTimeout = 10s;
+constexpr SnapshotSection kExcessOrphanSection{"fs.excess_orphans"};
 
 Task<Result<>> wait_for_closed_log(const Volume& volume, SlotIndex slot) {
   while (true) {
@@ -74,6 +75,7 @@ void SlotAdopter::take_entry(TablePosition position) {
     space_.adopt_blocks({entry.number, entry.detail, position});
   } else if (entry.kind == SlotEntryKind::kFreeRecord) {
     space_.get_records().add({entry.number, 1, position});
+    pending_names_.claim_spare_records();
   } else if (entry.kind == SlotEntryKind::kOrphan || entry.kind == SlotEntryKind::kTruncation) {
     orphans_.adopt(position);
   }
@@ -134,15 +136,17 @@ Task<Result<>> SlotAdopter::adopt_slot(SlotIndex slot) {
                                      wait_for_closed_log(volume_, slot)));
   }
   SlotTable source(volume_, slot);
-  const Result<> loaded = co_await source.load();
-  if (!loaded && loaded.error().code == kErrorCorrupt &&
-      source.get_header().pending_name_incarnation != 0) {
-    // Only a repair can restore the names. Until then, no node may wait for them.
-    source.modify_header().pending_name_incarnation = 0;
-  }
+  Result<> result = co_await source.load();
   source.serialize_all();
-  CO_TRY(loaded);
-  CO_TRY(co_await pending_names_.adopt_names(source));
+  if (result) {
+    result = co_await pending_names_.adopt_names(source);
+  }
+  if (!result && result.error().code == kErrorCorrupt &&
+      source.get_header().pending_name_incarnation != 0) {
+    source.modify_header().pending_name_incarnation = AdoptionBarrier::kUnreadableNames;
+    CO_TRY(co_await source.flush_header());
+  }
+  CO_TRY(result);
   // In descending order, an extension is empty when its own entry moves, so its record is free.
   std::vector<TablePosition> positions = source.list_positions();
   std::ranges::reverse(positions);
@@ -246,6 +250,16 @@ Task<Result<>> SlotAdopter::adopt_unlocked_slots() {
 void SlotAdopter::release_own_slot() {
   own_slot_guard_ = {};
   stop_guard_ = {};
+}
+
+void SlotAdopter::save_state(SnapshotWriter& writer) const {
+  if (!excess_orphans_.empty()) {
+    writer.write_section(kExcessOrphanSection, [&] { writer.write(excess_orphans_); });
+  }
+}
+
+void SlotAdopter::restore_state(SnapshotReader& reader) {
+  reader.read_section(kExcessOrphanSection, [&] { reader.read_into(excess_orphans_); });
 }
 
 Task<> SlotAdopter::stop() {

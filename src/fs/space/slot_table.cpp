@@ -79,8 +79,12 @@ Task<Result<>> SlotTable::load_extensions() {
 
 void SlotTable::insert_extension(TablePosition link_position, const SectorPtr& sector,
                                  std::vector<SlotEntry> entries) {
-  const size_t sector_index =
+  size_t sector_index =
       extensions_.empty() ? get_max_sector_count() : extensions_.rbegin()->first + 1;
+  while (moved_positions_.lower_bound(sector_index * entries_per_sector_) !=
+         moved_positions_.lower_bound((sector_index + 1) * entries_per_sector_)) {
+    ++sector_index;
+  }
   for (size_t index = 0; index < entries.size(); ++index) {
     if (entries[index].kind == SlotEntryKind::kEmpty) {
       empty_extension_positions_.insert(sector_index * entries_per_sector_ + index);
@@ -104,19 +108,27 @@ std::optional<OwnedRange> SlotTable::remove_unneeded_extension() {
   if (orphan_count_ + extensions_.size() > get_capacity() * kMinExtendedLoad / 8) {
     return std::nullopt;
   }
-  const auto found = std::find_if(extensions_.rbegin(), extensions_.rend(), [](const auto& item) {
-    return std::ranges::all_of(item.second.entries,
-                               [](const SlotEntry& entry) { return entry == SlotEntry{}; });
+  const size_t vacancy_count =
+      empty_positions_.size() + ((get_max_sector_count() - sectors_.size()) * entries_per_sector_);
+  const auto found = std::find_if(extensions_.rbegin(), extensions_.rend(), [&](const auto& item) {
+    return vacancy_count + std::ranges::count(item.second.entries, SlotEntry{}) >=
+           entries_per_sector_;
   });
   if (found == extensions_.rend()) {
     return std::nullopt;
   }
   const size_t sector_index = found->first;
   const TablePosition position = found->second.link_position;
-  extensions_.erase(sector_index);
   for (size_t index = 0; index < entries_per_sector_; ++index) {
-    empty_extension_positions_.erase(sector_index * entries_per_sector_ + index);
+    const TablePosition source = (sector_index * entries_per_sector_) + index;
+    if (empty_extension_positions_.erase(source) == 0) {
+      const SlotEntry entry = get_entry(source);
+      replace(source, {});
+      moved_positions_[source] = take_empty_position();
+      replace(source, entry);
+    }
   }
+  extensions_.erase(sector_index);
   const RecordNumber record = get_entry(position).number;
   replace(position, {SlotEntryKind::kFreeRecord, record});
   modify_header();  // Has the pools balanced.
@@ -160,7 +172,13 @@ TablePosition SlotTable::insert(const SlotEntry& entry) {
   return position;
 }
 
+TablePosition SlotTable::resolve_position(TablePosition position) const {
+  const auto found = moved_positions_.find(position);
+  return found == moved_positions_.end() ? position : found->second;
+}
+
 void SlotTable::replace(TablePosition position, const SlotEntry& entry) {
+  position = resolve_position(position);
   const size_t index = position / entries_per_sector_;
   TableSector& sector = index < sectors_.size() ? sectors_[index] : extensions_.at(index);
   const SlotEntry previous = std::exchange(sector.entries[position % entries_per_sector_], entry);
@@ -170,6 +188,9 @@ void SlotTable::replace(TablePosition position, const SlotEntry& entry) {
 }
 
 void SlotTable::erase(TablePosition position) {
+  if (const auto moved = moved_positions_.extract(position)) {
+    position = moved.mapped();
+  }
   CHECK(get_entry(position).kind != SlotEntryKind::kEmpty);
   replace(position, {});
   if (position < sectors_.size() * entries_per_sector_) {
@@ -181,6 +202,7 @@ void SlotTable::erase(TablePosition position) {
 }
 
 const SlotEntry& SlotTable::get_entry(TablePosition position) const {
+  position = resolve_position(position);
   const size_t index = position / entries_per_sector_;
   const TableSector& sector = index < sectors_.size() ? sectors_[index] : extensions_.at(index);
   return sector.entries[position % entries_per_sector_];

@@ -44,7 +44,8 @@ class SlotTable : private Serializable {
   [[nodiscard]] bool has_extensions() const { return !extensions_.empty(); }
   // Turns the kFreeRecord entry at `position`, whose record is `sector`, into a kExtension entry.
   void add_extension(TablePosition position, const SectorPtr& sector);
-  // The reverse, for an empty extension that the orphans do not need. Returns the record, if any.
+  // The reverse, for an extension that the orphans do not need. Returns the record, if any. Its
+  // entries move, and their former positions stay valid.
   std::optional<OwnedRange> remove_unneeded_extension();
 
   [[nodiscard]] const SlotHeader& get_header() const { return header_; }
@@ -83,6 +84,7 @@ class SlotTable : private Serializable {
                         std::vector<SlotEntry> entries);
   Task<Result<>> load_extensions();
   TablePosition take_empty_position();
+  [[nodiscard]] TablePosition resolve_position(TablePosition position) const;
 
   Volume& volume_;
   SlotIndex slot_;
@@ -99,6 +101,8 @@ class SlotTable : private Serializable {
   // full.
   std::map<size_t, Extension> extensions_;
   std::set<TablePosition> empty_extension_positions_;
+  std::map<TablePosition, TablePosition>
+      moved_positions_;  // From removed extensions to `sectors_`.
   size_t orphan_count_ = 0;
   WaitQueue extension_demand_;
   // Lowest first, which keeps the changes of one transaction in few sectors.

@@ -129,7 +129,7 @@ Task<Result<>> SpaceManager::stop() {
 
 void SpaceManager::handle_conflict(LockName /*name*/, LockMode requested_mode) {
   if (requested_mode == LockMode::kExclusive) {
-    grace_period_.end_now();
+    grace_period_.handle_space_shortage();
   }
 }
 
@@ -372,9 +372,9 @@ Task<Result<LockGuard>> SpaceManager::refill(UnitKind kind, uint64_t count,
 // The pool of a failed node is usable only after its adoption, and the space of orphans only after
 // the grace period.
 Task<bool> SpaceManager::wait_for_recovered_space(std::optional<TimePoint>& deadline) {
-  grace_period_.end_now();
+  grace_period_.handle_space_shortage();
   const TimePoint now = volume_.get_loop().get_time();
-  const TimePoint end_time = now + grace_period_.get_remaining_time(/*is_adopted=*/true);
+  const TimePoint end_time = now - grace_period_.get_time_since_end();
   deadline = deadline.value_or(end_time + kReclaimDuration);
   if (now < end_time + kAdoptionTimeout) {
     const Result<UsedUnits> used = co_await read_used_units(volume_, table_);
@@ -490,7 +490,8 @@ Task<Result<int64_t>> SpaceManager::read_free_block_count() {
 Task<Result<bool>> SpaceManager::return_blocks(uint64_t keep_count, size_t max_fragment_count) {
   CO_TRY(co_await volume_.log.wait_for_capacity());
   const std::vector<OwnedRange> ranges = blocks_.withdraw(keep_count, max_fragment_count);
-  CO_TRY(co_await groups_.release(UnitKind::kBlock, ranges));
+  CO_TRY(co_await groups_.release(UnitKind::kBlock, ranges,
+                                  [this](OwnedRange range) { blocks_.add(range); }));
   co_return !ranges.empty();
 }
 
@@ -509,7 +510,8 @@ Task<Result<>> SpaceManager::return_records(size_t keep_count) {
       volume_.locks.release_when_idle(make_lock_name(type, record.first));
     }
   }
-  co_return co_await groups_.release(UnitKind::kRecord, records);
+  co_return co_await groups_.release(UnitKind::kRecord, records,
+                                     [this](OwnedRange record) { records_.add(record); });
 }
 
 Task<Result<>> SpaceManager::return_all() {
@@ -647,7 +649,7 @@ Task<Result<SpaceUsage>> SpaceManager::get_usage() {
 
 Task<Result<>> SpaceManager::check_free_space(uint64_t block_count) {
   SpaceUsage usage = CO_TRY(co_await get_usage());
-  if (usage.free_blocks >= block_count && grace_period_.is_active(/*is_adopted=*/false)) {
+  if (usage.free_blocks >= block_count && grace_period_.is_active(GraceKind::kRemoval)) {
     co_return {};  // The recall would end the period.
   }
   for (std::optional<TimePoint> deadline; usage.free_blocks / 2 < block_count;) {

@@ -62,7 +62,7 @@ class SpaceManager : private LockHooks {
 
   BlockPool& get_blocks() { return blocks_; }
   RecordPool& get_records() { return records_; }
-  // A recall of the pools ends it, so that the orphans give up their space too.
+  [[nodiscard]] const GracePeriod& get_grace_period() const { return grace_period_; }
   GracePeriod& get_grace_period() { return grace_period_; }
 
   // Call it when the last scratch file has been freed. The periodic commit and publication run

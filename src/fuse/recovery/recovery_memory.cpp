@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "fs/inode/scratch_journal.h"
+
 namespace rollfs {
 namespace {
 
@@ -33,15 +35,8 @@ bool is_copy_valid(int descriptor, uint32_t copy_index, uint32_t handover_count)
          tag == make_validity_tag(handover_count);
 }
 
-}  // namespace
-
-void RecoveryMemory::Unmapper::operator()(RecoveryMemory* memory) const {
-  ::munmap(memory, sizeof(RecoveryMemory));
-}
-
-Result<RecoveryMemory::Pointer> RecoveryMemory::map_file(int shared_state_descriptor,
-                                                         uint32_t copy_index) {
-  const uint64_t file_size = get_copy_offset(copy_index) + sizeof(RecoveryMemory);
+Result<void*> map_range(int shared_state_descriptor, off_t offset, size_t size) {
+  const uint64_t file_size = offset + size;
   // ftruncate() would raise SIGXFSZ.
   if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < file_size) {
     return make_error(EFBIG, "RLIMIT_FSIZE is {} bytes, but the sparse shared memory has {}",
@@ -53,12 +48,31 @@ Result<RecoveryMemory::Pointer> RecoveryMemory::map_file(int shared_state_descri
        ::ftruncate(shared_state_descriptor, static_cast<off_t>(file_size)) != 0)) {
     return make_system_error("cannot extend the sparse shared memory to {} bytes", file_size);
   }
-  void* memory = ::mmap(nullptr, sizeof(RecoveryMemory), PROT_READ | PROT_WRITE, MAP_SHARED,
-                        shared_state_descriptor, get_copy_offset(copy_index));
+  void* memory =
+      ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, shared_state_descriptor, offset);
   if (memory == MAP_FAILED) {
-    return make_system_error("cannot map {} bytes of sparse shared memory", sizeof(RecoveryMemory));
+    return make_system_error("cannot map {} bytes of sparse shared memory", size);
   }
-  ::madvise(memory, sizeof(RecoveryMemory), MADV_DONTDUMP);  // A dump would allocate every page.
+  ::madvise(memory, size, MADV_DONTDUMP);  // A dump would allocate every page.
+  return memory;
+}
+
+}  // namespace
+
+Result<MutableByteSpan> map_scratch_memory(int shared_state_descriptor) {
+  void* const memory = TRY(
+      map_range(shared_state_descriptor, get_copy_offset(2), ScratchJournal::kDefaultMemorySize));
+  return MutableByteSpan(static_cast<std::byte*>(memory), ScratchJournal::kDefaultMemorySize);
+}
+
+void RecoveryMemory::Unmapper::operator()(RecoveryMemory* memory) const {
+  ::munmap(memory, sizeof(RecoveryMemory));
+}
+
+Result<RecoveryMemory::Pointer> RecoveryMemory::map_file(int shared_state_descriptor,
+                                                         uint32_t copy_index) {
+  void* const memory =
+      TRY(map_range(shared_state_descriptor, get_copy_offset(copy_index), sizeof(RecoveryMemory)));
   return Pointer(static_cast<RecoveryMemory*>(memory));
 }
 

@@ -66,6 +66,10 @@ struct RecordedEntry {
   uint64_t value;
 };
 
+// Maps the part of the file of a SharedState that holds the ScratchJournal, for the life of the
+// process. All daemons of a mount use the same part, which is empty at a live upgrade.
+Result<MutableByteSpan> map_scratch_memory(int shared_state_descriptor);
+
 // Follows the SharedState in its file, so every release passes it on in a live upgrade. It is not
 // part of the handover format: each successor writes it anew. The file has two copies, so that a
 // successor can complete the spare one before the commit. Release 1.2.0 uses only copy 0.

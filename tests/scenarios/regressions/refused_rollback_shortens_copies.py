@@ -1,8 +1,8 @@
 """A rollback that is refused does not suspend the exchange of sizes.
 
-One fallocate forbids the rollback, so protocol 1.2 stays active throughout. For each of 8 logs, a
-thread appends and fsyncs a record on node 1, and then copies it with sendfile through a descriptor
-on node 2. Meanwhile the operator runs `upgrade rollback` 10 times, and each call is refused.
+After one fallocate, node 0 with release 1.2.0 refuses the rollback, so protocol 1.2 stays active.
+For each of 8 logs, a thread appends and fsyncs a record on node 1, and then copies it with sendfile
+through a descriptor on node 2. Meanwhile the operator runs `upgrade rollback` 10 times.
 --control runs `upgrade status` instead.
 """
 
@@ -39,6 +39,8 @@ def count_short_copies(cluster: Cluster, name: str, stop_event: Event) -> int:
 def run_test() -> int:
     is_control = "--control" in sys.argv
     with Cluster(3) as cluster, ThreadPoolExecutor(LOG_COUNT) as executor:
+        cluster.control_node(0, "stop")
+        cluster.control_node(0, "start", "--binary", os.environ["ROLLFS_1_2_0_BINARY"])
         with open(cluster.get_path(0, "preallocated"), "wb") as file:
             os.posix_fallocate(file.fileno(), 0, MIB)
         stop_event = threading.Event()
@@ -52,7 +54,7 @@ def run_test() -> int:
                 result = run_rollfs(
                     "upgrade",
                     "status" if is_control else "rollback",
-                    cluster.get_path(0),
+                    cluster.get_path(1),
                     check=False,
                 )
                 assert is_control or "unwritten extents" in result.stderr, (

@@ -1,6 +1,6 @@
-"""An open, fsynced, unlinked file is freed during its daemon's restart if the adopter is upgraded.
+"""An open, unlinked file survives its daemon's restart, also if the adopter is upgraded meanwhile.
 
---unmount unmounts and mounts the adopter instead, and --crash crashes its daemon. --control leaves
+--unmount starts to unmount the adopter instead, and --crash crashes its daemon. --control leaves
 the adopter running.
 """
 
@@ -14,10 +14,9 @@ from fault_cluster import BINARY, ControlledCluster, exit_with_verdict, run_roll
 from node_log import wait_for_log_line
 
 
-def restart_adopter(cluster: ControlledCluster) -> None:
+def restart_adopter(cluster: ControlledCluster, adopter_process_id: int) -> None:
     if "--unmount" in sys.argv:
-        cluster.control_node(0, "stop")
-        cluster.control_node(0, "start")
+        os.kill(adopter_process_id, signal.SIGTERM)
     elif "--crash" in sys.argv:
         cluster.control_node(0, "crash")
         wait_for_log_line(cluster, 0, b"has rejoined")
@@ -28,7 +27,7 @@ def restart_adopter(cluster: ControlledCluster) -> None:
 
 def main() -> int:
     with ControlledCluster(2) as cluster:
-        process_id = cluster.wait_until_healthy()[1]["pid"]
+        adopter_process_id, process_id = (node["pid"] for node in cluster.wait_until_healthy())
         descriptor = os.open(cluster.get_path(1, "scratch"), os.O_RDWR | os.O_CREAT)
         os.unlink(cluster.get_path(1, "scratch"))
         os.write(descriptor, b"data")
@@ -39,7 +38,7 @@ def main() -> int:
             wait_for_log_line(cluster, 0, b"is recovered")
             time.sleep(1)
             if "--control" not in sys.argv:
-                restart_adopter(cluster)
+                restart_adopter(cluster, adopter_process_id)
             time.sleep(2)
         finally:
             os.kill(process_id, signal.SIGKILL)

@@ -1,5 +1,4 @@
-"""On a volume without a free inode, the listing of a scratch directory hangs while one of its names
-is pending.
+"""On a volume without a free inode, a scratch directory with pending names can be listed.
 
 A job creates files with O_RDWR and has not used them yet. Other names then fill their buckets.
 --control creates the files with O_WRONLY, so that no name is pending.

@@ -1,4 +1,4 @@
-"""After a crash of the daemon, a process that survives gets EIO for its unsynced scratch file.
+"""A process that survives a crash of the daemon can read its unsynced scratch file.
 
 --control calls fsync before the crash.
 """

@@ -1,5 +1,4 @@
-"""One fallocate of 4 KiB by an unprivileged user forbids the online rollback, even after the file
-is removed.
+"""An fallocate by an unprivileged user does not forbid the online rollback.
 
 --control writes the 4 KiB instead.
 """

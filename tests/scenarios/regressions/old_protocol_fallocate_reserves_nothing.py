@@ -1,4 +1,4 @@
-"""Under protocol 1.1, posix_fallocate succeeds, but a write to that range later fails with ENOSPC.
+"""Under protocol 1.1, a write to a range that posix_fallocate has reserved gives no ENOSPC.
 
 --control stays at protocol 1.2.
 """

@@ -1,4 +1,4 @@
-"""With a damaged slot table, a snapshot and a plain mount report a durable name as absent.
+"""With a damaged slot table, no snapshot or plain mount reports a durable name as absent.
 --control omits the damage.
 """
 
@@ -86,11 +86,7 @@ def run_scenario() -> int:
         create_scratch_files(cluster)
         time.sleep(3)  # A checkpoint writes the slot table home.
         create_scratch_files(cluster)
-        descriptors = [
-            os.open(cluster.get_path(node, "work"), os.O_RDONLY),
-            create_file(cluster, node, "pending"),
-        ]
-        os.fsync(descriptors[0])
+        descriptors = [create_file(cluster, node, "pending")]
         kill_nodes([os.getpgid(status["pid"]) for status in statuses], descriptors)
         if not IS_CONTROL:
             log_size, table_size = struct.unpack("<2Q", access_image(cluster, 104, 16))

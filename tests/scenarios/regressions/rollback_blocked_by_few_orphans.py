@@ -1,4 +1,4 @@
-"""`upgrade rollback` is refused with 10 open unlinked files if their node once had 70,000.
+"""`upgrade rollback` succeeds with 10 open unlinked files, also if their node once had 70,000.
 --control opens the 10 files before the others.
 """
 
