@@ -13,9 +13,10 @@ heartbeat, so no log is missed. The epoch of the lost view is skipped, so no inc
 is unknown, the mount fails and asks for a repair. Replaying every open log without watching its heartbeat was rejected, since its node may
 be alive.
 
-Not covered: an election within the half second in which the winner has not yet received a view that is already damaged.
+The winner of an election makes the same check, since the record can be damaged before the view reaches it. It then ends its membership, so
+that a member with the view takes over, or a cold start follows.
 
-**Cost.** A join that finds no coordinator reads the second view record too.
+**Cost.** A takeover, and a join that finds no coordinator, read the second view record too.
 
-**Test.** `LostViewTest`, `FormatVolumeTest.RefusesVolumeInUseWithoutItsViewRecordsOrSuperblock` and the scenario
+**Test.** `LostViewTest`, `LostViewElectionTest`, `FormatVolumeTest.RefusesVolumeInUseWithoutItsViewRecordsOrSuperblock` and the scenario
 `damaged_view_skips_replay`.

@@ -10,8 +10,7 @@ later version was unknown to it.
 **Fix.** An intact log is replayed as a node would. A damaged one is salvaged from its tail on. Neither replaces a damaged sector, so
 the file is reported as lost.
 
-One case remains, as in any replay: a sector whose envelope is destroyed counts as unwritten, and an entry after the tail replaces it.
-That is stale only if another node changed the sector in the second before the crash.
+A sector whose envelope is destroyed has [its own fix](replay_restores_stale_sector.md).
 
 **Cost.** A damaged inode is lost even if a log has its current version.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The repair draws a new secret if the writer of the view does not hold the disk's reservation. Always drawing one was rejected:
 nodes of earlier releases that wait for the repair would join with the old one. A node of this release starts its join again. A copy
-that includes the reservation keeps the secret.
+that includes the reservation has [its own fix](reserved_copy_blocks_original.md).
 
 **Cost.** None.
 

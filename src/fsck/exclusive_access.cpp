@@ -21,10 +21,14 @@ Task<Result<>> ExclusiveAccess::acquire(RepairReport& report) {
   CO_TRY(co_await acquire_unused_disk(environment_, disk_, superblock_));
   CO_TRY(co_await load_view(report));
   CO_TRY(report.output_status);
-  // The nodes of a copy must not answer those of the original. Only the original can have nodes
-  // that have read the secret and wait to join, and there the writer of the view has the
-  // reservation.
-  if (view_.writer_key != 0 && holder != view_.writer_key) {
+  // The nodes of a copy must not answer those of the original. A node of an earlier release that
+  // waits to join keeps the secret that it has read. Only the original can have such a node, and
+  // there the writer of the view has the reservation.
+  const bool has_only_this_release = !view_.members.empty() && view_.recoveries.empty() &&
+                                     std::ranges::all_of(view_.members, [](const Member& member) {
+                                       return member.software_version == ROLLFS_VERSION;
+                                     });
+  if (has_only_this_release || (view_.writer_key != 0 && holder != view_.writer_key)) {
     environment_.random.fill_bytes(superblock_.secret);
   }
   CO_TRY(co_await write_superblock(disk_, superblock_));

@@ -1,6 +1,7 @@
 #include "membership/election.h"
 
 #include "membership/fencing.h"
+#include "membership/lost_view.h"
 #include "membership/retry.h"
 #include "membership/stale_keys.h"
 
@@ -125,12 +126,26 @@ class CoordinatorWatcher {
   TimePoint holder_change_time_;
 };
 
+// True if a view is committed that this member has not received, and whose record is damaged.
+Task<Result<bool>> has_missed_lost_view(MembershipContext& context, LocalMember& member) {
+  const ViewPointer stored = CO_TRY(co_await context.store.read_view_as_holder());
+  const std::vector<Heartbeat> heartbeats =
+      CO_TRY(co_await read_heartbeats_of_lost_view(context.disk, context.superblock, *stored));
+  co_return !heartbeats.empty() && member.get_view()->epoch <= stored->epoch;
+}
+
 }  // namespace
 
 Task<Result<>> wait_for_election(MembershipContext& context, LocalMember& member) {
   CoordinatorWatcher watcher(context, member);
   co_await watcher.wait_for_reservation();
   if (member.get_view()->writer_key != context.key) {
+    // A member that has the view takes over from this one, or else a cold start replays all logs.
+    if (CO_TRY(co_await retry_operation(context.loop,
+                                        [&] { return has_missed_lost_view(context, member); }))) {
+      co_return make_error(kErrorFenced,
+                           "cannot coordinate: the record of the newest view is damaged");
+    }
     CO_TRY(co_await retry_operation(context.loop,
                                     [&] { return fence_deposed_holders(context, member); }));
   }

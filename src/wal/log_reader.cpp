@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/checksum.h"
 #include "base/log.h"
@@ -181,6 +182,22 @@ Task<Result<HomeVersions>> read_home_versions(EventLoop& loop, MetadataDevice de
   co_return versions;
 }
 
+// The version before a sector's first update in a log without gaps was at home. So a home that
+// seems unwritten has been destroyed, and may have had a later version than the log.
+void detect_destroyed_homes(const std::vector<LogEntry>& entries, HomeVersions& versions) {
+  std::set<uint64_t> updated_offsets;
+  for (const LogEntry& entry : entries) {
+    for (const SectorUpdate& update : entry.updates) {
+      if (updated_offsets.insert(update.offset).second && update.metadata.version > 1 &&
+          versions.at(update.offset) == 0U) {
+        log_warning("the home of the logged sector at offset {} has been overwritten",
+                    update.offset);
+        versions.at(update.offset).reset();
+      }
+    }
+  }
+}
+
 // An entry is known to be durable if a later one says so, or if one of its sectors has reached
 // home. The second case matters: the lock may have moved on, and its blocks may have been reused.
 uint64_t find_durable_sequence(const std::vector<LogEntry>& entries, const HomeVersions& versions) {
@@ -221,9 +238,13 @@ Task<Result<bool>> has_intact_blocks(EventLoop& loop, BlockDevice& disk, const L
 
 Task<Result<std::vector<SectorUpdate>>> select_updates(EventLoop& loop, BlockDevice& disk,
                                                        const Superblock& superblock,
-                                                       std::vector<LogEntry> entries) {
-  const HomeVersions versions =
+                                                       std::vector<LogEntry> entries,
+                                                       bool may_have_gaps) {
+  HomeVersions versions =
       CO_TRY(co_await read_home_versions(loop, MetadataDevice(disk, superblock), entries));
+  if (!may_have_gaps) {
+    detect_destroyed_homes(entries, versions);
+  }
   const uint64_t durable_sequence = find_durable_sequence(entries, versions);
 
   std::map<uint64_t, Metadata> latest;
@@ -272,7 +293,8 @@ Task<Result<ReplayPlan>> plan_replay(EventLoop& loop, BlockDevice& disk,
     plan.restored_entries = CO_TRY(restore_entries(ring, header, superblock));
     entries = CO_TRY(parse_entries(ring, header, superblock)).entries;
   }
-  plan.updates = CO_TRY(co_await select_updates(loop, disk, superblock, std::move(*entries)));
+  plan.updates = CO_TRY(co_await select_updates(loop, disk, superblock, std::move(*entries),
+                                                /*may_have_gaps=*/false));
   co_return plan;
 }
 
@@ -298,7 +320,8 @@ Task<Result<std::vector<SectorUpdate>>> salvage_unapplied_updates(EventLoop& loo
   std::erase_if(entries, [&](const LogEntry& entry) {
     return header && entry.sequence < header->tail_sequence;
   });
-  co_return co_await select_updates(loop, disk, superblock, std::move(entries));
+  co_return co_await select_updates(loop, disk, superblock, std::move(entries),
+                                    /*may_have_gaps=*/true);
 }
 
 }  // namespace rollfs

@@ -45,7 +45,7 @@ class ReplayTest : public LogTest {
     return sequences;
   }
 
-  Metadata content_ = make_metadata(5, std::string(400, 'x'));
+  Metadata content_ = make_metadata(1, std::string(400, 'x'));
   uint64_t head_offset_ = get_log_ring_offset(superblock_, kSlot);
 };
 
@@ -122,7 +122,7 @@ TEST_P(TailWindowReplayTest, AppliesTheEntriesAfterTheWindow) {
 }
 
 TEST_P(TailWindowReplayTest, AppliesAnEntryThatCrossesTheEndOfTheWindow) {
-  content_ = make_metadata(5, std::string(superblock_.get_payload_capacity(), 'x'));
+  content_ = make_metadata(1, std::string(superblock_.get_payload_capacity(), 'x'));
   EXPECT_EQ(replay_entries(GetParam()), GetParam());
   EXPECT_EQ(head_offset_, get_log_ring_offset(superblock_, kSlot) + (GetParam() * 3 * 512));
 }
@@ -135,6 +135,7 @@ TEST_P(ReplayTest, FailsIfTheHeaderIsDamaged) {
 }
 
 TEST_P(ReplayTest, KeepsANewerVersionAtHome) {
+  content_.version = 5;
   append_entry(1, 0);
   append_entry(2, 1);
   write_metadata(get_sector_offset(1), make_metadata(6, "newer"));
@@ -152,6 +153,15 @@ TEST_P(ReplayTest, KeepsADamagedSectorAtHomeWhoseVersionIsUnknown) {
   const Bytes damaged = disk_.read_image(get_sector_offset(1), 512);
   ASSERT_OK(replay());
   EXPECT_EQ(disk_.read_image(get_sector_offset(1), 512), damaged);
+  EXPECT_THAT(list_applied_entries(), ElementsAre(1));
+}
+
+TEST_P(ReplayTest, KeepsAHomeThatSeemsUnwrittenAlthoughItHadAnEarlierVersion) {
+  content_.version = 2;
+  append_entry(1, 0);
+  write_metadata(get_sector_offset(101), make_metadata(1, "earlier"));
+  ASSERT_OK(replay());
+  EXPECT_EQ(read_home(1), Metadata{});
   EXPECT_THAT(list_applied_entries(), ElementsAre(1));
 }
 
