@@ -24,12 +24,14 @@ AttributeTracker::AttributeTracker(const fuse_attr& attributes)
     : attribute_hash_(hash_attributes(attributes)),
       permissions_(extract_permissions(attributes)),
       has_original_permissions_(true),
-      has_known_ownership_(true) {}
+      has_known_ownership_(true),
+      has_locked_ownership_(true) {}
 
 void AttributeTracker::record_reply(const fuse_attr& attributes, EventNumber reply,
                                     bool is_forced) {
-  has_known_ownership_ &=
-      is_forced || permissions_.has_same_ownership(extract_permissions(attributes));
+  const bool keeps_ownership = permissions_.has_same_ownership(extract_permissions(attributes));
+  has_known_ownership_ &= is_forced || keeps_ownership;
+  has_locked_ownership_ = is_forced || (has_locked_ownership_ && keeps_ownership);
   const bool is_inherited_directory = permissions_.mode == 0 && S_ISDIR(attributes.mode);
   const size_t hash = hash_attributes(attributes);
   if (std::exchange(attribute_hash_, hash) != hash && !is_inherited_directory) {
@@ -57,6 +59,13 @@ void AttributeTracker::record_forced_reply(EventNumber reply) {
   if (permission_change_ <= reply) {
     permission_change_.reset();
   }
+}
+
+void AttributeTracker::record_locked_ownership(const Permissions& stored) {
+  if (permissions_.mode == 0) {
+    permissions_ = {0, stored.user_id, stored.group_id};
+  }
+  has_locked_ownership_ = permissions_.has_same_ownership(stored);
 }
 
 bool AttributeTracker::has_new_permissions(const fuse_attr& attributes) const {

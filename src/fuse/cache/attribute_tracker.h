@@ -34,6 +34,8 @@ class AttributeTracker {
   void record_forced_reply(EventNumber reply);
   // Call when the kernel is seen to have the permissions of the last recorded reply.
   void record_stored_permissions() { permission_change_.reset(); }
+  // Call when the kernel is seen to have `stored`, while a request holds its lock on the inode.
+  void record_locked_ownership(const Permissions& stored);
   // Call if the kernel may discard the next reply.
   void record_discarded_reply() { attribute_hash_ = 0; }
 
@@ -44,6 +46,10 @@ class AttributeTracker {
   // True if only SETATTR replies have changed the owner or the group. The kernel stores those under
   // the lock that its next check of the owner needs.
   [[nodiscard]] bool has_known_ownership() const { return has_known_ownership_; }
+  // Returns the owner and the group that the next holder of that lock finds, if they are known.
+  [[nodiscard]] std::optional<Permissions> get_locked_ownership() const {
+    return has_locked_ownership_ ? std::optional(permissions_) : std::nullopt;
+  }
   // Returns the bits of the mode that have differed between any replies.
   [[nodiscard]] uint32_t get_changed_mode_bits() const { return changed_mode_bits_; }
   [[nodiscard]] uint32_t get_permission_change_count() const { return permission_change_count_; }
@@ -66,6 +72,7 @@ class AttributeTracker {
   bool has_original_permissions_ = false;
   bool has_known_ownership_ = false;
   bool changes_ownership_ = false;  // A reply since the kernel last stored the permissions does.
+  bool has_locked_ownership_ = false;
   uint16_t changed_mode_bits_ = 0;
   uint32_t permission_change_count_ = 0;
   // The first replies with the current values, until the kernel has stored them.
