@@ -9,8 +9,11 @@ Another model reproduced it.
 **Cause.** A committed part gets `EIO`, which the kernel turns into a short count. The WRITE does not carry the
 flag, and `may_continue_append` finds it only in the arguments of a traced `pwritev2`.
 
-**Fix.** Not reached.
+**Fix.** A failed WRITE whose flags are unknown counts as part of an append if it is resent, or is at a possible
+cached size. The next `write`, `fsync` or `close` then fails with `EIO`. After io_uring, a write of any thread of
+the process takes that error, since another worker can run the next submission.
 
-**Cost.** None.
+**Cost.** A positioned write from AIO, io_uring or an untraced caller that fails with `EIO` in a crash also fails
+the next one. By count: up to three reads in `/proc` per failed write.
 
-**Test.** `known_issues/flagged_append_duplicated.py`.
+**Test.** `regressions/flagged_append_duplicated.py`, also with `--untraced`.

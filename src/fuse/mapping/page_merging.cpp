@@ -8,7 +8,7 @@
 namespace rollfs {
 namespace {
 
-constexpr size_t kMaxRecheckedPageCount = 1024;
+constexpr size_t kMaxRecheckedPageCount = 512;
 // Concurrent writes share a commit.
 constexpr size_t kMaxConcurrentMergeCount = 16;
 

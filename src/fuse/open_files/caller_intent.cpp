@@ -2,7 +2,12 @@
 
 #include <fcntl.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
+#include <climits>
+#include <set>
+
+#include "fs/filesystem.h"
 #include "fuse/process/file_transfers.h"
 #include "runtime/worker_call.h"
 
@@ -10,8 +15,6 @@ namespace rollfs {
 namespace {
 
 constexpr uint32_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, which older headers lack.
-// The kernel sends a smaller contiguous buffer in one request.
-constexpr uint64_t kMinSplitSize = kMiB - (4 * kKiB);
 
 // False if the thread is known to write without RWF flags: in sendfile(), for example, or as nfsd.
 bool may_pass_write_flags(pid_t thread_id) {
@@ -38,46 +41,83 @@ bool is_append(const FileTransfer& transfer, bool has_append_mode) {
          (has_append_mode && (transfer.flags & kNoAppendFlag) == 0);
 }
 
-// A submission queue keeps finished entries, also of other registered files. Only the buffer of a
-// running entry must still have the data.
-bool may_be_source(const FileTransfer& transfer, const InspectedWrite& write) {
+// Returns the indexes in the buffers of `transfer` at which the kernel starts a request.
+std::vector<uint64_t> list_request_starts(const FileTransfer& transfer) {
+  std::vector<uint64_t> starts{0};
+  uint64_t index = 0;
+  uint64_t capacity = Filesystem::kMaxTransferSize;  // A partial page takes a whole one.
+  for (const iovec& buffer : transfer.buffers) {
+    uint64_t page_offset = reinterpret_cast<uint64_t>(buffer.iov_base) % ::getpagesize();
+    for (const uint64_t end = std::min<uint64_t>(index + buffer.iov_len, INT_MAX); index < end;
+         page_offset = 0) {
+      if (capacity == 0) {
+        starts.push_back(index);
+        capacity = Filesystem::kMaxTransferSize;
+      }
+      const uint64_t size = std::min(end - index, capacity - page_offset);
+      capacity -= round_up(page_offset + size, ::getpagesize());
+      index += size;
+    }
+  }
+  return starts;
+}
+
+enum class Match : uint8_t { kExcluded, kPossible, kConfirmed };
+
+// A submission queue keeps finished entries, also of other registered files, and can have lost the
+// running one. Only the buffer of that must still have the data, and not even its vector must last.
+Match match_transfer(const FileTransfer& transfer, const InspectedWrite& write) {
   const BlockedTransfer& request = write.request;
-  const bool is_positioned = !is_append(transfer, write.has_append_mode);
-  if (transfer.may_have_reused_vector) {
-    return !is_positioned || transfer.offset == request.offset || transfer.contains(request);
+  const bool has_offset =
+      !is_append(transfer, write.has_append_mode) && !transfer.has_unknown_offset;
+  const auto has_data = [&](uint64_t index) {
+    return index + request.size <= transfer.get_size() &&
+           (!transfer.is_ring_entry ||
+            has_data_in_memory(request.thread_id, transfer, index, write.data));
+  };
+  if (has_offset ? transfer.contains(request) && has_data(request.offset - transfer.offset)
+                 : std::ranges::any_of(list_request_starts(transfer), has_data)) {
+    return Match::kConfirmed;
   }
-  if (is_positioned ? !transfer.contains(request) : transfer.get_size() < request.size) {
-    return false;
+  if (!transfer.may_have_reused_vector) {
+    return Match::kExcluded;
   }
-  if (transfer.buffers.size() != 1) {
-    return true;
+  if (has_offset && transfer.offset != request.offset) {
+    return transfer.contains(request) ? Match::kPossible : Match::kExcluded;
   }
-  if (!is_positioned && transfer.get_size() > request.size) {
-    return transfer.is_being_submitted || transfer.get_size() > kMinSplitSize;
-  }
-  const auto address = reinterpret_cast<uint64_t>(transfer.buffers.front().iov_base);
-  return transfer.is_being_submitted ||
-         has_data_in_memory(request.thread_id,
-                            address + (is_positioned ? request.offset - transfer.offset : 0),
-                            write.data);
+  return !transfer.has_registered_file && (has_offset || transfer.is_only_request)
+             ? Match::kConfirmed
+             : Match::kPossible;
 }
 
 std::optional<bool> find_append_override(const InspectedWrite& write) {
-  bool may_append = false;
-  bool may_be_positioned = false;
+  std::set<bool> possible_modes;
+  std::set<bool> confirmed_modes;
+  bool has_only_request = false;
   for (const FileTransfer& transfer :
        list_file_transfers(write.request, TransferDirection::kWrite)) {
-    bool& is_possible = is_append(transfer, write.has_append_mode) ? may_append : may_be_positioned;
-    is_possible = is_possible || may_be_source(transfer, write);
+    if (const Match match = match_transfer(transfer, write); match != Match::kExcluded) {
+      (match == Match::kConfirmed ? confirmed_modes : possible_modes)
+          .insert(is_append(transfer, write.has_append_mode));
+      has_only_request |= match == Match::kConfirmed && transfer.is_only_request &&
+                          !transfer.may_have_reused_vector;
+    }
   }
-  if (may_append != may_be_positioned) {
-    return may_append != write.has_append_mode;
+  if (confirmed_modes.size() == 1 &&
+      (has_only_request || !possible_modes.contains(!*confirmed_modes.begin()))) {
+    return *confirmed_modes.begin() != write.has_append_mode;
   }
   return may_pass_write_flags(write.request.thread_id) ? std::nullopt : std::optional(false);
 }
 
 // Returns nothing if /proc does not show whether a truncation of the thread undoes a write.
 std::optional<bool> find_write_rollback(pid_t thread_id) {
+  // A core dump starts with a truncation, while /proc still shows the interrupted call.
+  if (bool is_dumping = false;
+      (find_status_field(read_thread_status(thread_id), "CoreDumping") >> is_dumping) &&
+      is_dumping) {
+    return false;
+  }
   if (is_io_uring_worker(thread_id)) {
     return has_ring_truncation(thread_id) ? std::nullopt : std::optional(true);
   }

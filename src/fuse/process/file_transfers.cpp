@@ -49,6 +49,7 @@ struct Submission {
   bool is_exact = true;
   bool is_being_submitted = true;
   bool is_only_request = false;
+  bool is_ring_entry = false;
   bool is_i386 = false;
 };
 
@@ -133,14 +134,15 @@ void append_ring_entries(const RingHeader& ring, std::span<const io_uring_sqe> e
     const bool is_registered = (entry.flags & IOSQE_FIXED_FILE) != 0;
     const bool is_being_submitted = age < ring.tail - ring.head;
     const bool is_only_request = age == 0 && ring.tail - ring.completion_tail == 1;
-    const bool is_exact = (!is_vector || is_being_submitted) &&
-                          (!is_registered || (is_only_request && is_being_submitted)) &&
-                          (entry.flags & IOSQE_BUFFER_SELECT) == 0;
     // NOLINTBEGIN(*-union-access)
+    const bool is_exact = (!is_vector || is_being_submitted) &&
+                          (!is_registered || (is_only_request && is_being_submitted &&
+                                              entry.off != kCurrentPosition)) &&
+                          (entry.flags & IOSQE_BUFFER_SELECT) == 0;
     submissions.push_back({is_registered ? std::nullopt : std::optional<uint32_t>(entry.fd),
                            entry.addr, entry.len, is_vector, entry.off,
                            static_cast<uint32_t>(entry.rw_flags), is_exact, is_being_submitted,
-                           is_only_request});
+                           is_only_request, /*is_ring_entry=*/true});
     // NOLINTEND(*-union-access)
   }
 }
@@ -206,11 +208,12 @@ std::vector<FileTransfer> resolve_submissions(const BlockedTransfer& request, co
       positions[*descriptor] = find_position(request, directory, *descriptor);
     }
     if (const std::optional<uint64_t> position = descriptor ? positions[*descriptor] : 0) {
-      transfers.push_back({submission.offset == kCurrentPosition ? *position : submission.offset,
-                           submission.flags, list_buffers(request.thread_id, submission),
-                           submission.is_exact, submission.is_being_submitted,
-                           submission.is_only_request,
-                           submission.is_vector && !submission.is_being_submitted});
+      transfers.push_back(
+          {submission.offset == kCurrentPosition ? *position : submission.offset, submission.flags,
+           list_buffers(request.thread_id, submission), submission.is_exact,
+           submission.is_being_submitted, submission.is_only_request,
+           submission.is_vector && !submission.is_being_submitted, submission.is_ring_entry,
+           !descriptor, !descriptor && submission.offset == kCurrentPosition});
     }
   }
   return transfers;
@@ -224,8 +227,20 @@ bool uses_kernel_buffers(const BlockedSystemCall& call) {
   return std::ranges::count(kNumbers, call.number) > 0;
 }
 
-bool has_data_in_memory(pid_t thread_id, uint64_t address, ByteSpan data) {
-  return std::ranges::equal(read_array<std::byte>(thread_id, address, data.size()), data);
+bool has_data_in_memory(pid_t thread_id, const FileTransfer& transfer, uint64_t index,
+                        ByteSpan data) {
+  for (const iovec& buffer : transfer.buffers) {
+    const uint64_t start = std::min<uint64_t>(index, buffer.iov_len);
+    const size_t size = std::min<uint64_t>(buffer.iov_len - start, data.size());
+    const uint64_t address = reinterpret_cast<uint64_t>(buffer.iov_base) + start;
+    if (size > 0 &&
+        !std::ranges::equal(read_array<std::byte>(thread_id, address, size), data.first(size))) {
+      return false;
+    }
+    index -= start;
+    data = data.subspan(size);
+  }
+  return data.empty();
 }
 
 bool has_ring_truncation(pid_t thread_id) {

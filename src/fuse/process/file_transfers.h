@@ -36,6 +36,9 @@ struct FileTransfer {
   bool is_being_submitted = true;  // If false, it may have finished long ago.
   bool is_only_request = false;    // The newest entry of a ring that has one request in flight.
   bool may_have_reused_vector = false;
+  bool is_ring_entry = false;
+  bool has_registered_file = false;  // It may be any file.
+  bool has_unknown_offset = false;   // The position of a registered file.
 };
 
 // True if the call reads files into the memory of the kernel.
@@ -50,8 +53,9 @@ bool uses_kernel_buffers(const BlockedSystemCall& call);
 std::vector<FileTransfer> list_file_transfers(const BlockedTransfer& request,
                                               TransferDirection direction);
 
-// True if the memory of the thread has `data` at `address`. Blocks like list_file_transfers().
-bool has_data_in_memory(pid_t thread_id, uint64_t address, ByteSpan data);
+// True if the buffers of `transfer` have `data` from their byte `index` on. Blocks too.
+bool has_data_in_memory(pid_t thread_id, const FileTransfer& transfer, uint64_t index,
+                        ByteSpan data);
 // True if a submission queue of the thread's process has an IORING_OP_FTRUNCATE. Blocks too.
 bool has_ring_truncation(pid_t thread_id);
 

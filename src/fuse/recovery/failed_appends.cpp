@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include "fuse/process/file_transfers.h"
 #include "fuse/process/thread_status.h"
 #include "fuse/protocol/file_handle.h"
 
@@ -19,13 +20,15 @@ bool may_be_full_write(uint64_t size, uint64_t buffer_count) {
   return (size / ::getpagesize()) + (2 * buffer_count) >= kMinPageLimit;
 }
 
+bool is_ring_request(const Request& request, const std::optional<BlockedSystemCall>& call) {
+  return (call && call->number == SYS_io_uring_enter) ||
+         is_io_uring_worker(static_cast<pid_t>(request.header.pid));
+}
+
 // False if the WRITE `request` is known to have an offset, or to be the first one of its call.
-bool may_continue_append(const Request& request, std::optional<uint32_t> last_write_size) {
+bool may_continue_append(const Request& request, const std::optional<BlockedSystemCall>& call,
+                         std::optional<uint32_t> last_write_size) {
   const auto input = request.get_argument<fuse_write_in>();
-  // With O_DIRECT, the thread need not wait for the reply.
-  const std::optional<BlockedSystemCall> call =
-      (input.flags & O_DIRECT) == 0 ? try_read_blocked_system_call(request.header.pid)
-                                    : std::nullopt;
   if (call && (call->number == SYS_write || call->number == SYS_pwrite64) &&
       call->arguments[2] == input.size) {
     return false;
@@ -35,8 +38,15 @@ bool may_continue_append(const Request& request, std::optional<uint32_t> last_wr
       !may_be_full_write(*last_write_size, call->arguments[2])) {
     return false;
   }
-  return (input.flags & O_APPEND) != 0 || request.overrides_append_mode ||
-         (call && call->number == SYS_pwritev2 && (call->arguments[5] & RWF_APPEND) != 0);
+  if ((input.flags & O_APPEND) != 0 || request.overrides_append_mode) {
+    return true;
+  }
+  if (call && call->number == SYS_pwritev2) {
+    return (call->arguments[5] & RWF_APPEND) != 0;
+  }
+  // A resent WRITE has not been compared with the cached size.
+  return (request.is_resent() || request.may_append()) && last_write_size != 0 &&
+         (!call || call->number == SYS_io_submit || is_ring_request(request, call));
 }
 
 }  // namespace
@@ -64,10 +74,15 @@ bool FailedAppends::take_error(const Request& request) {
   // A resent request can be the one whose failure the crashed daemon has recorded.
   const std::optional<Writer> caller =
       writers_.empty() || request.is_resent() ? std::nullopt : decode_writer(request);
-  if (caller && request.header.opcode == FUSE_WRITE && writers_.erase(*caller) > 0) {
-    table_.get_record().erase_entry(EntryKind::kFailedAppend, caller->inode,
-                                    caller->get_entry_key());
-    return true;
+  if (caller && request.header.opcode == FUSE_WRITE) {
+    for (const uint32_t thread_id : {caller->thread_id, 0U}) {
+      const Writer writer{caller->inode, caller->handle_number, thread_id, caller->lock_owner};
+      if (writers_.erase(writer) > 0) {
+        table_.get_record().erase_entry(EntryKind::kFailedAppend, writer.inode,
+                                        writer.get_entry_key());
+        return true;
+      }
+    }
   }
   return caller && std::ranges::any_of(writers_, [&](const Writer& writer) {
            return writer.inode == caller->inode && writer.handle_number == caller->handle_number &&
@@ -76,9 +91,15 @@ bool FailedAppends::take_error(const Request& request) {
 }
 
 void FailedAppends::record_io_error(const Request& request) {
-  const std::optional<Writer> caller = decode_writer(request);
-  if (caller && request.header.opcode == FUSE_WRITE &&
-      may_continue_append(request, sizes_.get_state(caller->inode).last_write_size)) {
+  std::optional<Writer> caller = decode_writer(request);
+  if (!caller || request.header.opcode != FUSE_WRITE) {
+    return;
+  }
+  const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(request.header.pid);
+  if (may_continue_append(request, call, sizes_.get_state(caller->inode).last_write_size)) {
+    if (is_ring_request(request, call)) {
+      caller->thread_id = 0;  // Any thread can run the next submission.
+    }
     writers_.insert(*caller);
     publish_writer(*caller);
   }

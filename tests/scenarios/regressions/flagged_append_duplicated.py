@@ -1,4 +1,4 @@
-"""After a daemon crash, a write loop duplicates part of an RWF_APPEND that it made with io_uring.
+"""After a daemon crash, a write loop duplicates no part of an RWF_APPEND that used io_uring.
 
 The daemon is killed while one part of the call waits for the disk. Either a later call must fail,
 or the file must have exactly the acknowledged size. --untraced uses pwritev2 from outside the

@@ -1,0 +1,16 @@
+# An RWF_APPEND with a reused io_uring entry overwrote other appends
+
+**Found by.** An independent tester of clients and applications, a model.
+
+**Symptom.** 17 to 32 of 600 fsynced records were lost.
+
+**Cause.** A vectored entry of another registered file matched by its offset alone.
+
+**Fix.** An entry decides only if its buffers have the request's data. One whose vector may have been reused
+decides only if it names the file, and has the exact offset or is the only request in flight. Other such entries
+can only make the caller count as untraced. If the running entry is overwritten, another with the same data and
+other flags is still taken for it.
+
+**Cost.** More writes that overlap another node's extension give `EINTR`: 88 of the scenario's 600.
+
+**Test.** `regressions/reused_entry_append_overwrites.py`.
