@@ -13,6 +13,8 @@ filesystem with their `save_state` and `restore_state`. Only the rows with a lin
 | Close barrier | Was missing during the pause: [fixed](bugs/upgrade_reports_closed_flock.md) |
 | Lost locks, unreported losses | Were dropped by a return to a release: [refused](bugs/downgrade_drops_pending_errors.md) |
 | Failed appends | The same; now refused |
+| `GracePeriod` | Was ended: [fixed](bugs/adopter_restart_frees_open_orphan.md) |
+| Excess orphans of `SlotAdopter` | Were forgotten, so each upgrade admitted 256 more; now carried in format 2 |
 | Recovery memory | Was invalid around the commit: [fixed](bugs/crash_at_commit_ends_mount.md) |
 
 ## Open, from reading alone
@@ -24,4 +26,4 @@ filesystem with their `save_state` and `restore_state`. Only the rows with a lin
 
 ## Not carried, and not examined
 
-`DroppedPageMonitor`, `SizeInflater`, `ResolvedNames`, `GracePeriod`, and the excess orphans of `SlotAdopter`.
+`DroppedPageMonitor`, `SizeInflater`, `ResolvedNames`.

@@ -9,9 +9,8 @@ daemon had restored its references.
 
 **Fix.** For 25 s after each recovery, a `GracePeriod`, a reclaimer that gets its grant waits and then requests the lock
 again. That includes files that another node has unlinked, before or during the absence. A new incarnation gives adopted
-orphans the same period. A file that no other node has referenced is exempt. A recall of the pools, an unmount or a live
-upgrade of the responsible node ends the period; making `ENOSPC` wait for it was rejected, since a call could then stall
-for over 30 s. Data that was only in the cache of the crashed daemon is still lost, with `EIO`.
+orphans the same period. A file that no other node has referenced is exempt. Later fixes cover
+[a restart of the adopter and a lack of space](adopter_restart_frees_open_orphan.md), and [cached data](daemon_crash_loses_scratch_data.md).
 
 The first version kept no state, so each failure of an adopter restarted the wait, beyond the promised 60 s. Bit 3 of
 the inode's flags now records it, and a restored reference clears it. Earlier releases ignore and drop the bit.

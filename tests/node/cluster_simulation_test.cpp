@@ -31,10 +31,14 @@ TEST(ClusterSimulationTest, KeepsItsPromisesUnderRandomFaults) {
     for (const uint64_t seed : undecided_seeds) {
       EXPECT_TRUE(run_seed(seed + 64) || run_seed(seed + 128)) << "undecided after seed " << seed;
     }
-    // One seed in 64 fills or extends a slot table, and some of those make the reclaim lag.
-    for (uint64_t seed = 71; seed < 512 && !(get_probe_counts().contains("fs.creation_throttled") &&
-                                             get_probe_counts().contains("fs.slot_table_extended"));
+    // One seed in 64 fills or extends a slot table.
+    for (uint64_t seed = 71; seed < 512 && !get_probe_counts().contains("fs.slot_table_extended");
          seed += 64) {
+      run_seed(seed);
+    }
+    // One seed in 8 fills the log with orphans, and about one in 30 of those makes the reclaim lag.
+    for (uint64_t seed = 43; seed < 1600 && !get_probe_counts().contains("fs.creation_throttled");
+         seed += 8) {
       run_seed(seed);
     }
     for (const std::string_view probe : {"fs.slot_table_congested",

@@ -362,7 +362,7 @@ Task<> OrphanReclaimer::wait_for_backlog() {
   }
 }
 
-Task<> OrphanReclaimer::stop(Duration timeout) {
+Task<> OrphanReclaimer::drain_orphans(Duration timeout) {
   constexpr Duration kPollInterval = 5ms;
   constexpr int kMaxTimeoutCount = 10;
   for (const auto& [number, orphan] : std::exchange(private_orphans_, {})) {
@@ -370,14 +370,15 @@ Task<> OrphanReclaimer::stop(Duration timeout) {
   }
   // Other nodes can keep closing one orphan at a time.
   const TimePoint last_restart_time = volume_.get_loop().get_time() + (kMaxTimeoutCount * timeout);
-  const TimePoint grace_deadline = volume_.get_loop().get_time() + GracePeriod::kDuration;
+  grace_deadline_ =
+      grace_deadline_.value_or(volume_.get_loop().get_time() + GracePeriod::kDuration);
   size_t task_count = tasks_.get_task_count();
   for (Duration idle_time{};
        task_count > 0 && (idle_time < timeout ||
                           own_backlog_.count + adopted_backlog_.count + deferred_count_ > 0);) {
     GracePeriod& grace_period = space_.get_grace_period();
     grace_period.end_now(GraceKind::kStart);
-    if (volume_.get_loop().get_time() >= grace_deadline) {
+    if (volume_.get_loop().get_time() >= grace_deadline_) {
       grace_period.end_now(GraceKind::kFailure);
       grace_period.end_now(GraceKind::kRemoval);
     }
@@ -387,6 +388,10 @@ Task<> OrphanReclaimer::stop(Duration timeout) {
         task_count < previous_count && volume_.get_loop().get_time() < last_restart_time;
     idle_time = restarts_timeout ? Duration() : idle_time + kPollInterval;
   }
+}
+
+Task<> OrphanReclaimer::stop(Duration timeout) {
+  co_await drain_orphans(timeout);
   tasks_.cancel_all();
 }
 

@@ -34,8 +34,10 @@ class OrphanReclaimer {
 
   // Delays the creation of a file while the unreferenced orphans of this node's calls queue up.
   Task<> throttle_creation();
-  // Returns when every orphan is freed, or none was freed for `timeout`. Then cancels the rest.
-  // Waits for the grace period after a failure, since no member may remain to free its orphans.
+  // Returns when every orphan is freed, or none was freed for `timeout`. Waits for the grace
+  // period after a failure, since no member may remain to free its orphans.
+  Task<> drain_orphans(Duration timeout);
+  // The same, and then cancels the rest.
   Task<> stop(Duration timeout);
 
   [[nodiscard]] uint64_t get_orphan_count() const { return orphan_count_; }
@@ -101,7 +103,8 @@ class OrphanReclaimer {
   FileData& files_;
   DirectoryCache& directories_;
   uint64_t orphan_count_ = 0;
-  size_t deferred_count_ = 0;  // The orphans that wait for the end of a grace period.
+  size_t deferred_count_ = 0;                // The orphans that wait for the end of a grace period.
+  std::optional<TimePoint> grace_deadline_;  // Set by the first drain_orphans().
   Backlog own_backlog_;
   Backlog adopted_backlog_;  // Separate, so that the orphans of a dead node delay no creation.
   WaitQueue backlog_shrunk_;

@@ -15,6 +15,7 @@ constexpr uint64_t kStopLockNumber = uint64_t{1} << 16U;
 constexpr Duration kStopLockTimeout = 20s;
 constexpr Duration kReleasePollInterval = 10ms;
 constexpr Duration kLogCloseTimeout = 10s;
+constexpr Duration kDrainIdleTimeout = 100ms;
 constexpr SnapshotSection kExcessOrphanSection{"fs.excess_orphans"};
 
 Task<Result<>> wait_for_closed_log(const Volume& volume, SlotIndex slot) {
@@ -263,6 +264,9 @@ void SlotAdopter::restore_state(SnapshotReader& reader) {
 }
 
 Task<> SlotAdopter::stop() {
+  // This can take long, and the other members rely on the scan for as long as this one is in the
+  // view.
+  co_await orphans_.drain_orphans(kDrainIdleTimeout);
   co_await extender_.stop();
   const Mutex::Guard guard = co_await scan_mutex_.lock();
   tasks_.cancel_all();
