@@ -59,6 +59,8 @@ void Daemon::record_rejoin_count(uint64_t rejoin_count) {
 Result<> Daemon::store_description(const DaemonConfiguration& configuration) {
   SnapshotWriter writer(kFirstSectionedFormat);
   writer.write(configuration, node_->get_status().volume_id.value());
+  const SnapshotIdentity identity = node_->get_snapshot_identity();
+  writer.write(identity.epoch, identity.digest);
   session_->describe_connection(writer);
   return recovery_memory_->store_description(writer.take_snapshot().value().bytes);
 }
@@ -82,7 +84,10 @@ Result<> Daemon::run_after_crash(const DaemonContext& context, const DaemonResta
   const uint64_t rejoin_count = memory->rejoin_count;
   memory.reset();  // It would count against RLIMIT_MEMLOCK.
   auto configuration = reader.read<DaemonConfiguration>();
-  const NodeRestart node_restart{reader.read<VolumeId>(), restart.join_time, rejoin_count};
+  const NodeRestart node_restart{reader.read<VolumeId>(),
+                                 restart.join_time,
+                                 rejoin_count,
+                                 {reader.read<uint64_t>(), reader.read<uint64_t>()}};
   TRY(reader.get_status());
   // The session can start threads that block, so the daemon is never destroyed.
   Daemon* daemon = TRY(create(context, std::move(configuration), node_restart)).release();

@@ -18,8 +18,10 @@ constexpr uint64_t kFeatureAcls = 1;
 constexpr uint64_t kFeatureUnderRepair = 2;
 constexpr uint64_t kFeatureUnwrittenExtents = 4;
 constexpr uint64_t kFeatureEnablingAcls = 8;
-constexpr uint64_t kKnownIncompatibleFeatures =
-    kFeatureAcls | kFeatureUnderRepair | kFeatureUnwrittenExtents | kFeatureEnablingAcls;
+constexpr uint64_t kFeatureSharedBlocks = 16;
+constexpr uint64_t kKnownIncompatibleFeatures = kFeatureAcls | kFeatureUnderRepair |
+                                                kFeatureUnwrittenExtents | kFeatureEnablingAcls |
+                                                kFeatureSharedBlocks;
 
 struct DiskSuperblock {
   Le64 magic;
@@ -225,6 +227,7 @@ Bytes encode_superblock(const Superblock& superblock) {
       .incompatible_features = (superblock.has_acls ? kFeatureAcls : 0) |
                                (superblock.is_enabling_acls ? kFeatureEnablingAcls : 0) |
                                (superblock.is_under_repair ? kFeatureUnderRepair : 0) |
+                               (superblock.has_shared_blocks ? kFeatureSharedBlocks : 0) |
                                (superblock.has_unwritten_extents ? kFeatureUnwrittenExtents : 0),
       .volume_id = superblock.volume_id,
       .secret = superblock.secret,
@@ -279,6 +282,7 @@ Result<Superblock> decode_superblock(ByteSpan bytes) {
       .is_under_repair = (encoded.incompatible_features & kFeatureUnderRepair) != 0,
       .has_unwritten_extents = (encoded.incompatible_features & kFeatureUnwrittenExtents) != 0,
       .is_enabling_acls = (encoded.incompatible_features & kFeatureEnablingAcls) != 0,
+      .has_shared_blocks = (encoded.incompatible_features & kFeatureSharedBlocks) != 0,
   };
   if (superblock.slot_count != encoded.slot_count ||
       superblock.group_count != encoded.group_count || !has_valid_layout(superblock)) {

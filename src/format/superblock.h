@@ -47,6 +47,9 @@ struct Superblock {
   bool has_unwritten_extents = false;
   // New mounts enforce ACLs, but older ones may remain, so no file has one. Excludes `has_acls`.
   bool is_enabling_acls = false;
+  // A repair has left blocks with two owners. Until the next one, no block of a file is reused or
+  // written in place.
+  bool has_shared_blocks = false;
 
   bool operator==(const Superblock&) const = default;
 

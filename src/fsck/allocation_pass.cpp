@@ -36,6 +36,7 @@ class BitmapCheck {
     const Claim* farthest = nullptr;  // The claim that ends at `claimed_end`.
     for (const Claim& claim : claims) {
       if (farthest != nullptr && claim.first_index < claimed_end) {
+        context_.report.has_shared_blocks |= kind_ == UnitKind::kBlock;
         context_.add_problem("{} {} belongs to both {} and {}", unit_name_,
                              first_unit_ + claim.first_index, farthest->owner.to_string(),
                              claim.owner.to_string());

@@ -38,6 +38,7 @@ struct FsckReport {
   // Allocated in a bitmap, and owned by nothing.
   uint64_t leaked_block_count = 0;
   uint64_t leaked_record_count = 0;
+  bool has_shared_blocks = false;  // A block has two owners.
 
   void add_problem(std::string problem);
   [[nodiscard]] bool is_clean() const { return problem_count == 0; }

@@ -92,6 +92,12 @@ Task<Result<RepairReport>> repair_volume(Environment environment, BlockDevice& d
     report.after = CO_TRY(co_await run_check_passes(environment.loop, disk, provisional, empty_view,
                                                     handle_progress));
   }
+  superblock.has_shared_blocks = report.after.has_shared_blocks;
+  if (superblock.has_shared_blocks) {
+    report.add_action(
+        "blocks still have two owners, so the space of removed files stays allocated until the "
+        "next repair");
+  }
   CO_TRY(report.output_status);
   superblock.is_under_repair = false;
   superblock.has_unwritten_extents = report.after.preallocated_file_count > 0 ||

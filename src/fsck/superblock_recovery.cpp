@@ -29,6 +29,7 @@ Task<Result<Superblock>> find_backup(BlockDevice& disk, Error primary_error) {
 
 bool differ_only_in_mutable_fields(const Superblock& primary, Superblock backup) {
   backup.is_under_repair = primary.is_under_repair;
+  backup.has_shared_blocks = primary.has_shared_blocks;
   backup.has_unwritten_extents = primary.has_unwritten_extents;
   backup.has_acls = primary.has_acls || (backup.has_acls && !primary.is_enabling_acls);
   backup.is_enabling_acls = primary.is_enabling_acls;

@@ -1,5 +1,7 @@
 #include "node/disk_copy.h"
 
+#include <sodium.h>
+
 #include "disk/overlay_device.h"
 #include "membership/admission.h"
 #include "membership/lost_view.h"
@@ -51,24 +53,26 @@ Task<Result<std::vector<OverlayDevice::Sentinel>>> read_sentinels(BlockDevice& d
   co_return sentinels;
 }
 
-// The state of a disk at the last successful open_snapshot().
-struct OpenedState {
-  uint64_t epoch = 0;
-  std::vector<OverlayDevice::Sentinel> sentinels;  // Empty once they have changed.
-};
+// Never returns 0.
+uint64_t compute_digest(std::span<const OverlayDevice::Sentinel> sentinels) {
+  Bytes input;
+  for (const OverlayDevice::Sentinel& sentinel : sentinels) {
+    append_bytes(input, sentinel.content.get_span());
+  }
+  std::array<unsigned char, crypto_generichash_BYTES_MIN> hash{};
+  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(input.data()),
+                     input.size(), nullptr, 0);
+  return std::max<uint64_t>(ByteReader(as_bytes(hash)).read<Le64>(), 1);
+}
 
 // Fails unless the disk is unchanged, or the writer of its later `view` has reserved this very
 // disk. Any other change is a copy onto the disk, and no sector shows whether that has ended.
-Task<Result<>> check_reopening(BlockDevice& disk, const View& view,
-                               std::span<const OverlayDevice::Sentinel> sentinels,
-                               OpenedState& previous) {
-  if (std::ranges::equal(sentinels, previous.sentinels, [](const auto& left, const auto& right) {
-        return left.offset == right.offset &&
-               std::ranges::equal(left.content.get_span(), right.content.get_span());
-      })) {
+Task<Result<>> check_reopening(BlockDevice& disk, const View& view, uint64_t digest,
+                               SnapshotIdentity& previous) {
+  if (previous.epoch == 0 || digest == previous.digest) {
     co_return {};
   }
-  previous.sentinels.clear();
+  previous.digest = 0;
   const std::optional<ReservationKey> holder = CO_TRY(co_await disk.read_reservation());
   if (view.epoch <= previous.epoch || holder != view.writer_key) {
     co_return make_error(ESTALE,
@@ -79,7 +83,7 @@ Task<Result<>> check_reopening(BlockDevice& disk, const View& view,
 }
 
 Task<Result<DiskSession>> open_snapshot(Environment environment, DiskOpener open_disk,
-                                        std::shared_ptr<std::optional<OpenedState>> last_state) {
+                                        SnapshotIdentity& last_identity) {
   DiskSession base = CO_TRY(co_await open_disk());
   Superblock superblock = CO_TRY(co_await read_superblock(*base.device));
   View view = CO_TRY(co_await read_current_view(*base.device, superblock));
@@ -95,10 +99,8 @@ Task<Result<DiskSession>> open_snapshot(Environment environment, DiskOpener open
         EBUSY,
         "the option 'snapshot' needs a copy of the disk, but a live node is changing this one");
   }
-  if (std::optional<OpenedState>& previous = *last_state) {
-    CO_TRY(co_await check_reopening(*base.device, view, detection.sentinels, *previous));
-  }
-  OpenedState state{view.epoch, detection.sentinels};
+  const SnapshotIdentity identity{view.epoch, compute_digest(detection.sentinels)};
+  CO_TRY(co_await check_reopening(*base.device, view, identity.digest, last_identity));
   view = CO_TRY(co_await include_lost_view(*base.device, superblock, view, view.writer_key));
   auto disk = std::make_unique<OverlayDevice>(environment.loop, std::move(base.device),
                                               std::move(detection));
@@ -108,15 +110,15 @@ Task<Result<DiskSession>> open_snapshot(Environment environment, DiskOpener open
   CO_TRY(co_await ViewStore(*disk, superblock).write_view(view));
   environment.random.fill_bytes(superblock.secret);
   CO_TRY(co_await write_superblock(*disk, superblock));
-  *last_state = std::move(state);
+  last_identity = identity;
   co_return DiskSession{std::move(disk), "127.0.0.1"};
 }
 
 }  // namespace
 
-DiskOpener make_snapshot_opener(Environment environment, DiskOpener open_disk) {
-  return std::bind_front(open_snapshot, environment, std::move(open_disk),
-                         std::make_shared<std::optional<OpenedState>>());
+DiskOpener make_snapshot_opener(Environment environment, DiskOpener open_disk,
+                                SnapshotIdentity& identity) {
+  return std::bind_front(open_snapshot, environment, std::move(open_disk), std::ref(identity));
 }
 
 Task<Result<>> refuse_unreserved_copy(Environment environment, BlockDevice& disk,

@@ -9,8 +9,9 @@ namespace rollfs {
 // that its node knows no peer and accepts none. The replay of the logs and all later writes stay in
 // memory. Fails with EBUSY if nodes use the disk. If one starts to, the device fails from its next
 // read or heartbeat on. Opening it again fails with ESTALE if another copy has overwritten the
-// disk.
-DiskOpener make_snapshot_opener(Environment environment, DiskOpener open_disk);
+// disk. It updates `identity`, which must outlive it.
+DiskOpener make_snapshot_opener(Environment environment, DiskOpener open_disk,
+                                SnapshotIdentity& identity);
 
 // Read-only. Fails with EXDEV if the view lists members, none of which is active or has reserved
 // this disk. A reservation survives a power loss, but an array does not copy it.

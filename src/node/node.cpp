@@ -53,13 +53,15 @@ class RejoiningNode final : public Node {
         peer_network_(create_impaired_network(environment, 2 * options_.mount.network_delay)),
         tasks_(environment.loop) {
     if (options_.mount.is_snapshot) {
-      options_.open_disk = make_snapshot_opener(environment, options_.open_disk);
+      options_.open_disk =
+          make_snapshot_opener(environment, options_.open_disk, snapshot_identity_);
       // The address may be copied from the production mount of this host.
       options_.mount.listen_address = configured_listen_address_ = std::nullopt;
     }
     if (options_.restart) {
       has_served_ = true;
       volume_id_ = options_.restart->volume_id;
+      snapshot_identity_ = options_.restart->snapshot_identity;
       rejoin_count_ = options_.restart->rejoin_count;
       last_error_ = Error{ECONNABORTED, "the daemon crashed"};
     }
@@ -242,6 +244,10 @@ class RejoiningNode final : public Node {
     }
     status.locks.messages_sent += earlier_lock_message_count_;
     return status;
+  }
+
+  [[nodiscard]] SnapshotIdentity get_snapshot_identity() const override {
+    return snapshot_identity_;
   }
 
   Incarnation* find_incarnation() override {
@@ -522,6 +528,7 @@ class RejoiningNode final : public Node {
   DiskSession checked_disk_;
   std::optional<PreparedConnections> prepared_connections_;
   TimePoint serving_since_;
+  SnapshotIdentity snapshot_identity_;
   std::optional<VolumeId> volume_id_;
   ReservationKey previous_key_ = 0;
   std::optional<Error> last_error_;

@@ -49,6 +49,7 @@ class Node : public MountBackend, public NodeHandover {
   virtual void set_filesystem_options(const FilesystemOptions& options) = 0;
 
   [[nodiscard]] virtual NodeStatus get_status() const = 0;
+  [[nodiscard]] virtual SnapshotIdentity get_snapshot_identity() const = 0;
   // Returns null while the node is not admitted. Valid until the caller next suspends.
   virtual Incarnation* find_incarnation() = 0;
   // See Messenger::set_inspection_handler(). Also applies to later incarnations.

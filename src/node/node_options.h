@@ -24,11 +24,18 @@ using DiskOpener = std::function<Task<Result<DiskSession>>()>;
 // the node as the target of an injected disk fault.
 DiskOpener make_disk_opener(Environment environment, std::string location, std::string label = {});
 
+// The state of the disk when a snapshot mount last opened it.
+struct SnapshotIdentity {
+  uint64_t epoch = 0;   // Of the view; 0 before the first opening.
+  uint64_t digest = 0;  // Of the view records and heartbeats; 0 once they have changed.
+};
+
 // For a node whose mount a crashed daemon has served. Its first join is a rejoin.
 struct NodeRestart {
   VolumeId volume_id = 0;
   TimePoint join_time;
   uint64_t rejoin_count = 0;
+  SnapshotIdentity snapshot_identity;
 };
 
 struct NodeOptions {

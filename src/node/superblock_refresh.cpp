@@ -21,6 +21,7 @@ Task<Result<>> refresh_superblock(BlockDevice& disk, Superblock& superblock) {
   superblock.group_count = std::max(superblock.group_count, stored.group_count);
   superblock.volume_size = std::max(superblock.volume_size, stored.volume_size);
   superblock.has_unwritten_extents = stored.has_unwritten_extents;
+  superblock.has_shared_blocks = stored.has_shared_blocks;
   superblock.has_acls |= stored.has_acls;
   superblock.is_enabling_acls =
       (superblock.is_enabling_acls || stored.is_enabling_acls) && !superblock.has_acls;

@@ -44,6 +44,12 @@ class RepairTest : public testing::Test {
     return report;
   }
 
+  std::string read_after_remount(std::string_view path) {
+    require_value(node_.stop());
+    require_value(node_.start());
+    return require_value(node_.read_file(path));
+  }
+
   void damage_record(RecordNumber number) {
     editor_.flip_payload_bit(superblock_.get_record_offset(number));
   }
@@ -262,6 +268,25 @@ TEST_F(RepairTest, LeavesVolumeMountableIfCopiesDoNotFit) {
   require_value(node_.start());
   EXPECT_EQ(require_value(node_.read_data(require_value(node_.open_file("/filler")), 0, 4)),
             "ffff");
+
+  // Neither an overwrite nor the removal of one owner changes the other.
+  const std::string content = require_value(node_.read_file("/filler"));
+  const InodeId other = require_value(node_.open_file("/other"));
+  for (uint64_t offset = 0; offset < 4 * kMiB; offset += kMiB) {
+    std::ignore = node_.write_data(other, offset, std::string(kMiB, 'o'));
+  }
+  EXPECT_TRUE(read_after_remount("/filler") == content);
+  require_value(node_.write_file("/other", ""));
+  require_value(node_.unlink_file("/other"));
+  std::ignore = node_.write_file("/new", std::string(kMiB, 'n'));
+  EXPECT_EQ(read_after_remount("/filler").find('n'), std::string::npos);
+
+  require_value(node_.unlink_file("/filler"));
+  require_value(node_.stop());
+  repair_and_mount();
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_OK(node_.write_file("/new", std::string(kMiB, 'n')));
+  }
 }
 
 TEST_F(RepairTest, LeavesTruncationThatDoesNotFitToTheNextMount) {

@@ -48,6 +48,19 @@ TEST_F(UnwrittenExtentTest, MissingFeatureFlagIsFoundAndRestored) {
   repair_and_compare();
 }
 
+TEST_F(UnwrittenExtentTest, IsNotWrittenInPlaceWhileBlocksMayHaveTwoOwners) {
+  Superblock superblock = cluster_.get_superblock();
+  superblock.has_unwritten_extents = superblock.has_shared_blocks = true;
+  cluster_.get_disk().write_image(0, encode_superblock(superblock));
+  const Extent extent = editor_.read_inode(file_.number).root.extents.back();
+  ASSERT_TRUE(extent.is_unwritten);
+  SimulatedNode& node = cluster_.get_node(0);
+  ASSERT_OK(node.start());
+  EXPECT_EQ(get_error_code(node.write_data(require_value(node.open_file("/file")),
+                                           extent.key * kBlockSize, "data")),
+            ENOSPC);
+}
+
 TEST_F(UnwrittenExtentTest, WrittenExtentPastTheEndIsFoundBeforeAnUnwrittenOne) {
   editor_.edit_inode(file_.number, [](InodeRecord& inode) { inode.fields.size = kBlockSize; });
   EXPECT_THAT(list_problems(), testing::HasSubstr("ends at block 4, past the size"));

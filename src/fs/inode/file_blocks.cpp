@@ -30,12 +30,21 @@ uint64_t count_unreserved_holes(const Inode& inode, const BlockLayout& layout) {
          (inode.hole_reservation ? inode.hole_reservation->count_reserved(layout) : 0);
 }
 
+// Unwritten blocks are written in place, which could change another owner's data.
+Result<> check_unwritten_blocks(const Superblock& superblock, const BlockLayout& layout) {
+  if (superblock.has_shared_blocks && layout.unwritten_count > 0) {
+    return make_error(ENOSPC, "preallocated blocks are unusable until the next repair");
+  }
+  return {};
+}
+
 }  // namespace
 
 Task<Result<>> FileData::reserve_blocks(Inode& inode, uint64_t begin, uint64_t end) {
   CO_TRY(co_await finish_truncation(inode));
   CO_TRY(co_await inode.extents.load(begin, end));
   const BlockLayout layout = inspect_blocks(inode.extents, begin, end);
+  CO_TRY(check_unwritten_blocks(volume_.superblock, layout));
   // The write-backs of a recall release the reservations, before they congest the slot table.
   if (reserved_hole_count_ > BlockPool::kMaxReservedEntryCount &&
       space_.get_blocks().has_fragmented_reservations()) {
@@ -133,6 +142,7 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
     CO_TRY(co_await load_for_write(inode, first_block, end_block));
   }
   const BlockLayout layout = inspect_blocks(inode.extents, first_block, end_block);
+  CO_TRY(check_unwritten_blocks(volume_.superblock, layout));
   if (layout.unwritten_count > 0) {
     stays_in_cache = false;
     if (inode.zeroing_sequence > volume_.log.get_settled_sequence()) {
@@ -146,7 +156,8 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
   if (overwrite == nullptr || growth_count > 0 || !space_.is_probably_full()) {
     result = co_await space_.reserve(growth_count + layout.written_count, priority);
   }
-  if (overwrite != nullptr && !result && result.error().code == ENOSPC) {
+  if (overwrite != nullptr && !result && result.error().code == ENOSPC &&
+      !volume_.superblock.has_shared_blocks) {
     *overwrite = CO_TRY(co_await overwrite_on_full_volume(inode, first_block, std::move(data)));
     co_return {};
   }

@@ -116,6 +116,9 @@ BlockNumber BlockPool::write_metadata_block(Reservation& reservation, const Meta
 }
 
 void BlockPool::free(BlockRange range) {
+  if (superblock_.has_shared_blocks) {
+    return;  // Another file may own them too. The next repair frees them.
+  }
   quarantine_.push_back({free_and_withhold(range), log_.get_running_sequence()});
   quarantined_count_ += range.count;
 }

@@ -50,7 +50,8 @@ class BlockPool {
  public:
   static constexpr size_t kMaxReservedEntryCount = 2048;
 
-  BlockPool(WriteAheadLog& log, SlotTable& table) : log_(log), table_(table) {}
+  BlockPool(Volume& volume, SlotTable& table)
+      : superblock_(volume.superblock), log_(volume.log), table_(table) {}
 
   // Returns the number of blocks that are reusable now and not reserved.
   uint64_t get_available_count();
@@ -107,6 +108,7 @@ class BlockPool {
   OwnedRange unindex_range(BlockNumber first);
   [[nodiscard]] BlockNumber choose_range(uint64_t count, BlockNumber goal) const;
 
+  const Superblock& superblock_;
   WriteAheadLog& log_;
   SlotTable& table_;
   std::map<BlockNumber, OwnedRange> ranges_;

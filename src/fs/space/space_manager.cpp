@@ -103,7 +103,7 @@ SpaceManager::SpaceManager(Volume& volume, SlotTable& table)
     : volume_(volume),
       table_(table),
       groups_(volume, table),
-      blocks_(volume.log, table),
+      blocks_(volume, table),
       records_(volume, table),
       block_batch_size_(
           choose_batch_size(volume.superblock, UnitKind::kBlock, 128, 32 * kMiB / kBlockSize)),
