@@ -8,6 +8,7 @@
 #include <array>
 #include <thread>
 
+#include "base/thread_log.h"
 #include "base/units.h"
 
 namespace rollfs {
@@ -43,7 +44,14 @@ void wait_for_writer(const LogState& state) {
   }
 }
 
+LogHandler& get_thread_handler() {
+  thread_local LogHandler handler;
+  return handler;
+}
+
 }  // namespace
+
+void redirect_thread_log(LogHandler handler) { get_thread_handler() = std::move(handler); }
 
 void start_log_thread() {
   auto& [logger, writer] = get_log_state();
@@ -60,6 +68,10 @@ void start_log_thread() {
 }
 
 void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
+  if (const LogHandler& handler = get_thread_handler(); handler && level != LogLevel::kError) {
+    handler(level, fmt::vformat(format, arguments));
+    return;
+  }
   constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
                                   spdlog::level::err};
   const LogState& state = get_log_state();

@@ -100,6 +100,7 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
   SessionOptions session_options{.device_number = daemon->device_number_,
                                  .mountpoint = context.mountpoint};
   session_options.request_timeout = get_request_timeout(options);
+  session_options.isolates_workers = true;
   daemon->session_ = TRY(FuseSession::create(*daemon->reactor_, context.channel,
                                              context.shared_state, session_options));
   const Environment environment = daemon->reactor_->get_environment();

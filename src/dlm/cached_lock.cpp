@@ -203,7 +203,7 @@ void CachedLock::serve_waiters(bool is_new_grant) {
       complete_waiter(waiter, error_code_);
     } else if (!is_excluded && is_covering(get_usable_mode(), waiter.mode)) {
       complete_waiter(waiter, 0);
-    } else if (is_fair) {
+    } else if (is_fair && (pin_count_ == 0 || is_covering(held_mode_, waiter.mode))) {
       awaited_mode = join_modes(awaited_mode, waiter.mode);
     } else if (is_excluded && waiter.queueing == LockQueueing::kTry) {
       complete_waiter(waiter, EAGAIN);

@@ -6,6 +6,7 @@
 namespace rollfs {
 
 // While it exists the granted mode stays, and guards are issued as if no other node were waiting.
+// They also overtake local conversions, which can be waiting for that node.
 // So its owner must destroy it soon after LockHooks::handle_conflict(), and before the manager.
 class LockPin {
  public:

@@ -1,6 +1,7 @@
 #include "fs/cluster_filesystem.h"
 
 #include "fs/forwarding/write_forwarder.h"
+#include "fs/inode/content_version.h"
 #include "fs/operations/handle_operations.h"
 #include "fs/operations/rename_operations.h"
 #include "fs/operations/xattr_operations.h"
@@ -79,8 +80,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     }
     volume_.is_changing_version = true;
     set_usable_version(std::min(volume_.view->active_version, target));
-    open_files_.handle_view_change();
-    co_await open_files_.drain_requests();
+    co_await open_files_.prepare_version_change();
     if (!has_feature(target, kRangeLockFeature)) {
       co_await volume_.locks.get_ranges().wait_until_none_is_implied();
     }
@@ -283,6 +283,13 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return open_files_.get_uses().check_use(id, use);
   }
 
+  Task<Result<ContentVersion>> read_content_version(InodeId id) override {
+    if (has_unwritten_data(id)) {
+      CO_TRY(co_await synchronize(id));
+    }
+    co_return co_await compute_content_version(inodes_, id);
+  }
+
   Task<Result<std::optional<uint64_t>>> watch_size(InodeId id) override {
     return open_files_.get_sizes().read_size(id);
   }
@@ -394,6 +401,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<>> pin_file(InodeId id) override { return files_.pin_file(id); }
+  Task<Result<>> pin_size(InodeId id) override { return files_.pin_size(id); }
   void unpin_file(InodeId id) override { files_.unpin_file(id); }
 
   Task<Result<>> reserve_range(InodeId id, uint64_t offset, uint64_t size) override {

@@ -196,6 +196,11 @@ struct OpenCounts {
 // The two uses of a file that exclude each other.
 enum class ExclusiveUse : uint8_t { kWrite, kExecute };
 
+struct ContentVersion {
+  uint64_t layout_hash = 0;  // Of the size and the block numbers. Data is copy-on-write.
+  Timestamp modification_time;
+};
+
 struct DirectoryLocation {
   InodeId parent;
   std::string name;
@@ -253,6 +258,9 @@ class KernelCache {
   }
   // The same for the owner and the group.
   virtual Task<> update_ownership(InodeId /*id*/) { co_return; }
+  // Other nodes can now change the size of the file without update_size(). Returns when no call can
+  // find its end without a call of the filesystem.
+  virtual Task<> invalidate_size(InodeId /*id*/) { co_return; }
 };
 
 // Every InodeId argument is kRootInode or is referenced by the caller. A referenced inode stays
@@ -293,8 +301,11 @@ class Filesystem {
   // Fails with ETXTBSY if another node has the file open for the other use. After a success, the
   // caller counts its use in KernelCache::get_open_counts() before it suspends.
   virtual Task<Result<>> check_use(InodeId /*id*/, ExclusiveUse /*use*/) { co_return {}; }
+  virtual Task<Result<ContentVersion>> read_content_version(InodeId /*id*/) {
+    co_return ContentVersion();
+  }
   // Returns the size of a file that KernelCache::get_open_counts() counts as open. Each later
-  // change by another node calls KernelCache::update_size() before it returns.
+  // change by another node calls KernelCache::update_size() or invalidate_size() before it returns.
   virtual Task<Result<std::optional<uint64_t>>> watch_size(InodeId /*id*/) {
     co_return std::nullopt;
   }
@@ -365,6 +376,8 @@ class Filesystem {
   // idempotent.
   virtual Task<Result<>> pin_file(InodeId /*id*/) { co_return {}; }
   virtual void unpin_file(InodeId /*id*/) {}
+  // Like pin_file(), but other nodes can read the file, and local changes can have to wait.
+  virtual Task<Result<>> pin_size(InodeId /*id*/) { co_return {}; }
   // Ensures that no write to that range of a pinned file fails with ENOSPC, until release_range()
   // or unpin_file().
   virtual Task<Result<>> reserve_range(InodeId /*id*/, uint64_t /*offset*/, uint64_t /*size*/) {

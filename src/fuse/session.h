@@ -27,6 +27,9 @@ struct SessionOptions {
   uint64_t max_writable_page_size = 256 * kMiB;
   // For tests: uses WriteBackBarrier also on a kernel that needs none.
   bool forces_write_back_barrier = false;
+  // Keeps the blocked workers of a crashed daemon from holding its sockets and its disk. The
+  // process must have no descriptor on the mount, whose copy a new worker would close.
+  bool isolates_workers = false;
   // Of the mount. Identifies its files among the descriptors and mappings of a caller.
   dev_t device_number = 0;
   // Through which the session looks up the directories that other nodes rename.
@@ -65,6 +68,9 @@ class FuseSession : public MountFrontend {
   // the earlier ones need no revocation any more.
   // Also writes the stores to mappings, which shortens suspend().
   virtual Task<> restrict_caching() = 0;
+  // Lowers the inflated sizes of open files and inflates no more, for releases before 1.2.1.
+  virtual Task<> restore_inflated_sizes() = 0;
+  // Undoes both.
   virtual void lift_caching_restriction() = 0;
 
   // Starts no further request, and returns when the running ones are answered. The session then

@@ -82,6 +82,8 @@ class EpollReactor final : public Reactor {
     posted_functions_.push_back(std::move(function));
   }
 
+  [[nodiscard]] int get_post_descriptor() const override { return post_event_.get(); }
+
   void enable_polling() override { poll_policy_.emplace(); }
 
   Result<> run(Task<Result<>> task) override {

@@ -46,6 +46,8 @@ class Reactor {
   virtual void shut_down_connections() = 0;
   // Runs `function` on the thread of the reactor. The only method that other threads may call.
   virtual void post(std::function<void()> function) = 0;
+  // Returns the only descriptor that post() uses.
+  [[nodiscard]] virtual int get_post_descriptor() const = 0;
   // Drives the event loop until `task` returns.
   virtual Result<> run(Task<Result<>> task) = 0;
 

@@ -1,9 +1,31 @@
 #include "runtime/worker_threads.h"
 
+#include <unistd.h>
+
 #include "base/probe.h"
+#include "base/thread_log.h"
 #include "base/threads.h"
 
 namespace rollfs {
+namespace {
+
+// Keeps the table of the process on a kernel without close_range().
+void isolate_descriptors(Reactor& reactor, int shared_descriptor) {
+  const auto [low, high] = std::minmax({shared_descriptor, reactor.get_post_descriptor()});
+  if (::close_range(high + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) {
+    return;
+  }
+  ::close_range(STDERR_FILENO + 1, low - 1, 0);
+  ::close_range(low + 1, high - 1, 0);
+  // syslog() shares the number of its socket among all threads.
+  redirect_thread_log([&reactor](LogLevel level, std::string message) {
+    reactor.post([level, text = std::move(message)] {
+      write_log(level, "{}", fmt::make_format_args(text));
+    });
+  });
+}
+
+}  // namespace
 
 Task<> WorkerThreads::Job::wait() {
   while (!is_finished_) {
@@ -18,8 +40,10 @@ Task<bool> WorkerThreads::Job::wait_until(TimePoint deadline) {
   co_return is_finished_;
 }
 
-WorkerThreads::WorkerThreads(Reactor& reactor)
-    : reactor_(reactor), stall_monitor_(reactor.get_environment().loop) {
+WorkerThreads::WorkerThreads(Reactor& reactor, std::optional<int> shared_descriptor)
+    : reactor_(reactor),
+      shared_descriptor_(shared_descriptor),
+      stall_monitor_(reactor.get_environment().loop) {
   const std::scoped_lock lock(mutex_);
   add_thread();
 }
@@ -83,6 +107,9 @@ bool WorkerThreads::add_thread() {
 }
 
 void WorkerThreads::run_jobs(ThreadList::iterator thread) {
+  if (shared_descriptor_) {
+    isolate_descriptors(reactor_, *shared_descriptor_);
+  }
   std::unique_lock lock(mutex_);
   while (true) {
     job_queued_.wait(lock, [&] { return !queue_.empty() || is_stopping_; });

@@ -8,6 +8,7 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "runtime/reactor.h"
@@ -37,7 +38,10 @@ class WorkerThreads {
     WaitQueue finished_;
   };
 
-  explicit WorkerThreads(Reactor& reactor);
+  // With `shared_descriptor`, each thread has its own descriptor table, in which jobs find only
+  // that descriptor and the standard streams. A thread that outlasts SIGKILL then keeps no other
+  // open.
+  explicit WorkerThreads(Reactor& reactor, std::optional<int> shared_descriptor = std::nullopt);
   WorkerThreads(const WorkerThreads&) = delete;
   WorkerThreads& operator=(const WorkerThreads&) = delete;
   // Blocks until every job has run.
@@ -69,6 +73,7 @@ class WorkerThreads {
   Task<> monitor_stalls();
 
   Reactor& reactor_;
+  std::optional<int> shared_descriptor_;
   std::deque<std::shared_ptr<Job>> unfinished_jobs_;  // May include finished ones.
 
   std::mutex mutex_;  // Guards the members up to `is_stopping_`.

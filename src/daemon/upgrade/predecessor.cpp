@@ -98,6 +98,9 @@ class Predecessor {
 
   Task<Result<>> restrict_caching() {
     co_await daemon_.get_session().restrict_caching();
+    if (!can_successor_inflate_sizes_) {
+      co_await daemon_.get_session().restore_inflated_sizes();
+    }
     co_return {};
   }
 
@@ -138,6 +141,7 @@ class Predecessor {
                             "rollfs " + hello.software_version + " is incompatible");
     }
     format_ = *format;
+    can_successor_inflate_sizes_ = ::strverscmp(hello.software_version.c_str(), "1.2.1") >= 0;
     co_return {};
   }
 
@@ -298,6 +302,7 @@ class Predecessor {
   EventLoop& loop_;
   int client_;
   std::shared_ptr<SuccessorProcess> successor_;  // Null once it has been terminated.
+  bool can_successor_inflate_sizes_ = false;
   uint32_t format_ = 0;
   Duration transfer_timeout_ = kTransferTimeout;
   std::shared_ptr<StateWriters> writers_;

@@ -55,6 +55,7 @@ class FileData : private LockHooks {
 
   // See Filesystem. Defined in file_pins.cpp.
   Task<Result<>> pin_file(InodeId id);
+  Task<Result<>> pin_size(InodeId id);
   void unpin_file(InodeId id);
   [[nodiscard]] bool is_pinned(InodeId id) const { return pins_.contains(id); }
   Task<Result<>> reserve_range(InodeId id, uint64_t offset, uint64_t size);
@@ -184,6 +185,7 @@ class FileData : private LockHooks {
   // The kTruncation entries of the truncations that are in progress here, by inode number.
   boost::unordered_flat_map<RecordNumber, TablePosition> truncations_;
   std::map<InodeId, LockPin> pins_;
+  std::set<InodeId> shared_pins_;     // Those of `pins_` that only pin_size() has requested.
   uint64_t reserved_hole_count_ = 0;  // In blocks, of all files.
   size_t preallocation_count_ = 0;
   WaitQueue preallocation_finished_;

@@ -5,9 +5,20 @@
 namespace rollfs {
 
 Task<Result<>> FileData::pin_file(InodeId id) {
-  if (!pins_.contains(id)) {
+  if (!pins_.contains(id) || shared_pins_.contains(id)) {
     const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
     pins_.try_emplace(id, inode.guard);
+    shared_pins_.erase(id);
+  }
+  co_return {};
+}
+
+Task<Result<>> FileData::pin_size(InodeId id) {
+  if (!pins_.contains(id)) {
+    const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
+    if (pins_.try_emplace(id, inode.guard).second) {
+      shared_pins_.insert(id);
+    }
   }
   co_return {};
 }
@@ -15,6 +26,7 @@ Task<Result<>> FileData::pin_file(InodeId id) {
 void FileData::unpin_file(InodeId id) {
   release_range(id, 0, kMaxFileSize);
   pins_.erase(id);
+  shared_pins_.erase(id);
 }
 
 void FileData::handle_conflict(LockName name, LockMode /*requested_mode*/) {

@@ -137,7 +137,27 @@ Task<Result<>> OpenFiles::prepare_downconversion(RecordNumber number, LockMode t
     co_return {};
   }
   sizes_.start_tracking(*id);
-  co_return co_await watches_.watch_lock(LockType::kInode, *id);
+  CO_TRY(co_await watches_.watch_lock(LockType::kInode, *id));
+  if (target_mode != LockMode::kProtectedRead) {
+    co_await invalidate_size(*id);
+  }
+  co_return {};
+}
+
+Task<> OpenFiles::invalidate_size(InodeId id) {
+  return volume_.has_feature(kOpenFileFeature) ? Task<>()
+                                               : volume_.kernel_cache.invalidate_size(id);
+}
+
+// Other nodes can get the view with the older protocol first.
+Task<> OpenFiles::prepare_version_change() {
+  handle_view_change();
+  co_await client_.drain_requests();
+  for (const InodeId id : volume_.kernel_cache.list_open_files()) {
+    if (watches_.is_watching(id.number)) {
+      co_await invalidate_size(id);
+    }
+  }
 }
 
 void OpenFiles::record_close(InodeId id) {

@@ -29,14 +29,16 @@ class OpenFiles {
   void start();
   // Follows the end of all references.
   void stop();
-  // Follows each change of the view or of the usable protocol version.
   void handle_view_change();
   // True from a switch to protocol 1.2 until each file that was open has been restored once.
   [[nodiscard]] bool is_activating() const { return !unwatched_files_.empty(); }
-  Task<> drain_requests() { return client_.drain_requests(); }
+  // Follows the change of the usable protocol version, and precedes the vote of this node.
+  Task<> prepare_version_change();
 
   // The part of the downconversion of a kInode lock that follows the commit.
   Task<Result<>> prepare_downconversion(RecordNumber number, LockMode target_mode);
+  // Precedes the return of a change by another node, which sends no size under protocol 1.1.
+  Task<> invalidate_size(InodeId id);
   void record_close(InodeId id);
   // Starts to read the sizes and to take the locks of all open files.
   void restore_files();

@@ -63,6 +63,11 @@ Task<Result<>> UseExclusion::check_use(InodeId id, ExclusiveUse use) {
 
 Task<Result<>> UseExclusion::restore_uses(InodeId id) {
   const bool is_executing = has_use(id, ExclusiveUse::kExecute);
+  // A writer that has the inode lock cached must get a new grant, which lists this node.
+  if (is_executing && has_use_against_mode(id)) {
+    const LockGuard guard =
+        CO_TRY(co_await volume_.lock(LockType::kInode, id.number, LockMode::kExclusive));
+  }
   if (is_executing || has_use_against_mode(id)) {
     const LockMode mode =
         get_lock_mode(is_executing ? ExclusiveUse::kExecute : ExclusiveUse::kWrite);

@@ -3,7 +3,10 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
+#include <atomic>
+#include <map>
 #include <mutex>
 #include <optional>
 
@@ -56,21 +59,48 @@ std::optional<struct statx> read_status(const MountedFile& file, int descriptor,
   return status;
 }
 
+// The process can have reused the descriptor for another file.
+FileDescriptor open_process_link(const MountedFile& file, const std::filesystem::path& link) {
+  FileDescriptor descriptor(::open(link.c_str(), O_PATH | O_CLOEXEC));
+  return read_status(file, descriptor.get(), AT_STATX_DONT_SYNC) ? std::move(descriptor)
+                                                                 : FileDescriptor();
+}
+
 // Needs neither a privilege nor a name. A scan reads all descriptors of the machine, so one runs at
-// a time, and none after an abort, when each refetch of each open file would come here.
+// a time, and none after an abort, when each refetch of each open file would come here. The callers
+// that have waited for a scan share its result, and later ones try its link first.
 FileDescriptor open_through_process(const MountedFile& file, FuseChannel channel) {
+  constexpr size_t kMaxScanResultCount = 4096;
+  struct ScanResult {
+    uint64_t scan_number = 0;
+    std::filesystem::path link;
+  };
   static std::mutex scan_mutex;
+  static std::atomic<uint64_t> scan_count = 0;
+  static std::map<std::pair<dev_t, RecordNumber>, ScanResult> results;
+
+  const uint64_t earlier_scan_count = scan_count;
   const std::scoped_lock lock(scan_mutex);
   if (!channel.is_connected()) {
     return {};
   }
-  for (const ProcessFileUse& use : find_file_uses(file.device_number, {file.id.number})) {
-    if (FileDescriptor descriptor(::open(use.link.c_str(), O_PATH | O_CLOEXEC));
-        descriptor.is_valid()) {
-      return descriptor;
+  if (results.size() > kMaxScanResultCount) {
+    results.clear();
+  }
+  ScanResult& result = results[{file.device_number, file.id.number}];
+  FileDescriptor descriptor = open_process_link(file, result.link);
+  if (!descriptor.is_valid() && result.scan_number <= earlier_scan_count) {
+    result.scan_number = ++scan_count;
+    for (const ProcessFileUse& use : find_file_uses(file.device_number, {file.id.number})) {
+      // A link of this process can be that of another refetch, which ends soon.
+      if (FileDescriptor opened = open_process_link(file, use.link);
+          opened.is_valid() && (!descriptor.is_valid() || use.process_id != ::getpid())) {
+        descriptor = std::move(opened);
+        result.link = use.link;
+      }
     }
   }
-  return {};
+  return descriptor;
 }
 
 FileDescriptor open_file_in_use(const MountedFile& file, FuseChannel channel) {
@@ -90,6 +120,13 @@ RefetchOutcome refetch_attributes(const MountedFile& file, const FileDescriptor&
     return RefetchOutcome::kUnreachable;
   }
   return is_stored(*fetched, *cached) ? RefetchOutcome::kStored : RefetchOutcome::kDiscarded;
+}
+
+RefetchOutcome send_empty_change(const MountedFile& file, const FileDescriptor& descriptor) {
+  const std::array<timespec, 2> times = {{{.tv_nsec = UTIME_NOW}, {.tv_nsec = UTIME_OMIT}}};
+  const bool is_stored = read_status(file, descriptor.get(), AT_STATX_DONT_SYNC) &&
+                         ::utimensat(descriptor.get(), "", times.data(), AT_EMPTY_PATH) == 0;
+  return is_stored ? RefetchOutcome::kStored : RefetchOutcome::kUnreachable;
 }
 
 }  // namespace
@@ -127,11 +164,12 @@ RefetchOutcome refetch_permissions(const MountedFile& file) {
 
 RefetchOutcome force_attributes(const MountedFile& file) {
   const InternalCall call;
-  const FileDescriptor descriptor = open_path_descriptor(file);
-  const std::array<timespec, 2> times = {{{.tv_nsec = UTIME_NOW}, {.tv_nsec = UTIME_OMIT}}};
-  const bool is_stored = read_status(file, descriptor.get(), AT_STATX_DONT_SYNC) &&
-                         ::utimensat(descriptor.get(), "", times.data(), AT_EMPTY_PATH) == 0;
-  return is_stored ? RefetchOutcome::kStored : RefetchOutcome::kUnreachable;
+  return send_empty_change(file, open_path_descriptor(file));
+}
+
+void force_size(const MountedFile& file, FuseChannel channel) {
+  const InternalCall call;
+  send_empty_change(file, open_file_in_use(file, channel));
 }
 
 }  // namespace rollfs

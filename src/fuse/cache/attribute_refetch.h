@@ -40,5 +40,7 @@ RefetchOutcome refetch_permissions(const MountedFile& file);
 // not execute. Waits for the kernel's lock on the inode. Only the owner and root can reach a file
 // so.
 RefetchOutcome force_attributes(const MountedFile& file);
+// The same for an open file, which it also finds on a detached mount.
+void force_size(const MountedFile& file, FuseChannel channel);
 
 }  // namespace rollfs

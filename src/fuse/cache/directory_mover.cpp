@@ -66,7 +66,8 @@ int look_up_path(const std::string& mountpoint, const MountedFile& last_parent,
   }
   for (const std::string& name : names) {
     parent = std::move(directory);
-    if (get_cached_status(fmt::format("/proc/self/fd/{}", parent.get())).device != device_number) {
+    if (get_cached_status(fmt::format("/proc/thread-self/fd/{}", parent.get())).device !=
+        device_number) {
       return EXDEV;
     }
     const int descriptor = ::openat(parent.get(), name.c_str(), kFlags);

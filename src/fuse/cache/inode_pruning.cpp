@@ -24,7 +24,8 @@ constexpr Duration kBatchDelay = 1ms;
 void prune_all_dentries(dev_t device_number) {
   for (const std::filesystem::path& mountpoint : list_mountpoints(device_number)) {
     const FileDescriptor root(::open(mountpoint.c_str(), O_PATH | O_CLOEXEC));
-    if (get_cached_status(fmt::format("/proc/self/fd/{}", root.get())).device == device_number) {
+    if (get_cached_status(fmt::format("/proc/thread-self/fd/{}", root.get())).device ==
+        device_number) {
       const FileDescriptor context(static_cast<int>(
           ::syscall(SYS_fspick, root.get(), "", FSPICK_EMPTY_PATH | FSPICK_CLOEXEC)));
       ::syscall(SYS_fsconfig, context.get(), FSCONFIG_CMD_RECONFIGURE, nullptr, nullptr, 0);

@@ -20,11 +20,30 @@ constexpr Duration kNarrowingTimeout = 20ms;
 // Applies only if /proc does not show that a STORE is blocked.
 constexpr Duration kStoreTimeout = 5s;
 
-// A thread that waits for a page or a kernel lock is in the state D instead.
-bool is_sleeping_interruptibly(uint32_t thread_id) {
+// A thread that waits for a page or a kernel lock is in the state D. Only a later call waits for
+// the lock of an inode, whose holder can be waiting for the caller of this function.
+bool is_sleeping_in_later_call(uint32_t thread_id) {
+  constexpr std::array kLockingFunctions{"fuse_reverse_inval_entry",
+                                         "fuse_file_write_iter",
+                                         "fuse_direct_write_iter",
+                                         "fuse_dio_lock",
+                                         "fuse_file_llseek",
+                                         "fuse_file_fallocate",
+                                         "fuse_copy_file_range",
+                                         "fuse_fsync",
+                                         "do_truncate",
+                                         "chmod_common",
+                                         "chown_common",
+                                         "vfs_utimes"};
   char state = 0;
   find_status_field(read_thread_status(thread_id), "State") >> state;
-  return state != 'R' && state != 'D';
+  if (state != 'D') {
+    return state != 'R';
+  }
+  const std::string function = read_thread_file(thread_id, "wchan");
+  return std::ranges::any_of(kLockingFunctions, [&](const char* name) {
+    return function.find(name) != std::string::npos;
+  });
 }
 
 }  // namespace
@@ -234,7 +253,7 @@ Task<> SizeUpdater::narrow_append_offsets(KernelInodeId inode) {
   const CachedSize before = inodes_[inode];
   if (before.is_locked() || before.has_waiting_barrier() ||
       (before.min_append_offset >= before.confirmed_size &&
-       before.max_append_offset == before.max_size)) {
+       before.max_append_offset == before.get_max_uninflated_size())) {
     co_return;
   }
   const std::shared_ptr<WorkerThreads::Job> barrier = start_lock_barrier(inode);
@@ -321,7 +340,7 @@ Task<bool> SizeUpdater::wait_for_caller(uint32_t thread_id, WorkerThreads::Job* 
       if (!progress.add_sample(*sample)) {
         deadline = loop_.get_time() + kCallerTimeout;
       } else if (!includes_page_waits || sample->is_runnable ||
-                 is_sleeping_interruptibly(thread_id)) {
+                 is_sleeping_in_later_call(thread_id)) {
         break;
       }
     }
@@ -341,6 +360,27 @@ Task<> SizeUpdater::run_update(KernelInodeId inode, uint64_t request_id, Task<> 
   co_await std::move(update);
 }
 
+std::shared_ptr<void> SizeUpdater::begin_store(KernelInodeId inode) {
+  ++inodes_[inode].running_store_count;
+  return {nullptr, [this, inode](void* /*pointer*/) {
+            uint32_t& count = inodes_[inode].running_store_count;
+            count -= std::min(count, 1U);
+            update_finished_.notify_all();
+          }};
+}
+
+Task<> SizeUpdater::inflate_size(KernelInodeId inode) {
+  // Keeps the low 32 bits, from which the kernel answers FIONREAD without a request.
+  constexpr uint64_t kModulus = uint64_t{1} << 32U;
+  const uint64_t size = kMaxFileSize + kModulus + (inodes_[inode].min_size % kModulus);
+  const std::shared_ptr<void> running_store = begin_store(inode);
+  inodes_[inode].raise_max_size(size);  // No further lseek() or short page READ is answered.
+  co_await wait_for_locked_replies(inode);
+  channel_.invalidate_attributes(inode);  // Discards the replies that would lower the size.
+  co_await store_size(inode, size);
+  inodes_[inode].raise_max_size(size);  // A refetch can have ended before the STORE.
+}
+
 // The kernel raises the size and then locks the last page, whose READ can be waiting for the
 // caller. So a worker that waits for that lock has done its job (fuse_notify_store()).
 Task<> SizeUpdater::store_size(KernelInodeId inode, uint64_t size) {
@@ -353,12 +393,7 @@ Task<> SizeUpdater::store_size(KernelInodeId inode, uint64_t size) {
     channel_.invalidate_attributes(inode);
   }
   inodes_[inode].raise_to(size);
-  ++inodes_[inode].running_store_count;
-  const ScopeExit finish_store([&] {
-    uint32_t& count = inodes_[inode].running_store_count;
-    count -= std::min(count, 1U);
-    update_finished_.notify_all();
-  });
+  const std::shared_ptr<void> running_store = begin_store(inode);
   // An append on this node drops the pages only after it has released its lock. The old last page
   // has zeros in place of the new data.
   co_await drop_pages(inode);

@@ -21,7 +21,8 @@ struct CachedSize {
   uint64_t last_size = 0;           // The cached size if the kernel has discarded no reply.
   // The bounds of the size since the last reply to a request that holds the lock of the inode.
   uint64_t min_append_offset = 0;
-  uint64_t max_append_offset = kUnknown;
+  uint64_t max_append_offset = kUnknown;    // Omits inflated sizes.
+  uint64_t max_uninflated_size = kUnknown;  // Like `max_size` without them, if that is inflated.
   // The end of the last WRITE, if that can be part of an append of several requests.
   std::optional<uint64_t> next_append_offset;
   std::optional<uint32_t> last_write_size;  // Of the last successful WRITE of a program, or 0.
@@ -54,10 +55,21 @@ struct CachedSize {
     min_append_offset = std::min(min_append_offset, size);
   }
   void raise_max_size(uint64_t size) {
+    max_uninflated_size = get_max_uninflated_size();
     max_size = std::max(max_size, size);
     refetched_max_size = std::max(refetched_max_size, size);
-    max_append_offset = std::max(max_append_offset, size);
+    if (size > kMaxFileSize) {
+      max_size = size;  // Also replaces kUnknown.
+    } else {
+      max_uninflated_size = std::max(max_uninflated_size, size);
+      max_append_offset = std::max(max_append_offset, size);
+    }
   }
+  [[nodiscard]] uint64_t get_max_uninflated_size() const {
+    return std::min(max_size, max_uninflated_size);
+  }
+  // True if the size can be above kMaxFileSize. See SizeInflater.
+  [[nodiscard]] bool is_inflated() const { return max_size > kMaxFileSize && max_size != kUnknown; }
   void raise_to(uint64_t size) {
     min_size = std::max(min_size, size);
     raise_max_size(size);
@@ -70,7 +82,7 @@ struct CachedSize {
   // Call while a request holds the lock of the inode, so that no other append has an offset yet.
   void reset_append_offsets() {
     min_append_offset = running_store_count > 0 ? confirmed_size : min_size;
-    max_append_offset = max_size;
+    max_append_offset = get_max_uninflated_size();
     next_append_offset.reset();
   }
   // Unlike `max_size`, this allows for an unprocessed reply that lowers the size.
@@ -84,7 +96,7 @@ struct CachedSize {
   // False if the kernel cannot have chosen `offset` for an append.
   [[nodiscard]] bool may_be_append_offset(uint64_t offset) const {
     return (offset >= min_append_offset && offset <= max_append_offset) ||
-           offset == next_append_offset;
+           offset == next_append_offset || offset > kMaxFileSize;
   }
 };
 
@@ -178,8 +190,12 @@ class SizeUpdater {
 
   // Returns when the cached size of `inode` is at least `size`. Waits for no request.
   Task<> store_size(KernelInodeId inode, uint64_t size);
+  // Raises it above kMaxFileSize, after the callers of the earlier replies have used it.
+  Task<> inflate_size(KernelInodeId inode);
 
  private:
+  // Counts as a running STORE while the result exists.
+  [[nodiscard]] std::shared_ptr<void> begin_store(KernelInodeId inode);
   Task<bool> wait_for_caller(uint32_t thread_id, WorkerThreads::Job* barrier,
                              std::function<bool()> is_obsolete, bool includes_page_waits = false);
   std::shared_ptr<WorkerThreads::Job> start_lock_barrier(KernelInodeId inode);

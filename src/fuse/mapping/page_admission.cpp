@@ -33,6 +33,12 @@ bool depends_on_stores(const Request& request) {
          (opcode == FUSE_SETATTR && !request.is_truncation());
 }
 
+// The arguments of OPEN, CREATE and TMPFILE all begin with the flags.
+bool opens_for_stores(const Request& request) {
+  return request.opened_inode != 0 &&
+         (request.get_argument<fuse_open_in>().flags & O_ACCMODE) == O_RDWR;
+}
+
 FileRange get_page_range(const Request& request) {
   const auto read = request.get_argument<fuse_read_in>();
   return {read.offset, round_up(read.offset + read.size, ::getpagesize())};
@@ -100,11 +106,11 @@ Task<Result<>> WritablePages::pin_for_reply(const Request& request, KernelInodeI
                                             Access& access) {
   const FileReference file = open_file(inode);
   // The kernel's lock of the inode excludes the other changes, and a flush can wait for its holder.
-  if (find_resized_inode(request) != inode) {
+  if (find_resized_inode(request) != inode && !access.reply_pin_) {
     // Overlapping pins would never let another node have the file. But the thread of a pin can be
     // waiting for a READ, and that for a refetch.
-    while ((file->reply_pin_count > 0 && !is_internal_caller(request.header.pid)) ||
-           file->is_flushing) {
+    const bool may_overlap = request.is_page_read() || is_internal_caller(request.header.pid);
+    while ((file->reply_pin_count > 0 && !may_overlap) || file->is_flushing) {
       co_await file->changed.wait();
     }
     // A forwarded write ends only if its server gets the lock, so the pin follows it.
@@ -113,12 +119,33 @@ Task<Result<>> WritablePages::pin_for_reply(const Request& request, KernelInodeI
       --file->priority_read_count;
       file->changed.notify_all();
     });
-    while (change_counts_.contains(inode)) {
+    while (change_counts_.contains(inode) || must_delay_open(request)) {
       co_await file->changed.wait();
     }
   }
-  access.reply_pin_.emplace(open_file(inode));
-  co_return co_await filesystem_->pin_file(services_.table.get_inode(inode).id);
+  if (!access.reply_pin_) {
+    access.reply_pin_.emplace(open_file(inode));
+  }
+  // Readers that took the lock from each other would keep invalidating their sizes.
+  const InodeId id = services_.table.get_inode(inode).id;
+  co_return co_await (has_writable_descriptor(inode) || opens_for_stores(request)
+                          ? filesystem_->pin_file(id)
+                          : filesystem_->pin_size(id));
+}
+
+bool WritablePages::must_delay_open(const Request& request) const {
+  if (!opens_for_stores(request) || has_writable_descriptor(request.opened_inode)) {
+    return false;
+  }
+  const auto found = files_.find(request.opened_inode);
+  return found != files_.end() && found->second.reply_pin_count > 0;
+}
+
+Task<> WritablePages::delay_open(const Request& request, const Access& access) {
+  const FileReference file = open_file(request.opened_inode);
+  while (must_delay_open(request) && !access.reply_pin_) {
+    co_await file->changed.wait();
+  }
 }
 
 WritablePages::Access::~Access() { end_page_read(); }

@@ -127,6 +127,10 @@ class WritablePages {
   Task<> begin_change(KernelInodeId inode, std::optional<ChangeGuard>& guard);
   // Gives `access` a ReplyPin of `inode`, for the reply to `request`.
   Task<Result<>> pin_for_reply(const Request& request, KernelInodeId inode, Access& access);
+  // The first open with O_RDWR waits for the ReplyPins of its file. They hold the lock in PR, and
+  // can wait for a page READ, which would then need it in EX.
+  [[nodiscard]] bool must_delay_open(const Request& request) const;
+  Task<> delay_open(const Request& request, const Access& access);
 
   // Handles a WRITE with FUSE_WRITE_CACHE, and replies to it now or later. Needs no lease.
   void receive_write_back(const Request& request);

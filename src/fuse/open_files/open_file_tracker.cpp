@@ -19,10 +19,17 @@ uint32_t get_open_flags(const Request& request) {
   return request.get_argument<fuse_open_in>().flags;
 }
 
+// The reply to such a WRITE inflates the size again.
+bool is_inflated_append(const Request& request) {
+  return request.header.opcode == FUSE_WRITE &&
+         request.get_argument<fuse_write_in>().offset > kMaxFileSize;
+}
+
 }  // namespace
 
 OpenFileTracker::OpenFileTracker(const SizeSynchronizer::Dependencies& dependencies,
-                                 WritablePages& writable_pages, std::function<bool()> is_draining)
+                                 WritablePages& writable_pages, std::function<bool()> is_draining,
+                                 std::function<void(KernelInodeId)> forget_inode)
     : loop_(dependencies.loop),
       channel_(dependencies.channel),
       workers_(dependencies.workers),
@@ -33,12 +40,16 @@ OpenFileTracker::OpenFileTracker(const SizeSynchronizer::Dependencies& dependenc
       descriptors_(table_),
       synchronizer_(dependencies, descriptors_),
       intent_(dependencies.workers, sizes_, dependencies.device_number),
-      size_guard_(dependencies, descriptors_, synchronizer_, writable_pages, is_draining_),
-      inflater_(dependencies, descriptors_, synchronizer_) {}
+      inflater_(dependencies, descriptors_, synchronizer_, std::move(forget_inode)),
+      size_guard_(dependencies, descriptors_, synchronizer_, inflater_, writable_pages,
+                  is_draining_) {}
 
 void OpenFileTracker::set_filesystem(Filesystem* filesystem) {
   filesystem_ = filesystem;
   size_guard_.set_filesystem(filesystem);
+  if (filesystem == nullptr) {
+    programs_.record_lock_loss();
+  }
 }
 
 // sendfile() would report the end of a file without a request. It now needs a page, and fails. A
@@ -89,6 +100,9 @@ Task<Result<>> OpenFileTracker::resolve_append_mode(Request& request) {
     request.overrides_append_mode = *is_overridden;
   } else if ((write.flags & O_APPEND) != 0) {
     request.overrides_append_mode = !sizes_.get_state(inode).may_be_append_offset(write.offset);
+  } else if (is_inflated_append(request)) {
+    request.overrides_append_mode =
+        sizes_.get_state(inode).is_inflated() || inflater_.get_inflation_time(inode) != TimePoint();
   } else {
     request.end_check = EndCheck::kBlocking;
   }
@@ -143,8 +157,13 @@ Task<Result<>> OpenFileTracker::prepare_open(Request& request) {
   return and_then(use ? filesystem_->check_use(table_.get_inode(inode).id, *use) : Result<>(),
                   [this, &request, inode, use] {
                     begin_open(request, inode);
-                    if (use == ExclusiveUse::kWrite && inflater_.is_inflated(inode)) {
+                    if (use == ExclusiveUse::kWrite && sizes_.get_state(inode).is_inflated()) {
                       return replace_inflated_size(inode);
+                    }
+                    if (use == ExclusiveUse::kExecute) {
+                      return and_then(programs_.check_content(*filesystem_, inode), [this, inode] {
+                        return refresh_size(inode, /*may_have_shrunk=*/false);
+                      });
                     }
                     // Only an append can be misled by a size that is too large.
                     return refresh_size(inode, use == ExclusiveUse::kWrite);
@@ -176,11 +195,13 @@ Task<Result<>> OpenFileTracker::refresh_size(KernelInodeId inode, bool may_have_
                   });
 }
 
-// An update counts as complete if its refetch has yielded to a later one.
+// An update counts as complete if its refetch has yielded to a later one. Other nodes can keep
+// invalidating a size.
 Task<Result<>> OpenFileTracker::replace_inflated_size(KernelInodeId inode) {
   CO_TRY(co_await refresh_size(inode, /*may_have_shrunk=*/true));
-  while (inflater_.is_inflated(inode) && !sizes_.get_state(inode).is_unreachable &&
-         !is_draining_()) {
+  while (sizes_.get_state(inode).is_inflated() &&
+         !(inflater_.was_invalidated(inode) && inflater_.can_inflate(inode)) &&
+         !sizes_.get_state(inode).is_unreachable && !is_draining_()) {
     if (synchronizer_.get_update_number(inode) == 0) {
       synchronizer_.start_refetch(inode);
     }
@@ -188,6 +209,17 @@ Task<Result<>> OpenFileTracker::replace_inflated_size(KernelInodeId inode) {
   }
   co_await wait_in_request(inode);
   co_return {};
+}
+
+// A cached last page would supply zeros beyond the end of the file.
+Task<> OpenFileTracker::drop_pages_before_inflation(KernelInodeId inode) {
+  while (pages_.has_pages(inode)) {
+    sizes_.get_state(inode).raise_max_size(kMaxFileSize + 1);
+    co_await pages_.invalidate_pages(inode);
+    if (sizes_.get_state(inode).is_inflated()) {
+      break;
+    }
+  }
 }
 
 Task<> OpenFileTracker::wait_in_request(KernelInodeId inode) {
@@ -221,6 +253,9 @@ bool OpenFileTracker::needs_completion(Request& request, const Reply& reply, boo
   if (inode == 0 || is_abandoned) {
     return inode != 0 && descriptors_.get_counts(inode).total > 0;
   }
+  if (is_inflated_append(request)) {
+    return pages_.has_pages(inode);
+  }
   // The write has followed that of another node, whose size this node may not have been sent.
   const std::optional<uint64_t> size =
       request.header.opcode == FUSE_WRITE ? find_latest_size(inode) : std::nullopt;
@@ -248,6 +283,8 @@ Task<> OpenFileTracker::complete_request(Request& request, Reply& reply, bool is
     created->entry.attr.size = size.value_or(std::nullopt).value_or(created->entry.attr.size);
   } else if (is_abandoned) {
     std::ignore = co_await refresh_size(find_resized_inode(request), /*may_have_shrunk=*/true);
+  } else if (is_inflated_append(request)) {
+    co_await drop_pages_before_inflation(request.header.nodeid);
   } else {
     co_await wait_in_request(request.header.nodeid);
   }
@@ -281,11 +318,16 @@ void OpenFileTracker::record_reply(const Request& request, const Reply* reply,
   const auto* attributes = reply != nullptr ? std::get_if<fuse_attr_out>(&reply->body) : nullptr;
   synchronizer_.record_locked_reply(
       inode, attributes != nullptr ? std::optional(attributes->attr.size) : std::nullopt);
+  if (request.is_append()) {
+    inflater_.record_appender(inode, request.header.pid);
+  }
   if (reply == nullptr) {
     if (request.header.opcode == FUSE_WRITE) {
       intent_.record_failed_write(request);
       sizes_.get_state(inode).reset_append_offsets();
     }
+  } else if (is_inflated_append(request)) {
+    synchronizer_.start_forced_update(inode);  // The next append would undo a refetch.
   } else if (const std::optional<uint64_t> size = find_latest_size(inode);
              size && *size < get_extended_size(request, *reply)) {
     // Another node has shrunk the file during the request.
@@ -295,7 +337,11 @@ void OpenFileTracker::record_reply(const Request& request, const Reply* reply,
 
 void OpenFileTracker::begin_open(Request& request, KernelInodeId inode) {
   CHECK(std::exchange(request.opened_inode, inode) == 0);
-  descriptors_.begin_open(inode, get_open_flags(request));
+  const uint32_t flags = get_open_flags(request);
+  descriptors_.begin_open(inode, flags);
+  if ((flags & O_APPEND) != 0 && get_file_use(flags) == ExclusiveUse::kWrite) {
+    inflater_.record_appender(inode, request.header.pid);
+  }
 }
 
 void OpenFileTracker::cancel_open(Request& request) {
@@ -311,11 +357,13 @@ void OpenFileTracker::record_release(KernelInodeId inode, uint32_t flags) {
 }
 
 void OpenFileTracker::record_close(KernelInodeId inode) {
+  programs_.record_close(inode);
   if (descriptors_.get_counts(inode).total > 0) {
     return;
   }
   synchronizer_.record_close(inode);
   sizes_.get_state(inode).is_unreachable = false;
+  inflater_.record_close(inode);
   intent_.erase_inode(inode);
   if (filesystem_ != nullptr) {
     filesystem_->record_close(table_.get_inode(inode).id);

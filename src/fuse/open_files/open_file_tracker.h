@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fuse/open_files/caller_intent.h"
+#include "fuse/open_files/program_guard.h"
 #include "fuse/open_files/reply_size_guard.h"
 #include "fuse/open_files/size_inflater.h"
 
@@ -11,10 +12,14 @@ class OpenFileTracker {
  public:
   // While `is_draining` returns true, no request starts, so none may wait for another.
   OpenFileTracker(const SizeSynchronizer::Dependencies& dependencies, WritablePages& writable_pages,
-                  std::function<bool()> is_draining);
+                  std::function<bool()> is_draining,
+                  std::function<void(KernelInodeId)> forget_inode);
 
+  ProgramGuard& get_program_guard() { return programs_; }
+  [[nodiscard]] const ProgramGuard& get_program_guard() const { return programs_; }
   ReplySizeGuard& get_size_guard() { return size_guard_; }
   SizeInflater& get_size_inflater() { return inflater_; }
+  [[nodiscard]] const SizeInflater& get_size_inflater() const { return inflater_; }
 
   // Call it once `filesystem` holds the references, or with null when it ends.
   void set_filesystem(Filesystem* filesystem);
@@ -67,6 +72,7 @@ class OpenFileTracker {
   [[nodiscard]] std::optional<uint64_t> find_latest_size(KernelInodeId inode) const;
   Task<Result<>> refresh_size(KernelInodeId inode, bool may_have_shrunk);
   Task<Result<>> replace_inflated_size(KernelInodeId inode);
+  Task<> drop_pages_before_inflation(KernelInodeId inode);
   Task<> wait_in_request(KernelInodeId inode);
 
   EventLoop& loop_;
@@ -79,10 +85,11 @@ class OpenFileTracker {
   Filesystem* filesystem_ = nullptr;
   bool is_stopped_ = false;
   DescriptorCounts descriptors_;
+  ProgramGuard programs_{table_, descriptors_};
   SizeSynchronizer synchronizer_;
   CallerIntent intent_;
-  ReplySizeGuard size_guard_;
   SizeInflater inflater_;
+  ReplySizeGuard size_guard_;
 };
 
 }  // namespace rollfs

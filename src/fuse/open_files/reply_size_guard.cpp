@@ -19,7 +19,18 @@ KernelInodeId get_reply_inode(const Request& request) {
 
 }  // namespace
 
-bool ReplySizeGuard::needs_smaller_size(const Request& request, const Reply& reply) {
+bool ReplySizeGuard::has_unannounced_changes(KernelInodeId inode) const {
+  return inflater_.was_invalidated(inode) &&
+         !filesystem_->find_latest_size(table_.get_inode(inode).id);
+}
+
+bool ReplySizeGuard::blocks_refetch(const Request& request) {
+  const KernelInodeId inode = find_resized_inode(request);
+  return inode != 0 && sizes_.get_state(inode).is_size_unstable &&
+         (sizes_.get_state(inode).is_inflated() || inflater_.was_invalidated(inode));
+}
+
+bool ReplySizeGuard::needs_smaller_size(const PendingRequest& request, const Reply& reply) {
   uint64_t end = 0;
   if (request.is_size_query()) {
     end = find_attributes(reply)->size;
@@ -31,9 +42,16 @@ bool ReplySizeGuard::needs_smaller_size(const Request& request, const Reply& rep
   }
   const KernelInodeId inode = request.header.nodeid;
   const CachedSize& cached = sizes_.get_state(inode);
+  if (descriptors_.get_counts(inode).total == 0) {
+    return false;
+  }
+  // Without a refetch, the reply itself lowers the size, unless an invalidation has overtaken it.
+  if (cached.is_inflated()) {
+    return !cached.is_unreachable || request.refetch_duration > 0s ||
+           request.arrival_time <= inflater_.get_inflation_time(inode);
+  }
   // While the session drains, the request that keeps the size unstable may not start.
-  if (descriptors_.get_counts(inode).total == 0 || cached.is_unreachable ||
-      (cached.is_size_unstable && is_draining_())) {
+  if (cached.is_unreachable || (cached.is_size_unstable && is_draining_())) {
     return false;
   }
   // That caller's own change, which has set the cached size, returns only after the READ.
@@ -49,12 +67,20 @@ Task<Result<>> ReplySizeGuard::lower_size(Request& request, WritablePages::Acces
     co_return make_error(EIO, "the kernel has kept a cached size of up to {} bytes for {} s",
                          sizes_.get_state(inode).max_size, kRefetchTimeout / 1s);
   }
+  if (sizes_.get_state(inode).is_unreachable) {
+    co_return make_error(EIO, "the daemon cannot open the file to lower its cached size");
+  }
   count_probe("fuse.size_lowered_before_reply");
   access.end_page_read();
+  access.get_reply_pin().reset();
   co_await sizes_.wait_for_forced_size(inode);
   if (sizes_.get_state(inode).is_size_unstable) {
     co_await sleep_for(loop_, kUnstableSizePollInterval);
     co_return {};
+  }
+  // Each loss of the lock would inflate the size again.
+  if (sizes_.get_state(inode).is_inflated()) {
+    CO_TRY(co_await writable_pages_.pin_for_reply(request, inode, access));
   }
   const uint64_t size = CO_TRY(co_await read_attributes(inode)).size;
   // An append that has taken its offset before a refetch restores the old size.
@@ -106,10 +132,26 @@ uint64_t ReplySizeGuard::get_reply_size(const Request& request, const Reply& rep
 
 bool ReplySizeGuard::needs_pin(const Request& request, const Reply& reply) {
   const KernelInodeId inode = get_reply_inode(request);
-  return request.header.opcode != FUSE_FALLOCATE &&
-         writable_pages_.has_writable_descriptor(inode) &&
-         (sizes_.get_state(inode).may_exceed(get_reply_size(request, reply)) ||
-          must_change_size(request));
+  if (request.header.opcode == FUSE_FALLOCATE || table_.get_inode(inode).open_count == 0) {
+    return false;
+  }
+  const CachedSize& cached = sizes_.get_state(inode);
+  // The kernel discards only a GETATTR reply whose size has been invalidated since it was read.
+  return cached.is_inflated() ||
+         (request.header.opcode != FUSE_GETATTR && has_unannounced_changes(inode)) ||
+         (writable_pages_.has_writable_descriptor(inode) &&
+          (cached.may_exceed(get_reply_size(request, reply)) || must_change_size(request)));
+}
+
+// A stat() returns the attributes of its reply, even if the kernel does not store them.
+bool ReplySizeGuard::can_keep_inflated_size(const Request& request, const Reply& reply) {
+  const KernelInodeId inode = request.header.nodeid;
+  const CachedSize& cached = sizes_.get_state(inode);
+  return cached.is_inflated() && !cached.is_unreachable && has_unannounced_changes(inode) &&
+         !inflater_.has_appender(inode) && !request.is_size_query() &&
+         !is_internal_caller(request.header.pid) &&
+         table_.get_inode(inode).metadata.attributes.has_stored_permissions(
+             *find_attributes(reply));
 }
 
 // No flush ends during a truncation. Only a change of the size makes its caller drop the pages
@@ -121,7 +163,8 @@ bool ReplySizeGuard::must_change_size(const Request& request) const {
 Task<> ReplySizeGuard::prepare_reply(const Request& request, Reply& reply,
                                      WritablePages::Access& access) {
   const KernelInodeId inode = get_reply_inode(request);
-  if (request.header.opcode == FUSE_GETATTR && sizes_.get_state(inode).is_size_unstable) {
+  if (request.header.opcode == FUSE_GETATTR &&
+      (sizes_.get_state(inode).is_size_unstable || can_keep_inflated_size(request, reply))) {
     reply.has_outdated_size = true;
     co_return;
   }
@@ -166,6 +209,11 @@ void ReplySizeGuard::record_reply(const Request& request, const Result<Reply>& r
     return;
   }
   const KernelInodeId inode = pin->get_inode();
+  // After lower_size(), the pin only gives the caller time to use its page.
+  if (request.refetch_duration > 0s && !sizes_.get_state(inode).is_inflated() &&
+      (request.is_size_query() ? !needs_pin(request, *reply) : request.header.pid == 0)) {
+    return;
+  }
   tasks_.spawn_inline(
       hold_pin(std::move(*pin), request.header.pid, find_resized_inode(request) == inode));
   // The kernel can discard this reply. Only a refetch spares the next one the pin.

@@ -2,7 +2,8 @@
 #pragma once
 
 #include "fuse/mapping/writable_pages.h"
-#include "fuse/open_files/size_synchronizer.h"
+#include "fuse/open_files/size_inflater.h"
+#include "fuse/protocol/request_queue.h"
 
 namespace rollfs {
 
@@ -11,8 +12,8 @@ namespace rollfs {
 // such a page has file data there, a store to it would commit the zeros. Therefore:
 //
 //  - No reply raises the size of a file that can have pages. A STORE notification does so before.
-//  - A reply that may lower the size of a file that can have stores is sent under a ReplyPin, so
-//    that the file has no data beyond that size until the caller has finished.
+//  - A reply that may lower an inflated size, or that of a file that can have stores, is sent under
+//    a ReplyPin, so that the file has no data beyond that size until the caller has finished.
 //
 // KernelMetadataCache raises the size for a GETATTR, and makes the kernel discard the attributes of
 // a LOOKUP. WritablePages raises it for a page READ.
@@ -23,19 +24,26 @@ class ReplySizeGuard {
  public:
   ReplySizeGuard(const SizeSynchronizer::Dependencies& dependencies,
                  const DescriptorCounts& descriptors, SizeSynchronizer& synchronizer,
-                 WritablePages& writable_pages, std::function<bool()> is_draining)
+                 const SizeInflater& inflater, WritablePages& writable_pages,
+                 std::function<bool()> is_draining)
       : loop_(dependencies.loop),
         table_(dependencies.table),
         sizes_(dependencies.sizes),
         descriptors_(descriptors),
         synchronizer_(synchronizer),
+        inflater_(inflater),
         writable_pages_(writable_pages),
         is_draining_(std::move(is_draining)),
         tasks_(dependencies.loop) {}
 
   void set_filesystem(Filesystem* filesystem) { filesystem_ = filesystem; }
 
-  [[nodiscard]] bool needs_smaller_size(const Request& request, const Reply& reply);
+  // True if other nodes change the open file `inode` without sending its size.
+  [[nodiscard]] bool has_unannounced_changes(KernelInodeId inode) const;
+  // True if running requests can be waiting for the end of `request` to lower an inflated size.
+  [[nodiscard]] bool blocks_refetch(const Request& request);
+
+  [[nodiscard]] bool needs_smaller_size(const PendingRequest& request, const Reply& reply);
   // Tries to lower the cached size. After a success, `request` is executed again.
   Task<Result<>> lower_size(Request& request, WritablePages::Access& access);
 
@@ -49,6 +57,7 @@ class ReplySizeGuard {
  private:
   [[nodiscard]] uint64_t get_reply_size(const Request& request, const Reply& reply) const;
   [[nodiscard]] bool needs_pin(const Request& request, const Reply& reply);
+  [[nodiscard]] bool can_keep_inflated_size(const Request& request, const Reply& reply);
   [[nodiscard]] bool must_change_size(const Request& request) const;
   Task<Result<Attributes>> read_attributes(KernelInodeId inode);
   Task<Result<>> pin_and_refresh_reply(const Request& request, Reply& reply,
@@ -60,6 +69,7 @@ class ReplySizeGuard {
   SizeUpdater& sizes_;
   const DescriptorCounts& descriptors_;
   SizeSynchronizer& synchronizer_;
+  const SizeInflater& inflater_;
   WritablePages& writable_pages_;
   std::function<bool()> is_draining_;
   Filesystem* filesystem_ = nullptr;

@@ -1,76 +1,183 @@
 #include "fuse/open_files/size_inflater.h"
 
+#include <sys/resource.h>
+
 #include "base/probe.h"
+#include "runtime/combinators.h"
 
 namespace rollfs {
 namespace {
 
 // Each takes a thread.
-constexpr size_t kMaxInflationTaskCount = 32;
+constexpr size_t kMaxTaskCount = 32;
 
-// Keeps the low 32 bits, from which the kernel answers FIONREAD without a request.
-uint64_t get_inflated_size(uint64_t size) {
-  constexpr uint64_t kModulus = uint64_t{1} << 32U;
-  return kMaxFileSize + kModulus + (size % kModulus);
+bool has_file_size_limit(uint32_t thread_id) {
+  rlimit limit{};
+  return thread_id != 0 &&
+         ::prlimit(static_cast<pid_t>(thread_id), RLIMIT_FSIZE, nullptr, &limit) == 0 &&
+         limit.rlim_cur != RLIM_INFINITY;
 }
 
 }  // namespace
 
 void SizeInflater::handle_lease_expiry() {
   has_lease_ = false;
-  for (const InodeId id : descriptors_.list_open_files()) {
-    queued_inodes_.push_back(dependencies_.table.find_inode(id));
-  }
-  for (size_t count = std::min(queued_inodes_.size(), kMaxInflationTaskCount); count > 0; --count) {
-    tasks_.spawn(inflate_queued_sizes());
-  }
+  tasks_.spawn(visit_open_inodes(&SizeInflater::inflate_without_lease));
 }
 
 void SizeInflater::handle_lease_renewal() {
   has_lease_ = true;
-  queued_inodes_.clear();
-  tasks_.spawn(restore_sizes());
+  tasks_.spawn(visit_open_inodes(&SizeInflater::restore_size));
 }
 
-bool SizeInflater::is_inflated(KernelInodeId inode) const {
-  const uint64_t max_size = dependencies_.sizes.get_state(inode).max_size;
-  return max_size > kMaxFileSize && max_size != CachedSize::kUnknown;
+Task<> SizeInflater::invalidate_size(KernelInodeId inode) {
+  if (const OpenCounts counts = descriptors_.get_counts(inode); counts.total > counts.write_only) {
+    files_[inode].was_invalidated = true;
+  }
+  if (!can_inflate(inode)) {
+    co_return;
+  }
+  co_await inflate_size(inode);
+  // Gives the next append its position, unless another node changes the file again before it.
+  if (files_.contains(inode) && std::exchange(files_.at(inode).has_new_append, false)) {
+    synchronizer_.start_forced_update(inode);
+  }
 }
 
-bool SizeInflater::needs_inflation(KernelInodeId inode) const {
+Task<> SizeInflater::disable() {
+  is_enabled_ = false;
+  return visit_open_inodes(&SizeInflater::restore_size);
+}
+
+void SizeInflater::enable() {
+  if (!std::exchange(is_enabled_, true)) {
+    tasks_.spawn(visit_open_inodes(&SizeInflater::repeat_invalidation));
+  }
+}
+
+void SizeInflater::record_appender(KernelInodeId inode, uint32_t thread_id) {
+  if (descriptors_.get_counts(inode).total == 0) {
+    return;
+  }
+  File& file = files_[inode];
+  file.has_appender = file.has_new_append = true;
+  if (std::exchange(file.last_appender_id, thread_id) != thread_id) {
+    file.has_size_limit |= has_file_size_limit(thread_id);
+  }
+}
+
+SizeInflater::File SizeInflater::get_file(KernelInodeId inode) const {
+  const auto found = files_.find(inode);
+  return found == files_.end() ? File() : found->second;
+}
+
+std::vector<KernelInodeId> SizeInflater::list_open_inodes() const {
+  std::vector<KernelInodeId> inodes;
+  for (const InodeId id : descriptors_.list_open_files()) {
+    inodes.push_back(dependencies_.table.find_inode(id));
+  }
+  return inodes;
+}
+
+bool SizeInflater::can_inflate(KernelInodeId inode) const {
   const OpenCounts counts = descriptors_.get_counts(inode);
-  return !has_lease_ && counts.total > 0 && counts.writable == 0;
+  return is_enabled_ && counts.total > counts.write_only && !get_file(inode).has_size_limit;
 }
 
-Task<> SizeInflater::inflate_queued_sizes() {
-  while (!queued_inodes_.empty()) {
-    const KernelInodeId inode = queued_inodes_.back();
-    queued_inodes_.pop_back();
-    if (needs_inflation(inode)) {
-      // An lseek() that has been answered still reads the cached size.
-      co_await dependencies_.sizes.wait_for_locked_replies(inode);
-    }
-    if (needs_inflation(inode)) {
-      count_probe("fuse.open_size_inflated");
-      inflated_inodes_.insert(inode);
-      dependencies_.table.get_inode(inode).metadata.attributes.record_discarded_reply();
-      CachedSize& cached = dependencies_.sizes.get_state(inode);
-      cached.max_size = get_inflated_size(UINT32_MAX);  // Also replaces CachedSize::kUnknown.
-      co_await dependencies_.sizes.store_size(inode, get_inflated_size(cached.min_size));
+// The end of a filesystem cancels its calls, but not the inflation.
+Task<> SizeInflater::inflate_size(KernelInodeId inode) {
+  count_probe("fuse.open_size_inflated");
+  // The identifier must not pass to another file before the STORE.
+  ++dependencies_.table.get_inode(inode).lookup_count;
+  dependencies_.table.get_inode(inode).metadata.attributes.record_discarded_reply();
+  files_[inode].inflation_time = TimePoint::max();
+  const auto finished = std::make_shared<WaitQueue>();
+  inflations_.spawn(run_inflation(inode, finished));
+  co_await finished->wait();
+}
+
+Task<> SizeInflater::run_inflation(KernelInodeId inode, std::shared_ptr<WaitQueue> finished) {
+  co_await dependencies_.sizes.inflate_size(inode);
+  if (files_.contains(inode)) {
+    files_.at(inode).inflation_time = dependencies_.loop.get_time();
+  }
+  forget_inode_(inode);
+  finished->notify_all();
+}
+
+// Most lapses end before another node changes the file, so a wrong position is the larger risk.
+Task<Result<>> SizeInflater::inflate_without_lease(KernelInodeId inode) {
+  if (!has_lease_ && can_inflate(inode) && !has_appender(inode)) {
+    co_await inflate_size(inode);
+  }
+  co_return {};
+}
+
+Task<Result<>> SizeInflater::repeat_invalidation(KernelInodeId inode) {
+  if (was_invalidated(inode)) {
+    co_await invalidate_size(inode);
+  }
+  co_return co_await inflate_without_lease(inode);
+}
+
+Task<Result<>> SizeInflater::restore_size(KernelInodeId inode) {
+  if (has_lease_ && descriptors_.get_counts(inode).total > 0 &&
+      dependencies_.sizes.get_state(inode).is_inflated()) {
+    synchronizer_.start_refetch(inode);
+    co_await synchronizer_.wait_for_update(inode, synchronizer_.get_update_number(inode));
+  }
+  co_return {};
+}
+
+Task<> SizeInflater::visit_open_inodes(Task<Result<>> (SizeInflater::*visit)(KernelInodeId)) {
+  std::vector<Task<Result<>>> visits;
+  for (const KernelInodeId inode : list_open_inodes()) {
+    visits.push_back((this->*visit)(inode));
+  }
+  std::ignore = co_await run_all(dependencies_.loop, std::move(visits), kMaxTaskCount);
+}
+
+void SizeInflater::save_state(SnapshotWriter& writer) const {
+  writer.write_count(files_.size());
+  for (const auto& [inode, file] : files_) {
+    writer.write(inode, file.was_invalidated, file.has_appender, file.has_size_limit,
+                 file.inflation_time != TimePoint());
+  }
+}
+
+void SizeInflater::restore_state(SnapshotReader& reader) {
+  files_.clear();
+  for (size_t count = reader.read_count(); count > 0; --count) {
+    const auto inode = reader.read<KernelInodeId>();
+    File& file = files_[inode];
+    reader.read_into(file.was_invalidated, file.has_appender, file.has_size_limit);
+    file.has_new_append = file.has_appender;
+    if (reader.read<bool>()) {
+      assume_inflated_size(inode);
     }
   }
 }
 
-// Each request that depends on the size lowers it too, but an older release would not after a live
-// downgrade.
-Task<> SizeInflater::restore_sizes() {
-  while (has_lease_ && !inflated_inodes_.empty()) {
-    const KernelInodeId inode = inflated_inodes_.extract(inflated_inodes_.begin()).value();
-    if (descriptors_.get_counts(inode).total > 0 && is_inflated(inode)) {
-      synchronizer_.start_refetch(inode);
-      co_await synchronizer_.wait_for_update(inode, synchronizer_.get_update_number(inode));
+void SizeInflater::inherit_files() {
+  for (const KernelInodeId inode : list_open_inodes()) {
+    if (descriptors_.get_counts(inode).writable > 0) {
+      record_appender(inode, /*thread_id=*/0);
     }
   }
+}
+
+void SizeInflater::recover_files() {
+  inherit_files();
+  for (const KernelInodeId inode : list_open_inodes()) {
+    if (can_inflate(inode)) {
+      assume_inflated_size(inode);
+    }
+  }
+}
+
+void SizeInflater::assume_inflated_size(KernelInodeId inode) {
+  files_[inode].inflation_time = dependencies_.loop.get_time();
+  dependencies_.sizes.get_state(inode).raise_max_size(kMaxFileSize + 1);
 }
 
 }  // namespace rollfs

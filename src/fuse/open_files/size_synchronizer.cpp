@@ -1,12 +1,9 @@
 #include "fuse/open_files/size_synchronizer.h"
 
-#include <unistd.h>
-
 #include <atomic>
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "base/threads.h"
 #include "fuse/cache/inode_paths.h"
 
 namespace rollfs {
@@ -18,15 +15,6 @@ constexpr int kMaxRefetchCount = 100;
 constexpr Duration kRefetchTimeSlice = 20ms;
 constexpr Duration kMinProbeInterval = 1ms;
 constexpr Duration kInodeCreationPollInterval = 200us;
-
-// SIGKILL does not end a wait for the lock of the inode, whose holder can be waiting for the next
-// daemon. That one needs the sockets and the disk, so the thread must not keep them open.
-void force_attributes_on_isolated_thread(const MountedFile& file) {
-  const std::jthread thread = start_thread_with_retry([&file] {
-    std::ignore = ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE);
-    force_attributes(file);
-  });
-}
 
 }  // namespace
 
@@ -59,8 +47,8 @@ void SizeSynchronizer::start_forced_update(KernelInodeId inode) {
 
 Task<> SizeSynchronizer::run_forced_update(KernelInodeId inode, MountedFile file) {
   count_probe("fuse.open_size_forced");
-  const std::shared_ptr<WorkerThreads::Job> job =
-      dependencies_.workers.start_job([file] { force_attributes_on_isolated_thread(file); });
+  const std::shared_ptr<WorkerThreads::Job> job = dependencies_.workers.start_job(
+      [file, channel = dependencies_.channel] { force_size(file, channel); });
   co_await job->wait();
   forced_inodes_.erase(inode);
 }

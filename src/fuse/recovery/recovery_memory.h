@@ -56,6 +56,7 @@ enum class EntryKind : uint32_t {
   kUnreportedLoss,  // The inode number, and the generation above the 32 bits of the error. The
                     // inode is 0.
   kFailedAppend,    // That number above the 32 bits of the thread, and the lock owner.
+  kRunningProgram,  // The hashes of the layout and of the modification time.
 };
 
 // One item of the state that few inodes have.

@@ -7,12 +7,13 @@
 namespace rollfs {
 namespace {
 
-// Passes each count other than the total that includes a descriptor with `flags`.
-void visit_counts(RecordedInode& state, uint32_t flags, const auto& visit) {
+// Passes each count other than the total that includes a descriptor with `flags`. See
+// get_counted_flags().
+void visit_counts(RecordedInode& state, uint32_t flags, uint32_t counted_flags, const auto& visit) {
   if ((flags & O_ACCMODE) == O_RDWR) {
     visit(state.read_write_count);
   }
-  if (const std::optional<ExclusiveUse> use = get_file_use(flags)) {
+  if (const std::optional<ExclusiveUse> use = get_file_use(counted_flags)) {
     visit(use == ExclusiveUse::kWrite ? state.writable_count : state.executing_count);
   }
 }
@@ -92,7 +93,7 @@ void RequestRecorder::record_open(KernelInodeId inode, uint32_t flags) {
   RecordedInode& state = table_.get_record().get_inode(inode);
   ++state.open_count;
   order_stores();
-  visit_counts(state, flags, [](uint32_t& count) { ++count; });
+  visit_counts(state, flags, flags, [](uint32_t& count) { ++count; });
 }
 
 bool RequestRecorder::record_release(const Request& request) {
@@ -105,7 +106,8 @@ bool RequestRecorder::record_release(const Request& request) {
     order_stores();
     count -= std::min(count, 1U);
   };
-  visit_counts(state, request.get_argument<fuse_release_in>().flags, decrement);
+  const auto release = request.get_argument<fuse_release_in>();
+  visit_counts(state, release.flags, get_counted_flags(release), decrement);
   decrement(state.open_count);
   return true;
 }

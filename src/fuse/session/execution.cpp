@@ -82,6 +82,7 @@ bool KernelSession::may_delay_reply(const PendingRequest& request, const Result<
   return request.state != RequestState::kRunning || request.is_page_read() ||
          request.is_size_query() || has_failed_end_check(request, reply) ||
          (reply && (permissions_.needs_refresh(request, *reply) ||
+                    writable_pages_.must_delay_open(request) ||
                     metadata_cache_.needs_size_update(request, *reply) ||
                     open_files_.get_size_guard().needs_preparation(request, *reply) ||
                     mapped_reads_.may_lose_data(request))) ||
@@ -106,6 +107,14 @@ Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages:
     undo_lookup(request);
     co_return false;
   }
+  if (ProgramGuard& programs = open_files_.get_program_guard();
+      reply && request.is_page_read() && programs.is_running(request.header.nodeid)) {
+    if (const Result<> result =
+            co_await programs.check_content(*filesystem_, request.header.nodeid);
+        !result) {
+      reply = Failure(result.error());
+    }
+  }
   ReplySizeGuard& size_guard = open_files_.get_size_guard();
   if (reply && size_guard.needs_smaller_size(request, *reply)) {
     const Result<> result = co_await size_guard.lower_size(request, access);
@@ -122,6 +131,9 @@ Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages:
       size_guard.needs_preparation(request, *reply)) {
     co_await size_guard.prepare_reply(request, *reply, access);
   }
+  if (reply && writable_pages_.must_delay_open(request)) {
+    co_await writable_pages_.delay_open(request, access);
+  }
   if (reply && mapped_reads_.may_lose_data(request)) {
     const Result<> result = co_await mapped_reads_.write_data(*filesystem_, request, reply->data);
     if (!result) {
@@ -134,6 +146,10 @@ Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages:
                                  (reply && !writable_pages_.can_send_pages(request, access)))) {
     count_probe("fuse.page_read_repeated");
     co_await pages_.wait_for_invalidation(request.header.nodeid);
+    co_return false;
+  }
+  if (reply && request.is_size_query() && sizes_.get_state(request.header.nodeid).is_inflated() &&
+      size_guard.needs_smaller_size(request, *reply)) {
     co_return false;
   }
   if (request.state != RequestState::kRunning ||
@@ -207,6 +223,10 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
   // A store changes the times and the block count without a request.
   if (writable_pages_.may_have_stores(inode)) {
     metadata_cache_.invalidate_attributes(inode);
+    result->max_attribute_duration = 0s;
+  }
+  // A stat() that has found its attributes valid would return a size that is inflated just then.
+  if (open_files_.get_size_guard().has_unannounced_changes(inode)) {
     result->max_attribute_duration = 0s;
   }
   open_files_.correct_reply(request, *result);

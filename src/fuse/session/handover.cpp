@@ -12,6 +12,8 @@ constexpr SnapshotSection kPageSection = make_base_section("fuse.page_invalidati
 constexpr SnapshotSection kNameSection = make_base_section("fuse.name_invalidations");
 constexpr SnapshotSection kFileLockSection = make_base_section("fuse.file_locks");
 constexpr SnapshotSection kDescriptorSection{"fuse.descriptor_counts"};
+constexpr SnapshotSection kInflatedSizeSection{"fuse.inflated_sizes"};
+constexpr SnapshotSection kProgramSection{"fuse.running_programs"};
 constexpr SnapshotSection kNameExpirySection{"fuse.name_expiry"};
 constexpr SnapshotSection kLostLockSection{"fuse.lost_file_locks"};
 constexpr SnapshotSection kSuspectSection{"fuse.suspect_counts"};
@@ -23,6 +25,13 @@ Task<> KernelSession::restrict_caching() {
   co_await writable_pages_.flush_all();
 }
 
+Task<> KernelSession::restore_inflated_sizes() { return open_files_.get_size_inflater().disable(); }
+
+void KernelSession::lift_caching_restriction() {
+  metadata_cache_.lift_caching_restriction();
+  open_files_.get_size_inflater().enable();
+}
+
 // The successor inherits no writable page, so it needs neither their pins nor their reservations.
 Task<Result<>> KernelSession::suspend() {
   if (references_.is_restoring()) {
@@ -32,9 +41,12 @@ Task<Result<>> KernelSession::suspend() {
     mode_ = Mode::kDraining;
     scheduler_.set_paused(true);
   }
-  while (mode_ == Mode::kDraining && (scheduler_.has_running_requests() ||
-                                      !writable_pages_.is_idle() || !page_watcher_.is_idle())) {
+  SizeInflater& inflater = open_files_.get_size_inflater();
+  while (mode_ == Mode::kDraining &&
+         (scheduler_.has_running_requests() || !writable_pages_.is_idle() || !inflater.is_idle() ||
+          !page_watcher_.is_idle())) {
     co_await scheduler_.join();
+    co_await inflater.join();
     co_await writable_pages_.flush_all();
     co_await page_watcher_.release_all_files();
   }
@@ -78,6 +90,8 @@ Result<> KernelSession::save_state(SnapshotWriter& writer) const {
   writer.save_component(kNameSection, names_);
   writer.save_component(kFileLockSection, file_locks_);
   writer.save_component(kDescriptorSection, open_files_);
+  writer.save_component(kInflatedSizeSection, open_files_.get_size_inflater());
+  writer.save_component(kProgramSection, open_files_.get_program_guard());
   writer.save_component(kNameExpirySection, metadata_cache_.get_name_revoker());
   writer.save_component(kLostLockSection, lost_locks_);
   failed_appends_.save_state(writer);
@@ -112,6 +126,9 @@ Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) 
   reader.restore_component(kNameSection, names_);
   TRY(reader.restore_component(kFileLockSection, file_locks_));
   reader.restore_component(kDescriptorSection, open_files_);
+  open_files_.get_size_inflater().inherit_files();
+  reader.restore_component(kInflatedSizeSection, open_files_.get_size_inflater());
+  reader.restore_component(kProgramSection, open_files_.get_program_guard());
   reader.restore_component(kNameExpirySection, metadata_cache_.get_name_revoker());
   TRY(reader.restore_component(kLostLockSection, lost_locks_));
   failed_appends_.restore_state(reader);

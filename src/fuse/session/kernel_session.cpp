@@ -19,7 +19,8 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
       options_(std::move(options)),
       channel_watch_(std::move(watch)),
       init_responder_(channel),
-      workers_(reactor),
+      workers_(reactor,
+               options_.isolates_workers ? std::optional(channel.get_descriptor()) : std::nullopt),
       pages_(
           loop_, channel, workers_, shared_state.inodes_with_pages,
           [this](KernelInodeId inode) {
@@ -48,8 +49,10 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
                     [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
       names_(loop_, channel, workers_, table_, options_.max_inode_count, options_.device_number),
       sizes_(loop_, channel, workers_, pages_),
-      open_files_({loop_, channel, workers_, table_, pages_, sizes_, options_.device_number},
-                  writable_pages_, [this] { return mode_ != Mode::kServing; }),
+      open_files_(
+          {loop_, channel, workers_, table_, pages_, sizes_, options_.device_number},
+          writable_pages_, [this] { return mode_ != Mode::kServing; },
+          [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
       metadata_cache_(loop_, channel, workers_, table_, sizes_, std::move(pause_guard)),
       permissions_({loop_, workers_, table_, requests_, options_.device_number}),
       directory_mover_({loop_, channel, workers_, table_, requests_,

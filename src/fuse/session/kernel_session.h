@@ -31,7 +31,6 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   [[nodiscard]] TimePoint get_cache_expiry() const override {
     return metadata_cache_.get_cache_expiry();
   }
-  void lift_caching_restriction() override { metadata_cache_.lift_caching_restriction(); }
   [[nodiscard]] const InodeTable& get_inode_table() const override { return table_; }
   InodeTable& get_inode_table() override { return table_; }
   [[nodiscard]] std::optional<KernelProtocol> get_protocol() const override {
@@ -61,6 +60,8 @@ class KernelSession final : public FuseSession, private RequestExecutor {
 
   // handover.cpp
   Task<> restrict_caching() override;
+  Task<> restore_inflated_sizes() override;
+  void lift_caching_restriction() override;
   Task<Result<>> suspend() override;
   void resume() override;
   Result<> save_state(SnapshotWriter& writer) const override;
@@ -88,6 +89,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   [[nodiscard]] std::vector<InodeId> list_open_files() const override;
   Task<> update_size(InodeId id, uint64_t size, bool may_have_shrunk) override;
   Task<> update_ownership(InodeId id) override;
+  Task<> invalidate_size(InodeId id) override;
 
  private:
   using RequestIterator = RequestQueue::Iterator;

@@ -23,6 +23,7 @@ void KernelSession::publish_state(RecoveryMemory& memory) {
   lost_locks_.publish_state();
   file_locks_.publish_state();
   failed_appends_.publish_state();
+  open_files_.get_program_guard().publish_state();
 }
 
 void KernelSession::describe_connection(SnapshotWriter& writer) const {
@@ -45,6 +46,8 @@ void KernelSession::recover_state(RecoveryMemory& memory, SnapshotReader& connec
     recover_inode(inode);
   }
   open_files_.set_filesystem(nullptr);
+  open_files_.get_size_inflater().recover_files();
+  open_files_.get_program_guard().recover_state();
   metadata_cache_.inherit_replies();
   reconciler_.suspect_all_inodes();
   writable_pages_.inherit_pages(shared_state_.inodes_with_pages.list_inodes());
@@ -57,7 +60,10 @@ void KernelSession::recover_inode(KernelInodeId inode) {
   RecordedInode& recorded = table_.get_record().get_inode(inode);
   if (recorded.writable_count > 0 || recorded.executing_count > 0) {
     open_files_.restore_counts(
-        inode, {.writable = recorded.writable_count, .executing = recorded.executing_count});
+        inode, {.write_only = recorded.writable_count -
+                              std::min(recorded.writable_count, recorded.read_write_count),
+                .writable = recorded.writable_count,
+                .executing = recorded.executing_count});
   }
   if (recorded.has_unwritten_data) {
     table_.record_loss(inode);

@@ -66,6 +66,8 @@ bool KernelSession::must_start_during_pause(ScheduledRequest& request) {
   // A running request can wait for a call that a worker makes through the mount.
   return mode_ != Mode::kSuspended &&
          ((is_draining && writable_pages_.is_needed_for_flush(to_pending(request))) ||
+          (mode_ == Mode::kDraining &&
+           open_files_.get_size_guard().blocks_refetch(to_pending(request))) ||
           is_internal_caller(to_pending(request).header.pid));
 }
 

@@ -1,5 +1,4 @@
-"""A program that runs on a node that is paused for 8 s can be overwritten, and then uses the other
-executable's pages.
+"""A program that is overwritten while its node is paused for 8 s gets no page of the new file.
 
 The job must print its own constant or be killed. --control omits the pause, so the overwrite gets
 ETXTBSY.

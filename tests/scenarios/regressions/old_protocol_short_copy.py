@@ -1,5 +1,4 @@
-"""Shows that under protocol 1.1 sendfile() reports the end of a file before another node's fsynced
-append.
+"""Under protocol 1.1, sendfile() includes the fsynced append of another node.
 
 There is no fault. --control stays at protocol 1.2.
 """

@@ -1,4 +1,4 @@
-"""Shows that sendfile() on a fenced node ends early if that node has the file open for writing.
+"""Shows that sendfile() on a fenced node ends early if that node has the file open with O_APPEND.
 
 --control injects no fault.
 """
@@ -9,4 +9,4 @@ from fault_cluster import exit_with_verdict
 from regressions.fenced_node_short_copy import main
 
 if __name__ == "__main__":
-    exit_with_verdict(lambda: main(os.O_RDWR))
+    exit_with_verdict(lambda: main(os.O_RDWR | os.O_APPEND))

@@ -1,0 +1,80 @@
+#include "fuse/open_files/program_guard.h"
+
+#include "base/probe.h"
+
+namespace rollfs {
+
+Task<Result<>> ProgramGuard::check_content(Filesystem& filesystem, KernelInodeId inode) {
+  const ContentVersion version =
+      CO_TRY(co_await filesystem.read_content_version(table_.get_inode(inode).id));
+  if (!is_running(inode)) {
+    co_return {};
+  }
+  const Timestamp time = version.modification_time;
+  const Program current{version.layout_hash,
+                        static_cast<uint32_t>(time.seconds) ^ time.nanoseconds};
+  const auto [position, is_new] = programs_.try_emplace(inode, current);
+  Program& program = position->second;
+  if (program.layout_hash != current.layout_hash ||
+      (program.has_lost_locks &&
+       program.modification_time_hash != current.modification_time_hash)) {
+    count_probe("fuse.overwritten_program_refused");
+    co_return make_error(EIO, "another node has changed the file of a running program");
+  }
+  if (std::exchange(program, current) != current || is_new) {
+    publish_program(inode, current);
+  }
+  co_return {};
+}
+
+void ProgramGuard::record_close(KernelInodeId inode) {
+  if (programs_.contains(inode) && !is_running(inode)) {
+    programs_.erase(inode);
+    table_.get_record().erase_entries(EntryKind::kRunningProgram, inode);
+  }
+}
+
+void ProgramGuard::record_lock_loss() {
+  for (auto& [inode, program] : programs_) {
+    program.has_lost_locks = true;
+  }
+}
+
+void ProgramGuard::save_state(SnapshotWriter& writer) const {
+  writer.write_count(programs_.size());
+  for (const auto& [inode, program] : programs_) {
+    writer.write(inode, program.layout_hash, program.modification_time_hash,
+                 program.has_lost_locks);
+  }
+}
+
+void ProgramGuard::restore_state(SnapshotReader& reader) {
+  for (size_t count = reader.read_count(); count > 0; --count) {
+    Program& program = programs_[reader.read<KernelInodeId>()];
+    reader.read_into(program.layout_hash, program.modification_time_hash, program.has_lost_locks);
+  }
+}
+
+void ProgramGuard::publish_program(KernelInodeId inode, const Program& program) {
+  table_.get_record().set_entry(EntryKind::kRunningProgram, inode, program.layout_hash,
+                                program.modification_time_hash);
+}
+
+void ProgramGuard::publish_state() {
+  for (const auto& [inode, program] : programs_) {
+    publish_program(inode, program);
+  }
+}
+
+void ProgramGuard::recover_state() {
+  for (const RecordedEntry& entry : table_.get_record().list_entries(EntryKind::kRunningProgram)) {
+    if (is_running(entry.inode)) {
+      programs_[entry.inode] = {entry.key, static_cast<uint32_t>(entry.value)};
+    } else {
+      table_.get_record().erase_entries(EntryKind::kRunningProgram, entry.inode);
+    }
+  }
+  record_lock_loss();
+}
+
+}  // namespace rollfs
