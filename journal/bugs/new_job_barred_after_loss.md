@@ -9,10 +9,11 @@ of the daemon or another loss, or if it daemonizes with only a mapping of the fi
 process whose origin it cannot prove. The first and last cases are regressions of [another
 fix](lost_lock_holder_admitted.md).
 
-**Fix:** The upgrade is fixed: a description that a process shares with its admitted parent is new. The rest
-is open, and nothing was built. Admitting orphans with a mapping would admit those of a former holder too.
-Keeping admissions through another loss needs them per file. End the former holders, and restart the job.
+**Fix:** Before it bars a process, a worker probes each of its descriptions of the file with a request that names the file
+handle: `F_GETLK` on a copy from `pidfd_getfd`, or a read of the mapping after `MADV_PAGEOUT`. The process is admitted if all are newer than the
+loss. A probe fails without the right to attach, for a mapping whose first page the kernel does not evict (another process maps it,
+or it is dirty or locked), and after 2 s. The process is then barred as before: end the former holders, and restart it.
 
-**Cost:** By count: one `kcmp` per descriptor of the parent, once per process.
+**Cost:** By count: two requests per description, once for each process that would be barred.
 
-**Test:** `tests/scenarios/known_issues/new_job_barred_after_loss.py`.
+**Test:** `tests/scenarios/regressions/new_job_barred_after_loss.py`, whose mapping now has a cached page.

@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "fuse/locks/description_probe.h"
 #include "fuse/process/fatal_signal.h"
 #include "fuse/process/process_status.h"
 #include "fuse/protocol/file_handle.h"
@@ -65,6 +66,7 @@ FileLockHandler::FileLockHandler(EventLoop& loop, FuseChannel channel, InodeTabl
 
 void FileLockHandler::attach_manager(FileLockManager& manager) {
   manager_ = &manager;
+  tasks_.spawn_inline(lost_locks_.classify_unflushed_holders(loop_));
   release_exited_processes();
   for (LockCall& call : calls_) {
     check_descriptor(call);  // An earlier daemon may have received the FLUSH.
@@ -84,6 +86,7 @@ void FileLockHandler::detach_manager() {
     withdraw_owner(key);
   }
   manager_ = nullptr;
+  tasks_.spawn_inline(lost_locks_.classify_unflushed_holders(loop_));
 }
 
 void FileLockHandler::record_loss(KernelInodeId inode, uint64_t file_handle) {
@@ -163,6 +166,7 @@ Result<> FileLockHandler::restore_state(SnapshotReader& reader) {
     reader.require(header.nodeid < table_.get_id_limit(), "the inode of a lock call is unknown");
     tasks_.spawn_inline(supervise_call(header, input));
     reader.read_into(calls_.back().has_changed_locks);
+    calls_.back().may_have_new_description = true;
   }
   return processes_.restore_state(reader);
 }
@@ -194,6 +198,7 @@ void FileLockHandler::interrupt_request(uint64_t request_id) {
 void FileLockHandler::release_process_locks(KernelInodeId inode, uint64_t owner) {
   for (LockCall& call : calls_) {
     if (call.header.nodeid == inode && call.input.owner == owner) {
+      call.may_have_new_description = true;
       check_descriptor(call);
     }
   }
@@ -320,9 +325,12 @@ Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCal
   call.has_changed_locks = true;
   if (!is_unlock) {
     owners_[key] = call.input.fh;
+    if (call.may_have_new_description && !call.is_descriptor_closed) {
+      co_await check_description(call);
+    }
     // fcntl_setlk() returns EBADF then, but no unlock reaches the daemon.
     if (call.is_descriptor_closed) {
-      release_owner(owners_.find(key));
+      release_process_locks(key.inode, key.owner);
       co_return make_error(EBADF);
     }
   } else if (!holds_lock(key)) {
@@ -355,6 +363,19 @@ Task<Result<>> FileLockHandler::check_mapping_coherence(OwnerKey key, FileLock r
 void FileLockHandler::check_descriptor(LockCall& call) const {
   call.is_descriptor_closed |=
       is_call_descriptor_closed(call.header.pid, table_.get_inode(call.header.nodeid).id.number);
+}
+
+Task<> FileLockHandler::check_description(LockCall& call) {
+  const auto description = std::make_shared<std::optional<ProbedDescription>>();
+  const auto job = lost_locks_.get_workers().start_job([description, thread_id = call.header.pid] {
+    if (const std::optional<int> descriptor = read_lock_descriptor(thread_id)) {
+      *description = probe_descriptor(static_cast<pid_t>(thread_id), *descriptor);
+    }
+  });
+  if (co_await wait_for_probes(*job)) {
+    const std::optional<ProbedDescription> actual = *description;
+    call.is_descriptor_closed |= actual && actual->file_handle != call.input.fh;
+  }
 }
 
 // SQLite ignores the result of an unlock, and would confirm a transaction whose stores are lost.

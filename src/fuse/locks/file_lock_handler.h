@@ -81,7 +81,8 @@ class FileLockHandler {
     fuse_lk_in input{};
     TaskScope execution;  // Empty while no manager is attached.
     bool has_changed_locks = false;
-    bool is_descriptor_closed = false;  // By another thread, during the call.
+    bool is_descriptor_closed = false;      // By another thread, during the call.
+    bool may_have_new_description = false;  // Its descriptor, as after dup2().
     bool is_interrupted = false;
     bool is_committing_stores = false;  // Programs expect no EINTR from an unlock.
     bool is_answered = false;
@@ -92,6 +93,7 @@ class FileLockHandler {
   Task<> execute_call(LockCall& call);
   Task<Result<std::optional<FileLock>>> perform_operation(LockCall& call);
   void check_descriptor(LockCall& call) const;
+  Task<> check_description(LockCall& call);
   void send_error(const LockCall& call, int error_code) const;
   void fail_call(LockCall& call, int error_code);
   static void finish_call(LockCall& call);

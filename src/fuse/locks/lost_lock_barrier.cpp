@@ -6,11 +6,13 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "fuse/locks/description_probe.h"
 #include "fuse/process/internal_call.h"
 #include "fuse/process/process_files.h"
 #include "fuse/process/process_scan.h"
 #include "fuse/process/process_status.h"
 #include "fuse/protocol/file_handle.h"
+#include "runtime/combinators.h"
 #include "runtime/worker_call.h"
 
 namespace rollfs {
@@ -19,6 +21,9 @@ namespace {
 constexpr SnapshotSection kSuspectSection{"fuse.lost_lock_suspects"};
 // Makes release 1.2.0 refuse the state, because it admits some processes that lost a lock.
 constexpr SnapshotSection kBarrierSection{"fuse.barred_processes", SectionKind::kCritical};
+
+// A scan of /proc can wait for a process that waits for a reply.
+constexpr Duration kScanTimeout = 2s;
 
 bool has_exited(pid_t process_id) { return ::kill(process_id, 0) != 0 && errno == ESRCH; }
 
@@ -105,7 +110,35 @@ void LostLockBarrier::record_release(KernelInodeId inode, uint64_t file_handle) 
   }
 }
 
+// A process that closes its descriptor during the scan has made no call since the loss.
+Task<> LostLockBarrier::classify_unflushed_holders(EventLoop& loop) {
+  if (std::ranges::any_of(descriptions_, [](const auto& lost) {
+        return decode_file_handle(lost.second).reports_closes == 0;
+      })) {
+    ++scan_count_;
+    std::ignore = co_await run_with_timeout(loop, kScanTimeout, classify_holders());
+    --scan_count_;
+    scan_finished_.notify_all();
+  }
+}
+
+Task<Result<>> LostLockBarrier::classify_holders() {
+  const std::vector<ProcessFileUse> uses =
+      co_await call_on_worker(workers_, [device = device_number_, numbers = list_lock_files()] {
+        return find_file_uses(device, numbers);
+      });
+  for (const ProcessFileUse& use : uses) {
+    if (use.process_id != ::getpid()) {  // A probe has a copy of a descriptor.
+      co_await classify_caller(use.process_id, /*is_reopening=*/false);
+    }
+  }
+  co_return {};
+}
+
 Task<Result<>> LostLockBarrier::check_request(const Request& request) {
+  while (scan_count_ > 0) {
+    co_await scan_finished_.wait();
+  }
   const auto thread_id = static_cast<pid_t>(request.header.pid);
   if (request.header.opcode == FUSE_OPEN && has_lost_lock(request.header.nodeid)) {
     // Afterwards, the new descriptor could not be told from an inherited one.
@@ -126,13 +159,7 @@ Task<Result<>> LostLockBarrier::check_request(const Request& request) {
 Task<> LostLockBarrier::signal_mapping_processes(KernelInodeId inode) {
   const RecordNumber number = table_.get_inode(inode).id.number;
   if (!descriptions_.empty() && !faulted_files_.contains(number)) {
-    const std::vector<ProcessFileUse> uses =
-        co_await call_on_worker(workers_, [device = device_number_, numbers = list_lock_files()] {
-          return find_file_uses(device, numbers);
-        });
-    for (const ProcessFileUse& use : uses) {
-      co_await classify_caller(use.process_id, /*is_reopening=*/false);
-    }
+    std::ignore = co_await classify_holders();
     faulted_files_.insert(number);
   }
   remove_exited_processes();
@@ -155,8 +182,8 @@ std::set<RecordNumber> LostLockBarrier::list_lock_files() const {
 }
 
 // A mapping keeps a description, and so its lock, after the last close().
-Task<std::optional<bool>> LostLockBarrier::uses_lock_file(pid_t thread_id,
-                                                          pid_t exempt_process_id) {
+Task<std::optional<LostLockBarrier::LockFileUses>> LostLockBarrier::list_lock_file_uses(
+    pid_t thread_id, pid_t exempt_process_id) {
   std::set<InodeId> files;
   std::set<RecordNumber> allocated_numbers;  // /proc shows no generation for a mapping.
   for (const auto& [inode, file_handle] : descriptions_) {
@@ -166,17 +193,41 @@ Task<std::optional<bool>> LostLockBarrier::uses_lock_file(pid_t thread_id,
       allocated_numbers.insert(id.number);
     }
   }
-  return call_on_worker(workers_, [=, device = device_number_]() -> std::optional<bool> {
-    if (const std::optional<bool> is_open =
-            has_open_file(thread_id, device, files, exempt_process_id);
-        is_open != false) {
-      return is_open;
+  return call_on_worker(workers_, [=, device = device_number_]() -> std::optional<LockFileUses> {
+    auto descriptors = list_descriptors(thread_id, device, files, exempt_process_id);
+    if (!descriptors) {
+      return std::nullopt;
     }
-    return std::ranges::any_of(list_file_mappings(fmt::format("/proc/{}", thread_id), device),
-                               [&](const FileMapping& mapping) {
-                                 return allocated_numbers.contains(mapping.inode_number);
-                               });
+    LockFileUses uses{std::move(*descriptors)};
+    for (const FileMapping& mapping :
+         list_file_mappings(fmt::format("/proc/{}", thread_id), device)) {
+      if (allocated_numbers.contains(mapping.inode_number)) {
+        uses.mapping_addresses.push_back(mapping.begin_address);
+      }
+    }
+    return uses;
   });
+}
+
+Task<bool> LostLockBarrier::are_descriptions_new(pid_t thread_id, LockFileUses uses) {
+  const auto probed = std::make_shared<std::vector<std::optional<ProbedDescription>>>();
+  const auto job = workers_.start_job([probed, thread_id, uses] {
+    for (const int descriptor : uses.descriptors) {
+      probed->push_back(probe_descriptor(thread_id, descriptor));
+    }
+    for (const uint64_t address : uses.mapping_addresses) {
+      probed->push_back(probe_mapping(thread_id, address));
+    }
+  });
+  const auto is_new = [&](const std::optional<ProbedDescription>& description) {
+    return description && std::ranges::none_of(descriptions_, [&](const auto& lost) {
+             return lost.first == description->inode &&
+                    decode_file_handle(lost.second).loss_count >=
+                        decode_file_handle(description->file_handle).loss_count;
+           });
+  };
+  const bool is_finished = co_await wait_for_probes(*job);
+  co_return is_finished&& std::ranges::all_of(*probed, is_new);
 }
 
 // A caller that /proc does not show is barred for as long as a lost description is open.
@@ -198,13 +249,15 @@ Task<LostLockBarrier::Verdict> LostLockBarrier::classify_caller(pid_t thread_id,
     const auto parent = verdicts_.find(ids->parent_id);
     const bool has_parent_reopened =
         parent != verdicts_.end() && parent->second == Verdict::kReopened;
-    const std::optional<bool> has_file =
-        co_await uses_lock_file(thread_id, has_parent_reopened ? ids->parent_id : 0);
-    if (!has_file) {
+    const std::optional<LockFileUses> uses =
+        co_await list_lock_file_uses(thread_id, has_parent_reopened ? ids->parent_id : 0);
+    if (!uses) {
       co_return Verdict::kBarred;
     }
-    const bool is_barred = *has_file && !has_inherited_new_descriptor(ids->process_id);
-    is_reopening |= *has_file || has_parent_reopened;
+    const bool has_file = !uses->descriptors.empty() || !uses->mapping_addresses.empty();
+    const bool is_barred = has_file && !has_inherited_new_descriptor(ids->process_id) &&
+                           !co_await are_descriptions_new(thread_id, *uses);
+    is_reopening |= has_file || has_parent_reopened;
     if (!verdicts_.contains(ids->process_id)) {  // Else another of its threads came first.
       set_verdict(ids->process_id, is_barred ? Verdict::kBarred : Verdict::kAdmitted);
     }

@@ -23,7 +23,7 @@ inline constexpr auto kLastEnumerator<LostLockVerdict> = LostLockVerdict::kReope
 
 // Such a process believes that it excludes others, whatever file it writes. A process is barred for
 // the rest of its life if it has closed a description whose lock was lost, or if it had that file
-// open at its first change or open() after the loss, unless it inherited a new descriptor.
+// open at its first change or open() after the loss, unless its descriptions are newer.
 class LostLockBarrier {
  public:
   LostLockBarrier(dev_t device_number, InodeTable& table, WorkerThreads& workers,
@@ -37,7 +37,11 @@ class LostLockBarrier {
   // Fails with EIO if the lock of the descriptor that the FLUSH `request` closes was lost.
   Result<> record_close(const Request& request);
   void record_release(KernelInodeId inode, uint64_t file_handle);
+  // A description of release 1.1.1 may report no close, so this classifies its holders in advance.
+  // check_request() waits meanwhile.
+  Task<> classify_unflushed_holders(EventLoop& loop);
 
+  [[nodiscard]] WorkerThreads& get_workers() const { return workers_; }
   // While this is false, check_request() succeeds.
   [[nodiscard]] bool is_active() const { return !descriptions_.empty() || !verdicts_.empty(); }
   // True while a lost description is open, or a barred process exists.
@@ -54,10 +58,18 @@ class LostLockBarrier {
  private:
   using Verdict = LostLockVerdict;
 
+  struct LockFileUses {
+    std::vector<int> descriptors;
+    std::vector<uint64_t> mapping_addresses;
+  };
+
+  Task<Result<>> classify_holders();
   Task<> signal_mapping_processes(KernelInodeId inode);
   [[nodiscard]] std::set<RecordNumber> list_lock_files() const;
   // Yields nothing if the daemon may not trace the thread.
-  Task<std::optional<bool>> uses_lock_file(pid_t thread_id, pid_t exempt_process_id);
+  Task<std::optional<LockFileUses>> list_lock_file_uses(pid_t thread_id, pid_t exempt_process_id);
+  // True if probes show that all of `uses` were opened after the last loss of a lock on their file.
+  Task<bool> are_descriptions_new(pid_t thread_id, LockFileUses uses);
   Task<Verdict> classify_caller(pid_t thread_id, bool is_reopening);
   [[nodiscard]] bool has_inherited_new_descriptor(pid_t process_id) const;
   void classify_children(pid_t process_id, bool has_old_descriptor);
@@ -80,6 +92,8 @@ class LostLockBarrier {
   std::optional<std::set<pid_t>> suspects_;
   // The files before whose first page since the last loss all holders were classified.
   std::set<RecordNumber> faulted_files_;
+  size_t scan_count_ = 0;  // The running calls of classify_unflushed_holders().
+  WaitQueue scan_finished_;
 };
 
 }  // namespace rollfs

@@ -67,22 +67,31 @@ std::vector<pid_t> list_child_processes(pid_t process_id) {
   return child_ids;
 }
 
-bool is_call_descriptor_closed(uint32_t thread_id, RecordNumber inode_number) {
+std::optional<int> read_lock_descriptor(uint32_t thread_id) {
   const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(thread_id);
-  if (!call) {
+  if (!call || call->number != SYS_fcntl ||
+      (call->arguments[1] != F_SETLK && call->arguments[1] != F_SETLKW)) {
+    return std::nullopt;
+  }
+  return static_cast<int>(call->arguments[0]);
+}
+
+bool is_call_descriptor_closed(uint32_t thread_id, RecordNumber inode_number) {
+  const std::optional<int> descriptor = read_lock_descriptor(thread_id);
+  if (!descriptor) {
     return false;
   }
   const std::string description =
-      read_thread_file(thread_id, fmt::format("fdinfo/{}", static_cast<int>(call->arguments[0])));
+      read_thread_file(thread_id, fmt::format("fdinfo/{}", *descriptor));
   RecordNumber actual_number = inode_number;  // Linux 5.14 added the field.
   find_status_field(description, "ino") >> actual_number;
-  return call->number == SYS_fcntl &&
-         (call->arguments[1] == F_SETLK || call->arguments[1] == F_SETLKW) &&
-         (description.empty() || actual_number != inode_number);
+  return description.empty() || actual_number != inode_number;
 }
 
-std::optional<bool> has_open_file(pid_t thread_id, dev_t device, const std::set<InodeId>& files,
-                                  pid_t exempt_process_id) {
+std::optional<std::vector<int>> list_descriptors(pid_t thread_id, dev_t device,
+                                                 const std::set<InodeId>& files,
+                                                 pid_t exempt_process_id) {
+  std::vector<int> descriptors;
   std::error_code error;
   for (std::filesystem::directory_iterator link(fmt::format("/proc/{}/fd", thread_id), error), end;
        !error && link != end; link.increment(error)) {
@@ -94,10 +103,10 @@ std::optional<bool> has_open_file(pid_t thread_id, dev_t device, const std::set<
     if (status.device == device && std::ranges::any_of(files, is_target) &&
         !is_path_descriptor(thread_id, link->path().filename()) &&
         !is_description_shared(thread_id, link->path().filename(), exempt_process_id)) {
-      return true;
+      descriptors.push_back(parse_integer<int>(link->path().filename().native()).value_or(-1));
     }
   }
-  return error ? std::nullopt : std::optional(false);
+  return error ? std::nullopt : std::optional(descriptors);
 }
 
 }  // namespace rollfs

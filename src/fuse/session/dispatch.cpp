@@ -1,4 +1,5 @@
 // Reads requests, and handles those that need no filesystem.
+#include "fuse/locks/description_probe.h"
 #include "fuse/session/kernel_session.h"
 #include "fuse/session/request_translation.h"
 
@@ -47,7 +48,7 @@ Result<> KernelSession::dispatch_request(RequestIterator request) {
     requests_.erase(request);
     return {};
   }
-  if (page_splicer_.try_answer_request(*request)) {
+  if (page_splicer_.try_answer_request(*request) || try_answer_probe(*request, channel_)) {
     requests_.erase(request);
     return {};
   }

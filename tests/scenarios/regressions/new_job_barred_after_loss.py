@@ -21,7 +21,9 @@ if variant in ("holder", "upgrade"):
 if variant == "upgrade" and os.fork():  # As flock(1) starts its command.
     os._exit(os.wait()[1] != 0)
 if variant == "daemonization":
-    ctypes.CDLL(None).mmap(None, 1, mmap.PROT_READ, mmap.MAP_PRIVATE, descriptor, ctypes.c_long(0))
+    map_file = ctypes.CDLL(None).mmap
+    map_file.restype = ctypes.c_char_p  # Reads the page, which is then cached.
+    map_file(None, 1, mmap.PROT_READ, mmap.MAP_PRIVATE, descriptor, ctypes.c_long(0))
     os.close(descriptor)
     parent_id = os.getpid()
     if os.fork():

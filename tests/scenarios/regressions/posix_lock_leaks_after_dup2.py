@@ -1,4 +1,4 @@
-"""A POSIX lock is held although its fcntl fails, if dup2 replaces the descriptor during the wait.
+"""No POSIX lock stays if its fcntl fails because dup2 replaced the descriptor during the wait.
 
 The new descriptor refers to the same file. --control closes the descriptor instead.
 """
