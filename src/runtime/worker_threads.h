@@ -56,6 +56,7 @@ class WorkerThreads {
     return !std::ranges::all_of(unfinished_jobs_, &Job::is_finished);
   }
   [[nodiscard]] size_t get_thread_count();
+  [[nodiscard]] Reactor& get_reactor() const { return reactor_; }
 
  private:
   using ThreadList = std::list<std::jthread>;

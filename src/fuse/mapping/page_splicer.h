@@ -20,7 +20,7 @@ class PageSplicer {
               dev_t device_number)
       : loop_(loop),
         channel_(channel),
-        workers_(workers),
+        workers_(workers.get_reactor()),
         table_(table),
         device_number_(device_number) {}
 
@@ -31,7 +31,10 @@ class PageSplicer {
   Task<std::vector<uint64_t>> select_dirty_pages(KernelInodeId inode,
                                                  std::vector<uint64_t> offsets);
   void close_file(KernelInodeId inode) { sources_.erase(inode); }
-  void close_all_files() { sources_.clear(); }
+  Task<> close_all_files() {
+    sources_.clear();
+    return workers_.join();
+  }
   // True until the session has read the RELEASE of each descriptor.
   [[nodiscard]] bool has_descriptors() const { return descriptor_count_ > 0; }
 
@@ -46,7 +49,7 @@ class PageSplicer {
 
   EventLoop& loop_;
   FuseChannel channel_;
-  WorkerThreads& workers_;
+  WorkerThreads workers_;  // Unlike those of the session, they share its descriptor table.
   InodeTable& table_;
   dev_t device_number_;
   std::map<KernelInodeId, std::shared_ptr<Source>> sources_;

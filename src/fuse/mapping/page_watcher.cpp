@@ -215,8 +215,10 @@ Task<> PageWatcher::release_all_files() {
   co_await merges_.join();
   co_await tasks_.join();
   erase_empty_files();
-  if (services_.splicer != nullptr && services_.splicer->has_descriptors()) {
-    services_.splicer->close_all_files();
+  if (services_.splicer != nullptr) {
+    co_await services_.splicer->close_all_files();
+  }
+  if (!is_idle()) {
     co_await sleep_for(services_.loop, 1ms);
   }
 }
