@@ -5,7 +5,7 @@ file. [Release 1.1.1](shared-mappings.md#reads-into-a-mapping) repaired that onl
 
 ## A mechanism without `/proc`
 
-None was built. The sources are those of Linux 6.12.
+No drop respects a pin, and nothing reports one. The sources are those of Linux 6.12.
 
 | Option | Why not |
 |---|---|
@@ -13,10 +13,36 @@ None was built. The sources are those of Linux 6.12.
 | STORE instead of a drop | The page stays writable on two nodes. `fuse_file_mmap` drops it anyway |
 | Fail the write-back, so that the page stays | `fuse_launder_folio` ignores the reply |
 | Delay the write-back's reply until the pin ends | Nothing reports a pin: not RETRIEVE, `mincore` or `cachestat`. The reader's next fault can also be waiting for that flush |
-| Splice each written page into a pipe, which keeps a reference, and poll it for changes | It would find the data, but only after the read has returned, so other nodes would see old bytes meanwhile. No event ends the polling, so memory is unbounded |
+| Splice the write-back or a RETRIEVE from `/dev/fuse` | The next request can be a WRITE of 1 MiB, which needs 257 pipe buffers. Without `CAP_SYS_RESOURCE` a pipe has 256, and the kernel fails that request |
 
 The end of a read from another filesystem only calls `set_page_dirty_lock` on a page without a mapping. No request reaches the daemon
 before that read returns, so no daemon can make it coherent. OCFS2 and GFS2 also drop pinned pages (`truncate_inode_pages`).
+
+`PageWatcher` therefore repairs the loss afterward. Before a write-back is answered, a worker splices its pages from the daemon's own
+descriptor of the file into a pipe, which holds them by reference. `tee` shows their current content after the drop.
+
+| Problem | Solution |
+|---|---|
+| The open must not wait for the flush that waits for it | `PageSplicer` answers its requests at once, with attributes that the kernel discards |
+| The descriptor would make `umount` fail, and an older release would count its RELEASE | It is on a detached copy of the mount, and is closed before a handover |
+| A page that is still cached changes by ordinary stores | `cachestat` shows it as dirty, and it is released until its next write-back |
+| The reader's next fault reads the dropped offsets ahead, and those pages would show old data after the read | Readahead of a watched offset fails, up to 16 times. Failing it only once per invalidation still gave `EIO` for up to 18% of the reads |
+| Readahead of one page equals the READ of a fault, which must not fail | A page just behind the last fault is served and dropped again. Without that, 2 to 4% of the reads gave `EIO` |
+| No event ends a pin | Pages are released after 60 s in which no READ was stalled, or beyond 64 MiB. Those below 5 s then fall back to `DroppedPageMonitor`, as do all at a live upgrade |
+| Comparing 64 MiB at each `fsync` is slow | It compares the pages since the last such call and 512 before them. Older ones are merged by a poll or by their next read, so their data can become durable up to 1 s after `fsync` |
+
+The cost on Linux 7.3, with two nodes on a machine with a load average of about 50, one run each:
+
+| Load | Before | After |
+|---|---|---|
+| 300 files of 8 KiB, written through a mapping | 1.8 s | 2.1 s |
+| 512 MiB, written through a mapping | 2.8 s | 4.4 s |
+| 1,500 stores with `msync` | 2.6 s | 5.3 s |
+| A mapped counter under `flock` on two nodes | 3.3 s | 4.9 s |
+| SQLite in WAL mode on two nodes | 5.2 s | 5.4 s |
+| Five rewrites of 4 MiB beside a remote `stat` every 2 ms | 0.4 s | 5.7 s |
+
+Holding the lock for up to 16 ms while pages are read one by one changed the last row by less than its noise, and was removed.
 
 ## Finding the submission
 

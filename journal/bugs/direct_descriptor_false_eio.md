@@ -8,9 +8,9 @@
 **Cause.** An open descriptor counted as a read.
 
 **Fix.** The process must also have read from storage since its first page of the file, or be in such a read.
-Reads into other memory still cause the error.
+Reads into other memory cause the error only for pages that are [not watched](read_into_mapping_fails.md).
 
 **Cost.** One more read of `/proc` for each inspection (counted).
 
 **Test.** `regressions/direct_descriptor_false_eio.py`,
-`MappedReadTest.DropOfDirtyPagesFailsMsyncOnlyAfterADirectRead`.
+`CopiedWriteBackTest.DropOfDirtyPagesFailsMsyncOnlyAfterADirectRead`.

@@ -9,8 +9,9 @@ after `msync` and `fsync` had succeeded.
 **Cause.** `DroppedPageMonitor` inspects the process after the drop. By then neither the read nor the descriptor
 need exist. Each thread of the process delays the inspection.
 
-**Fix.** Not reached.
+**Fix.** `PageWatcher` [merges the changes of dropped pages](../mapped-reads.md#a-mechanism-without-proc), without
+an inspection. The bug remains for pages that it does not watch.
 
-**Cost.** None.
+**Cost.** That of [read_into_mapping_fails](read_into_mapping_fails.md).
 
-**Test.** `known_issues/finished_foreign_read_lost.py`.
+**Test.** `regressions/finished_foreign_read_lost.py`.

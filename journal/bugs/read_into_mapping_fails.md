@@ -9,8 +9,11 @@ with `O_DIRECT` from a local disk or with a reused io_uring entry.
 **Cause.** The daemon cannot find the buffer, or has not seen the data, so it reports a possible loss. The
 scenarios in `regressions/` accept that error; this one demands the data.
 
-**Fix.** Not reached.
+**Fix.** `PageWatcher` [merges the changes of dropped pages](../mapped-reads.md#a-mechanism-without-proc). The error
+remains if a thread uses a page of the buffer during the read. Without `CAP_SYS_ADMIN`, before Linux 6.16 and
+beyond its limits, the earlier guess applies.
 
-**Cost.** None.
+**Cost.** Measured: writes through mappings take up to twice as long, and 14 times as long beside a remote `stat`
+every 2 ms. By count: one worker job per write-back, one READ per dropped dirty page, and up to 128 MiB.
 
-**Test.** `known_issues/read_into_mapping_fails.py`.
+**Test.** `regressions/read_into_mapping_fails.py` and `read_into_dropped_page.py`.

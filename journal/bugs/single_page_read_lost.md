@@ -8,8 +8,9 @@ Another model reproduced it.
 **Cause.** `mmap` drops the pinned page without a request. `DroppedPageMonitor` infers that only from separate
 write-backs of two adjacent pages.
 
-**Fix.** Not reached.
+**Fix.** `PageWatcher` [merges the changes of dropped pages](../mapped-reads.md#a-mechanism-without-proc), without
+an inspection. The bug remains for pages that it does not watch.
 
-**Cost.** None.
+**Cost.** That of [read_into_mapping_fails](read_into_mapping_fails.md).
 
-**Test.** `known_issues/single_page_read_lost.py`.
+**Test.** `regressions/single_page_read_lost.py`.

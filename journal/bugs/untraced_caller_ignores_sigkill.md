@@ -6,9 +6,18 @@
 
 **Cause:** The kernel sends the same INTERRUPT for any signal, and such a request names no thread to inspect.
 
-**Fix:** Open; nothing was built. `EINTR` for each INTERRUPT would fail the calls of programs that only handle
-`SIGCHLD` or a timer, even with `SA_RESTART`, which is worse than the wait. Run the daemon in the PID
-namespace of the host.
+**Fix:** Open. In Linux 6.12, `fuse_get_req` sends the thread identifier 0, and `request_wait_answer` queues one
+INTERRUPT, which names only the request. A fatal signal then moves the thread from a killable to an uninterruptible
+wait without a message, and `fuse_resend` does not wake it. The daemon therefore sees the same bytes for `SIGKILL`
+and for a handled signal, and only a reply ends the wait:
+
+| Reply | Effect on a caller that is not killed |
+|---|---|
+| `ERESTARTSYS` | None: `fuse_dev_do_write` rejects it |
+| `EINTR` | Its call fails, even with `SA_RESTART`, for a mere `SIGCHLD` |
+| `ESTALE` | The kernel repeats only calls with a path, once, and the daemon cannot recognize that repetition. It also detaches the mounts below a name |
+
+The wait is the lesser fault. Run the daemon in the PID namespace of the host.
 
 **Cost:** None.
 

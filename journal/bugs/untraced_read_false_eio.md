@@ -7,10 +7,9 @@
 
 **Cause.** The periodic flush dropped its pages, and any later untraced read counts as a possible loss.
 
-**Fix.** `flock` [no longer causes that flush](other_mount_read_lost.md). That removes only this trigger:
-after any other drop, such as by `stat`, the false error remains. A limit on the age of the drop was rejected,
-since nothing bounds the time between a pin and its READ.
+**Fix.** `flock` [no longer causes that flush](other_mount_read_lost.md). That removed only this trigger.
+For other drops, such as by `stat`, the guess now applies only to pages that are [not watched](read_into_mapping_fails.md).
 
-**Cost.** None.
+**Cost.** That of [read_into_mapping_fails](read_into_mapping_fails.md).
 
-**Test.** `regressions/untraced_read_false_eio.py`.
+**Test.** `regressions/untraced_read_false_eio.py` and `read_into_dropped_page.py`.
