@@ -116,6 +116,15 @@ bool FileData::try_append_in_cache(const LockedInode& inode, uint64_t offset, By
 
 void FileData::insert_dirty_blocks(Inode& inode, uint64_t first_block, Buffer data,
                                    Reservation reservation) {
+  const ScratchJournal::FileBlocks& journaled = inode.journaled_blocks;
+  const BlockLayout layout =
+      inspect_blocks(inode.extents, first_block, first_block + (data.size() / kBlockSize));
+  inode.journaled_hole_count =
+      (journaled.empty() ? 0 : inode.journaled_hole_count) + layout.hole_count;
+  for (const BlockInterval& hole : layout.holes) {
+    inode.journaled_hole_count -=
+        std::distance(journaled.lower_bound(hole.begin), journaled.lower_bound(hole.end));
+  }
   journal_.add_blocks(inode.get_id(), first_block, data.get_span());
   inode.data.insert_dirty(first_block, std::move(data));
   inode.dirty_reservation.merge(std::move(reservation));

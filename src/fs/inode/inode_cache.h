@@ -59,6 +59,10 @@ class Inode : public Serializable {
   [[nodiscard]] bool is_committed() const {
     return !is_dirty() && volume_.log.is_committed(*sector_) && data.get_dirty_block_count() == 0;
   }
+  // Returns the number of blocks that the write-back adds to InodeFields::block_count.
+  [[nodiscard]] uint64_t get_dirty_hole_count() const {
+    return std::min(journaled_hole_count, data.get_dirty_block_count());
+  }
   // Marks the inode dirty, which also covers a change of `extents` or `xattrs`.
   InodeFields& modify_fields();
   // Call before a change that is durable on return releases its guard to wait for the commit. Until
@@ -70,6 +74,7 @@ class Inode : public Serializable {
   XattrStore xattrs;
   FileCache data;
   ScratchJournal::FileBlocks journaled_blocks;  // The dirty blocks, until they are durable.
+  uint64_t journaled_hole_count = 0;  // Those without an extent. Valid while there are any.
   SequentialRead sequential_read;
   Reservation dirty_reservation;                      // For the dirty blocks and their nodes.
   std::shared_ptr<HoleReservation> hole_reservation;  // Null until the first reserve_blocks().

@@ -28,7 +28,7 @@ Attributes make_file_attributes(InodeId id, const InodeFields& fields, uint64_t 
 Attributes AttributeOperations::make_attributes(const Inode& inode, const Directory* directory) {
   const InodeFields& fields = inode.get_fields();
   Attributes attributes =
-      make_file_attributes(inode.get_id(), fields, inode.data.get_dirty_block_count());
+      make_file_attributes(inode.get_id(), fields, inode.get_dirty_hole_count());
   if (directory == nullptr) {
     return attributes;
   }
@@ -106,7 +106,7 @@ Task<Result<Attributes>> AttributeOperations::read_under_lock(InodeId id) {
                     }
                     const std::shared_ptr<Inode> inode = inodes_.find(id.number);
                     return make_file_attributes(id, fields,
-                                                inode ? inode->data.get_dirty_block_count() : 0);
+                                                inode ? inode->get_dirty_hole_count() : 0);
                   });
 }
 

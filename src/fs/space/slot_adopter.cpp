@@ -267,6 +267,7 @@ Task<> SlotAdopter::stop() {
   // This can take long, and the other members rely on the scan for as long as this one is in the
   // view.
   co_await orphans_.drain_orphans(kDrainIdleTimeout);
+  std::ignore = co_await space_.return_surplus_blocks();  // SpaceManager::stop() repeats it.
   co_await extender_.stop();
   const Mutex::Guard guard = co_await scan_mutex_.lock();
   tasks_.cancel_all();

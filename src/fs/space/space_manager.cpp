@@ -117,6 +117,21 @@ void SpaceManager::start() {
   tasks_.spawn(run_publisher());
 }
 
+Task<Result<>> SpaceManager::return_surplus_blocks() {
+  const uint64_t keep_count = block_batch_size_ * kMaxBatchesPerPool;
+  for (bool has_returned = true;
+       has_returned &&
+       blocks_.get_available_count() + blocks_.get_quarantined_count() > keep_count;) {
+    const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
+    const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
+    if (blocks_.get_quarantined_count() > 0) {
+      CO_TRY(co_await volume_.log.checkpoint());
+    }
+    has_returned = CO_TRY(co_await return_blocks(keep_count, kMaxFragmentCount));
+  }
+  co_return {};
+}
+
 Task<Result<>> SpaceManager::stop() {
   // Maintenance holds the mutex while ranges are in transit between a pool and a group.
   const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
@@ -320,9 +335,11 @@ Task<Result<std::vector<RecordClaim>>> SpaceManager::claim_records(size_t count)
   co_return claims;
 }
 
-bool SpaceManager::has_units(UnitKind kind, uint64_t count) {
-  return (kind == UnitKind::kBlock ? blocks_.get_available_count() : records_.get_count()) >= count;
+uint64_t SpaceManager::count_units(UnitKind kind) {
+  return kind == UnitKind::kBlock ? blocks_.get_available_count() : records_.get_count();
 }
+
+bool SpaceManager::has_units(UnitKind kind, uint64_t count) { return count_units(kind) >= count; }
 
 // Otherwise writes would consume what each removal leaves in the pool, until no removal succeeds.
 bool SpaceManager::must_return_reserve(SpacePriority priority) const {
@@ -391,7 +408,14 @@ Task<bool> SpaceManager::wait_for_recovered_space(std::optional<TimePoint>& dead
 
 Task<Result<LockGuard>> SpaceManager::try_refill(UnitKind kind, uint64_t count,
                                                  SpacePriority priority) {
+  const uint64_t earlier_recall_count = recall_count_;
   const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
+  // One recall answers all calls that were waiting for it. Removals queue behind them.
+  FailedRecall& failed_recall = failed_recalls_[to_index(kind)];
+  if (priority == SpacePriority::kGrowth && failed_recall.number > earlier_recall_count &&
+      count > failed_recall.available_count) {
+    co_return make_error(ENOSPC);
+  }
   if (must_return_reserve(priority)) {
     CO_TRY(co_await return_reserve());
   }
@@ -400,6 +424,7 @@ Task<Result<LockGuard>> SpaceManager::try_refill(UnitKind kind, uint64_t count,
     LockGuard space_guard = CO_TRY(co_await lock_space(mode));
     if (mode == LockMode::kExclusive) {
       count_probe("fs.space_recalled");
+      ++recall_count_;
       CO_TRY(co_await volume_.log.wait_for_capacity());
       recall_handler_();
     }
@@ -421,6 +446,9 @@ Task<Result<LockGuard>> SpaceManager::try_refill(UnitKind kind, uint64_t count,
     if (is_available) {
       co_return space_guard;
     }
+  }
+  if (priority == SpacePriority::kGrowth) {
+    failed_recall = {recall_count_, count_units(kind)};
   }
   if (kind == UnitKind::kBlock) {
     full_hint_expiry_ = volume_.get_loop().get_time() + kFullHintDuration;

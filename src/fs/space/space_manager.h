@@ -32,6 +32,8 @@ class SpaceManager : private LockHooks {
   SpaceManager(Volume& volume, SlotTable& table);
 
   void start();
+  // Returns the blocks of a large removal to the groups. Other operations can run meanwhile.
+  Task<Result<>> return_surplus_blocks();
   // Ends the background work and returns all unused space to the groups.
   Task<Result<>> stop();
 
@@ -84,6 +86,12 @@ class SpaceManager : private LockHooks {
   static constexpr Duration kPublishInterval = 100ms;
   static constexpr Duration kMaxIdleAdvance = 25ms;
 
+  // A recall of the pools that found too few units.
+  struct FailedRecall {
+    uint64_t number = 0;
+    uint64_t available_count = 0;
+  };
+
   void handle_conflict(LockName name, LockMode requested_mode) override;
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
@@ -95,6 +103,7 @@ class SpaceManager : private LockHooks {
   [[nodiscard]] bool can_admit(SpacePriority priority) const;
   Task<Result<>> wait_until_admitted(SpacePriority priority);
 
+  uint64_t count_units(UnitKind kind);
   bool has_units(UnitKind kind, uint64_t count);
   [[nodiscard]] bool must_return_reserve(SpacePriority priority) const;
   Task<Result<>> return_reserve();
@@ -138,6 +147,8 @@ class SpaceManager : private LockHooks {
   TimePoint full_hint_expiry_ = TimePoint::min();
   TimePoint next_usage_check_ = TimePoint::min();  // Until then the volume is far from full.
   size_t waiting_reservation_count_ = 0;           // Of operations that wait for their admission.
+  uint64_t recall_count_ = 0;
+  std::array<FailedRecall, 2> failed_recalls_{};  // By UnitKind: the last one for kGrowth.
   Mutex removal_mutex_;  // Lets one removal at a time queue for `refill_mutex_`.
   Mutex refill_mutex_;
   WaitQueue maintenance_wakeup_;
