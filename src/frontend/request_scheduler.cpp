@@ -66,6 +66,10 @@ Task<> RequestScheduler::await_request(ScheduledRequest& request, Task<> executi
   co_await UseCancellationFlag(request.cancellation);
   co_await Task<>(std::move(execution));  // Its frame ends before `request` does.
   release_request(request);
+  if (is_paused_) {  // Its reply can have changed the results of must_start_during_pause().
+    needs_lease_ = true;
+    lease_needed_.notify_all();
+  }
 }
 
 // A cancelled change either holds its locks already, so that it precedes every later call on any

@@ -51,6 +51,12 @@ void PageInvalidator::end_request(const Request& request) {
   }
 }
 
+bool PageInvalidator::has_pending_read(KernelInodeId inode, uint64_t min_offset) const {
+  return std::any_of(pending_reads_.lower_bound({inode, 0}),
+                     pending_reads_.lower_bound({inode + 1, 0}),
+                     [&](const auto& read) { return read.second.begin >= min_offset; });
+}
+
 Task<> PageInvalidator::wait_for_invalidation(KernelInodeId inode) {
   while (is_invalidating(inode)) {
     co_await invalidation_finished_.wait();

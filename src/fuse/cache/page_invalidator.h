@@ -42,6 +42,8 @@ class PageInvalidator {
   // Call these when a request arrives and when it is answered.
   void begin_request(const Request& request);
   void end_request(const Request& request);
+  // True if an unanswered page READ of `inode` begins at `min_offset` or above.
+  [[nodiscard]] bool has_pending_read(KernelInodeId inode, uint64_t min_offset = 0) const;
 
   // While this is true, the data of `inode` must not be sent in reply to a page READ.
   [[nodiscard]] bool is_invalidating(KernelInodeId inode) const {

@@ -299,11 +299,8 @@ Task<bool> SizeUpdater::wait_for_locked_replies(KernelInodeId inode) {
 }
 
 Task<bool> SizeUpdater::wait_for_page_truncation(KernelInodeId inode, uint32_t thread_id,
-                                                 bool holds_inode_lock,
-                                                 std::function<bool()> is_cancelled) {
-  const auto is_obsolete = [&] {
-    return is_cancelled() || (holds_inode_lock && inodes_[inode].is_locked());
-  };
+                                                 bool holds_inode_lock) {
+  const auto is_obsolete = [&] { return holds_inode_lock && inodes_[inode].is_locked(); };
   const std::shared_ptr<WorkerThreads::Job> barrier =
       holds_inode_lock ? start_lock_barrier(inode) : nullptr;
   co_return co_await wait_for_caller(thread_id, barrier.get(), is_obsolete,

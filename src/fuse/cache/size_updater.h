@@ -41,9 +41,10 @@ struct CachedSize {
   uint32_t unanswered_locked_count = 0;              // Above 1 for writes that share the lock.
   uint32_t locking_thread_id = 0;                    // The sender of the last one.
   uint32_t running_store_count = 0;                  // `min_size` already includes their sizes.
-  uint32_t creating_thread_id = 0;  // Of a CREATE that may be unprocessed. It has no lock.
-  bool has_size_query = false;      // An unanswered lseek() holds that lock.
-  bool is_unreachable = false;      // The last refetch could not open the file.
+  uint32_t creating_thread_id = 0;   // Of a CREATE that may be unprocessed. It has no lock.
+  bool has_size_query = false;       // An unanswered lseek() holds that lock.
+  bool is_unreachable = false;       // The last refetch could not open the file.
+  bool may_read_beyond_end = false;  // A readahead that began at an inflated size can be pending.
   bool is_truncating = false;
   bool is_size_unstable = false;  // The kernel stores no attributes until the next locked reply.
   bool is_copying = false;  // The last locked request is a COPY_FILE_RANGE that may be unprocessed.
@@ -60,6 +61,7 @@ struct CachedSize {
     refetched_max_size = std::max(refetched_max_size, size);
     if (size > kMaxFileSize) {
       max_size = size;  // Also replaces kUnknown.
+      may_read_beyond_end = true;
     } else {
       max_uninflated_size = std::max(max_uninflated_size, size);
       max_append_offset = std::max(max_append_offset, size);
@@ -183,10 +185,10 @@ class SizeUpdater {
   // Removes the earlier sizes from the append offsets, unless an append can still be using one.
   Task<> narrow_append_offsets(KernelInodeId inode);
   // Returns true when the thread `thread_id` has also zeroed and dropped the pages that its reply
-  // about `inode` makes it drop, or when `is_cancelled` returns true. Returns false after a
+  // about `inode` makes it drop. Returns false after a
   // timeout. That thread can wait for a page READ.
   Task<bool> wait_for_page_truncation(KernelInodeId inode, uint32_t thread_id,
-                                      bool holds_inode_lock, std::function<bool()> is_cancelled);
+                                      bool holds_inode_lock);
 
   // Returns when the cached size of `inode` is at least `size`. Waits for no request.
   Task<> store_size(KernelInodeId inode, uint64_t size);

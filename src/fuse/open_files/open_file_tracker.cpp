@@ -41,8 +41,7 @@ OpenFileTracker::OpenFileTracker(const SizeSynchronizer::Dependencies& dependenc
       synchronizer_(dependencies, descriptors_),
       intent_(dependencies.workers, sizes_, dependencies.device_number),
       inflater_(dependencies, descriptors_, synchronizer_, std::move(forget_inode)),
-      size_guard_(dependencies, descriptors_, synchronizer_, inflater_, writable_pages,
-                  is_draining_) {}
+      size_guard_(dependencies, descriptors_, synchronizer_, inflater_, writable_pages) {}
 
 void OpenFileTracker::set_filesystem(Filesystem* filesystem) {
   filesystem_ = filesystem;

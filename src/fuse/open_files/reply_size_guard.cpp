@@ -1,6 +1,7 @@
 #include "fuse/open_files/reply_size_guard.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "base/probe.h"
 #include "fuse/process/internal_call.h"
@@ -10,6 +11,7 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kUnstableSizePollInterval = 2ms;
+constexpr Duration kLaterReadPollInterval = 200us;
 constexpr Duration kMaxAttemptDuration = 250ms;
 constexpr Duration kRefetchTimeout = 3s;
 
@@ -25,9 +27,28 @@ bool ReplySizeGuard::has_unannounced_changes(KernelInodeId inode) const {
 }
 
 bool ReplySizeGuard::blocks_refetch(const Request& request) {
+  if (request.is_page_read()) {
+    return pinned_inodes_.contains(request.header.nodeid);
+  }
   const KernelInodeId inode = find_resized_inode(request);
   return inode != 0 && sizes_.get_state(inode).is_size_unstable &&
-         (sizes_.get_state(inode).is_inflated() || inflater_.was_invalidated(inode));
+         (pages_.has_pending_read(inode) || pinned_inodes_.contains(inode));
+}
+
+bool ReplySizeGuard::has_later_read(const Request& request) const {
+  return pages_.has_pending_read(request.header.nodeid,
+                                 request.get_argument<fuse_read_in>().offset + 1);
+}
+
+// A sendfile() that has the last page and waits for the next one reads the size only afterward
+// (filemap_get_pages()), and would return zeros if that has grown. Only the readahead under an
+// inflated size locks pages beyond the end.
+bool ReplySizeGuard::is_followed_by_locked_page(const Request& request, const Reply& reply) {
+  const uint64_t size = get_total_size(reply.data);
+  const uint64_t page_size = ::getpagesize();
+  return size % page_size != 0 && sizes_.get_state(request.header.nodeid).may_read_beyond_end &&
+         (request.get_argument<fuse_read_in>().size > round_up(size, page_size) ||
+          has_later_read(request));
 }
 
 bool ReplySizeGuard::needs_smaller_size(const PendingRequest& request, const Reply& reply) {
@@ -50,8 +71,10 @@ bool ReplySizeGuard::needs_smaller_size(const PendingRequest& request, const Rep
     return !cached.is_unreachable || request.refetch_duration > 0s ||
            request.arrival_time <= inflater_.get_inflation_time(inode);
   }
-  // While the session drains, the request that keeps the size unstable may not start.
-  if (cached.is_unreachable || (cached.is_size_unstable && is_draining_())) {
+  if (is_followed_by_locked_page(request, reply)) {
+    return true;
+  }
+  if (cached.is_unreachable) {
     return false;
   }
   // That caller's own change, which has set the cached size, returns only after the READ.
@@ -61,11 +84,22 @@ bool ReplySizeGuard::needs_smaller_size(const PendingRequest& request, const Rep
   return cached.may_exceed(end);
 }
 
-Task<Result<>> ReplySizeGuard::lower_size(Request& request, WritablePages::Access& access) {
+Task<Result<>> ReplySizeGuard::lower_size(Request& request, const Reply& reply,
+                                          WritablePages::Access& access) {
   const KernelInodeId inode = request.header.nodeid;
   if (request.refetch_duration >= kRefetchTimeout) {
     co_return make_error(EIO, "the kernel has kept a cached size of up to {} bytes for {} s",
                          sizes_.get_state(inode).max_size, kRefetchTimeout / 1s);
+  }
+  if (CachedSize& cached = sizes_.get_state(inode);
+      !cached.is_inflated() && is_followed_by_locked_page(request, reply)) {
+    if (!has_later_read(request)) {
+      cached.may_read_beyond_end = false;
+      co_return make_error(EAGAIN);  // The kernel then reads the pages that it needs one by one.
+    }
+    access.end_page_read();
+    co_await sleep_for(loop_, kLaterReadPollInterval);
+    co_return {};
   }
   if (sizes_.get_state(inode).is_unreachable) {
     co_return make_error(EIO, "the daemon cannot open the file to lower its cached size");
@@ -223,15 +257,16 @@ void ReplySizeGuard::record_reply(const Request& request, const Result<Reply>& r
   }
 }
 
-// While the session drains, it answers no READ for which the thread could be waiting.
 Task<> ReplySizeGuard::hold_pin(WritablePages::ReplyPin pin, uint32_t thread_id,
                                 bool holds_inode_lock) {
+  const auto entry = pinned_inodes_.insert(pin.get_inode());
   bool is_finished = false;
   while (!is_finished) {
-    is_finished = co_await sizes_.wait_for_page_truncation(pin.get_inode(), thread_id,
-                                                           holds_inode_lock, is_draining_);
+    is_finished =
+        co_await sizes_.wait_for_page_truncation(pin.get_inode(), thread_id, holds_inode_lock);
     is_finished |= !pin.has_page_reads();
   }
+  pinned_inodes_.erase(entry);
 }
 
 }  // namespace rollfs

@@ -24,28 +24,27 @@ class ReplySizeGuard {
  public:
   ReplySizeGuard(const SizeSynchronizer::Dependencies& dependencies,
                  const DescriptorCounts& descriptors, SizeSynchronizer& synchronizer,
-                 const SizeInflater& inflater, WritablePages& writable_pages,
-                 std::function<bool()> is_draining)
+                 const SizeInflater& inflater, WritablePages& writable_pages)
       : loop_(dependencies.loop),
         table_(dependencies.table),
+        pages_(dependencies.pages),
         sizes_(dependencies.sizes),
         descriptors_(descriptors),
         synchronizer_(synchronizer),
         inflater_(inflater),
         writable_pages_(writable_pages),
-        is_draining_(std::move(is_draining)),
         tasks_(dependencies.loop) {}
 
   void set_filesystem(Filesystem* filesystem) { filesystem_ = filesystem; }
 
   // True if other nodes change the open file `inode` without sending its size.
   [[nodiscard]] bool has_unannounced_changes(KernelInodeId inode) const;
-  // True if running requests can be waiting for the end of `request` to lower an inflated size.
+  // True if a thread that lowers the cached size can be waiting for the end of `request`.
   [[nodiscard]] bool blocks_refetch(const Request& request);
 
   [[nodiscard]] bool needs_smaller_size(const PendingRequest& request, const Reply& reply);
   // Tries to lower the cached size. After a success, `request` is executed again.
-  Task<Result<>> lower_size(Request& request, WritablePages::Access& access);
+  Task<Result<>> lower_size(Request& request, const Reply& reply, WritablePages::Access& access);
 
   [[nodiscard]] bool needs_preparation(const Request& request, const Reply& reply);
   // The last step before `reply` is sent. It cannot fail, since a change has taken effect.
@@ -55,6 +54,8 @@ class ReplySizeGuard {
                     WritablePages::Access& access);
 
  private:
+  [[nodiscard]] bool has_later_read(const Request& request) const;
+  [[nodiscard]] bool is_followed_by_locked_page(const Request& request, const Reply& reply);
   [[nodiscard]] uint64_t get_reply_size(const Request& request, const Reply& reply) const;
   [[nodiscard]] bool needs_pin(const Request& request, const Reply& reply);
   [[nodiscard]] bool can_keep_inflated_size(const Request& request, const Reply& reply);
@@ -66,13 +67,14 @@ class ReplySizeGuard {
 
   EventLoop& loop_;
   InodeTable& table_;
+  const PageInvalidator& pages_;
   SizeUpdater& sizes_;
   const DescriptorCounts& descriptors_;
   SizeSynchronizer& synchronizer_;
   const SizeInflater& inflater_;
   WritablePages& writable_pages_;
-  std::function<bool()> is_draining_;
   Filesystem* filesystem_ = nullptr;
+  std::multiset<KernelInodeId> pinned_inodes_;  // One element per running hold_pin().
   TaskScope tasks_;
 };
 

@@ -117,7 +117,7 @@ Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages:
   }
   ReplySizeGuard& size_guard = open_files_.get_size_guard();
   if (reply && size_guard.needs_smaller_size(request, *reply)) {
-    const Result<> result = co_await size_guard.lower_size(request, access);
+    const Result<> result = co_await size_guard.lower_size(request, *reply, access);
     if (result) {
       co_return false;
     }
