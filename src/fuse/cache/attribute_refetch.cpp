@@ -19,11 +19,20 @@
 namespace rollfs {
 namespace {
 
+bool is_directory_on_device(const std::filesystem::path& path, dev_t device_number) {
+  struct statx status{};
+  ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &status);
+  return makedev(status.stx_dev_major, status.stx_dev_minor) == device_number &&
+         S_ISDIR(status.stx_mode);
+}
+
 // Reading the mount table costs more than a refetch, so each thread tries its last result first.
 std::optional<std::filesystem::path> find_mountpoint(dev_t device_number) {
   thread_local std::optional<std::filesystem::path> mountpoint;
-  if (!mountpoint || get_device_number(*mountpoint) != device_number) {
-    const std::vector<std::filesystem::path> mountpoints = list_mountpoints(device_number);
+  if (!mountpoint || !is_directory_on_device(*mountpoint, device_number)) {
+    std::vector<std::filesystem::path> mountpoints = list_mountpoints(device_number);
+    std::erase_if(mountpoints,
+                  [&](const auto& path) { return !is_directory_on_device(path, device_number); });
     mountpoint = mountpoints.empty() ? std::nullopt : std::optional(mountpoints.front());
   }
   return mountpoint;
@@ -38,7 +47,7 @@ FileDescriptor open_path_descriptor(const MountedFile& file) {
   const FileDescriptor root(::open(mountpoint->c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   FuseFileHandle handle{.inode_high = static_cast<uint32_t>(file.node_id >> 32U),
                         .inode_low = static_cast<uint32_t>(file.node_id),
-                        .generation = file.id.generation};
+                        .generation = file.node_id == FUSE_ROOT_ID ? 0 : file.id.generation};
   const int descriptor =
       ::open_by_handle_at(root.get(), reinterpret_cast<file_handle*>(&handle), O_PATH | O_CLOEXEC);
   if (descriptor >= 0) {
@@ -149,6 +158,21 @@ FileDescriptor open_mounted_file(const MountedFile& file) {
   FileDescriptor descriptor = open_path_descriptor(file);
   return read_status(file, descriptor.get(), AT_STATX_DONT_SYNC) ? std::move(descriptor)
                                                                  : FileDescriptor();
+}
+
+bool look_up_with_overrides(const MountedFile& parent, const std::string& name,
+                            std::initializer_list<LookupOverride> overrides) {
+  const FileDescriptor directory = [&] {
+    const InternalCall call;
+    return open_mounted_file(parent);
+  }();
+  return std::ranges::all_of(overrides, [&](LookupOverride lookup_override) {
+    const InternalCall call(lookup_override);
+    struct statx status{};
+    return ::statx(directory.get(), name.c_str(),
+                   AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC, 0, &status) == 0 ||
+           errno == ENOENT || errno == EINTR;
+  });
 }
 
 RefetchOutcome refetch_permissions(const MountedFile& file) {

@@ -9,6 +9,7 @@
 
 #include "base/file_descriptor.h"
 #include "format/file_types.h"
+#include "fuse/process/internal_call.h"
 #include "fuse/protocol/channel.h"
 #include "fuse/protocol/node_id.h"
 
@@ -34,6 +35,9 @@ RefetchOutcome refetch_size(const MountedFile& file, FuseChannel channel);
 std::optional<uint64_t> read_cached_size(const MountedFile& file, FuseChannel channel);
 // Returns an O_PATH descriptor, or an invalid one. The caller has an InternalCall.
 FileDescriptor open_mounted_file(const MountedFile& file);
+// Looks `name` up once for each of `overrides`. Returns false if this process cannot.
+bool look_up_with_overrides(const MountedFile& parent, const std::string& name,
+                            std::initializer_list<LookupOverride> overrides);
 // For the mode, the owner and the group, and a link count above 0, without which link() fails.
 RefetchOutcome refetch_permissions(const MountedFile& file);
 // Makes the kernel store all attributes, through a SETATTR of the access time that the daemon does

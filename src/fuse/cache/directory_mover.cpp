@@ -21,6 +21,8 @@ namespace {
 
 constexpr Duration kMoveTimeout = NamePins::kMoveTimeout;
 constexpr Duration kPollInterval = 2ms;
+// A change elsewhere blocks a move only through a third call, which waits for its kernel lock.
+constexpr Duration kIndirectDeadlockTimeout = kMoveTimeout / 2;
 // Exceeds the longest stall of a call that holds the lock of the old parent.
 constexpr Duration kRetryTimeout = 60s;
 // Exceeds the eviction of an isolated node, and ends a deadlock within the promised 30 s.
@@ -32,45 +34,56 @@ constexpr int kMaxFailedMoveCount = 8;
 // Moves whose paths cross can undo each other without end, so later lookups extend no deadline.
 constexpr int kMaxUntimedLookupCount = 16;
 
-// The mount can have left `original`, and a bind mount can show a subdirectory.
-std::string find_root_path(const std::string& original, dev_t device_number) {
-  const auto is_root = [&](const std::string& path) {
-    const auto status = get_cached_status(path);
-    return status.device == device_number && status.inode_number == kRootInode.number;
+constexpr int kOpenFlags = O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
+
+// Opens the parent of one element of `path`, and removes the earlier elements. The mount can have
+// left `original_mountpoint`, and a bind mount can show a subdirectory.
+FileDescriptor open_ancestor(const std::string& original_mountpoint, dev_t device_number,
+                             std::span<const DirectoryLocation>& path) {
+  const auto try_start_at = [&](const std::string& mountpoint) {
+    const CachedStatus status = get_cached_status(mountpoint);
+    const auto first = std::ranges::find_if(path, [&](const DirectoryLocation& location) {
+      return status.device == device_number && status.inode_number == location.parent.number;
+    });
+    if (first == path.end()) {
+      return false;
+    }
+    path = {first, path.end()};
+    return true;
   };
-  if (!is_root(original)) {
-    for (const std::filesystem::path& path : list_mountpoints(device_number)) {
-      if (is_root(path)) {
-        return path;
-      }
+  if (try_start_at(original_mountpoint)) {
+    return FileDescriptor(::open(original_mountpoint.c_str(), kOpenFlags));
+  }
+  for (const std::filesystem::path& mountpoint : list_mountpoints(device_number)) {
+    if (try_start_at(mountpoint)) {
+      return FileDescriptor(::open(mountpoint.c_str(), kOpenFlags));
     }
   }
-  return original;
+  return open_mounted_file({device_number, FUSE_ROOT_ID, kRootInode});
 }
 
 // Stays within the mount with `device_number`. Returns 0 or an errno: ESTALE if the kernel has
 // failed to get a lock that a move between parents only tries.
 int look_up_path(const std::string& mountpoint, const MountedFile& last_parent,
-                 std::span<const std::string> names) {
+                 std::span<const DirectoryLocation> path) {
   const dev_t device_number = last_parent.device_number;
-  constexpr int kFlags = O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
   const InternalCall call;
   FileDescriptor parent;
   // Unlike the path, a handle is not outdated by the rename of an ancestor.
   FileDescriptor directory =
       last_parent.id == InodeId{} ? FileDescriptor() : open_mounted_file(last_parent);
   if (directory.is_valid()) {
-    names = names.last(1);
+    path = path.last(1);
   } else {
-    directory = FileDescriptor(::open(find_root_path(mountpoint, device_number).c_str(), kFlags));
+    directory = open_ancestor(mountpoint, device_number, path);
   }
-  for (const std::string& name : names) {
+  for (const DirectoryLocation& location : path) {
     parent = std::move(directory);
     if (get_cached_status(fmt::format("/proc/thread-self/fd/{}", parent.get())).device !=
         device_number) {
       return EXDEV;
     }
-    const int descriptor = ::openat(parent.get(), name.c_str(), kFlags);
+    const int descriptor = ::openat(parent.get(), location.name.c_str(), kOpenFlags);
     if (descriptor < 0) {
       return errno;
     }
@@ -115,7 +128,8 @@ Task<> DirectoryMover::move_directory(InodeId id) {
     for (TimePoint deadline = start_time + kMoveTimeout; pin->target;) {
       co_await pin->move_finished.wait_until(loop.get_time() + kPollInterval);
       extend_deadline(*pin, start_time, deadline);
-      if (loop.get_time() >= deadline || is_changing_directories()) {
+      if (loop.get_time() >= deadline || may_block_move(*pin) ||
+          (loop.get_time() >= start_time + kIndirectDeadlockTimeout && is_changing_directories())) {
         break;
       }
     }
@@ -136,7 +150,7 @@ Task<Result<>> DirectoryMover::start_move(std::shared_ptr<NamePin> pin) {
     co_return {};
   }
   // A concurrent rename of an ancestor can make this path wrong, or even cyclic.
-  std::vector<std::string> path;
+  std::vector path = {location};
   for (std::set<InodeId> visited = {kRootInode}; visited.insert(location.parent).second;) {
     // An ancestor can leave its parent between the read of its inode and the search there.
     Result<DirectoryLocation> ancestor = make_error(ENOENT);
@@ -145,7 +159,7 @@ Task<Result<>> DirectoryMover::start_move(std::shared_ptr<NamePin> pin) {
       ancestor = co_await locate_directory(location.parent);
     }
     location = CO_TRY(std::move(ancestor));
-    path.insert(path.begin(), location.name);
+    path.insert(path.begin(), location);
   }
   count_probe("fuse.directory_moved");
   set_outdated_name(id, true);
@@ -222,8 +236,8 @@ Task<int> DirectoryMover::run_lookup(Move& move, Name name) {
     int error_code = 0;
   };
   NamePin& pin = *move.pin;
-  std::vector<std::string> path = pin.path;
-  path.push_back(name.text);
+  std::vector<DirectoryLocation> path = pin.path;
+  path.back().name = name.text;
   pin.lookup_name = name;
   // The thread that moves the dentry back holds the lock of that parent until it has.
   const std::vector<KernelInodeId> locked_parents =
@@ -326,21 +340,62 @@ Task<Result<DirectoryLocation>> DirectoryMover::locate_directory(InodeId id) {
   return locator_->locate_directory(id, name == nullptr ? "" : name->text);
 }
 
-bool DirectoryMover::is_changing_directories() const {
-  if (change_token_.use_count() > 1) {
-    return true;
-  }
+std::vector<KernelInodeId> DirectoryMover::list_changed_directories(const Request& request) const {
   const InodeTable& table = dependencies_.table;
-  return std::ranges::any_of(dependencies_.requests, [&](const Request& request) {
-    const uint32_t opcode = request.header.opcode;
-    if (opcode != FUSE_RENAME && opcode != FUSE_RENAME2) {
-      return opcode == FUSE_RMDIR;
+  const uint32_t opcode = request.header.opcode;
+  const KernelInodeId parent = request.header.nodeid;
+  if (opcode == FUSE_RMDIR) {
+    return {parent, parent,
+            table.find_name({parent, ArgumentReader(request.arguments).read_string()})};
+  }
+  if (opcode != FUSE_RENAME && opcode != FUSE_RENAME2) {
+    return {};
+  }
+  const size_t size = opcode == FUSE_RENAME ? sizeof(fuse_rename_in) : sizeof(fuse_rename2_in);
+  ArgumentReader names(request.arguments.subspan(size));
+  const KernelInodeId source = table.find_name({parent, names.read_string()});
+  // The table loses the name of a removed directory, which may have a new one by now.
+  if (source != 0 && !table.get_inode(source).is_directory) {
+    return {};
+  }
+  const KernelInodeId target_parent = request.get_argument<fuse_rename_in>().newdir;
+  return {parent, target_parent, source, table.find_name({target_parent, names.read_string()})};
+}
+
+std::shared_ptr<const void> DirectoryMover::begin_directory_change(KernelInodeId parent,
+                                                                   KernelInodeId other_parent) {
+  std::erase_if(changes_, [](const auto& change) { return change.expired(); });
+  auto change = std::make_shared<std::vector<KernelInodeId>>(std::vector{parent, other_parent});
+  changes_.push_back(change);
+  return change;
+}
+
+std::vector<std::vector<KernelInodeId>> DirectoryMover::list_changes() const {
+  std::vector<std::vector<KernelInodeId>> changes;
+  for (const auto& change : changes_) {
+    if (!change.expired()) {
+      changes.push_back(*change.lock());
     }
-    const size_t size = opcode == FUSE_RENAME ? sizeof(fuse_rename_in) : sizeof(fuse_rename2_in);
-    const std::string_view source = ArgumentReader(request.arguments.subspan(size)).read_string();
-    // The table loses the name of a removed directory, which may have a new one by now.
-    const KernelInodeId inode = table.find_name({request.header.nodeid, source});
-    return inode == 0 || table.get_inode(inode).is_directory;
+  }
+  for (const Request& request : dependencies_.requests) {
+    if (std::vector directories = list_changed_directories(request); !directories.empty()) {
+      changes.push_back(std::move(directories));
+    }
+  }
+  return changes;
+}
+
+// All moves and renames between two parents also share one kernel lock, s_vfs_rename_mutex.
+bool DirectoryMover::may_block_move(const NamePin& pin) const {
+  if (!pin.target) {
+    return false;
+  }
+  std::set<KernelInodeId> parents(pin.parents.begin(), pin.parents.end());
+  const Name* name = find_name(pin.directory);
+  parents.insert({pin.target->parent, name == nullptr ? 0 : name->parent});
+  return std::ranges::any_of(list_changes(), [&](const std::vector<KernelInodeId>& change) {
+    return (parents.size() > 1 && change[0] != change[1]) ||
+           std::ranges::find_first_of(change, parents) != change.end();
   });
 }
 

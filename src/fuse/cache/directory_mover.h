@@ -37,9 +37,10 @@ class DirectoryMover {
   // See KernelCache::follow_directory().
   Task<> move_directory(InodeId id);
   // True if a local call that holds the kernel's lock on a directory may wait for a name lock.
-  [[nodiscard]] bool is_changing_directories() const;
-  // Makes that true while the result exists.
-  [[nodiscard]] std::shared_ptr<const void> begin_directory_change() const { return change_token_; }
+  [[nodiscard]] bool is_changing_directories() const { return !list_changes().empty(); }
+  // Registers such a call in both parents while the result exists.
+  [[nodiscard]] std::shared_ptr<const void> begin_directory_change(KernelInodeId parent,
+                                                                   KernelInodeId other_parent);
   void stop() { moves_.cancel_all(); }
 
  private:
@@ -65,10 +66,16 @@ class DirectoryMover {
   // Postpones `deadline` while a call from around `start_time` may hold a lock that the move needs.
   void extend_deadline(const NamePin& pin, TimePoint start_time, TimePoint& deadline) const;
   [[nodiscard]] bool has_pending_lookup(const NamePin& pin, NameView ignored_name) const;
+  // Returns both parents and then the named inodes, if `request` renames or removes a directory.
+  [[nodiscard]] std::vector<KernelInodeId> list_changed_directories(const Request& request) const;
+  // Returns such a list for each call that is_changing_directories() describes.
+  [[nodiscard]] std::vector<std::vector<KernelInodeId>> list_changes() const;
+  // True if one of those calls holds a kernel lock that the move of `pin` needs.
+  [[nodiscard]] bool may_block_move(const NamePin& pin) const;
 
   Dependencies dependencies_;
   DirectoryLocator* locator_ = nullptr;
-  std::shared_ptr<const void> change_token_ = std::make_shared<bool>();
+  std::vector<std::weak_ptr<std::vector<KernelInodeId>>> changes_;  // Registered ones.
   TaskScope moves_;
 };
 

@@ -1,5 +1,7 @@
 #include "fuse/cache/name_invalidator.h"
 
+#include "fuse/cache/attribute_refetch.h"
+#include "fuse/cache/inode_paths.h"
 #include "fuse/cache/inode_pruning.h"
 #include "runtime/worker_call.h"
 
@@ -98,6 +100,10 @@ Task<> NameInvalidator::release_queued_inodes() {
     is_collecting_batch_ = true;
     co_await sleep_for(loop_, kBatchDelay);
     is_collecting_batch_ = false;
+    const auto inodes =
+        released_inodes_.insert(released_inodes_.end(), std::exchange(queued_inodes_, {}));
+    co_await prune_inodes(list_named_inodes(*inodes));
+    co_await revalidate_names(list_named_inodes(*inodes));
     std::vector<Name> names = std::exchange(queued_names_, {});
     std::erase_if(names,
                   [&](const Name& name) { return !table_.get_inode(name.parent).is_unlinked; });
@@ -105,18 +111,63 @@ Task<> NameInvalidator::release_queued_inodes() {
       table_.remove_name(name);
     }
     std::vector<KernelInodeId> unlinked_inodes(names.size());
-    for (const auto& [inode, id] : std::exchange(queued_inodes_, {})) {
-      if (table_.get_inode(inode).id == id) {
-        std::ranges::move(table_.list_names(inode), std::back_inserter(names));
-        unlinked_inodes.resize(names.size(), table_.get_inode(inode).is_unlinked ? inode : 0);
-        table_.remove_names(inode);
-      }
+    for (const KernelInodeId inode : list_named_inodes(*inodes)) {
+      std::ranges::move(table_.list_names(inode), std::back_inserter(names));
+      unlinked_inodes.resize(names.size(), table_.get_inode(inode).is_unlinked ? inode : 0);
+      table_.remove_names(inode);
     }
+    released_inodes_.erase(inodes);
     if (!names.empty()) {
       co_await invalidate_batch(running_batches_.insert(running_batches_.end(), std::move(names)),
                                 std::move(unlinked_inodes));
     }
   }
+}
+
+std::vector<KernelInodeId> NameInvalidator::list_named_inodes(
+    const std::vector<QueuedInode>& queued_inodes) const {
+  std::vector<KernelInodeId> inodes;
+  for (const auto& [inode, id] : queued_inodes) {
+    if (table_.get_inode(inode).id == id && !table_.get_inode(inode).names.empty()) {
+      inodes.push_back(inode);
+    }
+  }
+  return inodes;
+}
+
+Task<> NameInvalidator::prune_inodes(std::vector<KernelInodeId> inodes) {
+  if (!inodes.empty() && co_await call_on_worker(workers_, [channel = channel_, inodes] {
+        return channel.prune_inodes(inodes).has_value();
+      })) {
+    co_await sleep_for(loop_, kBatchDelay);  // For the FORGETs.
+  }
+}
+
+// The first lookup stores the link count, so that the kernel ends the inotify watches when the
+// second one drops the dentry. No other file can take a name in a removed directory.
+Task<> NameInvalidator::revalidate_names(std::vector<KernelInodeId> inodes) {
+  std::vector<std::tuple<MountedFile, std::string, KernelInodeId>> entries;
+  for (const KernelInodeId inode : inodes) {
+    for (const Name* name : table_.get_inode(inode).names) {
+      if (const KernelInode& parent = table_.get_inode(name->parent); !parent.is_unlinked) {
+        entries.emplace_back(MountedFile{device_number_, table_.get_node_id(name->parent),
+                                         parent.id, build_inode_path(table_, name->parent)},
+                             name->text, inode);
+      }
+    }
+  }
+  if (entries.empty()) {
+    co_return;
+  }
+  table_.reserve_ids(inodes);
+  const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job([entries] {
+    for (const auto& [parent, name, inode] : entries) {
+      look_up_with_overrides(parent, name,
+                             {{inode, /*is_found=*/true}, {inode, /*is_found=*/false}});
+    }
+  });
+  co_await job->wait();
+  table_.release_ids(inodes);
 }
 
 // If a new file under the same name reused an identifier, the kernel would take that for deleted.
@@ -140,11 +191,9 @@ Task<> NameInvalidator::invalidate_batch(BatchList::iterator batch,
 
 void NameInvalidator::save_state(SnapshotWriter& writer) const {
   *std::exchange(are_ids_reserved_, std::make_shared<std::atomic<bool>>(true)) = false;
-  std::vector<KernelInodeId> inodes;
-  for (const QueuedInode& queued : queued_inodes_) {
-    if (table_.get_inode(queued.inode).id == queued.id) {
-      inodes.push_back(queued.inode);
-    }
+  std::vector<KernelInodeId> inodes = list_named_inodes(queued_inodes_);
+  for (const std::vector<QueuedInode>& batch : released_inodes_) {
+    std::ranges::copy(list_named_inodes(batch), std::back_inserter(inodes));
   }
   writer.write(inodes, running_batches_);
 }

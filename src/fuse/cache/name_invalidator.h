@@ -10,6 +10,9 @@ namespace rollfs {
 
 // An invalidation waits for the pending requests in the parent directory, which may wait for a
 // cluster lock. So no lock release depends on it; see NameRevoker.
+//
+// A notification removes whichever dentry has the name by then, also that of a new directory, with
+// its mounts. So it is only for the names that neither pruning nor a failed revalidation removes.
 class NameInvalidator {
  public:
   NameInvalidator(EventLoop& loop, FuseChannel channel, WorkerThreads& workers, InodeTable& table,
@@ -52,6 +55,11 @@ class NameInvalidator {
   Task<> prune_evicted_inodes();
   void start_batch();
   Task<> release_queued_inodes();
+  // Omits the inodes that the table has lost, or that have no name.
+  [[nodiscard]] std::vector<KernelInodeId> list_named_inodes(
+      const std::vector<QueuedInode>& queued_inodes) const;
+  Task<> prune_inodes(std::vector<KernelInodeId> inodes);
+  Task<> revalidate_names(std::vector<KernelInodeId> inodes);
   // `unlinked_inodes` has the inode of each name if that has no link, else 0.
   Task<> invalidate_batch(BatchList::iterator batch, std::vector<KernelInodeId> unlinked_inodes);
   Task<> resume_batch(BatchList::iterator batch);
@@ -66,6 +74,7 @@ class NameInvalidator {
   KernelInodeId eviction_cursor_ = 0;
   std::vector<KernelInodeId> evicted_inodes_;  // Including those that are being pruned.
   std::vector<QueuedInode> queued_inodes_;
+  std::list<std::vector<QueuedInode>> released_inodes_;  // Being pruned or revalidated.
   std::vector<Name> queued_names_;
   BatchList running_batches_;  // The table no longer has these names.
   // Cleared for the running batches by save_state(), since a successor can reuse their identifiers.

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "fs/filesystem.h"
 #include "fuse/cache/name_revoker.h"
 
 namespace rollfs {
@@ -24,9 +25,9 @@ struct NamePin {
   WaitQueue lifted;
 
   // The state of DirectoryMover.
-  std::optional<Name> target;     // Set while the dentry is being moved.
-  std::vector<std::string> path;  // Of the parent of `target`, from the root.
-  Name lookup_name;               // `target`, or a temporary name on the way there.
+  std::optional<Name> target;           // Set while the dentry is being moved.
+  std::vector<DirectoryLocation> path;  // From the root to `target`.
+  Name lookup_name;                     // `target`, or a temporary name on the way there.
   bool may_have_moved_back = false;
   WaitQueue move_finished;
 };

@@ -11,7 +11,31 @@ Task<Result<Reply>> Operations::lookup(Request& request) {
   if (name == ".") {
     return lookup_handle(request);
   }
+  if (const std::optional<LookupOverride> result = find_lookup_override(request.header.pid)) {
+    return lookup_with_override(request, name, *result);
+  }
   return name == ".." ? lookup_parent(request) : lookup_name(request, name);
+}
+
+Task<Result<Reply>> Operations::lookup_with_override(Request& request, std::string_view name,
+                                                     LookupOverride result) {
+  const NameView full_name{request.header.nodeid, name};
+  const InodeId id = table_.get_inode(result.inode).id;
+  const auto has_name = [&] {
+    return result.inode != 0 && table_.find_name(full_name) == result.inode;
+  };
+  if (has_name() && !result.is_found) {
+    table_.remove_name(full_name);
+    co_return make_error(ENOENT);
+  }
+  if (has_name() && table_.get_inode(result.inode).has_reference) {
+    const Result<Attributes> attributes = co_await filesystem_.get_attributes(id);
+    if (attributes && has_name() && table_.find_inode(id) == result.inode) {
+      request.entry_inode = CO_TRY(table_.add_lookup(id, S_ISDIR(attributes->mode)));
+      co_return Reply{.body = encode_entry(request.entry_inode, *attributes)};
+    }
+  }
+  co_return make_error(EINTR);
 }
 
 Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view name,

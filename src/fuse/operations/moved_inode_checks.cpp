@@ -172,11 +172,16 @@ Task<Result<>> Operations::end_name_change(const Request& request, NameView sour
                                            Result<> result) {
   const uint32_t thread_id = request.header.pid;
   const int error_code = result ? 0 : result.error().code;
-  // The kernel unhashes the dentry after ENOENT. The repeated call waits until that has moved.
-  const bool protects_pinned_name = error_code == ENOENT && !retries_.is_retrying(thread_id) &&
-                                    thread_id != 0 &&
-                                    metadata_cache_.get_name_pins().find_pin(source) != nullptr;
-  if (error_code != ESTALE && !protects_pinned_name) {
+  // The kernel unhashes both dentries after ENOENT. The repeated call waits until a pinned source
+  // has moved, and then fails in its LOOKUP.
+  const bool protects_directory =
+      error_code == ENOENT && !retries_.is_retrying(thread_id) &&
+      ((thread_id != 0 && metadata_cache_.get_name_pins().find_pin(source) != nullptr) ||
+       (source != target && table_.get_inode(table_.find_name(target)).is_directory));
+  if (error_code == EINTR) {
+    result = make_error(ECANCELED);  // EINTR unhashes them too, and its caller has been killed.
+  }
+  if (error_code != ESTALE && !protects_directory) {
     retries_.end_retry(thread_id);
     co_return result;
   }
@@ -189,7 +194,8 @@ Task<Result<>> Operations::end_name_change(const Request& request, NameView sour
 Task<Result<>> Operations::freeze_parents(uint32_t thread_id, KernelInodeId parent,
                                           KernelInodeId other_parent) {
   const InodeId id = CO_TRY(resolve_inode(parent));
-  const std::shared_ptr<const void> change = directory_mover_.begin_directory_change();
+  const std::shared_ptr<const void> change =
+      directory_mover_.begin_directory_change(parent, other_parent);
   co_return co_await retries_.freeze_parents(thread_id,
                                              {id, resolve_inode(other_parent).value_or(id)});
 }

@@ -217,9 +217,10 @@ Task<Result<Reply>> Operations::rename(Request& request) {
   retries_.prepare_change(request.header.pid, {source_parent, target_parent});
   RenameExpectations expected{resolved_names_.list_directories(request.header.pid, source),
                               resolved_names_.list_directories(request.header.pid, target)};
-  const std::shared_ptr<const void> change = expected.source.empty() && expected.target.empty()
-                                                 ? nullptr
-                                                 : directory_mover_.begin_directory_change();
+  const std::shared_ptr<const void> change =
+      expected.source.empty() && expected.target.empty()
+          ? nullptr
+          : directory_mover_.begin_directory_change(source.parent, target.parent);
   const auto move_name = [&](RenameOwners owners) {
     return filesystem_.rename(source_parent, source.text, target_parent, target.text, mode, owners,
                               expected);

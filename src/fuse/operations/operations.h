@@ -8,6 +8,7 @@
 #include "fuse/cache/page_invalidator.h"
 #include "fuse/operations/kernel_retries.h"
 #include "fuse/operations/resolved_names.h"
+#include "fuse/process/internal_call.h"
 #include "fuse/process/lookup_caller.h"
 #include "fuse/protocol/request.h"
 
@@ -50,6 +51,8 @@ class Operations {
 
   // lookup_operations.cpp
   Task<Result<Reply>> lookup(Request& request);
+  Task<Result<Reply>> lookup_with_override(Request& request, std::string_view name,
+                                           LookupOverride result);
   // `checked_inode` has passed check_moved_inode().
   Task<Result<Reply>> lookup_name(Request& request, std::string_view name, bool ignores_pin = false,
                                   InodeId checked_inode = {});

@@ -52,7 +52,12 @@ void KernelSession::fail_request(ScheduledRequest& request, int error_code) {
       ++table_.get_inode(inode).lookup_count;
     }
   }
-  send_error(to_pending(request), error_code);
+  // After EINTR the kernel unhashes the dentries, which suits only a rename that may take effect.
+  const uint32_t opcode = to_pending(request).header.opcode;
+  const bool keeps_dentries = opcode == FUSE_RMDIR || opcode == FUSE_UNLINK ||
+                              ((opcode == FUSE_RENAME || opcode == FUSE_RENAME2) &&
+                               request.state == RequestState::kWaiting);
+  send_error(to_pending(request), error_code == EINTR && keeps_dentries ? ECANCELED : error_code);
 }
 
 void KernelSession::discard_result(ScheduledRequest& request) {
