@@ -11,9 +11,7 @@ directory.
 still leave such buckets. So beside an intact index, an unindexed bucket counts only if its record is allocated, and only for inodes
 that lack a name. The others are erased before any allocation.
 
-Still open: blocks with two owners stay so if their copies do not fit, and removing one owner frees them. Keeping the mark would leave
-no way to free space. Disabling their group would not help, because freed blocks go to the pool of the node. The report names both
-owners.
+Blocks whose copies do not fit have [their own fix](repair_leaves_two_owners.md).
 
 **Cost.** The new metadata of up to 16 directories is held in memory. With both a stale index and a stale bitmap, files go to
 `/lost+found`.

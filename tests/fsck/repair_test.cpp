@@ -280,7 +280,11 @@ TEST_F(RepairTest, LeavesVolumeMountableIfCopiesDoNotFit) {
   require_value(node_.unlink_file("/other"));
   std::ignore = node_.write_file("/new", std::string(kMiB, 'n'));
   EXPECT_EQ(read_after_remount("/filler").find('n'), std::string::npos);
+  require_value(node_.stop());
+  EXPECT_THAT(require_value(cluster_.check_volume()).problems,
+              testing::Not(Contains(HasSubstr("is free in the bitmap"))));
 
+  require_value(node_.start());
   require_value(node_.unlink_file("/filler"));
   require_value(node_.stop());
   repair_and_mount();

@@ -13,7 +13,9 @@ constexpr uint64_t kNodeCountPerRun = 8;
 
 Task<Result<bool>> FileData::try_write_stores(InodeId id, std::span<const PageRun> runs) {
   LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
-  if (is_private(*inode) || space_.is_probably_full()) {
+  const bool may_share_unwritten_blocks =
+      volume_.superblock.has_shared_blocks && volume_.superblock.has_unwritten_extents;
+  if (is_private(*inode) || space_.is_probably_full() || may_share_unwritten_blocks) {
     co_return false;
   }
   CO_TRY(co_await finish_truncation(*inode));
