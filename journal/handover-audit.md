@@ -15,15 +15,19 @@ filesystem with their `save_state` and `restore_state`. Only the rows with a lin
 | Failed appends | The same; now refused |
 | `GracePeriod` | Was ended: [fixed](bugs/adopter_restart_frees_open_orphan.md) |
 | Excess orphans of `SlotAdopter` | Were forgotten, so each upgrade admitted 256 more; now carried in format 2 |
+| `SizeInflater` | Was dropped: now [carried](bugs/old_protocol_short_copy.md), and an older successor gets the real sizes |
+| Replies that lower a size | Were abandoned: [drained](bugs/upgrade_zeroes_remote_appends.md) |
+| Running programs | [Carried](bugs/fenced_program_overwritten.md) |
+| `DroppedPageMonitor` | A running scan was dropped with its report; now drained. The successor counts all pages as written back and unwatched, and learns the processes from their next page READs |
 | Recovery memory | Was invalid around the commit: [fixed](bugs/crash_at_commit_ends_mount.md) |
 
 ## Open, from reading alone
 
 - A descriptor that stays open from 1.2 through 1.1.1 and back is not counted, but its close lowers the counts for `ETXTBSY`.
-- `RequestRecorder::record_release` lowers the recorded counts for a descriptor of 1.1.1, which matters after a later crash.
+- A return to an older release drops the check of running programs. An upgrade from one starts it at the next page READ.
 - A return to 1.1.1 is accepted once one descriptor has reported a loss of stores. The others keep the error for `fsync`, but
   format 1 omits `fuse.inodes_with_lost_stores`. It also omits the counts that a crash has made suspect.
 
 ## Not carried, and not examined
 
-`DroppedPageMonitor`, `SizeInflater`, `ResolvedNames`.
+`ResolvedNames`.

@@ -1,15 +1,17 @@
-# Truncations stall the appends of O_RDWR descriptors
+# Truncations stalled the appends of O_RDWR descriptors
 
 **Found by:** The reviewer of the late fixes, a model.
 
-**Symptom:** With appenders on two nodes and a truncation every 100 ms on a third, each process stalled for 1 to 3 s,
-8 to 11 times in 12 s. Mostly a regression of [truncation_starves_page_reads](truncation_starves_page_reads.md).
+**Symptom:** With appenders on two nodes and a truncation every 100 ms on a third, each process stalled for 1 to 3 s, 8
+to 11 times in 12 s.
 
-**Cause:** Each append beyond the real size started a SETATTR. Where that waited was not traced.
+**Cause:** Most stalls came from a SETATTR after each append beyond the real size. Kernel stacks showed the rest: a
+reply pin took the state D of its thread for unfinished work, until its timeout of 1 s. That thread was in a later call,
+waiting for the lock of the inode behind an append that waited for the pin.
 
-**Fix:** Partial. Only a page READ whose refetch has failed starts the SETATTR. Three runs had 0, 0 and 2 stalls of
-up to 1.14 s. Their cause is unknown, and 1.2.0 has none.
+**Fix:** Only a page READ whose refetch has failed starts the SETATTR. A thread whose `wchan` shows a wait for the lock
+of an inode has finished its reply.
 
-**Cost:** By count: such a READ waits for one more refetch.
+**Cost:** By count: one more read of `/proc` per sample of a blocked thread.
 
-**Test:** `tests/scenarios/known_issues/truncation_stalls_appends.py`, which allows two stalls.
+**Test:** `tests/scenarios/regressions/truncation_stalls_appends.py`.
