@@ -12,6 +12,8 @@ constexpr uint32_t kFlagBeingFreed = 2;
 constexpr uint32_t kFlagHoleKeepsBlocks = 4;
 constexpr uint32_t kFlagReclaimDeferred = 8;
 constexpr uint32_t kReclaimTimeShift = 16;  // In the flags.
+constexpr uint32_t kFlagUnreportedLoss = 256;
+constexpr uint32_t kFlagTruncatedAfterLoss = 512;
 
 struct DiskInode {
   Le32 generation;
@@ -30,7 +32,8 @@ struct DiskInode {
   Le64 parent_number_or_hole_end;
   Le32 parent_generation;
   Le64 xattr_block;
-  std::array<std::byte, 8> reserved;
+  Le16 transaction_slot;
+  boost::endian::little_uint48_t transaction_incarnation;
 };
 static_assert(sizeof(DiskInode) == 116);
 
@@ -78,6 +81,8 @@ Bytes encode_inode(const InodeFields& fields, const ExtentNode& root) {
                         ? kFlagReclaimDeferred |
                               (uint32_t{fields.reclaim_time->count()} << kReclaimTimeShift)
                         : 0) |
+                   (fields.data_loss == DataLoss::kUnreported ? kFlagUnreportedLoss : 0) |
+                   (fields.data_loss == DataLoss::kTruncated ? kFlagTruncatedAfterLoss : 0) |
                    (fields.hole_keeps_blocks ? kFlagHoleKeepsBlocks : 0),
           .size = fields.size,
           .block_count = fields.block_count,
@@ -88,6 +93,8 @@ Bytes encode_inode(const InodeFields& fields, const ExtentNode& root) {
           .parent_number_or_hole_end = is_regular ? fields.hole_end : fields.parent.number,
           .parent_generation = fields.parent.generation,
           .xattr_block = fields.xattr_block,
+          .transaction_slot = fields.transaction_owner.slot,
+          .transaction_incarnation = fields.transaction_owner.incarnation,
       });
   append_extent_node(payload, root);
   return payload;
@@ -112,7 +119,13 @@ Result<InodeRecord> decode_inode(const Metadata& metadata, const Superblock& sup
       .modification_time = decode_timestamp(encoded.modification_time),
       .change_time = decode_timestamp(encoded.change_time),
       .xattr_block = encoded.xattr_block,
+      .transaction_owner = {encoded.transaction_slot, encoded.transaction_incarnation},
   };
+  if ((encoded.flags & kFlagUnreportedLoss) != 0) {
+    fields.data_loss = DataLoss::kUnreported;
+  } else if ((encoded.flags & kFlagTruncatedAfterLoss) != 0) {
+    fields.data_loss = DataLoss::kTruncated;
+  }
   if ((encoded.flags & kFlagReclaimDeferred) != 0) {
     fields.reclaim_time = WrappingTime(encoded.flags.value() >> kReclaimTimeShift);
   }

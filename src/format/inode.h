@@ -1,12 +1,19 @@
 // The record of a file of any type.
 #pragma once
 
+#include "base/node_id.h"
 #include "format/extent_node.h"
 
 namespace rollfs {
 
 // The low bits of a time since 1970. It repeats after 109 minutes.
 using WrappingTime = std::chrono::duration<uint16_t, std::deci>;
+
+enum class DataLoss : uint8_t {
+  kNone,        // Also after a change by a release before 1.2.1.
+  kUnreported,  // A node has lost acknowledged data, and no fsync has reported that.
+  kTruncated,   // The file has since been truncated to size 0.
+};
 
 struct InodeFields {
   uint32_t generation = 0;
@@ -36,6 +43,8 @@ struct InodeFields {
   uint64_t hole_end = 0;
   bool hole_keeps_blocks = false;  // The extents in the hole become unwritten instead of free.
   BlockNumber xattr_block = 0;     // 0 if there is no extended attribute.
+  DataLoss data_loss = DataLoss::kNone;
+  NodeId transaction_owner;  // See SharedMemoryRecovery. NodeId{} if there is none.
 
   [[nodiscard]] bool has_unfinished_hole() const { return hole_end != 0; }
   bool operator==(const InodeFields&) const = default;

@@ -4,6 +4,7 @@
 #include "fs/inode/content_version.h"
 #include "fs/operations/handle_operations.h"
 #include "fs/operations/rename_operations.h"
+#include "fs/operations/shared_memory_recovery.h"
 #include "fs/operations/xattr_operations.h"
 #include "fs/policy/cache_budget.h"
 #include "fs/space/slot_adopter.h"
@@ -412,8 +413,38 @@ class AssembledFilesystem final : public ClusterFilesystem {
     files_.release_range(id, offset, size);
   }
 
+  bool try_set_transaction_state(InodeId id, bool is_running) override {
+    return shared_memory_.try_set_transaction_state(id, is_running);
+  }
+
+  Task<Result<>> record_transaction(InodeId id) override {
+    return shared_memory_.record_transaction(id);
+  }
+
+  [[nodiscard]] bool has_abandoned_transaction(InodeId id) const override {
+    return shared_memory_.has_abandoned_transaction(id);
+  }
+
+  Task<Result<>> recover_shared_memory(InodeId id, InodeId directory,
+                                       std::string_view name) override {
+    return shared_memory_.recover_shared_memory(id, directory, name);
+  }
+
+  Task<Result<>> record_data_loss(InodeId id, Timestamp loss_time) override {
+    return losses_.record_data_loss(id, loss_time);
+  }
+
+  Task<Result<>> acknowledge_data_loss(InodeId id) override {
+    return losses_.acknowledge_data_loss(id);
+  }
+
+  Task<Result<LostFileState>> inspect_lost_file(InodeId id) override {
+    return losses_.inspect_lost_file(id);
+  }
+
   Task<Result<>> synchronize(InodeId id) override {
-    return scratch_.confirm_name_before(id, [=, this] { return files_.synchronize(id); });
+    return and_then(scratch_.confirm_name_before(id, [=, this] { return files_.synchronize(id); }),
+                    [=, this] { return losses_.report_data_loss(id); });
   }
 
   Task<Result<>> synchronize_entries(InodeId directory) override {
@@ -463,9 +494,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
                          attributes_, orphans_, predictor_,  prefetcher_, pending_};
   DirectoryWatcher watcher_{volume_, inodes_, references_, directories_};
   HandleOperations handles_{inodes_, references_, attributes_, watcher_};
+  DataLossOperations losses_{volume_, inodes_};
   NamespaceServices services_{volume_,  space_,       inodes_,  references_, files_,
                               buckets_, directories_, times_,   sharing_,    scratch_,
-                              orphans_, resolver_,    watcher_, pending_};
+                              orphans_, resolver_,    watcher_, pending_,    losses_};
+  SharedMemoryRecovery shared_memory_{services_};
   CacheBudget budget_;
   WriteServer write_server_;
   WriteForwarder forwarder_;

@@ -126,6 +126,9 @@ struct PageRun {
   BufferList pages;
 };
 
+// What has become of a file since Filesystem::record_data_loss().
+enum class LostFileState : uint8_t { kIncomplete, kTruncated, kRemoved };
+
 enum class SeekTarget : uint8_t { kData, kHole };
 
 // The effects of one fallocate() call.
@@ -273,6 +276,7 @@ class KernelCache {
 class Filesystem {
  public:
   static constexpr size_t kMaxTransferSize = kMiB;
+  static constexpr size_t kMaxAtomicStoreSize = 4 * kMiB;
 
   virtual ~Filesystem() = default;
 
@@ -363,7 +367,7 @@ class Filesystem {
   virtual Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data,
                                WriteOptions options) = 0;
   // Commits `runs` atomically, as if by one write() with `is_store`. They total at most
-  // kMaxTransferSize. Returns false and has no effect if it cannot, as on a full volume.
+  // kMaxAtomicStoreSize. Returns false and has no effect if it cannot, as on a full volume.
   virtual Task<Result<bool>> try_write_stores(InodeId /*id*/, std::span<const PageRun> /*runs*/) {
     co_return false;
   }
@@ -384,6 +388,28 @@ class Filesystem {
     co_return {};
   }
   virtual void release_range(InodeId /*id*/, uint64_t /*offset*/, uint64_t /*size*/) {}
+  // Records in a pinned file whether a local process is writing a transaction that it will publish
+  // there by a store. The next commit includes that. Returns false if nothing has changed, as when
+  // the log is full.
+  virtual bool try_set_transaction_state(InodeId /*id*/, bool /*is_running*/) { return false; }
+  // The same for a running transaction, but waits for the log and commits the change.
+  virtual Task<Result<>> record_transaction(InodeId /*id*/) { co_return {}; }
+  // True if a node has failed during such a transaction of the pinned file.
+  [[nodiscard]] virtual bool has_abandoned_transaction(InodeId /*id*/) const { return false; }
+  // Makes the users of the file recover from that, unless it changes meanwhile. It must not be
+  // pinned. `name` is its name in `directory`, or empty if that is unknown.
+  virtual Task<Result<>> recover_shared_memory(InodeId /*id*/, InodeId /*directory*/,
+                                               std::string_view /*name*/) {
+    co_return {};
+  }
+  // Makes rename() and link() of the file fail with EIO on every node, unless it was modified after
+  // `loss_time`. That lasts until it is truncated to size 0, the loss is acknowledged, or
+  // synchronize() has failed too on a node where they have. These three need no reference.
+  virtual Task<Result<>> record_data_loss(InodeId /*id*/, Timestamp /*loss_time*/) { co_return {}; }
+  virtual Task<Result<>> acknowledge_data_loss(InodeId /*id*/) { co_return {}; }
+  virtual Task<Result<LostFileState>> inspect_lost_file(InodeId /*id*/) {
+    co_return LostFileState::kIncomplete;
+  }
   // Makes the file or directory durable, with every earlier namespace change of this node.
   virtual Task<Result<>> synchronize(InodeId id) = 0;
   // Makes other nodes commit their changes of the entries of `directory`.

@@ -79,6 +79,7 @@ struct Volume {
   [[nodiscard]] bool can_retain_ownership() const {
     return has_feature(kOwnerFeature) && !is_changing_version;
   }
+  [[nodiscard]] NodeId get_node_id() const { return {slot, incarnation}; }
   [[nodiscard]] EventLoop& get_loop() const { return environment.loop; }
   [[nodiscard]] Timestamp get_timestamp() const { return to_timestamp(get_loop().get_wall_time()); }
   [[nodiscard]] MetadataDevice get_device() const { return {disk, superblock}; }

@@ -383,6 +383,10 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
   if (!inode.xattrs.is_empty()) {
     CO_TRY(co_await remove_capabilities(inode, space_));
   }
+  std::optional<NodeId> transaction_owner;
+  if (options.is_store && offset == 0) {
+    transaction_owner = CO_TRY(co_await find_transaction_owner(inode, data));
+  }
 
   Buffer blocks = std::move(options.shared_data);
   if (blocks.empty() || offset % kBlockSize != 0 || blocks.size() % kBlockSize != 0) {
@@ -395,6 +399,9 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
   CO_TRY(co_await put_blocks(inode, offset / kBlockSize, std::move(blocks), SpacePriority::kGrowth,
                              overwrite));
   record_write(inode, offset + data.size(), options);
+  if (transaction_owner) {
+    inode.modify_fields().transaction_owner = *transaction_owner;
+  }
   co_return true;
 }
 
@@ -513,6 +520,9 @@ Task<Result<>> FileData::resize(Inode& inode, uint64_t size) {
 
   InodeFields& fields = inode.modify_fields();
   fields.size = size;
+  if (size == 0 && fields.data_loss == DataLoss::kUnreported) {
+    fields.data_loss = DataLoss::kTruncated;
+  }
   discard_cached_data(inode, to_block_count(size));
   if (has_blocks_past_end && fields.block_count > 0) {
     fields.has_extents_past_end = true;

@@ -160,6 +160,10 @@ class FileData : private LockHooks {
                                  const Extents& inserted);
   void free_blocks(const Extents& extents);
 
+  // file_pins.cpp
+  // Returns the new InodeFields::transaction_owner if the store of `header` at offset 0 changes it.
+  Task<Result<std::optional<NodeId>>> find_transaction_owner(Inode& inode, ByteSpan header);
+
   // file_ranges.cpp
   Task<Result<bool>> preallocate(Inode& inode, const RangeChange& change);
   Task<Result<>> allocate_unwritten(Inode& inode, uint64_t begin, uint64_t end);

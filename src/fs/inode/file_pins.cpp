@@ -1,6 +1,7 @@
 // The part of FileData that keeps a file on this node while its kernel has writable pages.
 #include "fs/inode/block_layout.h"
 #include "fs/inode/file_data.h"
+#include "fs/inode/shared_memory_formats.h"
 
 namespace rollfs {
 
@@ -65,6 +66,20 @@ void FileData::release_range(InodeId id, uint64_t offset, uint64_t size) {
   if (const std::shared_ptr<Inode> inode = inodes_.find(id.number); inode && pins_.contains(id)) {
     release_blocks(*inode, offset / kBlockSize, divide_rounding_up(offset + size, kBlockSize));
   }
+}
+
+// LMDB locks its mutex without a system call, so only the stores show which node holds it.
+Task<Result<std::optional<NodeId>>> FileData::find_transaction_owner(Inode& inode,
+                                                                     ByteSpan header) {
+  const std::optional<uint32_t> thread_id = find_lmdb_writer(header);
+  if (!thread_id) {
+    co_return std::nullopt;
+  }
+  const BufferList old_blocks = CO_TRY(co_await read_blocks(inode, 0, 1));
+  if (thread_id == find_lmdb_writer(old_blocks.front().get_span())) {
+    co_return std::nullopt;
+  }
+  co_return *thread_id == 0 ? NodeId{} : volume_.get_node_id();
 }
 
 }  // namespace rollfs

@@ -89,6 +89,8 @@ InodeValue unpack_value(const WireInodeValue& wire) {
 InodeFields select_stat_fields(InodeFields fields) {
   fields.has_extents_past_end = false;
   fields.hole_begin = fields.hole_end = fields.xattr_block = 0;
+  fields.data_loss = DataLoss::kNone;
+  fields.transaction_owner = {};
   return fields;
 }
 

@@ -322,6 +322,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
       (link_count == 0 && !services.orphans.is_temporary_file(id)) || link_count >= kMaxLinkCount) {
     co_return make_error(link_count == 0 ? ENOENT : EMLINK);
   }
+  CO_TRY(services.losses.check_publication(*inode));
   CO_TRY(co_await services.times.lock_for_lasting_change(vacant.directory));
   Reservation reservation = CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
 

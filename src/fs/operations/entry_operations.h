@@ -3,6 +3,7 @@
 
 #include "fs/directory/directory_watcher.h"
 #include "fs/directory/name_resolver.h"
+#include "fs/operations/data_loss_operations.h"
 #include "fs/policy/scratch_predictor.h"
 #include "fs/space/orphan_reclaimer.h"
 
@@ -24,6 +25,7 @@ struct NamespaceServices {
   NameResolver& resolver;
   DirectoryWatcher& watcher;
   PendingNames& pending_names;
+  DataLossOperations& losses;
 
   // Locks the inode that a locked bucket lists, so it must exist and have a link.
   [[nodiscard]] Task<Result<LockedInode>> lock_listed_inode(InodeId id) const;

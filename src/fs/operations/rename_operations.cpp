@@ -117,6 +117,10 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
     CO_TRY(co_await check_is_empty(services, *to.removed_directory));
   }
   CO_TRY(std::move(expectation));
+  CO_TRY(services.losses.check_publication(**from.inode));
+  if (mode == RenameMode::kExchange) {
+    CO_TRY(services.losses.check_publication(**to.inode));
+  }
   CO_TRY(co_await locks.lock_times());
 
   const bool reuses_bucket = (*to.bucket)->has_local_change();

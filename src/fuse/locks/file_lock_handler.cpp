@@ -19,6 +19,16 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kTimeoutCheckInterval = 1s;
+// The bytes that SQLite locks in its WAL index.
+constexpr LockRange kWriterByte{120, 120};
+constexpr LockRange kTransactionBytes{120, 127};
+constexpr uint64_t kConnectionByte = 128;
+
+// Adjacent shared locks of one owner merge.
+bool is_connection_lock(const FileLock& lock) {
+  return lock.mode == FileLockMode::kShared && lock.range.first >= kTransactionBytes.first &&
+         lock.range.last == kConnectionByte;
+}
 
 FileLockKind get_lock_kind(const fuse_lk_in& input) {
   return (input.lk_flags & FUSE_LK_FLOCK) != 0 ? FileLockKind::kFlock : FileLockKind::kFcntl;
@@ -323,6 +333,9 @@ Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCal
         get_target(key), lock, is_blocking ? FileLockWait::kBlocking : FileLockWait::kNonBlocking));
   }
   call.has_changed_locks = true;
+  if (lock.mode == FileLockMode::kExclusive && lock.range == kWriterByte) {
+    mappings_.update_transaction_state(key.inode);
+  }
   if (!is_unlock) {
     owners_[key] = call.input.fh;
     if (call.may_have_new_description && !call.is_descriptor_closed) {
@@ -342,18 +355,12 @@ Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCal
 // Each user of SQLite's index holds a shared lock on a byte beside those that writers lock. Other
 // nodes cannot see the stores of release 1.1, so a writer here would overwrite its transactions.
 Task<Result<>> FileLockHandler::check_mapping_coherence(OwnerKey key, FileLock request) {
-  constexpr LockRange kTransactionBytes{120, 127};
-  constexpr uint64_t kConnectionByte = 128;
   if (kTransactionBytes.extend_to(request.range) != kTransactionBytes) {
     co_return {};
   }
   const std::vector<FileLock> locks =
       CO_TRY(co_await manager_->list_locks_of_older_members(get_target(key), "1.2.0"));
-  if (std::ranges::none_of(locks, [&](const FileLock& held) {
-        // Adjacent shared locks of one owner merge.
-        return held.mode == FileLockMode::kShared && held.range.first >= kTransactionBytes.first &&
-               held.range.last == kConnectionByte;
-      })) {
+  if (std::ranges::none_of(locks, is_connection_lock)) {
     co_return {};
   }
   count_probe("fuse.lock_beside_incoherent_mapping_refused");
@@ -481,6 +488,26 @@ bool FileLockHandler::has_range_lock(KernelInodeId inode) const {
   return manager_ != nullptr &&
          std::ranges::any_of(manager_->get_locks(get_target({inode, FileLockKind::kFcntl})),
                              [](const FileLock& lock) { return lock.range.last < kMaxLockOffset; });
+}
+
+WalIndexUse FileLockHandler::get_wal_index_use(KernelInodeId inode) const {
+  if (manager_ == nullptr) {
+    return WalIndexUse::kNone;
+  }
+  const auto& locks = manager_->get_locks(get_target({inode, FileLockKind::kFcntl}));
+  if (std::ranges::none_of(locks, is_connection_lock)) {
+    return WalIndexUse::kNone;
+  }
+  const auto is_write_lock = [](const FileLock& lock) {
+    return lock.mode == FileLockMode::kExclusive && lock.range.overlaps(kWriterByte);
+  };
+  const auto is_write_unlock = [&](const LockCall& call) {
+    return call.is_committing_stores && call.header.nodeid == inode &&
+           decode_lock(call.input).range == kWriterByte;
+  };
+  return std::ranges::any_of(locks, is_write_lock) && std::ranges::none_of(calls_, is_write_unlock)
+             ? WalIndexUse::kWriting
+             : WalIndexUse::kConnected;
 }
 
 bool FileLockHandler::lowers_lock(OwnerKey key, const FileLock& request) const {

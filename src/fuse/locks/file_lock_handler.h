@@ -9,6 +9,7 @@
 #include "fuse/cache/inode_table.h"
 #include "fuse/locks/close_barrier.h"
 #include "fuse/locks/lost_lock_barrier.h"
+#include "fuse/locks/wal_index_use.h"
 #include "fuse/process/process_watcher.h"
 #include "fuse/protocol/request.h"
 #include "runtime/task_scope.h"
@@ -24,6 +25,7 @@ class FileLockHandler {
     std::function<Task<Result<>>(KernelInodeId)> commit_stores;
     std::function<bool(KernelInodeId)> may_be_mapped;
     std::function<bool(KernelInodeId, uint64_t file_handle)> may_have_lost_stores;
+    std::function<void(KernelInodeId)> update_transaction_state;
   };
 
   // The timeout of `scheduler` does not apply to blocking requests.
@@ -63,6 +65,7 @@ class FileLockHandler {
   Task<> wait_for_closes(FileLockTarget target);
   // True if a process holds a lock on a bounded range of `inode`.
   [[nodiscard]] bool has_range_lock(KernelInodeId inode) const;
+  [[nodiscard]] WalIndexUse get_wal_index_use(KernelInodeId inode) const;
 
  private:
   struct OwnerKey {

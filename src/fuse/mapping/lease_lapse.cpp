@@ -43,6 +43,7 @@ std::optional<std::vector<pid_t>> find_mapping_processes(dev_t device, RecordNum
 }  // namespace
 
 void WritablePages::set_lease_validity(bool has_lease) {
+  services_.errors.set_lease_validity(has_lease);
   lapse_tasks_.cancel_all();
   blocked_processes_.clear();
   for (const auto& [inode, file] : files_) {

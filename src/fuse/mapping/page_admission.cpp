@@ -270,8 +270,15 @@ Task<Result<>> WritablePages::prepare_page_read(const Request& request, Access& 
     }
     const uint64_t version = file.version;
     CO_TRY(co_await filesystem_->pin_file(id));
+    if (filesystem_->has_abandoned_transaction(id)) {
+      CO_TRY(co_await recover_shared_memory(file));
+      continue;
+    }
     access.pinned_version_ = version;
     ++file.pinned_read_count;
+    if (services_.get_wal_index_use(inode) == WalIndexUse::kWriting) {
+      CO_TRY(co_await filesystem_->record_transaction(id));
+    }
     // A write-back zeroes the cached page beyond the kernel's size. See ReplySizeGuard.
     const uint64_t size = CO_TRY(co_await filesystem_->get_attributes(id)).size;
     const auto get_size = [&] { return file.version == version ? size : 0; };

@@ -16,7 +16,7 @@ constexpr Duration kCollectionTimeout = 250ms;
 constexpr Duration kCollectionPollInterval = 5ms;
 
 bool fits_one_commit(size_t page_count) {
-  return page_count * ::getpagesize() <= Filesystem::kMaxTransferSize;
+  return page_count * ::getpagesize() <= Filesystem::kMaxAtomicStoreSize;
 }
 
 }  // namespace

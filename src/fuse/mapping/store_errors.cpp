@@ -9,8 +9,10 @@ namespace {
 
 constexpr SnapshotSection kStoreInodeSection{.tag = "fuse.inodes_with_lost_stores"};
 constexpr SnapshotSection kUnreportedLossSection{"fuse.unreported_losses", SectionKind::kCritical};
+constexpr SnapshotSection kSharedLossSection{.tag = "fuse.shared_losses"};
 // In the value of EntryKind::kUnreportedLoss.
 constexpr uint64_t kIncludesDataFlag = 1U << 31U;
+constexpr uint64_t kSharedFlag = 1U << 30U;
 // Stands for a call without a descriptor. Serial numbers have 31 bits.
 constexpr uint32_t kNoHandle = UINT32_MAX;
 
@@ -36,31 +38,38 @@ void StoreErrors::record_loss(InodeId id, KernelInodeId inode, UnreportedLoss lo
     publish_loss(inode);
   }
   if (inode == table_.find_inode(id)) {  // Else the file is freed.
+    if (loss.includes_data) {
+      shared_losses_.erase(id);
+      unshared_losses_[id] = lapse_time_.value_or(loop_.get_wall_time());
+    }
     add_unreported_loss(id, loss);
   }
 }
 
 void StoreErrors::add_unreported_loss(InodeId id, UnreportedLoss loss) {
   loss.includes_data |= !check_publication(id);
-  unreported_losses_.erase(unreported_losses_.lower_bound({id.number, 0}),
-                           unreported_losses_.lower_bound({id.number + 1, 0}));
+  if (const auto old = unreported_losses_.lower_bound({id.number, 0});
+      old != unreported_losses_.end() && old->first.number == id.number && old->first != id) {
+    clear_unreported_loss(old->first, 0);
+  }
   unreported_losses_[id] = loss;
   publish_unreported_loss(id);
 }
 
 void StoreErrors::publish_unreported_loss(InodeId id) {
   const UnreportedLoss& loss = unreported_losses_.at(id);
-  table_.get_record().set_entry(EntryKind::kUnreportedLoss, 0, id.number,
-                                (uint64_t{id.generation} << 32U) |
-                                    (loss.includes_data ? kIncludesDataFlag : 0) |
-                                    static_cast<uint64_t>(loss.error_code));
+  table_.get_record().set_entry(
+      EntryKind::kUnreportedLoss, 0, id.number,
+      (uint64_t{id.generation} << 32U) | (loss.includes_data ? kIncludesDataFlag : 0) |
+          (shared_losses_.contains(id) ? kSharedFlag : 0) | static_cast<uint64_t>(loss.error_code));
 }
 
-void StoreErrors::clear_unreported_loss(KernelInodeId inode) {
-  const InodeId id = table_.get_inode(inode).id;
+void StoreErrors::clear_unreported_loss(InodeId id, KernelInodeId inode) {
   if (unreported_losses_.erase(id) == 0) {
     return;
   }
+  unshared_losses_.erase(id);
+  shared_losses_.erase(id);
   table_.get_record().erase_entry(EntryKind::kUnreportedLoss, 0, id.number);
   if (const auto loss = losses_.find(inode);
       loss != losses_.end() && loss->second.notified_handles.empty()) {
@@ -70,14 +79,14 @@ void StoreErrors::clear_unreported_loss(KernelInodeId inode) {
 
 void StoreErrors::clear_lost_data(KernelInodeId inode) {
   if (!check_publication(table_.get_inode(inode).id)) {
-    clear_unreported_loss(inode);
+    clear_unreported_loss(table_.get_inode(inode).id, inode);
   }
 }
 
 void StoreErrors::clear_losses_of_freed_files() {
   for (const auto& [inode, loss] : losses_) {
     if (table_.find_inode(table_.get_inode(inode).id) == 0) {
-      clear_unreported_loss(inode);
+      clear_unreported_loss(table_.get_inode(inode).id, inode);
     }
   }
 }
@@ -124,7 +133,7 @@ Result<> StoreErrors::take_error(KernelInodeId inode, uint64_t file_handle) {
   if (const auto loss = unreported_losses_.find(table_.get_inode(inode).id);
       loss != unreported_losses_.end()) {
     result = make_error(loss->second.error_code);
-    clear_unreported_loss(inode);
+    clear_unreported_loss(table_.get_inode(inode).id, inode);
   }
   return result;
 }
@@ -180,6 +189,7 @@ void StoreErrors::save_state(SnapshotWriter& writer) const {
   writer.write_section(kStoreInodeSection, [&] { writer.write(inodes_with_lost_stores_); });
   if (has_unreported_loss()) {
     writer.write_section(kUnreportedLossSection, [&] { writer.write(unreported_losses_); });
+    writer.write_section(kSharedLossSection, [&] { writer.write(shared_losses_); });
   }
 }
 
@@ -190,6 +200,7 @@ void StoreErrors::restore_state(SnapshotReader& reader) {
     reader.require(losses_.contains(inode) && inode < table_.get_id_limit(),
                    "an inode with lost stores is unknown or has no error");
   }
+  reader.read_section(kSharedLossSection, [&] { reader.read_into(shared_losses_); });
   reader.read_section(kUnreportedLossSection, [&] { reader.read_into(unreported_losses_); });
   // Releases 1.1.1 and 1.2.0 do not write that section.
   for (const auto& [inode, loss] : losses_) {
@@ -223,9 +234,12 @@ void StoreErrors::recover_state() {
     inodes_with_lost_stores_.insert(entry.inode);
   }
   for (const RecordedEntry& entry : record.list_entries(EntryKind::kUnreportedLoss)) {
-    unreported_losses_[{entry.key, static_cast<uint32_t>(entry.value >> 32U)}] = {
-        .error_code = static_cast<int>(entry.value & (kIncludesDataFlag - 1)),
-        .includes_data = (entry.value & kIncludesDataFlag) != 0};
+    const InodeId id{entry.key, static_cast<uint32_t>(entry.value >> 32U)};
+    if ((entry.value & kSharedFlag) != 0) {
+      shared_losses_.insert(id);
+    }
+    unreported_losses_[id] = {.error_code = static_cast<int>(entry.value & (kSharedFlag - 1)),
+                              .includes_data = (entry.value & kIncludesDataFlag) != 0};
   }
   // The crash can have interrupted the erasure of an inode.
   for (const auto& [inode, loss] : std::map(losses_)) {

@@ -22,7 +22,19 @@ class StoreErrors {
   };
 
   StoreErrors(EventLoop& loop, WorkerThreads& workers, InodeTable& table, dev_t device_number)
-      : table_(table), signaler_(loop, workers, device_number) {}
+      : loop_(loop), table_(table), signaler_(loop, workers, device_number) {}
+
+  void attach_filesystem(Filesystem& filesystem) { filesystem_ = &filesystem; }
+  void detach_filesystem();
+  void set_lease_validity(bool has_lease);
+  // Records the unreported losses of data in their inodes. Call it after a rejoin.
+  Task<> share_losses();
+  // Ends the unreported loss of a file that any node has removed, or has truncated to size 0 since
+  // share_losses(). Never fails.
+  Task<Result<>> clear_obsolete_loss(InodeId id);
+  Task<> clear_obsolete_losses();
+  // Precedes the execution of an FSYNC. Removes the record in the inode.
+  Task<Result<>> prepare_report(KernelInodeId inode);
 
   void record_lost_stores(KernelInodeId inode, const Error& error);
   // Records the loss of acknowledged writes, which is reported like one of stores.
@@ -85,18 +97,28 @@ class StoreErrors {
   // `inode` is 0 if the kernel does not know `id`.
   void record_loss(InodeId id, KernelInodeId inode, UnreportedLoss loss);
   void add_unreported_loss(InodeId id, UnreportedLoss loss);
-  void clear_unreported_loss(KernelInodeId inode);
+  void clear_unreported_loss(InodeId id, KernelInodeId inode);
   void publish_unreported_loss(InodeId id);
   void publish_loss(KernelInodeId inode);
   // Returns false if `handle` has already got the error of `inode`.
   bool notify_handle(KernelInodeId inode, uint32_t handle);
+  Task<Result<>> share_loss(InodeId id, WallTime time);
+  Task<> run_calls(std::vector<Task<Result<>>> calls);
 
+  EventLoop& loop_;
   InodeTable& table_;
+  Filesystem* filesystem_ = nullptr;
+  std::optional<WallTime> lapse_time_;  // Set while the node has no lease.
   std::map<KernelInodeId, Loss> losses_;
   std::set<KernelInodeId> inodes_with_lost_stores_;      // A subset of the keys of `losses_`.
   std::set<KernelInodeId> signaled_inodes_;              // The same.
   std::map<InodeId, UnreportedLoss> unreported_losses_;  // At most one for each inode number.
+  // These two have disjoint subsets of its keys. Only another node can have modified the file after
+  // the time of a loss.
+  std::map<InodeId, WallTime> unshared_losses_;
+  std::set<InodeId> shared_losses_;
   LostStoreSignaler signaler_;
+  TaskScope filesystem_calls_{loop_};
 };
 
 }  // namespace rollfs

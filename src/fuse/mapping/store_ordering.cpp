@@ -7,7 +7,7 @@
 namespace rollfs {
 namespace {
 
-constexpr uint64_t kMaxSharedMemorySize = 4 * kMiB;
+constexpr uint64_t kMaxSharedMemorySize = Filesystem::kMaxAtomicStoreSize;
 constexpr Duration kSharedMemoryFlushInterval = 100ms;
 
 bool is_synchronization(const Request& request) {
@@ -33,13 +33,13 @@ Task<Result<bool>> is_path_to_inode(Filesystem& filesystem, InodeId start,
   co_return result;
 }
 
-Task<Result<>> check_descendants(Filesystem& filesystem, const StoreErrors& errors,
-                                 InodeId directory) {
+Task<Result<>> check_descendants(Filesystem& filesystem, StoreErrors& errors, InodeId directory) {
   const std::vector<StoreErrors::LostDescendant> files = errors.list_lost_descendants(directory);
   for (const StoreErrors::LostDescendant& file : files) {
     const bool is_descendant =
         CO_TRY(co_await is_path_to_inode(filesystem, directory, file.path, file.id));
-    if (is_descendant) {
+    CO_TRY(co_await errors.clear_obsolete_loss(file.id));
+    if (is_descendant && !errors.check_publication(file.id)) {
       co_return make_error(file.error_code, "inode {} below the renamed directory has lost data",
                            file.id.number);
     }
@@ -71,6 +71,31 @@ Task<> WritablePages::flush_shared_memory_periodically() {
   }
 }
 
+void WritablePages::update_transaction_state(KernelInodeId inode) {
+  if (!files_.contains(inode) || filesystem_ == nullptr) {
+    return;
+  }
+  if (const WalIndexUse use = services_.get_wal_index_use(inode); use != WalIndexUse::kNone) {
+    filesystem_->try_set_transaction_state(services_.table.get_inode(inode).id,
+                                           use == WalIndexUse::kWriting);
+  }
+}
+
+// The file is unpinned first, because the recovery locks its directory.
+Task<Result<>> WritablePages::recover_shared_memory(File& file) {
+  const ChangeGuard guard(*this, file.inode);
+  start_flush(file);
+  CO_TRY(co_await flush_file(file.inode));
+  const std::vector<Name> names = services_.table.list_names(file.inode);
+  const bool has_name =
+      !names.empty() && (names.back().parent == FUSE_ROOT_ID ||
+                         services_.table.get_inode(names.back().parent).has_reference);
+  const Name name = has_name ? names.back() : Name{.parent = FUSE_ROOT_ID};
+  co_return co_await filesystem_->recover_shared_memory(services_.table.get_inode(file.inode).id,
+                                                        services_.table.get_inode(name.parent).id,
+                                                        name.text);
+}
+
 bool WritablePages::may_have_lost_stores(KernelInodeId inode, uint64_t file_handle) const {
   return may_be_mapped(inode) && (services_.writer.is_writing(inode) ||
                                   !services_.errors.check_descriptor(inode, file_handle));
@@ -95,10 +120,15 @@ Task<Result<>> WritablePages::commit_earlier_stores(const Request& request) {
     for (const KernelInodeId inode : inodes) {
       CO_TRY(co_await flush_file(inode));
     }
+    if (request.header.opcode == FUSE_FSYNC) {
+      CO_TRY(co_await services_.errors.prepare_report(request.header.nodeid));
+    }
   } else if (request.header.opcode == FUSE_LINK) {
     const KernelInodeId inode = request.get_argument<fuse_link_in>().oldnodeid;
     CO_TRY(co_await flush_file(inode));
-    CO_TRY(services_.errors.check_publication(services_.table.get_inode(inode).id));
+    const InodeId id = services_.table.get_inode(inode).id;
+    CO_TRY(co_await services_.errors.clear_obsolete_loss(id));
+    CO_TRY(services_.errors.check_publication(id));
   }
   const std::vector<NameView> names = list_renamed_names(request);
   for (const NameView name : names) {
@@ -122,6 +152,7 @@ Task<Result<>> WritablePages::check_renamed_file(NameView name) {
   const InodeId id = entry->attributes.id;
   const Result<> result = co_await check_descendants(*filesystem_, services_.errors, id);
   filesystem_->drop_references(id, 1);
+  CO_TRY(co_await services_.errors.clear_obsolete_loss(id));
   co_return result ? services_.errors.check_publication(id) : result;
 }
 

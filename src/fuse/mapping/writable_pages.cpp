@@ -154,7 +154,7 @@ void WritablePages::receive_write_back(const Request& request) {
   uint64_t end = 0;
   if (state == PageState::kWritable) {
     end = file->data_end;
-    if (is_shared_memory(*file)) {
+    if (end <= Filesystem::kMaxAtomicStoreSize) {
       start_flush(*file);  // Collects the other dirty pages for the same commit.
     }
   } else if (state == PageState::kInherited) {
@@ -266,6 +266,7 @@ Task<> WritablePages::run_flush(FileReference file) {
   file->data_end = 0;
   file->is_flushing = false;
   ++file->flush_count;
+  update_transaction_state(file->inode);
   unpin_file(*file);
   file->changed.notify_all();
 }

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "fuse/cache/size_updater.h"
+#include "fuse/locks/wal_index_use.h"
 #include "fuse/mapping/futex_restarter.h"
 #include "fuse/mapping/page_writer.h"
 #include "fuse/mapping/write_back_barrier.h"
@@ -36,6 +37,7 @@ class WritablePages {
     WriteBackBarrier* barrier;                          // Null if the kernel needs none.
     std::function<void(KernelInodeId)> forget_inode;    // Lowers a lookup count by one.
     std::function<bool(KernelInodeId)> has_range_lock;  // See FileLockHandler.
+    std::function<WalIndexUse(KernelInodeId)> get_wal_index_use;
     dev_t device_number;
   };
 
@@ -140,6 +142,8 @@ class WritablePages {
   void record_sharing(KernelInodeId inode);
   // Returns when the earlier stores to `inode` are durable or lost. Never fails.
   Task<Result<>> flush_file(KernelInodeId inode);
+  // Call it when the WalIndexUse of `inode` may have changed.
+  void update_transaction_state(KernelInodeId inode);
   // Flushes each file once, and waits for its ReplyPins.
   Task<> flush_all();
 
@@ -219,6 +223,7 @@ class WritablePages {
   [[nodiscard]] bool must_follow_stores(const Request& request) const;
   Task<Result<>> commit_earlier_stores(const Request& request);
   Task<Result<>> check_renamed_file(NameView name);
+  Task<Result<>> recover_shared_memory(File& file);
   Task<> flush_shared_memory_periodically();
 
   // lease_lapse.cpp

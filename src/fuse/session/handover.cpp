@@ -21,6 +21,7 @@ constexpr SnapshotSection kSuspectSection{"fuse.suspect_counts"};
 }  // namespace
 
 Task<> KernelSession::restrict_caching() {
+  co_await store_errors_.clear_obsolete_losses();
   co_await metadata_cache_.restrict_caching();
   co_await writable_pages_.flush_all();
 }

@@ -10,6 +10,9 @@ Task<> KernelSession::attach_filesystem(Filesystem& filesystem) {
   co_await references_.restore_references();
   if (filesystem_ != nullptr) {  // Else the session has stopped meanwhile.
     store_errors_.clear_losses_of_freed_files();
+    co_await store_errors_.share_losses();
+  }
+  if (filesystem_ != nullptr) {
     directory_mover_.watch_all_directories();
     create_operations();
   }
@@ -40,6 +43,7 @@ void KernelSession::detach_filesystem(const std::vector<InodeId>& lost_files) {
   filesystem_ = nullptr;
   open_files_.set_filesystem(nullptr);
   recorder_.set_filesystem(nullptr);
+  store_errors_.detach_filesystem();
   references_.detach_filesystem(lost_files);
   for (const InodeId id : lost_files) {
     store_errors_.record_lost_writes(id);
@@ -104,6 +108,7 @@ void KernelSession::set_filesystem(Filesystem& filesystem) {
   open_files_.set_filesystem(&filesystem);
   recorder_.set_filesystem(&filesystem);
   references_.attach_filesystem(filesystem);
+  store_errors_.attach_filesystem(filesystem);
   writable_pages_.attach_filesystem(filesystem);
   page_watcher_.attach_filesystem(filesystem);
 }

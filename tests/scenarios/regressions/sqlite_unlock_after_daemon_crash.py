@@ -4,4 +4,4 @@ import runpy
 import sys
 
 sys.argv.append("--crash")
-runpy.run_module("known_issues.sqlite_unlock_loses_commit", run_name="__main__")
+runpy.run_module("regressions.sqlite_unlock_loses_commit", run_name="__main__")

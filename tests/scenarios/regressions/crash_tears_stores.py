@@ -1,4 +1,4 @@
-"""The death of a node tears the stores of one unlock, if they exceed 1 MiB.
+"""The death of a node does not tear the 2 MiB of stores of one unlock.
 
 In a loop, each job locks a byte, stores a generation number to every other page, and unlocks.
 After their node is killed, each file must hold a prefix of its stores in program order. --munmap

@@ -1,4 +1,4 @@
-"""Another node can rename, and so publish, a file whose acknowledged writes were lost.
+"""No other node can rename, and so publish, a file whose acknowledged writes were lost.
 
 Node 1 loses its disk path while a job writes a frame in a writeback directory, is evicted, and
 rejoins. Either the rename on node 0 must fail, or the frame must be complete. --control renames on

@@ -1,0 +1,31 @@
+// The parts of SQLite's WAL index and of LMDB's files that the failure of a node leaves outdated.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+
+namespace rollfs {
+
+// Each `header` is the start of a file. This many bytes suffice.
+inline constexpr size_t kSharedMemoryHeaderSize = 256;
+
+// Returns the thread that holds the writer mutex of an LMDB lock file, or 0 if none does. Returns
+// nothing for any other file.
+std::optional<uint32_t> find_lmdb_writer(ByteSpan header);
+// Returns the name of the data file in the directory of the lock file `lock_name`.
+std::optional<std::string> find_lmdb_data_name(std::string_view lock_name);
+
+// An LMDB data file starts with two meta pages.
+struct LmdbMetaPage {
+  uint32_t page_size = 0;
+  uint64_t transaction_id = 0;
+};
+std::optional<LmdbMetaPage> decode_lmdb_meta_page(ByteSpan header);
+
+// Changes `header` so that the library runs its own recovery from the death of a writer. For LMDB,
+// `last_transaction_id` is that of the newer meta page, or 0. Returns false if nothing has changed.
+bool mark_writer_dead(MutableByteSpan header, uint64_t last_transaction_id);
+
+}  // namespace rollfs
