@@ -8,7 +8,8 @@ namespace rollfs {
 namespace {
 
 constexpr const char* kExample =
-    "Example:\n  rollfs freeze /mnt/farm && take-snapshot; rollfs thaw /mnt/farm";
+    "Example:\n  rollfs freeze /mnt/farm &&\n"
+    "    if take-snapshot; then rollfs thaw /mnt/farm; else rollfs thaw /mnt/farm; false; fi";
 
 struct FreezeArguments {
   std::string mountpoint;

@@ -4,6 +4,7 @@
 
 #include "base/parse.h"
 #include "fsck/passes.h"
+#include "fsck/superblock_recovery.h"
 #include "membership/lost_view.h"
 #include "membership/read_superblock.h"
 #include "membership/volume_state.h"
@@ -75,6 +76,10 @@ Task<Result<FsckReport>> check_volume(Environment environment, BlockDevice& disk
       CO_TRY(co_await read_heartbeats_of_lost_view(disk, superblock, view));
   if (!later_heartbeats.empty()) {
     report.add_problem(fmt::format("the record of view {} is damaged", view.epoch + 1));
+  }
+  if (const Result<Superblock> backup = co_await read_backup_superblock(disk, superblock);
+      !backup) {
+    report.add_problem("the backup superblock is damaged: " + backup.error().to_string());
   }
   const View final_view = CO_TRY(co_await read_current_view(disk, superblock));
   if (final_view.epoch != view.epoch) {

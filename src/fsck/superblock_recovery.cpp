@@ -41,6 +41,15 @@ bool differ_only_in_mutable_fields(const Superblock& primary, Superblock backup)
 
 }  // namespace
 
+Task<Result<Superblock>> read_backup_superblock(BlockDevice& disk, const Superblock& primary) {
+  const Superblock backup =
+      CO_TRY(co_await read_superblock_copy(disk, primary.get_backup_offset().value_or(0)));
+  if (backup.volume_id != primary.volume_id) {
+    co_return make_error(kErrorCorrupt, "it belongs to volume {:x}", backup.volume_id);
+  }
+  co_return backup;
+}
+
 Task<Result<Superblock>> recover_superblock(BlockDevice& disk, RepairReport& report) {
   Result<Superblock> primary = co_await read_superblock_copy(disk, 0);
   if (!primary) {
@@ -51,9 +60,9 @@ Task<Result<Superblock>> recover_superblock(BlockDevice& disk, RepairReport& rep
     report.add_action("restored the superblock from its backup: " + primary.error().to_string());
     co_return backup;
   }
-  const Result<Superblock> backup =
-      co_await read_superblock_copy(disk, primary->get_backup_offset().value_or(0));
-  if (!backup || backup->volume_id != primary->volume_id) {
+  const Result<Superblock> backup = co_await read_backup_superblock(disk, *primary);
+  if (!backup) {
+    report.add_action("replaced the backup superblock: " + backup.error().to_string());
     co_return primary;
   }
   if (!differ_only_in_mutable_fields(*primary, *backup)) {
