@@ -28,7 +28,7 @@ Result<uint32_t> OwnerChecker::check_attribute_change(const fuse_setattr_in& inp
   has_known_ownership_ &= !clears_set_id_bits;
   if (((clears_set_id_bits || needs_owner(input)) && !may_act_as_owner(file)) ||
       ((input.valid & (FATTR_UID | FATTR_GID)) != 0 && !may_change_ownership(input, file))) {
-    return make_error(EPERM);
+    return make_error(get_refusal_code(EPERM));
   }
   const bool sets_set_group_id = (input.valid & FATTR_MODE) != 0 && (input.mode & S_ISGID) != 0;
   return sets_set_group_id && (input.valid & FATTR_GID) == 0 ? get_forbidden_bits(file) : 0;
@@ -38,18 +38,27 @@ Result<uint32_t> OwnerChecker::check_xattr_change(std::string_view name, const P
   const bool is_sticky_directory = S_ISDIR(file.mode) && (file.mode & S_ISVTX) != 0;
   if ((is_acl_name(name) || (name.starts_with("user.") && is_sticky_directory)) &&
       !may_act_as_owner(file)) {
-    return make_error(EPERM);
+    return make_error(get_refusal_code(EPERM));
   }
   return name == kAccessAclXattr && (file.mode & S_ISGID) != 0 ? get_forbidden_bits(file) : 0;
 }
 
-// Here and in has_capability(), only user ID 0 is privileged if the credentials are unknown.
+// With unknown credentials, only user ID 0 is privileged, and only if the kernel has checked its
+// capabilities against the owner of `file`.
+bool OwnerChecker::resolve_privilege(std::optional<bool> is_privileged, const Permissions& file) {
+  if (is_privileged || user_id_ != 0) {
+    return is_privileged == true;
+  }
+  needs_kernel_check_ = !locked_ownership_ || !locked_ownership_->has_same_ownership(file);
+  return !needs_kernel_check_;
+}
+
 bool OwnerChecker::may_act_as_owner(const Permissions& file) {
-  return is_kernel_check_valid(file) || caller_.may_act_as_owner(file).value_or(user_id_ == 0);
+  return is_kernel_check_valid(file) || resolve_privilege(caller_.may_act_as_owner(file), file);
 }
 
 bool OwnerChecker::has_capability(uint32_t capability, const Permissions& file) {
-  return caller_.has_capability(capability, file).value_or(user_id_ == 0);
+  return resolve_privilege(caller_.has_capability(capability, file), file);
 }
 
 // If the credentials are unknown, the check of the kernel counts if it was given the file's group.
@@ -71,10 +80,13 @@ bool OwnerChecker::may_change_ownership(const fuse_setattr_in& input, const Perm
          has_capability(CAP_CHOWN, file);
 }
 
-uint32_t OwnerChecker::get_forbidden_bits(const Permissions& file) {
+Result<uint32_t> OwnerChecker::get_forbidden_bits(const Permissions& file) {
   const bool may_set_group_id = is_kernel_check_valid(file) || is_in_group(file.group_id, file) ||
                                 has_capability(CAP_FSETID, file);
-  return may_set_group_id ? 0 : S_ISGID;
+  if (needs_kernel_check_) {
+    return make_error(ESTALE);
+  }
+  return may_set_group_id ? 0U : S_ISGID;
 }
 
 }  // namespace rollfs

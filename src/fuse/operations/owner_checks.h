@@ -14,6 +14,7 @@ class OwnerChecker {
       : user_id_(header.uid),
         caller_(header),
         reported_permissions_(tracker.get_permissions()),
+        locked_ownership_(tracker.get_locked_ownership()),
         has_known_ownership_(tracker.has_known_ownership()) {}
 
   // As setattr_prepare() in the kernel.
@@ -21,19 +22,26 @@ class OwnerChecker {
   // As set_posix_acl() and xattr_permission(), which refreshes the mode itself.
   Result<uint32_t> check_xattr_change(std::string_view name, const Permissions& file);
   bool may_act_as_owner(const Permissions& file);
+  // Returns `error_code`, or ESTALE if only a new check by the kernel can show that it applies.
+  [[nodiscard]] int get_refusal_code(int error_code) const {
+    return needs_kernel_check_ ? ESTALE : error_code;
+  }
 
  private:
+  bool resolve_privilege(std::optional<bool> is_privileged, const Permissions& file);
   // True if the kernel has certainly checked the owner and the group of `file`.
   [[nodiscard]] bool is_kernel_check_valid(const Permissions& file) const;
   bool may_change_ownership(const fuse_setattr_in& input, const Permissions& file);
   bool has_capability(uint32_t capability, const Permissions& file);
   bool is_in_group(uint32_t group_id, const Permissions& file);
-  uint32_t get_forbidden_bits(const Permissions& file);
+  Result<uint32_t> get_forbidden_bits(const Permissions& file);
 
   uint32_t user_id_;
   CallerPermissions caller_;
   Permissions reported_permissions_;  // Of the last reply.
+  std::optional<Permissions> locked_ownership_;
   bool has_known_ownership_;
+  bool needs_kernel_check_ = false;
 };
 
 }  // namespace rollfs

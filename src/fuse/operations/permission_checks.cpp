@@ -40,8 +40,8 @@ Task<Result<>> Operations::check_permissions(const Request& request) {
   const AccessRules rules = CO_TRY(co_await filesystem_.read_access_rules(id));
   const bool is_open = request.header.opcode != FUSE_SETATTR;
   const bool admits_owner = !is_open && is_touch(request.get_argument<fuse_setattr_in>());
-  if (admits_owner &&
-      OwnerChecker(request.header, get_tracker(inode)).may_act_as_owner(rules.permissions)) {
+  OwnerChecker owner(request.header, get_tracker(inode));
+  if (admits_owner && owner.may_act_as_owner(rules.permissions)) {
     co_return {};
   }
   const uint32_t access_mask =
@@ -56,11 +56,12 @@ Task<Result<>> Operations::check_permissions(const Request& request) {
       (tracker.get_changed_mode_bits() & (access_mask * (S_IXUSR | S_IXGRP | S_IXOTH))) == 0;
   const bool is_kernel_check_valid = admits_owner ? tracker.get_permissions() == rules.permissions
                                                   : has_stored_permissions || is_change_irrelevant;
-  if (is_permitted.value_or(is_kernel_check_valid || request.header.uid == 0)) {
+  if (is_permitted.value_or(is_kernel_check_valid || (request.header.uid == 0 && !admits_owner))) {
     co_return {};
   }
   count_probe("fuse.outdated_permission_refused");
-  co_return make_error(is_permitted.has_value() || admits_owner ? EACCES : ESTALE);
+  co_return make_error(is_permitted.has_value() || admits_owner ? owner.get_refusal_code(EACCES)
+                                                                : ESTALE);
 }
 
 // As may_linkat() in the kernel.
@@ -70,14 +71,15 @@ Task<Result<>> Operations::check_link_source(const Request& request, KernelInode
   const Permissions& file = rules.permissions;
   const bool is_safe_source =
       S_ISREG(file.mode) && (file.mode & S_ISUID) == 0 && (~file.mode & (S_ISGID | S_IXGRP)) != 0;
-  if (OwnerChecker(request.header, get_tracker(inode)).may_act_as_owner(file) ||
+  OwnerChecker owner(request.header, get_tracker(inode));
+  if (owner.may_act_as_owner(file) ||
       (is_safe_source && CallerPermissions(request.header)
                              .may_access(rules, R_OK | W_OK)
                              .value_or(get_tracker(inode).get_permissions() == file)) ||
       std::ifstream("/proc/sys/fs/protected_hardlinks").get() == '0') {
     co_return {};
   }
-  co_return make_error(EPERM);
+  co_return make_error(owner.get_refusal_code(EPERM));
 }
 
 // Another node created the name after the kernel's LOOKUP. The kernel checks no permission after a

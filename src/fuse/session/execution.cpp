@@ -28,12 +28,13 @@ Task<Result<>> KernelSession::admit_request(PendingRequest& request) {
       (request.get_argument<fuse_open_in>().flags & O_ACCMODE) != O_RDONLY) {
     return make_error(EROFS);
   }
-  const auto merge_pages = [this, &request]() -> Task<Result<>> {
-    return page_watcher_.has_pages() ? page_watcher_.prepare_request(request) : Result<>();
+  const auto inspect_kernel_cache = [this, &request]() -> Task<Result<>> {
+    return and_then(page_watcher_.has_pages() ? page_watcher_.prepare_request(request) : Result<>(),
+                    [this, &request] { return ownership_.prepare_request(request); });
   };
   return and_then(
       and_then(lost_locks_.is_active() ? lost_locks_.check_request(request) : Result<>(),
-               merge_pages),
+               inspect_kernel_cache),
       [this, &request]() -> Task<Result<>> {
         if (!open_files_.needs_preparation(request)) {
           return Result<>();
@@ -81,6 +82,7 @@ bool KernelSession::end_operation(PendingRequest& request, WritablePages::Access
 bool KernelSession::may_delay_reply(const PendingRequest& request, const Result<Reply>& reply) {
   return request.state != RequestState::kRunning || request.is_page_read() ||
          request.is_size_query() || has_failed_end_check(request, reply) ||
+         ownership_.needs_verification(request, reply) ||
          (reply && (permissions_.needs_refresh(request, *reply) ||
                     writable_pages_.must_delay_open(request) ||
                     metadata_cache_.needs_size_update(request, *reply) ||
@@ -97,6 +99,10 @@ Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages:
       co_return false;
     }
     reply = Failure(resolution.error());
+  }
+  if (ownership_.needs_verification(request, reply) &&
+      co_await ownership_.verify_ownership(request)) {
+    co_return false;
   }
   if (needs_completion) {
     co_await open_files_.complete_request(request, *reply,

@@ -6,6 +6,7 @@
 #include "fuse/cache/metadata_cache.h"
 #include "fuse/cache/name_invalidator.h"
 #include "fuse/cache/orphan_monitor.h"
+#include "fuse/cache/ownership_verifier.h"
 #include "fuse/cache/permission_refresher.h"
 #include "fuse/locks/file_lock_handler.h"
 #include "fuse/mapping/mapped_read_writer.h"
@@ -192,6 +193,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   OpenFileTracker open_files_;
   KernelMetadataCache metadata_cache_;
   PermissionRefresher permissions_;
+  OwnershipVerifier ownership_{loop_, workers_, table_, options_.device_number};
   DirectoryMover directory_mover_;
   InodeReferences references_;
   LostLockBarrier lost_locks_;

@@ -1,4 +1,4 @@
-"""After a remote chown, an untraced former owner with user ID 0 and no capability can fchmod.
+"""After a remote chown, an untraced former owner with user ID 0 and no capability cannot fchmod.
 
 --control runs the daemon in the PID namespace of the job.
 """
