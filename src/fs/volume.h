@@ -68,8 +68,12 @@ struct Volume {
     for (const InodeId id : ids) {
       uncommitted_changes.record_change(id);
     }
+    record_deferred_change();
     return Result<>();
   }
+  // Follows each change that `is_writeback` defers. `sync MOUNTPOINT` confirms them all, so it must
+  // report the loss of any.
+  void record_deferred_change() { uncommitted_changes.record_change(kRootInode); }
 
   // The result can change at any suspension.
   [[nodiscard]] bool has_feature(ProtocolFeature feature) const {

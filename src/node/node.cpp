@@ -454,14 +454,8 @@ class RejoiningNode final : public Node {
     if (incarnation_ && incarnation_->is_admitted()) {
       const ClusterFilesystem& filesystem = incarnation_->get_filesystem();
       const std::vector<InodeId> lost_files = filesystem.list_files_with_unwritten_data();
-      std::vector<InodeId> changed_inodes = filesystem.list_uncommitted_inodes();
-      if (options_.mount.filesystem.is_writeback &&
-          (!lost_files.empty() || !changed_inodes.empty())) {
-        changed_inodes.push_back(
-            kRootInode);  // `sync MOUNTPOINT` confirms all data of such a node.
-      }
       if (is_frontend_attached_) {
-        frontend_.record_lost_changes(changed_inodes);
+        frontend_.record_lost_changes(filesystem.list_uncommitted_inodes());
       }
       detach_frontend(lost_files);
       earlier_lock_message_count_ = get_status().locks.messages_sent;

@@ -145,6 +145,9 @@ bool FileData::requires_commit(Inode& inode, InodeId directory) {
     return true;
   }
   inode.deferred_sequence = volume_.log.get_running_sequence();
+  if (volume_.is_writeback && !is_private(inode)) {
+    volume_.record_deferred_change();
+  }
   return false;
 }
 

@@ -9,6 +9,16 @@ namespace {
 // The extent nodes that one run can make dirty or add.
 constexpr uint64_t kNodeCountPerRun = 8;
 
+// Each page frees a block, which can take an entry of the slot table. The log has room for a sector
+// per page of one write. Beyond that, the whole table must fit.
+bool fits_log_entry(size_t page_count, const SlotTable& table, const Superblock& superblock) {
+  const uint64_t sector_count =
+      table.get_header().initialized_sector_count +
+      divide_rounding_up(page_count, get_entries_per_slot_sector(superblock));
+  return page_count * kBlockSize <= Filesystem::kMaxTransferSize ||
+         sector_count * superblock.sector_size <= get_log_ring_size(superblock) / 3;
+}
+
 }  // namespace
 
 Task<Result<bool>> FileData::try_write_stores(InodeId id, std::span<const PageRun> runs) {
@@ -39,6 +49,10 @@ Task<Result<bool>> FileData::try_write_stores(InodeId id, std::span<const PageRu
   if (pages.empty()) {
     co_return true;
   }
+  std::optional<NodeId> transaction_owner;
+  if (pages.contains(0)) {
+    transaction_owner = CO_TRY(co_await find_transaction_owner(*inode, pages.at(0).get_span()));
+  }
   if (!inode->xattrs.is_empty()) {
     CO_TRY(co_await remove_capabilities(*inode, space_));
   }
@@ -51,12 +65,18 @@ Task<Result<bool>> FileData::try_write_stores(InodeId id, std::span<const PageRu
       co_return reservation.error().code == ENOSPC ? Result<bool>(false)
                                                    : Failure(reservation.error());
     }
+    if (!fits_log_entry(pages.size(), table_, volume_.superblock)) {
+      co_return false;
+    }
     count_probe("fs.scattered_stores_written");
     for (auto& [begin, blocks] : pages) {
       release_blocks(*inode, begin, begin + (blocks.size() / kBlockSize));
       stage_blocks(*inode, begin, std::move(blocks), *reservation);
     }
     record_write(*inode, file_size, {});
+    if (transaction_owner) {
+      inode->modify_fields().transaction_owner = *transaction_owner;
+    }
   }
   inode->record_pending_commit();
   inode.guard = {};

@@ -32,6 +32,7 @@ void RequestRecorder::record_reply(const Request& request, KernelInodeId entry_i
   for (const KernelInodeId unlinked_inode : request.unlinked_inodes) {
     record_metadata_change(unlinked_inode);
   }
+  record_metadata_change(FUSE_ROOT_ID);  // See Volume::record_deferred_change().
   switch (request.header.opcode) {
     case FUSE_OPEN:
       record_open(inode, request.get_argument<fuse_open_in>().flags);
