@@ -1,17 +1,19 @@
-# Open: unlink fails at the limit of the slot table if no inode is free
+# Without a free inode, unlink failed at the limit of the slot table
 
 **Found by.** An independent tester, a model.
 
-**Symptom.** With no free inode and 38,400 open orphans of one node, its next `unlink` blocks for 60 s and gives
+**Symptom.** With no free inode and 38,400 open orphans of one node, its next `unlink` blocked for 60 s and gave
 `ENOSPC`. From 1 TiB the count is four times as high.
 
 **Cause.** The slot table grows only into free records.
 
-**Fix.** None. Three designs were examined, and none was built. Reserving records takes at least one in 30 of all
-inodes, which existing volumes may have used and which earlier releases do not respect. Extensions in blocks need a new
-disk format. A higher threshold only moves the limit, and takes the room that reclaims need. Closing the files, or
-removing others through another node, ends the state.
+**Fix.** `mkfs` adds a reserve of records, which a table that is over half full may claim. The format is unchanged: the
+reserve is what a group has beyond its usual count.
 
-**Cost.** None.
+The limit remains on the volumes of earlier releases, on those that were grown from under about 530 MiB, and if a node
+of an earlier release has used the reserve. Taking it from their inodes would break the documented count.
 
-**Test.** `tests/scenarios/known_issues/full_volume_unlink_enospc.py`, an expected failure.
+**Cost.** 0.2% of the space of a new volume, and 0.06% from 1 TiB.
+
+**Test.** The scenario and `SlotTableTest.GrowsIntoTheReserveIfEveryInodeIsUsed`. The fixture of the golden bytes now
+states the geometry of 1.2.0.

@@ -63,6 +63,13 @@ uint64_t get_group_size(const Superblock& layout) {
   return get_data_start(layout) + layout.blocks_per_group * kBlockSize;
 }
 
+constexpr uint64_t kRecordAlignment = 64;
+
+uint64_t count_file_records(const Superblock& layout, uint64_t group_size) {
+  const uint64_t sectors_per_record = layout.slot_table_size == kMaxSlotAreaSize ? 128 : 32;
+  return round_up(group_size / layout.sector_size / sectors_per_record, kRecordAlignment);
+}
+
 bool is_supported_sector_size(uint32_t sector_size) {
   return sector_size == 512 || sector_size == 4096;
 }
@@ -132,6 +139,12 @@ uint64_t Superblock::get_bitmap_sector_count(UnitKind kind) const {
   return divide_rounding_up(get_units_per_group(kind), get_bits_per_bitmap_sector());
 }
 
+uint64_t Superblock::get_group_record_reserve() const {
+  // The planned size of a group, from which its records were counted, can be slightly larger.
+  const uint64_t file_count = count_file_records(*this, get_group_size(*this));
+  return records_per_group > file_count + kRecordAlignment ? records_per_group - file_count : 0;
+}
+
 uint64_t Superblock::get_units_per_group(UnitKind kind) const {
   return kind == UnitKind::kRecord ? records_per_group : blocks_per_group;
 }
@@ -189,8 +202,12 @@ Result<Superblock> plan_layout(uint64_t volume_size, uint32_t sector_size) {
   }
   const uint64_t group_size =
       (volume_size - layout.get_log_offset(layout.slot_count)) / layout.group_count;
-  const uint64_t sectors_per_record = is_large ? 128 : 32;
-  layout.records_per_group = round_up(group_size / sector_size / sectors_per_record, 64);
+  layout.records_per_group = count_file_records(layout, group_size);
+  // If the inodes can fill half of a slot table, with 16 bytes each, the groups get records for its
+  // extensions. A half-full extension has at least 14 orphans.
+  if (layout.records_per_group * layout.group_count * 16 > layout.slot_table_size / 2) {
+    layout.records_per_group += round_up(layout.records_per_group / 14, kRecordAlignment);
+  }
   // The first value overestimates the block bitmap, so that the second one fits.
   layout.blocks_per_group = group_size / kBlockSize;
   layout.blocks_per_group = (group_size - get_data_start(layout)) / kBlockSize;

@@ -75,6 +75,9 @@ struct Superblock {
   [[nodiscard]] size_t get_payload_capacity() const;
   [[nodiscard]] uint64_t get_bits_per_bitmap_sector() const { return get_payload_capacity() * 8; }
   [[nodiscard]] uint64_t get_bitmap_sector_count(UnitKind kind) const;
+  // Returns how many records of each group only extensions of slot tables may use. Releases before
+  // 1.2.1 neither create nor respect that reserve.
+  [[nodiscard]] uint64_t get_group_record_reserve() const;
   [[nodiscard]] uint64_t get_units_per_group(UnitKind kind) const;
   // Returns the RecordNumber or BlockNumber that bit 0 of the bitmap of `group` stands for.
   [[nodiscard]] uint64_t get_first_unit(GroupIndex group, UnitKind kind) const;

@@ -16,6 +16,8 @@ namespace rollfs {
 class FormatSamples {
  protected:
   FormatSamples() {
+    superblock_.records_per_group = 0x3f00;  // This and the next: as planned by release 1.2.0.
+    superblock_.blocks_per_group = 0xf39d;
     superblock_.volume_id = 0x1122334455667788;
     superblock_.secret.fill(std::byte{0xaa});
     for (size_t index = 0; index < superblock_.name_hash_key.size(); ++index) {

@@ -78,6 +78,28 @@ TEST_F(SlotTableTest, ShrinksAndGrowsAgainAroundTheRemainingOrphans) {
   EXPECT_TRUE(wait_for_free_space(1, empty_space));
 }
 
+TEST_F(SlotTableTest, GrowsIntoTheReserveIfEveryInodeIsUsed) {
+  start_cluster({.node_count = 1});
+  const FreeSpace empty_space = get_free_space(0);
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_OK(get_node(0).create_directory("/files"));
+    std::vector<InodeId> files;
+    while (const auto file = get_node(0).create_file(fmt::format("/files/{}", files.size()))) {
+      files.push_back(*file);
+    }
+    ASSERT_EQ(get_free_space(0).record_count, 0);
+    for (size_t index = 0; index < files.size(); ++index) {
+      ASSERT_OK(get_node(0).unlink_file(fmt::format("/files/{}", index)));
+    }
+    for (const InodeId file : files) {
+      get_node(0).close_file(file);
+    }
+    ASSERT_OK(get_node(0).remove_directory("/files"));
+    ASSERT_TRUE(wait_for_free_space(0, empty_space));
+    cluster_->advance_clock(3s);
+  }
+}
+
 TEST_F(SlotTableTest, GrowsWithItsOrphansAndPreventsARollbackMeanwhile) {
   start_cluster({.node_count = 2, .disk = {.size = 2 * kGiB}});
   const FreeSpace empty_space = get_free_space(0);

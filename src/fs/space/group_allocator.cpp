@@ -145,8 +145,10 @@ void GroupAllocator::update_bitmap(LockedGroup& group, const SectorPtr& sector, 
 
 uint64_t GroupAllocator::get_claimable_count(GroupHeader& header, const Request& request) const {
   const uint64_t free_count = header.get_summary(request.kind).free_count;
-  const bool has_reserve = request.kind == UnitKind::kBlock && !request.may_use_reserve;
-  return free_count - std::min(free_count, has_reserve ? get_group_reserve(superblock_) : 0);
+  const uint64_t reserve = request.kind == UnitKind::kBlock
+                               ? get_group_reserve(superblock_)
+                               : superblock_.get_group_record_reserve();
+  return free_count - std::min(free_count, request.may_use_reserve ? 0 : reserve);
 }
 
 // Reads the header without its lock, so the answer is a hint.

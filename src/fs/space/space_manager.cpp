@@ -324,7 +324,34 @@ Task<Result<std::vector<RecordClaim>>> SpaceManager::claim_records(size_t count)
     const LockGuard space_guard = CO_TRY(
         co_await refill(UnitKind::kRecord, count + record_batch_size_, SpacePriority::kGrowth));
   }
-  std::vector<RecordClaim> claims = records_.claim_last(count);
+  co_return co_await load_claims(records_.claim_last(count));
+}
+
+Task<Result<std::vector<RecordClaim>>> SpaceManager::claim_reserved_records(size_t max_count) {
+  const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
+  const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
+  std::vector<RecordClaim> claims;
+  const auto add_claim = [&](OwnedRange record) {
+    records_.add(record);
+    claims.push_back(std::move(records_.claim_last(1).front()));
+  };
+  CO_TRY(co_await groups_.claim({.kind = UnitKind::kRecord,
+                                 .count = max_count,
+                                 .may_use_reserve = true,
+                                 .accept_range = add_claim}));
+  if (claims.empty()) {
+    co_return make_error(ENOSPC);
+  }
+  co_return co_await load_claims(std::move(claims));
+}
+
+Task<Result<>> SpaceManager::return_added_records(size_t count) {
+  const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
+  const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
+  co_return co_await return_records(records_.get_count() - std::min(count, records_.get_count()));
+}
+
+Task<Result<std::vector<RecordClaim>>> SpaceManager::load_claims(std::vector<RecordClaim> claims) {
   std::vector<Task<Result<>>> loads;
   for (RecordClaim& claim : claims) {
     if (!claim.get_sector()) {
@@ -667,7 +694,10 @@ Task<Result<SpaceUsage>> SpaceManager::get_usage() {
   };
   // Every reservation includes the metadata blocks, so data cannot use them.
   const uint64_t total_blocks = get_unreserved_block_count(superblock) - kMetadataBlockCount;
-  const uint64_t total_records = superblock.records_per_group * superblock.group_count - 1;
+  const uint64_t total_records =
+      ((superblock.records_per_group - superblock.get_group_record_reserve()) *
+       superblock.group_count) -
+      1;
   co_return SpaceUsage{.block_size = kBlockSize,
                        .total_blocks = total_blocks,
                        .free_blocks = subtract_clamped(total_blocks, used_units.block_count),

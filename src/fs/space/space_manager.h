@@ -55,6 +55,10 @@ class SpaceManager : private LockHooks {
   Task<Result<RecordClaim>> claim_record();
   // Refills the pool once for all `count` records.
   Task<Result<std::vector<RecordClaim>>> claim_records(size_t count);
+  // Claims between 1 and `max_count` records, also from the reserve of the groups.
+  Task<Result<std::vector<RecordClaim>>> claim_reserved_records(size_t max_count);
+  // Returns the `count` records that RecordPool::add() has received last to the groups.
+  Task<Result<>> return_added_records(size_t count);
 
   // Precedes each recall of the pools. `handler` moves unused units from elsewhere into them.
   void set_recall_handler(std::function<void()> handler) { recall_handler_ = std::move(handler); }
@@ -103,6 +107,7 @@ class SpaceManager : private LockHooks {
   [[nodiscard]] bool can_admit(SpacePriority priority) const;
   Task<Result<>> wait_until_admitted(SpacePriority priority);
 
+  Task<Result<std::vector<RecordClaim>>> load_claims(std::vector<RecordClaim> claims);
   uint64_t count_units(UnitKind kind);
   bool has_units(UnitKind kind, uint64_t count);
   [[nodiscard]] bool must_return_reserve(SpacePriority priority) const;

@@ -39,7 +39,12 @@ Task<> TableExtender::run() {
 
 Task<Result<>> TableExtender::add_extensions() {
   while (table_.needs_extension() && volume_.has_feature(kTableExtensionFeature)) {
-    std::vector<RecordClaim> claims = CO_TRY(co_await space_.claim_records(kExtensionBatchSize));
+    Result<std::vector<RecordClaim>> result = co_await space_.claim_records(kExtensionBatchSize);
+    if (!result && result.error().code == ENOSPC &&
+        table_.get_header().entry_count > table_.get_capacity() / 2) {
+      result = co_await space_.claim_reserved_records(kExtensionBatchSize);
+    }
+    std::vector<RecordClaim> claims = CO_TRY(std::move(result));
     CO_TRY(co_await volume_.log.wait_for_capacity());
     if (volume_.has_feature(kTableExtensionFeature)) {
       count_probe("fs.slot_table_extended");
@@ -52,14 +57,19 @@ Task<Result<>> TableExtender::add_extensions() {
 }
 
 Task<Result<>> TableExtender::remove_extensions() {
-  while (true) {
+  size_t count = 0;
+  for (;; ++count) {
     CO_TRY(co_await volume_.log.wait_for_capacity());
     const std::optional<OwnedRange> record = table_.remove_unneeded_extension();
     if (!record) {
-      co_return {};
+      break;
     }
     space_.get_records().add(*record);
   }
+  if (count > 0) {  // They can belong to the reserve.
+    CO_TRY(co_await space_.return_added_records(count));
+  }
+  co_return {};
 }
 
 }  // namespace rollfs

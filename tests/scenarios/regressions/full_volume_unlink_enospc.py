@@ -1,5 +1,4 @@
-"""On a volume without a free inode, unlink blocks for 60 s and fails with ENOSPC once many unlinked
-files are open.
+"""On a volume without a free inode, unlink succeeds however many unlinked files are open.
 
 --control leaves inodes free.
 """
