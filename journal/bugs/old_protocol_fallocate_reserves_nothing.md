@@ -6,10 +6,12 @@
 
 **Cause.** Without unwritten extents, the call only checked the free space.
 
-**Fix.** It fills the holes with zeros. It gives `EOPNOTSUPP` past the end of the file, where 1.1.1 accepts no extent,
-and for over 1 GiB, which would lock the inode for too long. Nodes of the earlier releases still reserve nothing.
+**Fix.** It fills the holes with zeros, and then sets the size. `FALLOC_FL_ZERO_RANGE` gives `EOPNOTSUPP`, as does a
+reservation past the end of the file, where 1.1.1 accepts no extent. Nodes of the earlier releases still reserve
+nothing. The first version had [three bugs](large_fallocate_zeroes_remote_data.md).
 
-**Cost.** The zeros are written. Above 1 GiB, glibc makes one `write` per block.
+**Cost.** The zeros are written under the inode lock, so every other call on the file waits for as long as that takes.
 
-**Test.** The scenario and `PreallocationTest.OlderProtocolWritesZerosOrFails`. The cluster simulation accepts that
-`EOPNOTSUPP` under protocol 1.1, as a call without an effect.
+**Test.** The scenario, `PreallocationTest.OlderProtocolWritesZerosOrFails` and
+`.CrashWhileWritingZerosLeavesTheFileEmpty`. The cluster simulation accepts that `EOPNOTSUPP` under protocol 1.1, as a
+call without an effect.

@@ -186,8 +186,9 @@ TEST_P(PreallocationTest, OlderProtocolWritesZerosOrFails) {
   ASSERT_OK(preallocate(0, kMiB));
   EXPECT_EQ(get_error_code(preallocate(0, 2 * kMiB, /*extends_file=*/false)), EOPNOTSUPP);
   ASSERT_OK(write_range(0, 5000, 100'000));
-  ASSERT_OK(change_range(
-      0, {.offset = 7000, .size = 50'000, .allocates_space = true, .zeroes_data = true}));
+  EXPECT_EQ(get_error_code(
+                change_range(0, {.size = 50'000, .allocates_space = true, .zeroes_data = true})),
+            EOPNOTSUPP);
   EXPECT_EQ(get_allocated_size(1), kMiB);
   EXPECT_TRUE(matches_model(1));
   fill_volume(2);
@@ -195,6 +196,25 @@ TEST_P(PreallocationTest, OlderProtocolWritesZerosOrFails) {
   ASSERT_OK(get_node(1).change_version(kProtocol12));
   ASSERT_OK(cluster_->wait_until_stable());
   EXPECT_OK(get_node(1).change_version(kProtocol11));
+}
+
+TEST_P(PreallocationTest, CrashWhileWritingZerosLeavesTheFileEmpty) {
+  create_file({.disk = {.size = 64 * kMiB}, .initial_protocol = kProtocol11});
+  cluster_->get_disk().set_latency(200ms, 1ms);
+  {
+    const uint64_t written_size = get_written_size();
+    PendingCall<void> call(
+        get_node(0),
+        get_node(0).get_mount().change_range(
+            file_, {.size = 40 * kMiB, .allocates_space = true, .extends_file = true}));
+    ASSERT_TRUE(
+        cluster_->wait_until([&] { return get_written_size() > written_size + (16 * kMiB); }, 60s));
+  }
+  get_node(0).kill();
+  cluster_->get_disk().set_latency(200us, 200us);
+  cluster_->advance_clock(20s);
+  EXPECT_TRUE(matches_model(1));
+  EXPECT_EQ(get_allocated_size(1), 0);
 }
 
 TEST_P(PreallocationTest, RollbackConvertsTheUnwrittenExtents) {

@@ -72,7 +72,7 @@ class Workload {
   std::vector<Partition> partitions;  // The last has the most names.
   size_t orphan_batch_size = 0;
   bool may_run_out_of_space = false;
-  bool has_unwritten_extents = true;  // Otherwise a reservation past the end gives EOPNOTSUPP.
+  bool has_unwritten_extents = true;  // Otherwise some modes of fallocate give EOPNOTSUPP.
   bool may_preallocate = false;
   bool has_upgrades = false;  // Every node is upgraded live, again and again.
   bool may_have_disk_errors = false;

@@ -15,8 +15,6 @@ namespace {
 // What one step of a preallocation allocates at most, which bounds its transaction.
 constexpr uint64_t kMaxAllocationBlockCount = kGiB / kBlockSize;
 constexpr size_t kMaxAllocationExtentCount = 64;
-// Bounds the time for which a preallocation without unwritten extents keeps the inode locked.
-constexpr uint64_t kMaxZeroFillBlockCount = kGiB / kBlockSize;
 // A zeroed range adds at most its two rewritten blocks, its inner blocks and a tail.
 constexpr size_t kMaxSplitExtentCount = 4;
 
@@ -123,6 +121,14 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   } else {
     CO_TRY(co_await volume_.log.wait_for_capacity());
   }
+  if (change.allocates_space && !is_allocated) {
+    const Result<> result = co_await fill_holes(*inode, change.offset / kBlockSize,
+                                                divide_rounding_up(end, kBlockSize));
+    if (!result) {
+      co_await try_finish_truncation(*inode);
+      co_return result;
+    }
+  }
 
   InodeFields& fields = inode->modify_fields();
   fields.size = change.extends_file ? std::max(old_size, end) : old_size;
@@ -130,11 +136,6 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   clear_privileges_after_write(fields, change.caller);
 
   co_await try_finish_truncation(*inode);
-  Result<> result;  // The new size is published in any case.
-  if (change.allocates_space && !is_allocated) {
-    result = co_await fill_holes(*inode, change.offset / kBlockSize,
-                                 divide_rounding_up(end, kBlockSize));
-  }
   std::optional<SizeChange> size_change = get_sizes().record_change(inode, old_size);
   if (size_change || requires_commit(*inode) || cache_.is_over_capacity()) {
     inode->record_pending_commit();
@@ -145,7 +146,7 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   if (size_change) {
     co_await get_sizes().publish_change(std::move(*size_change));
   }
-  co_return result;
+  co_return {};
 }
 
 // Gives the holes of the range unwritten extents. Returns false, after only a check of the free
@@ -168,9 +169,10 @@ Task<Result<bool>> FileData::preallocate(Inode& inode, const RangeChange& change
     is_enabled = CO_TRY(co_await volume_.enable_unwritten_extents());
   }
   if (!is_enabled) {
-    // No written extent may lie past the end. posix_fallocate() writes the zeros after this error.
-    if ((!change.extends_file && end > divide_rounding_up(inode.get_fields().size, kBlockSize)) ||
-        (change.zeroes_data ? end - begin : layout.hole_count) > kMaxZeroFillBlockCount) {
+    // No written extent may stay past the end, and an atomic zeroing would free the blocks. Mode 0
+    // must not give this error: the emulation in posix_fallocate() overwrites concurrent writes.
+    if (change.zeroes_data ||
+        (!change.extends_file && end > divide_rounding_up(inode.get_fields().size, kBlockSize))) {
       co_return make_error(EOPNOTSUPP);
     }
     co_return false;

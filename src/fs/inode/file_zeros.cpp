@@ -35,7 +35,7 @@ Task<Result<std::optional<Extent>>> find_unwritten_extent(ExtentTree& tree, uint
 
 }  // namespace
 
-// The blocks [begin, end) read as zeros already, and are within the size.
+// The blocks [begin, end) read as zeros already.
 Task<Result<>> FileData::write_zeros(Inode& inode, uint64_t begin, uint64_t end,
                                      SpacePriority priority) {
   for (; begin < end; begin += kMaxWriteBlockCount) {
@@ -49,13 +49,20 @@ Task<Result<>> FileData::write_zeros(Inode& inode, uint64_t begin, uint64_t end,
   co_return {};
 }
 
+// After a success, the caller raises the size to include the range before it suspends. Until then,
+// the blocks past the end count as those of an unfinished truncation.
 Task<Result<>> FileData::fill_holes(Inode& inode, uint64_t begin, uint64_t end) {
-  CO_TRY(co_await finish_truncation(inode));
+  if (end > divide_rounding_up(inode.get_fields().size, kBlockSize)) {
+    CO_TRY(co_await space_.wait_for_admission(SpacePriority::kGrowth));
+    inode.modify_fields().has_extents_past_end = true;
+    list_truncation(inode.get_id());
+  }
   CO_TRY(co_await inode.extents.load(begin, end));
   const BlockLayout layout = inspect_blocks(inode.extents, begin, end);
   for (const BlockInterval& hole : layout.holes) {
     CO_TRY(co_await write_zeros(inode, hole.begin, hole.end, SpacePriority::kGrowth));
   }
+  inode.modify_fields().has_extents_past_end = false;
   co_return {};
 }
 
