@@ -19,12 +19,18 @@ bool needs_owner(const fuse_setattr_in& input) {
 
 Result<uint32_t> OwnerChecker::check_attribute_change(const fuse_setattr_in& input,
                                                       const Permissions& file) {
-  // The kernel does not check a chown() that only clears the set-ID bits.
-  const bool clears_set_id_bits =
-      input.valid == FATTR_KILL_SUIDGID &&
+  // The kernel does not check that a chown() may clear the set-ID bits, which needs the owner.
+  const bool changes_mode =
+      (input.valid & ~(FATTR_UID | FATTR_GID)) == FATTR_KILL_SUIDGID &&
       ((file.mode & S_ISUID) != 0 ||
        ((file.mode & S_ISGID) != 0 &&
-        ((file.mode & S_IXGRP) != 0 || caller_.is_in_group(file.group_id) != true)));
+        ((file.mode & S_IXGRP) != 0 || (caller_.is_in_group(file.group_id) != true &&
+                                        caller_.has_capability(CAP_FSETID, file) != true))));
+  if (changes_mode && caller_.may_act_as_owner(file) == false) {
+    return make_error(EPERM);
+  }
+  // With unknown credentials, the kernel's check of a new owner or group counts for that too.
+  const bool clears_set_id_bits = changes_mode && input.valid == FATTR_KILL_SUIDGID;
   has_known_ownership_ &= !clears_set_id_bits;
   if (((clears_set_id_bits || needs_owner(input)) && !may_act_as_owner(file)) ||
       ((input.valid & (FATTR_UID | FATTR_GID)) != 0 && !may_change_ownership(input, file))) {
