@@ -8,8 +8,10 @@ model reproduced it.
 **Cause.** The kernel checks the owner that it has stored, and sends no request. Only open regular files have
 watchers that refresh it.
 
-**Fix.** Not reached.
+**Fix.** The `chown` of a directory sends the same message to all members, and each that knows the directory refreshes it. 1.2.0 answers
+that it is not open. Regular files that are not open keep the fault until a `stat` or a lookup: the message carries a size, which a node that
+opens the file meanwhile would adopt. They need a message of their own. Protocol 1.1 has neither.
 
-**Cost.** None.
+**Cost.** By count: one message to each member, unless no other node has referenced the directory. While a member is unreachable, each such `chown` takes 1 s.
 
-**Test.** `known_issues/new_directory_owner_gets_eperm.py`.
+**Test.** `regressions/new_directory_owner_gets_eperm.py` and `known_issues/new_owner_of_unopened_file_gets_eperm.py`.

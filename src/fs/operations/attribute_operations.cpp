@@ -142,8 +142,11 @@ Task<Result<Reservation>> AttributeOperations::prepare_xattrs(Inode& inode,
 }
 
 Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, AttributeChanges changes) {
+  // See read_directory_rules().
+  const bool changes_rules = changes.permissions || changes.user_id || changes.group_id;
   LockedFile file = CO_TRY(co_await lock_file(
-      id, changes.modification_time ? LockMode::kExclusive : LockMode::kProtectedRead,
+      id,
+      changes_rules || changes.modification_time ? LockMode::kExclusive : LockMode::kProtectedRead,
       LockMode::kExclusive));
   Inode& inode = *file.inode;
   const uint32_t forbidden_bits = CO_TRY(run_owner_check(changes.check_owner, inode.get_fields()));
@@ -163,6 +166,7 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
 
   const Timestamp now = volume_.get_timestamp();
   InodeFields& fields = inode.modify_fields();
+  const uint32_t old_mode = fields.mode;
   if (changes.clears_privileges) {
     clear_privileges(fields, changes.caller);
   }
@@ -201,8 +205,15 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
     CO_TRY(co_await volume_.log.commit());
   }
   const Attributes attributes = report_attributes(file);
+  if (has_new_ownership && S_ISDIR(attributes.mode)) {
+    file = {};
+    co_await files_.get_sizes().publish_directory_ownership(id);
+    co_return attributes;
+  }
+  // The kernel refuses a link of another user's set-ID file without a request.
+  const bool may_permit_link = changes.permissions && (old_mode & (S_ISUID | S_ISGID)) != 0;
   if (std::optional<SizeChange> change =
-          has_new_ownership && S_ISREG(attributes.mode)
+          (has_new_ownership || may_permit_link) && S_ISREG(attributes.mode)
               ? files_.get_sizes().record_ownership_change(file.inode)
               : files_.get_sizes().record_change(file.inode, old_size)) {
     change->is_awaited = !change->update.has_shrunk || !files_.is_pinned(id);

@@ -1,4 +1,4 @@
-"""After a remote chown, the new owner gets EPERM on a directory or O_PATH descriptor.
+"""After a remote chown, the new owner gets EPERM on an O_PATH descriptor of a regular file.
 
 --control calls chown on the node of the descriptors.
 """
@@ -15,11 +15,9 @@ NEW_OWNER = 61002
 
 def main() -> int:
     with Cluster(2) as cluster:
-        os.mkdir(cluster.get_path(0, "directory"))
         os.mknod(cluster.get_path(0, "file"))
-        directory = os.open(cluster.get_path(1, "directory"), os.O_RDONLY)
         file = os.open(cluster.get_path(1, "file"), os.O_PATH)
-        targets, errors = {"directory": directory, "file": f"/proc/self/fd/{file}"}, {}
+        targets, errors = {"file": f"/proc/self/fd/{file}"}, {}
         for name in targets:
             os.chown(cluster.get_path(1 if "--control" in sys.argv else 0, name), NEW_OWNER, -1)
         time.sleep(2)
@@ -30,7 +28,6 @@ def main() -> int:
             except OSError as error:
                 errors[name] = errno.errorcode[error.errno]
         os.seteuid(0)
-        os.close(directory)
         os.close(file)
     print(f"failed chmod calls of the new owner: expected none, actual {errors or 'none'}")
     return int(bool(errors))
