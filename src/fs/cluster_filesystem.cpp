@@ -342,26 +342,27 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return create_unnamed_file(services_, parent, std::move(file));
   }
 
-  Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name) override {
-    return link_file(services_, id, parent, name);
+  Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name,
+                           NameCheck check) override {
+    return link_file(services_, id, parent, name, std::move(check));
   }
 
-  Task<Result<>> unlink(InodeId parent, std::string_view name, RequiredOwner owner) override {
+  Task<Result<>> unlink(InodeId parent, std::string_view name, NameCheck check) override {
     prefetcher_.record_unlink(parent.number);
-    return unlink_file(services_, parent, name, owner);
+    return unlink_file(services_, parent, name, check);
   }
 
-  Task<Result<>> remove_directory(InodeId parent, std::string_view name, RequiredOwner owner,
+  Task<Result<>> remove_directory(InodeId parent, std::string_view name, NameCheck check,
                                   ExpectedInodes expected) override {
-    return remove_empty_directory(services_, {parent, name, owner, std::move(expected)});
+    return remove_empty_directory(services_, {parent, name, check, std::move(expected)});
   }
 
   Task<Result<>> rename(InodeId source_parent, std::string_view source_name, InodeId target_parent,
-                        std::string_view target_name, RenameMode mode, RenameOwners owners,
+                        std::string_view target_name, RenameMode mode, RenameChecks checks,
                         RenameExpectations expected) override {
     return rename_entry(
-        services_, {source_parent, source_name, owners.source, std::move(expected.source)},
-        {target_parent, target_name, owners.target, std::move(expected.target)}, mode);
+        services_, {source_parent, source_name, checks.source, std::move(expected.source)},
+        {target_parent, target_name, checks.target, std::move(expected.target)}, mode);
   }
 
   Task<Result<SubdirectoryFreeze>> freeze_subdirectories(std::set<InodeId> parents) override {
@@ -488,7 +489,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   OrphanReclaimer orphans_{volume_, table_, space_, inodes_, references_, files_, directories_};
   SlotAdopter adopter_{volume_, table_, space_, orphans_, pending_};
   AttributeOperations attributes_{volume_, space_, inodes_, files_, directories_, times_, sharing_};
-  XattrOperations xattrs_{volume_, space_, inodes_};
+  XattrOperations xattrs_{volume_, space_, inodes_, directories_};
   WalkPrefetcher prefetcher_{volume_, inodes_, files_, directories_};
   NameResolver resolver_{volume_,     inodes_,  references_, buckets_,    directories_, sharing_,
                          attributes_, orphans_, predictor_,  prefetcher_, pending_};

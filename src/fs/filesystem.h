@@ -56,6 +56,7 @@ struct NewFile {
   bool is_exclusive = true;           // If false, an existing entry is returned instead of EEXIST.
   uint32_t umask = 0;                 // A default ACL of the parent overrides it.
   bool is_opened_for_update = false;  // With O_RDWR, as a scratch file is. Only a hint.
+  NameCheck check_name;
 };
 
 // The process on whose behalf a file changes. It is asked only about a file with the set-user-ID or
@@ -145,12 +146,9 @@ struct RangeChange {
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
 
-// For a sticky directory: the call fails with EPERM if the name has a file of another owner.
-using RequiredOwner = std::optional<uint32_t>;
-
-struct RenameOwners {
-  RequiredOwner source;
-  RequiredOwner target;
+struct RenameChecks {
+  NameCheck source;
+  NameCheck target;
 };
 
 // A change that would otherwise succeed fails with ESTALE unless its name has each of these inodes.
@@ -338,15 +336,14 @@ class Filesystem {
   virtual Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) = 0;
   // Creates a regular file without a name, as an orphan that link() accepts in this incarnation.
   virtual Task<Result<Entry>> create_temporary_file(InodeId parent, NewFile file) = 0;
-  virtual Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name) = 0;
-  virtual Task<Result<>> unlink(InodeId parent, std::string_view name,
-                                RequiredOwner owner = {}) = 0;
+  virtual Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name,
+                                   NameCheck check = {}) = 0;
+  virtual Task<Result<>> unlink(InodeId parent, std::string_view name, NameCheck check = {}) = 0;
   virtual Task<Result<>> remove_directory(InodeId parent, std::string_view name,
-                                          RequiredOwner owner = {},
-                                          ExpectedInodes expected = {}) = 0;
+                                          NameCheck check = {}, ExpectedInodes expected = {}) = 0;
   virtual Task<Result<>> rename(InodeId source_parent, std::string_view source_name,
                                 InodeId target_parent, std::string_view target_name,
-                                RenameMode mode, RenameOwners owners = {},
+                                RenameMode mode, RenameChecks checks = {},
                                 RenameExpectations expected = {}) = 0;
   // While the result exists, no other node renames or removes a subdirectory of `parents`, except
   // one with release 1.1.1. Local calls continue.

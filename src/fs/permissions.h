@@ -35,4 +35,9 @@ Result<uint32_t> run_owner_check(const OwnerCheck& check, const auto& file) {
   return check ? check({file.mode, file.user_id, file.group_id}) : Result<uint32_t>(0);
 }
 
+// Authorizes a change of a name in `directory`, under the locks of that change. `file` is the one
+// that loses the name, or null. Returns the mode bits that a new file must not have.
+using NameCheck =
+    std::function<Result<uint32_t>(const AccessRules& directory, const Permissions* file)>;
+
 }  // namespace rollfs

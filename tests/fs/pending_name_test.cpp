@@ -11,7 +11,7 @@ namespace rollfs {
 namespace {
 
 constexpr size_t kNodeCount = 5;
-constexpr NewFile make_scratch_file() { return {.mode = S_IFREG, .is_opened_for_update = true}; }
+NewFile make_scratch_file() { return {.mode = S_IFREG, .is_opened_for_update = true}; }
 
 // The seeds vary the masters and the delays.
 class PendingNameTest : public SeededFilesystemTest {

@@ -79,12 +79,28 @@ Task<Result<Xattrs>> MemoryFilesystem::read_xattrs(InodeId id) {
 
 Task<Result<AccessRules>> MemoryFilesystem::read_access_rules(InodeId id) {
   co_await begin_call("read_access_rules");
+  co_return get_access_rules(id);
+}
+
+Result<uint32_t> MemoryFilesystem::check_name(const NameCheck& check, InodeId parent,
+                                              std::string_view name) {
+  const auto& entries = get_referenced_file(parent).entries;
+  std::optional<Permissions> file;
+  if (const auto found = entries.find(name); found != entries.end()) {
+    const Attributes& attributes = files_.at(found->second).attributes;
+    file = {attributes.mode, attributes.user_id, attributes.group_id};
+  }
+  const AccessRules rules = TRY(get_access_rules(parent));
+  return check(rules, file ? &*file : nullptr);
+}
+
+Result<AccessRules> MemoryFilesystem::get_access_rules(InodeId id) {
   const File& file = get_referenced_file(id);
   AccessRules rules{{file.attributes.mode, file.attributes.user_id, file.attributes.group_id}};
   if (const auto found = file.xattrs.find(kAccessAclXattr); found != file.xattrs.end()) {
-    rules.acl = CO_TRY(Acl::decode(found->second));
+    rules.acl = TRY(Acl::decode(found->second));
   }
-  co_return rules;
+  return rules;
 }
 
 Task<Result<>> MemoryFilesystem::change_xattr(InodeId id, XattrChange change) {
@@ -102,6 +118,7 @@ Task<Result<Entry>> MemoryFilesystem::create(InodeId parent, std::string_view na
   const auto& entries = get_referenced_file(parent).entries;
   const auto found = entries.find(name);
   if (found == entries.end()) {
+    file.mode &= ~CO_TRY(check_name(file.check_name, parent, name));
     ++files_.at(parent).attributes.modification_time.seconds;
     co_return make_entry(add_file(parent, name, file), /*was_created=*/true);
   }
@@ -118,8 +135,10 @@ Task<Result<Entry>> MemoryFilesystem::create_temporary_file(InodeId parent, NewF
   co_return entry;
 }
 
-Task<Result<Entry>> MemoryFilesystem::link(InodeId id, InodeId parent, std::string_view name) {
+Task<Result<Entry>> MemoryFilesystem::link(InodeId id, InodeId parent, std::string_view name,
+                                           NameCheck check) {
   co_await begin_call("link");
+  CO_TRY(check_name(check, parent, {}));
   if (!get_referenced_file(parent).entries.emplace(name, id).second) {
     co_return make_error(EEXIST);
   }
@@ -127,22 +146,19 @@ Task<Result<Entry>> MemoryFilesystem::link(InodeId id, InodeId parent, std::stri
   co_return make_entry(files_.at(id));
 }
 
-Task<Result<>> MemoryFilesystem::unlink(InodeId parent, std::string_view name,
-                                        RequiredOwner owner) {
-  return remove_name(parent, name, owner, {});
+Task<Result<>> MemoryFilesystem::unlink(InodeId parent, std::string_view name, NameCheck check) {
+  return remove_name(parent, name, check, {});
 }
 
-Task<Result<>> MemoryFilesystem::remove_name(InodeId parent, std::string_view name,
-                                             RequiredOwner owner, ExpectedInodes expected) {
+Task<Result<>> MemoryFilesystem::remove_name(InodeId parent, std::string_view name, NameCheck check,
+                                             ExpectedInodes expected) {
   co_await begin_call("unlink");
   const auto& entries = get_referenced_file(parent).entries;
   const auto found = entries.find(name);
   if (found == entries.end()) {
     co_return make_error(ENOENT);
   }
-  if (owner && files_.at(found->second).attributes.user_id != *owner) {
-    co_return make_error(EPERM);
-  }
+  CO_TRY(check_name(check, parent, name));
   if (!files_.at(found->second).entries.empty()) {
     co_return make_error(ENOTEMPTY);
   }
@@ -152,13 +168,13 @@ Task<Result<>> MemoryFilesystem::remove_name(InodeId parent, std::string_view na
 }
 
 Task<Result<>> MemoryFilesystem::remove_directory(InodeId parent, std::string_view name,
-                                                  RequiredOwner owner, ExpectedInodes expected) {
-  return remove_name(parent, name, owner, std::move(expected));
+                                                  NameCheck check, ExpectedInodes expected) {
+  return remove_name(parent, name, check, std::move(expected));
 }
 
 Task<Result<>> MemoryFilesystem::rename(InodeId source_parent, std::string_view source_name,
                                         InodeId target_parent, std::string_view target_name,
-                                        RenameMode mode, RenameOwners owners,
+                                        RenameMode mode, RenameChecks checks,
                                         RenameExpectations expected) {
   co_await begin_call("rename");
   auto& sources = get_referenced_file(source_parent).entries;
@@ -167,17 +183,13 @@ Task<Result<>> MemoryFilesystem::rename(InodeId source_parent, std::string_view 
   if (source == sources.end()) {
     co_return make_error(ENOENT);
   }
-  if (owners.source && files_.at(source->second).attributes.user_id != *owners.source) {
-    co_return make_error(EPERM);
-  }
+  CO_TRY(check_name(checks.source, source_parent, source_name));
+  CO_TRY(check_name(checks.target, target_parent, target_name));
   const auto target = targets.find(target_name);
   CO_TRY(check_expected_inodes(expected.source, source->second));
   CO_TRY(
       check_expected_inodes(expected.target, target == targets.end() ? InodeId{} : target->second));
   if (target != targets.end()) {
-    if (owners.target && files_.at(target->second).attributes.user_id != *owners.target) {
-      co_return make_error(EPERM);
-    }
     if (mode == RenameMode::kNoReplace) {
       co_return make_error(EEXIST);
     }

@@ -4,6 +4,7 @@
 #include <sys/sysmacros.h>
 #include <sys/xattr.h>
 
+#include <fstream>
 #include <set>
 
 #include "fuse/mounted_session.h"
@@ -319,6 +320,17 @@ TEST_F(CreateRaceTest, OtherUserOpensWithPermission) {
 TEST_F(CreateRaceTest, OtherUserIsRefusedWithoutPermission) {
   EXPECT_EQ(open_during_remote_create(O_RDWR | O_TRUNC, S_IFREG | 0644, 0), EACCES);
   EXPECT_EQ(read_remotely("file"), "remote");
+}
+
+// The kernel sends an OPEN only after it has applied fs.protected_regular.
+TEST_F(CreateRaceTest, KernelChecksStickyDirectoryBeforeTruncation) {
+  ASSERT_EQ(::chmod(get_path("").c_str(), 01777), 0);
+  const int error_code =
+      open_during_remote_create(O_RDWR | O_TRUNC, S_IFREG | 0666, kOtherUser + 1);
+  const bool is_protected = std::ifstream("/proc/sys/fs/protected_regular").get() != '0';
+  EXPECT_EQ(error_code, is_protected ? EACCES : 0);
+  EXPECT_EQ(get_request_count(FUSE_OPEN), is_protected ? 0 : 1);
+  EXPECT_EQ(read_remotely("file"), is_protected ? "remote" : "");
 }
 
 TEST_F(CreateRaceTest, DirectoryIsNotOpened) {

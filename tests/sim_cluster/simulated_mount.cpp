@@ -496,40 +496,42 @@ Task<Result<Entry>> SimulatedMount::create_temporary_file(InodeId parent, NewFil
                                });
 }
 
-Task<Result<Entry>> SimulatedMount::link(InodeId id, InodeId parent, std::string_view name) {
-  return forward_change<Entry>({.inodes = {id}, .names = {{parent, std::string(name)}}},
-                               [id, parent, name = std::string(name)](Filesystem& filesystem) {
-                                 return filesystem.link(id, parent, name);
-                               });
+Task<Result<Entry>> SimulatedMount::link(InodeId id, InodeId parent, std::string_view name,
+                                         NameCheck check) {
+  return forward_change<Entry>(
+      {.inodes = {id}, .names = {{parent, std::string(name)}}},
+      [id, parent, name = std::string(name), check](Filesystem& filesystem) {
+        return filesystem.link(id, parent, name, check);
+      });
 }
 
-Task<Result<>> SimulatedMount::unlink(InodeId parent, std::string_view name, RequiredOwner owner) {
+Task<Result<>> SimulatedMount::unlink(InodeId parent, std::string_view name, NameCheck check) {
   return forward_change<void>({.names = {{parent, std::string(name)}}},
-                              [parent, name = std::string(name), owner](Filesystem& filesystem) {
-                                return filesystem.unlink(parent, name, owner);
+                              [parent, name = std::string(name), check](Filesystem& filesystem) {
+                                return filesystem.unlink(parent, name, check);
                               });
 }
 
 Task<Result<>> SimulatedMount::remove_directory(InodeId parent, std::string_view name,
-                                                RequiredOwner owner, ExpectedInodes expected) {
+                                                NameCheck check, ExpectedInodes expected) {
   return forward_change<void>(
       {.names = {{parent, std::string(name)}}},
-      [parent, name = std::string(name), owner, expected](Filesystem& filesystem) {
-        return filesystem.remove_directory(parent, name, owner, expected);
+      [parent, name = std::string(name), check, expected](Filesystem& filesystem) {
+        return filesystem.remove_directory(parent, name, check, expected);
       });
 }
 
 Task<Result<>> SimulatedMount::rename(InodeId source_parent, std::string_view source_name,
                                       InodeId target_parent, std::string_view target_name,
-                                      RenameMode mode, RenameOwners owners,
+                                      RenameMode mode, RenameChecks checks,
                                       RenameExpectations expected) {
   return forward_change<void>(
       {.names = {{source_parent, std::string(source_name)},
                  {target_parent, std::string(target_name)}}},
       [source_parent, source_name = std::string(source_name), target_parent,
-       target_name = std::string(target_name), mode, owners, expected](Filesystem& filesystem) {
+       target_name = std::string(target_name), mode, checks, expected](Filesystem& filesystem) {
         return filesystem.rename(source_parent, source_name, target_parent, target_name, mode,
-                                 owners, expected);
+                                 checks, expected);
       });
 }
 

@@ -87,6 +87,9 @@ Task<Result<bool>> NameLockSet::try_lock(std::span<LockedName> names) {
     }
   } while (!exclude_pending_names(names));
   CO_TRY(std::move(ancestry));  // Only now is it known to concern the current entries.
+  for (LockedName& name : names) {
+    name.directory_rules = CO_TRY(co_await read_directory_rules(services_, *name.directory));
+  }
   CO_TRY(co_await lock_inodes(names));
   co_return true;
 }

@@ -19,6 +19,7 @@ struct LockedName {
   // Set by NameLockSet::lock(). The pointers are into the set.
   uint64_t hash = 0;
   std::optional<BucketEntry> entry;
+  AccessRules directory_rules;
   LockedDirectory* directory = nullptr;
   LockedBucket* bucket = nullptr;
   LockedInode* inode = nullptr;                  // If there is an entry.

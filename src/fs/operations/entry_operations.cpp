@@ -157,22 +157,33 @@ Result<> check_new_file(const NewFile& file) {
   return {};
 }
 
-// Applies what `file` inherits from `parent` to its mode and group, and returns its ACLs.
+// Also loads the ACLs.
+Task<Result<LockedInode>> lock_parent(const NamespaceServices& services, InodeId parent) {
+  return and_then(
+      services.inodes.lock(parent, LockMode::kProtectedRead), [&services](LockedInode&& locked) {
+        const bool needs_load =
+            services.volume.superblock.may_have_acls() && !locked->xattrs.is_empty();
+        Task<Result<>> load = needs_load ? locked->xattrs.load() : Result<>();
+        return and_then(std::move(load),
+                        [inode = std::move(locked)]() mutable { return std::move(inode); });
+      });
+}
+
+// Authorizes `file`, applies what it inherits from `parent` to its mode and group, and returns its
+// ACLs.
 Task<Result<Xattrs>> inherit_from_parent(const NamespaceServices& services, InodeId parent,
                                          NewFile& file) {
-  return and_then(services.inodes.lock(parent, LockMode::kProtectedRead),
-                  [&services, &file](LockedInode&& locked) {
-                    const bool needs_load =
-                        services.volume.superblock.may_have_acls() && !locked->xattrs.is_empty();
-                    Task<Result<>> load = needs_load ? locked->xattrs.load() : Result<>();
-                    return and_then(std::move(load), [inode = std::move(locked), &file] {
-                      if ((inode->get_fields().mode & S_ISGID) != 0) {
-                        file.group_id = inode->get_fields().group_id;
-                        file.mode |= S_ISDIR(file.mode) ? S_ISGID : 0;
-                      }
-                      return inherit_permissions(*inode, file);
-                    });
-                  });
+  return and_then(
+      lock_parent(services, parent), [&services, &file](LockedInode&& locked) -> Result<Xattrs> {
+        const LockedInode inode = std::move(locked);
+        file.mode &= ~TRY(
+            run_name_check(file.check_name, get_access_rules(services.volume, *inode), nullptr));
+        if ((inode->get_fields().mode & S_ISGID) != 0) {
+          file.group_id = inode->get_fields().group_id;
+          file.mode |= S_ISDIR(file.mode) ? S_ISGID : 0;
+        }
+        return inherit_permissions(*inode, file);
+      });
 }
 
 InodeFields make_fields(const Volume& volume, const NewFile& file) {
@@ -193,11 +204,11 @@ void pass_first_reference(const NamespaceServices& services, InodeId id, LockGua
   services.references.insert(id, std::move(open_guard)).pass_to_caller();
 }
 
-// Returns nothing, and leaves `acls` intact, if the name can no longer be pending.
+// Returns nothing if the name can no longer be pending.
 Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& services,
-                                                  NewName& vacant, const NewFile& file,
-                                                  Xattrs& acls) {
+                                                  NewName& vacant, NewFile file) {
   const InodeId parent = vacant.directory->get_id();
+  Xattrs acls = CO_TRY(co_await inherit_from_parent(services, parent, file));
   const bool is_directory = S_ISDIR(file.mode);
   if (is_directory && vacant.directory->get_fields().subdirectory_count >= kMaxLinkCount) {
     co_return make_error(EMLINK);
@@ -253,15 +264,31 @@ Task<Result<LockedInode>> NamespaceServices::lock_listed_inode(InodeId id) const
               });
 }
 
-Result<> check_owner(const Inode& inode, RequiredOwner owner) {
-  return owner && inode.get_fields().user_id != *owner ? make_error(EPERM) : Result<>();
+Task<Result<AccessRules>> read_directory_rules(const NamespaceServices& services,
+                                               const LockedDirectory& directory) {
+  return and_then(lock_parent(services, directory->get_id()), [&services](LockedInode&& locked) {
+    const LockedInode inode = std::move(locked);
+    return get_access_rules(services.volume, *inode);
+  });
+}
+
+Result<uint32_t> run_name_check(const NameCheck& check, const AccessRules& directory,
+                                const Inode* inode) {
+  if (!check) {
+    return 0U;
+  }
+  if (inode == nullptr) {
+    return check(directory, nullptr);
+  }
+  const InodeFields& fields = inode->get_fields();
+  const Permissions file{fields.mode, fields.user_id, fields.group_id};
+  return check(directory, &file);
 }
 
 Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId parent,
                                 std::string_view name, NewFile file) {
   CO_TRY(check_new_file(file));
   co_await services.orphans.throttle_creation();
-  Xattrs acls = CO_TRY(co_await inherit_from_parent(services, parent, file));
   while (true) {
     NewName locked = CO_TRY(co_await lock_new_name(services, parent, name, file));
     if (locked.entry != nullptr && file.is_exclusive) {
@@ -272,8 +299,7 @@ Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId paren
       co_return co_await services.resolver.resolve_locked_entry(
           {std::move(locked.directory), std::move(locked.bucket), locked.entry});
     }
-    const std::optional<Entry> entry =
-        CO_TRY(co_await create_at_name(services, locked, file, acls));
+    const std::optional<Entry> entry = CO_TRY(co_await create_at_name(services, locked, file));
     if (entry) {
       co_return *entry;
     }
@@ -302,7 +328,7 @@ Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, Inode
 }
 
 Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, InodeId parent,
-                              std::string_view name) {
+                              std::string_view name, NameCheck check) {
   InodeReference reference = CO_TRY(co_await services.references.acquire(id));
   if (services.orphans.is_temporary_file(id)) {
     // Writes the cached data now, so that the bucket is not locked meanwhile.
@@ -313,6 +339,8 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
   if (vacant.entry != nullptr) {
     co_return make_error(EEXIST);
   }
+  const AccessRules rules = CO_TRY(co_await read_directory_rules(services, vacant.directory));
+  CO_TRY(run_name_check(check, rules, nullptr));
   // The log has the data of a temporary file before its name.
   const LockedInode inode = CO_TRY(co_await services.files.lock_with_exact_extents(id));
   if (inode->is_directory()) {
@@ -339,7 +367,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
 }
 
 Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent, std::string_view name,
-                           RequiredOwner owner) {
+                           NameCheck check) {
   const uint64_t hash = CO_TRY(check_and_hash_name(name, services.volume.superblock));
   const auto find_pending_inode = [&] { return services.pending_names.find(parent, hash, name); };
   LockedEntry locked{.pending_inode = find_pending_inode()};
@@ -348,14 +376,13 @@ Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent, st
   } else {
     locked = CO_TRY(co_await lock_listed_file(services, parent, name, hash));
   }
+  const AccessRules rules = CO_TRY(co_await read_directory_rules(services, locked.directory));
   const InodeId id = locked.pending_inode ? *locked.pending_inode : locked.entry->inode;
   Result<LockedInode> inode = co_await services.lock_listed_inode(id);
   if (!inode && inode.error().code != kErrorCorrupt) {
     co_return Failure(inode.error());
   }
-  if (inode) {
-    CO_TRY(check_owner(**inode, owner));
-  }
+  CO_TRY(run_name_check(check, rules, inode ? inode->inode.get() : nullptr));
   const bool is_scratch_file = services.scratch.take_scratch_file(id, *locked.directory, hash);
   if (!is_scratch_file) {
     CO_TRY(co_await services.times.lock_for_lasting_change(locked.directory));
@@ -373,7 +400,7 @@ Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent, st
     reservation = {};
     inode = LockedInode();
     locked.unlock();
-    co_return co_await unlink_file(services, parent, name, owner);
+    co_return co_await unlink_file(services, parent, name, check);
   }
   services.times.record_change(locked.directory, is_scratch_file);
   if (inode) {

@@ -31,15 +31,21 @@ struct NamespaceServices {
   [[nodiscard]] Task<Result<LockedInode>> lock_listed_inode(InodeId id) const;
 };
 
-Result<> check_owner(const Inode& inode, RequiredOwner owner);
+// A change of the mode, the owners or the ACLs of a directory needs its index lock in EX, so the
+// result stays current while `directory` is locked. The caller holds no kInode lock.
+Task<Result<AccessRules>> read_directory_rules(const NamespaceServices& services,
+                                               const LockedDirectory& directory);
+// An empty `check` permits everything. `inode` is the file that loses the name, or null.
+Result<uint32_t> run_name_check(const NameCheck& check, const AccessRules& directory,
+                                const Inode* inode);
 
 Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId parent,
                                 std::string_view name, NewFile file);
 Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, InodeId parent,
                                         NewFile file);
 Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, InodeId parent,
-                              std::string_view name);
+                              std::string_view name, NameCheck check);
 Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent, std::string_view name,
-                           RequiredOwner owner);
+                           NameCheck check);
 
 }  // namespace rollfs

@@ -48,6 +48,11 @@ void drop_old_link(const NamespaceServices& services, const LockedName& name) {
   services.orphans.drop_link(**name.inode, services.volume.get_timestamp());
 }
 
+Result<uint32_t> check_name(const LockedName& name, const NameCheck& check) {
+  return run_name_check(check, name.directory_rules,
+                        name.entry ? name.inode->inode.get() : nullptr);
+}
+
 Result<> check_entry(const LockedName& name, const ExpectedInodes& expected) {
   return check_expected_inodes(expected, name.entry ? name.entry->inode : InodeId{});
 }
@@ -76,7 +81,7 @@ Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentA
   if (!name.is_directory()) {
     co_return make_error(name.entry ? ENOTDIR : ENOENT);
   }
-  CO_TRY(check_owner(**name.inode, target.owner));
+  CO_TRY(check_name(name, target.check));
   CO_TRY(co_await check_is_empty(services, *name.removed_directory));
   CO_TRY(check_entry(name, target.expected_inodes));
   CO_TRY(co_await locks.lock_times());
@@ -109,10 +114,10 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
   if (from.inode == to.inode) {
     co_return expectation;  // POSIX: two links of one file stay as they are.
   }
-  CO_TRY(check_owner(**from.inode, source.owner));
-  if (to.entry) {
-    CO_TRY(check_owner(**to.inode, target.owner));
-  }
+  // Both checks run in any case, because the kernel repeats a call only once.
+  Result<uint32_t> target_permission = check_name(to, target.check);
+  CO_TRY(check_name(from, source.check));
+  CO_TRY(std::move(target_permission));
   if (to.removed_directory != nullptr) {
     CO_TRY(co_await check_is_empty(services, *to.removed_directory));
   }

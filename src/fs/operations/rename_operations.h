@@ -8,7 +8,7 @@ namespace rollfs {
 struct ParentAndName {
   InodeId parent;
   std::string_view name;
-  RequiredOwner owner;
+  NameCheck check;
   ExpectedInodes expected_inodes;
 };
 

@@ -40,14 +40,16 @@ Task<Result<Xattrs>> XattrOperations::read_xattrs(InodeId id) {
 
 Task<Result<AccessRules>> XattrOperations::read_access_rules(InodeId id) {
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
-  AccessRules rules;
   if (volume_.superblock.may_have_acls()) {
     CO_TRY(co_await inode->xattrs.load());
-    rules.acl = find_acl(*inode, kAccessAclXattr);
   }
-  const InodeFields& fields = inode->get_fields();
-  rules.permissions = {fields.mode, fields.user_id, fields.group_id};
-  co_return rules;
+  co_return get_access_rules(volume_, *inode);
+}
+
+AccessRules get_access_rules(const Volume& volume, const Inode& inode) {
+  const InodeFields& fields = inode.get_fields();
+  return {{fields.mode, fields.user_id, fields.group_id},
+          volume.superblock.may_have_acls() ? find_acl(inode, kAccessAclXattr) : std::nullopt};
 }
 
 Task<Result<>> XattrOperations::change_xattr(InodeId id, XattrChange change) {
@@ -55,7 +57,13 @@ Task<Result<>> XattrOperations::change_xattr(InodeId id, XattrChange change) {
   if (!is_valid_xattr_name(change.name) || (is_acl && !volume_.superblock.has_acls)) {
     co_return make_error(EOPNOTSUPP);
   }
-  const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  LockedDirectory directory;
+  LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  if (is_acl && inode->is_directory()) {  // See read_directory_rules().
+    inode = {};                           // The index lock comes first.
+    directory = CO_TRY(co_await directories_.lock(id, LockMode::kExclusive));
+    inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  }
   const uint32_t forbidden_bits = CO_TRY(run_owner_check(change.check_owner, inode->get_fields()));
   change.clears_set_group_id |= (forbidden_bits & S_ISGID) != 0;
   CO_TRY(check_writeback_xattr(change, *inode));

@@ -1,6 +1,7 @@
 // Reading and changing extended attributes, and the rules that tie them to the rest of a file.
 #pragma once
 
+#include "fs/directory/directory_cache.h"
 #include "fs/inode/inode_cache.h"
 #include "fs/space/space_manager.h"
 
@@ -8,8 +9,9 @@ namespace rollfs {
 
 class XattrOperations {
  public:
-  XattrOperations(Volume& volume, SpaceManager& space, InodeCache& inodes)
-      : volume_(volume), space_(space), inodes_(inodes) {}
+  XattrOperations(Volume& volume, SpaceManager& space, InodeCache& inodes,
+                  DirectoryCache& directories)
+      : volume_(volume), space_(space), inodes_(inodes), directories_(directories) {}
 
   Task<Result<Xattrs>> read_xattrs(InodeId id);
   Task<Result<AccessRules>> read_access_rules(InodeId id);
@@ -19,7 +21,11 @@ class XattrOperations {
   Volume& volume_;
   SpaceManager& space_;
   InodeCache& inodes_;
+  DirectoryCache& directories_;
 };
+
+// Requires the loaded attributes if the volume may have ACLs.
+AccessRules get_access_rules(const Volume& volume, const Inode& inode);
 
 // Removes the file capabilities, ahead of a change of the data or the owner. Requires the kInode
 // lock in EX. Also loads the attributes.

@@ -23,6 +23,7 @@ size_t hash_attributes(const fuse_attr& attributes) {
 AttributeTracker::AttributeTracker(const fuse_attr& attributes)
     : attribute_hash_(hash_attributes(attributes)),
       permissions_(extract_permissions(attributes)),
+      directory_rules_(permissions_),
       has_original_permissions_(true),
       has_known_ownership_(true),
       has_locked_ownership_(true) {}
@@ -32,6 +33,7 @@ void AttributeTracker::record_reply(const fuse_attr& attributes, EventNumber rep
   const bool keeps_ownership = permissions_.has_same_ownership(extract_permissions(attributes));
   has_known_ownership_ &= is_forced || keeps_ownership;
   has_locked_ownership_ = is_forced || (has_locked_ownership_ && keeps_ownership);
+  directory_rules_.record_permissions(extract_permissions(attributes), is_forced);
   const bool is_inherited_directory = permissions_.mode == 0 && S_ISDIR(attributes.mode);
   const size_t hash = hash_attributes(attributes);
   if (std::exchange(attribute_hash_, hash) != hash && !is_inherited_directory) {

@@ -5,6 +5,7 @@
 
 #include "base/units.h"
 #include "fs/permissions.h"
+#include "fuse/cache/directory_rule_tracker.h"
 #include "fuse/protocol/channel.h"
 
 namespace rollfs {
@@ -39,6 +40,7 @@ class AttributeTracker {
   // Call if the kernel may discard the next reply.
   void record_discarded_reply() { attribute_hash_ = 0; }
 
+  DirectoryRuleTracker& get_directory_rules() { return directory_rules_; }
   // Returns those of the last recorded reply.
   [[nodiscard]] const Permissions& get_permissions() const { return permissions_; }
   // True if the kernel has never been given other permissions than get_permissions().
@@ -69,6 +71,7 @@ class AttributeTracker {
 
   size_t attribute_hash_ = 0;
   Permissions permissions_;
+  DirectoryRuleTracker directory_rules_;
   bool has_original_permissions_ = false;
   bool has_known_ownership_ = false;
   bool changes_ownership_ = false;  // A reply since the kernel last stored the permissions does.

@@ -26,7 +26,8 @@ std::optional<bool> CallerPermissions::may_access(const AccessRules& rules, uint
   const Permissions& file = rules.permissions;
   const bool depends_on_groups =
       header_.uid != file.user_id &&
-      (rules.acl || (((file.mode >> kGroupShift) ^ file.mode) & access_mask) != 0);
+      (rules.acl || (header_.gid != file.group_id &&
+                     (((file.mode >> kGroupShift) ^ file.mode) & access_mask) != 0));
   if (!depends_on_groups && is_permitted_by_mode(rules, access_mask)) {
     return true;
   }

@@ -4,6 +4,7 @@
 
 #include <cstdio>
 
+#include "fuse/operations/name_checks.h"
 #include "fuse/operations/operations.h"
 #include "fuse/operations/request_caller.h"
 
@@ -14,8 +15,6 @@ NewFile make_new_file(const Request& request, uint32_t mode, uint32_t umask) {
   return {
       .mode = mode, .user_id = request.header.uid, .group_id = request.header.gid, .umask = umask};
 }
-
-bool is_refused(const Result<>& result) { return !result && result.error().code == EPERM; }
 
 bool is_stale(const Result<>& result) { return !result && result.error().code == ESTALE; }
 
@@ -69,6 +68,8 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
   NewFile file = make_new_file(request, input.mode, input.umask);
   file.is_exclusive = (input.flags & O_EXCL) != 0;
   file.is_opened_for_update = (input.flags & O_ACCMODE) == O_RDWR;
+  NameChecker checker(request.header, table_, file.mode);
+  file.check_name = checker.make_check({request.header.nodeid, name});
   const Entry entry = CO_TRY(co_await filesystem_.create(parent, name, std::move(file)));
 
   if (!entry.was_created) {
@@ -114,8 +115,10 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
 Task<Result<Reply>> Operations::create_temporary_file(Request& request) {
   const auto input = request.get_argument<fuse_create_in>();
   const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
-  const Entry entry = CO_TRY(co_await filesystem_.create_temporary_file(
-      parent, make_new_file(request, input.mode, input.umask)));
+  NewFile file = make_new_file(request, input.mode, input.umask);
+  NameChecker checker(request.header, table_, file.mode);
+  file.check_name = checker.make_check({request.header.nodeid, {}});
+  const Entry entry = CO_TRY(co_await filesystem_.create_temporary_file(parent, std::move(file)));
   const Reply reply = CO_TRY(add_entry(request, {}, entry));
   co_return Reply{.body = CreateReply{std::get<fuse_entry_out>(reply.body),
                                       make_open_reply(request.entry_inode)}};
@@ -157,7 +160,9 @@ Task<Result<Reply>> Operations::link(Request& request) {
   const InodeId id = CO_TRY(resolve_inode(inode));
   const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
   const std::string_view name = arguments.read_string();
-  const Entry entry = CO_TRY(co_await filesystem_.link(id, parent, name));
+  NameChecker checker(request.header, table_);
+  const NameCheck check = checker.make_check({request.header.nodeid, name});
+  const Entry entry = CO_TRY(co_await filesystem_.link(id, parent, name, check));
   co_return add_entry(request, name, entry);
 }
 
@@ -174,16 +179,14 @@ Task<Result<Reply>> Operations::remove_name(Request& request) {
   const NameView full_name{request.header.nodeid, name};
   const bool is_rmdir = request.header.opcode == FUSE_RMDIR;
   RenameExpectations expected{resolved_names_.list_directories(request.header.pid, full_name)};
-  const auto remove = [&](RequiredOwner owner) {
-    return is_rmdir ? filesystem_.remove_directory(parent, name, owner, expected.source)
-                    : filesystem_.unlink(parent, name, owner);
-  };
+  NameChecker checker(request.header, table_);
+  const NameCheck check = checker.make_check(full_name);
   Result<> result;
   do {
-    result = co_await remove(get_required_owner(request, request.header.nodeid));
-    if (is_refused(result)) {
-      result = co_await remove(get_privileged_owner(request, full_name));
-    }
+    Task<Result<>> removal =
+        is_rmdir ? filesystem_.remove_directory(parent, name, check, expected.source)
+                 : filesystem_.unlink(parent, name, check);
+    result = co_await removal;
   } while (is_stale(result) && co_await erase_removed_directories(expected));
   CO_TRY(co_await end_name_change(request, full_name, full_name, std::move(result)));
   // The kernel marks the directory as dead, which it would stay if a rejoin undid the removal.
@@ -221,18 +224,12 @@ Task<Result<Reply>> Operations::rename(Request& request) {
       expected.source.empty() && expected.target.empty()
           ? nullptr
           : directory_mover_.begin_directory_change(source.parent, target.parent);
-  const auto move_name = [&](RenameOwners owners) {
-    return filesystem_.rename(source_parent, source.text, target_parent, target.text, mode, owners,
-                              expected);
-  };
+  NameChecker checker(request.header, table_);
+  const RenameChecks checks{checker.make_check(source), checker.make_check(target)};
   Result<> result;
   do {
-    result = co_await move_name(
-        {get_required_owner(request, source.parent), get_required_owner(request, target.parent)});
-    if (is_refused(result)) {
-      result = co_await move_name(
-          {get_privileged_owner(request, source), get_privileged_owner(request, target)});
-    }
+    result = co_await filesystem_.rename(source_parent, source.text, target_parent, target.text,
+                                         mode, checks, expected);
   } while (is_stale(result) && co_await erase_removed_directories(expected));
   CO_TRY(co_await end_name_change(request, source, target, std::move(result)));
 
@@ -269,6 +266,8 @@ Task<Result<Reply>> Operations::read_directory(Request& request) {
 Task<Result<Reply>> Operations::create_entry(Request& request, std::string_view name,
                                              NewFile file) {
   const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
+  NameChecker checker(request.header, table_, file.mode);
+  file.check_name = checker.make_check({request.header.nodeid, name});
   const Entry entry = CO_TRY(co_await filesystem_.create(parent, name, std::move(file)));
   if (S_ISDIR(entry.attributes.mode)) {
     directory_mover_.watch_directory(entry.attributes.id);

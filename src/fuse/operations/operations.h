@@ -131,11 +131,6 @@ class Operations {
   [[nodiscard]] const AttributeTracker& get_tracker(KernelInodeId inode) const {
     return table_.get_inode(inode).metadata.attributes;
   }
-  // The sticky bit of `parent` limits the caller to the files of this owner.
-  [[nodiscard]] RequiredOwner get_required_owner(const Request& request,
-                                                 KernelInodeId parent) const;
-  // The same with the capabilities of the caller, which a user namespace limits to some owners.
-  [[nodiscard]] RequiredOwner get_privileged_owner(const Request& request, NameView name) const;
 
   // range_operations.cpp
   Task<Result<Reply>> seek(Request& request);

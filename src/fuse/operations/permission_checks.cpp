@@ -85,9 +85,14 @@ Task<Result<>> Operations::check_link_source(const Request& request, KernelInode
 // Another node created the name after the kernel's LOOKUP. The kernel checks no permission after a
 // CREATE, but on ESTALE it repeats the path walk once, and then checks.
 Task<Result<>> Operations::check_existing_file(const Request& request, const Attributes& file) {
+  const uint32_t flags = request.get_argument<fuse_create_in>().flags;
+  const Permissions& parent = get_tracker(request.header.nodeid).get_permissions();
+  // The kernel applies fs.protected_regular after the reply, which is too late for a truncation.
+  const bool may_be_protected =
+      (flags & O_TRUNC) != 0 && file.user_id != request.header.uid &&
+      (parent.mode == 0 || ((parent.mode & S_ISVTX) != 0 && file.user_id != parent.user_id));
   std::optional<bool> is_permitted;
-  if (S_ISREG(file.mode)) {
-    const uint32_t flags = request.get_argument<fuse_create_in>().flags;
+  if (S_ISREG(file.mode) && !may_be_protected) {
     const AccessRules rules = CO_TRY(co_await filesystem_.read_access_rules(file.id));
     is_permitted = CallerPermissions(request.header).may_access(rules, get_open_access_mask(flags));
   }
@@ -96,28 +101,6 @@ Task<Result<>> Operations::check_existing_file(const Request& request, const Att
     co_return make_error(ESTALE);
   }
   co_return *is_permitted ? Result<>() : make_error(EACCES);
-}
-
-RequiredOwner Operations::get_required_owner(const Request& request, KernelInodeId parent) const {
-  const Permissions& directory = get_tracker(parent).get_permissions();
-  const uint32_t user_id = request.header.uid;
-  if ((directory.mode & S_ISVTX) == 0 || directory.user_id == user_id) {
-    return std::nullopt;
-  }
-  return user_id;
-}
-
-RequiredOwner Operations::get_privileged_owner(const Request& request, NameView name) const {
-  const RequiredOwner owner = get_required_owner(request, name.parent);
-  const AttributeTracker& tracker = get_tracker(table_.find_name(name));
-  const Permissions& file = tracker.get_permissions();
-  CallerPermissions caller(request.header);
-  const std::optional<bool> is_capable = caller.has_capability(CAP_FOWNER, file);
-  if (!owner || (is_capable ? caller.has_global_capability(CAP_FOWNER) : request.header.uid == 0)) {
-    return std::nullopt;
-  }
-  // The kernel has permitted the call for the owner that it has stored.
-  return is_capable.value_or(tracker.has_original_permissions()) ? file.user_id : owner;
 }
 
 }  // namespace rollfs

@@ -92,6 +92,7 @@ Task<Result<std::string>> Operations::read_access_acl(const Request& request) {
   const Permissions& reported = tracker.get_permissions();
   AccessRules rules = CO_TRY(co_await filesystem_.read_access_rules(id));
   table_.get_inode(inode).has_cached_attributes = true;  // See get_xattr().
+  table_.get_inode(inode).metadata.attributes.get_directory_rules().record_acl(rules.acl);
   if (!tracker.has_stored_permissions() || reported != rules.permissions) {
     const std::optional<bool> is_query = co_await call_on_worker(
         workers_, [thread_id = request.header.pid] { return is_querying_acl(thread_id); });
