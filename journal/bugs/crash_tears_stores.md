@@ -9,8 +9,15 @@ pages, or during a `munmap` without a byte-range lock.
 **Cause.** `PageWriter` uses one transaction only for up to 1 MiB. Without a byte-range lock it does not collect
 the write-backs of `munmap` either.
 
-**Fix.** Not reached.
+**Fix.** One transaction now takes 4 MiB, the limit of shared memory. Any write-back of a file whose accessed
+pages lie within that size starts a flush, also without a lock.
 
-**Cost.** None.
+Open: larger sets commit run by run, as do those above 1 MiB once the slot table has outgrown a third of the
+log. Each freed block can change another sector of that table, and an entry must fit the log. Flushing at every
+4 MiB would order them, but refault a large mapping all the time; it was not built. None of those stores was
+confirmed.
 
-**Test.** `known_issues/crash_tears_stores.py`.
+**Cost.** `msync` drops the pages of a small file. A loop that loads 4 MiB, stores a byte and calls `msync`
+takes 12 ms instead of 2 ms (one run each, on a busy machine).
+
+**Test.** `regressions/crash_tears_stores.py`, `kill_during_munmap.py`.

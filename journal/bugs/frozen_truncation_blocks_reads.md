@@ -7,9 +7,11 @@
 
 **Cause.** The kernel withholds write-backs until the truncation is answered.
 
-**Fix.** None; no attempt was built. Answering the truncation changes the frozen volume, and releasing the
-lock gives stale reads. Serving no writable page during a freeze would stop every program that only loads from
-such a mapping.
+**Fix.** None; no attempt was built. `fuse_flush_writepages` (`fs/fuse/file.c`) sends nothing while
+`fuse_do_setattr` waits for the reply, so the write-backs need one. Success would change the frozen volume, and
+an error would fail a correct job to shorten a wait. Releasing the lock without the stores gives stale reads.
+`FUSE_NOTIFY_RETRIEVE` could copy the pages, but only a blocked thread for each dirty page would stop further
+stores. The wait ends at the thaw or the timeout of the freeze.
 
 **Cost.** None.
 

@@ -13,8 +13,7 @@ flushed before each `fsync` and `O_DSYNC` write of the node, so its durable stat
 whenever a newer transaction is durable. It is also flushed every 100 ms, which publishes the number and the
 unlock together.
 
-A death in between leaves the mutex locked. Other writers then wait, and readers can miss the last commit,
-until all processes have closed the environment. The next one to open it finds every commit.
+A death in between leaves the mutex locked, which [another node recovers](lmdb_hides_last_commit.md).
 
 **Cost.** Up to two more commits for each transaction, and a busy process faults the pages of such a file in
 again ten times a second (counted).

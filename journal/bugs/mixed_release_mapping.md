@@ -7,10 +7,12 @@
 **Cause.** That release dirties pages under a shared lock, and merges them after a revocation has ended
 ([design](../shared-mappings.md)).
 
-**Fix.** None; no attempt was built. A reader could take each inode lock in EX to force the write-back, but no
-message tells it whether a merge follows, so it could only wait for a guessed time. A refusal would have to
-cover every file that such a node has cached, since no message names its mappings. Upgrade the nodes that
-write through shared mappings first.
+**Fix.** None. A reader would have to take the inode lock in EX to force the write-back. That was tried with a
+mapping through `O_RDWR`, which does so: 100 of 100 loads were still stale, since the merge follows the
+release. A second acquisition saw all 100 stores. But no message says whether a merge is pending, or which
+files that node maps. So every read of every file would have to move the lock twice and cache nothing for the
+hours of an upgrade, on a guess about the order of requests, and a refusal would cover every file. Upgrade the
+nodes that write through shared mappings first.
 
 **Cost.** None.
 

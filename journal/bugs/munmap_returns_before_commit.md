@@ -17,10 +17,8 @@ takes a minute for 256 MiB.
 A thread in `fuse_set_nowrite` waits for the withheld reply and stops further write-backs, without a request.
 After 250 ms without a write-back, the rest of that invalidation therefore commits page by page.
 
-A crash before `munmap` returns can leave part of its pages, unless the file has a byte-range lock.
-
-Two cases remain. When the lease lapses, the reply is sent at once, because `sendfile` could otherwise read
-the page after another node has changed it. Before Linux 6.16 the kernel copies a page and ends its write-back
+Later fixes cover [a crash during `munmap`](crash_tears_stores.md) and [a lapse of the lease](munmap_after_lease_lapse.md).
+Before Linux 6.16 the kernel copies a page and ends its write-back
 at once, so `munmap` waits for no reply (from the source; not run).
 
 **Cost.** A flush of dirty pages takes two more invalidations and about 1 ms more (counted, not measured).

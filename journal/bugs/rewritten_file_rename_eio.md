@@ -7,9 +7,13 @@ that once lost it. A regression of [writeback_publishes_lost_data](writeback_pub
 
 **Cause.** Only a local `fsync` or truncation ends an unreported loss.
 
-**Fix.** None. The inode does not distinguish a rewrite from an append or a `touch`, so a test of its times
-would publish lost data again. `sync FILE` on that node ends the error.
+**Fix.** A truncation to size 0 turns the [flag of the loss](remote_rename_publishes_loss.md) into a second
+flag, on which the first node drops its own record. The absence of the first flag would not do, since older
+releases drop it at any change.
 
-**Cost.** None.
+Open: a rewrite before the rejoin, or by an older release, cannot be told from an append. `sync FILE` on the
+first node ends the error.
 
-**Test.** `known_issues/rewritten_file_rename_eio.py`.
+**Cost.** The lock value of such a file is incomplete, which costs a read when its lock moves (counted).
+
+**Test.** `regressions/rewritten_file_rename_eio.py`.

@@ -186,7 +186,15 @@ std::vector<StoreErrors::LostDescendant> StoreErrors::list_lost_descendants(
 
 void StoreErrors::save_state(SnapshotWriter& writer) const {
   writer.write(losses_);
-  writer.write_section(kStoreInodeSection, [&] { writer.write(inodes_with_lost_stores_); });
+  // Without that section, close() would not report the loss.
+  SnapshotSection section = kStoreInodeSection;
+  if (writer.get_format() < section.first_format &&
+      std::ranges::any_of(inodes_with_lost_stores_, [this](KernelInodeId inode) {
+        return table_.get_inode(inode).open_count > 0;
+      })) {
+    section.kind = SectionKind::kCritical;
+  }
+  writer.write_section(section, [&] { writer.write(inodes_with_lost_stores_); });
   if (has_unreported_loss()) {
     writer.write_section(kUnreportedLossSection, [&] { writer.write(unreported_losses_); });
     writer.write_section(kSharedLossSection, [&] { writer.write(shared_losses_); });

@@ -1,6 +1,6 @@
 """A directory can be renamed once another node has moved a file with lost data out of it.
 
---control moves the file after node 1 has reported the loss to an fsync.
+The move precedes the rejoin, after which it would fail. --control reports the loss to an fsync.
 """
 
 import contextlib
@@ -23,12 +23,12 @@ def main() -> int:
             file.write(b"p" * 16 * KIB)
         while not (status := cluster.get_status(0)) or len(status["members"]) == 3:
             time.sleep(0.2)
+        os.rename(cluster.get_path(0, "staging/frame"), cluster.get_path(0, "damaged-frame"))
         cluster.control_node(1, "reconnect-disk")
         cluster.wait_until_healthy()
         if "--control" in sys.argv:
             with open(f"{directory}/frame", "rb") as reader, contextlib.suppress(OSError):
                 os.fsync(reader)
-        os.rename(cluster.get_path(0, "staging/frame"), cluster.get_path(0, "damaged-frame"))
         assert not os.listdir(directory), f"{directory} is not empty"
         try:
             os.rename(directory, cluster.get_path(1, "done"))

@@ -1,0 +1,19 @@
+# A futex woke no waiter on another node
+
+**Found by.** Listed as a known fault; an independent tester, a model, wrote the scenario.
+
+**Symptom.** `sem_wait` in a shared mapping was still blocked 35 s after another node's `sem_post`.
+
+**Cause.** The key of a futex is local to one kernel, and neither the wait nor the wake sends a request.
+
+**Fix.** Once a mapped file may be shared, `FutexRestarter` interrupts the threads that wait in it with
+`PTRACE_INTERRUPT`. The kernel restarts the call, which reads the futex again. A `FUTEX_WAKE` by the daemon was
+rejected: its `mmap` of the file would wait for write-backs with its own address space locked.
+
+Open: it omits threads that the daemon may not trace or that have a tracer. A thread that leaves its wait just
+before the interruption can get `EINTR` from its next call, as after `SIGSTOP`.
+
+**Cost.** A remote wake takes up to 250 ms, or 5 s for a new process. While such a file is mapped, the daemon
+reads the state of its users' threads every 250 ms, and the mappings of all processes every 5 s (counted).
+
+**Test.** `regressions/remote_semaphore_post_ignored.py`, `remote_condition_variable.py`.
