@@ -10,7 +10,7 @@ that error after an earlier part, so the program appended the rest again.
 **Fix:** `FailedAppends` fails each `write`, `fsync` and `close` of that description and process, until a
 `write` of the same thread has failed. The record survives a crash and a handover to 1.2.1. Failing all
 descriptors of the file was rejected, because that would end its readers. A split `RWF_APPEND` from io_uring
-or an untraced caller is not recognized after a crash.
+or an untraced caller needed [another fix](flagged_append_duplicated.md).
 
 **Cost:** By count: one read in `/proc` per failed write. An append that has already returned `EIO` gets it
 once more, unless it was a `write` or `pwrite` of one request.

@@ -7,8 +7,10 @@
 **Cause.** The kernel truncates to its cached size after the failure. No WRITE precedes that SETATTR and the
 caller is not in `/proc`, so the daemon takes it for an `ftruncate`.
 
-**Fix.** Not reached.
+**Fix.** A truncation that can be such a rollback runs only if it keeps the size, under the inode lock. Otherwise
+the daemon refreshes the cached size and answers `EINTR`, which the kernel ignores for a rollback. That also covers
+a traced process with an `IORING_OP_FTRUNCATE`.
 
-**Cost.** None.
+**Cost.** A real `ftruncate` of such a caller to an outdated cached size fails once with `EINTR`.
 
-**Test.** `known_issues/untraced_efault_write_truncates.py`.
+**Test.** `regressions/untraced_efault_write_truncates.py` and `untraced_calls_after_remote_change.py`.

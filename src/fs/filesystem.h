@@ -83,7 +83,8 @@ struct AttributeChanges {
   std::optional<uint32_t> permissions;
   std::optional<uint32_t> user_id;
   std::optional<uint32_t> group_id;
-  std::optional<uint64_t> size;  // Also sets the modification time, unless that is given.
+  std::optional<uint64_t> size;     // Also sets the modification time, unless that is given.
+  bool requires_same_size = false;  // Fails with kErrorNotAtEnd if `size` would change the size.
   std::optional<NewTime> access_time;
   std::optional<NewTime> modification_time;
   // Clears set-user-ID and set-group-ID as far as Linux does for `caller`, which is an

@@ -150,6 +150,9 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
       LockMode::kExclusive));
   Inode& inode = *file.inode;
   const uint32_t forbidden_bits = CO_TRY(run_owner_check(changes.check_owner, inode.get_fields()));
+  if (changes.requires_same_size && changes.size != inode.get_fields().size) {
+    co_return make_error(kErrorNotAtEnd);
+  }
   const bool sets_directory_time = inode.is_directory() && changes.modification_time;
   if (sets_directory_time) {
     CO_TRY(co_await sharing_.end_sharing(file.directory));

@@ -138,7 +138,7 @@ void CallerIntent::record_failed_write(const Request& request) {
       cached.max_append_offset, cached.locked_request_count};
 }
 
-Task<bool> CallerIntent::is_write_rollback(const Request& request) {
+Task<std::optional<bool>> CallerIntent::is_write_rollback(const Request& request) {
   const KernelInodeId inode = request.header.nodeid;
   const auto input = request.get_argument<fuse_setattr_in>();
   const auto found = failed_writes_.find(inode);
@@ -149,7 +149,8 @@ Task<bool> CallerIntent::is_write_rollback(const Request& request) {
       sizes_.get_state(inode).locked_request_count == found->second.locked_request_count + 1;
   // A rollback reads the cached size under the lock of the inode, like an append. The bounds can
   // be too high after a failed WRITE: the kernel ignores the later WRITEs of the same call.
-  if (found == failed_writes_.end() && !sizes_.get_state(inode).may_be_append_offset(input.size)) {
+  const bool may_be_cached_size = sizes_.get_state(inode).may_be_append_offset(input.size);
+  if (found == failed_writes_.end() && !may_be_cached_size) {
     co_return false;
   }
   // A write that fails with EFAULT sends no request.
@@ -157,6 +158,9 @@ Task<bool> CallerIntent::is_write_rollback(const Request& request) {
       co_await call_on_worker(workers_, [thread_id = static_cast<pid_t>(request.header.pid)] {
         return find_write_rollback(thread_id);
       });
+  if (!is_rollback && !follows_failed_write && may_be_cached_size) {
+    co_return std::nullopt;
+  }
   co_return is_rollback.value_or(follows_failed_write);
 }
 

@@ -18,8 +18,9 @@ class CallerIntent {
   void erase_inode(KernelInodeId inode) { failed_writes_.erase(inode); }
 
   // True if the truncation `request` is not a call of the program, but the kernel's attempt to undo
-  // a failed asynchronous write that would have extended the file (fuse_do_truncate()).
-  Task<bool> is_write_rollback(const Request& request);
+  // a failed asynchronous write that would have extended the file (fuse_do_truncate()). Returns
+  // nothing if it can be either.
+  Task<std::optional<bool>> is_write_rollback(const Request& request);
   // True if the WRITE `request` is from a call whose RWF flags reverse O_APPEND. The kernel
   // sends only the flags of the descriptor (fuse_write_flags()). Returns nothing if /proc does not
   // show the call.

@@ -169,13 +169,15 @@ Task<Result<>> OpenFileTracker::prepare_open(Request& request) {
                   });
 }
 
-Task<Result<>> OpenFileTracker::prepare_truncation(const Request& request) {
+Task<Result<>> OpenFileTracker::prepare_truncation(Request& request) {
   if ((request.get_argument<fuse_setattr_in>().valid & FATTR_FH) == 0) {
     co_return co_await filesystem_->check_use(table_.get_inode(request.header.nodeid).id,
                                               ExclusiveUse::kWrite);
   }
+  const std::optional<bool> is_rollback = co_await intent_.is_write_rollback(request);
+  request.end_check = is_rollback.has_value() ? EndCheck::kNone : EndCheck::kBlocking;
   // A failed write has changed nothing, and the kernel ignores this result.
-  if (co_await intent_.is_write_rollback(request)) {
+  if (is_rollback == true) {
     count_probe("fuse.write_rollback_refused");
     co_return make_error(EAGAIN);
   }
@@ -296,6 +298,9 @@ void OpenFileTracker::correct_reply(Request& request, Reply& reply) {
       created->entry.attr.size = find_latest_size(inode).value_or(created->entry.attr.size);
     } else if (get_file_use(get_open_flags(request)) == ExclusiveUse::kExecute) {
       enable_page_cache(reply);
+    } else if (get_file_use(get_open_flags(request)) == ExclusiveUse::kWrite &&
+               descriptors_.get_counts(inode).writable == 1) {
+      sizes_.get_state(inode).reset_append_offsets();  // No append has an offset yet.
     }
   } else if (request.header.opcode == FUSE_SETATTR || request.header.opcode == FUSE_LINK) {
     // The kernel stores this size even if an update has overtaken the reply.
@@ -323,6 +328,8 @@ void OpenFileTracker::record_reply(const Request& request, const Reply* reply,
   if (reply == nullptr) {
     if (request.header.opcode == FUSE_WRITE) {
       intent_.record_failed_write(request);
+    }
+    if (request.header.opcode == FUSE_WRITE || request.is_truncation()) {
       sizes_.get_state(inode).reset_append_offsets();
     }
   } else if (is_inflated_append(request)) {

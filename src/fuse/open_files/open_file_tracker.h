@@ -33,7 +33,7 @@ class OpenFileTracker {
   Task<Result<>> prepare_request(Request& request);
   [[nodiscard]] bool needs_completion(Request& request, const Reply& reply, bool is_abandoned);
   Task<> complete_request(Request& request, Reply& reply, bool is_abandoned);
-  // Follows a WRITE that has failed with kErrorNotAtEnd. After a success it is executed again.
+  // Follows a request that has failed with kErrorNotAtEnd. After a success it is executed again.
   Task<Result<>> resolve_append_mode(Request& request);
   // Call it in the step that sends `reply`, after KernelInode::open_count includes its descriptor.
   void correct_reply(Request& request, Reply& reply);
@@ -62,7 +62,7 @@ class OpenFileTracker {
 
  private:
   Task<Result<>> prepare_open(Request& request);
-  Task<Result<>> prepare_truncation(const Request& request);
+  Task<Result<>> prepare_truncation(Request& request);
   [[nodiscard]] bool is_opening_copy_target(const Request& request) const;
   [[nodiscard]] bool must_wait_for_copy(const Request& request);
   Task<> wait_for_copy(const Request& request);

@@ -98,6 +98,7 @@ Task<Result<Reply>> Operations::set_attributes(Request& request) {
                                         OwnerChecker(request.header, get_tracker(inode)), input);
   RequestCaller caller(request.header, /*is_known_unprivileged=*/changes.size.has_value());
   changes.caller = &caller;
+  changes.requires_same_size = request.end_check != EndCheck::kNone;
   const Attributes attributes = CO_TRY(co_await filesystem_.set_attributes(id, changes));
   // The kernel drops pages only if the size differs from its cached size, which may be stale.
   if (changes.size) {

@@ -31,7 +31,8 @@ def main() -> int:
             else:
                 write_file(path, b"")
                 write_file(remote_path, b"data", "ab")
-            os.chown(remote_path, OWNER, OWNER)
+            if not name.startswith(tuple(SIZE_CALLS)):
+                os.chown(remote_path, OWNER, OWNER)
             os.stat(path)
             return path.encode()
 

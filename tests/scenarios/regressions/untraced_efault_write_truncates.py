@@ -1,4 +1,4 @@
-"""An untraced io_uring write that fails with EFAULT truncates the fsynced data of another node.
+"""An untraced io_uring write that fails with EFAULT keeps the fsynced data of another node.
 
 Under protocol 1.1, which keeps the cached size outdated. --control runs the daemon in the PID
 namespace of the writer.
