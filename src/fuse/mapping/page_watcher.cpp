@@ -224,7 +224,7 @@ Task<> PageWatcher::release_all_files() {
 }
 
 bool PageWatcher::is_idle() const {
-  return files_.empty() && tasks_.get_task_count() == 0 &&
+  return files_.empty() && services_.monitor.is_idle() && tasks_.get_task_count() == 0 &&
          (services_.splicer == nullptr || !services_.splicer->has_descriptors());
 }
 

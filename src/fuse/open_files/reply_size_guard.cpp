@@ -1,11 +1,14 @@
 #include "fuse/open_files/reply_size_guard.h"
 
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "base/probe.h"
+#include "fuse/process/file_transfers.h"
 #include "fuse/process/internal_call.h"
 #include "fuse/protocol/reply_body.h"
+#include "runtime/worker_call.h"
 
 namespace rollfs {
 namespace {
@@ -19,6 +22,15 @@ KernelInodeId get_reply_inode(const Request& request) {
   return request.entry_inode != 0 ? request.entry_inode : request.header.nodeid;
 }
 
+// A page fault, a copy or a transfer can wait for a page too, but follows the reply.
+bool may_be_processing_attributes(uint32_t thread_id) {
+  constexpr std::array<int64_t, 6> kTransferCalls{SYS_read,  SYS_readv,  SYS_pread64,
+                                                  SYS_write, SYS_writev, SYS_pwrite64};
+  const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
+  return call && call->number >= 0 && !uses_kernel_buffers(*call) &&
+         std::ranges::count(kTransferCalls, call->number) == 0;
+}
+
 }  // namespace
 
 bool ReplySizeGuard::has_unannounced_changes(KernelInodeId inode) const {
@@ -28,11 +40,11 @@ bool ReplySizeGuard::has_unannounced_changes(KernelInodeId inode) const {
 
 bool ReplySizeGuard::blocks_refetch(const Request& request) {
   if (request.is_page_read()) {
-    return pinned_inodes_.contains(request.header.nodeid);
+    return lowering_callers_.contains(request.header.nodeid);
   }
   const KernelInodeId inode = find_resized_inode(request);
   return inode != 0 && sizes_.get_state(inode).is_size_unstable &&
-         (pages_.has_pending_read(inode) || pinned_inodes_.contains(inode));
+         (pages_.has_pending_read(inode) || lowering_callers_.contains(inode));
 }
 
 bool ReplySizeGuard::has_later_read(const Request& request) const {
@@ -51,7 +63,32 @@ bool ReplySizeGuard::is_followed_by_locked_page(const Request& request, const Re
           has_later_read(request));
 }
 
+// Returns one that may yet zero data in `reply`, or null.
+ReplySizeGuard::LoweringCaller* ReplySizeGuard::find_outdated_caller(const Request& request,
+                                                                     const Reply& reply) {
+  if (!request.is_page_read()) {
+    return nullptr;
+  }
+  const uint64_t offset = request.get_argument<fuse_read_in>().offset;
+  const auto [first, last] = lowering_callers_.equal_range(request.header.nodeid);
+  const auto found = std::find_if(first, last, [&](const auto& entry) {
+    const auto [thread_id, size] = entry.second;
+    const uint64_t end =
+        std::min<uint64_t>(round_up(size, ::getpagesize()), offset + get_total_size(reply.data));
+    if (size < offset || size >= end || thread_id == 0 || thread_id == request.header.pid) {
+      return false;
+    }
+    const Buffer tail = concatenate_buffers(reply.data).slice(size - offset, end - size);
+    return std::ranges::any_of(tail.get_span(),
+                               [](std::byte byte) { return byte != std::byte{0}; });
+  });
+  return found == last ? nullptr : &found->second;
+}
+
 bool ReplySizeGuard::needs_smaller_size(const PendingRequest& request, const Reply& reply) {
+  if (find_outdated_caller(request, reply) != nullptr) {
+    return true;
+  }
   uint64_t end = 0;
   if (request.is_size_query()) {
     end = find_attributes(reply)->size;
@@ -87,6 +124,23 @@ bool ReplySizeGuard::needs_smaller_size(const PendingRequest& request, const Rep
 Task<Result<>> ReplySizeGuard::lower_size(Request& request, const Reply& reply,
                                           WritablePages::Access& access) {
   const KernelInodeId inode = request.header.nodeid;
+  if (const LoweringCaller* caller = find_outdated_caller(request, reply)) {
+    const uint32_t thread_id = caller->thread_id;
+    if (!may_wait_for_page_lock(thread_id) && request.refetch_duration < kRefetchTimeout) {
+      request.refetch_duration += kUnstableSizePollInterval;
+      co_await sleep_for(loop_, kUnstableSizePollInterval);
+      co_return {};
+    }
+    if (co_await call_on_worker(workers_,
+                                std::bind_front(may_be_processing_attributes, thread_id))) {
+      co_return make_error(EIO, "thread {} would zero data in the page", thread_id);
+    }
+    if (LoweringCaller* later = find_outdated_caller(request, reply);
+        later != nullptr && later->thread_id == thread_id) {
+      later->size = 0;
+    }
+    co_return {};
+  }
   if (request.refetch_duration >= kRefetchTimeout) {
     co_return make_error(EIO, "the kernel has kept a cached size of up to {} bytes for {} s",
                          sizes_.get_state(inode).max_size, kRefetchTimeout / 1s);
@@ -177,12 +231,13 @@ bool ReplySizeGuard::needs_pin(const Request& request, const Reply& reply) {
           (cached.may_exceed(get_reply_size(request, reply)) || must_change_size(request)));
 }
 
-// A stat() returns the attributes of its reply, even if the kernel does not store them.
+// A stat() returns the attributes of its reply, even if the kernel does not store them. An
+// appender needs the size, but the pin for a caller that /proc does not show would last 1 s.
 bool ReplySizeGuard::can_keep_inflated_size(const Request& request, const Reply& reply) {
   const KernelInodeId inode = request.header.nodeid;
   const CachedSize& cached = sizes_.get_state(inode);
   return cached.is_inflated() && !cached.is_unreachable && has_unannounced_changes(inode) &&
-         !inflater_.has_appender(inode) && !request.is_size_query() &&
+         (!inflater_.has_appender(inode) || request.header.pid == 0) && !request.is_size_query() &&
          !is_internal_caller(request.header.pid) &&
          table_.get_inode(inode).metadata.attributes.has_stored_permissions(
              *find_attributes(reply));
@@ -248,8 +303,10 @@ void ReplySizeGuard::record_reply(const Request& request, const Result<Reply>& r
       (request.is_size_query() ? !needs_pin(request, *reply) : request.header.pid == 0)) {
     return;
   }
-  tasks_.spawn_inline(
-      hold_pin(std::move(*pin), request.header.pid, find_resized_inode(request) == inode));
+  const fuse_attr* attributes = find_attributes(*reply);
+  tasks_.spawn_inline(hold_pin(std::move(pin),
+                               {request.header.pid, attributes != nullptr ? attributes->size : 0},
+                               find_resized_inode(request) == inode));
   // The kernel can discard this reply. Only a refetch spares the next one the pin.
   if (request.header.opcode == FUSE_GETATTR && !is_internal_caller(request.header.pid) &&
       synchronizer_.get_update_number(inode) == 0) {
@@ -257,16 +314,28 @@ void ReplySizeGuard::record_reply(const Request& request, const Result<Reply>& r
   }
 }
 
-Task<> ReplySizeGuard::hold_pin(WritablePages::ReplyPin pin, uint32_t thread_id,
+// The caller can be waiting for the page of a READ in lower_size(), and that for a truncation which
+// waits for the pin. So the caller can outlast it, as it can the locks of this node.
+Task<> ReplySizeGuard::hold_pin(std::optional<WritablePages::ReplyPin> pin, LoweringCaller caller,
                                 bool holds_inode_lock) {
-  const auto entry = pinned_inodes_.insert(pin.get_inode());
-  bool is_finished = false;
-  while (!is_finished) {
-    is_finished =
-        co_await sizes_.wait_for_page_truncation(pin.get_inode(), thread_id, holds_inode_lock);
-    is_finished |= !pin.has_page_reads();
+  const KernelInodeId inode = pin->get_inode();
+  const auto entry = lowering_callers_.emplace(inode, caller);
+  const TimePoint deadline = loop_.get_time() + kRefetchTimeout;
+  bool has_read = false;
+  while (!co_await sizes_.wait_for_page_truncation(inode, caller.thread_id, holds_inode_lock)) {
+    // A reply just before the timeout leaves the caller no time to run.
+    const bool had_read = std::exchange(has_read, pages_.has_pending_read(inode));
+    if (pin && pin->has_page_reads()) {
+      continue;
+    }
+    if (caller.thread_id == 0 || (!has_read && !had_read)) {
+      break;
+    }
+    if (sizes_.get_state(inode).is_size_unstable || loop_.get_time() >= deadline) {
+      pin.reset();
+    }
   }
-  pinned_inodes_.erase(entry);
+  lowering_callers_.erase(entry);
 }
 
 }  // namespace rollfs

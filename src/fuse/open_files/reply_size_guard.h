@@ -26,6 +26,7 @@ class ReplySizeGuard {
                  const DescriptorCounts& descriptors, SizeSynchronizer& synchronizer,
                  const SizeInflater& inflater, WritablePages& writable_pages)
       : loop_(dependencies.loop),
+        workers_(dependencies.workers),
         table_(dependencies.table),
         pages_(dependencies.pages),
         sizes_(dependencies.sizes),
@@ -54,6 +55,13 @@ class ReplySizeGuard {
                     WritablePages::Access& access);
 
  private:
+  // The thread of a pinned reply, which zeroes the cached page from `size` on.
+  struct LoweringCaller {
+    uint32_t thread_id = 0;
+    uint64_t size = 0;
+  };
+
+  LoweringCaller* find_outdated_caller(const Request& request, const Reply& reply);
   [[nodiscard]] bool has_later_read(const Request& request) const;
   [[nodiscard]] bool is_followed_by_locked_page(const Request& request, const Reply& reply);
   [[nodiscard]] uint64_t get_reply_size(const Request& request, const Reply& reply) const;
@@ -63,9 +71,11 @@ class ReplySizeGuard {
   Task<Result<Attributes>> read_attributes(KernelInodeId inode);
   Task<Result<>> pin_and_refresh_reply(const Request& request, Reply& reply,
                                        WritablePages::Access& access);
-  Task<> hold_pin(WritablePages::ReplyPin pin, uint32_t thread_id, bool holds_inode_lock);
+  Task<> hold_pin(std::optional<WritablePages::ReplyPin> pin, LoweringCaller caller,
+                  bool holds_inode_lock);
 
   EventLoop& loop_;
+  WorkerThreads& workers_;
   InodeTable& table_;
   const PageInvalidator& pages_;
   SizeUpdater& sizes_;
@@ -74,7 +84,7 @@ class ReplySizeGuard {
   const SizeInflater& inflater_;
   WritablePages& writable_pages_;
   Filesystem* filesystem_ = nullptr;
-  std::multiset<KernelInodeId> pinned_inodes_;  // One element per running hold_pin().
+  std::multimap<KernelInodeId, LoweringCaller> lowering_callers_;  // One per running hold_pin().
   TaskScope tasks_;
 };
 
