@@ -57,31 +57,34 @@ Task<> ReferenceRestorer::restore_queued_references() {
   while (!queued_ids_.empty()) {
     const InodeId id = queued_ids_.back();
     queued_ids_.pop_back();
-    if (co_await try_restore_reference(id)) {
+    if (const Result<> result = co_await try_restore_reference(id)) {
       record_completion();
     } else {
       // A lock request fails only if the incarnation ends.
       Result<ReclaimBlocker> blocker = co_await filesystem_.block_reclaim(id);
-      ++retry_count_;
-      retries_.spawn(retry_reference(id, std::move(blocker).value_or(nullptr)));
+      // Cached data can lack space for any time.
+      const bool is_awaited = result.error().code != ENOSPC;
+      retry_count_ += is_awaited ? 1 : 0;
+      retries_.spawn(retry_reference(id, std::move(blocker).value_or(nullptr), is_awaited));
     }
   }
 }
 
-Task<> ReferenceRestorer::retry_reference(InodeId id, [[maybe_unused]] ReclaimBlocker blocker) {
+Task<> ReferenceRestorer::retry_reference(InodeId id, [[maybe_unused]] ReclaimBlocker blocker,
+                                          bool is_awaited) {
   count_probe("frontend.reference_retried");
   for (Duration delay = kMinRetryDelay; !co_await try_restore_reference(id);
        delay = std::min(2 * delay, kMaxRetryDelay)) {
     co_await sleep_for(loop_, delay);
   }
   record_completion();
-  --retry_count_;
+  retry_count_ -= is_awaited ? 1 : 0;
   retry_finished_.notify_all();
 }
 
-Task<bool> ReferenceRestorer::try_restore_reference(InodeId id) {
+Task<Result<>> ReferenceRestorer::try_restore_reference(InodeId id) {
   if (!inodes_.needs_reference(id)) {
-    co_return true;
+    co_return {};
   }
   const Result<> result = co_await filesystem_.add_reference(id);
   if (!inodes_.needs_reference(id)) {
@@ -98,9 +101,9 @@ Task<bool> ReferenceRestorer::try_restore_reference(InodeId id) {
     // No node frees a damaged inode, and only an offline repair changes it.
     log_error("inode {} is in use but damaged: {}", id.number, result.error().to_string());
   } else {
-    co_return false;
+    co_return result;
   }
-  co_return true;
+  co_return {};
 }
 
 }  // namespace rollfs

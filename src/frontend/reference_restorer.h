@@ -41,9 +41,9 @@ class ReferenceRestorer {
  private:
   void record_completion();
   Task<> restore_queued_references();
-  // Yields false if the attempt must be repeated.
-  Task<bool> try_restore_reference(InodeId id);
-  Task<> retry_reference(InodeId id, ReclaimBlocker blocker);
+  // Fails if the attempt must be repeated.
+  Task<Result<>> try_restore_reference(InodeId id);
+  Task<> retry_reference(InodeId id, ReclaimBlocker blocker, bool is_awaited);
 
   EventLoop& loop_;
   Filesystem& filesystem_;
@@ -51,7 +51,7 @@ class ReferenceRestorer {
   std::vector<InodeId> queued_ids_;
   size_t unfinished_count_;  // One for each inode, and one for the constructor.
   WaitQueue retry_finished_;
-  size_t retry_count_ = 0;
+  size_t retry_count_ = 0;  // Of those for which the rejoin waits.
   TaskScope retries_;
   TaskScope first_attempts_;
 };

@@ -62,6 +62,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
     co_return {};
   }
 
+  void start_grace_period() override { space_.get_grace_period().handle_failure(); }
+
   void apply_view(std::shared_ptr<const View> view) override {
     set_usable_version(view->active_version);
     const std::shared_ptr<const View> previous_view = std::exchange(volume_.view, std::move(view));

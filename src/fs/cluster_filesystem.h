@@ -52,6 +52,8 @@ class ClusterFilesystem : public Filesystem {
 
   // Opens the log and the slot table. Precedes every file operation.
   virtual Task<Result<>> start() = 0;
+  // For a rejoin: other nodes can have failed together with this one. Precedes start().
+  virtual void start_grace_period() = 0;
   // Call with each view, also before start(). Adopts the slot tables of departed members.
   virtual void apply_view(std::shared_ptr<const View> view) = 0;
   // Until the next view, uses no feature that `target` lacks. Returns once the log has no entry of

@@ -138,7 +138,7 @@ struct RangeChange {
   uint64_t offset = 0;
   uint64_t size = 0;
   // Gives the holes of the range blocks, so that no write to it fails with ENOSPC. Before protocol
-  // 1.2 it writes zeros, and fails with EOPNOTSUPP past the end of the file or for over 1 GiB.
+  // 1.2 it writes zeros, and fails with EOPNOTSUPP past the end of the file or for zeroing.
   bool allocates_space = false;
   bool zeroes_data = false;   // Also frees the blocks within the range, unless it allocates space.
   bool extends_file = false;  // Raises the size to the end of the range.

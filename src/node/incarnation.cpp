@@ -80,6 +80,9 @@ Task<Result<>> Incarnation::join() {
   CO_TRY(std::move(admission));
   // A growth or a repair may have begun while this node waited, and only members are told.
   CO_TRY(co_await refresh_superblock(disk_, dependencies_.superblock));
+  if (dependencies_.options.restart || dependencies_.previous_key != 0) {
+    filesystem_->start_grace_period();
+  }
   co_return co_await filesystem_->start();
 }
 

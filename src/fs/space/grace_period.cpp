@@ -24,13 +24,17 @@ bool may_have_recovered(const View& previous, const View& view) {
 
 void GracePeriod::apply_view(std::shared_ptr<const View> view) {
   if (!view->recoveries.empty() || (view_ && may_have_recovered(*view_, *view))) {
-    start_time_ = is_active(GraceKind::kFailure) ? start_time_ : volume_.get_loop().get_time();
-    for (Period& period : periods_) {
-      period.end_time = get_time() + kDuration;
-    }
-    start_disk_probes();
+    handle_failure();
   }
   view_ = std::move(view);
+}
+
+void GracePeriod::handle_failure() {
+  start_time_ = is_active(GraceKind::kFailure) ? start_time_ : volume_.get_loop().get_time();
+  for (Period& period : periods_) {
+    period.end_time = get_time() + kDuration;
+  }
+  start_disk_probes();
 }
 
 void GracePeriod::end_now(GraceKind kind) {

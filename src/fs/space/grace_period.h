@@ -30,6 +30,7 @@ class GracePeriod {
 
   // Starts or extends the period if `view` shows a failure.
   void apply_view(std::shared_ptr<const View> view);
+  void handle_failure();
   void end_now(GraceKind kind);
   void handle_space_shortage();
 
