@@ -93,6 +93,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
     if (!has_feature(target, kTableExtensionFeature)) {
       CO_TRY(co_await adopter_.check_no_extensions());
     }
+    if (has_feature(volume_.view->active_version, kDirectoryTimesFeature) &&
+        !has_feature(target, kDirectoryTimesFeature)) {
+      CO_TRY(co_await times_.prepare_rollback());
+    }
     CO_TRY(co_await pending_.insert_all_names());
     co_return co_await log_.checkpoint();
   }

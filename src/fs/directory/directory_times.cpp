@@ -309,11 +309,22 @@ Task<> DirectoryTimes::run_publication(InodeId id, Timestamp time) {
 
 // Without the exchange, each node would take its own change for the last one.
 Task<Result<>> DirectoryTimes::publish_own_changes() {
+  return volume_.has_feature(kDirectoryTimesFeature)
+             ? publish_changes(exchange_.take_own_changes(0s))
+             : Result<>();
+}
+
+Task<Result<>> DirectoryTimes::prepare_rollback() {
+  exchange_.adopt_reported_changes(0s);
+  return publish_changes(exchange_.take_own_changes(0s));
+}
+
+Task<Result<>> DirectoryTimes::publish_changes(
+    const std::vector<ScratchTimeExchange::OwnChange>& changes) {
   std::vector<Task<Result<>>> publications;
-  if (volume_.has_feature(kDirectoryTimesFeature)) {
-    for (const auto& [directory, time] : exchange_.take_own_changes(0s)) {
-      publications.push_back(publish_time(directory, time));
-    }
+  publications.reserve(changes.size());
+  for (const auto& [directory, time] : changes) {
+    publications.push_back(publish_time(directory, time));
   }
   return run_all(volume_.get_loop(), std::move(publications));
 }
@@ -332,11 +343,13 @@ Task<> DirectoryTimes::run_idle_publisher() {
     if (volume_.view->has_unreachable_node()) {
       continue;
     }
-    if (volume_.has_feature(kDirectoryTimesFeature)) {
-      exchange_.adopt_reported_changes(kAdoptionDelay);
-      for (const auto& [directory, time] : exchange_.take_own_changes(kIdlePeriod)) {
-        start_publication(directory, time);
-      }
+    // Without the exchange, only a time that this node has reported is worth an update.
+    if (!volume_.has_feature(kDirectoryTimesFeature) && !volume_.is_changing_version) {
+      exchange_.take_own_changes(0s);
+    }
+    exchange_.adopt_reported_changes(kAdoptionDelay);
+    for (const auto& [directory, time] : exchange_.take_own_changes(kIdlePeriod)) {
+      start_publication(directory, time);
     }
     exchange_.erase_older_than(kScratchTimeRetention);
   }
