@@ -38,20 +38,28 @@ std::optional<std::filesystem::path> find_mountpoint(dev_t device_number) {
   return mountpoint;
 }
 
+Result<FileDescriptor> open_handle(const std::filesystem::path& mountpoint,
+                                   const MountedFile& file) {
+  const FileDescriptor root(::open(mountpoint.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  FuseFileHandle handle{.inode_high = static_cast<uint32_t>(file.node_id >> 32U),
+                        .inode_low = static_cast<uint32_t>(file.node_id),
+                        .generation = file.node_id == FUSE_ROOT_ID ? 0 : file.id.generation};
+  const int descriptor =
+      ::open_by_handle_at(root.get(), reinterpret_cast<file_handle*>(&handle), O_PATH | O_CLOEXEC);
+  if (descriptor < 0) {
+    return make_error(errno);
+  }
+  return FileDescriptor(descriptor);
+}
+
 // A handle also finds a file that has been renamed or unlinked.
 FileDescriptor open_path_descriptor(const MountedFile& file) {
   const std::optional<std::filesystem::path> mountpoint = find_mountpoint(file.device_number);
   if (!mountpoint) {
     return {};
   }
-  const FileDescriptor root(::open(mountpoint->c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  FuseFileHandle handle{.inode_high = static_cast<uint32_t>(file.node_id >> 32U),
-                        .inode_low = static_cast<uint32_t>(file.node_id),
-                        .generation = file.node_id == FUSE_ROOT_ID ? 0 : file.id.generation};
-  const int descriptor =
-      ::open_by_handle_at(root.get(), reinterpret_cast<file_handle*>(&handle), O_PATH | O_CLOEXEC);
-  if (descriptor >= 0) {
-    return FileDescriptor(descriptor);
+  if (Result<FileDescriptor> descriptor = open_handle(*mountpoint, file)) {
+    return std::move(*descriptor);
   }
   const std::string path = mountpoint->string() + file.path;
   return FileDescriptor(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
@@ -158,6 +166,13 @@ FileDescriptor open_mounted_file(const MountedFile& file) {
   FileDescriptor descriptor = open_path_descriptor(file);
   return read_status(file, descriptor.get(), AT_STATX_DONT_SYNC) ? std::move(descriptor)
                                                                  : FileDescriptor();
+}
+
+bool lacks_dentry(const MountedFile& directory) {
+  const InternalCall call;
+  const Result<FileDescriptor> descriptor =
+      open_handle(find_mountpoint(directory.device_number).value_or(""), directory);
+  return !descriptor && descriptor.error().code == ESTALE;
 }
 
 bool look_up_with_overrides(const MountedFile& parent, const std::string& name,

@@ -35,6 +35,8 @@ RefetchOutcome refetch_size(const MountedFile& file, FuseChannel channel);
 std::optional<uint64_t> read_cached_size(const MountedFile& file, FuseChannel channel);
 // Returns an O_PATH descriptor, or an invalid one. The caller has an InternalCall.
 FileDescriptor open_mounted_file(const MountedFile& file);
+// The handle of a removed directory is stale unless it has a dentry. False without the privilege.
+bool lacks_dentry(const MountedFile& directory);
 // Looks `name` up once for each of `overrides`. Returns false if this process cannot.
 bool look_up_with_overrides(const MountedFile& parent, const std::string& name,
                             std::initializer_list<LookupOverride> overrides);

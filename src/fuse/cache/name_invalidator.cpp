@@ -10,6 +10,7 @@ namespace {
 
 // Collects a batch for one thread, and lets a local unlink remove its name from the table first.
 constexpr Duration kBatchDelay = 5ms;
+constexpr Duration kPostponementDelay = 1s;
 constexpr size_t kMaxBatchCount = 4;
 // Each lookup can add one inode, so it must be able to release more than one.
 constexpr size_t kLookupScanLength = 8;
@@ -26,6 +27,15 @@ void NameInvalidator::release_inode(KernelInodeId inode, bool is_unlinked) {
   }
   queued_inodes_.push_back({inode, table_.get_inode(inode).id});
   start_batch();
+}
+
+void NameInvalidator::release_nameless_inode(KernelInodeId inode) {
+  const KernelInode& state = table_.get_inode(inode);
+  const Name name{FUSE_ROOT_ID, fmt::format(".rollfs-removed-{}", state.id.number)};
+  if (state.is_unlinked && state.names.empty() && table_.find_name(name) == 0) {
+    table_.set_name(name, inode);
+    release_inode(inode);
+  }
 }
 
 void NameInvalidator::release_name(NameView name) {
@@ -92,6 +102,7 @@ Task<> NameInvalidator::prune_evicted_inodes() {
 void NameInvalidator::stop() {
   is_stopped_ = true;
   background_tasks_.cancel_all();
+  postponements_.cancel_all();
   evictions_.cancel_all();
 }
 
@@ -103,6 +114,7 @@ Task<> NameInvalidator::release_queued_inodes() {
     const auto inodes =
         released_inodes_.insert(released_inodes_.end(), std::exchange(queued_inodes_, {}));
     co_await prune_inodes(list_named_inodes(*inodes));
+    postpone_closed_files(*inodes);
     co_await revalidate_names(list_named_inodes(*inodes));
     std::vector<Name> names = std::exchange(queued_names_, {});
     std::erase_if(names,
@@ -127,7 +139,7 @@ Task<> NameInvalidator::release_queued_inodes() {
 std::vector<KernelInodeId> NameInvalidator::list_named_inodes(
     const std::vector<QueuedInode>& queued_inodes) const {
   std::vector<KernelInodeId> inodes;
-  for (const auto& [inode, id] : queued_inodes) {
+  for (const auto& [inode, id, was_postponed] : queued_inodes) {
     if (table_.get_inode(inode).id == id && !table_.get_inode(inode).names.empty()) {
       inodes.push_back(inode);
     }
@@ -143,15 +155,38 @@ Task<> NameInvalidator::prune_inodes(std::vector<KernelInodeId> inodes) {
   }
 }
 
+// A closed file that survives pruning can be the source of a running link(), which the kernel would
+// refuse once it has the link count of 0.
+void NameInvalidator::postpone_closed_files(std::vector<QueuedInode>& inodes) {
+  const auto postponed = std::ranges::partition(inodes, [&](const QueuedInode& queued) {
+    const KernelInode& state = table_.get_inode(queued.inode);
+    return queued.was_postponed || state.id != queued.id || state.names.empty() ||
+           !state.is_unlinked || state.is_directory || state.open_count > 0;
+  });
+  if (!postponed.empty()) {
+    postponements_.spawn(requeue_inodes(
+        released_inodes_.emplace(released_inodes_.end(), postponed.begin(), postponed.end())));
+    inodes.erase(postponed.begin(), postponed.end());
+  }
+}
+
+Task<> NameInvalidator::requeue_inodes(InodeBatchList::iterator batch) {
+  co_await sleep_for(loop_, kPostponementDelay);
+  for (const QueuedInode& queued : *batch) {
+    queued_inodes_.push_back({queued.inode, queued.id, /*was_postponed=*/true});
+  }
+  released_inodes_.erase(batch);
+  start_batch();
+}
+
 // The first lookup stores the link count, so that the kernel ends the inotify watches when the
 // second one drops the dentry. No other file can take a name in a removed directory.
 Task<> NameInvalidator::revalidate_names(std::vector<KernelInodeId> inodes) {
   std::vector<std::tuple<MountedFile, std::string, KernelInodeId>> entries;
   for (const KernelInodeId inode : inodes) {
     for (const Name* name : table_.get_inode(inode).names) {
-      if (const KernelInode& parent = table_.get_inode(name->parent); !parent.is_unlinked) {
-        entries.emplace_back(MountedFile{device_number_, table_.get_node_id(name->parent),
-                                         parent.id, build_inode_path(table_, name->parent)},
+      if (!table_.get_inode(name->parent).is_unlinked) {
+        entries.emplace_back(describe_mounted_file(table_, device_number_, name->parent),
                              name->text, inode);
       }
     }
@@ -162,8 +197,9 @@ Task<> NameInvalidator::revalidate_names(std::vector<KernelInodeId> inodes) {
   table_.reserve_ids(inodes);
   const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job([entries] {
     for (const auto& [parent, name, inode] : entries) {
-      look_up_with_overrides(parent, name,
-                             {{inode, /*is_found=*/true}, {inode, /*is_found=*/false}});
+      look_up_with_overrides(
+          parent, name,
+          {{inode, LookupOverride::Kind::kFound}, {inode, LookupOverride::Kind::kAbsent}});
     }
   });
   co_await job->wait();

@@ -2,6 +2,7 @@
 
 #include "fuse/cache/attribute_refetch.h"
 #include "fuse/cache/inode_pruning.h"
+#include "runtime/worker_call.h"
 
 namespace rollfs {
 namespace {
@@ -82,11 +83,13 @@ std::vector<KernelInodeId> OrphanMonitor::release_entries(
 }
 
 // The kernel ends the watches of an inode when it drops a dentry while the cached link count is 0.
-// A refetch stores that count, and opens and drops a dentry if there is none.
+// A refetch stores that count, and opens and drops a dentry if there is none. For a directory, or
+// without root, that takes a temporary name, to which the kernel would move a directory in use.
 Task<> OrphanMonitor::release_inodes(std::vector<InodeId> ids) {
   const InodeTable& table = dependencies_.table;
   std::vector<KernelInodeId> inodes;
   std::vector<MountedFile> files;
+  std::vector<MountedFile> mounted_directories;
   std::set<KernelInodeId> directories;
   for (const InodeId id : ids) {
     const KernelInodeId inode = inodes.emplace_back(table.find_inode(id));
@@ -96,6 +99,9 @@ Task<> OrphanMonitor::release_inodes(std::vector<InodeId> ids) {
       dependencies_.reconciler.suspect_inode(inode);
     } else if (table.get_inode(inode).is_directory) {
       directories.insert(inode);
+      if (table.get_inode(inode).is_unlinked) {
+        mounted_directories.push_back({dependencies_.device_number, table.get_node_id(inode), id});
+      }
     } else {
       files.push_back({dependencies_.device_number, table.get_node_id(inode), id});
     }
@@ -106,14 +112,29 @@ Task<> OrphanMonitor::release_inodes(std::vector<InodeId> ids) {
   if (may_prune_all) {
     next_full_pruning_time_ = now + kFullPruningInterval;
   }
-  const std::shared_ptr<WorkerThreads::Job> job = dependencies_.workers.start_job(
-      [channel = dependencies_.channel, inodes, files, may_prune_all] {
-        std::ranges::for_each(files, refetch_permissions);
+  const std::vector<InodeId> unreachable_ids = co_await call_on_worker(
+      dependencies_.workers,
+      [channel = dependencies_.channel, inodes, files, mounted_directories, may_prune_all] {
+        std::vector<InodeId> unreachable;
+        for (const MountedFile& file : files) {
+          if (refetch_permissions(file) == RefetchOutcome::kUnreachable) {
+            unreachable.push_back(file.id);
+          }
+        }
+        for (const MountedFile& directory : mounted_directories) {
+          if (refetch_permissions(directory) == RefetchOutcome::kUnreachable &&
+              lacks_dentry(directory)) {
+            unreachable.push_back(directory.id);
+          }
+        }
         if (!channel.prune_inodes(inodes) && may_prune_all) {
           prune_all_dentries(files.front().device_number);
         }
+        return unreachable;
       });
-  co_await job->wait();
+  for (const InodeId id : unreachable_ids) {
+    dependencies_.names.release_nameless_inode(table.find_inode(id));
+  }
 }
 
 }  // namespace rollfs

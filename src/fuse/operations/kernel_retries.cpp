@@ -1,5 +1,7 @@
 #include "fuse/operations/kernel_retries.h"
 
+#include "base/scope_exit.h"
+
 namespace rollfs {
 namespace {
 
@@ -22,6 +24,15 @@ bool KernelRetries::is_retried_target(uint32_t thread_id, NameView name) const {
   return source && name != *source;
 }
 
+bool KernelRetries::has_unfinished_renames() const {
+  return pending_freeze_count_ > 0 || std::ranges::any_of(retries_, [&](const auto& entry) {
+           const Retry& retry = entry.second;
+           const TimePoint end_time = retry.start_time + kRetryTimeout;
+           return retry.freeze ||
+                  (retry.is_known_rename && !retry.names.empty() && loop_.get_time() < end_time);
+         });
+}
+
 void KernelRetries::begin_retry(uint32_t thread_id, std::initializer_list<NameView> names,
                                 std::optional<InodeId> found_file) {
   end_retry(thread_id);
@@ -39,6 +50,8 @@ void KernelRetries::begin_retry(uint32_t thread_id, std::initializer_list<NameVi
 
 Task<Result<>> KernelRetries::freeze_parents(uint32_t thread_id, std::set<InodeId> parents) {
   Retry retry = std::move(retries_.extract(thread_id).mapped());
+  ++pending_freeze_count_;
+  const ScopeExit finish_freeze([this] { --pending_freeze_count_; });
   retry.freeze = CO_TRY(co_await filesystem_.freeze_subdirectories(parents));
   retry.frozen_parents = std::move(parents);
   retries_[thread_id] = std::move(retry);
@@ -94,6 +107,7 @@ void KernelRetries::end_all_retries() {
 }
 
 void KernelRetries::extend_timeout(uint32_t thread_id) {
+  retries_.at(thread_id).is_known_rename = true;
   start_timeout(thread_id, kExtendedRetryTimeout);
 }
 

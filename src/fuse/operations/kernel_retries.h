@@ -31,6 +31,8 @@ class KernelRetries {
   [[nodiscard]] bool has_freeze(uint32_t thread_id) const {
     return is_retrying(thread_id) && retries_.at(thread_id).freeze;
   }
+  // True if the retry of a known rename or rmdir can send further requests.
+  [[nodiscard]] bool has_unfinished_renames() const;
   // Takes over one reference to `found_file`, which the call has found under its only name.
   void begin_retry(uint32_t thread_id, std::initializer_list<NameView> names,
                    std::optional<InodeId> found_file = {});
@@ -56,6 +58,7 @@ class KernelRetries {
     SubdirectoryFreeze freeze;
     TimePoint start_time;
     TimePoint expiry;
+    bool is_known_rename = false;  // See extend_timeout().
   };
 
   void start_timeout(uint32_t thread_id, Duration timeout);
@@ -64,6 +67,7 @@ class KernelRetries {
   EventLoop& loop_;
   Filesystem& filesystem_;
   std::map<uint32_t, Retry> retries_;  // By thread.
+  size_t pending_freeze_count_ = 0;    // Their retries are not in `retries_`.
   TaskScope expiries_;
 };
 

@@ -21,10 +21,14 @@ Task<Result<Reply>> Operations::lookup_with_override(Request& request, std::stri
                                                      LookupOverride result) {
   const NameView full_name{request.header.nodeid, name};
   const InodeId id = table_.get_inode(result.inode).id;
-  const auto has_name = [&] {
-    return result.inode != 0 && table_.find_name(full_name) == result.inode;
-  };
-  if (has_name() && !result.is_found) {
+  if (result.kind == LookupOverride::Kind::kLockProbe) {
+    std::vector<Name> names = resolved_names_.list_other_names(0, full_name, id, TimePoint());
+    std::erase_if(names, [&](const Name& other) { return other.parent != full_name.parent; });
+    resolved_names_.exclude_names(0, id, names);
+    co_return make_error(EINTR);
+  }
+  const auto has_name = [&] { return table_.find_name(full_name) == result.inode; };
+  if (has_name() && result.kind == LookupOverride::Kind::kAbsent) {
     table_.remove_name(full_name);
     co_return make_error(ENOENT);
   }
@@ -97,6 +101,9 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
           retries_.record_lookup(request.header.pid, full_name, id.has_value(), is_revalidation)) {
     co_return co_await lookup_found_file(request, name, *file);
   }
+  if (!entry || S_ISREG(entry->attributes.mode)) {
+    link_retries_.record_lookup(request.header.pid, parent, name, id.value_or(InodeId{}));
+  }
   const Duration name_duration = metadata_cache_.choose_lookup_duration(
       request.header.nodeid, start_time, filesystem_.get_entries_stable_time(parent));
   if (!entry) {
@@ -139,9 +146,11 @@ Task<Result<Reply>> Operations::lookup_pinned_name(Request& request, std::string
   Result<Attributes> attributes = make_error(ENOENT);
   // A rename may hold the dentry under its other name, from which this reply would move it.
   bool may_move_held_dentry = false;
-  if (!list_other_names(request, full_name, pin.directory).empty()) {
+  if (const std::vector<Name> names = list_other_names(request, full_name, pin.directory);
+      !names.empty()) {
     const LookupCaller caller = co_await inspect_caller(request);
-    may_move_held_dentry = caller.is_renaming == true &&
+    const ParentLockState locks = co_await probe_untraced_locks(request, pin.directory, names);
+    may_move_held_dentry = (caller.is_renaming == true || locks == ParentLockState::kLocked) &&
                            !caller.is_revalidating.value_or(table_.find_name(full_name) != 0);
   }
   if (!may_move_held_dentry && co_await metadata_cache_.get_name_pins().must_resolve(

@@ -31,12 +31,23 @@ Task<LookupCaller> Operations::inspect_caller(const Request& request) {
       workers_, [thread_id = request.header.pid] { return inspect_lookup_caller(thread_id); });
 }
 
+// All untraced threads share one record, so only the kernel's locks can show that none of them
+// holds a name.
+Task<ParentLockState> Operations::probe_untraced_locks(const Request& request, InodeId id,
+                                                       std::vector<Name> names) {
+  if (request.header.pid != 0) {
+    return ParentLockState::kUnknown;
+  }
+  return probe_parent_locks(loop_, workers_, table_, names_.get_device_number(),
+                            table_.find_inode(id), std::move(names));
+}
+
 Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& request, NameView name,
                                                                  Attributes file,
                                                                  std::vector<Name> other_names) {
   const uint32_t thread_id = request.header.pid;
   const bool is_directory = S_ISDIR(file.mode);
-  if (is_directory && retries_.has_freeze(thread_id) &&
+  if (is_directory && thread_id != 0 && retries_.has_freeze(thread_id) &&
       !resolved_names_.has_found_inode(thread_id, name, file.id)) {
     co_return std::nullopt;  // A retry uses no cached name.
   }
@@ -49,9 +60,15 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
     }
     co_return std::nullopt;
   }
+  const ParentLockState locks = co_await probe_untraced_locks(request, file.id, other_names);
+  const bool keeps_names = locks == ParentLockState::kLocked;
+  if (locks == ParentLockState::kUnlocked ||
+      (keeps_names && list_other_names(request, name, file.id).empty())) {
+    co_return std::nullopt;
+  }
   // An unknown call may have used its retry for another moved inode on its path. A retry holds only
   // names that have been looked up since it began.
-  if (!caller.is_renaming && retries_.is_retrying(thread_id)) {
+  if (!caller.is_renaming && !keeps_names && retries_.is_retrying(thread_id)) {
     const TimePoint time = retries_.get_start_time(thread_id) + ResolvedNames::kRetentionDuration;
     if (resolved_names_.list_other_names(thread_id, name, file.id, time).empty()) {
       co_return std::nullopt;
@@ -66,6 +83,7 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
     }
     // A substitute would detach the mounts on a dentry that has probably been valid throughout.
     if (has_same_inode && !resolved_names_.is_outdated(name) &&
+        (!keeps_names || file.link_count > 1) &&
         !(caller.is_renaming && resolved_names_.has_found_inode(thread_id, name, file.id))) {
       co_return std::nullopt;
     }
@@ -73,10 +91,15 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
     co_return CO_TRY(add_substitute(request, file));
   }
   const bool is_second_conflict =
-      !is_directory && (caller.is_renaming ? retries_.expects_lookups(thread_id)
-                                           : retries_.is_retrying(thread_id, name));
+      !is_directory && (caller.is_renaming || keeps_names ? retries_.expects_lookups(thread_id)
+                                                          : retries_.is_retrying(thread_id, name));
+  // The source of the rename is in one of these.
+  std::set<KernelInodeId> parents = {resolved_names_.find_previous_parent(thread_id, name)};
+  for (const Name& other : other_names) {
+    parents.insert(other.parent);
+  }
   // The names must stay if this may be a revalidation after all, which a substitute does not end.
-  if (!is_second_conflict || caller.is_revalidating) {
+  if (!keeps_names && (!is_second_conflict || caller.is_revalidating)) {
     resolved_names_.exclude_names(thread_id, file.id, other_names);
   }
   // The kernel retries only once. With a substitute or an absent target it sends the RENAME, which
@@ -94,11 +117,21 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
     co_return reply;
   }
   count_probe("fuse.lookup_found_moved_inode");
+  if (is_directory && caller.is_renaming && is_frozen_()) {
+    // The RENAME of the retry would wait as long, and outlast freeze_parents().
+    constexpr Duration kPollInterval = 10ms;
+    const auto change =
+        directory_mover_.begin_directory_change(name.parent, other_names.front().parent);
+    while (is_frozen_() && get_pending_request(request).state == RequestState::kRunning) {
+      co_await sleep_for(loop_, kPollInterval);
+    }
+    co_return CO_TRY(co_await lookup_name(request, name.text));
+  }
   retries_.begin_retry(thread_id, {name, other_names.front()});
   if (is_directory) {
     metadata_cache_.get_name_pins().record_actual_name(file.id, name);
     if (caller.is_renaming) {
-      CO_TRY(co_await freeze_parents(thread_id, name.parent, other_names.front().parent));
+      CO_TRY(co_await freeze_parents(thread_id, name.parent, std::move(parents)));
     }
   } else if (caller.is_renaming) {
     retries_.extend_timeout(thread_id);
@@ -187,17 +220,23 @@ Task<Result<>> Operations::end_name_change(const Request& request, NameView sour
   }
   count_probe("fuse.name_change_retried_by_kernel");
   retries_.begin_retry(thread_id, {source, target});
-  CO_TRY(co_await freeze_parents(thread_id, source.parent, target.parent));
+  CO_TRY(co_await freeze_parents(thread_id, source.parent, {target.parent}));
   co_return make_error(ESTALE);
 }
 
 Task<Result<>> Operations::freeze_parents(uint32_t thread_id, KernelInodeId parent,
-                                          KernelInodeId other_parent) {
+                                          std::set<KernelInodeId> other_parents) {
   const InodeId id = CO_TRY(resolve_inode(parent));
-  const std::shared_ptr<const void> change =
-      directory_mover_.begin_directory_change(parent, other_parent);
-  co_return co_await retries_.freeze_parents(thread_id,
-                                             {id, resolve_inode(other_parent).value_or(id)});
+  std::set<InodeId> ids = {id};
+  std::vector<std::shared_ptr<const void>> changes;
+  for (const KernelInodeId other_parent : other_parents) {
+    if (const Result<InodeId> other_id = resolve_inode(other_parent);
+        other_id && table_.get_inode(other_parent).is_directory) {
+      ids.insert(*other_id);
+      changes.push_back(directory_mover_.begin_directory_change(parent, other_parent));
+    }
+  }
+  co_return co_await retries_.freeze_parents(thread_id, std::move(ids));
 }
 
 }  // namespace rollfs

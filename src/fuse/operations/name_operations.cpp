@@ -153,19 +153,6 @@ Task<Result<Reply>> Operations::confirm_name(Request& request) {
   co_return Reply{};
 }
 
-Task<Result<Reply>> Operations::link(Request& request) {
-  ArgumentReader arguments(request.arguments);
-  const KernelInodeId inode = arguments.read<fuse_link_in>().oldnodeid;
-  CO_TRY(co_await check_link_source(request, inode));
-  const InodeId id = CO_TRY(resolve_inode(inode));
-  const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
-  const std::string_view name = arguments.read_string();
-  NameChecker checker(request.header, table_);
-  const NameCheck check = checker.make_check({request.header.nodeid, name});
-  const Entry entry = CO_TRY(co_await filesystem_.link(id, parent, name, check));
-  co_return add_entry(request, name, entry);
-}
-
 std::shared_ptr<NamePin> Operations::pin_directory(NameView name) {
   const KernelInode& inode = table_.get_inode(table_.find_name(name));
   return inode.is_directory ? metadata_cache_.get_name_pins().pin_current_name(

@@ -7,6 +7,8 @@
 #include "fuse/cache/name_invalidator.h"
 #include "fuse/cache/page_invalidator.h"
 #include "fuse/operations/kernel_retries.h"
+#include "fuse/operations/link_retries.h"
+#include "fuse/operations/parent_lock_probe.h"
 #include "fuse/operations/resolved_names.h"
 #include "fuse/process/internal_call.h"
 #include "fuse/process/lookup_caller.h"
@@ -25,7 +27,7 @@ class Operations {
 
   Operations(EventLoop& loop, WorkerThreads& workers, Filesystem& filesystem, InodeTable& table,
              NameInvalidator& names, DirectoryMover& directory_mover, PageInvalidator& pages,
-             KernelMetadataCache& metadata_cache, bool has_acls)
+             KernelMetadataCache& metadata_cache, bool has_acls, std::function<bool()> is_frozen)
       : loop_(loop),
         workers_(workers),
         filesystem_(filesystem),
@@ -34,12 +36,20 @@ class Operations {
         directory_mover_(directory_mover),
         pages_(pages),
         metadata_cache_(metadata_cache),
+        is_frozen_(std::move(is_frozen)),
         has_acls_(has_acls) {}
 
   // `execute` is null if `opcode` is not an operation of the filesystem.
   static Handler find_handler(uint32_t opcode);
   // Drops the references that a successor would not know of.
   void end_all_retries() { retries_.end_all_retries(); }
+  [[nodiscard]] bool has_unfinished_renames() const { return retries_.has_unfinished_renames(); }
+  [[nodiscard]] ResolvedNames::State get_resolved_names() const {
+    return resolved_names_.get_state();
+  }
+  void inherit_resolved_names(ResolvedNames::State state) {
+    resolved_names_.inherit_state(std::move(state));
+  }
 
  private:
   // export_operations.cpp
@@ -48,6 +58,13 @@ class Operations {
   Task<Result<Reply>> lookup_inode(Request& request, InodeId id);
   // For an OPEN or OPENDIR. Fails with ESTALE if it uses the handle of a file without a link.
   Task<Result<>> check_handle(const Request& request);
+
+  // link_operations.cpp
+  Task<Result<Reply>> link(Request& request);
+  Task<Result<Entry>> add_link(const Request& request, InodeId id, std::string_view name);
+  // Links the file that has taken the name of `source`.
+  Task<Result<Entry>> link_replacement(const Request& request, LinkRetries::Source source,
+                                       std::string_view name);
 
   // lookup_operations.cpp
   Task<Result<Reply>> lookup(Request& request);
@@ -68,6 +85,8 @@ class Operations {
   // For a request that shows the earlier lookups of its thread to be those of no rename.
   void end_lookups(const Request& request);
   Task<LookupCaller> inspect_caller(const Request& request);
+  Task<ParentLockState> probe_untraced_locks(const Request& request, InodeId id,
+                                             std::vector<Name> names);
   // For a LOOKUP that has found `file`, which its thread may hold under `other_names`. Returns
   // nothing if the kernel may get that file.
   Task<Result<std::optional<Reply>>> check_moved_inode(Request& request, NameView name,
@@ -88,7 +107,7 @@ class Operations {
   Task<Result<>> end_name_change(const Request& request, NameView source, NameView target,
                                  Result<> result);
   Task<Result<>> freeze_parents(uint32_t thread_id, KernelInodeId parent,
-                                KernelInodeId other_parent);
+                                std::set<KernelInodeId> other_parents);
 
   // name_operations.cpp
   // Returns null unless the kernel has a directory under `name`.
@@ -100,7 +119,6 @@ class Operations {
   Task<Result<Reply>> create_symlink(Request& request);
   // For the close of a file with Filesystem::has_unconfirmed_name().
   Task<Result<Reply>> confirm_name(Request& request);
-  Task<Result<Reply>> link(Request& request);
   Task<Result<Reply>> remove_name(Request& request);
   Task<Result<Reply>> rename(Request& request);
   Task<Result<Reply>> read_directory(Request& request);
@@ -165,8 +183,10 @@ class Operations {
   PageInvalidator& pages_;
   KernelMetadataCache& metadata_cache_;
   KernelRetries retries_{loop_, filesystem_};
+  LinkRetries link_retries_{loop_};
   ResolvedNames resolved_names_{loop_, table_};
   uint32_t substitute_count_ = 0;
+  std::function<bool()> is_frozen_;  // A new change would wait for the thaw of the volume.
   bool has_acls_;  // The volume may have ACLs, and the kernel enforces them on this mount.
   // A LOOKUP reply does not always make the kernel drop the ACLs that it has cached.
   bool caches_lookup_attributes_ = EntryCachePolicy::supports_lookup_attributes() && !has_acls_;

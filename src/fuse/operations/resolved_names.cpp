@@ -8,6 +8,12 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kSweepInterval = 1s;
+// A LOOKUP by one thread with the identifier 0 tells nothing about the others.
+constexpr uint32_t kAllUntracedThreads = std::numeric_limits<uint32_t>::max();
+
+uint32_t get_exclusion_key(uint32_t thread_id) {
+  return thread_id == 0 ? kAllUntracedThreads : thread_id;
+}
 
 Name copy_name(NameView name) { return {name.parent, std::string(name.text)}; }
 
@@ -20,6 +26,20 @@ uint32_t hash_name(NameView name) {
 
 ResolvedNames::ResolvedNames(EventLoop& loop, InodeTable& table) : loop_(loop), table_(table) {
   table.set_all_share_expiries(loop.get_time() + kRetentionDuration);
+}
+
+void ResolvedNames::inherit_state(State state) {
+  const KernelInodeId limit = table_.get_id_limit();
+  for (const auto& [thread_id, lookups] : state.last_lookups) {
+    if (lookups.last.name.parent < limit && lookups.previous.name.parent < limit) {
+      last_lookups_.emplace(thread_id, lookups);
+    }
+  }
+  for (auto& [key, shared_name] : state.retained_names) {
+    if (key.second.parent < limit) {
+      retain_name(key.first, key.second) = std::move(shared_name);
+    }
+  }
 }
 
 void ResolvedNames::record_lookup(uint32_t thread_id, NameView name, KernelInodeId inode,
@@ -134,7 +154,8 @@ std::vector<Name> ResolvedNames::list_other_names(uint32_t thread_id, NameView n
   }
   for (auto entry = retained_names_.lower_bound({id, {}});
        entry != retained_names_.end() && entry->first.first == id; ++entry) {
-    if (time < entry->second.expiry && !entry->second.excluded_thread_ids.contains(thread_id)) {
+    if (time < entry->second.expiry &&
+        !entry->second.excluded_thread_ids.contains(get_exclusion_key(thread_id))) {
       add_name(entry->first.second);
     }
   }
@@ -146,7 +167,7 @@ void ResolvedNames::exclude_names(uint32_t thread_id, InodeId id, const std::vec
   for (const Name& name : names) {
     if (retained_names_.contains({id, name}) ||
         (table_.find_name(name) == table_.find_inode(id) && is_shared(name))) {
-      retain_name(id, name).excluded_thread_ids.insert(thread_id);
+      retain_name(id, name).excluded_thread_ids.insert({thread_id, get_exclusion_key(thread_id)});
     }
   }
 }
@@ -167,14 +188,23 @@ std::optional<Name> ResolvedNames::find_possible_source(uint32_t thread_id, Name
   return lookup.name;
 }
 
-const Name* ResolvedNames::find_previous_name(uint32_t thread_id, NameView name, InodeId id) const {
+const ResolvedNames::Lookup* ResolvedNames::find_previous_lookup(uint32_t thread_id,
+                                                                 NameView name) const {
   const auto found = last_lookups_.find(thread_id);
   if (found == last_lookups_.end()) {
     return nullptr;
   }
-  const Lookup& lookup =
-      name == found->second.last.name ? found->second.previous : found->second.last;
-  return lookup.id == id ? &lookup.name : nullptr;
+  return name == found->second.last.name ? &found->second.previous : &found->second.last;
+}
+
+const Name* ResolvedNames::find_previous_name(uint32_t thread_id, NameView name, InodeId id) const {
+  const Lookup* lookup = find_previous_lookup(thread_id, name);
+  return lookup != nullptr && lookup->id == id ? &lookup->name : nullptr;
+}
+
+KernelInodeId ResolvedNames::find_previous_parent(uint32_t thread_id, NameView name) const {
+  const Lookup* lookup = find_previous_lookup(thread_id, name);
+  return lookup == nullptr ? 0 : lookup->name.parent;
 }
 
 bool ResolvedNames::is_shared(NameView name) const {

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "fs/filesystem.h"
 #include "fuse/cache/inode_table.h"
 #include "runtime/event_loop.h"
 
@@ -18,8 +19,51 @@ class ResolvedNames {
   // How long a name stays shared. Twice the longest stall between two requests of one call.
   static constexpr Duration kRetentionDuration = 60s;
 
+  struct Lookup {
+    Name name;
+    InodeId id;  // InodeId{} for an absent name.
+
+    static constexpr auto get_snapshot_fields() { return std::tuple(&Lookup::name, &Lookup::id); }
+  };
+
+  // A failed revalidation makes the kernel look the same name up again.
+  struct ThreadLookups {
+    Lookup last;
+    Lookup previous;  // Of another name.
+    bool is_last_repeated = false;
+
+    static constexpr auto get_snapshot_fields() {
+      return std::tuple(&ThreadLookups::last, &ThreadLookups::previous,
+                        &ThreadLookups::is_last_repeated);
+    }
+  };
+
+  // A shared name that the table has lost, or that some threads are known not to hold.
+  struct SharedName {
+    TimePoint expiry;
+    std::set<uint32_t> excluded_thread_ids;
+
+    static constexpr auto get_snapshot_fields() {
+      return std::tuple(&SharedName::expiry, &SharedName::excluded_thread_ids);
+    }
+  };
+
+  // For a live upgrade, which can fall between two requests of one call.
+  struct State {
+    std::map<uint32_t, ThreadLookups> last_lookups;
+    std::map<std::pair<InodeId, Name>, SharedName> retained_names;
+
+    void save_state(SnapshotWriter& writer) const { writer.write(last_lookups, retained_names); }
+    void restore_state(SnapshotReader& reader) { reader.read_into(last_lookups, retained_names); }
+  };
+
   // The lookups that have filled `table` so far are unknown, so its names count as shared.
   ResolvedNames(EventLoop& loop, InodeTable& table);
+
+  [[nodiscard]] State get_state() const {
+    return {{last_lookups_.begin(), last_lookups_.end()}, retained_names_};
+  }
+  void inherit_state(State state);
 
   // Updates the table for a reply to `thread_id`. `inode` is 0 for an absent name.
   void record_lookup(uint32_t thread_id, NameView name, KernelInodeId inode,
@@ -47,6 +91,8 @@ class ResolvedNames {
   [[nodiscard]] bool has_found_inode(uint32_t thread_id, NameView name, InodeId id) const {
     return find_previous_name(thread_id, name, id) != nullptr;
   }
+  // Returns the directory of that LOOKUP, or 0.
+  [[nodiscard]] KernelInodeId find_previous_parent(uint32_t thread_id, NameView name) const;
   // Returns the existing name that `thread_id` has looked up before `name`, unless it is that of
   // the parent. Without `has_waited`, only if it is looking `name` up a second time.
   [[nodiscard]] std::optional<Name> find_possible_source(uint32_t thread_id, NameView name,
@@ -60,24 +106,7 @@ class ResolvedNames {
   void exclude_names(uint32_t thread_id, InodeId id, const std::vector<Name>& names);
 
  private:
-  struct Lookup {
-    Name name;
-    InodeId id;  // InodeId{} for an absent name.
-  };
-
-  // A failed revalidation makes the kernel look the same name up again.
-  struct ThreadLookups {
-    Lookup last;
-    Lookup previous;  // Of another name.
-    bool is_last_repeated = false;
-  };
-
-  // A shared name that the table has lost, or that some threads are known not to hold.
-  struct SharedName {
-    TimePoint expiry;
-    std::set<uint32_t> excluded_thread_ids;
-  };
-
+  [[nodiscard]] const Lookup* find_previous_lookup(uint32_t thread_id, NameView name) const;
   [[nodiscard]] const Name* find_previous_name(uint32_t thread_id, NameView name, InodeId id) const;
   [[nodiscard]] bool is_shared(NameView name) const;
   SharedName& retain_name(InodeId id, const Name& name);

@@ -11,8 +11,14 @@ namespace rollfs {
 // Prescribes the reply to each LOOKUP of a thread, if the table has `inode` under that name. Any
 // other LOOKUP gets EINTR, which changes no dentry.
 struct LookupOverride {
+  enum class Kind : uint8_t {
+    kFound,
+    kAbsent,
+    kLockProbe,  // Of an unused name. Shows that no rename holds `inode` in that directory.
+  };
+
   KernelInodeId inode = 0;
-  bool is_found = false;
+  Kind kind = Kind::kFound;
 };
 
 // Marks its thread while that makes calls through the mount, for which other requests wait.

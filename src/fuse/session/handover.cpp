@@ -16,6 +16,7 @@ constexpr SnapshotSection kInflatedSizeSection{"fuse.inflated_sizes"};
 constexpr SnapshotSection kProgramSection{"fuse.running_programs"};
 constexpr SnapshotSection kNameExpirySection{"fuse.name_expiry"};
 constexpr SnapshotSection kLostLockSection{"fuse.lost_file_locks"};
+constexpr SnapshotSection kResolvedNameSection{"fuse.resolved_names"};
 constexpr SnapshotSection kSuspectSection{"fuse.suspect_counts"};
 
 }  // namespace
@@ -40,12 +41,14 @@ Task<Result<>> KernelSession::suspend() {
   }
   if (file_lock_manager_ != nullptr && !scheduler_.is_stopped()) {
     mode_ = Mode::kDraining;
+    retry_deadline_ = loop_.get_time() + kRetryDrainTimeout;
     scheduler_.set_paused(true);
   }
   SizeInflater& inflater = open_files_.get_size_inflater();
   while (mode_ == Mode::kDraining &&
-         (scheduler_.has_running_requests() || !writable_pages_.is_idle() || !inflater.is_idle() ||
-          !page_watcher_.is_idle())) {
+         (scheduler_.has_running_requests() || is_finishing_retries() ||
+          !writable_pages_.is_idle() || !inflater.is_idle() || !page_watcher_.is_idle())) {
+    co_await finish_retries();
     co_await scheduler_.join();
     co_await inflater.join();
     co_await writable_pages_.flush_all();
@@ -95,6 +98,9 @@ Result<> KernelSession::save_state(SnapshotWriter& writer) const {
   writer.save_component(kProgramSection, open_files_.get_program_guard());
   writer.save_component(kNameExpirySection, metadata_cache_.get_name_revoker());
   writer.save_component(kLostLockSection, lost_locks_);
+  if (operations_) {
+    writer.save_component(kResolvedNameSection, operations_->get_resolved_names());
+  }
   failed_appends_.save_state(writer);
   if (reconciler_.has_suspects()) {
     writer.save_component(kSuspectSection, reconciler_);
@@ -132,6 +138,7 @@ Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) 
   reader.restore_component(kProgramSection, open_files_.get_program_guard());
   reader.restore_component(kNameExpirySection, metadata_cache_.get_name_revoker());
   TRY(reader.restore_component(kLostLockSection, lost_locks_));
+  reader.restore_component(kResolvedNameSection, inherited_names_);
   failed_appends_.restore_state(reader);
   reader.restore_component(kSuspectSection, reconciler_);
   orphans_.add_nameless_inodes();

@@ -97,6 +97,8 @@ class KernelSession final : public FuseSession, private RequestExecutor {
 
   enum class Mode : uint8_t { kServing, kDraining, kSuspended };
 
+  static constexpr Duration kRetryDrainTimeout = 1s;
+
   // dispatch.cpp
   // Returns only with an error.
   Task<Result<>> receive_requests();
@@ -144,6 +146,10 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   Task<> wait_for_lease() { return scheduler_.wait_for_lease(); }
 
   // lifecycle.cpp
+  // Until this returns, requests on directories start during a drain, since the kernel repeats a
+  // call only once. Returns when no retry is unfinished, or at `retry_deadline_`.
+  Task<> finish_retries();
+  [[nodiscard]] bool is_finishing_retries() const;
   Task<> wait_for_running_changes();
   void set_filesystem(Filesystem& filesystem);
   void create_operations();
@@ -175,6 +181,8 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   RequestStatistics statistics_;
   Mode mode_ = Mode::kServing;
   size_t change_drain_count_ = 0;  // The calls of drain_changes() that have yet to flush.
+  TimePoint retry_deadline_;
+  ResolvedNames::State inherited_names_;  // Until `operations_` exists.
   WaitQueue resumed_;
 
   WorkerThreads workers_;

@@ -71,12 +71,30 @@ bool KernelSession::can_enforce_acls() const {
 Task<> KernelSession::drain_changes() {
   {
     ++change_drain_count_;
+    retry_deadline_ = loop_.get_time() + kRetryDrainTimeout;
     const ScopeExit finish_drain([this] { --change_drain_count_; });
     scheduler_.set_change_policy(scheduler_.get_change_policy());  // Starts waiting truncations.
+    co_await finish_retries();
     co_await wait_for_running_changes();
     co_await writable_pages_.flush_all();
+    while (is_finishing_retries()) {
+      co_await finish_retries();
+      co_await wait_for_running_changes();
+    }
   }
   co_await wait_for_running_changes();
+}
+
+bool KernelSession::is_finishing_retries() const {
+  return loop_.get_time() < retry_deadline_ && operations_ && operations_->has_unfinished_renames();
+}
+
+Task<> KernelSession::finish_retries() {
+  constexpr Duration kPollInterval = 1ms;
+  while (is_finishing_retries()) {
+    scheduler_.set_change_policy(scheduler_.get_change_policy());  // Starts waiting requests.
+    co_await sleep_for(loop_, kPollInterval);
+  }
 }
 
 Task<> KernelSession::wait_for_running_changes() {
@@ -115,7 +133,12 @@ void KernelSession::set_filesystem(Filesystem& filesystem) {
 
 void KernelSession::create_operations() {
   operations_.emplace(loop_, workers_, *filesystem_, table_, names_, directory_mover_, pages_,
-                      metadata_cache_, filesystem_->has_acls() && can_enforce_acls());
+                      metadata_cache_, filesystem_->has_acls() && can_enforce_acls(), [this] {
+                        return scheduler_.get_change_policy() == ChangePolicy::kWait &&
+                               change_drain_count_ == 0 && mode_ == Mode::kServing &&
+                               !scheduler_.is_stopped();
+                      });
+  operations_->inherit_resolved_names(std::exchange(inherited_names_, {}));
   scheduler_.attach_filesystem();
 }
 

@@ -73,6 +73,8 @@ bool KernelSession::must_start_during_pause(ScheduledRequest& request) {
          ((is_draining && writable_pages_.is_needed_for_flush(to_pending(request))) ||
           (mode_ == Mode::kDraining &&
            open_files_.get_size_guard().blocks_refetch(to_pending(request))) ||
+          (is_draining && table_.get_inode(to_pending(request).header.nodeid).is_directory &&
+           is_finishing_retries()) ||
           is_internal_caller(to_pending(request).header.pid));
 }
 

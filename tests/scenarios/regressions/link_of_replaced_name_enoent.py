@@ -1,4 +1,4 @@
-"""link fails with ENOENT although its source always exists, if another node keeps replacing it.
+"""link succeeds while another node keeps replacing its source.
 
 --control replaces another name.
 """

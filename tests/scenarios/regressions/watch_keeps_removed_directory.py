@@ -1,4 +1,4 @@
-"""An inotify watch keeps a directory allocated that another node has removed.
+"""A directory that another node has removed is freed despite an inotify watch.
 
 The watching node finds the name gone before it closes the directory. --control omits the watch.
 """

@@ -1,0 +1,66 @@
+// Executes LINK, also if another node has replaced the source since the kernel looked it up.
+#include "fuse/operations/name_checks.h"
+#include "fuse/operations/operations.h"
+
+namespace rollfs {
+namespace {
+
+constexpr int kMaxReplacementCount = 256;
+
+std::string encode_acl(const AccessRules& rules) { return rules.acl ? rules.acl->encode() : ""; }
+
+bool is_missing(const Result<Entry>& entry) { return !entry && entry.error().code == ENOENT; }
+
+}  // namespace
+
+Task<Result<Reply>> Operations::link(Request& request) {
+  ArgumentReader arguments(request.arguments);
+  const KernelInodeId inode = arguments.read<fuse_link_in>().oldnodeid;
+  const NameView target{request.header.nodeid, arguments.read_string()};
+  const uint32_t thread_id = request.header.pid;
+  const std::optional<LinkRetries::Source> source = link_retries_.end_retry(thread_id, target);
+  CO_TRY(co_await check_link_source(request, inode));
+  const InodeId id = CO_TRY(resolve_inode(inode));
+  Result<Entry> entry = co_await add_link(request, id, target.text);
+  if (is_missing(entry) && !source && thread_id != 0) {
+    link_retries_.begin_retry(thread_id, target);
+    co_return make_error(ESTALE);
+  }
+  if (is_missing(entry) && source && source->id == id) {
+    entry = co_await link_replacement(request, *source, target.text);
+  }
+  co_return add_entry(request, target.text, CO_TRY(std::move(entry)));
+}
+
+Task<Result<Entry>> Operations::add_link(const Request& request, InodeId id,
+                                         std::string_view name) {
+  const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
+  NameChecker checker(request.header, table_);
+  const NameCheck check = checker.make_check({request.header.nodeid, name});
+  co_return co_await filesystem_.link(id, parent, name, check);
+}
+
+// The checks that `source` has passed also hold for a file with the same type and permissions.
+Task<Result<Entry>> Operations::link_replacement(const Request& request, LinkRetries::Source source,
+                                                 std::string_view name) {
+  const AccessRules checked_rules = CO_TRY(co_await filesystem_.read_access_rules(source.id));
+  for (int count = 0; count < kMaxReplacementCount; ++count) {
+    const Entry current = CO_TRY(co_await filesystem_.lookup(source.parent, source.name));
+    const InodeId id = current.attributes.id;
+    const Result<AccessRules> rules = co_await filesystem_.read_access_rules(id);
+    const bool is_usable = std::exchange(source.id, id) != id && rules &&
+                           rules->permissions == checked_rules.permissions &&
+                           encode_acl(*rules) == encode_acl(checked_rules);
+    Result<Entry> entry = make_error(ENOENT);
+    if (is_usable) {
+      entry = co_await add_link(request, id, name);
+    }
+    filesystem_.drop_references(id, 1);
+    if (!is_usable || !is_missing(entry)) {
+      co_return entry;
+    }
+  }
+  co_return make_error(ENOENT);
+}
+
+}  // namespace rollfs
