@@ -8,20 +8,25 @@ namespace rollfs {
 namespace {
 
 bool may_restrict_changes(const Permissions& before, const Permissions& after) {
-  constexpr uint32_t kWriteAndSearchBits = ACCESSPERMS & ~(S_IRUSR | S_IRGRP | S_IROTH);
+  const auto loses_access = [&](uint32_t bits) {
+    return (before.mode & bits) == bits && (after.mode & bits) != bits;
+  };
   // The kernel ignores an ACL with an empty mask.
   const bool enables_acl =
       (before.mode & (S_IRWXG | S_IWOTH)) == S_IWOTH && (after.mode & S_IRWXG) != 0;
-  return !before.has_same_ownership(after) || enables_acl ||
-         (before.mode & ~after.mode & kWriteAndSearchBits) != 0 ||
-         (~before.mode & after.mode & (S_ISVTX | S_ISGID)) != 0;
+  return !before.has_same_ownership(after) || enables_acl || loses_access(S_IWUSR | S_IXUSR) ||
+         loses_access(S_IWGRP | S_IXGRP) || loses_access(S_IWOTH | S_IXOTH);
 }
 
 }  // namespace
 
 void DirectoryRuleTracker::record_permissions(const Permissions& permissions, bool is_forced) {
-  if (!is_forced && permissions_.mode != 0 && may_restrict_changes(permissions_, permissions)) {
-    state_ = KernelCheck::kOutdated;
+  if (!is_forced && permissions_.mode != 0) {
+    if (may_restrict_changes(permissions_, permissions)) {
+      state_ = KernelCheck::kOutdated;
+    } else if ((~permissions_.mode & permissions.mode & (S_ISVTX | S_ISGID)) != 0) {
+      state_ = std::max(state_, KernelCheck::kUnknown);
+    }
   }
   permissions_ = permissions;
 }

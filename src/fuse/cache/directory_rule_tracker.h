@@ -7,7 +7,7 @@ namespace rollfs {
 
 enum class KernelCheck : uint8_t {
   kValid,
-  kUnknown,   // It may have used a reply of a previous daemon.
+  kUnknown,   // It may have used a previous daemon's reply, or missed S_ISVTX or S_ISGID.
   kOutdated,  // It may have used rules that permit more.
 };
 

@@ -42,18 +42,18 @@ def mount_node(cluster: Cluster) -> Iterator[str]:
 
 
 def alternate_modes(path: str) -> None:
-    for mode in itertools.cycle((0o660, 0o670, 0o760)):
-        os.chmod(path, mode)
+    for mode, directory_mode in itertools.cycle(((0o660, 0o770), (0o670, 0o775), (0o760, 0o3770))):
+        os.chmod(path, directory_mode if path.endswith(".d") else mode)
 
 
-def collect_errors(path: str) -> set[str]:
+def collect_errors(path: str, calls: list[tuple]) -> set[str]:
     os.setgroups([5000])
     os.setgid(4001)
     os.setuid(4001)
     errors = set()
     deadline = time.monotonic() + 8
     while time.monotonic() < deadline:
-        for function, *arguments in ((read_file,), (os.truncate, 1), (os.utime,)):
+        for function, *arguments in calls:
             try:
                 function(path, *arguments)
             except OSError as error:
@@ -68,12 +68,20 @@ def main() -> int:
         write_file(path, b"data")
         os.chown(path, 0, 5000)
         os.chmod(path, 0o660)
-        owner = multiprocessing.Process(target=alternate_modes, args=(path,), daemon=True)
-        owner.start()
-        with multiprocessing.Pool(1) as pool:
-            errors = pool.apply(collect_errors, (f"{mountpoint}/file",))
-        owner.kill()
-        owner.join()
+        os.mkdir(f"{path}.d")
+        os.chown(f"{path}.d", 0, 5000)
+        os.chmod(f"{path}.d", 0o770)
+        errors = set()
+        for target, name, calls in (
+            (path, "file", [(read_file,), (os.truncate, 1), (os.utime,)]),
+            (f"{path}.d", "file.d/new", [(os.mknod,), (os.unlink,)]),
+        ):
+            owner = multiprocessing.Process(target=alternate_modes, args=(target,), daemon=True)
+            owner.start()
+            with multiprocessing.Pool(1) as pool:
+                errors |= pool.apply(collect_errors, (f"{mountpoint}/{name}", calls))
+            owner.kill()
+            owner.join()
     print(f"errors: expected none, actual {sorted(errors)}")
     return int(bool(errors))
 
