@@ -52,6 +52,10 @@ bool OwnershipVerifier::is_inherited(KernelInodeId inode) const {
 Task<Result<>> OwnershipVerifier::prepare_request(const Request& request) {
   static const bool sees_all_callers = is_in_initial_pid_namespace();
   const fuse_in_header& header = request.header;
+  if (const KernelInodeId inode = find_owned_inode(request);
+      !sees_all_callers && inode != 0 && header.pid == 0 && is_inherited(inode)) {
+    return read_inherited_ownership(inode, /*path=*/"");
+  }
   if (sees_all_callers || (header.opcode != FUSE_GETATTR && header.opcode != FUSE_LOOKUP)) {
     return Result<>();
   }
