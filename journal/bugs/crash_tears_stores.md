@@ -10,7 +10,8 @@ pages, or during a `munmap` without a byte-range lock.
 the write-backs of `munmap` either.
 
 **Fix.** One transaction now takes 4 MiB, the limit of shared memory. Any write-back of a file whose accessed
-pages lie within that size starts a flush, also without a lock.
+pages lie within that size starts a flush. Without a lock, that needs
+[watched pages](read_into_mapping_fails.md): dropping others failed each `msync` beside a direct read.
 
 Open: larger sets commit run by run, as do those above 1 MiB once the slot table has outgrown a third of the
 log. Each freed block can change another sector of that table, and an entry must fit the log. Flushing at every

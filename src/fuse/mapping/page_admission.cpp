@@ -103,7 +103,7 @@ bool WritablePages::ReplyPin::has_page_reads() const {
 }
 
 Task<Result<>> WritablePages::pin_for_reply(const Request& request, KernelInodeId inode,
-                                            Access& access) {
+                                            Access& access, bool is_exclusive) {
   const FileReference file = open_file(inode);
   // The kernel's lock of the inode excludes the other changes, and a flush can wait for its holder.
   if (find_resized_inode(request) != inode && !access.reply_pin_) {
@@ -128,7 +128,7 @@ Task<Result<>> WritablePages::pin_for_reply(const Request& request, KernelInodeI
   }
   // Readers that took the lock from each other would keep invalidating their sizes.
   const InodeId id = services_.table.get_inode(inode).id;
-  co_return co_await (has_writable_descriptor(inode) || opens_for_stores(request)
+  co_return co_await (is_exclusive || has_writable_descriptor(inode) || opens_for_stores(request)
                           ? filesystem_->pin_file(id)
                           : filesystem_->pin_size(id));
 }

@@ -131,7 +131,8 @@ Task<Result<>> PageWatcher::merge_pages(KernelInodeId inode,
   // The pin excludes other changes of the file, and the guard new pages.
   WritablePages::Access access;
   const Request no_request;
-  CO_TRY(co_await services_.writable_pages.pin_for_reply(no_request, inode, access));
+  CO_TRY(co_await services_.writable_pages.pin_for_reply(no_request, inode, access,
+                                                         /*is_exclusive=*/true));
   const WritablePages::ChangeGuard guard(services_.writable_pages, inode);
   CO_TRY(co_await services_.writable_pages.flush_file(inode));
   std::vector<Change> changes = find_changes(inode, numbers);

@@ -137,7 +137,7 @@ Task<> PageWatcher::watch_write_backs() {
     }
     for (size_t count = ranges.size(); count > 0; --count) {
       add_pages(write_backs_.front(), reference);
-      services_.writable_pages.receive_write_back(write_backs_.front());
+      services_.writable_pages.receive_write_back(write_backs_.front(), reference.has_value());
       write_backs_.pop_front();
     }
     if (const auto oldest = references_.take_excess_pipe(kMaxPipeCount)) {

@@ -144,7 +144,7 @@ bool WritablePages::is_idle() const {
          });
 }
 
-void WritablePages::receive_write_back(const Request& request) {
+void WritablePages::receive_write_back(const Request& request, bool is_watched) {
   const KernelInodeId inode = request.header.nodeid;
   File* file = find_file(inode);
   const PageState state = file == nullptr ? PageState::kNone : file->state;
@@ -154,7 +154,8 @@ void WritablePages::receive_write_back(const Request& request) {
   uint64_t end = 0;
   if (state == PageState::kWritable) {
     end = file->data_end;
-    if (end <= Filesystem::kMaxAtomicStoreSize) {
+    // Dropping an unwatched page would fail each msync() of a process that makes direct reads.
+    if (is_watched ? end <= Filesystem::kMaxAtomicStoreSize : is_shared_memory(*file)) {
       start_flush(*file);  // Collects the other dirty pages for the same commit.
     }
   } else if (state == PageState::kInherited) {

@@ -128,14 +128,16 @@ class WritablePages {
   // Returns when the caller may change the data of `inode`, for as long as `guard` has a value.
   Task<> begin_change(KernelInodeId inode, std::optional<ChangeGuard>& guard);
   // Gives `access` a ReplyPin of `inode`, for the reply to `request`.
-  Task<Result<>> pin_for_reply(const Request& request, KernelInodeId inode, Access& access);
+  Task<Result<>> pin_for_reply(const Request& request, KernelInodeId inode, Access& access,
+                               bool is_exclusive = false);
   // The first open with O_RDWR waits for the ReplyPins of its file. They hold the lock in PR, and
   // can wait for a page READ, which would then need it in EX.
   [[nodiscard]] bool must_delay_open(const Request& request) const;
   Task<> delay_open(const Request& request, const Access& access);
 
   // Handles a WRITE with FUSE_WRITE_CACHE, and replies to it now or later. Needs no lease.
-  void receive_write_back(const Request& request);
+  // `is_watched` is true if PageWatcher has its pages.
+  void receive_write_back(const Request& request, bool is_watched = false);
   // Starts a flush, once the threads that faulted have had time to use their pages.
   void recall_file(KernelInodeId inode);
   // Call it before another node can change `inode`.

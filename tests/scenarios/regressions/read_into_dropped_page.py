@@ -5,6 +5,7 @@ pages get no data must keep their content and report no error.
 """
 
 import contextlib
+import ctypes
 import errno
 import mmap
 import os
@@ -14,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from fault_cluster import ControlledCluster, exit_with_verdict, get_time, read_file, write_file
 from pid_namespace import mount_node
+from shared_mapping import map_file, unmap_file
 
 SIZE = 4 * mmap.PAGESIZE
 OLD_DATA, READ_DATA = b"o" * SIZE, b"r" * (2 * mmap.PAGESIZE + 100)
@@ -28,13 +30,13 @@ class MappedFile:
         self.mapping = mmap.mmap(self.descriptor, SIZE)
 
     @contextlib.contextmanager
-    def run_read(self) -> Iterator[None]:
+    def run_read(self, buffer: ctypes.Array | None = None) -> Iterator[None]:
         """The body runs after another node has dropped the pinned pages, and before they change."""
         name = os.path.basename(self.path)
         write_file(self.inputs.get_path(1, name), READ_DATA)
         with open(self.inputs.get_path(0, name), "rb") as source, ThreadPoolExecutor() as pool:
             self.inputs.inject_fault("pause-disk", "--duration", "25s")
-            read = pool.submit(os.preadv, source.fileno(), [self.mapping], 0)
+            read = pool.submit(os.preadv, source.fileno(), [buffer or self.mapping], 0)
             time.sleep(1)
             os.stat(self.remote_path)
             yield
@@ -75,13 +77,26 @@ def check_remote_read_after_close(file: MappedFile) -> bool:
     return read_file(file.remote_path) == MERGED_DATA
 
 
-def check_merge_without_a_call(file: MappedFile) -> bool:
-    with file.run_read():
-        pass
+def wait_for_merge(file: MappedFile) -> bool:
     deadline = get_time() + 20
     while read_file(file.remote_path) != MERGED_DATA and get_time() < deadline:
         time.sleep(0.05)
     return read_file(file.remote_path) == MERGED_DATA
+
+
+def check_merge_without_a_call(file: MappedFile) -> bool:
+    with file.run_read():
+        pass
+    return wait_for_merge(file)
+
+
+def check_merge_after_last_munmap(file: MappedFile) -> bool:
+    buffer = map_file(file.descriptor, SIZE)
+    file.close()
+    with file.run_read(buffer):
+        pass
+    unmap_file(buffer)
+    return wait_for_merge(file)
 
 
 def check_remote_write_beside_buffer(file: MappedFile) -> bool:
@@ -131,6 +146,7 @@ CASES: list[Callable[[MappedFile], bool]] = [
     check_load_after_read,
     check_remote_read_after_close,
     check_merge_without_a_call,
+    check_merge_after_last_munmap,
     check_remote_write_beside_buffer,
     check_remote_write_into_buffer,
     check_remote_shrink,
