@@ -195,6 +195,11 @@ bool ReplySizeGuard::needs_preparation(const Request& request, const Reply& repl
   if (opcode == FUSE_GETATTR) {
     return !reply.has_outdated_size && needs_pin(request, reply);
   }
+  // The kernel extends the size from the offset of an append, which a refetch can have overtaken.
+  if (request.is_append()) {
+    return request.end_check == EndCheck::kNone && has_unannounced_changes(request.header.nodeid) &&
+           get_extended_size(request, reply) <= kMaxFileSize;
+  }
   if (opcode != FUSE_SETATTR && opcode != FUSE_FALLOCATE && opcode != FUSE_LINK &&
       opcode != FUSE_CREATE) {
     return false;
@@ -255,6 +260,12 @@ Task<> ReplySizeGuard::prepare_reply(const Request& request, Reply& reply,
   if (request.header.opcode == FUSE_GETATTR &&
       (sizes_.get_state(inode).is_size_unstable || can_keep_inflated_size(request, reply))) {
     reply.has_outdated_size = true;
+    co_return;
+  }
+  if (request.is_append()) {
+    if (const Result<Attributes> current = co_await read_attributes(inode)) {
+      co_await sizes_.raise_before_reply(request, inode, [&] { return current->size; });
+    }
     co_return;
   }
   const uint64_t request_count = sizes_.get_state(inode).locked_request_count;
