@@ -14,6 +14,9 @@ size pins the lock until its caller has dropped the pages; and the last page is 
 locked, since `filemap_get_pages` keeps it across that wait. A pin in PR deadlocked behind a local conversion to EX, so
 guards now overtake those.
 
+A refetch can also overtake an append that has its offset already, which left the size too small in 2 of 21 runs. The daemon now
+raises the size before that reply.
+
 Open: a file is not inflated if a local appender has a finite `RLIMIT_FSIZE`, which `generic_write_check_limits` would
 enforce against that size. An untraced appender with such a limit, or one that has not appended since an upgrade or a
 crash, gets `SIGXFSZ` instead. The position after an append that starts at an inflated size is above 2^62.

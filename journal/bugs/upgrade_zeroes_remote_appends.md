@@ -11,8 +11,7 @@ successor answered that READ with newer data, which the thread then zeroed.
 **Fix:** The drain keeps the pins, and starts the page READs of their files.
 
 The successor has no guard: only the reply unlocks the page, and an error would raise `SIGBUS`. Releases before 1.2.1
-have no pins, so they can zero such records at any time, also at their upgrade. From reading alone, an eviction or a
-crash still ends a pin early.
+have no pins, so they can zero such records at any time, also at their upgrade. From reading alone, a crash still ends a pin early.
 
 **Cost:** The drain waits for those READs. Not measured.
 
