@@ -1,8 +1,8 @@
-"""After a rollback, the modification time of an unchanged directory moves backward.
+"""A rollback does not change the modification time of a directory with recent scratch files.
 
 Two nodes create and unlink scratch files in one directory for about 2 s, and both then report its
-time. The cluster is rolled back. About 75 s later, without any change or fault, both report a time
-from before those files.
+time. The cluster is rolled back. Both must report the same after the 70 s for which they keep the
+times of scratch files in memory.
 --control omits the rollback.
 """
 
