@@ -11,7 +11,8 @@
 rejected: its `mmap` of the file would wait for write-backs with its own address space locked.
 
 Open: it omits threads that the daemon may not trace or that have a tracer. A thread that leaves its wait just
-before the interruption can get `EINTR` from its next call, as after `SIGSTOP`.
+before the interruption can get `EINTR` from its next call, as after `SIGSTOP`. A crash of the daemon aborts a
+waiting process (`EFAULT` in glibc), probably because each restart dirties the page, which then counts as lost.
 
 **Cost.** A remote wake takes up to 250 ms, or 5 s for a new process. While such a file is mapped, the daemon
 reads the state of its users' threads every 250 ms, and the mappings of all processes every 5 s (counted).
