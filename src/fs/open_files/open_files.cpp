@@ -1,6 +1,7 @@
 #include "fs/open_files/open_files.h"
 
 #include "base/log.h"
+#include "base/scope_exit.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -152,12 +153,17 @@ Task<> OpenFiles::invalidate_size(InodeId id) {
 // Other nodes can get the view with the older protocol first.
 Task<> OpenFiles::prepare_version_change() {
   handle_view_change();
-  co_await client_.drain_requests();
-  for (const InodeId id : volume_.kernel_cache.list_open_files()) {
-    if (watches_.is_watching(id.number)) {
-      co_await invalidate_size(id);
+  {
+    // An invalidation waits for write-backs, which can send a size.
+    client_.set_vote_delayed(true);
+    const ScopeExit end_delay([this] { client_.set_vote_delayed(false); });
+    for (const InodeId id : volume_.kernel_cache.list_open_files()) {
+      if (watches_.is_watching(id.number)) {
+        co_await invalidate_size(id);
+      }
     }
   }
+  co_await client_.drain_requests();
 }
 
 void OpenFiles::record_close(InodeId id) {

@@ -17,10 +17,11 @@ constexpr Duration kMaxResendInterval = 250ms;
 Task<bool> WatcherClient::send_request(OpenFileMessageBody request, WatcherList watchers,
                                        std::vector<NodeId> skipped_nodes) {
   // After its vote for a rollback this node sends no request. The next view has the result.
-  while (watchers && is_watching_enabled(volume_) && !volume_.has_feature(kOpenFileFeature)) {
+  while (watchers && is_watching_enabled(volume_) && !volume_.has_feature(kOpenFileFeature) &&
+         !is_vote_delayed_) {
     co_await view_changed_.wait();
   }
-  if (!watchers || !volume_.has_feature(kOpenFileFeature)) {
+  if (!watchers || !is_watching_enabled(volume_)) {
     co_return false;
   }
   // Random, so that it differs from those of the predecessor in a live upgrade.
