@@ -118,6 +118,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     for (const std::shared_ptr<Inode>& inode : inodes_.list_inodes_with_unwritten_data()) {
       CO_TRY(co_await files_.discard_dirty_data(inode->get_id()));
     }
+    has_flushed_for_stop_ = true;
     co_await adopter_.stop();
     CO_TRY(co_await pending_.stop());
     co_await orphans_.stop(kOrphanStopTimeout);
@@ -127,6 +128,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
     CO_TRY(co_await volume_.locks.release_all());
     co_return co_await log_.close();
   }
+
+  [[nodiscard]] bool has_flushed_for_stop() const override { return has_flushed_for_stop_; }
 
   void set_options(const FilesystemOptions& options) override {
     volume_.is_writeback = options.is_writeback;
@@ -473,6 +476,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   bool is_running_ = false;
+  bool has_flushed_for_stop_ = false;
   LockGuard
       restored_space_guard_;  // Until start() has loaded the pools, which its release returns.
   MutableByteSpan scratch_memory_;

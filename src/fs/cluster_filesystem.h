@@ -65,6 +65,8 @@ class ClusterFilesystem : public Filesystem {
   // Drops all references, returns unused space, writes all metadata home and releases every lock.
   // No call may be pending.
   virtual Task<Result<>> stop() = 0;
+  // True once stop() has made the changes of all calls durable. It may still wait for orphans.
+  [[nodiscard]] virtual bool has_flushed_for_stop() const = 0;
 
   // Applies `cache_size` and `is_writeback`.
   virtual void set_options(const FilesystemOptions& options) = 0;

@@ -137,6 +137,10 @@ class RejoiningNode final : public Node {
   }
 
   Task<Result<>> flush_data() override {
+    if (Incarnation* incarnation = find_incarnation();
+        incarnation != nullptr && incarnation->get_filesystem().has_flushed_for_stop()) {
+      co_return {};
+    }
     CO_TRY(check_is_serving());
     co_return co_await run_in_incarnation(incarnation_->get_filesystem().flush_data());
   }

@@ -101,13 +101,14 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   }
   const uint64_t end = change.offset + change.size;
   CO_TRY(co_await finish_truncation(*inode));
-  const size_t added_count =
+  size_t added_count =
       change.allocates_space && volume_.has_feature(kUnwrittenExtentsFeature) ? 1 : 0;
   preallocation_count_ += added_count;
-  const ScopeExit end_preallocation([&] {
-    preallocation_count_ -= added_count;
+  const auto end_preallocation = [&] {
+    preallocation_count_ -= std::exchange(added_count, 0);
     preallocation_finished_.notify_all();
-  });
+  };
+  const ScopeExit end_after_failure([&] { end_preallocation(); });
   bool is_allocated = false;
   if (change.allocates_space) {
     is_allocated = CO_TRY(co_await preallocate(*inode, change));
@@ -136,6 +137,7 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   clear_privileges_after_write(fields, change.caller);
 
   co_await try_finish_truncation(*inode);
+  end_preallocation();  // The publication waits for the result of a rollback.
   std::optional<SizeChange> size_change = get_sizes().record_change(inode, old_size);
   if (size_change || requires_commit(*inode) || cache_.is_over_capacity()) {
     inode->record_pending_commit();
