@@ -15,4 +15,5 @@ between reading the ACL and the group can still mix them, as on a local filesyst
 
 **Cost:** By count: two reads in `/proc` in that race.
 
-**Test:** `acl_with_old_group_admits`.
+**Test:** `AttributeTrackerTest`. `acl_with_old_group_admits` failed in every run before the fix, and in 1 of 26 after it
+on a busy machine, presumably by that preemption. It stays an expected failure.

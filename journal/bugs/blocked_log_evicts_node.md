@@ -7,8 +7,7 @@
 **Cause:** The event loop wrote the log itself.
 
 **Fix:** The daemon logs through spdlog's queue of 1,024 messages, which drops the oldest. A caller waits up to 20 ms
-for an idle writer, so that the message before an abort is written. The supervisor still logs directly, since it forks:
-a stalled log delays its restart of a crashed daemon.
+for an idle writer, so that the message before an abort is written. The supervisor has [its own fix](blocked_log_keeps_stale_pages.md).
 
 **Cost:** One thread, and one switch of threads per message.
 

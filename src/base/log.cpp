@@ -14,13 +14,14 @@
 namespace rollfs {
 namespace {
 
+constexpr const char* kPattern = "%Y-%m-%d %H:%M:%S.%f %l: %v";
 constexpr size_t kQueueCapacity = 1024;  // The oldest messages are dropped beyond it.
 constexpr Duration kWriteTimeout = 20ms;
 constexpr Duration kWritePollInterval = 20us;
 
 std::shared_ptr<spdlog::logger> create_logger() {
   std::shared_ptr<spdlog::logger> logger = spdlog::stderr_logger_mt("rollfs");
-  logger->set_pattern("%Y-%m-%d %H:%M:%S.%f %l: %v");
+  logger->set_pattern(kPattern);
   spdlog::cfg::load_env_levels();
   return logger;
 }
@@ -54,15 +55,25 @@ LogHandler& get_thread_handler() {
 void redirect_thread_log(LogHandler handler) { get_thread_handler() = std::move(handler); }
 
 void start_log_thread() {
+  // After a fork, the parent's thread can be neither joined nor expected to release the sink.
+  static LogState inherited_state{nullptr, nullptr};
+  inherited_state = get_log_state();
   auto& [logger, writer] = get_log_state();
+  spdlog::sink_ptr sink = logger->sinks().front();
+  if (std::dynamic_pointer_cast<spdlog::sinks::stderr_sink_mt>(sink)) {
+    sink = std::make_shared<spdlog::sinks::stderr_sink_st>();
+    sink->set_pattern(kPattern);
+  }
   try {
     writer = std::make_shared<spdlog::details::thread_pool>(kQueueCapacity, 1);
   } catch (const std::system_error& error) {
+    logger = spdlog::get(logger->name());
+    writer.reset();
     log_warning("a stalled reader of the log will stall this process: {}", error.what());
     return;
   }
   const spdlog::level::level_enum level = logger->level();
-  logger = std::make_shared<spdlog::async_logger>(logger->name(), logger->sinks().front(), writer,
+  logger = std::make_shared<spdlog::async_logger>(logger->name(), sink, writer,
                                                   spdlog::async_overflow_policy::overrun_oldest);
   logger->set_level(level);
 }

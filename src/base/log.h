@@ -10,7 +10,7 @@ namespace rollfs {
 enum class LogLevel : uint8_t { kDebug, kInfo, kWarning, kError };
 
 // Makes a thread write all further messages, so that a stalled reader of the log cannot stop the
-// caller. The process must not fork or change the destination of the log afterwards.
+// caller. Call it after choosing the destination of the log, and again in a forked child.
 void start_log_thread();
 
 void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments);

@@ -19,6 +19,7 @@ nlohmann::ordered_json to_json(const FsckReport& report) {
   return {{"is_clean", report.is_clean()},
           {"problem_count", report.problem_count},
           {"problems", report.problems},
+          {"has_backup_superblock", report.has_backup_superblock},
           {"was_shut_down_cleanly", report.was_shut_down_cleanly},
           {"unreplayed_log_count", report.unreplayed_log_count},
           {"file_count", report.file_count},

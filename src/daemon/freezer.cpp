@@ -36,13 +36,15 @@ Freezer::Freezer(EventLoop& loop, Node& node, FuseSession& session, InspectionSe
   update_policy();
 }
 
-// After an error the node keeps its state.
+// After an error the node stays frozen.
 Task<> Freezer::follow_coordinator() {
   restrict_admission();
   const uint64_t command_count = command_count_;
   const Result<Json> state =
       co_await run_with_timeout(loop_, kCoordinatorTimeout, query_coordinator());
   if (!state || command_count != command_count_) {
+    // Another node may have used the volume while no frozen one was a member.
+    was_interrupted_ |= is_active() && command_count == command_count_;
     co_return;
   }
   was_interrupted_ = get_control_argument<bool>(*state, "was_interrupted").value_or(false);

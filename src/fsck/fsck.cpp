@@ -25,6 +25,9 @@ std::string FsckReport::to_string() const {
   if (problem_count > problems.size()) {
     text += fmt::format("{} more problems are not listed\n", problem_count - problems.size());
   }
+  if (!has_backup_superblock) {
+    text += "warning: the backup superblock is missing or damaged; --repair writes it\n";
+  }
   if (!was_shut_down_cleanly) {
     text += fmt::format("not shut down cleanly: checked as after the replay of {} logs\n",
                         unreplayed_log_count);
@@ -77,10 +80,7 @@ Task<Result<FsckReport>> check_volume(Environment environment, BlockDevice& disk
   if (!later_heartbeats.empty()) {
     report.add_problem(fmt::format("the record of view {} is damaged", view.epoch + 1));
   }
-  if (const Result<Superblock> backup = co_await read_backup_superblock(disk, superblock);
-      !backup) {
-    report.add_problem("the backup superblock is damaged: " + backup.error().to_string());
-  }
+  report.has_backup_superblock = (co_await read_backup_superblock(disk, superblock)).has_value();
   const View final_view = CO_TRY(co_await read_current_view(disk, superblock));
   if (final_view.epoch != view.epoch) {
     co_return make_error(EBUSY, "the volume was in use during the check: view {} became view {}",

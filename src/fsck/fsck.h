@@ -26,6 +26,7 @@ struct FsckReport {
   uint64_t problem_count = 0;
   std::vector<std::string> problems;  // The first kMaxListedProblemCount.
 
+  bool has_backup_superblock = true;   // A sound volume of release 0.1.0 has none.
   bool was_shut_down_cleanly = false;  // Every node left cleanly.
   uint64_t unreplayed_log_count = 0;
 

@@ -46,7 +46,13 @@ Task<Result<>> check_member_links(MembershipContext& context, const View& view) 
       checks.push_back(check_link(context, member, view.timeouts.lease));
     }
   }
-  return run_all(context.loop, std::move(checks), kMaxMasterCount);
+  const Result<> result = co_await run_all(context.loop, std::move(checks), kMaxMasterCount);
+  // A newer view that is damaged may lack that member, and only an admission replaces it.
+  if (!result && !CO_TRY(co_await context.store.has_intact_other_copy(view.epoch)) &&
+      CO_TRY(co_await context.store.read_newest_view())->epoch == view.epoch) {
+    co_return {};
+  }
+  co_return result;
 }
 
 Task<Result<Bytes>> call_with_disk_timeout(MembershipContext& context, Address address,

@@ -39,13 +39,6 @@ void raise_priority() {
   std::ofstream("/proc/self/oom_score_adj") << "-1000";
 }
 
-// The sparse shared memory counts against these limits with its full size.
-void raise_size_limits() {
-  for (const auto resource : {RLIMIT_AS, RLIMIT_FSIZE}) {
-    raise_soft_limit(resource);
-  }
-}
-
 // Runs `run_daemon` in a child process, which becomes the daemon of `state`.
 Result<> fork_daemon(const KernelMount& mount, const SharedState::Pointer& state,
                      const std::function<Result<>(const DaemonContext&)>& run_daemon) {
@@ -82,6 +75,7 @@ class Supervisor {
         replaced_handover_count_(state_.supervisor_handover_count) {}
 
   Result<> run(const sigset_t& signals) {
+    start_log_thread();
     watch_daemon(signals);
     while (has_daemon_crashed()) {
       if (const Result<> result = restart_daemon(signals); !result) {
@@ -321,6 +315,12 @@ void DaemonContext::exit_process(const Result<>& result) const {
     result.error().to_string().copy(message.data(), message.size() - 1);
   }
   ::_exit(result ? EXIT_SUCCESS : EXIT_FAILURE);
+}
+
+void raise_size_limits() {
+  for (const auto resource : {RLIMIT_AS, RLIMIT_FSIZE}) {
+    raise_soft_limit(resource);
+  }
 }
 
 sigset_t block_process_signals() {

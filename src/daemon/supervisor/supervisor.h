@@ -14,6 +14,8 @@ sigset_t get_termination_signals();
 
 // Blocks those, and sets the other signals up as both processes expect. Returns the blocked ones.
 sigset_t block_process_signals();
+// The sparse shared memory counts against RLIMIT_AS and RLIMIT_FSIZE with its full size.
+void raise_size_limits();
 
 // What the daemon process inherits. The termination signals are blocked in it.
 struct DaemonContext {

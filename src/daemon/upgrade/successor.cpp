@@ -75,6 +75,7 @@ class Successor {
  private:
   Result<> take_over_mount() {
     block_process_signals();
+    raise_size_limits();
     if (::setpgid(0, ::getpgid(::getppid())) != 0) {
       return make_system_error("cannot join the process group of the daemon");
     }

@@ -44,7 +44,10 @@ Task<Result<>> FileData::reserve_blocks(Inode& inode, uint64_t begin, uint64_t e
   CO_TRY(co_await finish_truncation(inode));
   CO_TRY(co_await inode.extents.load(begin, end));
   const BlockLayout layout = inspect_blocks(inode.extents, begin, end);
-  CO_TRY(check_unwritten_blocks(volume_.superblock, layout));
+  // A write-back of these blocks has no reservation, and so must be able to write in place.
+  if (volume_.superblock.has_shared_blocks && layout.written_count + layout.unwritten_count > 0) {
+    co_return make_error(ENOSPC, "writable mappings are unusable until the next repair");
+  }
   // The write-backs of a recall release the reservations, before they congest the slot table.
   if (reserved_hole_count_ > BlockPool::kMaxReservedEntryCount &&
       space_.get_blocks().has_fragmented_reservations()) {

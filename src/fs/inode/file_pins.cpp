@@ -52,7 +52,8 @@ Task<Result<>> FileData::reserve_range(InodeId id, uint64_t offset, uint64_t siz
       if (!pins_.contains(id)) {
         release_blocks(*inode, begin, end);
       }
-    } else if (!inode->get_fields().has_unfinished_hole()) {
+    } else if (!inode->get_fields().has_unfinished_hole() &&
+               !volume_.superblock.has_shared_blocks) {
       CO_TRY(co_await inode->extents.load(begin, end));
       if (inspect_blocks(inode->extents, begin, end).hole_count == 0) {
         break;

@@ -1,5 +1,6 @@
 """fsck reports a destroyed backup superblock. --control leaves it intact, and expects no report."""
 
+import json
 import os
 import sys
 
@@ -17,9 +18,10 @@ def main() -> int:
             offset = chunk.index(chunk[:MAGIC_SIZE], SECTOR_SIZE)
             if not IS_CONTROL:
                 os.pwrite(stripe.fileno(), bytes(SECTOR_SIZE), offset)
-        is_clean = run_rollfs("cluster", "fsck", cluster.directory, check=False).returncode == 0
-    print(f"is_clean: expected {IS_CONTROL}, actual {is_clean}")
-    return int(is_clean != IS_CONTROL)
+        report = json.loads(run_rollfs("cluster", "fsck", cluster.directory, "--json").stdout)
+    has_backup = report.get("has_backup_superblock", True)
+    print(f"has_backup_superblock: expected {IS_CONTROL}, actual {has_backup}")
+    return int(has_backup != IS_CONTROL)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,39 @@
+"""A mount of release 1.2.0 under a soft `ulimit -f` survives a crash after its live upgrade.
+
+--control sets no limit.
+"""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+
+from disk_image import get_disk_url
+from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs, write_file
+
+
+def main() -> int:
+    limit = [] if "--control" in sys.argv else ["prlimit", f"--fsize={4 << 30}:"]
+    with Cluster(1, "512M") as cluster:
+        write_file(cluster.get_path(0, "file"), b"data")
+        mountpoint = cluster.get_path(1)
+        os.mkdir(mountpoint)
+        command = [os.environ["ROLLFS_1_2_0_BINARY"], "mount", get_disk_url(cluster), mountpoint]
+        mount = subprocess.Popen([*limit, *command, "--foreground"], stdout=subprocess.PIPE)
+        try:
+            assert mount.stdout and b"mounted" in mount.stdout.readline()
+            run_rollfs("upgrade", "node", mountpoint, "--binary", BINARY)
+            daemon_id = json.loads(run_rollfs("status", mountpoint, "--json").stdout)["pid"]
+            os.kill(daemon_id, signal.SIGKILL)
+            result = subprocess.run(["cat", f"{mountpoint}/file"], capture_output=True, timeout=100)
+        finally:
+            mount.terminate()
+            mount.wait(100)
+            subprocess.run(["umount", "--lazy", mountpoint], capture_output=True, timeout=30)
+    print(f"expected b'data', actual {result.stdout or result.stderr}")
+    return int(result.stdout != b"data")
+
+
+if __name__ == "__main__":
+    exit_with_verdict(main)
