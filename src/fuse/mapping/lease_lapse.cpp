@@ -9,9 +9,12 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "base/parse.h"
 #include "fuse/mapping/writable_pages.h"
+#include "fuse/process/internal_call.h"
 #include "fuse/process/process_files.h"
 #include "fuse/process/process_scan.h"
+#include "fuse/process/process_status.h"
 #include "fuse/process/thread_status.h"
 
 namespace rollfs {
@@ -40,10 +43,27 @@ std::optional<std::vector<pid_t>> find_mapping_processes(dev_t device, RecordNum
   return process_ids;
 }
 
+bool is_unmapping(pid_t process_id) {
+  return std::ranges::any_of(
+      list_proc_directory(fmt::format("/proc/{}/task", process_id)), [](const auto& task) {
+        const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(
+            parse_integer<uint32_t>(task.filename().native()).value_or(0));
+        return call && call->number == SYS_munmap;
+      });
+}
+
 }  // namespace
 
+void WritablePages::record_reader(File& file, uint32_t thread_id) {
+  if (!file.reader_thread_ids.insert(thread_id).second || is_internal_caller(thread_id)) {
+    return;
+  }
+  if (const std::optional<ProcessIds> ids = read_process_ids(static_cast<pid_t>(thread_id))) {
+    file.reader_process_ids.insert(ids->process_id);
+  }
+}
+
 void WritablePages::set_lease_validity(bool has_lease) {
-  services_.errors.set_lease_validity(has_lease);
   lapse_tasks_.cancel_all();
   blocked_processes_.clear();
   for (const auto& [inode, file] : files_) {
@@ -99,11 +119,8 @@ void WritablePages::signal_blocked_processes() {
     if (file == nullptr || !services_.writer.is_writing(inode)) {
       continue;
     }
-    // Its munmap() can have begun before the scan.
-    const auto thread_id = static_cast<pid_t>(file->first_reader_id);
-    if (const auto call = read_blocked_system_call(thread_id); call && call->number == SYS_munmap) {
-      process_ids.push_back(thread_id);
-    }
+    // A munmap() can have begun before the scan.
+    std::ranges::copy_if(file->reader_process_ids, std::back_inserter(process_ids), is_unmapping);
     for (const pid_t process_id : process_ids) {
       log_warning("sending SIGBUS to process {}, whose stores to inode {} are lost", process_id,
                   services_.table.get_inode(inode).id.number);

@@ -16,10 +16,6 @@ void StoreErrors::detach_filesystem() {
   filesystem_ = nullptr;
 }
 
-void StoreErrors::set_lease_validity(bool has_lease) {
-  lapse_time_ = has_lease ? std::nullopt : std::optional(loop_.get_wall_time());
-}
-
 Task<> StoreErrors::share_losses() {
   std::vector<Task<Result<>>> calls;
   calls.reserve(unshared_losses_.size());

@@ -40,7 +40,8 @@ void StoreErrors::record_loss(InodeId id, KernelInodeId inode, UnreportedLoss lo
   if (inode == table_.find_inode(id)) {  // Else the file is freed.
     if (loss.includes_data) {
       shared_losses_.erase(id);
-      unshared_losses_[id] = lapse_time_.value_or(loop_.get_wall_time());
+      const TimePoint now = loop_.get_time();
+      unshared_losses_[id] = loop_.get_wall_time() - (now - std::min(now, lease_expiry_));
     }
     add_unreported_loss(id, loss);
   }

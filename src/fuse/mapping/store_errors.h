@@ -26,7 +26,8 @@ class StoreErrors {
 
   void attach_filesystem(Filesystem& filesystem) { filesystem_ = &filesystem; }
   void detach_filesystem();
-  void set_lease_validity(bool has_lease);
+  // Call it with the expiry of each valid lease.
+  void set_lease_expiry(TimePoint expiry) { lease_expiry_ = expiry; }
   // Records the unreported losses of data in their inodes. Call it after a rejoin.
   Task<> share_losses();
   // Ends the unreported loss of a file that any node has removed, or has truncated to size 0 since
@@ -108,7 +109,7 @@ class StoreErrors {
   EventLoop& loop_;
   InodeTable& table_;
   Filesystem* filesystem_ = nullptr;
-  std::optional<WallTime> lapse_time_;  // Set while the node has no lease.
+  TimePoint lease_expiry_ = TimePoint::max();
   std::map<KernelInodeId, Loss> losses_;
   std::set<KernelInodeId> inodes_with_lost_stores_;      // A subset of the keys of `losses_`.
   std::set<KernelInodeId> signaled_inodes_;              // The same.

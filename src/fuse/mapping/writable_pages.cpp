@@ -265,6 +265,8 @@ Task<> WritablePages::run_flush(FileReference file) {
   forget_ranges(*file, file->ranges.size());
   file->state = PageState::kNone;
   file->data_end = 0;
+  file->reader_thread_ids.clear();
+  file->reader_process_ids.clear();
   file->is_flushing = false;
   ++file->flush_count;
   update_transaction_state(file->inode);

@@ -202,6 +202,8 @@ class WritablePages {
     uint64_t flush_count = 0;      // Finished flushes.
     uint32_t first_reader_id = 0;  // The thread that got the first page since the last flush.
     TimePoint first_read_time;
+    std::set<uint32_t> reader_thread_ids;  // This and the next: of all pages since the last flush.
+    std::set<pid_t> reader_process_ids;
     WaitQueue changed;
   };
 
@@ -229,6 +231,7 @@ class WritablePages {
   Task<> flush_shared_memory_periodically();
 
   // lease_lapse.cpp
+  static void record_reader(File& file, uint32_t thread_id);
   Task<> supervise_withheld_page(FileReference file);
   Task<bool> wait_for_other_pages(const File& file) const;
   void signal_blocked_processes();

@@ -38,6 +38,7 @@ void KernelSession::recover_state(RecoveryMemory& memory, SnapshotReader& connec
   init_responder_.restore_state(connection);
   metadata_cache_.get_name_revoker().restore_state(connection);
   table_.recover_state(memory);
+  store_errors_.set_lease_expiry(shared_state_.lease_expiry);
   store_errors_.recover_state();
   lost_locks_.recover_state();
   file_locks_.recover_state();

@@ -126,6 +126,7 @@ Task<> KernelSession::monitor_lease() {
     const TimePoint expiry = backend_->get_lease_expiry();
     shared_state_.lease_expiry = expiry;
     if (const TimePoint now = loop_.get_time(); now < expiry) {
+      store_errors_.set_lease_expiry(expiry);
       co_await sleep_until(std::min(expiry, now + kLeasePollInterval));
     } else {
       writable_pages_.set_lease_validity(false);
