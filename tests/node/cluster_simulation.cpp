@@ -40,6 +40,7 @@ struct Configuration {
   bool kills_replayer = false;  // In each episode, instead of random faults.
   // Node 0 creates this many orphans at once, in one episode and with slow home writes.
   size_t orphan_batch_size = 0;
+  bool creates_after_batch = false;
 
   [[nodiscard]] std::string to_string() const {
     return fmt::format(
@@ -134,6 +135,7 @@ class ClusterSimulation {
                             {.name_count = 48, .name_length = 200}};
     workload_.has_upgrades = configuration.has_upgrades;
     workload_.orphan_batch_size = configuration.orphan_batch_size;
+    workload_.creates_after_batch = configuration.creates_after_batch;
     workload_.may_run_out_of_space =
         configuration.is_nearly_full || configuration.orphan_batch_size == kOrphanCountToFillTable;
   }
@@ -502,6 +504,12 @@ Result<uint64_t> run_cluster_simulation(uint64_t seed) {
 Result<uint64_t> run_stalling_simulation(uint64_t seed) {
   Configuration configuration = choose_configuration(seed);
   configuration.has_planted_stall = true;
+  return ClusterSimulation(configuration).run();
+}
+
+Result<uint64_t> run_throttled_simulation(uint64_t seed) {
+  Configuration configuration = choose_configuration(seed);
+  configuration.creates_after_batch = true;
   return ClusterSimulation(configuration).run();
 }
 

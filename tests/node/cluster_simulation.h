@@ -20,6 +20,8 @@ inline constexpr uint64_t kFirstUpgradeSeed = 1'000'000;
 Result<uint64_t> run_cluster_simulation(uint64_t seed);
 // The same, but the disk pauses for longer than P5 allows a call to stall.
 Result<uint64_t> run_stalling_simulation(uint64_t seed);
+// The same, but a create follows the closes of each batch of orphans.
+Result<uint64_t> run_throttled_simulation(uint64_t seed);
 // The same, but every mount has the model of the kernel's caches, which ignores `ignored_callback`.
 Result<uint64_t> run_kernel_cache_simulation(uint64_t seed,
                                              std::optional<CacheCallback> ignored_callback);

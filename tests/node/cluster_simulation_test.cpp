@@ -36,14 +36,8 @@ TEST(ClusterSimulationTest, KeepsItsPromisesUnderRandomFaults) {
          seed += 64) {
       run_seed(seed);
     }
-    // One seed in 8 fills the log with orphans, and about one in 30 of those makes the reclaim lag.
-    for (uint64_t seed = 43; seed < 1600 && !get_probe_counts().contains("fs.creation_throttled");
-         seed += 8) {
-      run_seed(seed);
-    }
     for (const std::string_view probe : {"fs.slot_table_congested",
                                          "fs.slot_table_extended",
-                                         "fs.creation_throttled",
                                          "fs.orphan_adopted",
                                          "fs.hint_inverted",
                                          "fs.forwarded_write_expired",
@@ -73,6 +67,15 @@ TEST(ClusterSimulationTest, KeepsItsPromisesUnderRandomFaults) {
       EXPECT_TRUE(get_probe_counts().contains(probe)) << "no seed reached " << probe;
     }
   }
+}
+
+// These are the default seeds that fill the log with orphans.
+TEST(ClusterSimulationTest, KeepsItsPromisesWhileTheReclaimThrottlesCreation) {
+  const ProbeCounter probes;
+  for (uint64_t seed = 3; seed <= 35; seed += 8) {
+    EXPECT_OK(run_throttled_simulation(seed)) << "seed " << seed;
+  }
+  EXPECT_GT(probes.get_count("fs.creation_throttled"), 0);
 }
 
 TEST(ClusterSimulationTest, KeepsItsPromisesDuringLiveUpgrades) {

@@ -28,15 +28,17 @@ bool is_expected_error(const Workload& workload, int code) {
 }  // namespace
 
 Task<> create_orphan_batches(Workload& workload, SimulatedNode& node, const bool& should_stop) {
-  while (!should_stop) {
-    if (!workload.take_orphan_batch_turn()) {
+  for (bool follows_batch = false; !should_stop;) {
+    if (follows_batch) {
+      co_await sleep_for(node.get_loop(), 0s);  // Lets the reclaims start.
+    } else if (!workload.take_orphan_batch_turn()) {
       co_await workload.wait_for_burst(node.get_loop().get_time() + kPollInterval);
       continue;
     }
     std::vector<InodeId> references;
     const uint64_t detach_count = node.get_mount().get_detach_count();
-    const Result<> result =
-        co_await create_orphans(node, workload.orphan_batch_size, should_stop, references);
+    const Result<> result = co_await create_orphans(
+        node, follows_batch ? 1 : workload.orphan_batch_size, should_stop, references);
     // A rejoin between a create and its unlink can lose the file.
     if (!result && !is_expected_error(workload, result.error().code) &&
         (result.error().code != ENOENT || node.get_mount().get_detach_count() == detach_count)) {
@@ -46,6 +48,7 @@ Task<> create_orphan_batches(Workload& workload, SimulatedNode& node, const bool
     for (const InodeId id : references) {
       node.close_file(id);
     }
+    follows_batch = workload.creates_after_batch && !follows_batch;
   }
 }
 

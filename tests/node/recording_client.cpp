@@ -230,6 +230,10 @@ Task<> RecordingClient::change_range(Handle file, RangeChange change) {
                                             .zeroes_data = change.zeroes_data,
                                             .extends_file = change.extends_file});
   std::ignore = co_await record_call(operation, mount_.change_range(file.id, change));
+  if (operation.error_code == EOPNOTSUPP && !change.allocates_space) {
+    workload_.report_violation(
+        fmt::format("EOPNOTSUPP for a hole punch: {}", operation.to_string()));
+  }
 }
 
 Task<size_t> RecordingClient::read_data(Handle file, uint64_t offset, size_t size) {

@@ -71,6 +71,7 @@ class Workload {
   OperationHistory history;
   std::vector<Partition> partitions;  // The last has the most names.
   size_t orphan_batch_size = 0;
+  bool creates_after_batch = false;  // One more orphan, while the batch is being freed.
   bool may_run_out_of_space = false;
   bool has_unwritten_extents = true;  // Otherwise some modes of fallocate give EOPNOTSUPP.
   bool may_preallocate = false;

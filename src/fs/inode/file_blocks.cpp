@@ -87,7 +87,8 @@ Reservation FileData::take_reserved_holes(Inode& inode, const BlockLayout& layou
 // must not survive a crash that undoes an earlier write.
 bool FileData::can_cache_data(const Inode& inode, uint64_t size) {
   return inode.data.can_add_dirty(size) && !space_.get_blocks().has_fragmented_reservations() &&
-         !inode.has_pending_commit() && journal_.can_add(inode.journaled_blocks, size / kBlockSize);
+         !space_.is_short_of_space() && !inode.has_pending_commit() &&
+         journal_.can_add(inode.journaled_blocks, size / kBlockSize);
 }
 
 bool FileData::try_append_in_cache(const LockedInode& inode, uint64_t offset, ByteSpan data,

@@ -63,6 +63,7 @@ FileData::FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCa
       open_files_(open_files),
       read_ahead_(volume, cache.get_max_capacity(), std::bind_front(&FileData::read_blocks, this)) {
   volume.set_hooks(LockType::kInode, *this);
+  tasks_.spawn(write_back_during_shortages());
 }
 
 Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode granted_mode,

@@ -139,6 +139,9 @@ class FileData : private LockHooks {
   Task<Result<>> free_extents_past_end(Inode& inode);
   void list_truncation(InodeId id);
 
+  // file_restoration.cpp
+  Task<> write_back_during_shortages();
+
   // file_blocks.cpp
   bool can_cache_data(const Inode& inode, uint64_t size);
   // Writes to a file that exists only in the cache. Returns false if that needs a read or a wait.
@@ -197,6 +200,7 @@ class FileData : private LockHooks {
   ReadAhead read_ahead_;
   WriteContention contention_{volume_.get_loop()};
   WritebackDirectories writeback_directories_{volume_.get_loop(), inodes_};
+  TaskScope tasks_{volume_.get_loop()};
 };
 
 }  // namespace rollfs

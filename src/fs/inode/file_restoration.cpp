@@ -6,6 +6,25 @@
 
 namespace rollfs {
 
+// The reservations of dirty blocks end with the incarnation, and other writers would take them.
+Task<> FileData::write_back_during_shortages() {
+  while (true) {
+    co_await space_.get_recall_queue().wait();
+    if (cache_.get_dirty_block_count() == 0) {
+      continue;
+    }
+    std::vector<InodeId> ids;
+    for (const std::shared_ptr<Inode>& inode : inodes_.list_inodes_with_unwritten_data()) {
+      ids.push_back(inode->get_id());
+    }
+    for (const InodeId id : ids) {
+      if (cache_.get_dirty_block_count() > 0) {
+        std::ignore = co_await synchronize(id);  // The next recall repeats it.
+      }
+    }
+  }
+}
+
 // Every other change of such a block is preceded by write_back(), so the disk has no newer data,
 // and an interrupted call can be repeated.
 Task<Result<>> FileData::restore_cached_data(InodeId id) {

@@ -26,6 +26,7 @@ constexpr uint64_t kMaxOverwriteCount =
 constexpr Duration kBorrowTimeout = 30s;
 constexpr Duration kBorrowRetryInterval = 50ms;
 constexpr Duration kFullHintDuration = 1s;
+constexpr Duration kShortageDuration = 60s;
 constexpr Duration kUsageCheckInterval = 10s;
 // Orphans that nobody holds are freed within this time, also during a recovery.
 constexpr Duration kMaxCongestionDuration = 60s;
@@ -158,8 +159,14 @@ Task<Result<>> SpaceManager::prepare_downconversion(LockName /*name*/, LockMode 
   co_await grace_period_.wait_for_reclaims(kReclaimDuration);
   holds_space_lock_ = false;
   CO_TRY(co_await volume_.log.wait_for_capacity());
-  recall_handler_();
+  handle_recall();
   co_return co_await return_all();
+}
+
+void SpaceManager::handle_recall() {
+  shortage_expiry_ = volume_.get_loop().get_time() + kShortageDuration;
+  recall_started_.notify_all();
+  recall_handler_();
 }
 
 Task<Result<LockGuard>> SpaceManager::lock_space(LockMode mode) {
@@ -453,7 +460,7 @@ Task<Result<LockGuard>> SpaceManager::try_refill(UnitKind kind, uint64_t count,
       count_probe("fs.space_recalled");
       ++recall_count_;
       CO_TRY(co_await volume_.log.wait_for_capacity());
-      recall_handler_();
+      handle_recall();
     }
     bool is_available = CO_TRY(
         co_await claim_until_available(kind, count, may_use_reserve && holds_group_reserve_));

@@ -63,6 +63,12 @@ class SpaceManager : private LockHooks {
   // Precedes each recall of the pools. `handler` moves unused units from elsewhere into them.
   void set_recall_handler(std::function<void()> handler) { recall_handler_ = std::move(handler); }
 
+  WaitQueue& get_recall_queue() { return recall_started_; }
+  // True if some node has recently recalled the pools.
+  [[nodiscard]] bool is_short_of_space() const {
+    return volume_.get_loop().get_time() < shortage_expiry_;
+  }
+
   // Adds blocks that the slot table lists, and that another incarnation has claimed.
   void adopt_blocks(OwnedRange range);
 
@@ -99,6 +105,7 @@ class SpaceManager : private LockHooks {
   void handle_conflict(LockName name, LockMode requested_mode) override;
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
+  void handle_recall();
   Task<Result<LockGuard>> lock_space(LockMode mode);
 
   Task<Result<Reservation>> wait_and_reserve(uint64_t count, SpacePriority priority);
@@ -154,6 +161,8 @@ class SpaceManager : private LockHooks {
   size_t waiting_reservation_count_ = 0;           // Of operations that wait for their admission.
   uint64_t recall_count_ = 0;
   std::array<FailedRecall, 2> failed_recalls_{};  // By UnitKind: the last one for kGrowth.
+  TimePoint shortage_expiry_ = TimePoint::min();
+  WaitQueue recall_started_;
   Mutex removal_mutex_;  // Lets one removal at a time queue for `refill_mutex_`.
   Mutex refill_mutex_;
   WaitQueue maintenance_wakeup_;

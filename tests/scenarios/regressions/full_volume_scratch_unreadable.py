@@ -1,4 +1,4 @@
-"""Unsynced scratch files give EIO after a crash of the daemon on a full volume.
+"""Unsynced scratch files stay readable after a crash of the daemon on a full volume.
 
 A job on node 0 keeps repeating its write after ENOSPC. With --control it ends before the crash.
 """
