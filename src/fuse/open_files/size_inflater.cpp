@@ -61,9 +61,7 @@ void SizeInflater::record_appender(KernelInodeId inode, uint32_t thread_id) {
   }
   File& file = files_[inode];
   file.has_appender = file.has_new_append = true;
-  if (std::exchange(file.last_appender_id, thread_id) != thread_id) {
-    file.has_size_limit |= has_file_size_limit(thread_id);
-  }
+  file.has_size_limit |= has_file_size_limit(thread_id);
 }
 
 SizeInflater::File SizeInflater::get_file(KernelInodeId inode) const {

@@ -65,7 +65,6 @@ class SizeInflater {
     bool has_appender = false;
     bool has_size_limit = false;  // An appender has a finite RLIMIT_FSIZE.
     bool has_new_append = false;  // Since the last invalidate_size().
-    uint32_t last_appender_id = 0;
     TimePoint inflation_time;
   };
 
