@@ -7,6 +7,8 @@
 namespace rollfs {
 namespace {
 
+constexpr SnapshotSection kUncountedHandleSection{"fuse.uncounted_handles"};
+
 // __FMODE_EXEC, which execve() sets among the flags of its open.
 constexpr uint32_t kExecuteFlag = 0x20;
 
@@ -34,8 +36,13 @@ std::optional<ExclusiveUse> get_file_use(uint32_t flags) {
 }
 
 // The releases that count descriptors are those that set FileHandle::reports_closes.
-uint32_t get_counted_flags(const fuse_release_in& release) {
-  return decode_file_handle(release.fh).reports_closes != 0 ? release.flags : O_RDONLY;
+uint32_t DescriptorCounts::get_counted_flags(KernelInodeId inode,
+                                             const fuse_release_in& release) const {
+  const FileHandle handle = decode_file_handle(release.fh);
+  const auto first = first_counted_handles_.find(inode);
+  const bool is_counted = handle.reports_closes != 0 && (first == first_counted_handles_.end() ||
+                                                         handle.serial_number >= first->second);
+  return is_counted ? release.flags : O_RDONLY;
 }
 
 void DescriptorCounts::begin_open(KernelInodeId inode, uint32_t flags) {
@@ -58,6 +65,9 @@ void DescriptorCounts::cancel_open(KernelInodeId inode, uint32_t flags) {
 }
 
 void DescriptorCounts::record_release(KernelInodeId inode, uint32_t flags) {
+  if (table_.get_inode(inode).open_count == 0 && first_counted_handles_.erase(inode) > 0) {
+    table_.get_record().erase_entries(EntryKind::kFirstCountedHandle, inode);
+  }
   const auto found = counts_.find(inode);
   if (found == counts_.end()) {
     return;
@@ -104,6 +114,38 @@ void DescriptorCounts::restore_state(SnapshotReader& reader) {
   for (size_t count = reader.read_count(); count > 0; --count) {
     OpenCounts& counts = counts_[reader.read<KernelInodeId>()];
     reader.read_into(counts.write_only, counts.writable, counts.executing);
+  }
+}
+
+void DescriptorCounts::save_uncounted_handles(SnapshotWriter& writer) const {
+  writer.write_section(kUncountedHandleSection, [&] { writer.write(first_counted_handles_); });
+}
+
+void DescriptorCounts::restore_uncounted_handles(SnapshotReader& reader) {
+  reader.read_section(kUncountedHandleSection, [&] { reader.read_into(first_counted_handles_); });
+  if (reader.get_format() < kFirstSectionedFormat) {
+    for (const InodeId id : list_open_files()) {
+      const KernelInodeId inode = table_.find_inode(id);
+      const FileHandle next{.serial_number = table_.get_inode(inode).next_handle_number};
+      first_counted_handles_[inode] = next.serial_number;
+    }
+  }
+}
+
+void DescriptorCounts::publish_uncounted_handles() {
+  for (const auto& [inode, serial_number] : first_counted_handles_) {
+    table_.get_record().set_entry(EntryKind::kFirstCountedHandle, inode, serial_number);
+  }
+}
+
+void DescriptorCounts::recover_uncounted_handles() {
+  RecoveryRecord& record = table_.get_record();
+  for (const RecordedEntry& entry : record.list_entries(EntryKind::kFirstCountedHandle)) {
+    if (table_.get_inode(entry.inode).open_count > 0) {
+      first_counted_handles_[entry.inode] = static_cast<uint32_t>(entry.key);
+    } else {
+      record.erase_entries(EntryKind::kFirstCountedHandle, entry.inode);
+    }
   }
 }
 

@@ -17,6 +17,8 @@ class OpenFileTracker {
 
   ProgramGuard& get_program_guard() { return programs_; }
   [[nodiscard]] const ProgramGuard& get_program_guard() const { return programs_; }
+  DescriptorCounts& get_descriptors() { return descriptors_; }
+  [[nodiscard]] const DescriptorCounts& get_descriptors() const { return descriptors_; }
   ReplySizeGuard& get_size_guard() { return size_guard_; }
   SizeInflater& get_size_inflater() { return inflater_; }
   [[nodiscard]] const SizeInflater& get_size_inflater() const { return inflater_; }

@@ -97,7 +97,7 @@ void RequestRecorder::record_open(KernelInodeId inode, uint32_t flags) {
   visit_counts(state, flags, flags, [](uint32_t& count) { ++count; });
 }
 
-bool RequestRecorder::record_release(const Request& request) {
+bool RequestRecorder::record_release(const Request& request, uint32_t counted_flags) {
   RecordedInode& state = table_.get_record().get_inode(request.header.nodeid);
   const uint64_t request_id = request.header.unique & ~kResentRequestFlag;
   if (std::exchange(state.last_release_id, request_id) == request_id && request.is_resent()) {
@@ -108,7 +108,7 @@ bool RequestRecorder::record_release(const Request& request) {
     count -= std::min(count, 1U);
   };
   const auto release = request.get_argument<fuse_release_in>();
-  visit_counts(state, release.flags, get_counted_flags(release), decrement);
+  visit_counts(state, release.flags, counted_flags, decrement);
   decrement(state.open_count);
   return true;
 }

@@ -149,9 +149,10 @@ void KernelSession::release_descriptor(const Request& request) {
   const auto input = request.get_argument<fuse_release_in>();
   file_locks_.release_description_locks(inode, input.fh);
   failed_appends_.record_release(inode, input.fh);
-  if (recorder_.record_release(request)) {
+  const uint32_t counted_flags = open_files_.get_descriptors().get_counted_flags(inode, input);
+  if (recorder_.record_release(request, counted_flags)) {
     --table_.get_inode(inode).open_count;
-    open_files_.record_release(inode, get_counted_flags(input));
+    open_files_.record_release(inode, counted_flags);
     writable_pages_.remove_descriptor(inode, input.flags);
     mapped_reads_.record_release(inode);
   }

@@ -94,6 +94,7 @@ Result<> KernelSession::save_state(SnapshotWriter& writer) const {
   writer.save_component(kNameSection, names_);
   writer.save_component(kFileLockSection, file_locks_);
   writer.save_component(kDescriptorSection, open_files_);
+  open_files_.get_descriptors().save_uncounted_handles(writer);
   writer.save_component(kInflatedSizeSection, open_files_.get_size_inflater());
   writer.save_component(kProgramSection, open_files_.get_program_guard());
   writer.save_component(kNameExpirySection, metadata_cache_.get_name_revoker());
@@ -133,6 +134,7 @@ Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) 
   reader.restore_component(kNameSection, names_);
   TRY(reader.restore_component(kFileLockSection, file_locks_));
   reader.restore_component(kDescriptorSection, open_files_);
+  open_files_.get_descriptors().restore_uncounted_handles(reader);
   open_files_.get_size_inflater().inherit_files();
   reader.restore_component(kInflatedSizeSection, open_files_.get_size_inflater());
   reader.restore_component(kProgramSection, open_files_.get_program_guard());
