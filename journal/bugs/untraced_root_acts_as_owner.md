@@ -16,7 +16,8 @@ owner of an inherited inode before its first reply; without that, `fchown` faile
 
 User ID 0 still passes in the races of `open`, `link`, a touch and the sticky bit, whose checks precede that lock.
 
-**Cost.** A valid call through a descriptor that was opened before a remote `chown` fails once with `ESTALE`. By
+**Cost.** A valid call through a descriptor that was opened before a remote `chown` fails once with `ESTALE`.
+Without `CAP_DAC_READ_SEARCH`, it does so after an upgrade or a crash too. By
 count: one worker job per inode after such a `chown`, an upgrade or a crash.
 
 **Test.** `regressions/untraced_root_acts_as_owner.py` and `untraced_calls_after_remote_change.py`.
