@@ -19,6 +19,7 @@ filesystem with their `save_state` and `restore_state`. Only the rows with a lin
 | Replies that lower a size | Were abandoned: [drained](bugs/upgrade_zeroes_remote_appends.md) |
 | Running programs | [Carried](bugs/fenced_program_overwritten.md) |
 | `DroppedPageMonitor` | A running scan was dropped with its report; now drained. The successor counts all pages as written back and unwatched, and learns the processes from their next page READs |
+| `ResolvedNames`, `KernelRetries` | Were dropped: [carried and drained](bugs/upgrade_fails_directory_rename.md) |
 | Recovery memory | Was invalid around the commit: [fixed](bugs/crash_at_commit_ends_mount.md) |
 
 ## Open, from reading alone
@@ -27,7 +28,3 @@ filesystem with their `save_state` and `restore_state`. Only the rows with a lin
 - A return to an older release drops the check of running programs. An upgrade from one starts it at the next page READ.
 - A return to 1.1.1 is accepted once one descriptor has reported a loss of stores. The others keep the error for `fsync`, but
   format 1 omits `fuse.inodes_with_lost_stores`. It also omits the counts that a crash has made suspect.
-
-## Not carried, and not examined
-
-`ResolvedNames`.

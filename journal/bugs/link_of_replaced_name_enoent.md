@@ -1,14 +1,20 @@
-# link of a name that another node keeps replacing gives ENOENT
+# `link` of a name that another node kept replacing gave `ENOENT`
 
-**Found by.** The model that fixed [link_of_existing_file_enoent](link_of_existing_file_enoent.md) noted it. Another model reproduced it.
+**Found by:** The model that fixed [link_of_existing_file_enoent](link_of_existing_file_enoent.md).
 
-**Symptom.** 10 of 131 calls failed, although the name always existed.
+**Symptom:** 10 of 131 calls failed, although the name always existed.
 
-**Cause.** LINK names the inode that the lookup found, which has lost its last link by then. A local filesystem
-has the same race in `vfs_link`, but without a round trip between the two steps.
+**Cause:** LINK names the inode that the lookup found, which has lost its last link by then.
 
-**Fix.** Not reached.
+**Fix:** Such a LINK gets `ESTALE`. The retry looks every name up, which tells `LinkRetries` that of the
+source. If the file is replaced again, the daemon links the one that now has the name, provided that its
+owner, mode and ACL equal the checked ones. The kernel learns the link count 0 of a closed file 1 s later,
+since `vfs_link` refuses that without a request.
 
-**Cost.** None.
+`ENOENT` remains possible, as in the same race on a local filesystem: if the kernel has fetched that count,
+for a symbolic link or other permissions, and for a caller outside the PID namespace.
 
-**Test.** `known_issues/link_of_replaced_name_enoent.py`.
+**Cost:** One kernel retry in the race. `IN_DELETE_SELF` for a closed file that another node has removed comes
+1 s later.
+
+**Test:** `regressions/link_of_replaced_name_enoent.py`.

@@ -9,7 +9,7 @@
 **Fix:** An orphan's names get `FUSE_NOTIFY_DELETE`. Its identifier stays reserved meanwhile, so that the
 notification cannot hit a new file. If the dentry was already gone, the
 [monitor](rename_leaks_replaced_file.md) opens the file by handle and refetches its attributes. That needs
-root, and does not reach a directory, so those watches still hold their inode.
+root, and does not reach a directory, which needed [another fix](watch_keeps_removed_directory.md).
 
 **Cost:** None. The watcher now gets `IN_DELETE_SELF`.
 

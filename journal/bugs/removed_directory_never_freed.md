@@ -8,9 +8,8 @@
 dentry does the same.
 
 **Fix:** The [monitor](rename_leaks_replaced_file.md) releases the closed entries of an orphan, and a negative
-LOOKUP in one is invalidated. While the moved file is open, the directory stays allocated
-(`known_issues/moved_file_keeps_old_parent.py`): no notification moves the dentry of a file, and the daemon
-cannot tell that reference from a working directory.
+LOOKUP in one is invalidated. An open file needed
+[another fix](moved_file_keeps_old_parent.md).
 
 **Cost:** One scan of the inode table every 3 s while a removed directory is in use.
 

@@ -98,6 +98,9 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
   for (const Name& other : other_names) {
     parents.insert(other.parent);
   }
+  if (const std::shared_ptr<NamePin> pin = metadata_cache_.get_name_pins().find_pin(file.id)) {
+    parents.insert(pin->parents.begin(), pin->parents.end());
+  }
   // The names must stay if this may be a revalidation after all, which a substitute does not end.
   if (!keeps_names && (!is_second_conflict || caller.is_revalidating)) {
     resolved_names_.exclude_names(thread_id, file.id, other_names);

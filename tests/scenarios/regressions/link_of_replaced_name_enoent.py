@@ -19,8 +19,27 @@ def replace_repeatedly(path: str) -> None:
         os.rename(f"{path}.tmp", path)
 
 
+def links_replacement_of_descriptor(cluster: Cluster) -> bool:
+    """A source that is given as a descriptor has no name to follow."""
+    for name in ("old", "new"):
+        os.mknod(cluster.get_path(1, name))
+    descriptor = os.open(cluster.get_path(0, "old"), os.O_PATH)
+    os.rename(cluster.get_path(1, "new"), cluster.get_path(1, "old"))
+    try:
+        # With src_dir_fd, Python calls linkat() with AT_SYMLINK_FOLLOW.
+        os.link(f"/proc/self/fd/{descriptor}", cluster.get_path(0, "copy"), src_dir_fd=descriptor)
+    except FileNotFoundError:
+        return False
+    finally:
+        os.close(descriptor)
+    return True
+
+
 def main() -> int:
     with Cluster(2) as cluster:
+        if links_replacement_of_descriptor(cluster):
+            print("link of the descriptor of a replaced file: expected ENOENT, actual success")
+            return 1
         os.mknod(cluster.get_path(0, "latest"))
         replaced_path = cluster.get_path(1, "other" if IS_CONTROL else "latest")
         writer = multiprocessing.Process(
