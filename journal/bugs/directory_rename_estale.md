@@ -10,8 +10,7 @@ used that retry up unnoticed. The negative LOOKUP of a target also ended the rec
 **Fix:** The daemon sends the first `ESTALE` itself, and [freezes both parents](rmdir_hides_live_directory.md)
 for the retry: 0 errors in 8,952 renames. The new test also found stalls of 27 to 44 s, in which the mover
 took its own lookup of a temporary name for a move back. Still open: if several threads of each node keep
-exchanging the same two directories, under 1% of the calls get `ESTALE`, probably because one thread holds the
-locks that the mover needs during another's retry (`known_issues/directory_exchange_estale.py`). Inspecting
+exchanging the same two directories, [a few calls get `ESTALE`](directory_exchange_estale.md). Inspecting
 every rename of a recently moved directory did not help.
 
 **Cost:** Losers of a race take turns: six threads on one name completed 150 to 200 renames in 3 s, against

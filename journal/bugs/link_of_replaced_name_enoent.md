@@ -7,12 +7,12 @@
 **Cause:** LINK names the inode that the lookup found, which has lost its last link by then.
 
 **Fix:** Such a LINK gets `ESTALE`. The retry looks every name up, which tells `LinkRetries` that of the
-source. If the file is replaced again, the daemon links the one that now has the name, provided that its
-owner, mode and ACL equal the checked ones. The kernel learns the link count 0 of a closed file 1 s later,
-since `vfs_link` refuses that without a request.
+source. If the file is replaced again, the daemon links the one that now has the name, provided that it has
+the same type, and the same permissions or the caller as its owner. The kernel learns the link count 0 of a
+closed file 1 s later, since `vfs_link` refuses that without a request.
 
 `ENOENT` remains possible, as in the same race on a local filesystem: if the kernel has fetched that count,
-for a symbolic link or other permissions, and for a caller outside the PID namespace.
+for any other replacement, with a flag of `linkat`, and for an untraced caller.
 
 **Cost:** One kernel retry in the race. `IN_DELETE_SELF` for a closed file that another node has removed comes
 1 s later.

@@ -1,16 +1,17 @@
-# An open file kept the removed directory that it had been moved out of
+# An open file keeps the removed directory that it was moved out of
 
 **Found by:** An independent tester of histories, a model.
 
-**Symptom:** Three records stayed allocated until the file was closed.
+**Symptom:** Three records stay allocated until the file is closed.
 
-**Cause:** The dentry of the file keeps its old parent, and no notification moves it.
+**Cause:** The dentry of the file keeps its old parent, and no notification moves it. The daemon cannot tell
+that reference from a working directory.
 
-**Fix:** If an open file has a name in a removed directory, the monitor scans `/proc`, and drops the reference
-of each removed directory that no process uses. A user that the scan misses, such as a bind mount, then gets
-`ESTALE` instead of an empty directory. The directory still stays without root, if `/proc` does not show the
-users, or if a lookup has already found the old name of the file gone.
+**Fix:** **Still open.** An attempt scanned `/proc`, and dropped the reference of a removed directory that no
+process used. It passed the script, but [freed directories in use](old_parent_freed_in_use.md), and was
+undone. Answering for the freed directory from memory was not built; a rejoin or a return to a release would
+lose that state.
 
-**Cost:** At most one scan of `/proc` in 30 s, and only in that state.
+**Cost:** None.
 
-**Test:** `regressions/moved_file_keeps_old_parent.py`.
+**Test:** `known_issues/moved_file_keeps_old_parent.py`.

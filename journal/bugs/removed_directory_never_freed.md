@@ -8,8 +8,8 @@
 dentry does the same.
 
 **Fix:** The [monitor](rename_leaks_replaced_file.md) releases the closed entries of an orphan, and a negative
-LOOKUP in one is invalidated. An open file needed
-[another fix](moved_file_keeps_old_parent.md).
+LOOKUP in one is invalidated. An open file
+[still keeps it](moved_file_keeps_old_parent.md).
 
 **Cost:** One scan of the inode table every 3 s while a removed directory is in use.
 

@@ -67,12 +67,8 @@ void InodeReferences::forget_inode(KernelInodeId inode, uint64_t count) {
 void InodeReferences::release_inode(KernelInodeId inode) {
   if (table_.is_exported()) {
     forget_inode(inode, table_.get_inode(inode).lookup_count);
-  } else {
-    drop_reference(inode);
+    return;
   }
-}
-
-void InodeReferences::drop_reference(KernelInodeId inode) {
   table_.mark_freed(inode);
   table_.remove_names(inode);
   if (KernelInode& state = table_.get_inode(inode); std::exchange(state.has_reference, false)) {

@@ -29,8 +29,6 @@ class InodeReferences : private KnownInodes {
   // Drops the reference of `inode` but keeps it in the table, where requests find it freed. An
   // exported table erases it: no other file gets its node identifier, and its own file needs that.
   void release_inode(KernelInodeId inode);
-  // Lets the file be freed although the kernel knows `inode`, whose requests then get ESTALE.
-  void drop_reference(KernelInodeId inode);
 
  private:
   [[nodiscard]] bool needs_reference(InodeId id) const override;

@@ -1,10 +1,7 @@
 #include "fuse/cache/orphan_monitor.h"
 
-#include <unistd.h>
-
 #include "fuse/cache/attribute_refetch.h"
 #include "fuse/cache/inode_pruning.h"
-#include "fuse/process/process_scan.h"
 #include "runtime/worker_call.h"
 
 namespace rollfs {
@@ -12,7 +9,6 @@ namespace {
 
 constexpr Duration kCheckInterval = 3s;
 constexpr Duration kFullPruningInterval = 30s;
-constexpr Duration kProcessScanInterval = 30s;
 
 }  // namespace
 
@@ -48,8 +44,7 @@ Task<> OrphanMonitor::run_checks() {
     std::vector<InodeId> ids;
     std::ranges::set_intersection(previous_ids, closed_ids, std::back_inserter(ids));
     if (!ids.empty() && dependencies_.is_serving()) {
-      co_await release_inodes(ids);
-      co_await release_old_parents(std::move(ids));
+      co_await release_inodes(std::move(ids));
     }
   }
 }
@@ -85,52 +80,6 @@ std::vector<KernelInodeId> OrphanMonitor::release_entries(
     }
   }
   return inodes;
-}
-
-// The dentry of an open file keeps the directories that another node has moved it out of. Only
-// /proc tells that from a working directory, and only if it shows the users of this mount.
-Task<> OrphanMonitor::release_old_parents(std::vector<InodeId> ids) {
-  const InodeTable& table = dependencies_.table;
-  const auto must_keep = [&](InodeId id) {
-    const KernelInode& state = table.get_inode(table.find_inode(id));
-    return !state.is_directory || !state.is_unlinked || state.open_count > 0 ||
-           !state.names.empty();
-  };
-  std::erase_if(ids, must_keep);
-  if (ids.empty() || ::geteuid() != 0 || dependencies_.loop.get_time() < next_process_scan_time_) {
-    co_return;
-  }
-  std::set<InodeId> old_parents;
-  std::set<RecordNumber> numbers;
-  for (KernelInodeId inode = 0; inode < table.get_id_limit(); ++inode) {
-    const KernelInode& file = table.get_inode(inode);
-    for (const Name* name : file.names) {
-      if (file.open_count > 0 &&
-          std::ranges::binary_search(ids, table.get_inode(name->parent).id)) {
-        old_parents.insert(table.get_inode(name->parent).id);
-        numbers.insert(file.id.number);
-      }
-    }
-  }
-  if (old_parents.empty()) {
-    co_return;
-  }
-  next_process_scan_time_ = dependencies_.loop.get_time() + kProcessScanInterval;
-  std::ranges::transform(ids, std::inserter(numbers, numbers.end()), &InodeId::number);
-  const std::vector<ProcessFileUse> uses = co_await call_on_worker(
-      dependencies_.workers,
-      [device = dependencies_.device_number, numbers] { return find_file_uses(device, numbers); });
-  const auto is_in_use = [&](InodeId id) {
-    return std::ranges::count(uses, id.number, &ProcessFileUse::inode_number) > 0;
-  };
-  // The other directories can be ancestors of either kind.
-  const bool releases_all = std::ranges::none_of(ids, is_in_use);
-  for (const InodeId id : ids) {
-    if (!uses.empty() && dependencies_.is_serving() && !must_keep(id) && !is_in_use(id) &&
-        (releases_all || old_parents.contains(id))) {
-      dependencies_.references.drop_reference(table.find_inode(id));
-    }
-  }
 }
 
 // The kernel ends the watches of an inode when it drops a dentry while the cached link count is 0.

@@ -3,7 +3,6 @@
 
 #include <set>
 
-#include "fuse/cache/inode_references.h"
 #include "fuse/cache/name_invalidator.h"
 #include "fuse/recovery/count_reconciler.h"
 
@@ -20,7 +19,6 @@ class OrphanMonitor {
     WorkerThreads& workers;
     const InodeTable& table;
     NameInvalidator& names;
-    InodeReferences& references;
     CountReconciler& reconciler;
     dev_t device_number = 0;
     std::function<bool()> is_serving;
@@ -42,13 +40,11 @@ class OrphanMonitor {
   // Releases the names in `directories`, and returns their inodes.
   std::vector<KernelInodeId> release_entries(const std::set<KernelInodeId>& directories);
   Task<> release_inodes(std::vector<InodeId> ids);
-  Task<> release_old_parents(std::vector<InodeId> ids);
 
   Dependencies dependencies_;
   std::set<InodeId> orphans_;
   std::set<InodeId> nameless_inodes_;  // These may have links.
   TimePoint next_full_pruning_time_;
-  TimePoint next_process_scan_time_;
   TaskScope tasks_;
 };
 

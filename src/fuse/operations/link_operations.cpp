@@ -1,6 +1,9 @@
 // Executes LINK, also if another node has replaced the source since the kernel looked it up.
+#include <sys/stat.h>
+
 #include "fuse/operations/name_checks.h"
 #include "fuse/operations/operations.h"
+#include "runtime/worker_call.h"
 
 namespace rollfs {
 namespace {
@@ -8,6 +11,13 @@ namespace {
 constexpr int kMaxReplacementCount = 256;
 
 std::string encode_acl(const AccessRules& rules) { return rules.acl ? rules.acl->encode() : ""; }
+
+// The kernel expects the type of `checked`, and fs.protected_hardlinks never refuses the owner.
+bool can_replace_source(const AccessRules& file, const AccessRules& checked, uint32_t user_id) {
+  return (file.permissions.mode & S_IFMT) == (checked.permissions.mode & S_IFMT) &&
+         (file.permissions.user_id == user_id ||
+          (file.permissions == checked.permissions && encode_acl(file) == encode_acl(checked)));
+}
 
 bool is_missing(const Result<Entry>& entry) { return !entry && entry.error().code == ENOENT; }
 
@@ -18,7 +28,8 @@ Task<Result<Reply>> Operations::link(Request& request) {
   const KernelInodeId inode = arguments.read<fuse_link_in>().oldnodeid;
   const NameView target{request.header.nodeid, arguments.read_string()};
   const uint32_t thread_id = request.header.pid;
-  const std::optional<LinkRetries::Source> source = link_retries_.end_retry(thread_id, target);
+  const std::optional<LinkRetries::Source> source =
+      link_retries_.end_retry(thread_id, table_.get_inode(inode).id, target);
   CO_TRY(co_await check_link_source(request, inode));
   const InodeId id = CO_TRY(resolve_inode(inode));
   Result<Entry> entry = co_await add_link(request, id, target.text);
@@ -26,7 +37,13 @@ Task<Result<Reply>> Operations::link(Request& request) {
     link_retries_.begin_retry(thread_id, target);
     co_return make_error(ESTALE);
   }
-  if (is_missing(entry) && source && source->id == id) {
+  // The call can have used another cached name, or a descriptor, if it is no retry after all.
+  const auto is_source = [&](const Name* name) {
+    return table_.get_inode(name->parent).id == source->parent && name->text == source->name;
+  };
+  if (is_missing(entry) && source && source->id == id &&
+      std::ranges::all_of(table_.get_inode(inode).names, is_source) &&
+      co_await call_on_worker(workers_, std::bind_front(is_linking_by_name, thread_id))) {
     entry = co_await link_replacement(request, *source, target.text);
   }
   co_return add_entry(request, target.text, CO_TRY(std::move(entry)));
@@ -40,7 +57,6 @@ Task<Result<Entry>> Operations::add_link(const Request& request, InodeId id,
   co_return co_await filesystem_.link(id, parent, name, check);
 }
 
-// The checks that `source` has passed also hold for a file with the same type and permissions.
 Task<Result<Entry>> Operations::link_replacement(const Request& request, LinkRetries::Source source,
                                                  std::string_view name) {
   const AccessRules checked_rules = CO_TRY(co_await filesystem_.read_access_rules(source.id));
@@ -49,8 +65,7 @@ Task<Result<Entry>> Operations::link_replacement(const Request& request, LinkRet
     const InodeId id = current.attributes.id;
     const Result<AccessRules> rules = co_await filesystem_.read_access_rules(id);
     const bool is_usable = std::exchange(source.id, id) != id && rules &&
-                           rules->permissions == checked_rules.permissions &&
-                           encode_acl(*rules) == encode_acl(checked_rules);
+                           can_replace_source(*rules, checked_rules, request.header.uid);
     Result<Entry> entry = make_error(ENOENT);
     if (is_usable) {
       entry = co_await add_link(request, id, name);

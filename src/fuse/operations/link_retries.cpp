@@ -5,6 +5,8 @@ namespace {
 
 // Twice the longest stall.
 constexpr Duration kRetryTimeout = 60s;
+// The path of the target can have 40 symbolic links, each with two lookups.
+constexpr size_t kMaxLookupCount = 96;
 
 }  // namespace
 
@@ -20,20 +22,23 @@ void LinkRetries::record_lookup(uint32_t thread_id, InodeId parent, std::string_
   if (found == retries_.end()) {
     return;
   }
-  std::optional<Source>& source = found->second.source;
-  if (!source || (source->parent == parent && source->name == name)) {
-    source = {parent, std::string(name), id};
-  } else if (id != InodeId{}) {
-    source = Source{};  // The retry has ended without a LINK, since one would find no second file.
+  if (found->second.expiry <= loop_.get_time()) {
+    retries_.erase(found);
+    return;
   }
+  std::vector<Source>& lookups = found->second.lookups;
+  lookups.insert(lookups.begin(), {parent, std::string(name), id});
+  lookups.resize(std::min(lookups.size(), kMaxLookupCount));
 }
 
-std::optional<LinkRetries::Source> LinkRetries::end_retry(uint32_t thread_id, NameView target) {
+std::optional<LinkRetries::Source> LinkRetries::end_retry(uint32_t thread_id, InodeId id,
+                                                          NameView target) {
   const auto retry = retries_.extract(thread_id);
   if (!retry || target != retry.mapped().target) {
     return std::nullopt;
   }
-  return retry.mapped().source.value_or(Source{});
+  const auto source = std::ranges::find(retry.mapped().lookups, id, &Source::id);
+  return source == retry.mapped().lookups.end() ? Source{} : *source;
 }
 
 }  // namespace rollfs

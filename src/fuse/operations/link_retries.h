@@ -8,29 +8,29 @@
 
 namespace rollfs {
 
-// After ESTALE the kernel repeats the call with a LOOKUP of every name, those of the source first.
-// So the first file that it finds is the source, unless the call has given that as a descriptor.
+// After ESTALE the kernel repeats the call with a LOOKUP of every name. No request marks the end of
+// a retry that fails, so a record can include the lookups of later calls.
 class LinkRetries {
  public:
   struct Source {
     InodeId parent;
     std::string name;
-    InodeId id;  // InodeId{} if no file was found.
+    InodeId id;  // InodeId{} if no LOOKUP has found the source.
   };
 
   explicit LinkRetries(EventLoop& loop) : loop_(loop) {}
 
   void begin_retry(uint32_t thread_id, NameView target);
-  // Call for a LOOKUP that has found a regular file, or nothing.
+  // Call for a LOOKUP that has found a non-directory.
   void record_lookup(uint32_t thread_id, InodeId parent, std::string_view name, InodeId id);
-  // Call for each LINK. Returns nothing unless that is a retry.
-  std::optional<Source> end_retry(uint32_t thread_id, NameView target);
+  // Call for each LINK of `id`. Returns nothing unless that is a retry.
+  std::optional<Source> end_retry(uint32_t thread_id, InodeId id, NameView target);
 
  private:
   struct Retry {
     Name target;
     TimePoint expiry;
-    std::optional<Source> source;
+    std::vector<Source> lookups;  // The latest first.
   };
 
   EventLoop& loop_;

@@ -101,8 +101,8 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
           retries_.record_lookup(request.header.pid, full_name, id.has_value(), is_revalidation)) {
     co_return co_await lookup_found_file(request, name, *file);
   }
-  if (!entry || S_ISREG(entry->attributes.mode)) {
-    link_retries_.record_lookup(request.header.pid, parent, name, id.value_or(InodeId{}));
+  if (entry && !S_ISDIR(entry->attributes.mode)) {
+    link_retries_.record_lookup(request.header.pid, parent, name, *id);
   }
   const Duration name_duration = metadata_cache_.choose_lookup_duration(
       request.header.nodeid, start_time, filesystem_.get_entries_stable_time(parent));

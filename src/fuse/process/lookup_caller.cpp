@@ -57,4 +57,15 @@ bool is_opening_by_handle(uint32_t thread_id) {
       [&](const char* part) { return stack.find(part) != std::string::npos; });
 }
 
+bool is_linking_by_name(uint32_t thread_id) {
+  const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
+#ifdef SYS_link
+  if (call && call->number == SYS_link) {
+    return true;
+  }
+#endif
+  // AT_SYMLINK_FOLLOW can follow a link in /proc/PID/fd.
+  return call && call->number == SYS_linkat && static_cast<int>(call->arguments[4]) == 0;
+}
+
 }  // namespace rollfs

@@ -17,5 +17,7 @@ struct LookupCaller {
 LookupCaller inspect_lookup_caller(uint32_t thread_id);
 // The same holds for this one. True if the thread has found its file by a handle.
 bool is_opening_by_handle(uint32_t thread_id);
+// Likewise. True if the source of its link() is known to be the last name of a path.
+bool is_linking_by_name(uint32_t thread_id);
 
 }  // namespace rollfs

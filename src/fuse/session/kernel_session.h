@@ -211,7 +211,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   RequestRecorder recorder_{loop_, table_, page_writer_};
   CountReconciler reconciler_{loop_, channel_, table_,
                               std::bind_front(&KernelSession::try_release_forgotten_inode, this)};
-  OrphanMonitor orphans_{{loop_, channel_, workers_, table_, names_, references_, reconciler_,
+  OrphanMonitor orphans_{{loop_, channel_, workers_, table_, names_, reconciler_,
                           options_.device_number,
                           [this] { return mode_ == Mode::kServing && scheduler_.can_serve(); }}};
   bool repeats_resent_requests_ = false;

@@ -3,7 +3,7 @@
 from fault_cluster import Cluster, exit_with_verdict
 from regressions.contended_renames import NODE_COUNT, RENAME_EXCHANGE, check_case
 
-MAX_ROUND_COUNT = 120  # About every third round shows the error.
+MAX_ROUND_COUNT = 120  # About every 25th round shows the error.
 
 
 def run_test() -> int:

@@ -1,7 +1,7 @@
-"""A removed directory is freed while a file that was moved out of it is open.
+"""Shows that a removed directory is not freed while a file that was moved out of it is open.
 
-Node 0 has job/log open. Node 1 moves the file out and removes the directory, which must stay
-usable for as long as it is a working directory. --control makes both changes on node 0.
+Node 0 has job/log open. Node 1 moves the file out and removes the directory, which no process
+holds. --control makes both changes on node 0.
 """
 
 import os
@@ -22,11 +22,7 @@ def main() -> int:
         write_file(f"{local}/job/log", b"line")
         with open(f"{local}/job/log", "rb"):
             os.rename(f"{changer}/job/log", f"{changer}/log")
-            os.chdir(f"{local}/job")
             os.rmdir(f"{changer}/job")
-            time.sleep(10)
-            assert os.stat(".").st_nlink == 0, "the removed working directory has a link"
-            os.chdir("/")
             for _ in range(RECLAIM_TIMEOUT):
                 time.sleep(1)
                 leaked_count = expected_count - os.statvfs(local).f_ffree
