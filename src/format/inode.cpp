@@ -12,8 +12,8 @@ constexpr uint32_t kFlagBeingFreed = 2;
 constexpr uint32_t kFlagHoleKeepsBlocks = 4;
 constexpr uint32_t kFlagReclaimDeferred = 8;
 constexpr uint32_t kReclaimTimeShift = 16;  // In the flags.
-constexpr uint32_t kFlagUnreportedLoss = 256;
-constexpr uint32_t kFlagTruncatedAfterLoss = 512;
+constexpr uint32_t kDataLossShift = 8;
+constexpr uint32_t kDataLossMask = 3;
 
 struct DiskInode {
   Le32 generation;
@@ -30,7 +30,7 @@ struct DiskInode {
   DiskTimestamp change_time;
   Le64 index_record_or_hole_begin;  // This and the next: in a directory, or in a regular file.
   Le64 parent_number_or_hole_end;
-  Le32 parent_generation;
+  Le32 parent_generation_or_reader_tag;
   Le64 xattr_block;
   Le16 transaction_slot;
   boost::endian::little_uint48_t transaction_incarnation;
@@ -81,8 +81,7 @@ Bytes encode_inode(const InodeFields& fields, const ExtentNode& root) {
                         ? kFlagReclaimDeferred |
                               (uint32_t{fields.reclaim_time->count()} << kReclaimTimeShift)
                         : 0) |
-                   (fields.data_loss == DataLoss::kUnreported ? kFlagUnreportedLoss : 0) |
-                   (fields.data_loss == DataLoss::kTruncated ? kFlagTruncatedAfterLoss : 0) |
+                   (static_cast<uint32_t>(fields.data_loss) << kDataLossShift) |
                    (fields.hole_keeps_blocks ? kFlagHoleKeepsBlocks : 0),
           .size = fields.size,
           .block_count = fields.block_count,
@@ -91,10 +90,11 @@ Bytes encode_inode(const InodeFields& fields, const ExtentNode& root) {
           .change_time = encode_timestamp(fields.change_time),
           .index_record_or_hole_begin = is_regular ? fields.hole_begin : fields.index_record,
           .parent_number_or_hole_end = is_regular ? fields.hole_end : fields.parent.number,
-          .parent_generation = fields.parent.generation,
+          .parent_generation_or_reader_tag =
+              is_regular ? fields.owners.reader_tag : fields.parent.generation,
           .xattr_block = fields.xattr_block,
-          .transaction_slot = fields.transaction_owner.slot,
-          .transaction_incarnation = fields.transaction_owner.incarnation,
+          .transaction_slot = fields.owners.writer.slot,
+          .transaction_incarnation = fields.owners.writer.incarnation,
       });
   append_extent_node(payload, root);
   return payload;
@@ -119,23 +119,17 @@ Result<InodeRecord> decode_inode(const Metadata& metadata, const Superblock& sup
       .modification_time = decode_timestamp(encoded.modification_time),
       .change_time = decode_timestamp(encoded.change_time),
       .xattr_block = encoded.xattr_block,
-      .transaction_owner = {encoded.transaction_slot, encoded.transaction_incarnation},
+      .data_loss = static_cast<DataLoss>((encoded.flags >> kDataLossShift) & kDataLossMask),
+      .owners = {.writer = {encoded.transaction_slot, encoded.transaction_incarnation}},
   };
-  if ((encoded.flags & kFlagUnreportedLoss) != 0) {
-    fields.data_loss = DataLoss::kUnreported;
-  } else if ((encoded.flags & kFlagTruncatedAfterLoss) != 0) {
-    fields.data_loss = DataLoss::kTruncated;
-  }
-  if ((encoded.flags & kFlagReclaimDeferred) != 0) {
-    fields.reclaim_time = WrappingTime(encoded.flags.value() >> kReclaimTimeShift);
-  }
   if (S_ISREG(fields.mode)) {
+    fields.owners.reader_tag = encoded.parent_generation_or_reader_tag;
     fields.hole_begin = encoded.index_record_or_hole_begin;
     fields.hole_end = encoded.parent_number_or_hole_end;
     fields.hole_keeps_blocks = (encoded.flags & kFlagHoleKeepsBlocks) != 0;
   } else {
     fields.index_record = encoded.index_record_or_hole_begin;
-    fields.parent = {encoded.parent_number_or_hole_end, encoded.parent_generation};
+    fields.parent = {encoded.parent_number_or_hole_end, encoded.parent_generation_or_reader_tag};
   }
   if (!has_valid_fields(fields, superblock)) {
     return make_error(

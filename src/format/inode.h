@@ -9,11 +9,26 @@ namespace rollfs {
 // The low bits of a time since 1970. It repeats after 109 minutes.
 using WrappingTime = std::chrono::duration<uint16_t, std::deci>;
 
+// The values are part of the disk format.
 enum class DataLoss : uint8_t {
   kNone,        // Also after a change by a release before 1.2.1.
   kUnreported,  // A node has lost acknowledged data, and no fsync has reported that.
   kTruncated,   // The file has since been truncated to size 0.
+  kReported,    // By an fsync.
 };
+
+// See SharedMemoryRecovery. Each is zero if there is none.
+struct SharedMemoryOwners {
+  NodeId writer;
+  uint32_t reader_tag = 0;  // From make_member_tag().
+
+  bool operator==(const SharedMemoryOwners&) const = default;
+};
+
+// Never 0. Two incarnations in one slot can have the same tag.
+inline uint32_t make_member_tag(NodeId id) {
+  return static_cast<uint32_t>(id.incarnation << 12U) | (id.slot + 1U);
+}
 
 struct InodeFields {
   uint32_t generation = 0;
@@ -44,7 +59,7 @@ struct InodeFields {
   bool hole_keeps_blocks = false;  // The extents in the hole become unwritten instead of free.
   BlockNumber xattr_block = 0;     // 0 if there is no extended attribute.
   DataLoss data_loss = DataLoss::kNone;
-  NodeId transaction_owner;  // See SharedMemoryRecovery. NodeId{} if there is none.
+  SharedMemoryOwners owners;  // Regular files only.
 
   [[nodiscard]] bool has_unfinished_hole() const { return hole_end != 0; }
   bool operator==(const InodeFields&) const = default;

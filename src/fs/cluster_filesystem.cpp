@@ -431,6 +431,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return shared_memory_.record_transaction(id);
   }
 
+  Task<Result<>> claim_shared_memory(InodeId id) override {
+    return shared_memory_.claim_shared_memory(id);
+  }
+
   [[nodiscard]] bool has_abandoned_transaction(InodeId id) const override {
     return shared_memory_.has_abandoned_transaction(id);
   }

@@ -392,6 +392,8 @@ class Filesystem {
   virtual bool try_set_transaction_state(InodeId /*id*/, bool /*is_running*/) { return false; }
   // The same for a running transaction, but waits for the log and commits the change.
   virtual Task<Result<>> record_transaction(InodeId /*id*/) { co_return {}; }
+  // The same if a local process could start a transaction in the pinned file by a store alone.
+  virtual Task<Result<>> claim_shared_memory(InodeId /*id*/) { co_return {}; }
   // True if a node has failed during such a transaction of the pinned file.
   [[nodiscard]] virtual bool has_abandoned_transaction(InodeId /*id*/) const { return false; }
   // Makes the users of the file recover from that, unless it changes meanwhile. It must not be
@@ -400,7 +402,7 @@ class Filesystem {
                                                std::string_view /*name*/) {
     co_return {};
   }
-  // Makes rename() and link() of the file fail with EIO on every node, unless it was modified after
+  // Makes rename() and link() of the file fail with EIO on every node, unless it was changed after
   // `loss_time`. That lasts until it is truncated to size 0, the loss is acknowledged, or
   // synchronize() has failed too on a node where they have. These three need no reference.
   virtual Task<Result<>> record_data_loss(InodeId /*id*/, Timestamp /*loss_time*/) { co_return {}; }

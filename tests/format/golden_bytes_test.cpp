@@ -110,12 +110,13 @@ TEST_F(GoldenBytesTest, InodeWithDataLossAndTransactionOwner) {
   Bytes golden = decode_hex(
       "00000000 00800000 00000000 00000000 00000000 00000000 00000000 0000000000000000 "
       "0000000000000000 0000000000000000 00000000 0000000000000000 00000000 "
-      "0000000000000000 00000000 0000000000000000 0000000000000000 00000000 "
+      "0000000000000000 00000000 0000000000000000 0000000000000000 07300100 "
       "0000000000000000 0500 110000000012 0000 0000");
   for (const DataLoss loss : {DataLoss::kUnreported, DataLoss::kTruncated}) {
     golden[25] = loss == DataLoss::kUnreported ? std::byte{1} : std::byte{2};
-    const InodeRecord inode{
-        {.mode = S_IFREG, .data_loss = loss, .transaction_owner = {5, 0x120000000011}}};
+    const InodeRecord inode{{.mode = S_IFREG,
+                             .data_loss = loss,
+                             .owners = {{5, 0x120000000011}, make_member_tag({6, 0x13})}}};
     EXPECT_EQ(encode_inode(inode.fields, inode.root), golden);
     EXPECT_EQ(require_value(decode_inode(wrap_payload(MetadataType::kInode, golden), superblock_)),
               inode);

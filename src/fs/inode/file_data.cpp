@@ -387,9 +387,9 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
   if (!inode.xattrs.is_empty()) {
     CO_TRY(co_await remove_capabilities(inode, space_));
   }
-  std::optional<NodeId> transaction_owner;
+  std::optional<SharedMemoryOwners> owners;
   if (options.is_store && offset == 0) {
-    transaction_owner = CO_TRY(co_await find_transaction_owner(inode, data));
+    owners = CO_TRY(co_await find_mutex_owners(inode, data));
   }
 
   Buffer blocks = std::move(options.shared_data);
@@ -403,8 +403,8 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
   CO_TRY(co_await put_blocks(inode, offset / kBlockSize, std::move(blocks), SpacePriority::kGrowth,
                              overwrite));
   record_write(inode, offset + data.size(), options);
-  if (transaction_owner) {
-    inode.modify_fields().transaction_owner = *transaction_owner;
+  if (owners) {
+    inode.modify_fields().owners = *owners;
   }
   co_return true;
 }
@@ -524,7 +524,7 @@ Task<Result<>> FileData::resize(Inode& inode, uint64_t size) {
 
   InodeFields& fields = inode.modify_fields();
   fields.size = size;
-  if (size == 0 && fields.data_loss == DataLoss::kUnreported) {
+  if (size == 0 && fields.data_loss != DataLoss::kNone) {
     fields.data_loss = DataLoss::kTruncated;
   }
   discard_cached_data(inode, to_block_count(size));

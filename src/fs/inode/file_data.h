@@ -164,8 +164,8 @@ class FileData : private LockHooks {
   void free_blocks(const Extents& extents);
 
   // file_pins.cpp
-  // Returns the new InodeFields::transaction_owner if the store of `header` at offset 0 changes it.
-  Task<Result<std::optional<NodeId>>> find_transaction_owner(Inode& inode, ByteSpan header);
+  // Returns InodeFields::owners as of the store of `header` at offset 0, if that affects them.
+  Task<Result<std::optional<SharedMemoryOwners>>> find_mutex_owners(Inode& inode, ByteSpan header);
 
   // file_ranges.cpp
   Task<Result<bool>> preallocate(Inode& inode, const RangeChange& change);

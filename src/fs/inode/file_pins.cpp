@@ -70,17 +70,22 @@ void FileData::release_range(InodeId id, uint64_t offset, uint64_t size) {
 }
 
 // LMDB locks its mutex without a system call, so only the stores show which node holds it.
-Task<Result<std::optional<NodeId>>> FileData::find_transaction_owner(Inode& inode,
-                                                                     ByteSpan header) {
-  const std::optional<uint32_t> thread_id = find_lmdb_writer(header);
-  if (!thread_id) {
+Task<Result<std::optional<SharedMemoryOwners>>> FileData::find_mutex_owners(Inode& inode,
+                                                                            ByteSpan header) {
+  const std::optional<LmdbThreads> threads = find_lmdb_threads(header);
+  if (!threads) {
     co_return std::nullopt;
   }
   const BufferList old_blocks = CO_TRY(co_await read_blocks(inode, 0, 1));
-  if (thread_id == find_lmdb_writer(old_blocks.front().get_span())) {
-    co_return std::nullopt;
+  const std::optional<LmdbThreads> old_threads = find_lmdb_threads(old_blocks.front().get_span());
+  SharedMemoryOwners owners = inode.get_fields().owners;
+  if (!old_threads || old_threads->writer_id != threads->writer_id) {
+    owners.writer = volume_.get_node_id();
   }
-  co_return *thread_id == 0 ? NodeId{} : volume_.get_node_id();
+  if (!old_threads || old_threads->reader_id != threads->reader_id) {
+    owners.reader_tag = threads->reader_id == 0 ? 0 : make_member_tag(volume_.get_node_id());
+  }
+  co_return owners;
 }
 
 }  // namespace rollfs

@@ -49,9 +49,9 @@ Task<Result<bool>> FileData::try_write_stores(InodeId id, std::span<const PageRu
   if (pages.empty()) {
     co_return true;
   }
-  std::optional<NodeId> transaction_owner;
+  std::optional<SharedMemoryOwners> owners;
   if (pages.contains(0)) {
-    transaction_owner = CO_TRY(co_await find_transaction_owner(*inode, pages.at(0).get_span()));
+    owners = CO_TRY(co_await find_mutex_owners(*inode, pages.at(0).get_span()));
   }
   if (!inode->xattrs.is_empty()) {
     CO_TRY(co_await remove_capabilities(*inode, space_));
@@ -74,8 +74,8 @@ Task<Result<bool>> FileData::try_write_stores(InodeId id, std::span<const PageRu
       stage_blocks(*inode, begin, std::move(blocks), *reservation);
     }
     record_write(*inode, file_size, {});
-    if (transaction_owner) {
-      inode->modify_fields().transaction_owner = *transaction_owner;
+    if (owners) {
+      inode->modify_fields().owners = *owners;
     }
   }
   inode->record_pending_commit();

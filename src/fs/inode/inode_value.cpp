@@ -90,7 +90,7 @@ InodeFields select_stat_fields(InodeFields fields) {
   fields.has_extents_past_end = false;
   fields.hole_begin = fields.hole_end = fields.xattr_block = 0;
   fields.data_loss = DataLoss::kNone;
-  fields.transaction_owner = {};
+  fields.owners = {};
   return fields;
 }
 

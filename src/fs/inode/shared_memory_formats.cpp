@@ -68,8 +68,8 @@ std::optional<LmdbLockHeader> decode_lmdb_lock_header(ByteSpan header) {
              : std::nullopt;
 }
 
-uint32_t get_writer_futex(const LmdbLockHeader& lock) {
-  return static_cast<uint32_t>(lock.writer_mutex.__data.__lock);
+uint32_t get_futex(const pthread_mutex_t& mutex) {
+  return static_cast<uint32_t>(mutex.__data.__lock);
 }
 
 template <typename T>
@@ -77,11 +77,24 @@ void set_field(MutableByteSpan header, size_t offset, T value) {
   std::memcpy(&header[offset], &value, sizeof(value));
 }
 
+// As the kernel does when the owner of a robust futex exits. Returns false if it has no owner.
+bool mark_owner_dead(MutableByteSpan header, size_t offset, uint32_t futex) {
+  if ((futex & FUTEX_TID_MASK) == 0) {
+    return false;
+  }
+  set_field<uint32_t>(header, offset, (futex & FUTEX_WAITERS) | FUTEX_OWNER_DIED);
+  return true;
+}
+
 }  // namespace
 
-std::optional<uint32_t> find_lmdb_writer(ByteSpan header) {
+std::optional<LmdbThreads> find_lmdb_threads(ByteSpan header) {
   const std::optional<LmdbLockHeader> lock = decode_lmdb_lock_header(header);
-  return lock ? std::optional(get_writer_futex(*lock) & FUTEX_TID_MASK) : std::nullopt;
+  if (!lock) {
+    return std::nullopt;
+  }
+  return LmdbThreads{.writer_id = get_futex(lock->writer_mutex) & FUTEX_TID_MASK,
+                     .reader_id = get_futex(lock->reader_mutex) & FUTEX_TID_MASK};
 }
 
 std::optional<std::string> find_lmdb_data_name(std::string_view lock_name) {
@@ -108,16 +121,23 @@ bool mark_writer_dead(MutableByteSpan header, uint64_t last_transaction_id) {
     return true;
   }
   const std::optional<LmdbLockHeader> lock = decode_lmdb_lock_header(header);
-  if (!lock || (get_writer_futex(*lock) & FUTEX_TID_MASK) == 0) {
+  if (!lock) {
     return false;
   }
-  // As the kernel does when the owner of a robust futex exits.
-  set_field<uint32_t>(header, offsetof(LmdbLockHeader, writer_mutex),
-                      (get_writer_futex(*lock) & FUTEX_WAITERS) | FUTEX_OWNER_DIED);
-  // The next writer would do this too, but readers would miss the last commit until then.
-  set_field(header, offsetof(LmdbLockHeader, transaction_id),
-            std::max(lock->transaction_id, last_transaction_id));
-  return true;
+  // LMDB does this only in the next writer, and only if the lock of the mutex was not lost.
+  const bool is_outdated = lock->transaction_id < last_transaction_id;
+  if (is_outdated) {
+    set_field(header, offsetof(LmdbLockHeader, transaction_id), last_transaction_id);
+  }
+  return mark_owner_dead(header, offsetof(LmdbLockHeader, writer_mutex),
+                         get_futex(lock->writer_mutex)) ||
+         is_outdated;
+}
+
+bool mark_reader_dead(MutableByteSpan header) {
+  const std::optional<LmdbLockHeader> lock = decode_lmdb_lock_header(header);
+  return lock && mark_owner_dead(header, offsetof(LmdbLockHeader, reader_mutex),
+                                 get_futex(lock->reader_mutex));
 }
 
 }  // namespace rollfs

@@ -11,9 +11,13 @@ namespace rollfs {
 // Each `header` is the start of a file. This many bytes suffice.
 inline constexpr size_t kSharedMemoryHeaderSize = 256;
 
-// Returns the thread that holds the writer mutex of an LMDB lock file, or 0 if none does. Returns
-// nothing for any other file.
-std::optional<uint32_t> find_lmdb_writer(ByteSpan header);
+// The threads that hold the two mutexes of an LMDB lock file, or 0.
+struct LmdbThreads {
+  uint32_t writer_id = 0;
+  uint32_t reader_id = 0;
+};
+// Returns nothing for any other file.
+std::optional<LmdbThreads> find_lmdb_threads(ByteSpan header);
 // Returns the name of the data file in the directory of the lock file `lock_name`.
 std::optional<std::string> find_lmdb_data_name(std::string_view lock_name);
 
@@ -27,5 +31,7 @@ std::optional<LmdbMetaPage> decode_lmdb_meta_page(ByteSpan header);
 // Changes `header` so that the library runs its own recovery from the death of a writer. For LMDB,
 // `last_transaction_id` is that of the newer meta page, or 0. Returns false if nothing has changed.
 bool mark_writer_dead(MutableByteSpan header, uint64_t last_transaction_id);
+// The same for the holder of LMDB's reader mutex.
+bool mark_reader_dead(MutableByteSpan header);
 
 }  // namespace rollfs

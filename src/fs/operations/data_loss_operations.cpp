@@ -7,7 +7,7 @@ namespace rollfs {
 Task<Result<>> DataLossOperations::record_data_loss(InodeId id, Timestamp loss_time) {
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   const InodeFields& fields = inode->get_fields();
-  if (fields.link_count > 0 && fields.modification_time <= loss_time) {
+  if (fields.link_count > 0 && fields.change_time <= loss_time) {
     CO_TRY(co_await commit_state(*inode, DataLoss::kUnreported));
   } else if (fields.data_loss == DataLoss::kTruncated) {  // That refers to an earlier loss.
     CO_TRY(co_await commit_state(*inode, DataLoss::kNone));
@@ -54,7 +54,7 @@ Task<Result<bool>> DataLossOperations::clear_data_loss(InodeId id) {
   if (inode->get_fields().data_loss != DataLoss::kUnreported) {
     co_return false;
   }
-  CO_TRY(co_await commit_state(*inode, DataLoss::kNone));
+  CO_TRY(co_await commit_state(*inode, DataLoss::kReported));
   co_return true;
 }
 

@@ -7,9 +7,18 @@
 namespace rollfs {
 namespace {
 
-// The view can be older than the admission of `owner`, but not than the release of its locks.
-bool has_left_cluster(const View& view, NodeId owner) {
-  return owner != NodeId{} && owner.incarnation <= view.epoch && view.find_member(owner) == nullptr;
+// Returns those of `owners` that are no longer members. The view in which this node has got the
+// lock of the inode is not older than their admission.
+SharedMemoryOwners select_former_members(const View& view, SharedMemoryOwners owners) {
+  if (view.find_member(owners.writer) != nullptr) {
+    owners.writer = {};
+  }
+  if (owners.reader_tag != 0 && std::ranges::any_of(view.members, [&](const Member& member) {
+        return make_member_tag(member.id) == owners.reader_tag;
+      })) {
+    owners.reader_tag = 0;
+  }
+  return owners;
 }
 
 }  // namespace
@@ -21,10 +30,10 @@ bool SharedMemoryRecovery::try_set_transaction_state(InodeId id, bool is_running
     return false;
   }
   const NodeId own_id = services_.volume.get_node_id();
-  if ((inode->get_fields().transaction_owner == own_id) == is_running) {
+  if ((inode->get_fields().owners.writer == own_id) == is_running) {
     return false;
   }
-  inode->modify_fields().transaction_owner = is_running ? own_id : NodeId{};
+  inode->modify_fields().owners.writer = is_running ? own_id : NodeId{};
   return true;
 }
 
@@ -36,20 +45,40 @@ Task<Result<>> SharedMemoryRecovery::record_transaction(InodeId id) {
   co_return {};
 }
 
+// With MDB_NOSYNC, whole transactions become durable before any store does.
+Task<Result<>> SharedMemoryRecovery::claim_shared_memory(InodeId id) {
+  while (true) {
+    const InodeFields fields = CO_TRY(co_await services_.inodes.read_fields(id));
+    const Bytes header = CO_TRY(co_await read_header(id, 0));
+    const std::optional<LmdbThreads> threads = find_lmdb_threads(header);
+    if (!threads || threads->writer_id != 0 ||
+        fields.owners.writer == services_.volume.get_node_id()) {
+      co_return {};
+    }
+    const LockedInode inode = CO_TRY(co_await services_.inodes.lock(id, LockMode::kExclusive));
+    if (inode->get_fields() == fields) {
+      co_return co_await record_transaction(id);
+    }
+  }
+}
+
 bool SharedMemoryRecovery::has_abandoned_transaction(InodeId id) const {
   const std::shared_ptr<Inode> inode = services_.inodes.find(id.number);
-  return inode && has_left_cluster(*services_.volume.view, inode->get_fields().transaction_owner);
+  return inode && select_former_members(*services_.volume.view, inode->get_fields().owners) !=
+                      SharedMemoryOwners{};
 }
 
 Task<Result<>> SharedMemoryRecovery::recover_shared_memory(InodeId id, InodeId directory,
                                                            std::string_view name) {
   const InodeFields fields = CO_TRY(co_await services_.inodes.read_fields(id));
-  if (!has_left_cluster(*services_.volume.view, fields.transaction_owner)) {
+  const SharedMemoryOwners failed = select_former_members(*services_.volume.view, fields.owners);
+  const bool has_writer_failed = failed.writer != NodeId{};
+  if (failed == SharedMemoryOwners{}) {
     co_return {};
   }
   Bytes header = CO_TRY(co_await read_header(id, 0));
   uint64_t last_transaction_id = 0;
-  if (find_lmdb_writer(header)) {
+  if (has_writer_failed && find_lmdb_threads(header)) {
     last_transaction_id = CO_TRY(co_await read_last_transaction_id(directory, name));
   }
   const LockedInode inode = CO_TRY(co_await services_.inodes.lock(id, LockMode::kExclusive));
@@ -57,14 +86,16 @@ Task<Result<>> SharedMemoryRecovery::recover_shared_memory(InodeId id, InodeId d
     co_return {};
   }
   std::optional<InPlaceOverwrite> overwrite;
-  if (mark_writer_dead(header, last_transaction_id)) {
-    log_info("recovering the shared memory in inode {}, whose writer in slot {} has failed",
-             id.number, fields.transaction_owner.slot);
+  bool has_changed = has_writer_failed && mark_writer_dead(header, last_transaction_id);
+  has_changed |= failed.reader_tag != 0 && mark_reader_dead(header);
+  if (has_changed) {
+    log_info("recovering the shared memory in inode {}, one of whose nodes has left", id.number);
     CO_TRY(co_await services_.files.stage_write(*inode, 0, header, {}, &overwrite));
   } else {
     CO_TRY(co_await services_.volume.log.wait_for_capacity());
   }
-  inode->modify_fields().transaction_owner = {};
+  inode->modify_fields().owners = {has_writer_failed ? NodeId{} : fields.owners.writer,
+                                   failed.reader_tag != 0 ? 0 : fields.owners.reader_tag};
   if (overwrite) {
     CO_TRY(co_await services_.files.finish_overwrite(*inode, std::move(*overwrite)));
   }

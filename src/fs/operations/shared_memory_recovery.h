@@ -8,7 +8,8 @@ namespace rollfs {
 
 // SQLite and LMDB confirm a durable transaction after a store that publishes it, and check no call
 // in between. The failure of the node can lose that store, and leave an older state that looks
-// valid. So InodeFields::transaction_owner names the node for the duration of the transaction.
+// valid. So InodeFields::owners names the node that holds the write lock of SQLite, or that last
+// could lock the writer mutex of LMDB.
 class SharedMemoryRecovery {
  public:
   explicit SharedMemoryRecovery(const NamespaceServices& services) : services_(services) {}
@@ -16,6 +17,7 @@ class SharedMemoryRecovery {
   // See Filesystem.
   bool try_set_transaction_state(InodeId id, bool is_running);
   Task<Result<>> record_transaction(InodeId id);
+  Task<Result<>> claim_shared_memory(InodeId id);
   [[nodiscard]] bool has_abandoned_transaction(InodeId id) const;
   Task<Result<>> recover_shared_memory(InodeId id, InodeId directory, std::string_view name);
 

@@ -278,6 +278,8 @@ Task<Result<>> WritablePages::prepare_page_read(const Request& request, Access& 
     ++file.pinned_read_count;
     if (services_.get_wal_index_use(inode) == WalIndexUse::kWriting) {
       CO_TRY(co_await filesystem_->record_transaction(id));
+    } else if (range.begin == 0 && services_.has_range_lock(inode)) {
+      CO_TRY(co_await filesystem_->claim_shared_memory(id));
     }
     // A write-back zeroes the cached page beyond the kernel's size. See ReplySizeGuard.
     const uint64_t size = CO_TRY(co_await filesystem_->get_attributes(id)).size;
