@@ -29,7 +29,6 @@ descriptor of the file into a pipe, which holds them by reference. `tee` shows t
 | The reader's next fault reads the dropped offsets ahead, and those pages would show old data after the read | Readahead of a watched offset fails, up to 16 times. Failing it only once per invalidation still gave `EIO` for up to 18% of the reads |
 | Readahead of one page equals the READ of a fault, which must not fail | A page just behind the last fault is served and dropped again. Without that, 2 to 4% of the reads gave `EIO` |
 | No event ends a pin | Pages are released after 60 s in which no READ was stalled, or beyond 64 MiB. Those below 5 s then fall back to `DroppedPageMonitor`, as do all at a live upgrade |
-| Comparing 64 MiB at each `fsync` is slow | It compares the pages since the last such call and 512 before them. Older ones are merged by a poll or by their next read, so their data can become durable up to 1 s after `fsync` |
 
 The cost on Linux 7.3, with two nodes on a machine with a load average of about 50, one run each:
 
@@ -37,7 +36,7 @@ The cost on Linux 7.3, with two nodes on a machine with a load average of about 
 |---|---|---|
 | 300 files of 8 KiB, written through a mapping | 1.8 s | 2.1 s |
 | 512 MiB, written through a mapping | 2.8 s | 4.4 s |
-| 1,500 stores with `msync` | 2.6 s | 5.3 s |
+| 1,500 stores with `msync` | 2.1 s | 7.8 s |
 | A mapped counter under `flock` on two nodes | 3.3 s | 4.9 s |
 | SQLite in WAL mode on two nodes | 5.2 s | 5.4 s |
 | Five rewrites of 4 MiB beside a remote `stat` every 2 ms | 0.4 s | 5.7 s |

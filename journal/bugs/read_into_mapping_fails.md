@@ -13,7 +13,7 @@ scenarios in `regressions/` accept that error; this one demands the data.
 remains if a thread uses a page of the buffer during the read. Without `CAP_SYS_ADMIN`, before Linux 6.16 and
 beyond its limits, the earlier guess applies.
 
-**Cost.** Measured: writes through mappings take up to twice as long, and 14 times as long beside a remote `stat`
+**Cost.** Measured: writes through mappings take up to 4 times as long, and 14 times as long beside a remote `stat`
 every 2 ms. By count: one worker job per write-back, one READ per dropped dirty page, and up to 128 MiB.
 
 **Test.** `regressions/read_into_mapping_fails.py` and `read_into_dropped_page.py`.

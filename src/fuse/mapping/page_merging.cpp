@@ -8,23 +8,21 @@
 namespace rollfs {
 namespace {
 
-constexpr size_t kMaxRecheckedPageCount = 512;
 // Concurrent writes share a commit.
 constexpr size_t kMaxConcurrentMergeCount = 16;
 
 }  // namespace
 
-// Returns the pages that have been added since the last call, and a bounded number before them.
-std::vector<PageWatcher::PageNumber> PageWatcher::list_recent_pages(KernelInodeId inode) {
-  std::vector<PageNumber> numbers;
-  if (const auto found = files_.find(inode); found != files_.end()) {
-    File& file = found->second;
-    auto page = file.pages.upper_bound(std::exchange(file.last_checked_number, last_number_));
-    for (page = std::ranges::prev(page, kMaxRecheckedPageCount, file.pages.begin());
-         page != file.pages.end(); ++page) {
-      numbers.push_back(page->first);
-    }
+std::vector<PageWatcher::PageNumber> PageWatcher::list_file_pages(KernelInodeId inode,
+                                                                  bool reports_losses) {
+  if (!files_.contains(inode)) {
+    return {};
   }
+  if (reports_losses) {
+    return files_.at(inode).list_pages([](const Page&) { return true; });
+  }
+  std::vector<PageNumber> numbers = files_.at(inode).list_latest_pages(FileRange());
+  std::ranges::sort(numbers);
   return numbers;
 }
 

@@ -15,6 +15,7 @@ constexpr Duration kTickInterval = 1s;
 constexpr uint64_t kMaxPollingAge = 2;  // Older pages are compared once per tick.
 constexpr uint64_t kMinAge = 5;
 constexpr uint64_t kMaxAge = 60;
+constexpr Duration kScanTimeout = 1s;
 constexpr Duration kMinPollInterval = 5ms;
 constexpr int kPollIntervalFactor = 20;  // Limits the polls to 5% of the event loop.
 
@@ -211,6 +212,13 @@ void PageWatcher::release_file(KernelInodeId inode) {
 Task<> PageWatcher::release_all_files() {
   for (const auto& [inode, file] : files_) {
     release_pages(inode, [](const Page&) { return true; });
+    services_.monitor.record_unwatched_page(inode);
+  }
+  // A scan can wait for a thread whose request does not start during a drain.
+  const TimePoint deadline = services_.loop.get_time() + kScanTimeout;
+  for (const bool had_pages = has_pages();
+       had_pages && services_.monitor.has_scans() && services_.loop.get_time() < deadline;) {
+    co_await sleep_for(services_.loop, 1ms);
   }
   co_await merges_.join();
   co_await tasks_.join();
@@ -291,13 +299,15 @@ void PageWatcher::ignore_range(KernelInodeId inode, FileRange range) {
 
 Task<Result<>> PageWatcher::prepare_request(const Request& request) {
   const std::vector<KernelInodeId> inodes = list_required_files(request, services_.table);
+  const uint32_t opcode = request.header.opcode;
+  const bool reports_losses = opcode == FUSE_FSYNC || opcode == FUSE_LINK ||
+                              opcode == FUSE_RENAME || opcode == FUSE_RENAME2;
   for (const KernelInodeId inode : inodes) {
-    if (check_pages(inode, list_recent_pages(inode))) {
+    if (check_pages(inode, list_file_pages(inode, reports_losses))) {
       co_await wait_for_merges(inode);
     }
   }
   const KernelInodeId inode = request.header.nodeid;
-  const uint32_t opcode = request.header.opcode;
   if (request.is_page_read() && files_.contains(inode)) {
     co_await services_.pages.wait_for_invalidation(inode);  // It would drop the refused pages.
   }
@@ -315,14 +325,14 @@ Task<Result<>> PageWatcher::prepare_request(const Request& request) {
 
 Task<Result<>> PageWatcher::flush_file(KernelInodeId inode) {
   CO_TRY(co_await services_.writable_pages.flush_file(inode));
-  if (check_pages(inode, list_recent_pages(inode))) {
+  if (check_pages(inode, list_file_pages(inode))) {
     co_await wait_for_merges(inode);
   }
   co_return {};
 }
 
 void PageWatcher::finish_close(const Request& request) {
-  if (check_pages(request.header.nodeid, list_recent_pages(request.header.nodeid))) {
+  if (check_pages(request.header.nodeid, list_file_pages(request.header.nodeid))) {
     tasks_.spawn(finish_close_after_merge(copy_request(request)));
   } else {
     services_.writer.finish_close(request);

@@ -88,7 +88,6 @@ class PageWatcher {
 
     std::map<PageNumber, Page> pages;
     std::map<uint64_t, PageNumber> latest_pages;  // By offset.
-    PageNumber last_checked_number = 0;           // See list_recent_pages().
     // Since the last invalidation. True if a READ of one of their pages has followed.
     std::map<FileRange, bool> refused_ranges;
     uint64_t last_read_offset = 0;
@@ -119,7 +118,8 @@ class PageWatcher {
   Task<> drop_shadowing_page(KernelInodeId inode, FileRange range);
 
   // page_merging.cpp
-  std::vector<PageNumber> list_recent_pages(KernelInodeId inode);
+  // Only the latest pages can be merged. A change of the others fails FSYNC, RENAME and LINK.
+  std::vector<PageNumber> list_file_pages(KernelInodeId inode, bool reports_losses = false);
   // Returns the changes that can be merged, and reports the others.
   std::vector<Change> find_changes(KernelInodeId inode, const std::vector<PageNumber>& numbers);
   // Starts a merge and returns true if one of the pages has such a change.
