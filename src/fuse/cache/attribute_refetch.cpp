@@ -148,18 +148,30 @@ RefetchOutcome send_empty_change(const MountedFile& file, const FileDescriptor& 
 
 }  // namespace
 
-std::optional<uint64_t> read_cached_size(const MountedFile& file, FuseChannel channel) {
-  const InternalCall call;
-  const auto status = read_status(file, open_file_in_use(file, channel).get(), AT_STATX_DONT_SYNC);
+std::optional<uint64_t> read_cached_size(const MountedFile& file, ThreadDescriptor handle) {
+  const FileDescriptor descriptor = open_process_link(
+      file, fmt::format("/proc/self/task/{}/fd/{}", handle.thread_id, handle.descriptor));
+  const auto status = read_status(file, descriptor.get(), AT_STATX_DONT_SYNC);
   return status ? std::optional<uint64_t>(status->stx_size) : std::nullopt;
 }
 
-RefetchOutcome refetch_size(const MountedFile& file, FuseChannel channel) {
+RefetchOutcome refetch_size(const MountedFile& file, FuseChannel channel,
+                            std::atomic<ThreadDescriptor>* handle) {
   const InternalCall call;
-  return refetch_attributes(file, open_file_in_use(file, channel),
-                            [](const struct statx& fetched, const struct statx& cached) {
-                              return cached.stx_size <= fetched.stx_size;
-                            });
+  const FileDescriptor descriptor = open_file_in_use(file, channel);
+  // Unlike gettid(), this is in the PID namespace of /proc.
+  std::error_code error;
+  if (const auto thread = std::filesystem::read_symlink("/proc/thread-self", error);
+      handle != nullptr && !error) {
+    *handle = {std::stoi(thread.filename()), descriptor.get()};
+  }
+  const auto is_stored = [](const struct statx& fetched, const struct statx& cached) {
+    return cached.stx_size <= fetched.stx_size;
+  };
+  // The second request finds the inode lock still pinned for the reply to the first.
+  const RefetchOutcome outcome = refetch_attributes(file, descriptor, is_stored);
+  return outcome == RefetchOutcome::kDiscarded ? refetch_attributes(file, descriptor, is_stored)
+                                               : outcome;
 }
 
 FileDescriptor open_mounted_file(const MountedFile& file) {

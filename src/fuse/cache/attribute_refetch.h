@@ -4,6 +4,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <optional>
 #include <string>
 
@@ -22,6 +23,11 @@ struct MountedFile {
   std::string path;  // From the root of the volume. Used only without CAP_DAC_READ_SEARCH.
 };
 
+struct alignas(uint64_t) ThreadDescriptor {
+  pid_t thread_id = 0;
+  int descriptor = -1;
+};
+
 enum class RefetchOutcome : uint8_t {
   kStored,       // The cached value is that of a GETATTR that began during the call.
   kDiscarded,    // The kernel has discarded the reply.
@@ -29,10 +35,11 @@ enum class RefetchOutcome : uint8_t {
 };
 
 // These send requests to the mount, so the event loop must not call them.
-// A smaller size also counts as stored.
-RefetchOutcome refetch_size(const MountedFile& file, FuseChannel channel);
-// Sends no request about the file itself. Returns nothing if this process cannot open it.
-std::optional<uint64_t> read_cached_size(const MountedFile& file, FuseChannel channel);
+// A smaller size also counts as stored. Sets `handle` once it has opened the file.
+RefetchOutcome refetch_size(const MountedFile& file, FuseChannel channel,
+                            std::atomic<ThreadDescriptor>* handle = nullptr);
+// Sends no request. Returns nothing unless the refetch with `handle` has the file open.
+std::optional<uint64_t> read_cached_size(const MountedFile& file, ThreadDescriptor handle);
 // Returns an O_PATH descriptor, or an invalid one. The caller has an InternalCall.
 FileDescriptor open_mounted_file(const MountedFile& file);
 // The handle of a removed directory is stale unless it has a dentry. False without the privilege.

@@ -46,9 +46,6 @@ OpenFileTracker::OpenFileTracker(const SizeSynchronizer::Dependencies& dependenc
 void OpenFileTracker::set_filesystem(Filesystem* filesystem) {
   filesystem_ = filesystem;
   size_guard_.set_filesystem(filesystem);
-  if (filesystem == nullptr) {
-    programs_.record_lock_loss();
-  }
 }
 
 // sendfile() would report the end of a file without a request. It now needs a page, and fails. A
@@ -345,6 +342,7 @@ void OpenFileTracker::begin_open(Request& request, KernelInodeId inode) {
   CHECK(std::exchange(request.opened_inode, inode) == 0);
   const uint32_t flags = get_open_flags(request);
   descriptors_.begin_open(inode, flags);
+  programs_.handle_count_change(inode);
   if ((flags & O_APPEND) != 0 && get_file_use(flags) == ExclusiveUse::kWrite) {
     inflater_.record_appender(inode, request.header.pid);
   }
@@ -363,7 +361,7 @@ void OpenFileTracker::record_release(KernelInodeId inode, uint32_t flags) {
 }
 
 void OpenFileTracker::record_close(KernelInodeId inode) {
-  programs_.record_close(inode);
+  programs_.handle_count_change(inode);
   if (descriptors_.get_counts(inode).total > 0) {
     return;
   }

@@ -14,16 +14,16 @@ class ProgramGuard {
   ProgramGuard(InodeTable& table, const DescriptorCounts& descriptors)
       : table_(table), descriptors_(descriptors) {}
 
+  // The kernel admits no writer beside a program, but a refused execve() has a descriptor too.
   [[nodiscard]] bool is_running(KernelInodeId inode) const {
-    return descriptors_.get_counts(inode).executing > 0;
+    const OpenCounts counts = descriptors_.get_counts(inode);
+    return counts.executing > 0 && counts.writable == 0;
   }
   // Fails with EIO if the data has changed since the first call. Follows the OPEN of each execve(),
   // and each page READ while is_running() is true.
   Task<Result<>> check_content(Filesystem& filesystem, KernelInodeId inode);
-  // Call it when a descriptor of `inode` is closed.
-  void record_close(KernelInodeId inode);
-  // Call it when the node has lost its locks.
-  void record_lock_loss();
+  // Call it when a descriptor of `inode` is opened or closed.
+  void handle_count_change(KernelInodeId inode);
 
   void save_state(SnapshotWriter& writer) const;
   void restore_state(SnapshotReader& reader);
@@ -32,10 +32,9 @@ class ProgramGuard {
 
  private:
   struct Program {
-    uint64_t layout_hash = 0;
-    uint32_t modification_time_hash = 0;
-    // Two overwrites can restore the layout, so a new time then counts as a change too.
-    bool has_lost_locks = false;
+    uint32_t layout_hash = 0;
+    uint32_t head_checksum = 0;  // Overwrites can restore the layout. The head has the build ID.
+    uint32_t time_hash = 0;      // At the last comparison of `head_checksum`.
 
     bool operator==(const Program&) const = default;
   };

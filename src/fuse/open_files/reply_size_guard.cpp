@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kUnstableSizePollInterval = 2ms;
 constexpr Duration kLaterReadPollInterval = 200us;
+constexpr Duration kRefetchPinTimeout = 20ms;
 constexpr Duration kMaxAttemptDuration = 250ms;
 constexpr Duration kRefetchTimeout = 3s;
 
@@ -178,7 +179,13 @@ Task<Result<>> ReplySizeGuard::lower_size(Request& request, const Reply& reply,
   }
   const TimePoint start_time = loop_.get_time();
   synchronizer_.start_update(inode, size, /*may_have_shrunk=*/true);
-  co_await synchronizer_.wait_for_update(inode, synchronizer_.get_update_number(inode));
+  const uint64_t update_number = synchronizer_.get_update_number(inode);
+  // The refetch can need the lock of a directory, whose holder waits for the pin.
+  if (!co_await synchronizer_.wait_for_update(inode, update_number,
+                                              start_time + kRefetchPinTimeout)) {
+    access.get_reply_pin().reset();
+    co_await synchronizer_.wait_for_update(inode, update_number);
+  }
   // A longer attempt has waited for the cluster.
   request.refetch_duration += std::min(loop_.get_time() - start_time, kMaxAttemptDuration);
   co_return {};

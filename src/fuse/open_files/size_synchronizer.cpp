@@ -202,6 +202,7 @@ Task<std::optional<RefetchOutcome>> SizeSynchronizer::run_refetch(KernelInodeId 
                                                                   uint64_t number) {
   struct Progress {
     RefetchOutcome outcome = RefetchOutcome::kDiscarded;
+    std::atomic<ThreadDescriptor> handle;
     std::atomic<uint64_t> cached_size = CachedSize::kUnknown;
   };
   count_probe("fuse.open_size_refetched");
@@ -214,7 +215,7 @@ Task<std::optional<RefetchOutcome>> SizeSynchronizer::run_refetch(KernelInodeId 
   const auto progress = std::make_shared<Progress>();
   const std::shared_ptr<WorkerThreads::Job> refetch =
       workers.start_job([file, progress, connection = channel] {
-        progress->outcome = refetch_size(file, connection);
+        progress->outcome = refetch_size(file, connection, &progress->handle);
       });
   const TimePoint slice_end = loop.get_time() + kRefetchTimeSlice;
   std::shared_ptr<WorkerThreads::Job> probe;
@@ -222,8 +223,9 @@ Task<std::optional<RefetchOutcome>> SizeSynchronizer::run_refetch(KernelInodeId 
        !co_await refetch->wait_until(loop.get_time() + interval);
        interval = std::min(2 * interval, kRefetchTimeSlice)) {
     if (!probe) {
-      probe = workers.start_job([file, progress, connection = channel] {
-        progress->cached_size = read_cached_size(file, connection).value_or(CachedSize::kUnknown);
+      probe = workers.start_job([file, progress] {
+        progress->cached_size =
+            read_cached_size(file, progress->handle).value_or(CachedSize::kUnknown);
       });
     }
     if (co_await probe->wait_until(loop.get_time() + interval)) {

@@ -56,7 +56,7 @@ enum class EntryKind : uint32_t {
   kUnreportedLoss,      // The inode number, and the generation above the 32 bits of the error. The
                         // inode is 0.
   kFailedAppend,        // That number above the 32 bits of the thread, and the lock owner.
-  kRunningProgram,      // The hashes of the layout and of the modification time.
+  kRunningProgram,      // The layout hash above the 32 bits of the checksum, and the time hash.
   kFirstCountedHandle,  // The serial number of the handle.
 };
 
