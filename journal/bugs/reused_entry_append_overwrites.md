@@ -7,7 +7,8 @@
 **Cause.** A vectored entry of another registered file matched by its offset alone.
 
 **Fix.** An entry decides only if its buffers have the request's data. One whose vector may have been reused
-decides only if it names the file, and has the exact offset or is the only request in flight. Other such entries
+decides only if it names the file, and has the exact offset or its ring
+[still has the running entry](queued_ring_append_eintr.md). Other such entries
 can only make the caller count as untraced. If the running entry is overwritten, another with the same data and
 other flags is still taken for it.
 

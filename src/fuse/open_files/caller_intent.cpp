@@ -85,7 +85,7 @@ Match match_transfer(const FileTransfer& transfer, const InspectedWrite& write) 
   if (has_offset && transfer.offset != request.offset) {
     return transfer.contains(request) ? Match::kPossible : Match::kExcluded;
   }
-  return !transfer.has_registered_file && (has_offset || transfer.is_only_request)
+  return !transfer.has_registered_file && (has_offset || transfer.is_in_complete_ring)
              ? Match::kConfirmed
              : Match::kPossible;
 }

@@ -51,6 +51,8 @@ struct Submission {
   bool is_only_request = false;
   bool is_ring_entry = false;
   bool is_i386 = false;
+  RecordNumber ring_number = 0;
+  uint32_t in_flight_count = 0;  // Of that ring.
 };
 
 // The start of the kernel's `struct io_rings`.
@@ -123,8 +125,9 @@ dev_t get_anonymous_inode_device() {
 }
 
 // The kernel copies a vector at the submission, after which the program may reuse it.
-void append_ring_entries(const RingHeader& ring, std::span<const io_uring_sqe> entries,
-                         const Opcodes& opcodes, std::vector<Submission>& submissions) {
+void append_ring_entries(RecordNumber ring_number, const RingHeader& ring,
+                         std::span<const io_uring_sqe> entries, const Opcodes& opcodes,
+                         std::vector<Submission>& submissions) {
   for (uint32_t age = 0; age < entries.size(); ++age) {
     const io_uring_sqe& entry = entries[(ring.tail - 1 - age) % entries.size()];
     const bool is_vector = entry.opcode == opcodes.ring_vector;
@@ -144,6 +147,8 @@ void append_ring_entries(const RingHeader& ring, std::span<const io_uring_sqe> e
                            static_cast<uint32_t>(entry.rw_flags), is_exact, is_being_submitted,
                            is_only_request, /*is_ring_entry=*/true});
     // NOLINTEND(*-union-access)
+    submissions.back().ring_number = ring_number;
+    submissions.back().in_flight_count = ring.tail - ring.completion_tail;
   }
 }
 
@@ -161,7 +166,8 @@ std::vector<Submission> list_ring_submissions(pid_t thread_id, const Path& direc
     for (const auto& ring : read_array<RingHeader>(thread_id, addresses[IORING_OFF_SQ_RING], 1)) {
       if (ring.entry_count == ring.mask + 1 && ring.entry_count <= kMaxBatchSize) {
         append_ring_entries(
-            ring, read_array<io_uring_sqe>(thread_id, addresses[IORING_OFF_SQES], ring.entry_count),
+            inode_number, ring,
+            read_array<io_uring_sqe>(thread_id, addresses[IORING_OFF_SQES], ring.entry_count),
             opcodes, submissions);
       }
     }
@@ -202,12 +208,16 @@ std::vector<FileTransfer> resolve_submissions(const BlockedTransfer& request, co
                                               const std::vector<Submission>& submissions) {
   std::vector<FileTransfer> transfers;
   std::map<uint32_t, std::optional<uint64_t>> positions;
+  std::vector<const Submission*> sources;
+  std::map<RecordNumber, uint32_t> entry_counts;
   for (const Submission& submission : submissions) {
     const std::optional<uint32_t> descriptor = submission.descriptor;
     if (descriptor && !positions.contains(*descriptor)) {
       positions[*descriptor] = find_position(request, directory, *descriptor);
     }
     if (const std::optional<uint64_t> position = descriptor ? positions[*descriptor] : 0) {
+      sources.push_back(&submission);
+      entry_counts[submission.ring_number] += descriptor ? 1 : 0;
       transfers.push_back(
           {submission.offset == kCurrentPosition ? *position : submission.offset, submission.flags,
            list_buffers(request.thread_id, submission), submission.is_exact,
@@ -215,6 +225,11 @@ std::vector<FileTransfer> resolve_submissions(const BlockedTransfer& request, co
            submission.is_vector && !submission.is_being_submitted, submission.is_ring_entry,
            !descriptor, !descriptor && submission.offset == kCurrentPosition});
     }
+  }
+  for (size_t index = 0; index < transfers.size(); ++index) {
+    const Submission& source = *sources[index];
+    transfers[index].is_in_complete_ring =
+        source.in_flight_count > 0 && source.in_flight_count <= entry_counts[source.ring_number];
   }
   return transfers;
 }

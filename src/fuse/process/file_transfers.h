@@ -39,6 +39,9 @@ struct FileTransfer {
   bool is_ring_entry = false;
   bool has_registered_file = false;  // It may be any file.
   bool has_unknown_offset = false;   // The position of a registered file.
+  // Its ring has requests in flight, but no more than entries of the file, whose writes run in
+  // order.
+  bool is_in_complete_ring = false;
 };
 
 // True if the call reads files into the memory of the kernel.
