@@ -1,7 +1,10 @@
 #include "fuse/mapping/futex_restarter.h"
 
+#include <linux/futex.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
+#include <sys/user.h>
 #include <sys/wait.h>
 
 #include "base/parse.h"
@@ -30,12 +33,44 @@ ProcessMappings find_writable_mappings(dev_t device, const std::set<RecordNumber
 }
 
 // A wait with a timeout continues as restart_syscall(), with the same arguments.
-bool is_waiting_in_mappings(pid_t thread_id, const std::vector<FileMapping>& mappings) {
+std::optional<BlockedSystemCall> find_futex_wait(pid_t thread_id) {
   const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(thread_id);
-  return call && (call->number == SYS_futex || call->number == SYS_restart_syscall) &&
-         std::ranges::any_of(mappings, [address = call->arguments[0]](const FileMapping& mapping) {
-           return mapping.begin_address <= address && address < mapping.end_address;
-         });
+  if (!call || (call->number != SYS_futex && call->number != SYS_restart_syscall)) {
+    return std::nullopt;
+  }
+  const auto operation =
+      static_cast<uint32_t>(call->arguments[1]) & ~uint32_t{FUTEX_CLOCK_REALTIME};
+  return operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET ? call : std::nullopt;
+}
+
+// A restart would dirty the page, and this read does not.
+bool has_futex_changed(pid_t thread_id, const BlockedSystemCall& wait,
+                       const std::vector<FileMapping>& mappings) {
+  const uint64_t address = wait.arguments[0];
+  if (std::ranges::none_of(mappings, [&](const FileMapping& mapping) {
+        return mapping.begin_address <= address && address < mapping.end_address;
+      })) {
+    return false;
+  }
+  uint32_t value = 0;
+  const iovec local{&value, sizeof(value)};
+  const iovec remote{std::bit_cast<void*>(address), sizeof(value)};
+  return ::process_vm_readv(thread_id, &local, 1, &remote, 1, 0) == sizeof(value) &&
+         value != static_cast<uint32_t>(wait.arguments[2]);
+}
+
+// The stopped thread can have left its wait for a call that a stop ends, such as epoll_wait().
+void suppress_interruption([[maybe_unused]] pid_t thread_id) {
+#ifdef __x86_64__
+  constexpr int64_t kRestartWithoutHandler = -514;  // -ERESTARTNOHAND in the kernel.
+  user_regs_struct registers{};
+  if (::ptrace(PTRACE_GETREGS, thread_id, nullptr, &registers) == 0 &&
+      static_cast<int64_t>(registers.orig_rax) >= 0 &&
+      static_cast<int64_t>(registers.rax) == -EINTR) {
+    registers.rax = static_cast<uint64_t>(kRestartWithoutHandler);
+    ::ptrace(PTRACE_SETREGS, thread_id, nullptr, &registers);
+  }
+#endif
 }
 
 // Otherwise it may be in a page fault, and would not stop before that ends.
@@ -56,6 +91,9 @@ void restart_system_call(pid_t thread_id) {
          WIFSTOPPED(status)) {
     // A stop without an event is the delivery of a signal, which must proceed.
     const bool is_event = (static_cast<unsigned>(status) >> 16U) != 0;
+    if (is_event && WSTOPSIG(status) == SIGTRAP) {
+      suppress_interruption(thread_id);
+    }
     if (::ptrace(PTRACE_DETACH, thread_id, nullptr, intptr_t{is_event ? 0 : WSTOPSIG(status)}) ==
         0) {
       return;
@@ -67,7 +105,10 @@ void restart_waits(const ProcessMappings& processes) {
   for (const auto& [process_id, mappings] : processes) {
     for (const auto& task : list_proc_directory(fmt::format("/proc/{}/task", process_id))) {
       const pid_t thread_id = parse_integer<pid_t>(task.filename().native()).value_or(0);
-      if (is_waiting_in_mappings(thread_id, mappings) && is_in_interruptible_sleep(thread_id)) {
+      const std::optional<BlockedSystemCall> wait = find_futex_wait(thread_id);
+      // The read of the futex can take long.
+      if (wait && has_futex_changed(thread_id, *wait, mappings) && find_futex_wait(thread_id) &&
+          is_in_interruptible_sleep(thread_id)) {
         restart_system_call(thread_id);
       }
     }

@@ -11,9 +11,9 @@
 
 namespace rollfs {
 
-// FUTEX_WAKE reaches only the waiters of one kernel, and sends no request. So each wait is
-// interrupted periodically with ptrace(2). The kernel restarts the call, which reads the futex
-// again and returns if it has changed. Omits the threads that the daemon may not trace.
+// FUTEX_WAKE reaches only the waiters of one kernel, and sends no request. So the futex of each
+// waiter is polled. If it has changed, ptrace(2) interrupts the wait, which the kernel restarts and
+// which then returns. Omits the threads that the daemon may not trace.
 class FutexRestarter {
  public:
   // `list_files` returns the mapped files that other nodes may change.

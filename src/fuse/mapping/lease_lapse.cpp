@@ -11,7 +11,7 @@
 #include "base/log.h"
 #include "base/parse.h"
 #include "fuse/mapping/writable_pages.h"
-#include "fuse/process/internal_call.h"
+#include "fuse/process/fatal_signal.h"
 #include "fuse/process/process_files.h"
 #include "fuse/process/process_scan.h"
 #include "fuse/process/process_status.h"
@@ -55,10 +55,11 @@ bool is_unmapping(pid_t process_id) {
 }  // namespace
 
 void WritablePages::record_reader(File& file, uint32_t thread_id) {
-  if (!file.reader_thread_ids.insert(thread_id).second || is_internal_caller(thread_id)) {
+  if (!file.reader_thread_ids.insert(thread_id).second) {
     return;
   }
-  if (const std::optional<ProcessIds> ids = read_process_ids(static_cast<pid_t>(thread_id))) {
+  if (const std::optional<ProcessIds> ids = read_process_ids(static_cast<pid_t>(thread_id));
+      ids && ids->process_id != ::getpid()) {
     file.reader_process_ids.insert(ids->process_id);
   }
 }
@@ -122,9 +123,9 @@ void WritablePages::signal_blocked_processes() {
     // A munmap() can have begun before the scan.
     std::ranges::copy_if(file->reader_process_ids, std::back_inserter(process_ids), is_unmapping);
     for (const pid_t process_id : process_ids) {
-      log_warning("sending SIGBUS to process {}, whose stores to inode {} are lost", process_id,
+      log_warning("terminating process {}, whose stores to inode {} are lost", process_id,
                   services_.table.get_inode(inode).id.number);
-      ::kill(process_id, SIGBUS);
+      ::kill(process_id, choose_fatal_signal(process_id));
     }
   }
 }

@@ -16,6 +16,11 @@ constexpr uint64_t kSharedFlag = 1U << 30U;
 // Stands for a call without a descriptor. Serial numbers have 31 bits.
 constexpr uint32_t kNoHandle = UINT32_MAX;
 
+WallTime get_loss_time(const EventLoop& loop, TimePoint lease_expiry) {
+  const TimePoint now = loop.get_time();
+  return loop.get_wall_time() - (now - std::min(now, lease_expiry));
+}
+
 }  // namespace
 
 void StoreErrors::record_lost_stores(KernelInodeId inode, const Error& error) {
@@ -40,8 +45,7 @@ void StoreErrors::record_loss(InodeId id, KernelInodeId inode, UnreportedLoss lo
   if (inode == table_.find_inode(id)) {  // Else the file is freed.
     if (loss.includes_data) {
       shared_losses_.erase(id);
-      const TimePoint now = loop_.get_time();
-      unshared_losses_[id] = loop_.get_wall_time() - (now - std::min(now, lease_expiry_));
+      unshared_losses_[id] = get_loss_time(loop_, lease_expiry_);
     }
     add_unreported_loss(id, loss);
   }
@@ -246,6 +250,8 @@ void StoreErrors::recover_state() {
     const InodeId id{entry.key, static_cast<uint32_t>(entry.value >> 32U)};
     if ((entry.value & kSharedFlag) != 0) {
       shared_losses_.insert(id);
+    } else if ((entry.value & kIncludesDataFlag) != 0) {
+      unshared_losses_[id] = get_loss_time(loop_, lease_expiry_);
     }
     unreported_losses_[id] = {.error_code = static_cast<int>(entry.value & (kSharedFlag - 1)),
                               .includes_data = (entry.value & kIncludesDataFlag) != 0};

@@ -22,6 +22,11 @@ uint64_t parse_hex_field(std::string_view status, std::string_view name) {
   return value;
 }
 
+uint64_t get_survivable_signals(std::string_view status) {
+  return kHarmlessSignals | parse_hex_field(status, "SigBlk") | parse_hex_field(status, "SigIgn") |
+         parse_hex_field(status, "SigCgt");
+}
+
 }  // namespace
 
 bool has_fatal_signal(pid_t thread_id) { return shows_fatal_signal(read_thread_status(thread_id)); }
@@ -31,10 +36,14 @@ bool has_fatal_signal(pid_t thread_id) { return shows_fatal_signal(read_thread_s
 bool shows_fatal_signal(std::string_view status) {
   const auto get_field = [&](std::string_view name) { return parse_hex_field(status, name); };
   const uint64_t pending = get_field("SigPnd") | get_field("ShdPnd");
-  const uint64_t survivable =
-      kHarmlessSignals | get_field("SigBlk") | get_field("SigIgn") | get_field("SigCgt");
+  const uint64_t survivable = get_survivable_signals(status);
   // A debugger can suppress any signal but SIGKILL.
   return (pending & (get_field("TracerPid") == 0 ? ~survivable : to_mask(SIGKILL))) != 0;
+}
+
+int choose_fatal_signal(pid_t process_id) {
+  return (get_survivable_signals(read_thread_status(process_id)) & to_mask(SIGBUS)) != 0 ? SIGKILL
+                                                                                         : SIGBUS;
 }
 
 }  // namespace rollfs

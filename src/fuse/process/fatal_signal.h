@@ -14,4 +14,8 @@ bool has_fatal_signal(pid_t thread_id);
 // The same, from the text of /proc/TID/status.
 bool shows_fatal_signal(std::string_view status);
 
+// Returns SIGBUS, or SIGKILL if the process could survive that. Unlike a fault, a signal that is
+// sent can be blocked, and does not recur after its handler.
+int choose_fatal_signal(pid_t process_id);
+
 }  // namespace rollfs

@@ -14,6 +14,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/log.h"
+#include "fuse/process/fatal_signal.h"
 
 namespace rollfs {
 
@@ -77,8 +78,8 @@ void signal_if_mapped(pid_t process_id, dev_t device, RecordNumber inode_number)
   std::error_code error;
   if (!std::filesystem::equivalent(directory, "/proc/self", error) &&
       std::ranges::any_of(list_file_mappings(directory, device), is_writable)) {
-    log_warning("sending SIGBUS to process {}, which maps inode {}", process_id, inode_number);
-    ::syscall(SYS_pidfd_send_signal, process.get(), SIGBUS, nullptr, 0);
+    log_warning("terminating process {}, which maps inode {}", process_id, inode_number);
+    ::syscall(SYS_pidfd_send_signal, process.get(), choose_fatal_signal(process_id), nullptr, 0);
   }
 }
 

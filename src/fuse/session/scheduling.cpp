@@ -124,8 +124,10 @@ Task<> KernelSession::monitor_lease() {
   co_await wait_until_resumed();  // Until then, the lease of the predecessor stays published.
   while (true) {
     const TimePoint expiry = backend_->get_lease_expiry();
-    shared_state_.lease_expiry = expiry;
-    if (const TimePoint now = loop_.get_time(); now < expiry) {
+    const TimePoint now = loop_.get_time();
+    // After a crash, the end of the last lease dates the losses.
+    shared_state_.lease_expiry = std::max(expiry, std::min(shared_state_.lease_expiry.load(), now));
+    if (now < expiry) {
       store_errors_.set_lease_expiry(expiry);
       co_await sleep_until(std::min(expiry, now + kLeasePollInterval));
     } else {
