@@ -122,6 +122,9 @@ Result<InodeRecord> decode_inode(const Metadata& metadata, const Superblock& sup
       .data_loss = static_cast<DataLoss>((encoded.flags >> kDataLossShift) & kDataLossMask),
       .owners = {.writer = {encoded.transaction_slot, encoded.transaction_incarnation}},
   };
+  if ((encoded.flags & kFlagReclaimDeferred) != 0) {
+    fields.reclaim_time = WrappingTime(encoded.flags.value() >> kReclaimTimeShift);
+  }
   if (S_ISREG(fields.mode)) {
     fields.owners.reader_tag = encoded.parent_generation_or_reader_tag;
     fields.hole_begin = encoded.index_record_or_hole_begin;

@@ -123,6 +123,14 @@ TEST_F(GoldenBytesTest, InodeWithDataLossAndTransactionOwner) {
   }
 }
 
+TEST_F(GoldenBytesTest, InodeWithReclaimTime) {
+  const InodeRecord inode{{.mode = S_IFREG, .reclaim_time = WrappingTime(0x1112)}};
+  const Bytes bytes = encode_inode(inode.fields, inode.root);
+  EXPECT_EQ(Bytes(bytes.begin() + 24, bytes.begin() + 28), decode_hex("08001211"));
+  EXPECT_EQ(require_value(decode_inode(wrap_payload(MetadataType::kInode, bytes), superblock_)),
+            inode);
+}
+
 TEST_F(GoldenBytesTest, XattrBlock) {
   const Metadata golden = wrap_payload(
       MetadataType::kXattrBlock, decode_hex("06 0200 757365722e61 7879 06 0000 757365722e62"));

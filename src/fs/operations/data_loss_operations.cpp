@@ -7,7 +7,8 @@ namespace rollfs {
 Task<Result<>> DataLossOperations::record_data_loss(InodeId id, Timestamp loss_time) {
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   const InodeFields& fields = inode->get_fields();
-  if (fields.link_count > 0 && fields.change_time <= loss_time) {
+  if (fields.link_count > 0 &&
+      std::min(fields.modification_time, fields.change_time) <= loss_time) {
     CO_TRY(co_await commit_state(*inode, DataLoss::kUnreported));
   } else if (fields.data_loss == DataLoss::kTruncated) {  // That refers to an earlier loss.
     CO_TRY(co_await commit_state(*inode, DataLoss::kNone));

@@ -27,7 +27,8 @@ def main() -> int:
         cluster.control_node(1, "reconnect-disk")
         cluster.wait_until_healthy()
         if "--control" in sys.argv:
-            with open(f"{directory}/frame", "rb") as reader, contextlib.suppress(OSError):
+            path = cluster.get_path(1, "damaged-frame")
+            with open(path, "rb") as reader, contextlib.suppress(OSError):
                 os.fsync(reader)
         assert not os.listdir(directory), f"{directory} is not empty"
         try:
