@@ -367,9 +367,11 @@ std::shared_ptr<void> SizeUpdater::begin_store(KernelInodeId inode) {
 }
 
 Task<> SizeUpdater::inflate_size(KernelInodeId inode) {
-  // Keeps the low 32 bits, from which the kernel answers FIONREAD without a request.
-  constexpr uint64_t kModulus = uint64_t{1} << 32U;
-  const uint64_t size = kMaxFileSize + kModulus + (inodes_[inode].min_size % kModulus);
+  const uint64_t old_size = inodes_[inode].min_size;
+  const uint64_t size = CachedSize::kMinInflatedSize + (old_size % CachedSize::kKeptModulus);
+  if (old_size <= kMaxFileSize) {
+    inodes_[inode].inflation_increment = size - old_size;
+  }
   const std::shared_ptr<void> running_store = begin_store(inode);
   inodes_[inode].raise_max_size(size);  // No further lseek() or short page READ is answered.
   co_await wait_for_locked_replies(inode);

@@ -13,6 +13,9 @@ namespace rollfs {
 // The defaults apply to an inode of a previous daemon, whose size is unknown.
 struct CachedSize {
   static constexpr uint64_t kUnknown = UINT64_MAX;
+  // An inflation keeps the low 32 bits, from which the kernel answers FIONREAD without a request.
+  static constexpr uint64_t kKeptModulus = uint64_t{1} << 32U;
+  static constexpr uint64_t kMinInflatedSize = kMaxFileSize + kKeptModulus;
 
   uint64_t min_size = 0;
   uint64_t max_size = kUnknown;
@@ -23,6 +26,7 @@ struct CachedSize {
   uint64_t min_append_offset = 0;
   uint64_t max_append_offset = kUnknown;    // Omits inflated sizes.
   uint64_t max_uninflated_size = kUnknown;  // Like `max_size` without them, if that is inflated.
+  uint64_t inflation_increment = kMinInflatedSize;  // What the last inflation has added.
   // The end of the last WRITE, if that can be part of an append of several requests.
   std::optional<uint64_t> next_append_offset;
   std::optional<uint32_t> last_write_size;  // Of the last successful WRITE of a program, or 0.

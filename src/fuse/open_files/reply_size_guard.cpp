@@ -243,14 +243,14 @@ bool ReplySizeGuard::needs_pin(const Request& request, const Reply& reply) {
           (cached.may_exceed(get_reply_size(request, reply)) || must_change_size(request)));
 }
 
-// A stat() returns the attributes of its reply, even if the kernel does not store them. An
-// appender needs the size, but the pin for a caller that /proc does not show would last 1 s.
+// A stat() returns the attributes of its reply, even if the kernel does not store them. A
+// writer needs the size, but the pin for a caller that /proc does not show would last 1 s.
 bool ReplySizeGuard::can_keep_inflated_size(const Request& request, const Reply& reply) {
   const KernelInodeId inode = request.header.nodeid;
   const CachedSize& cached = sizes_.get_state(inode);
   return cached.is_inflated() && !cached.is_unreachable && has_unannounced_changes(inode) &&
-         (!inflater_.has_appender(inode) || request.header.pid == 0) && !request.is_size_query() &&
-         !is_internal_caller(request.header.pid) &&
+         (descriptors_.get_counts(inode).writable == 0 || request.header.pid == 0) &&
+         !request.is_size_query() && !is_internal_caller(request.header.pid) &&
          table_.get_inode(inode).metadata.attributes.has_stored_permissions(
              *find_attributes(reply));
 }

@@ -1,8 +1,11 @@
 #include "fuse/open_files/size_inflater.h"
 
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include "base/probe.h"
+#include "base/scope_exit.h"
+#include "fuse/process/process_scan.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -31,6 +34,9 @@ void SizeInflater::handle_lease_renewal() {
 }
 
 Task<> SizeInflater::invalidate_size(KernelInodeId inode) {
+  if (has_unknown_limits_ && can_inflate(inode)) {
+    co_await find_inherited_limits();
+  }
   if (const OpenCounts counts = descriptors_.get_counts(inode); counts.total > counts.write_only) {
     files_[inode].was_invalidated = true;
   }
@@ -46,7 +52,8 @@ Task<> SizeInflater::invalidate_size(KernelInodeId inode) {
 
 Task<> SizeInflater::disable() {
   is_enabled_ = false;
-  return visit_open_inodes(&SizeInflater::restore_size);
+  co_await join();
+  co_await visit_open_inodes(&SizeInflater::restore_size_permanently);
 }
 
 void SizeInflater::enable() {
@@ -127,6 +134,20 @@ Task<Result<>> SizeInflater::restore_size(KernelInodeId inode) {
   co_return {};
 }
 
+// An append that has taken an inflated offset holds the lock of the inode, and inflates it again.
+Task<Result<>> SizeInflater::restore_size_permanently(KernelInodeId inode) {
+  for (bool is_restored = false; !is_restored && get_inflation_time(inode) != TimePoint();) {
+    CO_TRY(co_await restore_size(inode));
+    const bool was_inflated = dependencies_.sizes.get_state(inode).is_inflated();
+    const auto barrier = dependencies_.workers.start_job(
+        [channel = dependencies_.channel, inode] { channel.wait_for_inode_lock(inode); });
+    co_await barrier->wait();
+    const CachedSize& cached = dependencies_.sizes.get_state(inode);
+    is_restored = (!was_inflated && !cached.is_inflated()) || cached.is_unreachable || !has_lease_;
+  }
+  co_return {};
+}
+
 Task<> SizeInflater::visit_open_inodes(Task<Result<>> (SizeInflater::*visit)(KernelInodeId)) {
   std::vector<Task<Result<>>> visits;
   for (const KernelInodeId inode : list_open_inodes()) {
@@ -136,6 +157,7 @@ Task<> SizeInflater::visit_open_inodes(Task<Result<>> (SizeInflater::*visit)(Ker
 }
 
 void SizeInflater::save_state(SnapshotWriter& writer) const {
+  writer.write(has_unknown_limits_);
   writer.write_count(files_.size());
   for (const auto& [inode, file] : files_) {
     writer.write(inode, file.was_invalidated, file.has_appender, file.has_size_limit,
@@ -145,6 +167,7 @@ void SizeInflater::save_state(SnapshotWriter& writer) const {
 
 void SizeInflater::restore_state(SnapshotReader& reader) {
   files_.clear();
+  reader.read_into(has_unknown_limits_);
   for (size_t count = reader.read_count(); count > 0; --count) {
     const auto inode = reader.read<KernelInodeId>();
     File& file = files_[inode];
@@ -158,9 +181,61 @@ void SizeInflater::restore_state(SnapshotReader& reader) {
 
 void SizeInflater::inherit_files() {
   for (const KernelInodeId inode : list_open_inodes()) {
+    has_unknown_limits_ = true;
     if (descriptors_.get_counts(inode).writable > 0) {
       record_appender(inode, /*thread_id=*/0);
     }
+  }
+}
+
+Task<> SizeInflater::find_inherited_limits() {
+  // The scan can wait for a page fault that waits for the caller.
+  constexpr Duration kScanTimeout = 3s;
+  ++scan_waiter_count_;
+  const ScopeExit end_wait([this] { --scan_waiter_count_; });
+  const Mutex::Guard guard = co_await scan_mutex_.lock();
+  if (!has_unknown_limits_) {
+    co_return;
+  }
+  const std::vector<InodeId> ids = descriptors_.list_open_files();
+  std::set<RecordNumber> numbers;
+  std::ranges::transform(ids, std::inserter(numbers, numbers.end()), &InodeId::number);
+  const auto limited_numbers = std::make_shared<std::set<RecordNumber>>();
+  const auto scan = dependencies_.workers.start_job([=, device = dependencies_.device_number] {
+    for (const ProcessFileUse& use : find_file_uses(device, numbers)) {
+      if (use.process_id != ::getpid() && has_file_size_limit(use.process_id)) {
+        limited_numbers->insert(use.inode_number);
+      }
+    }
+  });
+  if (co_await scan->wait_until(dependencies_.loop.get_time() + kScanTimeout)) {
+    for (const InodeId id : ids) {
+      const KernelInodeId inode = dependencies_.table.find_inode(id);
+      if (limited_numbers->contains(id.number) && descriptors_.get_counts(inode).total > 0) {
+        files_[inode].has_size_limit = true;
+      }
+    }
+  }
+  has_unknown_limits_ = false;
+}
+
+Task<> SizeInflater::join() {
+  constexpr Duration kPollInterval = 1ms;
+  while (scan_waiter_count_ > 0) {
+    co_await sleep_for(dependencies_.loop, kPollInterval);
+  }
+  co_await inflations_.join();
+}
+
+void SizeInflater::correct_lock_range(KernelInodeId inode, fuse_file_lock& range) const {
+  constexpr uint64_t kMaxStart = CachedSize::kMinInflatedSize + (uint64_t{1} << 40U);
+  if (get_inflation_time(inode) == TimePoint()) {
+    return;
+  }
+  const uint64_t increment = dependencies_.sizes.get_state(inode).inflation_increment;
+  if (range.start >= increment && range.start <= kMaxStart) {
+    range.start -= increment;
+    range.end -= range.end == INT64_MAX ? 0 : increment;
   }
 }
 

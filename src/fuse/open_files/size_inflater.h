@@ -4,6 +4,7 @@
 #include <map>
 
 #include "fuse/open_files/size_synchronizer.h"
+#include "runtime/sync.h"
 
 namespace rollfs {
 
@@ -48,8 +49,13 @@ class SizeInflater {
     return get_file(inode).inflation_time;
   }
 
-  [[nodiscard]] bool is_idle() const { return inflations_.get_task_count() == 0; }
-  Task<> join() { return inflations_.join(); }
+  // Removes the inflation from a range that the kernel has computed for SEEK_END.
+  void correct_lock_range(KernelInodeId inode, fuse_file_lock& range) const;
+
+  [[nodiscard]] bool is_idle() const {
+    return inflations_.get_task_count() == 0 && scan_waiter_count_ == 0;
+  }
+  Task<> join();
 
   // Requires is_idle().
   void save_state(SnapshotWriter& writer) const;
@@ -70,12 +76,14 @@ class SizeInflater {
 
   [[nodiscard]] File get_file(KernelInodeId inode) const;
   [[nodiscard]] std::vector<KernelInodeId> list_open_inodes() const;
+  Task<> find_inherited_limits();
   void assume_inflated_size(KernelInodeId inode);
   Task<> inflate_size(KernelInodeId inode);
   Task<> run_inflation(KernelInodeId inode, std::shared_ptr<WaitQueue> finished);
   Task<Result<>> inflate_without_lease(KernelInodeId inode);
   Task<Result<>> repeat_invalidation(KernelInodeId inode);
   Task<Result<>> restore_size(KernelInodeId inode);
+  Task<Result<>> restore_size_permanently(KernelInodeId inode);
   // `visit` is a coroutine.
   Task<> visit_open_inodes(Task<Result<>> (SizeInflater::*visit)(KernelInodeId));
 
@@ -86,6 +94,9 @@ class SizeInflater {
   bool has_lease_ = true;
   bool is_enabled_ = true;
   std::map<KernelInodeId, File> files_;  // Only open ones.
+  bool has_unknown_limits_ = false;  // Of the processes whose files a previous daemon has opened.
+  size_t scan_waiter_count_ = 0;
+  Mutex scan_mutex_;
   TaskScope inflations_{dependencies_.loop};
   TaskScope tasks_;
 };

@@ -108,9 +108,12 @@ Result<> KernelSession::handle_session_request(const Request& request) {
       break;
     case FUSE_GETLK:
     case FUSE_SETLK:
-    case FUSE_SETLKW:
-      file_locks_.start_request(request);
+    case FUSE_SETLKW: {
+      auto input = arguments.read<fuse_lk_in>();
+      open_files_.get_size_inflater().correct_lock_range(header.nodeid, input.lk);
+      file_locks_.start_request({.header = header, .arguments = as_message(input)});
       break;
+    }
     case FUSE_INTERRUPT:
       record_interrupt(arguments.read<fuse_interrupt_in>().unique);
       break;
