@@ -24,7 +24,7 @@ filesystem with their `save_state` and `restore_state`. Only the rows with a lin
 
 ## Open, from reading alone
 
-- A descriptor that stays open from 1.2 through 1.1.1 and back is not counted, but its close lowers the counts for `ETXTBSY`.
+- A descriptor that stays open from 1.2 through 1.1.1 and then 1.2.0 is not counted, but its close lowers the counts for `ETXTBSY`.
 - A return to an older release drops the check of running programs. An upgrade from one starts it at the next page READ.
 - A return to 1.1.1 is accepted once one descriptor has reported a loss of stores. The others keep the error for `fsync`, but
   format 1 omits `fuse.inodes_with_lost_stores`. It also omits the counts that a crash has made suspect.
