@@ -8,8 +8,6 @@
 namespace rollfs {
 namespace {
 
-constexpr int kMaxReplacementCount = 256;
-
 std::string encode_acl(const AccessRules& rules) { return rules.acl ? rules.acl->encode() : ""; }
 
 // The kernel expects the type of `checked`, and fs.protected_hardlinks never refuses the owner.
@@ -60,7 +58,8 @@ Task<Result<Entry>> Operations::add_link(const Request& request, InodeId id,
 Task<Result<Entry>> Operations::link_replacement(const Request& request, LinkRetries::Source source,
                                                  std::string_view name) {
   const AccessRules checked_rules = CO_TRY(co_await filesystem_.read_access_rules(source.id));
-  for (int count = 0; count < kMaxReplacementCount; ++count) {
+  // Each repetition follows another replacement, and hundreds can win in a row.
+  while (true) {
     const Entry current = CO_TRY(co_await filesystem_.lookup(source.parent, source.name));
     const InodeId id = current.attributes.id;
     const Result<AccessRules> rules = co_await filesystem_.read_access_rules(id);
