@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "base/file_descriptor.h"
+#include "fuse/cache/detached_mount.h"
 #include "fuse/process/internal_call.h"
 #include "fuse/process/process_files.h"
 #include "fuse/process/process_scan.h"
@@ -38,9 +39,16 @@ std::optional<std::filesystem::path> find_mountpoint(dev_t device_number) {
   return mountpoint;
 }
 
-Result<FileDescriptor> open_handle(const std::filesystem::path& mountpoint,
-                                   const MountedFile& file) {
-  const FileDescriptor root(::open(mountpoint.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+enum class MountChoice : uint8_t { kOriginal, kDetachedIfPossible };
+
+Result<FileDescriptor> open_handle(const MountedFile& file, MountChoice choice) {
+  FileDescriptor root = choice == MountChoice::kOriginal
+                            ? FileDescriptor()
+                            : open_detached_root(file.device_number, find_mountpoint);
+  if (!root.is_valid()) {
+    root = FileDescriptor(::open(find_mountpoint(file.device_number).value_or("").c_str(),
+                                 O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  }
   FuseFileHandle handle{.inode_high = static_cast<uint32_t>(file.node_id >> 32U),
                         .inode_low = static_cast<uint32_t>(file.node_id),
                         .generation = file.node_id == FUSE_ROOT_ID ? 0 : file.id.generation};
@@ -53,13 +61,14 @@ Result<FileDescriptor> open_handle(const std::filesystem::path& mountpoint,
 }
 
 // A handle also finds a file that has been renamed or unlinked.
-FileDescriptor open_path_descriptor(const MountedFile& file) {
+FileDescriptor open_path_descriptor(const MountedFile& file,
+                                    MountChoice choice = MountChoice::kOriginal) {
+  if (Result<FileDescriptor> descriptor = open_handle(file, choice)) {
+    return std::move(*descriptor);
+  }
   const std::optional<std::filesystem::path> mountpoint = find_mountpoint(file.device_number);
   if (!mountpoint) {
     return {};
-  }
-  if (Result<FileDescriptor> descriptor = open_handle(*mountpoint, file)) {
-    return std::move(*descriptor);
   }
   const std::string path = mountpoint->string() + file.path;
   return FileDescriptor(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
@@ -183,7 +192,7 @@ FileDescriptor open_mounted_file(const MountedFile& file) {
 bool lacks_dentry(const MountedFile& directory) {
   const InternalCall call;
   const Result<FileDescriptor> descriptor =
-      open_handle(find_mountpoint(directory.device_number).value_or(""), directory);
+      open_handle(directory, MountChoice::kDetachedIfPossible);
   return !descriptor && descriptor.error().code == ESTALE;
 }
 
@@ -191,8 +200,11 @@ bool look_up_with_overrides(const MountedFile& parent, const std::string& name,
                             std::initializer_list<LookupOverride> overrides) {
   const FileDescriptor directory = [&] {
     const InternalCall call;
-    return open_mounted_file(parent);
+    return open_path_descriptor(parent, MountChoice::kDetachedIfPossible);
   }();
+  if (!read_status(parent, directory.get(), AT_STATX_DONT_SYNC)) {
+    return false;
+  }
   return std::ranges::all_of(overrides, [&](LookupOverride lookup_override) {
     const InternalCall call(lookup_override);
     struct statx status{};
@@ -204,7 +216,7 @@ bool look_up_with_overrides(const MountedFile& parent, const std::string& name,
 
 RefetchOutcome refetch_permissions(const MountedFile& file) {
   const InternalCall call;
-  return refetch_attributes(file, open_path_descriptor(file),
+  return refetch_attributes(file, open_path_descriptor(file, MountChoice::kDetachedIfPossible),
                             [](const struct statx& fetched, const struct statx& cached) {
                               return cached.stx_mode == fetched.stx_mode &&
                                      cached.stx_uid == fetched.stx_uid &&
