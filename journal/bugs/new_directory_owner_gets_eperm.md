@@ -8,10 +8,10 @@ model reproduced it.
 **Cause.** The kernel checks the owner that it has stored, and sends no request. Only open regular files have
 watchers that refresh it.
 
-**Fix.** The `chown` of a directory sends the same message to all members, and each that knows the directory refreshes it. 1.2.0 answers
-that it is not open. Regular files that are not open keep the fault until a `stat` or a lookup: the message carries a size, which a node that
-opens the file meanwhile would adopt. They need a message of their own. Protocol 1.1 has neither.
+**Fix.** An attempt failed and was removed. The `chown` of a directory sent that message to all members, and each that knew the directory
+refreshed it. That [detached mounts](parent_chown_breaks_getcwd.md), which is worse, made [unmounts fail](remote_chown_fails_unmount.md), and
+missed a node that was rejoining. Regular files that are not open need a message of their own, since this one carries a size.
 
-**Cost.** By count: one message to each member, unless no other node has referenced the directory. While a member is unreachable, each such `chown` takes 1 s.
+**Cost.** None.
 
-**Test.** `regressions/new_directory_owner_gets_eperm.py` and `known_issues/new_owner_of_unopened_file_gets_eperm.py`.
+**Test.** `new_directory_owner_gets_eperm`, `rejoin_keeps_old_directory_owner` and `new_owner_of_unopened_file_gets_eperm`, all expected failures.

@@ -6,8 +6,8 @@
 
 **Cause:** `setattr_prepare` strips the bit by the group that the kernel has stored.
 
-**Fix:** [Directories are refreshed](new_directory_owner_gets_eperm.md) before the `chgrp` returns. The limits of that fix apply here too.
+**Fix:** [An attempt](new_directory_owner_gets_eperm.md) failed and was removed.
 
-**Cost:** That of the same fix.
+**Cost:** None.
 
-**Test:** `tests/scenarios/regressions/remote_chgrp_drops_set_gid.py`.
+**Test:** `remote_chgrp_drops_set_gid`, an expected failure.

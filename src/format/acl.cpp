@@ -88,4 +88,15 @@ void Acl::set_permissions(uint32_t mode) {
   entries_.back().permissions = mode & kEntryPermissions;
 }
 
+// Once one group entry matches, further ones only add permissions.
+bool Acl::permits_any_groups(uint32_t user_id, uint32_t group_id, uint32_t file_group,
+                             uint32_t permissions) const {
+  const auto permits_member = [&](uint32_t further_group) {
+    return permits_non_owner(user_id, std::array{group_id, further_group}, file_group, permissions);
+  };
+  return permits_member(group_id) && permits_member(file_group) &&
+         std::ranges::all_of(entries_,
+                             [&](const Entry& entry) { return permits_member(entry.id); });
+}
+
 }  // namespace rollfs

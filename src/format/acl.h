@@ -35,6 +35,9 @@ class Acl {
   // True if a user who does not own the file has all of `permissions`, which are three mode bits.
   [[nodiscard]] bool permits_non_owner(uint32_t user_id, std::span<const uint32_t> groups,
                                        uint32_t file_group, uint32_t permissions) const;
+  // As above, for a user who has `group_id` and any further groups.
+  [[nodiscard]] bool permits_any_groups(uint32_t user_id, uint32_t group_id, uint32_t file_group,
+                                        uint32_t permissions) const;
 
  private:
   struct Entry {

@@ -204,7 +204,6 @@ Task<> OpenFiles::answer_request(NodeId sender, OpenFileMessage request, InodeId
     if (!watches_.is_watching(file.number)) {
       watches_.release_locks(file.number);
     }
-    co_await volume_.kernel_cache.update_ownership(file);  // It can be a directory.
   } else if (const auto* update = std::get_if<SizeUpdate>(&request.body)) {
     if (!co_await sizes_.accept_update(*update)) {
       start_restoring({file});

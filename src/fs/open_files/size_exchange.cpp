@@ -2,7 +2,6 @@
 
 #include "base/probe.h"
 #include "fs/open_files/watch_set.h"
-#include "runtime/combinators.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
@@ -47,28 +46,6 @@ Task<> SizeExchange::publish_change(SizeChange change) {
       found != published_sizes_.end() && reaches_all_watchers) {
     found->second = change.update.size.size;
   }
-}
-
-// The timeout keeps a failed node, which may not know the directory, from stalling the call.
-Task<> SizeExchange::publish_directory_ownership(InodeId id) {
-  constexpr Duration kTimeout = 1s;
-  const LockGuard open_guard = volume_.locks.acquire_if_cached(
-      make_lock_name(LockType::kOpen, id.number), LockMode::kProtectedRead);
-  if (id == kRootInode || !open_guard || open_guard.get_granted_mode() != LockMode::kExclusive) {
-    std::ignore = co_await run_with_timeout(volume_.get_loop(), kTimeout,
-                                            send_to_members({.file = id, .has_shrunk = true}));
-  }
-}
-
-Task<Result<>> SizeExchange::send_to_members(SizeUpdate update) {
-  const WatcherList nodes = std::make_shared<std::vector<NodeId>>();
-  for (const Member& member : volume_.view->members) {
-    if (member.id.slot != volume_.slot) {
-      nodes->push_back(member.id);
-    }
-  }
-  co_await client_.send_request(update, nodes);
-  co_return {};
 }
 
 // A crash must not undo a size that another kernel has, so `writeback` does not defer this commit.

@@ -36,8 +36,6 @@ class SizeExchange {
   std::optional<SizeChange> record_ownership_change(const LockedInode& inode) {
     return record_change(inode, /*old_size=*/UINT64_MAX);
   }
-  // A directory has no watchers, so this sends that to all members. The caller holds no guard.
-  Task<> publish_directory_ownership(InodeId id);
   // The change is committed, and the caller holds no guard.
   Task<> publish_change(SizeChange change);
   // Commits the change, releases the guard of `inode` and publishes the change, if there is one.
@@ -80,7 +78,6 @@ class SizeExchange {
  private:
   static constexpr Duration kServedHintDuration = 1s;
 
-  Task<Result<>> send_to_members(SizeUpdate update);
   Task<Result<uint64_t>> read_and_record_size(InodeId id);
 
   Volume& volume_;

@@ -208,11 +208,6 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
     CO_TRY(co_await volume_.log.commit());
   }
   const Attributes attributes = report_attributes(file);
-  if (has_new_ownership && S_ISDIR(attributes.mode)) {
-    file = {};
-    co_await files_.get_sizes().publish_directory_ownership(id);
-    co_return attributes;
-  }
   // The kernel refuses a link of another user's set-ID file without a request.
   const bool may_permit_link = changes.permissions && (old_mode & (S_ISUID | S_ISGID)) != 0;
   if (std::optional<SizeChange> change =

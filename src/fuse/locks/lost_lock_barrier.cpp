@@ -85,7 +85,7 @@ void LostLockBarrier::classify_children(pid_t process_id, bool has_old_descripto
   for (const pid_t child_id : list_child_processes(process_id)) {
     if (has_old_descriptor) {
       suspects_->insert(child_id);
-    } else if (has_inherited_new_descriptor(child_id)) {
+    } else if (find_inherited_verdict(child_id) == Verdict::kReopened) {
       set_verdict(child_id, Verdict::kReopened);
     }
   }
@@ -110,11 +110,15 @@ void LostLockBarrier::record_release(KernelInodeId inode, uint64_t file_handle) 
   }
 }
 
+bool LostLockBarrier::has_unflushed_description() const {
+  return std::ranges::any_of(descriptions_, [](const auto& lost) {
+    return decode_file_handle(lost.second).reports_closes == 0;
+  });
+}
+
 // A process that closes its descriptor during the scan has made no call since the loss.
 Task<> LostLockBarrier::classify_unflushed_holders(EventLoop& loop) {
-  if (std::ranges::any_of(descriptions_, [](const auto& lost) {
-        return decode_file_handle(lost.second).reports_closes == 0;
-      })) {
+  if (has_unflushed_description()) {
     ++scan_count_;
     std::ignore = co_await run_with_timeout(loop, kScanTimeout, classify_holders());
     --scan_count_;
@@ -255,8 +259,12 @@ Task<LostLockBarrier::Verdict> LostLockBarrier::classify_caller(pid_t thread_id,
       co_return Verdict::kBarred;
     }
     const bool has_file = !uses->descriptors.empty() || !uses->mapping_addresses.empty();
-    const bool is_barred = has_file && !has_inherited_new_descriptor(ids->process_id) &&
-                           !co_await are_descriptions_new(thread_id, *uses);
+    const std::optional<Verdict> inherited = find_inherited_verdict(ids->process_id);
+    // A child closes an inherited descriptor of release 1.1.1 without a FLUSH.
+    bool is_barred = inherited == Verdict::kBarred && has_unflushed_description();
+    if (!is_barred && has_file && inherited != Verdict::kReopened) {
+      is_barred = !co_await are_descriptions_new(thread_id, *uses);
+    }
     is_reopening |= has_file || has_parent_reopened;
     if (!verdicts_.contains(ids->process_id)) {  // Else another of its threads came first.
       set_verdict(ids->process_id, is_barred ? Verdict::kBarred : Verdict::kAdmitted);
@@ -273,17 +281,18 @@ Task<LostLockBarrier::Verdict> LostLockBarrier::classify_caller(pid_t thread_id,
 }
 
 // The nearest of the process and its ancestors that has a verdict or is a suspect decides.
-bool LostLockBarrier::has_inherited_new_descriptor(pid_t process_id) const {
+std::optional<LostLockBarrier::Verdict> LostLockBarrier::find_inherited_verdict(
+    pid_t process_id) const {
   for (std::optional<ProcessIds> ids = read_process_ids(process_id); ids;
        ids = read_process_ids(ids->parent_id)) {
     if (const auto found = verdicts_.find(ids->process_id); found != verdicts_.end()) {
-      return found->second == Verdict::kReopened;
+      return found->second;
     }
     if (!suspects_ || suspects_->contains(ids->process_id)) {
-      return false;
+      break;
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 // A process that cannot be watched may pass its identifier on, so it is never recorded as admitted.

@@ -71,7 +71,8 @@ class LostLockBarrier {
   // True if probes show that all of `uses` were opened after the last loss of a lock on their file.
   Task<bool> are_descriptions_new(pid_t thread_id, LockFileUses uses);
   Task<Verdict> classify_caller(pid_t thread_id, bool is_reopening);
-  [[nodiscard]] bool has_inherited_new_descriptor(pid_t process_id) const;
+  [[nodiscard]] std::optional<Verdict> find_inherited_verdict(pid_t process_id) const;
+  [[nodiscard]] bool has_unflushed_description() const;
   void classify_children(pid_t process_id, bool has_old_descriptor);
   void update_suspects();
   void set_verdict(pid_t process_id, Verdict verdict);

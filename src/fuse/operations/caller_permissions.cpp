@@ -31,6 +31,11 @@ std::optional<bool> CallerPermissions::may_access(const AccessRules& rules, uint
   if (!depends_on_groups && is_permitted_by_mode(rules, access_mask)) {
     return true;
   }
+  // The kernel ignores an ACL with an empty mask.
+  if (depends_on_groups && rules.acl && (file.mode & S_IRWXG) != 0 &&
+      rules.acl->permits_any_groups(header_.uid, header_.gid, file.group_id, access_mask)) {
+    return true;
+  }
   if (!load_credentials()) {
     return std::nullopt;
   }

@@ -4,6 +4,8 @@
 
 #include "format/acl.h"
 #include "format/xattrs.h"
+#include "fuse/cache/attribute_refetch.h"
+#include "fuse/cache/inode_paths.h"
 #include "fuse/operations/operations.h"
 #include "fuse/operations/owner_checks.h"
 #include "runtime/worker_call.h"
@@ -100,8 +102,20 @@ Task<Result<std::string>> Operations::read_access_acl(const Request& request) {
     const bool has_new_ownership =
         reported.mode != 0 && !reported.has_same_ownership(rules.permissions);
     // The kernel would apply the entries of the owner and the group to their predecessors.
-    if (is_query != true && (has_new_ownership || !tracker.has_stored_ownership()) &&
-        (rules.acl || reported.mode != rules.permissions.mode)) {
+    bool has_old_ownership = (has_new_ownership || !tracker.has_stored_ownership()) &&
+                             (rules.acl || reported.mode != rules.permissions.mode);
+    // A query fetches no attributes, so its repetition after ESTALE would fail too.
+    if (has_old_ownership && !is_query) {
+      const RefetchOutcome outcome = co_await call_on_worker(
+          workers_, [file = describe_mounted_file(table_, names_.get_device_number(), inode)] {
+            return refetch_permissions(file);
+          });
+      const Permissions previous =
+          std::exchange(rules, CO_TRY(co_await filesystem_.read_access_rules(id))).permissions;
+      has_old_ownership =
+          outcome != RefetchOutcome::kStored || !previous.has_same_ownership(rules.permissions);
+    }
+    if (has_old_ownership && is_query != true) {
       // A call of a filesystem above this one, or of a 32-bit program, can return the ACL.
       const bool is_check = co_await call_on_worker(workers_, [thread_id = request.header.pid] {
         const std::string stack = read_thread_file(thread_id, "stack");

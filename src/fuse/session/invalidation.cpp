@@ -64,11 +64,8 @@ Task<> KernelSession::update_ownership(InodeId id) {
   constexpr Duration kTimeout = 1s;
   constexpr Duration kRetryDelay = 1ms;
   const TimePoint deadline = loop_.get_time() + kTimeout;
-  const auto needs_update = [&] {
-    return open_files_.get_open_counts(id).total > 0 ||
-           table_.get_inode(table_.find_inode(id)).is_directory;
-  };
-  while (needs_update() && !scheduler_.is_stopped() && loop_.get_time() < deadline) {
+  while (open_files_.get_open_counts(id).total > 0 && !scheduler_.is_stopped() &&
+         loop_.get_time() < deadline) {
     const KernelInodeId inode = table_.find_inode(id);
     const MountedFile file{options_.device_number, table_.get_node_id(inode), id,
                            build_inode_path(table_, inode)};
