@@ -155,7 +155,9 @@ void WritablePages::receive_write_back(const Request& request, bool is_watched) 
   if (state == PageState::kWritable) {
     end = file->data_end;
     // Dropping an unwatched page would fail each msync() of a process that makes direct reads.
-    if (is_watched ? end <= Filesystem::kMaxAtomicStoreSize : is_shared_memory(*file)) {
+    // A program that calls msync() orders its own stores, and a flush would stall that call.
+    if (is_watched && !file->was_synchronized ? end <= Filesystem::kMaxAtomicStoreSize
+                                              : is_shared_memory(*file)) {
       start_flush(*file);  // Collects the other dirty pages for the same commit.
     }
   } else if (state == PageState::kInherited) {
