@@ -18,7 +18,7 @@ log. Each freed block can change another sector of that table, and an entry must
 4 MiB would order them, but refault a large mapping all the time; it was not built. None of those stores was
 confirmed.
 
-**Cost.** `msync` drops the pages of a small file. A loop that loads 4 MiB, stores a byte and calls `msync`
-takes 12 ms instead of 2 ms (one run each, on a busy machine).
+**Cost.** A write-back drops the pages of a small file. That made an `msync` loop 6 times slower, and 100 times
+beside a second one, so an unlocked file is exempt after its first `msync` or `fsync`.
 
 **Test.** `regressions/crash_tears_stores.py`, `kill_during_munmap.py`.

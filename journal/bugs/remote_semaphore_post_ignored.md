@@ -6,13 +6,12 @@
 
 **Cause.** The key of a futex is local to one kernel, and neither the wait nor the wake sends a request.
 
-**Fix.** Once a mapped file may be shared, `FutexRestarter` interrupts the threads that wait in it with
-`PTRACE_INTERRUPT`. The kernel restarts the call, which reads the futex again. A `FUTEX_WAKE` by the daemon was
-rejected: its `mmap` of the file would wait for write-backs with its own address space locked.
+**Fix.** Once a mapped file may be shared, `FutexRestarter` polls the futex of each thread that waits in it, and
+sends `PTRACE_INTERRUPT` if it has changed. The kernel restarts the call, which then returns. A `FUTEX_WAKE` by the
+daemon was rejected: its `mmap` of the file would wait for write-backs with its own address space locked.
 
-Open: it omits threads that the daemon may not trace or that have a tracer. A thread that leaves its wait just
-before the interruption can get `EINTR` from its next call, as after `SIGSTOP`. A crash of the daemon aborts a
-waiting process (`EFAULT` in glibc), probably because each restart dirties the page, which then counts as lost.
+Open: it omits threads that the daemon may not trace or that have a tracer, and
+[some kinds of wait](futex_waiter_not_restarted.md).
 
 **Cost.** A remote wake takes up to 250 ms, or 5 s for a new process. While such a file is mapped, the daemon
 reads the state of its users' threads every 250 ms, and the mappings of all processes every 5 s (counted).

@@ -16,4 +16,4 @@ first node ends the error.
 
 **Cost.** The lock value of such a file is incomplete, which costs a read when its lock moves (counted).
 
-**Test.** `regressions/rewritten_file_rename_eio.py`.
+**Test.** `regressions/rewritten_file_rename_eio.py`, `known_issues/rewrite_keeps_local_loss.py`.
