@@ -109,6 +109,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 
 - [cluster-simulation](cluster-simulation.md): The reference model of the simulation
 - [verification-1.2](verification-1.2.md): What the fault runs of 1.2 found, and their results
+- [verification-1.2.1](verification-1.2.1.md): Recorded histories, and the suspected bugs that testers tried to reproduce
 - [cost-1.2.1](cost-1.2.1.md): What the fixes of 1.2.1 cost the main job, and which checks have run
 - [observed-changes](observed-changes.md): Which changes an observation makes durable in that model
 - [history-checker](history-checker.md): Checking the promises from a record of calls on real mounts

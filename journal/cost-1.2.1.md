@@ -24,6 +24,19 @@ Single runs of the first version of durable metadata on a busy machine, by an in
 | Median `fsync` of a shared directory with 100,000 entries | 0.1 ms | 10 ms |
 | `fsync` of a directory while a peer is paused | 0.5 ms | 5 s |
 
+## The later fixes
+
+`9cc3681` adds the scratch journal, the tags of peer frames and the checks of name changes, among others. It alternated with `bc3c007`, by the same method.
+No call failed, and each `fsck` was clean.
+
+| Three runs each | Scratch p99, ms | User time per scratch file, us | Steal, s |
+|---|---|---|---|
+| `bc3c007` | 55, 166, 729 | 562, 657, 746 | 2, 248, 339 |
+| `9cc3681` | 166, 1,032, 143 | 698, 835, 643 | 4, 336, 1 |
+
+In the three runs with almost no steal, the p99 rose from 55 ms to 143 and 166 ms, and the user time by 14% and 24%. One run is a weak baseline, and the
+cause was not isolated.
+
 ## Checks
 
 - Of the 30 older reproducers, 29 passed on `5aaba9b`, before durable metadata. `bulk_write_latency`, which measures speed, failed as on 1.2.0.

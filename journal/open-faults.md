@@ -2,24 +2,20 @@
 
 The open bugs, misses and unfinished work, with the worst first in each group. Remove or narrow an entry only with its fix.
 
-No open bug has a proof that a fix is impossible: where the kernel forces a limit, a slower way or an explicit error has not been ruled out.
-
 ## Bugs with a scenario
 
-The [known issues](../README.md#known-issues) give their triggers and effects.
+The [known issues](../README.md#known-issues) give their triggers and effects. Each linked file has the attempt, the proof or the analysis.
 
 | State of the fix | Scenarios |
 |---|---|
-| **Failed:** an attempt was built and removed | [`old_protocol_short_copy`](bugs/old_protocol_short_copy.md), [`damaged_slot_hides_names`](bugs/damaged_slot_hides_names.md), [`directory_exchange_estale`](bugs/directory_rename_estale.md) |
-| **Not reached:** the rest of a bug that is partly fixed | [`sqlite_unlock_loses_commit`](bugs/sqlite_unlock_loses_commit.md), [`untraced_noappend_at_old_size`](bugs/untraced_noappend_appends.md), [`fenced_writer_short_copy`](bugs/fenced_node_short_copy.md), [`untraced_contended_renames`](bugs/rename_claims_twice.md), [`moved_file_keeps_old_parent`](bugs/removed_directory_never_freed.md) |
-| **Not reached:** losses that those fixes leave | [`munmap_after_lease_lapse`](bugs/munmap_after_lease_lapse.md), [`crash_tears_stores`](bugs/crash_tears_stores.md), [`daemon_crash_loses_scratch_data`](bugs/daemon_crash_loses_scratch_data.md), [`flagged_append_duplicated`](bugs/flagged_append_duplicated.md), [`remote_rename_publishes_loss`](bugs/remote_rename_publishes_loss.md), [`finished_foreign_read_lost`](bugs/finished_foreign_read_lost.md), [`single_page_read_lost`](bugs/single_page_read_lost.md), [`read_into_mapping_fails`](bugs/read_into_mapping_fails.md), [`untraced_efault_write_truncates`](bugs/untraced_efault_write_truncates.md), [`adopter_restart_frees_open_orphan`](bugs/adopter_restart_frees_open_orphan.md) |
-| **Not reached:** other gaps that they leave | [`untraced_root_acts_as_owner`](bugs/untraced_root_acts_as_owner.md), [`new_directory_owner_gets_eperm`](bugs/new_directory_owner_gets_eperm.md), [`subdirectory_mount_detaches_mounts`](bugs/subdirectory_mount_breaks_getcwd.md), [`link_of_replaced_name_enoent`](bugs/link_of_replaced_name_enoent.md), [`posix_lock_leaks_after_dup2`](bugs/posix_lock_leaks_after_dup2.md), [`watch_keeps_removed_directory`](bugs/watch_keeps_removed_directory.md) |
-| **Not reached:** caused, wholly or partly, by a fix in 1.2.1 | [`lmdb_hides_last_commit`](bugs/lmdb_hides_last_commit.md), [`untraced_write_false_eintr`](bugs/untraced_append_overwrites.md), [`new_job_barred_after_loss`](bugs/new_job_barred_after_loss.md), [`rewritten_file_rename_eio`](bugs/rewritten_file_rename_eio.md), [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md), `removed_file_blocks_downgrade` |
-| **Not reached:** designs were examined, and none was built | [`mixed_release_mapping`](bugs/mixed_release_mapping.md), [`plain_mount_accepts_copy`](bugs/plain_mount_accepts_copy.md), [`append_position`](bugs/append_position.md), [`full_volume_unlink_enospc`](bugs/full_volume_unlink_enospc.md), [`untraced_caller_ignores_sigkill`](bugs/untraced_caller_ignores_sigkill.md) |
-| **Not reached:** the kernel does not consult a running daemon | `syncfs_not_durable`, `stopped_node_stale_mapping`, `directory_flock_not_exclusive`, `remote_semaphore_post_ignored`, `write_from_unpinnable_memory`, `renamed_program_reported_deleted`, `close_blocks_on_paused_node` |
-| **Not reached:** failures and limits | `fenced_program_overwritten`, `task_limit_crash`, `crash_under_ulimit_ends_mount`, `stuck_coordinator`, `partial_partition_stall`, `stall_across_disk_pause`, `stall_across_disk_pause_and_kill`, `slow_disk_join_livelock`, `soft_mount_waits_forever`, `truncations_block_stop`, `full_volume_listing_hangs` |
-| **Not reached:** upgrades and protocol 1.1 | `copies_starve_upgrade`, `old_protocol_fallocate_reserves_nothing`, `old_protocol_deadlock_undetected`, `fallocate_blocks_rollback`, `rollback_blocked_by_few_orphans`, `rollback_rewinds_directory_time` |
-| **Not reached:** freezes, monitoring and times | `release_node_ignores_freeze`, `thaw_accepts_another_freeze`, `orphans_answer_too_large`, `rejoin_count_ignores_crashes`, `lasting_create_time_lags` |
+| **Failed:** an attempt was run and removed | [`mixed_release_mapping`](bugs/mixed_release_mapping.md), [`append_position`](bugs/append_position.md), [`remote_chgrp_drops_set_gid`](bugs/remote_chgrp_drops_set_gid.md), [`lasting_create_time_lags`](bugs/lasting_create_time_lags.md), [`moved_file_keeps_old_parent`](bugs/moved_file_keeps_old_parent.md), [`new_directory_owner_gets_eperm`](bugs/new_directory_owner_gets_eperm.md), [`rejoin_keeps_old_directory_owner`](bugs/rejoin_keeps_old_directory_owner.md) |
+| **Failed in part:** a fix has made it rarer or narrower | [`acl_with_old_group_admits`](bugs/acl_with_old_group_admits.md), [`untraced_contended_renames`](bugs/untraced_contended_renames.md), [`directory_exchange_estale`](bugs/directory_exchange_estale.md), [`rewrite_keeps_local_loss`](bugs/rewrite_keeps_local_loss.md), [`untraced_write_false_eintr`](bugs/untraced_write_false_eintr.md), [`untraced_follower_stalls_appends`](bugs/untraced_follower_stalls_appends.md) |
+| **Impossible** without a worse bug, by the kernel's source | [`directory_flock_not_exclusive`](bugs/directory_flock_not_exclusive.md), [`write_from_unpinnable_memory`](bugs/write_from_unpinnable_memory.md), [`close_blocks_on_paused_node`](bugs/close_blocks_on_paused_node.md), [`untraced_caller_ignores_sigkill`](bugs/untraced_caller_ignores_sigkill.md) |
+| **Impossible** with the released protocol, or without the disk | [`old_protocol_deadlock_undetected`](bugs/old_protocol_deadlock_undetected.md), [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
+| **Not reached:** the rest of a fixed bug; nothing was built for it | [`syncfs_not_durable`](bugs/syncfs_not_durable.md), [`second_mapper_survives_loss`](bugs/second_mapper_survives_loss.md), [`rename_before_rejoin_publishes_loss`](bugs/rename_before_rejoin_publishes_loss.md), [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md), [`fenced_appender_short_copy`](bugs/fenced_appender_short_copy.md), [`new_owner_of_unopened_file_gets_eperm`](bugs/new_owner_of_unopened_file_gets_eperm.md), [`futex_waiter_not_restarted`](bugs/futex_waiter_not_restarted.md) |
+| **Not reached:** caused by the fix of a worse bug | [`untraced_bind_gives_estale`](bugs/untraced_bind_gives_estale.md), [`untraced_root_fchmod_estale`](bugs/untraced_root_fchmod_estale.md), [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md) |
+| **Not reached:** an argument from the kernel's source, but no proof or attempt | [`untraced_noappend_at_old_size`](bugs/untraced_noappend_at_old_size.md), [`stopped_node_stale_mapping`](bugs/stopped_node_stale_mapping.md), [`renamed_program_reported_deleted`](bugs/renamed_program_reported_deleted.md) |
+| **Not reached:** damage that was analyzed, without an attempt | [`damaged_entry_and_copy_dropped`](bugs/damaged_entry_and_copy_dropped.md), [`replay_order_restores_old_file`](bugs/replay_order_restores_old_file.md), [`repair_misses_overwritten_block`](bugs/repair_misses_overwritten_block.md), [`stale_bitmap_overwrites_files`](bugs/stale_bitmap_overwrites_files.md), [`snapshot_misses_unordered_change`](bugs/snapshot_misses_unordered_change.md), [`repair_finds_discarded_files`](bugs/repair_finds_discarded_files.md), [`damaged_log_header_needs_outage`](bugs/damaged_log_header_needs_outage.md) |
 
 ## Bugs without a scenario
 
@@ -27,16 +23,20 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Lost or misplaced data
 
-- An io_uring read into a shared mapping whose [submission is not found](mapped-reads.md) loses its data silently if a concurrent read of
-  that range is [taken for it](bugs/reused_ring_entry_read_lost.md). A write whose submission is not found counts as untraced.
-- `msync`, `fsync` and `rename` can give a false `EIO` beside [untraced](bugs/untraced_read_false_eio.md) or [direct](bugs/direct_descriptor_false_eio.md) reads into other memory.
-- A traced io_uring write that gives `EFAULT` can still [truncate the file](bugs/failed_ring_write_truncates.md) if a ring has an `IORING_OP_FTRUNCATE`.
-- The [rename of a directory](bugs/directory_rename_publishes_loss.md) publishes a file with lost writes once the kernel has forgotten it, or another node has [renamed it](bugs/moved_lost_file_blocks_rename.md).
-  An unmount drops the record of a loss, and a return to 1.1.1 [part of it](handover-audit.md). A process that exits without checking `close` learns nothing of it.
-- A caller that `/proc` does not show, or that stays in state D, [counts as finished](bugs/mapping_zeroes_concurrent_appends.md) after 1 s, and any caller at a live upgrade,
-  although it may yet zero pages.
-- A space shortage ends the [grace period](bugs/daemon_crash_frees_open_orphan.md) too, which frees the open orphans of a restarting daemon.
-- [`munmap` never waits](bugs/munmap_returns_before_commit.md) before Linux 6.16. On a full volume, even few stores [do not commit atomically](bugs/sqlite_wal_loses_commits.md).
+- A read into a shared mapping can lose its data silently if the daemon neither [finds its buffer nor watches its pages](mapped-reads.md): before Linux 6.16,
+  without `CAP_SYS_ADMIN`, beyond 60 s or 64 MiB, or [across a live upgrade](bugs/upgrade_loses_mapped_read.md). Watched data reaches other nodes up to 1 s late, and gives `EIO`
+  if a thread uses the buffer meanwhile.
+- An io_uring write whose entry is overwritten takes [the flags of another](bugs/reused_entry_append_overwrites.md) with the same data.
+- `msync`, `fsync` and `rename` can give a false `EIO` beside [untraced](bugs/untraced_read_false_eio.md) or [direct](bugs/direct_descriptor_false_eio.md) reads into other memory, if the pages are not watched.
+- The [rename of a directory](bugs/directory_rename_publishes_loss.md) publishes a file with lost writes on [another node](bugs/remote_rename_publishes_loss.md), once the kernel has forgotten it, or after another node has [renamed it](bugs/moved_lost_file_blocks_rename.md).
+  Earlier releases drop the record of a loss, and whether a file counts as rewritten [depends on two clocks](bugs/paused_node_flags_rewritten_file.md). A process that exits without checking `close` learns nothing of it.
+- An untraced caller [counts as finished](bugs/lazy_unmount_zeroes_remote_appends.md) after 1 s, and any caller at a crash of the daemon, although it may yet zero pages.
+- An open orphan of a restarting daemon [is freed](bugs/adopter_restart_frees_open_orphan.md) if another node unlinks it meanwhile on a full volume, if the adopter's clock is well ahead,
+  or if a [newly mounted adopter](bugs/full_volume_frees_open_orphan.md) unmounts or runs out of space.
+- [`munmap` never waits](bugs/munmap_returns_before_commit.md) before Linux 6.16, nor [after a lapse of the lease](bugs/munmap_after_lease_lapse.md) if a descriptor is open or the daemon crashes.
+  An untraced `sendfile` can read the page that it waits for after that has become stale.
+- Unconfirmed stores [can tear](bugs/crash_tears_stores.md) in a crash: above 4 MiB, on a [full volume](bugs/sqlite_wal_loses_commits.md), and in an unlocked file after its first `msync` or if its pages are not watched.
+- A node of an earlier release, or one that has opened SQLite's index only with `O_RDONLY`, [starts no recovery](bugs/sqlite_unlock_loses_commit.md) of a dead writer's commit.
 - Beside a node of 1.1.1, SQLite writers get [an error](bugs/mixed_release_sqlite_loss.md) instead of a commit.
 - Before Linux 6.16, the write-back barrier gives up after 250 ms if the holder of the kernel's inode lock may be waiting for
   it. If that thread was only starved, its write-backs are lost, and reported ([mappings](coherent-mappings.md#limits-that-remain)).
@@ -46,14 +46,13 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 ### Damage and repair
 
 - A [damaged last log entry](bugs/damaged_last_entry_dropped.md) without an intact copy is dropped silently. A damaged log header, or another entry without a copy,
-  [needs an outage](bugs/damaged_log_needs_outage.md) of all nodes.
-- A stale bitmap with a valid checksum lets new files overwrite old ones ([fsck](../docs/fsck.md)). A repair without space [leaves both owners](bugs/second_repair_undoes_renames.md).
-- A repair can miss [an overwritten block](bugs/log_repair_corrupts_old_data.md), and any replay can put [an old version](bugs/repair_restores_stale_inode.md) over a destroyed sector.
-- After a restore and a growth, [stale records can remain](bugs/repair_resurrects_discarded_files.md), which a repair moves to `/lost+found`.
-- An election can [use the previous view](bugs/damaged_view_skips_replay.md) in the half second after a damaged one.
-- A snapshot notices [a resumed writer](bugs/snapshot_ignores_resumed_writers.md) only at its heartbeat, and [an unordered refresh](bugs/snapshot_ignores_refreshed_copy.md) late.
-  After a crash, its daemon [trusts a half-copied device](bugs/snapshot_reopens_during_refresh.md).
-- A restored copy that includes the reservation [keeps the secret](bugs/restored_copy_blocks_original.md), so it can block the original.
+  [needs an outage](bugs/damaged_log_needs_outage.md) of all nodes. So does a [damaged slot](bugs/damaged_slot_hides_names.md), which gives `EIO` in all shared directories.
+- An old disk image that is restored under live nodes corrupts the volume silently.
+- After a repair without space has [left blocks with two owners](bugs/repair_leaves_two_owners.md), removals free nothing, and some writes and mappings fail until the next one.
+- The salvage of a damaged log can put [an old version](bugs/replay_restores_stale_sector.md) over a destroyed sector.
+- A snapshot notices [a resumed writer](bugs/snapshot_ignores_resumed_writers.md) only at its heartbeat.
+- A restored copy with the reservations [keeps the secret](bugs/reserved_copy_blocks_original.md) if its view is empty, or has a pending recovery or another release. It can then block the original.
+- A zeroed slot header fails the cold start with an error that does not mention `fsck`.
 
 ### Failures and rejoins
 
@@ -67,46 +66,49 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - `san-test.sh iscsi` failed once on Debian's kernel on a busy host: a second mount of the device timed out instead of being refused. Not traced.
 - With a load average of 1,000 on 8 cores, `sendfile` of a file that 64 nodes have open with `O_RDWR` has taken up to 31 s, since each takes its lock in EX.
 - A daemon of 1.1.1 crashed once in `TaskScope::spawn`, in a stop during its upgrade. The cause is not traced; three such runs of 1.2 under ASan found nothing.
-- After a lazy unmount, or without privileges and a path, each remote shrink of an open file scans all descriptors in `/proc`, and the shrinking call waits.
+- After a lazy unmount, or without privileges and a path, a remote shrink of an open file can scan all descriptors in `/proc`, and the shrinking call waits.
 - LIO deadlocks if a coordinator is deposed while its preemption waits for a slow write. From reading only, it also does not wait
   for a write whose session is closing, or that its own host is aborting ([fencing](san-fencing.md#an-interrupted-preemption)).
-  Such a write can land after the replay and corrupt the volume. `disk check` cannot show that another array aborts its commands.
-- Two hosts with one initiator name are not refused if they join at the same time, or, with different session identifiers, beyond about
-  800 registrations. A replay waits for such a node only while it writes heartbeats.
-- Calls wait instead of failing if most of the sampled members have lost the disk and were evicted together. They fail
+  Such a write can [land after the replay](bugs/lio_write_lands_after_replay.md) and corrupt the volume, as `LioPreemptionTest.KnownIssue*` show in a model. For a closing session, no fix in rollfs can bound the wait. `disk check` cannot show that another array aborts its commands.
+- A host with the initiator name of another that is [paused throughout the check](bugs/cloned_hosts_join_together.md) is not refused. On iSCSI, no node joins beyond about 800 registrations.
+- Calls wait instead of failing if most of the sampled members have lost the disk and were evicted together, or [ended within 5 s](bugs/soft_mount_waits_forever.md) of the eviction. They fail
   during an outage of the whole disk if half of those members are also unreachable.
 - While the disk does not answer, a killed daemon stays, with its sockets open, so peers notice its death only by its silence.
-- From reading: a medium error in a vacant heartbeat sector or a view header stops evictions, joins and cold starts. A silently dead path
-  can depose the coordinator, and a transport error during the registration of a path fences a healthy node.
+- A dead node's robust mutexes [stay locked](bugs/lmdb_hides_last_commit.md), except those of LMDB 0.9. A futex [wakes no remote thread](bugs/remote_semaphore_post_ignored.md) that is untraced or has a tracer.
+- Large copies [starve an upgrade](bugs/copies_starve_upgrade.md) from an earlier release.
+- An unmount that has over about 50 TiB to free [ends like a crash](bugs/leaving_adopter_stalls_scratch.md).
+- A daemon that is restarted while `syslog` blocks [logs nothing](bugs/blocked_log_keeps_stale_pages.md).
 - A fatal signal does not end the wait for a kernel lock behind another call. While the request memory is full, a killed process whose request
   is unread waits too, and the 30 s of a request start only when it is read. That limit yields for a blocked invalidation, a killed caller, and a stall
   of 20 s; the daemon can then hold as much as the callers' own buffers ([scheduling](request-scheduling.md)).
 - The mount ends after 30 crashes of its daemon in a row, and after [some crashes](bugs/crash_at_commit_ends_mount.md) at the commit of a live upgrade.
-- A node that rejoins as the coordinator, or gets no answer from it, [misses a thaw](bugs/evicted_node_stays_frozen.md).
+- A node that rejoins as the coordinator, or gets no answer from it, [misses a thaw](bugs/evicted_node_stays_frozen.md). A third party's `thaw` and `freeze` [mislead a backup](bugs/thaw_accepts_another_freeze.md).
 - After an append has returned `EIO`, the [next write can fail too](bugs/failed_writev_fails_next_write.md).
-- `truncation_stalls_appends`: the [remaining stalls](bugs/truncation_stalls_appends.md) of about 1 s come from a fix of 1.2.1, and are not traced. Not reached.
-- `detached_mount_truncation_sigbus` comes from a fix of 1.2.1: by reading, `force_attributes()` lacks the fallback to `/proc`. Not reached.
-- `mapped_load_blocks_restart`: threads of the crashed daemon wait for page locks and keep its port. Not reached.
 - With 35% of the CPUs taken by the host, the main job fell behind, and scratch files finished up to 32 s late ([cost](cost-1.2.1.md)). Not reached.
 - A node that lags behind the view drops lock messages above 256 MiB, which would hang their calls. Whether it can get there is unknown.
 - Not traced: a [stall of the whole cluster](capacity-1.2.md) on 1.1.1 without a fault, and [two nodes fenced](large-volumes.md#the-unclean-stop) in a clean stop.
 
 ### Names and permissions
 
-- Peer traffic can be read and forged after the handshake, a host without the secret can delay joins, and a leaked secret cannot be
+- Peer traffic can be read, and [forged](bugs/altered_peer_frames.md) while a node of an earlier release runs. A host without the secret can delay joins, and a leaked secret cannot be
   replaced ([security](../docs/security.md#trust-model)).
-- With unknown credentials, user ID 0 [passes as a former owner](bugs/former_owner_outside_pid_namespace.md) without capabilities, and other users are
+- With unknown credentials, user ID 0 [passes as a former owner](bugs/untraced_root_acts_as_owner.md) without capabilities in the races of `open`, `link`, a touch and the sticky bit. Other users are
   [refused despite theirs](bugs/untraced_capable_caller_refused.md). Only the primary group is known, and a remote `chown` of a file with an ACL can give [`ESTALE`](bugs/remote_chown_gives_estale.md).
-- `chown(path, -1, -1)` of an untraced or 32-bit caller [keeps the set-ID bits](bugs/chown_keeps_set_id.md).
+- `chown(path, -1, -1)` of an untraced or 32-bit caller [keeps the set-ID bits](bugs/chown_keeps_set_id.md). An untraced one [needs only `CAP_CHOWN`](bugs/chown_without_fowner_clears_set_id.md) to clear them.
+- On a node of an earlier release, a change of a name [can follow the `chmod`](bugs/directory_changes_after_chmod.md) that forbids it. On 1.2.1, an untraced one that depends on supplementary groups
+  [gives `ESTALE`](bugs/untraced_changes_give_estale.md) after two overlapping changes of the permissions, and that of nfsd after one.
 - The checks of `link`, `truncate` and a touch [precede the inode lock](bugs/former_owner_in_user_namespace.md). Without root, the path walk of `getxattr` is
   [unprotected](bugs/acl_removal_exposes_xattr.md) during the removal of an ACL. After a killed `enable-acls`, a node can [ignore directories' ACLs](bugs/rejoin_during_enable_acls.md) for 250 ms.
-- The barrier after a lost lock [admits a child](bugs/lost_lock_holder_admitted.md) that a subreaper with a new descriptor adopts.
+- The barrier after a lost lock [admits a child](bugs/lost_lock_holder_admitted.md) that a subreaper with a new descriptor adopts, and a holder with a [descriptor of 1.1.1](bugs/old_descriptor_escapes_barrier.md) if
+  its scan takes over 2 s. It bars a new job whose description it [cannot probe](bugs/new_job_barred_after_loss.md).
 - A POSIX lock can [outlive its process](bugs/posix_lock_outlives_process.md) if the descriptor is closed during the wait, and the caller is untraced.
+  It also [stays after a `dup2`](bugs/posix_lock_leaks_after_dup2.md) of such a caller, or one just before the request arrives.
 - After another node's `chown`, the new owner [gets `EPERM`](bugs/new_owner_gets_eperm.md) until a `stat` or a lookup, except for an open regular file under protocol 1.2.
+  So can a [`linkat`](bugs/link_after_remote_chmod_eperm.md) of a file that has lost its set-ID bit.
 - `stat`, `access` and the refusal of an `open` can use [old attributes](../docs/mount.md#outdated-attributes) on a healthy node, also if a daemon without root cannot reach the file.
   A name or attribute can be 1 s old if a caller stalls in the kernel after its reply ([late callers](late-callers.md)).
 - In races, the `rename` of a file with several links can [succeed without an effect](bugs/untraced_stat_detaches_mount.md), `RENAME_NOREPLACE` can give a
-  [false `EEXIST`](bugs/rename_claims_twice.md) and `link` a [false `ENOENT`](bugs/link_of_existing_file_enoent.md), and the [wrong file's watches](bugs/rmdir_hides_live_directory.md) can end.
+  [false `EEXIST`](bugs/rename_claims_twice.md) and `link` a [false `ENOENT`](bugs/link_of_replaced_name_enoent.md), and the [wrong file's watches](bugs/rmdir_hides_live_directory.md) can end.
 - The handle of an uncached directory can give `ESTALE` if it is renamed remotely while a local rename is pending, or its lookup takes over 1 s
   ([handles](file-handles.md#pitfalls)). With `O_PATH`, a handle [finds a removed file](bugs/handle_opens_removed_file.md) for about 5 ms.
 - A starved thread delays another node's change of a file whose first LOOKUP or CREATE reply it has yet to process. Avoiding
@@ -117,7 +119,11 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   the mounts below it. A directory that is renamed during a live upgrade of this node, or to a path that a local mount covers, keeps its old path
   until its new name is looked up ([renames](remote-renames.md#what-remains)).
 - A lookup of the old name also detaches them, and breaks `getcwd`, once a local call has held either parent for [1 s, or 25 s](bugs/remote_rename_breaks_getcwd.md) if it waits for the cluster,
-  or after 1 s of [repeated moves](bugs/directory_moves_stall_node.md). Without root, a move needs a searchable path and a [mount of the root](bugs/subdirectory_mount_breaks_getcwd.md).
+  or after 1 s of [repeated moves](bugs/directory_moves_stall_node.md). Without root, a move needs a searchable path.
+- If the daemon cannot open the parent, as after `umount -l`, the [reuse of a remotely removed name](bugs/reused_name_breaks_getcwd.md) has those effects too, and an untraced
+  `rename` can [succeed without an effect](bugs/untraced_contended_renames.md).
+- `mkdir` and `symlink` rarely give `ESTALE` beside moves of directories, and one `rename` did [in 142 freezes](bugs/upgrade_fails_directory_rename.md).
+- Without root, `umount` can give [`EBUSY`](bugs/remote_removal_fails_unmount.md) while another node removes a tree.
 
 ### Sizes and times
 
@@ -126,8 +132,11 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - After a lapse of the lease, an append can [start at the inflated size](bugs/append_gets_inflated_size.md) if its `open` overlaps a drain, or the daemon cannot reach the file.
   During the lapse, `FIONREAD` [omits remote appends](bugs/fionread_reports_false_end.md).
 - A valid truncation to the cached size gives `EAGAIN` if its io_uring [entry is gone](bugs/ring_truncation_false_eagain.md), or once after an untraced caller's failed write.
-- Under protocol 1.1, `ETXTBSY` is local. Descriptors that 1.1.1 opened do not count for it, and their close can [cancel another's count](handover-audit.md).
+- Under protocol 1.1, `ETXTBSY` is local. Descriptors that 1.1.1 opened do not count for it, and after a return to that release and an upgrade through 1.2.0, a close can [cancel another's count](handover-audit.md).
+  An overwritten program [runs the new pages](bugs/reused_blocks_hide_overwrite.md) if the size, the blocks and either the time or the first MiB are the same.
   `EDEADLK` [misses 32-bit callers](bugs/i386_mapped_read_lost.md).
+- Under protocol 1.1, an [inflated size](bugs/old_protocol_short_copy.md) shows in the position after an append, gives an untraced appender with a finite `RLIMIT_FSIZE` `SIGXFSZ`,
+  and [can fail](bugs/inflated_size_moves_end_lock.md) a `copy_file_range` within the file. Beside a traced appender with that limit, copies end at the old size. A `SEEK_END` lock uses the last size seen.
 - If `/proc` does not show the thread, a size update assumes that a caller has run after 1 s, and a STORE after 5 s.
 - A lasting file that is created with `O_RDWR` among scratch files shows in the times of its shared directory on other
   nodes only when its first write or its close returns, or after 200 ms; after up to 1 s while unlinks are queued there or a
@@ -144,7 +153,11 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - There, `sendfile` of a sparse file that is open with `O_RDWR` [gives `ENOSPC`](bugs/sendfile_enospc.md) if the file is mapped, the caller untraced or the daemon not root.
 - Under protocol 1.1, `unlink` fails after 60 s at the limit of the slot table, and a dead node's orphans [can wait](bugs/old_protocol_defers_adoption.md) for a loaded adopter.
   The offline fsck of 1.1.1 takes an extended table for damage ([orphans](orphan-limits.md)).
-- Without root, an `inotify` watch can [keep a removed file allocated](bugs/orphan_leak_with_inotify_watch.md).
+- If the volume first fills during the restart of a daemon, its scratch files [give `EIO`](bugs/full_volume_scratch_unreadable.md) until space is freed. `ENOSPC` in a downconversion can force a rejoin.
+- Volumes of earlier releases have no reserve of records, so without a free inode, `unlink` can [give `ENOSPC`](bugs/full_volume_unlink_enospc.md).
+- Under protocol 1.1, `FALLOC_FL_ZERO_RANGE` and a reservation past the end [give `EOPNOTSUPP`](bugs/old_protocol_fallocate_reserves_nothing.md). A rollback [drops such reservations](bugs/fallocate_blocks_rollback.md).
+- Freeing the 500,000 orphans of a dead node took 55 s of P3's 60 s on a busy machine.
+- Without root, an `inotify` watch can keep a removed [file](bugs/orphan_leak_with_inotify_watch.md) or [directory](bugs/watch_keeps_removed_directory.md) allocated.
 - `statfs` omits the blocks that are reserved for mapped holes until they are written.
 
 ## Missed targets
@@ -161,7 +174,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - Until its recovery, a lost node blocks the writers of all 32 records of a range that it has read, also a create that reuses one. A
   lasting change or a listing of a directory that it used waits too, with the calls behind it on that node. After the loss of two nodes at once,
   or of the adopter of a slot, all scratch files wait for the recovery ([name locks](name-locks.md)).
-- If a bucket fills up while one of its names is pending, and the volume has no free inode for the split, listings of that directory
+- Without a free inode, a pending name [of 1.2.0, or one that needs two splits](bugs/full_volume_listing_hangs.md), makes listings of its directory
   wait until one is freed, and the unmount or upgrade of the creator fails.
 - A change by another node expires all cached names of files in its directory, not one.
   Directories move at about 85/s in the whole cluster ([readers](readers-beside-writers.md)).
@@ -224,6 +237,8 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 
 - A gateway has not been fenced while a client held a lock. The barrier after a lost lock cannot identify a client, so it keeps writing other files.
 - The checks of the initiator and of the write cache have not run on NVMe, nor the renewal after a lost heartbeat on a device.
+- The fixes for [cloned hosts](bugs/cloned_hosts_join_together.md), [path errors](bugs/multipath_error_fences_node.md) and [medium errors](bugs/medium_error_stops_recovery.md) have run only against mocks.
+  The [tests of 1.2.1](verification-1.2.1.md#not-tried) had no SCSI or NVMe target, kernel NFS server, older kernel or mount without root.
 - [Enterprise Linux 9](enterprise-linux.md): no writable `MAP_SHARED`, and no run on an installed system. Four runs in starved
   emulators had stalls of 31 to 39 s, which were not traced.
 - In the [restart of a daemon](daemon-restart.md) on a kernel without RESEND,
@@ -254,7 +269,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
   `LockCachingTest.LookupOfABusySharedDirectoryRevokesOnlyItsTimes` allows 4 messages after a lasting change, instead of 0.
 - `SlotTableTest.ConcurrentCreatorsFailAtTheLimitOfProtocol11` also passes without the fix of the livelock at that limit
   ([orphans](orphan-limits.md)).
-- Handover format 2 has no golden sample of the mount state. The audit of the handover left [five classes](handover-audit.md#not-carried-and-not-examined) unexamined.
+- Handover format 2 has no golden sample of the mount state. Much of the [audit of the handover](handover-audit.md) was only read, and that of `SlotAdopter` has no test.
 - Three fixes for a [foreign `/proc`](bugs/foreign_proc_hang.md) have no test. The fallbacks for older kernels in the [eviction of names](bugs/file_mount_detached.md) and in the
   [device check of an upgrade](bugs/upgrade_wrong_device.md) have not run on one.
 - The simulator does not hold overlapping faults to 30 s. The history check [exempts](../docs/bench.md#limits) reads after an abort, and a refused `open` beside a local `truncate`.

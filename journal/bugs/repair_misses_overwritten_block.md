@@ -1,0 +1,13 @@
+# A repair does not name a file whose block was reused
+
+**Found by:** The model that fixed [log_repair_corrupts_old_data](log_repair_corrupts_old_data.md).
+
+**Symptom:** The file has another file's data, and no line of the report names it.
+
+**Cause:** Every log entry that freed or reused the block was [lost with its copy](damaged_entry_and_copy_dropped.md), so the metadata is consistent.
+
+**Fix:** None was built. Only checksums of file data, a new format, would show it.
+
+**Cost:** None.
+
+**Test:** `known_issues/repair_misses_overwritten_block.py`, an expected failure.
