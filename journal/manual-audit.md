@@ -53,7 +53,7 @@ unchanged behavior that the manual states.
 | C-8 | Undetected damage to a log | P1 stays; a known issue |
 | C-9 | `EIO` behind a damaged log | P5 names it; a known issue |
 | C-10, C-11, C-15 | Recovery within 30 s, no error in a disk outage or with `hard` | The promises stay; the exceptions are known issues |
-| C-12 | Eviction timeouts in an upgrade | Corrected: format 1 lacks them |
+| C-12 | Eviction timeouts in an upgrade | The promise stays; format 1 lacks them, a known issue |
 | C-13, C-21 | Calls on a full volume | Mostly fixed. The promise stays; the rest is a known issue |
 | C-14 | `freeze` holds all changes | Corrected: it holds calls |
 | C-16 | The number of members | Corrected |

@@ -76,6 +76,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - While the disk does not answer, a killed daemon stays, with its sockets open, so peers notice its death only by its silence.
 - A dead node's robust mutexes [stay locked](bugs/lmdb_hides_last_commit.md), except those of LMDB 0.9. A futex [wakes no remote thread](bugs/remote_semaphore_post_ignored.md) that is untraced or has a tracer.
 - Large copies [starve an upgrade](bugs/copies_starve_upgrade.md) from an earlier release.
+- Handover format 1 [restarts the eviction timeouts](../docs/handover-state.md). Changes of a [watched size](../docs/open-files.md#sizes) wait for the vote on a rollback.
 - An unmount that has over about 50 TiB to free [ends like a crash](bugs/leaving_adopter_stalls_scratch.md).
 - A daemon that is restarted while `syslog` blocks [logs nothing](bugs/blocked_log_keeps_stale_pages.md).
 - A fatal signal does not end the wait for a kernel lock behind another call. While the request memory is full, a killed process whose request
