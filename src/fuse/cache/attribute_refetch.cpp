@@ -12,6 +12,7 @@
 
 #include "base/file_descriptor.h"
 #include "fuse/cache/detached_mount.h"
+#include "fuse/cache/mount_root.h"
 #include "fuse/process/internal_call.h"
 #include "fuse/process/process_files.h"
 #include "fuse/process/process_scan.h"
@@ -46,8 +47,7 @@ Result<FileDescriptor> open_handle(const MountedFile& file, MountChoice choice) 
                             ? FileDescriptor()
                             : open_detached_root(file.device_number, find_mountpoint);
   if (!root.is_valid()) {
-    root = FileDescriptor(::open(find_mountpoint(file.device_number).value_or("").c_str(),
-                                 O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    root = open_mount_root(find_mountpoint(file.device_number).value_or(""));
   }
   FuseFileHandle handle{.inode_high = static_cast<uint32_t>(file.node_id >> 32U),
                         .inode_low = static_cast<uint32_t>(file.node_id),

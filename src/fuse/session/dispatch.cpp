@@ -1,4 +1,5 @@
 // Reads requests, and handles those that need no filesystem.
+#include "fuse/cache/mount_root.h"
 #include "fuse/locks/description_probe.h"
 #include "fuse/session/kernel_session.h"
 #include "fuse/session/request_translation.h"
@@ -48,7 +49,8 @@ Result<> KernelSession::dispatch_request(RequestIterator request) {
     requests_.erase(request);
     return {};
   }
-  if (page_splicer_.try_answer_request(*request) || try_answer_probe(*request, channel_)) {
+  if (page_splicer_.try_answer_request(*request) || try_answer_probe(*request, channel_) ||
+      try_answer_root_request(*request, channel_, table_)) {
     requests_.erase(request);
     return {};
   }
