@@ -32,6 +32,12 @@ bool may_be_processing_attributes(uint32_t thread_id) {
          std::ranges::count(kTransferCalls, call->number) == 0;
 }
 
+// Gives the caller of a READ time to use its page. Its next READ can be waiting for this pin.
+Task<> delay_unpinning(EventLoop& loop, [[maybe_unused]] WritablePages::ReplyPin pin) {
+  constexpr Duration kPageUseDuration = 1ms;
+  co_await sleep_for(loop, kPageUseDuration);
+}
+
 }  // namespace
 
 bool ReplySizeGuard::has_unannounced_changes(KernelInodeId inode) const {
@@ -316,9 +322,11 @@ void ReplySizeGuard::record_reply(const Request& request, const Result<Reply>& r
     return;
   }
   const KernelInodeId inode = pin->get_inode();
-  // After lower_size(), the pin only gives the caller time to use its page.
-  if (request.refetch_duration > 0s && !sizes_.get_state(inode).is_inflated() &&
-      (request.is_size_query() ? !needs_pin(request, *reply) : request.header.pid == 0)) {
+  if (request.is_page_read()) {
+    tasks_.spawn_inline(delay_unpinning(loop_, std::move(*pin)));
+    return;
+  }
+  if (request.is_size_query() && request.refetch_duration > 0s && !needs_pin(request, *reply)) {
     return;
   }
   const fuse_attr* attributes = find_attributes(*reply);
