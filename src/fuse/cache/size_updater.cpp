@@ -1,12 +1,14 @@
 #include "fuse/cache/size_updater.h"
 
 #include <linux/falloc.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
 
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "fuse/process/file_transfers.h"
 #include "fuse/process/thread_sampling.h"
 #include "fuse/protocol/reply_body.h"
 
@@ -23,18 +25,13 @@ constexpr Duration kStoreTimeout = 5s;
 // A thread that waits for a page or a kernel lock is in the state D. Only a later call waits for
 // the lock of an inode, whose holder can be waiting for the caller of this function.
 bool is_sleeping_in_later_call(uint32_t thread_id) {
-  constexpr std::array kLockingFunctions{"fuse_reverse_inval_entry",
-                                         "fuse_file_write_iter",
-                                         "fuse_direct_write_iter",
-                                         "fuse_dio_lock",
-                                         "fuse_file_llseek",
-                                         "fuse_file_fallocate",
-                                         "fuse_copy_file_range",
-                                         "fuse_fsync",
-                                         "do_truncate",
-                                         "chmod_common",
-                                         "chown_common",
-                                         "vfs_utimes"};
+  constexpr std::array kLockingFunctions{
+      "fuse_reverse_inval", "fuse_file_",     "fuse_direct_write",
+      "fuse_dio_lock",      "fuse_copy_file", "fuse_fsync",
+      "fuse_flush",         "do_truncate",    "chmod_common",
+      "chown_common",       "vfs_",           "filename_",
+      "lock_two_",          "lock_rename",    "path_openat",
+      "lookup_slow"};
   char state = 0;
   find_status_field(read_thread_status(thread_id), "State") >> state;
   if (state != 'D') {
@@ -44,6 +41,27 @@ bool is_sleeping_in_later_call(uint32_t thread_id) {
   return std::ranges::any_of(kLockingFunctions, [&](const char* name) {
     return function.find(name) != std::string::npos;
   });
+}
+
+// These wait for pages too, but process no attributes. The event loop must not call it.
+bool is_in_later_page_access(uint32_t thread_id) {
+  constexpr std::array<int64_t, 12> kCalls{SYS_read,   SYS_readv,    SYS_pread64,   SYS_write,
+                                           SYS_writev, SYS_pwrite64, SYS_mmap,      SYS_munmap,
+                                           SYS_msync,  SYS_fsync,    SYS_fdatasync, SYS_close};
+  if (read_thread_file(thread_id, "syscall").starts_with("-1 ")) {
+    return true;  // A page fault.
+  }
+  const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(thread_id);
+  return call && (uses_kernel_buffers(*call) || std::ranges::count(kCalls, call->number) > 0);
+}
+
+Task<bool> detect_later_call(WorkerThreads& workers, uint32_t thread_id, TimePoint deadline) {
+  if (is_sleeping_in_later_call(thread_id)) {
+    co_return true;
+  }
+  const auto result = std::make_shared<bool>(false);
+  const auto job = workers.start_job([=] { *result = is_in_later_page_access(thread_id); });
+  co_return co_await job->wait_until(deadline) && *result;
 }
 
 }  // namespace
@@ -337,7 +355,7 @@ Task<bool> SizeUpdater::wait_for_caller(uint32_t thread_id, WorkerThreads::Job* 
       if (!progress.add_sample(*sample)) {
         deadline = loop_.get_time() + kCallerTimeout;
       } else if (!includes_page_waits || sample->is_runnable ||
-                 is_sleeping_in_later_call(thread_id)) {
+                 co_await detect_later_call(workers_, thread_id, deadline)) {
         break;
       }
     }

@@ -1,14 +1,12 @@
 #include "fuse/open_files/reply_size_guard.h"
 
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "base/probe.h"
-#include "fuse/process/file_transfers.h"
 #include "fuse/process/internal_call.h"
+#include "fuse/process/thread_status.h"
 #include "fuse/protocol/reply_body.h"
-#include "runtime/worker_call.h"
 
 namespace rollfs {
 namespace {
@@ -21,15 +19,6 @@ constexpr Duration kRefetchTimeout = 3s;
 
 KernelInodeId get_reply_inode(const Request& request) {
   return request.entry_inode != 0 ? request.entry_inode : request.header.nodeid;
-}
-
-// A page fault, a copy or a transfer can wait for a page too, but follows the reply.
-bool may_be_processing_attributes(uint32_t thread_id) {
-  constexpr std::array<int64_t, 6> kTransferCalls{SYS_read,  SYS_readv,  SYS_pread64,
-                                                  SYS_write, SYS_writev, SYS_pwrite64};
-  const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
-  return call && call->number >= 0 && !uses_kernel_buffers(*call) &&
-         std::ranges::count(kTransferCalls, call->number) == 0;
 }
 
 // Gives the caller of a READ time to use its page. Its next READ can be waiting for this pin.
@@ -79,7 +68,7 @@ ReplySizeGuard::LoweringCaller* ReplySizeGuard::find_outdated_caller(const Reque
   const uint64_t offset = request.get_argument<fuse_read_in>().offset;
   const auto [first, last] = lowering_callers_.equal_range(request.header.nodeid);
   const auto found = std::find_if(first, last, [&](const auto& entry) {
-    const auto [thread_id, size] = entry.second;
+    const auto [thread_id, size, has_delayed_read] = entry.second;
     const uint64_t end =
         std::min<uint64_t>(round_up(size, ::getpagesize()), offset + get_total_size(reply.data));
     if (size < offset || size >= end || thread_id == 0 || thread_id == request.header.pid) {
@@ -131,20 +120,21 @@ bool ReplySizeGuard::needs_smaller_size(const PendingRequest& request, const Rep
 Task<Result<>> ReplySizeGuard::lower_size(Request& request, const Reply& reply,
                                           WritablePages::Access& access) {
   const KernelInodeId inode = request.header.nodeid;
-  if (const LoweringCaller* caller = find_outdated_caller(request, reply)) {
+  if (LoweringCaller* caller = find_outdated_caller(request, reply)) {
+    // Its entry ends meanwhile if it has finished the reply.
     const uint32_t thread_id = caller->thread_id;
-    if (!may_wait_for_page_lock(thread_id) && request.refetch_duration < kRefetchTimeout) {
-      request.refetch_duration += kUnstableSizePollInterval;
-      co_await sleep_for(loop_, kUnstableSizePollInterval);
-      co_return {};
-    }
-    if (co_await call_on_worker(workers_,
-                                std::bind_front(may_be_processing_attributes, thread_id))) {
+    if (request.refetch_duration >= kRefetchTimeout ||
+        (caller->has_delayed_read && may_wait_for_page_lock(thread_id))) {
       co_return make_error(EIO, "thread {} would zero data in the page", thread_id);
     }
-    if (LoweringCaller* later = find_outdated_caller(request, reply);
-        later != nullptr && later->thread_id == thread_id) {
-      later->size = 0;
+    const TimePoint deadline = loop_.get_time() + kMaxAttemptDuration;
+    while (caller != nullptr && loop_.get_time() < deadline) {
+      co_await sleep_for(loop_, kUnstableSizePollInterval);
+      request.refetch_duration += kUnstableSizePollInterval;
+      caller = find_outdated_caller(request, reply);
+    }
+    if (caller != nullptr) {
+      caller->has_delayed_read = true;
     }
     co_return {};
   }

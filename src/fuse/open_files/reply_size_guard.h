@@ -26,7 +26,6 @@ class ReplySizeGuard {
                  const DescriptorCounts& descriptors, SizeSynchronizer& synchronizer,
                  const SizeInflater& inflater, WritablePages& writable_pages)
       : loop_(dependencies.loop),
-        workers_(dependencies.workers),
         table_(dependencies.table),
         pages_(dependencies.pages),
         sizes_(dependencies.sizes),
@@ -59,6 +58,7 @@ class ReplySizeGuard {
   struct LoweringCaller {
     uint32_t thread_id = 0;
     uint64_t size = 0;
+    bool has_delayed_read = false;
   };
 
   LoweringCaller* find_outdated_caller(const Request& request, const Reply& reply);
@@ -75,7 +75,6 @@ class ReplySizeGuard {
                   bool holds_inode_lock);
 
   EventLoop& loop_;
-  WorkerThreads& workers_;
   InodeTable& table_;
   const PageInvalidator& pages_;
   SizeUpdater& sizes_;
