@@ -18,8 +18,8 @@ A refetch can also overtake an append that has its offset already, which left th
 raises the size before that reply.
 
 Open: a file is not inflated if a local appender has a finite `RLIMIT_FSIZE`, which `generic_write_check_limits` would
-enforce against that size. An untraced appender with such a limit, or one that has not appended since an upgrade or a
-crash, gets `SIGXFSZ` instead. The position after an append that starts at an inflated size is above 2^62.
+enforce against that size. An untraced appender with such a limit
+gets `SIGXFSZ` instead. The position after an append that starts at an inflated size is above 2^62.
 
 **Cost:** Only under protocol 1.1. Appends in 4 s on a busy machine, before and after: beside an idle reader 1,360 and
 1,356; beside `fstat` 1,146 and 1,068; beside `sendfile` 1,498 and 573; with a second appender through `O_RDWR` 2,267
