@@ -7,8 +7,8 @@
 **Cause:** The predecessor hands over a lookup count that includes a reference of `WritablePages`.
 
 **Fix:** The [monitor](rename_leaks_replaced_file.md) releases an orphan that the kernel has lost, whatever
-its count. A fix in the predecessor would not help an upgrade from 1.2.0.
+its count. The [fix in the predecessor](downgrade_leaks_mapped_file.md) does not help an upgrade from 1.2.0.
 
-**Cost:** The space returned 12 s after the close. One element of the inode table stays in use.
+**Cost:** After an upgrade from 1.2.0, the space returned 12 s after the close. One element of the inode table stays in use.
 
 **Test:** `regressions/upgrade_leaks_mapped_file.py`.

@@ -206,12 +206,15 @@ TimePoint InodeTable::find_share_expiry(NameView name) const {
   return found == inodes_by_name_.end() ? TimePoint() : (*found)->share_expiry;
 }
 
-void InodeTable::save_state(SnapshotWriter& writer) const {
+void InodeTable::save_state(SnapshotWriter& writer,
+                            const std::function<bool(KernelInodeId)>& has_daemon_reference) const {
   writer.write_section(kInodeSection, [&] {
     writer.write_count(inodes_.size() - FUSE_ROOT_ID);
     for (KernelInodeId inode = FUSE_ROOT_ID; inode < inodes_.size(); ++inode) {
       const KernelInode& state = inodes_[inode];
-      writer.write(state.lookup_count);
+      const bool omits_reference =
+          state.lookup_count > 1 && has_daemon_reference && has_daemon_reference(inode);
+      writer.write(state.lookup_count - (omits_reference ? 1 : 0));
       if (state.lookup_count == 0 && inode != FUSE_ROOT_ID) {
         continue;
       }

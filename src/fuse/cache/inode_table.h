@@ -120,7 +120,9 @@ class InodeTable {
     return static_cast<const NameEntry*>(name)->share_expiry;  // NOLINT(*-static-cast-downcast)
   }
 
-  void save_state(SnapshotWriter& writer) const;
+  // Omits one lookup count of each inode for which `has_daemon_reference` is true.
+  void save_state(SnapshotWriter& writer,
+                  const std::function<bool(KernelInodeId)>& has_daemon_reference = {}) const;
   // Replaces the content. After an error of `reader` the table must not be used.
   void restore_state(SnapshotReader& reader);
 

@@ -85,7 +85,9 @@ Result<> KernelSession::save_state(SnapshotWriter& writer) const {
         EPERM, "handover format {} cannot bar the processes that lost a file lock; end them first",
         writer.get_format());
   }
-  table_.save_state(writer);
+  // No FORGET would end the references of `writable_pages_` in the successor.
+  table_.save_state(writer,
+                    [&](KernelInodeId inode) { return writable_pages_.may_be_mapped(inode); });
   writer.save_component(kProtocolSection, init_responder_);
   writer.save_component(kRequestSection, requests_);
   writer.save_component(kTwinSection, twins_);

@@ -21,16 +21,17 @@ def get_used_mib(path: str) -> int:
     return (usage.f_blocks - usage.f_bfree) * usage.f_frsize // MIB
 
 
-def run_test() -> int:
+def run_test(first_binary: str, later_binaries: list[str]) -> int:
     with Cluster(2) as cluster:
+        run_rollfs("upgrade", "node", cluster.get_path(0), "--binary", first_binary)
         with open(cluster.get_path(0, "scratch"), "w+b", buffering=0) as scratch:
             os.unlink(scratch.name)
             for _ in range(FILE_SIZE_MIB):
                 scratch.write(b"s" * MIB)
             with mmap.mmap(scratch.fileno(), MIB) as mapping:
                 mapping[0] = 1
-                if not IS_CONTROL:
-                    run_rollfs("upgrade", "node", cluster.get_path(0), "--binary", BINARY)
+                for binary in [] if IS_CONTROL else later_binaries:
+                    run_rollfs("upgrade", "node", cluster.get_path(0), "--binary", binary)
         close_time = get_time()
         time.sleep(1)
         while (
@@ -47,4 +48,6 @@ def run_test() -> int:
 
 
 if __name__ == "__main__":
-    exit_with_verdict(run_test)
+    exit_with_verdict(
+        lambda: run_test(BINARY, [BINARY]) or run_test(os.environ["ROLLFS_1_2_0_BINARY"], [BINARY])
+    )
