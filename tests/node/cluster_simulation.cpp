@@ -168,8 +168,8 @@ class ClusterSimulation {
     TRY(read_final_state());
     TRY(check_history(workload_.history));
     TRY(check_logs());
-    TRY(check_stalls());
-    return cluster_.run_fsck();
+    TRY(cluster_.run_fsck());
+    return check_stalls();
   }
 
   Result<> prepare_volume() {
@@ -191,6 +191,7 @@ class ClusterSimulation {
     evictions_.record_members();
     const Duration start_time = start_load(has_orphan_batch);
     injected_faults_.clear();
+    const size_t pause_count = pauses_.size();
     if (configuration_.has_faults) {
       inject_faults(has_orphan_batch);
     }
@@ -206,11 +207,12 @@ class ClusterSimulation {
     } else if (!injected_faults_.empty()) {
       const InjectedFault& only = injected_faults_.front();
       evictions_.record_single_fault(only.fault, only.node_index, only.duration);
+      if (only.fault != Fault::kPauseNode) {
+        // Alone, a disk fault must end in an eviction or a reply within `kMaxStall`.
+        pauses_.resize(pause_count);
+      }
     }
     TRY(wait_for_recovery(/*expects_no_errors=*/!is_compound));
-    if (is_compound) {
-      compound_fault_intervals_.emplace_back(start_time, simulator_.get_elapsed_time());
-    }
     run_burst(kBurstOperationCount / 3, 0);
     return evictions_.check_members();
   }
@@ -317,15 +319,21 @@ class ClusterSimulation {
         fmt::format("{} on node {} for {} ms", get_fault_name(fault), node_index, duration / 1ms));
     faults_.inject_fault(fault, node_index, duration);
     injected_faults_.push_back({fault, node_index, duration});
-    if (fault == Fault::kPauseNode) {
-      pauses_.push_back({.node_index = node_index, .start_time = simulator_.get_elapsed_time()});
+    const Duration now = simulator_.get_elapsed_time();
+    if (fault == Fault::kPauseNode || fault == Fault::kCutOffNode ||
+        fault == Fault::kLoseDiskOfNode) {
+      pauses_.push_back({.node_index = node_index, .start_time = now});
+    } else if (fault == Fault::kPauseDiskOfNode) {
+      pauses_.push_back({.node_index = node_index, .start_time = now, .end_time = now + duration});
+    } else if (fault == Fault::kPauseDisk) {
+      pauses_.push_back({.start_time = now, .end_time = now + std::min(duration, kMaxDiskPause)});
     }
   }
 
   void heal_faults() {
     add_event("heal");
     faults_.heal_faults();
-    for (NodePause& pause : pauses_) {
+    for (Pause& pause : pauses_) {
       pause.end_time = std::min(pause.end_time, simulator_.get_elapsed_time());
     }
   }
@@ -425,28 +433,27 @@ class ClusterSimulation {
     return {};
   }
 
-  // Omits the time in which the caller was paused with its node, which can follow the reply.
+  // Omits the `pauses_` of the caller's node, which can also follow the reply.
   [[nodiscard]] Duration get_stall(const Operation& operation) const {
-    Duration stall = operation.response_time - operation.invocation_time;
-    for (const NodePause& pause : pauses_) {
-      if (pause.node_index == LoadedNode::get_node_index(operation.incarnation)) {
-        stall -= std::max(Duration(0), std::min(pause.end_time, operation.response_time) -
-                                           std::max(pause.start_time, operation.invocation_time));
+    Duration stall{};
+    Duration start_time = operation.invocation_time;
+    for (const Pause& pause : pauses_) {
+      if (pause.start_time < operation.response_time &&
+          (!pause.node_index ||
+           pause.node_index == LoadedNode::get_node_index(operation.incarnation))) {
+        stall += std::max(Duration(0), pause.start_time - start_time);
+        start_time = std::max(start_time, std::min(pause.end_time, operation.response_time));
       }
     }
-    return stall;
+    return stall + (operation.response_time - start_time);
   }
 
   Result<> check_stalls() const {
     for (const Operation& operation : workload_.history.get_operations()) {
-      const auto overlaps = [&](const std::pair<Duration, Duration>& interval) {
-        return operation.invocation_time <= interval.second &&
-               operation.response_time >= interval.first;
-      };
       if (operation.is_outcome_known && !operation.spans_rejoin &&
-          get_stall(operation) > kMaxStall &&
-          std::ranges::none_of(compound_fault_intervals_, overlaps)) {
-        return make_error(ETIMEDOUT, "stall of {}", operation.to_string());
+          get_stall(operation) > kMaxStall) {
+        return make_error(ETIMEDOUT, "stall of {} ms in {}", get_stall(operation) / 1ms,
+                          operation.to_string());
       }
     }
     return {};
@@ -485,14 +492,13 @@ class ClusterSimulation {
   EvictionChecker evictions_;
   std::vector<std::string> events_;
   std::vector<InjectedFault> injected_faults_;  // Of the current episode.
-  // The bound on stalls applies to one fault at a time.
-  std::vector<std::pair<Duration, Duration>> compound_fault_intervals_;
-  struct NodePause {
-    size_t node_index = 0;
+  // An interval in which a node does not run or cannot use the disk.
+  struct Pause {
+    std::optional<size_t> node_index;  // Empty for all nodes.
     Duration start_time;
     Duration end_time = Duration::max();
   };
-  std::vector<NodePause> pauses_;
+  std::vector<Pause> pauses_;  // In order of `start_time`.
 };
 
 }  // namespace

@@ -12,7 +12,7 @@ namespace rollfs {
 inline constexpr uint64_t kFirstUpgradeSeed = 1'000'000;
 
 // The seed selects the cluster, the workload and the faults. Fails if a result contradicts the
-// reference models (P1, P2, P3), if a single fault stalls a surviving node for over 30 s (P5), if
+// reference models (P1, P2, P3), if a surviving node stalls for over 30 s (P5), if
 // orphans outlive their references by 60 s (P3), if a single fault evicts a node against the
 // policy, or if the final fsck is not clean.
 //

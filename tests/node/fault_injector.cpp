@@ -5,7 +5,6 @@
 namespace rollfs {
 namespace {
 
-constexpr Duration kMaxDiskPause = 20s;
 constexpr double kMaxClockDrift = 0.005;
 
 }  // namespace

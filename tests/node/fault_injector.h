@@ -29,6 +29,7 @@ enum class Fault : uint8_t {
   kClockDrift,
 };
 inline constexpr size_t kFaultCount = static_cast<size_t>(Fault::kClockDrift) + 1;
+inline constexpr Duration kMaxDiskPause = 20s;  // Limits the duration of kPauseDisk.
 
 std::string_view get_fault_name(Fault fault);
 
