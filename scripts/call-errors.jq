@@ -23,7 +23,10 @@ def describe_unexplained_error($outages):
       | $sync_time <= .end_time and $loss_time <= $time
       and all($outages[] | select(.ends_mount); .start_time < $loss_time or $time < .start_time)
       and ($kind == "sync EIO" or (.has_lost_stores and ($kind | IN("read EIO", "write EIO"))));
+    # An eviction or a crash of the daemon must not disconnect the mount.
+    def may_cause_error: .ends_mount or ($kind | test("ENOTCONN|ECONNABORTED") | not);
     def is_explained($time):
-      any($outages[]; (.end_time += $delay | contains_time($time)) or is_loss_report($time));
+      any($outages[] | select(may_cause_error);
+          (.end_time += $delay | contains_time($time)) or is_loss_report($time));
     select(is_explained(.first_unix_time) and is_explained(.last_unix_time) | not)
   | "\(.count) x \(.kind) at \(.first_unix_time | format_time)";

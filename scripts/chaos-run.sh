@@ -5,8 +5,8 @@
 #          [OLD_EXECUTABLE=PATH] chaos-run.sh ROLLFS_EXECUTABLE OUTPUT_DIRECTORY
 # SCALE and RATE go to `farm`, HISTORY_INTERVAL (100ms) to `history`, FAULTS (all) to `cluster chaos`,
 # SEED (random) to all three, and MOUNT_OPTIONS (cache_size=256M) to every node.
-# With OLD_EXECUTABLE, the cluster starts on that release, and is upgraded live, finalized, rolled
-# back and downgraded in a cycle. FAULTS then omits `crash` by default.
+# With OLD_EXECUTABLE, the cluster starts on that release, and is upgraded live and downgraded in a
+# cycle, with a finalize and a rollback if the protocols differ.
 set -euo pipefail
 (($# == 2)) || { echo "usage: $0 ROLLFS_EXECUTABLE OUTPUT_DIRECTORY" >&2 && exit 2; }
 
@@ -34,8 +34,7 @@ sample_statuses() {
 
 if [[ -v OLD_EXECUTABLE ]]; then
   old_rollfs=$(realpath "$OLD_EXECUTABLE")
-  # All but `crash`, since release 1.1.1 does not restart its daemon.
-  : "${FAULTS:=kill,stop,pause,isolate,cut-off,partition,one-way-partition,pause-disk,pause-node-disk,disconnect-disk,disk-errors,power-cycle-disk}"
+  suspended_workloads+=,barrier # Release 1.1.1 fails it only after an eviction.
   prepare_cluster_directory
   set_restart_executable "$old_rollfs"
   start_cluster "$node_count" --binary "$(get_restart_executable)"

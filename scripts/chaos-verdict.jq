@@ -20,8 +20,13 @@ def group_rounds:
       elif length > 0 and .[-1].end_time == infinite then .[-1].faults += [$event]
       else . + [{start_time: $time, end_time: infinite, faults: [$event]}] end);
 
-# Either side of a partition may be evicted.
-def may_evict($node): any(.faults[]; (.fault | endswith("partition")) or any(.nodes[]; . == $node));
+# A partition names its smaller side. The other nodes may be evicted only if those without a fault
+# do not outnumber that side.
+def may_evict($node):
+  [.faults[].nodes[]] as $faulty_nodes
+  | (($farm[0].mounts | length) - ($faulty_nodes | length)) as $other_count
+  | ($node | IN($faulty_nodes[]))
+    or any(.faults[]; (.fault | endswith("partition")) and $other_count <= (.nodes | length));
 
 # The input is a log line. The supervisor writes these two about a daemon that was killed.
 def reports_injected_crash($rounds):

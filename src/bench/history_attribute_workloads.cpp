@@ -199,18 +199,8 @@ class PermissionClient : public AttributeClient {
             return file.is_valid() || errno == EACCES ? 0 : -1;
           });
         },
-        [&](HistoryEvent& event, const auto&) {
-          event.value = file.is_valid() ? 1 : 0;
-          // A refusal never reaches the daemon, which so cannot correct one during a truncation.
-          if (!file.is_valid() && object == get_truncated_object()) {
-            event.action = HistoryAction::kOtherIo;
-          }
-        }));
+        [&](HistoryEvent& event, const auto&) { event.value = file.is_valid() ? 1 : 0; }));
     return {};
-  }
-
-  [[nodiscard]] uint64_t get_truncated_object() const {
-    return get_context().node % get_shared_file_count();
   }
 
  private:
@@ -231,7 +221,7 @@ class TruncatingClient : public PermissionClient {
     if (::geteuid() != 0) {
       return {};  // Only root can open the file whatever its mode.
     }
-    BenchFile& file = *TRY(get_file(get_truncated_object(), O_WRONLY));
+    BenchFile& file = *TRY(get_file(get_context().node % get_shared_file_count(), O_WRONLY));
     const auto size = static_cast<off_t>(get_random().generate_below(kMiB));
     TRY(record_call({.action = HistoryAction::kOtherIo}, [&] {
       return file.invoke_call("ftruncate",

@@ -14,7 +14,7 @@ class LogClient : public HistoryClient {
   using HistoryClient::HistoryClient;
 
   Result<> create_files() override {
-    for (uint64_t object = 0; object < kLogCount; ++object) {
+    for (uint64_t object = 0; object < get_log_count(); ++object) {
       TRY(append_record(object, kInitialValue, kHistoryCreateFlags | O_APPEND));
     }
     return {};
@@ -30,7 +30,7 @@ class LogClient : public HistoryClient {
   // Records the entries only once all logs are read, so that a retry does not repeat them.
   Result<> read_final_state() override {
     std::vector<HistoryEvent> entries;
-    for (uint64_t object = 0; object < kLogCount; ++object) {
+    for (uint64_t object = 0; object < get_log_count(); ++object) {
       TRY(follow_log(object, &entries));
     }
     for (const HistoryEvent& entry : entries) {
@@ -44,6 +44,8 @@ class LogClient : public HistoryClient {
   static constexpr size_t kRecordSize = 200;  // Records cross sector and page boundaries.
   static constexpr size_t kReadSize = 1000 * kRecordSize;
   static constexpr int kOpenFlags = O_RDWR | O_APPEND;
+
+  [[nodiscard]] virtual uint64_t get_log_count() const { return kLogCount; }
 
   Result<> append_record(uint64_t object, uint64_t value, int flags) {
     BenchFile& file = *TRY(get_file(object, flags));
@@ -62,7 +64,7 @@ class LogClient : public HistoryClient {
   Result<> follow_log(uint64_t object, std::vector<HistoryEvent>* entries,
                       const std::function<Result<ByteSpan>(uint64_t)>& read_records) {
     for (bool has_more = true; has_more;) {
-      const uint64_t offset = cursors_.at(object).record_count * kRecordSize;
+      const uint64_t offset = cursors_[object].record_count * kRecordSize;
       TRY(record_call(
           {.action = HistoryAction::kRead, .object = object}, [&] { return read_records(offset); },
           [&](HistoryEvent& event, const Result<ByteSpan>& data) {
@@ -90,7 +92,7 @@ class LogClient : public HistoryClient {
   // Advances the cursor over `data` and completes `event`, the read that returned it. A full buffer
   // says nothing about the end of the log, so that read is not checked further.
   void consume_records(HistoryEvent& event, ByteSpan data, std::vector<HistoryEvent>* entries) {
-    Cursor& cursor = cursors_.at(event.object);
+    Cursor& cursor = cursors_[event.object];
     for (size_t offset = 0; offset < data.size(); offset += kRecordSize) {
       HistoryObservation record =
           get_codec().decode(event.object, kRecordSize,
@@ -114,7 +116,7 @@ class LogClient : public HistoryClient {
                 .argument = cursor.record_count});
   }
 
-  std::array<Cursor, kLogCount> cursors_;
+  std::map<uint64_t, Cursor> cursors_;
 };
 
 // Never reads the data of its logs, since a node that does so stops forwarding its writes. It
@@ -153,8 +155,9 @@ class AppendClient : public LogClient {
 };
 
 // Appends and reads by the calls that depend on the size that the kernel has cached, through
-// descriptors that stay open. The kernel misplaces these appends if they overlap in time, so the
-// nodes take turns. A separate file holds the number of the next node for each log.
+// descriptors that stay open. The position after an append is wrong if another overlaps it in
+// time, so it is checked for the first kLogCount logs, on which the nodes take turns. A separate
+// file holds the number of the next node for each of those.
 class GrowthClient : public LogClient {
  public:
   using LogClient::LogClient;
@@ -168,10 +171,18 @@ class GrowthClient : public LogClient {
 
   Result<> run_step() override {
     const Turns turns = TRY(read_turns());
-    const uint64_t object = get_random().generate_below(kLogCount);
+    const uint64_t object = get_random().generate_below(get_log_count());
     BenchFile& file = *TRY(get_file(object, get_open_flags(object)));
-    if (turns.at(object) == get_context().node && get_random().generate_bool(kAppendProbability)) {
-      TRY(append_at_position(file, object));
+    if (object >= kLogCount && get_random().generate_bool(kHistoryWriteProbability)) {
+      return append_at_position(file, object, generate_value());
+    }
+    if (object < kLogCount && turns.at(object) == get_context().node &&
+        get_random().generate_bool(kAppendProbability)) {
+      const uint64_t value = generate_value();
+      TRY(append_at_position(file, object, value));
+      TRY(record_position(
+          file, {.action = HistoryAction::kAppendPosition, .object = object, .value = value},
+          SEEK_CUR));
       return pass_turn(object);
     }
     const uint64_t method = get_random().generate_below(3);
@@ -186,9 +197,12 @@ class GrowthClient : public LogClient {
     });
   }
 
+ protected:
+  [[nodiscard]] uint64_t get_log_count() const override { return kTurnObject; }
+
  private:
   using Turns = std::array<uint32_t, kLogCount>;
-  static constexpr uint64_t kTurnObject = kLogCount;
+  static constexpr uint64_t kTurnObject = kLogCount + 2;
   static constexpr double kAppendProbability = 0.8;
 
   // The other logs use RWF_APPEND.
@@ -211,8 +225,7 @@ class GrowthClient : public LogClient {
     });
   }
 
-  Result<> append_at_position(BenchFile& file, uint64_t object) {
-    const uint64_t value = generate_value();
+  Result<> append_at_position(BenchFile& file, uint64_t object, uint64_t value) {
     encode_value(object, value, kRecordSize);
     const iovec record{.iov_base = get_context().buffer.data(), .iov_len = kRecordSize};
     const int flags = (get_open_flags(object) & O_APPEND) != 0 ? 0 : RWF_APPEND;
@@ -220,9 +233,7 @@ class GrowthClient : public LogClient {
       return file.invoke_call(
           "write", [&](int descriptor) { return ::pwritev2(descriptor, &record, 1, -1, flags); });
     }));
-    return record_position(
-        file, {.action = HistoryAction::kAppendPosition, .object = object, .value = value},
-        SEEK_CUR);
+    return {};
   }
 
   Result<> seek_end(BenchFile& file, uint64_t object) {

@@ -31,7 +31,7 @@ class MappingClient : public ChildClient {
   }
 
   Result<> run_step() override {
-    const Result<> result = access_registers();
+    const Result<> result = get_context().is_polling ? poll_register() : access_registers();
     has_failed_ = !result;
     return result;
   }
@@ -58,6 +58,7 @@ class MappingClient : public ChildClient {
   static constexpr uint64_t kRegisterStride = 1360;
   static constexpr size_t kMappingSize = kMappedRegistersPerFile * kRegisterStride;
   static constexpr uint64_t kProbeObject = UINT32_MAX;
+  static constexpr Duration kMaxProbeInterval = 1s;  // Less than any pause that ends a lease.
   static constexpr int kAccessesPerStep = 3;
   static constexpr double kMappedAccessProbability = 0.7;
   static constexpr double kSyncProbability = 0.2;
@@ -111,13 +112,28 @@ class MappingClient : public ChildClient {
     return &files_.at(file_index);
   }
 
-  // No daemon can drop the pages of a node whose processes are all stopped or killed. This call
-  // blocks or fails on such a node, so that it loads nothing.
+  // No daemon can drop the pages of a node whose processes are all stopped or killed. close()
+  // blocks or fails on such a node, so that it loads nothing, but it needs no lease. After a pause,
+  // the read also waits for the lease, and so for the drop of the pages.
   Result<> probe_daemon() {
     BenchFile& file = *TRY(get_file(kProbeObject, O_RDONLY));
-    TRY(record_call({.action = HistoryAction::kOtherIo},
-                    [&] { return file.read_at(0, get_context().buffer.first(1)); }));
+    TRY(record_call({.action = HistoryAction::kOtherIo}, [&] {
+      return file.invoke_call("close", [](int descriptor) { return ::close(::dup(descriptor)); });
+    }));
+    if (read_bench_clock() - probe_time_ > kMaxProbeInterval) {
+      TRY(record_call({.action = HistoryAction::kOtherIo},
+                      [&] { return file.read_at(0, get_context().buffer.first(1)); }));
+    }
+    probe_time_ = read_bench_clock();
     return {};
+  }
+
+  // Only loads, so it continues while its node is cut off. The node maps this file read-only.
+  Result<> poll_register() {
+    const uint64_t object = (3 - (get_context().node % 3)) * kMappedRegistersPerFile;
+    MappedFile& file = *TRY(get_mapped_file(object));
+    TRY(probe_daemon());
+    return read_register(file, object, /*uses_mapping=*/true);
   }
 
   Result<> access_registers() {
@@ -212,6 +228,7 @@ class MappingClient : public ChildClient {
   }
 
   std::map<uint64_t, MappedFile> files_;
+  TimePoint probe_time_;
   bool has_failed_ = false;  // In the last step.
 };
 

@@ -71,7 +71,7 @@ class HistoryRun {
       std::span<const HistoryWorkload> workloads) const {
     std::vector<HistoryWorkload> selected;
     std::ranges::copy_if(workloads, std::back_inserter(selected), [&](HistoryWorkload workload) {
-      return !options_.skipped_workloads.contains(workload);
+      return !options_.skipped_workloads.contains(workload) || !options_.skip_marker_path.empty();
     });
     return selected;
   }
@@ -213,10 +213,17 @@ class HistoryRun {
     return create_marker(mount, "ready");
   }
 
-  void run_steps(std::unique_ptr<HistoryClient> client, TimePoint end_time) {
+  [[nodiscard]] bool is_suspended(HistoryWorkload workload) const {
+    std::error_code error;
+    return options_.skipped_workloads.contains(workload) &&
+           std::filesystem::exists(options_.skip_marker_path, error);
+  }
+
+  void run_steps(HistoryWorkload workload, std::unique_ptr<HistoryClient> client,
+                 TimePoint end_time) {
     for (TimePoint time = read_bench_clock(); time < end_time && run_.sleep_until(time);
          time = read_bench_clock() + client->generate_pause(options_.step_interval)) {
-      if (!client->run_step()) {
+      if (is_suspended(workload) || !client->run_step()) {
         client->close_files();
         run_.sleep_until(read_bench_clock() + kPollInterval);
       }
@@ -238,7 +245,8 @@ class HistoryRun {
     std::vector<std::jthread> threads;
     const auto start_client = [&](HistoryWorkload workload, BenchMount& mount, bool is_polling) {
       threads.push_back(start_client_thread([&, workload, is_polling](MutableByteSpan buffer) {
-        run_steps(make_client(workload, mount, buffer, is_polling), start_time + options_.duration);
+        run_steps(workload, make_client(workload, mount, buffer, is_polling),
+                  start_time + options_.duration);
         finished_clients.arrive_and_wait();
       }));
     };

@@ -14,6 +14,8 @@ struct HistoryOptions {
   Duration step_interval = 20ms;  // The mean pause of a client between steps.
   uint64_t seed = 0;
   std::set<HistoryWorkload> skipped_workloads;
+  // Unless empty, `skipped_workloads` are only suspended, while this file exists.
+  std::filesystem::path skip_marker_path;
   std::filesystem::path record_path;  // Written during the run, unless empty.
   uint64_t space_tolerance = 16 * kMiB;
   uint64_t large_orphan_size = 32 * kMiB;

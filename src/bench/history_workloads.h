@@ -16,7 +16,7 @@ inline constexpr std::array kHistoryClientWorkloads = {
 // These have a second client on each node, which changes nothing that is checked.
 inline constexpr std::array kHistoryPollingWorkloads = {
     HistoryWorkload::kRegister, HistoryWorkload::kName, HistoryWorkload::kSize,
-    HistoryWorkload::kPermission};
+    HistoryWorkload::kMapping, HistoryWorkload::kPermission};
 
 // `context.workload` is one of kHistoryClientWorkloads.
 std::unique_ptr<HistoryClient> make_history_client(const HistoryClientContext& context);

@@ -52,6 +52,8 @@ void add_history_recording_options(CLI::App& group, HistoryOptions& options) {
                     "Space that may stay in use after the run (default: 16M)");
   add_parsed_option(group, "--skip", options.skipped_workloads, parse_history_workloads,
                     "Workloads to omit, such as mapping,time");
+  group.add_option("--skip-while", options.skip_marker_path,
+                   "Apply --skip only while this file exists");
   add_seed_option(group, options.seed);
   group.add_option("--record", options.record_path, "Write every call to this file");
   group.add_option("--name", options.tree_name, "The name of a run that spans processes");

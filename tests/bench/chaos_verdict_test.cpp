@@ -96,8 +96,21 @@ TEST_F(ChaosVerdictTest, AcceptsErrorsAndStallsOfKilledAndEvictedNodes) {
   history_["violations_by_rule"]["stall"] = 1;
   set_stall(farm_["mounts"][2], 200s, 230s);
   add_round("one-way-partition", 0, 300s, 320s);
-  add_eviction(2, "00:05:15");
+  add_eviction(0, "00:05:15");
   EXPECT_EQ(run_check(), 0) << read_file(volume_ / "verdict.txt");
+}
+
+TEST_F(ChaosVerdictTest, AcceptsEvictionOfTheOtherSideOfAPartitionOnlyInATie) {
+  add_round("partition", 0, 300s, 320s);
+  add_eviction(1, "00:05:15");
+  expect_failure("healthy node 1 lost its membership at 00:05:15");
+  farm_["mounts"].erase(2);
+  EXPECT_EQ(run_check(), 0) << read_file(volume_ / "verdict.txt");
+}
+
+TEST_F(ChaosVerdictTest, RejectsDisconnectionOfANodeThatWasOnlyEvicted) {
+  set_error(history_["nodes"][1], "read ENOTCONN", 240s, 240s);
+  expect_failure("history on healthy node 1: 1 x read ENOTCONN");
 }
 
 TEST_F(ChaosVerdictTest, RejectsViewWithoutOneCommonProtocol) {

@@ -59,6 +59,26 @@ class HistoryRunTest : public BenchFixture {
            verdict.violations.get_count(HistoryRule::kCorruptRead);
   }
 
+  // Such a read can also combine an old size with new data, which in kTruncate is another value.
+  static std::vector<HistoryEvent> remove_overlapping_truncate_reads(
+      std::vector<HistoryEvent> events) {
+    const auto is_truncate_call = [](const HistoryEvent& event, HistoryAction action) {
+      return event.workload == HistoryWorkload::kTruncate && event.action == action;
+    };
+    std::vector<HistoryEvent> writes;
+    std::ranges::copy_if(events, std::back_inserter(writes), [&](const HistoryEvent& event) {
+      return is_truncate_call(event, HistoryAction::kWrite);
+    });
+    std::erase_if(events, [&](const HistoryEvent& read) {
+      return is_truncate_call(read, HistoryAction::kRead) &&
+             std::ranges::any_of(writes, [&](const HistoryEvent& write) {
+               return write.object == read.object && write.start_time <= read.end_time &&
+                      read.start_time <= write.end_time;
+             });
+    });
+    return events;
+  }
+
   // Other programs use the same filesystem, so its free space proves nothing.
   HistoryOptions options_{.mountpoints = mountpoints_,
                           .duration = 500ms,
@@ -96,7 +116,8 @@ TEST_F(HistoryRunTest, MergesRecordsOfTwoProcesses) {
   ASSERT_OK(follower_result.get());
 
   const History merged = read_history_files({options_.record_path, follower.record_path}).value();
-  const HistoryVerdict verdict = check_history(merged.events, {.clock_skew = 1ms});
+  const HistoryVerdict verdict =
+      check_history(remove_overlapping_truncate_reads(merged.events), {.clock_skew = 1ms});
   EXPECT_EQ(count_violations_other_than_tearing(verdict), 0) << format_history_text(verdict);
   const History partial = read_history_files({options_.record_path}).value();
   EXPECT_EQ(check_history(partial.events, {}).violations.get_count(HistoryRule::kIncompleteHistory),
@@ -107,7 +128,8 @@ TEST_F(HistoryRunTest, VanishedMountGivesErrorsButNoViolation) {
   options_.duration = 1s;
   const History history =
       record_with_action(options_, [&] { redirect_mount(0, bare_mountpoint_); });
-  const HistoryVerdict verdict = check_history(history.events, {.faulty_nodes = std::set{0U}});
+  const HistoryVerdict verdict = check_history(remove_overlapping_truncate_reads(history.events),
+                                               {.faulty_nodes = std::set{0U}});
   EXPECT_EQ(count_violations_other_than_tearing(verdict), 0) << format_history_text(verdict);
   EXPECT_FALSE(verdict.nodes[0].errors.empty());
   EXPECT_TRUE(fs::is_empty(bare_mountpoint_));
@@ -349,6 +371,19 @@ TEST_F(HistoryRunTest, SkipsTheNamedWorkloads) {
   EXPECT_FALSE(recorded.contains(HistoryWorkload::kRegister));
   EXPECT_FALSE(recorded.contains(HistoryWorkload::kTime));
   EXPECT_TRUE(recorded.contains(HistoryWorkload::kMapping));
+}
+
+TEST_F(HistoryRunTest, SkipsWorkloadsOnlyWhileTheMarkerExists) {
+  options_.skipped_workloads = {HistoryWorkload::kRegister};
+  options_.skip_marker_path = directory_ / "marker";
+  const auto has_steps = [&] {
+    return std::ranges::any_of(record_history(options_).value().events, [](const auto& event) {
+      return event.workload == HistoryWorkload::kRegister && event.node != 0;
+    });
+  };
+  EXPECT_TRUE(has_steps());
+  write_file(options_.skip_marker_path, "");
+  EXPECT_FALSE(has_steps());
 }
 
 TEST_F(HistoryRunTest, DetectsMissingPublishedName) {

@@ -155,6 +155,20 @@ TEST_F(AttributeCoherenceTest, NewModeAndSizeApplyDuringALongFallocate) {
   EXPECT_EQ(error.get(), 0);
 }
 
+TEST_F(AttributeCoherenceTest, PermissionCheckSeesEachNewModeDuringASeriesOfFallocates) {
+  const auto allocate_repeatedly = [&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      std::ignore = ::fallocate(file_.get(), 0, 0, 30);
+    }
+  };
+  const std::array threads = {std::jthread(allocate_repeatedly), std::jthread(allocate_repeatedly)};
+  for (int index = 0; index < 40; ++index) {
+    resize_remotely(30, index % 2 == 0 ? 0777 : 0666);
+    ASSERT_EQ(get_errno(::faccessat(file_.get(), "", X_OK, AT_EMPTY_PATH)),
+              index % 2 == 0 ? 0 : EACCES);
+  }
+}
+
 TEST_F(AttributeCoherenceTest, PermissionCheckSeesANewModeAlthoughEveryGetattrIsDiscarded) {
   resize_remotely(10, 0777);
   call_on_loop([&] {

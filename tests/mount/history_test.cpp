@@ -9,7 +9,17 @@
 namespace rollfs {
 namespace {
 
-using MountedHistoryTest = ClusterFixture;
+class MountedHistoryTest : public ClusterFixture {
+ protected:
+  // Requires a cluster of 3 nodes.
+  nlohmann::json run_history() {
+    const CommandResult result = run_rollfs(fmt::format(
+        "bench history --mounts '{},{},{}' --duration 5s --interval 5ms --faulty-nodes none --json",
+        get_path(0).string(), get_path(1).string(), get_path(2).string()));
+    EXPECT_TRUE(nlohmann::json::accept(result.output)) << result.error_output;
+    return nlohmann::json::parse(result.output);
+  }
+};
 
 off_t read_size(const FileDescriptor& file) {
   struct stat attributes{};
@@ -19,12 +29,19 @@ off_t read_size(const FileDescriptor& file) {
 
 TEST_F(MountedHistoryTest, FindsNoViolation) {
   ASSERT_TRUE(start_cluster(3));
-  const CommandResult result = run_rollfs(fmt::format(
-      "bench history --mounts '{},{},{}' --duration 5s --interval 5ms --faulty-nodes none --json",
-      get_path(0).string(), get_path(1).string(), get_path(2).string()));
-  ASSERT_TRUE(nlohmann::json::accept(result.output)) << result.error_output;
-  const nlohmann::json report = nlohmann::json::parse(result.output);
+  const nlohmann::json report = run_history();
   EXPECT_EQ(report.at("violation_count"), 0) << report.at("violations");
+}
+
+// The scenario old_protocol_append_position is the expected failure for those.
+TEST_F(MountedHistoryTest, FindsOnlyWrongPositionsUnderTheOlderProtocol) {
+  ASSERT_TRUE(start_cluster(3));
+  const CommandResult rollback =
+      run_rollfs(fmt::format("upgrade rollback '{}'", get_path(0).string()));
+  ASSERT_THAT(rollback.output, testing::HasSubstr("to 1.1")) << rollback.error_output;
+  const nlohmann::json report = run_history();
+  EXPECT_EQ(report.at("violation_count"), report.at("violations_by_rule").at("wrong_position"))
+      << report.at("violations");
 }
 
 TEST_F(MountedHistoryTest, AppendFlagAppliesToItsOwnCallOnly) {

@@ -193,10 +193,10 @@ TEST_F(RemoteRenameMountTest, BothSurviveAnExchange) {
 }
 
 TEST_F(RemoteRenameMountTest, SurvivesALocalRenameThatLosesARace) {
-  for (size_t index = 0; index < kRenameCount / 4 && !HasFailure(); ++index) {
+  for (size_t index = 0; index < kRenameCount / 2 && !HasFailure(); ++index) {
     auto remote_error =
         std::async(std::launch::async, [&] { return rename_on_node(0, "shot", "a"); });
-    std::this_thread::sleep_for(index * 500us);
+    std::this_thread::sleep_for(index / 2 * (index % 2 == 0 ? 50us : 500us));
     const int local_error = rename_on_node(1, "shot", "b");
     ASSERT_EQ(local_error + remote_error.get(), ENOENT);
     ASSERT_EQ(rename_on_node(1, local_error == 0 ? "b" : "a", "shot"), 0);

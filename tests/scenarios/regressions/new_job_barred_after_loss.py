@@ -20,9 +20,10 @@ if variant in ("holder", "upgrade"):
     fcntl.flock(descriptor, fcntl.LOCK_EX)
 if variant == "upgrade" and os.fork():  # As flock(1) starts its command.
     os._exit(os.wait()[1] != 0)
-if variant == "daemonization":
+if variant.startswith("daemonization"):
     map_file = ctypes.CDLL(None).mmap
-    map_file.restype = ctypes.c_char_p  # Reads the page, which is then cached.
+    if variant == "daemonization-cached":
+        map_file.restype = ctypes.c_char_p  # Reads the page.
     map_file(None, 1, mmap.PROT_READ, mmap.MAP_PRIVATE, descriptor, ctypes.c_long(0))
     os.close(descriptor)
     parent_id = os.getpid()
@@ -68,7 +69,7 @@ def main() -> int:
         wait_for_rejoin(cluster)
         if "--control" in sys.argv:
             finish_job(holder)
-        for variant in ("upgrade", "daemonization", "crash"):
+        for variant in ("upgrade", "daemonization", "daemonization-cached", "crash"):
             job = start_job(directory, variant)
             if variant == "upgrade":
                 run_rollfs("upgrade", "node", directory, "--binary", BINARY)

@@ -15,7 +15,7 @@ DESCRIPTOR_CALLS = {"fchmod": (0o2750,), "fchown": (OWNER + 1, -1), "futimens": 
 SIZE_CALLS = {"ftruncate": (ctypes.c_long(0),), "pwrite": (b"x", 1, ctypes.c_long(0))}
 
 
-def main() -> int:
+def main(changes_every_owner: bool) -> int:
     errors = []
 
     def run_call(name: str, *arguments: object) -> None:
@@ -31,7 +31,7 @@ def main() -> int:
             else:
                 write_file(path, b"")
                 write_file(remote_path, b"data", "ab")
-            if not name.startswith(tuple(SIZE_CALLS)):
+            if changes_every_owner or not name.startswith(tuple(SIZE_CALLS)):
                 os.chown(remote_path, OWNER, OWNER)
             os.stat(path)
             return path.encode()
@@ -60,4 +60,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    exit_with_verdict(main)
+    exit_with_verdict(lambda: main(changes_every_owner=True) or main(changes_every_owner=False))
