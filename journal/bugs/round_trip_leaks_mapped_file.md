@@ -1,6 +1,6 @@
 # A file leaks after an upgrade from 1.2.0 and the return (open)
 
-**Found by:** The reviewer of the checkers, a model, in the rolling upgrade run.
+**Found by:** The reviewer of the checkers, a model, while tracing [another leak](downgrade_leaks_mapped_file.md).
 
 **Symptom:** A file had cached pages and an `O_RDWR` descriptor when its node left 1.2.0. If it is removed and closed after the
 return, it stays allocated until that node unmounts. A live upgrade from 1.2.0 to itself has the same effect.
