@@ -128,6 +128,16 @@ class Membership::Incarnation {
 
   void set_admission_check(AdmissionCheck check) { context_.check_admission = std::move(check); }
 
+  void stop_tasks() {
+    member_tasks_.cancel_all();
+    coordinator_.reset();
+    version_changer_.reset();
+    if (std::exchange(has_handler_, false)) {
+      context_.messenger.set_handler(Channel::kMembership, nullptr);
+      context_.messenger.set_call_handler(nullptr);
+    }
+  }
+
   [[nodiscard]] ReservationKey get_key() const { return context_.key; }
   // Null until the admission.
   [[nodiscard]] const LocalMember* get_member() const { return member_ ? &*member_ : nullptr; }
@@ -156,16 +166,6 @@ class Membership::Incarnation {
       const Error& cause = member_->get_outcome()->error();
       log_warning("this node has been evicted: {}", cause.to_string());
       context_.callbacks.on_fenced(cause);
-    }
-  }
-
-  void stop_tasks() {
-    member_tasks_.cancel_all();
-    coordinator_.reset();
-    version_changer_.reset();
-    if (std::exchange(has_handler_, false)) {
-      context_.messenger.set_handler(Channel::kMembership, nullptr);
-      context_.messenger.set_call_handler(nullptr);
     }
   }
 
@@ -256,6 +256,8 @@ Membership::~Membership() = default;
 Task<Result<>> Membership::join() { return incarnation_->join(); }
 
 Task<Result<>> Membership::leave() { return incarnation_->leave(); }
+
+void Membership::stop_tasks() { incarnation_->stop_tasks(); }
 
 Task<Result<>> Membership::submit_request(ClusterRequest request) {
   return incarnation_->submit_request(std::move(request));

@@ -73,6 +73,8 @@ class Membership {
   // released its locks, and keeps serving its shards until then. After a failure the other
   // members evict this one.
   Task<Result<>> leave();
+  // Cancels the running callbacks, and all other tasks. Only the getters may be called afterwards.
+  void stop_tasks();
 
   // Returns once a committed view satisfies `request` and, for a version change, this node has
   // seen it complete. Repeats the request across failures of the coordinator. The task may outlive

@@ -28,6 +28,10 @@ Incarnation::~Incarnation() {
   if (locks_) {
     locks_->stop();
   }
+  // The preparation of a version change uses the layers that are destroyed before the membership.
+  if (membership_) {
+    membership_->stop_tasks();
+  }
 }
 
 MembershipOptions Incarnation::make_membership_options() const {

@@ -356,7 +356,9 @@ void WritablePages::record_page_read(const Request& request, size_t size) {
   if (size > 0) {
     file.data_end = std::max(file.data_end, range.begin + size);
   }
-  record_reader(file, request.header.pid);
+  if ((request.get_argument<fuse_read_in>().flags & O_ACCMODE) == O_RDWR) {
+    record_reader(file, request.header.pid);
+  }
   file.ranges.push_back({range, served_size_});
   served_size_ += range.end - range.begin;
   size_ += range.end - range.begin;
