@@ -117,6 +117,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [fault-audit](fault-audit.md): The audit of the promises of 0.1.0
 - [promise-audit](promise-audit.md): The audits of the promises of 1.1 and 1.2
 - [manual-audit](manual-audit.md): Where the manual of 1.2.0 was weaker than the requirements or contradicted itself
+- [checker-exemptions](checker-exemptions.md): What the tests and checkers exempt, and which exemptions were removed
 - [handover-audit](handover-audit.md): The state that a live upgrade carries, rebuilds or loses
 - [architecture-review](architecture-review.md): The review of the architecture, and of changed test checks
 - [new-user-audit](new-user-audit.md): Following the manual as a new user

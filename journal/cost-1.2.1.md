@@ -44,4 +44,5 @@ cause was not isolated.
   later corrections were only read.
 - Many new C++ tests have not been run without their fixes. The scenarios were seen to fail by their finders.
 - No test covers the wait for a stopping member's closed log (`cbca819`).
-- Not run on 1.2.1: the chaos runs, the loss of 50 of 1,000 nodes, the sanitizers, the fuzzers and `make test-package`.
+- Chaos and mixed-version runs [used 4 nodes](checker-exemptions.md#runs).
+- Not run on 1.2.1: larger chaos runs, the loss of 50 of 1,000 nodes, the sanitizers, the fuzzers and `make test-package`.

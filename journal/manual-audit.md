@@ -40,7 +40,7 @@ unchanged behavior that the manual states.
 | W-44, W-47, W-48 | Trust, `rsync -A` without ACLs, xfstests and tools | Limits |
 | W-45 | Untraced callers | Signals are a known issue; credentials are an [open fault](open-faults.md#names-and-permissions) |
 | W-46 | Local locks, futexes and `inotify` | Most futexes are fixed. The others and directory locks are known issues; `inotify` and fairness are limits |
-| W-49 to W-55 | What the checkers accept | See the [history check](../docs/bench.md#limits), the [chaos run](../docs/bench.md#chaos-run) and the [simulation](../docs/simulation.md#what-is-checked) |
+| W-49 to W-55 | What the checkers accept | [Reviewed separately](checker-exemptions.md) |
 
 ## Contradictions
 

@@ -8,12 +8,12 @@ The [known issues](../README.md#known-issues) give their triggers and effects. E
 
 | State of the fix | Scenarios |
 |---|---|
-| **Failed:** an attempt was run and removed | [`mixed_release_mapping`](bugs/mixed_release_mapping.md), [`append_position`](bugs/append_position.md), [`remote_chgrp_drops_set_gid`](bugs/remote_chgrp_drops_set_gid.md), [`lasting_create_time_lags`](bugs/lasting_create_time_lags.md), [`moved_file_keeps_old_parent`](bugs/moved_file_keeps_old_parent.md), [`new_directory_owner_gets_eperm`](bugs/new_directory_owner_gets_eperm.md), [`rejoin_keeps_old_directory_owner`](bugs/rejoin_keeps_old_directory_owner.md) |
+| **Failed:** an attempt was run and removed | [`mixed_release_mapping`](bugs/mixed_release_mapping.md), [`append_position`](bugs/append_position.md), [`old_protocol_append_position`](bugs/old_protocol_append_position.md), [`remote_chgrp_drops_set_gid`](bugs/remote_chgrp_drops_set_gid.md), [`lasting_create_time_lags`](bugs/lasting_create_time_lags.md), [`moved_file_keeps_old_parent`](bugs/moved_file_keeps_old_parent.md), [`new_directory_owner_gets_eperm`](bugs/new_directory_owner_gets_eperm.md), [`rejoin_keeps_old_directory_owner`](bugs/rejoin_keeps_old_directory_owner.md) |
 | **Failed in part:** a fix has made it rarer or narrower | [`acl_with_old_group_admits`](bugs/acl_with_old_group_admits.md), [`untraced_contended_renames`](bugs/untraced_contended_renames.md), [`directory_exchange_estale`](bugs/directory_exchange_estale.md), [`rewrite_keeps_local_loss`](bugs/rewrite_keeps_local_loss.md), [`untraced_write_false_eintr`](bugs/untraced_write_false_eintr.md), [`untraced_follower_stalls_appends`](bugs/untraced_follower_stalls_appends.md) |
-| **Impossible** without a worse bug, by the kernel's source | [`directory_flock_not_exclusive`](bugs/directory_flock_not_exclusive.md), [`write_from_unpinnable_memory`](bugs/write_from_unpinnable_memory.md), [`close_blocks_on_paused_node`](bugs/close_blocks_on_paused_node.md), [`untraced_caller_ignores_sigkill`](bugs/untraced_caller_ignores_sigkill.md) |
+| **Impossible** without a worse bug, by the kernel's source; nothing was built | [`directory_flock_not_exclusive`](bugs/directory_flock_not_exclusive.md), [`write_from_unpinnable_memory`](bugs/write_from_unpinnable_memory.md), [`close_blocks_on_paused_node`](bugs/close_blocks_on_paused_node.md), [`untraced_caller_ignores_sigkill`](bugs/untraced_caller_ignores_sigkill.md) |
 | **Impossible** with the released protocol, or without the disk | [`old_protocol_deadlock_undetected`](bugs/old_protocol_deadlock_undetected.md), [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
-| **Not reached:** the rest of a fixed bug; nothing was built for it | [`syncfs_not_durable`](bugs/syncfs_not_durable.md), [`second_mapper_survives_loss`](bugs/second_mapper_survives_loss.md), [`rename_before_rejoin_publishes_loss`](bugs/rename_before_rejoin_publishes_loss.md), [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md), [`fenced_appender_short_copy`](bugs/fenced_appender_short_copy.md), [`new_owner_of_unopened_file_gets_eperm`](bugs/new_owner_of_unopened_file_gets_eperm.md), [`futex_waiter_not_restarted`](bugs/futex_waiter_not_restarted.md) |
-| **Not reached:** caused by the fix of a worse bug | [`untraced_bind_gives_estale`](bugs/untraced_bind_gives_estale.md), [`untraced_root_fchmod_estale`](bugs/untraced_root_fchmod_estale.md), [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md) |
+| **Not reached:** the rest of a fixed bug; nothing was built for it | [`syncfs_not_durable`](bugs/syncfs_not_durable.md), [`second_mapper_survives_loss`](bugs/second_mapper_survives_loss.md), [`rename_before_rejoin_publishes_loss`](bugs/rename_before_rejoin_publishes_loss.md), [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md), [`fenced_appender_short_copy`](bugs/fenced_appender_short_copy.md), [`new_owner_of_unopened_file_gets_eperm`](bugs/new_owner_of_unopened_file_gets_eperm.md), [`futex_waiter_not_restarted`](bugs/futex_waiter_not_restarted.md), [`limited_reader_short_copy`](bugs/limited_reader_short_copy.md), [`round_trip_leaks_mapped_file`](bugs/round_trip_leaks_mapped_file.md) |
+| **Not reached:** caused by the fix of a worse bug | [`untraced_bind_gives_estale`](bugs/untraced_bind_gives_estale.md), [`untraced_root_fchmod_estale`](bugs/untraced_root_fchmod_estale.md), [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md), [`fenced_append_position`](bugs/fenced_append_position.md), [`high_offset_lock_moved`](bugs/high_offset_lock_moved.md), [`rollback_kills_program`](bugs/rollback_kills_program.md), [`rerun_with_old_time_flagged`](bugs/rerun_with_old_time_flagged.md) |
 | **Not reached:** an argument from the kernel's source, but no proof or attempt | [`untraced_noappend_at_old_size`](bugs/untraced_noappend_at_old_size.md), [`stopped_node_stale_mapping`](bugs/stopped_node_stale_mapping.md), [`renamed_program_reported_deleted`](bugs/renamed_program_reported_deleted.md) |
 | **Not reached:** damage that was analyzed, without an attempt | [`damaged_entry_and_copy_dropped`](bugs/damaged_entry_and_copy_dropped.md), [`replay_order_restores_old_file`](bugs/replay_order_restores_old_file.md), [`repair_misses_overwritten_block`](bugs/repair_misses_overwritten_block.md), [`stale_bitmap_overwrites_files`](bugs/stale_bitmap_overwrites_files.md), [`snapshot_misses_unordered_change`](bugs/snapshot_misses_unordered_change.md), [`repair_finds_discarded_files`](bugs/repair_finds_discarded_files.md), [`damaged_log_header_needs_outage`](bugs/damaged_log_header_needs_outage.md) |
 
@@ -24,13 +24,17 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 ### Lost or misplaced data
 
 - A read into a shared mapping can lose its data silently if the daemon neither [finds its buffer nor watches its pages](mapped-reads.md): before Linux 6.16,
-  without `CAP_SYS_ADMIN`, beyond 60 s or 64 MiB, or [across a live upgrade](bugs/upgrade_loses_mapped_read.md). Watched data reaches other nodes up to 1 s late, and gives `EIO`
+  without `CAP_SYS_ADMIN`, beyond 60 s, 64 MiB or 512 files, or [across a live upgrade](bugs/upgrade_loses_mapped_read.md). Watched data reaches other nodes up to 1 s late, and gives `EIO`
   if a thread uses the buffer meanwhile.
 - An io_uring write whose entry is overwritten takes [the flags of another](bugs/reused_entry_append_overwrites.md) with the same data.
+  Queued appends still [give `EINTR`](bugs/queued_ring_append_eintr.md) with registered files or deep queues.
+- LMDB with `MDB_WRITEMAP` and either `MDB_NOSYNC` or `MDB_MAPASYNC` can lose commits when a node dies.
 - `msync`, `fsync` and `rename` can give a false `EIO` beside [untraced](bugs/untraced_read_false_eio.md) or [direct](bugs/direct_descriptor_false_eio.md) reads into other memory, if the pages are not watched.
+  That includes all after a live upgrade, and the error then refuses a return to 1.2.0.
 - The [rename of a directory](bugs/directory_rename_publishes_loss.md) publishes a file with lost writes on [another node](bugs/remote_rename_publishes_loss.md), once the kernel has forgotten it, or after another node has [renamed it](bugs/moved_lost_file_blocks_rename.md).
   Earlier releases drop the record of a loss, and whether a file counts as rewritten [depends on two clocks](bugs/paused_node_flags_rewritten_file.md). A process that exits without checking `close` learns nothing of it.
 - An untraced caller [counts as finished](bugs/lazy_unmount_zeroes_remote_appends.md) after 1 s, and any caller at a crash of the daemon, although it may yet zero pages.
+  So can one at the [upgrade from an earlier release](bugs/upgrade_zeroes_remote_appends.md).
 - An open orphan of a restarting daemon [is freed](bugs/adopter_restart_frees_open_orphan.md) if another node unlinks it meanwhile on a full volume, if the adopter's clock is well ahead,
   or if a [newly mounted adopter](bugs/full_volume_frees_open_orphan.md) unmounts or runs out of space.
 - [`munmap` never waits](bugs/munmap_returns_before_commit.md) before Linux 6.16, nor [after a lapse of the lease](bugs/munmap_after_lease_lapse.md) if a descriptor is open or the daemon crashes.
@@ -79,6 +83,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - Handover format 1 [restarts the eviction timeouts](../docs/handover-state.md). Changes of a [watched size](../docs/open-files.md#sizes) wait for the vote on a rollback.
 - An unmount that has over about 50 TiB to free [ends like a crash](bugs/leaving_adopter_stalls_scratch.md).
 - A daemon that is restarted while `syslog` blocks [logs nothing](bugs/blocked_log_keeps_stale_pages.md).
+- SQLite once reported `file is not a database` on a resumed, evicted node with `writeback`. Not traced.
 - A fatal signal does not end the wait for a kernel lock behind another call. While the request memory is full, a killed process whose request
   is unread waits too, and the 30 s of a request start only when it is read. That limit yields for a blocked invalidation, a killed caller, and a stall
   of 20 s; the daemon can then hold as much as the callers' own buffers ([scheduling](request-scheduling.md)).
@@ -101,7 +106,8 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - The checks of `link`, `truncate` and a touch [precede the inode lock](bugs/former_owner_in_user_namespace.md). Without root, the path walk of `getxattr` is
   [unprotected](bugs/acl_removal_exposes_xattr.md) during the removal of an ACL. After a killed `enable-acls`, a node can [ignore directories' ACLs](bugs/rejoin_during_enable_acls.md) for 250 ms.
 - The barrier after a lost lock [admits a child](bugs/lost_lock_holder_admitted.md) that a subreaper with a new descriptor adopts, and a holder with a [descriptor of 1.1.1](bugs/old_descriptor_escapes_barrier.md) if
-  its scan takes over 2 s. It bars a new job whose description it [cannot probe](bugs/new_job_barred_after_loss.md).
+  its scan takes over 2 s. It bars a new job whose description it [cannot probe](bugs/new_job_barred_after_loss.md), as after `mlockall`.
+  A holder that lost its lock under 1.1.1 is not barred after the upgrade.
 - A POSIX lock can [outlive its process](bugs/posix_lock_outlives_process.md) if the descriptor is closed during the wait, and the caller is untraced.
   It also [stays after a `dup2`](bugs/posix_lock_leaks_after_dup2.md) of such a caller, or one just before the request arrives.
 - After another node's `chown`, the new owner [gets `EPERM`](bugs/new_owner_gets_eperm.md) until a `stat` or a lookup, except for an open regular file under protocol 1.2.
@@ -110,6 +116,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   A name or attribute can be 1 s old if a caller stalls in the kernel after its reply ([late callers](late-callers.md)).
 - In races, the `rename` of a file with several links can [succeed without an effect](bugs/untraced_stat_detaches_mount.md), `RENAME_NOREPLACE` can give a
   [false `EEXIST`](bugs/rename_claims_twice.md) and `link` a [false `ENOENT`](bugs/link_of_replaced_name_enoent.md), and the [wrong file's watches](bugs/rmdir_hides_live_directory.md) can end.
+- The `link` of a name that keeps being replaced fails for 3 to 5% of the calls during live upgrades, and for up to 1% with three local callers.
 - The handle of an uncached directory can give `ESTALE` if it is renamed remotely while a local rename is pending, or its lookup takes over 1 s
   ([handles](file-handles.md#pitfalls)). With `O_PATH`, a handle [finds a removed file](bugs/handle_opens_removed_file.md) for about 5 ms.
 - A starved thread delays another node's change of a file whose first LOOKUP or CREATE reply it has yet to process. Avoiding
@@ -130,6 +137,8 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 - If a remote shrink overlaps a local write or truncation, `sendfile` can return [zeros beyond the end](bugs/shrink_leaves_old_size.md) for a few milliseconds.
   A page read or `lseek` gives `EIO` if the kernel keeps the old size for 3 s, as [beside appends](bugs/truncation_starves_page_reads.md) on a daemon without root.
+- `sendfile` sometimes returns zeros across a live return to 1.1.1. Without root, it can [stall for 3 s and give `EIO`](bugs/disk_pause_fails_sendfile.md) beside a remote `link`.
+- `execve` can give `EIO` beside a local and a remote writer. By reading, the [check of running programs](bugs/touched_program_gets_sigbus.md) records an outdated layout.
 - After a lapse of the lease, an append can [start at the inflated size](bugs/append_gets_inflated_size.md) if its `open` overlaps a drain, or the daemon cannot reach the file.
   During the lapse, `FIONREAD` [omits remote appends](bugs/fionread_reports_false_end.md).
 - A valid truncation to the cached size gives `EAGAIN` if its io_uring [entry is gone](bugs/ring_truncation_false_eagain.md), or once after an untraced caller's failed write.
@@ -273,10 +282,11 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 - Handover format 2 has no golden sample of the mount state. Much of the [audit of the handover](handover-audit.md) was only read, and that of `SlotAdopter` has no test.
 - Three fixes for a [foreign `/proc`](bugs/foreign_proc_hang.md) have no test. The fallbacks for older kernels in the [eviction of names](bugs/file_mount_detached.md) and in the
   [device check of an upgrade](bugs/upgrade_wrong_device.md) have not run on one.
-- The simulator does not hold overlapping faults to 30 s. The history check [exempts](../docs/bench.md#limits) reads after an abort, and a refused `open` beside a local `truncate`.
+- Some [exemptions of the checkers](checker-exemptions.md) remain. One can pass a false `SIGBUS`, and the race of `stat` has no expected failure.
+- The drain of `DroppedPageMonitor` has no test.
 - `bench history` forks three children per mount from its large process, which is not measured with 1,000 mounts. It checks
-  no atomic instruction, change time or scratch file's directory time, and no load on a node whose lease has lapsed.
-  With 1.1.1 in the cluster, the scripts skip its five newest workloads for the whole run ([history](history-checker.md)).
+  no atomic instruction, change time or scratch file's directory time, and no load on a node whose daemon is stopped.
+  With 1.1.1 in the cluster, the scripts run its five newest workloads [only in part of the run](checker-exemptions.md).
 - The simulator does not invert `ScratchPredictor` or the read-modify-write detection, and its history has no times or
   permissions, so it cannot notice a missing `invalidate_attributes()`. Its cache hits are few: about 9 per seed.
 - `malloc_calls` omits the worker threads, and includes the requests of the sampler ([counters](release-compatibility.md#counters)).
