@@ -12,7 +12,7 @@ The [known issues](../README.md#known-issues) give their triggers and effects. E
 | **Failed in part:** a fix has made it rarer or narrower | [`acl_with_old_group_admits`](bugs/acl_with_old_group_admits.md), [`untraced_contended_renames`](bugs/untraced_contended_renames.md), [`directory_exchange_estale`](bugs/directory_exchange_estale.md), [`rewrite_keeps_local_loss`](bugs/rewrite_keeps_local_loss.md), [`untraced_write_false_eintr`](bugs/untraced_write_false_eintr.md), [`untraced_follower_stalls_appends`](bugs/untraced_follower_stalls_appends.md) |
 | **Impossible** without a worse bug, by the kernel's source; nothing was built | [`directory_flock_not_exclusive`](bugs/directory_flock_not_exclusive.md), [`write_from_unpinnable_memory`](bugs/write_from_unpinnable_memory.md), [`close_blocks_on_paused_node`](bugs/close_blocks_on_paused_node.md), [`untraced_caller_ignores_sigkill`](bugs/untraced_caller_ignores_sigkill.md) |
 | **Impossible** with the released protocol, or without the disk | [`old_protocol_deadlock_undetected`](bugs/old_protocol_deadlock_undetected.md), [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
-| **Not reached:** the rest of a fixed bug; nothing was built for it | [`syncfs_not_durable`](bugs/syncfs_not_durable.md), [`second_mapper_survives_loss`](bugs/second_mapper_survives_loss.md), [`rename_before_rejoin_publishes_loss`](bugs/rename_before_rejoin_publishes_loss.md), [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md), [`fenced_appender_short_copy`](bugs/fenced_appender_short_copy.md), [`new_owner_of_unopened_file_gets_eperm`](bugs/new_owner_of_unopened_file_gets_eperm.md), [`futex_waiter_not_restarted`](bugs/futex_waiter_not_restarted.md), [`limited_reader_short_copy`](bugs/limited_reader_short_copy.md), [`round_trip_leaks_mapped_file`](bugs/round_trip_leaks_mapped_file.md) |
+| **Not reached:** the rest of a fixed bug; nothing was built for it | [`upgrade_fails_intact_msync`](bugs/upgrade_fails_intact_msync.md), [`syncfs_not_durable`](bugs/syncfs_not_durable.md), [`second_mapper_survives_loss`](bugs/second_mapper_survives_loss.md), [`rename_before_rejoin_publishes_loss`](bugs/rename_before_rejoin_publishes_loss.md), [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md), [`fenced_appender_short_copy`](bugs/fenced_appender_short_copy.md), [`new_owner_of_unopened_file_gets_eperm`](bugs/new_owner_of_unopened_file_gets_eperm.md), [`futex_waiter_not_restarted`](bugs/futex_waiter_not_restarted.md), [`limited_reader_short_copy`](bugs/limited_reader_short_copy.md), [`round_trip_leaks_mapped_file`](bugs/round_trip_leaks_mapped_file.md) |
 | **Not reached:** caused by the fix of a worse bug | [`untraced_bind_gives_estale`](bugs/untraced_bind_gives_estale.md), [`untraced_root_fchmod_estale`](bugs/untraced_root_fchmod_estale.md), [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md), [`fenced_append_position`](bugs/fenced_append_position.md), [`high_offset_lock_moved`](bugs/high_offset_lock_moved.md), [`rollback_kills_program`](bugs/rollback_kills_program.md), [`rerun_with_old_time_flagged`](bugs/rerun_with_old_time_flagged.md) |
 | **Not reached:** an argument from the kernel's source, but no proof or attempt | [`untraced_noappend_at_old_size`](bugs/untraced_noappend_at_old_size.md), [`stopped_node_stale_mapping`](bugs/stopped_node_stale_mapping.md), [`renamed_program_reported_deleted`](bugs/renamed_program_reported_deleted.md) |
 | **Not reached:** damage that was analyzed, without an attempt | [`damaged_entry_and_copy_dropped`](bugs/damaged_entry_and_copy_dropped.md), [`replay_order_restores_old_file`](bugs/replay_order_restores_old_file.md), [`repair_misses_overwritten_block`](bugs/repair_misses_overwritten_block.md), [`stale_bitmap_overwrites_files`](bugs/stale_bitmap_overwrites_files.md), [`snapshot_misses_unordered_change`](bugs/snapshot_misses_unordered_change.md), [`repair_finds_discarded_files`](bugs/repair_finds_discarded_files.md), [`damaged_log_header_needs_outage`](bugs/damaged_log_header_needs_outage.md) |
@@ -60,8 +60,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Failures and rejoins
 
-- A chaos run of 1.2.0 on 32 cores (`SEED=4108 DURATION_S=600`) had 36 stalls of 30 to 65 s in page faults and `open` on healthy nodes, after
-  only a clean stop and start of one node. Not traced.
+- The chaos run with `SEED=4108 DURATION_S=600` [fails](bugs/chaos_run_stalls_opens.md) with stalls of up to 55 s in `open` on healthy nodes. Not traced.
 - When `scripts/measure-scale.sh` killed 50 of 1,000 nodes of 1.2.0, a survivor stalled for 35.2 s (one run).
 - After a pause of its whole machine, a fenced node can answer from its caches for up to 1 s. `san-test.sh multipath` got one old size on Linux 6.1,
   50 ms after a pause of 9 s. The cause is inferred ([late callers](late-callers.md#what-the-kernel-forces)).
@@ -138,7 +137,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - If a remote shrink overlaps a local write or truncation, `sendfile` can return [zeros beyond the end](bugs/shrink_leaves_old_size.md) for a few milliseconds.
   A page read or `lseek` gives `EIO` if the kernel keeps the old size for 3 s, as [beside appends](bugs/truncation_starves_page_reads.md) on a daemon without root.
 - `sendfile` sometimes returns zeros across a live return to 1.1.1. Without root, it can [stall for 3 s and give `EIO`](bugs/disk_pause_fails_sendfile.md) beside a remote `link`.
-- `execve` can give `EIO` beside a local and a remote writer. By reading, the [check of running programs](bugs/touched_program_gets_sigbus.md) records an outdated layout.
+- The signal for lost stores also [kills a process](bugs/lease_loss_kills_reader.md) that is unmapping a read-only mapping of an `O_RDWR` descriptor.
 - After a lapse of the lease, an append can [start at the inflated size](bugs/append_gets_inflated_size.md) if its `open` overlaps a drain, or the daemon cannot reach the file.
   During the lapse, `FIONREAD` [omits remote appends](bugs/fionread_reports_false_end.md).
 - A valid truncation to the cached size gives `EAGAIN` if its io_uring [entry is gone](bugs/ring_truncation_false_eagain.md), or once after an untraced caller's failed write.
@@ -266,7 +265,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 - No test covers the growth of the prefetch window, or the lease and version checks of
   forwarded reads. Streams have run neither under ThreadSanitizer nor on a block device.
 - Two reproducers [cannot pass as written](verification-1.2.md#two-reproducers-that-cannot-pass-as-written).
-  The test suite and the fuzzers have not run under sanitizers for 1.2.
+  The scenarios and the fuzzers have not run under sanitizers for 1.2, nor anything under ThreadSanitizer.
 - No test shows that a mount survives a remote rename on a kernel without `CONFIG_STACKTRACE`, or that a rollback right after a recovery
   inserts the pending names of the lost node. That relies on `check_no_extensions()`, which adopts the slot first.
 - Only chaos runs test four fixes: the wait for a starved worker that refreshes permissions, the two bounds of a stop, and the omitted scan after an abort.

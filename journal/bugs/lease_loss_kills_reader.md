@@ -7,7 +7,8 @@
 **Cause:** A regression of the [signal for lost stores](threaded_munmap_hides_loss.md), which went to every process that
 had loaded a page.
 
-**Fix:** A fault through a read-only description does not count.
+**Fix:** A fault through a read-only description does not count. A read-only mapping of an `O_RDWR` descriptor
+still does: the READ does not show the protection, nor `/proc` a mapping whose `munmap` has begun.
 
 **Cost:** None.
 

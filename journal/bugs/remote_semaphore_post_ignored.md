@@ -15,5 +15,6 @@ Open: it omits threads that the daemon may not trace or that have a tracer, and
 
 **Cost.** A remote wake takes up to 250 ms, or 5 s for a new process. While such a file is mapped, the daemon
 reads the state of its users' threads every 250 ms, and the mappings of all processes every 5 s (counted).
+Those scans took 20% of the machine in a [chaos run](chaos_run_stalls_opens.md), so each daemon limits them to 1% of a CPU.
 
 **Test.** `regressions/remote_semaphore_post_ignored.py`, `remote_condition_variable.py`.

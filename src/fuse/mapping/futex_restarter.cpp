@@ -17,8 +17,15 @@ namespace {
 
 constexpr Duration kPollInterval = 250ms;
 constexpr uint64_t kPollCountPerScan = 20;
+constexpr int kScanDelayFactor = 100;  // Limits the scans of all processes to 1% of a CPU.
 
 using ProcessMappings = std::map<pid_t, std::vector<FileMapping>>;
+
+Duration get_thread_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 ProcessMappings find_writable_mappings(dev_t device, const std::set<RecordNumber>& inode_numbers) {
   ProcessMappings processes;
@@ -125,20 +132,28 @@ void FutexRestarter::start_polling() {
 
 Task<> FutexRestarter::poll_processes() {
   const auto processes = std::make_shared<ProcessMappings>();
-  for (uint64_t poll_count = 0;; ++poll_count) {
+  for (uint64_t poll_count = kPollCountPerScan;; ++poll_count) {
     co_await sleep_for(loop_, kPollInterval);
     std::set<RecordNumber> inode_numbers = list_files_();
     if (inode_numbers.empty()) {
       co_return;
     }
-    const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job(
-        [processes, poll_count, device = device_number_, numbers = std::move(inode_numbers)] {
-          if (poll_count % kPollCountPerScan == 0) {
+    const bool needs_scan = poll_count >= kPollCountPerScan && loop_.get_time() >= next_scan_time_;
+    const auto scan_cpu_time = std::make_shared<Duration>();
+    const std::shared_ptr<WorkerThreads::Job> job =
+        workers_.start_job([=, device = device_number_, numbers = std::move(inode_numbers)] {
+          if (needs_scan) {
+            const Duration start_time = get_thread_cpu_time();
             *processes = find_writable_mappings(device, numbers);
+            *scan_cpu_time = get_thread_cpu_time() - start_time;
           }
           restart_waits(*processes);
         });
     co_await job->wait();
+    if (needs_scan) {
+      poll_count = 0;
+      next_scan_time_ = loop_.get_time() + (kScanDelayFactor * *scan_cpu_time);
+    }
   }
 }
 

@@ -34,6 +34,7 @@ class FutexRestarter {
   WorkerThreads& workers_;
   dev_t device_number_;
   std::function<std::set<RecordNumber>()> list_files_;
+  TimePoint next_scan_time_;
   TaskScope tasks_{loop_};
 };
 

@@ -19,6 +19,12 @@ Task<Result<>> ProgramGuard::check_content(Filesystem& filesystem, KernelInodeId
     for (const Buffer& buffer : head) {
       current.head_checksum = compute_checksum(buffer.get_span(), current.head_checksum);
     }
+    // The kernel denies writers only after the OPEN.
+    const ContentVersion later =
+        CO_TRY(co_await filesystem.read_content_version(table_.get_inode(inode).id));
+    if (later.layout_hash != version.layout_hash) {
+      co_return make_error(ETXTBSY, "the file of a program is being written");
+    }
   }
   if (!is_running(inode)) {
     co_return {};
