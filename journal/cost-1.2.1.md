@@ -45,7 +45,7 @@ cause was not isolated.
 - Many new C++ tests have not been run without their fixes. The scenarios were seen to fail by their finders.
 - No test covers the wait for a stopping member's closed log (`cbca819`).
 - Mixed-version runs and the chaos runs that passed [used 4 nodes](checker-exemptions.md#runs).
-- The one chaos run with 64 nodes [failed](bugs/chaos_run_stalls_opens.md).
+- One of two chaos runs with 64 nodes [failed](bugs/chaos_run_stalls_opens.md).
 - Under ASan and UBSan, 2,561 of the 2,563 tests other than scenarios passed. One found a [use after free](bugs/version_preparation_outlives_locks.md).
   `StreamLanesTransferDataAcrossARestart` timed out twice, probably because it is too slow there to count as a stream.
 - Not run on 1.2.1: seed 999 and a new one, the loss of 50 of 1,000 nodes, ThreadSanitizer, the fuzzers and `make test-package`.

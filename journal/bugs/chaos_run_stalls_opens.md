@@ -10,7 +10,11 @@ build ran beside it.
 **Cause:** Not traced. The CPUs were saturated. In a profile taken seven minutes later, the scans for futex waiters took
 20% of them, and the polls of dropped pages 7%.
 
-**Fix:** Not reached. Those scans are now limited, but the run was not repeated.
+The stalls fall within the start of the history's 1,200 threads. In a run of the history alone, many of them then waited for the
+`mmap_lock` of their own process, which may be the cause.
+
+**Fix:** Those scans are now limited. One repetition with `45e2026` on an otherwise idle machine passed: 30 rounds, 3.4 million recorded calls,
+and at most 25.3 s on the nodes without an outage. The farm reached two thirds of its rate. Both the code and the other load differed, so the bug stays open.
 
 **Cost:** None.
 
