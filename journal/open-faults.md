@@ -61,6 +61,8 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 ### Failures and rejoins
 
 - The chaos run with `SEED=4108 DURATION_S=600` [failed one of two runs](bugs/chaos_run_stalls_opens.md), with stalls of up to 55 s in `open` on healthy nodes. Not traced.
+- Two killed daemons of intermediate builds never exited: a worker waited for a request to its own mount and kept `/dev/fuse` open, so the
+  connection was not aborted. Not reproduced on the present code.
 - When `scripts/measure-scale.sh` killed 50 of 1,000 nodes of 1.2.0, a survivor stalled for 35.2 s (one run).
 - After a pause of its whole machine, a fenced node can answer from its caches for up to 1 s. `san-test.sh multipath` got one old size on Linux 6.1,
   50 ms after a pause of 9 s. The cause is inferred ([late callers](late-callers.md#what-the-kernel-forces)).
