@@ -49,6 +49,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Damage and repair
 
+- A repair of the view records can lose a change of the protocol version.
 - A [damaged last log entry](bugs/damaged_last_entry_dropped.md) without an intact copy is dropped silently. A damaged log header, or another entry without a copy,
   [needs an outage](bugs/damaged_log_needs_outage.md) of all nodes. So does a [damaged slot](bugs/damaged_slot_hides_names.md), which gives `EIO` in all shared directories.
 - An old disk image that is restored under live nodes corrupts the volume silently.
