@@ -25,11 +25,12 @@ KernelInodeId find_changed_inode(const Request& request) {
   }
 }
 
-// True if `request` reports or sets what a write-back changes: the times or the allocated blocks.
-// The kernel itself writes the pages back before a READ, an FSYNC or a copy.
+// True if `request` reports or sets what a write-back changes: the times, the allocated blocks or
+// `security.capability`. The kernel itself writes the pages back before a READ, an FSYNC or a copy.
 bool depends_on_stores(const Request& request) {
   const uint32_t opcode = request.header.opcode;
-  return opcode == FUSE_LSEEK || (opcode == FUSE_GETATTR && !request.is_size_query()) ||
+  return opcode == FUSE_LSEEK || opcode == FUSE_SETXATTR ||
+         (opcode == FUSE_GETATTR && !request.is_size_query()) ||
          (opcode == FUSE_SETATTR && !request.is_truncation());
 }
 
