@@ -13,7 +13,6 @@
 #include "fuse/mapping/writable_pages.h"
 #include "fuse/process/fatal_signal.h"
 #include "fuse/process/process_files.h"
-#include "fuse/process/process_scan.h"
 #include "fuse/process/process_status.h"
 #include "fuse/process/thread_status.h"
 
@@ -23,25 +22,6 @@ namespace {
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kPassTimeout = 1s;  // Without a write-back.
 constexpr Duration kScanTimeout = 10s;
-
-// Returns the processes that can have stored to the file, or nothing if any has a descriptor of it.
-std::optional<std::vector<pid_t>> find_mapping_processes(dev_t device, RecordNumber number) {
-  const auto is_writable = [&](const FileMapping& mapping) {
-    return mapping.inode_number == number && mapping.is_shared_and_writable;
-  };
-  std::vector<pid_t> process_ids;
-  for (const ProcessFileUse& use : find_file_uses(device, {number})) {
-    if (use.size) {
-      return std::nullopt;
-    }
-    if (std::ranges::any_of(list_file_mappings(fmt::format("/proc/{}", use.process_id), device),
-                            is_writable) &&
-        use.process_id != ::getpid()) {
-      process_ids.push_back(use.process_id);
-    }
-  }
-  return process_ids;
-}
 
 bool is_unmapping(pid_t process_id) {
   return std::ranges::any_of(
@@ -84,14 +64,9 @@ Task<> WritablePages::supervise_withheld_page(FileReference file) {
     co_return;
   }
   blocked_processes_.try_emplace(inode);
-  const auto process_ids = std::make_shared<std::optional<std::vector<pid_t>>>();
-  const std::shared_ptr<WorkerThreads::Job> scan =
-      services_.workers.start_job([process_ids, device = services_.device_number,
-                                   number = services_.table.get_inode(inode).id.number] {
-        *process_ids = find_mapping_processes(device, number);
-      });
-  if (co_await scan->wait_until(services_.loop.get_time() + kScanTimeout) && *process_ids) {
-    blocked_processes_[inode] = **process_ids;
+  if (const MappingScanner::ProcessList process_ids = co_await mapping_scanner_.find_processes(
+          services_.table.get_inode(inode).id.number, services_.loop.get_time() + kScanTimeout)) {
+    blocked_processes_[inode] = *process_ids;
   } else {
     services_.writer.stop_withholding(inode);
   }

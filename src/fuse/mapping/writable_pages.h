@@ -7,6 +7,7 @@
 #include "fuse/cache/size_updater.h"
 #include "fuse/locks/wal_index_use.h"
 #include "fuse/mapping/futex_restarter.h"
+#include "fuse/mapping/mapping_scanner.h"
 #include "fuse/mapping/page_writer.h"
 #include "fuse/mapping/write_back_barrier.h"
 
@@ -257,6 +258,7 @@ class WritablePages {
   Mutex eviction_mutex_;
   // While the node has no lease: the processes whose munmap() of each file would wait.
   std::map<KernelInodeId, std::vector<pid_t>> blocked_processes_;
+  MappingScanner mapping_scanner_{services_.workers, services_.device_number};
   FutexRestarter futexes_{services_.loop, services_.workers, services_.device_number,
                           [this] { return list_shared_files(); }};
   TaskScope tasks_;
