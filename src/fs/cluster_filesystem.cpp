@@ -35,7 +35,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
                 dependencies.kernel_cache,
                 log_,
                 dependencies.slot,
-                options.is_writeback,
+                options.allows_writeback,
+                options.allows_writeback && options.is_writeback,
                 std::move(dependencies.enable_unwritten_extents),
                 options.hint_inversion_percent},
         cache_(log_, CacheBudget::get_max_data_size(options.cache_size)),
@@ -132,7 +133,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   [[nodiscard]] bool has_flushed_for_stop() const override { return has_flushed_for_stop_; }
 
   void set_options(const FilesystemOptions& options) override {
-    volume_.is_writeback = options.is_writeback;
+    volume_.is_writeback = volume_.allows_writeback && options.is_writeback;
     budget_.set_cache_size(options.cache_size);
   }
 

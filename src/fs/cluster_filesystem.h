@@ -16,6 +16,8 @@ struct FilesystemOptions {
   uint64_t cache_size = 256 * kMiB;
   // Changes of data, names and attributes return before their commit.
   bool is_writeback = false;
+  // If false, neither `is_writeback` nor a `writeback` directory has an effect. Fixed at the start.
+  bool allows_writeback = true;
   // Only for simulations: how often a decision that affects only speed is inverted.
   uint32_t hint_inversion_percent = 0;
 };

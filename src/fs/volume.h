@@ -48,7 +48,8 @@ struct Volume {
   KernelCache& kernel_cache;
   WriteAheadLog& log;
   SlotIndex slot = 0;
-  bool is_writeback = false;
+  bool allows_writeback = true;
+  bool is_writeback = false;  // Implies `allows_writeback`.
   // Precedes the first unwritten extent. Returns false while the protocol lacks that feature.
   std::function<Task<Result<bool>>()> enable_unwritten_extents;
   uint32_t hint_inversion_percent = 0;  // See apply_hint().

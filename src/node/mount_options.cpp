@@ -149,6 +149,9 @@ Result<MountOptions> parse_mount_options(std::string_view text) {
   }
   // mount(8) passes `rw` unless it is given `ro`.
   options.mount_flags |= options.is_snapshot ? MS_RDONLY : 0;
+  // The kernel sends a FUSE mount no request for sync() or syncfs(), so they could not wait for a
+  // deferred commit. `is_writeback` stays for a live return to an earlier release.
+  options.filesystem.allows_writeback = false;
   // Both options promise durable replies.
   options.filesystem.is_writeback &=
       !options.is_exported && (options.mount_flags & MS_SYNCHRONOUS) == 0;

@@ -19,15 +19,23 @@ int set_xattr(const Path& path, const char* name, const std::string& value) {
 
 class SettingsTest : public ClusterFixture {
  protected:
-  // Without `writeback`, each write has a commit of its own.
+  [[nodiscard]] uint64_t count_commits(size_t node_count) const {
+    uint64_t count = 0;
+    for (size_t index = 0; index < node_count; ++index) {
+      count += get_status(index).at("commit_count").get<uint64_t>();
+    }
+    return count;
+  }
+
+  // Unless it is deferred, each write has a commit of its own. Node 1 can forward it to node 0.
   [[nodiscard]] bool defers_commits(size_t index, const std::string& name) const {
     constexpr uint64_t kWriteCount = 200;
     const FileDescriptor file = open_file(get_path(index, name), O_WRONLY | O_CREAT);
-    const uint64_t commit_count = get_status(index).at("commit_count");
+    const uint64_t commit_count = count_commits(index + 1);
     for (uint64_t offset = 0; offset < kWriteCount; ++offset) {
       write_at(file, offset, "x");
     }
-    return get_status(index).at("commit_count") < commit_count + kWriteCount;
+    return count_commits(index + 1) < commit_count + kWriteCount;
   }
 };
 
@@ -58,7 +66,7 @@ TEST_F(SettingsTest, KeepsOptionsThroughACrashAndUpgrades) {
   EXPECT_FALSE(defers_commits(0, "file"));
   ASSERT_TRUE(has_succeeded(run_on_mount(0, "tune -o writeback,hard -o cache_size=16M")));
   const auto expect_new_options = [&] {
-    EXPECT_TRUE(defers_commits(0, "file"));
+    EXPECT_FALSE(defers_commits(0, "file"));
     const Json status = get_status(0);
     EXPECT_EQ(status.at("cache_size"), 16 * kMiB);
     EXPECT_EQ(status.at("is_hard"), true);
@@ -82,7 +90,7 @@ TEST_F(SettingsTest, KeepsOptionsThroughACrashAndUpgrades) {
   EXPECT_FALSE(defers_commits(0, "file"));
 }
 
-TEST_F(SettingsTest, DirectorySelectsWritebackOnEveryNode) {
+TEST_F(SettingsTest, WritebackDirectoryIsAcceptedAndDefersNothing) {
   ASSERT_TRUE(start_cluster(2));
   create_directories(get_path(0, "frames/shot/layer"));
   const std::string frame = "frames/shot/layer/frame";
@@ -91,8 +99,8 @@ TEST_F(SettingsTest, DirectorySelectsWritebackOnEveryNode) {
   EXPECT_EQ(set_xattr(get_path(0, frame), kWriteback, "1"), ENOTDIR);
 
   ASSERT_EQ(set_xattr(get_path(0, "frames"), kWriteback, "1"), 0);
-  EXPECT_TRUE(defers_commits(1, frame));
-  EXPECT_TRUE(defers_commits(0, "frames/new"));
+  EXPECT_FALSE(defers_commits(1, frame));
+  EXPECT_FALSE(defers_commits(0, "frames/new"));
   EXPECT_FALSE(defers_commits(1, "outside"));
   write_file(get_path(1, frame), "data");
   EXPECT_EQ(read_file(get_path(0, frame)), "data");
@@ -102,7 +110,7 @@ TEST_F(SettingsTest, DirectorySelectsWritebackOnEveryNode) {
   ASSERT_EQ(set_xattr(get_path(0, "frames/shot"), kWriteback, "0"), 0);
   EXPECT_FALSE(defers_commits(1, frame));
   ASSERT_SYSCALL(::removexattr(get_path(0, "frames/shot").c_str(), kWriteback));
-  EXPECT_TRUE(defers_commits(1, frame));
+  EXPECT_FALSE(defers_commits(1, frame));
   rename(get_path(0, "frames/shot"), get_path(0, "shot"));
   EXPECT_FALSE(defers_commits(1, "shot/layer/frame"));
 }

@@ -2,12 +2,15 @@
 
 import os
 
-from fault_cluster import KIB, Cluster, run_rollfs
+from fault_cluster import BINARY, KIB, Cluster, run_rollfs
 
 
 def write_interleaved_files(cluster: Cluster, append_count: int) -> None:
     """Gives the files "removed" and "kept" alternating blocks, on node 0."""
-    run_rollfs("tune", cluster.get_path(0), "-o", "writeback")  # Only shortens the set-up.
+    # The deferred commits of release 1.2.0 only shorten the set-up.
+    upgrade_arguments = ("upgrade", "node", cluster.get_path(0), "--binary")
+    run_rollfs(*upgrade_arguments, os.environ["ROLLFS_1_2_0_BINARY"])
+    run_rollfs("tune", cluster.get_path(0), "-o", "writeback")
     with (
         open(cluster.get_path(0, "removed"), "wb", buffering=0) as removed,
         open(cluster.get_path(0, "kept"), "wb", buffering=0) as kept,
@@ -17,3 +20,4 @@ def write_interleaved_files(cluster: Cluster, append_count: int) -> None:
             kept.write(b"k" * 4 * KIB)
         os.fsync(kept.fileno())
     run_rollfs("tune", cluster.get_path(0), "-o", "nowriteback")
+    run_rollfs(*upgrade_arguments, BINARY)

@@ -199,7 +199,7 @@ class FileData : private LockHooks {
   ScratchJournal journal_;
   ReadAhead read_ahead_;
   WriteContention contention_{volume_.get_loop()};
-  WritebackDirectories writeback_directories_{volume_.get_loop(), inodes_};
+  WritebackDirectories writeback_directories_{volume_, inodes_};
   TaskScope tasks_{volume_.get_loop()};
 };
 

@@ -19,7 +19,7 @@ Result<> check_writeback_xattr(const XattrChange& change, const Inode& inode) {
 }
 
 bool WritebackDirectories::contains_file(Inode& file, InodeId directory) {
-  if (file.get_fields().link_count > 1 || !is_writeback(directory)) {
+  if (!is_enabled_ || file.get_fields().link_count > 1 || !is_writeback(directory)) {
     return false;
   }
   if (file.name_state == NameState::kUnknown) {

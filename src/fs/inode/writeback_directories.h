@@ -13,7 +13,8 @@ Result<> check_writeback_xattr(const XattrChange& change, const Inode& inode);
 
 class WritebackDirectories {
  public:
-  WritebackDirectories(EventLoop& loop, InodeCache& inodes) : inodes_(inodes), tasks_(loop) {}
+  WritebackDirectories(const Volume& volume, InodeCache& inodes)
+      : is_enabled_(volume.allows_writeback), inodes_(inodes), tasks_(volume.get_loop()) {}
 
   // True if `file` is known to be in `directory` only, and that selects `writeback`. Requests a
   // check of the name if that alone is missing.
@@ -24,6 +25,7 @@ class WritebackDirectories {
   bool is_writeback(InodeId directory);
   Task<> load_directory(InodeId directory);
 
+  bool is_enabled_;
   InodeCache& inodes_;
   TaskScope tasks_;
 };

@@ -128,8 +128,9 @@ Result<> fill_volume(const FillerOptions& options) {
     return make_error(EINVAL,
                       "FILES must exceed LARGE_DIRECTORY_FILES, and --parts must exceed --part");
   }
-  const MountOptions mount_options = TRY(parse_mount_options(
+  MountOptions mount_options = TRY(parse_mount_options(
       fmt::format("name=filler{},writeback,cache_size=256M", options.part_index)));
+  mount_options.filesystem.allows_writeback = true;
   const std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
   const Environment environment = reactor->get_environment();
   VolumeFiller filler(environment.loop, options);

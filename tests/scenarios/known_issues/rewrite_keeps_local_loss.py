@@ -10,25 +10,20 @@ import subprocess
 import sys
 
 from fault_cluster import ControlledCluster, exit_with_verdict, read_file, write_file
+from uncommitted_changes import hold_stores
 
 NAMES = ("early", "reported")
 
 
 def main() -> int:
     with ControlledCluster(3) as cluster:
-        os.setxattr(cluster.get_path(1), "user.rollfs.writeback", b"1")
         for name in NAMES:
             write_file(cluster.get_path(1, name), b"first")
-        cluster.control_node(1, "disconnect-disk")
-        for name in NAMES:
-            with open(cluster.get_path(1, name), "ab") as file:
-                file.write(b" second")
-        cluster.control_node(1, "crash")
         early, reported = (cluster.get_path(0, name) for name in NAMES)
-        if "--control" not in sys.argv:
-            write_file(early, b"complete")
-        cluster.control_node(1, "reconnect-disk")
-        cluster.wait_until_healthy()
+        with hold_stores(cluster, *NAMES):
+            cluster.control_node(1, "crash")
+            if "--control" not in sys.argv:
+                write_file(early, b"complete")
         assert read_file(cluster.get_path(1, "reported")) == b"first", "no write was lost"
         if "--control" in sys.argv:
             write_file(early, b"complete")

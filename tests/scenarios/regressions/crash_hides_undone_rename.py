@@ -1,7 +1,7 @@
 """fsync of a file fails after a crash of the daemon has undone its rename or its unlink.
 
 A node with `-o writeback` loses its disk, renames one open file over a second and unlinks a third.
-Its daemon is then killed.
+Its daemon is then killed. The rename or the unlink itself may fail instead.
 """
 
 import errno
@@ -10,6 +10,7 @@ import signal
 import time
 
 from fault_cluster import ControlledCluster, exit_with_verdict, write_file
+from uncommitted_changes import start_call
 
 NAMES = ["renamed", "replaced", "unlinked"]
 
@@ -24,12 +25,17 @@ def main() -> int:
             descriptors[name] = os.open(f"{root}/{name}", os.O_RDONLY)
         time.sleep(1.5)
         cluster.control_node(node, "disconnect-disk")
-        os.rename(f"{root}/renamed", f"{root}/replaced")
-        os.unlink(f"{root}/unlinked")
+        rename = start_call(os.rename, f"{root}/renamed", f"{root}/replaced")
+        unlink = start_call(os.unlink, f"{root}/unlinked")
         os.kill(statuses[node]["pid"], signal.SIGKILL)
         cluster.control_node(node, "reconnect-disk")
         cluster.wait_until_healthy()
-        assert sorted(os.listdir(cluster.get_path(0))) == NAMES, "the changes were not undone"
+        undone_names = [
+            name
+            for call, names in ((rename, NAMES[:2]), (unlink, NAMES[2:]))
+            if not call.exception() and os.path.exists(cluster.get_path(0, names[0]))
+            for name in names
+        ]
         for name, descriptor in descriptors.items():
             try:
                 os.fsync(descriptor)
@@ -38,8 +44,8 @@ def main() -> int:
                     raise
                 reported_names.append(name)
             os.close(descriptor)
-    print(f"files whose fsync failed: expected={NAMES} actual={reported_names}")
-    return int(reported_names != NAMES)
+    print(f"files whose fsync failed: expected={undone_names} actual={reported_names}")
+    return int(not set(undone_names) <= set(reported_names))
 
 
 if __name__ == "__main__":

@@ -9,8 +9,9 @@ import os
 import subprocess
 from collections.abc import Callable
 
-from fault_cluster import ControlledCluster, exit_with_verdict, run_rollfs, write_file
+from fault_cluster import ControlledCluster, exit_with_verdict, write_file
 from node_log import wait_for_log_line
+from uncommitted_changes import evict_node, hold_stores
 
 NAMES = ("synchronized", "truncated")
 
@@ -31,13 +32,8 @@ def main() -> int:
     with ControlledCluster(3) as cluster:
         for name in NAMES:
             write_file(cluster.get_path(1, name), b"old")
-        run_rollfs("tune", cluster.get_path(1), "-o", "writeback")
-        cluster.control_node(1, "disconnect-disk")
-        for name in NAMES:
-            with open(cluster.get_path(1, name), "ab") as file:
-                file.write(b"lost")
-        run_rollfs("node", "evict", cluster.get_path(0), "node-1")
-        cluster.control_node(1, "reconnect-disk")
+        with hold_stores(cluster, *NAMES):
+            evict_node(cluster, 1)
         wait_for_log_line(cluster, 1, b"has rejoined")
         cluster.control_node(1, "stop")
         cluster.control_node(1, "start")

@@ -1,12 +1,15 @@
 """`tune -o nowriteback && sync MOUNTPOINT` fails after an eviction has lost writeback data.
+The write itself may fail instead.
 --control restores the disk path without the eviction.
 """
 
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 from fault_cluster import ControlledCluster, exit_with_verdict, read_file, run_rollfs, write_file
+from uncommitted_changes import evict_node, start_call
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -14,17 +17,16 @@ IS_CONTROL = "--control" in sys.argv
 def run_scenario() -> int:
     with ControlledCluster(2) as cluster:
         mountpoint = cluster.get_path(1)
-        node_name = cluster.wait_until_healthy()[1]["name"]
+        cluster.wait_until_healthy()
         run_rollfs("tune", mountpoint, "-o", "writeback")
         os.mkdir(f"{mountpoint}/shots")
         for index in range(3):  # Later files need no disk read.
             write_file(f"{mountpoint}/shots/{index}", b"earlier")
 
         cluster.control_node(1, "disconnect-disk")
-        with open(f"{mountpoint}/shots/frame", "wb") as file:
-            file.write(b"pixels")
+        write = start_call(Path(f"{mountpoint}/shots/frame").write_bytes, b"pixels")
         if not IS_CONTROL:
-            run_rollfs("node", "evict", cluster.get_path(0), node_name)
+            evict_node(cluster, 1)
         cluster.control_node(1, "reconnect-disk")
         cluster.wait_until_healthy()
 
@@ -32,6 +34,7 @@ def run_scenario() -> int:
             run_rollfs("tune", mountpoint, "-o", "nowriteback", check=False).returncode
             or subprocess.run(["sync", mountpoint], check=False).returncode
         )
+        status = write.exception() or status
         path = cluster.get_path(0, "shots/frame")
         content = read_file(path) if os.path.exists(path) else None
     print(f"expected b'pixels' or a failure, actual {content!r} and status {status}")

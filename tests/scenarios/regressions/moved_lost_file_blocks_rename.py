@@ -6,26 +6,19 @@ The move precedes the rejoin, after which it would fail. --control reports the l
 import contextlib
 import os
 import sys
-import time
 
-from fault_cluster import KIB, ControlledCluster, exit_with_verdict
+from fault_cluster import KIB, ControlledCluster, exit_with_verdict, write_file
+from uncommitted_changes import evict_node, hold_stores
 
 
 def main() -> int:
     with ControlledCluster(3) as cluster:
         directory = cluster.get_path(1, "staging")
         os.mkdir(directory)
-        os.setxattr(directory, "user.rollfs.writeback", b"1")
-        with open(f"{directory}/frame", "wb", buffering=0) as file:
-            file.write(b"p" * 16 * KIB)
-            os.fsync(file)
-            cluster.control_node(1, "disconnect-disk")
-            file.write(b"p" * 16 * KIB)
-        while not (status := cluster.get_status(0)) or len(status["members"]) == 3:
-            time.sleep(0.2)
-        os.rename(cluster.get_path(0, "staging/frame"), cluster.get_path(0, "damaged-frame"))
-        cluster.control_node(1, "reconnect-disk")
-        cluster.wait_until_healthy()
+        write_file(f"{directory}/frame", b"p" * 16 * KIB)
+        with hold_stores(cluster, "staging/frame"):
+            evict_node(cluster, 1)
+            os.rename(cluster.get_path(0, "staging/frame"), cluster.get_path(0, "damaged-frame"))
         if "--control" in sys.argv:
             path = cluster.get_path(1, "damaged-frame")
             with open(path, "rb") as reader, contextlib.suppress(OSError):

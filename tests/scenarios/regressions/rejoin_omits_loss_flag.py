@@ -10,6 +10,7 @@ import sys
 import time
 
 from fault_cluster import ControlledCluster, exit_with_verdict, read_file, write_file
+from uncommitted_changes import hold_stores
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -17,19 +18,14 @@ IS_CONTROL = "--control" in sys.argv
 def is_loss_published(trigger: str) -> bool:
     with ControlledCluster(3) as cluster:
         path = cluster.get_path(1, "frame.tmp")
-        os.setxattr(cluster.get_path(1), "user.rollfs.writeback", b"1")
         write_file(path, b"first")
         if trigger == "future_time" and not IS_CONTROL:
             os.utime(path, (0, time.time() + 600))
             write_file(path, b"", "ab")
-        cluster.control_node(1, "disconnect-disk")
-        with open(path, "ab") as file:
-            file.write(b" second")
-        for _ in range(2 if trigger == "second_crash" and not IS_CONTROL else 1):
-            cluster.control_node(1, "crash")
-            time.sleep(2)
-        cluster.control_node(1, "reconnect-disk")
-        cluster.wait_until_healthy()
+        with hold_stores(cluster, "frame.tmp"):
+            for _ in range(2 if trigger == "second_crash" and not IS_CONTROL else 1):
+                cluster.control_node(1, "crash")
+                time.sleep(2)
         assert read_file(path) == b"first", "the crash did not lose the write"
         try:
             os.rename(cluster.get_path(0, "frame.tmp"), cluster.get_path(0, "frame"))

@@ -2,6 +2,7 @@
 
 A node with `-o writeback` loses its disk, renames one open file and unlinks a second, is evicted
 and rejoins. --control calls fsync on the directory instead of the file.
+The rename or the unlink itself may fail instead.
 """
 
 import errno
@@ -9,7 +10,8 @@ import os
 import sys
 import time
 
-from fault_cluster import ControlledCluster, exit_with_verdict, run_rollfs, write_file
+from fault_cluster import ControlledCluster, exit_with_verdict, write_file
+from uncommitted_changes import evict_node, start_call
 
 NAMES = ("renamed", "unlinked")
 
@@ -35,13 +37,15 @@ def main() -> int:
             descriptors[name] = os.open(path, os.O_RDONLY)
         time.sleep(1.5)
         cluster.control_node(node, "disconnect-disk")
-        os.rename(f"{root}/renamed", f"{root}/published")
-        os.unlink(f"{root}/unlinked")
-        arguments = ("node", "evict", cluster.get_path(0), statuses[node]["name"])
-        cluster.controller.apply(run_rollfs, arguments)
-        undone_names = sorted(set(os.listdir(cluster.get_path(0))) & set(NAMES))
+        calls = {
+            "renamed": start_call(os.rename, f"{root}/renamed", f"{root}/published"),
+            "unlinked": start_call(os.unlink, f"{root}/unlinked"),
+        }
+        evict_node(cluster, node)
         cluster.control_node(node, "reconnect-disk")
         cluster.wait_until_healthy()
+        removed_names = {name for name, call in calls.items() if not call.exception()}
+        undone_names = sorted(set(os.listdir(cluster.get_path(0))) & removed_names)
         unreported_names = [name for name in undone_names if try_fsync(descriptors[name])]
         for descriptor in descriptors.values():
             os.close(descriptor)

@@ -9,6 +9,7 @@ import sys
 import time
 
 from fault_cluster import ControlledCluster, exit_with_verdict, read_file, write_file
+from uncommitted_changes import start_call
 
 OUTAGE_DURATION = 22  # Exceeds the 15 s after which a node without its disk is evicted.
 OBSERVATION_DURATION = 10  # Exceeds two checks of OrphanMonitor.
@@ -22,15 +23,13 @@ def main() -> int:
         time.sleep(1)
         descriptor = os.open(path, os.O_PATH)
         cluster.control_node(1, "disconnect-disk")
-        if "--control" not in sys.argv:
-            os.unlink(path)
+        call = start_call(os.stat if "--control" in sys.argv else os.unlink, path)
         time.sleep(OUTAGE_DURATION)
         cluster.control_node(1, "reconnect-disk")
         cluster.wait_until_healthy()
-        if not os.path.exists(path):
-            os.close(descriptor)
-            print("the rejoin did not undo the unlink")
-            return 2
+        call.exception()
+        if not os.path.exists(path):  # The call was repeated after the rejoin.
+            write_file(path, b"shared")
         subprocess.run(["mount", "--bind", private_path, path], check=True)
         os.close(descriptor)
         time.sleep(OBSERVATION_DURATION)

@@ -1,4 +1,4 @@
-"""After a live upgrade, fsync fails for a create and a chmod that a fencing has undone.
+"""After a live upgrade, fsync fails for a create, a chmod and a store that a fencing has undone.
 --control omits the upgrade.
 """
 
@@ -7,7 +7,15 @@ import os
 import subprocess
 import sys
 
-from fault_cluster import BINARY, ControlledCluster, exit_with_verdict, run_rollfs, write_file
+from fault_cluster import (
+    BINARY,
+    ControlledCluster,
+    exit_with_verdict,
+    read_file,
+    run_rollfs,
+    write_file,
+)
+from uncommitted_changes import evict_node, hold_stores
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -27,6 +35,9 @@ def run_scenario() -> int:
     with ControlledCluster(2, arguments=("-o", "writeback")) as cluster:
         root = cluster.get_path(1)
         node_name = cluster.wait_until_healthy()[1]["name"]
+        write_file(f"{root}/mapped", b"data")
+        with hold_stores(cluster, "mapped"):
+            evict_node(cluster, 1)
         os.mkdir(f"{root}/shots")
         for index in range(3000):  # An upgrade prunes the idle inodes only above about 1,000.
             os.mknod(f"{root}/{index}")
@@ -40,9 +51,7 @@ def run_scenario() -> int:
         run_rollfs("node", "evict", cluster.get_path(0), node_name)
         cluster.control_node(1, "reconnect-disk")
         cluster.wait_until_healthy()
-        if job.wait(100):
-            print("expected an error, actual: the job's own call failed")
-            return 0
+        has_job_succeeded = job.wait(100) == 0
 
         if not IS_CONTROL:
             run_rollfs("upgrade", "node", root, "--binary", BINARY)
@@ -50,6 +59,8 @@ def run_scenario() -> int:
             "secret": os.stat(cluster.get_path(0, "secret")).st_mode & 0o777 != 0o400,
             "shots": not os.path.exists(cluster.get_path(0, "shots/done")),
         }
+        is_lost = is_lost if has_job_succeeded else {}
+        is_lost["mapped"] = read_file(cluster.get_path(0, "mapped")) == b"data"
         actual = [name for name in is_lost if is_lost[name] and try_fsync(f"{root}/{name}")]
     print(f"lost changes: {is_lost}; expected no successful fsync of those, actual {actual}")
     return 1 if actual else 0

@@ -1,35 +1,35 @@
 """In a writeback directory, close or rename fails after a fencing has lost the file's data.
 
-Node 1 loses its disk path while a job writes a frame, is evicted, and rejoins. The job then closes
+Node 1 loses its disk path while a job stores to a frame, is evicted, and rejoins. The job closes
 the frame and publishes it by rename. Either one of its calls must fail, or the published frame must
 be complete (DUR-7, DUR-5). The control omits the loss of the disk path.
 """
 
 import errno
+import mmap
 import multiprocessing
 import os
 import sys
 import time
 from multiprocessing.connection import Connection
 
-from fault_cluster import KIB, Cluster, exit_with_verdict, get_time, read_file
+from fault_cluster import Cluster, exit_with_verdict, get_time, read_file
+from shared_mapping import map_file
 
 IS_CONTROL = "--control" in sys.argv
-CHUNK = b"p" * 16 * KIB
-CHUNK_COUNT = 10
+CHUNK = b"p" * mmap.PAGESIZE
 TIMEOUT = 90
 
 
 def publish_frame(directory: str, connection: Connection) -> None:
-    descriptor = os.open(f"{directory}/frame.tmp", os.O_CREAT | os.O_WRONLY)
-    os.write(descriptor, CHUNK)
-    time.sleep(0.5)
+    descriptor = os.open(f"{directory}/frame.tmp", os.O_CREAT | os.O_RDWR)
+    os.write(descriptor, b"o" * len(CHUNK))
+    mapping = map_file(descriptor, len(CHUNK))
+    assert mapping.raw != CHUNK, "the store would change nothing"  # Also loads the page.
     connection.send("opened")
     connection.recv()
     try:
-        for _ in range(CHUNK_COUNT - 1):
-            os.write(descriptor, CHUNK)
-            time.sleep(0.05)
+        mapping.raw = CHUNK
         connection.recv()
         os.close(descriptor)
         os.rename(f"{directory}/frame.tmp", f"{directory}/frame")
@@ -76,10 +76,10 @@ def run_test() -> int:
             return 0
         frame = read_file(cluster.get_path(0, "renders/frame"))
     print(
-        f"write, close and rename succeeded: expected a frame of {len(CHUNK) * CHUNK_COUNT} bytes, "
+        f"write, close and rename succeeded: expected a frame of {len(CHUNK)} bytes, "
         f"actual {len(frame)} bytes"
     )
-    return 0 if frame == CHUNK * CHUNK_COUNT else 1
+    return 0 if frame == CHUNK else 1
 
 
 if __name__ == "__main__":
