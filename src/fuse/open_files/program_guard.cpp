@@ -6,6 +6,10 @@
 namespace rollfs {
 
 Task<Result<>> ProgramGuard::check_content(Filesystem& filesystem, KernelInodeId inode) {
+  if (!programs_.contains(inode)) {
+    // A seek allocates the blocks of cached data, whose later write-back would change the layout.
+    std::ignore = co_await filesystem.seek(table_.get_inode(inode).id, 0, SeekTarget::kData);
+  }
   const ContentVersion version =
       CO_TRY(co_await filesystem.read_content_version(table_.get_inode(inode).id));
   const Timestamp time = version.modification_time;
