@@ -6,8 +6,8 @@
 
 **Cause.** The first node had seen no failure, and a lack of space ends the period of a new incarnation.
 
-**Fix.** A rejoin counts as a failure. On a new mount that joins after the replay, a lack of space or an unmount still
-ends the period.
+**Fix.** A rejoin counts as a failure. On a new mount that joins after the replay, a lack of space still
+ends the period. [An unmount](new_mount_frees_open_orphan.md) does not.
 
 **Cost.** None.
 

@@ -6,8 +6,8 @@
 
 **Cause.** A mount that replays the logs before it joins sees no failure in a view. Its unmount ended the wait of the adopted orphans.
 
-**Fix.** Not reached.
+**Fix.** The unmount waits for that period, as it does after a failure that it has seen. A lack of space on such a mount still ends it.
 
-**Cost.** None.
+**Cost.** An unmount in the first 25 s of a mount that has adopted orphans waits for the rest of them.
 
-**Test.** `known_issues/new_mount_frees_open_orphan.py`.
+**Test.** `regressions/new_mount_frees_open_orphan.py`.

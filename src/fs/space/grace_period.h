@@ -13,7 +13,7 @@ enum class GraceKind : uint8_t {
   kFailure,  // It may have been an orphan at the failure.
   kRemoval,  // It was removed during the period. A lack of space ends this wait.
   // It was adopted soon after the start of this incarnation, which has not seen the earlier
-  // failures. A lack of space or an unmount ends this wait.
+  // failures. A lack of space ends this wait.
   kStart,
 };
 

@@ -377,8 +377,8 @@ Task<> OrphanReclaimer::drain_orphans(Duration timeout) {
        task_count > 0 && (idle_time < timeout ||
                           own_backlog_.count + adopted_backlog_.count + deferred_count_ > 0);) {
     GracePeriod& grace_period = space_.get_grace_period();
-    grace_period.end_now(GraceKind::kStart);
     if (volume_.get_loop().get_time() >= grace_deadline_) {
+      grace_period.end_now(GraceKind::kStart);
       grace_period.end_now(GraceKind::kFailure);
       grace_period.end_now(GraceKind::kRemoval);
     }
