@@ -8,11 +8,11 @@ The [known issues](../README.md#known-issues) give their triggers and effects. E
 
 | State of the fix | Scenarios |
 |---|---|
-| **Failed:** an attempt was run and removed | [`mixed_release_mapping`](bugs/mixed_release_mapping.md), [`append_position`](bugs/append_position.md), [`old_protocol_append_position`](bugs/old_protocol_append_position.md), [`remote_chgrp_drops_set_gid`](bugs/remote_chgrp_drops_set_gid.md), [`lasting_create_time_lags`](bugs/lasting_create_time_lags.md), [`moved_file_keeps_old_parent`](bugs/moved_file_keeps_old_parent.md), [`new_directory_owner_gets_eperm`](bugs/new_directory_owner_gets_eperm.md), [`rejoin_keeps_old_directory_owner`](bugs/rejoin_keeps_old_directory_owner.md) |
+| **Failed:** an attempt was run and removed | [`punch_discards_later_store`](bugs/punch_discards_later_store.md), [`mixed_release_mapping`](bugs/mixed_release_mapping.md), [`append_position`](bugs/append_position.md), [`old_protocol_append_position`](bugs/old_protocol_append_position.md), [`remote_chgrp_drops_set_gid`](bugs/remote_chgrp_drops_set_gid.md), [`lasting_create_time_lags`](bugs/lasting_create_time_lags.md), [`moved_file_keeps_old_parent`](bugs/moved_file_keeps_old_parent.md), [`new_directory_owner_gets_eperm`](bugs/new_directory_owner_gets_eperm.md), [`rejoin_keeps_old_directory_owner`](bugs/rejoin_keeps_old_directory_owner.md) |
 | **Failed in part:** a fix has made it rarer or narrower | [`acl_with_old_group_admits`](bugs/acl_with_old_group_admits.md), [`untraced_contended_renames`](bugs/untraced_contended_renames.md), [`directory_exchange_estale`](bugs/directory_exchange_estale.md), [`rewrite_keeps_local_loss`](bugs/rewrite_keeps_local_loss.md), [`untraced_write_false_eintr`](bugs/untraced_write_false_eintr.md), [`untraced_follower_stalls_appends`](bugs/untraced_follower_stalls_appends.md) |
 | **Impossible** without a worse bug, by the kernel's source; nothing was built | [`directory_flock_not_exclusive`](bugs/directory_flock_not_exclusive.md), [`write_from_unpinnable_memory`](bugs/write_from_unpinnable_memory.md), [`close_blocks_on_paused_node`](bugs/close_blocks_on_paused_node.md), [`untraced_caller_ignores_sigkill`](bugs/untraced_caller_ignores_sigkill.md) |
 | **Impossible** with the released protocol, or without the disk | [`old_protocol_deadlock_undetected`](bugs/old_protocol_deadlock_undetected.md), [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
-| **Not reached:** the rest of a fixed bug; nothing was built for it | [`upgrade_fails_intact_msync`](bugs/upgrade_fails_intact_msync.md), [`syncfs_not_durable`](bugs/syncfs_not_durable.md), [`second_mapper_survives_loss`](bugs/second_mapper_survives_loss.md), [`rename_before_rejoin_publishes_loss`](bugs/rename_before_rejoin_publishes_loss.md), [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md), [`fenced_appender_short_copy`](bugs/fenced_appender_short_copy.md), [`new_owner_of_unopened_file_gets_eperm`](bugs/new_owner_of_unopened_file_gets_eperm.md), [`futex_waiter_not_restarted`](bugs/futex_waiter_not_restarted.md), [`limited_reader_short_copy`](bugs/limited_reader_short_copy.md), [`round_trip_leaks_mapped_file`](bugs/round_trip_leaks_mapped_file.md) |
+| **Not reached:** the rest of a fixed bug; nothing was built for it | [`upgrade_fails_intact_msync`](bugs/upgrade_fails_intact_msync.md), [`slow_restart_frees_open_orphan`](bugs/slow_restart_frees_open_orphan.md), [`full_volume_frees_removed_file`](bugs/full_volume_frees_removed_file.md), [`second_mapper_survives_loss`](bugs/second_mapper_survives_loss.md), [`rename_before_rejoin_publishes_loss`](bugs/rename_before_rejoin_publishes_loss.md), [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md), [`fenced_appender_short_copy`](bugs/fenced_appender_short_copy.md), [`new_owner_of_unopened_file_gets_eperm`](bugs/new_owner_of_unopened_file_gets_eperm.md), [`futex_waiter_not_restarted`](bugs/futex_waiter_not_restarted.md), [`limited_reader_short_copy`](bugs/limited_reader_short_copy.md), [`round_trip_leaks_mapped_file`](bugs/round_trip_leaks_mapped_file.md) |
 | **Not reached:** caused by the fix of a worse bug | [`untraced_bind_gives_estale`](bugs/untraced_bind_gives_estale.md), [`untraced_root_fchmod_estale`](bugs/untraced_root_fchmod_estale.md), [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md), [`fenced_append_position`](bugs/fenced_append_position.md), [`high_offset_lock_moved`](bugs/high_offset_lock_moved.md), [`rollback_kills_program`](bugs/rollback_kills_program.md), [`rerun_with_old_time_flagged`](bugs/rerun_with_old_time_flagged.md) |
 | **Not reached:** an argument from the kernel's source, but no proof or attempt | [`untraced_noappend_at_old_size`](bugs/untraced_noappend_at_old_size.md), [`stopped_node_stale_mapping`](bugs/stopped_node_stale_mapping.md), [`renamed_program_reported_deleted`](bugs/renamed_program_reported_deleted.md) |
 | **Not reached:** damage that was analyzed, without an attempt | [`damaged_entry_and_copy_dropped`](bugs/damaged_entry_and_copy_dropped.md), [`replay_order_restores_old_file`](bugs/replay_order_restores_old_file.md), [`repair_misses_overwritten_block`](bugs/repair_misses_overwritten_block.md), [`stale_bitmap_overwrites_files`](bugs/stale_bitmap_overwrites_files.md), [`snapshot_misses_unordered_change`](bugs/snapshot_misses_unordered_change.md), [`repair_finds_discarded_files`](bugs/repair_finds_discarded_files.md), [`damaged_log_header_needs_outage`](bugs/damaged_log_header_needs_outage.md) |
@@ -36,7 +36,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - An untraced caller [counts as finished](bugs/lazy_unmount_zeroes_remote_appends.md) after 1 s, and any caller at a crash of the daemon, although it may yet zero pages.
   So can one at the [upgrade from an earlier release](bugs/upgrade_zeroes_remote_appends.md).
 - An open orphan of a restarting daemon [is freed](bugs/adopter_restart_frees_open_orphan.md) if another node unlinks it meanwhile on a full volume, if the adopter's clock is well ahead,
-  or if a [newly mounted adopter](bugs/full_volume_frees_open_orphan.md) unmounts or runs out of space.
+  or if a [newly mounted adopter](bugs/full_volume_frees_open_orphan.md) runs out of space.
 - [`munmap` never waits](bugs/munmap_returns_before_commit.md) before Linux 6.16, nor [after a lapse of the lease](bugs/munmap_after_lease_lapse.md) if a descriptor is open or the daemon crashes.
   An untraced `sendfile` can read the page that it waits for after that has become stale.
 - Unconfirmed stores [can tear](bugs/crash_tears_stores.md) in a crash: above 4 MiB, on a [full volume](bugs/sqlite_wal_loses_commits.md), and in an unlocked file after its first `msync` or if its pages are not watched.
@@ -61,6 +61,11 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Failures and rejoins
 
+- Two chaos runs with seed 999 on `a0efc05` were ended at over 15,000 threads. Of those, 6,651 [scanned `/proc`](bugs/lapse_starts_scan_per_file.md), which is fixed.
+  Another 2,417 waited in `statx`, presumably since `SizeSynchronizer::run_refetch` abandons its job when it yields. Four nodes did not reproduce that.
+  During a lapse of the lease, each dirty mapped file also takes up to two blocked threads.
+- With 15,000 open orphans, the first read after a crash of the daemon took 17 to 19 s. Not traced.
+- `grow` on a snapshot mount changes only the overlay: `RejoiningNode::grow_volume` ignores `is_snapshot`.
 - The chaos run with `SEED=4108 DURATION_S=600` [failed one of two runs](bugs/chaos_run_stalls_opens.md), with stalls of up to 55 s in `open` on healthy nodes. Not traced.
 - Two killed daemons of intermediate builds never exited: a worker waited for a request to its own mount and kept `/dev/fuse` open, so the
   connection was not aborted. Not reproduced on the present code.
@@ -172,6 +177,15 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - Without root, an `inotify` watch can keep a removed [file](bugs/orphan_leak_with_inotify_watch.md) or [directory](bugs/watch_keeps_removed_directory.md) allocated.
 - `statfs` omits the blocks that are reserved for mapped holes until they are written.
 
+### Reports whose scripts are lost
+
+Tester models reported these on a development version whose commits are lost. They are not confirmed on this code, and the list is incomplete.
+
+- Losses: the child of a process that lost its range lock overwrites the new holder's data. A store into another process's shared mapping, or a slow untraced read into one, is lost.
+- Permissions: a node trusts a former group after a remote `chgrp`, or misses a new sticky bit. The removal of an ACL keeps the set-group-ID bit.
+- Wrong answers: an append that failed on an aborted mount takes effect. `sendfile` gives zeros after a shrink and an append. A 32-bit `readdir` gives `EOVERFLOW`.
+- Commands: a raw JSON error if the daemon exits, wrong advice to run `rollback --to 1.2`, unescaped names in `status`, and a reservation that `disk check` leaves on a copy.
+
 ## Missed targets
 
 ### Stalls
@@ -265,6 +279,10 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 
 ### Gaps in the tests
 
+- Three tests have failed on saturated CPUs, and are not traced: `RemoteRenameTest.PathFollowsARenameThatOverlapsTheFirstLookup` (21 of 100 runs), and once each
+  `AttributeCoherenceTest.PermissionCheckSeesEachNewModeDuringASeriesOfFallocates` (an old mode) and `FileHandleTest.FileWithoutANameGetsInvalidations` (an old position).
+- Since `writeback` defers nothing, the triggering call of five scenarios fails itself, and they do not reach their assertion on `fsync` or `sync`: `undone_rename_fsync_succeeds`,
+  `crash_hides_undone_rename`, `tune_before_fencing_hides_loss`, `daemon_crash_sync_hides_loss` and `migration_sync_hides_loss`. No second reader has checked them.
 - No test covers the growth of the prefetch window, or the lease and version checks of
   forwarded reads. Streams have run neither under ThreadSanitizer nor on a block device.
 - Two reproducers [cannot pass as written](verification-1.2.md#two-reproducers-that-cannot-pass-as-written).
