@@ -59,10 +59,10 @@ function(add_previous_release target version)
                       ROLLFS_PREVIOUS_VERSION="${version}")
 endfunction()
 
-# Adds each script of scenarios/`directory` as the test <directory>.<script>. The remaining
+# Adds each script below scenarios/`directory` as the test <directory>.<script>. The remaining
 # arguments are options of scenarios/run.sh.
 function(add_scenarios directory)
-  file(GLOB scripts CONFIGURE_DEPENDS scenarios/${directory}/*.py)
+  file(GLOB_RECURSE scripts CONFIGURE_DEPENDS scenarios/${directory}/*.py)
   foreach(script IN LISTS scripts)
     cmake_path(GET script STEM name)
     add_test(NAME ${directory}.${name}

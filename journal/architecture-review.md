@@ -66,7 +66,7 @@ without the lock. Only a timeout of 0 would avoid that, so it is now a documente
 |---|---|
 | `SuspendableDevice` forwards by hand | It intercepts every command. With a forwarding base, a new command would silently bypass the suspension |
 | `RejoiningNode` both rejoins and implements `NodeHandover` | The two share the incarnation and four state flags. A second class would need all of them |
-| `bench/history_workloads.cpp` has six clients in 559 lines | One job, and no client is used elsewhere |
+| `tools/history/history_workloads.cpp` has six clients in 559 lines | One job, and no client is used elsewhere |
 | `fs/file_data.cpp`, `file_lock_manager.cpp`, `write_ahead_log.cpp`, `rpc/session.cpp`: 420 to 470 lines | Each is one state machine |
 | `cluster` and `monitor` link all of `node` for its control client | Downward, and there is one binary. A `control` layer would be cleaner |
 | About 140 pairs of places with six lines of the same shape | Of the 70 largest, the rest are lists of constants, struct fields, overrides of one interface and parallel test cases |

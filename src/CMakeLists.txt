@@ -11,19 +11,22 @@ add_layer(membership rollfs_disk rollfs_format rollfs_rpc)
 add_layer(dlm rollfs_format rollfs_rpc)
 add_layer(file_locks rollfs_dlm)
 add_layer(wal rollfs_disk rollfs_format)
-add_layer(fs rollfs_dlm rollfs_wal PARTS directory forwarding inode open_files operations policy space)
-add_layer(node rollfs_file_locks rollfs_fs rollfs_membership nlohmann_json::nlohmann_json)
-add_layer(frontend rollfs_node)
+add_layer(fs rollfs_dlm rollfs_wal
+          PARTS directory forwarding inode open_files operations policy shared_memory space)
+add_layer(node rollfs_file_locks rollfs_fs rollfs_membership nlohmann_json::nlohmann_json
+          PARTS admin control)
+add_layer(node/frontend rollfs_node)
 add_layer(fuse rollfs_frontend
-          PARTS cache locks mapping open_files operations process protocol recovery session)
+          PARTS attributes caller locks loss mapping names operations protocol recovery session worker)
 add_layer(daemon rollfs_fuse PARTS supervisor upgrade)
-add_layer(disk_server rollfs_disk)
 add_layer(fsck rollfs_membership rollfs_wal)
-add_layer(bench rollfs_base nlohmann_json::nlohmann_json)
-add_layer(bench/floor rollfs_daemon)
-add_layer(cluster rollfs_node)
 add_layer(monitor rollfs_node)
-add_layer(cli rollfs_bench rollfs_cluster rollfs_daemon rollfs_disk_server rollfs_floor rollfs_fsck
+add_layer(tools/disk_server rollfs_disk)
+add_layer(tools/bench rollfs_base nlohmann_json::nlohmann_json)
+add_layer(tools/bench/floor rollfs_daemon)
+add_layer(tools/history rollfs_bench)
+add_layer(tools/cluster rollfs_node)
+add_layer(cli rollfs_cluster rollfs_daemon rollfs_disk_server rollfs_floor rollfs_fsck rollfs_history
           rollfs_monitor CLI11::CLI11 HEADERS <CLI/CLI.hpp> <nlohmann/json.hpp>)
 
 add_executable(rollfs cli/main.cpp)

@@ -27,7 +27,7 @@ target_link_libraries(volume_filler PRIVATE rollfs_bench rollfs_node CLI11::CLI1
 add_test_program(fuse rollfs_daemon)
 add_test_program(floor rollfs_bench rollfs_floor)
 add_test_program(monitor rollfs_monitor)
-add_test_program(bench rollfs_bench)
+add_test_program(bench rollfs_history)
 target_compile_definitions(bench_test
                            PRIVATE ROLLFS_SCRIPT_DIRECTORY="${PROJECT_SOURCE_DIR}/scripts")
 

@@ -10,4 +10,4 @@
 
 **Cost:** None of its own.
 
-**Test:** `tests/scenarios/regressions/acl_change_refuses_reader.py`.
+**Test:** `tests/scenarios/regressions/permissions/acl_change_refuses_reader.py`.

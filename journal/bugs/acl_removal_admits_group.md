@@ -17,4 +17,4 @@ protected.
 **Cost:** By count: one read in `/proc` and one GETATTR in that race. There, `getxattr` of an untraced caller
 returns the minimal ACL instead of `ENODATA`.
 
-**Test:** `tests/scenarios/regressions/acl_removal_admits_group.py` and `acl_removal_on_directory.py`.
+**Test:** `tests/scenarios/regressions/permissions/acl_removal_admits_group.py` and `acl_removal_on_directory.py`.

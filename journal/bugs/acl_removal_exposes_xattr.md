@@ -10,4 +10,4 @@
 
 **Cost:** By count: three more reads of the caller's state in that race.
 
-**Test:** `tests/scenarios/regressions/acl_removal_exposes_xattr.py`.
+**Test:** `tests/scenarios/regressions/permissions/acl_removal_exposes_xattr.py`.

@@ -12,4 +12,4 @@ drains, or if the daemon cannot reach the file through the mount.
 
 **Cost:** That OPEN polls every 5 ms.
 
-**Test:** `tests/scenarios/regressions/append_gets_inflated_size.py`.
+**Test:** `tests/scenarios/regressions/sizes/append_gets_inflated_size.py`.

@@ -12,4 +12,4 @@ the stop stored a guard, for which `LockManager::release_all` waited.
 
 **Cost:** None.
 
-**Test:** `tests/scenarios/regressions/busy_stop_hangs.py`.
+**Test:** `tests/scenarios/regressions/recovery/busy_stop_hangs.py`.

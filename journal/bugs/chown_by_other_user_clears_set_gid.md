@@ -11,4 +11,4 @@ could execute.
 
 **Cost:** None.
 
-**Test:** `tests/scenarios/regressions/chown_by_other_user_clears_set_gid.py`.
+**Test:** `tests/scenarios/regressions/permissions/chown_by_other_user_clears_set_gid.py`.

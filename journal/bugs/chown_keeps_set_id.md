@@ -11,4 +11,4 @@ caller who is not the owner. An untraced or 32-bit caller still keeps them.
 
 **Cost:** By count: one worker job per empty SETATTR.
 
-**Test:** `tests/scenarios/regressions/chown_keeps_set_id.py` and `former_group_grants_nothing.py`.
+**Test:** `tests/scenarios/regressions/permissions/chown_keeps_set_id.py` and `former_group_grants_nothing.py`.

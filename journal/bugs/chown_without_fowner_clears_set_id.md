@@ -10,4 +10,4 @@
 
 **Cost:** By count: up to three reads in `/proc` for such a `chown`.
 
-**Test:** `tests/scenarios/regressions/chown_without_fowner_clears_set_id.py`.
+**Test:** `tests/scenarios/regressions/permissions/chown_without_fowner_clears_set_id.py`.

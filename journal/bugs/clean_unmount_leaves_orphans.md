@@ -17,5 +17,5 @@ Earlier releases do not, so the adopter also waits until the member's log is clo
 **Cost.** Per unmount, one header read and at most one lock request per used slot, and a wait of at most 20 s for each
 of two lock requests.
 
-**Test.** `tests/scenarios/regressions/clean_unmount_leaves_orphans.py`,
+**Test.** `tests/scenarios/regressions/space/clean_unmount_leaves_orphans.py`,
 `OrphanTest.IsFreedByOverlappingUnmountsOfAllNodes`.

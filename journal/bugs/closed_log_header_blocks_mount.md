@@ -12,4 +12,4 @@ headers still count, and loading a table compares its entry count with its heade
 
 **Cost.** At most one more read, if the header is damaged.
 
-**Test.** `tests/scenarios/regressions/closed_log_header_blocks_mount.py`.
+**Test.** `tests/scenarios/regressions/damage/closed_log_header_blocks_mount.py`.

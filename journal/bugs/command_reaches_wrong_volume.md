@@ -11,4 +11,4 @@ then tries the volume's other mountpoints. Daemons and clients up to 1.2.0 do no
 
 **Cost:** By count: one read of the mount table per command.
 
-**Test:** `tests/scenarios/regressions/command_reaches_wrong_volume.py`.
+**Test:** `tests/scenarios/regressions/recovery/command_reaches_wrong_volume.py`.

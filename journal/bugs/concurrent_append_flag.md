@@ -15,5 +15,5 @@ again.
 the lock. Measured against 1.2.0, with this round's other fixes: alternating appends of two nodes take 2.4 to 3.4
 ms instead of 1.7 to 2.0 ms. A scratch file takes 0.5 to 0.7 ms with both.
 
-**Test:** `tests/scenarios/regressions/concurrent_append_flag.py`. `large_append_flag.py` covers calls of several
+**Test:** `tests/scenarios/regressions/sizes/concurrent_append_flag.py`. `large_append_flag.py` covers calls of several
 requests.

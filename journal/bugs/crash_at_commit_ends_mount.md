@@ -10,4 +10,4 @@
 
 **Cost:** After an upgrade, a second copy of about 128 bytes for each inode stays allocated (by count).
 
-**Test:** `tests/scenarios/regressions/crash_at_commit_ends_mount.py`.
+**Test:** `tests/scenarios/regressions/upgrade/crash_at_commit_ends_mount.py`.

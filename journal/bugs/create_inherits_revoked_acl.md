@@ -10,4 +10,4 @@
 
 **Cost:** That of the same fix.
 
-**Test:** `tests/scenarios/regressions/create_inherits_revoked_acl.py`.
+**Test:** `tests/scenarios/regressions/permissions/create_inherits_revoked_acl.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** That of the same fix.
 
-**Test:** `tests/scenarios/regressions/create_keeps_foreign_set_gid.py`.
+**Test:** `tests/scenarios/regressions/permissions/create_keeps_foreign_set_gid.py`.

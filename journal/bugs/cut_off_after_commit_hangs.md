@@ -10,4 +10,4 @@
 
 **Cost:** Such a node rejoins, and loses its file locks, even if it was not evicted. The error came after 35 s instead of 30 s (one measurement).
 
-**Test:** `tests/scenarios/regressions/cut_off_after_commit_hangs.py`.
+**Test:** `tests/scenarios/regressions/recovery/cut_off_after_commit_hangs.py`.

@@ -18,8 +18,8 @@ the inode's flags now records it, and a restored reference clears it. Earlier re
 **Cost.** After a failure, `df` shows the space of removed files up to 25 s later. One more inode update per such
 orphan, and one commit to restore its reference.
 
-**Test.** `tests/scenarios/regressions/daemon_crash_frees_open_orphan.py`, `OrphanTest.Survives*`, `RecoveredSpaceTest`.
+**Test.** `tests/scenarios/regressions/space/daemon_crash_frees_open_orphan.py`, `OrphanTest.Survives*`, `RecoveredSpaceTest`.
 `OrphanTest.FencedHolderGetsAnErrorAfterAnInterruptedReclaim` now waits for the period before its unlink.
 For the bit: `OrphanTest.IsFreedInTimeThroughRepeatedFailuresOfItsAdopters` and
-`tests/scenarios/regressions/deferred_orphan_in_old_release.py`.
-For repeated and simultaneous crashes: `tests/scenarios/regressions/repeated_crashes_keep_orphans.py`.
+`tests/scenarios/regressions/upgrade/deferred_orphan_in_old_release.py`.
+For repeated and simultaneous crashes: `tests/scenarios/regressions/space/repeated_crashes_keep_orphans.py`.

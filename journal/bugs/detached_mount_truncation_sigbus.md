@@ -11,4 +11,4 @@ another user's file.
 
 **Cost:** None.
 
-**Test:** `tests/scenarios/regressions/detached_mount_truncation_sigbus.py`.
+**Test:** `tests/scenarios/regressions/mapping/detached_mount_truncation_sigbus.py`.

@@ -13,4 +13,4 @@ An older release takes the index lock in PR, so its `chmod` of a shared director
 
 **Cost:** By count: no lock message and no read of `/proc` while the permissions are unchanged. A `chmod` of a directory stops its other users as `mkdir` does.
 
-**Test:** `tests/scenarios/regressions/directory_changes_after_chmod.py` and `name_changes_after_revocation.py`.
+**Test:** `tests/scenarios/regressions/permissions/directory_changes_after_chmod.py` and `name_changes_after_revocation.py`.

@@ -17,7 +17,7 @@ Block devices now also repeat `ENOSPC`, `EREMOTEIO` and `EILSEQ`.
 **Cost.** One read per failed command. A node whose writes alone fail leaves after 10 s instead of 0.5 s; one whose
 commands all fail is evicted after 15 s, as after the loss of its disk.
 
-**Test.** `tests/scenarios/regressions/disk_error_outage.py`, `CommandRetryTest`,
+**Test.** `tests/scenarios/regressions/recovery/disk_error_outage.py`, `CommandRetryTest`,
 `DiskFaultTest.CommandsWaitWhileEveryCommandFails` and
 `CommandsSucceedWhileMostAttemptsFail`. `RandomFaultTest` now also injects final errors above the retries, which its
 error rate no longer causes.

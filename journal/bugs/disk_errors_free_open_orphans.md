@@ -11,4 +11,4 @@ period](daemon_crash_frees_open_orphan.md).
 
 **Cost.** See those two entries.
 
-**Test.** `tests/scenarios/regressions/disk_errors_free_open_orphans.py`.
+**Test.** `tests/scenarios/regressions/space/disk_errors_free_open_orphans.py`.

@@ -15,4 +15,4 @@ Open, from reading alone: a daemon without root opens the file by its path, whic
 
 **Cost:** By count: one more invalidation per such GETATTR.
 
-**Test:** `tests/scenarios/regressions/disk_pause_fails_sendfile.py`.
+**Test:** `tests/scenarios/regressions/sizes/disk_pause_fails_sendfile.py`.

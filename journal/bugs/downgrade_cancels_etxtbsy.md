@@ -11,4 +11,4 @@ Release 1.2.0 drops that number.
 
 **Cost:** None.
 
-**Test:** `tests/scenarios/regressions/downgrade_cancels_etxtbsy.py`.
+**Test:** `tests/scenarios/regressions/upgrade/downgrade_cancels_etxtbsy.py`.

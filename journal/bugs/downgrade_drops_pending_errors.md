@@ -10,4 +10,4 @@
 
 **Cost:** Such a return fails until the processes have ended and the losses are reported. Otherwise it needs a remount.
 
-**Test:** `tests/scenarios/regressions/downgrade_drops_pending_errors.py`.
+**Test:** `tests/scenarios/regressions/upgrade/downgrade_drops_pending_errors.py`.

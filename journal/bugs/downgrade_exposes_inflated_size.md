@@ -10,4 +10,4 @@
 
 **Cost:** By count: one more notification per such file.
 
-**Test:** `tests/scenarios/regressions/downgrade_exposes_inflated_size.py`.
+**Test:** `tests/scenarios/regressions/upgrade/downgrade_exposes_inflated_size.py`.

@@ -11,4 +11,4 @@ descriptor included a reference of `WritablePages`. Only a successor with 1.2.1 
 
 **Cost:** By count: at most one map lookup per inode in a handover.
 
-**Test:** `tests/scenarios/regressions/downgrade_leaks_mapped_file.py`.
+**Test:** `tests/scenarios/regressions/upgrade/downgrade_leaks_mapped_file.py`.

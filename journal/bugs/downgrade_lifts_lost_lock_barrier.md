@@ -11,4 +11,4 @@ drops it.
 
 **Cost:** The operator must end those processes first.
 
-**Test:** `tests/scenarios/regressions/downgrade_lifts_lost_lock_barrier.py`.
+**Test:** `tests/scenarios/regressions/upgrade/downgrade_lifts_lost_lock_barrier.py`.

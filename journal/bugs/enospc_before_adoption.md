@@ -11,4 +11,4 @@ recall while a vacant slot has entries, and for 2 s more.
 
 **Cost.** The first true `ENOSPC` within 25 s of a failure or a mount takes 2 s longer, and at most 12 s.
 
-**Test.** `tests/scenarios/regressions/enospc_before_adoption.py`.
+**Test.** `tests/scenarios/regressions/space/enospc_before_adoption.py`.

@@ -11,4 +11,4 @@ node that rejoins as the coordinator, or gets no answer for 10 s, still waits fo
 
 **Cost:** None: the query was already sent.
 
-**Test:** `tests/scenarios/regressions/evicted_node_stays_frozen.py`.
+**Test:** `tests/scenarios/regressions/recovery/evicted_node_stays_frozen.py`.

@@ -12,4 +12,4 @@ which is meant for volumes that an earlier release has left in this state.
 
 **Cost.** None beyond that entry.
 
-**Test.** `tests/scenarios/regressions/exhausted_reserve_blocks_deletion.py`.
+**Test.** `tests/scenarios/regressions/space/exhausted_reserve_blocks_deletion.py`.

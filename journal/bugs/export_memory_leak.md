@@ -11,4 +11,4 @@ erased.
 
 **Cost:** None.
 
-**Test:** `tests/scenarios/regressions/export_memory_leak.py`.
+**Test:** `tests/scenarios/regressions/space/export_memory_leak.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** Such a gateway waits for one commit per write, as with the default options (counted, not measured).
 
-**Test:** `tests/scenarios/regressions/export_writeback_loses_changes.py`.
+**Test:** `tests/scenarios/regressions/recovery/export_writeback_loses_changes.py`.

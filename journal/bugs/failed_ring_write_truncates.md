@@ -14,4 +14,4 @@ every failed WRITE. After `EFAULT`, which sends no WRITE, a caller that is untra
 **Cost:** An untraced caller's own `ftruncate` to the cached size, right after its failed write, fails once with
 `EAGAIN`.
 
-**Test:** `tests/scenarios/regressions/failed_ring_write_truncates.py`.
+**Test:** `tests/scenarios/regressions/sizes/failed_ring_write_truncates.py`.

@@ -14,4 +14,4 @@ buffers, and if an earlier daemon served the previous write. Reading the vector 
 
 **Cost:** Eight bytes per cached size.
 
-**Test:** `tests/scenarios/regressions/failed_writev_fails_next_write.py`.
+**Test:** `tests/scenarios/regressions/sizes/failed_writev_fails_next_write.py`.

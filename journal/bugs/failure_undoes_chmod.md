@@ -13,5 +13,5 @@ to a scratch file waited for another commit. `RequestCostTest.CachedCallsNeedNoC
 **Cost:** One commit per call. In the simulator, a scratch file takes two commits and about 4.2 kB of log, where it took none, and a busy
 creator makes 16 calls per transfer of a contended index, where it made over 20. These calls now wait during an outage of the disk.
 
-**Test:** `tests/scenarios/regressions/failure_undoes_chmod.py`, `RequestCostTest.ScratchFileCostsTwoCommits`, `TemporaryFileTest.ReturnedLinkSurvivesACrash`.
+**Test:** `tests/scenarios/regressions/permissions/failure_undoes_chmod.py`, `RequestCostTest.ScratchFileCostsTwoCommits`, `TemporaryFileTest.ReturnedLinkSurvivesACrash`.
 Tests of deferred commits keep their assertions and now use `writeback`.

@@ -17,7 +17,7 @@ cannot work: the caller waits for that page.
 append alone, with this round's other fixes, 1.4 instead of 0.7 ms. `copy_file_range` into such a file uses READ
 and WRITE requests.
 
-**Test:** `tests/scenarios/regressions/fallocate_zeroes_remote_records.py`.
+**Test:** `tests/scenarios/regressions/sizes/fallocate_zeroes_remote_records.py`.
 `OperationsTest.CopyIntoAMappableFileUsesWrites` replaces a test that expected such a copy in the daemon, and
 `CopiesARangeInTheDaemon` now uses `O_WRONLY`. The tester's random load had failed 14 of 76 runs, and passed 57 of
 57.

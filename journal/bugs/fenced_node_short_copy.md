@@ -14,6 +14,6 @@ supervisor, and would execute an `RWF_APPEND` at that offset. Neither was tried.
 **Cost:** By count: one STORE and one refetch per such file and lapse. Meanwhile `statx` with `AT_STATX_DONT_SYNC`
 shows that size.
 
-**Test:** `tests/scenarios/regressions/fenced_node_short_copy.py`. `known_issues/fenced_appender_short_copy.py` shows
+**Test:** `tests/scenarios/regressions/sizes/fenced_node_short_copy.py`. `known_issues/fenced_appender_short_copy.py` shows
 the rest. `OpenFileTest.RejoinedNodeHasTheSizesBeforeItServes` now accepts a larger cached size until its
 `sendfile`, whose result must be exact.

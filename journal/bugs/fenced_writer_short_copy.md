@@ -12,5 +12,5 @@ pause a position above 2^62, also on a file that no other node uses. A stopped d
 
 **Cost:** By count: one STORE and one refetch per such file and lapse.
 
-**Test:** `tests/scenarios/regressions/fenced_writer_short_copy.py`. `known_issues/fenced_appender_short_copy.py` shows
+**Test:** `tests/scenarios/regressions/sizes/fenced_writer_short_copy.py`. `known_issues/fenced_appender_short_copy.py` shows
 the rest.

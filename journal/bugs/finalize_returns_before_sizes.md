@@ -10,5 +10,5 @@
 
 **Cost:** The command takes as long as the slowest node's refreshes, 64 at a time.
 
-**Test:** `tests/scenarios/regressions/finalize_returns_before_sizes.py`.
+**Test:** `tests/scenarios/regressions/upgrade/finalize_returns_before_sizes.py`.
 `OpenFileTest.WatchesFilesThatWereOpenBeforeTheFinalization` no longer waits for the size.

@@ -11,4 +11,4 @@ the lease expired.
 
 **Cost:** None.
 
-**Test:** `tests/scenarios/regressions/fionread_reports_false_end.py`.
+**Test:** `tests/scenarios/regressions/sizes/fionread_reports_false_end.py`.

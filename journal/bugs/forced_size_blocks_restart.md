@@ -13,4 +13,4 @@ daemon's descriptors. If the appenders also call `sendfile`, other threads block
 
 **Cost:** By count: one new thread per SETATTR.
 
-**Test:** `tests/scenarios/regressions/forced_size_blocks_restart.py`. It does not cover the closing of descriptors.
+**Test:** `tests/scenarios/regressions/sizes/forced_size_blocks_restart.py`. It does not cover the closing of descriptors.

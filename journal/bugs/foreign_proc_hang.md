@@ -14,4 +14,4 @@ no test. Refusing the mount was rejected, because it works.
 
 **Cost:** By count: one LOOKUP per path component for such callers.
 
-**Test:** `tests/scenarios/regressions/foreign_proc_hang.py`.
+**Test:** `tests/scenarios/regressions/recovery/foreign_proc_hang.py`.

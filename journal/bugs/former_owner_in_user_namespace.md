@@ -15,4 +15,4 @@ checks of `link`, `truncate` and a touch still precede the lock; the first two d
 **Cost:** By count: up to five reads in `/proc` for a privileged change of a file whose permissions have
 changed. No message.
 
-**Test:** `tests/scenarios/regressions/former_owner_in_user_namespace.py`.
+**Test:** `tests/scenarios/regressions/permissions/former_owner_in_user_namespace.py`.

@@ -16,4 +16,4 @@ that has stored the last permissions.
 file whose permissions have changed while the kernel knew it. One with user ID 0 and without those
 capabilities needed [another fix](untraced_root_acts_as_owner.md).
 
-**Test:** `tests/scenarios/regressions/former_owner_outside_pid_namespace.py`.
+**Test:** `tests/scenarios/regressions/permissions/former_owner_outside_pid_namespace.py`.

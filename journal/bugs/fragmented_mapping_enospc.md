@@ -12,4 +12,4 @@ whose write-back releases theirs.
 
 **Cost.** On such free space, mapped files are written back after every 8 MiB of holes.
 
-**Test.** `tests/scenarios/regressions/fragmented_mapping_enospc.py`.
+**Test.** `tests/scenarios/regressions/space/fragmented_mapping_enospc.py`.

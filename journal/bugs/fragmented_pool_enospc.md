@@ -14,5 +14,5 @@ waits 60 s instead of 5 s if a return of the pool will end the congestion.
 **Cost.** On such free space, scratch data beyond 8 MiB per node is written to the disk. The call does not wait for the
 commit.
 
-**Test.** `tests/scenarios/regressions/fragmented_pool_enospc.py`,
+**Test.** `tests/scenarios/regressions/space/fragmented_pool_enospc.py`,
 `FragmentedRemovalTest.ScratchDataDoesNotCongestTheSlotTable`.

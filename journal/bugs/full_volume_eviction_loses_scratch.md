@@ -12,4 +12,4 @@ to 30 s while other operations hold blocks of the reserve, as an overwrite did a
 
 **Cost.** A scratch file of over 18 blocks sets aside one more block, and one per 64. `statfs` counts them as free.
 
-**Test.** `tests/scenarios/regressions/full_volume_eviction_loses_scratch.py`.
+**Test.** `tests/scenarios/regressions/space/full_volume_eviction_loses_scratch.py`.

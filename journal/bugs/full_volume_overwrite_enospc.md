@@ -12,4 +12,4 @@ release has filled, and writes that skip a MiB past the end, can still take node
 
 **Cost.** Such a leaf splits one extent earlier.
 
-**Test.** `tests/scenarios/regressions/full_volume_overwrite_enospc.py`.
+**Test.** `tests/scenarios/regressions/space/full_volume_overwrite_enospc.py`.

@@ -12,5 +12,5 @@ reserve is low.
 
 **Cost.** None: the leaves that decide are those that the call changes.
 
-**Test.** `tests/scenarios/regressions/full_volume_punch_enospc.py`,
+**Test.** `tests/scenarios/regressions/space/full_volume_punch_enospc.py`,
 `RemovalReserveTest.TruncationWithinABlockSucceedsAfterPunchesHaveRunOutOfSpace`.

@@ -11,5 +11,5 @@ release has this bug.
 
 **Cost.** One inode update per deferred orphan. If the adopter fails before the holder has rejoined, the file is freed.
 
-**Test.** `tests/scenarios/regressions/grace_period_delays_reclaim.py`,
+**Test.** `tests/scenarios/regressions/space/grace_period_delays_reclaim.py`,
 `OrphanTest.IsFreedInTimeThroughRepeatedFailuresOfItsAdopters`.

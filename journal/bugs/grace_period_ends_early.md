@@ -13,4 +13,4 @@ period stands still while a read of the disk is pending for over 0.5 s.
 **Cost.** Two sector reads per second on each node during a period. A `fallocate` that only just fails can then leave
 blocks reserved.
 
-**Test.** `tests/scenarios/regressions/grace_period_ends_early.py`.
+**Test.** `tests/scenarios/regressions/space/grace_period_ends_early.py`.

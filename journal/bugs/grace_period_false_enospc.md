@@ -11,4 +11,4 @@ this bug.
 
 **Cost.** Up to 2 s for the recall that ends a period.
 
-**Test.** `tests/scenarios/regressions/grace_period_false_enospc.py`.
+**Test.** `tests/scenarios/regressions/space/grace_period_false_enospc.py`.

@@ -15,4 +15,4 @@ count reaches its own target.
 
 **Cost:** That `fstat` pins the inode lock.
 
-**Test:** `tests/scenarios/regressions/inflated_size_moves_end_lock.py`.
+**Test:** `tests/scenarios/regressions/locks/inflated_size_moves_end_lock.py`.

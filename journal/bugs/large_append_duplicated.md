@@ -15,4 +15,4 @@ or an untraced caller needed [another fix](flagged_append_duplicated.md).
 **Cost:** By count: one read in `/proc` per failed write. An append that has already returned `EIO` gets it
 once more, unless it was a `write` or `pwrite` of one request.
 
-**Test:** `tests/scenarios/regressions/large_append_duplicated.py` and `append_across_daemon_crash.py`.
+**Test:** `tests/scenarios/regressions/sizes/large_append_duplicated.py` and `append_across_daemon_crash.py`.

@@ -13,4 +13,4 @@ A recall and an unmount still return the whole pool.
 **Cost.** The pool can keep up to four batches instead of two after a removal. Measured: the slowest of about 2,400
 creates took under 0.05 s in each of three runs.
 
-**Test.** `tests/scenarios/regressions/large_removal_stalls_creates.py`.
+**Test.** `tests/scenarios/regressions/space/large_removal_stalls_creates.py`.

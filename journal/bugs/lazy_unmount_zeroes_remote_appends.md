@@ -16,6 +16,6 @@ Open: callers that the daemon cannot trace, and those of a daemon that has crash
 
 **Cost:** That failure can raise `SIGBUS`.
 
-**Test:** `tests/scenarios/regressions/lazy_unmount_zeroes_remote_appends.py`. It already passed with the [shared
+**Test:** `tests/scenarios/regressions/sizes/lazy_unmount_zeroes_remote_appends.py`. It already passed with the [shared
 scans](truncations_block_stop.md), so no test covers this fix alone. A build that delayed each refetch of a READ by 1.5
 s had 6 damaged rounds without it and 0 with it; at 1.2 s a worker of the script died.

@@ -11,4 +11,4 @@ for an `O_PATH` descriptor, under protocol 1.1, and if a write or a truncation h
 
 **Cost:** By count: one round trip for such a `chmod` while another node has the file open.
 
-**Test:** `tests/scenarios/regressions/link_after_remote_chmod_eperm.py`.
+**Test:** `tests/scenarios/regressions/permissions/link_after_remote_chmod_eperm.py`.

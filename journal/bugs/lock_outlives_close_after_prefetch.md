@@ -11,4 +11,4 @@ a local lock call.
 
 **Cost:** A lock request can wait for those reads, and so for a recovery that stalls them.
 
-**Test:** `tests/scenarios/regressions/lock_outlives_close_after_prefetch.py`.
+**Test:** `tests/scenarios/regressions/locks/lock_outlives_close_after_prefetch.py`.

@@ -18,4 +18,4 @@ has reopened the file.
 **Cost:** By count: one listing of `/proc` per loss, and one of the caller's children per `close` of such a
 file.
 
-**Test:** `tests/scenarios/regressions/lost_lock_holder_admitted.py` and `lost_lock_inheritance.py`.
+**Test:** `tests/scenarios/regressions/locks/lost_lock_holder_admitted.py` and `lost_lock_inheritance.py`.

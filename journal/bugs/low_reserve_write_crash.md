@@ -11,4 +11,4 @@
 
 **Cost.** At most one more read per filled extent.
 
-**Test.** `tests/scenarios/regressions/low_reserve_write_crash.py`.
+**Test.** `tests/scenarios/regressions/space/low_reserve_write_crash.py`.

@@ -13,4 +13,4 @@ first version broke `PageSplicer`, whose jobs pass descriptors to the event loop
 
 **Cost:** By count: three system calls per new worker.
 
-**Test:** `tests/scenarios/regressions/mapped_load_blocks_restart.py`.
+**Test:** `tests/scenarios/regressions/mapping/mapped_load_blocks_restart.py`.

@@ -12,4 +12,4 @@ See [fallocate_zeroes_remote_records](fallocate_zeroes_remote_records.md).
 
 **Cost:** By count: one STORE at the first page fault after each extension.
 
-**Test:** `tests/scenarios/regressions/mapping_zeroes_append_old_protocol.py`.
+**Test:** `tests/scenarios/regressions/mapping/mapping_zeroes_append_old_protocol.py`.

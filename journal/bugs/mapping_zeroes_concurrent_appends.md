@@ -18,5 +18,5 @@ begins.
 `ftruncate` through `O_RDWR` take 3.3 ms instead of 1.7 ms. After a remote shrink, a `stat` of such a file takes
 the inode lock in EX.
 
-**Test:** `tests/scenarios/regressions/mapping_zeroes_concurrent_appends.py`. `mapping_zeroes_after_shrink.py`
+**Test:** `tests/scenarios/regressions/mapping/mapping_zeroes_concurrent_appends.py`. `mapping_zeroes_after_shrink.py`
 covers shrinks.

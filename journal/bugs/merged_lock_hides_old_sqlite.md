@@ -11,4 +11,4 @@
 
 **Cost:** The writer on the new node gets `ENOLCK`, as in that fix.
 
-**Test:** `tests/scenarios/regressions/merged_lock_hides_old_sqlite.py`.
+**Test:** `tests/scenarios/regressions/locks/merged_lock_hides_old_sqlite.py`.

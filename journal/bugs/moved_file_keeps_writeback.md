@@ -12,4 +12,4 @@ A rename by another node takes the inode lock, and so drops that state.
 **Cost.** Below such a directory, the first write after each load of the inode commits, and the second one looks the
 name up. New files pay nothing.
 
-**Test.** `tests/scenarios/regressions/moved_file_keeps_writeback.py`.
+**Test.** `tests/scenarios/regressions/recovery/moved_file_keeps_writeback.py`.

@@ -12,4 +12,4 @@ longer fails the rename either.
 
 **Cost:** By count: one lookup per path component of each lost file below the directory.
 
-**Test:** `tests/scenarios/regressions/moved_lost_file_blocks_rename.py`.
+**Test:** `tests/scenarios/regressions/mapping/moved_lost_file_blocks_rename.py`.

@@ -16,4 +16,4 @@ or it is dirty or locked), and after 2 s. The process is then barred as before: 
 
 **Cost:** By count: two requests per description, once for each process that would be barred.
 
-**Test:** `tests/scenarios/regressions/new_job_barred_after_loss.py`, with and without a cached page of the mapping.
+**Test:** `tests/scenarios/regressions/locks/new_job_barred_after_loss.py`, with and without a cached page of the mapping.

@@ -14,4 +14,4 @@ the next `stat` or lookup.
 **Cost:** By count: one commit and one round trip for the `chown` of a file that another node has open, and
 one lock request per watcher.
 
-**Test:** `tests/scenarios/regressions/new_owner_gets_eperm.py`.
+**Test:** `tests/scenarios/regressions/permissions/new_owner_gets_eperm.py`.

@@ -11,4 +11,4 @@ descriptor.
 
 **Cost:** By count: one inspection for each forwarded append.
 
-**Test:** `tests/scenarios/regressions/noappend_at_end_misplaced.py`.
+**Test:** `tests/scenarios/regressions/sizes/noappend_at_end_misplaced.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `tests/scenarios/regressions/old_descriptor_crash_cancels_etxtbsy.py`.
+**Test:** `tests/scenarios/regressions/upgrade/old_descriptor_crash_cancels_etxtbsy.py`.

@@ -14,4 +14,4 @@ because the scan can wait for a caller; a holder then escapes as before. Barring
 
 **Cost:** By count: two scans per such loss, and none for newer descriptors.
 
-**Test:** `tests/scenarios/regressions/old_descriptor_escapes_barrier.py`.
+**Test:** `tests/scenarios/regressions/upgrade/old_descriptor_escapes_barrier.py`.

@@ -11,4 +11,4 @@ and a live upgrade now refresh the cached size under 1.1 too.
 
 **Cost:** By count: one inspection per append while the cached size is outdated.
 
-**Test:** `tests/scenarios/regressions/old_protocol_append_overwrites.py`.
+**Test:** `tests/scenarios/regressions/upgrade/old_protocol_append_overwrites.py`.

@@ -11,4 +11,4 @@ hold that many, the rest still waits.
 
 **Cost.** One scan of the table per batch, and about 1,000 orphans per second by calculation.
 
-**Test.** `tests/scenarios/regressions/old_protocol_defers_adoption.py`.
+**Test.** `tests/scenarios/regressions/upgrade/old_protocol_defers_adoption.py`.

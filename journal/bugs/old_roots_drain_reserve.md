@@ -10,4 +10,4 @@
 
 **Cost.** None beyond that entry.
 
-**Test.** `tests/scenarios/regressions/old_roots_drain_reserve.py`.
+**Test.** `tests/scenarios/regressions/space/old_roots_drain_reserve.py`.

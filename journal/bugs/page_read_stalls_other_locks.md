@@ -11,4 +11,4 @@ barrier.
 
 **Cost:** By count: one kernel marker per query instead of one per batch.
 
-**Test:** `tests/scenarios/regressions/page_read_stalls_other_locks.py`.
+**Test:** `tests/scenarios/regressions/locks/page_read_stalls_other_locks.py`.

@@ -11,4 +11,4 @@ recall the last record without end.
 
 **Cost.** For 10 s after a recall, scratch files in shared directories write their buckets.
 
-**Test.** `tests/scenarios/regressions/pending_name_records_enospc.py`.
+**Test.** `tests/scenarios/regressions/space/pending_name_records_enospc.py`.

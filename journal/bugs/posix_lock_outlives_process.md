@@ -13,4 +13,4 @@ recognized.
 
 **Cost:** By count: two reads in `/proc` per such `close`.
 
-**Test:** `tests/scenarios/regressions/posix_lock_outlives_process.py`.
+**Test:** `tests/scenarios/regressions/locks/posix_lock_outlives_process.py`.

@@ -12,4 +12,4 @@
 
 **Cost:** None.
 
-**Test:** `tests/scenarios/regressions/refused_ring_write_truncates.py`.
+**Test:** `tests/scenarios/regressions/sizes/refused_ring_write_truncates.py`.

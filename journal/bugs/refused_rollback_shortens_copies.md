@@ -12,4 +12,4 @@ still active. Running the refusing checks first would not have covered another n
 **Cost:** A change of a watched size waits for the vote. The watch locks are released just after the switch instead
 of just before it.
 
-**Test:** `tests/scenarios/regressions/refused_rollback_shortens_copies.py`.
+**Test:** `tests/scenarios/regressions/upgrade/refused_rollback_shortens_copies.py`.

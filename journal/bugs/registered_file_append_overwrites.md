@@ -11,4 +11,4 @@ caller counts as untraced.
 
 **Cost:** By count: one copy of the data per inspection, and one read of it per candidate entry.
 
-**Test:** `tests/scenarios/regressions/registered_file_append_overwrites.py`.
+**Test:** `tests/scenarios/regressions/sizes/registered_file_append_overwrites.py`.

@@ -11,4 +11,4 @@ watching.
 
 **Cost:** By count: one lock conversion per such program and rejoin.
 
-**Test:** `tests/scenarios/regressions/rejoin_after_chmod_loses_etxtbsy.py`.
+**Test:** `tests/scenarios/regressions/mapping/rejoin_after_chmod_loses_etxtbsy.py`.

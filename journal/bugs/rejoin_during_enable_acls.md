@@ -14,4 +14,4 @@ directories can ignore an ACL until that refresh.
 
 **Cost:** By count: four reads per second on such a node, until it is remounted.
 
-**Test:** `tests/scenarios/regressions/rejoin_during_enable_acls.py`.
+**Test:** `tests/scenarios/regressions/permissions/rejoin_during_enable_acls.py`.

@@ -12,4 +12,4 @@ the daemon lacks root or the caller's credentials, or if separate group entries 
 
 **Cost:** By count: two reads in `/proc` in that race.
 
-**Test:** `tests/scenarios/regressions/remote_chown_gives_estale.py`.
+**Test:** `tests/scenarios/regressions/permissions/remote_chown_gives_estale.py`.

@@ -11,4 +11,4 @@
 
 **Cost:** The locks of one listing per `fsync` of a directory, with every bucket of a shared one (counted, not measured).
 
-**Test:** `tests/scenarios/regressions/remote_directory_fsync_loses_names.py`, with and without `writeback`.
+**Test:** `tests/scenarios/regressions/names/remote_directory_fsync_loses_names.py`, with and without `writeback`.

@@ -12,4 +12,4 @@ of such loads, no call then took 0.6 s.
 
 **Cost:** By count: one more read of `/proc` per sample of a blocked thread.
 
-**Test:** `tests/scenarios/regressions/remote_link_fails_sendfile.py`.
+**Test:** `tests/scenarios/regressions/sizes/remote_link_fails_sendfile.py`.

@@ -12,4 +12,4 @@ Untraced processes stay unknown, as do all if that scan takes over 3 s.
 
 **Cost:** By count: one scan of `/proc`, for which a remote writer waits.
 
-**Test:** `tests/scenarios/regressions/restart_kills_limited_appender.py`.
+**Test:** `tests/scenarios/regressions/sizes/restart_kills_limited_appender.py`.

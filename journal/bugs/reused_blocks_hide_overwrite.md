@@ -12,4 +12,4 @@ blocks is still missed if it also has the same modification time or first MiB, w
 
 **Cost:** None further.
 
-**Test:** `tests/scenarios/regressions/reused_blocks_hide_overwrite.py`.
+**Test:** `tests/scenarios/regressions/mapping/reused_blocks_hide_overwrite.py`.

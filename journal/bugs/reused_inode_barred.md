@@ -10,4 +10,4 @@
 
 **Cost:** By count: one system call per matching descriptor.
 
-**Test:** `tests/scenarios/regressions/reused_inode_barred.py`.
+**Test:** `tests/scenarios/regressions/locks/reused_inode_barred.py`.

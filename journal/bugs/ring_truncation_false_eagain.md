@@ -13,4 +13,4 @@ which would remove data of other nodes.
 
 **Cost:** None.
 
-**Test:** `tests/scenarios/regressions/ring_truncation_false_eagain.py`.
+**Test:** `tests/scenarios/regressions/sizes/ring_truncation_false_eagain.py`.

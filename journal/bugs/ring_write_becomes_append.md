@@ -11,4 +11,4 @@
 
 **Cost:** None.
 
-**Test:** `tests/scenarios/regressions/ring_write_becomes_append.py`.
+**Test:** `tests/scenarios/regressions/sizes/ring_write_becomes_append.py`.

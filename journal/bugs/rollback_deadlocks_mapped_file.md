@@ -11,4 +11,4 @@
 
 **Cost:** None.
 
-**Test:** `tests/scenarios/regressions/rollback_deadlocks_mapped_file.py`.
+**Test:** `tests/scenarios/regressions/upgrade/rollback_deadlocks_mapped_file.py`.

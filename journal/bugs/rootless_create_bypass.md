@@ -11,4 +11,4 @@ user namespace.
 
 **Cost:** By count: four more reads in `/proc` if a capability decides.
 
-**Test:** `tests/scenarios/regressions/rootless_create_bypass.py`.
+**Test:** `tests/scenarios/regressions/permissions/rootless_create_bypass.py`.

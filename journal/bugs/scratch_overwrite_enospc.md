@@ -11,4 +11,4 @@ holes.
 
 **Cost.** None.
 
-**Test.** `tests/scenarios/regressions/scratch_overwrite_enospc.py`.
+**Test.** `tests/scenarios/regressions/space/scratch_overwrite_enospc.py`.

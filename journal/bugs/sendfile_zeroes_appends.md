@@ -11,4 +11,4 @@ the old last page.
 
 **Cost:** By count: a second invalidation if a page is read between the two.
 
-**Test:** `tests/scenarios/regressions/sendfile_zeroes_appends.py`.
+**Test:** `tests/scenarios/regressions/sizes/sendfile_zeroes_appends.py`.

@@ -12,4 +12,4 @@ any READ was pending.
 
 **Cost:** None.
 
-**Test:** `tests/scenarios/regressions/sequential_msync_false_eio.py`.
+**Test:** `tests/scenarios/regressions/mapping/sequential_msync_false_eio.py`.

@@ -16,4 +16,4 @@ docs/open-files.md.
 
 **Cost:** By count: one refetch and a second execution of the first such request after a shrink.
 
-**Test:** `tests/scenarios/regressions/shrink_leaves_old_size.py`.
+**Test:** `tests/scenarios/regressions/sizes/shrink_leaves_old_size.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** If the lease lapses in between, the handler runs only after the call.
 
-**Test:** `tests/scenarios/regressions/signal_fails_granted_lock.py`.
+**Test:** `tests/scenarios/regressions/locks/signal_fails_granted_lock.py`.

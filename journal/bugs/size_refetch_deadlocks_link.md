@@ -13,4 +13,4 @@ directory.
 
 **Cost:** The remote call can wait 20 ms. A discarded refetch is repeated once at once.
 
-**Test:** `tests/scenarios/regressions/size_refetch_deadlocks_link.py`.
+**Test:** `tests/scenarios/regressions/sizes/size_refetch_deadlocks_link.py`.

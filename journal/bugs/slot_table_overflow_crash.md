@@ -12,4 +12,4 @@ admission first. Making all of them wait was rejected: the return of the pool co
 
 **Cost.** None below that limit. Above it, a write can refill more than once.
 
-**Test.** `tests/scenarios/regressions/slot_table_overflow_crash.py`.
+**Test.** `tests/scenarios/regressions/space/slot_table_overflow_crash.py`.

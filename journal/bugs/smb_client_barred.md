@@ -10,4 +10,4 @@
 
 **Cost:** By count: one read in `/proc` per matching descriptor.
 
-**Test:** `tests/scenarios/regressions/smb_client_barred.py`.
+**Test:** `tests/scenarios/regressions/locks/smb_client_barred.py`.

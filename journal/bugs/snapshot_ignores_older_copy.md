@@ -10,4 +10,4 @@
 
 **Cost.** One more concurrent read of a sector per read and per heartbeat of a snapshot, by count.
 
-**Test.** `tests/scenarios/regressions/snapshot_ignores_older_copy.py`.
+**Test.** `tests/scenarios/regressions/damage/snapshot_ignores_older_copy.py`.

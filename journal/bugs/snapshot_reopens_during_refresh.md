@@ -13,5 +13,5 @@ to compare with, so the recovery memory now has the epoch and a digest of the se
 **Cost.** After any copy onto its device, also an atomic one, a snapshot gives `EIO` until it is mounted again. The manual
 used to promise the new state instead.
 
-**Test.** `tests/scenarios/regressions/snapshot_reopens_during_refresh.py`. The reviewer's version expected the new
+**Test.** `tests/scenarios/regressions/damage/snapshot_reopens_during_refresh.py`. The reviewer's version expected the new
 state without a new mount. `snapshot_restarts_during_refresh` covers the crash.

@@ -12,4 +12,4 @@ owner.
 
 **Cost:** By count: one read in `/proc` for such a call.
 
-**Test:** `tests/scenarios/regressions/stale_group_permits_set_gid.py` and `former_group_grants_nothing.py`.
+**Test:** `tests/scenarios/regressions/permissions/stale_group_permits_set_gid.py` and `former_group_grants_nothing.py`.

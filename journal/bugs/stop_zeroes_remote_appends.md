@@ -11,4 +11,4 @@ refetches scan `/proc` during a stop too.
 
 **Cost:** None further.
 
-**Test:** `tests/scenarios/regressions/stop_zeroes_remote_appends.py`.
+**Test:** `tests/scenarios/regressions/sizes/stop_zeroes_remote_appends.py`.

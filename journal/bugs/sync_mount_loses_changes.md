@@ -10,4 +10,4 @@
 
 **Cost:** One commit per call (counted, not measured).
 
-**Test:** `tests/scenarios/regressions/sync_mount_loses_changes.py`.
+**Test:** `tests/scenarios/regressions/recovery/sync_mount_loses_changes.py`.

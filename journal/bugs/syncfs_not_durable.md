@@ -17,6 +17,6 @@ nothing on a real mount (`allows_writeback`); only the simulator and the volume 
 
 **Cost:** `writeback` gains no speed. By earlier measurements, it made sequential writes about 3 times, and writes of 4 KiB 6 times as fast.
 
-**Test:** `tests/scenarios/regressions/syncfs_not_durable.py`, which reports the two modes separately, and `SettingsTest`.
+**Test:** `tests/scenarios/regressions/recovery/syncfs_not_durable.py`, which reports the two modes separately, and `SettingsTest`.
 The scenarios that lost `writeback` data now lose stores to a mapping (`uncommitted_changes.py`). Those that lost names, or checked
 `sync MOUNTPOINT`, now require that a call which succeeds is either in effect or reported as lost.

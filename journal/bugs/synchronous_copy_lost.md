@@ -10,4 +10,4 @@
 
 **Cost:** One commit per call with `writeback`, or to an unlinked file (counted, not measured).
 
-**Test:** `tests/scenarios/regressions/synchronous_copy_lost.py`.
+**Test:** `tests/scenarios/regressions/recovery/synchronous_copy_lost.py`.

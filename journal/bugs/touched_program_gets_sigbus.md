@@ -13,4 +13,4 @@ local writer.
 
 **Cost:** By count: the first `execve` of a file that is not running reads up to 1 MiB.
 
-**Test:** `tests/scenarios/regressions/touched_program_gets_sigbus.py`.
+**Test:** `tests/scenarios/regressions/mapping/touched_program_gets_sigbus.py`.

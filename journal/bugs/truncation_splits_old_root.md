@@ -12,4 +12,4 @@ extent count grows was rejected: an overwrite on a full volume adds extents temp
 
 **Cost.** Appends to such a file can take extent nodes from the reserve, as in 1.2.0.
 
-**Test.** `tests/scenarios/regressions/truncation_splits_old_root.py`.
+**Test.** `tests/scenarios/regressions/space/truncation_splits_old_root.py`.

@@ -14,4 +14,4 @@ of an inode has finished its reply.
 
 **Cost:** By count: one more read of `/proc` per sample of a blocked thread.
 
-**Test:** `tests/scenarios/regressions/truncation_stalls_appends.py`.
+**Test:** `tests/scenarios/regressions/sizes/truncation_stalls_appends.py`.

@@ -16,4 +16,4 @@ without root can do this only for files that its user owns.
 
 **Cost:** By count: at most one SETATTR per repeated refetch for a page READ.
 
-**Test:** `tests/scenarios/regressions/truncation_starves_page_reads.py`.
+**Test:** `tests/scenarios/regressions/sizes/truncation_starves_page_reads.py`.

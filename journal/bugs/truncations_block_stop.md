@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `tests/scenarios/regressions/truncations_block_stop.py`.
+**Test:** `tests/scenarios/regressions/sizes/truncations_block_stop.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** No message and no disk I/O (counted, not measured).
 
-**Test:** `tests/scenarios/regressions/undone_rename_fsync_succeeds.py` covers the eviction, and `crash_hides_undone_rename.py` the crash.
+**Test:** `tests/scenarios/regressions/names/undone_rename_fsync_succeeds.py` covers the eviction, and `crash_hides_undone_rename.py` the crash.

@@ -7,7 +7,7 @@ fault raises `SIGBUS`. That takes one node and no fault, and breaks ORP-1.
 
 **Cause:** `compute_content_version` (`src/fs/inode/content_version.cpp`) hashes the extents, but the data of a private orphan
 stays dirty in the cache without any. `FileData::write_back` allocates them, and `ProgramGuard::check_content`
-(`src/fuse/open_files/program_guard.cpp`) takes the new hash for an overwrite. By the source, a downconversion, `SEEK_DATA` and a
+(`src/fuse/mapping/program_guard.cpp`) takes the new hash for an overwrite. By the source, a downconversion, `SEEK_DATA` and a
 shortage of space also cause that write-back.
 
 **Fix:** Before its first hash of a program, `ProgramGuard` causes that write-back with a seek.

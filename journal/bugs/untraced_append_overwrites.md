@@ -13,4 +13,4 @@ worker takes the kernel's lock of the inode, which proves that no append has an 
 **Cost:** A valid `pwrite` of such a caller can get `EINTR` too, if it overlaps another node's change of the size,
 or under protocol 1.1 follows one. By count: one worker job per size update on a node with a writable descriptor.
 
-**Test:** `tests/scenarios/regressions/untraced_append_overwrites.py`.
+**Test:** `tests/scenarios/regressions/sizes/untraced_append_overwrites.py`.

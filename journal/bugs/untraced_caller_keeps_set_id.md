@@ -10,4 +10,4 @@
 
 **Cost:** These two calls also clear the bits for such a caller that has the capability.
 
-**Test:** `tests/scenarios/regressions/untraced_caller_keeps_set_id.py`.
+**Test:** `tests/scenarios/regressions/permissions/untraced_caller_keeps_set_id.py`.

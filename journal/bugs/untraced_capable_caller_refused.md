@@ -11,4 +11,4 @@ after any change.
 
 **Cost:** None. The refusal remains after another node's `chown`, a live upgrade or a crash.
 
-**Test:** `tests/scenarios/regressions/untraced_capable_caller_refused.py`.
+**Test:** `tests/scenarios/regressions/permissions/untraced_capable_caller_refused.py`.

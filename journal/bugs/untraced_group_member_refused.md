@@ -11,4 +11,4 @@ after any change.
 
 **Cost:** None.
 
-**Test:** `tests/scenarios/regressions/untraced_group_member_refused.py`.
+**Test:** `tests/scenarios/regressions/permissions/untraced_group_member_refused.py`.

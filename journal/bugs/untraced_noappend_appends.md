@@ -11,5 +11,5 @@ ordinary contended append, and still appends: an error there would fail `O_APPEN
 
 **Cost:** None.
 
-**Test:** `tests/scenarios/regressions/untraced_noappend_appends.py`.
+**Test:** `tests/scenarios/regressions/sizes/untraced_noappend_appends.py`.
 `known_issues/untraced_noappend_at_old_size.py` shows the rest.

@@ -12,4 +12,4 @@
 **Cost:** By count: for each open file after an upgrade, one lock request at most, one `statx` and one STORE, which
 drops its pages.
 
-**Test:** `tests/scenarios/regressions/upgrade_drops_watch_guard.py`.
+**Test:** `tests/scenarios/regressions/upgrade/upgrade_drops_watch_guard.py`.

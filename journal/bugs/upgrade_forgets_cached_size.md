@@ -10,4 +10,4 @@
 
 **Cost:** See [upgrade_drops_watch_guard](upgrade_drops_watch_guard.md).
 
-**Test:** `tests/scenarios/regressions/upgrade_forgets_cached_size.py`.
+**Test:** `tests/scenarios/regressions/upgrade/upgrade_forgets_cached_size.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** By count: two reads in `/proc` per such call.
 
-**Test:** `tests/scenarios/regressions/upgrade_keeps_closed_wait_lock.py`.
+**Test:** `tests/scenarios/regressions/upgrade/upgrade_keeps_closed_wait_lock.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** The drain waits for it. Not measured.
 
-**Test:** `tests/scenarios/regressions/upgrade_leaves_old_size.py`.
+**Test:** `tests/scenarios/regressions/upgrade/upgrade_leaves_old_size.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** By count, at most one watch lock and one execution lock for each such open file.
 
-**Test:** `tests/scenarios/regressions/upgrade_loses_etxtbsy.py`.
+**Test:** `tests/scenarios/regressions/upgrade/upgrade_loses_etxtbsy.py`.

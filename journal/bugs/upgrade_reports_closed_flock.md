@@ -10,4 +10,4 @@
 
 **Cost:** Those queries wait for the end of the pause. No further message.
 
-**Test:** `tests/scenarios/regressions/upgrade_reports_closed_flock.py`.
+**Test:** `tests/scenarios/regressions/upgrade/upgrade_reports_closed_flock.py`.

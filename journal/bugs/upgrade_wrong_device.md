@@ -13,4 +13,4 @@ run. The inspection service gets the daemon's number.
 
 **Cost:** That refusal.
 
-**Test:** `tests/scenarios/regressions/upgrade_wrong_device.py`.
+**Test:** `tests/scenarios/regressions/upgrade/upgrade_wrong_device.py`.

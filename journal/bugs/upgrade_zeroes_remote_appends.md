@@ -15,4 +15,4 @@ have no pins, so they can zero such records at any time, also at their upgrade. 
 
 **Cost:** The drain waits for those READs. Not measured.
 
-**Test:** `tests/scenarios/regressions/upgrade_zeroes_remote_appends.py`.
+**Test:** `tests/scenarios/regressions/upgrade/upgrade_zeroes_remote_appends.py`.

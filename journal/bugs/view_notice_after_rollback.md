@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `tests/scenarios/regressions/view_notice_after_rollback.py`.
+**Test:** `tests/scenarios/regressions/upgrade/view_notice_after_rollback.py`.

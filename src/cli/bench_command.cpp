@@ -2,14 +2,14 @@
 
 #include "base/heap.h"
 #include "base/parse.h"
-#include "bench/farm_report.h"
-#include "bench/floor/floor_server.h"
-#include "bench/node_loss_report.h"
-#include "bench/workload_report.h"
-#include "bench/workloads.h"
 #include "cli/bench_history_command.h"
 #include "cli/bench_support.h"
 #include "cli/parsed_option.h"
+#include "tools/bench/farm_report.h"
+#include "tools/bench/floor/floor_server.h"
+#include "tools/bench/node_loss_report.h"
+#include "tools/bench/workload_report.h"
+#include "tools/bench/workloads.h"
 
 namespace rollfs {
 namespace {

@@ -1,10 +1,10 @@
 #include "cli/bench_history_command.h"
 
 #include "base/parse.h"
-#include "bench/history_report.h"
-#include "bench/history_run.h"
 #include "cli/bench_support.h"
 #include "cli/parsed_option.h"
+#include "tools/history/history_report.h"
+#include "tools/history/history_run.h"
 
 namespace rollfs {
 namespace {

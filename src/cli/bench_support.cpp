@@ -9,7 +9,7 @@
 #include <sstream>
 
 #include "base/parse.h"
-#include "node/control_client.h"
+#include "node/control/control_client.h"
 
 namespace rollfs {
 namespace {

@@ -4,8 +4,8 @@
 #include <atomic>
 #include <set>
 
-#include "bench/node_sampler.h"
 #include "cli/command.h"
+#include "tools/bench/node_sampler.h"
 
 namespace rollfs {
 

@@ -5,9 +5,9 @@
 #include "base/parse.h"
 #include "cli/fsck_command.h"
 #include "cli/parsed_option.h"
-#include "cluster/chaos.h"
-#include "cluster/faults.h"
-#include "cluster/lifecycle.h"
+#include "tools/cluster/chaos.h"
+#include "tools/cluster/faults.h"
+#include "tools/cluster/lifecycle.h"
 
 namespace rollfs {
 namespace {

@@ -5,7 +5,7 @@
 #include "base/parse.h"
 #include "cli/disk_task.h"
 #include "disk/content_signature.h"
-#include "node/disk_check.h"
+#include "node/admin/disk_check.h"
 
 namespace rollfs {
 namespace {

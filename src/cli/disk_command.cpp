@@ -8,8 +8,8 @@
 #include "cli/disk_check_command.h"
 #include "cli/parsed_option.h"
 #include "disk/control_client.h"
-#include "disk_server/disk_server.h"
 #include "runtime/reactor.h"
+#include "tools/disk_server/disk_server.h"
 
 namespace rollfs {
 namespace {

@@ -5,7 +5,7 @@
 #include <boost/algorithm/string.hpp>
 #include <filesystem>
 
-#include "cluster/text_file.h"
+#include "tools/cluster/text_file.h"
 
 namespace rollfs {
 namespace {

@@ -1,8 +1,8 @@
 #include "cli/grow_command.h"
 
 #include "base/parse.h"
-#include "node/cluster_commands.h"
-#include "node/control_client.h"
+#include "node/control/cluster_commands.h"
+#include "node/control/control_client.h"
 
 namespace rollfs {
 namespace {

@@ -6,7 +6,7 @@
 #include "cli/disk_task.h"
 #include "cli/parsed_option.h"
 #include "disk/content_signature.h"
-#include "node/format_volume.h"
+#include "node/admin/format_volume.h"
 #include "rpc/protocol_version.h"
 
 namespace rollfs {

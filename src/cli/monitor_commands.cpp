@@ -8,13 +8,13 @@
 
 #include "base/parse.h"
 #include "cli/parsed_option.h"
-#include "cluster/text_file.h"
 #include "monitor/activity_report.h"
 #include "monitor/caller_report.h"
 #include "monitor/lock_listing.h"
 #include "monitor/metrics.h"
 #include "monitor/orphan_listing.h"
 #include "node/mount_table.h"
+#include "tools/cluster/text_file.h"
 
 namespace rollfs {
 namespace {

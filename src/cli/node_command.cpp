@@ -1,7 +1,7 @@
 #include "cli/node_command.h"
 
-#include "node/cluster_commands.h"
-#include "node/control_client.h"
+#include "node/control/cluster_commands.h"
+#include "node/control/control_client.h"
 
 namespace rollfs {
 namespace {

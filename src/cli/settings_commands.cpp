@@ -2,9 +2,9 @@
 
 #include "daemon/daemon.h"
 #include "monitor/cluster_query.h"
-#include "node/cluster_commands.h"
-#include "node/control_client.h"
-#include "node/inspection_protocol.h"
+#include "node/control/cluster_commands.h"
+#include "node/control/control_client.h"
+#include "node/control/inspection_protocol.h"
 
 namespace rollfs {
 namespace {

@@ -1,6 +1,6 @@
 #include "cli/status_command.h"
 
-#include "node/control_client.h"
+#include "node/control/control_client.h"
 
 namespace rollfs {
 namespace {

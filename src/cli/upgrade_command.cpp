@@ -4,8 +4,8 @@
 
 #include "cli/upgrade_node_command.h"
 #include "monitor/text_format.h"
-#include "node/cluster_commands.h"
-#include "node/control_client.h"
+#include "node/control/cluster_commands.h"
+#include "node/control/control_client.h"
 
 namespace rollfs {
 namespace {

@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "daemon/daemon.h"
 #include "daemon/upgrade/successor.h"
-#include "node/control_client.h"
+#include "node/control/control_client.h"
 
 namespace rollfs {
 namespace {

@@ -4,7 +4,7 @@
 #include "cli/disk_task.h"
 #include "fsck/usage_scan.h"
 #include "monitor/text_format.h"
-#include "node/control_protocol.h"
+#include "node/control/control_protocol.h"
 #include "node/mount_table.h"
 
 namespace rollfs {

@@ -10,10 +10,10 @@
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "daemon/upgrade/predecessor.h"
-#include "node/control_protocol.h"
-#include "node/control_socket.h"
+#include "node/control/control_protocol.h"
+#include "node/control/control_socket.h"
+#include "node/control/node_commands.h"
 #include "node/mount_table.h"
-#include "node/node_commands.h"
 #include "runtime/combinators.h"
 #include "runtime/cpu_binder.h"
 

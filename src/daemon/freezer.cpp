@@ -1,9 +1,9 @@
 #include "daemon/freezer.h"
 
 #include "base/log.h"
-#include "node/control_protocol.h"
+#include "node/control/control_protocol.h"
+#include "node/control/inspection_protocol.h"
 #include "node/incarnation.h"
-#include "node/inspection_protocol.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {

@@ -1,9 +1,9 @@
 #include "daemon/inspection_service.h"
 
 #include "base/threads.h"
-#include "fuse/cache/inode_paths.h"
-#include "node/control_protocol.h"
-#include "node/lock_queries.h"
+#include "fuse/names/inode_paths.h"
+#include "node/control/control_protocol.h"
+#include "node/control/lock_queries.h"
 #include "runtime/system_clock.h"
 
 namespace rollfs {

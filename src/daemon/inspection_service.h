@@ -1,11 +1,11 @@
-// The daemon's side of node/inspection_protocol.h.
+// The daemon's side of node/control/inspection_protocol.h.
 #pragma once
 
 #include <filesystem>
 
-#include "fuse/process/process_scan.h"
+#include "fuse/caller/process_scan.h"
 #include "fuse/session.h"
-#include "node/control_server.h"
+#include "node/control/control_server.h"
 #include "node/node.h"
 
 namespace rollfs {

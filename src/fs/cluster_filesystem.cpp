@@ -4,9 +4,9 @@
 #include "fs/inode/content_version.h"
 #include "fs/operations/handle_operations.h"
 #include "fs/operations/rename_operations.h"
-#include "fs/operations/shared_memory_recovery.h"
 #include "fs/operations/xattr_operations.h"
 #include "fs/policy/cache_budget.h"
+#include "fs/shared_memory/shared_memory_recovery.h"
 #include "fs/space/slot_adopter.h"
 #include "runtime/combinators.h"
 

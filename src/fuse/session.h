@@ -5,11 +5,11 @@
 #include <memory>
 
 #include "base/snapshot.h"
-#include "frontend/request_scheduler.h"
-#include "fuse/cache/inode_table.h"
-#include "fuse/cache/shared_state.h"
+#include "fuse/names/inode_table.h"
 #include "fuse/protocol/handshake.h"
 #include "fuse/protocol/request_statistics.h"
+#include "fuse/recovery/shared_state.h"
+#include "node/frontend/request_scheduler.h"
 #include "node/mount_backend.h"
 #include "runtime/reactor.h"
 

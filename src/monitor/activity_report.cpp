@@ -3,7 +3,7 @@
 #include "base/parse.h"
 #include "monitor/caller_report.h"
 #include "monitor/text_format.h"
-#include "node/inspection_protocol.h"
+#include "node/control/inspection_protocol.h"
 
 namespace rollfs {
 namespace {

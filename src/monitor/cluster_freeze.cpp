@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "monitor/cluster_query.h"
-#include "node/inspection_protocol.h"
+#include "node/control/inspection_protocol.h"
 
 namespace rollfs {
 namespace {

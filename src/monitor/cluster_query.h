@@ -1,4 +1,4 @@
-// Sends the queries of node/inspection_protocol.h to all members, through the local daemon.
+// Sends the queries of node/control/inspection_protocol.h to all members, through the local daemon.
 #pragma once
 
 #include <filesystem>

@@ -6,7 +6,7 @@
 
 #include "dlm/lock_mode.h"
 #include "monitor/text_format.h"
-#include "node/inspection_protocol.h"
+#include "node/control/inspection_protocol.h"
 
 namespace rollfs {
 namespace {

@@ -3,9 +3,9 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "monitor/cluster_query.h"
-#include "node/control_client.h"
-#include "node/control_protocol.h"
-#include "node/inspection_protocol.h"
+#include "node/control/control_client.h"
+#include "node/control/control_protocol.h"
+#include "node/control/inspection_protocol.h"
 
 namespace rollfs {
 namespace {

@@ -4,7 +4,7 @@
 #include <pwd.h>
 
 #include "base/units.h"
-#include "node/control_protocol.h"
+#include "node/control/control_protocol.h"
 
 namespace rollfs {
 namespace {

@@ -7,11 +7,11 @@
 #include "disk/suspendable_device.h"
 #include "file_locks/file_lock_manager.h"
 #include "membership/membership.h"
-#include "node/disk_features.h"
+#include "node/admin/disk_features.h"
+#include "node/admin/volume_growth.h"
 #include "node/log_damage_detector.h"
 #include "node/node_options.h"
 #include "node/node_status.h"
-#include "node/volume_growth.h"
 #include "rpc/messenger.h"
 #include "runtime/sync.h"
 

@@ -9,7 +9,7 @@
 #include "membership/read_superblock.h"
 #include "membership/replay_runner.h"
 #include "membership/view_store.h"
-#include "node/disk_copy.h"
+#include "node/admin/disk_copy.h"
 #include "node/handover_format.h"
 #include "node/incarnation.h"
 #include "node/lease_monitor.h"

@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "membership/cluster_request.h"
-#include "node/acl_stage.h"
-#include "node/growth_result.h"
+#include "node/admin/acl_stage.h"
+#include "node/admin/growth_result.h"
 #include "node/mount_backend.h"
 #include "node/node_handover.h"
 #include "node/node_options.h"

@@ -4,10 +4,10 @@
 #include <filesystem>
 #include <fstream>
 
-#include "bench/bench_run.h"
-#include "bench/data_pattern.h"
 #include "support/result_matchers.h"
 #include "support/temporary_directory.h"
+#include "tools/bench/bench_run.h"
+#include "tools/bench/data_pattern.h"
 
 namespace rollfs {
 

@@ -2,7 +2,7 @@
 #include <sys/wait.h>
 
 #include "bench/bench_fixture.h"
-#include "bench/bench_json.h"
+#include "tools/bench/bench_json.h"
 
 namespace rollfs {
 namespace {

@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "bench/bench_fixture.h"
-#include "bench/farm_report.h"
+#include "tools/bench/farm_report.h"
 
 namespace rollfs {
 namespace {

@@ -3,10 +3,10 @@
 #include <sys/stat.h>
 
 #include "bench/bench_fixture.h"
-#include "bench/farm_assets.h"
-#include "bench/farm_frames.h"
-#include "bench/farm_logs.h"
-#include "bench/farm_scratch.h"
+#include "tools/bench/farm_assets.h"
+#include "tools/bench/farm_frames.h"
+#include "tools/bench/farm_logs.h"
+#include "tools/bench/farm_scratch.h"
 
 namespace rollfs {
 namespace {

@@ -1,12 +1,12 @@
 // Constructed histories that each violate one rule, beside similar ones that are legal.
-#include "bench/history_checker.h"
+#include "tools/history/history_checker.h"
 
 #include <algorithm>
 #include <map>
 
-#include "bench/bench_random.h"
-#include "bench/history_report.h"
 #include "support/result_matchers.h"
+#include "tools/bench/bench_random.h"
+#include "tools/history/history_report.h"
 
 namespace rollfs {
 namespace {

@@ -1,5 +1,5 @@
 // Tests of the recording side of the history check, on a local directory.
-#include "bench/history_run.h"
+#include "tools/history/history_run.h"
 
 #include <sys/stat.h>
 
@@ -7,8 +7,8 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/bench_fixture.h"
-#include "bench/history_report.h"
-#include "bench/history_workloads.h"
+#include "tools/history/history_report.h"
+#include "tools/history/history_workloads.h"
 
 namespace rollfs {
 namespace {

@@ -1,5 +1,5 @@
 #include "bench/bench_fixture.h"
-#include "bench/bench_mount.h"
+#include "tools/bench/bench_mount.h"
 
 namespace rollfs {
 namespace {

@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/bench_fixture.h"
-#include "bench/node_loss_report.h"
+#include "tools/bench/node_loss_report.h"
 
 namespace rollfs {
 namespace {

@@ -2,12 +2,12 @@
 #include <algorithm>
 #include <numeric>
 
-#include "bench/capacity_search.h"
-#include "bench/farm_assets.h"
-#include "bench/farm_scratch.h"
-#include "bench/latency_histogram.h"
-#include "bench/node_sampler.h"
 #include "support/result_matchers.h"
+#include "tools/bench/capacity_search.h"
+#include "tools/bench/farm_assets.h"
+#include "tools/bench/farm_scratch.h"
+#include "tools/bench/latency_histogram.h"
+#include "tools/bench/node_sampler.h"
 
 namespace rollfs {
 namespace {

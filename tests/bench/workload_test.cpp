@@ -2,8 +2,8 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/bench_fixture.h"
-#include "bench/workload_report.h"
-#include "bench/workloads.h"
+#include "tools/bench/workload_report.h"
+#include "tools/bench/workloads.h"
 
 namespace rollfs {
 namespace {

@@ -2,7 +2,7 @@
 #include <deque>
 
 #include "disk/disk_fixture.h"
-#include "disk_server/reservation_table.h"
+#include "tools/disk_server/reservation_table.h"
 
 namespace rollfs {
 namespace {

@@ -1,5 +1,5 @@
 // The production server, with real files, threads and loopback sockets.
-#include "disk_server/disk_server.h"
+#include "tools/disk_server/disk_server.h"
 
 #include <fstream>
 

@@ -1,8 +1,8 @@
 // Durability is reported only after the host has synced the image.
 #include "disk/disk_fixture.h"
-#include "disk_server/acceptor.h"
-#include "disk_server/disk_service.h"
 #include "sim_disk/memory_image.h"
+#include "tools/disk_server/acceptor.h"
+#include "tools/disk_server/disk_service.h"
 
 namespace rollfs {
 namespace {

@@ -1,6 +1,6 @@
 // Persistent reservations, also across reconnections.
 #include "disk/disk_fixture.h"
-#include "disk_server/reservation_table.h"
+#include "tools/disk_server/reservation_table.h"
 
 namespace rollfs {
 namespace {

@@ -2,8 +2,8 @@
 #include "base/stream_detector.h"
 #include "disk/disk_fixture.h"
 #include "disk/handshake.h"
-#include "disk_server/acceptor.h"
 #include "support/probe_counter.h"
+#include "tools/disk_server/acceptor.h"
 
 namespace rollfs {
 namespace {

@@ -2,11 +2,11 @@
 #include <filesystem>
 #include <fstream>
 
-#include "bench/farm.h"
-#include "bench/floor/floor_server.h"
-#include "bench/workloads.h"
 #include "support/result_matchers.h"
 #include "support/temporary_directory.h"
+#include "tools/bench/farm.h"
+#include "tools/bench/floor/floor_server.h"
+#include "tools/bench/workloads.h"
 
 namespace rollfs {
 namespace {

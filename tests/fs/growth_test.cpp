@@ -1,6 +1,6 @@
 // Online growth of a volume, also when nodes fail or join during it.
 #include "fs/filesystem_fixture.h"
-#include "node/growth_message.h"
+#include "node/admin/growth_message.h"
 #include "rpc/protocol_version.h"
 
 namespace rollfs {

@@ -1,6 +1,6 @@
 // The attributes that calls return while the kernel discards, limits or stores a reply.
-#include "fuse/cache/attribute_tracker.h"
-#include "fuse/cache/size_updater.h"
+#include "fuse/attributes/attribute_tracker.h"
+#include "fuse/attributes/size_updater.h"
 #include "fuse/mounted_session.h"
 
 namespace rollfs {

@@ -1,7 +1,7 @@
-#include "fuse/cache/attribute_refetch.h"
+#include "fuse/worker/attribute_refetch.h"
 
+#include "fuse/caller/process_files.h"
 #include "fuse/mounted_session.h"
-#include "fuse/process/process_files.h"
 #include "node/mount_table.h"
 
 namespace rollfs {

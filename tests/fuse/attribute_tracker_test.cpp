@@ -1,4 +1,4 @@
-#include "fuse/cache/attribute_tracker.h"
+#include "fuse/attributes/attribute_tracker.h"
 
 #include <gtest/gtest.h>
 #include <sys/stat.h>

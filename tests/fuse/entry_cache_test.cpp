@@ -4,8 +4,8 @@
 #include <cstring>
 #include <mutex>
 
-#include "fuse/cache/entry_cache_policy.h"
 #include "fuse/mounted_session.h"
+#include "fuse/names/entry_cache_policy.h"
 #include "runtime/system_clock.h"
 
 namespace rollfs {

@@ -8,11 +8,11 @@
 #include <future>
 
 #include "daemon/upgrade/handover_protocol.h"
-#include "fuse/cache/inode_table.h"
+#include "fuse/caller/process_watcher.h"
 #include "fuse/handover_samples.h"
 #include "fuse/manual_lease.h"
 #include "fuse/memory_filesystem.h"
-#include "fuse/process/process_watcher.h"
+#include "fuse/names/inode_table.h"
 #include "fuse/protocol/file_handle.h"
 #include "fuse/protocol/kernel_mount.h"
 #include "fuse/session.h"

@@ -1,6 +1,6 @@
-#include "fuse/cache/inode_table.h"
+#include "fuse/names/inode_table.h"
 
-#include "fuse/cache/shared_state.h"
+#include "fuse/recovery/shared_state.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {

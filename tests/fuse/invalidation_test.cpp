@@ -7,9 +7,9 @@
 
 #include <fstream>
 
-#include "fuse/cache/inode_pruning.h"
+#include "fuse/caller/process_files.h"
 #include "fuse/mounted_session.h"
-#include "fuse/process/process_files.h"
+#include "fuse/names/inode_pruning.h"
 
 namespace rollfs {
 namespace {

@@ -3,9 +3,9 @@
 
 #include <csignal>
 
+#include "fuse/caller/fatal_signal.h"
 #include "fuse/mapping/write_back_barrier.h"
 #include "fuse/mounted_session.h"
-#include "fuse/process/fatal_signal.h"
 
 namespace rollfs {
 namespace {

@@ -3,9 +3,9 @@
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 
+#include "fuse/caller/process_files.h"
+#include "fuse/caller/thread_status.h"
 #include "fuse/mounted_session.h"
-#include "fuse/process/process_files.h"
-#include "fuse/process/thread_status.h"
 #include "runtime/system_clock.h"
 
 namespace rollfs {

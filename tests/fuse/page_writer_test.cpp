@@ -1,8 +1,8 @@
 #include <sys/wait.h>
 
+#include "fuse/caller/thread_status.h"
 #include "fuse/mapping/write_back_barrier.h"
 #include "fuse/mounted_session.h"
-#include "fuse/process/thread_status.h"
 #include "support/shared_mapping.h"
 
 namespace rollfs {

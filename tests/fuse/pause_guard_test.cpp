@@ -1,4 +1,4 @@
-#include "fuse/cache/pause_guard.h"
+#include "fuse/names/pause_guard.h"
 
 #include "fuse/posix_calls.h"
 #include "runtime/system_clock.h"

@@ -5,7 +5,7 @@
 #include "file_locks/file_lock_codec.h"
 #include "fs/forwarding/forwarding_codec.h"
 #include "membership/messages.h"
-#include "node/growth_message.h"
+#include "node/admin/growth_message.h"
 #include "rpc/protocol_version.h"
 
 namespace rollfs {

@@ -3,7 +3,7 @@
 #include "fs/directory/scratch_time_exchange.h"
 #include "fuzz_targets/fuzz_target.h"
 #include "fuzz_targets/message_samples.h"
-#include "node/control_protocol.h"
+#include "node/control/control_protocol.h"
 
 namespace rollfs {
 namespace {

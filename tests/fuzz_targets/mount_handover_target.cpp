@@ -2,8 +2,8 @@
 #include <sys/socket.h>
 
 #include "daemon/upgrade/handover_protocol.h"
+#include "fuse/caller/process_watcher.h"
 #include "fuse/handover_samples.h"
-#include "fuse/process/process_watcher.h"
 #include "fuse/protocol/kernel_mount.h"
 #include "fuse/session.h"
 #include "fuzz_targets/fuzz_target.h"

@@ -7,12 +7,12 @@
 #include <future>
 #include <list>
 
-#include "cluster/cluster_directory.h"
 #include "mount/clean_thread.h"
 #include "mount/cluster_fixture.h"
 #include "mount/write_load.h"
 #include "runtime/network.h"
 #include "support/shared_mapping.h"
+#include "tools/cluster/cluster_directory.h"
 
 namespace rollfs {
 namespace {

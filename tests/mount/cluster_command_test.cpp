@@ -3,9 +3,9 @@
 
 #include <csignal>
 
-#include "cluster/process.h"
 #include "mount/cluster_fixture.h"
-#include "node/control_client.h"
+#include "node/control/control_client.h"
+#include "tools/cluster/process.h"
 
 namespace rollfs {
 namespace {

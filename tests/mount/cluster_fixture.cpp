@@ -7,10 +7,10 @@
 #include <iostream>
 #include <regex>
 
-#include "cluster/fuse_mounts.h"
-#include "cluster/process.h"
-#include "cluster/text_file.h"
 #include "mount/clean_thread.h"
+#include "tools/cluster/fuse_mounts.h"
+#include "tools/cluster/process.h"
+#include "tools/cluster/text_file.h"
 
 namespace rollfs {
 namespace {

@@ -4,8 +4,8 @@
 #include <cstdio>
 #include <nlohmann/json.hpp>
 
-#include "cluster/polling.h"
 #include "mount/posix_calls.h"
+#include "tools/cluster/polling.h"
 
 namespace rollfs {
 

@@ -6,15 +6,15 @@
 #include <future>
 #include <list>
 
-#include "cluster/process.h"
-#include "cluster/text_file.h"
 #include "fuse/protocol/kernel_release.h"
 #include "mount/cluster_fixture.h"
 #include "mount/locking_process.h"
 #include "mount/other_user.h"
 #include "mount/write_load.h"
-#include "node/control_client.h"
+#include "node/control/control_client.h"
 #include "support/shared_mapping.h"
+#include "tools/cluster/process.h"
+#include "tools/cluster/text_file.h"
 
 namespace rollfs {
 namespace {

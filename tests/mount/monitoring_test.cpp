@@ -5,7 +5,7 @@
 #include <future>
 
 #include "mount/cluster_fixture.h"
-#include "node/control_client.h"
+#include "node/control/control_client.h"
 
 namespace rollfs {
 namespace {

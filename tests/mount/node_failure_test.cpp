@@ -1,11 +1,11 @@
 // Fencing, flapping nodes and the smallest cluster.
 #include <future>
 
-#include "cluster/fuse_mounts.h"
 #include "disk/control_client.h"
 #include "mount/cluster_fixture.h"
 #include "mount/write_load.h"
 #include "runtime/reactor.h"
+#include "tools/cluster/fuse_mounts.h"
 
 namespace rollfs {
 namespace {

@@ -1,14 +1,14 @@
 // Uses a real socket, with the server on a thread of its own.
-#include "node/control_socket.h"
+#include "node/control/control_socket.h"
 
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include <future>
 
-#include "node/control_client.h"
-#include "node/control_protocol.h"
-#include "node/control_server.h"
+#include "node/control/control_client.h"
+#include "node/control/control_protocol.h"
+#include "node/control/control_server.h"
 #include "support/result_matchers.h"
 #include "support/temporary_directory.h"
 

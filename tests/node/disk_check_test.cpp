@@ -1,4 +1,4 @@
-#include "node/disk_check.h"
+#include "node/admin/disk_check.h"
 
 #include "sim_cluster/simulated_cluster.h"
 #include "sim_disk/forwarding_device.h"

@@ -1,4 +1,4 @@
-#include "node/format_volume.h"
+#include "node/admin/format_volume.h"
 
 #include "sim_cluster/simulated_cluster.h"
 #include "support/result_matchers.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "node/format_volume.h"
+#include "node/admin/format_volume.h"
 
 namespace rollfs {
 namespace {

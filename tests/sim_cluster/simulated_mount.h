@@ -4,8 +4,8 @@
 #include <functional>
 #include <map>
 
-#include "frontend/reference_restorer.h"
-#include "frontend/request_scheduler.h"
+#include "node/frontend/reference_restorer.h"
+#include "node/frontend/request_scheduler.h"
 #include "runtime/random.h"
 #include "sim_cluster/kernel_cache_model.h"
 #include "sim_cluster/open_file_model.h"

@@ -5,7 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 
-#include "disk_server/image.h"
+#include "tools/disk_server/image.h"
 
 namespace rollfs {
 

@@ -2,9 +2,9 @@
 
 #include <cmath>
 
-#include "disk_server/acceptor.h"
-#include "disk_server/disk_service.h"
 #include "sim_disk/memory_image.h"
+#include "tools/disk_server/acceptor.h"
+#include "tools/disk_server/disk_service.h"
 
 namespace rollfs {
 namespace {

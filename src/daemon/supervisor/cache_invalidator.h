@@ -4,7 +4,7 @@
 #include <future>
 
 #include "daemon/supervisor/thread_launcher.h"
-#include "fuse/cache/shared_state.h"
+#include "fuse/recovery/shared_state.h"
 
 namespace rollfs {
 

@@ -15,8 +15,8 @@
 #include "daemon/supervisor/cache_invalidator.h"
 #include "daemon/supervisor/restart_policy.h"
 #include "daemon/upgrade/handover_protocol.h"
-#include "fuse/process/process_watcher.h"
-#include "fuse/process/thread_status.h"
+#include "fuse/caller/process_watcher.h"
+#include "fuse/caller/thread_status.h"
 #include "fuse/recovery/recovery_memory.h"
 #include "runtime/system_clock.h"
 

@@ -4,8 +4,8 @@
 #include <csignal>
 #include <functional>
 
-#include "fuse/cache/shared_state.h"
 #include "fuse/protocol/kernel_mount.h"
+#include "fuse/recovery/shared_state.h"
 
 namespace rollfs {
 

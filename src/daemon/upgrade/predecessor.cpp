@@ -7,7 +7,7 @@
 #include "base/scope_exit.h"
 #include "base/system_log.h"
 #include "daemon/upgrade/successor_process.h"
-#include "fuse/cache/inode_pruning.h"
+#include "fuse/names/inode_pruning.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {

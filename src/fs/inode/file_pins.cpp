@@ -1,7 +1,7 @@
 // The part of FileData that keeps a file on this node while its kernel has writable pages.
 #include "fs/inode/block_layout.h"
 #include "fs/inode/file_data.h"
-#include "fs/inode/shared_memory_formats.h"
+#include "fs/shared_memory/shared_memory_formats.h"
 
 namespace rollfs {
 

@@ -10,9 +10,9 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
-#include "fuse/locks/description_probe.h"
-#include "fuse/process/fatal_signal.h"
-#include "fuse/process/process_status.h"
+#include "fuse/caller/fatal_signal.h"
+#include "fuse/caller/process_status.h"
+#include "fuse/loss/description_probe.h"
 #include "fuse/protocol/file_handle.h"
 
 namespace rollfs {

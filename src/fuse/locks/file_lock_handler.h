@@ -5,13 +5,13 @@
 #include <set>
 
 #include "file_locks/file_lock_manager.h"
-#include "frontend/request_scheduler.h"
-#include "fuse/cache/inode_table.h"
+#include "fuse/caller/process_watcher.h"
 #include "fuse/locks/close_barrier.h"
-#include "fuse/locks/lost_lock_barrier.h"
 #include "fuse/locks/wal_index_use.h"
-#include "fuse/process/process_watcher.h"
+#include "fuse/loss/lost_lock_barrier.h"
+#include "fuse/names/inode_table.h"
 #include "fuse/protocol/request.h"
+#include "node/frontend/request_scheduler.h"
 #include "runtime/task_scope.h"
 
 namespace rollfs {

@@ -6,9 +6,9 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "fuse/process/file_transfers.h"
-#include "fuse/process/process_files.h"
-#include "fuse/process/thread_status.h"
+#include "fuse/caller/file_transfers.h"
+#include "fuse/caller/process_files.h"
+#include "fuse/caller/thread_status.h"
 #include "runtime/worker_call.h"
 
 namespace rollfs {

@@ -3,8 +3,8 @@
 
 #include <atomic>
 
-#include "fuse/cache/page_invalidator.h"
-#include "fuse/mapping/store_errors.h"
+#include "fuse/loss/store_errors.h"
+#include "fuse/mapping/page_invalidator.h"
 
 namespace rollfs {
 

@@ -8,9 +8,9 @@
 #include <sys/wait.h>
 
 #include "base/parse.h"
-#include "fuse/process/process_files.h"
-#include "fuse/process/process_status.h"
-#include "fuse/process/thread_status.h"
+#include "fuse/caller/process_files.h"
+#include "fuse/caller/process_status.h"
+#include "fuse/caller/thread_status.h"
 
 namespace rollfs {
 namespace {

@@ -4,8 +4,8 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 
+#include "fuse/caller/read_destination.h"
 #include "fuse/mapping/page_watcher.h"
-#include "fuse/mapping/read_destination.h"
 #include "fuse/mapping/writable_pages.h"
 #include "fuse/protocol/request_queue.h"
 

@@ -4,10 +4,10 @@
 
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "fuse/caller/file_transfers.h"
+#include "fuse/caller/process_scan.h"
 #include "fuse/mapping/writable_pages.h"
-#include "fuse/process/file_transfers.h"
-#include "fuse/process/internal_call.h"
-#include "fuse/process/process_scan.h"
+#include "fuse/worker/internal_call.h"
 
 namespace rollfs {
 namespace {

@@ -5,9 +5,9 @@
 #include <sys/stat.h>
 
 #include "base/probe.h"
-#include "fuse/cache/attribute_refetch.h"
-#include "fuse/cache/inode_paths.h"
-#include "fuse/process/internal_call.h"
+#include "fuse/names/inode_paths.h"
+#include "fuse/worker/attribute_refetch.h"
+#include "fuse/worker/internal_call.h"
 #include "runtime/worker_call.h"
 
 namespace rollfs {

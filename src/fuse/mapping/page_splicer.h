@@ -4,8 +4,8 @@
 #include <atomic>
 #include <map>
 
-#include "fuse/cache/inode_table.h"
 #include "fuse/mapping/page_references.h"
+#include "fuse/names/inode_table.h"
 #include "fuse/protocol/request.h"
 #include "runtime/worker_threads.h"
 

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "fs/filesystem.h"
-#include "fuse/cache/page_invalidator.h"
+#include "fuse/loss/store_errors.h"
 #include "fuse/mapping/inherited_twins.h"
-#include "fuse/mapping/store_errors.h"
+#include "fuse/mapping/page_invalidator.h"
 
 namespace rollfs {
 

@@ -1,7 +1,7 @@
 // Decodes the names of a RENAME request.
 #pragma once
 
-#include "fuse/cache/inode_table.h"
+#include "fuse/names/inode_table.h"
 #include "fuse/protocol/request.h"
 
 namespace rollfs {

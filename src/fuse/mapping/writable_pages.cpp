@@ -4,7 +4,7 @@
 #include <fcntl.h>
 
 #include "base/probe.h"
-#include "fuse/process/thread_sampling.h"
+#include "fuse/caller/thread_sampling.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {

@@ -4,10 +4,10 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
-#include "fuse/cache/size_updater.h"
+#include "fuse/attributes/size_updater.h"
 #include "fuse/locks/wal_index_use.h"
+#include "fuse/loss/mapping_scanner.h"
 #include "fuse/mapping/futex_restarter.h"
-#include "fuse/mapping/mapping_scanner.h"
 #include "fuse/mapping/page_writer.h"
 #include "fuse/mapping/write_back_barrier.h"
 

@@ -2,11 +2,11 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "fuse/caller/request_caller.h"
+#include "fuse/caller/system_call_matching.h"
 #include "fuse/operations/operations.h"
 #include "fuse/operations/owner_checks.h"
-#include "fuse/operations/request_caller.h"
-#include "fuse/process/internal_call.h"
-#include "fuse/process/system_call_matching.h"
+#include "fuse/worker/internal_call.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "fuse/cache/inode_table.h"
+#include "fuse/names/inode_table.h"
 #include "runtime/event_loop.h"
 
 namespace rollfs {

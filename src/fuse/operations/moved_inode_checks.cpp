@@ -5,7 +5,7 @@
 
 #include "base/probe.h"
 #include "fuse/operations/operations.h"
-#include "fuse/process/internal_call.h"
+#include "fuse/worker/internal_call.h"
 #include "runtime/worker_call.h"
 
 namespace rollfs {

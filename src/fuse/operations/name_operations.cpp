@@ -4,9 +4,9 @@
 
 #include <cstdio>
 
+#include "fuse/caller/request_caller.h"
 #include "fuse/operations/name_checks.h"
 #include "fuse/operations/operations.h"
-#include "fuse/operations/request_caller.h"
 
 namespace rollfs {
 namespace {

@@ -2,17 +2,17 @@
 #pragma once
 
 #include "fs/filesystem.h"
-#include "fuse/cache/directory_mover.h"
-#include "fuse/cache/metadata_cache.h"
-#include "fuse/cache/name_invalidator.h"
-#include "fuse/cache/page_invalidator.h"
+#include "fuse/caller/lookup_caller.h"
+#include "fuse/mapping/page_invalidator.h"
+#include "fuse/names/directory_mover.h"
+#include "fuse/names/metadata_cache.h"
+#include "fuse/names/name_invalidator.h"
 #include "fuse/operations/kernel_retries.h"
 #include "fuse/operations/link_retries.h"
 #include "fuse/operations/parent_lock_probe.h"
 #include "fuse/operations/resolved_names.h"
-#include "fuse/process/internal_call.h"
-#include "fuse/process/lookup_caller.h"
 #include "fuse/protocol/request.h"
+#include "fuse/worker/internal_call.h"
 
 namespace rollfs {
 

@@ -2,8 +2,8 @@
 // owner and the group that it has stored, without a GETATTR, so the filesystem repeats them.
 #pragma once
 
-#include "fuse/cache/attribute_tracker.h"
-#include "fuse/operations/caller_permissions.h"
+#include "fuse/attributes/attribute_tracker.h"
+#include "fuse/caller/caller_permissions.h"
 
 namespace rollfs {
 

@@ -6,8 +6,8 @@
 #include <filesystem>
 #include <fstream>
 
-#include "fuse/cache/attribute_refetch.h"
-#include "fuse/cache/inode_paths.h"
+#include "fuse/names/inode_paths.h"
+#include "fuse/worker/attribute_refetch.h"
 
 namespace rollfs {
 namespace {

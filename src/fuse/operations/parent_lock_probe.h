@@ -1,7 +1,7 @@
 // Finds out whether a rename can be running in some directories, without inspecting any caller.
 #pragma once
 
-#include "fuse/cache/inode_table.h"
+#include "fuse/names/inode_table.h"
 #include "runtime/worker_threads.h"
 
 namespace rollfs {

@@ -1,8 +1,8 @@
 #include <linux/falloc.h>
 #include <unistd.h>
 
+#include "fuse/caller/request_caller.h"
 #include "fuse/operations/operations.h"
-#include "fuse/operations/request_caller.h"
 
 namespace rollfs {
 

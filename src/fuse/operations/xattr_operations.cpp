@@ -4,10 +4,10 @@
 
 #include "format/acl.h"
 #include "format/xattrs.h"
-#include "fuse/cache/attribute_refetch.h"
-#include "fuse/cache/inode_paths.h"
+#include "fuse/names/inode_paths.h"
 #include "fuse/operations/operations.h"
 #include "fuse/operations/owner_checks.h"
+#include "fuse/worker/attribute_refetch.h"
 #include "runtime/worker_call.h"
 
 namespace rollfs {

@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 #include <span>
 
-#include "fuse/process/process_status.h"
-#include "fuse/process/thread_status.h"
+#include "fuse/caller/process_status.h"
+#include "fuse/caller/thread_status.h"
 
 namespace rollfs {
 namespace {

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/snapshot.h"
-#include "frontend/request_scheduler.h"
 #include "fuse/protocol/request.h"
+#include "node/frontend/request_scheduler.h"
 
 namespace rollfs {
 

@@ -4,7 +4,7 @@
 #include <functional>
 #include <map>
 
-#include "fuse/cache/inode_table.h"
+#include "fuse/names/inode_table.h"
 #include "runtime/task_scope.h"
 
 namespace rollfs {

@@ -5,8 +5,8 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-#include "fuse/process/file_transfers.h"
-#include "fuse/process/thread_status.h"
+#include "fuse/caller/file_transfers.h"
+#include "fuse/caller/thread_status.h"
 #include "fuse/protocol/file_handle.h"
 
 namespace rollfs {

@@ -4,8 +4,8 @@
 #include <set>
 #include <tuple>
 
-#include "fuse/cache/inode_table.h"
-#include "fuse/cache/size_updater.h"
+#include "fuse/attributes/size_updater.h"
+#include "fuse/names/inode_table.h"
 #include "fuse/protocol/request.h"
 
 namespace rollfs {

@@ -5,8 +5,8 @@
 
 #include "base/buffer.h"
 #include "format/file_types.h"
-#include "fuse/cache/shared_state.h"
 #include "fuse/recovery/shared_slots.h"
+#include "fuse/recovery/shared_state.h"
 
 namespace rollfs {
 

@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include "fuse/open_files/descriptor_counts.h"
+#include "fuse/attributes/descriptor_counts.h"
 
 namespace rollfs {
 namespace {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "fs/filesystem.h"
-#include "fuse/cache/inode_table.h"
 #include "fuse/mapping/page_writer.h"
+#include "fuse/names/inode_table.h"
 #include "runtime/task_scope.h"
 
 namespace rollfs {

@@ -1,8 +1,8 @@
 // Reads requests, and handles those that need no filesystem.
-#include "fuse/cache/mount_root.h"
-#include "fuse/locks/description_probe.h"
+#include "fuse/loss/description_probe.h"
 #include "fuse/session/kernel_session.h"
 #include "fuse/session/request_translation.h"
+#include "fuse/worker/mount_root.h"
 
 namespace rollfs {
 namespace {

@@ -3,7 +3,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "fuse/open_files/program_pages.h"
+#include "fuse/mapping/program_pages.h"
 #include "fuse/session/kernel_session.h"
 #include "runtime/continuation.h"
 

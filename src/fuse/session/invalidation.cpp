@@ -1,5 +1,5 @@
 // Forwards the KernelCache calls of the filesystem.
-#include "fuse/cache/inode_paths.h"
+#include "fuse/names/inode_paths.h"
 #include "fuse/session/kernel_session.h"
 
 namespace rollfs {

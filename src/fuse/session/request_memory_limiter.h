@@ -4,8 +4,8 @@
 #include <deque>
 #include <functional>
 
-#include "frontend/request_scheduler.h"
 #include "fuse/protocol/request_queue.h"
+#include "node/frontend/request_scheduler.h"
 
 namespace rollfs {
 

@@ -1,7 +1,7 @@
 // Adapts the requests of an exported mount to the code that serves them.
 #pragma once
 
-#include "fuse/cache/inode_table.h"
+#include "fuse/names/inode_table.h"
 #include "fuse/protocol/request_queue.h"
 
 namespace rollfs {

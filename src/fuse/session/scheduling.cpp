@@ -1,8 +1,8 @@
 // Connects the requests of the kernel to the RequestScheduler, and watches the lease and signals.
 #include "base/probe.h"
-#include "fuse/process/fatal_signal.h"
-#include "fuse/process/internal_call.h"
+#include "fuse/caller/fatal_signal.h"
 #include "fuse/session/kernel_session.h"
+#include "fuse/worker/internal_call.h"
 
 namespace rollfs {
 namespace {

@@ -5,11 +5,11 @@
 #include <CLI/CLI.hpp>
 #include <filesystem>
 
-#include "bench/data_pattern.h"
-#include "bench/file_layout.h"
 #include "node/node.h"
 #include "runtime/combinators.h"
 #include "runtime/reactor.h"
+#include "tools/bench/data_pattern.h"
+#include "tools/bench/file_layout.h"
 
 namespace rollfs {
 namespace {

@@ -1,7 +1,7 @@
 """RENAME_EXCHANGE of two directories fails with ESTALE if two threads on each node repeat it."""
 
 from fault_cluster import Cluster, exit_with_verdict
-from regressions.contended_renames import NODE_COUNT, RENAME_EXCHANGE, check_case
+from regressions.names.contended_renames import NODE_COUNT, RENAME_EXCHANGE, check_case
 
 MAX_ROUND_COUNT = 120  # About every 25th round shows the error.
 

@@ -6,7 +6,7 @@
 import os
 
 from fault_cluster import exit_with_verdict
-from regressions.fenced_node_short_copy import main
+from regressions.sizes.fenced_node_short_copy import main
 
 if __name__ == "__main__":
     exit_with_verdict(lambda: main(os.O_RDWR | os.O_APPEND))

@@ -6,7 +6,7 @@
 import os
 
 from fault_cluster import BINARY, exit_with_verdict
-from regressions.upgrade_leaks_mapped_file import run_test
+from regressions.upgrade.upgrade_leaks_mapped_file import run_test
 
 if __name__ == "__main__":
     old_binary = os.environ["ROLLFS_1_2_0_BINARY"]

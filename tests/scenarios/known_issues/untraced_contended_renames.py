@@ -3,8 +3,8 @@
 from types import SimpleNamespace
 
 from fault_cluster import Cluster, exit_with_verdict
-from regressions.contended_renames import RENAME_NOREPLACE, check_case
-from regressions.untraced_stat_detaches_mount import mount_node
+from regressions.names.contended_renames import RENAME_NOREPLACE, check_case
+from regressions.names.untraced_stat_detaches_mount import mount_node
 
 MAX_ROUND_COUNT = 30
 

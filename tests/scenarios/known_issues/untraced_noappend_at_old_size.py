@@ -7,7 +7,7 @@ Protocol 1.1 keeps that size outdated. Under 1.2, the write must overlap the oth
 import os
 
 from fault_cluster import Cluster, exit_with_verdict, read_file, run_rollfs, write_file
-from regressions.untraced_noappend_appends import RWF_NOAPPEND, mount_node
+from regressions.sizes.untraced_noappend_appends import RWF_NOAPPEND, mount_node
 
 
 def run_test() -> int:

@@ -13,7 +13,7 @@ import time
 from collections import Counter
 
 from fault_cluster import Cluster, exit_with_verdict, run_rollfs, write_file
-from regressions.untraced_noappend_appends import mount_node
+from regressions.sizes.untraced_noappend_appends import mount_node
 
 RECORD_COUNT, RECORD_SIZE, MAX_ATTEMPT_COUNT = 1000, 16, 50
 libc = ctypes.CDLL(None, use_errno=True)

@@ -1,0 +1,71 @@
+#include "fuse/caller/lookup_caller.h"
+
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <cstdio>
+
+#include "fuse/caller/thread_status.h"
+
+namespace rollfs {
+namespace {
+
+bool is_rename_call(int64_t number) {
+#ifdef SYS_rename
+  if (number == SYS_rename) {
+    return true;
+  }
+#endif
+  return number == SYS_renameat || number == SYS_renameat2;
+}
+
+// No other ABI has a rename under one of these numbers.
+bool is_common_path_call(int64_t number) {
+  constexpr std::array kNumbers{SYS_openat, SYS_statx, SYS_newfstatat, SYS_faccessat, SYS_execve};
+  return std::ranges::count(kNumbers, number) > 0;
+}
+
+}  // namespace
+
+LookupCaller inspect_lookup_caller(uint32_t thread_id) {
+  const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
+  const std::string stack = read_thread_file(thread_id, "stack");
+  const auto has_frame = [&](std::string_view part) {
+    return stack.find(part) != std::string::npos;
+  };
+  const bool refuses_existing_target =
+      call && call->number == SYS_renameat2 && (call->arguments[4] & RENAME_NOREPLACE) != 0;
+  // The stack also shows the renames of io_uring, nfsd and 32-bit programs, which no number does.
+  if (has_frame(" fuse_")) {
+    return {.is_renaming = has_frame("rename") && !has_frame(" link_path_walk"),
+            .is_revalidating = has_frame(" fuse_dentry_revalidate"),
+            .refuses_existing_target = refuses_existing_target};
+  }
+  if (call && is_common_path_call(call->number)) {
+    return {.is_renaming = false};
+  }
+  return call && is_rename_call(call->number)
+             ? LookupCaller{.is_renaming = true, .refuses_existing_target = refuses_existing_target}
+             : LookupCaller{};
+}
+
+bool is_opening_by_handle(uint32_t thread_id) {
+  std::ignore = read_blocked_system_call(thread_id);
+  const std::string stack = read_thread_file(thread_id, "stack");
+  return std::ranges::any_of(
+      std::array{"open_by_handle_at", " do_handle_open", " nfsd"},
+      [&](const char* part) { return stack.find(part) != std::string::npos; });
+}
+
+bool is_linking_by_name(uint32_t thread_id) {
+  const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
+#ifdef SYS_link
+  if (call && call->number == SYS_link) {
+    return true;
+  }
+#endif
+  // AT_SYMLINK_FOLLOW can follow a link in /proc/PID/fd.
+  return call && call->number == SYS_linkat && static_cast<int>(call->arguments[4]) == 0;
+}
+
+}  // namespace rollfs

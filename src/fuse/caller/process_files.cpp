@@ -1,0 +1,86 @@
+#include "fuse/caller/process_files.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <sstream>
+
+#include "base/file_descriptor.h"
+#include "base/log.h"
+#include "fuse/caller/fatal_signal.h"
+
+namespace rollfs {
+
+std::vector<std::filesystem::path> list_proc_directory(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  return paths;
+}
+
+std::optional<uint32_t> read_fuse_generation(const std::filesystem::path& path) {
+  FuseFileHandle handle;
+  int mount_id = 0;
+  if (::name_to_handle_at(AT_FDCWD, path.c_str(), reinterpret_cast<file_handle*>(&handle),
+                          &mount_id, AT_SYMLINK_FOLLOW) != 0) {
+    return std::nullopt;
+  }
+  return handle.generation;
+}
+
+CachedStatus get_cached_status(const std::filesystem::path& path) {
+  struct statx status{};
+  ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_SIZE, &status);
+  return {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino, status.stx_size};
+}
+
+std::vector<FileMapping> list_file_mappings(const std::filesystem::path& process_directory,
+                                            dev_t device) {
+  // Each line is: addresses, permissions, offset, device, inode, path.
+  const std::string device_field = fmt::format(" {:02x}:{:02x} ", major(device), minor(device));
+  std::vector<FileMapping> mappings;
+  std::ifstream lines(process_directory / "maps");
+  for (std::string line; std::getline(lines, line);) {
+    const size_t index = line.find(device_field);
+    if (index == std::string::npos || index > line.find('/')) {
+      continue;
+    }
+    std::istringstream fields(line.replace(index, device_field.size(), " "));
+    FileMapping mapping;
+    char separator = 0;
+    std::string permissions;
+    fields >> std::hex >> mapping.begin_address >> separator >> mapping.end_address >>
+        permissions >> mapping.file_offset >> std::dec >> mapping.inode_number >> std::ws;
+    if (std::getline(fields, mapping.path)) {
+      mapping.is_shared_and_writable = permissions.at(1) == 'w' && permissions.ends_with('s');
+      mappings.push_back(std::move(mapping));
+    }
+  }
+  return mappings;
+}
+
+void signal_if_mapped(pid_t process_id, dev_t device, RecordNumber inode_number) {
+  const auto is_writable = [&](const FileMapping& mapping) {
+    return mapping.inode_number == inode_number && mapping.is_shared_and_writable;
+  };
+  const std::string directory = fmt::format("/proc/{}", process_id);
+  const FileDescriptor process(::open(directory.c_str(), O_DIRECTORY | O_CLOEXEC));
+  std::error_code error;
+  if (!std::filesystem::equivalent(directory, "/proc/self", error) &&
+      std::ranges::any_of(list_file_mappings(directory, device), is_writable)) {
+    log_warning("terminating process {}, which maps inode {}", process_id, inode_number);
+    ::syscall(SYS_pidfd_send_signal, process.get(), choose_fatal_signal(process_id), nullptr, 0);
+  }
+}
+
+}  // namespace rollfs

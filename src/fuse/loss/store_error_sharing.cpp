@@ -1,0 +1,78 @@
+// The part of StoreErrors that tells other nodes of a loss, and learns what they did to the file.
+#include "base/log.h"
+#include "fs/volume.h"
+#include "fuse/loss/store_errors.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+namespace {
+
+constexpr size_t kMaxConcurrentCallCount = 64;
+
+}  // namespace
+
+void StoreErrors::detach_filesystem() {
+  filesystem_calls_.cancel_all();
+  filesystem_ = nullptr;
+}
+
+Task<> StoreErrors::share_losses() {
+  std::vector<Task<Result<>>> calls;
+  calls.reserve(unshared_losses_.size());
+  for (const auto& [id, time] : unshared_losses_) {
+    calls.push_back(share_loss(id, time));
+  }
+  filesystem_calls_.spawn_inline(run_calls(std::move(calls)));
+  co_await filesystem_calls_.join();
+}
+
+Task<> StoreErrors::clear_obsolete_losses() {
+  if (filesystem_ == nullptr) {
+    co_return;
+  }
+  std::vector<Task<Result<>>> calls;
+  calls.reserve(unreported_losses_.size());
+  for (const auto& [id, loss] : unreported_losses_) {
+    calls.push_back(clear_obsolete_loss(id));
+  }
+  filesystem_calls_.spawn_inline(run_calls(std::move(calls)));
+  co_await filesystem_calls_.join();
+}
+
+Task<> StoreErrors::run_calls(std::vector<Task<Result<>>> calls) {
+  std::ignore = co_await run_all(loop_, std::move(calls), kMaxConcurrentCallCount);
+}
+
+Task<Result<>> StoreErrors::share_loss(InodeId id, WallTime time) {
+  const Result<> result = co_await filesystem_->record_data_loss(id, to_timestamp(time));
+  if (!result && result.error().code != ESTALE) {
+    log_warning("cannot record the loss of data in inode {}: {}", id.number,
+                result.error().to_string());
+  } else if (unshared_losses_.erase(id) > 0 && result) {
+    shared_losses_.insert(id);
+    publish_unreported_loss(id);
+  }
+  co_return {};
+}
+
+Task<Result<>> StoreErrors::clear_obsolete_loss(InodeId id) {
+  if (unreported_losses_.contains(id)) {
+    const Result<LostFileState> state = co_await filesystem_->inspect_lost_file(id);
+    const bool is_open = table_.get_inode(table_.find_inode(id)).open_count > 0;
+    if ((state == LostFileState::kRemoved && !is_open) ||
+        (state == LostFileState::kTruncated && shared_losses_.contains(id))) {
+      clear_unreported_loss(id, table_.find_inode(id));
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> StoreErrors::prepare_report(KernelInodeId inode) {
+  const KernelInode& state = table_.get_inode(inode);
+  if (!state.has_reference || check_publication(state.id)) {
+    return Result<>();
+  }
+  return filesystem_->acknowledge_data_loss(state.id);
+}
+
+}  // namespace rollfs

@@ -1,0 +1,125 @@
+// Reports lost stores, and other lost changes that fsync covers, to the programs that made them.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "fs/filesystem.h"
+#include "fuse/loss/lost_store_signaler.h"
+#include "fuse/names/inode_table.h"
+#include "fuse/protocol/request.h"
+
+namespace rollfs {
+
+// A write-back never fails, because the kernel would pass its error to an unrelated read() or
+// write(), and to nobody if the program only unmaps the file. Later requests fail instead.
+class StoreErrors {
+ public:
+  struct LostDescendant {
+    InodeId id;
+    int error_code = 0;
+    std::vector<std::string> path;  // Another node can have changed these names.
+  };
+
+  StoreErrors(EventLoop& loop, WorkerThreads& workers, InodeTable& table, dev_t device_number)
+      : loop_(loop), table_(table), signaler_(loop, workers, device_number) {}
+
+  void attach_filesystem(Filesystem& filesystem) { filesystem_ = &filesystem; }
+  void detach_filesystem();
+  // Call it with the expiry of each valid lease.
+  void set_lease_expiry(TimePoint expiry) { lease_expiry_ = expiry; }
+  // Records the unreported losses of data in their inodes. Call it after a rejoin.
+  Task<> share_losses();
+  // Ends the unreported loss of a file that any node has removed, or has truncated to size 0 since
+  // share_losses(). Never fails.
+  Task<Result<>> clear_obsolete_loss(InodeId id);
+  Task<> clear_obsolete_losses();
+  // Precedes the execution of an FSYNC. Removes the record in the inode.
+  Task<Result<>> prepare_report(KernelInodeId inode);
+
+  void record_lost_stores(KernelInodeId inode, const Error& error);
+  // Records the loss of acknowledged writes, which is reported like one of stores.
+  void record_lost_writes(InodeId id) { record_loss(id, table_.find_inode(id), {EIO, true}); }
+  // Records a loss of data that only the next FSYNC, and until then RENAME and LINK, report.
+  void record_possible_loss(InodeId id) { add_unreported_loss(id, {EIO, true}); }
+  // Records the loss of a change that only fsync reports.
+  void record_lost_change(InodeId id) { record_loss(id, table_.find_inode(id), {EIO, false}); }
+  // Call it when the kernel has forgotten `inode`. An unreported loss stays.
+  void erase_inode(KernelInodeId inode);
+  // Ends an unreported loss of data. Call it when `inode` has been truncated to size 0.
+  void clear_lost_data(KernelInodeId inode);
+  // Ends the unreported losses of the files that a rejoin has found freed, whose InodeId can recur.
+  void clear_losses_of_freed_files();
+
+  // While this is false, check_request() succeeds.
+  [[nodiscard]] bool has_lost_stores() const { return !inodes_with_lost_stores_.empty(); }
+  // While this is false, check_publication() succeeds.
+  [[nodiscard]] bool has_unreported_loss() const { return !unreported_losses_.empty(); }
+  // For FSYNC. Returns the error of the last loss, once to each descriptor that was open then, and
+  // to a later one if no other has got it.
+  Result<> take_error(KernelInodeId inode, uint64_t file_handle);
+  // For FLUSH and page READs. Fails until take_error() has reported the lost stores to a descriptor
+  // that was open then. A close() must not consume the error: each child process closes the
+  // descriptor too, at its exec(), and ignores the result.
+  [[nodiscard]] Result<> check_descriptor(KernelInodeId inode, uint64_t file_handle) const;
+  // Applies check_descriptor() to a page READ, whose failure raises SIGBUS.
+  [[nodiscard]] Result<> check_request(const Request& request) const;
+  // For RENAME and LINK. Fails if the file has lost data, and no FSYNC has reported that.
+  [[nodiscard]] Result<> check_publication(InodeId id) const;
+  // Returns the files that fail check_publication(), and that the kernel knows below `directory`.
+  [[nodiscard]] std::vector<LostDescendant> list_lost_descendants(InodeId directory) const;
+
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader);
+  // These write and read the RecoveryRecord of the table.
+  void publish_state();
+  void recover_state();
+
+ private:
+  struct Loss {
+    int error_code = 0;
+    uint32_t handle_limit = 0;  // The descriptors with a lower serial number were open.
+    std::set<uint32_t> notified_handles;
+
+    static constexpr auto get_snapshot_fields() {
+      return std::tuple(&Loss::error_code, &Loss::handle_limit, &Loss::notified_handles);
+    }
+  };
+
+  struct UnreportedLoss {
+    int error_code = 0;
+    bool includes_data = false;
+
+    static constexpr auto get_snapshot_fields() {
+      return std::tuple(&UnreportedLoss::error_code, &UnreportedLoss::includes_data);
+    }
+  };
+
+  // `inode` is 0 if the kernel does not know `id`.
+  void record_loss(InodeId id, KernelInodeId inode, UnreportedLoss loss);
+  void add_unreported_loss(InodeId id, UnreportedLoss loss);
+  void clear_unreported_loss(InodeId id, KernelInodeId inode);
+  void publish_unreported_loss(InodeId id);
+  void publish_loss(KernelInodeId inode);
+  // Returns false if `handle` has already got the error of `inode`.
+  bool notify_handle(KernelInodeId inode, uint32_t handle);
+  Task<Result<>> share_loss(InodeId id, WallTime time);
+  Task<> run_calls(std::vector<Task<Result<>>> calls);
+
+  EventLoop& loop_;
+  InodeTable& table_;
+  Filesystem* filesystem_ = nullptr;
+  TimePoint lease_expiry_ = TimePoint::max();
+  std::map<KernelInodeId, Loss> losses_;
+  std::set<KernelInodeId> inodes_with_lost_stores_;      // A subset of the keys of `losses_`.
+  std::set<KernelInodeId> signaled_inodes_;              // The same.
+  std::map<InodeId, UnreportedLoss> unreported_losses_;  // At most one for each inode number.
+  // These two have disjoint subsets of its keys. Only another node can have modified the file after
+  // the time of a loss.
+  std::map<InodeId, WallTime> unshared_losses_;
+  std::set<InodeId> shared_losses_;
+  LostStoreSignaler signaler_;
+  TaskScope filesystem_calls_{loop_};
+};
+
+}  // namespace rollfs

@@ -1,0 +1,94 @@
+#include "fuse/mapping/program_guard.h"
+
+#include "base/checksum.h"
+#include "base/probe.h"
+
+namespace rollfs {
+
+Task<Result<>> ProgramGuard::check_content(Filesystem& filesystem, KernelInodeId inode) {
+  if (!programs_.contains(inode)) {
+    // A seek allocates the blocks of cached data, whose later write-back would change the layout.
+    std::ignore = co_await filesystem.seek(table_.get_inode(inode).id, 0, SeekTarget::kData);
+  }
+  const ContentVersion version =
+      CO_TRY(co_await filesystem.read_content_version(table_.get_inode(inode).id));
+  const Timestamp time = version.modification_time;
+  Program current{.layout_hash = static_cast<uint32_t>(version.layout_hash),
+                  .time_hash = static_cast<uint32_t>(time.seconds) ^ time.nanoseconds};
+  if (programs_.contains(inode) && programs_.at(inode).time_hash == current.time_hash) {
+    current.head_checksum = programs_.at(inode).head_checksum;
+  } else {
+    const BufferList head = CO_TRY(
+        co_await filesystem.read(table_.get_inode(inode).id, 0, Filesystem::kMaxTransferSize));
+    for (const Buffer& buffer : head) {
+      current.head_checksum = compute_checksum(buffer.get_span(), current.head_checksum);
+    }
+    // The kernel denies writers only after the OPEN.
+    const ContentVersion later =
+        CO_TRY(co_await filesystem.read_content_version(table_.get_inode(inode).id));
+    if (later.layout_hash != version.layout_hash) {
+      co_return make_error(ETXTBSY, "the file of a program is being written");
+    }
+  }
+  if (!is_running(inode)) {
+    co_return {};
+  }
+  const auto [position, is_new] = programs_.try_emplace(inode, current);
+  Program& program = position->second;
+  if (program.layout_hash != current.layout_hash ||
+      program.head_checksum != current.head_checksum) {
+    count_probe("fuse.overwritten_program_refused");
+    co_return make_error(EIO, "another node has changed the file of a running program");
+  }
+  if (std::exchange(program, current) != current || is_new) {
+    publish_program(inode, current);
+  }
+  co_return {};
+}
+
+void ProgramGuard::handle_count_change(KernelInodeId inode) {
+  if (programs_.contains(inode) && !is_running(inode)) {
+    programs_.erase(inode);
+    table_.get_record().erase_entries(EntryKind::kRunningProgram, inode);
+  }
+}
+
+void ProgramGuard::save_state(SnapshotWriter& writer) const {
+  writer.write_count(programs_.size());
+  for (const auto& [inode, program] : programs_) {
+    writer.write(inode, program.layout_hash, program.head_checksum, program.time_hash);
+  }
+}
+
+void ProgramGuard::restore_state(SnapshotReader& reader) {
+  for (size_t count = reader.read_count(); count > 0; --count) {
+    Program& program = programs_[reader.read<KernelInodeId>()];
+    reader.read_into(program.layout_hash, program.head_checksum, program.time_hash);
+  }
+}
+
+void ProgramGuard::publish_program(KernelInodeId inode, const Program& program) {
+  table_.get_record().set_entry(EntryKind::kRunningProgram, inode,
+                                (uint64_t{program.layout_hash} << 32U) | program.head_checksum,
+                                program.time_hash);
+}
+
+void ProgramGuard::publish_state() {
+  for (const auto& [inode, program] : programs_) {
+    publish_program(inode, program);
+  }
+}
+
+void ProgramGuard::recover_state() {
+  for (const RecordedEntry& entry : table_.get_record().list_entries(EntryKind::kRunningProgram)) {
+    if (is_running(entry.inode)) {
+      programs_[entry.inode] = {static_cast<uint32_t>(entry.key >> 32U),
+                                static_cast<uint32_t>(entry.key),
+                                static_cast<uint32_t>(entry.value)};
+    } else {
+      table_.get_record().erase_entries(EntryKind::kRunningProgram, entry.inode);
+    }
+  }
+}
+
+}  // namespace rollfs

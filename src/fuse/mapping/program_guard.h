@@ -1,0 +1,49 @@
+// Keeps a running program from getting pages of its file after another node has overwritten that.
+#pragma once
+
+#include <map>
+
+#include "fuse/attributes/descriptor_counts.h"
+
+namespace rollfs {
+
+// ETXTBSY does not protect the programs of a fenced node, nor any under protocol 1.1. All processes
+// share the pages of a file, so they fail until the last process with the old program has ended.
+class ProgramGuard {
+ public:
+  ProgramGuard(InodeTable& table, const DescriptorCounts& descriptors)
+      : table_(table), descriptors_(descriptors) {}
+
+  // The kernel admits no writer beside a program, but a refused execve() has a descriptor too.
+  [[nodiscard]] bool is_running(KernelInodeId inode) const {
+    const OpenCounts counts = descriptors_.get_counts(inode);
+    return counts.executing > 0 && counts.writable == 0;
+  }
+  // Fails with EIO if the data has changed since the first call. Follows the OPEN of each execve(),
+  // and each page READ while is_running() is true.
+  Task<Result<>> check_content(Filesystem& filesystem, KernelInodeId inode);
+  // Call it when a descriptor of `inode` is opened or closed.
+  void handle_count_change(KernelInodeId inode);
+
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader);
+  void publish_state();
+  void recover_state();
+
+ private:
+  struct Program {
+    uint32_t layout_hash = 0;
+    uint32_t head_checksum = 0;  // Overwrites can restore the layout. The head has the build ID.
+    uint32_t time_hash = 0;      // At the last comparison of `head_checksum`.
+
+    bool operator==(const Program&) const = default;
+  };
+
+  void publish_program(KernelInodeId inode, const Program& program);
+
+  InodeTable& table_;
+  const DescriptorCounts& descriptors_;
+  std::map<KernelInodeId, Program> programs_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,402 @@
+#include "fuse/names/directory_mover.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <set>
+
+#include "base/file_descriptor.h"
+#include "base/probe.h"
+#include "base/scope_exit.h"
+#include "format/directory.h"
+#include "fuse/caller/process_files.h"
+#include "fuse/worker/attribute_refetch.h"
+#include "fuse/worker/internal_call.h"
+#include "node/mount_table.h"
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kMoveTimeout = NamePins::kMoveTimeout;
+constexpr Duration kPollInterval = 2ms;
+// A change elsewhere blocks a move only through a third call, which waits for its kernel lock.
+constexpr Duration kIndirectDeadlockTimeout = kMoveTimeout / 2;
+// Exceeds the longest stall of a call that holds the lock of the old parent.
+constexpr Duration kRetryTimeout = 60s;
+// Exceeds the eviction of an isolated node, and ends a deadlock within the promised 30 s.
+constexpr Duration kStalledCallTimeout = 25s;
+// Each further attempt follows a concurrent rename of an ancestor.
+constexpr int kMaxAttemptCount = 3;
+constexpr int kMaxSearchCount = 64;
+constexpr int kMaxFailedMoveCount = 8;
+// Moves whose paths cross can undo each other without end, so later lookups extend no deadline.
+constexpr int kMaxUntimedLookupCount = 16;
+
+constexpr int kOpenFlags = O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
+
+// Opens the parent of one element of `path`, and removes the earlier elements. The mount can have
+// left `original_mountpoint`, and a bind mount can show a subdirectory.
+FileDescriptor open_ancestor(const std::string& original_mountpoint, dev_t device_number,
+                             std::span<const DirectoryLocation>& path) {
+  const auto try_start_at = [&](const std::string& mountpoint) {
+    const CachedStatus status = get_cached_status(mountpoint);
+    const auto first = std::ranges::find_if(path, [&](const DirectoryLocation& location) {
+      return status.device == device_number && status.inode_number == location.parent.number;
+    });
+    if (first == path.end()) {
+      return false;
+    }
+    path = {first, path.end()};
+    return true;
+  };
+  if (try_start_at(original_mountpoint)) {
+    return FileDescriptor(::open(original_mountpoint.c_str(), kOpenFlags));
+  }
+  for (const std::filesystem::path& mountpoint : list_mountpoints(device_number)) {
+    if (try_start_at(mountpoint)) {
+      return FileDescriptor(::open(mountpoint.c_str(), kOpenFlags));
+    }
+  }
+  return open_mounted_file({device_number, FUSE_ROOT_ID, kRootInode});
+}
+
+// Stays within the mount with `device_number`. Returns 0 or an errno: ESTALE if the kernel has
+// failed to get a lock that a move between parents only tries.
+int look_up_path(const std::string& mountpoint, const MountedFile& last_parent,
+                 std::span<const DirectoryLocation> path) {
+  const dev_t device_number = last_parent.device_number;
+  const InternalCall call;
+  FileDescriptor parent;
+  // Unlike the path, a handle is not outdated by the rename of an ancestor.
+  FileDescriptor directory =
+      last_parent.id == InodeId{} ? FileDescriptor() : open_mounted_file(last_parent);
+  if (directory.is_valid()) {
+    path = path.last(1);
+  } else {
+    directory = open_ancestor(mountpoint, device_number, path);
+  }
+  for (const DirectoryLocation& location : path) {
+    parent = std::move(directory);
+    if (get_cached_status(fmt::format("/proc/thread-self/fd/{}", parent.get())).device !=
+        device_number) {
+      return EXDEV;
+    }
+    const int descriptor = ::openat(parent.get(), location.name.c_str(), kOpenFlags);
+    if (descriptor < 0) {
+      return errno;
+    }
+    directory = FileDescriptor(descriptor);
+  }
+  // The daemon reads this GETATTR after the lookups that were queued before the move.
+  struct statx status{};
+  ::statx(parent.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_MODE, &status);
+  return 0;
+}
+
+}  // namespace
+
+void DirectoryMover::watch_directory(InodeId id) {
+  if (locator_ != nullptr) {
+    locator_->start_following(id, nullptr);
+  }
+}
+
+void DirectoryMover::watch_all_directories() {
+  const InodeTable& table = dependencies_.table;
+  for (KernelInodeId inode = FUSE_ROOT_ID + 1; inode < table.get_id_limit(); ++inode) {
+    if (const KernelInode& state = table.get_inode(inode);
+        state.is_directory && state.has_reference && locator_ != nullptr) {
+      locator_->start_following(
+          state.id, dependencies_.pins.pin_current_name(state.id, /*is_renamer_waiting=*/false));
+    }
+  }
+}
+
+Task<> DirectoryMover::move_directory(InodeId id) {
+  const std::shared_ptr<NamePin> pin = dependencies_.pins.acquire_pin(id);
+  const ScopeExit release_renamer([&] { pin->is_renamer_waiting = false; });
+  EventLoop& loop = dependencies_.loop;
+  for (int count = 0; count < kMaxAttemptCount; ++count) {
+    if (!co_await start_move(pin)) {
+      set_outdated_name(id, true);
+      dependencies_.pins.lift_pin(*pin);
+      co_return;
+    }
+    const TimePoint start_time = loop.get_time();
+    for (TimePoint deadline = start_time + kMoveTimeout; pin->target;) {
+      co_await pin->move_finished.wait_until(loop.get_time() + kPollInterval);
+      extend_deadline(*pin, start_time, deadline);
+      if (loop.get_time() >= deadline || may_block_move(*pin) ||
+          (loop.get_time() >= start_time + kIndirectDeadlockTimeout && is_changing_directories())) {
+        break;
+      }
+    }
+    if (pin->target || !has_outdated_name(id)) {
+      co_return;
+    }
+  }
+}
+
+Task<Result<>> DirectoryMover::start_move(std::shared_ptr<NamePin> pin) {
+  const InodeId id = pin->directory;
+  DirectoryLocation location = CO_TRY(co_await locate_directory(id));
+  Name target{dependencies_.table.find_inode(location.parent), location.name};
+  // The directory of a file handle is looked up before the kernel has it.
+  if (const Name* name = find_name(id);
+      (dependencies_.table.find_inode(id) == 0 && !dependencies_.table.is_exported()) ||
+      (name != nullptr && *name == target && pin->names.size() <= 1 && !has_outdated_name(id))) {
+    co_return {};
+  }
+  // A concurrent rename of an ancestor can make this path wrong, or even cyclic.
+  std::vector path = {location};
+  for (std::set<InodeId> visited = {kRootInode}; visited.insert(location.parent).second;) {
+    // An ancestor can leave its parent between the read of its inode and the search there.
+    Result<DirectoryLocation> ancestor = make_error(ENOENT);
+    for (int count = 0; count < kMaxSearchCount && !ancestor && ancestor.error().code == ENOENT;
+         ++count) {
+      ancestor = co_await locate_directory(location.parent);
+    }
+    location = CO_TRY(std::move(ancestor));
+    path.insert(path.begin(), location);
+  }
+  count_probe("fuse.directory_moved");
+  set_outdated_name(id, true);
+  pin->path = std::move(path);
+  if (!std::exchange(pin->target, std::move(target))) {
+    const TimePoint now = dependencies_.loop.get_time();
+    moves_.spawn(run_move({pin, now, now + kMoveTimeout}));
+  }
+  co_return {};
+}
+
+// A lookup of the target would unhash the dentry of another directory that has yet to leave it.
+Task<> DirectoryMover::run_move(Move move) {
+  NamePin& pin = *move.pin;
+  NamePins& pins = dependencies_.pins;
+  while (pin.target) {
+    const Name target = *pin.target;
+    if (const NamePin* occupant = pins.find_pin(target).get();
+        occupant == nullptr || occupant == &pin) {
+      const bool is_moved = co_await move_dentry(move, target);
+      if (pin.target == target) {
+        finish_move(pin.directory, target, is_moved);
+        pin.target.reset();
+      }
+    } else if (occupant->target && pins.find_pin(*occupant->target) == move.pin) {
+      count_probe("fuse.exchanged_directory_moved");
+      const Name temporary{target.parent, fmt::format(".rollfs-moving-{}", pin.directory.number)};
+      pins.add_name(pin, temporary);
+      co_await move_dentry(move, temporary);
+    } else {
+      co_await wait_one_interval(move);
+    }
+  }
+  pin.move_finished.notify_all();
+}
+
+void DirectoryMover::finish_move(InodeId id, const Name& target, bool was_found) {
+  const Name* name = find_name(id);
+  const bool is_moved = was_found && name != nullptr && name->text == target.text &&
+                        (target.parent == 0 || name->parent == target.parent);
+  set_outdated_name(id, !is_moved);
+  // The reference proves that the filesystem of `locator_` still exists.
+  KernelInode& inode = dependencies_.table.get_inode(dependencies_.table.find_inode(id));
+  if (!is_moved && inode.has_reference &&
+      ++inode.metadata.failed_move_count < kMaxFailedMoveCount) {
+    watch_directory(id);
+  } else {
+    inode.metadata.failed_move_count = 0;
+  }
+}
+
+// A lookup of a pinned name moves the dentry back if it follows the move. Only the calls from
+// before the pin can make one, so the repetitions end.
+Task<bool> DirectoryMover::move_dentry(Move& move, Name name) {
+  NamePin& pin = *move.pin;
+  const TimePoint retry_deadline = dependencies_.loop.get_time() + kRetryTimeout;
+  while (true) {
+    const int error_code = co_await run_lookup(move, name);
+    while (has_pending_lookup(pin, name)) {
+      co_await wait_one_interval(move);
+    }
+    if (error_code == ESTALE && dependencies_.loop.get_time() < retry_deadline) {
+      co_await wait_one_interval(move);
+    } else if (error_code != 0 || !pin.may_have_moved_back) {
+      std::erase_if(pin.names, [&](const Name& other) { return other != name; });
+      co_return error_code == 0;
+    }
+  }
+}
+
+Task<int> DirectoryMover::run_lookup(Move& move, Name name) {
+  struct Progress {
+    std::atomic<uint32_t> thread_id = 0;
+    int error_code = 0;
+  };
+  NamePin& pin = *move.pin;
+  std::vector<DirectoryLocation> path = pin.path;
+  path.back().name = name.text;
+  pin.lookup_name = name;
+  // The thread that moves the dentry back holds the lock of that parent until it has.
+  const std::vector<KernelInodeId> locked_parents =
+      std::exchange(pin.may_have_moved_back, false) ? pin.parents : std::vector<KernelInodeId>();
+  const InodeTable& table = dependencies_.table;
+  const MountedFile last_parent{dependencies_.device_number, table.get_node_id(name.parent),
+                                table.get_inode(name.parent).id};
+  const auto progress = std::make_shared<Progress>();
+  const std::shared_ptr<WorkerThreads::Job> job = dependencies_.workers.start_job(
+      [channel = dependencies_.channel, mountpoint = dependencies_.mountpoint, last_parent, path,
+       locked_parents, progress] {
+        progress->thread_id = static_cast<uint32_t>(::gettid());
+        for (const KernelInodeId parent : locked_parents) {
+          channel.wait_for_inode_lock(parent);
+        }
+        progress->error_code = look_up_path(mountpoint, last_parent, path);
+        progress->thread_id = 0;
+      });
+  const bool is_timed = ++move.lookup_count > kMaxUntimedLookupCount;
+  while (!job->is_finished()) {
+    const TimePoint start_time = dependencies_.loop.get_time();
+    co_await wait_one_interval(move, job.get());
+    if (is_timed) {
+      continue;
+    }
+    const uint32_t thread_id = progress->thread_id;
+    if (thread_id == 0 || std::ranges::any_of(dependencies_.requests, [&](const Request& request) {
+          return request.header.pid == thread_id;
+        })) {
+      move.deadline += dependencies_.loop.get_time() - start_time;  // Only kernel waits count.
+    }
+  }
+  co_return progress->error_code;
+}
+
+Task<> DirectoryMover::wait_one_interval(Move& move, WorkerThreads::Job* job) const {
+  const TimePoint now = dependencies_.loop.get_time();
+  extend_deadline(*move.pin, move.start_time, move.deadline);
+  if (now >= move.deadline) {
+    dependencies_.pins.lift_pin(*move.pin);
+  }
+  if (job != nullptr) {
+    co_await job->wait_until(now + kPollInterval);
+  } else {
+    co_await sleep_until(now + kPollInterval);
+  }
+}
+
+void DirectoryMover::extend_deadline(const NamePin& pin, TimePoint start_time,
+                                     TimePoint& deadline) const {
+  const auto may_hold_lock = [&](const PendingRequest& request) {
+    const fuse_in_header& header = request.header;
+    // A GETATTR can wait for the pin, and the LOOKUP of a file handle for the move. So can a change
+    // of a directory, through the move of another node.
+    if (request.state != RequestState::kRunning || header.opcode == FUSE_GETATTR ||
+        header.opcode == FUSE_RENAME || header.opcode == FUSE_RENAME2 ||
+        header.opcode == FUSE_RMDIR || request.arrival_time > start_time + (kMoveTimeout / 2) ||
+        (header.opcode == FUSE_LOOKUP &&
+         !is_valid_name(ArgumentReader(request.arguments).read_string()))) {
+      return false;
+    }
+    return std::ranges::count(pin.parents, header.nodeid) > 0 ||
+           (pin.target && pin.target->parent == header.nodeid);
+  };
+  if (const TimePoint now = dependencies_.loop.get_time();
+      now < start_time + kStalledCallTimeout &&
+      std::ranges::any_of(dependencies_.requests, may_hold_lock)) {
+    deadline = std::max(deadline, now + (kMoveTimeout / 2));
+  }
+}
+
+bool DirectoryMover::has_pending_lookup(const NamePin& pin, NameView ignored_name) const {
+  return std::ranges::any_of(dependencies_.requests, [&](const Request& request) {
+    if (request.header.opcode != FUSE_LOOKUP) {
+      return false;
+    }
+    const NameView name{request.header.nodeid, ArgumentReader(request.arguments).read_string()};
+    return name != ignored_name && dependencies_.pins.find_pin(name).get() == &pin;
+  });
+}
+
+const Name* DirectoryMover::find_name(InodeId id) const {
+  const auto& names = dependencies_.table.get_inode(dependencies_.table.find_inode(id)).names;
+  return names.empty() ? nullptr : names.front();
+}
+
+bool DirectoryMover::has_outdated_name(InodeId id) const {
+  return dependencies_.table.get_inode(dependencies_.table.find_inode(id))
+      .metadata.has_outdated_name;
+}
+
+void DirectoryMover::set_outdated_name(InodeId id, bool is_outdated) const {
+  if (const KernelInodeId inode = dependencies_.table.find_inode(id)) {
+    dependencies_.table.get_inode(inode).metadata.has_outdated_name = is_outdated;
+  }
+}
+
+Task<Result<DirectoryLocation>> DirectoryMover::locate_directory(InodeId id) {
+  const Name* name = find_name(id);
+  return locator_->locate_directory(id, name == nullptr ? "" : name->text);
+}
+
+std::vector<KernelInodeId> DirectoryMover::list_changed_directories(const Request& request) const {
+  const InodeTable& table = dependencies_.table;
+  const uint32_t opcode = request.header.opcode;
+  const KernelInodeId parent = request.header.nodeid;
+  if (opcode == FUSE_RMDIR) {
+    return {parent, parent,
+            table.find_name({parent, ArgumentReader(request.arguments).read_string()})};
+  }
+  if (opcode != FUSE_RENAME && opcode != FUSE_RENAME2) {
+    return {};
+  }
+  const size_t size = opcode == FUSE_RENAME ? sizeof(fuse_rename_in) : sizeof(fuse_rename2_in);
+  ArgumentReader names(request.arguments.subspan(size));
+  const KernelInodeId source = table.find_name({parent, names.read_string()});
+  // The table loses the name of a removed directory, which may have a new one by now.
+  if (source != 0 && !table.get_inode(source).is_directory) {
+    return {};
+  }
+  const KernelInodeId target_parent = request.get_argument<fuse_rename_in>().newdir;
+  return {parent, target_parent, source, table.find_name({target_parent, names.read_string()})};
+}
+
+std::shared_ptr<const void> DirectoryMover::begin_directory_change(KernelInodeId parent,
+                                                                   KernelInodeId other_parent) {
+  std::erase_if(changes_, [](const auto& change) { return change.expired(); });
+  auto change = std::make_shared<std::vector<KernelInodeId>>(std::vector{parent, other_parent});
+  changes_.push_back(change);
+  return change;
+}
+
+std::vector<std::vector<KernelInodeId>> DirectoryMover::list_changes() const {
+  std::vector<std::vector<KernelInodeId>> changes;
+  for (const auto& change : changes_) {
+    if (!change.expired()) {
+      changes.push_back(*change.lock());
+    }
+  }
+  for (const Request& request : dependencies_.requests) {
+    if (std::vector directories = list_changed_directories(request); !directories.empty()) {
+      changes.push_back(std::move(directories));
+    }
+  }
+  return changes;
+}
+
+// All moves and renames between two parents also share one kernel lock, s_vfs_rename_mutex.
+bool DirectoryMover::may_block_move(const NamePin& pin) const {
+  if (!pin.target) {
+    return false;
+  }
+  std::set<KernelInodeId> parents(pin.parents.begin(), pin.parents.end());
+  const Name* name = find_name(pin.directory);
+  parents.insert({pin.target->parent, name == nullptr ? 0 : name->parent});
+  return std::ranges::any_of(list_changes(), [&](const std::vector<KernelInodeId>& change) {
+    return (parents.size() > 1 && change[0] != change[1]) ||
+           std::ranges::find_first_of(change, parents) != change.end();
+  });
+}
+
+}  // namespace rollfs

@@ -1,0 +1,82 @@
+// Moves the dentry of a directory that another node has renamed.
+#pragma once
+
+#include <filesystem>
+
+#include "fs/filesystem.h"
+#include "fuse/names/name_pins.h"
+#include "fuse/protocol/request_queue.h"
+
+namespace rollfs {
+
+// getcwd(), /proc and the mounts below a directory follow its dentry, without a request. No
+// notification moves a dentry, but a lookup of the new name does, so a thread of the daemon makes
+// one. See journal/remote-renames.md.
+class DirectoryMover {
+ public:
+  struct Dependencies {
+    EventLoop& loop;
+    FuseChannel channel;
+    WorkerThreads& workers;
+    InodeTable& table;
+    RequestQueue& requests;
+    NamePins& pins;
+    std::filesystem::path mountpoint;
+    dev_t device_number = 0;
+  };
+
+  explicit DirectoryMover(Dependencies dependencies)
+      : dependencies_(std::move(dependencies)), moves_(dependencies_.loop) {}
+
+  // A filesystem without a locator has no remote renames to follow.
+  void set_locator(DirectoryLocator& locator) { locator_ = &locator; }
+  // Call after a lookup whose name is not cacheable, since a rename can be in progress.
+  void watch_directory(InodeId id);
+  // Call after a rejoin or a handover, before any request is served.
+  void watch_all_directories();
+  // See KernelCache::follow_directory().
+  Task<> move_directory(InodeId id);
+  // True if a local call that holds the kernel's lock on a directory may wait for a name lock.
+  [[nodiscard]] bool is_changing_directories() const { return !list_changes().empty(); }
+  // Registers such a call in both parents while the result exists.
+  [[nodiscard]] std::shared_ptr<const void> begin_directory_change(KernelInodeId parent,
+                                                                   KernelInodeId other_parent);
+  void stop() { moves_.cancel_all(); }
+
+ private:
+  struct Move {
+    std::shared_ptr<NamePin> pin;
+    TimePoint start_time;
+    TimePoint deadline;  // The pin is lifted then.
+    int lookup_count = 0;
+  };
+
+  // Returns null if the kernel has no name for `id`.
+  [[nodiscard]] const Name* find_name(InodeId id) const;
+  [[nodiscard]] bool has_outdated_name(InodeId id) const;
+  void set_outdated_name(InodeId id, bool is_outdated) const;
+  Task<Result<DirectoryLocation>> locate_directory(InodeId id);
+  Task<Result<>> start_move(std::shared_ptr<NamePin> pin);
+  Task<> run_move(Move move);
+  // A rename of an ancestor can make the lookup of `target` fail, or find another directory.
+  void finish_move(InodeId id, const Name& target, bool was_found);
+  Task<bool> move_dentry(Move& move, Name name);
+  Task<int> run_lookup(Move& move, Name name);
+  Task<> wait_one_interval(Move& move, WorkerThreads::Job* job = nullptr) const;
+  // Postpones `deadline` while a call from around `start_time` may hold a lock that the move needs.
+  void extend_deadline(const NamePin& pin, TimePoint start_time, TimePoint& deadline) const;
+  [[nodiscard]] bool has_pending_lookup(const NamePin& pin, NameView ignored_name) const;
+  // Returns both parents and then the named inodes, if `request` renames or removes a directory.
+  [[nodiscard]] std::vector<KernelInodeId> list_changed_directories(const Request& request) const;
+  // Returns such a list for each call that is_changing_directories() describes.
+  [[nodiscard]] std::vector<std::vector<KernelInodeId>> list_changes() const;
+  // True if one of those calls holds a kernel lock that the move of `pin` needs.
+  [[nodiscard]] bool may_block_move(const NamePin& pin) const;
+
+  Dependencies dependencies_;
+  DirectoryLocator* locator_ = nullptr;
+  std::vector<std::weak_ptr<std::vector<KernelInodeId>>> changes_;  // Registered ones.
+  TaskScope moves_;
+};
+
+}  // namespace rollfs

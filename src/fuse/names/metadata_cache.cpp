@@ -1,0 +1,406 @@
+#include "fuse/names/metadata_cache.h"
+
+#include <sys/stat.h>
+
+#include "base/probe.h"
+#include "fuse/protocol/reply_body.h"
+#include "fuse/worker/internal_call.h"
+
+namespace rollfs {
+namespace {
+
+// A timeout ends this long before the lease if its caller runs at once. For a later caller, the
+// supervisor invalidates the attributes when the lease lapses.
+constexpr Duration kLeaseMargin = 250ms;
+constexpr Duration kInvalidationRetryDelay = 500us;
+
+// For a LOOKUP or a CREATE.
+std::string_view get_entry_name(const Request& request) {
+  ArgumentReader arguments(request.arguments);
+  if (request.header.opcode == FUSE_CREATE) {
+    arguments.read<fuse_create_in>();
+  }
+  return arguments.read_string();
+}
+
+bool has_timeout(const TrackedReply& reply) {
+  return reply.name_timeout > 0s || reply.attribute_timeout > 0s;
+}
+
+}  // namespace
+
+KernelMetadataCache::KernelMetadataCache(EventLoop& loop, FuseChannel channel,
+                                         WorkerThreads& workers, InodeTable& table,
+                                         SizeUpdater& sizes,
+                                         std::unique_ptr<PauseGuard> pause_guard)
+    : loop_(loop),
+      channel_(channel),
+      table_(table),
+      sizes_(sizes),
+      pause_guard_(std::move(pause_guard)),
+      replies_(loop, workers,
+               [this](TrackedReply reply) { record_processed_reply(std::move(reply)); }),
+      names_(loop, channel, workers, table, replies_,
+             [this](KernelInodeId inode) { invalidate_attributes(inode); }),
+      pins_(loop, channel, workers, table,
+            [this](KernelInodeId inode) { invalidate_attributes(inode); }),
+      late_revocations_(loop) {}
+
+Task<> KernelMetadataCache::wait_until_unblocked(const Request& request) {
+  const CallPhase phase = co_await pins_.inspect_caller(request);
+  if (phase == CallPhase::kDirectoryChange) {
+    co_return;  // The end of either block needs the lock that this thread holds.
+  }
+  co_await names_.wait_until_unblocked(request.header.nodeid);
+  if (!is_internal_caller(request.header.pid)) {
+    co_await pins_.wait_until_unblocked(request, phase);
+  }
+}
+
+DirectoryUsage& KernelMetadataCache::get_usage(KernelInodeId directory) {
+  return get_directory_state(table_.get_inode(directory)).usage;
+}
+
+void KernelMetadataCache::record_scratch_file(KernelInodeId parent, bool was_looked_up) {
+  EntryCachePolicy::record_scratch_file(get_usage(parent), was_looked_up);
+}
+
+void KernelMetadataCache::record_listing(KernelInodeId directory) {
+  EntryCachePolicy::record_listing(get_usage(directory), loop_.get_time());
+}
+
+bool KernelMetadataCache::may_cache_subdirectory(KernelInodeId parent, KernelInodeId subdirectory) {
+  const bool is_traversed =
+      get_state(subdirectory).directory && get_usage(subdirectory).has_lookups;
+  return EntryCachePolicy::may_cache_subdirectory(get_usage(parent), is_traversed,
+                                                  loop_.get_time());
+}
+
+Duration KernelMetadataCache::choose_new_file_duration(KernelInodeId parent) {
+  return get_state(parent).directory
+             ? policy_.choose_new_file_duration(get_usage(parent), loop_.get_time())
+             : 0s;
+}
+
+Duration KernelMetadataCache::choose_lookup_duration(KernelInodeId parent, TimePoint start_time,
+                                                     std::optional<TimePoint> stable_since) {
+  DirectoryUsage& usage = get_usage(parent);
+  usage.has_lookups = true;
+  return stable_since ? EntryCachePolicy::choose_lookup_duration(usage, start_time, *stable_since)
+                      : 0s;
+}
+
+bool KernelMetadataCache::needs_size_update(const Request& request, const Reply& reply) {
+  const auto* body = std::get_if<fuse_attr_out>(&reply.body);
+  if (body == nullptr || !S_ISREG(body->attr.mode)) {
+    return false;
+  }
+  const KernelInodeId inode = request.header.nodeid;
+  if (sizes_.is_updating(inode)) {
+    return true;
+  }
+  return request.header.opcode == FUSE_GETATTR &&
+         (sizes_.may_precede_extension(request) || sizes_.needs_update(inode, body->attr.size) ||
+          (sizes_.may_be_smaller(request, inode, body->attr.size) &&
+           table_.get_inode(inode).open_count > 0));
+}
+
+Task<bool> KernelMetadataCache::update_size(const Request& request, Reply& reply) {
+  const KernelInodeId inode = request.header.nodeid;
+  if (sizes_.is_updating(inode)) {
+    co_await sizes_.wait_for_update(inode);
+    co_return request.header.opcode != FUSE_GETATTR;
+  }
+  get_state(inode).attributes.record_discarded_reply();
+  reply.max_attribute_duration = 0s;  // The lock of the file can be revoked meanwhile.
+  const uint64_t size = std::get<fuse_attr_out>(reply.body).attr.size;
+  const uint64_t max_size = std::max(size, sizes_.get_state(inode).max_size);
+  const bool is_raised = co_await sizes_.try_raise_size(request, size);
+  reply.has_outdated_size = sizes_.get_state(inode).max_size > max_size;
+  co_return is_raised;
+}
+
+void KernelMetadataCache::send_reply(const Request& request, Reply& reply, KernelInodeId inode,
+                                     TimePoint lease_expiry) {
+  record_attributes(request, reply, inode);
+  fuse_entry_out* entry = find_entry(reply);
+  TrackedReply tracked{
+      .thread_id = are_threads_visible(request.header.uid) ? request.header.pid : 0,
+      .inode = entry != nullptr && entry->nodeid == 0 ? 0 : inode,
+      .opcode = request.header.opcode};
+  tracked.has_attributes = tracked.inode != 0 && find_attributes(reply) != nullptr;
+  if (reply.max_name_duration > 0s || reply.max_attribute_duration > 0s) {
+    choose_timeouts(request, reply, lease_expiry, tracked);
+  }
+  channel_.send_reply(request.header.unique, encode_body(reply), reply.data);
+  pause_guard_->end_send();
+
+  const AttributeTracker& attributes = get_state(inode).attributes;
+  if (tracked.thread_id != 0 &&
+      (has_timeout(tracked) || (tracked.has_attributes && !attributes.has_stored_attributes()))) {
+    replies_.add_reply(std::move(tracked));
+  }
+}
+
+void KernelMetadataCache::record_attributes(const Request& request, Reply& reply,
+                                            KernelInodeId inode) {
+  const fuse_attr* attributes = find_attributes(reply);
+  KernelInode& known_inode = table_.get_inode(inode);
+  MetadataState& state = known_inode.metadata;
+  if (const fuse_entry_out* entry = find_entry(reply);
+      entry != nullptr && entry->nodeid != 0 && known_inode.lookup_count == 1) {
+    state.attributes = AttributeTracker(entry->attr);
+    state.pending_timeout_count = 0;
+    sizes_.add_inode(inode, entry->attr.size);
+    return;
+  }
+  if (attributes != nullptr) {
+    state.attributes.record_reply(*attributes, replies_.get_next_event(),
+                                  request.header.opcode == FUSE_SETATTR);
+    if (is_blocked(inode)) {
+      // The kernel must not store the reply, which would let a path walk omit its GETATTR.
+      reply.max_attribute_duration = 0s;
+      channel_.invalidate_attributes(inode);
+    } else if (reply.has_outdated_size ||
+               (request.header.opcode == FUSE_LOOKUP && known_inode.open_count > 0 &&
+                (sizes_.may_be_smaller(request, inode, attributes->size) ||
+                 sizes_.get_state(inode).may_exceed(attributes->size)))) {
+      reply.max_attribute_duration = 0s;
+      discard_attributes(inode);  // See ReplySizeGuard.
+    } else if (!state.attributes.has_stored_attributes()) {
+      reply.max_attribute_duration = 0s;
+      defer_storing(request, *attributes, inode);
+    }
+  }
+  sizes_.record_reply(request, reply, inode);
+}
+
+// An invalidation suspends the timeout of the old attributes, and the kernel resumes it just before
+// it stores a reply, even one without a timeout. So until that timeout ends, an invalidation makes
+// the kernel discard the replies that only a stat() needs.
+void KernelMetadataCache::defer_storing(const Request& request, const fuse_attr& attributes,
+                                        KernelInodeId inode) {
+  MetadataState& state = get_state(inode);
+  if (sizes_.has_shrunk(inode, attributes.size) || !state.attributes.has_stored_permissions()) {
+    state.attribute_expiry = {};  // The kernel needs these for appends and permission checks.
+  } else if (request.header.opcode == FUSE_GETATTR && !request.is_size_query() &&
+             (state.pending_timeout_count > 0 || loop_.get_time() < state.attribute_expiry)) {
+    discard_attributes(inode);
+  }
+}
+
+void KernelMetadataCache::discard_attributes(KernelInodeId inode) {
+  count_probe("fuse.attribute_reply_discarded");
+  channel_.invalidate_attributes(inode);
+  record_invalidation(get_state(inode));
+  get_state(inode).attributes.record_discarded_reply();
+}
+
+// Sets the timeouts in `reply` and `tracked`, and starts the PauseGuard.
+void KernelMetadataCache::choose_timeouts(const Request& request, Reply& reply,
+                                          TimePoint lease_expiry, TrackedReply& tracked) {
+  fuse_entry_out* entry = find_entry(reply);
+  // Only ReplyTracker can tell when the timeouts of an entry start, and it needs the thread.
+  if (entry != nullptr && (is_restricted_ || tracked.thread_id == 0 ||
+                           (tracked.opcode != FUSE_LOOKUP && tracked.opcode != FUSE_CREATE))) {
+    return;
+  }
+  const TimePoint latest_start = pause_guard_->get_send_deadline() + kLeaseMargin;
+  const Duration max_timeout =
+      std::clamp(lease_expiry - latest_start, Duration(0), kMaxCacheTimeout);
+  tracked.attribute_timeout = std::min(reply.max_attribute_duration, max_timeout);
+  KernelInode& inode = table_.get_inode(tracked.inode);
+  if (tracked.attribute_timeout > 0s) {
+    cache_expiry_ = std::max(cache_expiry_, latest_start + tracked.attribute_timeout);
+    inode.has_cached_attributes = true;
+    ++inode.metadata.pending_timeout_count;
+    tracked.invalidation_count = inode.metadata.invalidation_count;
+  }
+  const auto attribute_timeout = static_cast<uint32_t>(tracked.attribute_timeout.count());
+  if (entry == nullptr) {
+    uint32_t& field = std::get<fuse_attr_out>(reply.body).attr_valid_nsec;
+    field = attribute_timeout;
+    pause_guard_->begin_send(field);
+    return;
+  }
+  // A new size makes the caller wait for pages, and so look idle, before it starts the timeout.
+  if (tracked.inode == 0 || inode.is_directory ||
+      inode.metadata.attributes.has_stored_attributes()) {
+    tracked.name_timeout = std::min(reply.max_name_duration, max_timeout);
+  }
+  if (tracked.name_timeout > 0s) {
+    tracked.name = {request.header.nodeid, std::string(get_entry_name(request))};
+    if (tracked.opcode == FUSE_LOOKUP && !inode.is_directory) {
+      tracked.name_backing = NameBacking::kParent;
+    }
+  }
+  entry->entry_valid_nsec = static_cast<uint32_t>(tracked.name_timeout.count());
+  entry->attr_valid_nsec = attribute_timeout;
+  pause_guard_->begin_send(entry->entry_valid_nsec, &entry->attr_valid_nsec);
+}
+
+void KernelMetadataCache::record_processed_reply(TrackedReply reply) {
+  const TimePoint now = loop_.get_time();
+  MetadataState& state = get_state(reply.inode);
+  if (reply.has_attributes) {
+    state.attributes.record_processed_reply(reply.preceding_event);
+    if (reply.opcode == FUSE_SETATTR) {
+      state.attributes.record_forced_reply(reply.number);
+    }
+  }
+  if (reply.attribute_timeout > 0s && reply.invalidation_count == state.invalidation_count) {
+    state.pending_timeout_count -= std::min(state.pending_timeout_count, 1U);
+    state.attribute_expiry = get_kernel_expiry(now, reply.attribute_timeout);
+  }
+  if (has_timeout(reply)) {
+    const Duration timeout = std::max(reply.name_timeout, reply.attribute_timeout);
+    cache_expiry_ = std::max(cache_expiry_, get_kernel_expiry(now, timeout));
+  }
+  if (reply.name_timeout > 0s) {
+    names_.record_cached_name(std::move(reply));
+  }
+}
+
+// The kernel discards the pending replies, unless it has already started their timeouts.
+void KernelMetadataCache::record_invalidation(MetadataState& state) {
+  ++state.invalidation_count;
+  if (std::exchange(state.pending_timeout_count, 0) > 0) {
+    state.attribute_expiry = get_kernel_expiry(loop_.get_time(), kMaxCacheTimeout);
+  }
+}
+
+void KernelMetadataCache::erase_inode(KernelInodeId inode) {
+  replies_.erase_inode(inode);
+  sizes_.erase_inode(inode);
+}
+
+// After these requests the kernel expires its cached attributes, but still accepts the reply to
+// an earlier GETATTR, which its thread can process later. An invalidation makes it discard that.
+void KernelMetadataCache::invalidate_changed_attributes(const Request& request) {
+  switch (request.header.opcode) {
+    // Recent kernels expire only the times here. An invalidation would cost a GETATTR for the
+    // next permission check.
+    case FUSE_CREATE:
+    case FUSE_UNLINK:
+      if (get_state(request.header.nodeid).pending_timeout_count > 0) {
+        invalidate_attributes(request.header.nodeid);
+      }
+      break;
+    case FUSE_RENAME:
+    case FUSE_RENAME2:
+      invalidate_attributes(request.get_argument<fuse_rename_in>().newdir);
+      [[fallthrough]];
+    case FUSE_MKNOD:
+    case FUSE_MKDIR:
+    case FUSE_SYMLINK:
+    case FUSE_LINK:
+    case FUSE_RMDIR:
+    case FUSE_SETXATTR:
+    case FUSE_REMOVEXATTR:
+    case FUSE_FALLOCATE:
+      invalidate_attributes(request.header.nodeid);
+      break;
+    default:
+      break;
+  }
+}
+
+bool KernelMetadataCache::invalidate_attributes(KernelInodeId inode) {
+  KernelInode& state = table_.get_inode(inode);
+  if (state.has_cached_attributes && channel_.invalidate_attributes(inode)) {
+    state.has_cached_attributes = false;
+    record_invalidation(state.metadata);
+  }
+  return !state.has_cached_attributes;
+}
+
+std::vector<TrackedReply> KernelMetadataCache::list_entry_replies(KernelInodeId inode) const {
+  std::vector<TrackedReply> replies = replies_.list_replies(inode);
+  std::erase_if(replies, [&](const TrackedReply& reply) {
+    return reply.inode != inode || reply.attribute_timeout == 0s || reply.opcode == FUSE_GETATTR;
+  });
+  return replies;
+}
+
+// An invalidation cannot reach an inode whose LOOKUP reply the kernel has yet to process, and the
+// kernel applies the attributes of a CREATE reply even after one.
+Task<> KernelMetadataCache::revoke_attributes(InodeId id) {
+  while (true) {
+    const KernelInodeId inode = table_.find_inode(id);
+    std::vector<TrackedReply> replies = list_entry_replies(inode);
+    if (std::ranges::count(replies, FUSE_CREATE, &TrackedReply::opcode) > 0) {
+      table_.get_inode(inode).has_cached_attributes = true;
+    } else if (invalidate_attributes(inode)) {
+      co_return;
+    } else if (replies.empty()) {
+      if (!channel_.is_connected()) {
+        // An aborted connection accepts no invalidation, but the kernel still uses its cache.
+        co_await sleep_until(get_cache_expiry());
+      }
+      co_return;
+    }
+    count_probe("fuse.attribute_invalidation_repeated");
+    co_await replies_.wait_until_processed(std::move(replies),
+                                           loop_.get_time() + kInvalidationRetryDelay);
+  }
+}
+
+Task<> KernelMetadataCache::revoke_name(InodeId id, std::function<bool()> is_changing_directories) {
+  const KernelInodeId inode = table_.find_inode(id);
+  if (!names_.has_cached_names(inode, NameBacking::kInode)) {
+    co_return;
+  }
+  if (!table_.get_inode(inode).is_directory) {
+    count_probe("fuse.new_file_name_revoked");
+    policy_.record_new_file_revocation(loop_.get_time());
+    is_changing_directories = nullptr;  // Any call can wait for the lock of a file.
+  }
+  co_await names_.revoke_names(inode, NameBacking::kInode, std::move(is_changing_directories));
+}
+
+Task<> KernelMetadataCache::revoke_entries(InodeId directory) {
+  const KernelInodeId inode = table_.find_inode(directory);
+  if (table_.get_inode(inode).is_directory) {
+    EntryCachePolicy::record_remote_change(get_usage(inode), loop_.get_time());
+  }
+  if (names_.has_cached_names(inode, NameBacking::kParent)) {
+    count_probe("fuse.lookups_revoked");
+    EntryCachePolicy::record_lookup_revocation(get_usage(inode));
+    co_await names_.revoke_names(inode, NameBacking::kParent);
+  }
+}
+
+void KernelMetadataCache::revoke_all() {
+  names_.revoke_all_names();
+  for (KernelInodeId inode = FUSE_ROOT_ID; inode < table_.get_id_limit(); ++inode) {
+    invalidate_attributes(inode);
+    if (!list_entry_replies(inode).empty()) {
+      late_revocations_.spawn(revoke_attributes(table_.get_inode(inode).id));
+    }
+  }
+}
+
+void KernelMetadataCache::stop() {
+  names_.cancel_revocations();
+  late_revocations_.cancel_all();
+}
+
+TimePoint KernelMetadataCache::get_cache_expiry() const {
+  return std::ranges::any_of(replies_.list_replies(), has_timeout)
+             ? get_kernel_expiry(loop_.get_time(), kMaxCacheTimeout)
+             : cache_expiry_;
+}
+
+Task<> KernelMetadataCache::restrict_caching() {
+  is_restricted_ = true;
+  std::vector<TrackedReply> replies = replies_.list_replies();
+  std::erase_if(replies, [](const TrackedReply& reply) { return reply.opcode == FUSE_GETATTR; });
+  co_await replies_.wait_until_processed(std::move(replies));
+  co_await sleep_until(names_.get_latest_expiry());
+}
+
+void KernelMetadataCache::inherit_replies() {
+  cache_expiry_ = loop_.get_time() + PauseGuard::kSendInterval + kLeaseMargin + kMaxCacheTimeout;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,32 @@
+// The control commands that show and change the protocol version, the nodes and the size of a
+// volume.
+#pragma once
+
+#include "node/control/control_server.h"
+#include "node/node.h"
+
+namespace rollfs {
+
+// Returns the object that docs/upgrades.md describes.
+inline constexpr std::string_view kUpgradeStatusCommand = "upgrade_status";
+// Both take an optional "target" version, and return "previous_version" and "active_version".
+inline constexpr std::string_view kFinalizeCommand = "upgrade_finalize";
+inline constexpr std::string_view kRollbackCommand = "upgrade_rollback";
+// Takes "node", the name of a registered node.
+inline constexpr std::string_view kForgetNodeCommand = "forget_node";
+// Takes "node", the name or the node_id of a member, and returns its "name" and "node_id".
+inline constexpr std::string_view kEvictNodeCommand = "evict_node";
+
+// For a client of the last four. The daemon ends a request sooner, unless it hangs.
+inline constexpr Duration kClusterCommandTimeout = 120s;
+
+// Returns the fields of GrowthResult. Takes as long as the disk does.
+inline constexpr std::string_view kGrowCommand = "grow";
+
+// Takes "is_final", which selects AclStage::kEnabled instead of kEnabling.
+inline constexpr std::string_view kAdvanceAclsCommand = "advance_acls";
+
+// `node` must outlive `commands`.
+void add_cluster_commands(ControlCommandTable& commands, Node& node);
+
+}  // namespace rollfs

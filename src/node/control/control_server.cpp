@@ -1,0 +1,177 @@
+#include "node/control/control_server.h"
+
+#include <sys/socket.h>
+
+#include <array>
+
+#include "base/log.h"
+#include "base/rate_limit.h"
+#include "node/control/control_protocol.h"
+#include "node/control/control_socket.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr size_t kMaxClientCount = 64;
+// Limits the transfer of the request and of the response, but not the handler.
+constexpr Duration kTransferTimeout = 10s;
+constexpr Duration kAcceptRetryDelay = 100ms;
+
+Task<Result<std::string>> receive_request(int socket, DescriptorWatch& watch) {
+  std::string request;
+  std::array<char, 4 * kKiB> buffer{};
+  while (request.size() <= kMaxControlMessageSize) {
+    const ssize_t size = ::recv(socket, buffer.data(), buffer.size(), 0);
+    if (size == 0) {
+      co_return request;
+    }
+    if (size > 0) {
+      request.append(buffer.data(), size);
+    } else if (errno == EAGAIN) {
+      co_await watch.readable.wait();
+    } else {
+      co_return make_system_error("cannot receive the request");
+    }
+  }
+  co_return make_error(EMSGSIZE, "the request exceeds {} bytes", kMaxControlMessageSize);
+}
+
+Task<Result<>> send_response(int socket, DescriptorWatch& watch, std::string_view response) {
+  while (!response.empty()) {
+    const ssize_t size = ::send(socket, response.data(), response.size(), MSG_NOSIGNAL);
+    if (size >= 0) {
+      response.remove_prefix(size);
+    } else if (errno == EAGAIN) {
+      co_await watch.writable.wait();
+    } else {
+      co_return make_system_error("cannot send the response");
+    }
+  }
+  co_return {};
+}
+
+std::string encode_response(const Result<Json>& result) {
+  return serialize_control_message(
+      result ? Json{{"result", *result}}
+             : Json{{"error_code", result.error().code}, {"error", result.error().to_string()}});
+}
+
+Result<uid_t> authorize_client(int socket) {
+  const uid_t user_id = TRY(get_peer_user_id(socket));
+  if (user_id != 0 && user_id != ::geteuid()) {
+    return make_error(EACCES, "user {} is neither root nor the owner of the mount, user {}",
+                      user_id, ::geteuid());
+  }
+  return user_id;
+}
+
+class SocketControlServer final : public ControlServer {
+ public:
+  SocketControlServer(Reactor& reactor, FileDescriptor listener,
+                      std::unique_ptr<DescriptorWatch> watch, ControlCommandTable commands)
+      : reactor_(reactor),
+        loop_(reactor.get_environment().loop),
+        commands_(std::move(commands)),
+        listener_(std::move(listener)),
+        watch_(std::move(watch)),
+        clients_(loop_),
+        acceptor_(loop_) {
+    acceptor_.spawn(accept_clients());
+  }
+
+  [[nodiscard]] int get_listener() const override { return listener_.get(); }
+
+  void set_accepting(bool is_accepting) override {
+    acceptor_.cancel_all();
+    if (is_accepting) {
+      acceptor_.spawn(accept_clients());
+    }
+  }
+
+  [[nodiscard]] size_t get_client_count() const override { return clients_.get_task_count(); }
+
+  void adopt_client(FileDescriptor connection, Task<Result<Json>> handler) override {
+    clients_.spawn(serve_client(std::move(connection), std::move(handler)));
+  }
+
+ private:
+  Task<> accept_clients() {
+    while (true) {
+      if (clients_.get_task_count() >= kMaxClientCount) {
+        co_await sleep_for(loop_, kAcceptRetryDelay);
+        continue;
+      }
+      FileDescriptor socket(
+          ::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (socket.is_valid()) {
+        clients_.spawn(serve_client(std::move(socket), std::nullopt));
+        co_await yield_to_loop();
+      } else if (errno == EAGAIN) {
+        co_await watch_->readable.wait();
+      } else {
+        co_await sleep_for(loop_, kAcceptRetryDelay);
+      }
+    }
+  }
+
+  // Without a `handler`, reads a request to select one.
+  Task<> serve_client(FileDescriptor socket, std::optional<Task<Result<Json>>> handler) {
+    const Result<> result = co_await exchange_messages(socket.get(), std::move(handler));
+    if (!result) {
+      log_debug("control connection: {}", result.error().to_string());
+    }
+  }
+
+  Task<Result<>> exchange_messages(int socket, std::optional<Task<Result<Json>>> handler) {
+    const auto watch = CO_TRY(reactor_.watch_socket(socket));
+    if (!handler) {
+      handler.emplace(execute_request(socket, *watch));
+    }
+    const std::string response = encode_response(co_await *handler);
+    co_return co_await run_with_timeout(loop_, kTransferTimeout,
+                                        send_response(socket, *watch, response));
+  }
+
+  Task<Result<Json>> execute_request(int socket, DescriptorWatch& watch) {
+    // An unauthorized client is answered at once, so that it cannot occupy a connection.
+    const Result<uid_t> authorization = authorize_client(socket);
+    if (!authorization && refusal_log_limit_.try_acquire(loop_.get_time())) {
+      log_warning("refused a control connection: {}", authorization.error().message);
+    }
+    const uid_t user_id = CO_TRY(authorization);
+    const std::string text =
+        CO_TRY(co_await run_with_timeout(loop_, kTransferTimeout, receive_request(socket, watch)));
+    Json message = CO_TRY(parse_control_message(text));
+    const auto name = CO_TRY(get_control_argument<std::string>(message, "command"));
+    const auto command = commands_.find(name);
+    if (command == commands_.end()) {
+      co_return make_error(EOPNOTSUPP, "{} '{}'", kUnknownCommandMessage, name);
+    }
+    co_return co_await command->second(
+        {.message = std::move(message), .user_id = user_id, .connection = socket});
+  }
+
+  Reactor& reactor_;
+  EventLoop& loop_;
+  ControlCommandTable commands_;
+  FileDescriptor listener_;
+  std::unique_ptr<DescriptorWatch> watch_;
+  RateLimit refusal_log_limit_{10s, 4};
+  TaskScope clients_;
+  TaskScope acceptor_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ControlServer>> ControlServer::create(Reactor& reactor,
+                                                             FileDescriptor listener,
+                                                             ControlCommandTable commands) {
+  auto watch = TRY(reactor.watch_descriptor(listener.get()));
+  return std::make_unique<SocketControlServer>(reactor, std::move(listener), std::move(watch),
+                                               std::move(commands));
+}
+
+}  // namespace rollfs

@@ -1,0 +1,35 @@
+#include "node/control/node_commands.h"
+
+#include "node/control/cluster_commands.h"
+#include "node/control/control_protocol.h"
+
+namespace rollfs {
+namespace {
+
+using Json = nlohmann::json;
+
+Task<Result<Json>> handle_status(Node& node, ControlRequest request) {
+  NodeStatus status = node.get_status();
+  if (request.message.contains(kOmitViewArgument)) {
+    status.view.reset();
+  }
+  co_return encode_status(status);
+}
+
+Task<Result<Json>> handle_filter_peers(Node& node, ControlRequest request) {
+  const TrafficFilter filter = CO_TRY(decode_peer_filter(request.message));
+  node.set_peer_filter(filter);
+  co_return Json();
+}
+
+}  // namespace
+
+ControlCommandTable make_node_commands(Node& node) {
+  ControlCommandTable commands;
+  commands.emplace(kStatusCommand, std::bind_front(handle_status, std::ref(node)));
+  commands.emplace(kFilterPeersCommand, std::bind_front(handle_filter_peers, std::ref(node)));
+  add_cluster_commands(commands, node);
+  return commands;
+}
+
+}  // namespace rollfs

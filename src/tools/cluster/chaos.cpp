@@ -1,0 +1,313 @@
+#include "tools/cluster/chaos.h"
+
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+#include <random>
+
+#include "node/control/control_client.h"
+#include "tools/cluster/faults.h"
+#include "tools/cluster/lifecycle.h"
+#include "tools/cluster/polling.h"
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kMinFaultDuration = 100ms;
+constexpr Duration kMaxHealthyInterval = 3s;
+constexpr Duration kRecoveryTimeout = 120s;
+constexpr uint64_t kOverlapPercentage = 30;
+constexpr double kDiskErrorRate = 0.02;
+
+enum class FaultScope : uint8_t { kOneNode, kSomeNodes, kDisk };
+
+struct Fault {
+  NodeIndexes nodes;  // Empty if the scope is kDisk.
+  Duration duration{};
+};
+
+struct FaultKind {
+  std::string_view name;
+  FaultScope scope;
+  Result<> (*inject)(const ClusterDirectory& cluster, const Fault& fault);
+  bool ends_processes = false;
+  bool blocks_peers = false;  // A second fault of this kind would replace the first.
+};
+
+constexpr std::array<FaultKind, 13> kFaultKinds{{
+    {.name = "kill",
+     .scope = FaultScope::kOneNode,
+     .inject = [](const auto& cluster,
+                  const auto& fault) { return kill_nodes(cluster, fault.nodes); },
+     .ends_processes = true},
+    {.name = "crash",
+     .scope = FaultScope::kOneNode,
+     .inject = [](const auto& cluster,
+                  const auto& fault) { return crash_daemon(cluster, fault.nodes[0]); }},
+    {.name = "stop",
+     .scope = FaultScope::kOneNode,
+     .inject = [](const auto& cluster,
+                  const auto& fault) { return stop_nodes(cluster, fault.nodes); },
+     .ends_processes = true},
+    {.name = "pause",
+     .scope = FaultScope::kOneNode,
+     .inject = [](const auto& cluster,
+                  const auto& fault) { return set_node_paused(cluster, fault.nodes[0], true); }},
+    {.name = "isolate",
+     .scope = FaultScope::kOneNode,
+     .inject = [](const auto& cluster,
+                  const auto& fault) { return set_node_isolated(cluster, fault.nodes[0], true); },
+     .blocks_peers = true},
+    {.name = "cut-off",
+     .scope = FaultScope::kOneNode,
+     .inject = [](const auto& cluster, const auto& fault) -> Result<> {
+       TRY(set_node_isolated(cluster, fault.nodes[0], true));
+       return set_disk_disconnected(cluster, fault.nodes[0], true);
+     },
+     .blocks_peers = true},
+    {.name = "partition",
+     .scope = FaultScope::kSomeNodes,
+     .inject =
+         [](const auto& cluster, const auto& fault) {
+           return partition_network(cluster, fault.nodes, /*is_one_way=*/false);
+         },
+     .blocks_peers = true},
+    {.name = "one-way-partition",
+     .scope = FaultScope::kSomeNodes,
+     .inject =
+         [](const auto& cluster, const auto& fault) {
+           return partition_network(cluster, fault.nodes, /*is_one_way=*/true);
+         },
+     .blocks_peers = true},
+    {.name = "pause-disk",
+     .scope = FaultScope::kDisk,
+     .inject = [](const auto& cluster,
+                  const auto& fault) { return pause_disk(cluster, std::nullopt, fault.duration); }},
+    {.name = "pause-node-disk",
+     .scope = FaultScope::kOneNode,
+     .inject =
+         [](const auto& cluster, const auto& fault) {
+           return pause_disk(cluster, fault.nodes[0], fault.duration);
+         }},
+    {.name = "disconnect-disk",
+     .scope = FaultScope::kOneNode,
+     .inject =
+         [](const auto& cluster, const auto& fault) {
+           return set_disk_disconnected(cluster, fault.nodes[0], true);
+         }},
+    {.name = "disk-errors",
+     .scope = FaultScope::kDisk,
+     .inject =
+         [](const auto& cluster, const auto& /*fault*/) {
+           return set_disk_error_rate(cluster, std::nullopt, kDiskErrorRate);
+         }},
+    {.name = "power-cycle-disk",
+     .scope = FaultScope::kDisk,
+     .inject = [](const auto& cluster,
+                  const auto& /*fault*/) { return power_cycle_disk(cluster); }},
+}};
+
+// Locks the directory only during each step, so that `cluster down` can end a run.
+class ChaosRun {
+ public:
+  ChaosRun(const std::filesystem::path& path, const ChaosOptions& options, std::ostream& output)
+      : path_(path), options_(options), output_(output), generator_(options.seed) {
+    sigemptyset(&stop_signals_);
+    sigaddset(&stop_signals_, SIGINT);
+    sigaddset(&stop_signals_, SIGTERM);
+    sigprocmask(SIG_BLOCK, &stop_signals_, nullptr);
+  }
+
+  Result<> run() {
+    TRY(select_targets_and_kinds());
+    TRY(wait_for_recovery());
+    deadline_ = std::chrono::steady_clock::now() + options_.duration;
+    while (!has_ended()) {
+      const Result<> injection = inject_faults();
+      const Result<> healing = heal_faults();
+      TRY(injection ? healing : injection);
+      TRY(wait_for_recovery());
+      write_event({{"event", "recovered"}});
+      sleep_unless_ended(draw_duration(kMaxHealthyInterval));
+    }
+    return {};
+  }
+
+ private:
+  Result<ClusterDirectory> open_cluster() const {
+    return ClusterDirectory::open(path_, ClusterDirectory::Access::kShared);
+  }
+
+  Result<> select_targets_and_kinds() {
+    const ClusterDirectory cluster = TRY(open_cluster());
+    node_count_ = cluster.get_configuration().node_count;
+    targets_ = options_.targets.empty() ? cluster.get_node_indexes() : options_.targets;
+    for (const NodeIndex index : targets_) {
+      TRY(cluster.check_node_index(index));
+    }
+    for (const FaultKind& kind : kFaultKinds) {
+      const bool is_selected =
+          options_.fault_names.empty() || std::ranges::count(options_.fault_names, kind.name) > 0;
+      if (is_selected && (!kind.blocks_peers || node_count_ > 1)) {
+        kinds_.push_back(&kind);
+      }
+    }
+    if (kinds_.empty()) {
+      return make_error(EINVAL, "the selected faults need a cluster of at least 2 nodes");
+    }
+    return {};
+  }
+
+  // A second fault selects other nodes than the first. It is never a partition, which requires
+  // members on both sides.
+  Result<> inject_faults() {
+    NodeIndexes candidates = targets_;
+    const FaultKind& first = draw_kind();
+    const FaultKind& second = draw_kind();
+    const bool has_overlap = draw_below(100) < kOverlapPercentage &&
+                             second.scope != FaultScope::kSomeNodes &&
+                             !(first.blocks_peers && second.blocks_peers);
+    const Fault first_fault = draw_fault(first, candidates);
+    TRY(inject_fault(first, first_fault));
+    if (!has_overlap || candidates.empty()) {
+      sleep_unless_ended(first_fault.duration);
+      return {};
+    }
+    const Duration delay = draw_duration(first_fault.duration);
+    Fault second_fault = draw_fault(second, candidates);
+    second_fault.duration = first_fault.duration - delay;
+    sleep_unless_ended(delay);
+    if (!has_ended()) {
+      TRY(inject_fault(second, second_fault));
+      sleep_unless_ended(second_fault.duration);
+    }
+    return {};
+  }
+
+  // Release 1.1.1 does not restart its daemon, so it gets `kill` instead of `crash`.
+  static Result<const FaultKind*> adapt_kind(const ClusterDirectory& cluster, const FaultKind& kind,
+                                             const Fault& fault) {
+    if (kind.name == "crash" &&
+        TRY(request_status_without_view(cluster.get_mountpoint(fault.nodes[0])))
+                .at("software_version") == "1.1.1") {
+      return &*std::ranges::find(kFaultKinds, "kill", &FaultKind::name);
+    }
+    return &kind;
+  }
+
+  Result<> inject_fault(const FaultKind& drawn_kind, const Fault& fault) {
+    const ClusterDirectory cluster = TRY(open_cluster());
+    const FaultKind& kind = *TRY(adapt_kind(cluster, drawn_kind, fault));
+    write_event({{"event", "inject"},
+                 {"fault", kind.name},
+                 {"nodes", fault.nodes},
+                 {"duration_ms", fault.duration / 1ms}});
+    if (kind.ends_processes) {
+      stopped_nodes_.insert(stopped_nodes_.end(), fault.nodes.begin(), fault.nodes.end());
+    }
+    return kind.inject(cluster, fault);
+  }
+
+  Result<> heal_faults() {
+    const ClusterDirectory cluster = TRY(open_cluster());
+    write_event({{"event", "heal"}, {"restarted_nodes", stopped_nodes_}});
+    TRY(heal_cluster(cluster));
+    while (::waitpid(-1, nullptr, WNOHANG) > 0) {
+      // Reaps the nodes that an earlier round started.
+    }
+    return start_nodes(cluster, std::exchange(stopped_nodes_, {}), {});
+  }
+
+  Result<> wait_for_recovery() const {
+    const ClusterDirectory cluster = TRY(open_cluster());
+    for (const NodeIndex index : cluster.get_node_indexes()) {
+      Result<nlohmann::json> status;
+      const auto is_decided = [&] {
+        status = request_status(cluster.get_mountpoint(index));
+        return !status ||
+               (status->at("state") == "serving" && status->at("remaining_lease_ms") > 0 &&
+                status->at("members").size() == node_count_ && status->at("recoveries").empty());
+      };
+      if (!wait_until(is_decided, kRecoveryTimeout)) {
+        return cluster.get_node(index).make_failure(
+            ETIMEDOUT, fmt::format("did not recover within {} s", kRecoveryTimeout / 1s));
+      }
+      if (!status) {
+        return cluster.get_node(index).make_failure(
+            status.error().code, "does not report its status: " + status.error().to_string());
+      }
+    }
+    return {};
+  }
+
+  uint64_t draw_below(uint64_t limit) { return generator_() % limit; }
+
+  const FaultKind& draw_kind() { return *kinds_[draw_below(kinds_.size())]; }
+
+  Duration draw_duration(Duration limit) { return 1ms * draw_below((limit / 1ms) + 1); }
+
+  // Removes the nodes of the fault from `candidates`.
+  Fault draw_fault(const FaultKind& kind, NodeIndexes& candidates) {
+    // Half of the faults are short enough to end before an eviction.
+    const Duration limit = options_.max_fault_duration / (draw_below(2) == 0 ? 1 : 8);
+    Fault fault{.duration = std::max(kMinFaultDuration, draw_duration(limit))};
+    size_t count = kind.scope == FaultScope::kDisk ? 0 : 1;
+    if (kind.scope == FaultScope::kSomeNodes) {
+      count += draw_below(std::min(candidates.size(), node_count_ / 2));
+    }
+    while (fault.nodes.size() < count) {
+      const auto selected =
+          candidates.begin() + static_cast<ptrdiff_t>(draw_below(candidates.size()));
+      fault.nodes.push_back(*selected);
+      candidates.erase(selected);
+    }
+    std::ranges::sort(fault.nodes);
+    return fault;
+  }
+
+  [[nodiscard]] bool has_ended() const { return std::chrono::steady_clock::now() >= deadline_; }
+
+  void sleep_unless_ended(Duration duration) {
+    const TimePoint now = std::chrono::steady_clock::now();
+    const Duration timeout = std::clamp(deadline_ - now, Duration{}, duration);
+    const timespec interval{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+    if (::sigtimedwait(&stop_signals_, nullptr, &interval) > 0) {
+      deadline_ = now;
+    }
+  }
+
+  void write_event(nlohmann::json event) {
+    event["wall_time_ns"] = std::chrono::system_clock::now().time_since_epoch() / 1ns;
+    output_ << event << '\n' << std::flush;
+  }
+
+  const std::filesystem::path& path_;
+  const ChaosOptions& options_;
+  std::ostream& output_;
+  std::mt19937_64 generator_;
+  sigset_t stop_signals_{};
+  TimePoint deadline_;
+  size_t node_count_ = 0;
+  NodeIndexes targets_;
+  std::vector<const FaultKind*> kinds_;
+  NodeIndexes stopped_nodes_;
+};
+
+}  // namespace
+
+std::vector<std::string> get_chaos_fault_names() {
+  std::vector<std::string> names;
+  names.reserve(kFaultKinds.size());
+  for (const FaultKind& kind : kFaultKinds) {
+    names.emplace_back(kind.name);
+  }
+  return names;
+}
+
+Result<> run_chaos(const std::filesystem::path& path, const ChaosOptions& options,
+                   std::ostream& output) {
+  return ChaosRun(path, options, output).run();
+}
+
+}  // namespace rollfs

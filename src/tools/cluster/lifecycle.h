@@ -1,0 +1,50 @@
+// Starting and stopping the processes of a local cluster.
+#pragma once
+
+#include <functional>
+
+#include "tools/cluster/cluster_directory.h"
+
+namespace rollfs {
+
+struct NodeStartOptions {
+  std::string binary;  // Empty selects the default.
+  std::string mount_options;
+};
+
+struct ClusterOptions {
+  size_t node_count = 0;
+  std::optional<uint64_t> volume_size;  // By default that of the existing volume, or 200 TiB.
+  bool has_acls = false;                // Applies to a new volume.
+  Duration disk_latency = 500us;
+  Duration network_round_trip = 200us;
+  NodeStartOptions nodes;  // The default binary is the running executable.
+};
+
+// Starts the disk, formats it unless it holds a volume, and returns when every node is mounted.
+// Fails with EBUSY if a node is running. After any other failure nothing is left running.
+Result<> start_cluster(const std::filesystem::path& path, const ClusterOptions& options);
+
+// Ends every injected fault, unmounts the nodes and stops the disk. Kills a process that does not
+// exit in time, with a warning.
+Result<> stop_cluster(const ClusterDirectory& cluster);
+
+// Calls `function` with the URL of the disk, which runs only for this call unless it already runs.
+// Fails with EBUSY if a node is running.
+Result<> run_with_idle_disk(const ClusterDirectory& cluster,
+                            const std::function<Result<>(const std::string& url)>& function);
+
+// Returns when all are mounted, or kills them on a failure. The default binary is that of the
+// cluster, and the mount options follow those of the cluster.
+Result<> start_nodes(const ClusterDirectory& cluster, const NodeIndexes& indexes,
+                     const NodeStartOptions& options);
+
+// Unmounts the nodes, also if they are busy, and returns when their processes have exited. Kills
+// them and fails if that takes too long.
+Result<> stop_nodes(const ClusterDirectory& cluster, const NodeIndexes& indexes);
+
+// Returns when the processes have exited. Their mounts remain and fail every call, so that no
+// application writes to the directory below.
+Result<> kill_nodes(const ClusterDirectory& cluster, const NodeIndexes& indexes);
+
+}  // namespace rollfs

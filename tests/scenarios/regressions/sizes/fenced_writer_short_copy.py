@@ -1,0 +1,12 @@
+"""sendfile() on a fenced node does not end early if that node has the file open for writing.
+
+--control injects no fault.
+"""
+
+import os
+
+from fault_cluster import exit_with_verdict
+from regressions.sizes.fenced_node_short_copy import main
+
+if __name__ == "__main__":
+    exit_with_verdict(lambda: main(os.O_RDWR))
