@@ -43,6 +43,7 @@ endif()
 
 add_release(1.1.1)
 add_release(1.2.0)
+add_release(1.2.1)
 
 add_scenarios(regressions)
 add_scenarios(known_issues --expect-failure)

@@ -48,8 +48,10 @@ inline constexpr ProtocolFeature kOwnerFeature{kProtocol12};
 // Pending names (docs/architecture.md#pending-names), their locks, and the ViewNotice lock message.
 inline constexpr ProtocolFeature kNameLockFeature{kProtocol12};
 
+inline constexpr ProtocolVersion kProtocol13{.major = 1, .minor = 3};
+
 // In ascending order.
-inline constexpr std::array kSupportedVersions{kProtocol11, kProtocol12};
+inline constexpr std::array kSupportedVersions{kProtocol11, kProtocol12, kProtocol13};
 
 // No node of this binary speaks it, but a cold start migrates a volume that was left at it.
 inline constexpr ProtocolVersion kRetiredProtocol{.major = 1, .minor = 0};

@@ -13,9 +13,9 @@ struct GoldenVersion {
 };
 
 // The first is kRetiredProtocol, whose views and logs are still read.
-inline constexpr std::array kGoldenVersions{GoldenVersion{{1, 0}, "01000000"},
-                                            GoldenVersion{{1, 1}, "01000100"},
-                                            GoldenVersion{{1, 2}, "01000200"}};
+inline constexpr std::array kGoldenVersions{
+    GoldenVersion{{1, 0}, "01000000"}, GoldenVersion{{1, 1}, "01000100"},
+    GoldenVersion{{1, 2}, "01000200"}, GoldenVersion{{1, 3}, "01000300"}};
 static_assert(kGoldenVersions.size() == 1 + kSupportedVersions.size(),
               "every supported version needs golden bytes");
 
