@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "fs/end_check.h"
 #include "fuse/protocol/channel.h"
+#include "fuse/worker/worker_job.h"
 
 namespace rollfs {
 
@@ -56,6 +57,8 @@ struct Request {
   bool overrides_append_mode = false;
   Duration refetch_duration{0};  // Of the finished attempts of ReplySizeGuard::lower_size().
   EndCheck end_check = EndCheck::kNone;  // Applies while those flags are unknown.
+  // The job of the MountWorker that has caused the request, which can concern another inode.
+  std::optional<WorkerJobKey> worker_job;
 
   // Returns the struct with which the arguments begin.
   template <typename T>
@@ -77,6 +80,11 @@ struct Request {
         offset, offset + padded_size <= large_storage.size() ? padded_size : bytes.size());
     std::ranges::fill(shared.get_mutable_span().subspan(bytes.size()), std::byte{0});
     return shared;
+  }
+
+  // True if a job of `kind` has sent the request for its own inode.
+  [[nodiscard]] bool is_from_job(WorkerJobKind kind) const {
+    return worker_job == WorkerJobKey{kind, header.nodeid};
   }
 
   // True if a daemon that has crashed had read the request.

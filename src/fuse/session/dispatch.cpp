@@ -49,6 +49,7 @@ Result<> KernelSession::dispatch_request(RequestIterator request) {
     requests_.erase(request);
     return {};
   }
+  mount_worker_.identify_request(*request);
   if (page_splicer_.try_answer_request(*request) || try_answer_probe(*request, channel_) ||
       try_answer_root_request(*request, channel_, table_)) {
     requests_.erase(request);

@@ -19,6 +19,7 @@
 #include "fuse/recovery/request_recorder.h"
 #include "fuse/session.h"
 #include "fuse/session/request_memory_limiter.h"
+#include "fuse/worker/mount_worker.h"
 
 namespace rollfs {
 
@@ -186,6 +187,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   WaitQueue resumed_;
 
   WorkerThreads workers_;
+  MountWorker mount_worker_{loop_, channel_, workers_, table_, options_.device_number};
   PageInvalidator pages_;
   InheritedTwins twins_;
   StoreErrors store_errors_;

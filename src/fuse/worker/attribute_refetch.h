@@ -13,6 +13,7 @@
 #include "fuse/protocol/channel.h"
 #include "fuse/protocol/node_id.h"
 #include "fuse/worker/internal_call.h"
+#include "fuse/worker/worker_job.h"
 
 namespace rollfs {
 
@@ -35,6 +36,8 @@ enum class RefetchOutcome : uint8_t {
 };
 
 // These send requests to the mount, so the event loop must not call them.
+WorkerResult execute_attribute_job(WorkerJobKind kind, const MountedFile& file,
+                                   FuseChannel channel);
 // A smaller size also counts as stored. Sets `handle` once it has opened the file.
 RefetchOutcome refetch_size(const MountedFile& file, FuseChannel channel,
                             std::atomic<ThreadDescriptor>* handle = nullptr);

@@ -1,0 +1,52 @@
+// The jobs of the MountWorker, and their results.
+#pragma once
+
+#include <optional>
+
+#include "fs/permissions.h"
+#include "fuse/protocol/node_id.h"
+
+namespace rollfs {
+
+// Each kind has threads of its own, so a job never queues behind one of another kind.
+enum class WorkerJobKind : uint8_t {
+  // statx(AT_STATX_DONT_SYNC). Sends no request while another job has the inode open.
+  kReadCachedAttributes,
+  // statx(AT_STATX_FORCE_SYNC), then the above. Its GETATTR must not wait for another node or for
+  // the lease. A fetch that lowers the size waits for the page READs beyond the new one.
+  kFetchAttributes,
+  // The same, with a GETATTR that may wait.
+  kRefreshAttributes,
+  // utimensat(), whose SETATTR changes nothing, and whose reply the kernel never discards. Waits
+  // for the kernel's lock on the inode, and holds it until the reply is stored.
+  kForceAttributes,
+  // The same, with a reply that may be withheld.
+  kHoldInodeLock,
+};
+
+struct WorkerJobKey {
+  WorkerJobKind kind{};
+  KernelInodeId inode = 0;
+
+  auto operator<=>(const WorkerJobKey&) const = default;
+};
+
+// What statx() has returned to the worker.
+struct KernelAttributes {
+  Permissions permissions;
+  uint32_t link_count = 0;
+  uint64_t size = 0;
+
+  bool operator==(const KernelAttributes&) const = default;
+};
+
+struct WorkerResult {
+  // The errno of the failed system call. ESTALE if the worker cannot open the inode.
+  int32_t error_code = 0;
+  // Those of the reply to a fetch or a refresh, which the kernel may have discarded.
+  KernelAttributes fetched;
+  // Those that the kernel had stored at the end of the job.
+  KernelAttributes cached;
+};
+
+}  // namespace rollfs
