@@ -5,6 +5,7 @@
 #include "base/parse.h"
 #include "cli/fsck_command.h"
 #include "cli/parsed_option.h"
+#include "format/superblock.h"
 #include "tools/cluster/chaos.h"
 #include "tools/cluster/faults.h"
 #include "tools/cluster/lifecycle.h"
@@ -135,6 +136,8 @@ class ClusterParser {
     add_parsed_option(up, "--size", options.volume_size, parse_size,
                       "Size of a new volume (default 200T)");
     up.add_flag("--acl", options.has_acls, "Create a new volume with POSIX ACLs");
+    up.add_option("--format", options.format, "Disk format of a new volume (default 2)")
+        ->check(CLI::Range(1U, kNewestFormat));
     add_parsed_option(up, "--disk-latency", options.disk_latency, parse_duration,
                       "Added to each disk command (default 500us)");
     add_parsed_option(up, "--network-rtt", options.network_round_trip, parse_duration,

@@ -9,6 +9,8 @@ namespace rollfs {
 namespace {
 
 constexpr uint64_t kMagic = 0x0a00'7366'6c6c'6f72;  // "rollfs\0\n"
+// Of this sector. The format of the volume is a feature.
+constexpr uint32_t kFormatVersion = 1;
 constexpr uint64_t kMinVolumeSize = 64 * kMiB;
 constexpr uint64_t kMaxVolumeSize = 4096 * kTiB;
 // Groups keep their size, and a node reads every header before it reports ENOSPC.
@@ -19,9 +21,11 @@ constexpr uint64_t kFeatureUnderRepair = 2;
 constexpr uint64_t kFeatureUnwrittenExtents = 4;
 constexpr uint64_t kFeatureEnablingAcls = 8;
 constexpr uint64_t kFeatureSharedBlocks = 16;
-constexpr uint64_t kKnownIncompatibleFeatures = kFeatureAcls | kFeatureUnderRepair |
-                                                kFeatureUnwrittenExtents | kFeatureEnablingAcls |
-                                                kFeatureSharedBlocks;
+constexpr uint64_t kFeatureFormat2 = 32;
+constexpr uint64_t kFeatureConverting = 64;
+constexpr uint64_t kKnownIncompatibleFeatures =
+    kFeatureAcls | kFeatureUnderRepair | kFeatureUnwrittenExtents | kFeatureEnablingAcls |
+    kFeatureSharedBlocks | kFeatureFormat2 | kFeatureConverting;
 
 struct DiskSuperblock {
   Le64 magic;
@@ -40,7 +44,10 @@ struct DiskSuperblock {
   Le64 group_count;
   Le64 records_per_group;
   Le64 blocks_per_group;
-  std::array<std::byte, 368> reserved;
+  Le64 device_identity;
+  Le64 converted_group_count;
+  std::array<Le64, kMaxSystemFileCount> system_inodes;
+  std::array<std::byte, 288> reserved;
 };
 static_assert(sizeof(DiskSuperblock) == 512);
 
@@ -244,6 +251,8 @@ Bytes encode_superblock(const Superblock& superblock) {
       .incompatible_features = (superblock.has_acls ? kFeatureAcls : 0) |
                                (superblock.is_enabling_acls ? kFeatureEnablingAcls : 0) |
                                (superblock.is_under_repair ? kFeatureUnderRepair : 0) |
+                               (superblock.has_format_2 ? kFeatureFormat2 : 0) |
+                               (superblock.is_converting ? kFeatureConverting : 0) |
                                (superblock.has_shared_blocks ? kFeatureSharedBlocks : 0) |
                                (superblock.has_unwritten_extents ? kFeatureUnwrittenExtents : 0),
       .volume_id = superblock.volume_id,
@@ -257,7 +266,10 @@ Bytes encode_superblock(const Superblock& superblock) {
       .group_count = superblock.group_count,
       .records_per_group = superblock.records_per_group,
       .blocks_per_group = superblock.blocks_per_group,
+      .device_identity = superblock.device_identity,
+      .converted_group_count = superblock.converted_group_count,
   };
+  std::ranges::copy(superblock.system_inodes, encoded.system_inodes.begin());
   encoded.checksum = compute_superblock_checksum(encoded);
   Bytes bytes;
   append_packed(bytes, encoded);
@@ -283,7 +295,7 @@ Result<Superblock> decode_superblock(ByteSpan bytes) {
                       encoded.format_version.value(), encoded.incompatible_features.value(),
                       kFormatVersion, kKnownIncompatibleFeatures);
   }
-  const Superblock superblock{
+  Superblock superblock{
       .volume_id = encoded.volume_id,
       .secret = encoded.secret,
       .name_hash_key = encoded.name_hash_key,
@@ -300,9 +312,15 @@ Result<Superblock> decode_superblock(ByteSpan bytes) {
       .has_unwritten_extents = (encoded.incompatible_features & kFeatureUnwrittenExtents) != 0,
       .is_enabling_acls = (encoded.incompatible_features & kFeatureEnablingAcls) != 0,
       .has_shared_blocks = (encoded.incompatible_features & kFeatureSharedBlocks) != 0,
+      .has_format_2 = (encoded.incompatible_features & kFeatureFormat2) != 0,
+      .is_converting = (encoded.incompatible_features & kFeatureConverting) != 0,
+      .converted_group_count = static_cast<GroupIndex>(encoded.converted_group_count),
+      .device_identity = encoded.device_identity,
   };
+  std::ranges::copy(encoded.system_inodes, superblock.system_inodes.begin());
   if (superblock.slot_count != encoded.slot_count ||
-      superblock.group_count != encoded.group_count || !has_valid_layout(superblock)) {
+      superblock.group_count != encoded.group_count ||
+      encoded.converted_group_count > encoded.group_count || !has_valid_layout(superblock)) {
     return make_error(kErrorCorrupt, "the superblock describes an impossible layout");
   }
   return superblock;

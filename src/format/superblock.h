@@ -13,7 +13,7 @@
 
 namespace rollfs {
 
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kNewestFormat = 2;
 inline constexpr uint64_t kBlockSize = 4 * kKiB;
 // Read this many bytes at offset 0 for decode_superblock().
 inline constexpr uint64_t kSuperblockSize = kBlockSize;
@@ -28,6 +28,10 @@ using VolumeId = uint64_t;
 
 // The two resources that an allocation group hands out, each with its own bitmap.
 enum class UnitKind : uint8_t { kRecord = 0, kBlock = 1 };
+
+// An inode outside the namespace. The values are indexes in the superblock.
+enum class SystemFile : uint8_t { kDamageList = 0, kScrubCursor = 1, kSnapshots = 2, kQuotas = 3 };
+inline constexpr size_t kMaxSystemFileCount = 8;
 
 struct Superblock {
   VolumeId volume_id = 0;
@@ -50,11 +54,21 @@ struct Superblock {
   // A repair has left blocks with two owners. Until the next one, no block of a file is reused or
   // written in place.
   bool has_shared_blocks = false;
+  // Writers use the layouts of format 2. It can become true while the volume is mounted, on each
+  // node at another time, so readers accept those layouts regardless of it. Needs protocol 1.3.
+  bool has_format_2 = false;
+  bool is_converting = false;  // With `has_format_2`: some records may still have format 1.
+  GroupIndex converted_group_count = 0;  // The cursor of the conversion.
+  uint64_t device_identity = 0;  // Of the device on which the volume was last opened; 0 if unknown.
+  std::array<RecordNumber, kMaxSystemFileCount> system_inodes{};  // By SystemFile; 0 if absent.
 
   bool operator==(const Superblock&) const = default;
 
   // For a mounted volume, on which another node may have replaced `is_enabling_acls` by now.
   [[nodiscard]] bool may_have_acls() const { return has_acls || is_enabling_acls; }
+  [[nodiscard]] uint32_t get_format() const { return has_format_2 ? 2 : 1; }
+  // The seed of the hashes of blocks. It never changes.
+  [[nodiscard]] uint64_t get_checksum_seed() const { return volume_id; }
 
   // `copy_index` is 0 or 1.
   [[nodiscard]] uint64_t get_view_offset(size_t copy_index) const;

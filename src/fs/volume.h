@@ -80,6 +80,8 @@ struct Volume {
   [[nodiscard]] bool has_feature(ProtocolFeature feature) const {
     return rollfs::has_feature(usable_version, feature);
   }
+  // Whether changes use the layouts of format 2. It can become true at any suspension.
+  [[nodiscard]] bool has_format_2() const { return superblock.has_format_2; }
   // A version change discards the lock values, so every record must be at home by then.
   [[nodiscard]] bool can_retain_ownership() const {
     return has_feature(kOwnerFeature) && !is_changing_version;

@@ -67,8 +67,10 @@ Task<Result<>> ExclusiveAccess::load_view(RepairReport& report) {
                       view_.epoch + 1, format_version(view_.active_version)));
     }
   } else if (view.error().code == kErrorCorrupt) {
+    const ProtocolVersion oldest_version =
+        superblock_.has_format_2 ? kFormat2Feature.first_version : versions.front();
     view_ = {.epoch = header ? header->epoch : 0,
-             .active_version = header ? header->active_version : versions.front()};
+             .active_version = header ? header->active_version : oldest_version};
     report.add_action(fmt::format("replaced the view record, with protocol version {}: {}",
                                   format_version(view_.active_version), view.error().to_string()));
   } else {

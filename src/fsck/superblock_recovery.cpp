@@ -33,6 +33,11 @@ bool differ_only_in_mutable_fields(const Superblock& primary, Superblock backup)
   backup.has_unwritten_extents = primary.has_unwritten_extents;
   backup.has_acls = primary.has_acls || (backup.has_acls && !primary.is_enabling_acls);
   backup.is_enabling_acls = primary.is_enabling_acls;
+  backup.has_format_2 = primary.has_format_2;
+  backup.is_converting = primary.is_converting;
+  backup.converted_group_count = primary.converted_group_count;
+  backup.device_identity = primary.device_identity;
+  backup.system_inodes = primary.system_inodes;
   backup.secret = primary.secret;
   backup.volume_size = primary.volume_size;
   backup.group_count = primary.group_count;

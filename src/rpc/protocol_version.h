@@ -49,6 +49,8 @@ inline constexpr ProtocolFeature kOwnerFeature{kProtocol12};
 inline constexpr ProtocolFeature kNameLockFeature{kProtocol12};
 
 inline constexpr ProtocolVersion kProtocol13{.major = 1, .minor = 3};
+// The volume may have disk format 2, which then forbids a rollback.
+inline constexpr ProtocolFeature kFormat2Feature{kProtocol13};
 
 // In ascending order.
 inline constexpr std::array kSupportedVersions{kProtocol11, kProtocol12, kProtocol13};

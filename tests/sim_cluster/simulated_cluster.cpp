@@ -22,10 +22,11 @@ SimulatedCluster::SimulatedCluster(const SimulatedClusterOptions& options)
       disk_(*simulator_, options.disk),
       tool_process_(simulator_->add_process("tools")) {
   const auto device = disk_.open_device(tool_process_);
-  const Result<Superblock> superblock = simulator_->run_task(
-      tool_process_,
-      format_volume(tool_process_.get_environment(), *device,
-                    {.has_acls = options.has_acls, .max_protocol = options.initial_protocol}));
+  const Result<Superblock> superblock =
+      simulator_->run_task(tool_process_, format_volume(tool_process_.get_environment(), *device,
+                                                        {.has_acls = options.has_acls,
+                                                         .max_protocol = options.initial_protocol,
+                                                         .format = options.format}));
   if (!superblock) {
     log_error("cannot format the simulated disk: {}", superblock.error().to_string());
   }

@@ -85,13 +85,17 @@ Task<Result<>> DiskFeatures::prepare_version_change(ProtocolVersion target) {
     ++finalize_count_;
   }
   usable_version_ = std::min(usable_version_, target);
-  if (has_feature(target, kUnwrittenExtentsFeature) && has_feature(target, kAclEnablingFeature)) {
+  if (has_feature(target, kFormat2Feature)) {
     co_return {};
   }
   const Mutex::Guard guard = co_await mutex_.lock();
   is_flag_durable_ = false;  // Any node can clear it after the rollback.
   CO_TRY(co_await refresh_flags());
-  if (superblock_.is_enabling_acls) {
+  if (superblock_.has_format_2) {
+    co_return make_error(EPERM, "the volume has disk format 2, which protocol {} cannot use",
+                         format_version(target));
+  }
+  if (superblock_.is_enabling_acls && !has_feature(target, kAclEnablingFeature)) {
     co_return make_error(EPERM,
                          "ACLs are being enabled, which releases of protocol {} cannot follow; "
                          "finish `rollfs enable-acls` first",

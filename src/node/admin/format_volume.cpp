@@ -49,6 +49,13 @@ Task<Result<Superblock>> format_volume(Environment environment, BlockDevice& dis
   Superblock superblock =
       CO_TRY(plan_volume(disk.get_size(), disk.get_sector_size(), environment.random));
   superblock.has_acls = options.has_acls;
+  const bool allows_format_2 = has_feature(versions.back(), kFormat2Feature);
+  superblock.has_format_2 = options.format ? options.format == 2 : allows_format_2;
+  if (superblock.has_format_2 && !allows_format_2) {
+    co_return make_error(EINVAL, "disk format 2 needs protocol {}, but the maximum is {}",
+                         format_version(kFormat2Feature.first_version),
+                         format_version(versions.back()));
+  }
   const auto existing =
       CO_TRY(co_await check_existing_volume(environment, disk, options.is_forced));
   CO_TRY(co_await acquire_unused_disk(environment, disk, existing));

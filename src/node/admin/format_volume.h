@@ -14,6 +14,7 @@ struct FormatOptions {
   bool has_acls = false;
   // The volume starts at the newest supported protocol version that is at most this one.
   std::optional<ProtocolVersion> max_protocol;
+  std::optional<uint32_t> format;  // By default the newest that the protocol version allows.
 };
 
 // Fails without changing the disk if a node uses it (EBUSY), or if it holds a volume and

@@ -138,6 +138,9 @@ Result<> start_services(ClusterDirectory& cluster, const ClusterOptions& options
     if (options.has_acls) {
       command.emplace_back("--acl");
     }
+    if (options.format) {
+      command.insert(command.end(), {"--format", std::to_string(*options.format)});
+    }
     // An invalid option is reported by the mounts.
     if (const auto mount = parse_mount_options(configuration.mount_options);
         mount && mount->max_protocol) {

@@ -16,6 +16,7 @@ struct ClusterOptions {
   size_t node_count = 0;
   std::optional<uint64_t> volume_size;  // By default that of the existing volume, or 200 TiB.
   bool has_acls = false;                // Applies to a new volume.
+  std::optional<uint32_t> format;       // Of a new volume. By default that of mkfs.
   Duration disk_latency = 500us;
   Duration network_round_trip = 200us;
   NodeStartOptions nodes;  // The default binary is the running executable.
