@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include <bit>
 #include <tuple>
 
 #include "format/disk_timestamp.h"
@@ -23,13 +24,18 @@ struct DiskIndex {
   Le64 times_record;
   Le16 last_writer;
   Le16 writer_change_count;
-  std::array<std::byte, 16> reserved;
+  DiskHistory history;
+  std::array<std::byte, 8> reserved;
 };
 static_assert(sizeof(DiskIndex) == 76);
 
+// A history replaces the block number, so that it leaves as many bytes for inline entries.
+enum class BucketLayout : uint8_t { kBlock = 0, kHistory = 1, kHistoryAndBlock = 2 };
+
 struct DiskBucket {
-  Le64 directory;
-  Le64 block;
+  boost::endian::little_uint56_t directory;
+  BucketLayout layout;
+  Le64 block_or_history;
 };
 static_assert(sizeof(DiskBucket) == 16);
 
@@ -82,6 +88,7 @@ Bytes encode_directory_index(const DirectoryIndexFields& fields, const ExtentNod
                              .times_record = fields.times_record,
                              .last_writer = fields.last_writer,
                              .writer_change_count = fields.writer_change_count,
+                             .history = encode_history(fields.history),
                          });
   append_extent_node(payload, root);
   return payload;
@@ -103,6 +110,7 @@ Result<DirectoryIndexRecord> decode_directory_index(const Metadata& metadata,
       .times_record = encoded.times_record,
       .last_writer = encoded.last_writer,
       .writer_change_count = encoded.writer_change_count,
+      .history = decode_history(encoded.history),
   };
   if ((fields.is_shared || fields.times_record != 0) &&
       !superblock.is_valid_record(fields.times_record)) {
@@ -154,7 +162,15 @@ size_t get_bucket_inline_capacity(const Superblock& superblock) {
 
 Bytes encode_bucket(const BucketRecord& bucket) {
   Bytes payload;
-  append_packed(payload, DiskBucket{bucket.directory, bucket.block});
+  const auto history = std::bit_cast<Le64>(encode_history(bucket.history));
+  if (bucket.history.is_empty()) {
+    append_packed(payload, DiskBucket{bucket.directory, BucketLayout::kBlock, bucket.block});
+  } else if (bucket.block == 0) {
+    append_packed(payload, DiskBucket{bucket.directory, BucketLayout::kHistory, history});
+  } else {
+    append_packed(payload, DiskBucket{bucket.directory, BucketLayout::kHistoryAndBlock, history});
+    append_packed(payload, Le64(bucket.block));
+  }
   append_bytes(payload, bucket.inline_entries);
   return payload;
 }
@@ -163,27 +179,44 @@ Result<BucketRecord> decode_bucket(const Metadata& metadata, const Superblock& s
   TRY(check_type(metadata, MetadataType::kDirectoryBucket));
   ByteReader reader(metadata.payload);
   const auto encoded = reader.read<DiskBucket>();
-  const ByteSpan entries = reader.get_remaining();
-  if (reader.has_failed() ||
-      (encoded.block != 0 &&
-       (!entries.empty() || !superblock.is_valid_block_range(encoded.block, 1)))) {
-    return make_error(kErrorCorrupt, "malformed directory bucket: block {}, {} inline bytes",
-                      encoded.block.value(), entries.size());
+  BucketRecord bucket{.directory = encoded.directory, .block = encoded.block_or_history};
+  if (encoded.layout != BucketLayout::kBlock) {
+    bucket.history = decode_history(std::bit_cast<DiskHistory>(encoded.block_or_history));
+    bucket.block = encoded.layout == BucketLayout::kHistory ? 0 : reader.read<Le64>().value();
   }
-  return BucketRecord{encoded.directory, encoded.block, Bytes(entries.begin(), entries.end())};
+  const ByteSpan entries = reader.get_remaining();
+  if (reader.has_failed() || encoded.layout > BucketLayout::kHistoryAndBlock ||
+      (bucket.block != 0 &&
+       (!entries.empty() || !superblock.is_valid_block_range(bucket.block, 1)))) {
+    return make_error(kErrorCorrupt, "malformed directory bucket: block {}, {} inline bytes",
+                      bucket.block, entries.size());
+  }
+  bucket.inline_entries.assign(entries.begin(), entries.end());
+  return bucket;
 }
 
 Bytes encode_directory_times(const DirectoryTimesRecord& times) {
   Bytes payload;
   append_packed(payload, DiskTimes{times.directory, encode_timestamp(times.modification_time),
                                    times.last_writer, encode_timestamp(times.writer_change_time)});
+  if (!times.history.is_empty()) {
+    append_packed(payload, encode_history(times.history));
+  }
   return payload;
 }
 
 Result<DirectoryTimesRecord> decode_directory_times(const Metadata& metadata) {
-  const DiskTimes encoded = TRY(decode_payload<DiskTimes>(metadata, MetadataType::kDirectoryTimes));
+  TRY(check_type(metadata, MetadataType::kDirectoryTimes));
+  ByteReader reader(metadata.payload);
+  const auto encoded = reader.read<DiskTimes>();
+  const auto history = reader.is_complete() ? DiskHistory{} : reader.read<DiskHistory>();
+  if (!reader.is_complete()) {
+    return make_error(kErrorCorrupt, "directory times record has {} bytes",
+                      metadata.payload.size());
+  }
   return DirectoryTimesRecord{encoded.directory, decode_timestamp(encoded.modification_time),
-                              encoded.last_writer, decode_timestamp(encoded.writer_change_time)};
+                              encoded.last_writer, decode_timestamp(encoded.writer_change_time),
+                              decode_history(history)};
 }
 
 }  // namespace rollfs

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "format/extent_node.h"
+#include "format/record_history.h"
 
 namespace rollfs {
 
@@ -27,6 +28,7 @@ struct DirectoryIndexFields {
   RecordNumber times_record = 0;  // 0 until the directory is first shared.
   SlotIndex last_writer = 0;
   uint16_t writer_change_count = 0;  // Recent changes of `last_writer`.
+  RecordHistory history;
 
   bool operator==(const DirectoryIndexFields&) const = default;
 };
@@ -66,6 +68,7 @@ struct BucketRecord {
   // If not 0, a block of type kBucketBlock whose payload is the encoded entries.
   BlockNumber block = 0;
   Bytes inline_entries;  // The encoded entries if `block` is 0.
+  RecordHistory history;
 
   bool operator==(const BucketRecord&) const = default;
 };
@@ -80,11 +83,12 @@ struct DirectoryTimesRecord {
   Timestamp modification_time;
   SlotIndex last_writer = 0;
   Timestamp writer_change_time;  // When `last_writer` last changed.
+  RecordHistory history;
 
   bool operator==(const DirectoryTimesRecord&) const = default;
 };
 
-inline constexpr size_t kDirectoryTimesSize = 34;
+inline constexpr size_t kDirectoryTimesSize = 34;  // With an empty history.
 
 Bytes encode_directory_times(const DirectoryTimesRecord& times);
 Result<DirectoryTimesRecord> decode_directory_times(const Metadata& metadata);

@@ -3,6 +3,7 @@
 
 #include "base/node_id.h"
 #include "format/extent_node.h"
+#include "format/record_history.h"
 
 namespace rollfs {
 
@@ -61,6 +62,23 @@ struct InodeFields {
   DataLoss data_loss = DataLoss::kNone;
   SharedMemoryOwners owners;  // Regular files only.
 
+  // The record has the layout of format 2. Otherwise it stores none of the following fields.
+  bool has_format_2 = false;
+  bool is_system_file = false;  // The superblock names it, and no directory.
+  bool is_sealed = false;       // The data and the size never change again.
+  bool seals_on_close = false;  // Also in a directory, for its new files.
+  bool quota_phase = false;     // Alternates with each recount of the quotas.
+  // Regular files only. The mount that may have writable pages of the file, or 0.
+  uint32_t write_intent = 0;
+  uint32_t data_version = 0;    // Regular files only. Each change of the data raises it. It wraps.
+  uint32_t xattr_checksum = 0;  // Of `xattr_block`, or 0 if it has none.
+  uint32_t project_id = 0;
+  // Except in a directory: the directory of the last create, link or rename, or 0 if unknown.
+  RecordNumber last_parent = 0;
+  // Regular files only. A node may have acknowledged data from this block on without a commit.
+  std::optional<uint64_t> first_deferred_block;
+  RecordHistory history;
+
   [[nodiscard]] bool has_unfinished_hole() const { return hole_end != 0; }
   bool operator==(const InodeFields&) const = default;
 };
@@ -72,7 +90,11 @@ struct InodeRecord {
   bool operator==(const InodeRecord&) const = default;
 };
 
+// Returns how many extents without checksums fit a root. Both formats have the same capacity, so
+// that a conversion needs no block.
 size_t get_inode_root_capacity(const Superblock& superblock);
+// Returns the maximum encoded size of a root with checksums, including its header.
+size_t get_inode_root_size(const Superblock& superblock);
 Bytes encode_inode(const InodeFields& fields, const ExtentNode& root);
 Result<InodeRecord> decode_inode(const Metadata& metadata, const Superblock& superblock);
 

@@ -15,6 +15,8 @@ namespace {
 constexpr RecordNumber kRootIndexRecord = 2;
 constexpr RecordNumber kRootBucketRecord = 3;
 constexpr uint64_t kInitialRecordCount = 4;
+// Replay takes the home of a sector whose first logged version is 1 for one that was never written.
+constexpr uint64_t kInitialVersion = 1;
 
 void add_slots(std::vector<SectorUpdate>& sectors, const Superblock& superblock) {
   for (SlotIndex slot = 0; slot < superblock.slot_count; ++slot) {
@@ -34,14 +36,14 @@ void add_groups(std::vector<SectorUpdate>& sectors, const Superblock& superblock
                                                1};
     }
     sectors.push_back({superblock.get_group_offset(group),
-                       {MetadataType::kGroupHeader, 0, encode_group_header(header)}});
+                       {MetadataType::kGroupHeader, kInitialVersion, encode_group_header(header)}});
   }
   Bytes bitmap(superblock.get_payload_capacity());
   for (size_t bit = 0; bit < kInitialRecordCount; ++bit) {
     flip_bit(bitmap, bit);
   }
   sectors.push_back({superblock.get_bitmap_offset(0, UnitKind::kRecord, 0),
-                     {MetadataType::kBitmap, 0, std::move(bitmap)}});
+                     {MetadataType::kBitmap, kInitialVersion, std::move(bitmap)}});
 }
 
 void add_root(std::vector<SectorUpdate>& sectors, const Superblock& superblock, uint32_t user_id,
@@ -60,12 +62,13 @@ void add_root(std::vector<SectorUpdate>& sectors, const Superblock& superblock, 
       .directory = kRootInode.number, .modification_time = now, .change_time = now};
   const ExtentNode buckets{.extents = {{0, kHashKeyCount, kRootBucketRecord}}};
   sectors.push_back({superblock.get_record_offset(kRootInode.number),
-                     {MetadataType::kInode, 0, encode_inode(inode, {})}});
-  sectors.push_back({superblock.get_record_offset(kRootIndexRecord),
-                     {MetadataType::kDirectoryIndex, 0, encode_directory_index(index, buckets)}});
+                     {MetadataType::kInode, kInitialVersion, encode_inode(inode, {})}});
   sectors.push_back(
-      {superblock.get_record_offset(kRootBucketRecord),
-       {MetadataType::kDirectoryBucket, 0, encode_bucket({.directory = kRootInode.number})}});
+      {superblock.get_record_offset(kRootIndexRecord),
+       {MetadataType::kDirectoryIndex, kInitialVersion, encode_directory_index(index, buckets)}});
+  sectors.push_back({superblock.get_record_offset(kRootBucketRecord),
+                     {MetadataType::kDirectoryBucket, kInitialVersion,
+                      encode_bucket({.directory = kRootInode.number})}});
 }
 
 }  // namespace

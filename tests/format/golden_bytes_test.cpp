@@ -19,6 +19,11 @@ Bytes decode_hex(std::string_view text, size_t minimum_size = 0) {
   return bytes;
 }
 
+Bytes join_bytes(Bytes first, ByteSpan second) {
+  append_bytes(first, second);
+  return first;
+}
+
 TEST_F(GoldenBytesTest, Superblock) {
   const Bytes golden = decode_hex(
       "726f6c6c6673000a 32105041 01000000 0000000000000000 0000000000000000 8877665544332211 "
@@ -28,6 +33,18 @@ TEST_F(GoldenBytesTest, Superblock) {
       4096);
   EXPECT_EQ(encode_superblock(superblock_), golden);
   EXPECT_EQ(require_value(decode_superblock(golden)), superblock_);
+}
+
+TEST_F(GoldenBytesTest, SuperblockOfFormat2) {
+  superblock_.has_format_2 = superblock_.is_converting = true;
+  superblock_.device_identity = 0x41;
+  superblock_.converted_group_count = 3;
+  superblock_.system_inodes = {0x43, 0x44};
+  const Bytes bytes = encode_superblock(superblock_);
+  EXPECT_EQ(bytes.at(16), std::byte{0x60});
+  EXPECT_EQ(Bytes(bytes.begin() + 144, bytes.begin() + 512),
+            decode_hex("4100000000000000 0300000000000000 4300000000000000 44", 368));
+  EXPECT_EQ(require_value(decode_superblock(bytes)), superblock_);
 }
 
 TEST_F(GoldenBytesTest, Addresses) {
@@ -80,6 +97,70 @@ TEST_F(GoldenBytesTest, UnwrittenExtentAndItsFlags) {
   EXPECT_EQ(require_value(decode_extent_node(golden, TreeKind::kFile, superblock_)), node);
   EXPECT_EQ(encode_inode({.hole_keeps_blocks = true}, {}).at(24), std::byte{4});
   EXPECT_EQ(encode_superblock({.has_unwritten_extents = true}).at(16), std::byte{4});
+}
+
+TEST_F(GoldenBytesTest, InodeOfFormat2) {
+  const InodeRecord inode{{.mode = S_IFREG,
+                           .has_format_2 = true,
+                           .is_system_file = true,
+                           .is_sealed = true,
+                           .seals_on_close = true,
+                           .quota_phase = true,
+                           .write_intent = 0x41,
+                           .data_version = 0x42,
+                           .xattr_checksum = 0x43,
+                           .project_id = 0x44,
+                           .last_parent = 0x45,
+                           .first_deferred_block = 0x46,
+                           .history = {0x47, 0x48}},
+                          inode_.root};
+  const Bytes golden = join_bytes(
+      decode_hex("00000000 00800000 00000000 00000000 00000000 42000000 d01c0000", 116),
+      decode_hex("4800000000 470000 44000000 41000000 43000000 4500000000 46000000000000 "
+                 "0000 0100 0200000000000000 03000000 0020000000000000"));
+  EXPECT_EQ(encode_inode(inode.fields, inode.root), golden);
+  EXPECT_EQ(require_value(decode_inode(wrap_payload(MetadataType::kInode, golden), superblock_)),
+            inode);
+}
+
+TEST_F(GoldenBytesTest, FullRootIsCompactInFormat2) {
+  InodeRecord inode{{.mode = S_IFREG, .has_format_2 = true}};
+  Bytes golden =
+      join_bytes(decode_hex("00000000 00800000 00000000 00000000 00000000 00000000 30000000", 148),
+                 decode_hex("0000 1200"));
+  for (uint64_t index = 0; index < get_inode_root_capacity(superblock_); ++index) {
+    inode.root.extents.push_back({(uint64_t{3} << 48) + index, 1, 0x2000, true});
+    append_bytes(golden, decode_hex(fmt::format("{:02x}000000000003 01000080 0020000000", index)));
+  }
+  EXPECT_LE(golden.size(), superblock_.get_payload_capacity());
+  EXPECT_EQ(encode_inode(inode.fields, inode.root), golden);
+  EXPECT_EQ(require_value(decode_inode(wrap_payload(MetadataType::kInode, golden), superblock_)),
+            inode);
+}
+
+TEST_F(GoldenBytesTest, HistoryOfDirectoryRecords) {
+  using enum MetadataType;
+  const RecordHistory history{.epoch = 0x47, .previous = 0x48};
+  const Bytes golden = decode_hex("4800000000 470000");
+
+  index_.fields.history = history;
+  const Bytes index = encode_directory_index(index_.fields, index_.root);
+  EXPECT_EQ(Bytes(index.begin() + 60, index.begin() + 68), golden);
+  EXPECT_EQ(decode_directory_index(wrap_payload(kDirectoryIndex, index), superblock_), index_);
+
+  const Bytes times = join_bytes(encode_directory_times(times_), golden);
+  times_.history = history;
+  EXPECT_EQ(encode_directory_times(times_), times);
+  EXPECT_EQ(decode_directory_times(wrap_payload(kDirectoryTimes, times)), times_);
+
+  for (const auto& [bucket, text] : std::vector<std::pair<BucketRecord, std::string_view>>{
+           {{.directory = 1, .inline_entries = decode_hex("abcd"), .history = history},
+            "01000000000000 01 4800000000 470000 abcd"},
+           {{.directory = 1, .block = 0x2000, .history = history},
+            "01000000000000 02 4800000000 470000 0020000000000000"}}) {
+    EXPECT_EQ(encode_bucket(bucket), decode_hex(text));
+    EXPECT_EQ(decode_bucket(wrap_payload(kDirectoryBucket, decode_hex(text)), superblock_), bucket);
+  }
 }
 
 TEST_F(GoldenBytesTest, Inode) {

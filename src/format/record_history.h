@@ -1,0 +1,35 @@
+// The link from a record to its state in earlier snapshots. See docs/disk-format.md#history.
+#pragma once
+
+#include "base/bytes.h"
+#include "format/file_types.h"
+
+namespace rollfs {
+
+// All zeros on a volume that has never had a snapshot.
+struct RecordHistory {
+  uint32_t epoch = 0;         // Of the last change. It has 24 bits.
+  RecordNumber previous = 0;  // The copy from before that epoch, or 0.
+
+  [[nodiscard]] bool is_empty() const { return *this == RecordHistory{}; }
+  bool operator==(const RecordHistory&) const = default;
+};
+
+// Record numbers and block numbers fit this type.
+using Le40 = boost::endian::little_uint40_t;
+
+struct DiskHistory {
+  Le40 previous;
+  boost::endian::little_uint24_t epoch;
+};
+static_assert(sizeof(DiskHistory) == 8);
+
+inline DiskHistory encode_history(RecordHistory history) {
+  return {history.previous, history.epoch};
+}
+
+inline RecordHistory decode_history(DiskHistory history) {
+  return {history.epoch, history.previous};
+}
+
+}  // namespace rollfs
