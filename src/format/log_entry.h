@@ -39,6 +39,10 @@ struct SectorUpdate {
   bool operator==(const SectorUpdate&) const = default;
 };
 
+// A pool writes a record home as free, with this version, before its first use. Every logged
+// version of a file or directory thereby shows replay that its home has been written.
+inline constexpr uint64_t kInitialRecordVersion = 2;
+
 // Newly allocated blocks that were written concurrently with the entry that refers to them. Only
 // releases before 1.2.1 write such entries.
 struct BlockChecksum {

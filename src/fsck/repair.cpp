@@ -11,14 +11,25 @@
 namespace rollfs {
 namespace {
 
-Task<Result<>> rebuild_metadata(RepairContext& context) {
+// Returns false if it has only erased stale inodes, whose claims are still in `context`.
+Task<Result<bool>> rebuild_metadata(RepairContext& context, bool erases_stale_inodes) {
   CO_TRY(co_await read_unused_units(context));
   CO_TRY(co_await scan_records(context));
-  CO_TRY(co_await connect_namespace(context));
+  const std::vector<RecordNumber> stale_inodes =
+      CO_TRY(co_await connect_namespace(context, erases_stale_inodes));
+  if (!stale_inodes.empty()) {
+    for (const RecordNumber number : stale_inodes) {
+      context.add_action("inode {}: erased it, because it has no name and its record is free",
+                         number);
+    }
+    CO_TRY(co_await context.erase_records(stale_inodes));
+    co_return false;
+  }
   CO_TRY(co_await find_owners_of_unused_blocks(context));
   CO_TRY(co_await rewrite_inodes(context));
   CO_TRY(co_await rebuild_groups(context));
-  co_return co_await rebuild_slots(context);
+  CO_TRY(co_await rebuild_slots(context));
+  co_return true;
 }
 
 // A file name can contain a line feed.
@@ -83,9 +94,11 @@ Task<Result<RepairReport>> repair_volume(Environment environment, BlockDevice& d
     report.print_line("found", problem);
   }
   if (!report.before.is_clean() || was_interrupted || has_damaged_log) {
-    {
+    // An interrupted repair or a lost log entry can leave a live inode without its name and bit.
+    bool erases_stale_inodes = !was_interrupted && !has_damaged_log;
+    for (bool is_rebuilt = false; !is_rebuilt; erases_stale_inodes = false) {
       RepairContext context(environment, disk, superblock, handle_progress, report);
-      CO_TRY(co_await rebuild_metadata(context));
+      is_rebuilt = CO_TRY(co_await rebuild_metadata(context, erases_stale_inodes));
     }
     Superblock provisional = superblock;
     provisional.has_unwritten_extents = true;  // This check counts them.

@@ -17,12 +17,19 @@ class NamespaceConnector {
  public:
   explicit NamespaceConnector(RepairContext& context) : context_(context) {}
 
-  Task<Result<>> run() {
+  Task<Result<std::vector<RecordNumber>>> run(bool detects_stale_inodes) {
     if (context_.find_inode(kRootInode.number) == nullptr) {
       context_.add_new_directory(kRootInode, "lost its inode; it now has owner root and mode 0700");
+      has_damaged_directory_ = true;
     }
     link_directory(kRootInode, {.parent = kRootInode});
     CO_TRY(co_await walk_pending_directories());
+    if (detects_stale_inodes && !has_damaged_directory_) {
+      std::vector<RecordNumber> stale_inodes = CO_TRY(co_await list_stale_inodes());
+      if (!stale_inodes.empty()) {
+        co_return stale_inodes;
+      }
+    }
 
     std::set<RecordNumber> detached;
     for (const auto& [number, directory] : context_.directories) {
@@ -38,7 +45,8 @@ class NamespaceConnector {
         CO_TRY(co_await walk_pending_directories());
       }
     }
-    co_return co_await reconcile_link_counts();
+    CO_TRY(co_await reconcile_link_counts());
+    co_return {};
   }
 
  private:
@@ -48,6 +56,26 @@ class NamespaceConnector {
   };
 
   InodeId get_id(RecordNumber number) { return {number, context_.find_inode(number)->generation}; }
+
+  Task<Result<std::vector<RecordNumber>>> list_stale_inodes() {
+    std::vector<RecordNumber> numbers;
+    for (GroupIndex group = 0; group < context_.superblock.group_count; ++group) {
+      const RecordNumber first = context_.superblock.get_first_unit(group, UnitKind::kRecord);
+      for (const InodeSummary& inode : context_.groups[group].inodes) {
+        if (inode.link_count == 0 || inode.entry_count > 0) {
+          continue;
+        }
+        const bool is_allocated =
+            CO_TRY(co_await is_record_allocated(context_, first + inode.index));
+        if (!is_allocated) {
+          numbers.push_back(first + inode.index);
+        } else if (context_.directories.contains(first + inode.index)) {
+          co_return {};  // A live directory is detached, and may name the others.
+        }
+      }
+    }
+    co_return numbers;
+  }
 
   bool is_detached_directory(RecordNumber number) {
     return context_.directories.contains(number) && !context_.links.contains(number) &&
@@ -141,6 +169,7 @@ class NamespaceConnector {
     for (const RecordNumber record : contents.records) {
       context_.claim_units(UnitKind::kRecord, record, 1, owner);
     }
+    has_damaged_directory_ |= contents.damage || !contents.dangling_entries.empty();
     if (contents.damage) {
       context_.add_correction(id.number, "rebuilt the directory: " + contents.damage->to_string());
     }
@@ -202,6 +231,7 @@ class NamespaceConnector {
   }
 
   RepairContext& context_;
+  bool has_damaged_directory_ = false;
   std::deque<InodeId> pending_;
   std::deque<DeferredEntry> deferred_entries_;
   std::deque<std::pair<InodeId, UnindexedBucket>> unindexed_buckets_;  // By directory.
@@ -209,9 +239,10 @@ class NamespaceConnector {
 
 }  // namespace
 
-Task<Result<>> connect_namespace(RepairContext& context) {
+Task<Result<std::vector<RecordNumber>>> connect_namespace(RepairContext& context,
+                                                          bool detects_stale_inodes) {
   NamespaceConnector connector(context);
-  co_return co_await connector.run();
+  co_return co_await connector.run(detects_stale_inodes);
 }
 
 }  // namespace rollfs

@@ -11,7 +11,9 @@ Task<Result<bool>> salvage_logs(RepairContext& context);
 
 // Reads which units the slot tables list as unused, or as those of orphans. Read-only.
 Task<Result<>> read_unused_units(RepairContext& context);
-// False if the bitmap or a slot table has `record` as unused. Damage to them counts as used.
+// False if the header or the bitmap of its group has `record` as free. Damage counts as allocated.
+Task<Result<bool>> is_record_allocated(const RepairContext& context, RecordNumber record);
+// Also false if a slot table lists `record` as unused.
 Task<Result<bool>> is_record_in_use(const RepairContext& context, RecordNumber record);
 
 // Finds the inodes and buckets by their content, whatever the bitmaps say. Read-only.
@@ -20,7 +22,10 @@ Task<Result<>> scan_records(RepairContext& context);
 Task<Result<>> inspect_inode(RepairContext& context, RecordNumber number, InodeRecord inode);
 
 // Decides which entries stay, and which inodes go to lost+found or are freed. Read-only.
-Task<Result<>> connect_namespace(RepairContext& context);
+// With `detects_stale_inodes`, it ends early if it finds inodes that a restore has discarded, and
+// returns them: all reachable directories are intact, none names them, and their records are free.
+Task<Result<std::vector<RecordNumber>>> connect_namespace(RepairContext& context,
+                                                          bool detects_stale_inodes);
 
 // Fills `context.unused_block_owners`, from the bitmaps and the result of read_unused_units().
 // Sorts the claims. Read-only.

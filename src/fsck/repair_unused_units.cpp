@@ -71,13 +71,19 @@ Task<Result<>> read_unused_units(RepairContext& context) {
 }
 
 Task<Result<bool>> is_record_in_use(const RepairContext& context, RecordNumber record) {
+  if (context.slots.free_records.contains(record)) {
+    co_return false;
+  }
+  co_return co_await is_record_allocated(context, record);
+}
+
+Task<Result<bool>> is_record_allocated(const RepairContext& context, RecordNumber record) {
   const Superblock& superblock = context.superblock;
   const GroupIndex group = superblock.get_group_of(UnitKind::kRecord, record);
   const uint64_t index = record % superblock.records_per_group;
   const uint64_t sector_index = index / superblock.get_bits_per_bitmap_sector();
   std::optional<GroupHeader> header = context.groups[group].header;
-  if (context.slots.free_records.contains(record) ||
-      (header && sector_index >= header->get_summary(UnitKind::kRecord).initialized_sector_count)) {
+  if (header && sector_index >= header->get_summary(UnitKind::kRecord).initialized_sector_count) {
     co_return false;
   }
   const std::optional<Metadata> sector = CO_TRY(ignore_damage(co_await context.reader.read_sector(

@@ -185,11 +185,12 @@ Task<Result<HomeVersions>> read_home_versions(EventLoop& loop, MetadataDevice de
 // The version before a sector's first update in a log without gaps was at home. So a home that
 // seems unwritten has been destroyed, and may have had a later version than the log.
 void detect_destroyed_homes(const std::vector<LogEntry>& entries, HomeVersions& versions) {
+  const Metadata initial_record{MetadataType::kFreeRecord, kInitialRecordVersion};
   std::set<uint64_t> updated_offsets;
   for (const LogEntry& entry : entries) {
     for (const SectorUpdate& update : entry.updates) {
-      if (updated_offsets.insert(update.offset).second && update.metadata.version > 1 &&
-          versions.at(update.offset) == 0U) {
+      if (update.metadata != initial_record && updated_offsets.insert(update.offset).second &&
+          update.metadata.version > 1 && versions.at(update.offset) == 0U) {
         log_warning("the home of the logged sector at offset {} has been overwritten",
                     update.offset);
         versions.at(update.offset).reset();

@@ -149,7 +149,8 @@ void WriteAheadLog::update_sector(const SectorPtr& sector, MetadataType type, By
   sector->pending_ = Metadata{type, sector->logged_.version, std::move(payload)};
 }
 
-void WriteAheadLog::stage_blocks(BlockNumber first_block, const Buffer& data) {
+void WriteAheadLog::stage_blocks(BlockNumber first_block, const Buffer& data,
+                                 std::span<const uint64_t> /*block_hashes*/) {
   CHECK(data.size() % kBlockSize == 0 && data.size() <= BlockDevice::kMaxTransferSize);
   for (size_t position = 0; position < data.size(); position += kMaxDataWriteSize) {
     Buffer part = data.slice(position, std::min(data.size() - position, kMaxDataWriteSize));
@@ -346,7 +347,6 @@ void WriteAheadLog::seal_transaction() {
   }
   tasks_.spawn(write_transaction(
       {.sequence = entry.sequence,
-       .vouched_sequence = entry.durable_sequence,
        .position = position,
        .has_copy = head_position_ - header_.tail_position <= get_log_copy_distance(superblock_),
        .encoded_entry = std::move(encoded),
@@ -387,7 +387,6 @@ Task<> WriteAheadLog::write_transaction(SealedTransaction transaction) {
     co_return;
   }
   durable_sequence_ = transaction.sequence;
-  settled_sequence_ = std::max(settled_sequence_, transaction.vouched_sequence);
   commit_progress_.notify_all();
   committer_wakeup_.notify_all();
 }
@@ -568,7 +567,6 @@ Task<Result<>> WriteAheadLog::write_checkpoint() {
     count_probe("wal.log_full");
   }
   CO_TRY(co_await write_header(header));
-  settled_sequence_ = std::max(settled_sequence_, header.tail_sequence - 1);
   committer_wakeup_.notify_all();
   home_progress_.notify_all();
   co_return {};

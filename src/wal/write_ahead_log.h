@@ -88,7 +88,8 @@ class WriteAheadLog {
   void mark_dirty(Serializable& object);
   void update_sector(const SectorPtr& sector, MetadataType type, Bytes payload);
   // Writes `data` to newly allocated blocks as part of the running transaction.
-  void stage_blocks(BlockNumber first_block, const Buffer& data);
+  void stage_blocks(BlockNumber first_block, const Buffer& data,
+                    std::span<const uint64_t> block_hashes = {});
 
   // True if the running transaction may grow by one more operation.
   [[nodiscard]] bool has_capacity() const;
@@ -135,9 +136,9 @@ class WriteAheadLog {
 
   [[nodiscard]] uint64_t get_running_sequence() const { return next_sequence_; }
   [[nodiscard]] uint64_t get_durable_sequence() const { return durable_sequence_; }
-  // The disk records that the transactions up to this one are durable. No replay discards them, so
-  // the blocks that they freed may be overwritten.
-  [[nodiscard]] uint64_t get_settled_sequence() const { return settled_sequence_; }
+  // The transactions up to this one are at home. Not even the loss of the log undoes them, so the
+  // blocks that they freed may be overwritten.
+  [[nodiscard]] uint64_t get_settled_sequence() const { return header_.tail_sequence - 1; }
 
  private:
   // The consecutive blocks of one disk write.
@@ -149,7 +150,6 @@ class WriteAheadLog {
 
   struct SealedTransaction {
     uint64_t sequence = 0;
-    uint64_t vouched_sequence = 0;  // LogEntry::durable_sequence.
     uint64_t position = 0;
     bool has_copy = false;
     Buffer encoded_entry;
@@ -206,7 +206,6 @@ class WriteAheadLog {
   uint64_t head_position_ = 0;
   uint64_t next_sequence_ = 1;
   uint64_t durable_sequence_ = 0;
-  uint64_t settled_sequence_ = 0;
   uint64_t checkpoint_target_ = 0;  // A caller waits for the tail to pass this sequence.
 
   WaitQueue committer_wakeup_;

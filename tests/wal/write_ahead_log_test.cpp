@@ -123,14 +123,14 @@ TEST_P(WriteAheadLogTest, FlushCommitsTheWholeTransactionAndWritesOneSectorHome)
   EXPECT_EQ(read_home(1), make_metadata(1, "logged"));
 }
 
-TEST_P(WriteAheadLogTest, TransactionSettlesWhenALaterEntryOrACheckpointCoversIt) {
+TEST_P(WriteAheadLogTest, TransactionSettlesOnlyAtACheckpoint) {
   const SectorPtr sector = load_sector(0);
   update_sector(sector, "first");
   ASSERT_OK(commit());
   EXPECT_EQ(log_->get_settled_sequence(), 0);
   update_sector(sector, "second");
   ASSERT_OK(commit());
-  EXPECT_EQ(log_->get_settled_sequence(), 1);
+  EXPECT_EQ(log_->get_settled_sequence(), 0);
   ASSERT_OK(run_task(log_->checkpoint()));
   EXPECT_EQ(log_->get_settled_sequence(), 2);
 }

@@ -69,6 +69,10 @@ Task<Result<>> GroupAllocator::prepare_downconversion(LockName name, LockMode /*
     for (const uint64_t offset : offsets.mapped()) {
       flushes.push_back(volume_.log.flush_sector(offset));
     }
+    // Replay would write the first version of a bitmap sector over a zeroed later one.
+    if (initialization_sequence_ > volume_.log.get_settled_sequence()) {
+      flushes.push_back(volume_.log.checkpoint());
+    }
   }
   return run_all(volume_.get_loop(), std::move(flushes));
 }
@@ -137,6 +141,9 @@ Task<Result<>> GroupAllocator::load_next_bitmaps(LockedGroup& group, UnitKind ki
 
 // Also stores the header, which changes with every bitmap sector.
 void GroupAllocator::update_bitmap(LockedGroup& group, const SectorPtr& sector, Bytes bitmap) {
+  if (sector->get_content().version == 0) {
+    initialization_sequence_ = volume_.log.get_running_sequence();
+  }
   volume_.log.update_sector(sector, MetadataType::kBitmap, std::move(bitmap));
   volume_.log.update_sector(group.header_sector, MetadataType::kGroupHeader,
                             encode_group_header(group.header));

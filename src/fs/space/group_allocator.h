@@ -83,6 +83,7 @@ class GroupAllocator : private LockHooks {
   GroupIndex home_group_;                 // Tried first, so that freed space is reused.
   std::array<GroupIndex, 2> last_group_;  // By UnitKind: the group of the last claim.
   std::map<GroupIndex, std::set<uint64_t>> updated_offsets_;
+  uint64_t initialization_sequence_ = 0;  // Of the last first version of a bitmap sector.
   std::array<ReadAheadWindow, 2> uninitialized_bitmaps_;  // By UnitKind.
 };
 

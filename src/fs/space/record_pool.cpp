@@ -9,6 +9,25 @@ namespace {
 // In records. The locks of the difference are requested together, and share one mirror update.
 constexpr size_t kMinPrefetchCount = 16;
 constexpr size_t kMaxPrefetchCount = 32;
+
+// Writes the records home that were never used: see kInitialRecordVersion. Skips null `sectors`.
+Task<Result<>> initialize_records(WriteAheadLog& log, std::span<SectorPtr> sectors) {
+  std::vector<uint64_t> offsets;
+  for (SectorPtr& sector : sectors) {
+    if (!sector || sector->get_home_version() >= kInitialRecordVersion) {
+      continue;
+    }
+    if (sector->get_content().type == MetadataType::kUnwritten) {
+      CO_TRY(co_await log.wait_for_capacity());
+      sector = std::make_shared<Sector>(sector->get_offset(),
+                                        Metadata{.version = kInitialRecordVersion - 1});
+      log.update_sector(sector, MetadataType::kFreeRecord, {});
+    }
+    offsets.push_back(sector->get_offset());
+  }
+  co_return co_await log.flush_sectors(std::move(offsets));
+}
+
 }  // namespace
 
 RecordClaim::~RecordClaim() {
@@ -71,7 +90,9 @@ Task<Result<>> RecordPool::load_sector(RecordClaim& claim) {
     CO_TRY(co_await volume_.get_device().write_sector(offset, free_record));
     sector = std::make_shared<Sector>(offset, free_record);
   }
-  claim.record_.sector = CO_TRY(std::move(sector));
+  SectorPtr loaded = CO_TRY(std::move(sector));
+  CO_TRY(co_await initialize_records(volume_.log, {&loaded, 1}));
+  claim.record_.sector = std::move(loaded);
   co_return {};
 }
 
@@ -103,6 +124,7 @@ void RecordPool::add(OwnedRange record) { records_.push_front({record.first, rec
 Task<> RecordPool::load_and_add(std::vector<OwnedRange> records) {
   constexpr uint64_t kMaxSpan = 256;
   const Superblock& superblock = volume_.superblock;
+  std::vector<SectorPtr> loaded(records.size());
   for (size_t begin = 0; begin < records.size();) {
     const RecordNumber first = records[begin].first;
     size_t end = begin + 1;
@@ -115,11 +137,15 @@ Task<> RecordPool::load_and_add(std::vector<OwnedRange> records) {
     const Result<std::vector<SectorPtr>> sectors = co_await volume_.log.load_sectors(
         superblock.get_record_offset(first), records[end - 1].first - first + 1);
     for (; begin < end; ++begin) {
-      add(records[begin]);
       if (sectors) {
-        records_.front().sector = (*sectors)[records[begin].first - first];
+        loaded[begin] = (*sectors)[records[begin].first - first];
       }
     }
+  }
+  std::ignore = co_await initialize_records(volume_.log, loaded);  // The log reports its failure.
+  for (size_t index = 0; index < records.size(); ++index) {
+    add(records[index]);
+    records_.front().sector = std::move(loaded[index]);
   }
 }
 

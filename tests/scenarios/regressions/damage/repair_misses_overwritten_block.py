@@ -1,6 +1,4 @@
-"""A repair does not name a file whose block another file has reused, if every log entry about that
-is lost together with its copy.
-"""
+"""No other file has reused the old block of a file, if the log entries that freed it are lost."""
 
 from disk_image import (
     crash_all_nodes_at_exit,

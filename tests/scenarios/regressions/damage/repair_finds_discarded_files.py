@@ -1,4 +1,4 @@
-"""After a restore and a growth by release 1.2.0, a repair moves discarded files to /lost+found.
+"""After a restore and a growth by release 1.2.0, a repair moves no discarded file to /lost+found.
 
 The added groups still have the valid records of the history that the restore has discarded.
 """
@@ -10,7 +10,7 @@ from fault_cluster import MIB, Cluster, exit_with_verdict, run_rollfs
 
 
 def run_scenario() -> int:
-    with Cluster(1, "64M", ["--disk-latency", "0us"]) as cluster:
+    with Cluster(1, "64M", ["--disk-latency", "0us", "-o", "max_protocol=1.2"]) as cluster:
         mountpoint = cluster.get_path(0)
         cluster.control_node(0, "stop")
         chunks = {
