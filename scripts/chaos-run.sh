@@ -6,7 +6,7 @@
 # SCALE and RATE go to `farm`, HISTORY_INTERVAL (100ms) to `history`, FAULTS (all) to `cluster chaos`,
 # SEED (random) to all three, and MOUNT_OPTIONS (cache_size=256M) to every node.
 # With OLD_EXECUTABLE, the cluster starts on that release, and is upgraded live and downgraded in a
-# cycle, with a finalize and a rollback if the protocols differ.
+# cycle, with a finalize and a rollback.
 set -euo pipefail
 (($# == 2)) || { echo "usage: $0 ROLLFS_EXECUTABLE OUTPUT_DIRECTORY" >&2 && exit 2; }
 
@@ -34,7 +34,6 @@ sample_statuses() {
 
 if [[ -v OLD_EXECUTABLE ]]; then
   old_rollfs=$(realpath "$OLD_EXECUTABLE")
-  suspended_workloads+=,barrier # Release 1.1.1 fails it only after an eviction.
   prepare_cluster_directory
   set_restart_executable "$old_rollfs"
   start_cluster "$node_count" --binary "$(get_restart_executable)"

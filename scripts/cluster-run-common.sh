@@ -87,24 +87,9 @@ wait_for_workload() {
   return "$exit_status"
 }
 
-# Release 1.2.0 has the current protocol, so it needs no finalize and no rollback.
-is_old_release_1_1_1() { [[ -v old_rollfs && $("$old_rollfs" --version) == "rollfs 1.1.1" ]]; }
-
-# The history workloads that release 1.1.1 fails. They run only while the protocol excludes it.
-suspended_workloads=mapping,growth,time,permission
-resume_workloads() { rm "$output_directory/skip-marker"; }
-suspend_workloads() {
-  touch "$output_directory/skip-marker"
-  sleep 2 # Their running steps end.
-}
-
 # Usage: start_history OPTIONS...
 # Records until it is stopped.
 start_history() {
-  if is_old_release_1_1_1; then
-    suspend_workloads
-    set -- --skip "$suspended_workloads" --skip-while "$output_directory/skip-marker" "$@"
-  fi
   start_workload history recording --duration 86400s "$@"
 }
 

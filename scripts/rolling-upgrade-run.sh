@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Under `bench farm` and `bench history`, takes a temporary local cluster from the old binary to the
-# new one and back, with a finalize and a rollback if their protocols differ. docs/bench.md describes
+# new one and back, with a finalize and a rollback. docs/bench.md describes
 # the output.
 # Usage: [NODES=64] [METHOD=live|remount] [SCALE=1] [RATE=5000] \
 #          rolling-upgrade-run.sh OLD_EXECUTABLE NEW_EXECUTABLE OUTPUT_DIRECTORY
@@ -83,13 +83,9 @@ start_workload farm trial: --duration 3600s "${farm_options[@]}"
 
 wait_for_steady_rate
 replace_binaries "$rollfs" upgrade 20
-if is_old_release_1_1_1; then
-  change_version finalize
-  resume_workloads
-  sleep 20
-  suspend_workloads
-  change_version rollback
-fi
+change_version finalize
+sleep 20
+change_version rollback
 replace_binaries "$old_rollfs" downgrade 1
 kill -USR1 "${workload_pids[farm]}" || fail "bench farm ended before the last step; see farm.json"
 

@@ -36,21 +36,15 @@ upgrade_all_nodes() {
 cycle_upgrades() {
   while ((SECONDS < $2)); do
     upgrade_all_nodes "$rollfs"
-    if is_old_release_1_1_1; then
-      run_upgrade_command finalize $((RANDOM % node_count)) || continue
-      resume_workloads
-    fi
+    run_upgrade_command finalize $((RANDOM % node_count)) || continue
     # The pauses exceed the 10 s without entry caching and write forwarding after an upgrade.
     sleep 25
     upgrade_all_nodes "$rollfs"
     sleep 20
-    if is_old_release_1_1_1; then
-      suspend_workloads
-      until run_upgrade_command rollback $((RANDOM % node_count)) || ! has_protocol_change rollback; do
-        ((SECONDS < $2)) || return 0
-        sleep 1
-      done
-    fi
+    until run_upgrade_command rollback $((RANDOM % node_count)) || ! has_protocol_change rollback; do
+      ((SECONDS < $2)) || return 0
+      sleep 1
+    done
     upgrade_all_nodes "$1"
   done
 }

@@ -41,7 +41,6 @@ if(ROLLFS_SANITIZERS MATCHES fuzzer-no-link)
   target_link_options(rollfs_fuzzer PRIVATE -fsanitize=fuzzer)
 endif()
 
-add_release(1.1.1)
 add_release(1.2.0)
 add_release(1.2.1)
 
@@ -58,7 +57,7 @@ add_dependencies(mount_test rollfs fake_successor)
 
 add_library(wire_recorder MODULE mount/wire_recorder/main.cpp)
 target_compile_definitions(mount_test PRIVATE ROLLFS_WIRE_RECORDER="$<TARGET_FILE:wire_recorder>")
-add_previous_release(mount_test 1.1.1)
+add_previous_release(mount_test 1.2.1)
 add_library(late_worker MODULE mount/late_worker/main.cpp)
 target_compile_definitions(mount_test PRIVATE ROLLFS_LATE_WORKER="$<TARGET_FILE:late_worker>")
 add_dependencies(mount_test late_worker wire_recorder release_1.2.0)

@@ -16,13 +16,6 @@ void SnapshotWriter::write_descriptor(int descriptor) {
   }
 }
 
-void SnapshotWriter::omit_section(const SnapshotSection& section) {
-  if (section.kind != SectionKind::kOptional && status_) {
-    status_ = make_error(EPROTONOSUPPORT, "handover format {} cannot hold the section '{}'",
-                         format_, section.tag);
-  }
-}
-
 SnapshotSection SnapshotWriter::switch_section(const SnapshotSection& section) {
   const size_t descriptor_count = snapshot_.descriptors.size();
   detail::SnapshotFragment fragment{
@@ -92,14 +85,13 @@ void SnapshotReader::split_sections() {
 }
 
 bool SnapshotReader::has_section(const SnapshotSection& section) const {
-  return format_ < kFirstSectionedFormat ? format_ >= section.first_format
-                                         : sections_.contains(section.tag);
+  return sections_.contains(section.tag);
 }
 
 void SnapshotReader::enter_section(const SnapshotSection& section) {
   if (!has_section(section)) {
     record_violation(fmt::format("the section '{}' is missing", section.tag));
-  } else if (format_ >= kFirstSectionedFormat) {
+  } else {
     input_ = &sections_.find(section.tag)->second;
     input_->must_be_read = true;
   }

@@ -20,7 +20,7 @@ struct Snapshot {
   std::vector<FileDescriptor> descriptors;
 };
 
-// Earlier formats are one sequence of values.
+// The format before it is one sequence of values, without sections.
 inline constexpr uint32_t kFirstSectionedFormat = 2;
 
 enum class SectionKind : uint8_t {
@@ -34,14 +34,7 @@ enum class SectionKind : uint8_t {
 struct SnapshotSection {
   std::string_view tag;
   SectionKind kind = SectionKind::kOptional;
-  // 1 if format 1 has the same values, untagged, at the position of the call.
-  uint32_t first_format = kFirstSectionedFormat;
 };
-
-// Returns a mandatory section whose values format 1 has too.
-constexpr SnapshotSection make_base_section(std::string_view tag) {
-  return {.tag = tag, .kind = SectionKind::kMandatory, .first_format = 1};
-}
 
 // The encoded members of a struct, as a tuple of member pointers. Either specialize this, or give
 // the struct a static get_snapshot_fields(). The lists are part of the handover format.
@@ -114,14 +107,10 @@ class SnapshotWriter {
   // Adds a duplicate of `descriptor`.
   void write_descriptor(int descriptor);
 
-  // Puts what `write_content` writes into `section`, or skips the call if the format lacks the
-  // section. Calls may be nested; the inner section is independent of the outer one.
+  // Puts what `write_content` writes into `section`. Calls may be nested; the inner section is
+  // independent of the outer one.
   template <std::invocable Function>
   void write_section(const SnapshotSection& section, Function write_content) {
-    if (format_ < section.first_format) {
-      omit_section(section);
-      return;
-    }
     const SnapshotSection outer_section = switch_section(section);
     write_content();
     switch_section(outer_section);
@@ -131,12 +120,10 @@ class SnapshotWriter {
     write_section(section, [&] { component.save_state(*this); });
   }
 
-  // Fails if a descriptor could not be duplicated, or the format lacks a section that is not
-  // optional.
+  // Fails if a descriptor could not be duplicated.
   Result<Snapshot> take_snapshot();
 
  private:
-  void omit_section(const SnapshotSection& section);
   // Ends the current fragment, and returns the previous section.
   SnapshotSection switch_section(const SnapshotSection& section);
 

@@ -3,7 +3,6 @@
 #include "base/log.h"
 #include "node/control/control_protocol.h"
 #include "node/control/inspection_protocol.h"
-#include "node/incarnation.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -12,12 +11,8 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Duration kFlushRetryDelay = 100ms;
-constexpr Duration kMemberCheckInterval = 20ms;
 constexpr Duration kQueryRetryDelay = 100ms;
 constexpr Duration kCoordinatorTimeout = 10s;
-
-// No earlier release speaks a protocol of this one.
-bool ignores_freeze(const Member& member) { return member.software_version.starts_with("1.1."); }
 
 }  // namespace
 
@@ -38,7 +33,6 @@ Freezer::Freezer(EventLoop& loop, Node& node, FuseSession& session, InspectionSe
 
 // After an error the node stays frozen.
 Task<> Freezer::follow_coordinator() {
-  restrict_admission();
   const uint64_t command_count = command_count_;
   const Result<Json> state =
       co_await run_with_timeout(loop_, kCoordinatorTimeout, query_coordinator());
@@ -61,25 +55,13 @@ Task<Result<Json>> Freezer::query_coordinator() {
   while (true) {
     const NodeStatus status = node_.get_status();
     const Member* coordinator = status.view->find_member(status.view->coordinator);
-    if (status.is_coordinator || coordinator == nullptr || ignores_freeze(*coordinator)) {
+    if (status.is_coordinator || coordinator == nullptr) {
       co_return make_error(EOPNOTSUPP);
     }
     if (Result<Json> state = co_await inspection_.query_member(coordinator->id.slot, query)) {
       co_return state;
     }
     co_await sleep_for(loop_, kQueryRetryDelay);
-  }
-}
-
-void Freezer::restrict_admission() {
-  if (Incarnation* incarnation = node_.find_incarnation()) {
-    incarnation->get_membership().set_admission_check([this](const Member& candidate) -> Result<> {
-      if (is_active() && ignores_freeze(candidate)) {
-        return make_error(EBUSY, "the volume is frozen, which release {} ignores",
-                          candidate.software_version);
-      }
-      return {};
-    });
   }
 }
 
@@ -118,7 +100,6 @@ Result<> Freezer::start_freeze(uint64_t timeout_ms) {
   }
   if (!is_active()) {
     log_info("freezing for at most {} ms", timeout_ms);
-    restrict_admission();
     flush_task_.spawn(flush_changes());
     expiry_task_.spawn(expire_freeze());
   }
@@ -153,12 +134,7 @@ Task<> Freezer::flush_changes() {
 
 Task<> Freezer::expire_freeze() {
   while (get_remaining_time() > Duration{}) {
-    // A coordinator of release 1.2.0 admits such a member.
-    if (Incarnation* incarnation = node_.find_incarnation()) {
-      was_interrupted_ |=
-          std::ranges::any_of(incarnation->get_membership().get_view()->members, ignores_freeze);
-    }
-    co_await sleep_for(loop_, std::min(get_remaining_time(), kMemberCheckInterval));
+    co_await sleep_for(loop_, get_remaining_time());
   }
   was_interrupted_ = true;
   log_warning("the freeze has reached its timeout without a thaw");

@@ -26,8 +26,6 @@ class Freezer {
   Task<> follow_coordinator();
   // Repeats the query until it is answered. Fails if no other node can know the state.
   Task<Result<Json>> query_coordinator();
-  // Makes the current incarnation defer the joins of releases without a freeze until the thaw.
-  void restrict_admission();
 
   // Also moves the deadline of a running freeze, but only to a later time.
   Result<> start_freeze(uint64_t timeout_ms);
@@ -45,7 +43,7 @@ class Freezer {
   const bool& is_upgrading_;
   std::optional<TimePoint> deadline_;
   bool is_flushed_ = false;
-  // Since the last thaw, a freeze has timed out or has had a member that ignores it.
+  // Since the last thaw, a freeze has timed out.
   bool was_interrupted_ = false;
   uint64_t command_count_ = 0;  // Of the freeze and thaw queries.
   TaskScope flush_task_{loop_};

@@ -340,8 +340,7 @@ void LockClient::perform_actions(CachedLock& lock) {
       }
     } else if (const auto downconversion = lock.take_downconversion()) {
       downconversions_.spawn_inline(run_downconversion(lock, *downconversion));
-    } else if (auto request = lock.take_request()) {
-      request->accepts_read_mode &= has_feature(router_.get_view().active_version, kOwnerFeature);
+    } else if (const auto request = lock.take_request()) {
       router_.send_to_master(*request);
       if (request->mode != LockMode::kNull) {
         callbacks_.on_request(request->name, join_modes(request->mode, lock.get_held_mode()));

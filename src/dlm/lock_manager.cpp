@@ -19,11 +19,11 @@ constexpr size_t kSmallStateLockCount = 1024;
 constexpr size_t kShrinkStepLockCount = 512;
 constexpr Duration kShrinkStepDelay = 1ms;
 
-constexpr SnapshotSection kMasterSection = make_base_section("dlm.master");
-constexpr SnapshotSection kBackupSection = make_base_section("dlm.backup");
-constexpr SnapshotSection kClientSection = make_base_section("dlm.client");
-constexpr SnapshotSection kMirrorSection = make_base_section("dlm.mirror");
-constexpr SnapshotSection kMessageSection = make_base_section("dlm.messages");
+constexpr SnapshotSection kMasterSection{"dlm.master", SectionKind::kMandatory};
+constexpr SnapshotSection kBackupSection{"dlm.backup", SectionKind::kMandatory};
+constexpr SnapshotSection kClientSection{"dlm.client", SectionKind::kMandatory};
+constexpr SnapshotSection kMirrorSection{"dlm.mirror", SectionKind::kMandatory};
+constexpr SnapshotSection kMessageSection{"dlm.messages", SectionKind::kMandatory};
 
 // Combines the roles, and passes each message to one of them in the right view.
 class ShardedLockManager final : public LockManager {

@@ -40,7 +40,7 @@ void LockMaster::apply_view(const View* previous_view) {
 }
 
 void LockMaster::schedule_view_notices() {
-  if (sparse_type_ && has_feature(router_.get_view().active_version, kNameLockFeature)) {
+  if (sparse_type_) {
     router_.schedule_view_notices();
   }
 }

@@ -68,7 +68,7 @@ void LockRanges::handle_erasure(LockName name) {
 }
 
 bool LockRanges::is_readable(const Range& range) const {
-  return is_reading_enabled_ && range.lock->can_issue_guard(LockMode::kProtectedRead);
+  return range.lock->can_issue_guard(LockMode::kProtectedRead);
 }
 
 bool LockRanges::is_readable(uint64_t number) const {
@@ -86,7 +86,7 @@ bool LockRanges::is_yielding(uint64_t number) const {
 }
 
 void LockRanges::request_range(uint64_t number) {
-  if (is_reading_enabled_ && !is_readable(number) && request_times_.size() < kMaxRequestCount &&
+  if (!is_readable(number) && request_times_.size() < kMaxRequestCount &&
       request_times_.try_emplace(number / kSize, loop_.get_time()).second) {
     requests_.spawn_inline(run_request(number / kSize));
   }
@@ -134,21 +134,6 @@ Task<> LockRanges::register_lock(LockName name) {
     CachedLock& lock = *client_.find_lock(name);
     lock.request_registration();
     client_.update_lock(lock);
-    co_await implied_lock_ended_.wait();
-  }
-}
-
-void LockRanges::set_reading_enabled(bool is_enabled) {
-  if (std::exchange(is_reading_enabled_, is_enabled) && !is_enabled) {
-    requests_.cancel_all();
-    for (const auto& [index, range] : ranges_) {
-      client_.update_lock(*range->lock);
-    }
-  }
-}
-
-Task<> LockRanges::wait_until_none_is_implied() {
-  while (!is_stopped_ && implied_count_ > 0) {
     co_await implied_lock_ended_.wait();
   }
 }

@@ -46,9 +46,6 @@ class LockRanges {
   // A writer keeps a range from its readers for this long after its last use of a write mode. The
   // time grows whenever it has to take the range back.
   void set_min_quiet_duration(Duration duration) { min_quiet_duration_ = duration; }
-  // Disabling ends all implied locks. Writers take their ranges in either state.
-  void set_reading_enabled(bool is_enabled);
-  Task<> wait_until_none_is_implied();
 
   // The remaining functions are for LockClient.
 
@@ -97,7 +94,6 @@ class LockRanges {
   std::bitset<256> member_types_;
   std::function<bool(LockName)> is_in_use_ = [](LockName) { return true; };
   Duration min_quiet_duration_ = 250ms;
-  bool is_reading_enabled_ = true;
   bool is_stopped_ = false;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<Range>> ranges_;  // By index.
   boost::unordered_flat_map<uint64_t, TimePoint> request_times_;        // By index.

@@ -227,11 +227,10 @@ LockMode LockResource::find_conflict(const Holder& holder, LockQueueing queueing
   return LockMode::kNull;
 }
 
-std::vector<NodeId> LockResource::list_watchers(NodeId receiver, const LockRouter& router,
+std::vector<NodeId> LockResource::list_watchers(NodeId receiver,
                                                 const LockTable<LockResource>& resources) const {
   std::vector<NodeId> watchers;
-  if (name_.type >= kWatchTypeOffset ||
-      !has_feature(router.get_view().active_version, kOpenFileFeature)) {
+  if (name_.type >= kWatchTypeOffset) {
     return watchers;
   }
   if (const auto watch = resources.find(make_watch_name(name_)); watch != resources.end()) {
@@ -254,7 +253,7 @@ void LockResource::notify_holders(LockRouter& router, const LockTable<LockResour
     if (holder.mode != holder.announced_mode) {
       router.send_to_client(holder.node,
                             LockGrant{name_, holder.announced_mode, holder.mode, conflicts, value_,
-                                      list_watchers(holder.node, router, resources)});
+                                      list_watchers(holder.node, resources)});
       if (can_write_value(holder.mode)) {
         value_ = {};
       }

@@ -39,8 +39,7 @@ class LockRouter {
     needs_view_notice_.assign(view_->members.empty() ? 0 : view_->members.back().id.slot + 1, true);
   }
   void send_to_client(NodeId client, const auto& body) {
-    if (client.slot < needs_view_notice_.size() && needs_view_notice_[client.slot] &&
-        has_feature(view_->active_version, kNameLockFeature)) {
+    if (client.slot < needs_view_notice_.size() && needs_view_notice_[client.slot]) {
       needs_view_notice_[client.slot] = false;
       send_message(client, view_->epoch, ViewNotice{});
     }

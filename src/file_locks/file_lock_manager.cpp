@@ -125,38 +125,6 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
     co_return conflict ? std::optional(conflict->lock) : std::nullopt;
   }
 
-  Task<Result<std::vector<FileLock>>> list_locks_of_older_members(
-      FileLockTarget target, std::string software_version) override {
-    std::vector<NodeId> nodes;
-    SlotFilter candidates;
-    for (const Member& member : view_->members) {
-      if (::strverscmp(member.software_version.c_str(), software_version.c_str()) < 0) {
-        nodes.push_back(member.id);
-        candidates.insert_slot(member.id.slot);
-      }
-    }
-    std::vector<FileLock> locks;
-    if (nodes.empty()) {
-      co_return locks;
-    }
-    LockedFile& file = begin_call(target);
-    const ScopeExit finish([&] { end_call(file); });
-    const LockGuard token =
-        CO_TRY(co_await locks_.acquire({kTokenLockType, file.table_number}, LockMode::kExclusive));
-    const HolderSummary summary = CO_TRY(co_await load_summary(file, token));
-    SlotFilter idle_slots = candidates;
-    idle_slots.erase_slots(summary.holders);
-    candidates.erase_slots(idle_slots);
-    co_await collect_snapshots(file, candidates, summary.view_epoch,
-                               {.mode = FileLockMode::kExclusive}, Intent::kTest);
-    for (const auto& [node, peer] : file.peers) {
-      if (std::ranges::count(nodes, node) > 0) {
-        std::ranges::copy(peer.snapshot->locks, std::back_inserter(locks));
-      }
-    }
-    co_return locks;
-  }
-
   void release_owner(FileLockTarget target, uint64_t owner) override {
     LockedFile& file = begin_call(target);
     const Result<> result = apply_lock(file, {.owner = owner});
@@ -270,9 +238,7 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
   }
 
   void send_probe(NodeId receiver, uint64_t table_number, DeadlockProbe probe) {
-    if (has_feature(view_->active_version, kDeadlockProbeFeature)) {
-      send_message(receiver, table_number, std::move(probe));
-    }
+    send_message(receiver, table_number, std::move(probe));
   }
 
   // Returns a conflicting lock. If there is none, sets `request` unless `intent` is kTest. After a

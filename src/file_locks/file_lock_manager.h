@@ -70,9 +70,6 @@ class FileLockManager {
   // Returns a lock that prevents `request`, whose mode is not kUnlocked.
   virtual Task<Result<std::optional<FileLock>>> find_conflict(FileLockTarget target,
                                                               FileLock request) = 0;
-  // Returns the locks that the members with a release before `software_version` may hold.
-  virtual Task<Result<std::vector<FileLock>>> list_locks_of_older_members(
-      FileLockTarget target, std::string software_version) = 0;
   virtual void release_owner(FileLockTarget target, uint64_t owner) = 0;
 
   // Returns the locks of this node. Valid until the caller next suspends or changes a lock.

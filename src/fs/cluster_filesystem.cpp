@@ -18,8 +18,8 @@ constexpr Duration kOrphanStopTimeout = 1s;
 // How long forwarded writes are refused after a flush, which precedes a live upgrade.
 constexpr Duration kHandoverPause = 10s;
 
-constexpr SnapshotSection kReferenceSection = make_base_section("fs.references");
-constexpr SnapshotSection kOrphanSection = make_base_section("fs.orphans");
+constexpr SnapshotSection kReferenceSection{"fs.references", SectionKind::kMandatory};
+constexpr SnapshotSection kOrphanSection{"fs.orphans", SectionKind::kMandatory};
 
 // Owns the parts of the filesystem, each of which uses only those declared before it.
 class AssembledFilesystem final : public ClusterFilesystem {
@@ -84,25 +84,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
     }
     volume_.is_changing_version = true;
     set_usable_version(std::min(volume_.view->active_version, target));
-    co_await open_files_.prepare_version_change();
-    if (!has_feature(target, kRangeLockFeature)) {
-      co_await volume_.locks.get_ranges().wait_until_none_is_implied();
-    }
-    if (!has_feature(target, kUnwrittenExtentsFeature)) {
-      co_await files_.wait_for_preallocations();
-    }
-    if (!has_feature(target, kTableExtensionFeature)) {
-      CO_TRY(co_await adopter_.check_no_extensions());
-    }
-    if (has_feature(volume_.view->active_version, kDirectoryTimesFeature) &&
-        !has_feature(target, kDirectoryTimesFeature)) {
-      CO_TRY(co_await times_.prepare_rollback());
-    }
     CO_TRY(co_await pending_.insert_all_names());
     co_return co_await log_.checkpoint();
   }
-
-  Task<Result<>> convert_unwritten_extents() override { return files_.convert_unwritten_extents(); }
 
   Task<Result<>> stop() override {
     is_running_ = false;
@@ -165,8 +149,6 @@ class AssembledFilesystem final : public ClusterFilesystem {
         return false;
     }
   }
-
-  [[nodiscard]] bool is_activating_version() const override { return open_files_.is_activating(); }
 
   [[nodiscard]] bool is_serving_writes() const override { return !write_server_.is_idle(); }
 
@@ -314,9 +296,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
     scratch_.start_confirmation(id);
   }
 
-  // Release 1.1.1 cannot take over a close that waits.
   [[nodiscard]] bool has_unconfirmed_name(InodeId id) const override {
-    return volume_.has_feature(kDirectoryTimesFeature) && scratch_.has_late_time(id);
+    return scratch_.has_late_time(id);
   }
 
   Task<Result<>> confirm_name(InodeId id) override { return scratch_.confirm_name(id); }
@@ -472,7 +453,6 @@ class AssembledFilesystem final : public ClusterFilesystem {
   void set_usable_version(ProtocolVersion version) {
     volume_.usable_version = version;
     log_.set_protocol_version(version);
-    volume_.locks.get_ranges().set_reading_enabled(volume_.has_feature(kRangeLockFeature));
   }
 
   Task<Result<>> synchronize_unless_freed(InodeId id) {

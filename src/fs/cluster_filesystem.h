@@ -45,8 +45,8 @@ class ClusterFilesystem : public Filesystem {
     // Called once if the log cannot be written. The incarnation must then end, from another task.
     std::function<void(const Error&)> handle_failure;
     std::function<TimePoint()> get_lease_expiry;
-    std::function<Task<Result<bool>>()> enable_unwritten_extents;  // See Volume.
-    MutableByteSpan scratch_memory;                                // See ScratchJournal.
+    std::function<Task<Result<>>()> enable_unwritten_extents;  // See Volume.
+    MutableByteSpan scratch_memory;                            // See ScratchJournal.
   };
 
   static std::unique_ptr<ClusterFilesystem> create_instance(Dependencies dependencies,
@@ -61,9 +61,6 @@ class ClusterFilesystem : public Filesystem {
   // Until the next view, uses no feature that `target` lacks. Returns once the log has no entry of
   // a version above it. Fails with EBUSY before start() has returned, and from stop() on.
   virtual Task<Result<>> prepare_version_change(ProtocolVersion target) = 0;
-  // Fills the unwritten extents of all files with zeros, and frees those past the end. Requires an
-  // active protocol under which no member creates any.
-  virtual Task<Result<>> convert_unwritten_extents() = 0;
   // Drops all references, returns unused space, writes all metadata home and releases every lock.
   // No call may be pending.
   virtual Task<Result<>> stop() = 0;
@@ -82,8 +79,6 @@ class ClusterFilesystem : public Filesystem {
   // True if the lock covers a record that the kernel does not reference, so that releasing it
   // invalidates nothing there.
   [[nodiscard]] virtual bool is_lock_disposable(LockName name) const = 0;
-  // True until the features of a new protocol version apply to the files that were already open.
-  [[nodiscard]] virtual bool is_activating_version() const = 0;
   // While this is true, save_state() would lose forwarded writes.
   [[nodiscard]] virtual bool is_serving_writes() const = 0;
   // The same for data that is not durable.

@@ -137,8 +137,7 @@ enum class SeekTarget : uint8_t { kData, kHole };
 struct RangeChange {
   uint64_t offset = 0;
   uint64_t size = 0;
-  // Gives the holes of the range blocks, so that no write to it fails with ENOSPC. Before protocol
-  // 1.2 it writes zeros, and fails with EOPNOTSUPP past the end of the file or for zeroing.
+  // Gives the holes of the range blocks, so that no write to it fails with ENOSPC.
   bool allocates_space = false;
   bool zeroes_data = false;   // Also frees the blocks within the range, unless it allocates space.
   bool extends_file = false;  // Raises the size to the end of the range.
@@ -260,9 +259,6 @@ class KernelCache {
   }
   // The same for the owner and the group.
   virtual Task<> update_ownership(InodeId /*id*/) { co_return; }
-  // Other nodes can now change the size of the file without update_size(). Returns when no call can
-  // find its end without a call of the filesystem.
-  virtual Task<> invalidate_size(InodeId /*id*/) { co_return; }
 };
 
 // Every InodeId argument is kRootInode or is referenced by the caller. A referenced inode stays
@@ -308,7 +304,7 @@ class Filesystem {
     co_return ContentVersion();
   }
   // Returns the size of a file that KernelCache::get_open_counts() counts as open. Each later
-  // change by another node calls KernelCache::update_size() or invalidate_size() before it returns.
+  // change by another node calls KernelCache::update_size() before it returns.
   virtual Task<Result<std::optional<uint64_t>>> watch_size(InodeId /*id*/) {
     co_return std::nullopt;
   }
@@ -346,8 +342,8 @@ class Filesystem {
                                 InodeId target_parent, std::string_view target_name,
                                 RenameMode mode, RenameChecks checks = {},
                                 RenameExpectations expected = {}) = 0;
-  // While the result exists, no other node renames or removes a subdirectory of `parents`, except
-  // one with release 1.1.1. Local calls continue.
+  // While the result exists, no other node renames or removes a subdirectory of `parents`.
+  // Local calls continue.
   virtual Task<Result<SubdirectoryFreeze>> freeze_subdirectories(std::set<InodeId> /*parents*/) {
     co_return nullptr;
   }

@@ -50,8 +50,8 @@ struct Volume {
   SlotIndex slot = 0;
   bool allows_writeback = true;
   bool is_writeback = false;  // Implies `allows_writeback`.
-  // Precedes the first unwritten extent. Returns false while the protocol lacks that feature.
-  std::function<Task<Result<bool>>()> enable_unwritten_extents;
+  // Precedes the first unwritten extent.
+  std::function<Task<Result<>>()> enable_unwritten_extents;
   uint32_t hint_inversion_percent = 0;  // See apply_hint().
   std::shared_ptr<const View> view;
   uint64_t incarnation = 0;  // Set with the first view.
@@ -83,9 +83,7 @@ struct Volume {
   // Whether changes use the layouts of format 2. It can become true at any suspension.
   [[nodiscard]] bool has_format_2() const { return superblock.has_format_2; }
   // A version change discards the lock values, so every record must be at home by then.
-  [[nodiscard]] bool can_retain_ownership() const {
-    return has_feature(kOwnerFeature) && !is_changing_version;
-  }
+  [[nodiscard]] bool can_retain_ownership() const { return !is_changing_version; }
   [[nodiscard]] NodeId get_node_id() const { return {slot, incarnation}; }
   [[nodiscard]] EventLoop& get_loop() const { return environment.loop; }
   [[nodiscard]] Timestamp get_timestamp() const { return to_timestamp(get_loop().get_wall_time()); }

@@ -68,8 +68,6 @@ class FuseSession : public MountFrontend {
   // the earlier ones need no revocation any more.
   // Also writes the stores to mappings, which shortens suspend().
   virtual Task<> restrict_caching() = 0;
-  // Lowers the inflated sizes of open files and inflates no more, for releases before 1.2.1.
-  virtual Task<> restore_inflated_sizes() = 0;
   // Undoes both.
   virtual void lift_caching_restriction() = 0;
 

@@ -11,6 +11,7 @@
 #include "membership/messages.h"
 #include "membership/retry.h"
 #include "membership/stale_keys.h"
+#include "membership/version_policy.h"
 #include "rpc/protocol_version.h"
 
 namespace rollfs {
@@ -116,7 +117,7 @@ class Joiner {
       // After EPROTONOSUPPORT, the next view decides: the active version has just changed.
       if (code == ENOSPC || code == kErrorFenced || code == kErrorCorrupt || code == EXDEV ||
           code == EADDRINUSE || (code == EUSERS && now >= slot_deadline) ||
-          (code == EPROTONOSUPPORT && needs_migration())) {
+          (code == EPROTONOSUPPORT && needs_cold_start())) {
         co_return id;
       }
       if (now >= deadline_) {
@@ -132,7 +133,7 @@ class Joiner {
   Task<Result<NodeId>> attempt_admission() {
     Error error{EAGAIN, "another node is starting the cluster"};
     if (const Member* coordinator = view_->find_member(view_->coordinator);
-        coordinator != nullptr && !needs_migration()) {
+        coordinator != nullptr && !needs_cold_start()) {
       const Address address{coordinator->host, coordinator->port};
       Result<NodeId> id = co_await call_coordinator(address);
       if (!id && id.error().code == kErrorFenced) {
@@ -153,7 +154,7 @@ class Joiner {
           CO_TRY(co_await verify_inactivity(context_.loop, context_.disk, context_.superblock,
                                             context_.store, context_.monitor, *view_, holder));
       if (!is_inactive) {
-        if (needs_migration()) {
+        if (needs_cold_start()) {
           CO_TRY(co_await refuse_running_cluster(holder));
         }
         co_return Failure(error);
@@ -184,20 +185,27 @@ class Joiner {
     co_return Failure(error);
   }
 
-  // True if this node can open the volume only through a cold start.
-  [[nodiscard]] bool needs_migration() const {
-    return !contains_version(candidate_.supported_versions, view_->active_version);
+  // A coordinator of release 1.2.1 admits release 1.2.0, which must not end an existing mount.
+  [[nodiscard]] Result<> check_releases() const {
+    return context_.options.is_rejoining ? Result<>() : check_member_releases(*view_);
+  }
+
+  // True if this node cannot join the members of the view.
+  [[nodiscard]] bool needs_cold_start() const {
+    return !contains_version(candidate_.supported_versions, view_->active_version) ||
+           !check_releases();
   }
 
   // Succeeds if the activity on the volume can be the cold start of another node, which replaces
   // `previous_holder` and then raises the version.
   Task<Result<>> refuse_running_cluster(std::optional<ReservationKey> previous_holder) {
-    const ViewRecordHeader header = CO_TRY(co_await context_.store.read_newest_header());
+    CO_TRY(co_await read_compatible_view());
     const std::optional<ReservationKey> holder = CO_TRY(co_await context_.disk.read_reservation());
     if (holder != previous_holder) {
       co_return {};
     }
-    co_return check_version_support(header.active_version, candidate_.supported_versions);
+    CO_TRY(check_version_support(view_->active_version, candidate_.supported_versions));
+    co_return check_releases();
   }
 
   [[nodiscard]] Bytes encode_join_request() const {

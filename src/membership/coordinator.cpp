@@ -6,6 +6,7 @@
 #include "membership/retry.h"
 #include "membership/shard_assignment.h"
 #include "membership/stale_keys.h"
+#include "membership/version_policy.h"
 #include "membership/view_transition.h"
 
 namespace rollfs {
@@ -218,8 +219,9 @@ Result<NodeId> Coordinator::admit_candidate(View& next, const Member& candidate,
     count_probe("membership.join_during_version_change");
     return make_error(EBUSY, "the cluster is changing its protocol version");
   }
-  if (context_.check_admission) {
-    TRY(context_.check_admission(candidate));
+  if (const Result<> result = check_release("this node", candidate.software_version); !result) {
+    // Release 1.2.0 repeats its request after any other error code.
+    return make_error(ENOSPC, "join refused: {}", result.error().message);
   }
   const Duration delay =
       backoff_.get_remaining_delay(candidate.node_name, context_.loop.get_time());

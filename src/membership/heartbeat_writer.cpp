@@ -70,15 +70,11 @@ Task<> HeartbeatWriter::write_heartbeat() {
 // Only this member writes its sector, and the latest heartbeat has completed. So if the sector
 // still has it, no repetition of an earlier one has replaced it.
 Task<> HeartbeatWriter::confirm_overtaking_heartbeat(TimePoint issue_time) {
-  if (!callbacks_.has_overtaking_renewals()) {
-    co_return;
-  }
   co_await sleep_for(context_.loop, kMaxObservationGap + kMaxObservationGap / 8);
   const Result<Buffer> sector = co_await run_with_timeout(
       context_.loop, kMaxObservationGap,
       context_.disk.read(context_.superblock.get_heartbeat_offset(slot_), latest_sector_.size()));
-  if (sector && std::ranges::equal(sector->get_span(), latest_sector_.get_span()) &&
-      callbacks_.has_overtaking_renewals()) {
+  if (sector && std::ranges::equal(sector->get_span(), latest_sector_.get_span())) {
     count_probe("membership.overtaking_renewal");
     lease_expiry_ = issue_time + timeouts_.lease;
     callbacks_.on_completion({});

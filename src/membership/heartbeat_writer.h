@@ -19,7 +19,6 @@ class HeartbeatWriter {
   struct Callbacks {
     // Returns the content of the next heartbeat, other than its sequence.
     std::function<Heartbeat()> describe_member;
-    std::function<bool()> has_overtaking_renewals;
     // Follows each completed write, and each later renewal.
     std::function<void(const Result<>&)> on_completion;
   };

@@ -21,11 +21,6 @@ LocalMember::LocalMember(MembershipContext& context, Admission admission)
       committed_epoch_(admission.id.incarnation),
       heartbeats_(context, timeouts_,
                   {.describe_member = [this] { return describe_member(); },
-                   .has_overtaking_renewals =
-                       [this] {
-                         return view_ &&
-                                has_feature(view_->active_version, kOvertakingRenewalFeature);
-                       },
                    .on_completion = std::bind_front(&LocalMember::handle_heartbeat_result, this)}) {
 }
 

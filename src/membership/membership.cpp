@@ -126,8 +126,6 @@ class Membership::Incarnation {
     return version_changer_ && version_changer_->is_in_progress();
   }
 
-  void set_admission_check(AdmissionCheck check) { context_.check_admission = std::move(check); }
-
   void stop_tasks() {
     member_tasks_.cancel_all();
     coordinator_.reset();
@@ -261,10 +259,6 @@ void Membership::stop_tasks() { incarnation_->stop_tasks(); }
 
 Task<Result<>> Membership::submit_request(ClusterRequest request) {
   return incarnation_->submit_request(std::move(request));
-}
-
-void Membership::set_admission_check(AdmissionCheck check) {
-  incarnation_->set_admission_check(std::move(check));
 }
 
 bool Membership::is_changing_version() const { return incarnation_->is_changing_version(); }

@@ -25,6 +25,7 @@ struct MembershipOptions {
   // The key of the previous incarnation of this node, which has stopped, or 0. The coordinator
   // evicts it without waiting for a timeout.
   ReservationKey previous_key = 0;
+  bool is_rejoining = false;  // The mount has been served before, also by a crashed daemon.
   Duration join_timeout = 120s;
 };
 
@@ -43,12 +44,7 @@ struct MembershipCallbacks {
   // `target` lacks, and keeps it so until the next `on_view`, which also cancels the task. An error
   // refuses the change; EPERM makes that final. May be null.
   std::function<Task<Result<>>(ProtocolVersion target)> prepare_version_change;
-  // While this returns true after a switch of the version, the change is not complete. May be null.
-  std::function<bool()> is_activating_version;
 };
-
-// An error refuses `candidate`, which repeats its request after EBUSY.
-using AdmissionCheck = std::function<Result<>(const Member& candidate)>;
 
 // Long enough for the coordinator to fail, and for its successor to recover it.
 inline Duration get_cluster_request_timeout(const Timeouts& timeouts) {
@@ -86,8 +82,6 @@ class Membership {
   // True while the active version is about to change, or messages of the previous one may be in
   // transit. A live handover must not happen meanwhile.
   [[nodiscard]] bool is_changing_version() const;
-  // Applies while this member is the coordinator.
-  void set_admission_check(AdmissionCheck check);
 
   // Requires a successful join(). A coordinator saves nothing more than another member.
   void save_state(SnapshotWriter& writer) const;

@@ -16,7 +16,6 @@ struct MembershipContext {
   MembershipOptions options;
   MembershipCallbacks callbacks;
   ReservationKey key = 0;
-  AdmissionCheck check_admission;  // May be null.
 
   EventLoop& loop = environment.loop;
   ViewStore store{disk, superblock};

@@ -167,9 +167,7 @@ Task<> VersionChanger::collect_drain_reports() {
 
 // The query has the new version, so this member has switched. The sender repeats it.
 void VersionChanger::handle_message(NodeId sender, const DrainQuery& query) {
-  const std::function<bool()>& is_activating = context_.callbacks.is_activating_version;
-  if (!context_.messenger.has_unacknowledged_previous_version() &&
-      (!is_activating || !is_activating())) {
+  if (!context_.messenger.has_unacknowledged_previous_version()) {
     member_.send_message(sender, DrainReport{query.switch_epoch});
   }
 }

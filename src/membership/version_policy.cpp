@@ -1,6 +1,7 @@
 #include "membership/version_policy.h"
 
 #include <algorithm>
+#include <cstring>
 #include <set>
 
 #include "rpc/protocol_version.h"
@@ -9,6 +10,7 @@ namespace rollfs {
 namespace {
 
 constexpr size_t kMaxNamedNodeCount = 8;
+constexpr const char* kOldestCompatibleRelease = "1.2.1";
 
 std::set<ProtocolVersion> collect_versions(const View& view,
                                            std::span<const ProtocolVersion> local_versions) {
@@ -70,6 +72,23 @@ Result<> check_cluster_support(const View& view, ProtocolVersion target) {
     text += fmt::format("; and {} more", nodes.size() - named_count);
   }
   return make_error(EPERM, "not every node supports protocol {}: {}", format_version(target), text);
+}
+
+Result<> check_release(std::string_view subject, const std::string& software_version) {
+  if (::strverscmp(software_version.c_str(), kOldestCompatibleRelease) < 0) {
+    return make_error(EPROTONOSUPPORT,
+                      "{0} runs rollfs {1}, but rollfs {2} is compatible only with {3} and later; "
+                      "change every node to {3} first",
+                      subject, software_version, ROLLFS_VERSION, kOldestCompatibleRelease);
+  }
+  return {};
+}
+
+Result<> check_member_releases(const View& view) {
+  for (const Member& member : view.members) {
+    TRY(check_release(fmt::format("member '{}'", member.node_name), member.software_version));
+  }
+  return {};
 }
 
 }  // namespace rollfs

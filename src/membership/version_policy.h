@@ -1,4 +1,5 @@
-// Which protocol version a cluster can change to, and which nodes prevent it. Pure functions.
+// Which releases can run beside this one, which protocol version a cluster can change to, and which
+// nodes prevent it. Pure functions.
 #pragma once
 
 #include <optional>
@@ -31,5 +32,12 @@ std::optional<ProtocolVersion> find_rollback_target(
 std::vector<BlockingNode> find_blocking_nodes(const View& view, ProtocolVersion target);
 // Fails with EPERM, naming the blocking nodes, if there are any.
 Result<> check_cluster_support(const View& view, ProtocolVersion target);
+
+// Fails with EPROTONOSUPPORT, naming the missing upgrade, if the release `software_version`
+// precedes the start of the upgrade path. The message begins with `subject`, which runs that
+// release.
+Result<> check_release(std::string_view subject, const std::string& software_version);
+// The same for each member of `view`.
+Result<> check_member_releases(const View& view);
 
 }  // namespace rollfs

@@ -7,7 +7,7 @@
 namespace rollfs {
 
 // This binary reads and writes each of these. Two daemons use the highest one that both list.
-inline constexpr auto kHandoverFormats = std::to_array<uint32_t>({1, 2});
+inline constexpr auto kHandoverFormats = std::to_array<uint32_t>({2});
 
 // The encoding of the hello, the refusal and the node description, which is the same in every
 // format.

@@ -13,11 +13,11 @@
 namespace rollfs {
 namespace {
 
-constexpr SnapshotSection kInitiatorSection = make_base_section("disk.initiator");
-constexpr SnapshotSection kListenerSection = make_base_section("rpc.listener");
-constexpr SnapshotSection kMembershipSection = make_base_section("membership");
-constexpr SnapshotSection kSessionSection = make_base_section("rpc.sessions");
-constexpr SnapshotSection kFileLockSection = make_base_section("file_locks");
+constexpr SnapshotSection kInitiatorSection{"disk.initiator", SectionKind::kMandatory};
+constexpr SnapshotSection kListenerSection{"rpc.listener", SectionKind::kMandatory};
+constexpr SnapshotSection kMembershipSection{"membership", SectionKind::kMandatory};
+constexpr SnapshotSection kSessionSection{"rpc.sessions", SectionKind::kMandatory};
+constexpr SnapshotSection kFileLockSection{"file_locks", SectionKind::kMandatory};
 
 }  // namespace
 
@@ -41,7 +41,8 @@ MembershipOptions Incarnation::make_membership_options() const {
           .address = address,
           .supported_versions = options.list_usable_versions(),
           .master_preference = options.mount.master,
-          .previous_key = dependencies_.previous_key};
+          .previous_key = dependencies_.previous_key,
+          .is_rejoining = dependencies_.is_rejoining};
 }
 
 void Incarnation::create_membership() {
@@ -52,9 +53,7 @@ void Incarnation::create_membership() {
           .recover_slot = std::bind_front(&Incarnation::recover_slot, this),
           .on_view = [this](const std::shared_ptr<const View>& view) { apply_view(view); },
           .on_fenced = [this](const Error& cause) { record_failure(cause); },
-          .prepare_version_change = std::bind_front(&Incarnation::prepare_version_change, this),
-          .is_activating_version =
-              [this] { return filesystem_ && filesystem_->is_activating_version(); }});
+          .prepare_version_change = std::bind_front(&Incarnation::prepare_version_change, this)});
 }
 
 // A node that has yet to finish its join may not know the groups that the log refers to.
@@ -155,23 +154,7 @@ Task<Result<>> Incarnation::leave() {
   co_return co_await membership_->leave();
 }
 
-Task<Result<>> Incarnation::disable_unwritten_extents() {
-  const Result<> result = co_await disk_features_->disable_unwritten_extents(
-      std::bind_front(&ClusterFilesystem::convert_unwritten_extents, filesystem_.get()));
-  if (!result) {
-    co_return add_context(
-        result.error(),
-        fmt::format("protocol {0} is active, but its releases cannot open the volume until "
-                    "`rollfs upgrade rollback --to {0}` has converted the unwritten extents",
-                    format_version(membership_->get_view()->active_version)));
-  }
-  co_return {};
-}
-
 Task<Result<>> Incarnation::prepare_handover() {
-  if (get_superblock().has_unwritten_extents) {  // A rollback may have cleared it.
-    CO_TRY(co_await disk_features_->refresh_flags());
-  }
   co_await locks_->shrink_state(
       [this](LockName name) { return filesystem_->is_lock_disposable(name); });
   co_return co_await filesystem_->flush_data();

@@ -29,6 +29,7 @@ class Incarnation {
     DiskSession disk;
     Superblock superblock;
     ReservationKey previous_key = 0;  // Of the last incarnation that was admitted, if any.
+    bool is_rejoining = false;
   };
 
   explicit Incarnation(Dependencies dependencies);
@@ -44,9 +45,6 @@ class Incarnation {
   // downconversion fails.
   Task<Result<>> run_until_failure(Task<Result<>> task);
   void record_failure(const Error& cause);
-
-  // Completes a rollback. See DiskFeatures.
-  Task<Result<>> disable_unwritten_extents();
 
   // See NodeHandover. resume_disk() also follows a failed or cancelled suspend().
   Task<Result<>> prepare_handover();

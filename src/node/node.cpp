@@ -8,6 +8,7 @@
 #include "base/scope_exit.h"
 #include "membership/read_superblock.h"
 #include "membership/replay_runner.h"
+#include "membership/version_policy.h"
 #include "membership/view_store.h"
 #include "node/admin/disk_copy.h"
 #include "node/handover_format.h"
@@ -110,15 +111,7 @@ class RejoiningNode final : public Node {
 
   Task<Result<>> submit_cluster_request(ClusterRequest request) override {
     CO_TRY(check_is_serving());
-    const auto* const change = std::get_if<VersionChangeRequest>(&request);
-    const bool converts_extents =
-        change != nullptr && !has_feature(change->target, kUnwrittenExtentsFeature);
-    CO_TRY(co_await incarnation_->get_membership().submit_request(std::move(request)));
-    if (!converts_extents) {
-      co_return {};
-    }
-    CO_TRY(check_is_serving());
-    co_return co_await run_in_incarnation(incarnation_->disable_unwritten_extents());
+    co_return co_await incarnation_->get_membership().submit_request(std::move(request));
   }
 
   Task<Result<GrowthResult>> grow_volume() override {
@@ -211,9 +204,10 @@ class RejoiningNode final : public Node {
     checked_disk_ = CO_TRY(co_await options_.open_disk());
     const Superblock superblock = CO_TRY(co_await read_own_superblock(*checked_disk_.device));
     prepared_connections_.emplace(get_peer_environment(), superblock.secret);
-    // The read fails if the coordinator overwrites the view, and only the pause depends on it.
+    // The read fails if the coordinator overwrites the view. The handover is safe without it.
     if (const auto view =
             co_await ViewStore(*checked_disk_.device, superblock).read_newest_view()) {
+      CO_TRY(check_member_releases(**view));
       co_await prepared_connections_->connect_to_peers(list_master_addresses(**view));
     }
     co_return {};
@@ -398,7 +392,8 @@ class RejoiningNode final : public Node {
                                                    .inspection_handler = inspection_handler_,
                                                    .disk = std::move(disk),
                                                    .superblock = superblock,
-                                                   .previous_key = previous_key_});
+                                                   .previous_key = previous_key_,
+                                                   .is_rejoining = has_served_});
   }
 
   Task<Result<>> serve_frontend() {

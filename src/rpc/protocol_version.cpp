@@ -46,17 +46,19 @@ Result<> check_version_support(ProtocolVersion active, std::span<const ProtocolV
       EPROTONOSUPPORT,
       "join refused: the cluster uses protocol version {}, the joining node supports {}{}",
       format_version(active), format_versions(supported),
-      active == kRetiredProtocol
-          ? "; run `rollfs upgrade finalize` with release 1.1.1 first, or unmount every node"
+      contains_version(kRetiredVersions, active)
+          ? "; upgrade every node to release 1.2.1 and run `rollfs upgrade finalize` first, or "
+            "unmount every node"
           : "");
 }
 
-// Protocol 1.1 has the view records and log entries of 1.0, and nothing else outlives a cluster.
+// Protocol 1.2 reads the view records and log entries of the retired versions, and nothing else
+// outlives a cluster.
 Result<ProtocolVersion> choose_cold_start_version(ProtocolVersion stored,
                                                   std::span<const ProtocolVersion> supported) {
-  if (stored == kRetiredProtocol && !contains_version(supported, stored) &&
-      contains_version(supported, kProtocol11)) {
-    return kProtocol11;
+  if (contains_version(kRetiredVersions, stored) && !contains_version(supported, stored) &&
+      contains_version(supported, kProtocol12)) {
+    return kProtocol12;
   }
   TRY(check_version_support(stored, supported));
   return stored;

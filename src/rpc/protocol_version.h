@@ -24,39 +24,17 @@ constexpr bool has_feature(ProtocolVersion version, ProtocolFeature feature) {
 
 // The feature table: each version, followed by the ProtocolFeature constants that it adds. Other
 // code tests a feature and never compares versions. See docs/adding-a-version.md.
-inline constexpr ProtocolVersion kProtocol11{.major = 1, .minor = 1};
-
 inline constexpr ProtocolVersion kProtocol12{.major = 1, .minor = 2};
-// fallocate() may set the disk feature of unwritten extents, which then forbids a rollback.
-inline constexpr ProtocolFeature kUnwrittenExtentsFeature{kProtocol12};
-// ACLs can be enabled on a mounted volume. A rollback is refused until that has finished.
-inline constexpr ProtocolFeature kAclEnablingFeature{kProtocol12};
-// Watchers in lock grants, and Channel::kOpenFile, which carries sizes and ETXTBSY queries.
-inline constexpr ProtocolFeature kOpenFileFeature{kProtocol12};
-// Channel::kScratchTimes, and the value of a kDirectoryTimes lock.
-inline constexpr ProtocolFeature kDirectoryTimesFeature{kProtocol12};
-// EDEADLK for cycles of POSIX locks that span nodes.
-inline constexpr ProtocolFeature kDeadlockProbeFeature{kProtocol12};
-// A heartbeat that overtakes a pending one can renew the lease.
-inline constexpr ProtocolFeature kOvertakingRenewalFeature{kProtocol12};
-// A slot table can continue in records: SlotEntryKind::kExtension.
-inline constexpr ProtocolFeature kTableExtensionFeature{kProtocol12};
-// Range locks in PR, and the locks that they imply. Writers take them in CW under any version.
-inline constexpr ProtocolFeature kRangeLockFeature{kProtocol12};
-// Lock owners (docs/lock-manager.md#owners), and pushed data on Channel::kOpenFile.
-inline constexpr ProtocolFeature kOwnerFeature{kProtocol12};
-// Pending names (docs/architecture.md#pending-names), their locks, and the ViewNotice lock message.
-inline constexpr ProtocolFeature kNameLockFeature{kProtocol12};
 
 inline constexpr ProtocolVersion kProtocol13{.major = 1, .minor = 3};
 // The volume may have disk format 2, which then forbids a rollback.
 inline constexpr ProtocolFeature kFormat2Feature{kProtocol13};
 
 // In ascending order.
-inline constexpr std::array kSupportedVersions{kProtocol11, kProtocol12, kProtocol13};
+inline constexpr std::array kSupportedVersions{kProtocol12, kProtocol13};
 
-// No node of this binary speaks it, but a cold start migrates a volume that was left at it.
-inline constexpr ProtocolVersion kRetiredProtocol{.major = 1, .minor = 0};
+// No node of this binary speaks these, but a cold start migrates a volume that was left at one.
+inline constexpr auto kRetiredVersions = std::to_array<ProtocolVersion>({{1, 0}, {1, 1}});
 
 // Returns the versions of kSupportedVersions that are at most `limit`.
 std::vector<ProtocolVersion> get_supported_versions(std::optional<ProtocolVersion> limit = {});

@@ -100,7 +100,7 @@ TEST(SnapshotTest, PassesDuplicatesOfDescriptors) {
   EXPECT_FALSE(writer.take_snapshot());
 }
 
-constexpr SnapshotSection kOldSection{"o", SectionKind::kMandatory, /*first_format=*/1};
+constexpr SnapshotSection kOldSection{"o", SectionKind::kMandatory};
 constexpr SnapshotSection kOptionalSection{"p"};
 constexpr SnapshotSection kCriticalSection{"c", SectionKind::kCritical};
 
@@ -134,7 +134,6 @@ std::vector<int> read_known_values(SnapshotReader& reader) {
 }
 
 TEST(SnapshotSectionTest, MatchesGoldenBytes) {
-  EXPECT_EQ(encode_sections(1).bytes, parse_hex("01 02 04 05"));
   EXPECT_EQ(encode_sections(2).bytes, parse_hex("01 02 03 04 05 05000000"
                                                 "00000000    01 0100000000000000 00000000"
                                                 "01000000 6f 01 0100000000000000 00000000"
@@ -145,12 +144,10 @@ TEST(SnapshotSectionTest, MatchesGoldenBytes) {
 }
 
 TEST(SnapshotSectionTest, SkipsUnknownOptionalSectionAndKeepsDefaultsOfMissingOne) {
-  for (const uint32_t format : {1, 2}) {
-    SnapshotReader reader(format, encode_sections(format));
-    reader.read_section(kCriticalSection, [] { ADD_FAILURE() << "the section is missing"; });
-    EXPECT_EQ(read_known_values(reader), (std::vector{1, 2, 4, 1, 5}));
-    EXPECT_OK(reader.check_complete());
-  }
+  SnapshotReader reader(2, encode_sections(2));
+  reader.read_section(kCriticalSection, [] { ADD_FAILURE() << "the section is missing"; });
+  EXPECT_EQ(read_known_values(reader), (std::vector{1, 2, 4, 1, 5}));
+  EXPECT_OK(reader.check_complete());
 }
 
 TEST(SnapshotSectionTest, FindsSectionAndItsDescriptorsInAnyOrder) {
@@ -179,7 +176,6 @@ TEST(SnapshotSectionTest, NeverDropsCriticalSection) {
     writer.write_section(kCriticalSection, [&] { writer.write(true); });
     return writer.take_snapshot();
   };
-  EXPECT_THAT(encode_critical_section(1).error().message, HasSubstr("section 'c'"));
   SnapshotReader reader(2, encode_critical_section(2).value());
   EXPECT_THAT(reader.check_complete().error().message, HasSubstr("section 'c'"));
 }

@@ -213,7 +213,6 @@ class RandomUser final : public LockHooks {
     while (worker_count_ > 0) {
       co_await worker_finished_.wait();
     }
-    node_.get_manager().get_ranges().set_reading_enabled(false);
     EXPECT_OK(co_await node_.get_manager().release_all());
     model_.check_nothing_cached(node_.get_id());
     has_released_all_ = true;

@@ -207,15 +207,6 @@ TEST_F(LockRangeTest, ImpliedLockSurvivesALiveUpgrade) {
   EXPECT_TRUE(writer.is_granted());
 }
 
-TEST_F(LockRangeTest, DisablingRegistersTheImpliedLocks) {
-  acquire_implied_lock(1);
-  get_ranges(1).set_reading_enabled(false);
-  run_until_idle();
-  EXPECT_EQ(get_manager(0).inspect_lock(kLock).holders.size(), 1);
-  cache_lock(1, kPr, kNeighbor);
-  EXPECT_FALSE(get_ranges(1).is_implied(kNeighbor));
-}
-
 // The nodes start as a release that has no range locks.
 class LockRangeUpgradeTest : public LockRangeTest {
  protected:

@@ -12,7 +12,7 @@ using testing::IsEmpty;
 class LockWatchTest : public LockFixture {
  protected:
   LockWatchTest() {
-    get_cluster().set_active_version(kOpenFileFeature.first_version);
+    get_cluster().set_active_version(kProtocol12);
     publish_view();
   }
 

@@ -130,16 +130,6 @@ TEST_F(FileLockManagerTest, CycleWithADescriptionOrAnotherProcessIsNoDeadlock) {
   EXPECT_EQ(count_deadlocks(), 0);
 }
 
-TEST_F(FileLockManagerTest, SendsNoProbeUnderProtocol11) {
-  start_cluster({.initial_protocol = kProtocol11});
-  lock_one_byte_per_node();
-  start_waiting_for_byte(0, 1);
-  cluster_->advance_clock(1s);
-  const uint64_t message_count = get_manager(0).get_message_count();
-  cluster_->advance_clock(20s);
-  EXPECT_EQ(get_manager(0).get_message_count(), message_count);
-}
-
 TEST_F(FileLockManagerTest, ReportsTheConflictingLockOfAnotherNode) {
   start_cluster();
   EXPECT_EQ(try_lock(0, {{10, 19}, kExclusive, 1, 55}), 0);
@@ -230,8 +220,8 @@ TEST_F(FileLockManagerTest, ReleasesTheLocksOfANodeThatLeaves) {
 }
 
 TEST_F(FileLockManagerTest, KeepsLocksAndDeliversAnUnlockAcrossAVersionChange) {
-  constexpr ProtocolVersion kOld = kProtocol11;
-  constexpr ProtocolVersion kNew = kProtocol12;
+  constexpr ProtocolVersion kOld = kProtocol12;
+  constexpr ProtocolVersion kNew = kProtocol13;
   cluster_.emplace(SimulatedClusterOptions{.initial_protocol = kOld});
   for (size_t index = 0; index < 3; ++index) {
     get_node(index).get_options().supported_versions = {kOld, kNew};

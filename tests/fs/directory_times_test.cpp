@@ -85,11 +85,6 @@ TEST_P(DirectoryTimesTest, LastingChangeShowsOnEveryNodeAtOnce) {
   expect_exact_changes_of_each_kind();
 }
 
-TEST_P(DirectoryTimesTest, LastingChangeShowsOnEveryNodeAtOnceUnderProtocol11) {
-  start_shared_directory(kProtocol11);
-  expect_exact_changes_of_each_kind();
-}
-
 TEST_P(DirectoryTimesTest, LastingChangeShowsAlthoughAScratchChangeHasALaterClock) {
   start_shared_directory();
   for (size_t round = 0; round < 2 * kNodeCount; ++round) {
@@ -198,7 +193,7 @@ TEST_P(DirectoryTimesTest, WrongPredictionIsCorrectedByTheFirstWriteAndNotRepeat
 }
 
 TEST_P(DirectoryTimesTest, WrongPredictionIsCorrectedWithoutAFurtherCall) {
-  start_shared_directory(kProtocol11);
+  start_shared_directory();
   expect_exact_change([&] {
     create_for_update(1, "file");
     cluster_->advance_clock(250ms);

@@ -9,10 +9,10 @@ namespace rollfs {
 namespace {
 
 constexpr std::string_view kRequestHex =
-    "0100 0100 01 0807060504030201 0900000000000000 0a000000 00ca9a3b00000000"
+    "0100 0200 01 0807060504030201 0900000000000000 0a000000 00ca9a3b00000000"
     "0b00000000000000 0c000000 0010000000000000 03 01000000 0d00000000000000 6162";
 constexpr std::string_view kReplyHex =
-    "0100 0100 02 0807060504030201 0000000000000000 00000000 00ca9a3b00000000 01 01";
+    "0100 0200 02 0807060504030201 0000000000000000 00000000 00ca9a3b00000000 01 01";
 
 TEST(ForwardingCodecTest, MatchesTheGoldenBytes) {
   const WriteRequest request{.id = 0x0102030405060708,
@@ -24,20 +24,20 @@ TEST(ForwardingCodecTest, MatchesTheGoldenBytes) {
                              .clears_privileges = true,
                              .acknowledged_ids = {13},
                              .data = parse_hex("6162")};
-  EXPECT_EQ(encode_forwarding_message(kProtocol11, request), parse_hex(kRequestHex));
+  EXPECT_EQ(encode_forwarding_message(kProtocol12, request), parse_hex(kRequestHex));
   EXPECT_EQ(decode_forwarding_message(parse_hex(kRequestHex)),
-            (ForwardingMessage{kProtocol11, request}));
+            (ForwardingMessage{kProtocol12, request}));
 
   const WriteReply reply{.id = request.id,
                          .outcome = WriteOutcome::kStale,
                          .is_contended = true,
                          .server_time = TimePoint(1s)};
-  EXPECT_EQ(encode_forwarding_message(kProtocol11, reply), parse_hex(kReplyHex));
+  EXPECT_EQ(encode_forwarding_message(kProtocol12, reply), parse_hex(kReplyHex));
   EXPECT_EQ(decode_forwarding_message(parse_hex(kReplyHex)),
-            (ForwardingMessage{kProtocol11, reply}));
+            (ForwardingMessage{kProtocol12, reply}));
 }
 
-TEST(ForwardingCodecTest, ReadMessagesMatchTheGoldenBytesAndNeedProtocol12) {
+TEST(ForwardingCodecTest, ReadMessagesMatchTheGoldenBytes) {
   const ReadRequest request{.id = 1, .file = {11, 12}, .offset = 4096, .size = 2};
   const ReadReply reply{.id = 1, .inode = {std::byte{5}}, .data = parse_hex("6162")};
   const std::string header = "0100000000000000" + std::string(40, '0');
@@ -51,8 +51,7 @@ TEST(ForwardingCodecTest, ReadMessagesMatchTheGoldenBytesAndNeedProtocol12) {
 
   request_bytes.pop_back();
   reply_bytes.resize(reply_bytes.size() + kMaxForwardedReadSize - 1);
-  for (const Bytes& input :
-       {request_bytes, reply_bytes, encode_forwarding_message(kProtocol11, request)}) {
+  for (const Bytes& input : {request_bytes, reply_bytes}) {
     EXPECT_EQ(get_error_code(decode_forwarding_message(input)), EPROTO);
   }
 }

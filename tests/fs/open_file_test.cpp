@@ -200,18 +200,13 @@ TEST_P(OpenFileTest, WriterDropsItsCachedAttributesBeforeItWaitsForAWatcher) {
   finish_calls();
 }
 
-TEST_P(OpenFileTest, WatchesFilesThatWereOpenBeforeTheFinalization) {
-  create_shared_file({.node_count = 3, .initial_protocol = kProtocol11});
+TEST_P(OpenFileTest, WatchesFilesAcrossVersionChanges) {
+  create_shared_file({.node_count = 3, .initial_protocol = kProtocol12});
   ASSERT_OK(open_descriptor(1, kRead));
-  for (const uint64_t size : {100, 200}) {
-    const uint64_t request_count = count_requests();
-    ASSERT_OK(get_node(0).truncate_file(id_, size - 50));
-    EXPECT_EQ(count_requests(), request_count);
-    ASSERT_OK(get_node(0).change_version(kProtocol12));
-    EXPECT_EQ(get_cached_size(1), size - 50);
+  for (const auto& [version, size] : {std::pair(kProtocol13, 200), {kProtocol12, 100}}) {
+    ASSERT_OK(get_node(0).change_version(version));
     ASSERT_OK(get_node(0).truncate_file(id_, size));
     EXPECT_EQ(get_cached_size(1), size);
-    ASSERT_OK(get_node(0).change_version(kProtocol11));
   }
 }
 

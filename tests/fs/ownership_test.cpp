@@ -161,7 +161,7 @@ TEST_P(OwnershipTest, ReplayOfAFormerOwnerKeepsTheChangeOfTheNextWriter) {
 TEST_P(OwnershipTest, OwnerEndsWithARollbackOrALiveUpgrade) {
   ASSERT_OK(get_node(1).write_file("/shared/file", data_));
   ASSERT_OK(get_node(2).get_attributes("/shared/file"));
-  ASSERT_OK(GetParam() % 2 == 0 ? get_node(0).change_version(kProtocol11) : get_node(1).upgrade());
+  ASSERT_OK(GetParam() % 2 == 0 ? get_node(0).change_version(kProtocol12) : get_node(1).upgrade());
   EXPECT_TRUE(has_content(get_node(3).read_file("/shared/file"), data_));
   ASSERT_OK(get_node(2).unlink_file("/shared/file"));
 }

@@ -268,7 +268,7 @@ TEST_P(PendingNameTest, RollbackUpgradeAndUnmountInsertTheName) {
         TRY(get_node(1).stop());
         return get_node(1).start();
       },
-      [this] { return get_node(0).change_version(kProtocol11); }};
+      [this] { return get_node(0).change_version(kProtocol12); }};
   for (const auto& run_event : events) {
     use_scratch_file(1);
     cluster_->advance_clock(1s);
@@ -285,7 +285,7 @@ TEST_P(PendingNameTest, RollbackUpgradeAndUnmountInsertTheName) {
     const Metadata header = require_value(
         decode_metadata(cluster_->get_disk().read_image(offset, superblock.sector_size),
                         superblock.volume_id, offset));
-    EXPECT_EQ(header.payload.size(), 32) << "release 1.1 rejects the header of slot " << slot;
+    EXPECT_EQ(header.payload.size(), 32) << "pending names remain in slot " << slot;
   }
 }
 
@@ -379,19 +379,19 @@ TEST_P(PendingNameTest, NodeThatLacksTheViewOfAFinalizeSeesAPendingName) {
   ASSERT_OK(observer.open_file("/shared"));
   size_t race_count = 0;
   for (size_t creator = 0; creator < 4; ++creator) {
-    ASSERT_OK(get_node(0).change_version(kProtocol11));
+    ASSERT_OK(get_node(0).change_version(kProtocol12));
     use_scratch_file(creator);
     cluster_->advance_clock(1s);
     ASSERT_OK(observer.list_directory("/shared"));  // Caches the bucket.
-    PendingCall change(get_node(0), get_node(0).run_version_change(kProtocol12));
-    while (get_node(0).get_status().view->active_version != kProtocol12 && !change.is_finished()) {
+    PendingCall change(get_node(0), get_node(0).run_version_change(kProtocol13));
+    while (get_node(0).get_status().view->active_version != kProtocol13 && !change.is_finished()) {
       cluster_->advance_clock(5us);
     }
     cluster_->set_node_isolated(4, true);
     PendingCall creation(get_node(creator), start_creation(creator, make_scratch_file()), 5ms);
     cluster_->advance_clock(20ms);
     std::optional<PendingCall<Entry>> lookup;
-    if (creation.is_finished() && observer.get_status().view->active_version == kProtocol11) {
+    if (creation.is_finished() && observer.get_status().view->active_version == kProtocol12) {
       ++race_count;
       lookup.emplace(observer, observer.get_mount().lookup(directory_, "file"));
       cluster_->advance_clock(1ms);

@@ -133,48 +133,19 @@ TEST_P(RangeLockTest, ExecutionUnderARangeFindsAWriterThatPrecededTheExecuteBit)
   EXPECT_EQ(get_error_code(open_descriptor(1, DescriptorMode::kExecute)), ETXTBSY);
 }
 
-TEST_P(RangeLockTest, FinalizeRespectsOlderLocksAndRollbackEndsTheImpliedOnes) {
-  create_files({.initial_protocol = kProtocol11});
+TEST_P(RangeLockTest, ImpliedLocksStayCoherentAcrossVersionChanges) {
+  create_files({.initial_protocol = kProtocol12});
   expect_content(2, "first");
-  EXPECT_EQ(probes_.get_count("dlm.lock_implied"), 0);
   write_files(0, "older");
-  ASSERT_OK(get_node(0).change_version(kProtocol12));
+  ASSERT_OK(get_node(0).change_version(kProtocol13));
   expect_content(1, "older");
   const InodeId id = require_value(get_node(1).open_file(get_path(100)));
   EXPECT_GT(probes_.get_count("dlm.lock_implied"), kFileCount);
 
-  ASSERT_OK(get_node(0).change_version(kProtocol11));
-  EXPECT_GE(probes_.get_count("dlm.implied_lock_registered"), 2);
-  const ProbeCounter probes;
+  ASSERT_OK(get_node(0).change_version(kProtocol12));
   write_files(2, "second");
   expect_content(1, "second");
-  EXPECT_EQ(probes.get_count("dlm.implied_lock_registered"), 0);
-  EXPECT_EQ(probes.get_count("dlm.lock_implied"), 0);
   get_node(1).close_file(id);
-}
-
-// The view that abandons the first attempt lets node 1 read under ranges again, while its
-// preparation for that attempt still waits for the watcher.
-TEST_P(RangeLockTest, RollbackFinishesAfterAFailedWatcherHasInterruptedIt) {
-  create_files({.node_count = 4});
-  const InodeId log = require_value(get_node(1).create_file("/log"));
-  ASSERT_OK(get_node(2).open_file("/log"));
-  ASSERT_OK(
-      get_node(2).run_task(get_node(2).get_mount().open_descriptor(log, DescriptorMode::kRead)));
-  for (const std::string_view line :
-       {"Node 2 locks the file after this line.", "Node 1 keeps it."}) {
-    ASSERT_OK(get_node(1).append_data(log, line));
-    cluster_->advance_clock(1s);
-  }
-
-  cluster_->set_node_isolated(2, true);
-  PendingCall resize(get_node(1), get_node(1).get_mount().set_attributes(log, {.size = 100}));
-  PendingCall rollback(get_node(0), get_node(0).run_version_change(kProtocol11), 50ms);
-  expect_content(1, "first");
-  ASSERT_FALSE(resize.is_finished());
-  cluster_->set_node_isolated(2, false);
-  EXPECT_OK(resize.wait_for_result());
-  EXPECT_OK(rollback.wait_for_result());
 }
 
 }  // namespace

@@ -95,20 +95,6 @@ TEST_P(ScratchFileCostTest, CostsAtMostFiveLockMessagesInASharedDirectory) {
             kFileCount * (GetParam() ? 512 : kMaxLogSizePerFile));
 }
 
-TEST_F(ScratchFileTest, LeavesNoEmptyBucketInTheCacheUnderProtocol11) {
-  start_cluster({.initial_protocol = kProtocol11});
-  ASSERT_OK(get_node(0).create_directory("/shared"));
-  share_directory("/shared");
-  const InodeId directory = require_value(get_node(1).open_file("/shared"));
-  use_scratch_file(1, directory);
-  cluster_->advance_clock(2s);
-
-  const ProbeCounter probes;
-  use_scratch_file(1, directory);
-  cluster_->advance_clock(100ms);
-  EXPECT_EQ(probes.get_count("fs.empty_bucket_evicted"), 1);
-}
-
 TEST_P(ScratchFileCostTest, UnlinkIsDurableBeforeAWriteStaysInTheCache) {
   start_cluster({.mount = {.filesystem = {.is_writeback = GetParam()}}});
   const FreeSpace empty_space = get_free_space(0);
@@ -233,29 +219,6 @@ TEST_F(ScratchFileTest, CreationIsThrottledWhileTheReclaimLags) {
   ASSERT_OK(get_node(0).create_file("/new"));
   EXPECT_GT(probes_.get_count("fs.creation_throttled"), 0);
   EXPECT_LE(get_node(0).get_status().filesystem.orphan_count, 1024);
-}
-
-TEST_F(ScratchFileTest, CreateFailsButUnlinkSucceedsWhileOpenOrphansFillATableOfProtocol11) {
-  start_cluster({.node_count = 1, .disk = {.size = 2 * kGiB}, .initial_protocol = kProtocol11});
-  SimulatedNode& node = get_node(0);
-  const FreeSpace empty_space = get_free_space(0);
-  ASSERT_OK(node.write_file("/existing", "data"));
-  std::vector<InodeId> files;
-  Result<InodeId> file;
-  while ((file = node.create_file("/scratch"))) {
-    files.push_back(*file);
-    ASSERT_OK(node.unlink_file("/scratch"));
-  }
-  EXPECT_OK(node.unlink_file("/existing"));
-  EXPECT_EQ(file.error().code, ENOSPC);
-  EXPECT_THAT(file.error().message, testing::HasSubstr("unlinked files are still open"));
-  EXPECT_GT(files.size(), 30'000);
-  EXPECT_GT(probes_.get_count("fs.slot_table_congested"), 0);
-
-  for (const InodeId id : files) {
-    node.close_file(id);
-  }
-  EXPECT_TRUE(wait_for_free_space(0, empty_space));
 }
 
 TEST_F(ScratchFileTest, SpillsToTheDiskAndKeepsTheCacheWithinItsSize) {

@@ -34,7 +34,7 @@ class SlotTableTest : public FilesystemTest {
 
 TEST_F(SlotTableTest, OrphansAreFreedAfterAnAdoptionThatExceedsTheTable) {
   constexpr size_t kOrphanCount = 26'000;
-  start_cluster({.node_count = 2, .disk = {.size = 2 * kGiB}, .initial_protocol = kProtocol11});
+  start_cluster({.node_count = 2, .disk = {.size = 2 * kGiB}});
   const FreeSpace empty_space = get_free_space(0);
   std::vector<InodeId> files = create_open_orphans(1, kOrphanCount);
   for (const InodeId file : files) {
@@ -43,7 +43,7 @@ TEST_F(SlotTableTest, OrphansAreFreedAfterAnAdoptionThatExceedsTheTable) {
   std::ranges::copy(create_open_orphans(0, kOrphanCount), std::back_inserter(files));
   kill_node(1);
   cluster_->advance_clock(2s);
-  EXPECT_GT(probes_.get_count("fs.adoption_deferred"), 0);
+  EXPECT_GT(probes_.get_count("fs.slot_table_extended"), 0);
   ASSERT_OK(get_node(0).write_file("/file", "data"));
   ASSERT_OK(get_node(0).unlink_file("/file"));
 
@@ -58,7 +58,6 @@ TEST_F(SlotTableTest, ShrinksAndGrowsAgainAroundTheRemainingOrphans) {
   const FreeSpace empty_space = get_free_space(0);
   std::vector<InodeId> remaining_files;
   for (int round = 0; round < 2; ++round) {
-    ASSERT_OK(get_node(1).change_version(kProtocol12));
     size_t index = 0;
     for (const InodeId file : create_open_orphans(0, kOverflowCount)) {
       if (++index % 100 == 0) {
@@ -68,7 +67,6 @@ TEST_F(SlotTableTest, ShrinksAndGrowsAgainAroundTheRemainingOrphans) {
       }
     }
     cluster_->advance_clock(30s);
-    ASSERT_OK(get_node(1).change_version(kProtocol11));
   }
   for (size_t index = 0; index < remaining_files.size(); index += 2) {
     get_node(0).close_file(remaining_files[index]);
@@ -100,20 +98,17 @@ TEST_F(SlotTableTest, GrowsIntoTheReserveIfEveryInodeIsUsed) {
   }
 }
 
-TEST_F(SlotTableTest, GrowsWithItsOrphansAndPreventsARollbackMeanwhile) {
+TEST_F(SlotTableTest, GrowsWithItsOrphans) {
   start_cluster({.node_count = 2, .disk = {.size = 2 * kGiB}});
   const FreeSpace empty_space = get_free_space(0);
   const std::vector<InodeId> files = overflow_table();
   ASSERT_OK(get_node(0).write_file("/file", "data"));
   ASSERT_OK(get_node(0).unlink_file("/file"));
-  EXPECT_EQ(get_error_code(get_node(1).change_version(kProtocol11)), EPERM);
 
   for (const InodeId file : files) {
     get_node(1).close_file(file);
   }
   EXPECT_TRUE(wait_for_free_space(0, empty_space));
-  cluster_->advance_clock(3s);
-  EXPECT_OK(get_node(1).change_version(kProtocol11));
 }
 
 TEST_F(SlotTableTest, ExtendedTableIsAdopted) {
@@ -175,48 +170,6 @@ TEST_F(SlotTableTest, WakeupsOfAReclaimAreLinearInItsOrphans) {
   };
   const int64_t small_reclaim_count = count_wakeups_per_orphan(500);
   EXPECT_LE(count_wakeups_per_orphan(8000), 2 * small_reclaim_count);
-}
-
-Task<Result<>> fill_table(EventLoop& loop, Filesystem& filesystem, InodeId directory,
-                          std::vector<InodeId>& files) {
-  while (true) {
-    const Entry entry = CO_TRY(co_await filesystem.create(
-        directory, "scratch", {.mode = S_IFREG, .is_opened_for_update = true}));
-    files.push_back(entry.attributes.id);
-    co_await sleep_for(loop, 30us);
-    CO_TRY(co_await filesystem.unlink(directory, "scratch"));
-  }
-}
-
-// A refill of the block pool takes several steps on a large volume, and the callers at the limit
-// have the pool returned.
-TEST_F(SlotTableTest, ConcurrentCreatorsFailAtTheLimitOfProtocol11) {
-  start_cluster({.node_count = 1, .disk = {.size = 4096 * kGiB}, .initial_protocol = kProtocol11});
-  SimulatedNode& node = get_node(0);
-  std::vector<InodeId> directories;
-  while (directories.size() < 9) {
-    const std::string path = fmt::format("/{}", directories.size());
-    ASSERT_OK(node.create_directory(path));
-    directories.push_back(require_value(node.open_file(path)));
-  }
-  std::vector<InodeId> files;
-  for (size_t round = 0; round < 24; ++round) {
-    cluster_->get_disk().set_latency(100us, round * 200us);
-    std::deque<PendingCall<void>> creators;
-    for (const InodeId directory : directories) {
-      creators.emplace_back(node, fill_table(node.get_loop(), node.get_mount(), directory, files),
-                            creators.size() * (round % 4) * 3ms);
-    }
-    ASSERT_TRUE(cluster_->wait_until(
-        [&] { return std::ranges::all_of(creators, &PendingCall<void>::is_finished); }, 60s));
-    for (PendingCall<void>& creator : creators) {
-      EXPECT_EQ(get_error_code(creator.wait_for_result()), ENOSPC);
-    }
-    for (size_t count = 0; count < 200; ++count) {
-      node.close_file(files.back());
-      files.pop_back();
-    }
-  }
 }
 
 // The freed blocks merge with ranges all over the table, which is as large as the log.

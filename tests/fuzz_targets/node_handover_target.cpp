@@ -22,8 +22,7 @@ Result<> restore_node_state(SimulatedCluster& cluster, Bytes state) {
 
 FuzzTarget make_node_handover_target() {
   const auto cluster = std::make_shared<SimulatedCluster>(SimulatedClusterOptions{.node_count = 1});
-  const auto golden = std::make_shared<const Bytes>(
-      reencode_node_state(cluster->get_node(0), 1, read_golden_node_state(1), kFormat).value());
+  const auto golden = std::make_shared<const Bytes>(read_golden_node_state(kFormat));
   std::vector<FuzzTarget> parts;
   for (size_t begin = 0; begin < golden->size(); begin += kRangeSize) {
     const size_t size = std::min(kRangeSize, golden->size() - begin);

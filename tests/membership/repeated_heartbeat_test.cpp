@@ -39,7 +39,6 @@ Task<Result<>> observe_writer(MembershipContext& context) {
   const Timeouts timeouts;
   HeartbeatWriter writer(context, timeouts,
                          {.describe_member = [] { return Heartbeat{.id = kWriterId}; },
-                          .has_overtaking_renewals = [] { return true; },
                           .on_completion = [](const Result<>& /*result*/) {}});
   TaskScope tasks(context.loop);
   tasks.spawn(writer.run());

@@ -107,13 +107,6 @@ TEST_F(FileHandleTest, HandlesSurviveARemount) {
   });
 }
 
-TEST_F(FileHandleTest, PreviousReleaseRefusesTheMount) {
-  expect_valid_handles_after([&] {
-    EXPECT_TRUE(has_failed_with(upgrade_node(ROLLFS_PREVIOUS_EXECUTABLE),
-                                "unsupported FUSE INIT flags.*keeps serving"));
-  });
-}
-
 TEST_F(FileHandleTest, HandlesOfAnotherNodeFollowRenames) {
   std::filesystem::create_directories(get_path(0, "old/directory"));
   write_file(get_path(0, "old/file"), "data");

@@ -33,17 +33,6 @@ TEST_F(MountedHistoryTest, FindsNoViolation) {
   EXPECT_EQ(report.at("violation_count"), 0) << report.at("violations");
 }
 
-// The scenario old_protocol_append_position is the expected failure for those.
-TEST_F(MountedHistoryTest, FindsOnlyWrongPositionsUnderTheOlderProtocol) {
-  ASSERT_TRUE(start_cluster(3));
-  const CommandResult rollback =
-      run_rollfs(fmt::format("upgrade rollback '{}'", get_path(0).string()));
-  ASSERT_THAT(rollback.output, testing::HasSubstr("to 1.1")) << rollback.error_output;
-  const nlohmann::json report = run_history();
-  EXPECT_EQ(report.at("violation_count"), report.at("violations_by_rule").at("wrong_position"))
-      << report.at("violations");
-}
-
 TEST_F(MountedHistoryTest, AppendFlagAppliesToItsOwnCallOnly) {
   ASSERT_TRUE(start_cluster(2));
   write_file(get_path(0, "log"), "");

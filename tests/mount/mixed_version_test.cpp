@@ -1,5 +1,4 @@
-// Clusters of this binary and release 1.1.1 or 1.2.0, which the build compiles from their recorded
-// commits.
+// Clusters of this binary and the previous release, which the build compiles from its commit.
 #include <sys/file.h>
 
 #include <list>
@@ -99,19 +98,9 @@ class MixedVersionTest : public ClusterFixture {
   void check_live_upgrade_and_return(
       const std::function<void(const std::function<void()>& check_applications)>&
           check_upgraded_cluster);
-  void check_unwritten_stores();
-  void check_mutual_replay();
 
   Release old_{ROLLFS_PREVIOUS_VERSION, ROLLFS_PREVIOUS_EXECUTABLE};
   const Release new_{ROLLFS_VERSION, ROLLFS_EXECUTABLE};
-};
-
-// Release 1.2.0 has the protocols of this binary.
-class SameProtocolReleaseTest : public MixedVersionTest {
- protected:
-  SameProtocolReleaseTest() {
-    old_ = {"1.2.0", Path(old_.executable).replace_filename("rollfs-1.2.0")};
-  }
 };
 
 void MixedVersionTest::check_live_upgrade_and_return(
@@ -155,16 +144,12 @@ void MixedVersionTest::check_live_upgrade_and_return(
 
 TEST_F(MixedVersionTest, UpgradesAndReturnsWithoutUnmounting) {
   check_live_upgrade_and_return([&](const auto& check_applications) {
-    change_version("finalize", "1.2");
+    change_version("finalize", "1.3");
     EXPECT_TRUE(
-        has_failed_with(run_live_upgrade(1, old_), R"(version 1\.2.* supports 1\.0, 1\.1)"));
+        has_failed_with(run_live_upgrade(1, old_), R"(version 1\.3.* supports 1\.1, 1\.2)"));
     check_applications();
-    change_version("rollback", "1.1");
+    change_version("rollback", "1.2");
   });
-}
-
-TEST_F(SameProtocolReleaseTest, UpgradesAndReturnsWithoutUnmounting) {
-  check_live_upgrade_and_return([](const auto& check_applications) { check_applications(); });
 }
 
 TEST_F(MixedVersionTest, UpgradesAndReturnsByRemounting) {
@@ -182,9 +167,9 @@ TEST_F(MixedVersionTest, UpgradesAndReturnsByRemounting) {
     }
   };
   remount_all(new_);
-  change_version("finalize", "1.2");
+  change_version("finalize", "1.3");
   exchange_files(2);
-  change_version("rollback", "1.1");
+  change_version("rollback", "1.2");
   remount_all(old_);
 }
 
@@ -206,7 +191,7 @@ TEST_F(MixedVersionTest, RejoinsAmongOldNodesWithTheOldFormats) {
   share_directory("before");
   const WireSummary among_old_nodes = summarize_wire_records(records);
   EXPECT_GT(among_old_nodes.inode_release_count, 0);
-  EXPECT_THAT(among_old_nodes.versions, ElementsAre(kProtocol11));
+  EXPECT_THAT(among_old_nodes.versions, ElementsAre(kProtocol12));
   EXPECT_THAT(among_old_nodes.channels, IsSubsetOf({0, 1, 2, 3, 4}));
   EXPECT_THAT(among_old_nodes.lock_types_with_values,
               UnorderedElementsAre(static_cast<uint8_t>(LockType::kBucket),
@@ -216,10 +201,10 @@ TEST_F(MixedVersionTest, RejoinsAmongOldNodesWithTheOldFormats) {
   // The same observation reveals the new version once it is allowed.
   upgrade_node(0, new_);
   upgrade_node(1, new_);
-  change_version("finalize", "1.2");
+  change_version("finalize", "1.3");
   exchange_files(20);
   share_directory("after");
-  EXPECT_THAT(summarize_wire_records(records).versions, Contains(kProtocol12));
+  EXPECT_THAT(summarize_wire_records(records).versions, Contains(kProtocol13));
 }
 
 TEST_F(MixedVersionTest, RefusesAForgottenOldNodeAfterFinalize) {
@@ -230,20 +215,20 @@ TEST_F(MixedVersionTest, RefusesAForgottenOldNodeAfterFinalize) {
   EXPECT_TRUE(has_failed_with(run_upgrade_command("finalize", 0), name));
   ASSERT_TRUE(
       has_succeeded(run_rollfs(fmt::format("node forget '{}' '{}'", get_path(0).string(), name))));
-  change_version("finalize", "1.2");
+  change_version("finalize", "1.3");
 
   const nlohmann::json before = get_status(0);
   EXPECT_TRUE(has_failed_with(
       run_cluster_command("node", fmt::format("2 start --binary '{}'", old_.executable)),
-      R"(uses protocol version 1\.2, the joining node supports 1\.0, 1\.1)"));
+      R"(uses protocol version 1\.3, the joining node supports 1\.1, 1\.2)"));
   const nlohmann::json after = get_status(0);
   EXPECT_EQ(after.at("view_epoch"), before.at("view_epoch"));
   EXPECT_EQ(after.at("members"), before.at("members"));
 }
 
 TEST_F(MixedVersionTest, IsRefusedByAClusterAtTheRetiredProtocol) {
-  const std::string refusal = R"(uses protocol version 1\.0.* supports 1\.1, 1\.2; run .*finalize)";
-  change_version("rollback", "1.0");
+  const std::string refusal = R"(uses protocol version 1\.1.* supports 1\.2, 1\.3; .*finalize)";
+  change_version("rollback", "1.1");
   ASSERT_TRUE(apply_node_action(2, "stop"));
   ASSERT_TRUE(wait_for_members(0, kNodeCount - 1));
   const nlohmann::json before = get_status(0);
@@ -252,14 +237,41 @@ TEST_F(MixedVersionTest, IsRefusedByAClusterAtTheRetiredProtocol) {
       run_cluster_command("node", fmt::format("2 start --binary '{}'", new_.executable)), refusal));
   EXPECT_EQ(get_status(0).at("view_epoch"), before.at("view_epoch"));
 
-  change_version("finalize", "1.1");
+  change_version("finalize", "1.2");
   upgrade_node(1, new_);
   ASSERT_TRUE(start_node(2, new_));
   exchange_files(2);
 }
 
-// Release 1.1.1 lets all nodes dirty the same page.
-void MixedVersionTest::check_unwritten_stores() {
+TEST_F(MixedVersionTest, RefusesRelease120ButServesBesideOneThatWasAdmitted) {
+  const Release oldest{"1.2.0", Path(old_.executable).replace_filename("rollfs-1.2.0")};
+  const std::string refusal = R"(runs rollfs 1\.2\.0.* every node to 1\.2\.1 first)";
+  const auto run_start = [&](size_t index, const Release& release) {
+    return run_cluster_command("node",
+                               fmt::format("{} start --binary '{}'", index, release.executable));
+  };
+  upgrade_node(2, oldest);
+  EXPECT_TRUE(has_failed_with(run_live_upgrade(2, new_), "this mount " + refusal));
+  EXPECT_TRUE(has_failed_with(run_live_upgrade(1, new_), "member 'node-2' " + refusal));
+  ASSERT_TRUE(apply_node_action(1, "stop"));
+  EXPECT_TRUE(has_failed_with(run_start(1, new_), "member 'node-2' " + refusal));
+
+  ASSERT_TRUE(apply_node_action(2, "stop"));
+  ASSERT_TRUE(start_node(1, new_));
+  EXPECT_TRUE(has_failed_with(run_live_upgrade(1, oldest), refusal));
+  ASSERT_TRUE(start_node(2, oldest));  // The coordinator runs the previous release.
+  exchange_files(2);
+  ASSERT_TRUE(apply_node_action(1, "crash"));
+  exchange_files(2);
+
+  ASSERT_TRUE(apply_node_action(2, "stop"));
+  upgrade_node(0, new_);
+  const nlohmann::json epoch = get_status(0).at("view_epoch");
+  EXPECT_TRUE(has_failed_with(run_start(2, oldest), refusal));
+  EXPECT_EQ(get_status(0).at("view_epoch"), epoch);
+}
+
+TEST_F(MixedVersionTest, KeepsUnwrittenStoresAcrossUpgradesAndReturns) {
   if (!can_map_shared()) {
     GTEST_SKIP() << "MAP_SHARED requires Linux 6.6";
   }
@@ -289,13 +301,7 @@ void MixedVersionTest::check_unwritten_stores() {
   EXPECT_EQ(read_file(get_path(0, "file")), expected);
 }
 
-TEST_F(MixedVersionTest, KeepsUnwrittenStoresAcrossUpgradesAndReturns) { check_unwritten_stores(); }
-
-TEST_F(SameProtocolReleaseTest, KeepsUnwrittenStoresAcrossUpgradesAndReturns) {
-  check_unwritten_stores();
-}
-
-void MixedVersionTest::check_mutual_replay() {
+TEST_F(MixedVersionTest, ReplaysTheLogOfTheOtherRelease) {
   ASSERT_TRUE(apply_node_action(2, "stop"));
   remount_node(1, new_);
   for (const size_t victim : {0, 1}) {
@@ -313,10 +319,6 @@ void MixedVersionTest::check_mutual_replay() {
     EXPECT_TRUE(has_replayed_a_log(survivor));
   }
 }
-
-TEST_F(MixedVersionTest, ReplaysTheLogOfTheOtherRelease) { check_mutual_replay(); }
-
-TEST_F(SameProtocolReleaseTest, ReplaysTheLogOfTheOtherRelease) { check_mutual_replay(); }
 
 }  // namespace
 }  // namespace rollfs

@@ -62,7 +62,7 @@ TEST_F(SettingsTest, SmallerCacheKeepsTheDataOfAScratchFile) {
 }
 
 TEST_F(SettingsTest, KeepsOptionsThroughACrashAndUpgrades) {
-  ASSERT_TRUE(start_cluster(1, "--size 64G -o max_protocol=1.1,soft"));
+  ASSERT_TRUE(start_cluster(1, "--size 64G -o max_protocol=1.2,soft"));
   EXPECT_FALSE(defers_commits(0, "file"));
   ASSERT_TRUE(has_succeeded(run_on_mount(0, "tune -o writeback,hard -o cache_size=16M")));
   const auto expect_new_options = [&] {
@@ -82,8 +82,7 @@ TEST_F(SettingsTest, KeepsOptionsThroughACrashAndUpgrades) {
     EXPECT_THAT(get_errno(::fsync(open_file(path, O_RDONLY).get())), testing::AnyOf(0, EIO));
   }
   ASSERT_TRUE(has_succeeded(run_on_mount(0, "upgrade node --binary " ROLLFS_PREVIOUS_EXECUTABLE)));
-  EXPECT_TRUE(defers_commits(0, "file"));
-  EXPECT_TRUE(has_failed_with(run_on_mount(0, "freeze"), R"(with rollfs 1\.1.*unknown query)"));
+  expect_new_options();
   ASSERT_TRUE(has_succeeded(run_on_mount(0, "upgrade node --binary " ROLLFS_EXECUTABLE)));
   expect_new_options();
   ASSERT_TRUE(has_succeeded(run_on_mount(0, "tune -o nowriteback")));
@@ -116,16 +115,12 @@ TEST_F(SettingsTest, WritebackDirectoryIsAcceptedAndDefersNothing) {
 }
 
 TEST_F(SettingsTest, EnablesAclsOnceEveryMountEnforcesThem) {
-  ASSERT_TRUE(start_cluster(2));
+  ASSERT_TRUE(start_cluster(2, "--size 64G --format 1"));
   write_file(get_path(0, "file"), "data");
   ASSERT_SYSCALL(::chown(get_path(0, "file").c_str(), 0, kGroup));
   const std::string acl = make_user_acl(0640, kUser + 1, ACL_READ);
   EXPECT_TRUE(has_failed_with(run_on_mount(0, "enable-acls"), "again: node-., node-."));
-  EXPECT_TRUE(has_failed_with(run_on_mount(0, "upgrade rollback"), "ACLs are being enabled"));
   ASSERT_TRUE(apply_node_action(0, "stop"));
-  EXPECT_TRUE(
-      has_failed_with(run_cluster_command("node", "0 start --binary " ROLLFS_PREVIOUS_EXECUTABLE),
-                      "required features 0x8"));
   ASSERT_TRUE(apply_node_action(0, "start"));
   ASSERT_TRUE(apply_node_action(1, "crash"));
   for (const size_t index : {0, 1}) {
@@ -163,11 +158,6 @@ TEST_F(SettingsTest, MountWithoutAclsCannotRejoinAVolumeWithThem) {
   };
   EXPECT_TRUE(wait_until(is_refused, kRecoveryTimeout));
   EXPECT_EQ(get_status(active).at("members").size(), 1);
-}
-
-TEST_F(SettingsTest, AclsCannotBeEnabledUnderProtocol11) {
-  ASSERT_TRUE(start_cluster(1, "--size 64G -o max_protocol=1.1"));
-  EXPECT_TRUE(has_failed_with(run_on_mount(0, "enable-acls"), "upgrade finalize"));
 }
 
 }  // namespace

@@ -101,9 +101,6 @@ Configuration choose_configuration(uint64_t seed) {
         seed % 8 == 3 ? kOrphanCountToFillLog : kOrphanCountToFillTable;
     cluster.disk.size = kGiB;
     cluster.disk.sector_size = 512;
-    if (seed % 128 == 7 && !configuration.has_upgrades) {
-      cluster.initial_protocol = kProtocol11;  // Its slot tables cannot be extended.
-    }
     cluster.locks = {};  // With a small lock cache, each operation would wait for the disk.
     configuration.is_nearly_full = false;
   }

@@ -263,18 +263,6 @@ using HandoverFormatTest = HandoverTest;
 INSTANTIATE_TEST_SUITE_P(Node, HandoverFormatTest, testing::Values(1),
                          testing::PrintToStringParamName());
 
-TEST_P(HandoverFormatTest, ReproducesFormat1ThroughEveryFormat) {
-  cluster_.kill_all_nodes();
-  const Bytes golden = read_golden_node_state(1);
-  for (const uint32_t format : kHandoverFormats) {
-    const Result<Bytes> converted = reencode_node_state(node_, 1, golden, format);
-    ASSERT_OK(converted);
-    const Result<Bytes> reencoded = reencode_node_state(node_, format, *converted, 1);
-    ASSERT_OK(reencoded);
-    EXPECT_TRUE(*reencoded == golden) << "through format " << format;
-  }
-}
-
 TEST_P(HandoverFormatTest, ReproducesFormat2OfRelease120) {
   cluster_.kill_all_nodes();
   const Bytes golden = read_golden_node_state(2);
@@ -286,7 +274,7 @@ TEST_P(HandoverFormatTest, ReproducesFormat2OfRelease120) {
 TEST_P(HandoverFormatTest, RejectsTruncatedState) {
   cluster_.kill_all_nodes();
   for (const uint32_t format : kHandoverFormats) {
-    const Bytes state = reencode_node_state(node_, 1, read_golden_node_state(1), format).value();
+    const Bytes state = read_golden_node_state(format);
     for (size_t cut_size = 1; cut_size < state.size(); cut_size += 1 + (cut_size / 16)) {
       Bytes truncated = state;
       truncated.resize(state.size() - cut_size);

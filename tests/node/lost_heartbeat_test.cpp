@@ -44,13 +44,6 @@ TEST_P(LostHeartbeatTest, LaterHeartbeatsRenewTheLease) {
   EXPECT_FALSE(cluster_.wait_until([&] { return !has_lease(); }, 30s));
 }
 
-TEST_P(LostHeartbeatTest, Protocol11RenewsNoLeaseThatItCouldHide) {
-  ASSERT_OK(node_.change_version(kProtocol11));
-  lose_heartbeat();
-  EXPECT_FALSE(cluster_.wait_until([&] { return has_lease(); }, 30s));
-  EXPECT_TRUE(cluster_.wait_until([&] { return has_lease(); }, 1h));
-}
-
 INSTANTIATE_TEST_SUITE_P(CoordinatorAndMember, LostHeartbeatTest, testing::Values(0, 1));
 
 }  // namespace

@@ -17,10 +17,10 @@ void crash_with_damaged_view(SimulatedCluster& cluster, uint64_t offset_in_recor
 }
 
 TEST(LostViewTest, ReplaysTheLogOfTheNodeThatItAdmittedAndSkipsItsEpoch) {
-  for (const auto& [protocol, offset] : {std::pair(kProtocol12, uint64_t{0}),
-                                         {kProtocol12, kBodyOffset},
-                                         {kProtocol11, 0},
-                                         {kProtocol11, kBodyOffset}}) {
+  for (const auto& [protocol, offset] : {std::pair(kProtocol13, uint64_t{0}),
+                                         {kProtocol13, kBodyOffset},
+                                         {kProtocol12, 0},
+                                         {kProtocol12, kBodyOffset}}) {
     SimulatedCluster cluster({.node_count = 2, .initial_protocol = protocol});
     ASSERT_OK(cluster.start_all_nodes());
     ASSERT_OK(cluster.get_node(1).write_file("/file", "data"));
@@ -37,7 +37,7 @@ TEST(LostViewTest, ReplaysTheLogOfTheNodeThatItAdmittedAndSkipsItsEpoch) {
 
 TEST(LostViewTest, KeepsItsProtocolVersionOrFailsWithoutItsHeader) {
   for (const auto& [initial_version, version] :
-       {std::pair(kProtocol11, kProtocol12), {kProtocol12, kProtocol11}}) {
+       {std::pair(kProtocol12, kProtocol13), {kProtocol13, kProtocol12}}) {
     for (const uint64_t offset : {uint64_t{0}, kBodyOffset}) {
       SimulatedCluster cluster({.node_count = 2, .initial_protocol = initial_version});
       ASSERT_OK(cluster.start_all_nodes());

@@ -1,4 +1,4 @@
-// Volumes and clusters that an earlier release has left at the retired protocol version.
+// Volumes and clusters that an earlier release has left at a retired protocol version.
 #include <deque>
 
 #include "rpc/protocol_version.h"
@@ -14,9 +14,10 @@ constexpr size_t kNodeCount = 4;
 class ProtocolMigrationTest : public testing::TestWithParam<uint64_t> {
  protected:
   void SetUp() override {
-    set_supported_versions({kRetiredProtocol, kProtocol11});
+    const ProtocolVersion version = kRetiredVersions.at(GetParam() / 2 % kRetiredVersions.size());
+    set_supported_versions({version, kProtocol12});
     ASSERT_OK(cluster_.start_all_nodes());
-    ASSERT_OK(first_.change_version(kRetiredProtocol));
+    ASSERT_OK(first_.change_version(version));
     for (size_t index = 0; index < kNodeCount; ++index) {
       ASSERT_OK(cluster_.get_node(index).write_file(fmt::format("/{}", index), "data"));
     }
@@ -52,7 +53,7 @@ class ProtocolMigrationTest : public testing::TestWithParam<uint64_t> {
       ASSERT_OK(results.at(index).value_or(make_error(ETIMEDOUT)));
       EXPECT_EQ(first_.read_file(fmt::format("/{}", index)), "data");
     }
-    EXPECT_EQ(first_.get_status().view->active_version, kProtocol11);
+    EXPECT_EQ(first_.get_status().view->active_version, kProtocol12);
     EXPECT_OK(first_.change_version(kSupportedVersions.back()));
     EXPECT_OK(cluster_.run_fsck());
   }
@@ -62,7 +63,7 @@ class ProtocolMigrationTest : public testing::TestWithParam<uint64_t> {
   }
 
   SimulatedCluster cluster_{
-      {.node_count = kNodeCount, .seed = GetParam(), .initial_protocol = kProtocol11}};
+      {.node_count = kNodeCount, .seed = GetParam(), .initial_protocol = kProtocol12}};
   SimulatedNode& first_ = cluster_.get_node(0);
 };
 
@@ -100,7 +101,8 @@ TEST_P(ProtocolMigrationTest, RunningClusterRefusesJoinAndLiveUpgrade) {
   SimulatedNode& node = cluster_.get_node(GetParam() % (kNodeCount - 1) + 1);
   const auto expect_refusal = [](const Result<>& result) {
     ASSERT_EQ(get_error_code(result), EPROTONOSUPPORT);
-    EXPECT_THAT(result.error().message, testing::ContainsRegex("version 1.0.*upgrade finalize"));
+    EXPECT_THAT(result.error().message,
+                testing::ContainsRegex("version 1.[01].*1.2.1.*upgrade finalize"));
   };
   node.get_options().supported_versions = {};
   expect_refusal(node.upgrade());

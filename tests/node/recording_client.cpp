@@ -68,10 +68,6 @@ void RecordingClient::record_error(Operation& operation, const Error& error) {
     count_probe("workload.out_of_space");
     return;
   }
-  if (error.code == EOPNOTSUPP && operation.kind == kChangeRange &&
-      (operation.zeroes_data || !operation.extends_file) && !workload_.has_unwritten_extents) {
-    return;
-  }
   // Whether one of these is right is for the model to decide.
   const bool is_namespace_error =
       operation.kind <= kRename &&

@@ -11,8 +11,8 @@
 namespace rollfs {
 namespace {
 
-constexpr ProtocolVersion kOld = kProtocol11;
-constexpr ProtocolVersion kNew = kProtocol12;
+constexpr ProtocolVersion kOld = kProtocol12;
+constexpr ProtocolVersion kNew = kProtocol13;
 
 // Runs `task` on the process of `node` after `delay`.
 class DelayedCall {

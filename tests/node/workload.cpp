@@ -36,14 +36,11 @@ Result<> Workload::create_shared_files(SimulatedNode& node) {
 
 Result<> Workload::enable_preallocation(SimulatedNode& node) {
   may_preallocate = true;
-  has_unwritten_extents =
-      has_feature(node.get_status().view->active_version, kUnwrittenExtentsFeature);
   const InodeId id = TRY(node.open_file("/" + get_shared_name(kPreallocatedFile)));
   const Result<> result = node.run_task(
       node.get_mount().change_range(id, {.size = kPreallocatedSize, .allocates_space = true}));
   node.close_file(id);
-  return !has_unwritten_extents && !result && result.error().code == EOPNOTSUPP ? Result<>()
-                                                                                : result;
+  return result;
 }
 
 std::string Workload::get_entry_name(uint32_t partition, uint32_t name_index) const {

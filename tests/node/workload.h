@@ -73,7 +73,6 @@ class Workload {
   size_t orphan_batch_size = 0;
   bool creates_after_batch = false;  // One more orphan, while the batch is being freed.
   bool may_run_out_of_space = false;
-  bool has_unwritten_extents = true;  // Otherwise some modes of fallocate give EOPNOTSUPP.
   bool may_preallocate = false;
   bool has_upgrades = false;  // Every node is upgraded live, again and again.
   bool may_have_disk_errors = false;

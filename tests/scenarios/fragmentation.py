@@ -2,15 +2,21 @@
 
 import os
 
-from fault_cluster import BINARY, KIB, Cluster, run_rollfs
+from fault_cluster import BINARY, KIB, Cluster
+
+
+def restart_nodes(cluster: Cluster, node_count: int, *arguments: str) -> None:
+    """Stops all nodes, and starts the first `node_count` with `arguments`."""
+    for node in range(cluster.node_count):
+        cluster.control_node(node, "stop", check=False)
+    for node in range(node_count):
+        cluster.control_node(node, "start", *arguments)
 
 
 def write_interleaved_files(cluster: Cluster, append_count: int) -> None:
-    """Gives the files "removed" and "kept" alternating blocks, on node 0."""
+    """Gives the files "removed" and "kept" alternating blocks, on a volume at protocol 1.2."""
     # The deferred commits of release 1.2.0 only shorten the set-up.
-    upgrade_arguments = ("upgrade", "node", cluster.get_path(0), "--binary")
-    run_rollfs(*upgrade_arguments, os.environ["ROLLFS_1_2_0_BINARY"])
-    run_rollfs("tune", cluster.get_path(0), "-o", "writeback")
+    restart_nodes(cluster, 1, "--binary", os.environ["ROLLFS_1_2_0_BINARY"], "-o", "writeback")
     with (
         open(cluster.get_path(0, "removed"), "wb", buffering=0) as removed,
         open(cluster.get_path(0, "kept"), "wb", buffering=0) as kept,
@@ -19,5 +25,4 @@ def write_interleaved_files(cluster: Cluster, append_count: int) -> None:
             removed.write(b"r" * 4 * KIB)
             kept.write(b"k" * 4 * KIB)
         os.fsync(kept.fileno())
-    run_rollfs("tune", cluster.get_path(0), "-o", "nowriteback")
-    run_rollfs(*upgrade_arguments, BINARY)
+    restart_nodes(cluster, cluster.node_count, "--binary", BINARY)

@@ -20,7 +20,7 @@ scenario=$(realpath "$2")
 executable=$(realpath "${ROLLFS_BINARY:-$build_directory/rollfs}")
 PYTHONPATH=$(dirname "$(realpath "$0")")
 export PYTHONPATH PYTHONDONTWRITEBYTECODE=1 PYTHONUNBUFFERED=1 TMPDIR=/dev/shm
-export ROLLFS_1_1_1_BINARY=$build_directory/rollfs-1.1.1 ROLLFS_1_2_0_BINARY=$build_directory/rollfs-1.2.0
+export ROLLFS_1_2_0_BINARY=$build_directory/rollfs-1.2.0
 export ROLLFS_1_2_1_BINARY=$build_directory/rollfs-1.2.1
 
 # A daemon that inherited a pipe would keep it open.

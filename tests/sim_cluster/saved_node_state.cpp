@@ -19,8 +19,7 @@ Bytes read_golden_node_state(uint32_t format) {
   return bytes;
 }
 
-Result<Bytes> reencode_node_state(SimulatedNode& node, uint32_t format, Bytes state,
-                                  std::optional<uint32_t> output_format) {
+Result<Bytes> reencode_node_state(SimulatedNode& node, uint32_t format, Bytes state) {
   SnapshotReader reader(format, {std::move(state)});
   const auto encoded_superblock = reader.read<Bytes>();
   const auto counters = reader.read<std::array<uint64_t, 2>>();
@@ -28,7 +27,6 @@ Result<Bytes> reencode_node_state(SimulatedNode& node, uint32_t format, Bytes st
   const Superblock superblock = TRY(decode_superblock(encoded_superblock));
   NodeOptions options = node.get_options();
   options.supported_versions = get_supported_versions();
-  options.supported_versions.push_back(kRetiredProtocol);  // That of the sample of format 1.
   SimulatedMount mount(node.get_loop(), node.get_process().get_environment().random, {});
   DiskSession disk = TRY(node.run_task(node.get_options().open_disk()));
   const Messenger::CallHandler inspection_handler;
@@ -40,7 +38,7 @@ Result<Bytes> reencode_node_state(SimulatedNode& node, uint32_t format, Bytes st
                            .superblock = superblock});
   TRY(incarnation.restore_state(reader, /*connections=*/{}));
   TRY(reader.check_complete());
-  SnapshotWriter writer(output_format.value_or(format));
+  SnapshotWriter writer(format);
   writer.write(encoded_superblock, counters, peer_filter);
   TRY(incarnation.save_state(writer));
   return TRY(writer.take_snapshot()).bytes;

@@ -11,7 +11,6 @@ Bytes read_golden_node_state(uint32_t format);
 
 // Restores `state` into an incarnation that never runs, on the stopped `node`, and saves it again,
 // by default in the same format.
-Result<Bytes> reencode_node_state(SimulatedNode& node, uint32_t format, Bytes state,
-                                  std::optional<uint32_t> output_format = {});
+Result<Bytes> reencode_node_state(SimulatedNode& node, uint32_t format, Bytes state);
 
 }  // namespace rollfs

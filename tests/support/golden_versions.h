@@ -12,11 +12,11 @@ struct GoldenVersion {
   std::string_view hex;  // Its encoding.
 };
 
-// The first is kRetiredProtocol, whose views and logs are still read.
+// It includes kRetiredVersions, whose views and logs are still read.
 inline constexpr std::array kGoldenVersions{
     GoldenVersion{{1, 0}, "01000000"}, GoldenVersion{{1, 1}, "01000100"},
     GoldenVersion{{1, 2}, "01000200"}, GoldenVersion{{1, 3}, "01000300"}};
-static_assert(kGoldenVersions.size() == 1 + kSupportedVersions.size(),
+static_assert(kGoldenVersions.size() == kRetiredVersions.size() + kSupportedVersions.size(),
               "every supported version needs golden bytes");
 
 }  // namespace rollfs

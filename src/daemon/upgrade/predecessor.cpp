@@ -8,6 +8,7 @@
 #include "base/system_log.h"
 #include "daemon/upgrade/successor_process.h"
 #include "fuse/names/inode_pruning.h"
+#include "membership/version_policy.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -98,9 +99,6 @@ class Predecessor {
 
   Task<Result<>> restrict_caching() {
     co_await daemon_.get_session().restrict_caching();
-    if (!can_successor_inflate_sizes_) {
-      co_await daemon_.get_session().restore_inflated_sizes();
-    }
     co_return {};
   }
 
@@ -135,13 +133,13 @@ class Predecessor {
                            "process {} greets instead of process {}; a script must use exec",
                            hello.process_id, successor_->get_process_id());
     }
+    CO_TRY(check_release("that binary", hello.software_version));
     const Result<uint32_t> format = choose_handover_format(hello.formats);
     if (!format) {
       co_return add_context(format.error(),
                             "rollfs " + hello.software_version + " is incompatible");
     }
     format_ = *format;
-    can_successor_inflate_sizes_ = ::strverscmp(hello.software_version.c_str(), "1.2.1") >= 0;
     co_return {};
   }
 
@@ -302,7 +300,6 @@ class Predecessor {
   EventLoop& loop_;
   int client_;
   std::shared_ptr<SuccessorProcess> successor_;  // Null once it has been terminated.
-  bool can_successor_inflate_sizes_ = false;
   uint32_t format_ = 0;
   Duration transfer_timeout_ = kTransferTimeout;
   std::shared_ptr<StateWriters> writers_;

@@ -11,6 +11,7 @@
 #include "base/threads.h"
 #include "daemon/daemon.h"
 #include "fuse/caller/thread_status.h"
+#include "membership/version_policy.h"
 #include "node/handover_format.h"
 #include "runtime/combinators.h"
 
@@ -106,6 +107,7 @@ class Successor {
     device_ = reader.read_descriptor();
     FileDescriptor memory_file = reader.read_descriptor();
     TRY(reader.check_complete());
+    TRY(check_release("this mount", description_.software_version));
     const dev_t device_number = TRY(find_mount_device(device_.get(), description_.mountpoint));
     TRY(check_executable_location(device_number, description_.mountpoint));
     TRY(check_inherited_protocol(description_.protocol));

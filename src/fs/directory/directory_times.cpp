@@ -17,8 +17,6 @@ constexpr Duration kAdoptionDelay = 4 * kIdlePeriod;
 constexpr Duration kScratchTimeRetention = 70s;
 // After this many conversions that other writers have overtaken, a request stays in the queue.
 constexpr int kMaxWithdrawalCount = 3;
-// Without the exchange, only the record shows that a directory still has several writers.
-constexpr int64_t kMaxRecordAgeSeconds = 10;
 
 Timestamp add_nanosecond(Timestamp time) {
   return time.nanoseconds < 999'999'999 ? Timestamp{time.seconds, time.nanoseconds + 1}
@@ -101,8 +99,8 @@ Task<Result<>> DirectoryTimes::prepare_downconversion(LockName name, LockMode gr
       directory && directory->times_sector) {
     const uint64_t offset = directory->times_sector->get_offset();
     CO_TRY(co_await volume_.log.flush_sector(offset));
-    if (granted_mode == LockMode::kExclusive && volume_.has_feature(kDirectoryTimesFeature) &&
-        directory->times_sector && volume_.log.is_checkpointed(offset)) {
+    if (granted_mode == LockMode::kExclusive && directory->times_sector &&
+        volume_.log.is_checkpointed(offset)) {
       value = encode_directory_times_value(
           {directory->get_fields().bucket_epoch, directory->times_sector->get_content()});
     }
@@ -222,16 +220,11 @@ std::optional<Timestamp> DirectoryTimes::record_change(const LockedDirectory& di
   }
   const Timestamp time = choose_change_time(*directory);
   exchange_.record_change(directory->get_id(), time);
-  if (!volume_.has_feature(kDirectoryTimesFeature) &&
-      time.seconds - directory->times.modification_time.seconds >= kMaxRecordAgeSeconds) {
-    start_publication(directory->get_id(), time);
-  }
   return time;
 }
 
 bool DirectoryTimes::may_have_scratch_files(const Directory& directory) {
-  return !volume_.has_feature(kDirectoryTimesFeature) ||
-         exchange_.find(directory.get_id().number) != nullptr;
+  return exchange_.find(directory.get_id().number) != nullptr;
 }
 
 bool DirectoryTimes::knows_scratch_writers() const {
@@ -254,10 +247,6 @@ void DirectoryTimes::update_record(const LockedDirectory& directory, Timestamp t
       merge_times({directory->get_id().number, time, volume_.slot}, get_shared_times(*directory));
   volume_.log.update_sector(directory->times_sector, MetadataType::kDirectoryTimes,
                             encode_directory_times(directory->times));
-  if (!volume_.has_feature(kDirectoryTimesFeature)) {
-    // Release 1.1 reads the record without its lock.
-    volume_.log.start_flush(directory->times_sector->get_offset());
-  }
 }
 
 Task<Result<>> DirectoryTimes::publish_time(InodeId id, Timestamp time) {
@@ -307,20 +296,8 @@ Task<> DirectoryTimes::run_publication(InodeId id, Timestamp time) {
   publishing_directories_.erase(id.number);
 }
 
-// Without the exchange, each node would take its own change for the last one.
 Task<Result<>> DirectoryTimes::publish_own_changes() {
-  return volume_.has_feature(kDirectoryTimesFeature)
-             ? publish_changes(exchange_.take_own_changes(0s))
-             : Result<>();
-}
-
-Task<Result<>> DirectoryTimes::prepare_rollback() {
-  exchange_.adopt_reported_changes(0s);
-  return publish_changes(exchange_.take_own_changes(0s));
-}
-
-Task<Result<>> DirectoryTimes::publish_changes(
-    const std::vector<ScratchTimeExchange::OwnChange>& changes) {
+  const std::vector<ScratchTimeExchange::OwnChange> changes = exchange_.take_own_changes(0s);
   std::vector<Task<Result<>>> publications;
   publications.reserve(changes.size());
   for (const auto& [directory, time] : changes) {
@@ -342,10 +319,6 @@ Task<> DirectoryTimes::run_idle_publisher() {
     co_await sleep_for(volume_.get_loop(), kIdlePeriod);
     if (volume_.view->has_unreachable_node()) {
       continue;
-    }
-    // Without the exchange, only a time that this node has reported is worth an update.
-    if (!volume_.has_feature(kDirectoryTimesFeature) && !volume_.is_changing_version) {
-      exchange_.take_own_changes(0s);
     }
     exchange_.adopt_reported_changes(kAdoptionDelay);
     for (const auto& [directory, time] : exchange_.take_own_changes(kIdlePeriod)) {

@@ -46,8 +46,6 @@ class DirectoryTimes : private LockHooks {
   Task<Result<>> publish_time(InodeId id, Timestamp time);
   // Publishes the scratch changes that are the last in their directory, as far as this node knows.
   Task<Result<>> publish_own_changes();
-  // The same when the exchange ends, with the changes that this node has only reported.
-  Task<Result<>> prepare_rollback();
   // Sends the scratch changes to the other nodes without their delay, and publishes none of them.
   // For the pause of an upgrade, which publications would lengthen.
   void hand_over_scratch_changes();
@@ -66,7 +64,6 @@ class DirectoryTimes : private LockHooks {
   void update_index(const LockedDirectory& directory);
   void update_record(const LockedDirectory& directory, Timestamp time);
   Task<Result<>> publish_time_under_lock(InodeId id, Timestamp time, LockMode index_mode);
-  Task<Result<>> publish_changes(const std::vector<ScratchTimeExchange::OwnChange>& changes);
   void start_publication(InodeId id, Timestamp time);
   Task<> run_publication(InodeId id, Timestamp time);
   Task<> run_idle_publisher();

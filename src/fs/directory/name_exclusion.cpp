@@ -19,12 +19,9 @@ LockName make_name_lock_name(const Directory& directory, uint64_t hash) {
 
 }  // namespace
 
-// A pending name can outlast the sharing of its directory. During a version change, other nodes can
-// have the next view before this one.
-bool NameExclusion::may_have_pending_names(const Directory& directory) const {
-  const Volume& volume = names_->volume_;
-  return directory.get_fields().times_record != 0 &&
-         (volume.has_feature(kNameLockFeature) || volume.is_changing_version);
+// A pending name can outlast the sharing of its directory.
+bool NameExclusion::may_have_pending_names(const Directory& directory) {
+  return directory.get_fields().times_record != 0;
 }
 
 NameExclusion::RequiredLock& NameExclusion::require_lock(LockName name, LockMode mode) {

@@ -42,7 +42,7 @@ class NameExclusion {
     LockGuard guard;
   };
 
-  [[nodiscard]] bool may_have_pending_names(const Directory& directory) const;
+  static bool may_have_pending_names(const Directory& directory);
   RequiredLock& require_lock(LockName name, LockMode mode);
   // True if this node holds `name` in PR, and no other node is its owner.
   [[nodiscard]] bool excludes_other_nodes(LockName name) const;

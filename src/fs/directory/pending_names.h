@@ -62,9 +62,7 @@ class PendingNames : private LockHooks {
   Task<Result<bool>> try_retain_ownership(NameKey key, LockValue& value);
   Task<Result<>> release_directory(RecordNumber number);
 
-  [[nodiscard]] bool is_enabled() const {
-    return volume_.has_feature(kNameLockFeature) && !volume_.is_changing_version;
-  }
+  [[nodiscard]] bool is_enabled() const { return !volume_.is_changing_version; }
   [[nodiscard]] bool has_unused_spare_record() const {
     return spare_records_.size() > table_.get_name_count();
   }

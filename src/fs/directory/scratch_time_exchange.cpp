@@ -162,7 +162,7 @@ void ScratchTimeExchange::send_batch() {
 void ScratchTimeExchange::send_times(std::span<const NodeId> receivers,
                                      std::span<const DirectoryTimesRecord> times,
                                      ScratchTimesKind last_kind) {
-  for (bool is_last = false; !is_last && volume_.has_feature(kDirectoryTimesFeature);) {
+  for (bool is_last = false; !is_last;) {
     const auto part = times.first(std::min(kMaxTimesPerMessage, times.size()));
     times = times.subspan(part.size());
     is_last = times.empty();
@@ -176,7 +176,7 @@ void ScratchTimeExchange::send_times(std::span<const NodeId> receivers,
 
 // Asks the coordinator, or on the coordinator another member. A lost member is replaced.
 Task<> ScratchTimeExchange::fetch_times() {
-  while (is_fetching_ && volume_.has_feature(kDirectoryTimesFeature)) {
+  while (is_fetching_) {
     std::optional<NodeId> source;
     for (const Member& member : volume_.view->members) {
       if (member.id.slot != volume_.slot && !member.is_suspect &&

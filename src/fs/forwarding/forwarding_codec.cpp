@@ -56,8 +56,6 @@ struct EncodedReadRequest {
 };
 static_assert(sizeof(EncodedReadRequest) == 24);
 
-bool has_sizes(ProtocolVersion version) { return has_feature(version, kOpenFileFeature); }
-
 ProtocolVersion get_version(const ForwardingHeader& header) {
   return {header.major_version, header.minor_version};
 }
@@ -96,8 +94,7 @@ Result<WriteRequest> read_request(const ForwardingHeader& header, ByteReader& re
                        .is_append = (encoded.flags & kAppendFlag) != 0,
                        .clears_privileges = (encoded.flags & kClearPrivilegesFlag) != 0,
                        .defers_size = (encoded.flags & kDeferSizeFlag) != 0};
-  const int known_flags =
-      kAppendFlag | kClearPrivilegesFlag | (has_sizes(get_version(header)) ? kDeferSizeFlag : 0);
+  const int known_flags = kAppendFlag | kClearPrivilegesFlag | kDeferSizeFlag;
   for (uint32_t count = encoded.acknowledged_count; count > 0 && !reader.has_failed(); --count) {
     request.acknowledged_ids.push_back(reader.read<Le64>());
   }
@@ -113,7 +110,7 @@ Result<WriteRequest> read_request(const ForwardingHeader& header, ByteReader& re
 Result<WriteReply> read_reply(const ForwardingHeader& header, ByteReader& reader) {
   const auto encoded = reader.read<EncodedWriteReply>();
   std::optional<VersionedSize> size;
-  if (has_sizes(get_version(header)) && !reader.get_remaining().empty()) {
+  if (!reader.get_remaining().empty()) {
     const auto encoded_size = reader.read<EncodedVersionedSize>();
     size = {encoded_size.size, encoded_size.version};
   }
@@ -144,9 +141,9 @@ Result<ForwardingMessage> decode_read_message(const ForwardingHeader& header, By
                  reader.read_bytes(std::min(reader.get_remaining().size(), kMaxForwardedReadSize)));
     message.body = std::move(reply);
   }
-  if (!reader.is_complete() || !has_feature(message.version, kOpenFileFeature)) {
-    return make_error(EPROTO, "read message of type {} has a wrong size, or the old version {}",
-                      static_cast<int>(header.type), format_version(message.version));
+  if (!reader.is_complete()) {
+    return make_error(EPROTO, "read message of type {} has a wrong size",
+                      static_cast<int>(header.type));
   }
   return message;
 }
@@ -156,10 +153,9 @@ Result<ForwardingMessage> decode_read_message(const ForwardingHeader& header, By
 Bytes encode_forwarding_message(ProtocolVersion version, const WriteRequest& request) {
   Bytes output = encode_header(version, ForwardingMessageType::kRequest, request.id,
                                request.receipt_file, request.deadline);
-  const auto flags =
-      static_cast<uint8_t>((request.is_append ? kAppendFlag : 0) |
-                           (request.clears_privileges ? kClearPrivilegesFlag : 0) |
-                           (request.defers_size && has_sizes(version) ? kDeferSizeFlag : 0));
+  const auto flags = static_cast<uint8_t>((request.is_append ? kAppendFlag : 0) |
+                                          (request.clears_privileges ? kClearPrivilegesFlag : 0) |
+                                          (request.defers_size ? kDeferSizeFlag : 0));
   append_packed(output,
                 EncodedWriteRequest{{request.file.number, request.file.generation},
                                     request.offset,
@@ -176,7 +172,7 @@ Bytes encode_forwarding_message(ProtocolVersion version, const WriteReply& reply
   Bytes output = encode_header(version, ForwardingMessageType::kReply, reply.id, reply.receipt_file,
                                reply.server_time);
   append_packed(output, EncodedWriteReply{reply.outcome, static_cast<uint8_t>(reply.is_contended)});
-  if (reply.size && has_sizes(version)) {
+  if (reply.size) {
     append_packed(output, EncodedVersionedSize{reply.size->size, reply.size->version});
   }
   return output;

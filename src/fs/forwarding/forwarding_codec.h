@@ -31,7 +31,7 @@ struct WriteRequest {
   bool clears_privileges = false;
   std::vector<WriteRequestId> acknowledged_ids;  // The sender no longer needs their receipts.
   Bytes data;                                    // From 1 to kMaxForwardedSize bytes.
-  // From protocol 1.2 on. No call on the sender can observe the size of the file until the reply.
+  // No call on the sender can observe the size of the file until the reply.
   bool defers_size = false;
 
   bool operator==(const WriteRequest&) const = default;
@@ -49,12 +49,11 @@ struct WriteReply {
   bool is_contended = false;  // The previous write of the file was not forwarded by this sender.
   std::optional<InodeId> receipt_file;
   TimePoint server_time;
-  std::optional<VersionedSize> size;  // From protocol 1.2 on, of the file after an applied write.
+  std::optional<VersionedSize> size;  // Of the file after an applied write.
 
   bool operator==(const WriteReply&) const = default;
 };
 
-// From protocol 1.2 on.
 struct ReadRequest {
   uint64_t id = 0;
   InodeId file;

@@ -54,9 +54,6 @@ Task<std::optional<InodeFields>> ReadForwarder::read_stat_fields(InodeId id) {
 
 Task<std::optional<ReadForwarder::FileSnapshot>> ReadForwarder::request_snapshot(
     ReadRequest request) {
-  if (!volume_.has_feature(kOpenFileFeature)) {
-    co_return std::nullopt;
-  }
   request.id = volume_.environment.random.generate_integer();
   PendingRequest& pending = pending_requests_[request.id];
   const ScopeExit finish_request([&] { pending_requests_.erase(request.id); });
@@ -105,10 +102,8 @@ Task<> ReadForwarder::answer_request(NodeId sender, ReadRequest request, bool is
       volume_.kernel_cache.invalidate_attributes(id);
     }
   }
-  if (const ProtocolVersion version = volume_.view->active_version;
-      has_feature(version, kOpenFileFeature)) {
-    transport_.send(sender, Channel::kWrite, encode_forwarding_message(version, reply));
-  }
+  transport_.send(sender, Channel::kWrite,
+                  encode_forwarding_message(volume_.view->active_version, reply));
 }
 
 }  // namespace rollfs

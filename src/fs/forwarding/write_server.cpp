@@ -275,9 +275,6 @@ Task<> WriteServer::update_own_kernel(LockedInode inode, uint64_t old_size) {
     co_await volume_.kernel_cache.invalidate_pages(id);
   }
   if (is_referenced && size.size != old_size) {
-    co_await services_.files.get_open_files().invalidate_size(id);
-  }
-  if (is_referenced && size.size != old_size && is_watching_enabled(volume_)) {
     co_await volume_.kernel_cache.update_size(id, sizes.find_latest_size(id).value_or(latest_size),
                                               /*may_have_shrunk=*/false);
   }

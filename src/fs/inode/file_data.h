@@ -64,11 +64,6 @@ class FileData : private LockHooks {
   // See Filesystem. Defined in file_stores.cpp.
   Task<Result<bool>> try_write_stores(InodeId id, std::span<const PageRun> runs);
 
-  // See ClusterFilesystem. Defined in file_zeros.cpp.
-  Task<Result<>> convert_unwritten_extents();
-  // Returns when no call is running that has been permitted to create unwritten extents.
-  Task<> wait_for_preallocations();
-
   // Makes the results of stage_write() durable.
   Task<Result<>> commit_write(Inode& inode);
   WriteContention& get_contention() { return contention_; }
@@ -168,17 +163,11 @@ class FileData : private LockHooks {
   Task<Result<std::optional<SharedMemoryOwners>>> find_mutex_owners(Inode& inode, ByteSpan header);
 
   // file_ranges.cpp
-  Task<Result<bool>> preallocate(Inode& inode, const RangeChange& change);
+  Task<Result<>> preallocate(Inode& inode, const RangeChange& change);
   Task<Result<>> allocate_unwritten(Inode& inode, uint64_t begin, uint64_t end);
   Task<Result<>> start_hole(Inode& inode, uint64_t begin, uint64_t end, bool keeps_blocks);
   Task<Result<Buffer>> copy_with_zeros(Inode& inode, uint64_t offset, size_t size);
   Task<Result<>> finish_hole(Inode& inode);
-
-  // file_zeros.cpp
-  Task<Result<>> write_zeros(Inode& inode, uint64_t begin, uint64_t end, SpacePriority priority);
-  Task<Result<>> fill_holes(Inode& inode, uint64_t begin, uint64_t end);
-  Task<Result<>> convert_file_if_intact(InodeId id);
-  Task<Result<>> convert_file(InodeId id);
 
   Volume& volume_;
   SlotTable& table_;
@@ -194,8 +183,6 @@ class FileData : private LockHooks {
   std::map<InodeId, LockPin> pins_;
   std::set<InodeId> shared_pins_;     // Those of `pins_` that only pin_size() has requested.
   uint64_t reserved_hole_count_ = 0;  // In blocks, of all files.
-  size_t preallocation_count_ = 0;
-  WaitQueue preallocation_finished_;
   ScratchJournal journal_;
   ReadAhead read_ahead_;
   WriteContention contention_{volume_.get_loop()};

@@ -101,34 +101,17 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   }
   const uint64_t end = change.offset + change.size;
   CO_TRY(co_await finish_truncation(*inode));
-  size_t added_count =
-      change.allocates_space && volume_.has_feature(kUnwrittenExtentsFeature) ? 1 : 0;
-  preallocation_count_ += added_count;
-  const auto end_preallocation = [&] {
-    preallocation_count_ -= std::exchange(added_count, 0);
-    preallocation_finished_.notify_all();
-  };
-  const ScopeExit end_after_failure([&] { end_preallocation(); });
-  bool is_allocated = false;
   if (change.allocates_space) {
-    is_allocated = CO_TRY(co_await preallocate(*inode, change));
+    CO_TRY(co_await preallocate(*inode, change));
   }
   CO_TRY(co_await remove_capabilities(*inode, space_));
   const uint64_t old_size = inode->get_fields().size;
   if (change.zeroes_data && (change.offset < old_size || inode->get_fields().block_count > 0)) {
     CO_TRY(co_await start_hole(*inode, change.offset,
                                end < old_size ? end : std::max(end, round_up(old_size, kBlockSize)),
-                               is_allocated));
+                               change.allocates_space));
   } else {
     CO_TRY(co_await volume_.log.wait_for_capacity());
-  }
-  if (change.allocates_space && !is_allocated) {
-    const Result<> result = co_await fill_holes(*inode, change.offset / kBlockSize,
-                                                divide_rounding_up(end, kBlockSize));
-    if (!result) {
-      co_await try_finish_truncation(*inode);
-      co_return result;
-    }
   }
 
   InodeFields& fields = inode->modify_fields();
@@ -137,7 +120,6 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   clear_privileges_after_write(fields, change.caller);
 
   co_await try_finish_truncation(*inode);
-  end_preallocation();  // The publication waits for the result of a rollback.
   std::optional<SizeChange> size_change = get_sizes().record_change(inode, old_size);
   if (size_change || requires_commit(*inode) || cache_.is_over_capacity()) {
     inode->record_pending_commit();
@@ -151,11 +133,9 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   co_return {};
 }
 
-// Gives the holes of the range unwritten extents. Returns false, after only a check of the free
-// space, while some member may be unable to read those. Like ext4 and XFS, it keeps what it has
-// allocated if other calls exhaust the space meanwhile.
-Task<Result<bool>> FileData::preallocate(Inode& inode, const RangeChange& change) {
-  const bool has_feature = volume_.has_feature(kUnwrittenExtentsFeature);
+// Gives the holes of the range unwritten extents. Like ext4 and XFS, it keeps what it has allocated
+// if other calls exhaust the space meanwhile.
+Task<Result<>> FileData::preallocate(Inode& inode, const RangeChange& change) {
   CO_TRY(co_await write_back(inode));
   const uint64_t begin = change.offset / kBlockSize;
   const uint64_t end = divide_rounding_up(change.offset + change.size, kBlockSize);
@@ -164,25 +144,13 @@ Task<Result<bool>> FileData::preallocate(Inode& inode, const RangeChange& change
   if (!layout.holes.empty()) {
     CO_TRY(co_await space_.check_free_space(layout.hole_count));
   } else if (!change.zeroes_data) {
-    co_return true;
+    co_return {};
   }
-  bool is_enabled = false;
-  if (has_feature) {
-    is_enabled = CO_TRY(co_await volume_.enable_unwritten_extents());
-  }
-  if (!is_enabled) {
-    // No written extent may stay past the end, and an atomic zeroing would free the blocks. Mode 0
-    // must not give this error: the emulation in posix_fallocate() overwrites concurrent writes.
-    if (change.zeroes_data ||
-        (!change.extends_file && end > divide_rounding_up(inode.get_fields().size, kBlockSize))) {
-      co_return make_error(EOPNOTSUPP);
-    }
-    co_return false;
-  }
+  CO_TRY(co_await volume_.enable_unwritten_extents());
   for (const BlockInterval& hole : layout.holes) {
     CO_TRY(co_await allocate_unwritten(inode, hole.begin, hole.end));
   }
-  co_return true;
+  co_return {};
 }
 
 // No block of [begin, end) has an extent.

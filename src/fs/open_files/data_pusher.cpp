@@ -4,14 +4,13 @@
 
 namespace rollfs {
 
-bool DataPusher::can_push(const WatcherList& watchers, size_t size) const {
-  return watchers && watchers->size() <= kMaxReceiverCount && size <= kMaxDataSize &&
-         volume_.has_feature(kOwnerFeature);
+bool DataPusher::can_push(const WatcherList& watchers, size_t size) {
+  return watchers && watchers->size() <= kMaxReceiverCount && size <= kMaxDataSize;
 }
 
 void DataPusher::push_data(Inode& inode, uint64_t offset, size_t size,
                            const std::vector<NodeId>& receivers, bool requests_lock) {
-  if (!inode.is_committed() || !volume_.has_feature(kOwnerFeature)) {
+  if (!inode.is_committed()) {
     return;
   }
   const FileCache::Run run =

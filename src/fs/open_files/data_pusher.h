@@ -16,7 +16,7 @@ class DataPusher {
   DataPusher(Volume& volume, Transport& transport) : volume_(volume), transport_(transport) {}
 
   // True if a write of `size` bytes is worth sending to `watchers`.
-  [[nodiscard]] bool can_push(const WatcherList& watchers, size_t size) const;
+  static bool can_push(const WatcherList& watchers, size_t size);
   // Sends the cached blocks at the start of the byte range, unless `inode` has an uncommitted
   // change. With `requests_lock`, each receiver requests the lock for reading at once.
   void push_data(Inode& inode, uint64_t offset, size_t size, const std::vector<NodeId>& receivers,

@@ -1,7 +1,6 @@
 #include "fs/open_files/open_files.h"
 
 #include "base/log.h"
-#include "base/scope_exit.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -52,26 +51,14 @@ void OpenFiles::stop() {
   restore_tasks_.cancel_all();
   request_tasks_.cancel_all();
   queued_files_.clear();
-  forget_files();
-}
-
-void OpenFiles::forget_files() {
-  unwatched_files_.clear();
   watches_.release_all();
   sizes_.stop_tracking_all();
 }
 
 void OpenFiles::handle_view_change() {
   client_.handle_view_change();
-  const bool has_feature = is_watching_enabled(volume_);
-  const bool had_feature = std::exchange(had_feature_, has_feature);
   const std::shared_ptr<const View> previous_view = std::exchange(previous_view_, volume_.view);
-  if (!has_feature) {
-    forget_files();
-  } else if (is_running_ && !had_feature) {
-    restore_files();
-    unwatched_files_ = queued_files_;
-  } else if (is_running_ && has_finished_recovery(*previous_view, *volume_.view)) {
+  if (is_running_ && has_finished_recovery(*previous_view, *volume_.view)) {
     // The failed node may have committed a size without publishing it.
     std::vector<InodeId> files = volume_.kernel_cache.list_open_files();
     std::erase_if(files, [this](InodeId id) {
@@ -108,11 +95,8 @@ Task<> OpenFiles::restore_queued_files() {
     if (is_open(id)) {
       result = co_await sizes_.refresh_size(id, /*may_have_shrunk=*/true);
     }
-    if (result && is_watching_enabled(volume_)) {
+    if (result) {
       result = co_await uses_.restore_uses(id);
-    }
-    if (!queued_files_.contains(id)) {
-      unwatched_files_.erase(id);
     }
     // Calls on a freed or damaged file fail, so its size does not matter.
     if (!result && result.error().code != ESTALE && result.error().code != kErrorCorrupt) {
@@ -138,32 +122,7 @@ Task<Result<>> OpenFiles::prepare_downconversion(RecordNumber number, LockMode t
     co_return {};
   }
   sizes_.start_tracking(*id);
-  CO_TRY(co_await watches_.watch_lock(LockType::kInode, *id));
-  if (target_mode != LockMode::kProtectedRead) {
-    co_await invalidate_size(*id);
-  }
-  co_return {};
-}
-
-Task<> OpenFiles::invalidate_size(InodeId id) {
-  return volume_.has_feature(kOpenFileFeature) ? Task<>()
-                                               : volume_.kernel_cache.invalidate_size(id);
-}
-
-// Other nodes can get the view with the older protocol first.
-Task<> OpenFiles::prepare_version_change() {
-  handle_view_change();
-  {
-    // An invalidation waits for write-backs, which can send a size.
-    client_.set_vote_delayed(true);
-    const ScopeExit end_delay([this] { client_.set_vote_delayed(false); });
-    for (const InodeId id : volume_.kernel_cache.list_open_files()) {
-      if (watches_.is_watching(id.number)) {
-        co_await invalidate_size(id);
-      }
-    }
-  }
-  co_await client_.drain_requests();
+  co_return co_await watches_.watch_lock(LockType::kInode, *id);
 }
 
 void OpenFiles::record_close(InodeId id) {
@@ -211,12 +170,9 @@ Task<> OpenFiles::answer_request(NodeId sender, OpenFileMessage request, InodeId
   } else if (co_await uses_.answer_query(std::get<UseQuery>(request.body))) {
     reply = WatcherReply::kInUse;
   }
-  // Each sender has its replies before it votes for a rollback.
-  if (const ProtocolVersion version = volume_.view->active_version;
-      has_feature(version, kOpenFileFeature)) {
-    transport_.send(sender, Channel::kOpenFile,
-                    encode_open_file_message({version, request.request_id, reply}));
-  }
+  transport_.send(
+      sender, Channel::kOpenFile,
+      encode_open_file_message({volume_.view->active_version, request.request_id, reply}));
 }
 
 }  // namespace rollfs

@@ -30,15 +30,9 @@ class OpenFiles {
   // Follows the end of all references.
   void stop();
   void handle_view_change();
-  // True from a switch to protocol 1.2 until each file that was open has been restored once.
-  [[nodiscard]] bool is_activating() const { return !unwatched_files_.empty(); }
-  // Follows the change of the usable protocol version, and precedes the vote of this node.
-  Task<> prepare_version_change();
 
   // The part of the downconversion of a kInode lock that follows the commit.
   Task<Result<>> prepare_downconversion(RecordNumber number, LockMode target_mode);
-  // Precedes the return of a change by another node, which sends no size under protocol 1.1.
-  Task<> invalidate_size(InodeId id);
   void record_close(InodeId id);
   // Starts to read the sizes and to take the locks of all open files.
   void restore_files();
@@ -51,7 +45,6 @@ class OpenFiles {
   Result<> receive_message(NodeId sender, ByteSpan encoded_message);
   Task<> answer_request(NodeId sender, OpenFileMessage request, InodeId file);
   Task<> restore_queued_files();
-  void forget_files();
   [[nodiscard]] bool is_open(InodeId id) const;
 
   Volume& volume_;
@@ -63,10 +56,8 @@ class OpenFiles {
   UseExclusion uses_;
   DataPusher pusher_{volume_, transport_};
   bool is_running_ = false;
-  bool had_feature_ = false;  // As of the last handle_view_change(), like `previous_view_`.
-  std::shared_ptr<const View> previous_view_;
+  std::shared_ptr<const View> previous_view_;  // As of the last handle_view_change().
   std::set<InodeId> queued_files_;
-  std::set<InodeId> unwatched_files_;  // See is_activating().
   TaskScope restore_tasks_;
   TaskScope request_tasks_;
 };

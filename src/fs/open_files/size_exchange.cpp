@@ -63,9 +63,6 @@ Task<Result<>> SizeExchange::commit_change(LockedInode inode, std::optional<Size
 }
 
 Task<Result<>> SizeExchange::republish_size(InodeId id) {
-  if (!is_watching_enabled(volume_)) {
-    co_return {};
-  }
   count_probe("fs.size_republished");
   LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   std::optional<SizeChange> change = record_change(inode, std::nullopt);
@@ -73,9 +70,6 @@ Task<Result<>> SizeExchange::republish_size(InodeId id) {
 }
 
 void SizeExchange::start_tracking(InodeId id) {
-  if (!is_watching_enabled(volume_)) {
-    return;
-  }
   latest_sizes_.try_emplace(id.number);
   if (const std::shared_ptr<Inode> inode = inodes_.find(id.number)) {
     record_size(id, get_size(*inode));
@@ -83,7 +77,7 @@ void SizeExchange::start_tracking(InodeId id) {
 }
 
 uint64_t SizeExchange::record_size(InodeId id, VersionedSize size) {
-  if (!is_watching_enabled(volume_) || volume_.kernel_cache.get_open_counts(id).total == 0) {
+  if (volume_.kernel_cache.get_open_counts(id).total == 0) {
     return size.size;
   }
   std::optional<VersionedSize>& latest = latest_sizes_[id.number];

@@ -31,9 +31,6 @@ UseExclusion::UseExclusion(Volume& volume, InodeCache& inodes, ReferenceTable& r
 }
 
 Task<Result<>> UseExclusion::check_use(InodeId id, ExclusiveUse use) {
-  if (!is_watching_enabled(volume_)) {
-    co_return {};
-  }
   LockGuard inode_guard =
       CO_TRY(co_await volume_.lock(LockType::kInode, id.number, LockMode::kProtectedRead));
   const InodeFields fields = CO_TRY(co_await inodes_.read_stat_fields(id, inode_guard));

@@ -15,13 +15,12 @@ std::array<LockName, 2> list_watch_names(RecordNumber number) {
 
 Task<Result<>> WatchSet::watch_lock(LockType type, InodeId id) {
   const LockName name = make_watch_name(make_lock_name(type, id.number));
-  if (guards_.contains(name) || !is_watching_enabled(volume_)) {
+  if (guards_.contains(name)) {
     co_return {};
   }
   count_probe("fs.open_file_watched");
   LockGuard guard = CO_TRY(co_await volume_.locks.acquire(name, kWatchMode));
-  if (!is_stopped_ && volume_.kernel_cache.get_open_counts(id).total > 0 &&
-      is_watching_enabled(volume_)) {
+  if (!is_stopped_ && volume_.kernel_cache.get_open_counts(id).total > 0) {
     guards_[name] = std::move(guard);
   } else {
     volume_.locks.release_when_idle(name);

@@ -6,11 +6,6 @@
 
 namespace rollfs {
 
-// Stays true during the vote on a rollback, which any node can still refuse.
-inline bool is_watching_enabled(const Volume& volume) {
-  return has_feature(volume.view->active_version, kOpenFileFeature);
-}
-
 class WatchSet {
  public:
   explicit WatchSet(Volume& volume) : volume_(volume) {}

@@ -2,7 +2,6 @@
 
 #include "base/probe.h"
 #include "base/scope_exit.h"
-#include "fs/open_files/watch_set.h"
 
 namespace rollfs {
 namespace {
@@ -16,23 +15,13 @@ constexpr Duration kMaxResendInterval = 250ms;
 
 Task<bool> WatcherClient::send_request(OpenFileMessageBody request, WatcherList watchers,
                                        std::vector<NodeId> skipped_nodes) {
-  // After its vote for a rollback this node sends no request. The next view has the result.
-  while (watchers && is_watching_enabled(volume_) && !volume_.has_feature(kOpenFileFeature) &&
-         !is_vote_delayed_) {
-    co_await view_changed_.wait();
-  }
-  if (!watchers || !is_watching_enabled(volume_)) {
+  if (!watchers) {
     co_return false;
   }
   // Random, so that it differs from those of the predecessor in a live upgrade.
   const uint64_t id = volume_.environment.random.generate_integer();
   PendingRequest& pending = pending_requests_[id];
-  const ScopeExit finish_request([&] {
-    pending_requests_.erase(id);
-    if (pending_requests_.empty()) {
-      drained_.notify_all();
-    }
-  });
+  const ScopeExit finish_request([&] { pending_requests_.erase(id); });
   std::ranges::sort(skipped_nodes);
   std::ranges::copy_if(*watchers, std::back_inserter(pending.awaited_nodes), [&](NodeId node) {
     return !std::ranges::binary_search(skipped_nodes, node);
@@ -70,7 +59,6 @@ void WatcherClient::accept_reply(NodeId sender, uint64_t request_id, WatcherRepl
 }
 
 void WatcherClient::handle_view_change() {
-  view_changed_.notify_all();
   for (auto& [id, request] : pending_requests_) {
     remove_departed_nodes(request);
   }
@@ -85,12 +73,6 @@ void WatcherClient::remove_departed_nodes(PendingRequest& request) const {
   std::erase_if(*request.watchers, has_departed);
   if (std::erase_if(request.awaited_nodes, has_departed) > 0 && request.awaited_nodes.empty()) {
     request.answered.notify_all();
-  }
-}
-
-Task<> WatcherClient::drain_requests() {
-  while (!pending_requests_.empty()) {
-    co_await drained_.wait();
   }
 }
 

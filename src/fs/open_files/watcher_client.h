@@ -21,10 +21,6 @@ class WatcherClient {
                           std::vector<NodeId> skipped_nodes = {});
   void accept_reply(NodeId sender, uint64_t request_id, WatcherReply reply);
   void handle_view_change();
-  // Returns when no request awaits a reply.
-  Task<> drain_requests();
-  // While this is true, the preparation of a rollback does not stop the requests yet.
-  void set_vote_delayed(bool is_delayed) { is_vote_delayed_ = is_delayed; }
 
  private:
   struct PendingRequest {
@@ -39,9 +35,6 @@ class WatcherClient {
   Volume& volume_;
   Transport& transport_;
   std::map<uint64_t, PendingRequest> pending_requests_;
-  bool is_vote_delayed_ = false;
-  WaitQueue drained_;
-  WaitQueue view_changed_;
 };
 
 }  // namespace rollfs

@@ -41,8 +41,7 @@ ScratchPredictor::ScratchPredictor(Volume& volume, DirectoryCache& directories,
 }
 
 bool ScratchPredictor::predict_pending_name(const NewFile& file) const {
-  return can_be_scratch_file(file) && !was_last_candidate_lasting_ &&
-         volume_.has_feature(kNameLockFeature);
+  return can_be_scratch_file(file) && !was_last_candidate_lasting_;
 }
 
 // In a shared directory a wrong prediction shows on other nodes, so it needs evidence.

@@ -206,21 +206,6 @@ Task<> SlotAdopter::run() {
   }
 }
 
-Task<Result<>> SlotAdopter::check_no_extensions() {
-  const Mutex::Guard guard = co_await scan_mutex_.lock();
-  const Result<> adoption = co_await adopt_assigned_slots();
-  if (table_.has_extensions() || (!adoption && adoption.error().code == ENOSPC)) {
-    co_return make_error(EPERM,
-                         "its slot table has been extended for {} unlinked files that are still "
-                         "open; close them first",
-                         orphans_.get_orphan_count());
-  }
-  if (!adoption || !volume_.view->recoveries.empty()) {
-    co_return make_error(EBUSY, "the slot table of a departed member is not adopted yet");
-  }
-  co_return {};
-}
-
 Task<Result<>> SlotAdopter::adopt_unlocked_slots() {
   const auto acquire_stop_lock = [this](LockMode mode) {
     return run_with_timeout(volume_.get_loop(), kStopLockTimeout,

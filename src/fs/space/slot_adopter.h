@@ -15,8 +15,6 @@ class SlotAdopter : private LockHooks {
   // Locks and loads this node's own table, then starts to watch the other slots.
   Task<Result<>> start();
   void handle_view_change();
-  // Fails if this node's table has extensions, or one that is not adopted yet may have them.
-  Task<Result<>> check_no_extensions();
   // Also adopts the tables of the members that have stopped, whose orphans this node may have kept
   // open. Requires that it has dropped its references.
   Task<> stop();

@@ -38,7 +38,7 @@ Task<> TableExtender::run() {
 }
 
 Task<Result<>> TableExtender::add_extensions() {
-  while (table_.needs_extension() && volume_.has_feature(kTableExtensionFeature)) {
+  while (table_.needs_extension()) {
     Result<std::vector<RecordClaim>> result = co_await space_.claim_records(kExtensionBatchSize);
     if (!result && result.error().code == ENOSPC &&
         table_.get_header().entry_count > table_.get_capacity() / 2) {
@@ -46,11 +46,9 @@ Task<Result<>> TableExtender::add_extensions() {
     }
     std::vector<RecordClaim> claims = CO_TRY(std::move(result));
     CO_TRY(co_await volume_.log.wait_for_capacity());
-    if (volume_.has_feature(kTableExtensionFeature)) {
-      count_probe("fs.slot_table_extended");
-      for (RecordClaim& claim : claims) {
-        claim.extend_table();
-      }
+    count_probe("fs.slot_table_extended");
+    for (RecordClaim& claim : claims) {
+      claim.extend_table();
     }
   }
   co_return {};

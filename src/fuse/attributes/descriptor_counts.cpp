@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 
-#include "fuse/protocol/file_handle.h"
-
 namespace rollfs {
 namespace {
 
@@ -35,16 +33,6 @@ std::optional<ExclusiveUse> get_file_use(uint32_t flags) {
   return (flags & kExecuteFlag) != 0 ? std::optional(ExclusiveUse::kExecute) : std::nullopt;
 }
 
-// The releases that count descriptors are those that set FileHandle::reports_closes.
-uint32_t DescriptorCounts::get_counted_flags(KernelInodeId inode,
-                                             const fuse_release_in& release) const {
-  const FileHandle handle = decode_file_handle(release.fh);
-  const auto first = first_counted_handles_.find(inode);
-  const bool is_counted = handle.reports_closes != 0 && (first == first_counted_handles_.end() ||
-                                                         handle.serial_number >= first->second);
-  return is_counted ? release.flags : O_RDONLY;
-}
-
 void DescriptorCounts::begin_open(KernelInodeId inode, uint32_t flags) {
   OpenCounts& counts = counts_[inode];
   ++counts.total;
@@ -65,9 +53,6 @@ void DescriptorCounts::cancel_open(KernelInodeId inode, uint32_t flags) {
 }
 
 void DescriptorCounts::record_release(KernelInodeId inode, uint32_t flags) {
-  if (table_.get_inode(inode).open_count == 0 && first_counted_handles_.erase(inode) > 0) {
-    table_.get_record().erase_entries(EntryKind::kFirstCountedHandle, inode);
-  }
   const auto found = counts_.find(inode);
   if (found == counts_.end()) {
     return;
@@ -117,36 +102,14 @@ void DescriptorCounts::restore_state(SnapshotReader& reader) {
   }
 }
 
-void DescriptorCounts::save_uncounted_handles(SnapshotWriter& writer) const {
-  writer.write_section(kUncountedHandleSection, [&] { writer.write(first_counted_handles_); });
-}
-
-void DescriptorCounts::restore_uncounted_handles(SnapshotReader& reader) {
-  reader.read_section(kUncountedHandleSection, [&] { reader.read_into(first_counted_handles_); });
-  if (reader.get_format() < kFirstSectionedFormat) {
-    for (const InodeId id : list_open_files()) {
-      const KernelInodeId inode = table_.find_inode(id);
-      const FileHandle next{.serial_number = table_.get_inode(inode).next_handle_number};
-      first_counted_handles_[inode] = next.serial_number;
-    }
+Result<> DescriptorCounts::check_all_counted(SnapshotReader& reader) {
+  std::map<KernelInodeId, uint32_t> uncounted_files;
+  reader.read_section(kUncountedHandleSection, [&] { reader.read_into(uncounted_files); });
+  if (!uncounted_files.empty()) {
+    return make_error(EBUSY, "{} files have been open since release 1.1; close them first",
+                      uncounted_files.size());
   }
-}
-
-void DescriptorCounts::publish_uncounted_handles() {
-  for (const auto& [inode, serial_number] : first_counted_handles_) {
-    table_.get_record().set_entry(EntryKind::kFirstCountedHandle, inode, serial_number);
-  }
-}
-
-void DescriptorCounts::recover_uncounted_handles() {
-  RecoveryRecord& record = table_.get_record();
-  for (const RecordedEntry& entry : record.list_entries(EntryKind::kFirstCountedHandle)) {
-    if (table_.get_inode(entry.inode).open_count > 0) {
-      first_counted_handles_[entry.inode] = static_cast<uint32_t>(entry.key);
-    } else {
-      record.erase_entries(EntryKind::kFirstCountedHandle, entry.inode);
-    }
-  }
+  return {};
 }
 
 }  // namespace rollfs

@@ -3,8 +3,6 @@
 
 #include <linux/fuse.h>
 
-#include <map>
-
 #include "fs/filesystem.h"
 #include "fuse/names/inode_table.h"
 
@@ -13,7 +11,6 @@ namespace rollfs {
 // Returns the use that excludes others, if the open `flags` have one.
 std::optional<ExclusiveUse> get_file_use(uint32_t flags);
 
-// A descriptor that release 1.1.1 has opened or inherited counts only in OpenCounts::total.
 class DescriptorCounts {
  public:
   explicit DescriptorCounts(InodeTable& table) : table_(table) {}
@@ -26,9 +23,6 @@ class DescriptorCounts {
   // KernelInode::open_count no longer includes the descriptor.
   void record_release(KernelInodeId inode, uint32_t flags);
 
-  // Returns the open flags under which the descriptor of `release` was counted.
-  [[nodiscard]] uint32_t get_counted_flags(KernelInodeId inode,
-                                           const fuse_release_in& release) const;
   [[nodiscard]] OpenCounts get_counts(KernelInodeId inode) const;
   [[nodiscard]] std::vector<InodeId> list_open_files() const;
 
@@ -36,19 +30,13 @@ class DescriptorCounts {
   void restore_counts(KernelInodeId inode, OpenCounts counts);
   void save_state(SnapshotWriter& writer) const;
   void restore_state(SnapshotReader& reader);
-
-  // For the descriptors whose counts handover format 1 has dropped.
-  void save_uncounted_handles(SnapshotWriter& writer) const;
-  void restore_uncounted_handles(SnapshotReader& reader);
-  void publish_uncounted_handles();
-  void recover_uncounted_handles();
+  // Fails if the predecessor has open files that it has inherited from release 1.1.
+  static Result<> check_all_counted(SnapshotReader& reader);
 
  private:
   InodeTable& table_;
   // OpenCounts::total has only the pending opens here. Lacks the files for which all are 0.
   boost::unordered_flat_map<KernelInodeId, OpenCounts> counts_;
-  // The lowest FileHandle::serial_number that `counts_` includes, for the open files with a limit.
-  std::map<KernelInodeId, uint32_t> first_counted_handles_;
 };
 
 }  // namespace rollfs

@@ -316,10 +316,6 @@ Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCal
     const ScopeExit finish_commit([&] { call.is_committing_stores = false; });
     CO_TRY(co_await mappings_.commit_stores(key.inode));
   }
-  if (lock.mode == FileLockMode::kExclusive && key.kind == FileLockKind::kFcntl &&
-      mappings_.may_be_mapped(key.inode)) {
-    CO_TRY(co_await check_mapping_coherence(key, lock));
-  }
   if (!is_unlock && key.kind == FileLockKind::kFcntl) {
     inode.needs_flush = true;
     co_await watch_owner(call, key);
@@ -350,21 +346,6 @@ Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCal
     withdraw_owner(key);
   }
   co_return std::nullopt;
-}
-
-// Each user of SQLite's index holds a shared lock on a byte beside those that writers lock. Other
-// nodes cannot see the stores of release 1.1, so a writer here would overwrite its transactions.
-Task<Result<>> FileLockHandler::check_mapping_coherence(OwnerKey key, FileLock request) {
-  if (kTransactionBytes.extend_to(request.range) != kTransactionBytes) {
-    co_return {};
-  }
-  const std::vector<FileLock> locks =
-      CO_TRY(co_await manager_->list_locks_of_older_members(get_target(key), "1.2.0"));
-  if (std::ranges::none_of(locks, is_connection_lock)) {
-    co_return {};
-  }
-  count_probe("fuse.lock_beside_incoherent_mapping_refused");
-  co_return make_error(ENOLCK);
 }
 
 void FileLockHandler::check_descriptor(LockCall& call) const {

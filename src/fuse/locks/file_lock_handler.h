@@ -101,7 +101,6 @@ class FileLockHandler {
   void fail_call(LockCall& call, int error_code);
   static void finish_call(LockCall& call);
 
-  Task<Result<>> check_mapping_coherence(OwnerKey key, FileLock request);
   Task<bool> can_deadlock(const LockCall& call);
 
   Task<> watch_owner(const LockCall& call, OwnerKey key);

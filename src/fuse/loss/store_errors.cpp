@@ -191,15 +191,7 @@ std::vector<StoreErrors::LostDescendant> StoreErrors::list_lost_descendants(
 
 void StoreErrors::save_state(SnapshotWriter& writer) const {
   writer.write(losses_);
-  // Without that section, close() would not report the loss.
-  SnapshotSection section = kStoreInodeSection;
-  if (writer.get_format() < section.first_format &&
-      std::ranges::any_of(inodes_with_lost_stores_, [this](KernelInodeId inode) {
-        return table_.get_inode(inode).open_count > 0;
-      })) {
-    section.kind = SectionKind::kCritical;
-  }
-  writer.write_section(section, [&] { writer.write(inodes_with_lost_stores_); });
+  writer.write_section(kStoreInodeSection, [&] { writer.write(inodes_with_lost_stores_); });
   if (has_unreported_loss()) {
     writer.write_section(kUnreportedLossSection, [&] { writer.write(unreported_losses_); });
     writer.write_section(kSharedLossSection, [&] { writer.write(shared_losses_); });
@@ -215,14 +207,6 @@ void StoreErrors::restore_state(SnapshotReader& reader) {
   }
   reader.read_section(kSharedLossSection, [&] { reader.read_into(shared_losses_); });
   reader.read_section(kUnreportedLossSection, [&] { reader.read_into(unreported_losses_); });
-  // Releases 1.1.1 and 1.2.0 do not write that section.
-  for (const auto& [inode, loss] : losses_) {
-    if (loss.notified_handles.empty() && inode < table_.get_id_limit()) {
-      unreported_losses_.try_emplace(
-          table_.get_inode(inode).id,
-          UnreportedLoss{loss.error_code, inodes_with_lost_stores_.contains(inode)});
-    }
-  }
 }
 
 void StoreErrors::publish_state() {

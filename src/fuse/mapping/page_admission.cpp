@@ -327,7 +327,7 @@ Task<> WritablePages::wait_for_admission(Access& access) {
   if (size_ >= max_size_) {
     co_await evict_old_pages();
   }
-  if (file.state == PageState::kInherited || file.state == PageState::kLost) {
+  if (file.state == PageState::kLost) {
     start_flush(file);
   }
   while (file.is_flushing || change_counts_.contains(file.inode)) {

@@ -22,13 +22,12 @@ bool fits_one_commit(size_t page_count) {
 }  // namespace
 
 PageWriter::PageWriter(EventLoop& loop, FuseChannel channel, InodeTable& table,
-                       PageInvalidator& pages, InheritedTwins& twins, StoreErrors& errors,
+                       PageInvalidator& pages, StoreErrors& errors,
                        std::function<void(KernelInodeId)> forget_inode)
     : loop_(loop),
       channel_(channel),
       table_(table),
       pages_(pages),
-      twins_(twins),
       errors_(errors),
       forget_inode_(std::move(forget_inode)),
       write_tasks_(loop) {}
@@ -86,7 +85,7 @@ void PageWriter::send_early_replies(KernelInodeId inode) {
     return;
   }
   WriteQueue& queue = found->second;
-  if (!can_withhold_reply(inode, queue)) {
+  if (!queue.may_withhold_reply) {
     send_withheld_reply(inode, queue);
   } else if (!pages_.is_collecting(inode)) {
     return;
@@ -104,11 +103,6 @@ void PageWriter::stop_withholding(KernelInodeId inode) {
     queue->second.may_withhold_reply = false;
     send_early_replies(inode);
   }
-}
-
-// A merge of twins needs the inode lock, whose release can wait for the invalidation.
-bool PageWriter::can_withhold_reply(KernelInodeId inode, const WriteQueue& queue) const {
-  return !twins_.contains(inode) && queue.may_withhold_reply;
 }
 
 void PageWriter::send_reply(const DeferredReply& reply) {
@@ -215,7 +209,7 @@ Task<Result<>> PageWriter::write_pages(KernelInodeId inode, const Pages& pages) 
       size += page->second.size();
     }
   }
-  if (runs.size() > 1 && fits_one_commit(pages.size()) && !twins_.contains(inode)) {
+  if (runs.size() > 1 && fits_one_commit(pages.size())) {
     const bool is_written =
         CO_TRY(co_await filesystem_->try_write_stores(table_.get_inode(inode).id, runs));
     if (is_written) {
@@ -237,9 +231,6 @@ Task<Result<>> PageWriter::write_pages(KernelInodeId inode, const Pages& pages) 
 Task<Result<>> PageWriter::write_run(KernelInodeId inode, PageRun run) {
   const InodeId id = table_.get_inode(inode).id;
   const Buffer data = concatenate_buffers(run.pages);
-  if (twins_.contains(inode)) {
-    co_return co_await twins_.merge_pages(*filesystem_, id, inode, run.offset, data.get_span());
-  }
   co_return co_await filesystem_->write(id, run.offset, data.get_span(),
                                         {.is_store = true, .shared_data = data});
 }

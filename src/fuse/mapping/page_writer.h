@@ -3,7 +3,6 @@
 
 #include "fs/filesystem.h"
 #include "fuse/loss/store_errors.h"
-#include "fuse/mapping/inherited_twins.h"
 #include "fuse/mapping/page_invalidator.h"
 
 namespace rollfs {
@@ -17,8 +16,7 @@ class PageWriter {
  public:
   // `forget_inode` lowers a lookup count by one.
   PageWriter(EventLoop& loop, FuseChannel channel, InodeTable& table, PageInvalidator& pages,
-             InheritedTwins& twins, StoreErrors& errors,
-             std::function<void(KernelInodeId)> forget_inode);
+             StoreErrors& errors, std::function<void(KernelInodeId)> forget_inode);
 
   void attach_filesystem(Filesystem& filesystem) { filesystem_ = &filesystem; }
   // Loses the queued pages.
@@ -68,7 +66,6 @@ class PageWriter {
   };
 
   void queue_page(KernelInodeId inode, uint64_t offset, ByteSpan data);
-  [[nodiscard]] bool can_withhold_reply(KernelInodeId inode, const WriteQueue& queue) const;
   void send_reply(const DeferredReply& reply);
   void send_withheld_reply(KernelInodeId inode, WriteQueue& queue);
   void send_replies(WriteQueue& queue, uint64_t last_batch);
@@ -83,7 +80,6 @@ class PageWriter {
   FuseChannel channel_;
   InodeTable& table_;
   PageInvalidator& pages_;
-  InheritedTwins& twins_;
   StoreErrors& errors_;
   std::function<void(KernelInodeId)> forget_inode_;
   Filesystem* filesystem_ = nullptr;

@@ -34,7 +34,6 @@ void WritablePages::detach_filesystem() {
   filesystem_ = nullptr;
   signal_blocked_processes();
   services_.writer.detach_filesystem();
-  services_.twins.clear();
   for (auto& [inode, file] : files_) {
     if (file.state != PageState::kNone) {
       file.state = PageState::kLost;
@@ -46,8 +45,7 @@ void WritablePages::detach_filesystem() {
 void WritablePages::inherit_pages(const std::vector<KernelInodeId>& inodes) {
   for (const KernelInodeId inode : inodes) {
     if (inode < services_.table.get_id_limit() && has_writable_descriptor(inode)) {
-      open_file(inode)->state =
-          services_.twins.contains(inode) ? PageState::kInherited : PageState::kLost;
+      open_file(inode)->state = PageState::kLost;
       record_sharing(inode);
     }
   }
@@ -160,8 +158,6 @@ void WritablePages::receive_write_back(const Request& request, bool is_watched) 
                                               : is_shared_memory(*file)) {
       start_flush(*file);  // Collects the other dirty pages for the same commit.
     }
-  } else if (state == PageState::kInherited) {
-    end = FileRange::kEndOfFile;
   } else {
     services_.errors.record_lost_stores(
         inode, {EIO, "the node has lost the lock under which the page was read"});
@@ -263,7 +259,6 @@ Task<> WritablePages::run_flush(FileReference file) {
     co_await services_.pages.drop_all_pages(file->inode);
     co_await collect_stores(*file);
   }
-  services_.twins.erase(file->inode);
   forget_ranges(*file, file->ranges.size());
   file->state = PageState::kNone;
   file->data_end = 0;

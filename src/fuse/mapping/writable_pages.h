@@ -33,7 +33,6 @@ class WritablePages {
     PageInvalidator& pages;
     SizeUpdater& sizes;
     PageWriter& writer;
-    InheritedTwins& twins;
     StoreErrors& errors;
     WriteBackBarrier* barrier;                          // Null if the kernel needs none.
     std::function<void(KernelInodeId)> forget_inode;    // Lowers a lookup count by one.
@@ -174,8 +173,7 @@ class WritablePages {
   enum class PageState : uint8_t {
     kNone,
     kWritable,
-    kInherited,  // Release 1.1 has served them.
-    kLost,       // They were served by an earlier incarnation.
+    kLost,  // They were served by an earlier incarnation.
   };
 
   struct ServedRange {

@@ -7,7 +7,7 @@
 namespace rollfs {
 namespace {
 
-constexpr SnapshotSection kInodeSection = make_base_section("fuse.inodes");
+constexpr SnapshotSection kInodeSection{"fuse.inodes", SectionKind::kMandatory};
 
 }  // namespace
 

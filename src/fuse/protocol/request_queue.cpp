@@ -96,7 +96,7 @@ void RequestQueue::erase(Iterator request) {
 void RequestQueue::save_state(SnapshotWriter& writer) const {
   writer.write_count(requests_.size());
   for (const PendingRequest& request : requests_) {
-    CHECK(request.state == RequestState::kWaiting || request.state == RequestState::kDeferred);
+    CHECK(request.state == RequestState::kWaiting);
     writer.write(request.arrival_time, as_message(request.header), request.arguments);
   }
 }
@@ -108,7 +108,7 @@ void RequestQueue::restore_state(SnapshotReader& reader) {
     request.header = ArgumentReader(reader.read<Bytes>()).read<fuse_in_header>();
     reader.read_into(request.large_storage);
     request.arguments = request.large_storage.get_span();
-    request.state = request.is_write_back() ? RequestState::kDeferred : RequestState::kWaiting;
+    request.state = RequestState::kWaiting;
     request.is_interrupted = true;  // The predecessor may have read the INTERRUPT.
     request.position = std::prev(end());
     add_memory(request);

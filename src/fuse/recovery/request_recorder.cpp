@@ -7,13 +7,12 @@
 namespace rollfs {
 namespace {
 
-// Passes each count other than the total that includes a descriptor with `flags`. See
-// get_counted_flags().
-void visit_counts(RecordedInode& state, uint32_t flags, uint32_t counted_flags, const auto& visit) {
+// Passes each count other than the total that includes a descriptor with `flags`.
+void visit_counts(RecordedInode& state, uint32_t flags, const auto& visit) {
   if ((flags & O_ACCMODE) == O_RDWR) {
     visit(state.read_write_count);
   }
-  if (const std::optional<ExclusiveUse> use = get_file_use(counted_flags)) {
+  if (const std::optional<ExclusiveUse> use = get_file_use(flags)) {
     visit(use == ExclusiveUse::kWrite ? state.writable_count : state.executing_count);
   }
 }
@@ -94,10 +93,10 @@ void RequestRecorder::record_open(KernelInodeId inode, uint32_t flags) {
   RecordedInode& state = table_.get_record().get_inode(inode);
   ++state.open_count;
   order_stores();
-  visit_counts(state, flags, flags, [](uint32_t& count) { ++count; });
+  visit_counts(state, flags, [](uint32_t& count) { ++count; });
 }
 
-bool RequestRecorder::record_release(const Request& request, uint32_t counted_flags) {
+bool RequestRecorder::record_release(const Request& request) {
   RecordedInode& state = table_.get_record().get_inode(request.header.nodeid);
   const uint64_t request_id = request.header.unique & ~kResentRequestFlag;
   if (std::exchange(state.last_release_id, request_id) == request_id && request.is_resent()) {
@@ -108,7 +107,7 @@ bool RequestRecorder::record_release(const Request& request, uint32_t counted_fl
     count -= std::min(count, 1U);
   };
   const auto release = request.get_argument<fuse_release_in>();
-  visit_counts(state, release.flags, counted_flags, decrement);
+  visit_counts(state, release.flags, decrement);
   decrement(state.open_count);
   return true;
 }

@@ -26,7 +26,7 @@ class RequestRecorder {
   // Precedes the successful reply to `request`. `entry_inode` is the inode that it adds, or 0.
   void record_reply(const Request& request, KernelInodeId entry_inode);
   // Precedes the handling of a RELEASE. Returns false if a crashed daemon has counted `request`.
-  bool record_release(const Request& request, uint32_t counted_flags);
+  bool record_release(const Request& request);
 
  private:
   void record_open(KernelInodeId inode, uint32_t flags);

@@ -155,21 +155,11 @@ void KernelSession::release_descriptor(const Request& request) {
   const auto input = request.get_argument<fuse_release_in>();
   file_locks_.release_description_locks(inode, input.fh);
   failed_appends_.record_release(inode, input.fh);
-  const uint32_t counted_flags = open_files_.get_descriptors().get_counted_flags(inode, input);
-  if (recorder_.record_release(request, counted_flags)) {
+  if (recorder_.record_release(request)) {
     --table_.get_inode(inode).open_count;
-    open_files_.record_release(inode, counted_flags);
+    open_files_.record_release(inode, input.flags);
     writable_pages_.remove_descriptor(inode, input.flags);
     mapped_reads_.record_release(inode);
-  }
-}
-
-void KernelSession::queue_deferred_write_backs() {
-  for (auto next = requests_.begin(); next != requests_.end();) {
-    if (const RequestIterator request = next++; request->state == RequestState::kDeferred) {
-      writable_pages_.receive_write_back(*request);
-      requests_.erase(request);
-    }
   }
 }
 

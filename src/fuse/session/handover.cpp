@@ -4,13 +4,14 @@
 namespace rollfs {
 namespace {
 
-constexpr SnapshotSection kProtocolSection = make_base_section("fuse.protocol");
-constexpr SnapshotSection kRequestSection = make_base_section("fuse.requests");
-constexpr SnapshotSection kTwinSection = make_base_section("fuse.twins");
-constexpr SnapshotSection kLostStoreSection = make_base_section("fuse.lost_stores");
-constexpr SnapshotSection kPageSection = make_base_section("fuse.page_invalidations");
-constexpr SnapshotSection kNameSection = make_base_section("fuse.name_invalidations");
-constexpr SnapshotSection kFileLockSection = make_base_section("fuse.file_locks");
+constexpr SnapshotSection kProtocolSection{"fuse.protocol", SectionKind::kMandatory};
+constexpr SnapshotSection kRequestSection{"fuse.requests", SectionKind::kMandatory};
+// Release 1.2.1 requires it, but only release 1.1 had content for it.
+constexpr SnapshotSection kTwinSection{"fuse.twins", SectionKind::kMandatory};
+constexpr SnapshotSection kLostStoreSection{"fuse.lost_stores", SectionKind::kMandatory};
+constexpr SnapshotSection kPageSection{"fuse.page_invalidations", SectionKind::kMandatory};
+constexpr SnapshotSection kNameSection{"fuse.name_invalidations", SectionKind::kMandatory};
+constexpr SnapshotSection kFileLockSection{"fuse.file_locks", SectionKind::kMandatory};
 constexpr SnapshotSection kDescriptorSection{"fuse.descriptor_counts"};
 constexpr SnapshotSection kInflatedSizeSection{"fuse.inflated_sizes"};
 constexpr SnapshotSection kProgramSection{"fuse.running_programs"};
@@ -19,6 +20,8 @@ constexpr SnapshotSection kLostLockSection{"fuse.lost_file_locks"};
 constexpr SnapshotSection kResolvedNameSection{"fuse.resolved_names"};
 constexpr SnapshotSection kSuspectSection{"fuse.suspect_counts"};
 
+using EmptyTwinTable = std::pair<uint64_t, uint32_t>;
+
 }  // namespace
 
 Task<> KernelSession::restrict_caching() {
@@ -26,8 +29,6 @@ Task<> KernelSession::restrict_caching() {
   co_await metadata_cache_.restrict_caching();
   co_await writable_pages_.flush_all();
 }
-
-Task<> KernelSession::restore_inflated_sizes() { return open_files_.get_size_inflater().disable(); }
 
 void KernelSession::lift_caching_restriction() {
   metadata_cache_.lift_caching_restriction();
@@ -72,7 +73,6 @@ void KernelSession::resume() {
   mode_ = Mode::kServing;
   resumed_.notify_all();
   pages_.set_suspended(false);
-  queue_deferred_write_backs();
   scheduler_.set_paused(false);
 }
 
@@ -80,23 +80,17 @@ Result<> KernelSession::save_state(SnapshotWriter& writer) const {
   if (mode_ != Mode::kSuspended) {
     return make_error(EBUSY, "the node has stopped serving");
   }
-  if (writer.get_format() < kLostLockSection.first_format && lost_locks_.can_bar_processes()) {
-    return make_error(
-        EPERM, "handover format {} cannot bar the processes that lost a file lock; end them first",
-        writer.get_format());
-  }
   // No FORGET would end the references of `writable_pages_` in the successor.
   table_.save_state(writer,
                     [&](KernelInodeId inode) { return writable_pages_.may_be_mapped(inode); });
   writer.save_component(kProtocolSection, init_responder_);
   writer.save_component(kRequestSection, requests_);
-  writer.save_component(kTwinSection, twins_);
+  writer.write_section(kTwinSection, [&] { writer.write(EmptyTwinTable()); });
   writer.save_component(kLostStoreSection, store_errors_);
   writer.save_component(kPageSection, pages_);
   writer.save_component(kNameSection, names_);
   writer.save_component(kFileLockSection, file_locks_);
   writer.save_component(kDescriptorSection, open_files_);
-  open_files_.get_descriptors().save_uncounted_handles(writer);
   writer.save_component(kInflatedSizeSection, open_files_.get_size_inflater());
   writer.save_component(kProgramSection, open_files_.get_program_guard());
   writer.save_component(kNameExpirySection, metadata_cache_.get_name_revoker());
@@ -124,11 +118,9 @@ Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) 
     reader.require(Operations::find_handler(request.header.opcode).execute != nullptr &&
                        request.header.nodeid < table_.get_id_limit(),
                    "a waiting request has an unknown opcode or inode");
-    if (request.state == RequestState::kWaiting) {
-      submit_request(request);
-    }
+    submit_request(request);
   }
-  reader.restore_component(kTwinSection, twins_);
+  reader.read_section(kTwinSection, [&] { reader.read<EmptyTwinTable>(); });
   reader.restore_component(kLostStoreSection, store_errors_);
   reader.restore_component(kPageSection, pages_);
   writable_pages_.inherit_pages(shared_state_.inodes_with_pages.list_inodes());
@@ -136,7 +128,7 @@ Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) 
   reader.restore_component(kNameSection, names_);
   TRY(reader.restore_component(kFileLockSection, file_locks_));
   reader.restore_component(kDescriptorSection, open_files_);
-  open_files_.get_descriptors().restore_uncounted_handles(reader);
+  TRY(DescriptorCounts::check_all_counted(reader));
   open_files_.get_size_inflater().inherit_files();
   reader.restore_component(kInflatedSizeSection, open_files_.get_size_inflater());
   reader.restore_component(kProgramSection, open_files_.get_program_guard());

@@ -78,11 +78,6 @@ Task<> KernelSession::update_ownership(InodeId id) {
   }
 }
 
-Task<> KernelSession::invalidate_size(InodeId id) {
-  co_await wait_until_resumed();
-  co_await open_files_.get_size_inflater().invalidate_size(table_.find_inode(id));
-}
-
 void KernelSession::erase_inode_state(KernelInodeId inode) {
   shared_state_.inodes_with_pages.erase(inode);
   store_errors_.erase_inode(inode);

@@ -62,7 +62,6 @@ class KernelSession final : public FuseSession, private RequestExecutor {
 
   // handover.cpp
   Task<> restrict_caching() override;
-  Task<> restore_inflated_sizes() override;
   void lift_caching_restriction() override;
   Task<Result<>> suspend() override;
   void resume() override;
@@ -91,7 +90,6 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   [[nodiscard]] std::vector<InodeId> list_open_files() const override;
   Task<> update_size(InodeId id, uint64_t size, bool may_have_shrunk) override;
   Task<> update_ownership(InodeId id) override;
-  Task<> invalidate_size(InodeId id) override;
 
  private:
   using RequestIterator = RequestQueue::Iterator;
@@ -108,8 +106,6 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   Result<> handle_session_request(const Request& request);
   void close_descriptor(RequestIterator request);
   void release_descriptor(const Request& request);
-  // Handles the write-backs that release 1.1 has passed on at a live upgrade.
-  void queue_deferred_write_backs();
 
   // execution.cpp
   Task<> run_request(PendingRequest& request);
@@ -189,7 +185,6 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   WorkerThreads workers_;
   MountWorker mount_worker_{loop_, channel_, workers_, table_, options_.device_number};
   PageInvalidator pages_;
-  InheritedTwins twins_;
   StoreErrors store_errors_;
   PageWriter page_writer_;
   WriteBackBarrier write_back_barrier_;

@@ -23,7 +23,6 @@ void KernelSession::publish_state(RecoveryMemory& memory) {
   lost_locks_.publish_state();
   file_locks_.publish_state();
   failed_appends_.publish_state();
-  open_files_.get_descriptors().publish_uncounted_handles();
   open_files_.get_program_guard().publish_state();
 }
 
@@ -49,7 +48,6 @@ void KernelSession::recover_state(RecoveryMemory& memory, SnapshotReader& connec
   }
   open_files_.set_filesystem(nullptr);
   open_files_.get_size_inflater().recover_files();
-  open_files_.get_descriptors().recover_uncounted_handles();
   open_files_.get_program_guard().recover_state();
   metadata_cache_.inherit_replies();
   reconciler_.suspect_all_inodes();

@@ -14,7 +14,6 @@ enum class RequestState : uint8_t {
   kWaiting,    // Has not called the filesystem.
   kRunning,    // Has a task.
   kAbandoned,  // Has a task, but has already failed.
-  kDeferred,   // Is held by its owner, and was not submitted.
 };
 
 // What happens to a request that changes the volume and has not started.

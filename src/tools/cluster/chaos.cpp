@@ -185,20 +185,8 @@ class ChaosRun {
     return {};
   }
 
-  // Release 1.1.1 does not restart its daemon, so it gets `kill` instead of `crash`.
-  static Result<const FaultKind*> adapt_kind(const ClusterDirectory& cluster, const FaultKind& kind,
-                                             const Fault& fault) {
-    if (kind.name == "crash" &&
-        TRY(request_status_without_view(cluster.get_mountpoint(fault.nodes[0])))
-                .at("software_version") == "1.1.1") {
-      return &*std::ranges::find(kFaultKinds, "kill", &FaultKind::name);
-    }
-    return &kind;
-  }
-
-  Result<> inject_fault(const FaultKind& drawn_kind, const Fault& fault) {
+  Result<> inject_fault(const FaultKind& kind, const Fault& fault) {
     const ClusterDirectory cluster = TRY(open_cluster());
-    const FaultKind& kind = *TRY(adapt_kind(cluster, drawn_kind, fault));
     write_event({{"event", "inject"},
                  {"fault", kind.name},
                  {"nodes", fault.nodes},

@@ -1,6 +1,6 @@
 """Shows that an untraced RWF_NOAPPEND write at an outdated cached size is appended instead.
 
-Protocol 1.1 keeps that size outdated. Under 1.2, the write must overlap the other node's append.
+Protocol 1.2 keeps that size outdated. Under 1.2, the write must overlap the other node's append.
 --control runs the daemon in the PID namespace of the writer.
 """
 
@@ -12,7 +12,7 @@ from regressions.sizes.untraced_noappend_appends import RWF_NOAPPEND, mount_node
 
 def run_test() -> int:
     expected = b"header,NEW body"
-    with Cluster(1) as cluster, mount_node(cluster) as mountpoint:
+    with Cluster(1, arguments=["--format", "1"]) as cluster, mount_node(cluster) as mountpoint:
         run_rollfs("upgrade", "rollback", cluster.get_path(0))
         with open(f"{mountpoint}/log", "ab", buffering=0) as file:
             offset = file.write(b"header,")

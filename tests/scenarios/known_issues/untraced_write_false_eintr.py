@@ -1,7 +1,7 @@
 """Shows that if the daemon runs in its own PID namespace, a plain pwrite can fail with EINTR.
 
 Two nodes write alternate records of one file at fixed offsets. No signal is sent.
---control runs the daemon in the PID namespace of the writers. --old-protocol uses protocol 1.1.
+--control runs the daemon in the PID namespace of the writers. --old-protocol uses protocol 1.2.
 """
 
 import ctypes
@@ -38,7 +38,7 @@ def write_records(path: str, first_index: int) -> Counter[str]:
 
 
 def main() -> int:
-    with Cluster(1) as cluster, mount_node(cluster) as mountpoint:
+    with Cluster(1, arguments=["--format", "1"]) as cluster, mount_node(cluster) as mountpoint:
         if "--old-protocol" in sys.argv:
             run_rollfs("upgrade", "rollback", cluster.get_path(0))
         write_file(path := cluster.get_path(0, "table"), b"")

@@ -1,5 +1,5 @@
-"""After a repair that lacks space, release 1.1.1 can mount a volume at protocol 1.1.
-Needs ROLLFS_1_1_1_BINARY. --control leaves enough free inodes for the repair.
+"""After a repair that lacks space, release 1.2.1 can mount a volume at protocol 1.2.
+Needs ROLLFS_1_2_1_BINARY. --control leaves enough free inodes for the repair.
 """
 
 import contextlib
@@ -42,8 +42,8 @@ def damage_record(cluster: Cluster, number: int) -> None:
 
 
 def run_scenario() -> int:
-    release = os.path.abspath(os.environ["ROLLFS_1_1_1_BINARY"])
-    with Cluster(1, "64M", ["--disk-latency", "0us", "-o", "max_protocol=1.1"]) as cluster:
+    release = os.path.abspath(os.environ["ROLLFS_1_2_1_BINARY"])
+    with Cluster(1, "64M", ["--disk-latency", "0us", "-o", "max_protocol=1.2"]) as cluster:
         root = cluster.get_path(0)
         with contextlib.suppress(OSError):  # ENOSPC ends the loop.
             for index in range(100 if IS_CONTROL else 10000):

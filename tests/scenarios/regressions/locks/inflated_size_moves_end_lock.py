@@ -1,4 +1,4 @@
-"""Under protocol 1.1, calls that use the cached size are right after an fstat().
+"""Under protocol 1.2, calls that use the cached size are right after an fstat().
 
 Locks need no fstat(). Another node only overwrites one byte. --control omits the first.
 """
@@ -31,7 +31,7 @@ def duplicate_content(descriptor: int) -> int:
 
 
 def main() -> int:
-    with Cluster(2) as cluster:
+    with Cluster(2, arguments=["--format", "1"]) as cluster:
         run_rollfs("upgrade", "rollback", cluster.get_path(0))
         path, remote_path = (cluster.get_path(node, "file") for node in (0, 1))
         write_file(path, b"x" * SIZE)

@@ -60,10 +60,10 @@ def wait_for_rejoin(cluster: Cluster) -> None:
 
 def main() -> int:
     results = {}
-    with Cluster(3) as cluster:
+    with Cluster(3, arguments=["-o", "max_protocol=1.2"]) as cluster:
         directory = cluster.get_path(1)
         write_file(f"{directory}/lock", b"x")
-        run_rollfs("upgrade", "node", directory, "--binary", os.environ["ROLLFS_1_2_0_BINARY"])
+        run_rollfs("upgrade", "node", directory, "--binary", os.environ["ROLLFS_1_2_1_BINARY"])
         holder = start_job(directory, "holder")
         run_rollfs("node", "evict", cluster.get_path(0), "node-1")
         wait_for_rejoin(cluster)

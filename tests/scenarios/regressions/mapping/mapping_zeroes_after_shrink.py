@@ -57,10 +57,10 @@ def count_damaged_records(cluster: Cluster, name: str) -> int:
 
 
 def run_test() -> int:
-    with Cluster(2) as cluster:
+    with Cluster(2, arguments=["--format", "1"]) as cluster:
         damaged_count = count_damaged_records(cluster, "log-1.2")
         run_rollfs("upgrade", "rollback", cluster.get_path(0))
-        damaged_count += count_damaged_records(cluster, "log-1.1")
+        damaged_count += count_damaged_records(cluster, "log-1.2")
     return int(damaged_count > 0)
 
 

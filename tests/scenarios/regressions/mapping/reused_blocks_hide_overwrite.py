@@ -1,4 +1,4 @@
-"""Under protocol 1.1, a program gets no pages of a new file that has the blocks of the old one.
+"""Under protocol 1.2, a program gets no pages of a new file that has the blocks of the old one.
 
 --control replaces the file by rename().
 """
@@ -29,7 +29,7 @@ def run_job(cluster: Cluster, copy_count: int) -> bytes:
 
 
 def main() -> int:
-    with Cluster(2) as cluster:
+    with Cluster(2, arguments=["--format", "1"]) as cluster:
         run_rollfs("upgrade", "rollback", cluster.get_path(0))
         for version in ("old", "new"):
             command = ["cc", "-w", f'-DVERSION="{version}\\n"', "-xc", "-", "-o", version]

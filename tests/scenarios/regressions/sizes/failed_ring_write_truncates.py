@@ -1,6 +1,6 @@
 """An io_uring write that fails with ENOSPC does not truncate the fsynced data of another node.
 
-Under protocol 1.1, which keeps the cached size outdated, and without O_DIRECT. --control uses
+Under protocol 1.2, which keeps the cached size outdated, and without O_DIRECT. --control uses
 pwrite. --efault causes the failure with an invalid buffer instead of a full volume.
 """
 
@@ -16,7 +16,7 @@ IS_CONTROL, USES_INVALID_BUFFER = "--control" in sys.argv, "--efault" in sys.arg
 
 def main() -> int:
     expected, buffer = b"record\n" * 1000, ctypes.create_string_buffer(MIB)
-    with Cluster(2, "512M") as cluster:
+    with Cluster(2, "512M", arguments=["--format", "1"]) as cluster:
         run_rollfs("upgrade", "rollback", cluster.get_path(0))
         with open(cluster.get_path(0, "log"), "ab") as log:
             write_file(cluster.get_path(1, "log"), expected, "ab")

@@ -1,4 +1,4 @@
-"""Under protocol 1.1, an append far below RLIMIT_FSIZE succeeds after a crash or an upgrade.
+"""Under protocol 1.2, an append far below RLIMIT_FSIZE succeeds after a crash or an upgrade.
 
 --control omits both. Python ignores the SIGXFSZ that ends other programs.
 """
@@ -16,7 +16,7 @@ def append_after_restart(cluster: ControlledCluster, event: str) -> str:
             command = ("upgrade", "node", cluster.get_path(0), "--binary", binary)
             cluster.controller.apply(run_rollfs, command)
 
-    upgrade_node(os.environ["ROLLFS_1_1_1_BINARY"])
+    upgrade_node(os.environ["ROLLFS_1_2_1_BINARY"])
     with open(cluster.get_path(0, event), "a+b", buffering=0) as log:
         log.write(b"first\n")
         upgrade_node(BINARY)
@@ -36,7 +36,7 @@ def append_after_restart(cluster: ControlledCluster, event: str) -> str:
 
 def main() -> int:
     events = ["none"] if "--control" in sys.argv else ["crash", "upgrade"]
-    with ControlledCluster(2) as cluster:
+    with ControlledCluster(2, arguments=["--format", "1"]) as cluster:
         run_rollfs("upgrade", "rollback", cluster.get_path(0))
         resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 40, resource.RLIM_INFINITY))
         results = {event: append_after_restart(cluster, event) for event in events}

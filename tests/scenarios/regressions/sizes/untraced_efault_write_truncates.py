@@ -1,6 +1,6 @@
 """An untraced io_uring write that fails with EFAULT keeps the fsynced data of another node.
 
-Under protocol 1.1, which keeps the cached size outdated. --control runs the daemon in the PID
+Under protocol 1.2, which keeps the cached size outdated. --control runs the daemon in the PID
 namespace of the writer.
 """
 
@@ -16,7 +16,10 @@ INVALID_ADDRESS = 4096
 
 def main() -> int:
     expected = b"record\n" * 1000
-    with Cluster(1) as cluster, mount_node(cluster, "--control" in sys.argv) as mountpoint:
+    with (
+        Cluster(1, arguments=["--format", "1"]) as cluster,
+        mount_node(cluster, "--control" in sys.argv) as mountpoint,
+    ):
         run_rollfs("upgrade", "rollback", cluster.get_path(0))
         with open(f"{mountpoint}/log", "ab") as log:
             write_file(cluster.get_path(0, "log"), expected, "ab")

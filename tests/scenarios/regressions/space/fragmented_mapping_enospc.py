@@ -30,7 +30,7 @@ def store_to_holes(directory: str) -> None:
 
 
 def run_test() -> int:
-    with Cluster(2, "100G") as cluster:
+    with Cluster(2, "100G", ["-o", "max_protocol=1.2"]) as cluster:
         write_interleaved_files(cluster, APPEND_COUNT)
         os.unlink(cluster.get_path(0, "removed"))
         time.sleep(10)

@@ -33,7 +33,7 @@ def write_scratch_file(file: BinaryIO) -> str:
 
 
 def run_test() -> int:
-    with Cluster(2, "100G") as cluster, contextlib.ExitStack() as stack:
+    with Cluster(2, "100G", ["-o", "max_protocol=1.2"]) as cluster, contextlib.ExitStack() as stack:
         write_interleaved_files(cluster, APPEND_COUNT)
         if not IS_CONTROL:
             os.unlink(cluster.get_path(0, "removed"))

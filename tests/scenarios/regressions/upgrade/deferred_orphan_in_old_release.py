@@ -1,4 +1,4 @@
-"""The mounts and fsck of releases 1.1.1 and 1.2.0 accept an orphan whose reclaim was deferred.
+"""The mounts and fsck of releases 1.2.1 and 1.2.0 accept an orphan whose reclaim was deferred.
 
 The holder of an orphan is killed, and so is its adopter during the grace period. The old release
 then checks the volume, mounts it and frees the orphan.
@@ -23,7 +23,7 @@ def wait_for_orphan_count(cluster: ControlledCluster, count: int) -> bool:
 
 
 def is_accepted(binary: str) -> bool:
-    with ControlledCluster(2, arguments=["-o", "max_protocol=1.1"]) as cluster:
+    with ControlledCluster(2, arguments=["-o", "max_protocol=1.2"]) as cluster:
         descriptor = os.open(cluster.get_path(1, "scratch"), os.O_CREAT | os.O_RDWR)
         os.unlink(cluster.get_path(1, "scratch"))
         os.write(descriptor, bytes(MIB))
@@ -48,7 +48,7 @@ def is_accepted(binary: str) -> bool:
 
 
 def run_test() -> int:
-    binaries = [os.environ[f"ROLLFS_{release}_BINARY"] for release in ("1_1_1", "1_2_0")]
+    binaries = [os.environ[f"ROLLFS_{release}_BINARY"] for release in ("1_2_1", "1_2_0")]
     return int(not all(map(is_accepted, binaries)))
 
 

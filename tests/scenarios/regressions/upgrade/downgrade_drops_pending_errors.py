@@ -7,7 +7,7 @@ import time
 
 from fault_cluster import BINARY, ControlledCluster, exit_with_verdict, read_file, run_rollfs
 
-RELEASES = ("ROLLFS_1_1_1_BINARY", "ROLLFS_1_2_0_BINARY")
+RELEASES = ("ROLLFS_1_2_1_BINARY", "ROLLFS_1_2_1_BINARY")
 WRITER = """
 import mmap, os, sys
 descriptor = os.open(sys.argv[1], os.O_CREAT | os.O_RDWR)
@@ -43,7 +43,7 @@ def evict_node(cluster: ControlledCluster) -> None:
 
 
 def run_scenario() -> int:
-    with ControlledCluster(3) as cluster:
+    with ControlledCluster(3, arguments=["--format", "1"]) as cluster:
         root = cluster.get_path(1)
         run_rollfs("upgrade", "rollback", root)
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}

@@ -1,4 +1,4 @@
-"""A file that is mapped through an O_RDWR descriptor during a live return to 1.2.0 is freed later.
+"""A file that is mapped through an O_RDWR descriptor during a live return to 1.2.1 is freed later.
 
 --control omits the return.
 """
@@ -9,4 +9,4 @@ from fault_cluster import BINARY, exit_with_verdict
 from regressions.upgrade.upgrade_leaks_mapped_file import run_test
 
 if __name__ == "__main__":
-    exit_with_verdict(lambda: run_test(BINARY, [os.environ["ROLLFS_1_2_0_BINARY"]]))
+    exit_with_verdict(lambda: run_test(BINARY, [os.environ["ROLLFS_1_2_1_BINARY"]]))

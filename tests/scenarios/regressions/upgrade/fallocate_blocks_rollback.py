@@ -15,7 +15,7 @@ USER_ID, TIMEOUT = 61001, 70
 
 
 def run_test() -> int:
-    with Cluster(2) as cluster:
+    with Cluster(2, arguments=["--format", "1"]) as cluster:
         os.chmod(cluster.get_path(0), 0o1777)
         path = cluster.get_path(1, "file")
         command = (
@@ -34,10 +34,10 @@ def run_test() -> int:
             time.sleep(5)
         version = cluster.wait_until_healthy()[0]["protocol_version"]
     print(
-        "protocol after the rollback of an empty volume: expected 1.1, "
+        "protocol after the rollback of an empty volume: expected 1.2, "
         f"actual {version} {result.stderr.strip()!r}"
     )
-    return int(version != "1.1")
+    return int(version != "1.2")
 
 
 if __name__ == "__main__":

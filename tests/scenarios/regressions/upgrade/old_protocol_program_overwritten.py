@@ -1,4 +1,4 @@
-"""Under protocol 1.1, a running program never gets the pages of a file that has overwritten it.
+"""Under protocol 1.2, a running program never gets the pages of a file that has overwritten it.
 
 It survives changes that keep the data. Both hold across a live upgrade and a crash of the daemon.
 """
@@ -39,7 +39,7 @@ def run_job(cluster: Cluster, restart_daemon: Callable[[], object]) -> list[byte
 
 def main() -> int:
     expected = [b"old\n", b"old\n", b"old\n", b"", b"new\n"]
-    with Cluster(2) as cluster:
+    with Cluster(2, arguments=["--format", "1"]) as cluster:
         root = cluster.get_path(1)
         run_rollfs("upgrade", "rollback", root)
         for version in ("old", "new"):

@@ -1,4 +1,4 @@
-"""Under protocol 1.1, sendfile() includes the fsynced append of another node.
+"""Under protocol 1.2, sendfile() includes the fsynced append of another node.
 
 There is no fault. --control stays at protocol 1.2.
 """
@@ -17,7 +17,7 @@ from fault_cluster import (
 
 
 def main() -> int:
-    with Cluster(2) as cluster:
+    with Cluster(2, arguments=["--format", "1"]) as cluster:
         if "--control" not in sys.argv:
             run_rollfs("upgrade", "rollback", cluster.get_path(0))
         write_file(cluster.get_path(0, "log"), bytes(1000))

@@ -75,7 +75,7 @@ def rewind_tail(stripe: int, headers: list[bytes], head_position: int) -> None:
 def count_violations(release: str, variant: str) -> int:
     durable_paths: list[str] = []
     with (
-        Cluster(1, "1G", ["-o", "max_protocol=1.1"]) as cluster,
+        Cluster(1, "1G", ["-o", "max_protocol=1.2"]) as cluster,
         open(f"{cluster.directory}/image/stripe-00", "r+b") as stripe,
     ):
         process_group = os.getpgid(cluster.wait_until_healthy()[0]["pid"])
@@ -112,7 +112,7 @@ def count_violations(release: str, variant: str) -> int:
 
 
 def run_scenario() -> int:
-    releases = [os.path.abspath(os.environ[f"ROLLFS_{name}_BINARY"]) for name in ("1_1_1", "1_2_0")]
+    releases = [os.path.abspath(os.environ[f"ROLLFS_{name}_BINARY"]) for name in ("1_2_1", "1_2_0")]
     cases = itertools.product(releases, ("replay", "repair", "salvage"))
     return 1 if sum(itertools.starmap(count_violations, cases)) else 0
 

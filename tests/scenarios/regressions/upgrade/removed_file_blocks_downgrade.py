@@ -27,7 +27,7 @@ sys.stdin.read()
 
 
 def main() -> int:
-    with ControlledCluster(3) as cluster:
+    with ControlledCluster(3, arguments=["-o", "max_protocol=1.2"]) as cluster:
         root, path = cluster.get_path(1), cluster.get_path(1, "frame")
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
         with subprocess.Popen([sys.executable, "-c", WRITER, path], **pipes) as job:
@@ -45,7 +45,7 @@ def main() -> int:
         os.unlink(path)
         subprocess.run(["sync", root], check=False)
         time.sleep(5)
-        binary = os.environ["ROLLFS_1_2_0_BINARY"]
+        binary = os.environ["ROLLFS_1_2_1_BINARY"]
         result = run_rollfs("upgrade", "node", root, "--binary", binary, check=False)
         print(f"files={os.listdir(root)}: {result.stdout}{result.stderr}", end="")
     return int(result.returncode != 0)

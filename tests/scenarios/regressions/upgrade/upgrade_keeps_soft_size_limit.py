@@ -1,4 +1,4 @@
-"""A mount of release 1.2.0 under a soft `ulimit -f` survives a crash after its live upgrade.
+"""A mount of release 1.2.1 under a soft `ulimit -f` survives a crash after its live upgrade.
 
 --control sets no limit.
 """
@@ -15,11 +15,11 @@ from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs, write_
 
 def main() -> int:
     limit = [] if "--control" in sys.argv else ["prlimit", f"--fsize={4 << 30}:"]
-    with Cluster(1, "512M") as cluster:
+    with Cluster(1, "512M", arguments=["-o", "max_protocol=1.2"]) as cluster:
         write_file(cluster.get_path(0, "file"), b"data")
         mountpoint = cluster.get_path(1)
         os.mkdir(mountpoint)
-        command = [os.environ["ROLLFS_1_2_0_BINARY"], "mount", get_disk_url(cluster), mountpoint]
+        command = [os.environ["ROLLFS_1_2_1_BINARY"], "mount", get_disk_url(cluster), mountpoint]
         mount = subprocess.Popen([*limit, *command, "--foreground"], stdout=subprocess.PIPE)
         try:
             assert mount.stdout and b"mounted" in mount.stdout.readline()

@@ -22,7 +22,7 @@ def get_used_mib(path: str) -> int:
 
 
 def run_test(first_binary: str, later_binaries: list[str]) -> int:
-    with Cluster(2) as cluster:
+    with Cluster(2, arguments=["-o", "max_protocol=1.2"]) as cluster:
         run_rollfs("upgrade", "node", cluster.get_path(0), "--binary", first_binary)
         with open(cluster.get_path(0, "scratch"), "w+b", buffering=0) as scratch:
             os.unlink(scratch.name)
@@ -49,5 +49,5 @@ def run_test(first_binary: str, later_binaries: list[str]) -> int:
 
 if __name__ == "__main__":
     exit_with_verdict(
-        lambda: run_test(BINARY, [BINARY]) or run_test(os.environ["ROLLFS_1_2_0_BINARY"], [BINARY])
+        lambda: run_test(BINARY, [BINARY]) or run_test(os.environ["ROLLFS_1_2_1_BINARY"], [BINARY])
     )
