@@ -15,3 +15,8 @@ other flags is still taken for it.
 **Cost.** More writes that overlap another node's extension give `EINTR`: 88 of the scenario's 600.
 
 **Test.** `regressions/reused_entry_append_overwrites.py`.
+
+**Later.** No reading of the ring can be certain: the kernel copies an entry at its submission, and the program may then
+prepare another in its slot. `ring_append_takes_other_flags.py` shows the loss on 1.2.1. Since 1.3.0 the daemon reads no
+ring, for writes, truncations or reads, and treats those requests like those of an untraced caller. So a write that
+overlaps another node's extension gives `EINTR`, and four scenarios that had demanded its success now accept that.

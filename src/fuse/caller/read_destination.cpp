@@ -5,13 +5,10 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <functional>
-#include <span>
 #include <utility>
 
 #include "base/file_descriptor.h"
 #include "base/units.h"
-#include "fs/filesystem.h"
 #include "fuse/caller/process_files.h"
 #include "fuse/caller/thread_status.h"
 
@@ -36,46 +33,6 @@ bool is_private_memory(const Path& directory, uint64_t address, uint64_t size) {
          std::ranges::all_of(entries, [](uint64_t entry) {
            return (entry & (kPresentFlag | kFileOrSharedFlag)) == kPresentFlag;
          });
-}
-
-// True if the kernel would split `transfer` so that `read` is one of its requests.
-bool has_request(const FileTransfer& transfer, const BlockedTransfer& read) {
-  if (!transfer.contains(read) || transfer.is_being_submitted || transfer.buffers.size() != 1) {
-    return transfer.contains(read);
-  }
-  const uint64_t begin = read.offset - transfer.offset;
-  const auto is_boundary = [&](uint64_t index) {
-    const auto address = reinterpret_cast<uint64_t>(transfer.buffers.front().iov_base);
-    return index == 0 || index == transfer.get_size() ||
-           ((address % ::getpagesize()) + index) % Filesystem::kMaxTransferSize == 0;
-  };
-  return is_boundary(begin) && is_boundary(begin + read.size);
-}
-
-// Keeps those of `transfers` that get the data of `read`. Returns false if they only may.
-bool select_transfers(std::vector<FileTransfer>& transfers, const BlockedTransfer& read) {
-  std::erase_if(transfers, [&](const auto& transfer) { return !has_request(transfer, read); });
-  const auto equals_newest = [&](const FileTransfer& transfer) {
-    return transfer.offset == transfers.front().offset &&
-           std::ranges::equal(std::as_bytes(std::span(transfer.buffers)),
-                              std::as_bytes(std::span(transfers.front().buffers)));
-  };
-  const bool is_continuation = std::ranges::any_of(
-      transfers, [&](const FileTransfer& transfer) { return transfer.offset < read.offset; });
-  if (std::ranges::any_of(transfers, &FileTransfer::is_being_submitted)) {
-    std::erase_if(transfers, std::not_fn(&FileTransfer::is_being_submitted));
-  } else if (is_continuation || std::ranges::all_of(transfers, equals_newest) ||
-             transfers.front().is_only_request) {
-    transfers.resize(std::min<size_t>(transfers.size(), 1));
-  } else {
-    return false;
-  }
-  // After a failed continuation, io_uring can fill the rest of the buffer from the first offset
-  // again, because fuse_direct_IO() does not advance the position.
-  if (is_continuation) {
-    std::erase_if(transfers, std::not_fn(&FileTransfer::is_exact));
-  }
-  return std::ranges::all_of(transfers, &FileTransfer::is_exact);
 }
 
 struct MemoryRange {
@@ -134,7 +91,7 @@ std::optional<std::vector<ReadDestination>> find_read_destinations(const Blocked
                                                                    uint64_t data_size) {
   const Path directory = Path("/proc") / std::to_string(read.thread_id);
   std::vector<FileTransfer> transfers = list_file_transfers(read, TransferDirection::kRead);
-  const bool is_certain = select_transfers(transfers, read);
+  std::erase_if(transfers, [&](const auto& transfer) { return !transfer.contains(read); });
   if (transfers.empty()) {
     return list_possible_destinations(read, directory);
   }
@@ -155,8 +112,7 @@ std::optional<std::vector<ReadDestination>> find_read_destinations(const Blocked
             {.data_offset = range.data_offset + (begin - range.begin),
              .size = end - begin,
              .inode_number = mapping.inode_number,
-             .file_offset = mapping.file_offset + (begin - mapping.begin_address),
-             .certainty = is_certain ? Certainty::kCertain : Certainty::kAmbiguous});
+             .file_offset = mapping.file_offset + (begin - mapping.begin_address)});
       }
     }
   }

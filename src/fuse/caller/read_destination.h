@@ -9,7 +9,6 @@ namespace rollfs {
 
 enum class Certainty : uint8_t {
   kCertain,
-  kAmbiguous,          // One of several submissions of io_uring has this buffer.
   kUnknownSubmission,  // The thread may be running io_uring, and the process has this mapping.
   kUnknownCall,        // The same for any other thread.
 };

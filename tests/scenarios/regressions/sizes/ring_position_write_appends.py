@@ -2,9 +2,11 @@
 
 Two nodes write alternate records of a shared file with lseek and offset -1, one request at a time.
 Before each, they append to a private log with RWF_APPEND. --control passes the offset explicitly.
+A write that is refused with EINTR is repeated.
 """
 
 import ctypes
+import errno
 import multiprocessing
 import os
 import sys
@@ -36,8 +38,11 @@ def write_records(directory: str, node: int) -> dict[int, bytes]:
         buffer = ctypes.create_string_buffer(record := b"%07d\n" % index)
         source = (ctypes.addressof(buffer), RECORD_SIZE)
         barrier.wait()
-        ring.submit_entry(IORING_OP_WRITE, IOSQE_FIXED_FILE, 0, offset, *source, 0)
-        if ring.wait_for_result() == RECORD_SIZE:
+        for _ in range(2):  # The other node extends the file once per round.
+            ring.submit_entry(IORING_OP_WRITE, IOSQE_FIXED_FILE, 0, offset, *source, 0)
+            if (result := ring.wait_for_result()) != -errno.EINTR:
+                break
+        if result == RECORD_SIZE:
             os.fsync(data_file)
             records[position] = record
     return records

@@ -20,7 +20,7 @@ def main() -> int:
     with Cluster(1) as cluster:
         ring = Ring()
         descriptor = os.open(cluster.get_path(0, "file"), os.O_WRONLY | os.O_CREAT)
-        for size in range(1, ROUND_COUNT + 1):
+        for size in (index // 2 for index in range(ROUND_COUNT)):  # Half keep the cached size.
             ring.submit_entry(IORING_OP_FTRUNCATE, 0, descriptor, size, 0, 0, 0)
             for _ in range(later_count):
                 ring.submit_entry(IORING_OP_NOP, 0, -1, 0, 0, 0, 0)
