@@ -13,8 +13,8 @@ constexpr size_t kNodeCount = 4;
 
 class DirectoryTimesTest : public SeededFilesystemTest {
  protected:
-  void start_shared_directory(ProtocolVersion version = kProtocol12) {
-    start_cluster({.node_count = kNodeCount, .seed = GetParam(), .initial_protocol = version});
+  void start_shared_directory() {
+    start_cluster({.node_count = kNodeCount, .seed = GetParam()});
     require_value(get_node(0).create_directory("/shared"));
     for (size_t index = 0; index < kNodeCount; ++index) {
       directory_ = require_value(get_node(index).open_file("/shared"));
@@ -194,6 +194,8 @@ TEST_P(DirectoryTimesTest, WrongPredictionIsCorrectedByTheFirstWriteAndNotRepeat
 
 TEST_P(DirectoryTimesTest, WrongPredictionIsCorrectedWithoutAFurtherCall) {
   start_shared_directory();
+  use_scratch_file(1);
+  cluster_->advance_clock(1s);
   expect_exact_change([&] {
     create_for_update(1, "file");
     cluster_->advance_clock(250ms);

@@ -67,7 +67,9 @@ class FilesystemTest : public testing::Test {
   // The time within which the space of a file without links and references must be free.
   static constexpr Duration kReclaimTimeout = 60s;
 
-  void start_cluster(const SimulatedClusterOptions& options = {});
+  void start_cluster(SimulatedClusterOptions options = {});
+  // Repeats SetUp(), and gives all clusters disk format 1, which permits a rollback.
+  void use_format_1();
   void TearDown() override;
 
   SimulatedNode& get_node(size_t index) { return cluster_->get_node(index); }
@@ -96,6 +98,7 @@ class FilesystemTest : public testing::Test {
   Metadata read_record(RecordNumber number);
 
   uint64_t seed_ = 0;
+  bool uses_format_1_ = false;
 };
 
 // For tests whose outcome depends on the interleaving. The parameter is the seed.

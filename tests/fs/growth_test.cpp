@@ -149,6 +149,7 @@ TEST_P(GrowthTest, SuccessorOfLiveUpgradeKeepsNewGroupsAndAnswers) {
 }
 
 TEST_P(GrowthTest, ContinuesAcrossARollback) {
+  use_format_1();
   start_small_cluster();
   cluster_->get_disk().grow_disk(kGrownSize);
   get_node(2).set_device_size_limit(kInitialSize);

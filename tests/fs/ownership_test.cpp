@@ -159,6 +159,7 @@ TEST_P(OwnershipTest, ReplayOfAFormerOwnerKeepsTheChangeOfTheNextWriter) {
 }
 
 TEST_P(OwnershipTest, OwnerEndsWithARollbackOrALiveUpgrade) {
+  use_format_1();
   ASSERT_OK(get_node(1).write_file("/shared/file", data_));
   ASSERT_OK(get_node(2).get_attributes("/shared/file"));
   ASSERT_OK(GetParam() % 2 == 0 ? get_node(0).change_version(kProtocol12) : get_node(1).upgrade());

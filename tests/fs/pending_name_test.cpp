@@ -101,6 +101,7 @@ TEST_P(PendingNameTest, LookupOnAnotherNodeLeavesTheNamePending) {
 }
 
 TEST_P(PendingNameTest, EveryOperationSeesAPendingName) {
+  use_format_1();
   ASSERT_OK(get_node(0).write_file("/other", ""));
   const std::vector<std::pair<std::function<int(SimulatedNode&)>, int>> calls = {
       {[](auto& node) { return get_error_code(node.create_file("/shared/file")); }, EEXIST},
@@ -262,6 +263,7 @@ TEST_P(WritebackPendingNameTest, LookupIgnoresTheValueOfARemovedName) {
 }
 
 TEST_P(PendingNameTest, RollbackUpgradeAndUnmountInsertTheName) {
+  use_format_1();
   const std::vector<std::function<Result<>()>> events = {
       [this] { return get_node(1).upgrade(); },
       [this]() -> Result<> {
@@ -372,6 +374,7 @@ TEST_P(PendingNameTest, DamagedSlotGivesAnErrorInsteadOfAnAbsentName) {
 
 // Node 4 masters nothing, so a creator of which it is no backup proceeds without it.
 TEST_P(PendingNameTest, NodeThatLacksTheViewOfAFinalizeSeesAPendingName) {
+  use_format_1();
   SimulatedNode& observer = get_node(4);
   ASSERT_OK(observer.stop());
   observer.get_options().mount.master = MasterPreference::kNever;

@@ -290,6 +290,7 @@ TEST_P(WriteForwardingFaultTest, AppendsApplyOnceIfTheServerAndASenderAreUpgrade
 }
 
 TEST_P(WriteForwardingFaultTest, AppendsApplyOnceAcrossARollbackAndAReturnOfTheServer) {
+  use_format_1();
   open_shared_file();
   start_appends(200);
   ASSERT_OK(get_node(0).change_version(kProtocol12));

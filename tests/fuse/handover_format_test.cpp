@@ -1,5 +1,7 @@
 // The golden bytes of the mount's part of handover format 1. Released binaries read and write
 // them, so they never change.
+#include "node/handover_format.h"
+
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
@@ -8,7 +10,6 @@
 #include <future>
 
 #include "daemon/upgrade/handover_protocol.h"
-#include "fuse/caller/process_watcher.h"
 #include "fuse/handover_samples.h"
 #include "fuse/manual_lease.h"
 #include "fuse/memory_filesystem.h"
@@ -25,7 +26,7 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr uint32_t kFormat = 1;
+constexpr uint32_t kFormat = 2;
 
 std::string encode_hex(ByteSpan bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
 
@@ -35,9 +36,20 @@ void expect_bytes(ByteSpan bytes, std::string_view expected) {
 
 template <typename T>
 void expect_encoding(const T& value, std::string_view expected) {
-  SnapshotWriter writer(kFormat);
+  SnapshotWriter writer(kBaseHandoverFormat);
   writer.write(value);
   expect_bytes(writer.take_snapshot()->bytes, expected);
+}
+
+void expect_section(const Bytes& state, std::string_view tag, std::string_view expected) {
+  SnapshotReader reader(kFormat, {state});
+  Bytes content;
+  reader.read_section({tag}, [&] {
+    for (auto value = reader.read<uint8_t>(); reader.get_status(); value = reader.read<uint8_t>()) {
+      content.push_back(std::byte{value});
+    }
+  });
+  expect_bytes(content, expected);
 }
 
 FileDescriptor open_null_device() {
@@ -71,12 +83,12 @@ TEST(HandoverFormatTest, EncodesKernelMount) {
   snapshot.descriptors.push_back(open_null_device());
   snapshot.descriptors.push_back(open_null_device());
   const int device = snapshot.descriptors.front().get();
-  SnapshotReader reader(kFormat, std::move(snapshot));
+  SnapshotReader reader(kBaseHandoverFormat, std::move(snapshot));
   const KernelMount mount = KernelMount::restore_state(reader).value();
   EXPECT_OK(reader.check_complete());
   EXPECT_EQ(mount.get_mountpoint(), "/m");
   EXPECT_EQ(mount.get_channel().get_descriptor(), device);
-  SnapshotWriter writer(kFormat);
+  SnapshotWriter writer(kBaseHandoverFormat);
   mount.save_state(writer);
   expect_bytes(writer.take_snapshot()->bytes, kMount);
 }
@@ -98,10 +110,11 @@ TEST(HandoverFormatTest, EncodesAndDecodesInodeTable) {
   table.mark_freed(4);
   SnapshotWriter writer(kFormat);
   table.save_state(writer);
-  expect_bytes(writer.take_snapshot()->bytes, kInodeTable);
+  const Bytes state = writer.take_snapshot()->bytes;
+  expect_section(state, "fuse.inodes", kInodeTable);
 
   InodeTable restored;
-  SnapshotReader reader(kFormat, {parse_hex(kInodeTable)});
+  SnapshotReader reader(kFormat, {state});
   restored.restore_state(reader);
   ASSERT_OK(reader.check_complete());
   EXPECT_EQ(restored.find_inode({7, 3}), 2);
@@ -118,7 +131,6 @@ class SessionStateTest : public testing::Test {
     session_ = TRY(FuseSession::create(*reactor_, FuseChannel(device_.first.get_descriptor()),
                                        *shared_state_, {}));
     Snapshot snapshot{{bytes.begin(), bytes.end()}};
-    snapshot.descriptors.push_back(open_process(::getpid()));
     SnapshotReader reader(kFormat, std::move(snapshot));
     InodeTable table;
     table.restore_state(reader);
@@ -158,7 +170,7 @@ class SessionStateTest : public testing::Test {
     return error_codes;
   }
 
-  std::string state_ = fmt::format("{}{}{}", kInodeTable, kProtocol, kPendingWork);
+  Bytes state_ = encode_sample_session_state();
   std::unique_ptr<Reactor> reactor_ = Reactor::create().value();
   std::pair<HandoverChannel, HandoverChannel> device_ = HandoverChannel::create_pair().value();
   SharedState::Pointer shared_state_ = SharedState::create().value();
@@ -166,19 +178,20 @@ class SessionStateTest : public testing::Test {
 };
 
 TEST_F(SessionStateTest, SavesWhatItRestoredAndSendsNothing) {
-  ASSERT_OK(restore_session(parse_hex(state_)));
+  ASSERT_OK(restore_session(state_));
   EXPECT_OK(check_inherited_protocol(session_->get_protocol().value()));
   SnapshotWriter writer(kFormat);
   ASSERT_OK(session_->save_state(writer));
   const Snapshot snapshot = writer.take_snapshot().value();
-  expect_bytes(snapshot.bytes, state_);
-  EXPECT_EQ(snapshot.descriptors.size(), 1);
+  for (const auto& [tag, hex] : kSessionSections) {
+    expect_section(snapshot.bytes, tag, hex);
+  }
   EXPECT_EQ(get_error_code(device_.second.receive_message(0s)), ETIMEDOUT);
 }
 
 TEST_F(SessionStateTest, AnswersInheritedRequestsAfterFence) {
   ASSERT_EQ(::fcntl(device_.first.get_descriptor(), F_SETFL, O_NONBLOCK), 0);
-  ASSERT_OK(restore_session(parse_hex(state_)));
+  ASSERT_OK(restore_session(state_));
   ASSERT_OK(reactor_->run(rejoin_and_stop()));
   // The file of the GETATTR is not in the new filesystem, and the SETLKW waits until the stop.
   EXPECT_EQ(read_replies(), (std::map<uint64_t, int>{{12, ESTALE}, {14, ENOTCONN}}));
@@ -186,9 +199,8 @@ TEST_F(SessionStateTest, AnswersInheritedRequestsAfterFence) {
 }
 
 TEST_F(SessionStateTest, RejectsEveryTruncation) {
-  const Bytes bytes = parse_hex(state_);
-  for (size_t size = 0; size < bytes.size(); ++size) {
-    EXPECT_EQ(get_error_code(restore_session(std::span(bytes).first(size))), EBADMSG) << size;
+  for (size_t size = 0; size < state_.size(); ++size) {
+    EXPECT_EQ(get_error_code(restore_session(std::span(state_).first(size))), EBADMSG) << size;
   }
 }
 

@@ -1,7 +1,10 @@
-// The golden bytes of the state of a FuseSession in handover format 1, in hexadecimal.
+// The golden bytes of the mandatory sections of the state of a FuseSession, in hexadecimal.
 #pragma once
 
 #include <string_view>
+
+#include "base/snapshot.h"
+#include "support/hex.h"
 
 namespace rollfs {
 
@@ -19,29 +22,47 @@ inline constexpr std::string_view kInodeTable =
     "0100000000000000 0900000000000000 01000000 01 0000000000000000"
     "00000000 00000000 00000000 00000000 00 01 00 01 00 00000000";
 
-inline constexpr std::string_view kProtocol = "01 26000000 23044450 10000000 00001000";
+// By tag. The structs of the kernel are in host byte order.
+inline constexpr auto kSessionSections =
+    std::to_array<std::pair<std::string_view, std::string_view>>({
+        {"fuse.inodes", kInodeTable},
+        {"fuse.protocol", "01 26000000 23044450 10000000 00001000"},
+        {"fuse.requests",
+         // One request: arrival time, the header of a GETATTR of inode 2, arguments.
+         "01000000 0b00000000000000 28000000 38000000 03000000 0c00000000000000 0200000000000000"
+         "00000000 00000000 00000000 00000000 10000000 00000000000000000000000000000000"},
+        {"fuse.twins", "0000000000000000 00000000"},
+        {"fuse.lost_stores",
+         // One loss of stores: inode, ENOSPC, handle limit, notified handles.
+         "01000000 0200000000000000 1c000000 04000000 01000000 03000000"},
+        {"fuse.page_invalidations",
+         // The inodes whose pages are being invalidated.
+         "01000000 0200000000000000"},
+        {"fuse.name_invalidations",
+         // The inodes that are to be released, and one batch of one name.
+         "01000000 0200000000000000 01000000 01000000 0100000000000000 01000000 63"},
+        {"fuse.file_locks",
+         // One lock owner: inode, is_flock, owner, file handle. No watched owner.
+         "01000000 0200000000000000 00 aa00000000000000 0200000001000000"
+         "00000000"
+         // One lock call: the header of a SETLKW, its fuse_lk_in, has_changed_locks.
+         "01000000 28000000 58000000 21000000 0e00000000000000 0200000000000000"
+         "00000000 00000000 3a300000 00000000 30000000 0200000002000000 bb00000000000000"
+         "0000000000000000 0900000000000000 01000000 3a300000 00000000 00000000 00"
+         // No watched process.
+         "00000000"},
+    });
 
-// The structs of the kernel are in host byte order.
-inline constexpr std::string_view kPendingWork =
-    // One request: arrival time, the header of a GETATTR of inode 2, arguments.
-    "01000000 0b00000000000000 28000000 38000000 03000000 0c00000000000000 0200000000000000"
-    "00000000 00000000 00000000 00000000 10000000 00000000000000000000000000000000"
-    // The next twin sequence, and one twin: inode, offset, data, sequence.
-    "0600000000000000 01000000 0200000000000000 0010000000000000 02000000 7879 0500000000000000"
-    // One loss of stores: inode, ENOSPC, handle limit, notified handles.
-    "01000000 0200000000000000 1c000000 04000000 01000000 03000000"
-    // The inodes whose pages are being invalidated.
-    "01000000 0200000000000000"
-    // The inodes that are to be released, and one batch of one name.
-    "01000000 0200000000000000 01000000 01000000 0100000000000000 01000000 63"
-    // One lock owner: inode, is_flock, owner, file handle. One watched owner and its process.
-    "01000000 0200000000000000 00 aa00000000000000 0200000001000000"
-    "01000000 aa00000000000000 39300000"
-    // One lock call: the header of a SETLKW, its fuse_lk_in, has_changed_locks.
-    "01000000 28000000 58000000 21000000 0e00000000000000 0200000000000000"
-    "00000000 00000000 3a300000 00000000 30000000 0200000002000000 bb00000000000000"
-    "0000000000000000 0900000000000000 01000000 3a300000 00000000 00000000 00"
-    // The watched processes, each with a descriptor.
-    "01000000 39300000";
+inline Bytes encode_sample_session_state() {
+  SnapshotWriter writer(kFirstSectionedFormat);
+  for (const auto& [tag, hex] : kSessionSections) {
+    writer.write_section({tag, SectionKind::kMandatory}, [&] {
+      for (const std::byte value : parse_hex(hex)) {
+        writer.write(value);
+      }
+    });
+  }
+  return writer.take_snapshot()->bytes;
+}
 
 }  // namespace rollfs

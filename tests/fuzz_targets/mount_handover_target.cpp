@@ -2,17 +2,16 @@
 #include <sys/socket.h>
 
 #include "daemon/upgrade/handover_protocol.h"
-#include "fuse/caller/process_watcher.h"
 #include "fuse/handover_samples.h"
 #include "fuse/protocol/kernel_mount.h"
 #include "fuse/session.h"
 #include "fuzz_targets/fuzz_target.h"
-#include "support/hex.h"
+#include "node/handover_format.h"
 
 namespace rollfs {
 namespace {
 
-constexpr uint32_t kFormat = 1;
+constexpr uint32_t kFormat = kHandoverFormats.back();
 
 template <typename T>
 Result<> decode_content(Snapshot content) {
@@ -62,7 +61,6 @@ Result<Bytes> reencode_mount_state(ByteSpan state) {
       FuseSession::create(*reactor, FuseChannel(device.first.get_descriptor()), *shared_state, {})
           .value();
   Snapshot snapshot{concatenate_bytes(state)};
-  snapshot.descriptors.push_back(open_process(::getpid()));
   SnapshotReader reader(kFormat, std::move(snapshot));
   InodeTable table;
   table.restore_state(reader);
@@ -91,8 +89,7 @@ FuzzTarget make_mount_handover_target() {
         encode_frame(kMountDescription, MountDescription{kFormat, "1.0", "/m", {"d", "o", "n"}}),
         encode_frame(kRefusal, std::string("cause")),
         encode_frame(kSupervisorState, SupervisorHeader{kFormat}, std::string("/m"))}},
-      {restore_mount_state,
-       {parse_hex(fmt::format("{}{}{}", kInodeTable, kProtocol, kPendingWork))}},
+      {restore_mount_state, {encode_sample_session_state()}},
   });
 }
 

@@ -86,6 +86,9 @@ Configuration choose_configuration(uint64_t seed) {
   if (choose_one_in(3)) {
     cluster.mount.filesystem.hint_inversion_percent = 1 + random.generate_below(50);
   }
+  if (seed % 8 == 6 && !configuration.has_upgrades) {
+    cluster.initial_protocol = kProtocol12;  // Implies disk format 1.
+  }
   // The special variants take turns, so that the default seeds have each.
   if (seed % 32 == 1) {
     configuration.kills_replayer = configuration.has_faults = true;

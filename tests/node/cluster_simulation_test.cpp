@@ -31,13 +31,12 @@ TEST(ClusterSimulationTest, KeepsItsPromisesUnderRandomFaults) {
     for (const uint64_t seed : undecided_seeds) {
       EXPECT_TRUE(run_seed(seed + 64) || run_seed(seed + 128)) << "undecided after seed " << seed;
     }
-    // One seed in 64 fills or extends a slot table.
+    // One seed in 64 extends a slot table.
     for (uint64_t seed = 71; seed < 512 && !get_probe_counts().contains("fs.slot_table_extended");
          seed += 64) {
       run_seed(seed);
     }
-    for (const std::string_view probe : {"fs.slot_table_congested",
-                                         "fs.slot_table_extended",
+    for (const std::string_view probe : {"fs.slot_table_extended",
                                          "fs.orphan_adopted",
                                          "fs.hint_inverted",
                                          "fs.forwarded_write_expired",

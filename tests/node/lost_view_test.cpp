@@ -39,7 +39,7 @@ TEST(LostViewTest, KeepsItsProtocolVersionOrFailsWithoutItsHeader) {
   for (const auto& [initial_version, version] :
        {std::pair(kProtocol12, kProtocol13), {kProtocol13, kProtocol12}}) {
     for (const uint64_t offset : {uint64_t{0}, kBodyOffset}) {
-      SimulatedCluster cluster({.node_count = 2, .initial_protocol = initial_version});
+      SimulatedCluster cluster({.node_count = 2, .initial_protocol = initial_version, .format = 1});
       ASSERT_OK(cluster.start_all_nodes());
       SimulatedNode& node = cluster.get_node(0);
       ASSERT_OK(node.change_version(version));
