@@ -65,6 +65,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   void start_grace_period() override { space_.get_grace_period().handle_failure(); }
 
+  Result<Bytes> receive_claim(ByteSpan request) override {
+    return space_.get_grace_period().receive_claim(request);
+  }
+
   void apply_view(std::shared_ptr<const View> view) override {
     set_usable_version(view->active_version);
     const std::shared_ptr<const View> previous_view = std::exchange(volume_.view, std::move(view));

@@ -56,6 +56,8 @@ class ClusterFilesystem : public Filesystem {
   virtual Task<Result<>> start() = 0;
   // For a rejoin: other nodes can have failed together with this one. Precedes start().
   virtual void start_grace_period() = 0;
+  // Answers the call of a mount that claims its references. See ClaimMessage.
+  virtual Result<Bytes> receive_claim(ByteSpan request) = 0;
   // Call with each view, also before start(). Adopts the slot tables of departed members.
   virtual void apply_view(std::shared_ptr<const View> view) = 0;
   // Until the next view, uses no feature that `target` lacks. Returns once the log has no entry of

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "fs/space/reference_claims.h"
 #include "fs/volume.h"
 #include "node/superblock_refresh.h"
 #include "node/view_log.h"
@@ -105,7 +106,7 @@ void Incarnation::create_upper_layers() {
   lock_options.range_member_types = {static_cast<uint8_t>(LockType::kOpen),
                                      static_cast<uint8_t>(LockType::kInode)};
   lock_options.handle_failure = handle_failure;
-  messenger_->set_inspection_handler(dependencies_.inspection_handler);
+  reset_inspection_handler();
   locks_ = LockManager::create(dependencies_.environment, *messenger_, id, lock_options);
   file_locks_ = FileLockManager::create(dependencies_.environment.loop, *messenger_, *locks_, id);
   disk_features_.emplace(disk_, dependencies_.superblock, *locks_);
@@ -125,6 +126,18 @@ void Incarnation::create_upper_layers() {
   growth_.emplace(VolumeGrowth::Dependencies{dependencies_.environment.loop, disk_,
                                              dependencies_.superblock, *messenger_, *membership_,
                                              *locks_});
+}
+
+void Incarnation::reset_inspection_handler() {
+  messenger_->set_inspection_handler([this](Bytes request) -> Task<Result<Bytes>> {
+    if (is_claim_message(request)) {
+      return filesystem_->receive_claim(request);
+    }
+    if (!dependencies_.inspection_handler) {
+      return make_error(EAGAIN, "the node serves no calls yet");
+    }
+    return dependencies_.inspection_handler(std::move(request));
+  });
 }
 
 // The lock manager exists from the admitting view on, which may already make it a master.

@@ -66,6 +66,7 @@ class Incarnation {
   DiskFeatures& get_disk_features() { return *disk_features_; }
   VolumeGrowth& get_growth() { return *growth_; }  // Not after leave().
   bool has_damaged_log() { return log_damage_.has_damaged_log(membership_->get_view()); }
+  void reset_inspection_handler();  // Follows a change of Dependencies::inspection_handler.
   void fill_status(NodeStatus& status) const;
 
   // In the past before the admission and after a failure.

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "fs/space/grace_period.h"
 #include "membership/read_superblock.h"
 #include "membership/replay_runner.h"
 #include "membership/version_policy.h"
@@ -58,6 +59,7 @@ class RejoiningNode final : public Node {
           make_snapshot_opener(environment, options_.open_disk, snapshot_identity_);
       // The address may be copied from the production mount of this host.
       options_.mount.listen_address = configured_listen_address_ = std::nullopt;
+      options_.reference_protection = nullptr;
     }
     if (options_.restart) {
       has_served_ = true;
@@ -65,6 +67,7 @@ class RejoiningNode final : public Node {
       snapshot_identity_ = options_.restart->snapshot_identity;
       rejoin_count_ = options_.restart->rejoin_count;
       last_error_ = Error{ECONNABORTED, "the daemon crashed"};
+      publish_protection(0, TimePoint::max());
     }
   }
 
@@ -85,6 +88,8 @@ class RejoiningNode final : public Node {
 
   Task<Result<>> stop() override {
     CHECK(state_ != NodeState::kLeaving);
+    publish_protection(0, TimePoint::min());
+    options_.reference_protection = nullptr;
     const ScopeExit finish([this] { abort_node(); });
     const TimePoint deadline = get_time() + kStopTimeout;
     while (state_ == NodeState::kJoining && incarnation_ && incarnation_->is_admitted()) {
@@ -255,7 +260,7 @@ class RejoiningNode final : public Node {
   void set_inspection_handler(Messenger::CallHandler handler) override {
     inspection_handler_ = std::move(handler);
     if (Incarnation* incarnation = find_incarnation()) {
-      incarnation->get_messenger().set_inspection_handler(inspection_handler_);
+      incarnation->reset_inspection_handler();
     }
   }
 
@@ -325,6 +330,9 @@ class RejoiningNode final : public Node {
       const bool was_stable =
           state_ == NodeState::kServing && get_time() - serving_since_ >= kStableDuration;
       last_error_ = result.error();
+      if (find_incarnation() != nullptr) {
+        publish_protection(0, get_time() + GracePeriod::kDuration);
+      }
       end_incarnation();
       if (!has_served_ && (last_error_->code != kErrorFenced || attempt == kMaxFencedStartCount)) {
         set_state(NodeState::kStopped);
@@ -416,6 +424,7 @@ class RejoiningNode final : public Node {
   }
 
   Task<> attach_frontend() {
+    publish_protection(0, TimePoint::max());
     if (admission_handler_) {
       co_await admission_handler_();
     }
@@ -434,12 +443,20 @@ class RejoiningNode final : public Node {
   }
 
   void start_serving() {
+    publish_protection(incarnation_->get_membership().get_reservation_key(), TimePoint::max());
     frontend_.attach_file_locks(incarnation_->get_file_locks());
     incarnation_->get_file_locks().set_queries_paused(false);
     is_restored_ = false;
     has_served_ = true;
     serving_since_ = get_time();
     set_state(NodeState::kServing);
+  }
+
+  void publish_protection(ReservationKey key, TimePoint claim_deadline) const {
+    if (ReferenceProtection* const protection = options_.reference_protection) {
+      protection->claim_deadline = claim_deadline;
+      protection->reservation_key = key;
+    }
   }
 
   void detach_frontend(const std::vector<InodeId>& lost_files) {

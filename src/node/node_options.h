@@ -7,6 +7,7 @@
 #include "disk/block_device.h"
 #include "format/superblock.h"
 #include "node/mount_options.h"
+#include "node/reference_protection.h"
 #include "runtime/environment.h"
 
 namespace rollfs {
@@ -46,6 +47,7 @@ struct NodeOptions {
   // Called with each new NodeStatus::rejoin_count, if not null.
   std::function<void(uint64_t)> record_rejoin_count;
   MutableByteSpan scratch_memory;  // See ScratchJournal. Lasts as long as the mount.
+  ReferenceProtection* reference_protection = nullptr;  // The same, if not null.
   // Replaces the protocol versions of this binary, if not empty. Only tests set it.
   std::vector<ProtocolVersion> supported_versions;
 

@@ -33,6 +33,12 @@ Buffer encode_response(const Result<Bytes>& response) {
 
 }  // namespace
 
+Bytes make_inspection_call(ByteSpan request) {
+  Bytes payload(kInspectionPrefix.begin(), kInspectionPrefix.end());
+  append_bytes(payload, request);
+  return payload;
+}
+
 Task<Result<Bytes>> perform_call(Environment environment, Secret secret, Address address,
                                  Bytes request) {
   CO_TRY(check_payload_size("request", request));

@@ -5,6 +5,12 @@
 
 namespace rollfs {
 
+// Every other call starts with a protocol version, and no version is 0.0.
+inline constexpr std::array<std::byte, 4> kInspectionPrefix{};
+
+// Returns the call that passes `request` to the inspection handler of a member.
+Bytes make_inspection_call(ByteSpan request);
+
 // The client side of Messenger::call(), without the timeout.
 Task<Result<Bytes>> perform_call(Environment environment, Secret secret, Address address,
                                  Bytes request);

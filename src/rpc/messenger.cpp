@@ -15,8 +15,6 @@ namespace {
 
 // The limit on accepted connections that belong to no session: handshakes and calls.
 constexpr size_t kMaxPendingConnectionCount = 4096;
-// Every other call starts with a protocol version, and no version is 0.0.
-constexpr std::array<std::byte, 4> kInspectionPrefix{};
 // The connection of a further inspection is closed. They never count against joins and sessions.
 constexpr size_t kMaxInspectionCount = 32;
 constexpr Duration kAcceptRetryDelay = 100ms;
@@ -108,9 +106,7 @@ class NetworkMessenger final : public Messenger {
   }
 
   Task<Result<Bytes>> inspect_peer(Address address, ByteSpan request, Duration timeout) override {
-    Bytes payload(kInspectionPrefix.begin(), kInspectionPrefix.end());
-    append_bytes(payload, request);
-    return call(std::move(address), std::move(payload), timeout);
+    return call(std::move(address), make_inspection_call(request), timeout);
   }
 
   void set_inspection_handler(CallHandler handler) override {

@@ -1,6 +1,7 @@
 // The decoders of the messages between nodes, from the disk stand-in and on the control socket.
 #include "disk/protocol.h"
 #include "fs/directory/scratch_time_exchange.h"
+#include "fs/space/reference_claims.h"
 #include "fuzz_targets/fuzz_target.h"
 #include "fuzz_targets/message_samples.h"
 #include "node/control/control_protocol.h"
@@ -46,6 +47,8 @@ FuzzTarget make_message_target() {
           [](const ScratchTimesMessage& message) {
             return encode_scratch_times(message.version, message.kind, message.times);
           }),
+      make_round_trip_target(std::vector<ClaimMessage>{{1, 2, 3, 1, {{4, 5}, {16, 1}}}},
+                             decode_claim_message, encode_claim_message),
       {decode_disk_result,
        {concatenate_bytes(DiskResponseHeader{}, encode_disk_statistics({}).get_span())}},
       {decode_control_request, {concatenate_bytes(as_bytes(control_request))}},

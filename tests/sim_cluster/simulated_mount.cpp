@@ -112,6 +112,16 @@ uint64_t SimulatedMount::get_reference_count(InodeId id) const {
   return reference == references_.end() ? 0 : reference->second.count;
 }
 
+std::vector<RecordNumber> SimulatedMount::list_references() const {
+  std::vector<RecordNumber> numbers;
+  for (const auto& [id, reference] : references_) {
+    if (!reference.is_freed) {
+      numbers.push_back(id.number);
+    }
+  }
+  return numbers;
+}
+
 int SimulatedMount::get_reference_error(InodeId id) const {
   const auto reference = references_.find(id);
   if (reference == references_.end()) {

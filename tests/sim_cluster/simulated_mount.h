@@ -47,6 +47,7 @@ class SimulatedMount : public MountFrontend,
   // The detach count at which the call that has just returned was executed last.
   [[nodiscard]] uint64_t get_reply_detach_count() const { return reply_detach_count_; }
   [[nodiscard]] uint64_t get_reference_count(InodeId id) const;
+  [[nodiscard]] std::vector<RecordNumber> list_references() const;
   // Returns the error that every call on the file fails with since a rejoin, or 0.
   [[nodiscard]] int get_reference_error(InodeId id) const;
   Task<> wait_until_attached();

@@ -6,11 +6,13 @@
 
 #include "disk/open_device.h"
 #include "fs/inode/scratch_journal.h"
+#include "node/frontend/reference_claimer.h"
 
 namespace rollfs {
 namespace {
 
 constexpr size_t kListingBatchSize = 100;
+constexpr Duration kSupervisorPollInterval = 1s;
 
 std::string_view get_last_component(std::string_view path) {
   return path.substr(path.rfind('/') + 1);
@@ -82,10 +84,13 @@ Task<Result<>> SimulatedNode::run_start() {
   scratch_memory_.reset(std::calloc(1, ScratchJournal::kDefaultMemorySize), std::free);
   options_.scratch_memory = {static_cast<std::byte*>(scratch_memory_.get()),
                              ScratchJournal::kDefaultMemorySize};
+  options_.reference_protection = &protection_;
   node_ = Node::create(process_.get_environment(), options_, *mount_);
   mount_->set_backend(*node_);
   Result<> result = co_await node_->start();
-  if (!result) {
+  if (result) {
+    supervisor_task_.spawn(run_supervisor());
+  } else {
     kill();
   }
   co_return result;
@@ -99,7 +104,39 @@ Task<Result<>> SimulatedNode::run_stop() {
   co_return result;
 }
 
+void SimulatedNode::crash_daemon(Duration delay) {
+  const NodeStatus status = get_status();
+  NodeOptions options = options_;
+  options.restart = {.volume_id = status.volume_id.value_or(0),
+                     .join_time = get_loop().get_time() + delay,
+                     .rejoin_count = status.rejoin_count};
+  std::unique_ptr<Node> node = Node::create(process_.get_environment(), options, *mount_);
+  restart_task_.cancel_all();
+  mount_->set_backend(*node);
+  node_ = std::move(node);
+  restart_task_.spawn(run_restarted_daemon());
+}
+
+Task<> SimulatedNode::run_restarted_daemon() { std::ignore = co_await node_->start(); }
+
+Task<> SimulatedNode::run_supervisor() {
+  const VolumeId volume_id = get_status().volume_id.value_or(0);
+  while (true) {
+    co_await sleep_for(get_loop(), kSupervisorPollInterval);
+    if (protection_.may_need_claim(node_->get_lease_expiry(), get_loop().get_time())) {
+      co_await claim_references(process_.get_environment(),
+                                {.open_disk = options_.open_disk,
+                                 .volume_id = volume_id,
+                                 .protection = protection_,
+                                 .get_lease_expiry = [this] { return node_->get_lease_expiry(); },
+                                 .list_references = [this] { return mount_->list_references(); }});
+    }
+  }
+}
+
 void SimulatedNode::kill() {
+  supervisor_task_.cancel_all();
+  restart_task_.cancel_all();
   node_.reset();
   mount_.reset();
 }

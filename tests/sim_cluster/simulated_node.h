@@ -43,6 +43,8 @@ class SimulatedNode {
   }
   // Destroys the daemon and the mount; their connections close. Cancel calls of the mount first.
   void kill();
+  // Replaces the daemon under the same mount, as after its crash. The new one joins after `delay`.
+  void crash_daemon(Duration delay = 4s);
   void set_paused(bool is_paused) { process_.set_paused(is_paused); }
   void set_write_delay(WriteDelay delay) { write_delay_ = delay; }
   void set_device_size_limit(uint64_t size) { device_size_limit_ = size; }
@@ -97,6 +99,8 @@ class SimulatedNode {
  private:
   class ScopedReference;
 
+  Task<> run_restarted_daemon();
+  Task<> run_supervisor();
   Result<ScopedReference> resolve_path(std::string_view path);
   Result<ScopedReference> resolve_parent(std::string_view path);
   Result<ScopedReference> create_entry(std::string_view path, NewFile file);
@@ -110,8 +114,11 @@ class SimulatedNode {
   uint64_t device_size_limit_ = UINT64_MAX;
   HandoverStep handover_step_ = HandoverStep::kNone;
   std::shared_ptr<void> scratch_memory_;  // Ends with the mount.
+  ReferenceProtection protection_;
   std::unique_ptr<SimulatedMount> mount_;
   std::unique_ptr<Node> node_;
+  TaskScope restart_task_{get_loop()};
+  TaskScope supervisor_task_{get_loop()};
 };
 
 }  // namespace rollfs

@@ -1,6 +1,7 @@
 #include "fs/space/grace_period.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/scope_exit.h"
 
@@ -8,44 +9,97 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kProbeInterval = 500ms;
-constexpr Duration kReclaimPollInterval = 5ms;
 constexpr SnapshotSection kSection{"fs.grace_period"};
 
 // A skipped view can have held the whole recovery of a departed member.
-bool may_have_recovered(const View& previous, const View& view) {
-  return !previous.recoveries.empty() ||
+bool may_show_new_failure(const View& previous, const View& view) {
+  return std::ranges::any_of(view.recoveries,
+                             [&](const PendingRecovery& recovery) {
+                               return previous.find_recovery(recovery.id) == nullptr;
+                             }) ||
          (view.epoch > previous.epoch + 1 &&
           std::ranges::any_of(previous.members, [&](const Member& member) {
             return view.find_member(member.id) == nullptr;
           }));
 }
 
+bool has_absent_node(const View& view) {
+  std::set<std::string_view> member_names;
+  for (const Member& member : view.members) {
+    member_names.insert(member.node_name);
+  }
+  return member_names.size() < view.registered_nodes.size();
+}
+
 }  // namespace
 
 void GracePeriod::apply_view(std::shared_ptr<const View> view) {
-  if (!view->recoveries.empty() || (view_ && may_have_recovered(*view_, *view))) {
+  if (view_ ? may_show_new_failure(*view_, *view) : !view->recoveries.empty()) {
     handle_failure();
+  } else if (view_ && !view_->recoveries.empty()) {
+    start_periods(kDuration);
+    start_disk_probes();
+  } else if (!view_ && has_absent_node(*view)) {
+    get_period(GraceKind::kClaimDelivery).end_time = get_time() + kClaimDeliveryDuration;
   }
   view_ = std::move(view);
 }
 
 void GracePeriod::handle_failure() {
-  start_time_ = is_active(GraceKind::kFailure) ? start_time_ : volume_.get_loop().get_time();
-  for (Period& period : periods_) {
-    period.end_time = get_time() + kDuration;
-  }
+  last_failure_time_ = volume_.get_loop().get_time();
+  start_periods(kDuration);
   start_disk_probes();
 }
 
-void GracePeriod::end_now(GraceKind kind) {
+void GracePeriod::start_periods(Duration duration) {
+  get_period(GraceKind::kFailure).end_time = get_time() + duration;
+  get_period(GraceKind::kRevocable).end_time = get_time() + duration;
+  if (duration > 0s) {
+    get_period(GraceKind::kClaimDelivery).end_time = get_time() + kClaimDeliveryDuration;
+  }
+}
+
+void GracePeriod::end_period(GraceKind kind) {
   Period& period = get_period(kind);
   period.end_time = std::min(period.end_time, get_time());
   period.ended.notify_all();
 }
 
-void GracePeriod::handle_space_shortage() {
-  end_now(GraceKind::kRemoval);
-  end_now(GraceKind::kStart);
+void GracePeriod::end_all_periods() {
+  for (const GraceKind kind :
+       {GraceKind::kClaimDelivery, GraceKind::kFailure, GraceKind::kRevocable}) {
+    end_period(kind);
+  }
+  notify_unclaimed_orphans();
+}
+
+Result<Bytes> GracePeriod::receive_claim(ByteSpan request) {
+  const ClaimMessage message = TRY(decode_claim_message(request));
+  Bytes response;
+  append_packed(response, Le32(claims_.apply_message(message, get_time())));
+  notify_unclaimed_orphans();
+  start_disk_probes();
+  return response;
+}
+
+Task<> GracePeriod::wait_until_unclaimed(RecordNumber number) {
+  ++waiting_count_;
+  const ScopeExit end_wait([this] { --waiting_count_; });
+  start_disk_probes();
+  while (may_be_claimed(number)) {
+    if (is_active(GraceKind::kClaimDelivery)) {
+      notified_release_count_.reset();
+    }
+    co_await claim_released_.wait();
+  }
+}
+
+void GracePeriod::notify_unclaimed_orphans() {
+  const uint64_t release_count = claims_.get_release_count();
+  if (!is_active(GraceKind::kClaimDelivery) &&
+      std::exchange(notified_release_count_, release_count) != release_count) {
+    claim_released_.notify_all();
+  }
 }
 
 Duration GracePeriod::get_remaining_time(GraceKind kind) const {
@@ -53,17 +107,14 @@ Duration GracePeriod::get_remaining_time(GraceKind kind) const {
 }
 
 Duration GracePeriod::get_time_since_end() const {
-  Duration duration = -get_remaining_time(GraceKind::kStart);
-  for (const GraceKind kind : {GraceKind::kFailure, GraceKind::kRemoval}) {
-    if (!is_active(kind)) {
-      duration = std::min(duration, -get_remaining_time(kind));
-    }
-  }
-  return duration;
+  const Duration duration = -std::max(get_remaining_time(GraceKind::kClaimDelivery),
+                                      get_remaining_time(GraceKind::kRevocable));
+  return is_active(GraceKind::kFailure)
+             ? duration
+             : std::min(duration, -get_remaining_time(GraceKind::kFailure));
 }
 
-Task<> GracePeriod::defer_orphan(Deferral& deferral, GraceKind kind, Duration duration) {
-  deferral.unlink();
+Task<> GracePeriod::defer_orphan(GraceKind kind, Duration duration) {
   ++waiting_count_;
   const ScopeExit end_wait([this] { --waiting_count_; });
   start_disk_probes();
@@ -72,33 +123,25 @@ Task<> GracePeriod::defer_orphan(Deferral& deferral, GraceKind kind, Duration du
     has_ended = co_await get_period(kind).ended.wait_until(
         volume_.get_loop().get_time() + std::max(end_time - get_time(), kProbeInterval));
   }
-  ended_deferrals_.push_back(deferral);
 }
 
-Task<> GracePeriod::wait_for_reclaims(Duration timeout) {
-  if (waiting_count_ > 0) {
-    co_await sleep_for(volume_.get_loop(), kReclaimPollInterval);  // Lets the notified ones resume.
-  }
-  while (!ended_deferrals_.empty() && !is_active(GraceKind::kStart) &&
-         get_time_since_end() < timeout) {
-    co_await sleep_for(volume_.get_loop(), kReclaimPollInterval);
-  }
-}
-
+// The successor receives the claims again. Any remaining time makes it wait for them.
 void GracePeriod::save_state(SnapshotWriter& writer) const {
-  if (is_active(GraceKind::kFailure)) {
-    writer.write_section(kSection, [&] { writer.write(get_remaining_time(GraceKind::kFailure)); });
+  const Duration remaining_time =
+      std::max({get_remaining_time(GraceKind::kFailure),
+                waiting_count_ == 0 ? 0s : get_remaining_time(GraceKind::kRevocable),
+                claims_.is_empty() ? 0s : kClaimDeliveryDuration});
+  if (remaining_time > 0s) {
+    writer.write_section(kSection, [&] { writer.write(remaining_time); });
   }
 }
 
-// Also ends the period of kStart, which each upgrade would otherwise start again.
+// Also ends the initial period of kRevocable, which each upgrade would otherwise start again.
 void GracePeriod::restore_state(SnapshotReader& reader) {
-  Duration remaining_time = std::max<Duration>(get_remaining_time(GraceKind::kFailure), 0s);
+  Duration remaining_time = get_remaining_time(GraceKind::kFailure);
   reader.read_section(kSection, [&] { reader.read_into(remaining_time); });
-  start_time_ = volume_.get_loop().get_time();
-  for (Period& period : periods_) {
-    period.end_time = get_time() + std::clamp<Duration>(remaining_time, 0s, kDuration);
-  }
+  last_failure_time_ = volume_.get_loop().get_time();
+  start_periods(std::clamp<Duration>(remaining_time, 0s, kDuration));
 }
 
 TimePoint GracePeriod::get_time() const {
@@ -113,11 +156,13 @@ void GracePeriod::start_disk_probes() {
 
 Task<> GracePeriod::run_disk_probes() {
   EventLoop& loop = volume_.get_loop();
-  while (waiting_count_ > 0 || is_active(GraceKind::kFailure)) {
+  while (waiting_count_ > 0 || is_active(GraceKind::kFailure) || !claims_.is_empty()) {
     stall_start_time_ = loop.get_time() + kProbeInterval;
     std::ignore = co_await volume_.disk.read(0, volume_.superblock.sector_size);
     stall_duration_ += std::max<Duration>(loop.get_time() - stall_start_time_, 0s);
     stall_start_time_ = TimePoint::max();
+    claims_.remove_expired_claims(get_time());
+    notify_unclaimed_orphans();
     co_await sleep_for(loop, kProbeInterval);
   }
 }

@@ -1,51 +1,54 @@
-// The time after the failure of a member in which it can rejoin and restore its references. The
-// replay has released its open locks, so only this period protects its open, unlinked files.
+// Protects the open, unlinked files of a failed member, whose open locks the replay has released,
+// until it has restored its references. See docs/architecture.md#absent-mounts.
 #pragma once
 
 #include <memory>
 
+#include "fs/space/reference_claims.h"
 #include "fs/volume.h"
 
 namespace rollfs {
 
-// Why an orphan waits. Each kind has its own end.
+// The periods that follow a failure. Only a mount that cannot send a claim needs the last two.
 enum class GraceKind : uint8_t {
-  kFailure,  // It may have been an orphan at the failure.
-  kRemoval,  // It was removed during the period. A lack of space ends this wait.
-  // It was adopted soon after the start of this incarnation, which has not seen the earlier
-  // failures. A lack of space ends this wait.
-  kStart,
+  kClaimDelivery,  // A claim may be on its way, so every orphan waits.
+  kFailure,        // For the files that may have been orphans at the failure.
+  // For the files that were removed later, or adopted soon after the start of this incarnation,
+  // which has not seen the earlier failures. A lack of space ends it.
+  kRevocable,
 };
 
 class GracePeriod {
  public:
-  // Exceeds the longest backoff of a rejoin after a crash. With the 30 s of a further recovery, it
-  // fits in the 60 s within which an orphan is freed.
+  // With the 30 s of a further recovery, it fits in the 60 s within which an orphan is freed.
   static constexpr Duration kDuration = 25s;
-
-  // Exists until its orphan is freed.
-  struct Deferral : ListHook {};
+  static constexpr Duration kClaimDeliveryDuration = 4s;
 
   explicit GracePeriod(const Volume& volume) : volume_(volume), tasks_(volume.get_loop()) {}
 
-  // Starts or extends the period if `view` shows a failure.
+  // Starts or extends the periods if `view` shows a failure.
   void apply_view(std::shared_ptr<const View> view);
   void handle_failure();
-  void end_now(GraceKind kind);
-  void handle_space_shortage();
+  void handle_space_shortage() { end_period(GraceKind::kRevocable); }
+  void end_all_periods();
+
+  // Answers a call with an encoded ClaimMessage.
+  Result<Bytes> receive_claim(ByteSpan request);
+  [[nodiscard]] bool may_be_claimed(RecordNumber number) const {
+    return is_active(GraceKind::kClaimDelivery) || claims_.contains(number);
+  }
+  Task<> wait_until_unclaimed(RecordNumber number);
 
   // Is negative after the end, and stands still while the disk does not answer, since no node can
   // join then.
   [[nodiscard]] Duration get_remaining_time(GraceKind kind) const;
   [[nodiscard]] bool is_active(GraceKind kind) const { return get_remaining_time(kind) > 0s; }
-  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
-  // Returns how long ago the last wait of any kind has ended. Requires that kStart has.
+  [[nodiscard]] TimePoint get_last_failure_time() const { return last_failure_time_; }
+  // Returns how long ago the last period has ended, which is negative during kClaimDelivery.
+  // Requires that kRevocable has ended.
   [[nodiscard]] Duration get_time_since_end() const;
-
-  // Returns after `duration`, or after end_now() for `kind`.
-  Task<> defer_orphan(Deferral& deferral, GraceKind kind, Duration duration);
-  // Waits until the orphans whose wait has ended are freed, or until `timeout` after that end.
-  Task<> wait_for_reclaims(Duration timeout);
+  // Returns after `duration`, or when the period of `kind` is ended early.
+  Task<> defer_orphan(GraceKind kind, Duration duration);
 
   void save_state(SnapshotWriter& writer) const;
   void restore_state(SnapshotReader& reader);
@@ -57,8 +60,11 @@ class GracePeriod {
   };
 
   Period& get_period(GraceKind kind) { return periods_.at(static_cast<size_t>(kind)); }
+  void start_periods(Duration duration);
+  void end_period(GraceKind kind);
   // The time of the event loop, less the stalls of the disk.
   [[nodiscard]] TimePoint get_time() const;
+  void notify_unclaimed_orphans();
   void start_disk_probes();
   Task<> run_disk_probes();
 
@@ -66,10 +72,13 @@ class GracePeriod {
   std::shared_ptr<const View> view_;
   Duration stall_duration_{};
   TimePoint stall_start_time_ = TimePoint::max();  // When the pending probe counts as stalled.
-  TimePoint start_time_;
+  TimePoint last_failure_time_;
   std::array<Period, 3> periods_{{{get_time()}, {get_time()}, {get_time() + kDuration}}};
+  ReferenceClaims claims_;
+  // The release count of `claims_` at the last notification. None follows kClaimDelivery yet.
+  std::optional<uint64_t> notified_release_count_;
+  WaitQueue claim_released_;
   size_t waiting_count_ = 0;
-  IntrusiveList<Deferral> ended_deferrals_;
   TaskScope tasks_;
 };
 

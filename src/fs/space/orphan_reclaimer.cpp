@@ -9,8 +9,12 @@ namespace rollfs {
 namespace {
 
 constexpr uint64_t kMaxBacklogCount = 1024;
-// Bounds the memory and the table entries of the files that are removed during a grace period.
+// Bounds the memory and the table entries of the unclaimed files that are removed during a grace
+// period.
 constexpr size_t kMaxDeferredCount = 8192;
+// For an orphan whose grace period has begun on another node. Each adopter would otherwise restart
+// it.
+constexpr Duration kMaxResumedDeferral = 10s;
 constexpr Duration kIdleReferenceDelay = 200ms;
 constexpr Duration kRetryInterval = 1s;
 
@@ -18,14 +22,13 @@ WrappingTime to_wrapping_time(WallTime time) {
   return std::chrono::duration_cast<WrappingTime>(time.time_since_epoch());
 }
 
-// The clock of the node that has set `reclaim_time` can be ahead.
-Duration get_wait_duration(WrappingTime reclaim_time, WallTime now) {
-  const Duration duration = reclaim_time - to_wrapping_time(now);
-  return duration > 2 * GracePeriod::kDuration ? 0s : std::min(duration, GracePeriod::kDuration);
-}
-
 bool is_transient_failure(const Result<>& result) {
   return !result && result.error().code != kErrorCorrupt && result.error().code != ESTALE;
+}
+
+// The grant proves that no member references the inode, and none can while the guard exists.
+Task<Result<LockGuard>> exclude_references(const Volume& volume, InodeId id) {
+  return volume.lock(LockType::kOpen, id.number, LockMode::kExclusive, LockQueueing::kYielding);
 }
 
 Task<Result<>> finish_truncation(InodeCache& inodes, FileData& files, InodeId id) {
@@ -197,10 +200,12 @@ Task<> OrphanReclaimer::reclaim_with_retries(PendingOrphan pending, TablePositio
   const InodeId id = pending.id;
   ListedOrphan orphan{pending};
   pending_orphans_.push_back(orphan);
-  Result<> result = co_await reclaim(pending, position, backlog);
+  // A predecessor in a live upgrade can have obtained the lock of an adopted orphan for a deferral.
+  const bool was_private = &backlog == &own_backlog_ && is_private(id);
+  Result<> result = co_await reclaim(pending, position, backlog, was_private);
   while (is_transient_failure(result)) {
     co_await sleep_for(volume_.get_loop(), kRetryInterval);
-    result = co_await reclaim(pending, position, backlog);
+    result = co_await reclaim(pending, position, backlog, was_private);
   }
   if (result) {
     --orphan_count_;
@@ -209,68 +214,77 @@ Task<> OrphanReclaimer::reclaim_with_retries(PendingOrphan pending, TablePositio
   }
 }
 
-Task<Result<LockGuard>> OrphanReclaimer::lock_unreferenced(PendingOrphan orphan, bool is_adopted,
-                                                           GracePeriod::Deferral& deferral) {
-  const LockName name = make_lock_name(LockType::kOpen, orphan.id.number);
+// No other node has referenced such an inode since its creation.
+bool OrphanReclaimer::is_private(InodeId id) const {
+  const LockGuard guard = volume_.locks.acquire_if_cached(
+      make_lock_name(LockType::kOpen, id.number), LockMode::kProtectedRead);
+  return guard && guard.get_granted_mode() == LockMode::kExclusive;
+}
+
+Task<Result<LockGuard>> OrphanReclaimer::lock_unreferenced(PendingOrphan orphan, bool is_adopted) {
   GracePeriod& grace_period = space_.get_grace_period();
-  LockGuard guard = volume_.locks.acquire_if_cached(name, LockMode::kProtectedRead);
-  // No other node has referenced such an inode since its creation. A predecessor in a live upgrade
-  // can have obtained the lock for a deferral instead.
-  const bool is_private = !is_adopted && guard && guard.get_granted_mode() == LockMode::kExclusive;
-  guard = {};
-  for (std::optional<WrappingTime> awaited_time;;) {
-    // The grant proves that no member references the inode, and none can while the guard exists.
-    guard =
-        CO_TRY(co_await volume_.locks.acquire(name, LockMode::kExclusive, LockQueueing::kYielding));
-    const GraceKind kind = choose_grace_kind(orphan, is_adopted);
-    if (is_private || (!is_adopted && !grace_period.is_active(kind)) ||
-        (deferred_count_ >= kMaxDeferredCount && kind == GraceKind::kRemoval)) {
+  for (bool has_waited = false;;) {
+    LockGuard guard = CO_TRY(co_await exclude_references(volume_, orphan.id));
+    if (grace_period.may_be_claimed(orphan.id.number)) {
+      guard = {};
+      ++claimed_count_;
+      const ScopeExit end_wait([this] { --claimed_count_; });
+      co_await grace_period.wait_until_unclaimed(orphan.id.number);
+      continue;
+    }
+    const std::optional<GraceKind> kind = choose_grace_kind(orphan, is_adopted);
+    if (!kind) {
       co_return guard;
     }
     ++deferred_count_;
     const ScopeExit end_deferral([this] { --deferred_count_; });
-    const RecordedDeferral recorded = CO_TRY(co_await record_deferral(orphan.id, kind));
-    if (!recorded.reclaim_time || recorded.reclaim_time == awaited_time) {
-      co_return guard;
-    }
-    awaited_time = recorded.reclaim_time;
-    const Duration duration = get_wait_duration(*awaited_time, volume_.get_loop().get_wall_time());
-    if (duration == 0s) {
+    const DeferralMark mark = CO_TRY(co_await mark_deferral(orphan.id, *kind));
+    if (mark == DeferralMark::kNotNeeded ||
+        (std::exchange(has_waited, true) && mark == DeferralMark::kFound)) {
       co_return guard;
     }
     guard = {};
-    co_await grace_period.defer_orphan(deferral, recorded.kind, duration);
+    const Duration duration = grace_period.get_remaining_time(*kind);
+    co_await grace_period.defer_orphan(
+        *kind, mark == DeferralMark::kFound ? std::min(duration, kMaxResumedDeferral) : duration);
   }
 }
 
-GraceKind OrphanReclaimer::choose_grace_kind(const PendingOrphan& orphan, bool is_adopted) const {
+std::optional<GraceKind> OrphanReclaimer::choose_grace_kind(const PendingOrphan& orphan,
+                                                            bool is_adopted) const {
   const GracePeriod& grace_period = space_.get_grace_period();
-  if (is_adopted) {
-    return grace_period.is_active(GraceKind::kFailure) ? GraceKind::kFailure : GraceKind::kStart;
+  const bool follows_failure = grace_period.is_active(GraceKind::kFailure);
+  if (follows_failure && (is_adopted || orphan.start_time < grace_period.get_last_failure_time())) {
+    return GraceKind::kFailure;
   }
-  return orphan.start_time < grace_period.get_start_time() ? GraceKind::kFailure
-                                                           : GraceKind::kRemoval;
+  if (grace_period.is_active(GraceKind::kRevocable) &&
+      (is_adopted || (follows_failure && deferred_count_ < kMaxDeferredCount))) {
+    return GraceKind::kRevocable;
+  }
+  return std::nullopt;
 }
 
-// The time is durable, so that a failure or an upgrade of the responsible node neither
-// ends the wait nor restarts it.
-Task<Result<OrphanReclaimer::RecordedDeferral>> OrphanReclaimer::record_deferral(InodeId id,
-                                                                                 GraceKind kind) {
+// A restored reference removes the mark. Only release 1.2.1 reads the time in it.
+Task<Result<OrphanReclaimer::DeferralMark>> OrphanReclaimer::mark_deferral(InodeId id,
+                                                                           GraceKind kind) {
   const Semaphore::Permit permit = co_await acquire_permit(adopted_backlog_);
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   const InodeFields& fields = inode->get_fields();
   if (fields.is_being_freed || fields.link_count != 0) {
-    co_return RecordedDeferral();
+    co_return DeferralMark::kNotNeeded;
   }
   // Also takes the space lock, whose holders learn that another node has run out of space.
   CO_TRY(co_await space_.wait_for_admission(SpacePriority::kReclaim));
   const Duration remaining_time = space_.get_grace_period().get_remaining_time(kind);
-  if (fields.reclaim_time || remaining_time <= 0s) {
-    co_return RecordedDeferral{fields.reclaim_time};
+  if (remaining_time <= 0s) {
+    co_return DeferralMark::kNotNeeded;
+  }
+  if (fields.reclaim_time) {
+    co_return DeferralMark::kFound;
   }
   inode->modify_fields().reclaim_time =
       to_wrapping_time(volume_.get_loop().get_wall_time() + remaining_time);
-  co_return RecordedDeferral{fields.reclaim_time, kind};
+  co_return DeferralMark::kAdded;
 }
 
 Task<Semaphore::Permit> OrphanReclaimer::acquire_permit(Backlog& backlog) const {
@@ -283,10 +297,10 @@ Task<Semaphore::Permit> OrphanReclaimer::acquire_permit(Backlog& backlog) const 
 }
 
 Task<Result<>> OrphanReclaimer::reclaim(PendingOrphan orphan, TablePosition position,
-                                        Backlog& backlog) {
-  GracePeriod::Deferral deferral;
-  const LockGuard open_guard = CO_TRY(
-      co_await lock_unreferenced(orphan, /*is_adopted=*/&backlog == &adopted_backlog_, deferral));
+                                        Backlog& backlog, bool is_private) {
+  const LockGuard open_guard = CO_TRY(co_await (
+      is_private ? exclude_references(volume_, orphan.id)
+                 : lock_unreferenced(orphan, /*is_adopted=*/&backlog == &adopted_backlog_)));
   ++backlog.count;
   const ScopeExit finish([&] {
     --backlog.count;
@@ -373,19 +387,19 @@ Task<> OrphanReclaimer::drain_orphans(Duration timeout) {
   grace_deadline_ =
       grace_deadline_.value_or(volume_.get_loop().get_time() + GracePeriod::kDuration);
   size_t task_count = tasks_.get_task_count();
+  const auto is_overdue = [this] { return volume_.get_loop().get_time() >= grace_deadline_; };
   for (Duration idle_time{};
        task_count > 0 && (idle_time < timeout ||
                           own_backlog_.count + adopted_backlog_.count + deferred_count_ > 0);) {
-    GracePeriod& grace_period = space_.get_grace_period();
-    if (volume_.get_loop().get_time() >= grace_deadline_) {
-      grace_period.end_now(GraceKind::kStart);
-      grace_period.end_now(GraceKind::kFailure);
-      grace_period.end_now(GraceKind::kRemoval);
+    const bool awaits_claims = claimed_count_ > 0 && !is_overdue();
+    if (is_overdue()) {
+      space_.get_grace_period().end_all_periods();
     }
     co_await sleep_for(volume_.get_loop(), kPollInterval);
     const size_t previous_count = std::exchange(task_count, tasks_.get_task_count());
     const bool restarts_timeout =
-        task_count < previous_count && volume_.get_loop().get_time() < last_restart_time;
+        awaits_claims ||
+        (task_count < previous_count && volume_.get_loop().get_time() < last_restart_time);
     idle_time = restarts_timeout ? Duration() : idle_time + kPollInterval;
   }
 }

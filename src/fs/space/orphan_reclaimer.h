@@ -34,8 +34,8 @@ class OrphanReclaimer {
 
   // Delays the creation of a file while the unreferenced orphans of this node's calls queue up.
   Task<> throttle_creation();
-  // Returns when every orphan is freed, or none was freed for `timeout`. Waits for the grace
-  // period after a failure, since no member may remain to free its orphans.
+  // Returns when every orphan is freed, or none was freed for `timeout`. Waits for up to one
+  // grace period for absent mounts, since no member may remain to free their orphans.
   Task<> drain_orphans(Duration timeout);
   // The same, and then cancels the rest.
   Task<> stop(Duration timeout);
@@ -60,10 +60,8 @@ class OrphanReclaimer {
     Semaphore poll_permits{kMaxCountPerPoll};
   };
 
-  struct RecordedDeferral {
-    std::optional<WrappingTime> reclaim_time;
-    GraceKind kind = GraceKind::kFailure;
-  };
+  // The state of InodeFields::reclaim_time, which marks an orphan that has begun its grace period.
+  enum class DeferralMark : uint8_t { kNotNeeded, kAdded, kFound };
 
   struct TemporaryFile {
     TablePosition position = 0;
@@ -84,13 +82,15 @@ class OrphanReclaimer {
   void start_reclaim(InodeId id, TablePosition position, Backlog& backlog);
   Task<> reclaim_with_retries(PendingOrphan pending, TablePosition position, Backlog& backlog);
   // Returns an EX guard of the open lock, once no failed node can restore a reference either.
-  Task<Result<LockGuard>> lock_unreferenced(PendingOrphan orphan, bool is_adopted,
-                                            GracePeriod::Deferral& deferral);
-  [[nodiscard]] GraceKind choose_grace_kind(const PendingOrphan& orphan, bool is_adopted) const;
-  // Sets InodeFields::reclaim_time to the end of the period of `kind`, unless it has a value.
-  Task<Result<RecordedDeferral>> record_deferral(InodeId id, GraceKind kind);
+  Task<Result<LockGuard>> lock_unreferenced(PendingOrphan orphan, bool is_adopted);
+  [[nodiscard]] bool is_private(InodeId id) const;
+  // Returns the active period that applies to `orphan`, if any.
+  [[nodiscard]] std::optional<GraceKind> choose_grace_kind(const PendingOrphan& orphan,
+                                                           bool is_adopted) const;
+  Task<Result<DeferralMark>> mark_deferral(InodeId id, GraceKind kind);
   Task<Semaphore::Permit> acquire_permit(Backlog& backlog) const;
-  Task<Result<>> reclaim(PendingOrphan orphan, TablePosition position, Backlog& backlog);
+  Task<Result<>> reclaim(PendingOrphan orphan, TablePosition position, Backlog& backlog,
+                         bool is_private);
   Task<Result<>> free_inode(InodeId id, TablePosition position);
   Task<> resume_truncation(InodeId id, TablePosition position);
   Task<> run_idle_reference_scan();
@@ -104,6 +104,7 @@ class OrphanReclaimer {
   DirectoryCache& directories_;
   uint64_t orphan_count_ = 0;
   size_t deferred_count_ = 0;                // The orphans that wait for the end of a grace period.
+  size_t claimed_count_ = 0;                 // Those that wait for the end of a claim.
   std::optional<TimePoint> grace_deadline_;  // Set by the first drain_orphans().
   Backlog own_backlog_;
   Backlog adopted_backlog_;  // Separate, so that the orphans of a dead node delay no creation.

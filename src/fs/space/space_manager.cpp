@@ -155,8 +155,6 @@ Task<Result<>> SpaceManager::prepare_downconversion(LockName /*name*/, LockMode 
   if (target_mode == LockMode::kProtectedRead) {
     co_return {};
   }
-  // Releases before 1.2.1 do not repeat a recall.
-  co_await grace_period_.wait_for_reclaims(kReclaimDuration);
   holds_space_lock_ = false;
   CO_TRY(co_await volume_.log.wait_for_capacity());
   handle_recall();
@@ -714,7 +712,8 @@ Task<Result<SpaceUsage>> SpaceManager::get_usage() {
 
 Task<Result<>> SpaceManager::check_free_space(uint64_t block_count) {
   SpaceUsage usage = CO_TRY(co_await get_usage());
-  if (usage.free_blocks >= block_count && grace_period_.is_active(GraceKind::kRemoval)) {
+  if (usage.free_blocks >= block_count && grace_period_.is_active(GraceKind::kFailure) &&
+      grace_period_.is_active(GraceKind::kRevocable)) {
     co_return {};  // The recall would end the period.
   }
   for (std::optional<TimePoint> deadline; usage.free_blocks / 2 < block_count;) {

@@ -11,11 +11,12 @@ namespace rollfs {
 namespace {
 
 constexpr uint64_t kFileOffset = 528 * kMiB;
+constexpr uint64_t kProtectionOffset = kFileOffset - kMiB;
 // Raise it with each change of the layout or of the description.
 constexpr uint64_t kLayoutVersion = 4;
 constexpr uint64_t kCopyStride = ((sizeof(RecoveryMemory) / kMiB) + 1) * kMiB;
 
-static_assert(sizeof(SharedState) <= kFileOffset);
+static_assert(sizeof(SharedState) <= kProtectionOffset);
 static_assert(offsetof(RecoveryMemory, validity_tag) == 0);
 static_assert(sizeof(RecordedInode) == 64);
 static_assert(sizeof(decltype(RecoveryMemory::short_names)::Slot) == 64);
@@ -63,6 +64,11 @@ Result<MutableByteSpan> map_scratch_memory(int shared_state_descriptor) {
   void* const memory = TRY(
       map_range(shared_state_descriptor, get_copy_offset(2), ScratchJournal::kDefaultMemorySize));
   return MutableByteSpan(static_cast<std::byte*>(memory), ScratchJournal::kDefaultMemorySize);
+}
+
+Result<ReferenceProtection*> map_reference_protection(int shared_state_descriptor) {
+  return static_cast<ReferenceProtection*>(
+      TRY(map_range(shared_state_descriptor, kProtectionOffset, sizeof(ReferenceProtection))));
 }
 
 void RecoveryMemory::Unmapper::operator()(RecoveryMemory* memory) const {
@@ -115,6 +121,16 @@ Result<> RecoveryMemory::store_description(ByteSpan bytes) {
 Bytes RecoveryMemory::load_description() const {
   const auto& [size, bytes] = descriptions[description_index % descriptions.size()];
   return {bytes.begin(), bytes.begin() + std::min<size_t>(size, bytes.size())};
+}
+
+std::vector<RecordNumber> RecoveryMemory::list_references() const {
+  std::vector<RecordNumber> numbers;
+  for (const RecordedInode& inode : std::span(inodes).first(inode_limit)) {
+    if (inode.lookup_count > 0 && !inode.is_freed) {
+      numbers.push_back(inode.id.number);
+    }
+  }
+  return numbers;
 }
 
 }  // namespace rollfs

@@ -7,6 +7,7 @@
 #include "format/file_types.h"
 #include "fuse/recovery/shared_slots.h"
 #include "fuse/recovery/shared_state.h"
+#include "node/reference_protection.h"
 
 namespace rollfs {
 
@@ -71,6 +72,8 @@ struct RecordedEntry {
 // Maps the part of the file of a SharedState that holds the ScratchJournal, for the life of the
 // process. All daemons of a mount use the same part, which is empty at a live upgrade.
 Result<MutableByteSpan> map_scratch_memory(int shared_state_descriptor);
+// The same for the ReferenceProtection.
+Result<ReferenceProtection*> map_reference_protection(int shared_state_descriptor);
 
 // Follows the SharedState in its file, so every release passes it on in a live upgrade. It is not
 // part of the handover format: each successor writes it anew. The file has two copies, so that a
@@ -105,6 +108,8 @@ struct RecoveryMemory {
   // The description holds the state that rarely changes. A crash leaves the old or the new one.
   Result<> store_description(ByteSpan bytes);
   [[nodiscard]] Bytes load_description() const;
+  // Returns the inodes that the kernel holds. The daemon may change the memory meanwhile.
+  [[nodiscard]] std::vector<RecordNumber> list_references() const;
 
   std::atomic<uint64_t> validity_tag;  // At this offset in every layout.
   uint64_t last_request_id;            // The highest that was read.
