@@ -12,6 +12,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [fragmented-removal](fragmented-removal.md): A removal returns its own fragments before they fill the slot table
 - [pending-commits](pending-commits.md): No call sees a write, truncation or rename before its commit
 - [open-locks](open-locks.md): Orphans are freed through a queued open lock
+- [reference-claims](reference-claims.md): The supervisor of an absent mount claims its open files
 - [orphan-limits](orphan-limits.md): The slot table extends into records, so orphans have no limit
 - [posix-features](posix-features.md): Holes, temporary files, extended attributes, and ACLs per volume
 - [grow](grow.md): How members learn of new groups in an online growth

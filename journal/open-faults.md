@@ -12,7 +12,7 @@ The [known issues](../README.md#known-issues) give their triggers and effects. E
 | **Failed in part:** a fix has made it rarer or narrower | [`acl_with_old_group_admits`](bugs/acl_with_old_group_admits.md), [`untraced_contended_renames`](bugs/untraced_contended_renames.md), [`directory_exchange_estale`](bugs/directory_exchange_estale.md), [`rewrite_keeps_local_loss`](bugs/rewrite_keeps_local_loss.md), [`untraced_write_false_eintr`](bugs/untraced_write_false_eintr.md), [`untraced_follower_stalls_appends`](bugs/untraced_follower_stalls_appends.md) |
 | **Impossible** without a worse bug, by the kernel's source; nothing was built | [`directory_flock_not_exclusive`](bugs/directory_flock_not_exclusive.md), [`write_from_unpinnable_memory`](bugs/write_from_unpinnable_memory.md), [`close_blocks_on_paused_node`](bugs/close_blocks_on_paused_node.md), [`untraced_caller_ignores_sigkill`](bugs/untraced_caller_ignores_sigkill.md) |
 | **Impossible** with the released protocol, or without the disk | [`old_protocol_deadlock_undetected`](bugs/old_protocol_deadlock_undetected.md), [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
-| **Not reached:** the rest of a fixed bug; nothing was built for it | [`upgrade_fails_intact_msync`](bugs/upgrade_fails_intact_msync.md), [`slow_restart_frees_open_orphan`](bugs/slow_restart_frees_open_orphan.md), [`full_volume_frees_removed_file`](bugs/full_volume_frees_removed_file.md), [`second_mapper_survives_loss`](bugs/second_mapper_survives_loss.md), [`rename_before_rejoin_publishes_loss`](bugs/rename_before_rejoin_publishes_loss.md), [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md), [`fenced_appender_short_copy`](bugs/fenced_appender_short_copy.md), [`new_owner_of_unopened_file_gets_eperm`](bugs/new_owner_of_unopened_file_gets_eperm.md), [`futex_waiter_not_restarted`](bugs/futex_waiter_not_restarted.md), [`limited_reader_short_copy`](bugs/limited_reader_short_copy.md), [`round_trip_leaks_mapped_file`](bugs/round_trip_leaks_mapped_file.md) |
+| **Not reached:** the rest of a fixed bug; nothing was built for it | [`upgrade_fails_intact_msync`](bugs/upgrade_fails_intact_msync.md), [`second_mapper_survives_loss`](bugs/second_mapper_survives_loss.md), [`rename_before_rejoin_publishes_loss`](bugs/rename_before_rejoin_publishes_loss.md), [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md), [`fenced_appender_short_copy`](bugs/fenced_appender_short_copy.md), [`new_owner_of_unopened_file_gets_eperm`](bugs/new_owner_of_unopened_file_gets_eperm.md), [`futex_waiter_not_restarted`](bugs/futex_waiter_not_restarted.md), [`limited_reader_short_copy`](bugs/limited_reader_short_copy.md), [`round_trip_leaks_mapped_file`](bugs/round_trip_leaks_mapped_file.md) |
 | **Not reached:** caused by the fix of a worse bug | [`untraced_bind_gives_estale`](bugs/untraced_bind_gives_estale.md), [`untraced_root_fchmod_estale`](bugs/untraced_root_fchmod_estale.md), [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md), [`fenced_append_position`](bugs/fenced_append_position.md), [`high_offset_lock_moved`](bugs/high_offset_lock_moved.md), [`rollback_kills_program`](bugs/rollback_kills_program.md), [`rerun_with_old_time_flagged`](bugs/rerun_with_old_time_flagged.md) |
 | **Not reached:** an argument from the kernel's source, but no proof or attempt | [`untraced_noappend_at_old_size`](bugs/untraced_noappend_at_old_size.md), [`stopped_node_stale_mapping`](bugs/stopped_node_stale_mapping.md), [`renamed_program_reported_deleted`](bugs/renamed_program_reported_deleted.md) |
 | **Not reached:** damage that was analyzed, without an attempt | [`damaged_entry_and_copy_dropped`](bugs/damaged_entry_and_copy_dropped.md), [`replay_order_restores_old_file`](bugs/replay_order_restores_old_file.md), [`repair_misses_overwritten_block`](bugs/repair_misses_overwritten_block.md), [`stale_bitmap_overwrites_files`](bugs/stale_bitmap_overwrites_files.md), [`snapshot_misses_unordered_change`](bugs/snapshot_misses_unordered_change.md), [`repair_finds_discarded_files`](bugs/repair_finds_discarded_files.md), [`damaged_log_header_needs_outage`](bugs/damaged_log_header_needs_outage.md) |
@@ -35,8 +35,8 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   Earlier releases drop the record of a loss, and whether a file counts as rewritten [depends on two clocks](bugs/paused_node_flags_rewritten_file.md). A process that exits without checking `close` learns nothing of it.
 - An untraced caller [counts as finished](bugs/lazy_unmount_zeroes_remote_appends.md) after 1 s, and any caller at a crash of the daemon, although it may yet zero pages.
   So can one at the [upgrade from an earlier release](bugs/upgrade_zeroes_remote_appends.md).
-- An open orphan of a restarting daemon [is freed](bugs/adopter_restart_frees_open_orphan.md) if another node unlinks it meanwhile on a full volume, if the adopter's clock is well ahead,
-  or if a [newly mounted adopter](bugs/full_volume_frees_open_orphan.md) runs out of space.
+- A member of 1.2.1 ignores the [claim](reference-claims.md) of a restarting daemon, and can free its open orphans. So can a new member in the 0.25 s before
+  the claim reaches it, if no registered node is absent, as while the holder restores its references.
 - [`munmap` never waits](bugs/munmap_returns_before_commit.md) before Linux 6.16, nor [after a lapse of the lease](bugs/munmap_after_lease_lapse.md) if a descriptor is open or the daemon crashes.
   An untraced `sendfile` can read the page that it waits for after that has become stale.
 - Unconfirmed stores [can tear](bugs/crash_tears_stores.md) in a crash: above 4 MiB, on a [full volume](bugs/sqlite_wal_loses_commits.md), and in an unlocked file after its first `msync` or if its pages are not watched.

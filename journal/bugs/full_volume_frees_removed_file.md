@@ -7,9 +7,8 @@
 **Cause.** A lack of space ends the wait of every file that was removed during the grace period, since no node knows which of them the failed
 one had open.
 
-**Fix.** Not reached. Keeping them all gives a [false `ENOSPC`](grace_period_false_enospc.md) after each failure. A fix needs a record of the
-open files that outlives their node.
+**Fix.** The supervisor [claims the references](../reference-claims.md) of its mount.
 
-**Cost.** None.
+**Cost.** See there.
 
-**Test.** `known_issues/full_volume_frees_removed_file.py`.
+**Test.** `regressions/space/full_volume_frees_removed_file.py`.

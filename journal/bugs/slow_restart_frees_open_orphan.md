@@ -6,9 +6,8 @@
 
 **Cause.** The grace period ends 25 s after the recovery.
 
-**Fix.** Impossible in general. The other nodes cannot tell a slow restart from a dead node, whose orphans they must free within 60 s of
-its fencing. A longer period was not tried: it would leave no time for a second recovery within that bound.
+**Fix.** The supervisor [claims the references](../reference-claims.md) of its mount.
 
-**Cost.** None.
+**Cost.** See there.
 
-**Test.** `known_issues/slow_restart_frees_open_orphan.py`.
+**Test.** `regressions/space/slow_restart_frees_open_orphan.py`.

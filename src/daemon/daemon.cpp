@@ -112,7 +112,9 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
        .mount = options,
        .restart = restart,
        .record_rejoin_count = std::bind_front(&Daemon::record_rejoin_count, daemon.get()),
-       .scratch_memory = scratch_memory.value_or(MutableByteSpan())},
+       .scratch_memory = scratch_memory.value_or(MutableByteSpan()),
+       .reference_protection =
+           map_reference_protection(context.shared_state_descriptor).value_or(nullptr)},
       *daemon->session_);
   daemon->inspection_.emplace(*daemon->reactor_, *daemon->node_, *daemon->session_,
                               context.device_number);

@@ -156,6 +156,22 @@ TEST_P(ReferenceClaimTest, SurvivesTheUnmountOfAllMembers) {
   EXPECT_TRUE(has_content(holder.read_data(file_, 0, kMiB), data_));
 }
 
+TEST_P(ReferenceClaimTest, KeepsMoreRemovedFilesThanTheGracePeriod) {
+  constexpr size_t kFileCount = 8300;
+  std::vector<InodeId> files;
+  for (size_t index = 0; index < kFileCount; ++index) {
+    files.push_back(require_value(get_node(kHolder).create_file(fmt::format("/{}", index))));
+  }
+  crash_holder();
+  for (size_t index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(get_node(0).unlink_file(fmt::format("/{}", index)));
+  }
+  ASSERT_FALSE(get_node(kHolder).is_serving());
+  for (const InodeId id : files) {
+    ASSERT_OK(get_node(kHolder).get_attributes(id));
+  }
+}
+
 TEST_P(ReferenceClaimTest, DelaysNoOtherOrphan) {
   ASSERT_OK(get_node(0).write_file("/other", data_));
   crash_holder();

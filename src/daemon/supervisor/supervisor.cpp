@@ -13,6 +13,7 @@
 #include "base/system_log.h"
 #include "base/threads.h"
 #include "daemon/supervisor/cache_invalidator.h"
+#include "daemon/supervisor/claimer_process.h"
 #include "daemon/supervisor/restart_policy.h"
 #include "daemon/upgrade/handover_protocol.h"
 #include "fuse/caller/process_watcher.h"
@@ -102,6 +103,7 @@ class Supervisor {
     while (!has_daemon_ended()) {
       const Duration timeout = check_lease();
       if (is_ready_) {
+        claimer_.start_if_needed();
         replace_outdated_binary();
       }
       if (wait_for_termination_signal(signals, timeout)) {
@@ -289,6 +291,7 @@ class Supervisor {
   DaemonIdentity daemon_;
   uint32_t replaced_handover_count_;  // That of the last attempt to replace the binary.
   TimePoint handled_expiry_;
+  ClaimerProcess claimer_{state_, state_descriptor_};
   CacheInvalidator caches_{mount_.get_channel(state_.get_node_ids()), state_.inodes_with_pages};
 };
 
