@@ -1,8 +1,11 @@
 #include "cli/freeze_command.h"
 
+#include <unistd.h>
+
 #include "base/parse.h"
 #include "cli/parsed_option.h"
 #include "monitor/cluster_freeze.h"
+#include "node/mount_options.h"
 
 namespace rollfs {
 namespace {
@@ -14,15 +17,19 @@ constexpr const char* kExample =
 struct FreezeArguments {
   std::string mountpoint;
   Duration timeout = 30s;
+  std::string job = make_default_node_name(std::to_string(::getppid()));
 };
 
 Result<> run_freeze(const FreezeArguments& arguments) {
-  const size_t member_count = TRY(freeze_cluster(arguments.mountpoint, arguments.timeout));
+  const size_t member_count =
+      TRY(freeze_cluster(arguments.mountpoint, arguments.job, arguments.timeout));
   fmt::print("froze {} members\n", member_count);
   return {};
 }
 
-Result<> run_thaw(const FreezeArguments& arguments) { return thaw_cluster(arguments.mountpoint); }
+Result<> run_thaw(const FreezeArguments& arguments) {
+  return thaw_cluster(arguments.mountpoint, arguments.job);
+}
 
 }  // namespace
 
@@ -38,6 +45,8 @@ void add_freeze_commands(CLI::App& app, CommandAction& action) {
   bind_action(*thaw, action, run_thaw, arguments);
   for (CLI::App* command : {freeze, thaw}) {
     command->add_option("MOUNTPOINT", arguments->mountpoint, "Any mount of the volume")->required();
+    command->add_option("--job", arguments->job,
+                        "Pairs a freeze with its thaw; default: the host and the parent process");
     command->footer(kExample);
   }
 }

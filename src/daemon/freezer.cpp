@@ -13,6 +13,12 @@ using Json = nlohmann::json;
 constexpr Duration kFlushRetryDelay = 100ms;
 constexpr Duration kQueryRetryDelay = 100ms;
 constexpr Duration kCoordinatorTimeout = 10s;
+constexpr size_t kMaxJobCount = 64;
+
+// The commands of release 1.2.1 name none.
+std::string get_job(const Json& query) {
+  return get_control_argument<std::string>(query, "job").value_or("");
+}
 
 }  // namespace
 
@@ -31,16 +37,21 @@ Freezer::Freezer(EventLoop& loop, Node& node, FuseSession& session, InspectionSe
   update_policy();
 }
 
-// After an error the node stays frozen.
 Task<> Freezer::follow_coordinator() {
   const uint64_t command_count = command_count_;
   const Result<Json> state =
       co_await run_with_timeout(loop_, kCoordinatorTimeout, query_coordinator());
-  if (!state || command_count != command_count_) {
-    // Another node may have used the volume while no frozen one was a member.
-    was_interrupted_ |= is_active() && command_count == command_count_;
+  if (command_count != command_count_) {
     co_return;
   }
+  if (!state) {
+    // Another node may have used the volume while no frozen one was a member. The thaw will fail,
+    // or has been missed, so the freeze has no use any more.
+    was_interrupted_ |= is_active();
+    cancel_freeze();
+    co_return;
+  }
+  jobs_ = get_control_argument<std::vector<std::string>>(*state, "jobs").value_or(jobs_);
   was_interrupted_ = get_control_argument<bool>(*state, "was_interrupted").value_or(false);
   const uint64_t remaining_ms = get_control_argument<uint64_t>(*state, "remaining_ms").value_or(0);
   if (remaining_ms > 0) {
@@ -73,21 +84,34 @@ Task<Result<Json>> Freezer::answer_freeze(Json query) {
   const auto timeout_ms = CO_TRY(get_control_argument<uint64_t>(query, "timeout_ms"));
   ++command_count_;
   CO_TRY(start_freeze(timeout_ms));
+  std::erase(jobs_, get_job(query));
+  if (jobs_.size() >= kMaxJobCount) {
+    jobs_.erase(jobs_.begin());
+  }
+  jobs_.push_back(get_job(query));
   co_return co_await answer_state(std::move(query));
 }
 
 Task<Result<Json>> Freezer::answer_thaw(Json query) {
+  const std::string job = get_job(query);
+  if (!jobs_.empty() && !job.empty() && job != jobs_.back() && std::erase(jobs_, job) > 0) {
+    co_return Json{{"was_superseded", true}};
+  }
   Result<Json> previous_state = co_await answer_state(std::move(query));
   ++command_count_;
   cancel_freeze();
   was_interrupted_ = false;
+  if (!jobs_.empty() && jobs_.back() == job) {
+    jobs_.back().clear();
+  }
   co_return previous_state;
 }
 
 Task<Result<Json>> Freezer::answer_state(Json /*query*/) {
   co_return Json{{"is_frozen", is_flushed_},
                  {"remaining_ms", get_remaining_time() / 1ms},
-                 {"was_interrupted", was_interrupted_}};
+                 {"was_interrupted", was_interrupted_},
+                 {"jobs", jobs_}};
 }
 
 Result<> Freezer::start_freeze(uint64_t timeout_ms) {

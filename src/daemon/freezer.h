@@ -45,6 +45,8 @@ class Freezer {
   bool is_flushed_ = false;
   // Since the last thaw, a freeze has timed out.
   bool was_interrupted_ = false;
+  // Those of the last freezes, in order. An entry is empty once its own job has thawed.
+  std::vector<std::string> jobs_;
   uint64_t command_count_ = 0;  // Of the freeze and thaw queries.
   TaskScope flush_task_{loop_};
   TaskScope expiry_task_{loop_};

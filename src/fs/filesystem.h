@@ -87,6 +87,7 @@ struct AttributeChanges {
   bool requires_same_size = false;  // Fails with kErrorNotAtEnd if `size` would change the size.
   std::optional<NewTime> access_time;
   std::optional<NewTime> modification_time;
+  bool keeps_change_time = false;
   // Clears set-user-ID and set-group-ID as far as Linux does for `caller`, which is an
   // unprivileged member of the group if it is null.
   bool clears_privileges = false;

@@ -25,13 +25,14 @@ Result<> check_members_are_thawed(const std::filesystem::path& mountpoint) {
 }
 
 // The last round lists the members after the coordinator is frozen, and later ones follow that.
-Result<size_t> freeze_members(const std::filesystem::path& mountpoint, Duration timeout) {
+Result<size_t> freeze_members(const std::filesystem::path& mountpoint, const std::string& job,
+                              Duration timeout) {
   const Clock::time_point deadline = Clock::now() + timeout;
   std::string names;
   for (Duration remaining = timeout; remaining > 0s; remaining = deadline - Clock::now()) {
     ClusterQuery cluster = TRY(ClusterQuery::create(mountpoint));
-    const auto answers =
-        TRY(cluster.query_all_members({{"name", kFreezeQuery}, {"timeout_ms", remaining / 1ms}}));
+    const auto answers = TRY(cluster.query_all_members(
+        {{"name", kFreezeQuery}, {"job", job}, {"timeout_ms", remaining / 1ms}}));
     names = cluster.format_members_without(answers, "is_frozen");
     if (names.empty()) {
       return answers.size();
@@ -42,9 +43,16 @@ Result<size_t> freeze_members(const std::filesystem::path& mountpoint, Duration 
                     timeout / 1ms, names);
 }
 
-Result<> thaw_members(const std::filesystem::path& mountpoint) {
+Result<> thaw_members(const std::filesystem::path& mountpoint, const std::string& job) {
   ClusterQuery cluster = TRY(ClusterQuery::create(mountpoint));
-  const auto answers = TRY(cluster.query_all_members({{"name", kThawQuery}}));
+  const auto answers = TRY(cluster.query_all_members({{"name", kThawQuery}, {"job", job}}));
+  for (const auto& [slot, answer] : answers) {
+    if (answer.contains("was_superseded")) {
+      return make_error(
+          ESTALE, "the freeze of job '{}' has ended, and another job has frozen the volume since",
+          job);
+    }
+  }
   if (const std::string names = cluster.format_members_without(answers, "is_frozen");
       !names.empty()) {
     return make_error(ETIME, "these nodes were not frozen, or their freeze had timed out: {}",
@@ -52,10 +60,8 @@ Result<> thaw_members(const std::filesystem::path& mountpoint) {
   }
   for (const auto& [slot, answer] : answers) {
     if (answer.value("was_interrupted", false)) {  // Release 1.2.0 lacks the field.
-      return make_error(ETIME,
-                        "node {} reports that, since the previous thaw, a freeze timed out or a "
-                        "node of release 1.1 joined",
-                        slot);
+      return make_error(
+          ETIME, "node {} reports that, since the previous thaw, a freeze was interrupted", slot);
     }
   }
   return {};
@@ -63,7 +69,8 @@ Result<> thaw_members(const std::filesystem::path& mountpoint) {
 
 }  // namespace
 
-Result<size_t> freeze_cluster(const std::filesystem::path& mountpoint, Duration timeout) {
+Result<size_t> freeze_cluster(const std::filesystem::path& mountpoint, const std::string& job,
+                              Duration timeout) {
   if (timeout < kMinFreezeTimeout || timeout > kMaxFreezeTimeout) {
     return make_error(EINVAL, "--timeout must be between {}s and {}s", kMinFreezeTimeout / 1s,
                       kMaxFreezeTimeout / 1s);
@@ -71,18 +78,20 @@ Result<size_t> freeze_cluster(const std::filesystem::path& mountpoint, Duration 
   if (const Result<> result = check_members_are_thawed(mountpoint); !result) {
     return add_context(result.error(), "cannot freeze the volume");
   }
-  const Result<size_t> member_count = freeze_members(mountpoint, timeout);
+  const Result<size_t> member_count = freeze_members(mountpoint, job, timeout);
   if (!member_count) {
-    std::ignore = thaw_cluster(mountpoint);
+    std::ignore = thaw_cluster(mountpoint, job);
     return add_context(member_count.error(), "cannot freeze the volume");
   }
   return *member_count;
 }
 
-Result<> thaw_cluster(const std::filesystem::path& mountpoint) {
-  Result<> result = thaw_members(mountpoint);
+Result<> thaw_cluster(const std::filesystem::path& mountpoint, const std::string& job) {
+  Result<> result = thaw_members(mountpoint, job);
   // A node may have joined meanwhile, and have found the coordinator still frozen.
-  std::ignore = thaw_members(mountpoint);
+  if (result || result.error().code != ESTALE) {
+    std::ignore = thaw_members(mountpoint, job);
+  }
   return result;
 }
 

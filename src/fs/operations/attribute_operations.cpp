@@ -185,7 +185,7 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
   fields.access_time = resolve_time(changes.access_time.value_or(fields.access_time), now);
   fields.modification_time = resolve_time(
       changes.modification_time.value_or(changes.size ? now : fields.modification_time), now);
-  fields.change_time = now;
+  fields.change_time = changes.keeps_change_time ? fields.change_time : now;
   if (sets_directory_time) {
     DirectoryIndexFields& index = file.directory->modify_fields();
     index.modification_time = fields.modification_time;

@@ -233,6 +233,7 @@ Result<> stop_nodes(const ClusterDirectory& cluster, const NodeIndexes& indexes)
   std::erase_if(nodes, [&](const Service& node) { return !node.is_running(processes); });
   signal_services(nodes, SIGCONT);
   TRY(unmount_nodes(cluster, indexes));
+  signal_services(nodes, SIGTERM);  // Another mount namespace may have a copy of the mount.
   Result<> result = wait_for_exit(nodes, kStopTimeout);
   if (!result) {
     TRY(kill_nodes(cluster, indexes));

@@ -1,4 +1,4 @@
-"""Under protocol 1.2, a program gets no pages of a new file that has the blocks of the old one.
+"""On a fenced node, a program gets no pages of a new file that has the blocks of the old one.
 
 --control replaces the file by rename().
 """
@@ -8,9 +8,9 @@ import shutil
 import subprocess
 import sys
 
-from fault_cluster import Cluster, exit_with_verdict, run_rollfs
+from fault_cluster import Cluster, exit_with_verdict
 from regressions.mapping.fenced_program_overwritten import SOURCE
-from regressions.upgrade.old_protocol_program_overwritten import query_version
+from regressions.mapping.overwrite_across_restarts import fence_node, query_version
 
 
 def run_job(cluster: Cluster, copy_count: int) -> bytes:
@@ -20,8 +20,9 @@ def run_job(cluster: Cluster, copy_count: int) -> bytes:
     assert query_version(job) == b"old\n", "the old program does not run"
     if "--control" in sys.argv:
         os.rename(remote_path, f"{remote_path}.old")
-    for _ in range(copy_count):
-        subprocess.run(["cp", f"{cluster.directory}/new", remote_path], check=True)
+    with fence_node(cluster):
+        for _ in range(copy_count):
+            subprocess.run(["cp", f"{cluster.directory}/new", remote_path], check=True)
     version = query_version(job)
     job.kill()
     job.wait()
@@ -29,8 +30,7 @@ def run_job(cluster: Cluster, copy_count: int) -> bytes:
 
 
 def main() -> int:
-    with Cluster(2, arguments=["--format", "1"]) as cluster:
-        run_rollfs("upgrade", "rollback", cluster.get_path(0))
+    with Cluster(2) as cluster:
         for version in ("old", "new"):
             command = ["cc", "-w", f'-DVERSION="{version}\\n"', "-xc", "-", "-o", version]
             subprocess.run(command, input=SOURCE, text=True, check=True, cwd=cluster.directory)

@@ -1,4 +1,4 @@
-"""Under protocol 1.2, a running program never gets the pages of a file that has overwritten it.
+"""On a fenced node, a running program never gets the pages of a file that has overwritten it.
 
 It survives changes that keep the data. Both hold across a live upgrade and a crash of the daemon.
 """
@@ -7,7 +7,7 @@ import contextlib
 import os
 import shutil
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs
 from regressions.mapping.fenced_program_overwritten import SOURCE
@@ -17,6 +17,15 @@ def query_version(job: subprocess.Popen[bytes]) -> bytes:
     with contextlib.suppress(BrokenPipeError):
         job.stdin.write(b"x")
     return job.stdout.readline()
+
+
+@contextlib.contextmanager
+def fence_node(cluster: Cluster) -> Iterator[None]:
+    """Node 1 is evicted before a call of the body gets one of its locks, and rejoins afterward."""
+    cluster.control_node(1, "pause")
+    yield
+    cluster.control_node(1, "resume")
+    cluster.wait_until_healthy()
 
 
 def run_job(cluster: Cluster, restart_daemon: Callable[[], object]) -> list[bytes]:
@@ -29,7 +38,8 @@ def run_job(cluster: Cluster, restart_daemon: Callable[[], object]) -> list[byte
     versions.append(query_version(job))
     restart_daemon()
     versions.append(query_version(job))
-    shutil.copy2(f"{cluster.directory}/new", remote_path)
+    with fence_node(cluster):
+        shutil.copy2(f"{cluster.directory}/new", remote_path)
     restart_daemon()
     versions.append(query_version(job))
     job.kill()
@@ -39,9 +49,8 @@ def run_job(cluster: Cluster, restart_daemon: Callable[[], object]) -> list[byte
 
 def main() -> int:
     expected = [b"old\n", b"old\n", b"old\n", b"", b"new\n"]
-    with Cluster(2, arguments=["--format", "1"]) as cluster:
+    with Cluster(2) as cluster:
         root = cluster.get_path(1)
-        run_rollfs("upgrade", "rollback", root)
         for version in ("old", "new"):
             command = ["cc", "-w", f'-DVERSION="{version}\\n"', "-xc", "-", "-o", version]
             subprocess.run(command, input=SOURCE, text=True, check=True, cwd=cluster.directory)
