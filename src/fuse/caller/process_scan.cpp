@@ -1,5 +1,6 @@
 #include "fuse/caller/process_scan.h"
 
+#include <fcntl.h>
 #include <linux/kcmp.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -12,6 +13,7 @@
 #include "base/parse.h"
 #include "fuse/caller/process_files.h"
 #include "fuse/caller/process_status.h"
+#include "fuse/caller/thread_status.h"
 
 namespace rollfs {
 namespace {
@@ -29,6 +31,31 @@ std::vector<Path> list_file_links(const Path& directory, pid_t process_id) {
     }
   }
   return links;
+}
+
+// MountWorker has descriptors of the files in use.
+bool is_mount_worker(const Path& directory) {
+  std::string command;
+  std::error_code error;
+  return std::getline(std::ifstream(directory / "comm"), command) && command == "rollfs-worker" &&
+         std::filesystem::equivalent(directory / "exe", "/proc/self/exe", error);
+}
+
+// False for a link to a working directory or a program, and for a descriptor with O_PATH.
+bool is_open_descriptor(const Path& link) {
+  std::ostringstream description;
+  description << std::ifstream(link.parent_path().concat("info") / link.filename()).rdbuf();
+  uint32_t flags = 0;
+  return find_status_field(description.view(), "flags") >> std::oct >> flags &&
+         (flags & O_PATH) == 0;
+}
+
+bool has_writable_mapping(pid_t process_id, dev_t device, RecordNumber inode_number) {
+  return std::ranges::any_of(list_file_mappings(Path("/proc") / std::to_string(process_id), device),
+                             [&](const FileMapping& mapping) {
+                               return mapping.inode_number == inode_number &&
+                                      mapping.is_shared_and_writable;
+                             });
 }
 
 std::map<RecordNumber, ProcessFileUse> scan_process(const Path& directory, pid_t process_id,
@@ -50,6 +77,9 @@ std::map<RecordNumber, ProcessFileUse> scan_process(const Path& directory, pid_t
     if (inode_numbers.contains(mapping.inode_number)) {
       uses.try_emplace(mapping.inode_number, ProcessFileUse{.path = std::move(mapping.path)});
     }
+  }
+  if (!uses.empty() && is_mount_worker(directory)) {
+    uses.clear();
   }
   return uses;
 }
@@ -77,6 +107,32 @@ std::vector<ProcessFileUse> find_file_uses(dev_t device,
     }
   }
   return uses;
+}
+
+// The descriptors come first, because a process can map a file and close it, but not the reverse.
+bool has_open_description(pid_t process_id, dev_t device, const std::set<InodeId>& files) {
+  const Path directory = Path("/proc") / std::to_string(process_id);
+  const auto is_target_link = [&](const Path& link) {
+    const CachedStatus status = get_cached_status(link);
+    return status.device == device && std::ranges::any_of(files, [&](InodeId file) {
+             return file.number == status.inode_number && is_open_descriptor(link) &&
+                    read_fuse_generation(link).value_or(file.generation) == file.generation;
+           });
+  };
+  const auto is_target_mapping = [&](const FileMapping& mapping) {
+    return std::ranges::count(files, mapping.inode_number, &InodeId::number) > 0;
+  };
+  return (std::ranges::any_of(list_file_links(directory, process_id), is_target_link) ||
+          std::ranges::any_of(list_file_mappings(directory, device), is_target_mapping)) &&
+         !is_mount_worker(directory);
+}
+
+bool may_have_writable_mapping(dev_t device, RecordNumber inode_number, pid_t likely_process_id) {
+  const auto has_mapping = [&](pid_t process_id) {
+    return has_writable_mapping(process_id, device, inode_number);
+  };
+  return ::geteuid() != 0 || !sees_all_processes() || has_mapping(likely_process_id) ||
+         std::ranges::any_of(list_processes(), has_mapping);
 }
 
 bool may_be_mapped_by_any_process(dev_t device, RecordNumber inode_number) {

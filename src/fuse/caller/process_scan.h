@@ -32,7 +32,13 @@ std::vector<ProcessFileUse> find_file_uses(dev_t device,
                                            const std::set<RecordNumber>& inode_numbers,
                                            const std::function<bool()>& should_stop = nullptr);
 
+// True if the process has a descriptor without O_PATH or a mapping of one of `files`. Waits
+// likewise.
+bool has_open_description(pid_t process_id, dev_t device, const std::set<InodeId>& files);
+
 // False if no process has any mapping of the file, which only root can know. Waits likewise.
 bool may_be_mapped_by_any_process(dev_t device, RecordNumber inode_number);
+// The same for a shared and writable mapping. Inspects `likely_process_id` first.
+bool may_have_writable_mapping(dev_t device, RecordNumber inode_number, pid_t likely_process_id);
 
 }  // namespace rollfs

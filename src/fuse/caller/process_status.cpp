@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/kcmp.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -15,28 +14,11 @@
 #include "fuse/caller/thread_status.h"
 
 namespace rollfs {
-namespace {
 
-bool is_path_descriptor(pid_t thread_id, const std::string& descriptor) {
-  uint32_t flags = 0;
-  find_status_field(read_thread_file(thread_id, "fdinfo/" + descriptor), "flags") >> std::oct >>
-      flags;
-  return (flags & O_PATH) != 0;
+bool sees_all_processes() {
+  constexpr RecordNumber kInitialNamespaceNumber = 0xEFFFFFFC;  // PROC_PID_INIT_INO
+  return get_cached_status("/proc/self/ns/pid").inode_number == kInitialNamespaceNumber;
 }
-
-bool is_description_shared(pid_t thread_id, const std::string& descriptor, pid_t other_id) {
-  const auto to_number = [](const std::string& name) {
-    return parse_integer<int>(name).value_or(-1);
-  };
-  return std::ranges::any_of(list_proc_directory(fmt::format("/proc/{}/fd", other_id)),
-                             [&](const std::filesystem::path& link) {
-                               return ::syscall(SYS_kcmp, thread_id, other_id, KCMP_FILE,
-                                                to_number(descriptor),
-                                                to_number(link.filename())) == 0;
-                             });
-}
-
-}  // namespace
 
 std::optional<ProcessIds> read_process_ids(pid_t thread_id) {
   const std::string status = read_thread_status(thread_id);
@@ -88,25 +70,29 @@ bool is_call_descriptor_closed(uint32_t thread_id, RecordNumber inode_number) {
   return description.empty() || actual_number != inode_number;
 }
 
-std::optional<std::vector<int>> list_descriptors(pid_t thread_id, dev_t device,
-                                                 const std::set<InodeId>& files,
-                                                 pid_t exempt_process_id) {
-  std::vector<int> descriptors;
-  std::error_code error;
-  for (std::filesystem::directory_iterator link(fmt::format("/proc/{}/fd", thread_id), error), end;
-       !error && link != end; link.increment(error)) {
-    const CachedStatus status = get_cached_status(link->path());
-    const auto is_target = [&](InodeId file) {
-      return file.number == status.inode_number &&
-             read_fuse_generation(link->path()).value_or(file.generation) == file.generation;
-    };
-    if (status.device == device && std::ranges::any_of(files, is_target) &&
-        !is_path_descriptor(thread_id, link->path().filename()) &&
-        !is_description_shared(thread_id, link->path().filename(), exempt_process_id)) {
-      descriptors.push_back(parse_integer<int>(link->path().filename().native()).value_or(-1));
-    }
+bool is_closing_descriptor(uint32_t thread_id, int descriptor) {
+  const BlockedSystemCall call =
+      read_blocked_system_call(thread_id).value_or(BlockedSystemCall{-1});
+  const auto number = static_cast<uint32_t>(descriptor);
+  const auto first = static_cast<uint32_t>(call.arguments[0]);
+  const auto second = static_cast<uint32_t>(call.arguments[1]);
+  switch (call.number) {
+    case SYS_close:
+      return number == first;
+    case SYS_close_range:
+      return first <= number && number <= second;
+#ifdef SYS_dup2
+    case SYS_dup2:
+#endif
+    case SYS_dup3:
+      return number == second;
+    default:
+      return false;
   }
-  return error ? std::nullopt : std::optional(descriptors);
+}
+
+bool can_list_descriptors(pid_t thread_id) {
+  return ::eaccess(fmt::format("/proc/{}/fd", thread_id).c_str(), R_OK) == 0;
 }
 
 }  // namespace rollfs

@@ -12,7 +12,6 @@
 #include "base/scope_exit.h"
 #include "fuse/caller/fatal_signal.h"
 #include "fuse/caller/process_status.h"
-#include "fuse/loss/description_probe.h"
 #include "fuse/protocol/file_handle.h"
 
 namespace rollfs {
@@ -60,24 +59,19 @@ fuse_lk_out encode_conflict(const std::optional<FileLock>& lock) {
 
 FileLockHandler::FileLockHandler(EventLoop& loop, FuseChannel channel, InodeTable& table,
                                  LostLockBarrier& lost_locks, CloseBarrier& close_barrier,
-                                 ProcessWatcher processes, RequestScheduler& scheduler,
+                                 ProcessWatcher /*processes*/, RequestScheduler& scheduler,
                                  MappingHooks mappings)
     : loop_(loop),
       channel_(channel),
       table_(table),
       lost_locks_(lost_locks),
       close_barrier_(close_barrier),
-      processes_(std::move(processes)),
       scheduler_(scheduler),
       mappings_(std::move(mappings)),
-      tasks_(loop) {
-  tasks_.spawn(monitor_processes());
-}
+      tasks_(loop) {}
 
 void FileLockHandler::attach_manager(FileLockManager& manager) {
   manager_ = &manager;
-  tasks_.spawn_inline(lost_locks_.classify_unflushed_holders(loop_));
-  release_exited_processes();
   for (LockCall& call : calls_) {
     check_descriptor(call);  // An earlier daemon may have received the FLUSH.
     call.execution.spawn(execute_call(call));
@@ -96,7 +90,6 @@ void FileLockHandler::detach_manager() {
     withdraw_owner(key);
   }
   manager_ = nullptr;
-  tasks_.spawn_inline(lost_locks_.classify_unflushed_holders(loop_));
 }
 
 void FileLockHandler::record_loss(KernelInodeId inode, uint64_t file_handle) {
@@ -152,12 +145,12 @@ void FileLockHandler::save_state(SnapshotWriter& writer) const {
   for (const auto& [key, file_handle] : owners_) {
     writer.write(key.inode, key.kind == FileLockKind::kFlock, key.owner, file_handle);
   }
-  writer.write(watched_owners_);
+  writer.write_count(0);  // See restore_state().
   writer.write_count(calls_.size());
   for (const LockCall& call : calls_) {
     writer.write(as_message(call.header), as_message(call.input), call.has_changed_locks);
   }
-  processes_.save_state(writer);
+  writer.write_count(0);
 }
 
 Result<> FileLockHandler::restore_state(SnapshotReader& reader) {
@@ -169,16 +162,20 @@ Result<> FileLockHandler::restore_state(SnapshotReader& reader) {
     reader.read_into(owners_[key]);
     confirmed_owners_.insert(key);
   }
-  reader.read_into(watched_owners_);
+  // Release 1.2.1 watches the processes that lock descriptors of release 1.1.1.
+  reader.read<std::map<uint64_t, pid_t>>();
   for (size_t count = reader.read_count(); count > 0; --count) {
     const auto header = ArgumentReader(reader.read<Bytes>()).read<fuse_in_header>();
     const auto input = ArgumentReader(reader.read<Bytes>()).read<fuse_lk_in>();
     reader.require(header.nodeid < table_.get_id_limit(), "the inode of a lock call is unknown");
     tasks_.spawn_inline(supervise_call(header, input));
     reader.read_into(calls_.back().has_changed_locks);
-    calls_.back().may_have_new_description = true;
   }
-  return processes_.restore_state(reader);
+  for (size_t count = reader.read_count(); count > 0; --count) {
+    reader.read<pid_t>();
+    reader.read_descriptor();
+  }
+  return reader.get_status();
 }
 
 void FileLockHandler::start_request(const Request& request) {
@@ -186,8 +183,6 @@ void FileLockHandler::start_request(const Request& request) {
     channel_.send_error(request.header.unique, ENOTCONN);
     return;
   }
-  // The caller may already have seen an exit that monitor_processes() has not.
-  release_exited_processes();
   tasks_.spawn_inline(supervise_call(request.header, request.get_argument<fuse_lk_in>()));
 }
 
@@ -205,13 +200,27 @@ void FileLockHandler::interrupt_request(uint64_t request_id) {
   }
 }
 
-void FileLockHandler::release_process_locks(KernelInodeId inode, uint64_t owner) {
-  for (LockCall& call : calls_) {
-    if (call.header.nodeid == inode && call.input.owner == owner) {
-      call.may_have_new_description = true;
-      check_descriptor(call);
+// A call whose descriptor is closed ends with EBADF, whatever the reply, and no unlock follows.
+// The sender of `request` is runnable or blocked in it, so the event loop waits only briefly.
+void FileLockHandler::record_close(const Request& request) {
+  const auto input = request.get_argument<fuse_flush_in>();
+  for (auto next = calls_.begin(); next != calls_.end();) {
+    LockCall& call = *next++;
+    if (call.header.nodeid != request.header.nodeid || call.input.owner != input.lock_owner ||
+        call.input.fh != input.fh || call.input.lk.type == F_UNLCK) {
+      continue;
+    }
+    check_descriptor(call);
+    const std::optional<int> descriptor = read_lock_descriptor(call.header.pid);
+    if (call.is_descriptor_closed ||
+        (descriptor && is_closing_descriptor(request.header.pid, *descriptor))) {
+      fail_call(call, EBADF);
     }
   }
+  release_process_locks(request.header.nodeid, input.lock_owner);
+}
+
+void FileLockHandler::release_process_locks(KernelInodeId inode, uint64_t owner) {
   if (const auto entry = owners_.find({inode, FileLockKind::kFcntl, owner});
       entry != owners_.end()) {
     release_owner(entry);
@@ -294,7 +303,7 @@ Task<> FileLockHandler::execute_call(LockCall& call) {
 
 // Returns the conflicting lock for FUSE_GETLK.
 Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCall& call) {
-  KernelInode& inode = table_.get_inode(call.header.nodeid);
+  const KernelInode& inode = table_.get_inode(call.header.nodeid);
   if (decode_file_handle(call.input.fh).loss_count != inode.loss_count) {
     co_return make_error(EIO);
   }
@@ -316,10 +325,6 @@ Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCal
     const ScopeExit finish_commit([&] { call.is_committing_stores = false; });
     CO_TRY(co_await mappings_.commit_stores(key.inode));
   }
-  if (!is_unlock && key.kind == FileLockKind::kFcntl) {
-    inode.needs_flush = true;
-    co_await watch_owner(call, key);
-  }
   const bool is_blocking = call.header.opcode == FUSE_SETLKW;
   if (is_blocking && key.kind == FileLockKind::kFcntl) {
     CO_TRY(co_await manager_->wait_for_lock(get_target(key), lock,
@@ -334,9 +339,6 @@ Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCal
   }
   if (!is_unlock) {
     owners_[key] = call.input.fh;
-    if (call.may_have_new_description && !call.is_descriptor_closed) {
-      co_await check_description(call);
-    }
     // fcntl_setlk() returns EBADF then, but no unlock reaches the daemon.
     if (call.is_descriptor_closed) {
       release_process_locks(key.inode, key.owner);
@@ -351,19 +353,6 @@ Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCal
 void FileLockHandler::check_descriptor(LockCall& call) const {
   call.is_descriptor_closed |=
       is_call_descriptor_closed(call.header.pid, table_.get_inode(call.header.nodeid).id.number);
-}
-
-Task<> FileLockHandler::check_description(LockCall& call) {
-  const auto description = std::make_shared<std::optional<ProbedDescription>>();
-  const auto job = lost_locks_.get_workers().start_job([description, thread_id = call.header.pid] {
-    if (const std::optional<int> descriptor = read_lock_descriptor(thread_id)) {
-      *description = probe_descriptor(static_cast<pid_t>(thread_id), *descriptor);
-    }
-  });
-  if (co_await wait_for_probes(*job)) {
-    const std::optional<ProbedDescription> actual = *description;
-    call.is_descriptor_closed |= actual && actual->file_handle != call.input.fh;
-  }
 }
 
 // SQLite ignores the result of an unlock, and would confirm a transaction whose stores are lost.
@@ -398,59 +387,6 @@ Task<bool> FileLockHandler::can_deadlock(const LockCall& call) {
     return false;
   }
   return is_setting_process_lock(loop_, static_cast<pid_t>(call.header.pid));
-}
-
-// A descriptor that release 1.1.1 opened may send no FLUSH. The exit of its process is then
-// invisible while another one shares its description.
-Task<> FileLockHandler::watch_owner(const LockCall& call, OwnerKey key) {
-  const auto process_id = static_cast<pid_t>(call.input.lk.pid);
-  if (const auto watched = watched_owners_.find(key.owner); watched != watched_owners_.end()) {
-    if (watched->second == process_id) {
-      co_return;
-    }
-    // The kernel reuses the owner of a process as soon as that has closed its descriptors.
-    count_probe("fuse.lock_owner_reused");
-    release_watched_owner(key.owner);
-  }
-  if (decode_file_handle(call.input.fh).reports_closes != 0 || owners_.contains(key) ||
-      !co_await is_setting_process_lock(loop_, static_cast<pid_t>(call.header.pid))) {
-    co_return;
-  }
-  if (const Result<> result = processes_.watch_process(process_id)) {
-    watched_owners_[key.owner] = process_id;
-  } else {
-    log_warning("file locks may outlive their process: {}", result.error().to_string());
-  }
-}
-
-Task<> FileLockHandler::monitor_processes() {
-  while (true) {
-    release_exited_processes();
-    co_await processes_.wait_for_exit();
-  }
-}
-
-void FileLockHandler::release_exited_processes() {
-  if (manager_ == nullptr) {
-    return;
-  }
-  while (const std::optional<pid_t> process_id = processes_.take_exited_process()) {
-    for (auto next = watched_owners_.begin(); next != watched_owners_.end();) {
-      if (const auto [owner, owner_process_id] = *next++; owner_process_id == *process_id) {
-        release_watched_owner(owner);
-      }
-    }
-  }
-}
-
-void FileLockHandler::release_watched_owner(uint64_t owner) {
-  for (auto next = owners_.begin(); next != owners_.end();) {
-    if (const auto entry = next++;
-        entry->first.kind == FileLockKind::kFcntl && entry->first.owner == owner) {
-      release_owner(entry);
-    }
-  }
-  watched_owners_.erase(owner);
 }
 
 void FileLockHandler::release_owner(OwnerTable::iterator entry) {

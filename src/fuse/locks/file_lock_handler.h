@@ -5,7 +5,6 @@
 #include <set>
 
 #include "file_locks/file_lock_manager.h"
-#include "fuse/caller/process_watcher.h"
 #include "fuse/locks/close_barrier.h"
 #include "fuse/locks/wal_index_use.h"
 #include "fuse/loss/lost_lock_barrier.h"
@@ -56,8 +55,8 @@ class FileLockHandler {
   void start_request(const Request& request);
   // Does nothing unless `request_id` is that of a pending FUSE_SETLKW.
   void interrupt_request(uint64_t request_id);
-  // The process `owner` has closed a descriptor of `inode`.
-  void release_process_locks(KernelInodeId inode, uint64_t owner);
+  // Releases the POSIX locks that the sender of the FLUSH `request` has on its file.
+  void record_close(const Request& request);
   // The last descriptor of the open file description `file_handle` was closed.
   void release_description_locks(KernelInodeId inode, uint64_t file_handle);
   // Returns once the locks on `target` of the descriptions that were closed before the call are
@@ -84,8 +83,7 @@ class FileLockHandler {
     fuse_lk_in input{};
     TaskScope execution;  // Empty while no manager is attached.
     bool has_changed_locks = false;
-    bool is_descriptor_closed = false;      // By another thread, during the call.
-    bool may_have_new_description = false;  // Its descriptor, as after dup2().
+    bool is_descriptor_closed = false;  // By another thread, during the call.
     bool is_interrupted = false;
     bool is_committing_stores = false;  // Programs expect no EINTR from an unlock.
     bool is_answered = false;
@@ -96,17 +94,13 @@ class FileLockHandler {
   Task<> execute_call(LockCall& call);
   Task<Result<std::optional<FileLock>>> perform_operation(LockCall& call);
   void check_descriptor(LockCall& call) const;
-  Task<> check_description(LockCall& call);
   void send_error(const LockCall& call, int error_code) const;
   void fail_call(LockCall& call, int error_code);
   static void finish_call(LockCall& call);
 
   Task<bool> can_deadlock(const LockCall& call);
 
-  Task<> watch_owner(const LockCall& call, OwnerKey key);
-  Task<> monitor_processes();
-  void release_exited_processes();
-  void release_watched_owner(uint64_t owner);
+  void release_process_locks(KernelInodeId inode, uint64_t owner);
   void release_owner(OwnerTable::iterator entry);
   void record_loss(KernelInodeId inode, uint64_t file_handle);
   void publish_owner(OwnerKey key, uint64_t file_handle);
@@ -122,16 +116,14 @@ class FileLockHandler {
   InodeTable& table_;
   LostLockBarrier& lost_locks_;
   CloseBarrier& close_barrier_;
-  ProcessWatcher processes_;
   RequestScheduler& scheduler_;
   MappingHooks mappings_;
   FileLockManager* manager_ = nullptr;
   bool is_stopped_ = false;
 
   OwnerTable owners_;
-  std::set<OwnerKey> confirmed_owners_;       // Those that a reply has told of a lock.
-  std::map<uint64_t, pid_t> watched_owners_;  // The owners that are watched processes.
-  IntrusiveList<LockCall> calls_;             // Those that are not answered.
+  std::set<OwnerKey> confirmed_owners_;  // Those that a reply has told of a lock.
+  IntrusiveList<LockCall> calls_;        // Those that are not answered.
   TaskScope tasks_;
 };
 

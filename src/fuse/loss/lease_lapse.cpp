@@ -22,26 +22,60 @@ namespace {
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kPassTimeout = 1s;  // Without a write-back.
 constexpr Duration kScanTimeout = 10s;
+constexpr size_t kMaxUnresolvedThreadCount = 64;
 
-bool is_unmapping(pid_t process_id) {
+// A child inherits mappings without a request. It counts only if it is seen to wait for FUSE.
+bool is_unmapping(pid_t process_id, bool is_descendant) {
   return std::ranges::any_of(
-      list_proc_directory(fmt::format("/proc/{}/task", process_id)), [](const auto& task) {
-        const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(
-            parse_integer<uint32_t>(task.filename().native()).value_or(0));
-        return call && call->number == SYS_munmap;
+      list_proc_directory(fmt::format("/proc/{}/task", process_id)), [&](const auto& task) {
+        const uint32_t thread_id = parse_integer<uint32_t>(task.filename().native()).value_or(0);
+        const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(thread_id);
+        return call && call->number == SYS_munmap &&
+               (!is_descendant ||
+                read_thread_file(thread_id, "stack").find(" fuse_vma_close") != std::string::npos);
       });
+}
+
+// Returns those of `user_ids` and of their descendants that wait in munmap().
+std::vector<pid_t> find_unmapping_processes(const std::set<pid_t>& user_ids) {
+  std::vector<pid_t> process_ids(user_ids.begin(), user_ids.end());
+  for (size_t index = 0; index < process_ids.size(); ++index) {
+    std::ranges::copy_if(list_child_processes(process_ids[index]), std::back_inserter(process_ids),
+                         [&](pid_t child_id) { return !user_ids.contains(child_id); });
+  }
+  std::erase_if(process_ids, [&](pid_t id) { return !is_unmapping(id, !user_ids.contains(id)); });
+  return process_ids;
 }
 
 }  // namespace
 
-void WritablePages::record_reader(File& file, uint32_t thread_id) {
-  if (!file.reader_thread_ids.insert(thread_id).second) {
-    return;
+void WritablePages::FileUsers::add_thread(uint32_t thread_id) {
+  if (std::exchange(last_thread_id, thread_id) != thread_id) {
+    thread_ids.push_back(thread_id);
   }
-  if (const std::optional<ProcessIds> ids = read_process_ids(static_cast<pid_t>(thread_id));
-      ids && ids->process_id != ::getpid()) {
-    file.reader_process_ids.insert(ids->process_id);
+  if (thread_ids.size() == kMaxUnresolvedThreadCount) {
+    resolve_threads();
   }
+}
+
+void WritablePages::FileUsers::resolve_threads() {
+  for (const uint32_t thread_id : thread_ids) {
+    if (const std::optional<ProcessIds> ids = read_process_ids(static_cast<pid_t>(thread_id));
+        ids && ids->process_id != ::getpid()) {
+      process_ids.insert(ids->process_id);
+    }
+  }
+  thread_ids.clear();
+  if (process_ids.size() >= pruning_count) {
+    std::erase_if(process_ids, has_thread_exited);
+    pruning_count = (2 * process_ids.size()) + kMaxUnresolvedThreadCount;
+  }
+}
+
+void WritablePages::record_reader(KernelInodeId inode, uint32_t thread_id) {
+  FileUsers& users = users_[inode];
+  users.add_thread(thread_id);
+  users.resolve_threads();
 }
 
 void WritablePages::set_lease_validity(bool has_lease) {
@@ -91,12 +125,14 @@ Task<bool> WritablePages::wait_for_other_pages(const File& file) const {
 void WritablePages::signal_blocked_processes() {
   lapse_tasks_.cancel_all();
   for (auto& [inode, process_ids] : std::exchange(blocked_processes_, {})) {
-    const File* file = find_file(inode);
-    if (file == nullptr || !services_.writer.is_writing(inode)) {
+    if (!services_.writer.is_writing(inode)) {
       continue;
     }
     // A munmap() can have begun before the scan.
-    std::ranges::copy_if(file->reader_process_ids, std::back_inserter(process_ids), is_unmapping);
+    if (const auto users = users_.find(inode); users != users_.end()) {
+      std::ranges::copy(find_unmapping_processes(users->second.process_ids),
+                        std::back_inserter(process_ids));
+    }
     for (const pid_t process_id : process_ids) {
       log_warning("terminating process {}, whose stores to inode {} are lost", process_id,
                   services_.table.get_inode(inode).id.number);

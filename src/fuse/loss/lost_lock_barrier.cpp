@@ -9,28 +9,33 @@
 #include "fuse/caller/process_files.h"
 #include "fuse/caller/process_scan.h"
 #include "fuse/caller/process_status.h"
-#include "fuse/loss/description_probe.h"
-#include "fuse/protocol/file_handle.h"
-#include "fuse/worker/internal_call.h"
 #include "runtime/combinators.h"
 #include "runtime/worker_call.h"
 
 namespace rollfs {
+
+// Part of the handover format. Only release 1.2.1 writes the last two, for scanned processes.
+enum class ProcessClassification : uint8_t { kDenied, kAdmitted, kReopened };
+template <>
+inline constexpr auto kLastEnumerator<ProcessClassification> = ProcessClassification::kReopened;
+
 namespace {
 
-constexpr SnapshotSection kSuspectSection{"fuse.lost_lock_suspects"};
-// Makes release 1.2.0 refuse the state, because it admits some processes that lost a lock.
-constexpr SnapshotSection kBarrierSection{"fuse.barred_processes", SectionKind::kCritical};
+constexpr SnapshotSection kUnscannedSection{"fuse.lost_lock_suspects"};
+// The values of RecordedEntry::inode for a process.
+constexpr uint32_t kDeniedList = 0;
+constexpr uint32_t kUnscannedList = 1;
 
-// A scan of /proc can wait for a process that waits for a reply.
-constexpr Duration kScanTimeout = 2s;
+// Reading the mappings of a process can wait for its mmap(), and that for a page READ. So the READ
+// fails after this time, and the kernel repeats it.
+constexpr Duration kPageReadTimeout = 2s;
+// How long the scan of a blocked process delays that of the next one.
+constexpr Duration kMaxScanDelay = 250ms;
 
 bool has_exited(pid_t process_id) { return ::kill(process_id, 0) != 0 && errno == ESRCH; }
 
 bool can_change_volume(const Request& request) {
   switch (request.header.opcode) {
-    case FUSE_SETATTR:  // See force_attributes().
-      return !is_internal_caller(request.header.pid);
     case FUSE_READ:  // A page fault precedes each first store to a shared mapping.
       return request.is_page_read() &&
              (request.get_argument<fuse_read_in>().flags & O_ACCMODE) == O_RDWR;
@@ -54,314 +59,292 @@ bool can_change_volume(const Request& request) {
 }  // namespace
 
 void LostLockBarrier::record_loss(KernelInodeId inode, uint64_t file_handle) {
+  if (!std::exchange(is_scan_queued_, true)) {
+    start_monitoring();
+    for (const pid_t process_id : list_processes()) {
+      add_unscanned_process(process_id);
+    }
+    full_scans_.spawn(scan_all_processes());
+  }
+  lock_files_.insert(table_.get_inode(inode).id);
   descriptions_.emplace(inode, file_handle);
   table_.get_record().set_entry(EntryKind::kLostLock, inode, file_handle);
-  remove_admitted_processes();
 }
 
+// The descriptor can be gone before the scan, or have been passed over a socket since. A process
+// that exits closes its descriptors before its children get another parent.
 Result<> LostLockBarrier::record_close(const Request& request) {
-  const KernelInodeId inode = request.header.nodeid;
-  if (!has_lost_lock(inode)) {
+  if (!descriptions_.contains({request.header.nodeid, request.get_argument<fuse_flush_in>().fh})) {
     return {};
   }
-  const uint64_t file_handle = request.get_argument<fuse_flush_in>().fh;
-  const bool is_lost = descriptions_.contains({inode, file_handle});
-  remove_exited_processes();
   if (const auto ids = read_process_ids(static_cast<pid_t>(request.header.pid))) {
-    if (is_lost) {
-      set_verdict(ids->process_id, Verdict::kBarred);
-    }
-    classify_children(ids->process_id, decode_file_handle(file_handle).loss_count !=
-                                           table_.get_inode(inode).loss_count);
+    start_monitoring();
+    deny_process_tree(ids->process_id);
   }
-  return is_lost ? make_error(EIO) : Result<>();
-}
-
-// A process that exits closes its descriptors before its children get another parent.
-void LostLockBarrier::classify_children(pid_t process_id, bool has_old_descriptor) {
-  if (!suspects_) {
-    return;
-  }
-  for (const pid_t child_id : list_child_processes(process_id)) {
-    if (has_old_descriptor) {
-      suspects_->insert(child_id);
-    } else if (find_inherited_verdict(child_id) == Verdict::kReopened) {
-      set_verdict(child_id, Verdict::kReopened);
-    }
-  }
-}
-
-void LostLockBarrier::update_suspects() {
-  if (suspects_) {
-    std::erase_if(*suspects_, has_exited);
-  } else {
-    const std::vector<pid_t> process_ids = list_processes();
-    suspects_.emplace(process_ids.begin(), process_ids.end());
-  }
+  return make_error(EIO);
 }
 
 void LostLockBarrier::record_release(KernelInodeId inode, uint64_t file_handle) {
-  if (descriptions_.erase({inode, file_handle}) == 0) {
-    return;
+  if (descriptions_.erase({inode, file_handle}) > 0) {
+    table_.get_record().erase_entry(EntryKind::kLostLock, inode, file_handle);
   }
-  table_.get_record().erase_entry(EntryKind::kLostLock, inode, file_handle);
-  if (descriptions_.empty()) {
-    remove_admitted_processes();
-  }
-}
-
-bool LostLockBarrier::has_unflushed_description() const {
-  return std::ranges::any_of(descriptions_, [](const auto& lost) {
-    return decode_file_handle(lost.second).reports_closes == 0;
-  });
-}
-
-// A process that closes its descriptor during the scan has made no call since the loss.
-Task<> LostLockBarrier::classify_unflushed_holders(EventLoop& loop) {
-  if (has_unflushed_description()) {
-    ++scan_count_;
-    std::ignore = co_await run_with_timeout(loop, kScanTimeout, classify_holders());
-    --scan_count_;
-    scan_finished_.notify_all();
-  }
-}
-
-Task<Result<>> LostLockBarrier::classify_holders() {
-  const std::vector<ProcessFileUse> uses =
-      co_await call_on_worker(workers_, [device = device_number_, numbers = list_lock_files()] {
-        return find_file_uses(device, numbers);
-      });
-  for (const ProcessFileUse& use : uses) {
-    if (use.process_id != ::getpid()) {  // A probe has a copy of a descriptor.
-      co_await classify_caller(use.process_id, /*is_reopening=*/false);
-    }
-  }
-  co_return {};
 }
 
 Task<Result<>> LostLockBarrier::check_request(const Request& request) {
-  while (scan_count_ > 0) {
-    co_await scan_finished_.wait();
+  if (!request.is_page_read()) {
+    co_return co_await check_caller(request);
   }
+  Result<> result = co_await run_with_timeout(loop_, kPageReadTimeout, check_caller(request));
+  if (result && table_.get_inode(request.header.nodeid).read_write_count > 0) {
+    co_await full_scans_.join();
+    const RecordNumber number = table_.get_inode(request.header.nodeid).id.number;
+    if (!unscanned_processes_.empty()) {
+      faulted_files_.insert(number);
+    }
+    result = co_await run_with_timeout(loop_, kPageReadTimeout, signal_mapping_processes({number}));
+  }
+  co_return result ? Result<>() : make_error(EIO);
+}
+
+// The ancestors decide too, because ForkMonitor can be unavailable or drop events.
+Task<Result<>> LostLockBarrier::check_caller(const Request& request) {
+  const bool is_open = request.header.opcode == FUSE_OPEN;
+  if (request.worker_job ||
+      (is_open ? unscanned_processes_.empty() : !can_change_volume(request))) {
+    co_return {};
+  }
+  apply_process_events();
   const auto thread_id = static_cast<pid_t>(request.header.pid);
-  if (request.header.opcode == FUSE_OPEN && has_lost_lock(request.header.nodeid)) {
-    // Afterwards, the new descriptor could not be told from an inherited one.
-    co_await classify_caller(thread_id, /*is_reopening=*/true);
-  } else if (can_change_volume(request) &&
-             co_await classify_caller(thread_id, /*is_reopening=*/false) == Verdict::kBarred) {
+  const std::optional<ProcessIds> caller = read_process_ids(thread_id);
+  if (is_open) {
+    co_await wait_for_scan(caller.value_or(ProcessIds()).process_id);
+    co_return {};
+  }
+  bool is_denied = !descriptions_.empty() && (!caller || !can_list_descriptors(thread_id));
+  for (std::optional<ProcessIds> ids = caller; ids && !is_denied;
+       ids = read_process_ids(ids->parent_id)) {
+    co_await wait_for_scan(ids->process_id);
+    if (denied_processes_.contains(ids->process_id)) {
+      deny_process_tree(caller->process_id);
+      is_denied = true;
+    }
+  }
+  if (is_denied) {
     count_probe("fuse.change_after_lost_lock_refused");
     co_return make_error(EIO);
-  } else if (request.is_page_read() &&
-             table_.get_inode(request.header.nodeid).read_write_count > 0) {
-    co_await signal_mapping_processes(request.header.nodeid);
   }
   co_return {};
 }
 
-// A barred process could store to the page that another one reads, without a request. It gets the
+// A denied process could store to the page that another one reads, without a request. It gets the
 // signal now that its own fault would raise.
-Task<> LostLockBarrier::signal_mapping_processes(KernelInodeId inode) {
-  const RecordNumber number = table_.get_inode(inode).id.number;
-  if (!descriptions_.empty() && !faulted_files_.contains(number)) {
-    std::ignore = co_await classify_holders();
-    faulted_files_.insert(number);
-  }
-  remove_exited_processes();
-  const auto job = workers_.start_job([verdicts = verdicts_, device = device_number_, number] {
-    for (const auto& [process_id, verdict] : verdicts) {
-      if (verdict == Verdict::kBarred) {
-        signal_if_mapped(process_id, device, number);
-      }
-    }
-  });
+Task<Result<>> LostLockBarrier::signal_mapping_processes(std::set<RecordNumber> numbers) {
+  apply_process_events();
+  const auto job = workers_.start_job(
+      [process_ids = denied_processes_, device = device_number_, numbers = std::move(numbers)] {
+        for (const pid_t process_id : process_ids) {
+          for (const RecordNumber number : numbers) {
+            signal_if_mapped(process_id, device, number);
+          }
+        }
+      });
   co_await job->wait();
+  co_return {};
 }
 
-std::set<RecordNumber> LostLockBarrier::list_lock_files() const {
-  std::set<RecordNumber> numbers;
-  for (const auto& [inode, file_handle] : descriptions_) {
-    numbers.insert(table_.get_inode(inode).id.number);
+void LostLockBarrier::add_unscanned_process(pid_t process_id) {
+  if (process_id != ::getpid() && unscanned_processes_.insert(process_id).second) {
+    table_.get_record().set_entry(EntryKind::kBarredProcess, kUnscannedList, process_id);
   }
-  return numbers;
 }
 
-// A mapping keeps a description, and so its lock, after the last close().
-Task<std::optional<LostLockBarrier::LockFileUses>> LostLockBarrier::list_lock_file_uses(
-    pid_t thread_id, pid_t exempt_process_id) {
-  std::set<InodeId> files;
-  std::set<RecordNumber> allocated_numbers;  // /proc shows no generation for a mapping.
-  for (const auto& [inode, file_handle] : descriptions_) {
-    const InodeId id = table_.get_inode(inode).id;
-    files.insert(id);
-    if (table_.find_inode(id) == inode) {
-      allocated_numbers.insert(id.number);
-    }
+// Continues the work of the previous daemon, and finds the children that it has not seen.
+void LostLockBarrier::resume_classification() {
+  if (!has_processes()) {
+    return;
   }
-  return call_on_worker(workers_, [=, device = device_number_]() -> std::optional<LockFileUses> {
-    auto descriptors = list_descriptors(thread_id, device, files, exempt_process_id);
-    if (!descriptors) {
-      return std::nullopt;
+  start_monitoring();
+  for (const pid_t process_id : std::set(denied_processes_)) {
+    deny_process_tree(process_id);
+  }
+  if (!unscanned_processes_.empty()) {
+    for (const auto& [inode, file_handle] : descriptions_) {
+      lock_files_.insert(table_.get_inode(inode).id);
     }
-    LockFileUses uses{std::move(*descriptors)};
-    for (const FileMapping& mapping :
-         list_file_mappings(fmt::format("/proc/{}", thread_id), device)) {
-      if (allocated_numbers.contains(mapping.inode_number)) {
-        uses.mapping_addresses.push_back(mapping.begin_address);
+    full_scans_.spawn(scan_all_processes());
+  }
+}
+
+Task<> LostLockBarrier::scan_all_processes() {
+  is_scan_queued_ = false;
+  const auto is_running = [this](pid_t process_id) { return running_scans_.contains(process_id); };
+  while (running_scans_.size() < unscanned_processes_.size()) {
+    co_await wait_for_scan(*std::ranges::find_if_not(unscanned_processes_, is_running),
+                           loop_.get_time() + kMaxScanDelay);
+  }
+}
+
+Task<> LostLockBarrier::wait_for_scan(pid_t process_id, TimePoint deadline) {
+  while (unscanned_processes_.contains(process_id) && loop_.get_time() < deadline) {
+    if (running_scans_.insert(process_id).second) {
+      tasks_.spawn(scan_process(process_id));
+    }
+    co_await scan_finished_.wait_until(deadline);
+  }
+}
+
+Task<> LostLockBarrier::scan_process(pid_t process_id) {
+  bool is_holder = false;
+  for (std::set<InodeId> files; !is_holder && files != lock_files_;) {  // A new loss adds files.
+    files = lock_files_;
+    is_holder = co_await call_on_worker(workers_, [process_id, device = device_number_, files] {
+      return has_open_description(process_id, device, files);
+    });
+  }
+  if (is_holder) {
+    deny_process_tree(process_id);
+  }
+  apply_process_events();  // A child from before the scan can have files that its parent has not.
+  running_scans_.erase(process_id);
+  unscanned_processes_.erase(process_id);
+  table_.get_record().erase_entry(EntryKind::kBarredProcess, kUnscannedList, process_id);
+  scan_finished_.notify_all();
+  std::set<RecordNumber> faulted_files = faulted_files_;
+  if (unscanned_processes_.empty()) {
+    lock_files_.clear();
+    faulted_files_.clear();
+  }
+  if (is_holder && !faulted_files.empty()) {
+    std::ignore = co_await signal_mapping_processes(std::move(faulted_files));
+  }
+}
+
+void LostLockBarrier::deny_process_tree(pid_t process_id) {
+  for (std::vector<pid_t> stack{process_id}; !stack.empty();) {
+    const pid_t id = stack.back();
+    stack.pop_back();
+    if (denied_processes_.insert(id).second) {
+      table_.get_record().set_entry(EntryKind::kBarredProcess, kDeniedList, id);
+      log_warning("process {} may no longer change the volume: its node lost a file lock", id);
+    }
+    if (!processes_.watch_process(id)) {
+      unwatched_processes_.insert(id);
+    }
+    std::ranges::copy_if(list_child_processes(id), std::back_inserter(stack),
+                         [this](pid_t child_id) { return !denied_processes_.contains(child_id); });
+  }
+}
+
+void LostLockBarrier::start_monitoring() {
+  if (exit_monitor_.get_task_count() == 0) {
+    exit_monitor_.spawn(monitor_exits());
+  }
+  if (forks_) {
+    return;
+  }
+  if (Result<std::unique_ptr<ForkMonitor>> forks = ForkMonitor::create(workers_.get_reactor())) {
+    forks_ = std::move(*forks);
+    tasks_.spawn(monitor_forks());
+  } else {
+    log_warning("cannot find the orphans of processes that lost a file lock: {}",
+                forks.error().to_string());
+  }
+}
+
+Task<> LostLockBarrier::monitor_forks() {
+  for (apply_process_events(); has_processes(); apply_process_events()) {
+    co_await forks_->wait_for_event();
+  }
+  forks_.reset();
+}
+
+Task<> LostLockBarrier::monitor_exits() {
+  while (true) {
+    apply_process_events();
+    co_await processes_.wait_for_exit();
+  }
+}
+
+// The exits are read first, so a process is removed only after all of its forks.
+void LostLockBarrier::apply_process_events() {
+  std::vector<pid_t> exited_ids;
+  std::ranges::copy_if(unwatched_processes_, std::back_inserter(exited_ids), has_exited);
+  while (const std::optional<pid_t> process_id = processes_.take_exited_process()) {
+    exited_ids.push_back(*process_id);
+  }
+  while (forks_) {
+    const Result<ForkMonitor::Fork> fork = forks_->take_fork();
+    if (fork && denied_processes_.contains(fork->parent_id)) {
+      deny_process_tree(fork->child_id);
+    } else if (fork && unscanned_processes_.contains(fork->parent_id)) {
+      add_unscanned_process(fork->child_id);
+      if (full_scans_.get_task_count() == 0) {
+        full_scans_.spawn(scan_all_processes());
       }
-    }
-    return uses;
-  });
-}
-
-Task<bool> LostLockBarrier::are_descriptions_new(pid_t thread_id, LockFileUses uses) {
-  const auto probed = std::make_shared<std::vector<std::optional<ProbedDescription>>>();
-  const auto job = workers_.start_job([probed, thread_id, uses] {
-    for (const int descriptor : uses.descriptors) {
-      probed->push_back(probe_descriptor(thread_id, descriptor));
-    }
-    for (const uint64_t address : uses.mapping_addresses) {
-      probed->push_back(probe_mapping(thread_id, address));
-    }
-  });
-  const auto is_new = [&](const std::optional<ProbedDescription>& description) {
-    return description && std::ranges::none_of(descriptions_, [&](const auto& lost) {
-             return lost.first == description->inode &&
-                    decode_file_handle(lost.second).loss_count >=
-                        decode_file_handle(description->file_handle).loss_count;
-           });
-  };
-  const bool is_finished = co_await wait_for_probes(*job);
-  co_return is_finished&& std::ranges::all_of(*probed, is_new);
-}
-
-// A caller that /proc does not show is barred for as long as a lost description is open.
-Task<LostLockBarrier::Verdict> LostLockBarrier::classify_caller(pid_t thread_id,
-                                                                bool is_reopening) {
-  remove_exited_processes();
-  const std::optional<ProcessIds> ids = read_process_ids(thread_id);
-  if (!ids) {
-    co_return descriptions_.empty() ? Verdict::kAdmitted : Verdict::kBarred;
-  }
-  if (!descriptions_.empty() && (is_reopening || !suspects_)) {
-    update_suspects();
-  }
-  if (!verdicts_.contains(ids->process_id)) {
-    if (descriptions_.empty()) {
-      co_return Verdict::kAdmitted;
-    }
-    // After an upgrade from 1.2.0, the children of a new holder are suspects too.
-    const auto parent = verdicts_.find(ids->parent_id);
-    const bool has_parent_reopened =
-        parent != verdicts_.end() && parent->second == Verdict::kReopened;
-    const std::optional<LockFileUses> uses =
-        co_await list_lock_file_uses(thread_id, has_parent_reopened ? ids->parent_id : 0);
-    if (!uses) {
-      co_return Verdict::kBarred;
-    }
-    const bool has_file = !uses->descriptors.empty() || !uses->mapping_addresses.empty();
-    const std::optional<Verdict> inherited = find_inherited_verdict(ids->process_id);
-    // A child closes an inherited descriptor of release 1.1.1 without a FLUSH.
-    bool is_barred = inherited == Verdict::kBarred && has_unflushed_description();
-    if (!is_barred && has_file && inherited != Verdict::kReopened) {
-      is_barred = !co_await are_descriptions_new(thread_id, *uses);
-    }
-    is_reopening |= has_file || has_parent_reopened;
-    if (!verdicts_.contains(ids->process_id)) {  // Else another of its threads came first.
-      set_verdict(ids->process_id, is_barred ? Verdict::kBarred : Verdict::kAdmitted);
-    }
-  }
-  const auto found = verdicts_.find(ids->process_id);
-  if (found == verdicts_.end()) {
-    co_return Verdict::kAdmitted;
-  }
-  if (is_reopening && found->second == Verdict::kAdmitted) {
-    found->second = Verdict::kReopened;
-  }
-  co_return found->second;
-}
-
-// The nearest of the process and its ancestors that has a verdict or is a suspect decides.
-std::optional<LostLockBarrier::Verdict> LostLockBarrier::find_inherited_verdict(
-    pid_t process_id) const {
-  for (std::optional<ProcessIds> ids = read_process_ids(process_id); ids;
-       ids = read_process_ids(ids->parent_id)) {
-    if (const auto found = verdicts_.find(ids->process_id); found != verdicts_.end()) {
-      return found->second;
-    }
-    if (!suspects_ || suspects_->contains(ids->process_id)) {
+    } else if (!fork && fork.error().code != ENOBUFS) {
       break;
     }
   }
-  return std::nullopt;
-}
-
-// A process that cannot be watched may pass its identifier on, so it is never recorded as admitted.
-void LostLockBarrier::set_verdict(pid_t process_id, Verdict verdict) {
-  const bool is_watched = processes_.watch_process(process_id).has_value();
-  if (verdict != Verdict::kBarred && !is_watched) {
-    return;
+  for (const pid_t process_id : exited_ids) {
+    denied_processes_.erase(process_id);
+    unwatched_processes_.erase(process_id);
+    table_.get_record().erase_entry(EntryKind::kBarredProcess, kDeniedList, process_id);
   }
-  const auto [entry, is_new] = verdicts_.try_emplace(process_id, verdict);
-  if (verdict == Verdict::kBarred && (std::exchange(entry->second, verdict) != verdict || is_new)) {
-    table_.get_record().set_entry(EntryKind::kBarredProcess, 0, process_id);
-    log_warning("process {} may no longer change the volume: its node lost a file lock",
-                process_id);
-  }
-}
-
-void LostLockBarrier::remove_exited_processes() {
-  while (const std::optional<pid_t> process_id = processes_.take_exited_process()) {
-    verdicts_.erase(*process_id);
-    table_.get_record().erase_entry(EntryKind::kBarredProcess, 0, *process_id);
-  }
-}
-
-void LostLockBarrier::remove_admitted_processes() {
-  faulted_files_.clear();
-  suspects_.reset();
-  std::erase_if(verdicts_, [](const auto& entry) { return entry.second != Verdict::kBarred; });
-}
-
-bool LostLockBarrier::can_bar_processes() const {
-  return !descriptions_.empty() || std::ranges::any_of(verdicts_, [](const auto& entry) {
-    return entry.second == Verdict::kBarred && !has_exited(entry.first);
-  });
-}
-
-bool LostLockBarrier::has_lost_lock(KernelInodeId inode) const {
-  const auto first = descriptions_.lower_bound({inode, 0});
-  return first != descriptions_.end() && first->first == inode;
 }
 
 void LostLockBarrier::save_state(SnapshotWriter& writer) const {
-  writer.write(descriptions_, verdicts_);
-  processes_.save_state(writer);
-  if (can_bar_processes()) {
-    writer.write_section(kBarrierSection, [&] { writer.write(true); });
+  std::map<pid_t, ProcessClassification> classifications;
+  for (const pid_t process_id : denied_processes_) {
+    classifications[process_id] = ProcessClassification::kDenied;
   }
-  if (suspects_) {
-    writer.write_section(kSuspectSection, [&] { writer.write(suspects_); });
+  writer.write(descriptions_, classifications);
+  processes_.save_state(writer);
+  if (!descriptions_.empty()) {
+    writer.write_section(kUnscannedSection,
+                         [&] { writer.write(std::optional(unscanned_processes_)); });
   }
 }
 
 Result<> LostLockBarrier::restore_state(SnapshotReader& reader) {
-  reader.read_into(descriptions_, verdicts_);
+  std::map<pid_t, ProcessClassification> classifications;
+  reader.read_into(descriptions_, classifications);
   for (const auto& [inode, file_handle] : descriptions_) {
     reader.require(inode < table_.get_id_limit(), "the inode of a lost file lock is unknown");
   }
-  reader.read_section(kSuspectSection, [&] { reader.read_into(suspects_); });
-  reader.read_section(kBarrierSection, [&] { reader.read<bool>(); });
-  return processes_.restore_state(reader);
+  std::optional<std::set<pid_t>> unscanned_ids;
+  reader.read_section(kUnscannedSection, [&] { reader.read_into(unscanned_ids); });
+  // Release 1.2.1 writes this section to keep release 1.2.0 from taking over.
+  reader.read_section({"fuse.barred_processes"}, [&] { reader.read<bool>(); });
+  TRY(processes_.restore_state(reader));
+  TRY(reader.get_status());
+  if (!unscanned_ids && !descriptions_.empty()) {  // Release 1.2.1 has served no OPEN of the files.
+    const std::vector<pid_t> process_ids = list_processes();
+    unscanned_ids.emplace(process_ids.begin(), process_ids.end());
+  }
+  for (const pid_t process_id : unscanned_ids.value_or(std::set<pid_t>())) {
+    if (!classifications.contains(process_id)) {
+      add_unscanned_process(process_id);
+    }
+  }
+  for (const auto& [process_id, classification] : classifications) {
+    if (classification == ProcessClassification::kDenied) {
+      denied_processes_.insert(process_id);
+    }
+  }
+  resume_classification();
+  return {};
 }
 
 void LostLockBarrier::publish_state() {
+  RecoveryRecord& record = table_.get_record();
   for (const auto& [inode, file_handle] : descriptions_) {
-    table_.get_record().set_entry(EntryKind::kLostLock, inode, file_handle);
+    record.set_entry(EntryKind::kLostLock, inode, file_handle);
   }
-  for (const auto& [process_id, verdict] : verdicts_) {
-    if (verdict == Verdict::kBarred) {
-      table_.get_record().set_entry(EntryKind::kBarredProcess, 0, process_id);
-    }
+  for (const pid_t process_id : denied_processes_) {
+    record.set_entry(EntryKind::kBarredProcess, kDeniedList, process_id);
+  }
+  for (const pid_t process_id : unscanned_processes_) {
+    record.set_entry(EntryKind::kBarredProcess, kUnscannedList, process_id);
   }
 }
 
@@ -371,12 +354,10 @@ void LostLockBarrier::recover_state() {
     descriptions_.emplace(entry.inode, entry.key);
   }
   for (const RecordedEntry& entry : record.list_entries(EntryKind::kBarredProcess)) {
-    if (const auto process_id = static_cast<pid_t>(entry.key); !has_exited(process_id)) {
-      set_verdict(process_id, Verdict::kBarred);
-    } else {
-      record.erase_entry(EntryKind::kBarredProcess, 0, entry.key);
-    }
+    (entry.inode == kDeniedList ? denied_processes_ : unscanned_processes_)
+        .insert(static_cast<pid_t>(entry.key));
   }
+  resume_classification();
 }
 
 }  // namespace rollfs

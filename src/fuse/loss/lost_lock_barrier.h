@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "fuse/caller/fork_monitor.h"
 #include "fuse/caller/process_watcher.h"
 #include "fuse/names/inode_table.h"
 #include "fuse/protocol/request.h"
@@ -11,19 +12,12 @@
 
 namespace rollfs {
 
-enum class LostLockVerdict : uint8_t {
-  kBarred,
-  kAdmitted,
-  // Admitted, and has since opened or inherited the file, so the descriptors that it passes on are
-  // new.
-  kReopened,
-};
-template <>
-inline constexpr auto kLastEnumerator<LostLockVerdict> = LostLockVerdict::kReopened;
-
-// Such a process believes that it excludes others, whatever file it writes. A process is barred for
-// the rest of its life if it has closed a description whose lock was lost, or if it had that file
-// open at its first change or open() after the loss, unless its descriptions are newer.
+// Such a process believes that it excludes others, whatever file it writes. So each process that
+// has the file open or mapped at the loss is *denied* until it exits, and so are its descendants.
+//
+// At the loss, all processes become *unscanned*. None opens a file before its scan, so every
+// description that a scan finds is from before the loss. A request waits only for the scans of its
+// process and of the ancestors, because that of a blocked process can take any time.
 class LostLockBarrier {
  public:
   LostLockBarrier(dev_t device_number, InodeTable& table, WorkerThreads& workers,
@@ -37,64 +31,59 @@ class LostLockBarrier {
   // Fails with EIO if the lock of the descriptor that the FLUSH `request` closes was lost.
   Result<> record_close(const Request& request);
   void record_release(KernelInodeId inode, uint64_t file_handle);
-  // A description of release 1.1.1 may report no close, so this classifies its holders in advance.
-  // check_request() waits meanwhile.
-  Task<> classify_unflushed_holders(EventLoop& loop);
 
-  [[nodiscard]] WorkerThreads& get_workers() const { return workers_; }
   // While this is false, check_request() succeeds.
-  [[nodiscard]] bool is_active() const { return !descriptions_.empty() || !verdicts_.empty(); }
-  // True while a lost description is open, or a barred process exists.
-  [[nodiscard]] bool can_bar_processes() const;
-  // Fails with EIO if `request` lets a barred process change the volume.
+  [[nodiscard]] bool is_active() const { return !descriptions_.empty() || has_processes(); }
+  // Fails with EIO if `request` lets a denied process change the volume.
   Task<Result<>> check_request(const Request& request);
 
   void save_state(SnapshotWriter& writer) const;
   Result<> restore_state(SnapshotReader& reader);
-  // These write and read the RecoveryRecord of the table. Only barred processes keep their verdict.
+  // These write and read the RecoveryRecord of the table.
   void publish_state();
   void recover_state();
 
  private:
-  using Verdict = LostLockVerdict;
+  [[nodiscard]] bool has_processes() const {
+    return !denied_processes_.empty() || !unscanned_processes_.empty();
+  }
+  Task<Result<>> check_caller(const Request& request);
+  Task<Result<>> signal_mapping_processes(std::set<RecordNumber> numbers);
 
-  struct LockFileUses {
-    std::vector<int> descriptors;
-    std::vector<uint64_t> mapping_addresses;
-  };
+  void add_unscanned_process(pid_t process_id);
+  void resume_classification();
+  Task<> scan_all_processes();
+  Task<> wait_for_scan(pid_t process_id, TimePoint deadline = TimePoint::max());
+  Task<> scan_process(pid_t process_id);
+  void deny_process_tree(pid_t process_id);
 
-  Task<Result<>> classify_holders();
-  Task<> signal_mapping_processes(KernelInodeId inode);
-  [[nodiscard]] std::set<RecordNumber> list_lock_files() const;
-  // Yields nothing if the daemon may not trace the thread.
-  Task<std::optional<LockFileUses>> list_lock_file_uses(pid_t thread_id, pid_t exempt_process_id);
-  // True if probes show that all of `uses` were opened after the last loss of a lock on their file.
-  Task<bool> are_descriptions_new(pid_t thread_id, LockFileUses uses);
-  Task<Verdict> classify_caller(pid_t thread_id, bool is_reopening);
-  [[nodiscard]] std::optional<Verdict> find_inherited_verdict(pid_t process_id) const;
-  [[nodiscard]] bool has_unflushed_description() const;
-  void classify_children(pid_t process_id, bool has_old_descriptor);
-  void update_suspects();
-  void set_verdict(pid_t process_id, Verdict verdict);
-  void remove_exited_processes();
-  void remove_admitted_processes();
-  [[nodiscard]] bool has_lost_lock(KernelInodeId inode) const;
+  void start_monitoring();
+  Task<> monitor_forks();
+  Task<> monitor_exits();
+  void apply_process_events();
 
   dev_t device_number_;
   InodeTable& table_;
   WorkerThreads& workers_;
-  ProcessWatcher processes_;  // Those in `verdicts_`, whose identifiers can be reused.
+  EventLoop& loop_ = workers_.get_reactor().get_environment().loop;
   // The inode and file handle of each open description whose lock was lost.
   std::set<std::pair<KernelInodeId, uint64_t>> descriptions_;
-  std::map<pid_t, Verdict> verdicts_;
-  // The processes whose descriptors of a lock file count as old, whatever their ancestors have
-  // opened: those from before the first classification since the loss, and the children of one that
-  // has closed an old descriptor. Has no value until that classification.
-  std::optional<std::set<pid_t>> suspects_;
-  // The files before whose first page since the last loss all holders were classified.
-  std::set<RecordNumber> faulted_files_;
-  size_t scan_count_ = 0;  // The running calls of classify_unflushed_holders().
+
+  std::set<pid_t> denied_processes_;
+  ProcessWatcher processes_;             // Watches those, since identifiers are reused,
+  std::set<pid_t> unwatched_processes_;  // except these.
+  std::unique_ptr<ForkMonitor> forks_;   // Null unless has_processes() is or has just been true.
+
+  std::set<pid_t> unscanned_processes_;
+  std::set<pid_t> running_scans_;         // A subset.
+  std::set<InodeId> lock_files_;          // What the scans look for.
+  std::set<RecordNumber> faulted_files_;  // They got writable pages before the last scan ended.
+  bool is_scan_queued_ = false;
   WaitQueue scan_finished_;
+
+  TaskScope exit_monitor_{loop_};
+  TaskScope full_scans_{loop_};
+  TaskScope tasks_{loop_};
 };
 
 }  // namespace rollfs

@@ -1,5 +1,4 @@
 // The part of WritablePages that orders page READs and the other requests of a file.
-#include <linux/falloc.h>
 #include <unistd.h>
 
 #include "base/probe.h"
@@ -180,6 +179,7 @@ bool WritablePages::try_begin_execution(const Request& request, Access& access) 
 
 Task<Result<>> WritablePages::prepare_execution(const Request& request, Access& access) {
   const KernelInodeId inode = request.header.nodeid;
+  detect_end_of_hole_punch(request);
   if (must_follow_stores(request)) {
     CO_TRY(co_await commit_earlier_stores(request));
   }
@@ -205,15 +205,6 @@ Task<Result<>> WritablePages::prepare_execution(const Request& request, Access& 
   co_return services_.errors.check_request(request);
 }
 
-// The kernel zeroes the range in its pages after the reply, when it could have newer data.
-bool WritablePages::zeroes_pages(const Request& request) const {
-  return request.header.opcode == FUSE_FALLOCATE &&
-         (request.get_argument<fuse_fallocate_in>().mode &
-          (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0 &&
-         has_writable_descriptor(request.header.nodeid) &&
-         services_.table.get_inode(request.header.nodeid).has_reference;
-}
-
 // A flush can wait for a truncation, and so can the thread of a ReplyPin if there are stores. The
 // stores that are kept lie below the new size, so they may follow the truncation.
 Task<> WritablePages::begin_truncation(KernelInodeId inode, Access& access) {
@@ -234,6 +225,8 @@ void WritablePages::end_execution(const Request& request, Access& access, bool h
   if (File* file = find_file(request.header.nodeid);
       file != nullptr && has_succeeded && request.is_truncation()) {
     file->data_end = std::min(file->data_end, request.get_argument<fuse_setattr_in>().size);
+  } else if (file != nullptr && has_succeeded && zeroes_pages(request)) {
+    begin_hole_punch(*file, request);
   }
   access.change_.reset();
 }
@@ -261,8 +254,14 @@ Task<Result<>> WritablePages::prepare_page_read(const Request& request, Access& 
   File& file = *access.file_;
   const FileRange range = get_page_range(request);
   const InodeId id = services_.table.get_inode(inode).id;
+  std::shared_ptr<HolePunch> awaited_punch;
   while (true) {
     co_await wait_for_admission(access);
+    if (file.may_discard_pages(range) &&
+        std::exchange(awaited_punch, file.hole_punch) != file.hole_punch) {
+      CO_TRY(co_await wait_for_hole_punch(file, range, request.header.pid));
+      continue;
+    }
     if (!has_writable_descriptor(inode)) {
       co_return {};
     }
@@ -358,7 +357,7 @@ void WritablePages::record_page_read(const Request& request, size_t size) {
     file.data_end = std::max(file.data_end, range.begin + size);
   }
   if ((request.get_argument<fuse_read_in>().flags & O_ACCMODE) == O_RDWR) {
-    record_reader(file, request.header.pid);
+    record_reader(file.inode, request.header.pid);
   }
   file.ranges.push_back({range, served_size_});
   served_size_ += range.end - range.begin;

@@ -33,6 +33,7 @@ class PageWriter {
   // Replies to the FLUSH `request` once the queued pages of its file are written or lost.
   void finish_close(const Request& request);
 
+  [[nodiscard]] FuseChannel get_channel() const { return channel_; }
   [[nodiscard]] bool is_idle() const { return queues_.empty(); }
   [[nodiscard]] bool is_writing(KernelInodeId inode) const { return queues_.contains(inode); }
   // Returns when the pages of `inode` that are queued now are written or lost.

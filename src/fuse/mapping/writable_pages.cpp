@@ -52,14 +52,18 @@ void WritablePages::inherit_pages(const std::vector<KernelInodeId>& inodes) {
   tasks_.spawn(flush_all());
 }
 
-void WritablePages::add_descriptor(KernelInodeId inode, uint32_t flags) {
-  services_.table.get_inode(inode).read_write_count += allows_stores(flags) ? 1 : 0;
+void WritablePages::add_descriptor(KernelInodeId inode, uint32_t flags, uint32_t thread_id) {
+  if (allows_stores(flags)) {
+    ++services_.table.get_inode(inode).read_write_count;
+    users_[inode].add_thread(thread_id);
+  }
 }
 
 void WritablePages::remove_descriptor(KernelInodeId inode, uint32_t flags) {
   if (!allows_stores(flags) || --services_.table.get_inode(inode).read_write_count > 0) {
     return;
   }
+  users_.erase(inode);
   // A mapping holds its descriptor, so none is left.
   if (File* file = find_file(inode)) {
     start_flush(*file);
@@ -262,8 +266,6 @@ Task<> WritablePages::run_flush(FileReference file) {
   forget_ranges(*file, file->ranges.size());
   file->state = PageState::kNone;
   file->data_end = 0;
-  file->reader_thread_ids.clear();
-  file->reader_process_ids.clear();
   file->is_flushing = false;
   ++file->flush_count;
   update_transaction_state(file->inode);

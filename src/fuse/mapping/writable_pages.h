@@ -1,6 +1,7 @@
 // Keeps each page that a shared mapping could change in at most one kernel of the cluster.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
@@ -114,7 +115,7 @@ class WritablePages {
   void inherit_pages(const std::vector<KernelInodeId>& inodes);
 
   // Call these when a descriptor with the open() flags `flags` is opened and released.
-  void add_descriptor(KernelInodeId inode, uint32_t flags);
+  void add_descriptor(KernelInodeId inode, uint32_t flags, uint32_t thread_id);
   void remove_descriptor(KernelInodeId inode, uint32_t flags);
 
   // Precedes each execution of `request`. Returns false if prepare_execution() must follow.
@@ -181,9 +182,31 @@ class WritablePages {
     uint64_t position = 0;  // `served_size_` before the reply.
   };
 
+  // A hole punch that the filesystem has executed, and the kernel may not have yet.
+  struct HolePunch {
+    FileRange pages;  // Those that it covers entirely.
+    uint32_t thread_id = 0;
+    std::shared_ptr<WorkerThreads::Job> end;  // Finishes after the call.
+    std::vector<FileRange> refused_ranges;
+  };
+
+  // The callers that have opened a file with O_RDWR, or have read a page through such a descriptor.
+  struct FileUsers {
+    void add_thread(uint32_t thread_id);
+    // Moves `thread_ids` to `process_ids`. Most files are never mapped, and need no access to
+    // /proc.
+    void resolve_threads();
+
+    boost::container::small_vector<uint32_t, 2> thread_ids;
+    uint32_t last_thread_id = 0;
+    std::set<pid_t> process_ids;
+    size_t pruning_count = 0;  // The size of `process_ids` at which exited ones are removed.
+  };
+
   // Holds one lookup count.
   struct File {
     [[nodiscard]] bool needs_flush() const { return state != PageState::kNone || is_flushing; }
+    [[nodiscard]] bool may_discard_pages(FileRange range) const;
 
     KernelInodeId inode = 0;
     size_t reference_count = 0;
@@ -202,8 +225,7 @@ class WritablePages {
     uint64_t flush_count = 0;      // Finished flushes.
     uint32_t first_reader_id = 0;  // The thread that got the first page since the last flush.
     TimePoint first_read_time;
-    std::set<uint32_t> reader_thread_ids;  // This and the next: of all pages since the last flush.
-    std::set<pid_t> reader_process_ids;
+    std::shared_ptr<HolePunch> hole_punch;
     WaitQueue changed;
   };
 
@@ -213,7 +235,6 @@ class WritablePages {
   [[nodiscard]] std::set<RecordNumber> list_shared_files() const;
 
   // page_admission.cpp
-  [[nodiscard]] bool zeroes_pages(const Request& request) const;
   Task<> begin_truncation(KernelInodeId inode, Access& access);
   Task<Result<>> prepare_page_read(const Request& request, Access& access);
   Task<bool> is_copy_of_unmapped_file(const Request& request);
@@ -221,6 +242,13 @@ class WritablePages {
   static void end_pinned_read(Access& access);
   Task<> evict_old_pages();
   Task<> evict_ranges(FileReference file, uint64_t end_position);
+
+  // hole_punching.cpp
+  [[nodiscard]] bool zeroes_pages(const Request& request) const;
+  void begin_hole_punch(File& file, const Request& request) const;
+  void detect_end_of_hole_punch(const Request& request);
+  // Returns when the page READ of `range` may be served. An error is its result.
+  Task<Result<>> wait_for_hole_punch(File& file, FileRange range, uint32_t reader_id);
 
   // store_ordering.cpp
   [[nodiscard]] bool is_shared_memory(const File& file) const;
@@ -231,7 +259,7 @@ class WritablePages {
   Task<> flush_shared_memory_periodically();
 
   // lease_lapse.cpp
-  static void record_reader(File& file, uint32_t thread_id);
+  void record_reader(KernelInodeId inode, uint32_t thread_id);
   Task<> supervise_withheld_page(FileReference file);
   Task<bool> wait_for_other_pages(const File& file) const;
   void signal_blocked_processes();
@@ -252,6 +280,7 @@ class WritablePages {
   boost::unordered_flat_map<KernelInodeId, size_t> change_counts_;  // ChangeGuards by inode.
   uint64_t served_size_ = 0;                                        // Of all writable pages ever.
   uint64_t size_ = 0;                                               // Of all File::ranges.
+  boost::unordered_flat_map<KernelInodeId, FileUsers> users_;       // Of files open with O_RDWR.
   bool is_destroyed_ = false;
   Mutex eviction_mutex_;
   // While the node has no lease: the processes whose munmap() of each file would wait.

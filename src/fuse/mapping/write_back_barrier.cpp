@@ -11,6 +11,15 @@ constexpr Duration kPollInterval = 1ms;
 // only slow, its write-backs arrive too late and are reported as lost.
 constexpr Duration kDeadlockTimeout = 250ms;
 
+// A holder can wait for the page of a READ or for a GETATTR. The others name only a directory.
+bool may_delay_lock_holder(const Request& request, KernelInodeId inode) {
+  const uint32_t opcode = request.header.opcode;
+  return request.header.nodeid == inode || opcode == FUSE_UNLINK || opcode == FUSE_RENAME ||
+         opcode == FUSE_RENAME2 || request.is_page_read();
+}
+
+}  // namespace
+
 bool holds_inode_lock(const Request& request, KernelInodeId inode) {
   switch (request.header.opcode) {
     case FUSE_WRITE:
@@ -28,15 +37,6 @@ bool holds_inode_lock(const Request& request, KernelInodeId inode) {
       return false;
   }
 }
-
-// A holder can wait for the page of a READ or for a GETATTR. The others name only a directory.
-bool may_delay_lock_holder(const Request& request, KernelInodeId inode) {
-  const uint32_t opcode = request.header.opcode;
-  return request.header.nodeid == inode || opcode == FUSE_UNLINK || opcode == FUSE_RENAME ||
-         opcode == FUSE_RENAME2 || request.is_page_read();
-}
-
-}  // namespace
 
 bool has_copied_write_backs() { return !is_kernel_at_least("6.16"); }
 

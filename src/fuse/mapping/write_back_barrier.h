@@ -6,6 +6,9 @@
 
 namespace rollfs {
 
+// True if the sender of `request` is known to hold the kernel's lock on `inode`.
+bool holds_inode_lock(const Request& request, KernelInodeId inode);
+
 // True before Linux 6.16. Such a kernel copies a page when it queues the write-back, and the page
 // is clean from then on, so an invalidation can end before that WRITE has arrived.
 bool has_copied_write_backs();

@@ -1,5 +1,4 @@
 // Reads requests, and handles those that need no filesystem.
-#include "fuse/loss/description_probe.h"
 #include "fuse/session/kernel_session.h"
 #include "fuse/session/request_translation.h"
 #include "fuse/worker/mount_root.h"
@@ -50,7 +49,7 @@ Result<> KernelSession::dispatch_request(RequestIterator request) {
     return {};
   }
   mount_worker_.identify_request(*request);
-  if (page_splicer_.try_answer_request(*request) || try_answer_probe(*request, channel_) ||
+  if (page_splicer_.try_answer_request(*request) ||
       try_answer_root_request(*request, channel_, table_)) {
     requests_.erase(request);
     return {};
@@ -135,7 +134,7 @@ Result<> KernelSession::handle_session_request(const Request& request) {
 
 void KernelSession::close_descriptor(RequestIterator request) {
   const KernelInodeId inode = request->header.nodeid;
-  file_locks_.release_process_locks(inode, request->get_argument<fuse_flush_in>().lock_owner);
+  file_locks_.record_close(*request);
   if (const Result<> result = lost_locks_.record_close(*request); !result) {
     channel_.send_error(request->header.unique, result.error().code);
   } else if (failed_appends_.take_error(*request)) {

@@ -221,7 +221,8 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
   if (request.header.opcode == FUSE_OPEN || std::holds_alternative<CreateReply>(result->body)) {
     ++table_.get_inode(inode).open_count;
     // The arguments of OPEN, CREATE and TMPFILE all begin with the flags.
-    writable_pages_.add_descriptor(inode, request.get_argument<fuse_open_in>().flags);
+    writable_pages_.add_descriptor(inode, request.get_argument<fuse_open_in>().flags,
+                                   request.header.pid);
   } else if (request.is_page_read()) {
     shared_state_.inodes_with_pages.insert(inode);
     writable_pages_.record_page_read(request, get_total_size(result->data));

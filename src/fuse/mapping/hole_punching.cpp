@@ -1,0 +1,101 @@
+// The part of WritablePages that reports the stores which a hole punch can discard.
+//
+// After the reply, fuse_file_fallocate() removes the pages of the range without a write-back, and
+// does not exclude faults. So a READ of such a page waits until the call has ended. But if the call
+// waits for that page, the READ must be served first, and a store to the page can then vanish.
+#include <linux/falloc.h>
+#include <unistd.h>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "fuse/caller/process_scan.h"
+#include "fuse/caller/thread_status.h"
+#include "fuse/mapping/writable_pages.h"
+#include "runtime/worker_call.h"
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kPollInterval = 1ms;
+// After these times, the worse case is assumed.
+constexpr Duration kCallTimeout = 2s;
+constexpr Duration kScanTimeout = 5s;
+
+}  // namespace
+
+// The kernel zeroes the range in its pages after the reply, when it could have newer data.
+bool WritablePages::zeroes_pages(const Request& request) const {
+  return request.header.opcode == FUSE_FALLOCATE &&
+         (request.get_argument<fuse_fallocate_in>().mode &
+          (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0 &&
+         has_writable_descriptor(request.header.nodeid) &&
+         services_.table.get_inode(request.header.nodeid).has_reference;
+}
+
+void WritablePages::begin_hole_punch(File& file, const Request& request) const {
+  const auto input = request.get_argument<fuse_fallocate_in>();
+  const uint64_t page_size = ::getpagesize();
+  const FileRange pages{round_up(input.offset, page_size),
+                        (input.offset + input.length) / page_size * page_size};
+  if (pages.begin < pages.end) {
+    file.hole_punch = std::make_shared<HolePunch>(HolePunch{
+        pages, request.header.pid,
+        services_.workers.start_job([channel = services_.writer.get_channel(), inode = file.inode] {
+          channel.wait_for_inode_lock(inode);
+        })});
+  }
+}
+
+// The sender of such a request holds the kernel's inode lock, and can wait for a page READ.
+void WritablePages::detect_end_of_hole_punch(const Request& request) {
+  if (File* file = find_file(request.header.nodeid);
+      file != nullptr && holds_inode_lock(request, file->inode)) {
+    file->hole_punch.reset();
+  }
+}
+
+bool WritablePages::File::may_discard_pages(FileRange range) const {
+  return hole_punch && !hole_punch->end->is_finished() && range.begin < hole_punch->pages.end &&
+         hole_punch->pages.begin < range.end;
+}
+
+Task<Result<>> WritablePages::wait_for_hole_punch(File& file, FileRange range, uint32_t reader_id) {
+  const std::shared_ptr<HolePunch> punch = file.hole_punch;
+  const auto is_running = [&] { return file.hole_punch == punch && !punch->end->is_finished(); };
+  const TimePoint deadline = services_.loop.get_time() + kCallTimeout;
+  for (bool is_blocked = false; is_running() && !is_blocked;) {
+    is_blocked = services_.loop.get_time() >= deadline ||
+                 co_await call_on_worker(services_.workers,
+                                         std::bind_front(may_wait_for_page_lock, punch->thread_id));
+    co_await punch->end->wait_until(services_.loop.get_time() + kPollInterval);
+  }
+  // Readahead may fail. The kernel then requests only the page that a thread uses.
+  const auto is_retry = [&](FileRange refused) {
+    return refused.begin <= range.begin && range.end <= refused.end;
+  };
+  if (is_running() && std::cmp_greater(range.end - range.begin, ::getpagesize()) &&
+      std::ranges::none_of(punch->refused_ranges, is_retry)) {
+    punch->refused_ranges.push_back(range);
+    co_return make_error(EAGAIN);
+  }
+  if (!is_running()) {
+    co_return {};
+  }
+  const InodeId id = services_.table.get_inode(file.inode).id;
+  const auto may_store = std::make_shared<std::atomic<bool>>(true);
+  const auto scan =
+      services_.workers.start_job([may_store, device = services_.device_number, id, reader_id] {
+        *may_store = may_have_writable_mapping(device, id.number, static_cast<pid_t>(reader_id));
+      });
+  co_await scan->wait_until(services_.loop.get_time() + kScanTimeout);
+  if (is_running() && *may_store) {
+    count_probe("fuse.punched_page_served");
+    log_warning("a store to inode {} may be lost: offset {} was accessed during its hole punch",
+                id.number, range.begin);
+    services_.errors.record_possible_loss(id);
+    file.hole_punch.reset();
+  }
+  co_return {};
+}
+
+}  // namespace rollfs
