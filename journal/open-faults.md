@@ -8,13 +8,13 @@ The [known issues](../README.md#known-issues) give their triggers and effects. E
 
 | State of the fix | Scenarios |
 |---|---|
-| **Failed:** an attempt was run and removed | [`punch_discards_later_store`](bugs/punch_discards_later_store.md), [`mixed_release_mapping`](bugs/mixed_release_mapping.md), [`append_position`](bugs/append_position.md), [`old_protocol_append_position`](bugs/old_protocol_append_position.md), [`remote_chgrp_drops_set_gid`](bugs/remote_chgrp_drops_set_gid.md), [`lasting_create_time_lags`](bugs/lasting_create_time_lags.md), [`moved_file_keeps_old_parent`](bugs/moved_file_keeps_old_parent.md), [`new_directory_owner_gets_eperm`](bugs/new_directory_owner_gets_eperm.md), [`rejoin_keeps_old_directory_owner`](bugs/rejoin_keeps_old_directory_owner.md) |
-| **Failed in part:** a fix has made it rarer or narrower | [`acl_with_old_group_admits`](bugs/acl_with_old_group_admits.md), [`untraced_contended_renames`](bugs/untraced_contended_renames.md), [`directory_exchange_estale`](bugs/directory_exchange_estale.md), [`rewrite_keeps_local_loss`](bugs/rewrite_keeps_local_loss.md), [`untraced_write_false_eintr`](bugs/untraced_write_false_eintr.md), [`untraced_follower_stalls_appends`](bugs/untraced_follower_stalls_appends.md) |
-| **Impossible** without a worse bug, by the kernel's source; nothing was built | [`directory_flock_not_exclusive`](bugs/directory_flock_not_exclusive.md), [`write_from_unpinnable_memory`](bugs/write_from_unpinnable_memory.md), [`close_blocks_on_paused_node`](bugs/close_blocks_on_paused_node.md), [`untraced_caller_ignores_sigkill`](bugs/untraced_caller_ignores_sigkill.md) |
-| **Impossible** with the released protocol, or without the disk | [`old_protocol_deadlock_undetected`](bugs/old_protocol_deadlock_undetected.md), [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
-| **Not reached:** the rest of a fixed bug; nothing was built for it | [`upgrade_fails_intact_msync`](bugs/upgrade_fails_intact_msync.md), [`second_mapper_survives_loss`](bugs/second_mapper_survives_loss.md), [`rename_before_rejoin_publishes_loss`](bugs/rename_before_rejoin_publishes_loss.md), [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md), [`fenced_appender_short_copy`](bugs/fenced_appender_short_copy.md), [`new_owner_of_unopened_file_gets_eperm`](bugs/new_owner_of_unopened_file_gets_eperm.md), [`futex_waiter_not_restarted`](bugs/futex_waiter_not_restarted.md), [`limited_reader_short_copy`](bugs/limited_reader_short_copy.md), [`round_trip_leaks_mapped_file`](bugs/round_trip_leaks_mapped_file.md) |
-| **Not reached:** caused by the fix of a worse bug | [`untraced_bind_gives_estale`](bugs/untraced_bind_gives_estale.md), [`untraced_root_fchmod_estale`](bugs/untraced_root_fchmod_estale.md), [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md), [`fenced_append_position`](bugs/fenced_append_position.md), [`high_offset_lock_moved`](bugs/high_offset_lock_moved.md), [`rollback_kills_program`](bugs/rollback_kills_program.md), [`rerun_with_old_time_flagged`](bugs/rerun_with_old_time_flagged.md) |
-| **Not reached:** an argument from the kernel's source, but no proof or attempt | [`untraced_noappend_at_old_size`](bugs/untraced_noappend_at_old_size.md), [`stopped_node_stale_mapping`](bugs/stopped_node_stale_mapping.md), [`renamed_program_reported_deleted`](bugs/renamed_program_reported_deleted.md) |
+| **Failed:** an attempt was run and removed | [`punch_discards_later_store`](bugs/punch_discards_later_store.md), [`remote_chgrp_drops_set_gid`](bugs/remote_chgrp_drops_set_gid.md), [`new_directory_owner_gets_eperm`](bugs/new_directory_owner_gets_eperm.md), [`rejoin_keeps_old_directory_owner`](bugs/rejoin_keeps_old_directory_owner.md) |
+| **Failed in part:** a fix has made it rarer or narrower | [`acl_with_old_group_admits`](bugs/acl_with_old_group_admits.md), [`untraced_contended_renames`](bugs/untraced_contended_renames.md), [`rewrite_keeps_local_loss`](bugs/rewrite_keeps_local_loss.md), [`untraced_write_false_eintr`](bugs/untraced_write_false_eintr.md) |
+| **Impossible** without a worse bug, by the kernel's source; nothing was built | [`close_blocks_on_paused_node`](bugs/close_blocks_on_paused_node.md), [`untraced_caller_ignores_sigkill`](bugs/untraced_caller_ignores_sigkill.md) |
+| **Impossible** with the released protocol, or without the disk | [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
+| **Not reached:** the rest of a fixed bug; nothing was built for it | [`upgrade_fails_intact_msync`](bugs/upgrade_fails_intact_msync.md), [`second_mapper_survives_loss`](bugs/second_mapper_survives_loss.md), [`rename_before_rejoin_publishes_loss`](bugs/rename_before_rejoin_publishes_loss.md), [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md), [`fenced_appender_short_copy`](bugs/fenced_appender_short_copy.md), [`new_owner_of_unopened_file_gets_eperm`](bugs/new_owner_of_unopened_file_gets_eperm.md), [`futex_waiter_not_restarted`](bugs/futex_waiter_not_restarted.md) |
+| **Not reached:** caused by the fix of a worse bug | [`untraced_bind_gives_estale`](bugs/untraced_bind_gives_estale.md), [`untraced_root_fchmod_estale`](bugs/untraced_root_fchmod_estale.md), [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md), [`fenced_append_position`](bugs/fenced_append_position.md), [`rerun_with_old_time_flagged`](bugs/rerun_with_old_time_flagged.md) |
+| **Not reached:** an argument from the kernel's source, but no proof or attempt | [`untraced_noappend_at_old_size`](bugs/untraced_noappend_at_old_size.md) |
 | **Not reached:** damage that was analyzed, without an attempt | [`damaged_entry_and_copy_dropped`](bugs/damaged_entry_and_copy_dropped.md), [`replay_order_restores_old_file`](bugs/replay_order_restores_old_file.md), [`repair_misses_overwritten_block`](bugs/repair_misses_overwritten_block.md), [`stale_bitmap_overwrites_files`](bugs/stale_bitmap_overwrites_files.md), [`snapshot_misses_unordered_change`](bugs/snapshot_misses_unordered_change.md), [`repair_finds_discarded_files`](bugs/repair_finds_discarded_files.md), [`damaged_log_header_needs_outage`](bugs/damaged_log_header_needs_outage.md) |
 
 ## Bugs without a scenario
@@ -28,7 +28,6 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   if a thread uses the buffer meanwhile.
 - An io_uring write whose entry is overwritten takes [the flags of another](bugs/reused_entry_append_overwrites.md) with the same data.
   Queued appends still [give `EINTR`](bugs/queued_ring_append_eintr.md) with registered files or deep queues.
-- LMDB with `MDB_WRITEMAP` and either `MDB_NOSYNC` or `MDB_MAPASYNC` can lose commits when a node dies.
 - `msync`, `fsync` and `rename` can give a false `EIO` beside [untraced](bugs/untraced_read_false_eio.md) or [direct](bugs/direct_descriptor_false_eio.md) reads into other memory, if the pages are not watched.
   That includes all after a live upgrade, and the error then refuses a return to 1.2.0.
 - The [rename of a directory](bugs/directory_rename_publishes_loss.md) publishes a file with lost writes on [another node](bugs/remote_rename_publishes_loss.md), once the kernel has forgotten it, or after another node has [renamed it](bugs/moved_lost_file_blocks_rename.md).
@@ -41,7 +40,6 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   An untraced `sendfile` can read the page that it waits for after that has become stale.
 - Unconfirmed stores [can tear](bugs/crash_tears_stores.md) in a crash: above 4 MiB, on a [full volume](bugs/sqlite_wal_loses_commits.md), and in an unlocked file after its first `msync` or if its pages are not watched.
 - A node of an earlier release, or one that has opened SQLite's index only with `O_RDONLY`, [starts no recovery](bugs/sqlite_unlock_loses_commit.md) of a dead writer's commit.
-- Beside a node of 1.1.1, SQLite writers get [an error](bugs/mixed_release_sqlite_loss.md) instead of a commit.
 - Before Linux 6.16, the write-back barrier gives up after 250 ms if the holder of the kernel's inode lock may be waiting for
   it. If that thread was only starved, its write-backs are lost, and reported ([mappings](coherent-mappings.md#limits-that-remain)).
 - A return from 1.2.0 to 1.1.1 [lifts the barrier](bugs/downgrade_lifts_lost_lock_barrier.md) against processes that lost a file lock. In 1.2.1 too, a child that such a
@@ -65,7 +63,6 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   Another 2,417 waited in `statx`, presumably since `SizeSynchronizer::run_refetch` abandons its job when it yields. Four nodes did not reproduce that.
   During a lapse of the lease, each dirty mapped file also takes up to two blocked threads.
 - With 15,000 open orphans, the first read after a crash of the daemon took 17 to 19 s. Not traced.
-- `grow` on a snapshot mount changes only the overlay: `RejoiningNode::grow_volume` ignores `is_snapshot`.
 - The chaos run with `SEED=4108 DURATION_S=600` [failed one of two runs](bugs/chaos_run_stalls_opens.md), with stalls of up to 55 s in `open` on healthy nodes. Not traced.
 - Two killed daemons of intermediate builds never exited: a worker waited for a request to its own mount and kept `/dev/fuse` open, so the
   connection was not aborted. Not reproduced on the present code.
@@ -76,7 +73,6 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   ([results](verification-1.2.md#results)).
 - `san-test.sh iscsi` failed once on Debian's kernel on a busy host: a second mount of the device timed out instead of being refused. Not traced.
 - With a load average of 1,000 on 8 cores, `sendfile` of a file that 64 nodes have open with `O_RDWR` has taken up to 31 s, since each takes its lock in EX.
-- A daemon of 1.1.1 crashed once in `TaskScope::spawn`, in a stop during its upgrade. The cause is not traced; three such runs of 1.2 under ASan found nothing.
 - After a lazy unmount, or without privileges and a path, a remote shrink of an open file can scan all descriptors in `/proc`, and the shrinking call waits.
 - LIO deadlocks if a coordinator is deposed while its preemption waits for a slow write. From reading only, it also does not wait
   for a write whose session is closing, or that its own host is aborting ([fencing](san-fencing.md#an-interrupted-preemption)).
@@ -86,8 +82,6 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   during an outage of the whole disk if half of those members are also unreachable.
 - While the disk does not answer, a killed daemon stays, with its sockets open, so peers notice its death only by its silence.
 - A dead node's robust mutexes [stay locked](bugs/lmdb_hides_last_commit.md), except those of LMDB 0.9. A futex [wakes no remote thread](bugs/remote_semaphore_post_ignored.md) that is untraced or has a tracer.
-- Large copies [starve an upgrade](bugs/copies_starve_upgrade.md) from an earlier release.
-- Handover format 1 [restarts the eviction timeouts](../docs/handover-state.md). Changes of a [watched size](../docs/open-files.md#sizes) wait for the vote on a rollback.
 - An unmount that has over about 50 TiB to free [ends like a crash](bugs/leaving_adopter_stalls_scratch.md).
 - A daemon that is restarted while `syslog` blocks [logs nothing](bugs/blocked_log_keeps_stale_pages.md).
 - SQLite once reported `file is not a database` on a resumed, evicted node with `writeback`. Not traced.
@@ -95,7 +89,6 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   is unread waits too, and the 30 s of a request start only when it is read. That limit yields for a blocked invalidation, a killed caller, and a stall
   of 20 s; the daemon can then hold as much as the callers' own buffers ([scheduling](request-scheduling.md)).
 - The mount ends after 30 crashes of its daemon in a row, and after [some crashes](bugs/crash_at_commit_ends_mount.md) at the commit of a live upgrade.
-- A node that rejoins as the coordinator, or gets no answer from it, [misses a thaw](bugs/evicted_node_stays_frozen.md). A third party's `thaw` and `freeze` [mislead a backup](bugs/thaw_accepts_another_freeze.md).
 - After an append has returned `EIO`, the [next write can fail too](bugs/failed_writev_fails_next_write.md).
 - With 35% of the CPUs taken by the host, the main job fell behind, and scratch files finished up to 32 s late ([cost](cost-1.2.1.md)). Not reached.
 - A node that lags behind the view drops lock messages above 256 MiB, which would hang their calls. Whether it can get there is unknown.
@@ -114,7 +107,6 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   [unprotected](bugs/acl_removal_exposes_xattr.md) during the removal of an ACL. After a killed `enable-acls`, a node can [ignore directories' ACLs](bugs/rejoin_during_enable_acls.md) for 250 ms.
 - The barrier after a lost lock [admits a child](bugs/lost_lock_holder_admitted.md) that a subreaper with a new descriptor adopts, and a holder with a [descriptor of 1.1.1](bugs/old_descriptor_escapes_barrier.md) if
   its scan takes over 2 s. It bars a new job whose description it [cannot probe](bugs/new_job_barred_after_loss.md), as after `mlockall`.
-  A holder that lost its lock under 1.1.1 is not barred after the upgrade.
 - A POSIX lock can [outlive its process](bugs/posix_lock_outlives_process.md) if the descriptor is closed during the wait, and the caller is untraced.
   It also [stays after a `dup2`](bugs/posix_lock_leaks_after_dup2.md) of such a caller, or one just before the request arrives.
 - After another node's `chown`, the new owner [gets `EPERM`](bugs/new_owner_gets_eperm.md) until a `stat` or a lookup, except for an open regular file under protocol 1.2.
@@ -138,7 +130,6 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - If the daemon cannot open the parent, as after `umount -l`, the [reuse of a remotely removed name](bugs/reused_name_breaks_getcwd.md) has those effects too, and an untraced
   `rename` can [succeed without an effect](bugs/untraced_contended_renames.md).
 - `mkdir` and `symlink` rarely give `ESTALE` beside moves of directories, and one `rename` did [in 142 freezes](bugs/upgrade_fails_directory_rename.md).
-- Without root, `umount` can give [`EBUSY`](bugs/remote_removal_fails_unmount.md) while another node removes a tree.
 
 ### Sizes and times
 
@@ -152,15 +143,12 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - Under protocol 1.1, `ETXTBSY` is local. Descriptors that 1.1.1 opened do not count for it, and after a return to that release and an upgrade through 1.2.0, a close can [cancel another's count](handover-audit.md).
   An overwritten program [runs the new pages](bugs/reused_blocks_hide_overwrite.md) if the size, the blocks and either the time or the first MiB are the same.
   `EDEADLK` [misses 32-bit callers](bugs/i386_mapped_read_lost.md).
-- Under protocol 1.1, an [inflated size](bugs/old_protocol_short_copy.md) shows in the position after an append, gives an untraced appender with a finite `RLIMIT_FSIZE` `SIGXFSZ`,
-  and [can fail](bugs/inflated_size_moves_end_lock.md) a `copy_file_range` within the file. Beside a traced appender with that limit, copies end at the old size. A `SEEK_END` lock uses the last size seen.
 - If `/proc` does not show the thread, a size update assumes that a caller has run after 1 s, and a STORE after 5 s.
 - A lasting file that is created with `O_RDWR` among scratch files shows in the times of its shared directory on other
   nodes only when its first write or its close returns, or after 200 ms; after up to 1 s while unlinks are queued there or a
   node is unreachable. In those states, the unlink of such a file that is still open and unwritten can lag by 1 s too. If its node dies in
   between, the name can survive without the time ([directory times](directory-times.md), [backlog](directory-backlog.md)).
 - The time that a scratch file gave its directory is lost if its writer and all nodes that have reported it die within 25 s.
-  Under protocol 1.1 it may never show on other nodes.
 
 ### Space
 
@@ -168,13 +156,9 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   Stores to mapped holes and [some writes to preallocated blocks](bugs/full_volume_overwrite_enospc.md) can take the rest, and large overwrites then
   fail too. A volume that 1.1.1 has filled has only that release's smaller reserve ([preallocation](preallocation.md#a-low-reserve)).
 - There, `sendfile` of a sparse file that is open with `O_RDWR` [gives `ENOSPC`](bugs/sendfile_enospc.md) if the file is mapped, the caller untraced or the daemon not root.
-- Under protocol 1.1, `unlink` fails after 60 s at the limit of the slot table, and a dead node's orphans [can wait](bugs/old_protocol_defers_adoption.md) for a loaded adopter.
-  The offline fsck of 1.1.1 takes an extended table for damage ([orphans](orphan-limits.md)).
 - If the volume first fills during the restart of a daemon, its scratch files [give `EIO`](bugs/full_volume_scratch_unreadable.md) until space is freed. `ENOSPC` in a downconversion can force a rejoin.
 - Volumes of earlier releases have no reserve of records, so without a free inode, `unlink` can [give `ENOSPC`](bugs/full_volume_unlink_enospc.md).
-- Under protocol 1.1, `FALLOC_FL_ZERO_RANGE` and a reservation past the end [give `EOPNOTSUPP`](bugs/old_protocol_fallocate_reserves_nothing.md). A rollback [drops such reservations](bugs/fallocate_blocks_rollback.md).
 - Freeing the 500,000 orphans of a dead node took 55 s of P3's 60 s on a busy machine.
-- Without root, an `inotify` watch can keep a removed [file](bugs/orphan_leak_with_inotify_watch.md) or [directory](bugs/watch_keeps_removed_directory.md) allocated.
 - `statfs` omits the blocks that are reserved for mapped holes until they are written.
 
 ### Reports whose scripts are lost
@@ -196,7 +180,7 @@ Tester models reported these on a development version whose commits are lost. Th
 - No timer enforces the 30 s. A stuck lock holder that keeps its heartbeat is never evicted, nor is a node whose link failures each last under 2.5 s.
   A failed replay is retried with the locks held, a failure during a recovery adds its own timeout, and an outage of the whole disk stalls
   calls for its length ([repeated failures](repeated-failures.md)). Shared file locks can starve an exclusive one.
-- A call waits for the SCSI timeout of 30 s if a command that it needs is lost. Under protocol 1.1, a lost heartbeat stalls its node for 27 s ([fencing](san-fencing.md)).
+- A call waits for the SCSI timeout of 30 s if a command that it needs is lost.
 - Until its recovery, a lost node blocks the writers of all 32 records of a range that it has read, also a create that reuses one. A
   lasting change or a listing of a directory that it used waits too, with the calls behind it on that node. After the loss of two nodes at once,
   or of the adopter of a slot, all scratch files wait for the recovery ([name locks](name-locks.md)).
@@ -297,9 +281,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 - Exact directory times weakened three tests. `DirectoryContentionTest.NoSplit*` first take the times from the node that
   they pause, so they no longer bound the stall after the loss of a node that has read the directory's attributes.
   `LockCachingTest.LookupOfABusySharedDirectoryRevokesOnlyItsTimes` allows 4 messages after a lasting change, instead of 0.
-- `SlotTableTest.ConcurrentCreatorsFailAtTheLimitOfProtocol11` also passes without the fix of the livelock at that limit
-  ([orphans](orphan-limits.md)).
-- Handover format 2 has no golden sample of the mount state. Much of the [audit of the handover](handover-audit.md) was only read, and that of `SlotAdopter` has no test.
+- Much of the [audit of the handover](handover-audit.md) was only read, and that of `SlotAdopter` has no test.
 - Three fixes for a [foreign `/proc`](bugs/foreign_proc_hang.md) have no test. The fallbacks for older kernels in the [eviction of names](bugs/file_mount_detached.md) and in the
   [device check of an upgrade](bugs/upgrade_wrong_device.md) have not run on one.
 - Some [exemptions of the checkers](checker-exemptions.md) remain. One can pass a false `SIGBUS`, and the race of `stat` has no expected failure.

@@ -115,17 +115,17 @@ class RejoiningNode final : public Node {
   }
 
   Task<Result<>> submit_cluster_request(ClusterRequest request) override {
-    CO_TRY(check_is_serving());
+    CO_TRY(check_is_writable());
     co_return co_await incarnation_->get_membership().submit_request(std::move(request));
   }
 
   Task<Result<GrowthResult>> grow_volume() override {
-    CO_TRY(check_is_serving());
+    CO_TRY(check_is_writable());
     co_return co_await incarnation_->get_growth().grow_volume();
   }
 
   Task<Result<>> advance_acls(AclStage stage) override {
-    CO_TRY(check_is_serving());
+    CO_TRY(check_is_writable());
     co_return co_await run_in_incarnation(incarnation_->get_disk_features().advance_acls(stage));
   }
 
@@ -293,6 +293,13 @@ class RejoiningNode final : public Node {
       return make_error(EAGAIN, "node '{}' is joining or leaving", options_.mount.name);
     }
     return {};
+  }
+
+  Result<> check_is_writable() const {
+    if (options_.mount.is_snapshot) {
+      return make_error(EROFS, "a snapshot mount cannot change its disk; use the original volume");
+    }
+    return check_is_serving();
   }
 
   Result<> check_acl_support(const Superblock& superblock) const {

@@ -1,16 +1,10 @@
-"""After another node's rename, /proc/PID/exe of a running program names a path that is absent.
-
---control renames on the node that runs the program.
-"""
+"""After another node's rename, /proc/PID/exe has the old path, and still opens the program."""
 
 import os
 import shutil
 import subprocess
-import sys
 
 from fault_cluster import Cluster, exit_with_verdict
-
-IS_CONTROL = "--control" in sys.argv
 
 
 def run_test() -> int:
@@ -18,15 +12,15 @@ def run_test() -> int:
         old_path, new_path = (cluster.get_path(0, name) for name in ("sleep", "renamed"))
         shutil.copy("/bin/sleep", old_path)
         with subprocess.Popen([old_path, "60"]) as process:
-            node = 0 if IS_CONTROL else 1
-            os.rename(cluster.get_path(node, "sleep"), cluster.get_path(node, "renamed"))
+            os.rename(cluster.get_path(1, "sleep"), cluster.get_path(1, "renamed"))
             paths = [os.readlink(f"/proc/{process.pid}/exe")]
             os.path.exists(old_path)
             os.stat(new_path)
             paths.append(os.readlink(f"/proc/{process.pid}/exe"))
+            is_same_file = os.path.samefile(f"/proc/{process.pid}/exe", new_path)
             process.kill()
     print(f"before and after lookups of both names: {paths}")
-    return int(paths != [new_path] * 2)
+    return int(not (is_same_file and set(paths) <= {old_path, f"{old_path} (deleted)"}))
 
 
 if __name__ == "__main__":

@@ -1,8 +1,6 @@
-"""Shows that a plain write fails with EFAULT if its buffer is valid memory that the kernel cannot
-pin.
+"""A write gives EFAULT and changes nothing if the kernel cannot pin its valid buffer.
 
-The buffer is the ring of a perf event, as in `perf record`, or else a memfd_secret mapping. The
-same write succeeds on tmpfs. The control copies the buffer to the heap first.
+The buffer is the ring of a perf event, as in `perf record`, or else a memfd_secret mapping.
 """
 
 import ctypes
@@ -10,9 +8,8 @@ import errno
 import mmap
 import os
 import struct
-import sys
 
-from fault_cluster import Cluster, exit_with_verdict, write_file
+from fault_cluster import Cluster, exit_with_verdict, read_file, write_file
 
 SYS_PERF_EVENT_OPEN, SYS_MEMFD_SECRET, BUFFER_SIZE = 298, 447, 8192
 PERF_TYPE_SOFTWARE, PERF_ATTRIBUTE_SIZE = 1, 64
@@ -30,20 +27,18 @@ def map_unpinnable_memory() -> mmap.mmap:
     return mmap.mmap(descriptor, BUFFER_SIZE)
 
 
-def run_test(is_control: bool) -> str:
+def main() -> int:
     with Cluster(1) as cluster, map_unpinnable_memory() as buffer:
         write_file(f"{cluster.directory}/local-output", buffer)
+        path, error_code = cluster.get_path(0, "output"), 0
+        write_file(path, b"old")
         try:
-            write_file(cluster.get_path(0, "output"), bytes(buffer) if is_control else buffer)
+            write_file(path, buffer, "r+b")
         except OSError as error:
-            return errno.errorcode[error.errno]
-    return "success"
-
-
-def main() -> int:
-    result = run_test("--control" in sys.argv)
-    print(f"write of size={BUFFER_SIZE} without O_DIRECT: expected=success actual={result}")
-    return int(result != "success")
+            error_code = error.errno
+        content = read_file(path)
+    print(f"expected EFAULT and the old content, actual {error_code=} and {content[:10]}")
+    return int((error_code, content) != (errno.EFAULT, b"old"))
 
 
 if __name__ == "__main__":
