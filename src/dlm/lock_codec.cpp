@@ -33,7 +33,8 @@ static_assert(sizeof(PackedName) == 9);
 
 static_assert(sizeof(MessageHeader) + sizeof(PackedNodeId) + (3 * sizeof(Le16)) +
                   (2 * kShardCount * sizeof(Le16)) +
-                  (kMaxReportedLockCount * (sizeof(PackedName) + 2 + sizeof(LockValue))) <=
+                  (kMaxReportedLockCount * (sizeof(PackedName) + 2 + sizeof(Le16))) +
+                  kMaxReportedValueSize <=
               Transport::kMaxMessageSize);
 
 // Passes the fields of a message to an Encoder or a Decoder in wire order.
@@ -91,10 +92,13 @@ class Encoder {
   void write_field(const ReportedLock& lock) { visit_fields(*this, lock); }
 
   void write_field(const LockValue& value) {
-    const bool is_present = value != LockValue{};
-    append_packed(output_, static_cast<uint8_t>(is_present));
-    if (is_present) {
-      append_packed(output_, value);
+    const LockValueForm form = get_form(value);
+    append_packed(output_, form);
+    if (form == LockValueForm::kLong) {
+      append_packed(output_, Le16(static_cast<uint16_t>(value.size())));
+    }
+    if (form != LockValueForm::kZeros) {
+      append_bytes(output_, value);
     }
   }
 
@@ -168,8 +172,12 @@ class Decoder {
   void read_field(ReportedLock& lock) { visit_fields(*this, lock); }
 
   void read_field(LockValue& value) {
-    if (read_bounded<uint8_t>("value flag", 1) == 1) {
-      value = reader_.read<LockValue>();
+    const auto form = static_cast<LockValueForm>(
+        read_bounded<uint8_t>("value flag", static_cast<size_t>(LockValueForm::kLong)));
+    if (form == LockValueForm::kShort) {
+      value = LockValue(reader_.read_bytes(LockValue::kShortSize));
+    } else if (form == LockValueForm::kLong) {
+      value = LockValue(reader_.read_bytes(read_bounded<Le16>("value size", LockValue::kMaxSize)));
     }
   }
 

@@ -15,6 +15,8 @@ namespace rollfs {
 inline constexpr size_t kLockQueueingCount = 3;
 // Keeps a report below Transport::kMaxMessageSize.
 inline constexpr size_t kMaxReportedLockCount = 4096;
+// The sum of LockValue::size() in one report.
+inline constexpr size_t kMaxReportedValueSize = 2 * kMaxReportedLockCount * LockValue::kShortSize;
 
 // Client to master. Replaces the sender's request with the same `queueing`; kNull cancels it.
 struct LockRequest {

@@ -19,13 +19,17 @@ void send_lock_reports(LockRouter& router, NodeId represented_node,
   for (auto& [assignment, indexes] : shards_by_assignment) {
     const auto [master, epoch] = assignment;
     LockReport report{.represented_node = represented_node};
+    size_t value_size = 0;
     for (const ShardIndex index : indexes) {
       for (const ReportedLock& lock : list_locks(index)) {
-        if (report.locks.size() == kMaxReportedLockCount) {
+        if (report.locks.size() == kMaxReportedLockCount ||
+            value_size + lock.value.size() > kMaxReportedValueSize) {
+          value_size = 0;
           count_probe("dlm.report_chunked");
           router.send_message(master, epoch,
                               std::exchange(report, {.represented_node = represented_node}));
         }
+        value_size += lock.value.size();
         report.locks.push_back(lock);
       }
     }

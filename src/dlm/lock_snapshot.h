@@ -16,13 +16,30 @@ template <>
 inline constexpr auto kSnapshotFields<LockConflicts> =
     std::tuple(&LockConflicts::fair_mode, &LockConflicts::yielding_mode);
 
-// Most values are zero, and then take one byte.
+template <>
+inline constexpr LockValueForm kLastEnumerator<LockValueForm> = LockValueForm::kLong;
+
+using ShortLockValue = std::array<std::byte, LockValue::kShortSize>;
+
+// Most values are zero, and then take one byte. Long ones exist only with disk format 2.
 inline void write_lock_value(SnapshotWriter& writer, const LockValue& value) {
-  writer.write(value == LockValue{} ? std::nullopt : std::optional(value));
+  const LockValueForm form = get_form(value);
+  writer.write(form);
+  if (form == LockValueForm::kShort) {
+    writer.write(ByteReader(value).read<ShortLockValue>());
+  } else if (form == LockValueForm::kLong) {
+    writer.write(ByteSpan(value));
+  }
 }
 
 inline LockValue read_lock_value(SnapshotReader& reader) {
-  return reader.read<std::optional<LockValue>>().value_or(LockValue{});
+  const auto form = reader.read<LockValueForm>();
+  if (form == LockValueForm::kShort) {
+    return LockValue(reader.read<ShortLockValue>());
+  }
+  const Bytes bytes = form == LockValueForm::kLong ? reader.read<Bytes>() : Bytes();
+  const bool is_valid = reader.require(bytes.size() <= LockValue::kMaxSize, "oversized lock value");
+  return is_valid ? LockValue(bytes) : LockValue{};
 }
 
 }  // namespace rollfs

@@ -265,7 +265,7 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
       }
       update_summary(file, candidates, summary);
       if (conflict || unasked.is_empty()) {
-        token.set_value(std::bit_cast<LockValue>(summary));
+        token.set_value(LockValue(as_bytes(summary)));
         co_return conflict;
       }
       query_count *= kQueryCountFactor;
@@ -275,7 +275,7 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
   // Also acquires the presence lock.
   Task<Result<HolderSummary>> load_summary(LockedFile& file, const LockGuard& token) {
     const LockName name{kPresenceLockType, file.table_number};
-    auto summary = std::bit_cast<HolderSummary>(token.get_value());
+    auto summary = ByteReader(token.get_value()).read<HolderSummary>();
     if (summary.view_epoch == 0 && !file.presence) {
       if (auto guard = co_await locks_.acquire(name, LockMode::kExclusive, LockQueueing::kTry)) {
         file.presence = std::move(*guard);

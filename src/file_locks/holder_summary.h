@@ -55,6 +55,6 @@ struct HolderSummary {
   SlotFilter holders;
   SlotFilter exclusive_holders;
 };
-static_assert(Packed<HolderSummary> && sizeof(HolderSummary) == sizeof(LockValue));
+static_assert(Packed<HolderSummary> && sizeof(HolderSummary) == LockValue::kShortSize);
 
 }  // namespace rollfs

@@ -14,10 +14,10 @@ bool is_compatible_in_reference(LockMode first, LockMode second) {
 }
 
 LockValue make_lock_value(uint64_t number) {
-  LockValue value{};
-  const Le64 encoded = number;
-  std::ranges::copy(as_bytes(encoded), value.begin());
-  return value;
+  Bytes bytes;
+  append_packed(bytes, Le64(number));
+  bytes.resize(number % 2 == 0 ? LockValue::kMaxSize : LockValue::kShortSize);
+  return LockValue(bytes);
 }
 
 uint64_t parse_lock_value(const LockValue& value) { return ByteReader(value).read<Le64>(); }

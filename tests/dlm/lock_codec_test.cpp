@@ -28,6 +28,8 @@ std::vector<std::pair<LockMessageBody, std::string>> get_golden_messages() {
       {LockDenial{kName, kCw}, "03" + name + "02"},
       {LockCallback{kName, {kPr, kNl}}, "04" + name + "0300"},
       {LockRelease{kName, kEx, kNl}, "05" + name + "050000"},
+      {LockRelease{kName, kEx, kNl, make_lock_value(0xac)},
+       "05" + name + "0500" + "020002ac" + std::string(1022, '0')},
       {LockReport{{{kName, kPr, make_lock_value(0xab)}, {kName, kEx}}, {4095, 1}, {2, 5}},
        "060200" + name + "03" + value + name + "0500" + "0200ff0f0100" + "02000500000000000000"},
       {MirrorUpdate{9, {{kName, kPr}}, {1}, {2}},
@@ -94,6 +96,7 @@ TEST(LockCodecTest, NamesTheInvalidField) {
   expect_error(LockRequest{}, 22, "mode 32");
   expect_error(LockRequest{}, 23, "queueing 32");
   expect_error(LockRelease{}, 24, "value flag 32");
+  expect_error(LockRelease{.value = make_lock_value(2)}, 26, "value size 8192");
   expect_error(LockReport{}, 14, "element count 8192");
   expect_error(LockReport{.completed_shards = {0}}, 18, "shard index 8192");
 }

@@ -208,6 +208,18 @@ TEST_F(LockRebuildTest, SendsOneReportPerMasterAndNoneFromJoiners) {
   EXPECT_TRUE(acquire_lock(64, kEx).is_granted());
 }
 
+TEST_F(LockRebuildTest, SplitsAReportWithLongValues) {
+  constexpr uint64_t kLockCount = Transport::kMaxMessageSize / LockValue::kMaxSize;
+  for (uint64_t number = 0; number < kLockCount; ++number) {
+    write_value(3, 2, {kLock.type, number});
+    cache_lock(1, kPr, {kLock.type, number});
+  }
+  assign_all_shards(2);
+  publish_view();
+  EXPECT_EQ(read_value(0, {kLock.type, kLockCount - 1}), 2);
+  EXPECT_EQ(get_manager(2).get_statistics().mastered_resource_count, kLockCount);
+}
+
 TEST_F(LockRebuildTest, SplitsALargeReport) {
   constexpr uint64_t kLockCount = (2 * kMaxReportedLockCount) + 1;
   for (uint64_t number = 0; number < kLockCount; ++number) {

@@ -23,18 +23,42 @@ InodeRecord make_record() {
           .root = {.extents = {{0, 3, 0x0102030405}}}};
 }
 
+Superblock make_layout() { return plan_layout(kGiB, 4096).value(); }
+
+std::optional<InodeValue> decode_value(const LockValue& value) {
+  return decode_inode_value(value, make_layout());
+}
+
+TEST(InodeValueFormatTest, HasTheRecordOfFormat2AndItsRootIfThatFits) {
+  const BlockNumber block = make_layout().get_first_unit(0, UnitKind::kBlock);
+  InodeRecord record{{.mode = S_IFREG, .has_format_2 = true, .write_intent = 1, .data_version = 2}};
+  for (uint64_t key = 0; key < 30; ++key) {
+    record.root.extents.push_back({key, 1, block});
+    const Bytes payload = encode_inode(record.fields, record.root);
+    const LockValue value =
+        encode_inode_value({MetadataType::kInode, 0x15, payload}, make_layout());
+    if (payload.size() > 502) {
+      EXPECT_EQ(decode_value(value), (InodeValue{{record.fields}, 0x15, false}));
+      continue;
+    }
+    EXPECT_EQ(fmt::format("{:02x}", fmt::join(value, "")),
+              fmt::format("02011500000000000000{:02x}", fmt::join(payload, "")));
+    EXPECT_EQ(decode_value(value), (InodeValue{record, 0x15, true}));
+  }
+}
+
 TEST(InodeValueFormatTest, MatchesGoldenBytes) {
-  const LockValue encoded = encode_inode_value(make_record(), 0x15);
+  const LockValue encoded = encode_short_inode_value(make_record(), 0x15);
   EXPECT_EQ(fmt::format("{:02x}", fmt::join(encoded, "")),
             "0101a4810200110000001200000013000000"
             "ffffffffffffffff140000000000000000ca9a3b00000000"
             "01200000000003000000000504030201150000000000");
-  EXPECT_EQ(decode_inode_value(encoded), (InodeValue{make_record(), 0x15, true}));
-  EXPECT_EQ(decode_inode_value(LockValue{}), std::nullopt);
-  EXPECT_EQ(decode_inode_value(LockValue{std::byte{2}}), std::nullopt);
+  EXPECT_EQ(decode_value(encoded), (InodeValue{make_record(), 0x15, true}));
+  EXPECT_EQ(decode_value(LockValue{}), std::nullopt);
+  EXPECT_EQ(decode_value(LockValue{std::byte{2}}), std::nullopt);
 
   const InodeRecord device{.fields = {.mode = S_IFCHR, .device_number = UINT32_MAX}};
-  EXPECT_EQ(decode_inode_value(encode_inode_value(device, 1)), (InodeValue{device, 1, true}));
+  EXPECT_EQ(decode_value(encode_short_inode_value(device, 1)), (InodeValue{device, 1, true}));
 }
 
 using RecordChange = void (*)(InodeRecord&);
@@ -49,7 +73,7 @@ TEST(InodeValueFormatTest, HasOnlyStatFieldsIfTheRestDoesNotFit) {
            [](InodeRecord& record) { record.fields.hole_end = 1; }}) {
     InodeRecord record = make_record();
     change(record);
-    EXPECT_EQ(decode_inode_value(encode_inode_value(record, 1)),
+    EXPECT_EQ(decode_value(encode_short_inode_value(record, 1)),
               (InodeValue{{.fields = make_record().fields}, 1, false}));
   }
 }
@@ -65,16 +89,16 @@ TEST(InodeValueFormatTest, IsUnsetIfAStatFieldDoesNotFit) {
            [](InodeRecord& record) { record.fields.change_time.seconds = int64_t{1} << 34; }}) {
     InodeRecord record = make_record();
     change(record);
-    EXPECT_EQ(encode_inode_value(record, 1), LockValue{});
+    EXPECT_EQ(encode_short_inode_value(record, 1), LockValue{});
   }
-  EXPECT_EQ(encode_inode_value(make_record(), uint64_t{1} << 48), LockValue{});
+  EXPECT_EQ(encode_short_inode_value(make_record(), uint64_t{1} << 48), LockValue{});
 }
 
 class InodeValueTest : public FilesystemTest {
  protected:
   // Creates the file on node 0, and opens it on node 1.
-  void open_shared_file() {
-    start_cluster();
+  void open_shared_file(uint32_t format = 2) {
+    start_cluster({.format = format});
     file_ = require_value(get_node(0).create_file("/file"));
     ASSERT_EQ(require_value(get_node(1).open_file("/file")), file_);
   }
@@ -113,7 +137,7 @@ class InodeValueTest : public FilesystemTest {
 };
 
 TEST_F(InodeValueTest, StatNeedsNoDiskUnderEveryProtocol) {
-  open_shared_file();
+  open_shared_file(/*format=*/1);
   for (const ProtocolVersion version : kSupportedVersions) {
     ASSERT_OK(get_node(0).change_version(version));
     ASSERT_OK(get_node(0).append_data(file_, "data"));
@@ -121,8 +145,8 @@ TEST_F(InodeValueTest, StatNeedsNoDiskUnderEveryProtocol) {
   }
 }
 
-TEST_F(InodeValueTest, StatOfASparseFileNeedsNoDiskButItsReadDoes) {
-  open_shared_file();
+TEST_F(InodeValueTest, StatOfASparseFileOfFormat1NeedsNoDiskButItsReadDoes) {
+  open_shared_file(/*format=*/1);
   ASSERT_OK(get_node(0).write_data(file_, kMiB, "data"));
   EXPECT_TRUE(is_stat_without_disk());
   EXPECT_FALSE(succeeds_without_disk([&] { return get_node(1).read_data(file_, 0, 10); }));

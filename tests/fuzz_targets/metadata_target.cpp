@@ -27,7 +27,7 @@ Bytes copy_resized(ByteSpan input, size_t size) {
 }
 
 LockValue read_lock_value(ByteSpan input) {
-  return ByteReader(copy_resized(input, sizeof(LockValue))).read<LockValue>();
+  return LockValue(input.first(std::min(input.size(), LockValue::kMaxSize)));
 }
 
 // The offsets that follow from an accepted superblock must be ordered and within the volume.
@@ -57,6 +57,9 @@ class MetadataTargets : FormatSamples {
         make_view_delta_target(),
         make_payload_target(
             MetadataType::kInode, inode_, decode_inode,
+            [](const InodeRecord& inode) { return encode_inode(inode.fields, inode.root); }),
+        make_payload_target(
+            MetadataType::kInode, make_full_inode(), decode_inode,
             [](const InodeRecord& inode) { return encode_inode(inode.fields, inode.root); }),
         make_payload_target(MetadataType::kDirectoryIndex, index_, decode_directory_index,
                             [](const DirectoryIndexRecord& index) {
@@ -98,6 +101,14 @@ class MetadataTargets : FormatSamples {
   }
 
  private:
+  [[nodiscard]] InodeRecord make_full_inode() const {
+    InodeRecord inode{{.mode = S_IFREG, .has_format_2 = true, .last_parent = 1}};
+    for (uint64_t key = 0; key < get_inode_root_capacity(superblock_); ++key) {
+      inode.root.extents.push_back({key, 1, inode_.root.extents.front().value});
+    }
+    return inode;
+  }
+
   template <typename T, typename Decoder, typename Encoder>
   [[nodiscard]] FuzzTarget make_payload_target(MetadataType type, const T& sample, Decoder decode,
                                                Encoder encode) const {
@@ -116,7 +127,8 @@ class MetadataTargets : FormatSamples {
     return make_round_trip_target(
         samples,
         [=](ByteSpan input) -> Result<T> {
-          const std::optional<T> value = decode(read_lock_value(input));
+          const std::optional<T> value =
+              decode(LockValue(copy_resized(input, LockValue::kShortSize)));
           return value ? Result<T>(*value) : make_error(EBADMSG);
         },
         [=](const T& value) { return concatenate_bytes(encode(value)); });
@@ -186,8 +198,8 @@ class MetadataTargets : FormatSamples {
   }
 
   [[nodiscard]] FuzzTarget make_inode_value_target() const {
-    const auto run_input = [](ByteSpan input) -> Result<> {
-      const std::optional<InodeValue> value = decode_inode_value(read_lock_value(input));
+    const auto run_input = [layout = superblock_](ByteSpan input) -> Result<> {
+      const std::optional<InodeValue> value = decode_inode_value(read_lock_value(input), layout);
       if (!value) {
         return make_error(EBADMSG);
       }
@@ -196,7 +208,11 @@ class MetadataTargets : FormatSamples {
     };
     const InodeRecord file{{.mode = S_IFREG, .link_count = 1, .size = 1, .block_count = 1},
                            {.extents = {{0, 1, inode_.root.extents.front().value}}}};
-    return {run_input, {concatenate_bytes(encode_inode_value(file, 1))}};
+    const Metadata converted = wrap_payload(
+        MetadataType::kInode, encode_inode({.mode = S_IFREG, .has_format_2 = true}, file.root));
+    return {run_input,
+            {concatenate_bytes(encode_short_inode_value(file, 1)),
+             concatenate_bytes(encode_inode_value(converted, superblock_))}};
   }
 
   static FuzzTarget make_acl_target() {

@@ -41,7 +41,7 @@ void add_lock_message(const LockMessage& message, WireSummary& summary) {
     if (lock.value != LockValue{}) {
       summary.lock_types_with_values.insert(lock.name.type);
       if (lock.name.type == static_cast<uint8_t>(LockType::kBucket)) {
-        summary.bucket_value_layouts.insert(static_cast<uint8_t>(lock.value.front()));
+        summary.bucket_value_layouts.insert(static_cast<uint8_t>(*lock.value.begin()));
       }
     }
   };

@@ -31,7 +31,7 @@ struct WireBucketValue {
   Le64 bucket_epoch;
   Le64 version;
 };
-static_assert(sizeof(WireBucketValue) + BucketValue::kMaxEntriesSize == sizeof(LockValue));
+static_assert(sizeof(WireBucketValue) + BucketValue::kMaxEntriesSize == LockValue::kShortSize);
 
 }  // namespace detail
 
@@ -43,9 +43,9 @@ inline LockValue encode_bucket_value(const BucketValue& value) {
   const detail::WireBucketValue encoded{
       layout, static_cast<uint8_t>(entries.empty() ? value.entries.has_value() : entries.size()),
       value.bucket_epoch, value.version};
-  LockValue output{};
+  std::array<std::byte, LockValue::kShortSize> output{};
   std::ranges::copy(entries, std::ranges::copy(as_bytes(encoded), output.begin()).out);
-  return output;
+  return LockValue(output);
 }
 
 // Returns nothing for a value that is unset or has an unknown layout.

@@ -25,7 +25,7 @@ struct WireDirectoryTimesValue {
   Le64 version;
   std::array<std::byte, kDirectoryTimesSize> payload;
 };
-static_assert(sizeof(WireDirectoryTimesValue) <= sizeof(LockValue));
+static_assert(sizeof(WireDirectoryTimesValue) <= LockValue::kShortSize);
 
 }  // namespace detail
 
@@ -34,9 +34,7 @@ inline LockValue encode_directory_times_value(const DirectoryTimesValue& value) 
                                           value.home.version};
   CHECK(value.home.payload.size() == encoded.payload.size());
   std::ranges::copy(value.home.payload, encoded.payload.begin());
-  LockValue output{};
-  std::ranges::copy(as_bytes(encoded), output.begin());
-  return output;
+  return LockValue(as_bytes(encoded));
 }
 
 // Returns nothing for a value that is unset or has an unknown layout.

@@ -2,8 +2,6 @@
 
 #include <sodium.h>
 
-#include <algorithm>
-
 namespace rollfs {
 namespace {
 
@@ -36,9 +34,7 @@ LockValue encode_name_value(const PendingName& name, uint64_t inode_version) {
   const WireNameValue encoded{kNameValueLayout,   inode.number,
                               inode.generation,   inode_version,
                               name.parent.number, compute_digest(name.entry.name)};
-  LockValue output{};
-  std::ranges::copy(as_bytes(encoded), output.begin());
-  return output;
+  return LockValue(as_bytes(encoded));
 }
 
 std::optional<NameValue> decode_name_value(const LockValue& value, InodeId parent,

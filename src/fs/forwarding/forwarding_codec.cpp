@@ -136,7 +136,8 @@ Result<ForwardingMessage> decode_read_message(const ForwardingHeader& header, By
                                request.offset,
                                request.size};
   } else {
-    ReadReply reply{.id = header.request_id, .inode = reader.read<LockValue>()};
+    ReadReply reply{.id = header.request_id,
+                    .inode = LockValue(reader.read_bytes(LockValue::kShortSize))};
     append_bytes(reply.data,
                  reader.read_bytes(std::min(reader.get_remaining().size(), kMaxForwardedReadSize)));
     message.body = std::move(reply);
@@ -188,7 +189,8 @@ Bytes encode_forwarding_message(ProtocolVersion version, const ReadRequest& requ
 
 Bytes encode_forwarding_message(ProtocolVersion version, const ReadReply& reply) {
   Bytes output = encode_header(version, ForwardingMessageType::kReadReply, reply.id, {}, {});
-  append_packed(output, reply.inode);
+  CHECK(reply.inode.size() == LockValue::kShortSize);
+  append_bytes(output, reply.inode);
   append_bytes(output, reply.data);
   return output;
 }

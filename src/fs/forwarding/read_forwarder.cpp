@@ -62,7 +62,7 @@ Task<std::optional<ReadForwarder::FileSnapshot>> ReadForwarder::request_snapshot
                   encode_forwarding_message(volume_.view->active_version, request));
   co_await pending.answered.wait_until(volume_.get_loop().get_time() + kReplyTimeout);
   ReadReply reply = std::move(pending.reply).value_or(ReadReply());
-  std::optional<InodeValue> inode = decode_inode_value(reply.inode);
+  std::optional<InodeValue> inode = decode_inode_value(reply.inode, volume_.superblock);
   if (!inode || inode->record.fields.generation != request.file.generation) {
     count_probe("fs.forwarded_read_refused");
     files_.get_sizes().get_served_files().erase(request.file.number);
@@ -94,7 +94,11 @@ Task<> ReadForwarder::answer_request(NodeId sender, ReadRequest request, bool is
     // A pinned file has newer data in the pages of the kernel.
     if (data && get_total_size(*data) <= kMaxForwardedReadSize && !files_.is_pinned(id) &&
         volume_.get_loop().get_time() < get_lease_expiry_()) {
-      reply.inode = inodes_.make_lock_value(id.number);  // A refusal unless it is committed.
+      // A refusal unless it is committed.
+      if (const auto value =
+              decode_inode_value(inodes_.make_lock_value(id.number), volume_.superblock)) {
+        reply.inode = encode_short_inode_value(value->record, value->version);
+      }
       for (const Buffer& buffer : *data) {
         append_bytes(reply.data, buffer.get_span());
       }

@@ -7,7 +7,8 @@
 namespace rollfs {
 namespace {
 
-constexpr uint8_t kInodeValueLayout = 1;
+constexpr uint8_t kShortLayout = 1;
+constexpr uint8_t kLongLayout = 2;
 constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 
 using Le40 = boost::endian::little_uint40_t;
@@ -29,7 +30,14 @@ struct WireInodeValue {
   Le40 first_block_or_device;  // The first block if `block_count` is not 0.
   Le48 version;
 };
-static_assert(Packed<WireInodeValue> && sizeof(WireInodeValue) == sizeof(LockValue));
+static_assert(Packed<WireInodeValue> && sizeof(WireInodeValue) == LockValue::kShortSize);
+
+// The payload of the record follows, with an empty root unless the value is complete.
+struct LongValueHeader {
+  uint8_t layout;
+  uint8_t is_complete;
+  Le64 version;
+};
 
 // Wraps around outside the years 1678 to 2262.
 int64_t to_nanoseconds(Timestamp time) {
@@ -48,7 +56,7 @@ Timestamp from_nanoseconds(int64_t count) {
 WireInodeValue pack_record(const InodeRecord& record, uint64_t version) {
   const InodeFields& fields = record.fields;
   const std::vector<Extent>& extents = record.root.extents;
-  return {.layout = kInodeValueLayout,
+  return {.layout = kShortLayout,
           .is_complete = 1,
           .mode = static_cast<uint16_t>(fields.mode),
           .link_count = static_cast<uint16_t>(fields.link_count),
@@ -86,18 +94,42 @@ InodeValue unpack_value(const WireInodeValue& wire) {
 }
 
 // Clears the fields that no reader of an incomplete value needs.
-InodeFields select_stat_fields(InodeFields fields) {
-  fields.has_extents_past_end = false;
-  fields.hole_begin = fields.hole_end = fields.xattr_block = 0;
-  fields.data_loss = DataLoss::kNone;
-  fields.owners = {};
-  return fields;
+InodeFields select_stat_fields(const InodeFields& fields) {
+  return {.generation = fields.generation,
+          .mode = fields.mode,
+          .link_count = fields.link_count,
+          .user_id = fields.user_id,
+          .group_id = fields.group_id,
+          .device_number = fields.device_number,
+          .is_being_freed = fields.is_being_freed,
+          .reclaim_time = fields.reclaim_time,
+          .size = fields.size,
+          .block_count = fields.block_count,
+          .access_time = fields.access_time,
+          .modification_time = fields.modification_time,
+          .change_time = fields.change_time};
 }
 
 }  // namespace
 
+LockValue encode_inode_value(const Metadata& content, const Superblock& superblock) {
+  const Result<InodeRecord> record = decode_inode(content, superblock);
+  if (!record || S_ISDIR(record->fields.mode) || record->fields.is_being_freed) {
+    return {};
+  }
+  if (!record->fields.has_format_2) {
+    return encode_short_inode_value(*record, content.version);
+  }
+  const bool is_complete = sizeof(LongValueHeader) + content.payload.size() <= LockValue::kMaxSize;
+  Bytes bytes;
+  append_packed(bytes,
+                LongValueHeader{kLongLayout, static_cast<uint8_t>(is_complete), content.version});
+  append_bytes(bytes, is_complete ? content.payload : encode_inode(record->fields, {}));
+  return LockValue(bytes);
+}
+
 // Decoding the result decides what it represents, so no truncation can go unnoticed.
-LockValue encode_inode_value(const InodeRecord& record, uint64_t version) {
+LockValue encode_short_inode_value(const InodeRecord& record, uint64_t version) {
   WireInodeValue wire = pack_record(record, version);
   const InodeValue decoded = unpack_value(wire);
   if (S_ISDIR(record.fields.mode) || decoded.version != version ||
@@ -105,15 +137,25 @@ LockValue encode_inode_value(const InodeRecord& record, uint64_t version) {
     return {};
   }
   wire.is_complete = decoded.record == record ? 1 : 0;
-  return std::bit_cast<LockValue>(wire);
+  return LockValue(as_bytes(wire));
 }
 
-std::optional<InodeValue> decode_inode_value(const LockValue& value) {
-  const auto wire = std::bit_cast<WireInodeValue>(value);
-  if (wire.layout != kInodeValueLayout) {
+std::optional<InodeValue> decode_inode_value(const LockValue& value, const Superblock& superblock) {
+  ByteReader reader(value);
+  const auto header = reader.read<LongValueHeader>();
+  if (header.layout == kShortLayout) {
+    return unpack_value(ByteReader(value).read<WireInodeValue>());
+  }
+  if (header.layout != kLongLayout) {
     return std::nullopt;
   }
-  return unpack_value(wire);
+  const ByteSpan payload = reader.get_remaining();
+  Result<InodeRecord> record = decode_inode(
+      {MetadataType::kInode, header.version, Bytes(payload.begin(), payload.end())}, superblock);
+  if (!record || payload.size() > superblock.get_payload_capacity()) {
+    return std::nullopt;
+  }
+  return InodeValue{std::move(*record), header.version, header.is_complete != 0};
 }
 
 }  // namespace rollfs

@@ -235,6 +235,8 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
     services.directories.create(id, std::move(prepared.index_record),
                                 std::move(prepared.bucket_record), fields.change_time);
     ++vacant.directory->modify_fields().subdirectory_count;
+  } else {
+    fields.last_parent = parent.number;
   }
   const std::shared_ptr<Inode> inode =
       services.inodes.create(std::move(prepared.record), fields, std::move(acls));
@@ -359,6 +361,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
     services.orphans.cancel_reclaim(id);
   }
   fields.change_time = services.volume.get_timestamp();
+  fields.last_parent = parent.number;
   insert_name(services, vacant, *inode);
   reservation = {};
   CO_TRY(co_await services.volume.complete_change({parent, id}));

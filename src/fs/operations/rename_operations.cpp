@@ -34,6 +34,8 @@ void assign_name(const NamespaceServices& services, const LockedName& name, Inod
     if (inode->is_directory()) {
       fields.parent = name.parent;
       ++parent->modify_fields().subdirectory_count;
+    } else {
+      fields.last_parent = name.parent.number;
     }
   }
   services.times.record_change(parent, /*is_scratch_file=*/false);
