@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "format/block_checksum.h"
 #include "format/sector.h"
 
 namespace rollfs {
@@ -18,13 +19,20 @@ struct Extent {
   uint64_t value = 0;
   // In a leaf of a file only: the blocks are preallocated, have any content, and read as zeros.
   bool is_unwritten = false;
+  // One for each block, or none. Unwritten extents and the leaves of a directory have none.
+  std::vector<Checksum> checksums;
 
   [[nodiscard]] uint64_t get_end() const { return key + length; }
   // Returns the part of a file extent within the blocks [begin, end), which it must overlap.
-  [[nodiscard]] Extent clip_to(uint64_t begin, uint64_t end) const {
-    const uint64_t first = std::max(key, begin);
-    return {first, static_cast<uint32_t>(std::min(get_end(), end) - first), value + (first - key),
-            is_unwritten};
+  [[nodiscard]] Extent clip_to(uint64_t begin, uint64_t end) const;
+  // True if `next` follows this extent both in the file and on the disk.
+  [[nodiscard]] bool is_adjacent_to(const Extent& next) const {
+    return get_end() == next.key && value + length == next.value;
+  }
+  [[nodiscard]] Extent to_unwritten() const { return {key, length, value, true}; }
+  // `index` counts from the first block of the extent.
+  [[nodiscard]] BlockPointer get_pointer(size_t index = 0) const {
+    return {value + index, checksums.empty() ? kNoChecksum : checksums[index]};
   }
   bool operator==(const Extent&) const = default;
 };
@@ -38,8 +46,22 @@ struct ExtentNode {
   bool operator==(const ExtentNode&) const = default;
 };
 
-// Returns how many extents fit a node that is encoded in `size` bytes.
+inline constexpr size_t kEncodedNodeHeaderSize = 4;
+inline constexpr size_t kEncodedExtentSize = 20;  // Without checksums.
+
+// Returns the encoded size of a new extent of one block.
+inline size_t get_min_extent_size(const Superblock& superblock) {
+  return kEncodedExtentSize + (superblock.has_format_2 ? sizeof(Checksum) : 0);
+}
+// Returns how many extents without checksums fit a node that is encoded in `size` bytes.
 size_t get_extent_capacity(size_t size);
+// Returns the bytes that `extents` take in a node.
+size_t get_encoded_size(std::span<const Extent> extents);
+// Returns the limit of get_encoded_size() for a node in a block.
+size_t get_max_node_size();
+// Keeps the longest prefix of `extents` that is encoded in `max_size` bytes, and returns the rest.
+// Divides an extent with checksums, if possible at a multiple of 1 MiB in the file.
+std::vector<Extent> split_extents(std::vector<Extent>& extents, size_t max_size);
 
 // A root follows the header of its inode or directory index. Any other node is the whole payload of
 // a block of type kExtentNode.

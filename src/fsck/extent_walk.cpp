@@ -9,7 +9,7 @@ constexpr size_t kMaxConcurrentNodeCount = 32;
 
 Task<Result<>> read_child(const CheckContext& context, Extent reference, uint16_t parent_level,
                           TreeKind kind, Result<ExtentNode>& child) {
-  const Result<Metadata> block = co_await context.reader.read_block(reference.value);
+  const Result<Metadata> block = co_await context.reader.read_block(reference.get_pointer());
   if (!block && block.error().code != kErrorCorrupt) {
     co_return Failure(block.error());
   }

@@ -19,7 +19,7 @@ void clear_range(std::vector<Extent>& extents, uint64_t begin, uint64_t end,
       extents.push_back(extent.clip_to(0, begin));
     }
     if (keeps_blocks && extent.key < end && extent.get_end() > begin) {
-      extents.emplace_back(extent.clip_to(begin, end)).is_unwritten = true;
+      extents.push_back(extent.clip_to(begin, end).to_unwritten());
     }
     if (extent.get_end() > end) {
       extents.push_back(extent.clip_to(end, UINT64_MAX));

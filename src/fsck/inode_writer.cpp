@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "format/extent_root.h"
 #include "format/xattrs.h"
 
 namespace rollfs {
@@ -72,12 +73,11 @@ Result<> InodeWriter::stage_inode(const InodeRewrite& rewrite, InodeContents con
   }
   fields.xattr_block = 0;
   if (!contents.xattrs.empty()) {
-    fields.xattr_block = TRY(stage_block(encode_xattrs(contents.xattrs)));
+    fields.xattr_block = TRY(stage_block(encode_xattrs(contents.xattrs))).block;
   }
   std::vector<Extent> extents =
       TRY(unshare_extents(std::move(contents.extents), rewrite.shared_blocks));
-  const ExtentNode root =
-      TRY(stage_tree(std::move(extents), get_inode_root_capacity(context_.superblock)));
+  const ExtentNode root = TRY(stage_tree(std::move(extents), TreeKind::kFile));
   units_.emplace_back(UnitKind::kRecord, UnitRange{number_, 1});
   staged_inode_ = context_.make_record(number_, MetadataType::kInode, encode_inode(fields, root));
   return {};
@@ -106,7 +106,7 @@ Result<std::vector<Extent>> InodeWriter::unshare_extents(
       }
       const auto count = static_cast<uint32_t>(blocks.count);
       units_.emplace_back(UnitKind::kBlock, blocks);
-      unshared.push_back({extent.key, count, blocks.first, extent.is_unwritten});
+      unshared.emplace_back(extent.clip_to(0, extent.key + count)).value = blocks.first;
       extent = extent.clip_to(extent.key + count, UINT64_MAX);
     }
   }
@@ -127,8 +127,7 @@ Result<RecordNumber> InodeWriter::stage_directory(const InodeRewrite& rewrite,
 
   std::vector<Extent> buckets;
   TRY(stage_buckets(entries, 0, kHashKeyCount, buckets));
-  const ExtentNode root =
-      TRY(stage_tree(std::move(buckets), get_index_root_capacity(context_.superblock)));
+  const ExtentNode root = TRY(stage_tree(std::move(buckets), TreeKind::kDirectory));
   const Timestamp now = context_.get_timestamp();
   const DirectoryIndexFields fields{
       .directory = number_,
@@ -160,7 +159,8 @@ Result<> InodeWriter::stage_buckets(std::span<const BucketEntry> entries, uint64
                       .inline_entries = encode_bucket_entries({entries.begin(), entries.end()})};
   if (encoded_size > get_bucket_inline_capacity(context_.superblock)) {
     bucket.block =
-        TRY(stage_block({MetadataType::kBucketBlock, 0, std::exchange(bucket.inline_entries, {})}));
+        TRY(stage_block({MetadataType::kBucketBlock, 0, std::exchange(bucket.inline_entries, {})}))
+            .block;
   }
   const RecordNumber record =
       TRY(stage_record(MetadataType::kDirectoryBucket, encode_bucket(bucket)));
@@ -169,28 +169,41 @@ Result<> InodeWriter::stage_buckets(std::span<const BucketEntry> entries, uint64
 }
 
 // Returns the root.
-Result<ExtentNode> InodeWriter::stage_tree(std::vector<Extent> extents, size_t root_capacity) {
-  const size_t node_capacity = get_extent_capacity(kBlockSize - kEnvelopeSize);
+Result<ExtentNode> InodeWriter::stage_tree(std::vector<Extent> extents, TreeKind kind) {
   ExtentNode root{.extents = std::move(extents)};
-  for (; root.extents.size() > root_capacity; ++root.level) {
-    const std::vector<Extent> level_extents = std::exchange(root.extents, {});
-    for (std::span<const Extent> rest = level_extents; !rest.empty();) {
-      const std::span<const Extent> part = rest.first(std::min(rest.size(), node_capacity));
-      rest = rest.subspan(part.size());
-      Metadata node{.type = MetadataType::kExtentNode};
-      append_extent_node(node.payload, {root.level, {part.begin(), part.end()}});
-      const BlockNumber block = TRY(stage_block(node));
-      root.extents.push_back({part.front().key, 1, block});
+  for (; get_encoded_size(root.extents) > get_max_root_size(root, kind, context_.superblock);
+       ++root.level) {
+    std::vector<Extent> pending;
+    const auto stage_node = [&]() -> Result<> {
+      const ExtentNode node{root.level,
+                            std::exchange(pending, split_extents(pending, get_max_node_size()))};
+      Metadata metadata{.type = MetadataType::kExtentNode};
+      append_extent_node(metadata.payload, node);
+      const BlockPointer pointer = TRY(stage_block(metadata));
+      root.extents.push_back(
+          {.key = node.extents.front().key,
+           .length = 1,
+           .value = pointer.block,
+           .checksums = std::vector(context_.superblock.has_format_2 ? 1 : 0, pointer.checksum)});
+      return {};
+    };
+    for (Extent& extent : std::exchange(root.extents, {})) {
+      pending.push_back(std::move(extent));
+      while (get_encoded_size(pending) > get_max_node_size()) {
+        TRY(stage_node());
+      }
     }
+    TRY(stage_node());
   }
   return root;
 }
 
-Result<BlockNumber> InodeWriter::stage_block(const Metadata& metadata) {
+Result<BlockPointer> InodeWriter::stage_block(const Metadata& metadata) {
   const UnitRange range = TRY(allocator_.allocate_units(UnitKind::kBlock, 1));
   units_.emplace_back(UnitKind::kBlock, range);
-  staged_blocks_.emplace_back(range.first, context_.device.encode_block(range.first, metadata));
-  return range.first;
+  const Buffer content = context_.device.encode_block(range.first, metadata);
+  staged_blocks_.emplace_back(range.first, content);
+  return BlockPointer{range.first, compute_block_checksum(content.get_span(), context_.superblock)};
 }
 
 Result<RecordNumber> InodeWriter::stage_record(MetadataType type, Bytes payload) {

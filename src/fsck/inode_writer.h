@@ -37,8 +37,8 @@ class InodeWriter {
   Result<RecordNumber> stage_directory(const InodeRewrite& rewrite, DirectoryContents contents);
   Result<> stage_buckets(std::span<const BucketEntry> entries, uint64_t first_key,
                          uint32_t key_count, std::vector<Extent>& buckets);
-  Result<ExtentNode> stage_tree(std::vector<Extent> extents, size_t root_capacity);
-  Result<BlockNumber> stage_block(const Metadata& metadata);
+  Result<ExtentNode> stage_tree(std::vector<Extent> extents, TreeKind kind);
+  Result<BlockPointer> stage_block(const Metadata& metadata);
   Result<RecordNumber> stage_record(MetadataType type, Bytes payload);
 
   RepairContext& context_;

@@ -22,9 +22,11 @@ Task<Result<Metadata>> VolumeReader::read_record(RecordNumber number) const {
   return read_sector(superblock_.get_record_offset(number));
 }
 
-Task<Result<Metadata>> VolumeReader::read_block(BlockNumber block) const {
-  const Buffer buffer = CO_TRY(co_await disk_.read(block * kBlockSize, kBlockSize));
-  co_return decode(buffer.get_span(), block * kBlockSize);
+Task<Result<Metadata>> VolumeReader::read_block(BlockPointer pointer) const {
+  const Buffer buffer = CO_TRY(co_await disk_.read(pointer.block * kBlockSize, kBlockSize));
+  Metadata metadata = CO_TRY(decode(buffer.get_span(), pointer.block * kBlockSize));
+  CO_TRY(verify_block(buffer.get_span(), pointer, superblock_));
+  co_return metadata;
 }
 
 Task<Result<std::vector<Result<Metadata>>>> VolumeReader::read_sectors(uint64_t offset,

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "disk/block_device.h"
+#include "format/block_checksum.h"
 #include "format/log_entry.h"
 
 namespace rollfs {
@@ -21,7 +22,7 @@ class VolumeReader {
 
   [[nodiscard]] Task<Result<Metadata>> read_sector(uint64_t offset) const;
   [[nodiscard]] Task<Result<Metadata>> read_record(RecordNumber number) const;
-  [[nodiscard]] Task<Result<Metadata>> read_block(BlockNumber block) const;
+  [[nodiscard]] Task<Result<Metadata>> read_block(BlockPointer pointer) const;
   // Returns `count` consecutive sectors, each with its own outcome.
   [[nodiscard]] Task<Result<std::vector<Result<Metadata>>>> read_sectors(uint64_t offset,
                                                                          size_t count) const;

@@ -16,7 +16,7 @@ Result<> check_acl(std::string_view name, std::string_view value, uint32_t mode)
 }
 
 Task<Result<Xattrs>> read_xattr_block(const CheckContext& context, BlockNumber block) {
-  const Metadata metadata = CO_TRY(co_await context.reader.read_block(block));
+  const Metadata metadata = CO_TRY(co_await context.reader.read_block({block}));
   co_return decode_xattrs(metadata);
 }
 

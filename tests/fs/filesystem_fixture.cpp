@@ -100,6 +100,22 @@ DirectoryIndexRecord FilesystemTest::read_directory_index(InodeId id) {
   return require_value(decode_directory_index(index, cluster_->get_superblock()));
 }
 
+std::vector<Extent> FilesystemTest::read_leaf_extents(const ExtentNode& node, TreeKind kind) {
+  if (node.level == 0) {
+    return node.extents;
+  }
+  const Superblock& superblock = cluster_->get_superblock();
+  std::vector<Extent> extents;
+  for (const Extent& reference : node.extents) {
+    const uint64_t offset = reference.value * kBlockSize;
+    const Metadata block = require_value(decode_metadata(
+        cluster_->get_disk().read_image(offset, kBlockSize), superblock.volume_id, offset));
+    const ExtentNode child = require_value(decode_extent_node(block.payload, kind, superblock));
+    std::ranges::copy(read_leaf_extents(child, kind), std::back_inserter(extents));
+  }
+  return extents;
+}
+
 void FilesystemTest::share_directory(const std::string& path) {
   const ProbeCounter probes;
   for (size_t turn = 0; turn < 16 && probes.get_count("fs.directory_shared") == 0; ++turn) {

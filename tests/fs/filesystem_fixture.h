@@ -86,6 +86,11 @@ class FilesystemTest : public testing::Test {
   // These wait for a checkpoint, then decode the record at its home location.
   InodeRecord read_inode_record(InodeId id);
   DirectoryIndexRecord read_directory_index(InodeId id);
+  // These return the extents of all leaves.
+  std::vector<Extent> read_file_extents(InodeId id) {
+    return read_leaf_extents(read_inode_record(id).root, TreeKind::kFile);
+  }
+  std::vector<Extent> read_leaf_extents(const ExtentNode& node, TreeKind kind);
 
   // Makes all nodes write to the directory `path` in turn until it is shared. Leaves no name.
   void share_directory(const std::string& path);

@@ -7,6 +7,16 @@ namespace {
 class FullVolumeOverwriteTest : public SmallVolumeTest {
  protected:
   uint64_t get_filler_size() { return require_value(get_node(1).get_attributes(filler_)).size; }
+
+  std::vector<BlockNumber> list_data_blocks() {
+    std::vector<BlockNumber> blocks;
+    for (const Extent& extent : read_file_extents(file_)) {
+      for (uint64_t index = 0; index < extent.length; ++index) {
+        blocks.push_back(extent.value + index);
+      }
+    }
+    return blocks;
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FullVolumeOverwriteTest, testing::Values(1, 2, 3));
@@ -15,7 +25,8 @@ TEST_P(FullVolumeOverwriteTest, LeavesTheExtentsUnchanged) {
   create_file({.disk = {.size = 64 * kMiB, .sector_size = GetParam() == 3 ? 4096U : 512U}});
   ASSERT_OK(write_range(0, 0, 8 * kMiB));
   fill_volume(1);
-  const ExtentNode extents = read_inode_record(file_).root;
+  const std::vector<BlockNumber> blocks = list_data_blocks();
+  const size_t leaf_count = read_inode_record(file_).root.extents.size();
   for (int step = 0; step < 300; ++step) {
     const size_t size = step % 30 == 0 ? kMiB : 1 + generate_below(3 * kBlockSize);
     ASSERT_OK(write_range(generate_below(3), generate_below(7 * kMiB), size)) << "step " << step;
@@ -24,12 +35,13 @@ TEST_P(FullVolumeOverwriteTest, LeavesTheExtentsUnchanged) {
     }
   }
   EXPECT_TRUE(matches_model(2));
-  EXPECT_EQ(read_inode_record(file_).root, extents);
+  EXPECT_EQ(list_data_blocks(), blocks);
+  EXPECT_LE(read_inode_record(file_).root.extents.size(), leaf_count);
 }
 
 TEST_P(FullVolumeOverwriteTest, LeavesAFullLeafUnsplit) {
-  const size_t extent_count = get_extent_capacity(kBlockSize - kEnvelopeSize);
-  create_file();
+  create_file({.format = GetParam() == 1 ? 1 : 2});
+  const size_t extent_count = GetParam() == 1 ? 203 : 168;
   for (size_t index = 0; index < extent_count; ++index) {
     ASSERT_OK(write_range(0, 4 * index * kBlockSize, (index % 100 == 0 ? 3 : 1) * kBlockSize));
   }

@@ -120,8 +120,7 @@ TEST_P(PreallocationTest, ScatteredWritesOnAFullVolumeAddFewExtents) {
   for (uint64_t offset = 16 * kMiB; offset > 0; offset -= 8 * kBlockSize) {
     ASSERT_OK(write_range(2, offset - (2 * kBlockSize), kBlockSize));
   }
-  const ExtentNode root = read_inode_record(file_).root;
-  EXPECT_LE(root.level == 0 ? 0 : root.extents.size(), 1);
+  EXPECT_LE(read_file_extents(file_).size(), get_extent_capacity(kBlockSize - kEnvelopeSize));
   EXPECT_TRUE(matches_model(0));
 }
 

@@ -75,8 +75,11 @@ class DamageVerifierTest : public testing::Test {
 TEST_F(DamageVerifierTest, FindsChangedData) {
   const InodeId id = require_value(node_.open_file("/kept/linked"));
   require_value(node_.stop());
-  const BlockNumber block = editor_.read_inode(id.number).root.extents.at(0).value;
-  cluster_.get_disk().write_image(block * kBlockSize, as_bytes("L"));
+  editor_.edit_inode(id.number, [&](InodeRecord& inode) {
+    Extent& extent = inode.root.extents.at(0);
+    extent.checksums.clear();
+    cluster_.get_disk().write_image(extent.value * kBlockSize, as_bytes("L"));
+  });
   expect_failure(volume_.verify_undamaged_files(), "is changed");
 }
 

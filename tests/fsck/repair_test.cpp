@@ -299,9 +299,8 @@ TEST_F(RepairTest, LeavesTruncationThatDoesNotFitToTheNextMount) {
   while (node_.append_data(filler, std::string(kMiB, 'f'))) {
   }
   require_value(node_.stop());
-  // The rewrite of /filler needs a copy of nearly all its blocks. Its last extent is past its end.
+  // The rewrite of /filler needs a copy of nearly all its blocks. Its last leaf is past its end.
   editor_.edit_inode(filler.number, [](InodeRecord& inode) {
-    ASSERT_EQ(inode.root.level, 0);
     inode.fields.size = inode.root.extents.back().key * kBlockSize;
     inode.fields.has_extents_past_end = true;
   });

@@ -262,7 +262,11 @@ Result<> SampleVolume::verify_usable() {
   TRY(cluster_.run_fsck());
   TRY(cluster_.start_all_nodes());
   for (const auto& [path, file] : TRY(read_tree_snapshot(cluster_.get_node(1)))) {
-    if (!file) {
+    // Data fails its checksums if the extents of its file are valid but wrong.
+    const bool has_detected_wrong_data =
+        !file && file.error().message.starts_with("data at offset") &&
+        damage_.inodes.contains(TRY(cluster_.get_node(1).get_attributes(path)).id.number);
+    if (!file && !has_detected_wrong_data) {
       return add_context(file.error(), path);
     }
   }

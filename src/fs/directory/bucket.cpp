@@ -95,9 +95,11 @@ void Bucket::serialize() {
     blocks_.free({std::exchange(block_, 0), 1});
   }
   if (encoding.size() > get_bucket_inline_capacity(volume_.superblock)) {
-    block_ =
-        blocks_.write_metadata_block(reservation, volume_.get_device(),
-                                     {MetadataType::kBucketBlock, 0, std::exchange(encoding, {})});
+    block_ = blocks_
+                 .write_metadata_block(reservation, volume_.get_device(),
+                                       {MetadataType::kBucketBlock, 0, std::exchange(encoding, {})},
+                                       /*has_checksum=*/false)
+                 .block;
   }
   volume_.log.update_sector(sector_, MetadataType::kDirectoryBucket,
                             encode_bucket({directory_, block_, std::move(encoding)}));

@@ -1,6 +1,7 @@
 #include "fs/directory/bucket_cache.h"
 
 #include "base/probe.h"
+#include "fs/inode/block_reader.h"
 #include "fs/policy/hint.h"
 #include "fs/policy/lock_withdrawal.h"
 #include "runtime/continuation.h"
@@ -135,7 +136,7 @@ Task<Result<std::shared_ptr<Bucket>>> BucketCache::load(RecordNumber directory,
     co_return make_error(kErrorCorrupt, "it belongs to directory {}", record.directory);
   }
   if (record.block != 0) {
-    Metadata block = CO_TRY(co_await volume_.get_device().read_block(record.block));
+    Metadata block = CO_TRY(co_await read_metadata_block(volume_, {record.block}));
     CO_TRY(check_type(block, MetadataType::kBucketBlock));
     record.inline_entries = std::move(block.payload);
   }
@@ -208,7 +209,7 @@ bool BucketCache::is_checkpointed(const Bucket& bucket) const {
 
 // The order of the hash table makes this a random replacement.
 void BucketCache::evict_excess() {
-  if (size_ <= std::max(capacity_, size_after_eviction_ + (capacity_ / 4))) {
+  if (size_ <= std::max(capacity_, size_after_eviction_ + (capacity_ / 8))) {
     return;
   }
   const uint64_t target_size = capacity_ / 4 * 3;

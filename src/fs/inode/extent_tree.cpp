@@ -2,13 +2,21 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
 #include "format/directory.h"
-#include "format/inode.h"
+#include "format/extent_root.h"
+#include "fs/inode/block_reader.h"
 #include "runtime/combinators.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
+
+// A scan or a removal reads this many further leaves together with the one that it needs.
+constexpr ptrdiff_t kPrefetchedLeafCount = 31;
+// In keys. Narrower leaves are fragmented, and their reads pace the removal of their many extents.
+constexpr uint64_t kMinPrefetchedLeafWidth = kMiB / kBlockSize;
+constexpr size_t kMaxConcurrentLoadCount = 64;
 
 struct KeyRange {
   uint64_t begin = 0;
@@ -34,23 +42,29 @@ size_t interpolate_index(const ExtentNode& node, uint64_t key, KeyRange keys) {
 
 // For the leaves of a file.
 bool is_continued_by(const Extent& extent, const Extent& next) {
-  return extent.get_end() == next.key && extent.value + extent.length == next.value &&
-         extent.is_unwritten == next.is_unwritten;
+  return extent.is_adjacent_to(next) && extent.is_unwritten == next.is_unwritten &&
+         extent.checksums.empty() == next.checksums.empty();
+}
+
+void join_extents(Extent& extent, const Extent& next) {
+  extent.length += next.length;
+  extent.checksums.insert(extent.checksums.end(), next.checksums.begin(), next.checksums.end());
 }
 
 // The first append to an unwritten extent splits it. A leaf keeps one entry free for that, unless
 // such a split has used it, so that appends to preallocated blocks need no further node.
 bool fits_with_spare_entry(const ExtentNode& node, size_t capacity) {
   const std::vector<Extent>& extents = node.extents;
-  if (extents.size() != capacity) {
-    return extents.size() < capacity;
+  if (const size_t size = get_encoded_size(extents);
+      size > capacity || size + kEncodedExtentSize <= capacity) {
+    return size <= capacity;
   }
   const auto can_split = [](const Extent& extent) {
     return extent.is_unwritten && extent.length > 1;
   };
   const auto is_split = [](const Extent& extent, const Extent& next) {
-    return !extent.is_unwritten &&
-           is_continued_by({extent.key, extent.length, extent.value, true}, next);
+    return !extent.is_unwritten && extent.checksums.empty() && next.is_unwritten &&
+           extent.is_adjacent_to(next);
   };
   return std::ranges::none_of(extents, can_split) ||
          std::ranges::adjacent_find(extents, is_split) != extents.end();
@@ -66,11 +80,13 @@ std::vector<T> take_tail(std::vector<T>& elements, size_t first_index) {
 
 }  // namespace
 
-ExtentTree::Node::Node(ExtentNode node_content)
-    : content(std::move(node_content)), children(content.level > 0 ? content.extents.size() : 0) {}
+ExtentTree::Node::Node(ExtentTree& owner, ExtentNode node_content)
+    : tree(owner),
+      content(std::move(node_content)),
+      children(content.level > 0 ? content.extents.size() : 0) {}
 
 ExtentTree::ExtentTree(Volume& volume, BlockPool& blocks, TreeKind kind, ExtentNode root)
-    : volume_(volume), blocks_(blocks), kind_(kind), root_(std::move(root)) {}
+    : volume_(volume), blocks_(blocks), kind_(kind), root_(*this, std::move(root)) {}
 
 Task<Result<>> ExtentTree::load(uint64_t begin, uint64_t end) {
   std::vector<MissingChild> missing;
@@ -99,6 +115,9 @@ Task<Result<std::optional<Extent>>> ExtentTree::load_extent(uint64_t key) {
 }
 
 Task<Result<>> ExtentTree::load_missing(uint64_t begin, uint64_t end) {
+  if (cache_ != nullptr) {
+    cache_->evict_excess();
+  }
   while (true) {
     std::vector<MissingChild> missing;
     find_missing(root_, begin, end, missing);
@@ -110,12 +129,28 @@ Task<Result<>> ExtentTree::load_missing(uint64_t begin, uint64_t end) {
     for (const MissingChild& child : missing) {
       loads.push_back(load_child(child));
     }
-    CO_TRY(co_await run_all(volume_.get_loop(), std::move(loads)));
+    CO_TRY(co_await run_all(volume_.get_loop(), std::move(loads), kMaxConcurrentLoadCount));
   }
 }
 
+Task<Result<>> ExtentTree::load_with_siblings(uint64_t key, ptrdiff_t sibling_count) {
+  if (const Node* parent = find_node(key, 1); parent != nullptr && find_node(key, 0) == nullptr) {
+    const std::vector<Extent>& references = parent->content.extents;
+    const auto index = static_cast<ptrdiff_t>(find_index(parent->content, key));
+    const auto sibling =
+        std::clamp<ptrdiff_t>(index + sibling_count, 0, std::ssize(references) - 1);
+    const auto [first, last] = std::minmax(index, sibling);
+    const KeyRange keys{references[first].key, references[last].key + 1};
+    if (keys.end - keys.begin > (last - first) * kMinPrefetchedLeafWidth) {
+      // The damage of a sibling fails only the call that needs it.
+      std::ignore = co_await load(keys.begin, keys.end);
+    }
+  }
+  co_return co_await load(key, key + 1);
+}
+
 Task<Result<uint64_t>> ExtentTree::load_last_leaf() {
-  CO_TRY(co_await load(kEndKey - 1, kEndKey));
+  CO_TRY(co_await load_with_siblings(kEndKey - 1, -kPrefetchedLeafCount));
   const Node* node = &root_;
   bool is_only_leaf = true;
   for (; node->content.level > 0; node = node->children.back().get()) {
@@ -126,7 +161,7 @@ Task<Result<uint64_t>> ExtentTree::load_last_leaf() {
 
 Task<Result<Extents>> ExtentTree::load_next_extents(uint64_t key) {
   while (true) {
-    CO_TRY(co_await load(key, key + 1));
+    CO_TRY(co_await load_with_siblings(key, kPrefetchedLeafCount));
     uint64_t next_leaf_key = kEndKey;
     for (const Node* node = &root_; node->content.level > 0;) {
       const size_t index = find_index(node->content, key);
@@ -151,6 +186,9 @@ void ExtentTree::find_missing(const Node& node, uint64_t begin, uint64_t end,
   const size_t last = find_index(node.content, end - 1);
   for (size_t index = find_index(node.content, begin); index <= last; ++index) {
     if (node.children[index]) {
+      if (node.children[index]->is_linked()) {
+        cache_->record_use(*node.children[index]);
+      }
       find_missing(*node.children[index], begin, end, missing);
     } else {
       missing.push_back({node.content.extents[index], node.content.level});
@@ -159,13 +197,10 @@ void ExtentTree::find_missing(const Node& node, uint64_t begin, uint64_t end,
 }
 
 Task<Result<>> ExtentTree::load_child(MissingChild child) {
-  Result<Metadata> block = co_await volume_.get_device().read_block(child.reference.value);
+  Result<Metadata> block = co_await read_metadata_block(volume_, child.reference.get_pointer());
   // The tree can change during the read, so find the parent again.
-  Node* parent = &root_;
-  while (parent != nullptr && parent->content.level > child.parent_level) {
-    parent = parent->children[find_index(parent->content, child.reference.key)].get();
-  }
-  if (parent == nullptr || parent->content.level != child.parent_level) {
+  Node* const parent = find_node(child.reference.key, child.parent_level);
+  if (parent == nullptr) {
     co_return {};
   }
   const size_t index = find_index(parent->content, child.reference.key);
@@ -179,9 +214,43 @@ Task<Result<>> ExtentTree::load_child(MissingChild child) {
   if (!content) {
     co_return add_context(content.error(), fmt::format("extent node {}", child.reference.value));
   }
-  parent->children[index] = std::make_unique<Node>(std::move(*content));
+  parent->children[index] = std::make_unique<Node>(*this, std::move(*content));
   parent->children[index]->block = child.reference.value;
+  add_to_cache(*parent->children[index]);
   co_return {};
+}
+
+ExtentTree::Node* ExtentTree::find_node(uint64_t key, uint16_t level) {
+  Node* node = &root_;
+  while (node != nullptr && node->content.level > level) {
+    node = node->children[find_index(node->content, key)].get();
+  }
+  return node != nullptr && node->content.level == level ? node : nullptr;
+}
+
+void ExtentTree::add_to_cache(Node& node) {
+  constexpr uint64_t kAllocationOverhead = 16;
+  if (cache_ != nullptr) {
+    const std::vector<Extent>& extents = node.content.extents;
+    cache_->update_entry(node, sizeof(Node) + get_encoded_size(extents) +
+                                   (extents.capacity() * (sizeof(Extent) + kAllocationOverhead)));
+  }
+}
+
+bool ExtentTree::try_evict_node(const Node& node) {
+  const auto is_loaded = [](const std::unique_ptr<Node>& child) { return child != nullptr; };
+  // The guard is refused during an EX guard and during a downconversion.
+  if (node.block == 0 || node.sequence > volume_.log.get_durable_sequence() ||
+      std::ranges::any_of(node.children, is_loaded) ||
+      !volume_.locks.acquire_if_cached(make_lock_name(LockType::kInode, inode_),
+                                       LockMode::kProtectedRead)) {
+    return false;
+  }
+  count_probe("fs.extent_node_evicted");
+  const uint64_t key = node.content.extents.front().key;
+  Node& parent = *find_node(key, node.content.level + 1);
+  parent.children[find_index(parent.content, key)].reset();
+  return true;
 }
 
 Extents ExtentTree::find(uint64_t begin, uint64_t end) const {
@@ -196,16 +265,19 @@ bool ExtentTree::has_leaf_capacity(uint64_t key, size_t count) const {
     node = node->children[find_index(node->content, key)].get();
     CHECK(node != nullptr);
   }
-  return node->content.extents.size() + count < get_capacity(*node);
+  return get_encoded_size(node->content.extents) + kEncodedExtentSize +
+             (count * get_min_extent_size(volume_.superblock)) <=
+         get_capacity(*node);
 }
 
 size_t ExtentTree::get_capacity(const Node& node) const {
-  return &node == &root_ ? get_root_capacity() : get_extent_capacity(kBlockSize - kEnvelopeSize);
+  return &node == &root_ ? get_max_root_size(node.content, kind_, volume_.superblock)
+                         : get_max_node_size();
 }
 
 bool ExtentTree::fits_in_node(const ExtentNode& node, size_t capacity) const {
   return keeps_spare_entries_ ? fits_with_spare_entry(node, capacity)
-                              : node.extents.size() <= capacity;
+                              : get_encoded_size(node.extents) <= capacity;
 }
 
 void ExtentTree::find_in(const Node& node, uint64_t begin, uint64_t end, Extents& found) {
@@ -232,13 +304,17 @@ void ExtentTree::mark_changed(Node& node) {
 
 Extents ExtentTree::replace(uint64_t begin, uint64_t end, const Extents& inserted) {
   Extents removed;
-  replace_in(root_, begin, end, inserted, removed);
+  const Node* const last_leaf = find_node(kEndKey, 0);
+  const bool is_append = !inserted.empty() && !inserted.front().checksums.empty() &&
+                         last_leaf != nullptr && !last_leaf->content.extents.empty() &&
+                         end > last_leaf->content.extents.back().get_end();
+  replace_in(root_, begin, end, inserted, removed, is_append);
   normalize_root();
   return removed;
 }
 
 void ExtentTree::replace_in(Node& node, uint64_t begin, uint64_t end, const Extents& inserted,
-                            Extents& removed) {
+                            Extents& removed, bool is_append) {
   if (node.content.level == 0) {
     keeps_spare_entries_ &= fits_with_spare_entry(node.content, get_capacity(node));
     replace_in_leaf(node.content, begin, end, inserted, removed);
@@ -249,9 +325,27 @@ void ExtentTree::replace_in(Node& node, uint64_t begin, uint64_t end, const Exte
   for (size_t index = find_index(node.content, end - 1) + 1; index-- > first;) {
     CHECK(node.children[index] != nullptr);
     mark_changed(*node.children[index]);
-    replace_in(*node.children[index], begin, end, index == first ? inserted : Extents(), removed);
-    normalize_child(node, index);
+    replace_in(*node.children[index], begin, end, index == first ? inserted : Extents(), removed,
+               is_append);
+    normalize_child(node, index, is_append);
   }
+}
+
+void ExtentTree::drop_last_missing_node() {
+  drop_last_missing_in(root_);
+  normalize_root();
+}
+
+void ExtentTree::drop_last_missing_in(Node& node) {
+  CHECK(node.content.level > 0);
+  if (!node.children.back()) {
+    node.children.pop_back();
+    node.content.extents.pop_back();
+    return;
+  }
+  mark_changed(*node.children.back());
+  drop_last_missing_in(*node.children.back());
+  normalize_child(node, node.children.size() - 1);
 }
 
 Extent ExtentTree::clip(const Extent& extent, uint64_t begin, uint64_t end) const {
@@ -264,25 +358,25 @@ Extent ExtentTree::clip(const Extent& extent, uint64_t begin, uint64_t end) cons
 
 void ExtentTree::replace_in_leaf(ExtentNode& leaf, uint64_t begin, uint64_t end,
                                  const Extents& inserted, Extents& removed) const {
-  const std::vector<Extent> old_extents = take_tail(leaf.extents, find_index(leaf, begin));
-  const auto append = [&](const Extent& extent) {
+  std::vector<Extent> old_extents = take_tail(leaf.extents, find_index(leaf, begin));
+  const auto append = [&](Extent extent) {
     Extent* last = leaf.extents.empty() ? nullptr : &leaf.extents.back();
     if (kind_ == TreeKind::kFile && last != nullptr && is_continued_by(*last, extent)) {
-      last->length += extent.length;
+      join_extents(*last, extent);
     } else {
-      leaf.extents.push_back(extent);
+      leaf.extents.push_back(std::move(extent));
     }
   };
   if (!old_extents.empty() && old_extents.front().key < begin) {
     append(clip(old_extents.front(), 0, begin));
   }
   std::ranges::for_each(inserted, append);
-  for (const Extent& extent : old_extents) {
+  for (Extent& extent : old_extents) {
     if (extent.key < end && extent.get_end() > begin) {
       removed.push_back(clip(extent, begin, end));
     }
     if (extent.get_end() > end) {
-      append(clip(extent, end, kEndKey));
+      append(extent.key < end ? clip(extent, end, kEndKey) : std::move(extent));
     }
   }
 }
@@ -320,13 +414,15 @@ void ExtentTree::try_merge_with_next(Node& parent, size_t index) {
   const size_t joined_count =
       node.content.level == 0 && is_continued_by(extents.back(), next.content.extents.front()) ? 1
                                                                                                : 0;
-  if (extents.size() + next.content.extents.size() - joined_count >
-      get_extent_capacity(kBlockSize - kEnvelopeSize)) {
+  if (get_encoded_size(extents) + get_encoded_size(next.content.extents) >
+      get_max_node_size() + (joined_count * kEncodedExtentSize)) {
     return;
   }
   mark_changed(node);
   mark_changed(next);
-  extents.back().length += joined_count == 1 ? next.content.extents.front().length : 0;
+  if (joined_count == 1) {
+    join_extents(extents.back(), next.content.extents.front());
+  }
   std::ranges::copy(take_tail(next.content.extents, joined_count), std::back_inserter(extents));
   std::ranges::move(next.children, std::back_inserter(node.children));
   next.content.extents.clear();
@@ -334,9 +430,17 @@ void ExtentTree::try_merge_with_next(Node& parent, size_t index) {
   normalize_child(parent, index);
 }
 
+// serialize() sets the block and its checksum.
+Extent ExtentTree::make_reference(const Node& changed_child) const {
+  return {.key = changed_child.content.extents.front().key,
+          .length = 1,
+          .checksums = std::vector(volume_.has_format_2() ? 1 : 0, kNoChecksum)};
+}
+
 // Erases the changed child at `index` if it is empty, splits it if it is too large, and updates its
-// key. Only merge_nodes() joins nodes: a sparse tree costs space, but no more reads.
-void ExtentTree::normalize_child(Node& parent, size_t index) {
+// key. Only merge_nodes() joins nodes: a sparse tree costs space, but no more reads. A split after
+// an append to the file leaves a node of long extents full, and any other split half full.
+void ExtentTree::normalize_child(Node& parent, size_t index, bool is_append) {
   Node& child = *parent.children[index];
   const auto offset = static_cast<ptrdiff_t>(index);
   if (child.content.extents.empty()) {
@@ -344,39 +448,41 @@ void ExtentTree::normalize_child(Node& parent, size_t index) {
     parent.children.erase(parent.children.begin() + offset);
     return;
   }
-  parent.content.extents[index] = {child.content.extents.front().key, 1, 0};
-  const size_t capacity = get_extent_capacity(kBlockSize - kEnvelopeSize);
-  while (!fits_in_node(child.content, capacity)) {
-    const size_t size = child.content.extents.size();
-    const size_t first_moved = size - std::min(size / 2, capacity);
-    auto sibling = std::make_unique<Node>(
-        ExtentNode{child.content.level, take_tail(child.content.extents, first_moved)});
-    if (child.content.level > 0) {
-      sibling->children = take_tail(child.children, first_moved);
-    }
-    mark_changed(*sibling);
-    parent.content.extents.insert(parent.content.extents.begin() + offset + 1,
-                                  {sibling->content.extents.front().key, 1, 0});
-    parent.children.insert(parent.children.begin() + offset + 1, std::move(sibling));
+  parent.content.extents[index] = make_reference(child);
+  if (fits_in_node(child.content, get_max_node_size())) {
+    return;
   }
+  std::vector<Extent>& extents = child.content.extents;
+  const size_t kept_size = is_append && extents.size() < kMinBlocksPerNode
+                               ? get_max_node_size() - kEncodedExtentSize
+                               : get_encoded_size(extents) / 2;
+  auto sibling = std::make_unique<Node>(
+      *this, ExtentNode{child.content.level, split_extents(extents, kept_size)});
+  if (child.content.level > 0) {
+    sibling->children = take_tail(child.children, extents.size());
+  }
+  mark_changed(*sibling);
+  parent.content.extents.emplace(parent.content.extents.begin() + offset + 1);
+  parent.children.insert(parent.children.begin() + offset + 1, std::move(sibling));
+  normalize_child(parent, index + 1, is_append);
+  normalize_child(parent, index);
 }
 
-size_t ExtentTree::get_root_capacity() const {
-  return kind_ == TreeKind::kFile ? get_inode_root_capacity(volume_.superblock)
-                                  : get_index_root_capacity(volume_.superblock);
+bool ExtentTree::fits_in_root(const ExtentNode& node) const {
+  return fits_in_node(node, get_max_root_size(node, kind_, volume_.superblock));
 }
 
 void ExtentTree::normalize_root() {
-  const size_t capacity = get_root_capacity();
-  if (!fits_in_node(root_.content, capacity)) {
-    auto child = std::make_unique<Node>(std::move(root_));
-    root_ = Node({static_cast<uint16_t>(child->content.level + 1), {Extent{}}});
+  if (!fits_in_root(root_.content)) {
+    auto child = std::make_unique<Node>(*this, std::move(root_.content));
+    child->children = std::exchange(root_.children, {});
+    root_.content = {static_cast<uint16_t>(child->content.level + 1), {Extent{}}};
     mark_changed(*child);
-    root_.children.front() = std::move(child);
+    root_.children.push_back(std::move(child));
     normalize_child(root_, 0);
   }
   while (root_.children.size() == 1 && root_.children.front() &&
-         fits_in_node(root_.children.front()->content, capacity)) {
+         fits_in_root(root_.children.front()->content)) {
     const std::unique_ptr<Node> child = std::move(root_.children.front());
     mark_changed(*child);
     root_.content = std::move(child->content);
@@ -401,8 +507,13 @@ void ExtentTree::serialize_children(Node& node) {
     serialize_children(*child);
     Metadata metadata{.type = MetadataType::kExtentNode};
     append_extent_node(metadata.payload, child->content);
-    child->block = blocks_.write_metadata_block(child->reservation, volume_.get_device(), metadata);
-    node.content.extents[index].value = child->block;
+    Extent& reference = node.content.extents[index];
+    const BlockPointer pointer = blocks_.write_metadata_block(
+        child->reservation, volume_.get_device(), metadata, !reference.checksums.empty());
+    reference.value = child->block = pointer.block;
+    std::ranges::fill(reference.checksums, pointer.checksum);
+    child->sequence = volume_.log.get_running_sequence();
+    add_to_cache(*child);
   }
 }
 

@@ -5,21 +5,30 @@
 #include <memory>
 
 #include "format/extent_node.h"
+#include "fs/inode/extent_node_cache.h"
 #include "fs/space/block_pool.h"
 
 namespace rollfs {
 
 using Extents = boost::container::small_vector<Extent, 4>;
 
-// Nodes are loaded on demand and stay loaded, so that the other methods never suspend. A changed
-// node frees its block at once and gets a new one at the next commit. Ranges are [begin, end).
+// Nodes are loaded on demand, so that the other methods never suspend. Those of a directory stay
+// loaded. Those of a file do so under an EX guard of its inode, and otherwise until the caller next
+// suspends or loads. A changed node frees its block at once and gets a new one at the next commit.
+// Ranges are [begin, end).
 class ExtentTree {
  public:
   static constexpr uint64_t kEndKey = std::numeric_limits<uint64_t>::max();
-  // Each block can become an extent, of which a leaf has about 100 after a split.
+  // Each block can become an extent, of which a leaf has at least 84 after a split.
   static constexpr uint64_t kMinBlocksPerNode = 64;
 
   ExtentTree(Volume& volume, BlockPool& blocks, TreeKind kind, ExtentNode root);
+
+  // Lets `cache` evict the nodes, which the kInode lock of `inode` covers.
+  void enable_eviction(ExtentNodeCache& cache, RecordNumber inode) {
+    cache_ = &cache;
+    inode_ = inode;
+  }
 
   // Loads the nodes that find() and replace() need for the range.
   Task<Result<>> load(uint64_t begin, uint64_t end);
@@ -45,16 +54,24 @@ class ExtentTree {
   // Has the requirements of replace().
   void merge_nodes(uint64_t begin, uint64_t end);
 
+  // Removes the node at which load_last_leaf() has failed. Its blocks, and those below it, leak.
+  // Has the requirements of replace().
+  void drop_last_missing_node();
+
   // Stages the changed nodes, and returns the root for the record of the owner.
   const ExtentNode& serialize();
 
  private:
-  struct Node {
-    explicit Node(ExtentNode node_content);
+  struct Node : ExtentNodeCache::Entry {
+    Node(ExtentTree& owner, ExtentNode node_content);
 
+    bool try_evict() override { return tree.try_evict_node(*this); }
+
+    ExtentTree& tree;
     ExtentNode content;
     std::vector<std::unique_ptr<Node>> children;  // Parallel to the extents; null if not loaded.
     BlockNumber block = 0;                        // 0 for the root and for a changed node.
+    uint64_t sequence = 0;                        // Of the transaction that writes `block`.
     Reservation reservation;                      // One block for a changed node.
   };
 
@@ -63,30 +80,43 @@ class ExtentTree {
     uint16_t parent_level = 0;
   };
 
-  static void find_missing(const Node& node, uint64_t begin, uint64_t end,
-                           std::vector<MissingChild>& missing);
+  void find_missing(const Node& node, uint64_t begin, uint64_t end,
+                    std::vector<MissingChild>& missing);
+  // Loads the leaf of `key`. If that takes a read, also tries up to `sibling_count` leaves after
+  // it, or before it if the count is negative.
+  Task<Result<>> load_with_siblings(uint64_t key, ptrdiff_t sibling_count);
   Task<Result<>> load_missing(uint64_t begin, uint64_t end);
   Task<Result<>> load_child(MissingChild child);
   static void find_in(const Node& node, uint64_t begin, uint64_t end, Extents& found);
 
+  // Returns the node of `key` at `level`, or null if there is none or it is not loaded.
+  Node* find_node(uint64_t key, uint16_t level);
+  void add_to_cache(Node& node);
+  bool try_evict_node(const Node& node);
+
   void mark_changed(Node& node);
+  void drop_last_missing_in(Node& node);
   void replace_in(Node& node, uint64_t begin, uint64_t end, const Extents& inserted,
-                  Extents& removed);
+                  Extents& removed, bool is_append);
   void replace_in_leaf(ExtentNode& leaf, uint64_t begin, uint64_t end, const Extents& inserted,
                        Extents& removed) const;
   [[nodiscard]] Extent clip(const Extent& extent, uint64_t begin, uint64_t end) const;
   void merge_in(Node& node, uint64_t begin, uint64_t end);
   void try_merge_with_next(Node& parent, size_t index);
-  void normalize_child(Node& parent, size_t index);
-  [[nodiscard]] size_t get_root_capacity() const;
+  [[nodiscard]] Extent make_reference(const Node& changed_child) const;
+  void normalize_child(Node& parent, size_t index, bool is_append = false);
+  // Capacities are limits of get_encoded_size().
   [[nodiscard]] size_t get_capacity(const Node& node) const;
   [[nodiscard]] bool fits_in_node(const ExtentNode& node, size_t capacity) const;
+  [[nodiscard]] bool fits_in_root(const ExtentNode& node) const;
   void normalize_root();
   void serialize_children(Node& node);
 
   Volume& volume_;
   BlockPool& blocks_;
   TreeKind kind_;
+  ExtentNodeCache* cache_ = nullptr;
+  RecordNumber inode_ = 0;
   // False once a change has met a leaf that a release before 1.2.1 filled without a spare entry.
   // Truncations and overwrites have no block to split such a leaf.
   bool keeps_spare_entries_ = true;

@@ -203,6 +203,8 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
 //
 // A write to unwritten blocks must split their extent. It also writes zeros from the start of its
 // chunk, which leaves two extents per chunk, and their nodes within the reserve of the groups.
+// Checksums take nodes too, so blocks without one get none, except unwritten ones while the reserve
+// is not low.
 Task<Result<InPlaceOverwrite>> FileData::overwrite_on_full_volume(Inode& inode,
                                                                   uint64_t first_block,
                                                                   Buffer data) {
@@ -212,8 +214,9 @@ Task<Result<InPlaceOverwrite>> FileData::overwrite_on_full_volume(Inode& inode,
   }
   const uint64_t chunk_begin = first_block / kChunkBlockCount * kChunkBlockCount;
   CO_TRY(co_await load_for_write(inode, chunk_begin, end_block));
+  bool is_reserve_low = false;
   if (inspect_blocks(inode.extents, first_block, end_block).unwritten_count > 0) {
-    const bool is_reserve_low = CO_TRY(co_await space_.is_reserve_low());
+    is_reserve_low = CO_TRY(co_await space_.is_reserve_low());
     if (is_reserve_low) {
       CO_TRY(co_await fill_unwritten_extents(inode, first_block, end_block));
     }
@@ -232,14 +235,16 @@ Task<Result<InPlaceOverwrite>> FileData::overwrite_on_full_volume(Inode& inode,
   reservation.merge(take_reserved_holes(inode, layout));
   // Extent by extent, so that none moves to another leaf.
   for (const Extent& extent : inode.extents.find(first_block, end_block)) {
+    const bool omits_checksums = extent.is_unwritten ? is_reserve_low : extent.checksums.empty();
     if (const uint64_t begin = std::max(extent.key, chunk_begin);
         extent.is_unwritten && begin < first_block) {
       stage_blocks(inode, begin, Buffer::copy_from({}, (first_block - begin) * kBlockSize),
-                   reservation);
+                   reservation, omits_checksums);
     }
     const Extent part = extent.clip_to(first_block, end_block);
     const Buffer part_data = slice_blocks(data, part.key - first_block, part.length);
-    for (const Extent& original : stage_and_map_blocks(inode, part.key, part_data, reservation)) {
+    for (const Extent& original :
+         stage_and_map_blocks(inode, part.key, part_data, reservation, omits_checksums)) {
       overwrite.parts.push_back(
           {original.key, slice_blocks(data, original.key - first_block, original.length),
            space_.get_blocks().free_and_withhold({original.value, original.length})});
@@ -264,7 +269,8 @@ Task<Result<>> FileData::fill_unwritten_extents(Inode& inode, uint64_t begin, ui
       const uint64_t count = std::min(kChunkBlockCount, extent_end - block);
       CO_TRY(co_await load_for_write(inode, block, block + count));
       Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kRemoval));
-      stage_blocks(inode, block, Buffer::copy_from({}, count * kBlockSize), reservation);
+      stage_blocks(inode, block, Buffer::copy_from({}, count * kBlockSize), reservation,
+                   /*omits_checksums=*/true);
       inode.extents.merge_nodes(block, block + count);
       reservation = {};
       CO_TRY(co_await volume_.log.commit());
@@ -283,9 +289,11 @@ Task<Result<>> FileData::finish_overwrite(Inode& inode, InPlaceOverwrite overwri
   count_probe("fs.overwrite_moved_back");
   for (InPlaceOverwrite::Part& part : overwrite.parts) {
     const OwnedRange& blocks = part.original_blocks;
-    const Extent extent{part.first_block, static_cast<uint32_t>(blocks.count), blocks.first};
+    Extent extent{part.first_block, static_cast<uint32_t>(blocks.count), blocks.first};
+    const bool has_checksums =
+        !inode.extents.find(extent.key, extent.key + 1).front().checksums.empty();
     space_.get_blocks().reallocate(blocks);
-    volume_.log.stage_blocks(blocks.first, part.data);
+    extent.checksums = space_.get_blocks().stage_blocks(blocks.first, part.data, has_checksums);
     free_blocks(replace_extents(inode, extent.key, extent.get_end(), {extent}));
     inode.data.insert_clean(extent.key, std::move(part.data), volume_.log.get_running_sequence());
   }
@@ -298,21 +306,24 @@ Task<Result<>> FileData::finish_overwrite(Inode& inode, InPlaceOverwrite overwri
 
 // Requires the extents of the blocks, and of the one before them, to be loaded.
 void FileData::stage_blocks(Inode& inode, uint64_t first_block, Buffer data,
-                            Reservation& reservation) {
-  free_blocks(stage_and_map_blocks(inode, first_block, std::move(data), reservation));
+                            Reservation& reservation, bool omits_checksums) {
+  free_blocks(
+      stage_and_map_blocks(inode, first_block, std::move(data), reservation, omits_checksums));
 }
 
 // Writes unwritten blocks in place, which is atomic because they read as zeros until the commit.
 // The other blocks come from `reservation`. Returns the written extents that it has replaced.
 Extents FileData::stage_and_map_blocks(Inode& inode, uint64_t first_block, Buffer data,
-                                       Reservation& reservation) {
+                                       Reservation& reservation, bool omits_checksums) {
   const uint64_t end_block = first_block + (data.size() / kBlockSize);
   const BlockNumber goal = choose_goal(inode, first_block);
   Extents extents;
   uint64_t block = first_block;
   const auto add_blocks = [&](BlockRange range) {
     extents.push_back({block, static_cast<uint32_t>(range.count), range.first});
-    volume_.log.stage_blocks(range.first, slice_blocks(data, block - first_block, range.count));
+    extents.back().checksums = space_.get_blocks().stage_blocks(
+        range.first, slice_blocks(data, block - first_block, range.count),
+        volume_.has_format_2() && !omits_checksums);
     block += range.count;
   };
   const auto allocate_until = [&](uint64_t end) {

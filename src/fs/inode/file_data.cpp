@@ -4,6 +4,8 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "format/extent_root.h"
+#include "fs/inode/block_reader.h"
 #include "fs/inode/privileges.h"
 #include "fs/inode/removal_priority.h"
 #include "fs/operations/xattr_operations.h"
@@ -33,7 +35,7 @@ void trim_buffers(BufferList& buffers, size_t head_size, size_t size) {
 uint64_t count_write_back_nodes(const Inode& inode, const Superblock& superblock) {
   const uint64_t dirty_count = inode.data.get_dirty_block_count();
   const uint64_t mapped_count = inode.get_fields().block_count;
-  if (dirty_count == 0 || dirty_count + mapped_count <= get_inode_root_capacity(superblock)) {
+  if (dirty_count == 0 || dirty_count + mapped_count <= get_min_inode_root_capacity(superblock)) {
     return 0;
   }
   return 1 + (dirty_count / ExtentTree::kMinBlocksPerNode) +
@@ -235,11 +237,9 @@ Task<Result<BufferList>> FileData::load_blocks(Inode& inode, uint64_t begin, uin
           continue;
         }
         add_zeros_until(extent.key);
-        const uint64_t count = std::min(extent.get_end(), run.first_block) - block;
-        missing.emplace_back(buffers.size(), Extent{block, static_cast<uint32_t>(count),
-                                                    extent.value + (block - extent.key)});
+        missing.emplace_back(buffers.size(), extent.clip_to(block, run.first_block));
         buffers.emplace_back();
-        block += count;
+        block = missing.back().second.get_end();
       }
       add_zeros_until(run.first_block);
     }
@@ -251,8 +251,8 @@ Task<Result<BufferList>> FileData::load_blocks(Inode& inode, uint64_t begin, uin
 
   std::vector<Task<Result<>>> reads;
   reads.reserve(missing.size());
-  for (const auto& [index, extent] : missing) {
-    reads.push_back(read_extent(inode, extent, buffers[index]));
+  for (auto& [index, extent] : missing) {
+    reads.push_back(read_extent(inode, std::move(extent), buffers[index]));
   }
   CO_TRY(co_await run_all(volume_.get_loop(), std::move(reads)));
   co_return buffers;
@@ -268,9 +268,9 @@ Task<Result<>> FileData::prefetch_data(InodeId id, uint64_t max_size) {
 }
 
 Task<Result<>> FileData::read_extent(Inode& inode, Extent extent, Buffer& output) {
-  output =
-      CO_TRY(co_await volume_.disk.read(extent.value * kBlockSize, extent.length * kBlockSize));
-  inode.data.insert_clean(extent.key, output, 0);
+  const uint64_t first_block = extent.key;
+  output = CO_TRY(co_await read_extent_blocks(volume_, std::move(extent)));
+  inode.data.insert_clean(first_block, output, 0);
   co_return {};
 }
 
@@ -502,7 +502,11 @@ Task<Result<>> FileData::resize(Inode& inode, uint64_t size) {
   if (size > kMaxFileSize) {
     co_return make_error(EFBIG);
   }
-  CO_TRY(co_await finish_truncation(inode));
+  // Only a truncation to size 0 can remove a damaged extent node, and it supersedes any other.
+  if (const Result<> result = co_await finish_truncation(inode);
+      !result && (size > 0 || result.error().code != kErrorCorrupt)) {
+    co_return result;
+  }
   const bool is_shrinking = size < inode.get_fields().size;
   CO_TRY(co_await write_back(inode));
   bool has_blocks_past_end = is_shrinking;
@@ -583,7 +587,16 @@ Task<Result<>> FileData::free_extents_past_end(Inode& inode) {
   const uint64_t end_block = to_block_count(inode.get_fields().size);
   for (uint64_t begin = ExtentTree::kEndKey; begin > end_block;) {
     CO_TRY(co_await space_.limit_fragments(/*is_repeated=*/begin != ExtentTree::kEndKey));
-    const uint64_t leaf_begin = CO_TRY(co_await inode.extents.load_last_leaf());
+    const Result<uint64_t> last_leaf = co_await inode.extents.load_last_leaf();
+    if (!last_leaf && last_leaf.error().code == kErrorCorrupt && end_block == 0) {
+      const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
+      log_warning("removed a damaged part of inode {}, whose space only a repair can free: {}",
+                  inode.get_id().number, last_leaf.error().to_string());
+      inode.modify_fields();
+      inode.extents.drop_last_missing_node();
+      continue;
+    }
+    const uint64_t leaf_begin = CO_TRY(last_leaf);
     begin = std::max(leaf_begin, end_block);
     // A step that changes only the inode needs no block, so it can refill an exhausted reserve.
     Reservation reservation;
@@ -594,7 +607,11 @@ Task<Result<>> FileData::free_extents_past_end(Inode& inode) {
     }
     free_blocks(replace_extents(inode, begin, ExtentTree::kEndKey, {}));
   }
-  inode.modify_fields().has_extents_past_end = false;
+  InodeFields& fields = inode.modify_fields();
+  fields.has_extents_past_end = false;
+  if (end_block == 0) {
+    fields.block_count = 0;  // It still includes the extents of damaged nodes.
+  }
   co_return {};
 }
 

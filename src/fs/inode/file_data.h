@@ -150,9 +150,10 @@ class FileData : private LockHooks {
                                                           Buffer data);
   Task<Result<>> fill_unwritten_extents(Inode& inode, uint64_t begin, uint64_t end);
   Reservation take_reserved_holes(Inode& inode, const BlockLayout& layout);
-  void stage_blocks(Inode& inode, uint64_t first_block, Buffer data, Reservation& reservation);
+  void stage_blocks(Inode& inode, uint64_t first_block, Buffer data, Reservation& reservation,
+                    bool omits_checksums = false);
   Extents stage_and_map_blocks(Inode& inode, uint64_t first_block, Buffer data,
-                               Reservation& reservation);
+                               Reservation& reservation, bool omits_checksums);
   static BlockNumber choose_goal(const Inode& inode, uint64_t block);
   static Extents replace_extents(Inode& inode, uint64_t begin, uint64_t end,
                                  const Extents& inserted);

@@ -250,8 +250,7 @@ Task<Result<>> FileData::finish_hole(Inode& inode) {
     }
     const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
     for (Extent& extent : extents) {
-      extent = extent.clip_to(begin, end);
-      extent.is_unwritten = true;
+      extent = extent.clip_to(begin, end).to_unwritten();
     }
     begin = extents.back().get_end();
     if (inode.get_fields().hole_keeps_blocks) {

@@ -24,15 +24,17 @@ LockedInode begin_use(LockGuard guard, std::shared_ptr<Inode> inode) {
 
 }  // namespace
 
-Inode::Inode(Volume& volume, BlockPool& blocks, DataCache& cache, RecordNumber number,
-             SectorPtr sector, InodeRecord record)
+Inode::Inode(Volume& volume, BlockPool& blocks, DataCache& cache, ExtentNodeCache& node_cache,
+             RecordNumber number, SectorPtr sector, InodeRecord record)
     : extents(volume, blocks, TreeKind::kFile, std::move(record.root)),
       xattrs(volume, blocks, record.fields.xattr_block),
       data(cache),
       volume_(volume),
       number_(number),
       sector_(std::move(sector)),
-      fields_(record.fields) {}
+      fields_(record.fields) {
+  extents.enable_eviction(node_cache, number);
+}
 
 InodeFields& Inode::modify_fields() {
   volume_.log.mark_dirty(*this);
@@ -159,8 +161,8 @@ Result<std::shared_ptr<Inode>> InodeCache::insert_record(RecordNumber number, Se
   // Another reader may have loaded the inode meanwhile.
   std::shared_ptr<Inode>& inode = inodes_[number];
   if (!inode) {
-    inode = std::make_shared<Inode>(volume_, blocks_, cache_, number, std::move(sector),
-                                    std::move(record));
+    inode = std::make_shared<Inode>(volume_, blocks_, cache_, node_cache_, number,
+                                    std::move(sector), std::move(record));
     inode->has_durable_link = inode->get_fields().link_count > 0;
   }
   return inode;
@@ -232,8 +234,8 @@ Task<Result<InodeFields>> InodeCache::read_stat_fields(InodeId id, const LockGua
 std::shared_ptr<Inode> InodeCache::create(RecordClaim claim, const InodeFields& fields,
                                           Xattrs xattrs) {
   const RecordNumber number = claim.get_number();
-  auto inode = std::make_shared<Inode>(volume_, blocks_, cache_, number, claim.consume(),
-                                       InodeRecord{fields, {}});
+  auto inode = std::make_shared<Inode>(volume_, blocks_, cache_, node_cache_, number,
+                                       claim.consume(), InodeRecord{fields, {}});
   inode->xattrs.replace(std::move(xattrs));
   inode->name_state = NameState::kCurrent;
   volume_.log.mark_dirty(*inode);

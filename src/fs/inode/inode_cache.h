@@ -30,6 +30,7 @@ struct SequentialRead {
   uint64_t first_block = 0;
   uint64_t next_offset = 0;
   uint64_t requested_end = 0;  // The block up to which read-ahead has been started.
+  uint64_t extents_end = 0;    // The same for the extent nodes.
 };
 
 // The last event in the move of a file between two nodes. Any use of the inode resets it.
@@ -45,8 +46,8 @@ class HoleReservation;
 
 class Inode : public Serializable {
  public:
-  Inode(Volume& volume, BlockPool& blocks, DataCache& cache, RecordNumber number, SectorPtr sector,
-        InodeRecord record);
+  Inode(Volume& volume, BlockPool& blocks, DataCache& cache, ExtentNodeCache& node_cache,
+        RecordNumber number, SectorPtr sector, InodeRecord record);
 
   [[nodiscard]] InodeId get_id() const { return {number_, fields_.generation}; }
   [[nodiscard]] bool is_directory() const { return S_ISDIR(fields_.mode); }
@@ -149,6 +150,7 @@ class InodeCache {
   // Also lists those with data in the ScratchJournal.
   [[nodiscard]] std::vector<std::shared_ptr<Inode>> list_inodes_with_unwritten_data() const;
   [[nodiscard]] size_t get_count() const { return inodes_.size(); }
+  [[nodiscard]] ExtentNodeCache& get_node_cache() { return node_cache_; }
   [[nodiscard]] RangeReader& get_range_reader() { return range_reader_; }
 
  private:
@@ -172,6 +174,7 @@ class InodeCache {
   BlockPool& blocks_;
   RecordPool& records_;
   DataCache& cache_;
+  ExtentNodeCache node_cache_;
   boost::unordered_flat_map<RecordNumber, std::shared_ptr<Inode>> inodes_;
   // The evicted inodes whose last use here was a read-modify-write.
   ExpiringSet updated_inodes_{volume_.get_loop(), kUpdateHintDuration};

@@ -1,12 +1,13 @@
 #include "fs/inode/xattr_store.h"
 
 #include "format/xattrs.h"
+#include "fs/inode/block_reader.h"
 
 namespace rollfs {
 
 Task<Result<>> XattrStore::load() {
   if (!is_loaded()) {
-    const Result<Metadata> block = co_await volume_.get_device().read_block(block_);
+    const Result<Metadata> block = co_await read_metadata_block(volume_, {block_});
     Result<Xattrs> xattrs = block ? decode_xattrs(*block) : Failure(block.error());
     if (!xattrs) {
       co_return add_context(xattrs.error(), fmt::format("extended attribute block {}", block_));
@@ -31,8 +32,10 @@ void XattrStore::replace(Xattrs xattrs) {
 
 BlockNumber XattrStore::serialize() {
   if (block_ == 0 && !xattrs_.empty()) {
-    block_ =
-        blocks_.write_metadata_block(reservation_, volume_.get_device(), encode_xattrs(xattrs_));
+    block_ = blocks_
+                 .write_metadata_block(reservation_, volume_.get_device(), encode_xattrs(xattrs_),
+                                       /*has_checksum=*/false)
+                 .block;
   }
   return block_;
 }

@@ -45,11 +45,12 @@ uint64_t CacheBudget::get_metadata_size() const {
                                (locks.mastered_resource_count * kMasteredResourceSize);
   return std::min(pinned_size, cache_size_ / 2) +
          (subtract_saturating(locks.cached_lock_count, reference_count) * kLockSize) +
-         (caches_.inodes.get_count() * kInodeSize) +
+         (caches_.inodes.get_count() * kInodeSize) + caches_.inodes.get_node_cache().get_size() +
          (caches_.directories.get_count() * kDirectorySize) + caches_.buckets.get_size();
 }
 
 void CacheBudget::update_limits() {
+  caches_.inodes.get_node_cache().set_capacity(cache_size_ / 8);
   const uint64_t max_share = cache_size_ / 2;
   const uint64_t metadata_size = get_metadata_size();
   metadata_share_ = std::clamp(metadata_size, metadata_share_, max_share);

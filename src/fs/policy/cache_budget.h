@@ -11,7 +11,7 @@ class CacheBudget {
  public:
   struct Caches {
     DataCache& data;
-    const InodeCache& inodes;
+    InodeCache& inodes;
     const ReferenceTable& references;
     BucketCache& buckets;
     const DirectoryCache& directories;

@@ -8,6 +8,12 @@ namespace {
 constexpr uint64_t kMaxWindowSize = 8 * kMiB;
 constexpr uint64_t kMaxLoadBlockCount = kMiB / kBlockSize;
 constexpr size_t kMaxLoadCount = 32;
+// How many windows ahead of the data the extent nodes are loaded.
+constexpr uint64_t kExtentWindowFactor = 8;
+
+Task<> load_extents(LockedInode inode, uint64_t begin, uint64_t end) {
+  std::ignore = co_await inode->extents.load(begin, end);  // As in ReadAhead::load().
+}
 
 }  // namespace
 
@@ -65,6 +71,21 @@ void ReadAhead::start_loads(const std::shared_ptr<Inode>& inode, uint64_t end_bl
     }
     state.requested_end = end;
     tasks_.spawn_inline(load({std::move(guard), inode}, begin, end));
+  }
+  start_extent_load(inode, state.requested_end, window * kExtentWindowFactor);
+}
+
+// With checksums, a leaf maps at most 4 MiB, and its read would delay that of its data.
+void ReadAhead::start_extent_load(const std::shared_ptr<Inode>& inode, uint64_t begin,
+                                  uint64_t window) {
+  uint64_t& extents_end = inode->sequential_read.extents_end;
+  if (inode->extents.get_root_level() == 0 || extents_end >= begin + (window / 2)) {
+    return;
+  }
+  if (LockGuard guard = volume_.locks.acquire_if_cached(
+          make_lock_name(LockType::kInode, inode->get_id().number), LockMode::kProtectedRead)) {
+    const uint64_t first_block = std::max(begin, std::exchange(extents_end, begin + window));
+    tasks_.spawn_inline(load_extents({std::move(guard), inode}, first_block, begin + window));
   }
 }
 

@@ -22,6 +22,7 @@ class ReadAhead {
   [[nodiscard]] bool is_loading(RecordNumber number, uint64_t begin, uint64_t end) const;
   Task<> wait_for_loads(RecordNumber number, uint64_t begin, uint64_t end);
   void start_loads(const std::shared_ptr<Inode>& inode, uint64_t end_block);
+  void start_extent_load(const std::shared_ptr<Inode>& inode, uint64_t begin, uint64_t window);
   Task<> load(LockedInode inode, uint64_t begin, uint64_t end);
 
   Volume& volume_;

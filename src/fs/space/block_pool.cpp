@@ -92,27 +92,44 @@ BlockRanges BlockPool::allocate(Reservation& reservation, uint64_t count, BlockN
   BlockRanges allocated;
   while (count > 0 && allocated.size() < max_range_count) {
     const OwnedRange range = unindex_range(choose_range(count, goal));
-    const uint64_t taken_count = std::min(count, range.count);
-    allocated.push_back({range.first, taken_count});
-    count -= taken_count;
-    reservation.shrink_to(reservation.count_ - taken_count);
-    table_.modify_header().used_block_count += static_cast<int64_t>(taken_count);
-    if (taken_count == range.count) {
-      table_.erase(range.position);
-    } else {
-      const OwnedRange rest{range.first + taken_count, range.count - taken_count, range.position};
-      table_.replace(rest.position, make_entry(rest.first, rest.count));
-      index_range(rest);
-    }
+    allocated.push_back(
+        take_blocks(reservation, range, std::min(count, range.count), /*is_at_end=*/false));
+    count -= allocated.back().count;
   }
   return allocated;
 }
 
-BlockNumber BlockPool::write_metadata_block(Reservation& reservation, const MetadataDevice& device,
-                                            const Metadata& metadata) {
-  const BlockNumber block = allocate(reservation, 1).front().first;
-  log_.stage_blocks(block, device.encode_block(block, metadata));
-  return block;
+BlockRange BlockPool::take_blocks(Reservation& reservation, OwnedRange range, uint64_t count,
+                                  bool is_at_end) {
+  CHECK(count <= reservation.count_);
+  reservation.shrink_to(reservation.count_ - count);
+  table_.modify_header().used_block_count += static_cast<int64_t>(count);
+  const OwnedRange rest{range.first + (is_at_end ? 0 : count), range.count - count, range.position};
+  if (rest.count == 0) {
+    table_.erase(range.position);
+  } else {
+    table_.replace(rest.position, make_entry(rest.first, rest.count));
+    index_range(rest);
+  }
+  return {range.first + (is_at_end ? rest.count : 0), count};
+}
+
+// Data continues at the start of a range. A node there would end an extent at every commit.
+BlockPointer BlockPool::write_metadata_block(Reservation& reservation, const MetadataDevice& device,
+                                             const Metadata& metadata, bool has_checksum) {
+  const BlockNumber block =
+      take_blocks(reservation, unindex_range(choose_range(1, 0)), 1, /*is_at_end=*/true).first;
+  const std::vector<Checksum> checksums =
+      stage_blocks(block, device.encode_block(block, metadata), has_checksum);
+  return {block, has_checksum ? checksums.front() : kNoChecksum};
+}
+
+std::vector<Checksum> BlockPool::stage_blocks(BlockNumber first_block, const Buffer& data,
+                                              bool has_checksums) {
+  const std::vector<uint64_t> hashes =
+      compute_block_hashes(has_checksums ? data.get_span() : ByteSpan(), superblock_);
+  log_.stage_blocks(first_block, data, hashes);
+  return to_checksums(hashes);
 }
 
 void BlockPool::free(BlockRange range) {

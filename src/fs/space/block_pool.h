@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "format/block_checksum.h"
 #include "fs/space/slot_table.h"
 
 namespace rollfs {
@@ -76,9 +77,14 @@ class BlockPool {
   // ranges. Starts at `goal` if a range does.
   BlockRanges allocate(Reservation& reservation, uint64_t count, BlockNumber goal = 0,
                        size_t max_range_count = SIZE_MAX);
-  // Allocates one block, and stages `metadata` for it in the running transaction.
-  BlockNumber write_metadata_block(Reservation& reservation, const MetadataDevice& device,
-                                   const Metadata& metadata);
+  // Allocates one block, and stages `metadata` for it in the running transaction. With
+  // `has_checksum`, the caller must store the checksum of the result.
+  BlockPointer write_metadata_block(Reservation& reservation, const MetadataDevice& device,
+                                    const Metadata& metadata, bool has_checksum);
+  // Stages `data` for allocated blocks. Returns their checksums, which the caller must store, or
+  // none without `has_checksums`.
+  std::vector<Checksum> stage_blocks(BlockNumber first_block, const Buffer& data,
+                                     bool has_checksums);
   void free(BlockRange range);
   // As free(), but withholds the blocks from the pool. After a crash they are free. Otherwise the
   // caller passes them to reallocate(), once the running transaction has settled.
@@ -106,6 +112,9 @@ class BlockPool {
   static SlotEntry make_entry(BlockNumber first, uint64_t count);
   void index_range(const OwnedRange& range);
   OwnedRange unindex_range(BlockNumber first);
+  // Allocates `count` blocks at the start or at the end of `range`, which is not indexed.
+  BlockRange take_blocks(Reservation& reservation, OwnedRange range, uint64_t count,
+                         bool is_at_end);
   [[nodiscard]] BlockNumber choose_range(uint64_t count, BlockNumber goal) const;
 
   const Superblock& superblock_;

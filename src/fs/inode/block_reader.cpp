@@ -1,0 +1,56 @@
+#include "fs/inode/block_reader.h"
+
+#include "base/log.h"
+
+namespace rollfs {
+namespace {
+
+// `verify_content` takes a ByteSpan and returns a Result<>.
+Task<Result<Buffer>> read_and_verify(BlockDevice& disk, BlockNumber first_block, uint64_t count,
+                                     auto verify_content) {
+  Buffer content = CO_TRY(co_await disk.read(first_block * kBlockSize, count * kBlockSize));
+  if (const Result<> result = verify_content(content.get_span()); !result) {
+    content = CO_TRY(co_await disk.read(first_block * kBlockSize, count * kBlockSize));
+    CO_TRY(verify_content(content.get_span()));
+    log_warning("only a second read was correct; check the path to the disk: {}",
+                result.error().to_string());
+  }
+  co_return content;
+}
+
+Result<> verify_extent(const Superblock& superblock, const Extent& extent, ByteSpan content) {
+  for (size_t index = 0; index < extent.checksums.size(); ++index) {
+    if (const Result<> result = verify_block(content.subspan(index * kBlockSize, kBlockSize),
+                                             extent.get_pointer(index), superblock);
+        !result) {
+      return add_context(result.error(),
+                         fmt::format("data at offset {}", (extent.key + index) * kBlockSize));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Result<Buffer>> read_extent_blocks(const Volume& volume, Extent extent) {
+  const BlockNumber first_block = extent.value;
+  const uint64_t count = extent.length;
+  return read_and_verify(
+      volume.disk, first_block, count,
+      std::bind_front(verify_extent, std::cref(volume.superblock), std::move(extent)));
+}
+
+Task<Result<Metadata>> read_metadata_block(const Volume& volume, BlockPointer pointer) {
+  const Buffer content =
+      CO_TRY(co_await read_and_verify(volume.disk, pointer.block, 1, [&](ByteSpan block) {
+        return verify_block(block, pointer, volume.superblock);
+      }));
+  Result<Metadata> metadata =
+      decode_metadata(content.get_span(), volume.superblock.volume_id, pointer.block * kBlockSize);
+  if (!metadata) {
+    metadata.error().code = kErrorCorrupt;
+  }
+  co_return metadata;
+}
+
+}  // namespace rollfs
