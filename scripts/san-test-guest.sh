@@ -70,6 +70,15 @@ TABLE
   start_lio /dev/dm-0
 }
 
+# For a backing store that holds a write. Writeback throttling would delay all others behind it. The
+# target closes the first session of guest 1 after 6 s of silence.
+start_holding_lio() {
+  local access=/sys/kernel/config/target/iscsi/$target_name/tpgt_1/acls/$target_name-node1
+  echo 0 >/sys/block/vda/queue/wbt_lat_usec
+  start_lio
+  echo 3 | tee "$access/attrib/nopin_timeout" "$access/attrib/nopin_response_timeout"
+}
+
 write_slow_sector() {
   yes written | dd of=/dev/farm seek=$slow_sector count=1 iflag=fullblock oflag=direct
 }
@@ -175,6 +184,19 @@ mount_volume() {
   rollfs mount /dev/farm /mnt -o "cache_size=64M,${1:-}" --log-file "/exchange/node$GUEST_INDEX.log"
 }
 
+unmount_volume() {
+  umount /mnt
+  wait_until has_daemon_exited
+}
+
+# Writes more than the pools of two nodes hold.
+write_numbered_files() {
+  local index
+  for index in $(seq 40); do
+    yes intact | dd "of=/mnt/numbered$GUEST_INDEX-$index" bs=280k count=1 iflag=fullblock conv=fsync
+  done
+}
+
 export_volume() {
   exportfs -i -o rw,fsid=0,no_subtree_check,no_root_squash 198.18.0.0/24:/mnt
   rpc.nfsd --grace-time 10 --lease-time 10 8
@@ -194,8 +216,7 @@ start_nfs_server() {
 remount_gateway() {
   rpc.nfsd 0
   exportfs -ua
-  umount /mnt
-  wait_until has_daemon_exited
+  unmount_volume
   mount_volume export,hard
   export_volume
 }

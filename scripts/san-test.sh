@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Tests the block device backend against real targets, in four QEMU guests on a private network.
 # docs/san.md describes the scenarios. Requires root on Debian 12 on x86-64 with qemu-system-x86,
-# vde-switch, kmod, xz-utils and jq, and 6 GiB of memory.
+# vde-switch, kmod, xz-utils, python3 and jq, and 6 GiB of memory.
 # Usage: san-test.sh OUTPUT_DIRECTORY [SCENARIO]...
 # Environment:
 #   ROLLFS           the executable (default: build/release/rollfs)
@@ -58,7 +58,7 @@ start_file_server() {
 start_guest() {
   local index=$1 prefix=$directory/guest$1 options=(-smp 2)
   if ((index == target)); then
-    options=(-smp 1 -drive "if=none,id=disk,format=raw,file=$state_directory/disk" -device
+    options=(-smp 1 -drive "if=none,id=disk,format=raw,file=$backing_store" -device
       "virtio-blk-pci,drive=disk,logical_block_size=$sector_size,physical_block_size=$sector_size")
   fi
   rm -f "$prefix.ready" "$state_directory/jobs$index".{in,out}
@@ -136,12 +136,21 @@ expect_refusal() {
   print_progress "refused: $2: $output"
 }
 
-# Usage: start_guests TARGET_FUNCTION CONNECT_FUNCTION SECTOR_SIZE
+start_holding_store() {
+  "$script_directory/san-test-store.py" "$state_directory"/{store,disk} "$directory" &
+  pids[store]=$!
+  wait_until 10 test -S "$state_directory/store"
+  backing_store=nbd:unix:$state_directory/store
+}
+
+# Usage: start_guests TARGET_FUNCTION CONNECT_FUNCTION SECTOR_SIZE [STORE_FUNCTION]
 start_guests() {
   local index
   sector_size=$3
   state_directory=$(mktemp -d --tmpdir="${TMPDIR:-/dev/shm}" san-test-XXXXXX)
-  truncate -s 8G "$state_directory/disk"
+  backing_store=$state_directory/disk
+  truncate -s 8G "$backing_store"
+  "${4:-:}"
   mkfifo "$state_directory/input" # The switch exits at the end of its input, which never comes.
   vde_switch --sock "$state_directory/switch" <>"$state_directory/input" &
   pids[switch]=$!
@@ -299,7 +308,7 @@ fail_one_path() {
 
 mount_with_one_path() {
   local log
-  run_on "$1" 'umount /mnt; wait_until has_daemon_exited; block_first_portal;
+  run_on "$1" 'unmount_volume; block_first_portal;
     wait_until grep -q offline /sys/block/sda/device/state; mount_volume;
     unblock_first_portal; reinstate_path sda;
     dd if=/dev/urandom of=/mnt/data bs=64k count=64 conv=fsync' >/dev/null
@@ -341,7 +350,7 @@ check_volume() {
   run_on 0 'dd if=/dev/urandom of=/tmp/data bs=1M count=32; cp /tmp/data /mnt/; sync /mnt/data;
     sha256sum /mnt/data >/exchange/data.sum; cmp /tmp/data /mnt/data' >/dev/null
   run_on_nodes 'sha256sum -c /exchange/data.sum'
-  run_on_nodes 'umount /mnt; wait_until has_daemon_exited'
+  run_on_nodes unmount_volume
   run_on 1 'rollfs fsck /dev/farm'
   run_on 1 'rollfs fsck --repair /dev/farm; mount_volume; sha256sum -c /exchange/data.sum' >/dev/null
 }
@@ -396,6 +405,107 @@ run_slow_write() {
   try_on "$target" is_slow_sector_written >/dev/null ||
     fail "the log was replayed while a write of the evicted node was in progress"
   wait_until 60 is_cluster_complete
+}
+
+# Usage: create_late_write_cluster CONNECT_FUNCTION
+create_late_write_cluster() {
+  local index
+  start_guests start_holding_lio "$1" 512 start_holding_store
+  run_on 0 'rollfs mkfs /dev/farm' >/dev/null
+  for index in 2 0 1; do
+    run_on "$index" mount_volume >/dev/null
+  done
+  wait_until 60 is_cluster_complete
+  run_on 1 'echo first >/mnt/file; sync /mnt/file' >/dev/null
+}
+
+# Has the store hold the write of the inode of /mnt/file by guest 1. The bytes of the new owner are
+# the marker of the store.
+hold_inode_write() {
+  sleep 3 # The inode must be the only sector of its checkpoint.
+  echo inode >"$directory/hold"
+  run_on 1 "chown $((0x4554414c)) /mnt/file" >/dev/null
+  wait_until 30 test -e "$directory/held"
+}
+
+release_write() {
+  mv "$directory/held" "$directory/release"
+  wait_until 5 test ! -e "$directory/release"
+}
+
+# Usage: check_unmounted_volume COMMAND EXPECTED_OUTPUT. A new mount has nothing cached.
+check_unmounted_volume() {
+  local output
+  run_on 0 'rollfs fsck /dev/farm' >/dev/null
+  output=$(run_on 0 "mount_volume; $1")
+  [[ $output == "$2" ]] || fail "$1 printed '$output' instead of '$2'"
+}
+
+# Guest 1 loses its path while the target executes its data write. LIO closes the session, and then
+# no preemption waits for that write. It lands after the other nodes have written files.
+run_late_data() {
+  local index
+  create_late_write_cluster connect_iscsi
+  echo data >"$directory/hold"
+  start_job 1 'yes LATE | dd of=/mnt/late bs=64k count=1 iflag=fullblock conv=fsync' >/dev/null
+  wait_until 30 test -e "$directory/held"
+  run_on 1 block_first_portal >/dev/null
+  wait_until 60 has_replayed_log
+  kill -STOP "${pids[1]}"
+  wait_until 30 grep -q adopted "$directory"/node?.log
+  for index in 0 2; do
+    run_on "$index" write_numbered_files >/dev/null
+  done
+  release_write
+  for index in 0 2; do
+    run_on "$index" unmount_volume >/dev/null
+  done
+  check_unmounted_volume 'cat /mnt/numbered* | uniq | head | xargs' intact
+}
+
+# The map repeats an inode write on its second path while the target holds the first copy, which
+# lands after two later changes of the inode. No node is evicted.
+run_late_path() {
+  create_late_write_cluster connect_multipath
+  run_on 1 'dmsetup message farm 0 fail_path /dev/sdb' >/dev/null
+  hold_inode_write
+  run_on 1 'reinstate_path sdb; block_first_portal' >/dev/null
+  run_on 0 'echo second >>/mnt/file; sync /mnt/file' >/dev/null
+  run_on 2 'echo third >>/mnt/file; sync /mnt/file' >/dev/null
+  has_status 1 '.rejoin_count == 0' || fail "the path failure evicted guest 1"
+  sleep 3 # The checkpoint of guest 2 must precede the first copy.
+  release_write
+  run_on_nodes unmount_volume
+  check_unmounted_volume 'xargs </mnt/file' 'first second third'
+}
+
+# Guest 1 is evicted while it aborts an inode write on an open session. Whether or not the
+# preemption waits for that write, the replay must follow its release at the latest.
+run_late_home() {
+  local job
+  create_late_write_cluster connect_iscsi
+  run_on 1 'echo 2 >/sys/block/sda/device/timeout' >/dev/null
+  hold_inode_write
+  job=$(start_job 0 'echo second >>/mnt/file; sync /mnt/file')
+  sleep 4
+  start_job 0 'rollfs node evict /mnt guest1:/mnt' >/dev/null
+  sleep 15
+  release_write
+  wait_until 60 has_replayed_log
+  wait_for_job "$job" || fail "the append of guest 0 failed"
+  run_on 2 'echo third >>/mnt/file; sync /mnt/file' >/dev/null
+  wait_until 120 is_cluster_complete
+  run_on_nodes unmount_volume
+  check_unmounted_volume 'xargs </mnt/file' 'first second third'
+}
+
+# Reports a verdict for each case, also after a failure.
+run_late_writes() {
+  local name failed_names=()
+  for name in late-data late-path late-home; do
+    "$0" "$output_directory" "$name" || { print_progress "FAILED: $name" && failed_names+=("$name"); }
+  done
+  ((${#failed_names[@]} == 0)) || fail "late writes were not survived in: ${failed_names[*]}"
 }
 
 # A path that was down during the join accepts writes under a key that no member has.
@@ -538,7 +648,7 @@ run_nvmet() { run_refusal_test start_nvmet connect_nvme; }
 (($# > 0)) || fail "usage: san-test.sh OUTPUT_DIRECTORY [SCENARIO...]"
 output_directory=$(realpath -m "$1")
 shift
-(($# > 0)) || set -- iscsi iscsi-4k multipath slow-write stale-key failed-path offline \
+(($# > 0)) || set -- iscsi iscsi-4k multipath slow-write late-writes stale-key failed-path offline \
   cloned-host volatile-cache nfs fuse-test tgt nvmet
 for scenario; do
   declare -F "run_${scenario//-/_}" >/dev/null || fail "unknown scenario $scenario"
