@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/log.h"
+#include "fuse/protocol/kernel_limits.h"
 
 namespace rollfs {
 namespace {
@@ -138,6 +139,7 @@ Result<FileDescriptor> mount_with_fusermount(const KernelMountOptions& options) 
 Result<KernelMount> KernelMount::create(KernelMountOptions options) {
   std::filesystem::path mountpoint = TRY(resolve_mountpoint(options.mountpoint));
   TRY(check_not_mounted(mountpoint));
+  TRY(check_kernel_limits());
   options.mountpoint = mountpoint;
   FileDescriptor device = TRY(is_root() ? mount_as_root(options) : mount_with_fusermount(options));
   CHECK(::fcntl(device.get(), F_SETFL, O_NONBLOCK) == 0);
