@@ -26,6 +26,8 @@ struct ClusterArguments {
   std::string node_action;
   Duration duration{};
   double error_rate = 0;
+  uint64_t skip_count = 0;
+  bool disconnects_disk = false;
   bool is_one_way = false;
   bool prints_json = false;
 
@@ -104,6 +106,20 @@ Result<> run_power_cycle_disk(const ClusterArguments& arguments) {
   return power_cycle_disk(cluster);
 }
 
+Result<> run_hold_write(const ClusterArguments& arguments) {
+  const ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kShared));
+  return hold_write(cluster, arguments.node_indexes[0],
+                    arguments.disconnects_disk ? PathFailure::kDiskLoss : PathFailure::kFailover,
+                    arguments.skip_count);
+}
+
+Result<> run_release_writes(const ClusterArguments& arguments) {
+  const ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kShared));
+  const uint64_t write_count = TRY(release_writes(cluster));
+  fmt::print("released {} writes\n", write_count);
+  return {};
+}
+
 Result<> run_grow_disk(const ClusterArguments& arguments) {
   ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kExclusive));
   return grow_disk(cluster, arguments.cluster.volume_size.value_or(0));
@@ -172,6 +188,16 @@ class ClusterParser {
 
     add_command("power-cycle-disk", "Lose, reorder and tear the writes that are not durable",
                 run_power_cycle_disk);
+
+    CLI::App& hold = add_command(
+        "hold-write", "Fail the disk path of a node at its next write, and hold that write",
+        run_hold_write);
+    add_index_option(hold, "--node", "The node, which repeats the write")->required();
+    hold.add_flag("--disconnect", arguments_->disconnects_disk,
+                  "The node loses the disk instead, until reconnect-disk or heal");
+    hold.add_option("--skip", arguments_->skip_count, "Number of writes that pass first");
+    add_command("release-writes", "Execute the held writes, also those of fenced nodes",
+                run_release_writes);
 
     CLI::App& grow = add_command("grow-disk", "Enlarge the disk, for `rollfs grow`", run_grow_disk);
     add_parsed_option(grow, "--size", arguments_->cluster.volume_size, parse_size,

@@ -17,6 +17,9 @@ class SnapshotWriter;
 // A persistent reservation key; never 0.
 using ReservationKey = uint64_t;
 
+// The device reports that it cannot read a sector, as opposed to a failure of the command.
+inline constexpr int kErrorMedium = EHWPOISON;
+
 enum class Durability : uint8_t {
   kVolatile,  // Durable only after a later flush().
   kDurable,   // Force unit access: durable on completion.
@@ -42,6 +45,9 @@ class BlockDevice {
 
   virtual Task<Result<Buffer>> read(uint64_t offset, size_t size) = 0;
   virtual Task<Result<>> write(uint64_t offset, BufferList data, Durability durability) = 0;
+  // Call it when a write completes that was issued at `issue_time`. True if it may have been sent
+  // more than once, as after a path failure. An earlier copy can then execute at any later time.
+  virtual bool may_have_repeated_write(TimePoint /*issue_time*/) { return false; }
   // Makes every completed write durable. If a power loss may have discarded a kVolatile write of
   // this device, this and every later flush fails with EIO, until the next register_key().
   virtual Task<Result<>> flush() = 0;
@@ -58,6 +64,9 @@ class BlockDevice {
   // Returns once the queued commands of the victim have finished or been aborted. As in SCSI, it
   // fails with kErrorFenced if either this initiator or `victim` is not registered.
   virtual Task<Result<>> preempt_and_abort(ReservationKey victim) = 0;
+  // From now on the caller protects itself from the writes of a victim that a preemption misses, so
+  // the device omits the commands that only serve to wait for them.
+  virtual void tolerate_late_writes() {}
   virtual Task<Result<std::vector<ReservationKey>>> read_keys() = 0;
   // Returns those of `keys` that the disk attributes to this host. A disk that does not identify
   // hosts has none.

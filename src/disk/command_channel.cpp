@@ -104,6 +104,9 @@ void CommandChannel::requeue_unanswered_commands() {
   for (const auto& [request_id, sent] : unanswered_) {
     if (sent.command != nullptr) {
       count_probe("disk.reissue");
+      if (is_write_opcode(sent.command->header.opcode)) {
+        write_reissue_time_ = environment_.loop.get_time();
+      }
       unsent_.insert(first_unsent, *sent.command);
     }
   }

@@ -36,6 +36,9 @@ class CommandChannel {
     return waiting_command_count_ > 0 && stall_start_time_ < time;
   }
 
+  // Returns when a write was last sent a second time.
+  [[nodiscard]] TimePoint get_write_reissue_time() const { return write_reissue_time_; }
+
   // As of the latest connection.
   [[nodiscard]] const DiskDescription& get_description() const { return description_; }
 
@@ -84,6 +87,7 @@ class CommandChannel {
   boost::container::flat_map<uint64_t, SentCommand> unanswered_;
   uint64_t unanswered_size_ = 0;
   TimePoint last_progress_time_;
+  TimePoint write_reissue_time_ = TimePoint::min();
   size_t waiting_command_count_ = 0;
   TimePoint stall_start_time_;  // Unlike `last_progress_time_`, a reconnection keeps it.
   Duration stall_timeout_;

@@ -37,6 +37,20 @@ Task<Result<>> DiskControlClient::inject_power_loss() {
   return inject_fault({.opcode = DiskOpcode::kInjectPowerLoss}, {});
 }
 
+Task<Result<>> DiskControlClient::hold_write(PathFailure failure, uint64_t min_offset,
+                                             uint64_t skip_count, std::string label) {
+  const DiskOpcode opcode = failure == PathFailure::kFailover ? DiskOpcode::kHoldWriteAndFailOver
+                                                              : DiskOpcode::kHoldWriteAndLoseDisk;
+  return inject_fault({.opcode = opcode, .argument = min_offset, .size = skip_count},
+                      std::move(label));
+}
+
+Task<Result<uint64_t>> DiskControlClient::release_writes() {
+  const Buffer payload =
+      CO_TRY(co_await execute_command({.opcode = DiskOpcode::kReleaseWrites}, {}));
+  co_return ByteReader(payload.get_span()).read<Le64>().value();
+}
+
 Task<Result<>> DiskControlClient::grow_disk(uint64_t size) {
   return inject_fault({.opcode = DiskOpcode::kGrow, .argument = size}, {});
 }

@@ -27,6 +27,12 @@ class DiskControlClient {
   // Loses, reorders and tears the writes that are not durable, and closes every connection.
   // Reservations persist, and the disk is available again at once.
   Task<Result<>> inject_power_loss();
+  // Fails the path of `label` at a write from `min_offset` on, after `skip_count` such writes. The
+  // target holds that write and the others on its connection. set_disk_lost() cancels the request.
+  Task<Result<>> hold_write(PathFailure failure, uint64_t min_offset, uint64_t skip_count,
+                            std::string label);
+  // Executes the held writes, even those of fenced initiators, and returns their number.
+  Task<Result<uint64_t>> release_writes();
   // Makes the disk `size` bytes large, and closes every connection, so that its client learns that.
   Task<Result<>> grow_disk(uint64_t size);
   Task<Result<DiskStatistics>> get_statistics();

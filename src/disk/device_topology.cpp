@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "base/file_descriptor.h"
+#include "base/parse.h"
 #include "disk/multipath_reservations.h"
 #include "disk/nvme_reservations.h"
 #include "disk/scsi_reservations.h"
@@ -46,6 +47,17 @@ Result<> append_path(const std::filesystem::path& directory, std::vector<DeviceP
     paths.push_back({name, StorageProtocol::kScsi});
   }
   return {};
+}
+
+// scsi_complete() counts each command that fails. One that times out is repeated without that. NVMe
+// has no such counter, so there only the duration of a write shows that it was repeated.
+void add_path_errors(const std::filesystem::path& directory, PathErrors& errors) {
+  constexpr uint32_t kDefaultTimeoutSeconds = 1;
+  const auto timeout = parse_integer<uint32_t>(read_attribute(directory / "device/timeout"));
+  errors.counters += fmt::format("{}={} ", directory.filename().string(),
+                                 read_attribute(directory / "device/ioerr_cnt"));
+  errors.command_timeout =
+      std::min<Duration>(errors.command_timeout, timeout.value_or(kDefaultTimeoutSeconds) * 1s);
 }
 
 // Returns "" if the status is not available.
@@ -131,6 +143,19 @@ Result<std::vector<DevicePath>> list_device_paths(const std::filesystem::path& d
   }
   std::ranges::sort(paths, {}, &DevicePath::name);
   return paths;
+}
+
+PathErrors read_path_errors(const std::filesystem::path& directory) {
+  PathErrors errors{.command_timeout = Duration::max()};
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory / "slaves", error), end; entry != end;
+       entry.increment(error)) {
+    add_path_errors(entry->path(), errors);
+  }
+  if (errors.counters.empty()) {
+    add_path_errors(directory, errors);
+  }
+  return errors;
 }
 
 std::unique_ptr<ReservationPort> create_device_port(dev_t device_number) {

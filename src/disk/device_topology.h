@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "disk/repetition_detector.h"
 #include "disk/reservation_port.h"
 
 namespace rollfs {
@@ -26,6 +27,9 @@ std::filesystem::path get_sysfs_directory(dev_t device_number);
 // prints for a map.
 Result<std::vector<DevicePath>> list_device_paths(const std::filesystem::path& directory,
                                                   std::string_view map_status = {});
+
+// Reads the error counters of the device of `directory` or, for dm-multipath, of its paths.
+PathErrors read_path_errors(const std::filesystem::path& directory);
 
 // Performs no I/O: the port looks up and opens the paths for each command.
 std::unique_ptr<ReservationPort> create_device_port(dev_t device_number);

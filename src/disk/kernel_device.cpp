@@ -55,6 +55,10 @@ class KernelDevice final : public BlockDevice {
                                      [&] { return parts_.io->write(claim_, offset, data); });
   }
 
+  bool may_have_repeated_write(TimePoint issue_time) override {
+    return repetitions_.may_have_repeated(issue_time, loop_.get_time());
+  }
+
   Task<Result<>> flush() override {
     CO_TRY(co_await modify_device("flush", 0, 0, [&] { return parts_.io->flush(claim_); }));
     co_return co_await check_write_access();
@@ -91,8 +95,8 @@ class KernelDevice final : public BlockDevice {
 
   Task<Result<>> preempt_and_abort(ReservationKey victim) override {
     const bool is_scsi = CO_TRY(co_await read_state(&ReservationPort::is_scsi_device));
-    const KeyCommand command = [is_scsi, victim](ReservationPort& port, ReservationKey key) {
-      return is_scsi ? preempt_and_abort_all(port, key, victim)
+    const KeyCommand command = [aborts_all = is_scsi && !tolerates_late_writes_, victim](ReservationPort& port, ReservationKey key) {
+      return aborts_all ? preempt_and_abort_all(port, key, victim)
                      : port.preempt_and_abort(key, victim);
     };
     if (!is_scsi) {
@@ -101,6 +105,8 @@ class KernelDevice final : public BlockDevice {
     const auto operation = [this, command] { return call_after_drain(command); };
     co_return co_await retry_command(loop_, [&] { return gate_.run_exclusively(operation); });
   }
+
+  void tolerate_late_writes() override { tolerates_late_writes_ = true; }
 
   Task<Result<std::vector<ReservationKey>>> read_keys() override {
     std::vector<ReservationKey> keys = CO_TRY(co_await read_state(&ReservationPort::read_keys));
@@ -167,13 +173,22 @@ class KernelDevice final : public BlockDevice {
   static Failure describe_failure(const Error& error, std::string_view operation, uint64_t offset,
                                   uint64_t size) {
     const bool is_conflict = error.code == kErrorFenced;
-    return make_error(is_conflict ? kErrorFenced : EIO, "{} of {} bytes at offset {}: {}",
+    const int code = error.code == ENODATA ? kErrorMedium : EIO;
+    return make_error(is_conflict ? kErrorFenced : code, "{} of {} bytes at offset {}: {}",
                       operation, size, offset,
                       is_conflict ? "reservation conflict" : error.to_string());
   }
 
   Task<Result<Buffer>> read_once(uint64_t offset, size_t size) {
     return gate_.run_read(parts_.io->read(parts_.read_descriptor, offset, size));
+  }
+
+  Task<Result<>> write_once(RegistrationGate::Operation start_write) {
+    Result<> result = co_await gate_.run_write(std::move(start_write));
+    if (!result) {
+      repetitions_.record_failure(loop_.get_time());
+    }
+    co_return result;
   }
 
   template <typename T>
@@ -214,7 +229,7 @@ class KernelDevice final : public BlockDevice {
       CO_TRY(co_await lock_host());
     }
     const Result<> result = co_await retry_command(
-        loop_, [&] { return run_attempt(gate_.run_write(start_write), offset); },
+        loop_, [&] { return run_attempt(write_once(start_write), offset); },
         CommandRetry::kWriteDuration);
     co_return result ? result : describe_failure(result.error(), operation, offset, size);
   }
@@ -285,9 +300,12 @@ class KernelDevice final : public BlockDevice {
   DeviceParts parts_;
   Duration lock_timeout_;
   uint64_t size_ = 0;
+  bool tolerates_late_writes_ = false;
   Mutex claim_mutex_;
   SharedDescriptor claim_;  // The host lock, and the descriptor of all writes.
   ReservationKey key_ = 0;  // The argument of the latest register_key().
+  RepetitionDetector repetitions_{
+      std::bind_front(read_path_errors, get_sysfs_directory(parts_.device_number))};
   RegistrationGate gate_{loop_, [this] { return confirm_registration(); }};
 };
 

@@ -133,8 +133,18 @@ class MultipathPort final : public ReservationPort {
     return call_any_path(&ReservationPort::reserve, key);
   }
 
+  // LIO continues a preemption that has timed out, and deadlocks on a second one from another path.
   Result<> preempt_and_abort(ReservationKey key, ReservationKey victim) override {
     has_preempted_ = true;
+    const std::vector<ReservationPath> paths = TRY(list_paths_());
+    if (const auto path = std::ranges::find(paths, timed_out_name_, &ReservationPath::name);
+        path != paths.end()) {
+      Result<> result = path->port->preempt_and_abort(key, victim);
+      if (result || result.error().code == kErrorFenced) {
+        timed_out_name_.clear();
+      }
+      return result;
+    }
     return call_any_path(&ReservationPort::preempt_and_abort, key, victim);
   }
 
@@ -193,6 +203,10 @@ class MultipathPort final : public ReservationPort {
       if (result) {
         return result;
       }
+      if (result.error().code == ETIMEDOUT) {
+        timed_out_name_ = path.name;
+        return add_context(result.error(), path.name);
+      }
       if (failure.value().code == kErrorUnreachable) {
         failure = add_context(result.error(), path.name);
       }
@@ -228,6 +242,7 @@ class MultipathPort final : public ReservationPort {
 
   PathLister list_paths_;
   std::set<std::string> unreachable_names_;
+  std::string timed_out_name_;  // The path of a preemption that may still be running.
   bool has_preempted_ = false;  // Since the last confirm_registration().
 };
 

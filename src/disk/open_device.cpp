@@ -100,6 +100,15 @@ class TcpBlockDevice final : public BlockDevice {
     co_return {};
   }
 
+  bool may_have_repeated_write(TimePoint issue_time) override {
+    const auto has_reissued = [issue_time](const CommandChannel* channel) {
+      return channel != nullptr && channel->get_write_reissue_time() >= issue_time;
+    };
+    return has_reissued(&small_channel_) || has_reissued(&bulk_channel_) ||
+           std::ranges::any_of(stream_channels_,
+                               [&](const auto& channel) { return has_reissued(channel.get()); });
+  }
+
   Task<Result<>> flush() override {
     const uint64_t covered_write_count = unflushed_writes_.get_write_count();
     const Reply reply = co_await execute_command({.opcode = DiskOpcode::kFlush}, {});

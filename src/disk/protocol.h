@@ -49,6 +49,15 @@ enum class DiskOpcode : uint8_t {
   kInjectPowerLoss = 36,
   kGetStatistics = 37,
   kGrow = 38,
+  kHoldWriteAndFailOver = 39,
+  kHoldWriteAndLoseDisk = 40,
+  kReleaseWrites = 41,
+};
+
+// What an initiator experiences when the target starts to hold its writes.
+enum class PathFailure : uint8_t {
+  kFailover,  // Its connection ends, so it repeats them on a new one.
+  kDiskLoss,  // It loses the disk, as after DiskOpcode::kSetDiskLost.
 };
 
 // The argument of DiskOpcode::kSetErrorRate is the probability times this value.
@@ -84,7 +93,7 @@ struct DiskRequestHeader {
   Le64 request_id = 0;
   DiskOpcode opcode{};
   Le64 argument = 0;  // The offset, the reservation key or the parameter of a fault.
-  Le64 size = 0;      // The byte count, or the jitter of DiskOpcode::kSetLatency.
+  Le64 size = 0;      // The byte count, or the second parameter of a fault.
 };
 static_assert(sizeof(DiskRequestHeader) == 25);
 

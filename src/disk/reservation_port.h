@@ -15,7 +15,8 @@ struct ReservationCapabilities {
 };
 
 // Every method blocks. Errors are kErrorFenced for a reservation conflict, kErrorUnreachable,
-// EOPNOTSUPP if the device rejects the command, and EIO.
+// EOPNOTSUPP if the device rejects the command, and EIO. A preemption that has timed out, and may
+// still be running, fails with ETIMEDOUT.
 class ReservationPort {
  public:
   virtual ~ReservationPort() = default;

@@ -20,6 +20,8 @@ constexpr size_t kMaxSenseSize = 96;
 // A device queues a unit attention per event, and reports one per command instead of executing it.
 constexpr int kMaxUnitAttentionCount = 16;
 
+constexpr uint16_t kHostStatusTimeout = 0x03;  // DID_TIME_OUT
+
 constexpr uint8_t kStatusGood = 0x00;
 constexpr uint8_t kStatusCheckCondition = 0x02;
 constexpr uint8_t kStatusBusy = 0x08;
@@ -34,6 +36,7 @@ constexpr uint8_t kSenseUnitAttention = 0x6;
 constexpr uint8_t kCodeUnitNotSupported = 0x25;
 constexpr uint8_t kCodeInsufficientResources = 0x55;
 
+constexpr std::string_view kPreemptionName = "PREEMPT AND ABORT";
 constexpr uint8_t kTypeRegistrantsOnly = 5;
 constexpr size_t kInitialKeyListSize = 4 * kKiB;
 constexpr size_t kMaxAllocationLength = 0xfff8;
@@ -223,7 +226,7 @@ class ScsiPort final : public ReservationPort {
   }
 
   Result<> preempt_and_abort(ReservationKey key, ReservationKey victim) override {
-    return execute_out("PREEMPT AND ABORT",
+    return execute_out(kPreemptionName,
                        {.action = OutAction::kPreemptAndAbort, .type = kTypeRegistrantsOnly},
                        {.key = key, .action_key = victim});
   }
@@ -336,7 +339,11 @@ class ScsiPort final : public ReservationPort {
     for (int attempt = 1;; ++attempt) {
       const Result<ScsiReply> reply = transport_(command, data, is_write);
       if (!reply) {
-        return add_context(reply.error(), name);
+        Error error = reply.error();
+        if (error.code == ETIMEDOUT && name != kPreemptionName) {
+          error.code = kErrorUnreachable;
+        }
+        return add_context(error, name);
       }
       if (reply->status == kStatusGood) {
         return {};
@@ -387,7 +394,7 @@ Result<ScsiReply> execute_scsi_command(int descriptor, ByteSpan command, Mutable
   }
   // Some kernels set a host status along with a reservation conflict.
   if (header.status == kStatusGood && header.host_status != 0) {
-    return make_error(kErrorUnreachable, "host status {:#04x}", header.host_status);
+    return make_error(header.host_status == kHostStatusTimeout ? ETIMEDOUT : kErrorUnreachable, "host status {:#04x}", header.host_status);
   }
   sense.resize(header.sb_len_wr);
   return ScsiReply{header.status, std::move(sense)};

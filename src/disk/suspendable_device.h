@@ -23,12 +23,16 @@ class SuspendableDevice final : public BlockDevice {
 
   Task<Result<Buffer>> read(uint64_t offset, size_t size) override;
   Task<Result<>> write(uint64_t offset, BufferList data, Durability durability) override;
+  bool may_have_repeated_write(TimePoint issue_time) override {
+    return device_->may_have_repeated_write(issue_time);
+  }
   Task<Result<>> flush() override;
   Task<Result<>> discard(uint64_t offset, uint64_t size) override;
   Task<Result<>> register_key(ReservationKey key) override;
   Task<Result<>> unregister_key() override;
   Task<Result<>> reserve() override;
   Task<Result<>> preempt_and_abort(ReservationKey victim) override;
+  void tolerate_late_writes() override { device_->tolerate_late_writes(); }
   Task<Result<std::vector<ReservationKey>>> read_keys() override;
   Task<Result<std::vector<ReservationKey>>> select_host_keys(
       std::vector<ReservationKey> keys) override {

@@ -48,6 +48,34 @@ TEST_F(DiskFaultTest, CommandSlowerThanTheStallTimeoutCompletes) {
   EXPECT_GE(measure_read(), 10s);
 }
 
+TEST_F(DiskFaultTest, HeldWriteIsRepeatedAndItsFirstCopyLandsLater) {
+  constexpr size_t kSize = kTestSectorSize;
+  const EventLoop& loop = first_process.get_environment().loop;
+  ASSERT_OK(run_on_second(control.hold_write(PathFailure::kFailover, kSize, 1, "first")));
+  std::vector<bool> repetitions;
+  for (const uint8_t value : {0, 1, 2, 3}) {
+    const TimePoint issue_time = loop.get_time();
+    ASSERT_OK(run_on_first(write_filled(*first, value == 0 ? 0 : kSize, kSize, value)));
+    repetitions.push_back(first->may_have_repeated_write(issue_time));
+  }
+  EXPECT_THAT(repetitions, testing::ElementsAre(false, false, true, false));
+  EXPECT_THAT(read_sector_values(disk, 1, 1), testing::ElementsAre(3));
+  EXPECT_EQ(run_on_second(control.release_writes()).value(), 1);
+  EXPECT_THAT(read_sector_values(disk, 1, 1), testing::ElementsAre(2));
+}
+
+TEST_F(DiskFaultTest, HeldWriteSurvivesThePreemptionOfItsInitiator) {
+  ASSERT_OK(register_both_keys());
+  ASSERT_OK(run_on_second(control.hold_write(PathFailure::kDiskLoss, 0, 0, "first")));
+  const PendingCommand write(first_process, write_filled(*first, 0, kTestSectorSize, 1));
+  simulator->run_for(1s);
+  ASSERT_OK(run_on_second(second->preempt_and_abort(1)));
+  ASSERT_OK(run_on_second(write_filled(*second, 0, kTestSectorSize, 2)));
+  EXPECT_FALSE(write.is_complete());
+  EXPECT_EQ(run_on_second(control.release_writes()).value(), 1);
+  EXPECT_THAT(read_sector_values(disk, 0, 1), testing::ElementsAre(1));
+}
+
 TEST_F(DiskFaultTest, PauseOfAllInitiatorsEndsByItself) {
   ASSERT_OK(run_on_second(control.pause_commands(20s)));
   const Duration latency = measure_read();

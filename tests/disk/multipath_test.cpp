@@ -61,6 +61,13 @@ TEST_F(MultipathPortTest, PreemptsOnTheFirstPathThatWorks) {
             kErrorFenced);
 }
 
+TEST_F(MultipathPortTest, RepeatsATimedOutPreemptionOnlyOnItsPath) {
+  ReservationPort& port = make_port({kErrorFenced, ETIMEDOUT, 0});
+  EXPECT_EQ(get_error_code(port.preempt_and_abort(1, 2)), ETIMEDOUT);
+  EXPECT_EQ(get_error_code(port.preempt_and_abort(1, 2)), ETIMEDOUT);
+  EXPECT_THAT(used_paths_, ElementsAre(0, 1, 1));
+}
+
 TEST_F(MultipathPortTest, UsesAFailedPathOnlyIfNoOtherAnswers) {
   ReservationPort& port = make_port({kErrorUnreachable, 0}, /*failed_index=*/0);
   EXPECT_OK(port.register_key(1));
@@ -249,6 +256,22 @@ TEST_F(DeviceTopologyTest, ListsTheRunningPathsOfAMultipathMap) {
   add_map("mpath-3600", {"sdc", "sdb", "sda", "deleted"});
   EXPECT_THAT(list_device_paths(root_ / "dm-0").value(),
               ElementsAre(DevicePath{"sda"}, DevicePath{"sdc"}));
+}
+
+TEST_F(DeviceTopologyTest, ReadsTheErrorCountersAndTheShortestTimeoutOfAllPaths) {
+  for (const auto& [name, timeout] : {std::pair("sda", "30"), {"sdb", "20"}}) {
+    write_attribute(std::string(name) + "/device/ioerr_cnt", "0x1");
+    write_attribute(std::string(name) + "/device/timeout", timeout);
+  }
+  add_map("mpath-3600", {"sda", "sdb"});
+  const PathErrors errors = read_path_errors(root_ / "dm-0");
+  EXPECT_EQ(errors.command_timeout, 20s);
+  EXPECT_EQ(read_path_errors(root_ / "dm-0").counters, errors.counters);
+  write_attribute("sdb/device/ioerr_cnt", "0x2");
+  EXPECT_NE(read_path_errors(root_ / "dm-0").counters, errors.counters);
+
+  write_attribute("nvme0n1/nsid", "1");
+  EXPECT_EQ(read_path_errors(root_ / "nvme0n1").command_timeout, 1s);
 }
 
 TEST_F(DeviceTopologyTest, MarksThePathsThatTheMapHasFailed) {

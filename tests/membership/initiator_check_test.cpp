@@ -3,7 +3,7 @@
 #include <set>
 
 #include "disk/open_device.h"
-#include "sim_disk/forwarding_device.h"
+#include "disk/forwarding_device.h"
 #include "support/result_matchers.h"
 #include "test_cluster.h"
 

@@ -1,7 +1,7 @@
 #include "node/admin/disk_check.h"
 
 #include "sim_cluster/simulated_cluster.h"
-#include "sim_disk/forwarding_device.h"
+#include "disk/forwarding_device.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {

@@ -1,6 +1,6 @@
 #include "sim_cluster/slow_write_device.h"
 
-#include "sim_disk/forwarding_device.h"
+#include "disk/forwarding_device.h"
 
 namespace rollfs {
 namespace {

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "runtime/environment.h"
-#include "sim_disk/forwarding_device.h"
+#include "disk/forwarding_device.h"
 
 namespace rollfs {
 

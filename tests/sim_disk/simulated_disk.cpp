@@ -69,6 +69,12 @@ void SimulatedDisk::set_error_rate(double error_rate, const std::string& label) 
   CHECK(state_->target->set_error_rate(label, std::llround(error_rate * kErrorRateScale)));
 }
 
+void SimulatedDisk::hold_write(const std::string& label, WriteHold hold) {
+  CHECK(state_->target->hold_write(label, std::move(hold)));
+}
+
+size_t SimulatedDisk::release_writes() { return state_->target->release_writes().value(); }
+
 void SimulatedDisk::grow_disk(uint64_t size) { CHECK(state_->target->grow_image(size)); }
 
 void SimulatedDisk::set_latency(Duration latency, Duration jitter) {

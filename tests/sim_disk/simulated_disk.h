@@ -9,6 +9,7 @@
 #include "disk/disk_statistics.h"
 #include "disk/open_device.h"
 #include "sim/simulator.h"
+#include "tools/disk_server/held_writes.h"
 
 namespace rollfs {
 
@@ -40,6 +41,8 @@ class SimulatedDisk {
   void set_error_rate(double error_rate, const std::string& label = {});
   void set_latency(Duration latency, Duration jitter);
   void inject_power_loss();
+  void hold_write(const std::string& label, WriteHold hold);
+  size_t release_writes();
   void grow_disk(uint64_t size);
   [[nodiscard]] DiskStatistics get_statistics() const;
 

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "disk/control_client.h"
+#include "format/superblock.h"
 #include "node/control/control_client.h"
 #include "runtime/combinators.h"
 #include "runtime/reactor.h"
@@ -17,15 +18,15 @@ constexpr Duration kDiskControlTimeout = 30s;
 constexpr Duration kPauseTimeout = 10s;
 constexpr Duration kRestartTimeout = 60s;
 
-using DiskRequest = std::function<Task<Result<>>(DiskControlClient& client)>;
-
-Result<> send_disk_request(const ClusterDirectory& cluster, const DiskRequest& request) {
+template <typename T = void>
+Result<T> send_disk_request(const ClusterDirectory& cluster,
+                            const std::invocable<DiskControlClient&> auto& request) {
   const std::string url = TRY(cluster.get_disk_url());
   const std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
   const Environment environment = reactor->get_environment();
   DiskControlClient client(environment, url);
-  const Result<> result =
-      reactor->run(run_with_timeout(environment.loop, kDiskControlTimeout, request(client)));
+  const Result<T> result =
+      reactor->run_for_result(run_with_timeout(environment.loop, kDiskControlTimeout, request(client)));
   return result ? result : add_context(result.error(), "cannot control the disk at " + url);
 }
 
@@ -153,6 +154,18 @@ Result<> set_disk_disconnected(const ClusterDirectory& cluster, NodeIndex index,
 Result<> power_cycle_disk(const ClusterDirectory& cluster) {
   return send_disk_request(cluster,
                            [](DiskControlClient& client) { return client.inject_power_loss(); });
+}
+
+Result<> hold_write(const ClusterDirectory& cluster, NodeIndex index, PathFailure failure,
+                    uint64_t skip_count) {
+  const uint64_t min_offset = Superblock{.sector_size = 512}.get_heartbeat_offset(kMaxSlotCount);
+  return send_disk_request(cluster, [&](DiskControlClient& client) {
+    return client.hold_write(failure, min_offset, skip_count, get_node_name(index));
+  });
+}
+
+Result<uint64_t> release_writes(const ClusterDirectory& cluster) {
+  return send_disk_request<uint64_t>(cluster, std::mem_fn(&DiskControlClient::release_writes));
 }
 
 Result<> grow_disk(ClusterDirectory& cluster, uint64_t size) {

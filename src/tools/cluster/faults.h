@@ -1,6 +1,7 @@
 // Injection of faults into a running local cluster. Each call returns once the fault is in effect.
 #pragma once
 
+#include "disk/protocol.h"
 #include "tools/cluster/cluster_directory.h"
 
 namespace rollfs {
@@ -27,10 +28,16 @@ Result<> set_disk_disconnected(const ClusterDirectory& cluster, NodeIndex index,
                                bool is_disconnected);
 // Loses, reorders and tears the writes that are not durable.
 Result<> power_cycle_disk(const ClusterDirectory& cluster);
+// Fails the path of the node at a write that is neither a view nor a heartbeat, after `skip_count`
+// such writes. The disk holds the writes on that path, also through an eviction of the node.
+Result<> hold_write(const ClusterDirectory& cluster, NodeIndex index, PathFailure failure,
+                    uint64_t skip_count);
+// Executes the held writes, and returns their number.
+Result<uint64_t> release_writes(const ClusterDirectory& cluster);
 // Enlarges the disk, but not the volume on it.
 Result<> grow_disk(ClusterDirectory& cluster, uint64_t size);
 
-// Ends every fault above. Does not start nodes that were stopped or killed.
+// Ends every fault above. Neither starts nodes that were stopped or killed, nor releases writes.
 Result<> heal_cluster(const ClusterDirectory& cluster);
 
 }  // namespace rollfs

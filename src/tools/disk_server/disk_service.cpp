@@ -4,6 +4,16 @@
 #include "runtime/combinators.h"
 
 namespace rollfs {
+namespace {
+
+WriteHold make_write_hold(PathFailure failure, const DiskRequestHeader& header) {
+  return {failure, [min_offset = header.argument.value(), skip_count = header.size.value()](
+                       uint64_t offset, ByteSpan /*data*/) mutable {
+            return offset >= min_offset && skip_count-- == 0;
+          }};
+}
+
+}  // namespace
 
 void DiskService::add_connection(std::unique_ptr<Connection> connection, VerifiedDiskLogin login) {
   connection->set_frame_size_limit(kMaxDiskFrameSize);
@@ -41,6 +51,9 @@ Task<Result<>> DiskService::serve_control_client(Connection& connection) {
   Result<Buffer> result;
   if (request.header.opcode == DiskOpcode::kGetStatistics) {
     result = encode_disk_statistics(target_.get_statistics());
+  } else if (request.header.opcode == DiskOpcode::kReleaseWrites) {
+    const Le64 write_count = CO_TRY(target_.release_writes());
+    result = Buffer::copy_from(as_bytes(write_count));
   } else if (const Result<> injected = inject_fault(request); !injected) {
     result = Failure(injected.error());
   }
@@ -64,6 +77,10 @@ Result<> DiskService::inject_fault(const DiskRequest& request) {
       return target_.inject_power_loss(environment_.random);
     case DiskOpcode::kGrow:
       return target_.grow_image(argument);
+    case DiskOpcode::kHoldWriteAndFailOver:
+      return target_.hold_write(label, make_write_hold(PathFailure::kFailover, request.header));
+    case DiskOpcode::kHoldWriteAndLoseDisk:
+      return target_.hold_write(label, make_write_hold(PathFailure::kDiskLoss, request.header));
     default:
       return make_error(EOPNOTSUPP, "opcode {} is not a control command",
                         static_cast<int>(request.header.opcode));

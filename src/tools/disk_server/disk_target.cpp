@@ -127,7 +127,8 @@ std::optional<ExecutedCommand> DiskTarget::execute_next_command(CommandQueue& qu
     return std::nullopt;
   }
   const DiskRequestHeader header = queue.commands_.begin()->second.request.header;
-  const bool is_exclusive = is_reservation_change(header.opcode);
+  const bool may_be_held = has_holds_ && is_write_opcode(header.opcode);
+  const bool is_exclusive = may_be_held || is_reservation_change(header.opcode);
   const auto exclusive_lock =
       is_exclusive ? std::unique_lock(mutex_) : std::unique_lock(mutex_, std::defer_lock);
   const auto shared_lock =
@@ -136,7 +137,10 @@ std::optional<ExecutedCommand> DiskTarget::execute_next_command(CommandQueue& qu
     return std::nullopt;
   }
   const auto node = queue.commands_.extract(queue.commands_.begin());
-  Result<Buffer> result = is_exclusive ? change_reservations(queue.identity_.initiator, header)
+  if (may_be_held && try_hold_write(queue, node.mapped())) {
+    return std::nullopt;
+  }
+  Result<Buffer> result = is_reservation_change(header.opcode) ? change_reservations(queue.identity_.initiator, header)
                                        : execute_data_command(queue, node.mapped(), random);
   if (!result && result.error().code == kErrorFenced) {
     increase_counter(statistics_.fenced_command_count);
@@ -159,12 +163,57 @@ Result<> DiskTarget::set_disk_lost(const std::string& label, bool is_lost) {
   const std::scoped_lock lock(mutex_);
   InitiatorFaults* faults = TRY(get_fault_entry(label));
   faults->is_disk_lost = is_lost;
+  held_writes_.cancel_hold(label);
+  close_queues_without_disk();
+  return {};
+}
+
+void DiskTarget::close_queues_without_disk() {
   for (CommandQueue* queue : get_open_queues()) {
     if (faults_.get_effective_faults(queue->identity_.label).is_disk_lost) {
       queue->close();
     }
   }
+}
+
+Result<> DiskTarget::hold_write(const std::string& label, WriteHold hold) {
+  const std::scoped_lock lock(mutex_);
+  TRY(get_fault_entry(label));
+  held_writes_.set_hold(label, std::move(hold));
+  has_holds_ = true;
   return {};
+}
+
+bool DiskTarget::try_hold_write(CommandQueue& queue, const CommandQueue::Command& command) {
+  const std::string& label = queue.identity_.label;
+  if (command.is_aborted || !reservations_.is_write_allowed(queue.identity_.initiator)) {
+    return false;
+  }
+  const std::optional<PathFailure> failure = held_writes_.match_write(label, command.request);
+  has_holds_ = held_writes_.has_holds();
+  if (!failure) {
+    return false;
+  }
+  held_writes_.add_write(command.request);
+  for (const auto& [execution_time, queued] : queue.commands_) {
+    if (is_write_opcode(queued.request.header.opcode) && !queued.is_aborted) {
+      held_writes_.add_write(queued.request);
+    }
+  }
+  faults_.get_entry(label).is_disk_lost = failure == PathFailure::kDiskLoss;
+  queue.close();
+  close_queues_without_disk();
+  return true;
+}
+
+Result<size_t> DiskTarget::release_writes() {
+  const std::scoped_lock lock(mutex_);
+  const std::vector<DiskRequest> writes = held_writes_.take_writes();
+  for (const auto& [header, data] : writes) {
+    count_probe("disk.late_write");
+    TRY(cache_.write(header.argument, data.get_span(), Durability::kDurable));
+  }
+  return writes.size();
 }
 
 Result<> DiskTarget::set_error_rate(const std::string& label, uint64_t scaled_error_rate) {

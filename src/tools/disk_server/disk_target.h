@@ -8,6 +8,7 @@
 
 #include "disk/handshake.h"
 #include "tools/disk_server/fault_table.h"
+#include "tools/disk_server/held_writes.h"
 #include "tools/disk_server/reservation_table.h"
 #include "tools/disk_server/volatile_cache.h"
 #include "tools/disk_server/writer_priority_mutex.h"
@@ -79,6 +80,8 @@ class DiskTarget {
   Result<> set_error_rate(const std::string& label, uint64_t scaled_error_rate);
   Result<> set_latency(Duration latency, Duration jitter);
   Result<> inject_power_loss(Random& random);
+  Result<> hold_write(const std::string& label, WriteHold hold);
+  Result<size_t> release_writes();
   Result<> grow_image(uint64_t size);
   [[nodiscard]] DiskStatistics get_statistics() const;
 
@@ -99,6 +102,9 @@ class DiskTarget {
                                       const CommandQueue::Command& command, Random& random);
   // These require the exclusive lock.
   Result<Buffer> change_reservations(const InitiatorId& initiator, const DiskRequestHeader& header);
+  // Returns true if a hold has selected `command`, and has closed `queue`.
+  bool try_hold_write(CommandQueue& queue, const CommandQueue::Command& command);
+  void close_queues_without_disk();
   [[nodiscard]] std::vector<CommandQueue*> get_open_queues() const;
   Result<InitiatorFaults*> get_fault_entry(const std::string& label);
 
@@ -108,6 +114,8 @@ class DiskTarget {
   ReservationTable reservations_;
   std::map<InitiatorId, InitiatorQueues> queues_;
   FaultTable faults_;
+  HeldWrites held_writes_;
+  std::atomic<bool> has_holds_ = false;  // Writes then execute under the exclusive lock.
   Duration latency_{};
   Duration jitter_{};
   uint64_t power_cycle_id_;

@@ -1,4 +1,4 @@
-// The base of test devices that change a few commands of another device.
+// The base of devices that change a few commands of another device.
 #pragma once
 
 #include "disk/block_device.h"
@@ -17,6 +17,9 @@ class ForwardingDevice : public BlockDevice {
   Task<Result<>> write(uint64_t offset, BufferList data, Durability durability) override {
     return device_.write(offset, std::move(data), durability);
   }
+  bool may_have_repeated_write(TimePoint issue_time) override {
+    return device_.may_have_repeated_write(issue_time);
+  }
   Task<Result<>> flush() override { return device_.flush(); }
   Task<Result<>> discard(uint64_t offset, uint64_t size) override {
     return device_.discard(offset, size);
@@ -27,6 +30,7 @@ class ForwardingDevice : public BlockDevice {
   Task<Result<>> preempt_and_abort(ReservationKey victim) override {
     return device_.preempt_and_abort(victim);
   }
+  void tolerate_late_writes() override { device_.tolerate_late_writes(); }
   Task<Result<std::vector<ReservationKey>>> read_keys() override { return device_.read_keys(); }
   Task<Result<std::optional<ReservationKey>>> read_reservation() override {
     return device_.read_reservation();
