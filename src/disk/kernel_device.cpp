@@ -95,9 +95,10 @@ class KernelDevice final : public BlockDevice {
 
   Task<Result<>> preempt_and_abort(ReservationKey victim) override {
     const bool is_scsi = CO_TRY(co_await read_state(&ReservationPort::is_scsi_device));
-    const KeyCommand command = [aborts_all = is_scsi && !tolerates_late_writes_, victim](ReservationPort& port, ReservationKey key) {
+    const KeyCommand command = [aborts_all = is_scsi && !tolerates_late_writes_, victim](
+                                   ReservationPort& port, ReservationKey key) {
       return aborts_all ? preempt_and_abort_all(port, key, victim)
-                     : port.preempt_and_abort(key, victim);
+                        : port.preempt_and_abort(key, victim);
     };
     if (!is_scsi) {
       co_return co_await change_reservation(command);

@@ -394,7 +394,8 @@ Result<ScsiReply> execute_scsi_command(int descriptor, ByteSpan command, Mutable
   }
   // Some kernels set a host status along with a reservation conflict.
   if (header.status == kStatusGood && header.host_status != 0) {
-    return make_error(header.host_status == kHostStatusTimeout ? ETIMEDOUT : kErrorUnreachable, "host status {:#04x}", header.host_status);
+    return make_error(header.host_status == kHostStatusTimeout ? ETIMEDOUT : kErrorUnreachable,
+                      "host status {:#04x}", header.host_status);
   }
   sense.resize(header.sb_len_wr);
   return ScsiReply{header.status, std::move(sense)};

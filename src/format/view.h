@@ -9,6 +9,7 @@
 
 #include "base/node_id.h"
 #include "base/units.h"
+#include "format/quarantine.h"
 
 namespace rollfs {
 
@@ -93,6 +94,7 @@ struct View {
   Timeouts timeouts;
   std::vector<RegisteredNode> registered_nodes;  // Sorted by name.
   std::vector<BackupAssignment> backups;         // Sorted.
+  Quarantine quarantine;                         // Empty before protocol 1.3.
 
   bool operator==(const View&) const = default;
 

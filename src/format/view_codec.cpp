@@ -12,6 +12,8 @@ namespace {
 
 constexpr uint64_t kViewMagic = 0x574549564c4c4f52;  // "ROLLVIEW"
 
+constexpr uint32_t kHasQuarantineFlag = 1;
+
 struct PackedRecordHeader {
   Le64 magic;
   Le64 volume_id;
@@ -27,7 +29,7 @@ static_assert(sizeof(PackedRecordHeader) == 48);
 struct PackedViewFields {
   Le64 epoch;
   PackedVersion active_version;
-  Le32 flags;  // Zero.
+  Le32 flags;
   PackedNodeId coordinator;
   Le64 writer_key;
   Le16 used_slot_count;
@@ -68,6 +70,22 @@ struct PackedShard {
 };
 static_assert(sizeof(PackedShard) == 12);
 
+struct PackedWithheldRange {
+  Le64 offset;
+  Le64 size;
+  Le32 start_seconds;
+};
+static_assert(sizeof(PackedWithheldRange) == 20);
+
+struct PackedRedirection {
+  Le64 offset;
+  Le32 size;
+  Le32 start_seconds;
+  Le64 location;
+  Le64 destination;
+};
+static_assert(sizeof(PackedRedirection) == kMaxQuarantineEntrySize);
+
 uint32_t compute_header_checksum(const PackedRecordHeader& header) {
   return compute_checksum(as_bytes(header).first(offsetof(PackedRecordHeader, checksum)));
 }
@@ -106,6 +124,29 @@ BackupAssignment read_backup(ByteReader& reader) {
   return {packed.owner, packed.backup, packed.epoch};
 }
 
+void append_withheld_range(Bytes& output, const WithheldRange& range) {
+  append_packed(output, PackedWithheldRange{range.offset, range.size, range.start_time.count()});
+}
+
+WithheldRange read_withheld_range(ByteReader& reader) {
+  const auto packed = reader.read<PackedWithheldRange>();
+  return {{packed.offset, packed.size}, packed.start_seconds.value() * 1s};
+}
+
+void append_redirection(Bytes& output, const Redirection& range) {
+  append_packed(output, PackedRedirection{range.offset, range.size, range.start_time.count(),
+                                          range.location, range.destination});
+}
+
+Redirection read_redirection(ByteReader& reader) {
+  const auto packed = reader.read<PackedRedirection>();
+  return {{packed.offset, packed.size},
+          packed.start_seconds.value() * 1s,
+          packed.location,
+          packed.destination};
+}
+
+uint64_t get_sort_key(const DiskRange& range) { return range.offset; }
 std::pair<SlotIndex, SlotIndex> get_sort_key(const BackupAssignment& assignment) {
   return {assignment.owner, assignment.backup};
 }
@@ -173,7 +214,7 @@ Result<std::vector<Entry>> apply_list_delta(ByteReader& reader, const std::vecto
     std::ranges::sort(entries, kSortOrder);
   }
   if (std::ranges::adjacent_find(entries, std::not_fn(kSortOrder)) != entries.end()) {
-    return make_error(kErrorCorrupt, "view lists a slot or a node name twice");
+    return make_error(kErrorCorrupt, "view lists a slot, a node name or a range twice");
   }
   return entries;
 }
@@ -228,11 +269,12 @@ Member read_member(ByteReader& reader) {
 }
 
 Bytes encode_view_delta(const View& base, const View& view) {
+  const bool has_quarantine = view.quarantine != Quarantine{};
   Bytes output;
   append_packed(output, PackedViewFields{
                             .epoch = view.epoch,
                             .active_version = PackedVersion::pack(view.active_version),
-                            .flags = 0,
+                            .flags = has_quarantine ? kHasQuarantineFlag : 0,
                             .coordinator = PackedNodeId::pack(view.coordinator),
                             .writer_key = view.writer_key,
                             .used_slot_count = view.used_slot_count,
@@ -253,13 +295,20 @@ Bytes encode_view_delta(const View& base, const View& view) {
   }
   append_packed(output, Le32(shards.size() / sizeof(PackedShard)));
   append_bytes(output, shards);
+  if (has_quarantine) {
+    append_packed(output, Le32(view.quarantine.time.count()));
+    append_list_delta(output, base.quarantine.withheld_ranges, view.quarantine.withheld_ranges,
+                      append_withheld_range);
+    append_list_delta(output, base.quarantine.redirections, view.quarantine.redirections,
+                      append_redirection);
+  }
   return output;
 }
 
 Result<View> apply_view_delta(const View& base, ByteSpan delta, SlotIndex slot_count) {
   ByteReader reader(delta);
   const auto fields = reader.read<PackedViewFields>();
-  if (fields.flags != 0) {
+  if ((fields.flags & ~kHasQuarantineFlag) != 0) {
     return make_error(kErrorCorrupt, "view has unknown flags {:#x}", fields.flags.value());
   }
   View view{.epoch = fields.epoch,
@@ -285,6 +334,13 @@ Result<View> apply_view_delta(const View& base, ByteSpan delta, SlotIndex slot_c
     }
     view.shards[shard.index] = {shard.master, shard.epoch};
   }
+  if (fields.flags == kHasQuarantineFlag) {
+    view.quarantine.time = reader.read<Le32>().value() * 1s;
+    view.quarantine.withheld_ranges =
+        TRY(apply_list_delta(reader, base.quarantine.withheld_ranges, read_withheld_range));
+    view.quarantine.redirections =
+        TRY(apply_list_delta(reader, base.quarantine.redirections, read_redirection));
+  }
   if (!reader.is_complete()) {
     return make_error(kErrorCorrupt, "view of {} bytes is truncated or too long", delta.size());
   }
@@ -298,8 +354,8 @@ uint64_t get_view_record_offset(const Superblock& superblock, uint64_t epoch) {
 
 size_t get_max_view_record_size(const View& view) {
   constexpr size_t kEntryOverhead = 32;  // Covers the fixed fields and lengths of any entry.
-  size_t size = kBlockSize + (kShardCount * sizeof(PackedShard)) +
-                (view.recoveries.size() * kEntryOverhead) +
+  size_t size = kBlockSize + get_encoded_size(view.quarantine) +
+                (kShardCount * sizeof(PackedShard)) + (view.recoveries.size() * kEntryOverhead) +
                 (view.used_slot_count * kMaxBackupCount * sizeof(PackedBackup));
   for (const Member& member : view.members) {
     size += kEntryOverhead + member.host.size() + member.software_version.size() +
@@ -311,16 +367,23 @@ size_t get_max_view_record_size(const View& view) {
   return round_up(size, kBlockSize);
 }
 
-Bytes encode_view_record(const View& view, const Superblock& superblock) {
+size_t get_encoded_size(const Quarantine& quarantine) {
+  return (quarantine.withheld_ranges.size() * sizeof(PackedWithheldRange)) +
+         (quarantine.redirections.size() * sizeof(PackedRedirection));
+}
+
+Bytes encode_view_record(const View& view, const Superblock& superblock,
+                         std::optional<uint64_t> offset) {
   const Bytes body = encode_view_delta(View{}, view);
-  PackedRecordHeader header{.magic = kViewMagic,
-                            .volume_id = superblock.volume_id,
-                            .offset = get_view_record_offset(superblock, view.epoch),
-                            .epoch = view.epoch,
-                            .active_version = PackedVersion::pack(view.active_version),
-                            .body_size = body.size(),
-                            .body_checksum = compute_checksum(body),
-                            .checksum = 0};
+  PackedRecordHeader header{
+      .magic = kViewMagic,
+      .volume_id = superblock.volume_id,
+      .offset = offset.value_or(get_view_record_offset(superblock, view.epoch)),
+      .epoch = view.epoch,
+      .active_version = PackedVersion::pack(view.active_version),
+      .body_size = body.size(),
+      .body_checksum = compute_checksum(body),
+      .checksum = 0};
   header.checksum = compute_header_checksum(header);
   Bytes record;
   append_packed(record, header);
@@ -342,6 +405,7 @@ std::optional<ViewRecordHeader> decode_view_record_header(ByteSpan sector,
   }
   return ViewRecordHeader{.epoch = header.epoch,
                           .active_version = header.active_version.unpack(),
+                          .offset = offset,
                           .record_size = static_cast<uint32_t>(record_size),
                           .body_size = header.body_size,
                           .body_checksum = header.body_checksum};

@@ -11,6 +11,8 @@ namespace rollfs {
 // The limit on the bytes of each string, and on the entries of each version list, in a view.
 inline constexpr size_t kMaxViewFieldLength = 255;
 
+inline constexpr size_t kMaxQuarantineEntrySize = 32;
+
 // Neither `text` nor `versions` may exceed kMaxViewFieldLength.
 void append_short_string(Bytes& output, std::string_view text);
 std::string read_short_string(ByteReader& reader);
@@ -30,6 +32,7 @@ Result<View> apply_view_delta(const View& base, ByteSpan delta, SlotIndex slot_c
 struct ViewRecordHeader {
   uint64_t epoch = 0;
   ProtocolVersion active_version;
+  uint64_t offset = 0;       // Of its copy.
   uint32_t record_size = 0;  // A multiple of the sector size.
   uint32_t body_size = 0;
   uint32_t body_checksum = 0;
@@ -37,13 +40,15 @@ struct ViewRecordHeader {
   bool operator==(const ViewRecordHeader&) const = default;
 };
 
-// Successive epochs alternate between the two copies.
+// Returns the copy to which the view of `epoch` is written first. Successive epochs alternate.
 uint64_t get_view_record_offset(const Superblock& superblock, uint64_t epoch);
 // Returns an upper bound on the record size of `view`, whatever its shards and backups become.
 size_t get_max_view_record_size(const View& view);
+size_t get_encoded_size(const Quarantine& quarantine);
 
-// Returns whole sectors.
-Bytes encode_view_record(const View& view, const Superblock& superblock);
+// Returns whole sectors, for the copy at `offset`, which by default is the first one.
+Bytes encode_view_record(const View& view, const Superblock& superblock,
+                         std::optional<uint64_t> offset = std::nullopt);
 // `sector` is the first sector of a copy. Returns nothing unless this volume wrote it at `offset`.
 std::optional<ViewRecordHeader> decode_view_record_header(ByteSpan sector,
                                                           const Superblock& superblock,

@@ -1,6 +1,25 @@
 #include "format/view_validation.h"
 
 namespace rollfs {
+namespace {
+
+bool are_disjoint_ranges(const auto& ranges) {
+  uint64_t end = 0;
+  return std::ranges::all_of(ranges, [&end](const DiskRange& range) {
+    return range.is_valid() && std::exchange(end, range.get_end()) <= range.offset;
+  });
+}
+
+bool is_valid_quarantine(const Quarantine& quarantine) {
+  return are_disjoint_ranges(quarantine.withheld_ranges) &&
+         are_disjoint_ranges(quarantine.redirections) &&
+         std::ranges::all_of(quarantine.redirections, [](const Redirection& range) {
+           return range.size <= kMaxRedirectionSize && range.location != 0 &&
+                  DiskRange{range.location | range.destination, range.size}.is_valid();
+         });
+}
+
+}  // namespace
 
 Result<> validate_timeouts(const Timeouts& timeouts) {
   if (timeouts.heartbeat_interval < 10ms || timeouts.lease < 2 * timeouts.heartbeat_interval ||
@@ -22,6 +41,9 @@ Result<> validate_view(const View& view, SlotIndex slot_count) {
   if (view.used_slot_count > slot_count) {
     return make_error(kErrorCorrupt, "view {} uses {} slots of {}", view.epoch,
                       view.used_slot_count, slot_count);
+  }
+  if (!is_valid_quarantine(view.quarantine)) {
+    return make_error(kErrorCorrupt, "view {} has an invalid range in its quarantine", view.epoch);
   }
   std::vector<bool> has_member(view.used_slot_count);
   for (const Member& member : view.members) {

@@ -27,6 +27,8 @@ class ExclusiveAccess {
   // Records a clean shutdown. Every log must be closed.
   Task<Result<>> release();
 
+  [[nodiscard]] const View& get_view() const { return view_; }
+
  private:
   Task<Result<>> load_view(RepairReport& report);
   void include_heartbeats(const std::vector<Heartbeat>& heartbeats);

@@ -6,6 +6,7 @@
 #include "fsck/passes.h"
 #include "fsck/superblock_recovery.h"
 #include "membership/lost_view.h"
+#include "membership/quarantine/redirecting_device.h"
 #include "membership/read_superblock.h"
 #include "membership/volume_state.h"
 
@@ -73,8 +74,9 @@ Task<Result<FsckReport>> check_volume(Environment environment, BlockDevice& disk
     co_return make_error(EBUSY, "the volume is in use; unmount it on every node first");
   }
 
-  FsckReport report = CO_TRY(co_await run_check_passes(environment.loop, disk, superblock, view,
-                                                       std::move(handle_progress)));
+  RedirectingDevice volume_disk(environment.loop, disk, view.quarantine);
+  FsckReport report = CO_TRY(co_await run_check_passes(environment.loop, volume_disk, superblock,
+                                                       view, std::move(handle_progress)));
   const std::vector<Heartbeat> later_heartbeats =
       CO_TRY(co_await read_heartbeats_of_lost_view(disk, superblock, view));
   if (!later_heartbeats.empty()) {

@@ -6,6 +6,7 @@
 #include "fsck/passes.h"
 #include "fsck/repair_passes.h"
 #include "fsck/superblock_recovery.h"
+#include "membership/quarantine/redirecting_device.h"
 #include "membership/write_superblock.h"
 
 namespace rollfs {
@@ -80,16 +81,17 @@ Task<Result<RepairReport>> repair_volume(Environment environment, BlockDevice& d
   const bool was_interrupted = std::exchange(superblock.is_under_repair, true);
   ExclusiveAccess access(environment, disk, superblock);
   CO_TRY(co_await access.acquire(report));
+  RedirectingDevice volume_disk(environment.loop, disk, access.get_view().quarantine);
   bool has_damaged_log = false;
   {
-    RepairContext context(environment, disk, superblock, handle_progress, report);
+    RepairContext context(environment, volume_disk, superblock, handle_progress, report);
     has_damaged_log = CO_TRY(co_await salvage_logs(context));
   }
 
   // Without members, an orphan is a problem, and so the repair frees it.
   const View empty_view;
-  report.before = report.after = CO_TRY(
-      co_await run_check_passes(environment.loop, disk, superblock, empty_view, handle_progress));
+  report.before = report.after = CO_TRY(co_await run_check_passes(
+      environment.loop, volume_disk, superblock, empty_view, handle_progress));
   for (const std::string& problem : report.before.problems) {
     report.print_line("found", problem);
   }
@@ -97,13 +99,13 @@ Task<Result<RepairReport>> repair_volume(Environment environment, BlockDevice& d
     // An interrupted repair or a lost log entry can leave a live inode without its name and bit.
     bool erases_stale_inodes = !was_interrupted && !has_damaged_log;
     for (bool is_rebuilt = false; !is_rebuilt; erases_stale_inodes = false) {
-      RepairContext context(environment, disk, superblock, handle_progress, report);
+      RepairContext context(environment, volume_disk, superblock, handle_progress, report);
       is_rebuilt = CO_TRY(co_await rebuild_metadata(context, erases_stale_inodes));
     }
     Superblock provisional = superblock;
     provisional.has_unwritten_extents = true;  // This check counts them.
-    report.after = CO_TRY(co_await run_check_passes(environment.loop, disk, provisional, empty_view,
-                                                    handle_progress));
+    report.after = CO_TRY(co_await run_check_passes(environment.loop, volume_disk, provisional,
+                                                    empty_view, handle_progress));
   }
   superblock.has_shared_blocks = report.after.has_shared_blocks;
   if (superblock.has_shared_blocks) {

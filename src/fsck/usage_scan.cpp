@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "fsck/passes.h"
+#include "membership/quarantine/redirecting_device.h"
 #include "membership/read_superblock.h"
 #include "membership/volume_state.h"
 
@@ -106,7 +107,8 @@ Task<Result<UsageReport>> scan_usage(EventLoop& loop, BlockDevice& disk,
   const Superblock superblock = CO_TRY(co_await read_superblock(disk));
   const View view = CO_TRY(co_await read_current_view(disk, superblock));
   UsageCollector collector(superblock);
-  CheckContext context(loop, disk, superblock, std::move(handle_progress));
+  RedirectingDevice volume_disk(loop, disk, view.quarantine);
+  CheckContext context(loop, volume_disk, superblock, std::move(handle_progress));
   context.observer = &collector;
   CO_TRY(co_await scan_volume(context, view));
   const auto find_unscanned_group = [&] {

@@ -34,6 +34,9 @@ class ClusterRequestExecutor {
   static void complete_edits(const EditBatch& edits);
 
   // While this is true, the coordinator admits no node.
+  // Returns the result of `edit` once the view that it was applied to is committed.
+  Task<Result<>> submit_edit(Edit edit);
+
   [[nodiscard]] bool is_changing_version() const { return is_changing_version_; }
   [[nodiscard]] const std::set<NodeId>& get_requested_evictions() const { return evictions_; }
 
@@ -42,7 +45,6 @@ class ClusterRequestExecutor {
   Task<Result<>> execute(const ForgetRequest& request);
   Task<Result<>> execute(EvictionRequest request);
   Task<Result<>> execute(const SoftwareDeclaration& declaration);
-  Task<Result<>> submit_edit(Edit edit);
 
   EventLoop& loop_;
   LocalMember& member_;

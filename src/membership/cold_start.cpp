@@ -1,7 +1,9 @@
 #include "membership/cold_start.h"
 
+#include "base/scope_exit.h"
 #include "membership/fencing.h"
 #include "membership/lost_view.h"
+#include "membership/quarantine/keeper.h"
 #include "membership/retry.h"
 #include "membership/shard_assignment.h"
 #include "membership/stale_keys.h"
@@ -19,56 +21,101 @@ Task<Result<>> commit_view(MembershipContext& context, const View& previous, Vie
       context.loop, [&] { return context.store.write_view(next); }, deadline);
 }
 
-Task<Result<>> recover_slots(MembershipContext& context, std::vector<PendingRecovery> recoveries,
-                             Duration lease, TimePoint deadline) {
-  // Fencing all before replaying any also stops the earlier replayers.
-  CO_TRY(co_await retry_operation(
-      context.loop, [&] { return preempt_unlisted_keys(context, {}, recoveries); }, deadline));
-  CO_TRY(co_await retry_operation(
-      context.loop,
-      [&] { return wait_for_lease_expiry(context.loop, context.monitor, recoveries, lease); },
-      deadline));
-  std::vector<Task<Result<>>> replays;
-  replays.reserve(recoveries.size());
-  for (const PendingRecovery& recovery : recoveries) {
-    const auto replay = [&context, slot = recovery.id.slot] {
-      return context.callbacks.recover_slot(slot);
-    };
-    replays.push_back(retry_operation(context.loop, replay, deadline));
-  }
-  constexpr size_t kMaxConcurrentReplays = 16;
-  co_return co_await run_all(context.loop, std::move(replays), kMaxConcurrentReplays);
-}
+// Evicts the members of a view, and recovers every slot.
+class VolumeRecovery {
+ public:
+  VolumeRecovery(MembershipContext& context, View view, TimePoint deadline)
+      : context_(context), view_(std::move(view)), deadline_(deadline) {}
 
-// Evicts the members of `view` and recovers every slot. Returns the last view committed.
-Task<Result<View>> recover_volume(MembershipContext& context, View view, TimePoint deadline) {
-  count_probe("membership.cold_start_recovery");
-  log_info("cold start: recovering {} slots", view.members.size() + view.recoveries.size());
-  std::optional<Result<>> result;
-  WaitQueue finished;
-  TaskScope scope(context.loop);
-  // A non-member has no heartbeat sector, so it shows that it is alive by committing views.
-  // The last one and the admitting view replace any that the previous holder wrote on a stale key.
-  for (bool is_last = false; !is_last;) {
-    is_last = result.has_value();
-    View next = begin_next_view(view, context.key);
-    for (const Member& member : view.members) {
+  // Returns the last view committed.
+  Task<Result<View>> run() {
+    count_probe("membership.cold_start_recovery");
+    log_info("cold start: recovering {} slots", view_.members.size() + view_.recoveries.size());
+    std::optional<Result<>> result;
+    TaskScope scope(context_.loop);
+    // A non-member has no heartbeat sector, so it shows that it is alive by committing views.
+    // The last one and the admitting view replace any that the previous holder wrote on a stale
+    // key.
+    for (bool is_last = false; !is_last;) {
+      is_last = result.has_value();
+      CO_TRY(co_await commit_next_view());
+      if (!result && scope.get_task_count() == 0) {
+        scope.spawn(store_result(recover_slots(view_.recoveries), result, progress_));
+      }
+      if (!result && !pending_change_) {
+        co_await progress_.wait_until(context_.loop.get_time() + view_.timeouts.silence / 4);
+      }
+    }
+    CO_TRY(std::move(*result));
+    co_return view_;
+  }
+
+ private:
+  Task<Result<>> commit_next_view() {
+    View next = begin_next_view(view_, context_.key);
+    for (const Member& member : view_.members) {
       evict_member(next, member.id);
     }
-    CO_TRY(co_await commit_view(context, view, next, deadline));
-    view = std::move(next);
-    if (!result && scope.get_task_count() == 0) {
-      scope.spawn(
-          store_result(recover_slots(context, view.recoveries, view.timeouts.lease, deadline),
-                       result, finished));
+    const bool has_change = pending_change_ != nullptr;
+    if (has_change) {
+      pending_change_(next);
     }
-    if (!result) {
-      co_await finished.wait_until(context.loop.get_time() + view.timeouts.silence / 4);
+    CO_TRY(co_await commit_view(context_, view_, next, deadline_));
+    view_ = std::move(next);
+    context_.volume_disk.set_redirections(view_.quarantine.redirections);
+    if (has_change) {
+      pending_change_ = nullptr;
+      change_committed_.notify_all();
     }
+    co_return {};
   }
-  CO_TRY(std::move(*result));
-  co_return view;
-}
+
+  Task<> commit_change(std::function<void(View&)> change) {
+    pending_change_ = std::move(change);
+    const ScopeExit withdraw_change([this] { pending_change_ = nullptr; });
+    progress_.notify_all();
+    co_await change_committed_.wait();
+  }
+
+  Task<Result<>> recover_slots(std::vector<PendingRecovery> recoveries) {
+    EventLoop& loop = context_.loop;
+    // Fencing all before replaying any also stops the earlier replayers.
+    CO_TRY(co_await retry_operation(
+        loop, [&] { return preempt_unlisted_keys(context_, {}, recoveries); }, deadline_));
+    const TimePoint fencing_time = loop.get_time();
+    CO_TRY(co_await retry_operation(
+        loop,
+        [&] {
+          return wait_for_lease_expiry(loop, context_.monitor, recoveries, view_.timeouts.lease);
+        },
+        deadline_));
+
+    QuarantineKeeper keeper(loop, context_.disk, context_.superblock,
+                            {.get_view = [this]() -> const View& { return view_; },
+                             .commit_change = std::bind_front(&VolumeRecovery::commit_change, this),
+                             .wait_for_members = []() -> Task<> { co_return; },
+                             .is_disk_working = [] { return false; }});
+    context_.request_quarantine = [&](QuarantineRequest request) {
+      return keeper.execute_request(std::move(request), fencing_time);
+    };
+    const ScopeExit detach_keeper([this] { context_.request_quarantine = nullptr; });
+    std::vector<Task<Result<>>> replays;
+    replays.reserve(recoveries.size());
+    for (const PendingRecovery& recovery : recoveries) {
+      replays.push_back(retry_operation(
+          loop, std::bind_front(context_.callbacks.recover_slot, recovery.id.slot), deadline_));
+    }
+    constexpr size_t kMaxConcurrentReplays = 16;
+    co_return co_await run_all(loop, std::move(replays), kMaxConcurrentReplays);
+  }
+
+  MembershipContext& context_;
+  View view_;
+  TimePoint deadline_;
+  std::function<void(View&)> pending_change_;  // Of the QuarantineKeeper.
+  WaitQueue progress_;
+  WaitQueue change_committed_;
+};
 
 }  // namespace
 
@@ -89,12 +136,12 @@ Task<Result<NodeId>> run_cold_start(MembershipContext& context, Member candidate
                 format_version(stored_view->active_version), format_version(view.active_version));
   }
   if (!view.is_clean_shutdown()) {
-    view = CO_TRY(co_await recover_volume(context, std::move(view), deadline));
+    VolumeRecovery recovery(context, std::move(view), deadline);
+    view = CO_TRY(co_await recovery.run());
   }
   View next = begin_next_view(view, context.key);
   next.recoveries.clear();
-  next.coordinator =
-      CO_TRY(admit_member(next, std::move(candidate), context.superblock.slot_count));
+  next.coordinator = CO_TRY(admit_member(next, std::move(candidate), context.superblock));
   CO_TRY(co_await commit_view(context, view, next, deadline));
   co_return next.coordinator;
 }

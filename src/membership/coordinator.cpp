@@ -230,7 +230,7 @@ Result<NodeId> Coordinator::admit_candidate(View& next, const Member& candidate,
     return make_error(EBUSY, "{} was evicted repeatedly and may rejoin in {} ms",
                       candidate.node_name, delay / 1ms);
   }
-  return admit_member(next, candidate, context_.superblock.slot_count);
+  return admit_member(next, candidate, context_.superblock);
 }
 
 // Without a successor, this member stays until the others have failed and have been recovered.

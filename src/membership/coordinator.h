@@ -8,6 +8,7 @@
 #include "membership/cluster_request_executor.h"
 #include "membership/failure_detector.h"
 #include "membership/local_member.h"
+#include "membership/quarantine/server.h"
 #include "membership/rejoin_backoff.h"
 #include "membership/suspicion.h"
 #include "runtime/task_scope.h"
@@ -27,6 +28,7 @@ class Coordinator {
   // Reads the heartbeats now, because a member has started to leave.
   void request_assessment() { trigger_.signal(); }
   void record_replay(NodeId replayer, NodeId victim);
+  QuarantineServer& get_quarantine_server() { return quarantine_server_; }
 
  private:
   struct PendingJoin {
@@ -77,6 +79,7 @@ class Coordinator {
   std::set<NodeId> lease_expired_;
   std::set<NodeId> replayed_;
   RateLimit refusal_log_limit_{1s, 16};
+  QuarantineServer quarantine_server_{context_, member_, requests_, lease_expired_};
   TaskScope fencing_tasks_;
 };
 

@@ -7,6 +7,7 @@
 #include "membership/election.h"
 #include "membership/fencing.h"
 #include "membership/initiator_check.h"
+#include "membership/quarantine/client.h"
 #include "membership/replay_runner.h"
 #include "membership/request_client.h"
 #include "rpc/protocol_version.h"
@@ -34,7 +35,7 @@ class Membership::Incarnation {
     CHECK(!member_);
     const Admission admission = CO_TRY(co_await obtain_admission(context_));
     const TimePoint deadline = context_.loop.get_time() + context_.options.join_timeout;
-    member_.emplace(context_, admission);
+    create_member(admission);
     supervisor_.spawn(supervise_member());
     while (!member_->get_outcome() && !(member_->get_view() && has_lease())) {
       if (!co_await member_->wait_for_change(deadline)) {
@@ -87,7 +88,7 @@ class Membership::Incarnation {
     }
     TRY(check_no_assigned_replay(view, id));
     context_.key = member->reservation_key;
-    member_.emplace(context_, Admission{id, view.timeouts});
+    create_member({id, view.timeouts});
     member_->restore_state(std::make_shared<const View>(std::move(view)), reader);
     return {};
   }
@@ -136,11 +137,19 @@ class Membership::Incarnation {
     }
   }
 
+  MembershipContext& get_context() { return context_; }
   [[nodiscard]] ReservationKey get_key() const { return context_.key; }
   // Null until the admission.
   [[nodiscard]] const LocalMember* get_member() const { return member_ ? &*member_ : nullptr; }
 
  private:
+  void create_member(Admission admission) {
+    member_.emplace(context_, admission);
+    quarantine_client_.emplace(context_, *member_);
+    context_.request_quarantine =
+        std::bind_front(&QuarantineClient::send_request, &*quarantine_client_);
+  }
+
   [[nodiscard]] bool has_lease() const {
     return context_.loop.get_time() < member_->get_lease_expiry();
   }
@@ -207,6 +216,14 @@ class Membership::Incarnation {
       }
     } else if constexpr (requires { version_changer_->handle_message(sender, body); }) {
       version_changer_->handle_message(sender, body);
+    } else if constexpr (requires { quarantine_client_->handle_message(sender, body); }) {
+      quarantine_client_->handle_message(sender, body);
+    } else if constexpr (requires(QuarantineServer server) {
+                           server.handle_message(sender, body);
+                         }) {
+      if (coordinator_) {
+        coordinator_->get_quarantine_server().handle_message(sender, body);
+      }
     } else {
       return make_error(EBADMSG, "a message of type {} is valid only in a call",
                         MembershipMessage(body).index());
@@ -235,6 +252,7 @@ class Membership::Incarnation {
 
   MembershipContext context_;
   std::optional<LocalMember> member_;
+  std::optional<QuarantineClient> quarantine_client_;
   std::unique_ptr<VersionChanger> version_changer_;  // Exists while the member runs its roles.
   std::optional<Coordinator> coordinator_;
   bool has_joined_ = false;
@@ -259,6 +277,12 @@ void Membership::stop_tasks() { incarnation_->stop_tasks(); }
 
 Task<Result<>> Membership::submit_request(ClusterRequest request) {
   return incarnation_->submit_request(std::move(request));
+}
+
+RedirectingDevice& Membership::get_volume_disk() { return incarnation_->get_context().volume_disk; }
+
+Task<> Membership::quarantine_ranges(std::vector<DiskRange> ranges) {
+  return incarnation_->get_context().quarantine_ranges(std::move(ranges));
 }
 
 bool Membership::is_changing_version() const { return incarnation_->is_changing_version(); }

@@ -13,6 +13,7 @@
 namespace rollfs {
 
 class Messenger;
+class RedirectingDevice;
 
 struct MembershipOptions {
   // Identifies the node across incarnations and restarts, such as "HOST:MOUNTPOINT". Like the
@@ -51,9 +52,9 @@ inline Duration get_cluster_request_timeout(const Timeouts& timeouts) {
   return 3 * timeouts.partial_failure;
 }
 
-// Destruction without leave() is a crash: the other members evict this one. The disk and the
-// Messenger must outlive the object, and serve no other incarnation meanwhile. The Membership
-// tells the Messenger its identity and its peers.
+// Destruction without leave() is a crash: the other members evict this one. The disk, the
+// superblock and the Messenger must outlive the object, and serve no other incarnation meanwhile.
+// The Membership tells the Messenger its identity and its peers.
 class Membership {
  public:
   Membership(Environment environment, BlockDevice& disk, const Superblock& superblock,
@@ -82,6 +83,12 @@ class Membership {
   // True while the active version is about to change, or messages of the previous one may be in
   // transit. A live handover must not happen meanwhile.
   [[nodiscard]] bool is_changing_version() const;
+
+  // The disk for everything but superblocks, views and heartbeats. Usable from the first callback.
+  RedirectingDevice& get_volume_disk();
+  // Returns once a late write to `ranges` is harmless, as far as the protocol and the disk format
+  // allow. Blocks and whole logs are withheld, and other metadata is redirected.
+  Task<> quarantine_ranges(std::vector<DiskRange> ranges);
 
   // Requires a successful join(). A coordinator saves nothing more than another member.
   void save_state(SnapshotWriter& writer) const;

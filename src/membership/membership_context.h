@@ -3,6 +3,8 @@
 
 #include "membership/heartbeat_monitor.h"
 #include "membership/membership.h"
+#include "membership/messages.h"
+#include "membership/quarantine/redirecting_device.h"
 #include "membership/view_store.h"
 #include "rpc/messenger.h"
 
@@ -11,15 +13,22 @@ namespace rollfs {
 struct MembershipContext {
   Environment environment;
   BlockDevice& disk;
-  Superblock superblock;
+  const Superblock& superblock;
   Messenger& messenger;
   MembershipOptions options;
   MembershipCallbacks callbacks;
   ReservationKey key = 0;
+  // Set during a cold start, and from the admission on.
+  std::function<Task<>(QuarantineRequest)> request_quarantine;
 
   EventLoop& loop = environment.loop;
   ViewStore store{disk, superblock};
   HeartbeatMonitor monitor{loop, disk, superblock};
+  RedirectingDevice volume_disk{loop, disk,
+                                [this](DiskRange range) { return quarantine_ranges({range}); }};
+
+  // See Membership::quarantine_ranges().
+  [[nodiscard]] Task<> quarantine_ranges(std::vector<DiskRange> ranges) const;
 };
 
 }  // namespace rollfs

@@ -77,6 +77,41 @@ void append_body(Bytes& output, const DrainMessage& message) {
   append_packed(output, Le64(message.switch_epoch));
 }
 
+void append_body(Bytes& output, const QuarantineRequest& request) {
+  append_packed(output, Le64(request.id));
+  for (const auto* ranges : {&request.withheld_ranges, &request.redirected_ranges}) {
+    append_packed(output, Le32(ranges->size()));
+    for (const DiskRange& range : *ranges) {
+      append_packed(output, std::array<Le64, 2>{range.offset, range.size});
+    }
+  }
+}
+
+void append_body(Bytes& output, const QuarantineResponse& response) {
+  append_packed(output, Le64(response.id));
+}
+
+void append_body(Bytes& output, const QuarantineQuery& query) {
+  append_packed(output, Le64(query.epoch));
+}
+
+void append_body(Bytes& output, const QuarantineConfirmation& confirmation) {
+  append_packed(output, Le64(confirmation.epoch));
+}
+
+std::optional<QuarantineRequest> read_quarantine_request(ByteReader& reader) {
+  QuarantineRequest request{.id = reader.read<Le64>()};
+  for (auto* ranges : {&request.withheld_ranges, &request.redirected_ranges}) {
+    for (uint32_t count = reader.read<Le32>(); count > 0; --count) {
+      ranges->push_back({reader.read<Le64>(), reader.read<Le64>()});
+      if (!ranges->back().is_valid()) {
+        return std::nullopt;
+      }
+    }
+  }
+  return request;
+}
+
 std::optional<ClusterRequest> read_cluster_request(ByteReader& reader) {
   switch (reader.read<uint8_t>()) {
     case 0:
@@ -128,6 +163,14 @@ std::optional<MembershipMessage> read_body(ByteReader& reader, uint8_t type) {
       return DrainReport{reader.read<Le64>()};
     case 11:
       return DrainNotice{reader.read<Le64>()};
+    case 12:
+      return read_quarantine_request(reader);
+    case 13:
+      return QuarantineResponse{reader.read<Le64>()};
+    case 14:
+      return QuarantineQuery{reader.read<Le64>()};
+    case 15:
+      return QuarantineConfirmation{reader.read<Le64>()};
     default:
       return std::nullopt;
   }

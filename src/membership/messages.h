@@ -88,11 +88,41 @@ struct DrainNotice {
   bool operator==(const DrainNotice&) const = default;
 };
 
+// To the coordinator: a late write may land in these ranges. Repeated until it is answered.
+struct QuarantineRequest {
+  uint64_t id = 0;
+  std::vector<DiskRange> withheld_ranges;
+  std::vector<DiskRange> redirected_ranges;
+
+  bool operator==(const QuarantineRequest&) const = default;
+};
+
+// Every member respects the quarantine of the request `id`.
+struct QuarantineResponse {
+  uint64_t id = 0;
+
+  bool operator==(const QuarantineResponse&) const = default;
+};
+
+// From the coordinator: asks for a QuarantineConfirmation. Repeated until it is answered.
+struct QuarantineQuery {
+  uint64_t epoch = 0;
+
+  bool operator==(const QuarantineQuery&) const = default;
+};
+
+// The sender has the view `epoch` or a later one, and accesses none of its moving ranges.
+struct QuarantineConfirmation {
+  uint64_t epoch = 0;
+
+  bool operator==(const QuarantineConfirmation&) const = default;
+};
+
 // The index of an alternative is its type code.
 using MembershipMessage =
     std::variant<JoinRequest, JoinResponse, ViewUpdate, LeaveNotice, ReplayReport, ClusterRequest,
-                 ClusterResponse, VersionPrepare, VersionVote, DrainQuery, DrainReport,
-                 DrainNotice>;
+                 ClusterResponse, VersionPrepare, VersionVote, DrainQuery, DrainReport, DrainNotice,
+                 QuarantineRequest, QuarantineResponse, QuarantineQuery, QuarantineConfirmation>;
 
 Bytes encode_membership_message(const MembershipMessage& message, ProtocolVersion active_version);
 // Fails with EPROTONOSUPPORT if the message is for neither version, and otherwise with EBADMSG.

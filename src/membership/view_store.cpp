@@ -3,15 +3,15 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "rpc/protocol_version.h"
 
 namespace rollfs {
 namespace {
 
-// The kernel reports a medium error as ENODATA. That copy is damaged, whereas another error says
-// nothing about it.
+// A copy with a medium error is damaged, whereas another error says nothing about it.
 Task<Result<Buffer>> read_copy(BlockDevice& disk, uint64_t offset, size_t size) {
   Result<Buffer> content = co_await disk.read(offset, size);
-  if (!content && content.error().code == ENODATA) {
+  if (!content && content.error().code == kErrorMedium) {
     co_return Buffer::copy_from(Bytes(size));
   }
   co_return content;
@@ -60,18 +60,21 @@ Task<Result<ViewPointer>> ViewStore::read_view_as_holder() {
 Task<Result<bool>> ViewStore::has_intact_other_copy(uint64_t epoch) {
   const std::vector<ViewRecordHeader> headers = CO_TRY(co_await read_headers());
   for (const ViewRecordHeader& header : headers) {
-    if (get_view_record_offset(superblock_, header.epoch) !=
-        get_view_record_offset(superblock_, epoch)) {
-      co_return header.epoch < epoch && (co_await read_record(header)).has_value();
+    if (header.epoch > epoch || !co_await read_record(header)) {
+      co_return false;
     }
   }
-  co_return false;
+  co_return headers.size() == 2;
 }
 
 Task<Result<>> ViewStore::write_view(const View& view) {
-  return disk_.write(get_view_record_offset(superblock_, view.epoch),
-                     {Buffer::copy_from(encode_view_record(view, superblock_))},
-                     Durability::kDurable);
+  const uint64_t copy_count = has_feature(view.active_version, kQuarantineFeature) ? 2 : 1;
+  for (uint64_t index = 0; index < copy_count; ++index) {
+    const uint64_t offset = get_view_record_offset(superblock_, view.epoch + index);
+    const Buffer record = Buffer::copy_from(encode_view_record(view, superblock_, offset));
+    CO_TRY(co_await disk_.write(offset, {record}, Durability::kDurable));
+  }
+  co_return {};
 }
 
 Task<Result<std::vector<ViewRecordHeader>>> ViewStore::read_headers() {
@@ -94,8 +97,7 @@ Task<Result<ViewPointer>> ViewStore::read_record(ViewRecordHeader header) {
   if (ViewPointer view = cached_view_.lock(); view && header == cached_header_) {
     co_return view;
   }
-  const Buffer record = CO_TRY(co_await read_copy(
-      disk_, get_view_record_offset(superblock_, header.epoch), header.record_size));
+  const Buffer record = CO_TRY(co_await read_copy(disk_, header.offset, header.record_size));
   View decoded = CO_TRY(decode_view_record(record.get_span(), header, superblock_));
   ViewPointer view = std::make_shared<const View>(std::move(decoded));
   cached_header_ = header;

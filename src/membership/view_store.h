@@ -28,7 +28,8 @@ class ViewStore {
   // False if the copy that does not hold the view of `epoch` is torn, damaged or newer.
   Task<Result<bool>> has_intact_other_copy(uint64_t epoch);
 
-  // For the reservation holder. Every earlier view must be durable.
+  // For the reservation holder. Every earlier view must be durable. Under protocol 1.3 it writes
+  // both copies, one after the other, since a late write can replace either with an older view.
   Task<Result<>> write_view(const View& view);
 
  private:

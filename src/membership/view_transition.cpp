@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/probe.h"
 #include "format/view_codec.h"
+#include "membership/quarantine/transition.h"
 #include "rpc/protocol_version.h"
 
 namespace rollfs {
@@ -15,15 +16,22 @@ constexpr size_t kMaxAdmissionSize = 4 * kKiB;  // A member and its registration
 // Lets several hundred registered nodes rejoin or upgrade when no new name fits.
 constexpr size_t kRegistrationMargin = 64 * kKiB;
 
-SlotIndex find_lowest_free_slot(const View& view) {
-  std::vector<bool> is_used(view.used_slot_count + 1);
+// Includes only the first of the slots that were never used.
+std::vector<SlotIndex> list_free_slots(const View& view, SlotIndex slot_count) {
+  std::vector<bool> is_used(std::min<size_t>(view.used_slot_count + 1, slot_count));
   for (const Member& member : view.members) {
     is_used[member.id.slot] = true;
   }
   for (const PendingRecovery& recovery : view.recoveries) {
     is_used[recovery.id.slot] = true;
   }
-  return std::find(is_used.begin(), is_used.end(), false) - is_used.begin();
+  std::vector<SlotIndex> slots;
+  for (size_t slot = 0; slot < is_used.size(); ++slot) {
+    if (!is_used[slot]) {
+      slots.push_back(slot);
+    }
+  }
+  return slots;
 }
 
 void register_node(View& view, const Member& member) {
@@ -63,22 +71,27 @@ View begin_next_view(const View& view, uint64_t writer_key) {
   return next;
 }
 
-Result<NodeId> admit_member(View& next, Member candidate, SlotIndex slot_count) {
+Result<NodeId> admit_member(View& next, Member candidate, const Superblock& superblock) {
   TRY(check_version_support(next.active_version, candidate.supported_versions));
-  const SlotIndex slot = find_lowest_free_slot(next);
-  if (slot >= slot_count) {
+  const SlotIndex slot_count = superblock.slot_count;
+  const std::vector<SlotIndex> free_slots = list_free_slots(next, slot_count);
+  if (free_slots.empty()) {
     return make_error(next.recoveries.empty() ? EUSERS : EBUSY,
                       "no slot is free: of {}, {} have members and {} await recovery", slot_count,
                       next.members.size(), next.recoveries.size());
   }
+  const std::optional<SlotIndex> slot = choose_slot(next, superblock, free_slots);
+  if (!slot) {
+    return make_error(EBUSY, "the table of slot {} is in use as spare space", free_slots.front());
+  }
   TRY(check_record_capacity(next, candidate.node_name));
-  const NodeId id{.slot = slot, .incarnation = next.epoch};
+  const NodeId id{.slot = *slot, .incarnation = next.epoch};
   candidate.id = id;
   candidate.is_suspect = false;
   register_node(next, candidate);
   next.members.insert(std::ranges::lower_bound(next.members, id, {}, &Member::id),
                       std::move(candidate));
-  next.used_slot_count = std::max<SlotIndex>(next.used_slot_count, slot + 1);
+  next.used_slot_count = std::max<SlotIndex>(next.used_slot_count, *slot + 1);
   return id;
 }
 

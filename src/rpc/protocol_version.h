@@ -29,6 +29,8 @@ inline constexpr ProtocolVersion kProtocol12{.major = 1, .minor = 2};
 inline constexpr ProtocolVersion kProtocol13{.major = 1, .minor = 3};
 // The volume may have disk format 2, which then forbids a rollback.
 inline constexpr ProtocolFeature kFormat2Feature{kProtocol13};
+// View::quarantine, its membership messages, and view records in both copies.
+inline constexpr ProtocolFeature kQuarantineFeature{kProtocol13};
 
 // In ascending order.
 inline constexpr std::array kSupportedVersions{kProtocol12, kProtocol13};

@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "disk/open_device.h"
 #include "disk/forwarding_device.h"
+#include "disk/open_device.h"
 #include "support/result_matchers.h"
 #include "test_cluster.h"
 

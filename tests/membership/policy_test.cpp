@@ -18,7 +18,7 @@ constexpr SlotIndex kSlotCount = 1024;
 NodeId add_member(View& view, MasterPreference preference = MasterPreference::kDefault) {
   const Member candidate{.supported_versions = {view.active_version},
                          .master_preference = preference};
-  const NodeId id = admit_member(view, candidate, kSlotCount).value();
+  const NodeId id = admit_member(view, candidate, {.slot_count = kSlotCount}).value();
   view.coordinator = view.members.front().id;
   return id;
 }
@@ -125,7 +125,7 @@ TEST(ViewTransitionTest, RefusesMemberThatOverflowsRecord) {
                       {.host = std::string(255, 'h'),
                        .supported_versions = {{0, 0}},
                        .node_name = fmt::format("{:255}", index)},
-                      kSlotCount);
+                      {.slot_count = kSlotCount});
   }
   EXPECT_EQ(get_error_code(id), ENOSPC);
 }
@@ -138,9 +138,9 @@ TEST(ViewTransitionTest, AdmitsRegisteredNameToRecordThatAnEarlierReleaseFilled)
   }
   Member candidate{
       .host = std::string(255, 'h'), .supported_versions = {{0, 0}}, .node_name = "new"};
-  EXPECT_EQ(get_error_code(admit_member(view, candidate, kSlotCount)), ENOSPC);
+  EXPECT_EQ(get_error_code(admit_member(view, candidate, {.slot_count = kSlotCount})), ENOSPC);
   candidate.node_name = view.registered_nodes.front().name;
-  ASSERT_OK(admit_member(view, candidate, kSlotCount));
+  ASSERT_OK(admit_member(view, candidate, {.slot_count = kSlotCount}));
   EXPECT_LE(encode_view_record(view, {.sector_size = 512}).size(), kViewCopySize);
 }
 

@@ -1,6 +1,6 @@
 // A heartbeat whose replies are lost, so that the kernel writes it again and again.
-#include "membership/heartbeat_writer.h"
 #include "disk/forwarding_device.h"
+#include "membership/heartbeat_writer.h"
 #include "support/probe_counter.h"
 #include "support/result_matchers.h"
 #include "test_cluster.h"

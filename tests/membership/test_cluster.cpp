@@ -82,7 +82,7 @@ Task<Result<>> TestCluster::join_incarnation(size_t index) {
   incarnation.disk = std::make_unique<FailingDevice>(environment, std::move(incarnation.disk),
                                                      node.disk_failure_percent);
   incarnation.disk = std::make_unique<BadSectorDevice>(std::move(incarnation.disk),
-                                                       medium_error_offsets_, ENODATA);
+                                                       medium_error_offsets_, kErrorMedium);
   incarnation.messenger =
       CO_TRY(Messenger::create(environment, superblock_.secret, node.options.address));
   incarnation.membership.emplace(

@@ -1,7 +1,7 @@
 #include "node/admin/disk_check.h"
 
-#include "sim_cluster/simulated_cluster.h"
 #include "disk/forwarding_device.h"
+#include "sim_cluster/simulated_cluster.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {

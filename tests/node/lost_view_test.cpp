@@ -45,7 +45,7 @@ TEST(LostViewTest, KeepsItsProtocolVersionOrFailsWithoutItsHeader) {
       ASSERT_OK(node.change_version(version));
       cluster.advance_clock(2s);
       crash_with_damaged_view(cluster, offset);
-      if (offset == 0) {
+      if (offset == 0 && version == kProtocol12) {  // Protocol 1.3 writes both copies.
         EXPECT_EQ(get_error_code(node.start()), kErrorCorrupt);
       } else {
         ASSERT_OK(node.start());

@@ -3,8 +3,8 @@
 
 #include <memory>
 
-#include "runtime/environment.h"
 #include "disk/forwarding_device.h"
+#include "runtime/environment.h"
 
 namespace rollfs {
 

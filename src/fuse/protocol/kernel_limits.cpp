@@ -19,7 +19,8 @@ std::optional<uint64_t> read_setting(const std::filesystem::path& path) {
 
 Result<> check_kernel_limits(const std::filesystem::path& directory) {
   const uint64_t page_count = Filesystem::kMaxTransferSize / ::getpagesize();
-  if (const auto limit = read_setting(directory / "max_pages_limit"); limit && *limit < page_count) {
+  if (const auto limit = read_setting(directory / "max_pages_limit");
+      limit && *limit < page_count) {
     return make_error(EINVAL,
                       "the sysctl fs.fuse.max_pages_limit is {}, so writes of {} bytes would not "
                       "be atomic; set it to at least {}",

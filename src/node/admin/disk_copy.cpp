@@ -5,6 +5,7 @@
 #include "disk/overlay_device.h"
 #include "membership/admission.h"
 #include "membership/lost_view.h"
+#include "membership/quarantine/redirecting_device.h"
 #include "membership/read_superblock.h"
 #include "membership/view_store.h"
 #include "membership/view_transition.h"
@@ -104,7 +105,8 @@ Task<Result<DiskSession>> open_snapshot(Environment environment, DiskOpener open
   view = CO_TRY(co_await include_lost_view(*base.device, superblock, view, view.writer_key));
   auto disk = std::make_unique<OverlayDevice>(environment.loop, std::move(base.device),
                                               std::move(detection));
-  CO_TRY(co_await replay_logs(environment, *disk, superblock, view));
+  RedirectingDevice volume_disk(environment.loop, *disk, view.quarantine);
+  CO_TRY(co_await replay_logs(environment, volume_disk, superblock, view));
   ++view.epoch;
   record_clean_shutdown(view);
   CO_TRY(co_await ViewStore(*disk, superblock).write_view(view));

@@ -25,8 +25,8 @@ Result<T> send_disk_request(const ClusterDirectory& cluster,
   const std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
   const Environment environment = reactor->get_environment();
   DiskControlClient client(environment, url);
-  const Result<T> result =
-      reactor->run_for_result(run_with_timeout(environment.loop, kDiskControlTimeout, request(client)));
+  const Result<T> result = reactor->run_for_result(
+      run_with_timeout(environment.loop, kDiskControlTimeout, request(client)));
   return result ? result : add_context(result.error(), "cannot control the disk at " + url);
 }
 

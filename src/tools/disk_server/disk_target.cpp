@@ -140,8 +140,9 @@ std::optional<ExecutedCommand> DiskTarget::execute_next_command(CommandQueue& qu
   if (may_be_held && try_hold_write(queue, node.mapped())) {
     return std::nullopt;
   }
-  Result<Buffer> result = is_reservation_change(header.opcode) ? change_reservations(queue.identity_.initiator, header)
-                                       : execute_data_command(queue, node.mapped(), random);
+  Result<Buffer> result = is_reservation_change(header.opcode)
+                              ? change_reservations(queue.identity_.initiator, header)
+                              : execute_data_command(queue, node.mapped(), random);
   if (!result && result.error().code == kErrorFenced) {
     increase_counter(statistics_.fenced_command_count);
   }

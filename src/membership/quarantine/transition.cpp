@@ -1,0 +1,276 @@
+#include "membership/quarantine/transition.h"
+
+#include <map>
+#include <numeric>
+
+#include "format/view_codec.h"
+
+namespace rollfs {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr size_t kMaxEntryCount = 4096;  // Of each list.
+
+// The two lists take at most half of the rest of the view record.
+size_t get_max_entry_count(const View& view) {
+  const size_t used_size = get_max_view_record_size(view) - get_encoded_size(view.quarantine);
+  const size_t free_size = kViewCopySize - std::min(used_size, kViewCopySize);
+  return std::clamp<size_t>(free_size / 4 / kMaxQuarantineEntrySize, 1, kMaxEntryCount);
+}
+
+// Members take the last quarter of the slots only when no other one is free.
+SlotIndex get_first_spare_slot(const View& view, const Superblock& superblock) {
+  return std::max<SlotIndex>(view.used_slot_count, superblock.slot_count / 4 * 3);
+}
+
+DiskRange get_table_range(const Superblock& superblock, SlotIndex slot) {
+  return {superblock.get_slot_table_offset(slot), superblock.slot_table_size};
+}
+
+// Returns the padding before the backup superblock, and the tables of slots that were never used,
+// in the order of allocation.
+std::vector<DiskRange> list_spare_areas(const View& view, const Superblock& superblock) {
+  std::vector<DiskRange> areas;
+  const uint64_t padding_offset = superblock.get_slot_header_offset(superblock.slot_count);
+  if (const uint64_t end = superblock.get_backup_offset().value_or(0); padding_offset < end) {
+    areas.push_back({padding_offset, end - padding_offset});
+  }
+  for (SlotIndex slot = superblock.slot_count; slot > get_first_spare_slot(view, superblock);) {
+    areas.push_back(get_table_range(superblock, --slot));
+  }
+  return areas;
+}
+
+std::vector<DiskRange> list_unavailable_ranges(const Quarantine& quarantine) {
+  std::vector<DiskRange> ranges(quarantine.withheld_ranges.begin(),
+                                quarantine.withheld_ranges.end());
+  for (const Redirection& redirection : quarantine.redirections) {
+    ranges.push_back({redirection.location, redirection.size});
+  }
+  return merge_ranges(std::move(ranges));
+}
+
+class SpareAllocator {
+ public:
+  SpareAllocator(const View& view, const Superblock& superblock) {
+    const std::vector<DiskRange> unavailable_ranges = list_unavailable_ranges(view.quarantine);
+    for (const DiskRange& area : list_spare_areas(view, superblock)) {
+      std::ranges::copy(list_gaps(unavailable_ranges, area), std::back_inserter(free_ranges_));
+    }
+  }
+
+  // Returns 0 if no free range has `size` bytes.
+  uint64_t allocate(uint64_t size) {
+    const auto range = std::ranges::find_if(
+        free_ranges_, [size](const DiskRange& candidate) { return candidate.size >= size; });
+    if (range == free_ranges_.end()) {
+      return 0;
+    }
+    range->size -= size;
+    return std::exchange(range->offset, range->offset + size);
+  }
+
+ private:
+  std::vector<DiskRange> free_ranges_;
+};
+
+// `ranges` is sorted.
+template <typename Predicate>
+void join_neighbors(std::vector<WithheldRange>& ranges, Predicate should_join) {
+  std::vector<WithheldRange> joined;
+  for (const WithheldRange& range : ranges) {
+    if (joined.empty() || !should_join(joined.back(), range)) {
+      joined.push_back(range);
+      continue;
+    }
+    WithheldRange& last = joined.back();
+    last.size = std::max(last.size, range.get_end() - last.offset);
+    last.start_time = std::max(last.start_time, range.start_time);
+  }
+  ranges = std::move(joined);
+}
+
+void fill_smallest_gaps(std::vector<WithheldRange>& ranges, size_t gap_count) {
+  std::vector<uint64_t> gap_sizes;
+  for (size_t index = 1; index < ranges.size(); ++index) {
+    gap_sizes.push_back(ranges[index].offset - ranges[index - 1].get_end());
+  }
+  std::ranges::sort(gap_sizes);
+  const uint64_t max_gap_size = gap_sizes[gap_count - 1];
+  join_neighbors(ranges, [&](const DiskRange& left, const DiskRange& right) {
+    return right.offset - left.get_end() <= max_gap_size;
+  });
+}
+
+struct Usage {
+  size_t withheld_count = 0;
+  size_t redirection_count = 0;
+  uint64_t spare_size = 0;
+};
+
+std::map<seconds, Usage, std::greater<>> sum_usage_by_start_time(const View& view,
+                                                                 const Superblock& superblock) {
+  const std::vector<DiskRange> areas = merge_ranges(list_spare_areas(view, superblock));
+  std::map<seconds, Usage, std::greater<>> usages;
+  for (const WithheldRange& range : view.quarantine.withheld_ranges) {
+    ++usages[range.start_time].withheld_count;
+    usages[range.start_time].spare_size += find_overlaps(areas, range).empty() ? 0 : range.size;
+  }
+  for (const Redirection& redirection : view.quarantine.redirections) {
+    ++usages[redirection.start_time].redirection_count;
+    usages[redirection.start_time].spare_size += redirection.size;
+  }
+  return usages;
+}
+
+// True if the next member needs a slot whose table is in use as spare space.
+bool is_blocking_admission(const View& view, const Superblock& superblock) {
+  const SlotIndex slot = get_first_spare_slot(view, superblock);
+  return view.members.size() == slot && slot < superblock.slot_count &&
+         !choose_slot(view, superblock, {&slot, 1});
+}
+
+}  // namespace
+
+void withhold_ranges(View& next, std::span<const DiskRange> ranges) {
+  const size_t max_count = get_max_entry_count(next);
+  std::vector<WithheldRange>& withheld = next.quarantine.withheld_ranges;
+  for (const DiskRange& range : ranges) {
+    withheld.push_back({range, next.quarantine.time});
+  }
+  std::ranges::sort(withheld, {}, &DiskRange::offset);
+  join_neighbors(withheld, [](const WithheldRange& left, const WithheldRange& right) {
+    return left.get_end() > right.offset ||
+           (left.get_end() == right.offset && left.start_time == right.start_time);
+  });
+  if (withheld.size() > max_count) {
+    fill_smallest_gaps(withheld, withheld.size() - max_count);
+  }
+}
+
+std::vector<DiskRange> start_redirections(View& next, const Superblock& superblock,
+                                          std::span<const DiskRange> ranges) {
+  const size_t max_count = get_max_entry_count(next);
+  std::vector<Redirection>& redirections = next.quarantine.redirections;
+  SpareAllocator allocator(next, superblock);
+  std::vector<Redirection> added;
+  std::vector<DiskRange> remainder;
+  for (const DiskRange& range : ranges) {
+    for (const Redirection& overlap : find_overlaps(redirections, range)) {
+      Redirection& redirection = redirections[&overlap - redirections.data()];
+      redirection.start_time = next.quarantine.time;
+      if (!redirection.is_moving()) {
+        redirection.destination = allocator.allocate(redirection.size);
+      }
+      if (!redirection.is_moving()) {
+        remainder.push_back({redirection.offset, redirection.size});
+      }
+    }
+    for (const DiskRange& gap : list_gaps(redirections, range)) {
+      for (uint64_t offset = gap.offset; offset < gap.get_end(); offset += kMaxRedirectionSize) {
+        const DiskRange part{offset, std::min(gap.get_end() - offset, kMaxRedirectionSize)};
+        const uint64_t destination =
+            redirections.size() + added.size() < max_count ? allocator.allocate(part.size) : 0;
+        if (destination != 0) {
+          added.push_back({part, next.quarantine.time, offset, destination});
+        } else {
+          remainder.push_back(part);
+        }
+      }
+    }
+  }
+  redirections.insert(redirections.end(), added.begin(), added.end());
+  std::ranges::sort(redirections, {}, &DiskRange::offset);
+  return remainder;
+}
+
+seconds choose_release_time(const View& view, const Superblock& superblock, bool may_shorten) {
+  const seconds expiry_time = view.quarantine.time - kQuarantineDuration;
+  // The times are rounded down.
+  const seconds latest_time = view.quarantine.time - kMinQuarantineDuration - 1s;
+  if (!may_shorten) {
+    return expiry_time;
+  }
+  if (is_blocking_admission(view, superblock)) {
+    return latest_time;
+  }
+  const std::vector<DiskRange> areas = list_spare_areas(view, superblock);
+  const uint64_t spare_size = std::transform_reduce(areas.begin(), areas.end(), uint64_t{0},
+                                                    std::plus(), std::mem_fn(&DiskRange::size));
+  const size_t max_count = get_max_entry_count(view);
+  Usage total;
+  for (const auto& [start_time, usage] : sum_usage_by_start_time(view, superblock)) {
+    total.withheld_count += usage.withheld_count;
+    total.redirection_count += usage.redirection_count;
+    total.spare_size += usage.spare_size;
+    if (std::max(total.withheld_count, total.redirection_count) > max_count / 2 ||
+        total.spare_size > spare_size / 2) {
+      return std::clamp(start_time, expiry_time, latest_time);
+    }
+  }
+  return expiry_time;
+}
+
+void start_release(View& next, seconds release_time) {
+  std::erase_if(next.quarantine.withheld_ranges,
+                [&](const WithheldRange& range) { return range.start_time <= release_time; });
+  for (Redirection& redirection : next.quarantine.redirections) {
+    if (redirection.start_time <= release_time) {
+      redirection.destination = redirection.offset;
+    }
+  }
+}
+
+void finish_moves(View& next, const std::vector<DiskRange>& failed_ranges) {
+  Quarantine& quarantine = next.quarantine;
+  for (Redirection& redirection : quarantine.redirections) {
+    if (!redirection.is_moving()) {
+      continue;
+    }
+    WithheldRange abandoned{{std::exchange(redirection.destination, 0), redirection.size},
+                            quarantine.time};
+    if (!find_overlaps(failed_ranges, redirection).empty()) {
+      redirection.start_time = quarantine.time;
+    } else {
+      std::swap(redirection.location, abandoned.offset);
+      // The purpose of an early release is to free this space with the next one.
+      if (redirection.start_time + kQuarantineDuration > quarantine.time) {
+        abandoned.start_time = redirection.start_time;
+      }
+    }
+    if (abandoned.offset != redirection.offset) {
+      quarantine.withheld_ranges.push_back(abandoned);
+    }
+  }
+  std::erase_if(quarantine.redirections, [](const Redirection& redirection) {
+    return redirection.location == redirection.offset;
+  });
+  withhold_ranges(next, {});
+}
+
+std::optional<SlotIndex> choose_slot(const View& view, const Superblock& superblock,
+                                     std::span<const SlotIndex> free_slots) {
+  const std::vector<DiskRange> unavailable_ranges = list_unavailable_ranges(view.quarantine);
+  std::optional<std::pair<seconds, SlotIndex>> best;
+  for (const SlotIndex slot : free_slots) {
+    if (slot >= get_first_spare_slot(view, superblock)) {
+      const bool is_spare =
+          !find_overlaps(unavailable_ranges, get_table_range(superblock, slot)).empty();
+      if (!best && !is_spare) {
+        return slot;
+      }
+      break;
+    }
+    const std::span<const WithheldRange> withheld = find_overlaps(
+        view.quarantine.withheld_ranges, {superblock.get_log_offset(slot), superblock.log_size});
+    if (withheld.empty()) {
+      return slot;
+    }
+    const std::pair candidate(withheld.front().start_time, slot);
+    best = std::min(best.value_or(candidate), candidate);
+  }
+  return best ? std::optional(best->second) : std::nullopt;
+}
+
+}  // namespace rollfs
