@@ -3,6 +3,7 @@
 
 #include <cstdio>
 
+#include "base/parse.h"
 #include "cli/bench_command.h"
 #include "cli/cluster_command.h"
 #include "cli/command.h"
@@ -20,6 +21,7 @@
 #include "cli/upgrade_command.h"
 #include "cli/upgrade_node_command.h"
 #include "cli/usage_command.h"
+#include "fuse/worker/worker_main.h"
 
 namespace rollfs {
 namespace {
@@ -38,6 +40,11 @@ Result<> run_action(const CommandAction& action) {
 
 int main(int argument_count, char** arguments) {
   using namespace rollfs;
+
+  // Each mount has a worker, which is spared the memory of the parser.
+  if (argument_count == 4 && arguments[1] == kWorkerSubcommand) {
+    run_worker(parse_integer<dev_t>(arguments[2]).value_or(0), arguments[3]);
+  }
 
   CLI::App app("A shared-disk cluster filesystem", "rollfs");
   app.set_version_flag("--version", "rollfs " ROLLFS_VERSION);

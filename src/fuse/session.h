@@ -34,6 +34,8 @@ struct SessionOptions {
   dev_t device_number = 0;
   // Through which the session looks up the directories that other nodes rename.
   std::filesystem::path mountpoint;
+  // Runs the worker process, unless `device_number` is 0.
+  std::filesystem::path worker_executable = "/proc/self/exe";
 };
 
 // Runs on the thread of the reactor. Destroy it only after stop() has returned or the connection

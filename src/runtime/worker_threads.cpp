@@ -64,11 +64,22 @@ WorkerThreads::~WorkerThreads() {
 }
 
 std::shared_ptr<WorkerThreads::Job> WorkerThreads::start_job(std::function<void()> function) {
+  return queue_job(std::move(function), /*is_unblocking=*/false);
+}
+
+std::shared_ptr<WorkerThreads::Job> WorkerThreads::start_unblocking_job(
+    std::function<void()> function) {
+  return queue_job(std::move(function), /*is_unblocking=*/true);
+}
+
+std::shared_ptr<WorkerThreads::Job> WorkerThreads::queue_job(std::function<void()> function,
+                                                             bool is_unblocking) {
   std::erase_if(unfinished_jobs_, [](const auto& other) { return other->is_finished_; });
   std::shared_ptr<Job> job = unfinished_jobs_.emplace_back(std::make_shared<Job>());
   std::unique_lock lock(mutex_);
   exited_threads_.clear();
-  queue_.push_back({job, std::move(function)});
+  queue_.insert(is_unblocking ? queue_.begin() : queue_.end(),
+                {job, std::move(function), is_unblocking});
   if (lacks_thread() && threads_.size() < kBaseThreadCount) {
     add_thread();
   }
@@ -117,7 +128,7 @@ void WorkerThreads::run_jobs(ThreadList::iterator thread) {
     if (queue_.empty()) {
       return;
     }
-    auto [job, function] = std::move(queue_.front());
+    auto [job, function, is_unblocking] = std::move(queue_.front());
     queue_.pop_front();
     ++started_job_count_;
     lock.unlock();
@@ -142,7 +153,9 @@ Task<> WorkerThreads::monitor_stalls() {
       if (!lacks_thread()) {
         co_return;
       }
-      if (previous_count == started_job_count_) {
+      const size_t max_count =
+          kMaxThreadCount - (queue_.front().is_unblocking ? 0 : kReservedThreadCount);
+      if (previous_count == started_job_count_ && threads_.size() < max_count) {
         add_thread();
       }
       previous_count = started_job_count_;

@@ -15,13 +15,16 @@
 
 namespace rollfs {
 
-// A pool of at most kBaseThreadCount threads. A job may stay blocked until a later one has
+// A pool of kBaseThreadCount threads. A job may stay blocked until a later one has
 // finished, so the pool grows by one thread whenever a job has waited kStallTimeout without any
-// job starting. It shrinks again as the blocked jobs finish. At a task limit, jobs wait for the
-// existing threads, of which the first starts in advance.
+// job starting. It shrinks again as the blocked jobs finish. At its bound or a task limit, jobs
+// wait for the existing threads, of which the first starts in advance.
 class WorkerThreads {
  public:
   static constexpr size_t kBaseThreadCount = 16;
+  static constexpr size_t kMaxThreadCount = 1024;
+  // Only start_unblocking_job() can add the last threads.
+  static constexpr size_t kReservedThreadCount = 256;
   static constexpr Duration kStallTimeout = 2ms;
 
   class Job {
@@ -49,6 +52,8 @@ class WorkerThreads {
 
   // `function` runs to its end even if nobody waits for the job.
   std::shared_ptr<Job> start_job(std::function<void()> function);
+  // The same for a job that blocked ones wait for. It precedes the queued jobs.
+  std::shared_ptr<Job> start_unblocking_job(std::function<void()> function);
   // Returns when no job is queued or running.
   Task<> join();
 
@@ -64,7 +69,10 @@ class WorkerThreads {
   struct QueuedJob {
     std::shared_ptr<Job> job;
     std::function<void()> function;
+    bool is_unblocking = false;
   };
+
+  std::shared_ptr<Job> queue_job(std::function<void()> function, bool is_unblocking);
 
   // These require `mutex_`.
   [[nodiscard]] bool lacks_thread() const { return queue_.size() > idle_thread_count_; }

@@ -56,6 +56,7 @@ Task<Result<>> MountedSession::serve_until_torn_down() {
   shared_state_ = CO_TRY(SharedState::create());
   SessionOptions options = get_options();
   options.device_number = get_device_number(mount_->get_mountpoint());
+  options.worker_executable = ROLLFS_EXECUTABLE;
   session_ = CO_TRY(FuseSession::create(*reactor_, mount_->get_channel(), *shared_state_, options));
   tasks_ = std::make_unique<TaskScope>(reactor_->get_environment().loop);
   tasks_->spawn_inline(expect_success(session_->serve_requests(lease_)));

@@ -443,13 +443,15 @@ TEST_F(LiveUpgradeTest, KeepsServingAfterEachFailureOfTheNewBinary) {
   ASSERT_TRUE(start_cluster(2));
   const pid_t daemon = get_daemon_id(0);
   const size_t process_count = count_processes();
+  const Path children_path = fmt::format("/proc/{0}/task/{0}/children", daemon);
+  const std::string children = read_text_file(children_path).value_or("");
   const FileDescriptor scratch = open_file(get_path(0), O_RDWR | O_TMPFILE);
   write_at(scratch, 0, "cached");
   WriteLoad load(get_path(0), 1);
   const auto expect_failure = [&](const Path& binary, const std::string& cause) {
     EXPECT_TRUE(has_failed_with(run_upgrade(get_path(0), binary), cause + ".*keeps serving"));
     EXPECT_EQ(get_daemon_id(0), daemon) << cause;
-    EXPECT_EQ(read_text_file(fmt::format("/proc/{0}/task/{0}/children", daemon)).value_or(""), "");
+    EXPECT_EQ(read_text_file(children_path).value_or(""), children);
     EXPECT_TRUE(load.wait_for_progress(2)) << cause;
   };
   expect_failure(get_directory() / "missing", "cannot execute it: No such file");

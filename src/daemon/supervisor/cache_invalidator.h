@@ -3,8 +3,8 @@
 
 #include <future>
 
-#include "daemon/supervisor/thread_launcher.h"
 #include "fuse/recovery/shared_state.h"
+#include "runtime/thread_launcher.h"
 
 namespace rollfs {
 

@@ -18,18 +18,24 @@ bool has_32_bit_words(uint32_t thread_id) {
 
 int64_t translate_number(int64_t number) {
   // From <asm/unistd_32.h>, whose macros conflict with the native ones.
-  const std::map<int64_t, int64_t> numbers{
-      {3, SYS_read},        {4, SYS_write},       {11, SYS_execve},
-      {16, SYS_lchown},     {38, SYS_rename},     {93, SYS_ftruncate},
-      {95, SYS_fchown},     {145, SYS_readv},     {146, SYS_writev},
-      {180, SYS_pread64},   {181, SYS_pwrite64},  {182, SYS_chown},
-      {187, SYS_sendfile},  {194, SYS_ftruncate}, {198, SYS_lchown},
-      {207, SYS_fchown},    {212, SYS_chown},     {229, SYS_getxattr},
-      {230, SYS_lgetxattr}, {231, SYS_fgetxattr}, {239, SYS_sendfile},
-      {248, SYS_io_submit}, {298, SYS_fchownat},  {302, SYS_renameat},
-      {313, SYS_splice},    {333, SYS_preadv},    {334, SYS_pwritev},
-      {353, SYS_renameat2}, {358, SYS_execveat},  {377, SYS_copy_file_range},
-      {378, SYS_preadv2},   {379, SYS_pwritev2}};
+  const std::map<int64_t, int64_t> numbers{{0, SYS_restart_syscall}, {3, SYS_read},
+                                           {4, SYS_write},           {11, SYS_execve},
+                                           {16, SYS_lchown},         {38, SYS_rename},
+                                           {93, SYS_ftruncate},      {95, SYS_fchown},
+                                           {145, SYS_readv},         {146, SYS_writev},
+                                           {180, SYS_pread64},       {181, SYS_pwrite64},
+                                           {182, SYS_chown},         {187, SYS_sendfile},
+                                           {194, SYS_ftruncate},     {198, SYS_lchown},
+                                           {207, SYS_fchown},        {212, SYS_chown},
+                                           {229, SYS_getxattr},      {230, SYS_lgetxattr},
+                                           {231, SYS_fgetxattr},     {239, SYS_sendfile},
+                                           {240, SYS_futex},         {248, SYS_io_submit},
+                                           {298, SYS_fchownat},      {302, SYS_renameat},
+                                           {313, SYS_splice},        {333, SYS_preadv},
+                                           {334, SYS_pwritev},       {353, SYS_renameat2},
+                                           {358, SYS_execveat},      {377, SYS_copy_file_range},
+                                           {378, SYS_preadv2},       {379, SYS_pwritev2},
+                                           {422, SYS_futex}};
   if (const auto found = numbers.find(number); found != numbers.end()) {
     return found->second;
   }

@@ -62,7 +62,8 @@ std::vector<FileMapping> list_file_mappings(const std::filesystem::path& process
     fields >> std::hex >> mapping.begin_address >> separator >> mapping.end_address >>
         permissions >> mapping.file_offset >> std::dec >> mapping.inode_number >> std::ws;
     if (std::getline(fields, mapping.path)) {
-      mapping.is_shared_and_writable = permissions.at(1) == 'w' && permissions.ends_with('s');
+      mapping.is_shared = permissions.ends_with('s');
+      mapping.is_shared_and_writable = mapping.is_shared && permissions.at(1) == 'w';
       mappings.push_back(std::move(mapping));
     }
   }

@@ -21,6 +21,7 @@ struct CachedStatus {
 struct FileMapping {
   uint64_t begin_address = 0;
   uint64_t end_address = 0;
+  bool is_shared = false;
   bool is_shared_and_writable = false;
   uint64_t file_offset = 0;
   RecordNumber inode_number = 0;

@@ -126,12 +126,13 @@ Task<bool> PageInvalidator::run_passes(KernelInodeId inode, const std::vector<Fi
     }
     previous_ranges = std::move(unlocked_ranges);
     is_complete = !withheld_ranges_.contains(inode);
-    pass = workers_.start_job(
-        [channel = channel_, inode, pass_ranges = intersect_ranges(ranges, previous_ranges)] {
-          for (const FileRange& range : pass_ranges) {
-            channel.invalidate_pages(inode, range);
-          }
-        });
+    const auto run_pass = [channel = channel_, inode,
+                           pass_ranges = intersect_ranges(ranges, previous_ranges)] {
+      for (const FileRange& range : pass_ranges) {
+        channel.invalidate_pages(inode, range);
+      }
+    };
+    pass = pass ? workers_.start_unblocking_job(run_pass) : workers_.start_job(run_pass);
   }
   co_return is_complete;
 }

@@ -58,6 +58,11 @@ class PageInvalidator {
   void stop_collecting(KernelInodeId inode) { invalidations_.at(inode).is_stalled = true; }
   // Resumes at `deadline`, or earlier if is_collecting() may have become false.
   Suspension wait_for_pass(TimePoint deadline) { return pass_finished_.wait_until(deadline); }
+  // Each withheld range blocks up to two threads, and the other invalidations need some too.
+  [[nodiscard]] bool can_withhold_range(KernelInodeId inode) const {
+    return withheld_ranges_.size() < WorkerThreads::kMaxThreadCount / 4 ||
+           withheld_ranges_.contains(inode);
+  }
   // Call these before and after the reply to the write-back of `range` is withheld.
   void withhold_range(KernelInodeId inode, FileRange range) { withheld_ranges_[inode] = range; }
   void release_range(KernelInodeId inode);

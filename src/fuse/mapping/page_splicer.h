@@ -1,13 +1,10 @@
-// Reaches the page cache of a file through a descriptor on the daemon's own mount.
+// Reaches the page cache of a file through a descriptor of the MountWorker.
 #pragma once
 
-#include <atomic>
 #include <map>
 
 #include "fuse/mapping/page_references.h"
-#include "fuse/names/inode_table.h"
-#include "fuse/protocol/request.h"
-#include "runtime/worker_threads.h"
+#include "fuse/worker/mount_worker.h"
 
 namespace rollfs {
 
@@ -16,13 +13,7 @@ namespace rollfs {
 // descriptor. It needs CAP_SYS_ADMIN.
 class PageSplicer {
  public:
-  PageSplicer(EventLoop& loop, FuseChannel channel, WorkerThreads& workers, InodeTable& table,
-              dev_t device_number)
-      : loop_(loop),
-        channel_(channel),
-        workers_(workers.get_reactor()),
-        table_(table),
-        device_number_(device_number) {}
+  PageSplicer(EventLoop& loop, MountWorker& worker) : loop_(loop), worker_(worker) {}
 
   // Returns a pipe with the pages of `ranges`, which are under write-back and fit into it, or
   // nothing after a failure. Only one call may run at a time.
@@ -30,33 +21,20 @@ class PageSplicer {
   // Returns those of `offsets` at which the page cache has a dirty page.
   Task<std::vector<uint64_t>> select_dirty_pages(KernelInodeId inode,
                                                  std::vector<uint64_t> offsets);
-  void close_file(KernelInodeId inode) { sources_.erase(inode); }
-  Task<> close_all_files() {
-    sources_.clear();
-    return workers_.join();
-  }
+  void close_file(KernelInodeId inode);
+  Task<> close_all_files();
   // True until the session has read the RELEASE of each descriptor.
-  [[nodiscard]] bool has_descriptors() const { return descriptor_count_ > 0; }
-
-  // Returns true if `request` opens or closes such a descriptor, and has been answered.
-  bool try_answer_request(const Request& request);
+  [[nodiscard]] bool has_descriptors() const { return worker_.has_open_files(); }
+  bool try_answer_request(const Request& request) { return worker_.try_answer_request(request); }
 
  private:
-  struct Source {
-    FileDescriptor descriptor;
-    std::shared_ptr<WorkerThreads::Job> job;  // The last splice. The first one sets `descriptor`.
-  };
+  Task<> close_after_job(KernelInodeId inode, std::shared_ptr<WorkerJob> job);
 
   EventLoop& loop_;
-  FuseChannel channel_;
-  WorkerThreads workers_;  // Unlike those of the session, they share its descriptor table.
-  InodeTable& table_;
-  dev_t device_number_;
-  std::map<KernelInodeId, std::shared_ptr<Source>> sources_;
-  std::shared_ptr<std::atomic<uint32_t>> worker_thread_id_ =
-      std::make_shared<std::atomic<uint32_t>>(0);
-  std::shared_ptr<WorkerThreads::Job> last_job_;
-  size_t descriptor_count_ = 0;
+  MountWorker& worker_;
+  std::map<KernelInodeId, std::shared_ptr<WorkerJob>> last_jobs_;  // Of the files to be closed.
+  std::shared_ptr<WorkerJob> last_splice_;
+  TaskScope closes_{loop_};
 };
 
 }  // namespace rollfs

@@ -85,7 +85,7 @@ void PageWriter::send_early_replies(KernelInodeId inode) {
     return;
   }
   WriteQueue& queue = found->second;
-  if (!queue.may_withhold_reply) {
+  if (!queue.may_withhold_reply || !pages_.can_withhold_range(inode)) {
     send_withheld_reply(inode, queue);
   } else if (!pages_.is_collecting(inode)) {
     return;

@@ -1,20 +1,10 @@
 #include "fuse/names/directory_mover.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-#include <unistd.h>
-
-#include <atomic>
 #include <set>
 
-#include "base/file_descriptor.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "format/directory.h"
-#include "fuse/caller/process_files.h"
-#include "fuse/worker/attribute_refetch.h"
-#include "fuse/worker/internal_call.h"
-#include "node/mount_table.h"
 
 namespace rollfs {
 namespace {
@@ -33,67 +23,6 @@ constexpr int kMaxSearchCount = 64;
 constexpr int kMaxFailedMoveCount = 8;
 // Moves whose paths cross can undo each other without end, so later lookups extend no deadline.
 constexpr int kMaxUntimedLookupCount = 16;
-
-constexpr int kOpenFlags = O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
-
-// Opens the parent of one element of `path`, and removes the earlier elements. The mount can have
-// left `original_mountpoint`, and a bind mount can show a subdirectory.
-FileDescriptor open_ancestor(const std::string& original_mountpoint, dev_t device_number,
-                             std::span<const DirectoryLocation>& path) {
-  const auto try_start_at = [&](const std::string& mountpoint) {
-    const CachedStatus status = get_cached_status(mountpoint);
-    const auto first = std::ranges::find_if(path, [&](const DirectoryLocation& location) {
-      return status.device == device_number && status.inode_number == location.parent.number;
-    });
-    if (first == path.end()) {
-      return false;
-    }
-    path = {first, path.end()};
-    return true;
-  };
-  if (try_start_at(original_mountpoint)) {
-    return FileDescriptor(::open(original_mountpoint.c_str(), kOpenFlags));
-  }
-  for (const std::filesystem::path& mountpoint : list_mountpoints(device_number)) {
-    if (try_start_at(mountpoint)) {
-      return FileDescriptor(::open(mountpoint.c_str(), kOpenFlags));
-    }
-  }
-  return open_mounted_file({device_number, FUSE_ROOT_ID, kRootInode});
-}
-
-// Stays within the mount with `device_number`. Returns 0 or an errno: ESTALE if the kernel has
-// failed to get a lock that a move between parents only tries.
-int look_up_path(const std::string& mountpoint, const MountedFile& last_parent,
-                 std::span<const DirectoryLocation> path) {
-  const dev_t device_number = last_parent.device_number;
-  const InternalCall call;
-  FileDescriptor parent;
-  // Unlike the path, a handle is not outdated by the rename of an ancestor.
-  FileDescriptor directory =
-      last_parent.id == InodeId{} ? FileDescriptor() : open_mounted_file(last_parent);
-  if (directory.is_valid()) {
-    path = path.last(1);
-  } else {
-    directory = open_ancestor(mountpoint, device_number, path);
-  }
-  for (const DirectoryLocation& location : path) {
-    parent = std::move(directory);
-    if (get_cached_status(fmt::format("/proc/thread-self/fd/{}", parent.get())).device !=
-        device_number) {
-      return EXDEV;
-    }
-    const int descriptor = ::openat(parent.get(), location.name.c_str(), kOpenFlags);
-    if (descriptor < 0) {
-      return errno;
-    }
-    directory = FileDescriptor(descriptor);
-  }
-  // The daemon reads this GETATTR after the lookups that were queued before the move.
-  struct statx status{};
-  ::statx(parent.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_MODE, &status);
-  return 0;
-}
 
 }  // namespace
 
@@ -190,7 +119,7 @@ Task<> DirectoryMover::run_move(Move move) {
       pins.add_name(pin, temporary);
       co_await move_dentry(move, temporary);
     } else {
-      co_await wait_one_interval(move);
+      co_await sleep_until(check_deadline(move));
     }
   }
   pin.move_finished.notify_all();
@@ -219,10 +148,10 @@ Task<bool> DirectoryMover::move_dentry(Move& move, Name name) {
   while (true) {
     const int error_code = co_await run_lookup(move, name);
     while (has_pending_lookup(pin, name)) {
-      co_await wait_one_interval(move);
+      co_await sleep_until(check_deadline(move));
     }
     if (error_code == ESTALE && dependencies_.loop.get_time() < retry_deadline) {
-      co_await wait_one_interval(move);
+      co_await sleep_until(check_deadline(move));
     } else if (error_code != 0 || !pin.may_have_moved_back) {
       std::erase_if(pin.names, [&](const Name& other) { return other != name; });
       co_return error_code == 0;
@@ -231,59 +160,46 @@ Task<bool> DirectoryMover::move_dentry(Move& move, Name name) {
 }
 
 Task<int> DirectoryMover::run_lookup(Move& move, Name name) {
-  struct Progress {
-    std::atomic<uint32_t> thread_id = 0;
-    int error_code = 0;
-  };
   NamePin& pin = *move.pin;
-  std::vector<DirectoryLocation> path = pin.path;
-  path.back().name = name.text;
+  WorkerArguments arguments;
+  for (const DirectoryLocation& location : pin.path) {
+    arguments.path.push_back({location.parent.number, location.name});
+  }
+  arguments.path.back().name = name.text;
   pin.lookup_name = name;
   // The thread that moves the dentry back holds the lock of that parent until it has.
-  const std::vector<KernelInodeId> locked_parents =
-      std::exchange(pin.may_have_moved_back, false) ? pin.parents : std::vector<KernelInodeId>();
-  const InodeTable& table = dependencies_.table;
-  const MountedFile last_parent{dependencies_.device_number, table.get_node_id(name.parent),
-                                table.get_inode(name.parent).id};
-  const auto progress = std::make_shared<Progress>();
-  const std::shared_ptr<WorkerThreads::Job> job = dependencies_.workers.start_job(
-      [channel = dependencies_.channel, mountpoint = dependencies_.mountpoint, last_parent, path,
-       locked_parents, progress] {
-        progress->thread_id = static_cast<uint32_t>(::gettid());
-        for (const KernelInodeId parent : locked_parents) {
-          channel.wait_for_inode_lock(parent);
-        }
-        progress->error_code = look_up_path(mountpoint, last_parent, path);
-        progress->thread_id = 0;
-      });
+  if (std::exchange(pin.may_have_moved_back, false)) {
+    const std::shared_ptr<WorkerThreads::Job> barrier =
+        dependencies_.workers.start_job([channel = dependencies_.channel, parents = pin.parents] {
+          for (const KernelInodeId parent : parents) {
+            channel.wait_for_inode_lock(parent);
+          }
+        });
+    while (!barrier->is_finished()) {
+      co_await barrier->wait_until(check_deadline(move));
+    }
+  }
+  const WorkerJobKey key{WorkerJobKind::kMoveDirectory, name.parent,
+                         dependencies_.table.find_inode(pin.directory)};
+  const std::shared_ptr<WorkerJob> job = dependencies_.worker.start_job(key, std::move(arguments));
   const bool is_timed = ++move.lookup_count > kMaxUntimedLookupCount;
   while (!job->is_finished()) {
     const TimePoint start_time = dependencies_.loop.get_time();
-    co_await wait_one_interval(move, job.get());
-    if (is_timed) {
-      continue;
-    }
-    const uint32_t thread_id = progress->thread_id;
-    if (thread_id == 0 || std::ranges::any_of(dependencies_.requests, [&](const Request& request) {
-          return request.header.pid == thread_id;
-        })) {
+    co_await job->wait_until(check_deadline(move));
+    if (!is_timed && !dependencies_.worker.is_waiting_for_lock(key)) {
       move.deadline += dependencies_.loop.get_time() - start_time;  // Only kernel waits count.
     }
   }
-  co_return progress->error_code;
+  co_return job->get_result().error_code;
 }
 
-Task<> DirectoryMover::wait_one_interval(Move& move, WorkerThreads::Job* job) const {
+TimePoint DirectoryMover::check_deadline(Move& move) const {
   const TimePoint now = dependencies_.loop.get_time();
   extend_deadline(*move.pin, move.start_time, move.deadline);
   if (now >= move.deadline) {
     dependencies_.pins.lift_pin(*move.pin);
   }
-  if (job != nullptr) {
-    co_await job->wait_until(now + kPollInterval);
-  } else {
-    co_await sleep_until(now + kPollInterval);
-  }
+  return now + kPollInterval;
 }
 
 void DirectoryMover::extend_deadline(const NamePin& pin, TimePoint start_time,

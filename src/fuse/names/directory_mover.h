@@ -6,6 +6,7 @@
 #include "fs/filesystem.h"
 #include "fuse/names/name_pins.h"
 #include "fuse/protocol/request_queue.h"
+#include "fuse/worker/mount_worker.h"
 
 namespace rollfs {
 
@@ -21,12 +22,11 @@ class DirectoryMover {
     InodeTable& table;
     RequestQueue& requests;
     NamePins& pins;
-    std::filesystem::path mountpoint;
-    dev_t device_number = 0;
+    MountWorker& worker;
   };
 
-  explicit DirectoryMover(Dependencies dependencies)
-      : dependencies_(std::move(dependencies)), moves_(dependencies_.loop) {}
+  explicit DirectoryMover(const Dependencies& dependencies)
+      : dependencies_(dependencies), moves_(dependencies_.loop) {}
 
   // A filesystem without a locator has no remote renames to follow.
   void set_locator(DirectoryLocator& locator) { locator_ = &locator; }
@@ -62,7 +62,8 @@ class DirectoryMover {
   void finish_move(InodeId id, const Name& target, bool was_found);
   Task<bool> move_dentry(Move& move, Name name);
   Task<int> run_lookup(Move& move, Name name);
-  Task<> wait_one_interval(Move& move, WorkerThreads::Job* job = nullptr) const;
+  // Lifts the pin of an overdue move. Returns the time of the next check.
+  TimePoint check_deadline(Move& move) const;
   // Postpones `deadline` while a call from around `start_time` may hold a lock that the move needs.
   void extend_deadline(const NamePin& pin, TimePoint start_time, TimePoint& deadline) const;
   [[nodiscard]] bool has_pending_lookup(const NamePin& pin, NameView ignored_name) const;

@@ -82,8 +82,9 @@ Task<> NameInvalidator::prune_evicted_inodes() {
   while (!evicted_inodes_.empty()) {
     co_await sleep_for(loop_, kBatchDelay);
     const auto count = std::ssize(evicted_inodes_);
-    const bool is_selective = co_await call_on_worker(
-        workers_, [channel = channel_, inodes = evicted_inodes_, device_number = device_number_] {
+    const bool is_selective =
+        co_await call_on_worker(workers_, [channel = channel_, inodes = evicted_inodes_,
+                                           device_number = worker_.get_device_number()] {
           if (channel.prune_inodes(inodes) || !channel.is_connected()) {
             return true;
           }
@@ -182,12 +183,11 @@ Task<> NameInvalidator::requeue_inodes(InodeBatchList::iterator batch) {
 // The first lookup stores the link count, so that the kernel ends the inotify watches when the
 // second one drops the dentry. No other file can take a name in a removed directory.
 Task<> NameInvalidator::revalidate_names(std::vector<KernelInodeId> inodes) {
-  std::vector<std::tuple<MountedFile, std::string, KernelInodeId>> entries;
+  std::vector<std::pair<Name, KernelInodeId>> entries;
   for (const KernelInodeId inode : inodes) {
     for (const Name* name : table_.get_inode(inode).names) {
       if (!table_.get_inode(name->parent).is_unlinked) {
-        entries.emplace_back(describe_mounted_file(table_, device_number_, name->parent),
-                             name->text, inode);
+        entries.emplace_back(*name, inode);
       }
     }
   }
@@ -195,14 +195,13 @@ Task<> NameInvalidator::revalidate_names(std::vector<KernelInodeId> inodes) {
     co_return;
   }
   table_.reserve_ids(inodes);
-  const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job([entries] {
-    for (const auto& [parent, name, inode] : entries) {
-      look_up_with_overrides(
-          parent, name,
-          {{inode, LookupOverride::Kind::kFound}, {inode, LookupOverride::Kind::kAbsent}});
+  for (const auto& [name, inode] : entries) {
+    for (const WorkerJobKind kind : {WorkerJobKind::kRevalidateName, WorkerJobKind::kDropName}) {
+      if (table_.find_name(name) == inode) {
+        co_await worker_.run_job({kind, name.parent, inode}, {.path = {{.name = name.text}}});
+      }
     }
-  });
-  co_await job->wait();
+  }
   table_.release_ids(inodes);
 }
 

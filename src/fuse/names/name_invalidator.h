@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "fuse/names/inode_table.h"
+#include "fuse/worker/mount_worker.h"
 #include "runtime/worker_threads.h"
 
 namespace rollfs {
@@ -16,13 +17,13 @@ namespace rollfs {
 class NameInvalidator {
  public:
   NameInvalidator(EventLoop& loop, FuseChannel channel, WorkerThreads& workers, InodeTable& table,
-                  size_t max_inode_count, dev_t device_number)
+                  size_t max_inode_count, MountWorker& worker)
       : loop_(loop),
         channel_(channel),
         workers_(workers),
         table_(table),
         max_inode_count_(max_inode_count),
-        device_number_(device_number),
+        worker_(worker),
         background_tasks_(loop),
         postponements_(loop),
         evictions_(loop) {}
@@ -40,7 +41,6 @@ class NameInvalidator {
   void set_inode_limit(size_t count);
   // Starts no further job.
   void stop();
-  [[nodiscard]] dev_t get_device_number() const { return device_number_; }
 
   void save_state(SnapshotWriter& writer) const;
   // Repeats the unfinished work of release_inode() once the event loop runs.
@@ -77,7 +77,7 @@ class NameInvalidator {
   WorkerThreads& workers_;
   InodeTable& table_;
   size_t max_inode_count_;
-  dev_t device_number_;
+  MountWorker& worker_;
   size_t inode_limit_ = max_inode_count_;
   KernelInodeId eviction_cursor_ = 0;
   std::vector<KernelInodeId> evicted_inodes_;  // Including those that are being pruned.

@@ -1,8 +1,6 @@
 #include "fuse/names/orphan_monitor.h"
 
 #include "fuse/names/inode_pruning.h"
-#include "fuse/worker/attribute_refetch.h"
-#include "runtime/worker_call.h"
 
 namespace rollfs {
 namespace {
@@ -88,8 +86,8 @@ std::vector<KernelInodeId> OrphanMonitor::release_entries(
 Task<> OrphanMonitor::release_inodes(std::vector<InodeId> ids) {
   const InodeTable& table = dependencies_.table;
   std::vector<KernelInodeId> inodes;
-  std::vector<MountedFile> files;
-  std::vector<MountedFile> mounted_directories;
+  std::vector<InodeId> refreshed_ids;
+  bool has_files = false;
   std::set<KernelInodeId> directories;
   for (const InodeId id : ids) {
     const KernelInodeId inode = inodes.emplace_back(table.find_inode(id));
@@ -100,41 +98,47 @@ Task<> OrphanMonitor::release_inodes(std::vector<InodeId> ids) {
     } else if (table.get_inode(inode).is_directory) {
       directories.insert(inode);
       if (table.get_inode(inode).is_unlinked) {
-        mounted_directories.push_back({dependencies_.device_number, table.get_node_id(inode), id});
+        refreshed_ids.push_back(id);
       }
     } else {
-      files.push_back({dependencies_.device_number, table.get_node_id(inode), id});
+      refreshed_ids.push_back(id);
+      has_files = true;
     }
   }
   std::ranges::copy(release_entries(directories), std::back_inserter(inodes));
   const TimePoint now = dependencies_.loop.get_time();
-  const bool may_prune_all = !files.empty() && now >= next_full_pruning_time_;
+  const bool may_prune_all = has_files && now >= next_full_pruning_time_;
   if (may_prune_all) {
     next_full_pruning_time_ = now + kFullPruningInterval;
   }
-  const std::vector<InodeId> unreachable_ids = co_await call_on_worker(
-      dependencies_.workers,
-      [channel = dependencies_.channel, inodes, files, mounted_directories, may_prune_all] {
-        std::vector<InodeId> unreachable;
-        for (const MountedFile& file : files) {
-          if (refetch_permissions(file) == RefetchOutcome::kUnreachable) {
-            unreachable.push_back(file.id);
-          }
-        }
-        for (const MountedFile& directory : mounted_directories) {
-          if (refetch_permissions(directory) == RefetchOutcome::kUnreachable &&
-              lacks_dentry(directory)) {
-            unreachable.push_back(directory.id);
-          }
-        }
+  std::vector<InodeId> unreachable_ids;
+  for (const InodeId id : refreshed_ids) {
+    if (!co_await try_refresh_link_count(id)) {
+      unreachable_ids.push_back(id);
+    }
+  }
+  const std::shared_ptr<WorkerThreads::Job> pruning = dependencies_.workers.start_job(
+      [channel = dependencies_.channel, device = dependencies_.device_number, inodes,
+       may_prune_all] {
         if (!channel.prune_inodes(inodes) && may_prune_all) {
-          prune_all_dentries(files.front().device_number);
+          prune_all_dentries(device);
         }
-        return unreachable;
       });
+  co_await pruning->wait();
   for (const InodeId id : unreachable_ids) {
     dependencies_.names.release_nameless_inode(table.find_inode(id));
   }
+}
+
+// Also returns true for an unreachable directory that may have a dentry.
+Task<bool> OrphanMonitor::try_refresh_link_count(InodeId id) {
+  MountWorker& worker = dependencies_.worker;
+  const KernelInodeId inode = dependencies_.table.find_inode(id);
+  const bool is_directory = dependencies_.table.get_inode(inode).is_directory;
+  co_return inode == 0 ||
+      (co_await worker.run_job(WorkerJobKind::kRefreshAttributes, inode)).error_code == 0 ||
+      (is_directory &&
+       (co_await worker.run_job(WorkerJobKind::kOpenHandle, inode)).error_code != ESTALE);
 }
 
 }  // namespace rollfs

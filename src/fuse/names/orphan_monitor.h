@@ -17,6 +17,7 @@ class OrphanMonitor {
     EventLoop& loop;
     FuseChannel channel;
     WorkerThreads& workers;
+    MountWorker& worker;
     const InodeTable& table;
     NameInvalidator& names;
     CountReconciler& reconciler;
@@ -40,6 +41,7 @@ class OrphanMonitor {
   // Releases the names in `directories`, and returns their inodes.
   std::vector<KernelInodeId> release_entries(const std::set<KernelInodeId>& directories);
   Task<> release_inodes(std::vector<InodeId> ids);
+  Task<bool> try_refresh_link_count(InodeId id);
 
   Dependencies dependencies_;
   std::set<InodeId> orphans_;

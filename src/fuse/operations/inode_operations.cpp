@@ -6,7 +6,6 @@
 #include "fuse/caller/system_call_matching.h"
 #include "fuse/operations/operations.h"
 #include "fuse/operations/owner_checks.h"
-#include "fuse/worker/internal_call.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
@@ -77,7 +76,7 @@ Task<Result<Reply>> Operations::get_attributes(Request& request) {
 
 // Also serves O_TRUNC, which the kernel sends after the OPEN and all of its own checks.
 Task<Result<Reply>> Operations::set_attributes(Request& request) {
-  if (is_internal_caller(request.header.pid)) {  // See force_attributes().
+  if (request.worker_job) {
     Reply reply = CO_TRY(co_await get_attributes(request));
     reply.max_attribute_duration = 0s;
     co_return reply;

@@ -11,30 +11,33 @@ Task<Result<Reply>> Operations::lookup(Request& request) {
   if (name == ".") {
     return lookup_handle(request);
   }
-  if (const std::optional<LookupOverride> result = find_lookup_override(request.header.pid)) {
-    return lookup_with_override(request, name, *result);
+  if (const WorkerJobKey job = request.worker_job.value_or(WorkerJobKey());
+      job.inode == request.header.nodeid &&
+      (job.kind == WorkerJobKind::kRevalidateName || job.kind == WorkerJobKind::kDropName ||
+       job.kind == WorkerJobKind::kProbeDirectoryLock)) {
+    return lookup_for_job(request, name, job);
   }
   return name == ".." ? lookup_parent(request) : lookup_name(request, name);
 }
 
-Task<Result<Reply>> Operations::lookup_with_override(Request& request, std::string_view name,
-                                                     LookupOverride result) {
+Task<Result<Reply>> Operations::lookup_for_job(Request& request, std::string_view name,
+                                               WorkerJobKey job) {
   const NameView full_name{request.header.nodeid, name};
-  const InodeId id = table_.get_inode(result.inode).id;
-  if (result.kind == LookupOverride::Kind::kLockProbe) {
+  const InodeId id = table_.get_inode(job.entry_inode).id;
+  if (job.kind == WorkerJobKind::kProbeDirectoryLock) {
     std::vector<Name> names = resolved_names_.list_other_names(0, full_name, id, TimePoint());
     std::erase_if(names, [&](const Name& other) { return other.parent != full_name.parent; });
     resolved_names_.exclude_names(0, id, names);
     co_return make_error(EINTR);
   }
-  const auto has_name = [&] { return table_.find_name(full_name) == result.inode; };
-  if (has_name() && result.kind == LookupOverride::Kind::kAbsent) {
+  const auto has_name = [&] { return table_.find_name(full_name) == job.entry_inode; };
+  if (has_name() && job.kind == WorkerJobKind::kDropName) {
     table_.remove_name(full_name);
     co_return make_error(ENOENT);
   }
-  if (has_name() && table_.get_inode(result.inode).has_reference) {
+  if (has_name() && table_.get_inode(job.entry_inode).has_reference) {
     const Result<Attributes> attributes = co_await filesystem_.get_attributes(id);
-    if (attributes && has_name() && table_.find_inode(id) == result.inode) {
+    if (attributes && has_name() && table_.find_inode(id) == job.entry_inode) {
       request.entry_inode = CO_TRY(table_.add_lookup(id, S_ISDIR(attributes->mode)));
       co_return Reply{.body = encode_entry(request.entry_inode, *attributes)};
     }

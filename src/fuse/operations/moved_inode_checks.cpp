@@ -5,7 +5,6 @@
 
 #include "base/probe.h"
 #include "fuse/operations/operations.h"
-#include "fuse/worker/internal_call.h"
 #include "runtime/worker_call.h"
 
 namespace rollfs {
@@ -14,7 +13,7 @@ std::vector<Name> Operations::list_other_names(const Request& request, NameView 
                                                InodeId id) const {
   std::vector<Name> names = resolved_names_.list_other_names(
       request.header.pid, name, id, get_pending_request(request).arrival_time);
-  if (!names.empty() && is_internal_caller(request.header.pid)) {
+  if (!names.empty() && request.worker_job) {
     names.clear();
   }
   return names;
@@ -38,8 +37,7 @@ Task<ParentLockState> Operations::probe_untraced_locks(const Request& request, I
   if (request.header.pid != 0) {
     return ParentLockState::kUnknown;
   }
-  return probe_parent_locks(loop_, workers_, table_, names_.get_device_number(),
-                            table_.find_inode(id), std::move(names));
+  return probe_parent_locks(loop_, worker_, table_, table_.find_inode(id), std::move(names));
 }
 
 Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& request, NameView name,

@@ -87,7 +87,8 @@ Result<InodeId> Operations::resolve_inode(KernelInodeId inode) {
 }
 
 Result<InodeId> Operations::resolve_open_file(KernelInodeId inode, uint64_t file_handle) {
-  if (decode_file_handle(file_handle).loss_count != table_.get_inode(inode).loss_count) {
+  if (file_handle != kWorkerFileHandle &&
+      decode_file_handle(file_handle).loss_count != table_.get_inode(inode).loss_count) {
     return make_error(EIO);
   }
   return resolve_inode(inode);

@@ -12,7 +12,6 @@
 #include "fuse/operations/parent_lock_probe.h"
 #include "fuse/operations/resolved_names.h"
 #include "fuse/protocol/request.h"
-#include "fuse/worker/internal_call.h"
 
 namespace rollfs {
 
@@ -25,11 +24,13 @@ class Operations {
     bool is_repeatable = false;
   };
 
-  Operations(EventLoop& loop, WorkerThreads& workers, Filesystem& filesystem, InodeTable& table,
-             NameInvalidator& names, DirectoryMover& directory_mover, PageInvalidator& pages,
-             KernelMetadataCache& metadata_cache, bool has_acls, std::function<bool()> is_frozen)
+  Operations(EventLoop& loop, WorkerThreads& workers, MountWorker& worker, Filesystem& filesystem,
+             InodeTable& table, NameInvalidator& names, DirectoryMover& directory_mover,
+             PageInvalidator& pages, KernelMetadataCache& metadata_cache, bool has_acls,
+             std::function<bool()> is_frozen)
       : loop_(loop),
         workers_(workers),
+        worker_(worker),
         filesystem_(filesystem),
         table_(table),
         names_(names),
@@ -68,8 +69,7 @@ class Operations {
 
   // lookup_operations.cpp
   Task<Result<Reply>> lookup(Request& request);
-  Task<Result<Reply>> lookup_with_override(Request& request, std::string_view name,
-                                           LookupOverride result);
+  Task<Result<Reply>> lookup_for_job(Request& request, std::string_view name, WorkerJobKey job);
   // `checked_inode` has passed check_moved_inode().
   Task<Result<Reply>> lookup_name(Request& request, std::string_view name, bool ignores_pin = false,
                                   InodeId checked_inode = {});
@@ -176,6 +176,7 @@ class Operations {
 
   EventLoop& loop_;
   WorkerThreads& workers_;
+  MountWorker& worker_;
   Filesystem& filesystem_;
   InodeTable& table_;
   NameInvalidator& names_;

@@ -106,14 +106,13 @@ Task<Result<std::string>> Operations::read_access_acl(const Request& request) {
                              (rules.acl || reported.mode != rules.permissions.mode);
     // A query fetches no attributes, so its repetition after ESTALE would fail too.
     if (has_old_ownership && !is_query) {
-      const RefetchOutcome outcome = co_await call_on_worker(
-          workers_, [file = describe_mounted_file(table_, names_.get_device_number(), inode)] {
-            return refetch_permissions(file);
-          });
+      const WorkerResult refresh =
+          co_await worker_.run_job(WorkerJobKind::kRefreshAttributes, inode);
       const Permissions previous =
           std::exchange(rules, CO_TRY(co_await filesystem_.read_access_rules(id))).permissions;
-      has_old_ownership =
-          outcome != RefetchOutcome::kStored || !previous.has_same_ownership(rules.permissions);
+      has_old_ownership = refresh.error_code != 0 ||
+                          refresh.cached.permissions != refresh.fetched.permissions ||
+                          !previous.has_same_ownership(rules.permissions);
     }
     if (has_old_ownership && is_query != true) {
       // A call of a filesystem above this one, or of a 32-bit program, can return the ACL.

@@ -61,6 +61,7 @@ Task<Result<>> KernelSession::suspend() {
   mode_ = Mode::kSuspended;
   operations_->end_all_retries();
   pages_.set_suspended(true);
+  mount_worker_.set_suspended(true);
   mapped_reads_.export_files(shared_state_.inodes_with_pages);
   file_locks_.suspend();
   co_return {};
@@ -73,6 +74,7 @@ void KernelSession::resume() {
   mode_ = Mode::kServing;
   resumed_.notify_all();
   pages_.set_suspended(false);
+  mount_worker_.set_suspended(false);
   scheduler_.set_paused(false);
 }
 
@@ -109,6 +111,7 @@ Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) 
   mode_ = Mode::kSuspended;
   scheduler_.set_paused(true);
   pages_.set_suspended(true);
+  mount_worker_.set_suspended(true);
   table_ = std::move(table);
   table_.export_inodes(shared_state_.get_node_ids());
   metadata_cache_.inherit_replies();

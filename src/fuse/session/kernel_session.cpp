@@ -21,6 +21,8 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
       init_responder_(channel),
       workers_(reactor,
                options_.isolates_workers ? std::optional(channel.get_descriptor()) : std::nullopt),
+      mount_worker_(reactor, channel, table_,
+                    {options_.worker_executable, options_.device_number, options_.mountpoint}),
       pages_(
           loop_, channel, workers_, shared_state.inodes_with_pages,
           [this](KernelInodeId inode) {
@@ -48,7 +50,7 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
       mapped_reads_(options_.device_number, workers_, table_, pages_, writable_pages_,
                     dropped_pages_, page_watcher_, requests_,
                     [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
-      names_(loop_, channel, workers_, table_, options_.max_inode_count, options_.device_number),
+      names_(loop_, channel, workers_, table_, options_.max_inode_count, mount_worker_),
       sizes_(loop_, channel, workers_, pages_),
       open_files_(
           {loop_, channel, workers_, table_, pages_, sizes_, options_.device_number},
@@ -57,8 +59,7 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
       metadata_cache_(loop_, channel, workers_, table_, sizes_, std::move(pause_guard)),
       permissions_({loop_, workers_, table_, requests_, options_.device_number}),
       directory_mover_({loop_, channel, workers_, table_, requests_,
-                        metadata_cache_.get_name_pins(), options_.mountpoint,
-                        options_.device_number}),
+                        metadata_cache_.get_name_pins(), mount_worker_}),
       references_(loop_, table_, names_, [this](KernelInodeId inode) { erase_inode_state(inode); }),
       lost_locks_(options_.device_number, table_, workers_, std::move(lost_lock_holders)),
       file_locks_(loop_, channel, table_, lost_locks_, close_barrier_, std::move(lock_owners),
@@ -73,7 +74,11 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
                        .requests = requests_,
                        .scheduler = scheduler_,
                        .is_invalidating_pages = [this] { return pages_.is_invalidating_any(); },
-                       .has_blocking_job = [this] { return workers_.has_unfinished_job(); }},
+                       .has_blocking_job =
+                           [this] {
+                             return workers_.has_unfinished_job() ||
+                                    mount_worker_.has_unfinished_job();
+                           }},
                       options_.max_request_memory_size) {
   table_.export_inodes(shared_state.get_node_ids());
 }
@@ -113,9 +118,14 @@ Result<std::unique_ptr<FuseSession>> FuseSession::create(Reactor& reactor, FuseC
   std::unique_ptr<PauseGuard> pause_guard = TRY(PauseGuard::create());
   ProcessWatcher lock_owners = TRY(ProcessWatcher::create(reactor));
   ProcessWatcher lost_lock_holders = TRY(ProcessWatcher::create(reactor));
-  return std::make_unique<KernelSession>(reactor, channel, shared_state, std::move(options),
-                                         std::move(watch), std::move(pause_guard),
-                                         std::move(lock_owners), std::move(lost_lock_holders));
+  const bool has_mount = options.device_number != 0;
+  auto session = std::make_unique<KernelSession>(
+      reactor, channel, shared_state, std::move(options), std::move(watch), std::move(pause_guard),
+      std::move(lock_owners), std::move(lost_lock_holders));
+  if (has_mount) {
+    TRY(session->start_worker());
+  }
+  return session;
 }
 
 }  // namespace rollfs

@@ -44,6 +44,8 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   }
   void set_change_policy(ChangePolicy policy) override { scheduler_.set_change_policy(policy); }
 
+  Result<> start_worker() { return mount_worker_.start(); }
+
   // kernel_session.cpp
   Task<Result<>> serve_requests(MountBackend& backend) override;
   [[nodiscard]] Duration get_oldest_request_age() override;
@@ -183,14 +185,14 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   WaitQueue resumed_;
 
   WorkerThreads workers_;
-  MountWorker mount_worker_{loop_, channel_, workers_, table_, options_.device_number};
+  MountWorker mount_worker_;
   PageInvalidator pages_;
   StoreErrors store_errors_;
   PageWriter page_writer_;
   WriteBackBarrier write_back_barrier_;
   WritablePages writable_pages_;
   DroppedPageMonitor dropped_pages_;
-  PageSplicer page_splicer_{loop_, channel_, workers_, table_, options_.device_number};
+  PageSplicer page_splicer_{loop_, mount_worker_};
   PageWatcher page_watcher_;
   MappedReadWriter mapped_reads_;
   NameInvalidator names_;
@@ -208,7 +210,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   RequestRecorder recorder_{loop_, table_, page_writer_};
   CountReconciler reconciler_{loop_, channel_, table_,
                               std::bind_front(&KernelSession::try_release_forgotten_inode, this)};
-  OrphanMonitor orphans_{{loop_, channel_, workers_, table_, names_, reconciler_,
+  OrphanMonitor orphans_{{loop_, channel_, workers_, mount_worker_, table_, names_, reconciler_,
                           options_.device_number,
                           [this] { return mode_ == Mode::kServing && scheduler_.can_serve(); }}};
   bool repeats_resent_requests_ = false;

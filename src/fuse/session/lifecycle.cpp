@@ -117,6 +117,7 @@ Task<> KernelSession::stop() {
   metadata_cache_.stop();
   co_await open_files_.stop();
   co_await pages_.join();
+  co_await mount_worker_.stop();
   co_await workers_.join();
 }
 
@@ -132,12 +133,12 @@ void KernelSession::set_filesystem(Filesystem& filesystem) {
 }
 
 void KernelSession::create_operations() {
-  operations_.emplace(loop_, workers_, *filesystem_, table_, names_, directory_mover_, pages_,
-                      metadata_cache_, filesystem_->has_acls() && can_enforce_acls(), [this] {
-                        return scheduler_.get_change_policy() == ChangePolicy::kWait &&
-                               change_drain_count_ == 0 && mode_ == Mode::kServing &&
-                               !scheduler_.is_stopped();
-                      });
+  operations_.emplace(
+      loop_, workers_, mount_worker_, *filesystem_, table_, names_, directory_mover_, pages_,
+      metadata_cache_, filesystem_->has_acls() && can_enforce_acls(), [this] {
+        return scheduler_.get_change_policy() == ChangePolicy::kWait && change_drain_count_ == 0 &&
+               mode_ == Mode::kServing && !scheduler_.is_stopped();
+      });
   operations_->inherit_resolved_names(std::exchange(inherited_names_, {}));
   scheduler_.attach_filesystem();
 }

@@ -2,7 +2,6 @@
 #include "base/probe.h"
 #include "fuse/caller/fatal_signal.h"
 #include "fuse/session/kernel_session.h"
-#include "fuse/worker/internal_call.h"
 
 namespace rollfs {
 namespace {
@@ -75,7 +74,7 @@ bool KernelSession::must_start_during_pause(ScheduledRequest& request) {
            open_files_.get_size_guard().blocks_refetch(to_pending(request))) ||
           (is_draining && table_.get_inode(to_pending(request).header.nodeid).is_directory &&
            is_finishing_retries()) ||
-          is_internal_caller(to_pending(request).header.pid));
+          to_pending(request).worker_job);
 }
 
 void KernelSession::release_request(ScheduledRequest& request) {

@@ -155,37 +155,7 @@ RefetchOutcome send_empty_change(const MountedFile& file, const FileDescriptor& 
   return is_stored ? RefetchOutcome::kStored : RefetchOutcome::kUnreachable;
 }
 
-KernelAttributes convert_status(const struct statx& status) {
-  return {{status.stx_mode, status.stx_uid, status.stx_gid}, status.stx_nlink, status.stx_size};
-}
-
 }  // namespace
-
-WorkerResult execute_attribute_job(WorkerJobKind kind, const MountedFile& file,
-                                   FuseChannel channel) {
-  const InternalCall call;
-  const FileDescriptor descriptor = open_file_in_use(file, channel);
-  if (!descriptor.is_valid()) {
-    return {.error_code = ESTALE};
-  }
-  WorkerResult result;
-  if (kind == WorkerJobKind::kFetchAttributes || kind == WorkerJobKind::kRefreshAttributes) {
-    const auto fetched = read_status(file, descriptor.get(), AT_STATX_FORCE_SYNC);
-    if (!fetched) {
-      return {.error_code = errno};
-    }
-    result.fetched = convert_status(*fetched);
-  } else if (kind != WorkerJobKind::kReadCachedAttributes &&
-             send_empty_change(file, descriptor) != RefetchOutcome::kStored) {
-    return {.error_code = errno};
-  }
-  const auto cached = read_status(file, descriptor.get(), AT_STATX_DONT_SYNC);
-  if (!cached) {
-    return {.error_code = ESTALE};
-  }
-  result.cached = convert_status(*cached);
-  return result;
-}
 
 std::optional<uint64_t> read_cached_size(const MountedFile& file, ThreadDescriptor handle) {
   const FileDescriptor descriptor = open_process_link(
@@ -217,31 +187,6 @@ FileDescriptor open_mounted_file(const MountedFile& file) {
   FileDescriptor descriptor = open_path_descriptor(file);
   return read_status(file, descriptor.get(), AT_STATX_DONT_SYNC) ? std::move(descriptor)
                                                                  : FileDescriptor();
-}
-
-bool lacks_dentry(const MountedFile& directory) {
-  const InternalCall call;
-  const Result<FileDescriptor> descriptor =
-      open_handle(directory, MountChoice::kDetachedIfPossible);
-  return !descriptor && descriptor.error().code == ESTALE;
-}
-
-bool look_up_with_overrides(const MountedFile& parent, const std::string& name,
-                            std::initializer_list<LookupOverride> overrides) {
-  const FileDescriptor directory = [&] {
-    const InternalCall call;
-    return open_path_descriptor(parent, MountChoice::kDetachedIfPossible);
-  }();
-  if (!read_status(parent, directory.get(), AT_STATX_DONT_SYNC)) {
-    return false;
-  }
-  return std::ranges::all_of(overrides, [&](LookupOverride lookup_override) {
-    const InternalCall call(lookup_override);
-    struct statx status{};
-    return ::statx(directory.get(), name.c_str(),
-                   AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC, 0, &status) == 0 ||
-           errno == ENOENT || errno == EINTR;
-  });
 }
 
 RefetchOutcome refetch_permissions(const MountedFile& file) {

@@ -13,7 +13,6 @@
 #include "fuse/protocol/channel.h"
 #include "fuse/protocol/node_id.h"
 #include "fuse/worker/internal_call.h"
-#include "fuse/worker/worker_job.h"
 
 namespace rollfs {
 
@@ -36,8 +35,6 @@ enum class RefetchOutcome : uint8_t {
 };
 
 // These send requests to the mount, so the event loop must not call them.
-WorkerResult execute_attribute_job(WorkerJobKind kind, const MountedFile& file,
-                                   FuseChannel channel);
 // A smaller size also counts as stored. Sets `handle` once it has opened the file.
 RefetchOutcome refetch_size(const MountedFile& file, FuseChannel channel,
                             std::atomic<ThreadDescriptor>* handle = nullptr);
@@ -45,11 +42,6 @@ RefetchOutcome refetch_size(const MountedFile& file, FuseChannel channel,
 std::optional<uint64_t> read_cached_size(const MountedFile& file, ThreadDescriptor handle);
 // Returns an O_PATH descriptor, or an invalid one. The caller has an InternalCall.
 FileDescriptor open_mounted_file(const MountedFile& file);
-// The handle of a removed directory is stale unless it has a dentry. False without the privilege.
-bool lacks_dentry(const MountedFile& directory);
-// Looks `name` up once for each of `overrides`. Returns false if this process cannot.
-bool look_up_with_overrides(const MountedFile& parent, const std::string& name,
-                            std::initializer_list<LookupOverride> overrides);
 // For the mode, the owner and the group, and a link count above 0, without which link() fails.
 RefetchOutcome refetch_permissions(const MountedFile& file);
 // Makes the kernel store all attributes, through a SETATTR of the access time that the daemon does

@@ -2,30 +2,26 @@
 
 #include <unistd.h>
 
-#include <map>
 #include <mutex>
+#include <set>
 
 namespace rollfs {
 namespace {
 
-using OverridesByThread = std::map<uint32_t, std::optional<LookupOverride>>;
-
 struct MarkedThreads {
   std::unique_lock<std::mutex> lock;
-  OverridesByThread& ids;
+  std::set<uint32_t>& ids;
 };
 
 MarkedThreads lock_marked_threads() {
   static std::mutex mutex;
-  static OverridesByThread ids;
+  static std::set<uint32_t> ids;
   return {std::unique_lock(mutex), ids};
 }
 
 }  // namespace
 
-InternalCall::InternalCall(std::optional<LookupOverride> lookup_override) {
-  lock_marked_threads().ids.emplace(::gettid(), lookup_override);
-}
+InternalCall::InternalCall() { mark_internal_thread(::gettid(), true); }
 
 InternalCall::~InternalCall() { lock_marked_threads().ids.erase(::gettid()); }
 
@@ -33,10 +29,12 @@ bool is_internal_caller(uint32_t thread_id) {
   return lock_marked_threads().ids.contains(thread_id);
 }
 
-std::optional<LookupOverride> find_lookup_override(uint32_t thread_id) {
-  const MarkedThreads threads = lock_marked_threads();
-  const auto found = threads.ids.find(thread_id);
-  return found == threads.ids.end() ? std::nullopt : found->second;
+void mark_internal_thread(uint32_t thread_id, bool is_internal) {
+  if (is_internal) {
+    lock_marked_threads().ids.insert(thread_id);
+  } else {
+    lock_marked_threads().ids.erase(thread_id);
+  }
 }
 
 }  // namespace rollfs

@@ -16,24 +16,23 @@ Task<bool> WorkerJob::wait_until(TimePoint deadline) {
   co_return is_finished_;
 }
 
-std::shared_ptr<WorkerJob> JobQueue::add_job(WorkerJobKey key, MountedFile file) {
-  auto& [running, queued] = jobs_[key];
-  if (!queued) {
-    queued = std::make_shared<WorkerJob>();
-    queued->key_ = key;
-    if (!running) {
-      pools_[key.kind].ready_keys.push_back(key);
+std::shared_ptr<WorkerJob> JobQueue::add_job(WorkerCall call) {
+  JobPair& pair = jobs_[{call.key, call.arguments}];
+  if (!pair.queued) {
+    pair.queued = std::make_shared<WorkerJob>();
+    if (!pair.running) {
+      pools_[call.key.kind].ready_pairs.push_back(&pair);
     }
   }
-  queued->file_ = std::move(file);
-  return queued;
+  pair.queued->call_ = std::move(call);
+  return pair.queued;
 }
 
 std::shared_ptr<WorkerJob> JobQueue::start_next_job() {
   for (auto& [kind, pool] : pools_) {
-    if (!pool.ready_keys.empty() && pool.running_count < get_max_running_count(kind)) {
-      auto& [running, queued] = jobs_.at(pool.ready_keys.front());
-      pool.ready_keys.pop_front();
+    if (!pool.ready_pairs.empty() && pool.running_count < get_max_running_count(kind)) {
+      auto& [running, queued] = *pool.ready_pairs.front();
+      pool.ready_pairs.pop_front();
       ++pool.running_count;
       running = std::move(queued);
       running->is_started_ = true;
@@ -47,14 +46,14 @@ void JobQueue::finish_job(WorkerJob& job, const WorkerResult& result) {
   job.result_ = result;
   job.is_finished_ = true;
   job.finished_.notify_all();
-  const WorkerJobKey key = job.key_;
-  Pool& pool = pools_.at(key.kind);
+  Pool& pool = pools_.at(job.call_.key.kind);
   --pool.running_count;
-  if (JobPair& pair = jobs_.at(key); pair.queued) {
+  const auto found = jobs_.find({job.call_.key, job.call_.arguments});
+  if (JobPair& pair = found->second; pair.queued) {
     pair.running.reset();
-    pool.ready_keys.push_back(key);
+    pool.ready_pairs.push_back(&pair);
   } else {
-    jobs_.erase(key);
+    jobs_.erase(found);
   }
 }
 

@@ -5,8 +5,7 @@
 #include <map>
 #include <memory>
 
-#include "fuse/worker/attribute_refetch.h"
-#include "fuse/worker/worker_job.h"
+#include "fuse/worker/worker_protocol.h"
 #include "runtime/sync.h"
 
 namespace rollfs {
@@ -15,9 +14,15 @@ namespace rollfs {
 constexpr size_t get_max_running_count(WorkerJobKind kind) {
   switch (kind) {
     case WorkerJobKind::kReadCachedAttributes:
+    case WorkerJobKind::kSplicePages:
+    case WorkerJobKind::kSelectDirtyPages:
+    case WorkerJobKind::kCloseFile:
+    case WorkerJobKind::kWakeFutexes:
       return 4;
+    case WorkerJobKind::kMoveDirectory:
+      return 64;
     case WorkerJobKind::kHoldInodeLock:
-      return 128;
+      return 256;
     default:
       return 16;
   }
@@ -29,8 +34,8 @@ class WorkerJob {
   // Returns false if `deadline` expired before the job finished.
   Task<bool> wait_until(TimePoint deadline);
 
-  [[nodiscard]] WorkerJobKey get_key() const { return key_; }
-  [[nodiscard]] const MountedFile& get_file() const { return file_; }
+  [[nodiscard]] WorkerJobKey get_key() const { return call_.key; }
+  [[nodiscard]] const WorkerCall& get_call() const { return call_; }
   [[nodiscard]] bool is_started() const { return is_started_; }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   // Requires is_finished().
@@ -39,19 +44,19 @@ class WorkerJob {
  private:
   friend class JobQueue;
 
-  WorkerJobKey key_;
-  MountedFile file_;
+  WorkerCall call_;
   bool is_started_ = false;
   bool is_finished_ = false;
   WorkerResult result_;
   WaitQueue finished_;
 };
 
-// Each key has at most one running and one queued job. The jobs of a kind start in FIFO order.
+// Of the jobs with the same key and arguments, at most one is running and one is queued. The jobs
+// of a kind start in FIFO order.
 class JobQueue {
  public:
-  // Returns the queued job of `key`, which gets `file`, or a new one.
-  std::shared_ptr<WorkerJob> add_job(WorkerJobKey key, MountedFile file);
+  // Returns the equal job that is queued, which gets the rest of `call`, or a new one.
+  std::shared_ptr<WorkerJob> add_job(WorkerCall call);
   // Marks a job as started and returns it. Returns null if none may start.
   std::shared_ptr<WorkerJob> start_next_job();
   void finish_job(WorkerJob& job, const WorkerResult& result);
@@ -59,6 +64,8 @@ class JobQueue {
   [[nodiscard]] bool is_empty() const { return jobs_.empty(); }
 
  private:
+  using JobIdentity = std::pair<WorkerJobKey, WorkerArguments>;
+
   struct JobPair {
     std::shared_ptr<WorkerJob> running;
     std::shared_ptr<WorkerJob> queued;
@@ -66,10 +73,10 @@ class JobQueue {
 
   struct Pool {
     size_t running_count = 0;
-    std::deque<WorkerJobKey> ready_keys;  // Those with a queued job and no running one.
+    std::deque<JobPair*> ready_pairs;  // Those with a queued job and no running one.
   };
 
-  std::map<WorkerJobKey, JobPair> jobs_;
+  std::map<JobIdentity, JobPair> jobs_;
   std::map<WorkerJobKind, Pool> pools_;
 };
 

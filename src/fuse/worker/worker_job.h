@@ -1,7 +1,7 @@
 // The jobs of the MountWorker, and their results.
 #pragma once
 
-#include <optional>
+#include <vector>
 
 #include "fs/permissions.h"
 #include "fuse/protocol/node_id.h"
@@ -22,11 +22,29 @@ enum class WorkerJobKind : uint8_t {
   kForceAttributes,
   // The same, with a reply that may be withheld.
   kHoldInodeLock,
+  // open_by_handle_at(). The handle of a removed directory is stale unless it has a dentry.
+  kOpenHandle,
+  // These look up one name in the directory. If the table has the `entry_inode` under it, the first
+  // finds that, and the second gets ENOENT. Any other LOOKUP gets EINTR, which changes no dentry.
+  kRevalidateName,
+  kDropName,
+  // The lookup of an unused name, which shows that no rename holds the `entry_inode` there.
+  kProbeDirectoryLock,
+  // Looks up the path of a renamed directory, which moves its dentry. The inode is its new parent.
+  kMoveDirectory,
+  // Splices cached pages into a pipe, through a descriptor that stays open until kCloseFile. Needs
+  // CAP_SYS_ADMIN, without which that would make umount(2) fail.
+  kSplicePages,
+  kSelectDirtyPages,  // Uses the same descriptor.
+  kCloseFile,
+  // Wakes the waiters of each futex that lacks its expected value. Causes page READs.
+  kWakeFutexes,
 };
 
 struct WorkerJobKey {
   WorkerJobKind kind{};
   KernelInodeId inode = 0;
+  KernelInodeId entry_inode = 0;
 
   auto operator<=>(const WorkerJobKey&) const = default;
 };
@@ -47,6 +65,7 @@ struct WorkerResult {
   KernelAttributes fetched;
   // Those that the kernel had stored at the end of the job.
   KernelAttributes cached;
+  std::vector<uint64_t> dirty_offsets;
 };
 
 }  // namespace rollfs

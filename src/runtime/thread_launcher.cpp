@@ -1,4 +1,4 @@
-#include "daemon/supervisor/thread_launcher.h"
+#include "runtime/thread_launcher.h"
 
 #include "base/threads.h"
 

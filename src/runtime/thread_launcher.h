@@ -1,4 +1,4 @@
-// Runs the supervisor's blocking calls on other threads, also at a task limit.
+// Runs blocking calls for a process without an event loop, also at a task limit.
 #pragma once
 
 #include <condition_variable>
@@ -9,7 +9,7 @@
 namespace rollfs {
 
 // Keeps a few idle threads, and adds one for a task that finds none. The threads are detached,
-// since a task can block until the connection is aborted.
+// since a task can block until the connection is aborted. The caller bounds the unfinished tasks.
 class ThreadLauncher {
  public:
   ThreadLauncher();
